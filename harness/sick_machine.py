@@ -14,9 +14,13 @@ class SickMachine:
     def __init__(self, node: Node) -> None:
         self._faults = node.config.parent / "faults"
         self._faults.mkdir()
-        library = LACUNA.parent.parent / "libsick_machine.so"
+        self._node = node
         node.stop()
-        node.start(
+        self.start()
+
+    def start(self) -> None:
+        library = LACUNA.parent.parent / "libsick_machine.so"
+        self._node.start(
             env=os.environ | {"LD_PRELOAD": str(library), "LACUNA_FAULTS": str(self._faults)}
         )
 
@@ -27,7 +31,10 @@ class SickMachine:
 
     @contextlib.contextmanager
     def disk(self, does: str) -> Iterator[None]:
-        """Within the block, each sync of its disk "hangs" or "fails"."""
+        """Within the block, each sync of its disk "hangs" or "fails".
+
+        With "is-full", writes to its files fail. With "lists-nothing", listing a folder hangs.
+        """
         fault = self._faults / f"disk-{does}"
         fault.touch()
         try:

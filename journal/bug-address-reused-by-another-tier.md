@@ -34,7 +34,9 @@ A third independent tester (a model) broke this twice. Two addresses that had go
 ended the vote before the client's own origin had answered. Now only a tier that knows every address ends it, or can win
 over a process that has been served. And a host whose listed origins were all down could not learn the spelling, so it now
 asks those that it remembers. A host that lists one origin and remembers others names its tier too, since a remembered
-address may have gone. Until its first restart it does not.
+address may have gone. A fourth tester (a model) showed that it did not until its first restart, so a client with one listed
+origin now names the members as soon as it has learnt of them:
+`test_a_member_that_a_host_with_one_listed_origin_has_learnt_of_may_change_tiers`.
 
 That stopped running hosts after a restore onto a new tier, if their configs still listed a machine that had been replaced
 before. The test of the operator's recipes showed it. A tier that has just the members which a process last knew now counts

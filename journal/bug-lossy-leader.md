@@ -1,19 +1,30 @@
-# Open: latest queries are refused while etcd's leader has a lossy link
+# Latest queries were refused while etcd's leader had a lossy link
 
 **Found.** The history checker, with `make torture ARGS="--seed 94001 --hosts 10 --far-hosts 5 --seconds 240"`. The seed does
-not fix which member leads. Of two later runs one passed, and one had a single refusal, again during such a fault.
+not fix which member leads.
 
-**Shown.** With 30% of the leader's packets dropped each way for 9 seconds, on a busy machine, the slowest query took 1.6 to
-5 seconds in ten rounds, and one round had two refusals. In that round etcd's own log has reads that waited 3.8 seconds,
-across a change of leader. TCP doubles its pause at each loss, and a leader that is heard now and then is not replaced
-at once. An origin's check after the election added 0.7 to 1.6 seconds.
+**Cause.** etcd really has no quorum for over 5 seconds. TCP doubles its pause at each loss, so the leader's heartbeats come
+late and in bursts. Each burst renews a follower's lease, and that follower then ignores the other's call for an election. In
+one log the lossy leader had stepped down, was still followed, and won the next term. So no choice of member, and no
+earlier handover, can keep a read under the limit.
 
-**Why it is open.** We weighed three fixes, and built none.
+**Fix.** When a question has waited a second, the origin asks every member for its ledger. If each has run since it
+vouched for this roster and this etcd, and none has more than the asker, the asker answers (`AllHaveVouched`). Whatever was
+confirmed, or given to any host, is in one of those ledgers. A majority would do for confirmed commits. But a host may have
+seen an unconfirmed one, and [a forgotten majority](bug-forgotten-majority.md) could then offer old versions without its etcd.
+Most of etcd's members must also still be the processes that were vouched for, so that a catalog which is down or lost shows
+as before. Our first version waited half a second, and also stood in while the origin was only busy copying a long history.
 
-| Fix | Trouble |
-|---|---|
-| Wait longer while origins answer and most of etcd is up | The manual promises a refusal after 5 seconds. This is the one to take if that may change. |
-| Confirm from most ledgers while etcd stalls | [A forgotten majority](bug-forgotten-majority.md) would then offer old versions even without its etcd |
-| A shorter election timeout | [Elections on every busy machine](sick-machines.md#moving-away), each of which makes queries wait |
+With 30% of the leader's packets dropped each way, in rounds of 9 seconds on a busy machine:
 
-**Test.** tests/e2e/test_open_lossy_leader.py. The losses are random, so it is expected to fail but may pass.
+| | Rounds | With a refusal | Slowest query of a round |
+|---|---|---|---|
+| Before | 60 | 9 | 1.1 s to the limit of 5 |
+| After | 48 | 0 | 1.04 to 1.30 s |
+
+**Test.** tests/e2e/test_stalled_catalog.py. `make model` lets an origin answer so in every state that it reaches, and finds
+the fault in a rule that counts restarted origins.
+
+**Cost and limits.** One more thread. During a stall, each origin with waiting questions asks all others and all of etcd up to
+four times a second. With an origin down as well, queries wait for etcd as before. An origin that lacks the last commit before
+the stall does not fetch it, and leaves the answer to one that has it.

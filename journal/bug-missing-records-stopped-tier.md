@@ -14,5 +14,5 @@ Putting them all in etcd would pass its quota at a few million versions.
 **Test.** tests/e2e/test_tier_changes.py, `test_more_commits_than_etcd_keeps_return` in test_returning_origins.py, and
 `test_other_origins_have_a_long_history_before_the_catalog_names_it` in test_restored_state.py.
 
-**Cost and limits.** While a table is in that state, listing all tables is refused and no origin can join. A restore of
+**Cost and limits.** Listing and joining in that state had [a bug of their own](bug-missing-records-stopped-listing.md). A restore of
 over about 30 tables that dies in its last writes must be run again, and holds their names until then.

@@ -1,6 +1,6 @@
 # Bugs that are still open in syncing and on origins
 
-Independent testers (models) found most of these, and the history checker the last. The tests that are expected to fail
+Independent testers (models) found most of these. The tests that are expected to fail
 are in `tests/e2e/test_open_sync.py` and `tests/e2e/test_open_origins.py`.
 
 | What happens | Why it is open |
@@ -10,4 +10,3 @@ are in `tests/e2e/test_open_sync.py` and `tests/e2e/test_open_origins.py`.
 | A synced folder's column stays `DOUBLE` where its files have integers and whole floats, of which a new table would make integers | We found it by comparing with new tables. The values are equal. Only decoding a file tells that its floats are whole, and no footer records it. |
 | An address that has gone to another tier is believed by a client that reaches none of its other origins | No fix is possible with today's configs; see [that bug](bug-address-reused-by-another-tier.md). |
 | With peers off, hosts are refused as `overloaded` while others hold the turns | Not built. A turn would have to end after some bytes; see [slow origins](slow-origins.md). A reply that paused for others would look like a stalled one to hosts, so they must learn to ask for the rest. |
-| Latest queries are refused while etcd's leader has a lossy link | See [that bug](bug-lossy-leader.md). |

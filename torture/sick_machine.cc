@@ -1,5 +1,6 @@
 // A library to preload into a node, that gives it the faults of a machine that is sick but not
 // dead. See harness/sick_machine.py.
+#include <dirent.h>
 #include <dlfcn.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
@@ -28,6 +29,23 @@ int Sync(const char* name, int descriptor) {
 
 extern "C" int fsync(int descriptor) { return Sync("fsync", descriptor); }
 extern "C" int fdatasync(int descriptor) { return Sync("fdatasync", descriptor); }
+
+extern "C" ssize_t pwrite64(int descriptor, const void* bytes, size_t size, off64_t offset) {
+  if (Has("disk-is-full")) {
+    errno = ENOSPC;
+    return -1;
+  }
+  return reinterpret_cast<decltype(&pwrite64)>(dlsym(RTLD_NEXT, "pwrite64"))(descriptor, bytes, size, offset);
+}
+
+extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  return pwrite64(descriptor, bytes, size, offset);
+}
+
+extern "C" DIR* fdopendir(int descriptor) {
+  while (Has("disk-lists-nothing")) usleep(10'000);
+  return reinterpret_cast<DIR* (*)(int)>(dlsym(RTLD_NEXT, "fdopendir"))(descriptor);
+}
 
 extern "C" int connect(int descriptor, const sockaddr* address, socklen_t size) {
   if (address->sa_family == AF_INET) {

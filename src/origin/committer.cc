@@ -135,10 +135,10 @@ Result<Change> Committer::Prepare(const net::JointCommitRequest& request,
   for (size_t i = 0; i < histories.size(); ++i) {
     LACUNA_ASSIGN(records.emplace_back(), Prepare(request.parts[i], histories[i]));
   }
-  peers_.BreakTieOfClocks();
+  LACUNA_ASSIGN(const TierTime now, peers_.AgreedTime());
   // One time for all the tables, later than their heads' and than any that a reader has settled.
   const int64_t settled_ms = ledger_.settled_ms();
-  int64_t time_ms = std::max(peers_.NowMs(), settled_ms + 1 + (attempt * kLeadPerAttemptMs));
+  int64_t time_ms = std::max(now.now_ms, settled_ms + 1 + (attempt * kLeadPerAttemptMs));
   for (const Record& record : records) time_ms = std::max(time_ms, record.time_ms);
 
   Change change;

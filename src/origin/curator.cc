@@ -18,6 +18,8 @@ constexpr std::chrono::milliseconds kUsualGrace = std::chrono::days(7);
 constexpr auto kClocksAwaited = std::chrono::seconds(1);
 // A reader's "now" may be a little ahead of the origins'. That much is waited out.
 constexpr int64_t kSettleWaitMaxMs = 250;
+// What is settled can't be taken back, so clocks that are ahead must not decide how far it goes.
+constexpr int64_t kSettleBeyondMaxMs = 1'000;
 
 bool Names(const net::ExpireRequest& rule, uint64_t number) {
   if (!rule.only) return true;
@@ -139,6 +141,11 @@ Error TagInUse(const std::string& name, const Tag& tag, const net::Identity& pub
               "the tag {} {} {}, and a tag is never moved; choose another name", name,
               tag.removed ? "once named" : "already names",
               versions.empty() ? "versions of other tables" : versions);
+}
+
+Error Unsettled(const Error& cause) {
+  return Fail(Code::kUnavailable, Reason::kCatalogUnavailable,
+              "can't settle which versions that time names: {}", cause.message);
 }
 
 }  // namespace
@@ -308,7 +315,10 @@ Result<net::Tag> Curator::SetTag(const net::TagRequest& request, const net::Iden
                   "the tag {} was {} after this command began, so it stays so", name,
                   from.removed ? "removed" : "put back");
     }
-    if (from.revision == 0) to = {to.versions, peers_.NowMs(), publisher.name, request.id};
+    if (from.revision == 0) {
+      LACUNA_ASSIGN(const TierTime now, peers_.AgreedTime());
+      to = {to.versions, now.now_ms, publisher.name, request.id};
+    }
     // A tag that is given again is written too, so that it outranks a removal that was lost.
     if (to != from || !change.transaction().writes.empty()) {
       to.revision = RevisionAfter(from.revision);
@@ -325,7 +335,8 @@ Result<net::Tag> Curator::SetTag(const net::TagRequest& request, const net::Iden
 Result<uint64_t> Curator::DraftDrop(const History& history, const net::DropRequest& request,
                                     Retention& retention, net::DropReply& reply) const {
   const uint64_t head = history.state().head;
-  const int64_t now_ms = peers_.NowMs();
+  LACUNA_ASSIGN(const TierTime now, peers_.AgreedTime());
+  const int64_t now_ms = now.now_ms;
   std::vector<origin::Drop>& drops = retention.drops;
   auto drop = std::ranges::find_if(
       drops, [&](const origin::Drop& each) { return each.Hides(request.number); });
@@ -336,7 +347,7 @@ Result<uint64_t> Curator::DraftDrop(const History& history, const net::DropReque
   const auto grace_ms =
       static_cast<int64_t>(std::min<uint64_t>(request.grace_s, kGraceMax.count()) * 1000);
   origin::Drop asked{.through = head, .ends_ms = now_ms};
-  if (grace_ms > 0) asked.ends_ms = peers_.EarlyAndLateMs().second + grace_ms;
+  if (grace_ms > 0) asked.ends_ms = now.late_ms + grace_ms;
   if (request.exact) asked.grace_ms = grace_ms;  // Publishers are upgraded after the origins.
   if (drop == drops.end()) {
     if (request.exact && request.number != head) {
@@ -357,7 +368,6 @@ Result<uint64_t> Curator::DraftDrop(const History& history, const net::DropReque
 }
 
 Result<net::DropReply> Curator::Drop(const std::string& table, const net::DropRequest& request) {
-  peers_.BreakTieOfClocks();
   net::DropReply reply;
   uint64_t last = 0;
   LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
@@ -402,7 +412,20 @@ Status Curator::AcceptHistory(std::optional<int64_t> seen_ms) {
   return Contended(what);
 }
 
-Status Curator::Settle(int64_t time_ms) {
+// A table's times always rise, so a later version settles that table without a write.
+Status Curator::ConfirmLaterVersions(int64_t time_ms, const std::vector<std::string>& tables) {
+  if (tables.empty()) return CatalogFull();
+  for (const History& history : ledger_.Of(tables)) {
+    const TableState& state = history.state();
+    if (state.head == 0) return CatalogFull();
+    LACUNA_ASSIGN(const Record head, history.At(state.head));
+    if (head.since_ms() <= time_ms) return CatalogFull();
+    LACUNA_TRY(catalog_.Confirm({history.table(), state.head, state.root}));
+  }
+  return {};
+}
+
+Status Curator::Settle(int64_t time_ms, const std::vector<std::string>& tables) {
   for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
     if (IsSettled(time_ms)) return {};
     LACUNA_ASSIGN(const StoreSession session, catalog_.Begin());
@@ -410,8 +433,9 @@ Status Curator::Settle(int64_t time_ms) {
     int64_t to_ms = from_ms;
     Change change;
     if (from_ms < time_ms) {
-      // All the past at once, so that other times need no write.
-      to_ms = peers_.EarlyAndLateMs().first - 1;
+      const Result<TierTime> now = peers_.AgreedTime();
+      if (!now) return Unsettled(now.error());
+      to_ms = now->early_ms - 1;
       if (time_ms > to_ms + kSettleWaitMaxMs) {
         return Fail(Code::kStale, Reason::kTimeNotSettled,
                     "that time has not come yet, so a commit could still change the answer; by the "
@@ -419,13 +443,14 @@ Status Curator::Settle(int64_t time_ms) {
                     FormatWallMicros(to_ms * 1000));
       }
       SleepFor(std::chrono::milliseconds(time_ms - to_ms), {});
-      to_ms = std::max(to_ms, time_ms);
+      to_ms = std::clamp(to_ms, time_ms, time_ms + kSettleBeyondMaxMs);
       change.SetSettled(from_ms, to_ms);
     }
     const Result<bool> made = Make(session, change, {.settled_ms = to_ms}, "the settled time");
     if (!made) {
-      return Fail(Code::kUnavailable, Reason::kCatalogUnavailable,
-                  "can't settle which versions that time names: {}", made.error().message);
+      const bool is_full = made.error().reason == Reason::kCatalogFull;
+      const Status settled = is_full ? ConfirmLaterVersions(time_ms, tables) : made.status();
+      return settled ? settled : Unsettled(settled.error());
     }
     for (int64_t known = settled_ms_; *made && known < to_ms;) {
       if (settled_ms_.compare_exchange_weak(known, to_ms)) break;

@@ -7,6 +7,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "net/moment_wire.h"
 #include "net/tls/identity.h"
@@ -38,8 +39,9 @@ class Curator {
   Status AcceptHistory(std::optional<int64_t> seen_ms);
 
   // Makes sure that no later commit is given this time or an earlier one. Fails with
-  // kTimeNotSettled if it has not come yet.
-  Status Settle(int64_t time_ms);
+  // kTimeNotSettled if it has not come yet. While etcd is full it can do so only for `tables`, and
+  // only if each has a later version. None stands for all.
+  Status Settle(int64_t time_ms, const std::vector<std::string>& tables = {});
   // Whether Settle() would succeed without doing anything. Never blocks.
   bool IsSettled(int64_t time_ms) const { return time_ms <= settled_ms_; }
 
@@ -48,6 +50,7 @@ class Curator {
   using Edit = std::function<Status(const History& history, Retention& retention)>;
 
   Status ChangeRetention(const std::string& table, const Edit& edit);
+  Status ConfirmLaterVersions(int64_t time_ms, const std::vector<std::string>& tables);
   uint64_t RevisionAfter(uint64_t revision) const;
   // The latest time that is surely so long ago.
   Result<int64_t> SurelyAgoMs(uint64_t seconds);

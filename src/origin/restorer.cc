@@ -87,7 +87,7 @@ Status ShareRecords(Core& core, const std::string& table, uint64_t head) {
     LACUNA_ASSIGN(const auto records, PageOf(core.ledger(), table, first, head));
     const auto questions =
         core.peers().ToOthers(holders, kStagePath, net::ToJson(StageRequest{table, records}));
-    const auto answers = core.peers().Ask(questions, {});
+    const auto answers = core.peers().Ask(questions, Peers::ForBlobs(net::kBatchItemsMax));
     for (size_t i = 0; i < questions.size(); ++i) {
       if (answers[i]) continue;
       holders.erase(questions[i].address);

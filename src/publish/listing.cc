@@ -50,8 +50,14 @@ Result<Json> TablesJson(net::Tier& tier, const net::Limit& limit) {
   LACUNA_ASSIGN(const net::TableList tables, tier.Tables(limit));
   Json json = Json::array();
   for (const net::Version& head : tables.heads) {
-    LACUNA_ASSIGN(const Snapshot snapshot, Table(tier, head.token.table, "").Open(head));
-    json.push_back(SnapshotJson(head, snapshot.root));
+    const Result<Snapshot> snapshot = Table(tier, head.token.table, "").Open(head);
+    if (snapshot.ok()) {
+      json.push_back(SnapshotJson(head, snapshot->root));
+      continue;
+    }
+    const Error& error = snapshot.error();
+    if (error.reason != Reason::kNotHere && error.reason != Reason::kCopiesDamaged) return error;
+    json.emplace_back(VersionJson(head))["problem"] = error.message;
   }
   return json;
 }

@@ -86,7 +86,11 @@ def make_tier(make_cluster, tmp_path, request):
         context = gated(cluster.origins)
         gates = context.__enter__()
         request.addfinalizer(lambda: context.__exit__(None, None, None))
-        wait_until(lambda: ask_head(cluster, cluster.origin) == "no_such_table", "the tier")
+        # One that has yet to vouch after their joint restart would wait for an origin that is killed.
+        wait_until(
+            lambda: {ask_head(cluster, each) for each in cluster.origins} == {"no_such_table"},
+            "the tier",
+        )
         return Tier(cluster, gates, tmp_path / "files")
 
     return make

@@ -236,6 +236,36 @@ def test_a_history_that_has_lost_files_is_not_chosen_over_a_whole_one(
         wait_for_head(cluster, *lost)
 
 
+def test_no_history_is_chosen_that_forces_lost_files_on_another_table(cluster, tmp_path):
+    def change():
+        lists = [tmp_path / f"{table}.staged" for table in "tu"]
+        path = write(tmp_path / "both.parquet", x=[6])
+        for table, staged in zip("tu", lists, strict=True):
+            cluster.run("publish", table, path, "--stage", staged)
+        lost.update(zip("tu", cluster.run("commit", *lists).stdout.split(), strict=True))
+
+    wait_for_head(cluster, replace(cluster, tmp_path, 20, "u"))
+    lost = {}
+    early = [path for each in cluster.origins for path in each.data.glob("blobs/u/*.file")]
+    absent, come_back = lose(cluster, tmp_path, change)
+    later = {table: replace(cluster, tmp_path, 7, table) for table in "tu"}
+    cluster.run("expire", "u", *EXPIRE, 1)
+    for path in early:
+        path.unlink(missing_ok=True)
+    come_back()
+    wait_until(lambda: stopped(cluster, "t") and stopped(cluster, "u"), "both tables to stop")
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    for origin in cluster.origins:
+        origin.restart()
+    wait_until(lambda: stopped(cluster, "t") and stopped(cluster, "u"), "the origins to be back")
+    done = cluster.run("cluster", "resolve", lost["t"], check=False)
+    assert done.returncode != 0
+    assert lost["u"] in done.stderr and f"choose {later['t']}" in done.stderr
+    for table, token in later.items():
+        cluster.run("cluster", "resolve", token)
+        assert values(cluster, table) == [7]
+
+
 def test_a_longer_history_that_was_rejected_holds_up_no_freeing(cluster, tmp_path):
     absent, come_back = lose(
         cluster, tmp_path, lambda: [replace(cluster, tmp_path, value) for value in (6, 7, 8)]

@@ -1,9 +1,12 @@
 """One origin's trouble is its own, also while its process goes on answering."""
 
+import contextlib
 import re
+import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from tier_support import lose_tier, wait_for_head
 
 from harness.commits import Committer
 from harness.program import wait_until
@@ -44,6 +47,68 @@ def test_the_tier_goes_round_an_origin_whose_disk_takes_no_writes(make_tier, doe
     wait_until(lambda: tier_status(cluster)[sick.address]["reachable"], "it to come back")
     ticks.append()
     ticks.assert_reads_whole()
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("does", ["hangs", "fails"])
+def test_tables_can_be_saved_while_no_origins_disk_takes_writes(make_tier, tmp_path, does):
+    cluster, ticks = make_tier(3)
+    machines = [SickMachine(origin) for origin in cluster.origins]
+    ticks.append(files=3)
+    wait_settled(cluster)
+    with contextlib.ExitStack() as stack:
+        for machine in machines:
+            stack.enter_context(machine.disk(does))
+        wait_until(
+            lambda: all(
+                not origin["reachable"] and "its disk takes no writes" in origin["problem"]
+                for origin in tier_status(cluster).values()
+            ),
+            "the status to name them",
+        )
+        cluster.run("backup", tmp_path / "backup")
+        cluster.run("export", "ticks", tmp_path / "export")
+        assert len(list(tmp_path.glob("export/**/*.parquet"))) == 3
+        refused = cluster.run("publish", "ticks", ticks.new_file(), "--origin-wait=0s", check=False)
+        assert refused.returncode == 1 and "its disk takes no writes" in refused.stderr
+    lose_tier(cluster)
+    cluster.run("restore", tmp_path / "backup")
+    ticks.assert_reads_whole()
+
+
+@pytest.mark.release_only
+def test_an_origin_whose_reads_hang_holds_up_no_others_sweep(make_tier):
+    cluster, ticks = make_tier(4)
+    sick, *well = cluster.origins
+    machine = SickMachine(sick)
+    ticks.append(files=4)
+    old = set(holders(well, "*.file"))
+    ticks.append(replace=True)
+    wait_settled(cluster)
+    with machine.disk("lists-nothing"):
+        cluster.run("expire", "ticks", "--keep-last=1", "--older-than=0")
+        wait_until(lambda: not old & set(holders(well, "*.file")), "the sweep", 180)
+
+
+@pytest.mark.release_only
+def test_an_origin_that_is_upgraded_on_a_full_disk_confirms_versions(make_tier):
+    cluster, ticks = make_tier(3)
+    ticks.append()
+    full = cluster.origin
+    machine = SickMachine(full)
+    full.stop()
+    with contextlib.closing(sqlite3.connect(full.data / "ledger.db")) as ledger, ledger:
+        # 0.2.0 did not note which etcd it follows.
+        assert (
+            ledger.execute("DELETE FROM entries WHERE CAST(key AS TEXT) = 'catalog'").rowcount == 1
+        )
+    for member in cluster.catalogs:
+        member.pause()
+    machine.start()
+    with machine.disk("is-full"):
+        for member in cluster.catalogs:
+            member.resume()
+        wait_for_head(cluster, ticks.head)
 
 
 @pytest.mark.release_only

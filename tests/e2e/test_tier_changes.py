@@ -4,7 +4,7 @@ import contextlib
 import socket
 
 import pytest
-from publishing import heads, values
+from publishing import heads, listing, values
 from tier_support import add_origin, ask_head, replace_catalog, start_all, wait_for_head
 
 from harness.commits import Committer
@@ -107,6 +107,48 @@ def test_a_table_whose_records_are_lost_stops_alone_until_it_is_restored(
     cluster.run("restore", tmp_path / "backup", "ticks", "other")
     wait_for_head(cluster, head)
     assert values(cluster, "other") == [1]
+
+
+def lose_older_records(cluster, append):
+    """Of the table `ticks`, whose head it returns. The table `new` is whole."""
+    committer = Committer(cluster)
+    head = [committer.commit("ticks") for _ in range(MORE_THAN_ETCD_KEEPS)][-1]
+    for origin in cluster.origins:
+        origin.destroy()
+    start_all(cluster.origins)
+    wait_for_head(cluster, append(cluster, "new", 1))
+    return head
+
+
+def test_tables_are_listed_while_one_has_lost_its_records(make_cluster, append):
+    cluster = make_cluster(origins=3)
+    head = lose_older_records(cluster, append)
+    new, ticks = listing(cluster, "tables")
+    assert (new["rows"], ticks["token"]) == (1, head) and "no origin has" in ticks["problem"]
+    for printed in (cluster.run("tables"), cluster.host.run("tables")):
+        assert "table ticks can't be read" in printed.stderr
+        assert [line.split()[0] for line in printed.stdout.splitlines()[1:]] == ["new", "ticks"]
+    assert cluster.host.rows("SHOW TABLES") == [["new"], ["ticks"]]
+    cluster.run("tag", "eod", "new")
+    assert cluster.host.rows("SHOW TABLES", at="eod") == [["new"]]
+    assert "table ticks" in cluster.run("cluster", "recover", check=False).stderr
+
+
+def test_an_origin_joins_while_a_table_has_lost_its_records(make_cluster, append):
+    cluster = make_cluster(origins=3)
+    lose_older_records(cluster, append)
+    down = cluster.origins[-1]
+    down.stop()
+    joined = add_origin(cluster)
+    wait_until(
+        lambda: down.address in status_of(cluster, joined)["problem"],
+        "it to wait for the origin that may have them",
+    )
+    assert joined.address not in tier_status(cluster)
+    down.start()
+    wait_until(lambda: joined.address in tier_status(cluster), "the join")
+    wait_for_head(cluster, append(cluster, "new", 2))
+    assert values(cluster, "new") == [1, 2]
 
 
 def start_another_etcd(cluster, folder):

@@ -27,17 +27,36 @@ def packed(text):
     return base64.b64encode(text.encode()).decode()
 
 
-def test_a_full_etcd_is_named_and_the_manuals_steps_clear_it(cluster, tmp_path):
-    ticks = Ticks(cluster, tmp_path / "files")
-    ticks.append()
+def fill_etcd(cluster, head):
     for member in cluster.catalogs:
         member.kill()
         member.argv.append("--quota-backend-bytes=4000000")
     start_all(cluster.catalogs)
-    wait_for_head(cluster, ticks.head)
+    wait_for_head(cluster, head)
     link = etcd_link(cluster)
     junk = {"key": packed("junk"), "value": packed("x" * 200_000)}
     wait_until(lambda: "space exceeded" in str(link.post("/v3/kv/put", **junk)), "the alarm")
+
+
+def test_a_full_etcd_holds_up_no_query_of_a_time_before_the_latest_version(cluster, append):
+    tokens = [append(cluster, "t", value) for value in (1, 2)]
+    times = sorted(version["time_ms"] for version in listing(cluster, "log", "t"))
+    fill_etcd(cluster, tokens[-1])
+
+    def ask(time_ms, **more):
+        link = OriginConnection(cluster.origin, tls_context(cluster.host.config))
+        return link.post("/v1/heads", tables=[{"table": "t"}], time_ms=time_ms, **more)
+
+    assert ask(times[1] - 1)["tables"][0]["version"]["token"] == tokens[0]
+    # A commit could still change these answers.
+    assert "NOSPACE" in ask(times[1] + 1)["message"]
+    assert "NOSPACE" in ask(times[0], all=True)["message"]
+
+
+def test_a_full_etcd_is_named_and_the_manuals_steps_clear_it(cluster, tmp_path):
+    ticks = Ticks(cluster, tmp_path / "files")
+    ticks.append()
+    fill_etcd(cluster, ticks.head)
 
     def states():
         return {bool(origin.get("catalog_full")) for origin in tier_status(cluster).values()}

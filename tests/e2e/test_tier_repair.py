@@ -196,6 +196,24 @@ def test_a_short_or_respelt_list_does_not_lead_to_the_other_tier(make_tier, list
     assert cluster.host.query("FROM ticks")["reason"] == "latest_unconfirmed"
 
 
+def test_a_member_that_a_host_with_one_listed_origin_has_learnt_of_may_change_tiers(make_tier):
+    cluster, ticks = make_tier(4)
+    ticks.append()
+    *others, gone = cluster.origins
+    cluster.host.destroy()
+    cluster.host.restart(origins=[others[0].address])
+    ticks.assert_reads_whole()
+    cluster.host.pause()
+    gone.destroy()
+    cluster.run("cluster", "forget", gone.address)
+    gone.restart(catalog=None, origins=None)
+    cluster.publish("new", ticks.new_file(), f"--origins={gone.address}")
+    for origin in others:
+        origin.kill()
+    cluster.host.resume()
+    assert cluster.host.query("SELECT count(*) FROM new").get("reason") == "latest_unconfirmed"
+
+
 @pytest.mark.parametrize("stranger", ["alias", "dead", "silent"])
 def test_a_lone_origin_serves_clients_that_list_one_more_address(make_tier, stranger):
     cluster, ticks = make_tier(1)

@@ -6,11 +6,11 @@ import time
 import pytest
 from publishing import listing, refusal, values, write
 from test_publish_retries import kill_once_committed
-from tier_support import SANITIZED, wait_for_head
+from tier_support import SANITIZED, start_all, wait_for_head
 
 from harness.faketime import FAKETIME_VARIABLES, HAS_FAKETIME
 from harness.program import wait_until
-from harness.tier import OriginConnection, holders, tls_context
+from harness.tier import OriginConnection, holders, metric, tls_context
 
 pytestmark = pytest.mark.skipif(
     not HAS_FAKETIME or SANITIZED, reason="needs faketime, which can't be loaded before a sanitizer"
@@ -103,3 +103,55 @@ def test_a_retry_after_a_month_is_still_applied_once(cluster, tmp_path):
     cluster.publish("t", files[2])
     assert "[retry_undone]" in refusal(cluster, "publish", "t", files[1])
     assert values(cluster, "t") == [1, 3]
+
+
+def ask_time(cluster, origin, table):
+    link = OriginConnection(origin, tls_context(cluster.host.config))
+    return link.post("/v1/heads", tables=[{"table": table}], time_ms=int(time.time() * 1000))
+
+
+def assert_a_commit_is_dated_now(cluster, append):
+    append(cluster, "later", 1)
+    assert listing(cluster, "log", "later")[0]["time_ms"] / 1000 < time.time() + 60
+
+
+@pytest.mark.parametrize("origins", [1, 3])
+def test_one_clock_that_is_ahead_settles_no_future_time(make_cluster, append, origins):
+    cluster = make_cluster(origins=origins)
+    head = append(cluster, "t", 1)
+    wrong, *others = cluster.origins
+    restart_with_clock([wrong], "+1d")
+    wait_for_head(cluster, head)
+    stop_until_missed(wrong, others)
+    assert ("tables" in ask_time(cluster, wrong, "t")) == (origins == 1)
+    start_all(others)
+    restart_with_clock([wrong], "+0d")
+    wait_for_head(cluster, head)
+    assert_a_commit_is_dated_now(cluster, append)
+
+
+def stop_until_missed(origin, others):
+    for other in others:
+        other.stop()
+    wait_until(lambda: metric(origin, "origins_down") == len(others), "the others to be missed")
+
+
+def test_one_clock_that_is_behind_starts_no_grace(make_cluster, append):
+    cluster = make_cluster(origins=3)
+    head = append(cluster, "t", 1)
+    wrong, *others = cluster.origins
+    restart_with_clock([wrong], "-20m")
+    wait_for_head(cluster, head)
+    stop_until_missed(wrong, others)
+
+    def drop():
+        link = OriginConnection(wrong, tls_context(cluster.publisher_config))
+        return link.post(
+            "/v1/tables/t/drop", number=1, grace_s=600, force=False, undo=False, undos=0
+        )
+
+    assert drop()["reason"] == "too_few_origins"
+    start_all(others)
+    wait_for_head(cluster, head)
+    wait_until(lambda: "ends_ms" in drop(), "the drop")
+    assert drop()["ends_ms"] / 1000 > time.time()

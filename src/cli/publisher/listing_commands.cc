@@ -29,7 +29,7 @@ Status Print(const std::string& text) {
   return Fail(Code::kIo, Reason::kOutputFailed, "can't write to standard output");
 }
 
-// Empty for what an expired version lacks.
+// Empty for what an expired or lost version lacks.
 std::string Commas(const Json& object, const char* key) {
   return object.contains(key) ? WithCommas(object.at(key)) : "";
 }
@@ -56,6 +56,11 @@ Status RunTables(const Arguments& arguments) {
   LACUNA_ASSIGN(const Json reply, arguments.source.Tables());
   TellIfOffline(reply);
   const Json& tables = reply.at("tables");
+  for (const Json& head : tables) {
+    if (!head.contains("problem")) continue;
+    Tell(std::format("table {} can't be read: {}", head.value("table", ""),
+                     head.value("problem", "")));
+  }
   if (arguments.json) return Print(JsonText(tables));
   if (tables.empty()) {
     Tell("there are no tables yet; make one with `lacuna publish TABLE PATH`");
@@ -66,8 +71,10 @@ Status RunTables(const Arguments& arguments) {
                 offline ? "CONFIRMED" : ""}};
   for (const Json& head : tables) {
     rows.push_back({head.at("table"), head.at("number").dump(), Commas(head, "files"),
-                    Commas(head, "rows"), FormatSize(head.at("bytes")), head.at("columns").dump(),
-                    ExactTimeOf(head), offline ? AgeOf(head) : ""});
+                    Commas(head, "rows"),
+                    head.contains("bytes") ? FormatSize(head.at("bytes")) : "",
+                    head.contains("columns") ? head.at("columns").dump() : "", ExactTimeOf(head),
+                    offline ? AgeOf(head) : ""});
   }
   return Print(LayOut(rows, "lrrrrrll"));
 }

@@ -25,7 +25,8 @@ void BriefAsks::ListenForOrigins(Deadline offline_from) {
   offline_from_ = offline_from;
   listening_ = std::make_unique<BackgroundJob>([this](const std::stop_token& stop) {
     do {
-      if (tier_.Tables({.stop = stop}).ok()) NoteAnswer();
+      // It names no table, so that no table's trouble can fail it.
+      if (tier_.Heads({}, {.stop = stop, .spare = true}).ok()) NoteAnswer();
     } while (offline_from_.load() != Deadline::max() && SleepFor(Jitter(kListenPause), stop));
   });
 }

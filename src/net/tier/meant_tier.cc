@@ -89,7 +89,7 @@ MeantTier::MeantTier(Origins& origins)
     : origins_(origins),
       seeds_(Configured(origins.options())),
       listed_(Listed(seeds_)),
-      addresses_(listed_) {}
+      addresses_(origins.options().seeds.size() < 2 ? "" : listed_) {}
 
 std::string MeantTier::addresses() const {
   const MutexLock lock(mutex_);
@@ -100,11 +100,15 @@ void MeantTier::NoteMembers(const Membership& membership) {
   const MutexLock lock(mutex_);
   members_.clear();
   for (const Member& member : membership.members) members_.insert(member.address);
+  // From now on it may ask them, and one of their addresses may go to another tier.
+  if (addresses_.empty() && members_.size() > 1) {
+    addresses_ = JoinAddresses({members_.begin(), members_.end()});
+  }
 }
 
 Task<Outcome> MeantTier::Send(Request request, Sender send, CallOptions options) {
   request.headers.Add(std::string(kSeedsHeader), listed_);
-  if (origins_.options().seeds.size() < 2) co_return co_await send(std::move(request));
+  if (addresses().empty()) co_return co_await send(std::move(request));
   bool repeated = false;
   for (bool first = true;; first = false) {
     const std::string sent = addresses();

@@ -39,8 +39,8 @@ class MeantTier {
   const std::string listed_;
 
   mutable Mutex mutex_;
-  std::string addresses_ LACUNA_GUARDED_BY(mutex_);
-  bool served_ LACUNA_GUARDED_BY(mutex_) = false;  // Some origin has known them.
+  std::string addresses_ LACUNA_GUARDED_BY(mutex_);  // Empty while it knows of only one origin.
+  bool served_ LACUNA_GUARDED_BY(mutex_) = false;    // Some origin has known them.
   std::set<std::string> members_ LACUNA_GUARDED_BY(mutex_);
   Deadline next_choice_ LACUNA_GUARDED_BY(mutex_);
 };

@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::seconds(1);
 // Questions sit out a failure this young, which may be an election or one dead member.
 constexpr Duration kPatience = std::chrono::seconds(3);
+constexpr Duration kStall = std::chrono::seconds(1);
 constexpr Duration kRetryPause = std::chrono::milliseconds(100);
 constexpr Duration kWatchInterval = std::chrono::milliseconds(250);
 constexpr Duration kWitnessTimeout = std::chrono::seconds(10);
@@ -79,14 +80,16 @@ Catalog::Catalog(std::unique_ptr<CatalogStore> store, Ledger& ledger, Peers& pee
       health_(Unavailable("this origin is starting")),
       reader_([this](const std::stop_token& stop) { Serve(stop); }),
       watchdog_([this](const std::stop_token& stop) { Watch(stop); }),
-      surveyor_([this](const std::stop_token& stop) { Survey(stop); }) {}
+      surveyor_([this](const std::stop_token& stop) { Survey(stop); }),
+      stand_in_([this](const std::stop_token& stop) { StandIn(stop); }) {}
 
 Catalog::~Catalog() = default;
 
-void Catalog::Enqueue(Callback done, Deadline gives_up) {
+void Catalog::Enqueue(Waiter waiter) {
   {
     const MutexLock lock(mutex_);
-    waiters_.push_back({std::move(done), reads_, gives_up});
+    waiter.reads_before = reads_;
+    waiters_.push_back(std::move(waiter));
   }
   asked_.notify_one();
 }
@@ -94,11 +97,14 @@ void Catalog::Enqueue(Callback done, Deadline gives_up) {
 Status Catalog::Await(Deadline gives_up) {
   const auto outcome = std::make_shared<std::promise<Status>>();
   std::future<Status> future = outcome->get_future();
-  Enqueue([outcome](const Status& status) { outcome->set_value(status); }, gives_up);
+  Enqueue({.done = [outcome](const Status& status) { outcome->set_value(status); },
+           .gives_up = gives_up});
   return future.get();
 }
 
-void Catalog::WhenFresh(Callback done) { Enqueue(std::move(done), After(kPatience)); }
+void Catalog::WhenFresh(Callback done) {
+  Enqueue({.done = std::move(done), .gives_up = After(kPatience), .asked = Clock::now()});
+}
 
 Status Catalog::Refresh() { return Await(After(kPatience)); }
 
@@ -146,13 +152,38 @@ void Catalog::Watch(const std::stop_token& stop) {
   }
 }
 
+// A leader with a lossy link is heard just often enough not to be replaced, and can keep etcd from
+// answering for longer than a host waits.
+void Catalog::StandIn(const std::stop_token& stop) {
+  while (!peers_.lone() && SleepFor(kWatchInterval, stop)) {
+    const Deadline began = Clock::now();
+    const auto is_stalled = [&](const Waiter& waiter) { return waiter.asked <= began - kStall; };
+    MutexLock lock(mutex_);
+    if (merging_ || !awaited_.empty() || std::ranges::none_of(waiters_, is_stalled)) continue;
+    const std::vector<std::string> processes = vouched_.processes;
+    lock.unlock();
+    const Testimony own{peers_.instance(), ledger_.whole(), VouchedRoster()};
+    if (store_->MostStillRun(processes, stop) && AllLedgersAgree(ledger_, peers_, own, cluster_) &&
+        !merging_) {
+      Release({}, [&](const Waiter& waiter) { return waiter.asked < began; });
+    }
+  }
+}
+
 void Catalog::Answer(const Status& status, const std::function<bool(const Waiter&)>& which) {
-  std::vector<Waiter> answered;
   {
     const MutexLock lock(mutex_);
     if (status && !health_) spdlog::info("the catalog is up to date");
     if (!status && health_) spdlog::warn("{}", status.error().message);
     health_ = status;
+  }
+  Release(status, which);
+}
+
+void Catalog::Release(const Status& status, const std::function<bool(const Waiter&)>& which) {
+  std::vector<Waiter> answered;
+  {
+    const MutexLock lock(mutex_);
     for (Waiter& waiter : std::exchange(waiters_, {})) {
       (which(waiter) ? answered : waiters_).push_back(std::move(waiter));
     }
@@ -239,7 +270,10 @@ Result<bool> Catalog::Follow(const CatalogStore::Position& position) {
   if (catalog.released && !catalog.whole) {
     LACUNA_ASSIGN(catalog, ReadContents(*store_, session));
   }
-  LACUNA_TRY(MergeCatalog(ledger_, peers_, *store_, session, catalog));
+  merging_ = true;
+  const Status merged = MergeCatalog(ledger_, peers_, *store_, session, catalog);
+  merging_ = false;
+  LACUNA_TRY(merged);
   if (search) next_search_ = After(kSearchPause + (kSearchRestRatio * (Clock::now() - began)));
   const auto has_ours = [&](const auto& table) {
     return Covers(table.second, ledger_.Of(table.first).state());
@@ -307,9 +341,12 @@ Status Catalog::Check(StoreSession session) {
 // Tries once. Majorities of two rosters in a row always meet, so the roster changes one seat at a
 // time, and only once a majority has it as it is.
 Status Catalog::Join(StoreSession session) {
-  // A member counts as a witness, so its ledger must be whole on disk first.
-  LACUNA_TRY(ledger_.current());
-  ledger_.MarkWhole();
+  // A member counts as a witness, so it must first have on disk all that the others have. If that
+  // leaves a table's records out, its ledger proves no more than an empty one.
+  for (const History& history : ledger_.All()) {
+    if (history.lack() != nullptr && !history.lack()->on_no_member) return history.current();
+  }
+  if (ledger_.current()) ledger_.MarkWhole();
   LACUNA_TRY(ledger_.Flush());
   const Roster from = ledger_.roster();
   if (const Status known = GatherWitnesses({.roster = from}, {}); !known) {

@@ -42,9 +42,10 @@ class Catalog {
 
   // Calls `done`, on a thread of the catalog's, once the ledger has been brought up to date by a
   // read that began after this call. One read serves all who wait. Otherwise it gives the error
-  // kCatalogUnavailable, after about three seconds at most.
+  // kCatalogUnavailable, after about three seconds at most. While etcd runs but is stalled, it is
+  // enough that no other ledger has more.
   void WhenFresh(Callback done);
-  // The same, but blocks.
+  // The same, but blocks, and only a read of the catalog will do.
   Status Refresh();
   // Refresh(), with a check against the ledgers even if nothing suggests a loss. It waits for as
   // long as a roll-forward takes.
@@ -92,15 +93,18 @@ class Catalog {
     Callback done;
     uint64_t reads_before = 0;  // How many had begun when it asked.
     Deadline gives_up;
+    Deadline asked = Deadline::max();  // Unless the ledgers can't stand in for the catalog.
   };
 
   void Serve(const std::stop_token& stop);
   void Watch(const std::stop_token& stop);
   void Survey(const std::stop_token& stop);
   Status NoteProcesses(const std::vector<std::string>& processes);
-  void Enqueue(Callback done, Deadline gives_up);
+  void StandIn(const std::stop_token& stop);
+  void Enqueue(Waiter waiter);
   Status Await(Deadline gives_up);
   void Answer(const Status& status, const std::function<bool(const Waiter&)>& which);
+  void Release(const Status& status, const std::function<bool(const Waiter&)>& which);
   Status ReadOnce();
   Result<bool> Follow(const CatalogStore::Position& position) LACUNA_REQUIRES(changing_);
   Status Check(StoreSession session) LACUNA_REQUIRES(changing_);
@@ -118,6 +122,7 @@ class Catalog {
   std::atomic<StoreSession> trusted_ = StoreSession::kNone;
   std::atomic<uint64_t> cluster_ = 0;  // That the ledger has noted. See LedgerReply::catalog.
   std::atomic<bool> recovery_wanted_ = false;
+  std::atomic<bool> merging_ = false;  // etcd has answered, and the ledger is catching up.
   std::atomic<bool> full_ = false;
   std::atomic<uint64_t> reads_ = 0;
   std::atomic<uint64_t> versions_restored_ = 0;
@@ -141,6 +146,7 @@ class Catalog {
   std::jthread reader_;
   std::jthread watchdog_;  // Answers those who have waited too long for a read that hangs.
   std::jthread surveyor_;
+  std::jthread stand_in_;  // Asks the other ledgers for those who wait for a stalled read.
 };
 
 }  // namespace lacuna::origin

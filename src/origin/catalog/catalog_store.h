@@ -89,6 +89,12 @@ class CatalogStore {
   virtual Condition Survey(const std::stop_token& /*stop*/) { return {}; }
   // For the same thread. Takes the lead, and the session, away from members that keep stalling.
   virtual void LeaveSlowMembers(const std::stop_token& /*stop*/) {}
+  // Whether most members answer just now, with or without a leader, and are among `processes`.
+  // Holds up no other call.
+  virtual bool MostStillRun(const std::vector<std::string>& /*processes*/,
+                            const std::stop_token& /*stop*/) {
+    return false;
+  }
 };
 
 // What is wrong when Condition::full is set, and the way out.

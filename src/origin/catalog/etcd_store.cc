@@ -202,6 +202,11 @@ class EtcdStore final : public CatalogStore {
     next_member_ = *relief;
   }
 
+  bool MostStillRun(const std::vector<std::string>& processes,
+                    const std::stop_token& stop) override {
+    return etcd::MostStillRun(tls_, members_, processes, stop);
+  }
+
  private:
   static Error Ended() {
     return Fail(Code::kUnavailable, Reason::kSessionEnded,

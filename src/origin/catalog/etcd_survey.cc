@@ -3,11 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
+
+#include "net/transport/race.h"
 
 namespace lacuna::origin::etcd {
 namespace {
 
 constexpr Duration kTimeout = std::chrono::seconds(5);
+constexpr Duration kRollCallTimeout = std::chrono::seconds(2);
 // Origins that disagree on who is slow must not keep etcd electing.
 constexpr Duration kHandoverInterval = std::chrono::seconds(15);
 
@@ -76,6 +80,34 @@ void Survey::RelieveLeader(size_t relief, const std::stop_token& stop) {
     std::ignore = net::RunHere(member.link->Ask(HandoverCall(next.status.member), options));
     next_handover_ = After(kHandoverInterval);
   }
+}
+
+bool MostStillRun(const std::shared_ptr<net::TlsContext>& tls,
+                  const std::vector<net::Address>& members,
+                  const std::vector<std::string>& processes, const std::stop_token& stop) {
+  size_t running = 0;
+  const auto enough = [&] { return 2 * running > members.size(); };
+  const auto visit = [&](net::Address member, std::stop_token over) -> net::Task<bool> {
+    EtcdLink link(tls, std::move(member));
+    const net::CallOptions options{.stop = std::move(over)};
+    Result<Reply> reply = co_await link.Ask(ProcessCall(), options);
+    if (reply) reply = co_await link.Ask(StatusCall(), options);
+    if (reply && CheckVersion(link.version()) &&
+        std::ranges::count(processes, link.process().value_or("")) > 0) {
+      ++running;
+    }
+    co_return enough();
+  };
+  const auto visit_all = [&]() -> net::Task<> {
+    std::vector<net::Race::Voter> voters;
+    voters.reserve(members.size());
+    for (const net::Address& member : members) {
+      voters.push_back({.expected = false, .ask = std::bind_front(visit, member)});
+    }
+    net::Race race(co_await boost::asio::this_coro::executor, After(kRollCallTimeout), stop);
+    co_await race.Gather(std::move(voters), {});
+  };
+  return net::RunHere(visit_all()).ok() && enough();
 }
 
 }  // namespace lacuna::origin::etcd

@@ -42,4 +42,9 @@ class Survey {
   Deadline next_handover_;
 };
 
+// CatalogStore::MostStillRun(), on new links.
+bool MostStillRun(const std::shared_ptr<net::TlsContext>& tls,
+                  const std::vector<net::Address>& members,
+                  const std::vector<std::string>& processes, const std::stop_token& stop);
+
 }  // namespace lacuna::origin::etcd

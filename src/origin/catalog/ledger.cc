@@ -13,6 +13,7 @@ namespace {
 constexpr StoreSession kSession = SqliteStore::kSession;
 constexpr std::string_view kWholeKey = "whole";
 constexpr std::string_view kCatalogKey = "catalog";
+constexpr std::string_view kSeveralCatalogs = "several";
 // Enough for the floors of hosts that keep up, which then cost a head check no read of the disk.
 constexpr size_t kRecentRecords = 16;
 
@@ -130,6 +131,7 @@ Result<std::unique_ptr<Ledger>> Ledger::Load(FileSystem& file_system, const Path
   ledger->unflushed_entries_.clear();
   LACUNA_ASSIGN(const std::string whole, ledger->store_->Get(std::string(kWholeKey)));
   ledger->whole_ = ledger->whole_flushed_ = !whole.empty();
+  LACUNA_ASSIGN(ledger->catalog_, ledger->store_->Get(std::string(kCatalogKey)));
   return ledger;
 }
 
@@ -167,7 +169,7 @@ const Ledger::Table& Ledger::TableLocked(const std::string& table) const {
 History Ledger::OfLocked(const std::string& table) const {
   const auto lacking = lacking_.find(table);
   return {*this, table, TableLocked(table).state,
-          lacking == lacking_.end() ? Status() : lacking->second};
+          lacking == lacking_.end() ? nullptr : lacking->second};
 }
 
 History Ledger::Of(const std::string& table) const {
@@ -221,7 +223,7 @@ std::set<std::string> Ledger::conflicts() const {
 
 Status Ledger::current() const {
   const MutexLock lock(mutex_);
-  return lacking_.empty() ? Status() : lacking_.begin()->second;
+  return lacking_.empty() ? Status() : lacking_.begin()->second->cause;
 }
 
 uint64_t Ledger::fingerprint() const {
@@ -307,11 +309,11 @@ void Ledger::Apply(Update update) {
   }
   for (auto& [name, state] : summary.tables) SetStateLocked(name, std::move(state));
   for (auto& [name, tag] : summary.tags) SetTagLocked(name, std::move(tag));
-  for (const auto& [name, current] : update.current) {
+  for (const auto& [name, lack] : update.lacks) {
     lacking_.erase(name);
-    if (current) continue;
+    if (!lack) continue;
     tables_.try_emplace(name);
-    lacking_.emplace(name, current.error());
+    lacking_.emplace(name, lack);
   }
   if (!roster_.Covers(summary.roster)) {
     roster_.Merge(summary.roster);
@@ -352,13 +354,19 @@ Status Ledger::SetAside(const std::string& table, const TableState& state) {
 }
 
 Result<bool> Ledger::NoteCatalog(uint64_t cluster, bool vouched) {
-  const std::string key(kCatalogKey);
   const std::string id = std::to_string(cluster);
-  LACUNA_ASSIGN(const std::string before, store_->Get(key));
-  const bool only = vouched || before.empty() || before == id;
-  const std::string now = only ? id : "several";
-  if (now != before) LACUNA_TRY(store_->Put({{key, now}}));
-  return only;
+  MutexLock lock(mutex_);
+  if (vouched || catalog_.empty() || catalog_ == id) {
+    if (std::exchange(catalog_, id) != id) unflushed_entries_[std::string(kCatalogKey)] = id;
+    return true;
+  }
+  if (catalog_ == kSeveralCatalogs) return false;
+  unflushed_entries_[std::string(kCatalogKey)] = kSeveralCatalogs;
+  lock.unlock();
+  LACUNA_TRY(Flush());
+  lock.lock();
+  catalog_ = kSeveralCatalogs;
+  return false;
 }
 
 Status Ledger::Flush() {

@@ -19,20 +19,29 @@ namespace lacuna::origin {
 
 class Ledger;
 
+// The catalog has later versions of a table than the ledger, which could not get their records.
+struct Lack {
+  Error cause;
+  bool on_no_member = false;  // Every member has answered that it does not have them.
+  // As the catalog has them. They serve only to list the table.
+  TableState state;
+  std::optional<Record> head;
+};
+
 // One table as the ledger had it at one moment. All but its last few records are read from disk.
 class History {
  public:
   History(const Ledger& ledger, std::string table, std::shared_ptr<const TableState> state,
-          Status current)
+          std::shared_ptr<const Lack> lack = nullptr)
       : ledger_(&ledger),
         table_(std::move(table)),
         state_(std::move(state)),
-        current_(std::move(current)) {}
+        lack_(std::move(lack)) {}
 
   const std::string& table() const { return table_; }
   const TableState& state() const { return *state_; }
-  // Fails if the catalog has later versions, whose records this origin could not get.
-  Status current() const { return current_; }
+  const Lack* lack() const { return lack_.get(); }  // Null if there is none.
+  Status current() const { return lack_ ? lack_->cause : Status(); }
 
   // Numbers must be from 1 to the head.
   Result<Record> At(uint64_t number) const;
@@ -49,7 +58,7 @@ class History {
   const Ledger* ledger_;
   std::string table_;
   std::shared_ptr<const TableState> state_;
-  Status current_;
+  std::shared_ptr<const Lack> lack_;
 };
 
 // Thread-safe, but only one thread may change its tables. States change in memory, and only Flush()
@@ -64,7 +73,7 @@ class Ledger {
     Summary summary;  // Its tables and tags replace the ledger's, and the rest is merged.
     // By table. They end at the new head, and begin after the old one or after those staged.
     std::map<std::string, std::vector<Record>> newest;
-    std::map<std::string, Status> current;  // By table. See History::current().
+    std::map<std::string, std::shared_ptr<const Lack>> lacks;  // By table. Null ends one.
   };
 
   // A damaged ledger is set aside, and starts empty.
@@ -103,8 +112,9 @@ class Ledger {
   Status SetAside(const std::string& table, const TableState& state);
   void MarkWhole() { whole_ = true; }
 
-  // Notes durably that this origin follows that etcd (CatalogStore::cluster()). Returns whether it
-  // has followed no other since it last `vouched` for one.
+  // Notes that this origin follows that etcd (CatalogStore::cluster()). Returns whether it has
+  // followed no other since it last `vouched` for one. Only a move to another waits for the disk.
+  // The rest is durable with the next Flush(), and so before this origin witnesses anything.
   Result<bool> NoteCatalog(uint64_t cluster, bool vouched);
 
   // Makes every change so far durable.
@@ -141,7 +151,8 @@ class Ledger {
   int64_t settled_ms_ LACUNA_GUARDED_BY(mutex_) = 0;
   int64_t accepted_ms_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::set<std::string> conflicts_ LACUNA_GUARDED_BY(mutex_);
-  std::map<std::string, Error> lacking_ LACUNA_GUARDED_BY(mutex_);  // Tables that are not current.
+  std::map<std::string, std::shared_ptr<const Lack>> lacking_ LACUNA_GUARDED_BY(mutex_);
+  std::string catalog_ LACUNA_GUARDED_BY(mutex_);  // See NoteCatalog().
   uint64_t fingerprint_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::set<std::string> unflushed_tables_ LACUNA_GUARDED_BY(mutex_);
   // All that is not about a table.

@@ -74,10 +74,12 @@ class Merger {
         LACUNA_TRY(merged);
         continue;
       }
-      update_.current[table] = {};
+      update_.lacks[table] = nullptr;
       if (merged) continue;
-      update_.current[table] =
-          Fail(Code::kUnavailable, Reason::kCatalogUnavailable, "{}", merged.error().message);
+      const Error& error = merged.error();
+      NoteLack(theirs, table,
+               {Fail(Code::kUnavailable, Reason::kCatalogUnavailable, "{}", error.message),
+                !unanswered_.contains(table)});
       lacking.push_back(table);
     }
     HoldBackPartners(theirs, std::move(lacking));
@@ -174,6 +176,19 @@ class Merger {
     return merged;
   }
 
+  void NoteLack(const Summary& theirs, const std::string& table, Lack lack) {
+    lack.state = theirs.StateOf(table);
+    lack.head.reset();
+    const Tip tip = lack.state.tip();
+    for (const Source& source : tip.number > 0 ? sources_(table, tip) : std::vector<Source>()) {
+      const auto head = Page(source, tip.number, tip.number);
+      if (!head || head->front().root != tip.root) continue;
+      lack.head = head->front();
+      break;
+    }
+    update_.lacks[table] = std::make_shared<const Lack>(std::move(lack));
+  }
+
   // A ledger takes a commit whole, or not at all.
   void HoldBackPartners(const Summary& theirs, std::vector<std::string> lacking) {
     while (!lacking.empty()) {
@@ -183,7 +198,7 @@ class Merger {
         if (number <= ledger_.Of(partner).state().head || update_.newest.erase(partner) == 0)
           continue;
         update_.summary.tables.erase(partner);
-        update_.current[partner] = update_.current[table];
+        NoteLack(theirs, partner, *update_.lacks.at(table));
         lacking.push_back(partner);
       }
     }
@@ -222,6 +237,7 @@ class Merger {
       // This origin's own disk is no reason to try elsewhere.
       const Error& error = continues.error();
       if (error.code == Code::kIo || error.code == Code::kNoSpace) return error;
+      if (error.reason != Reason::kNoRecords) unanswered_.insert(table);
       cause = error.message;
     }
     return Fail(
@@ -307,6 +323,7 @@ class Merger {
   const Sources sources_;
   Ledger::Update update_;
   std::vector<std::string> disputed_;  // The tables that this merge stops.
+  std::set<std::string> unanswered_;   // Those for which a source did not say that it lacks them.
 };
 
 Source SourceAt(Peers& peers, const std::string& address, const std::string& table,
@@ -365,8 +382,12 @@ Status MergeCatalog(Ledger& ledger, Peers& peers, CatalogStore& store, StoreSess
       });
     }
     for (const net::Member& member : peers.membership().members) {
-      if (member.address == peers.self() || !peers.IsUp(member.address)) continue;
-      all.push_back(SourceAt(peers, member.address, table, tip));
+      if (member.address == peers.self()) continue;
+      const Source down = [address = member.address](uint64_t /*first*/, uint64_t /*last*/) {
+        return Fail(Code::kUnavailable, Reason::kNoAnswer, "origin {} does not answer", address);
+      };
+      all.push_back(peers.IsUp(member.address) ? SourceAt(peers, member.address, table, tip)
+                                               : down);
     }
     return all;
   };

@@ -16,7 +16,8 @@ namespace {
 
 constexpr Duration kPingTimeout = std::chrono::seconds(2);
 constexpr Duration kLinger = std::chrono::milliseconds(100);
-constexpr auto kLongestSilence = std::chrono::hours(1);  // Of an origin that answers pings.
+constexpr Duration kSilenceOfAnyWork = std::chrono::seconds(20);
+constexpr Duration kSilencePerBlob = std::chrono::milliseconds(10);  // A hard disk's seek.
 constexpr uint64_t kErrorBytesMax = 64 << 10;
 constexpr int64_t kClockToleranceMs = 2'000;
 constexpr Duration kClockReplyMax = std::chrono::seconds(1);  // A later one tells too little.
@@ -77,6 +78,10 @@ Peers::Peers(const Options& options, const Roster& roster)
 }
 
 Peers::~Peers() = default;
+
+Peers::Patience Peers::ForBlobs(size_t count) {
+  return {.silence = kSilenceOfAnyWork + (kSilencePerBlob * static_cast<int64_t>(count))};
+}
 
 void Peers::SetRoster(const Roster& roster) {
   net::Membership membership;
@@ -150,12 +155,7 @@ void Peers::NoteClock(const std::string& address, int64_t time_ms, Deadline aske
   liveness_[address].clock_ms = time_ms - MonotonicMs();
 }
 
-int64_t Peers::NowMs() const {
-  const auto [early_ms, late_ms] = EarlyAndLateMs();
-  return std::clamp(WallMicros() / 1000, early_ms, late_ms);
-}
-
-std::pair<int64_t, int64_t> Peers::EarlyAndLateMs() const {
+TierTime Peers::KnownTime() const {
   const int64_t own_ms = WallMicros() / 1000;
   std::vector<int64_t> clocks = {own_ms};
   const MutexLock lock(mutex_);
@@ -168,11 +168,22 @@ std::pair<int64_t, int64_t> Peers::EarlyAndLateMs() const {
   const auto or_own = [&](int64_t time_ms) {
     return std::abs(time_ms - own_ms) > kClockToleranceMs ? time_ms : own_ms;
   };
-  return {or_own(clocks[(clocks.size() - 1) / 2]), or_own(clocks[clocks.size() / 2])};
+  const int64_t early_ms = or_own(clocks[(clocks.size() - 1) / 2]);
+  const int64_t late_ms = or_own(clocks[clocks.size() / 2]);
+  return {std::clamp(own_ms, early_ms, late_ms), early_ms, late_ms,
+          clocks.size() >= Majority(placement_->active())};
 }
 
-void Peers::BreakTieOfClocks() {
-  if (const auto [early_ms, late_ms] = EarlyAndLateMs(); early_ms != late_ms) Ping();
+Result<TierTime> Peers::AgreedTime() {
+  TierTime time = KnownTime();
+  if (!time.of_most || time.early_ms != time.late_ms) {
+    Ping();  // An origin may just have come back.
+    time = KnownTime();
+  }
+  if (time.of_most) return time;
+  return Fail(Code::kUnavailable, Reason::kTooFewOrigins,
+              "too few origins answer to tell the time, so nothing was changed; see `lacuna "
+              "cluster status`");
 }
 
 std::optional<int64_t> Peers::SurelyAgoMs(int64_t span_ms) const {
@@ -297,15 +308,16 @@ std::vector<Peers::Question> Peers::ToOthers(const std::set<std::string>& addres
 }
 
 net::Task<Result<std::string>> Peers::Call(const Question& question,
-                                           std::optional<Duration> timeout,
-                                           std::stop_token give_up) {
+                                           std::optional<Duration> timeout, std::stop_token give_up,
+                                           Duration silence) {
   LACUNA_CO_ASSIGN(const net::Address address, net::Address::Parse(question.address));
   const AnyStop stop(shutdown_.get_token(), give_up,
                      timeout ? std::stop_token() : WhileUp(question.address));
   const net::Request request{.method = "POST", .target = question.target, .body = question.body};
-  const net::CallOptions options{.deadline = After(timeout.value_or(kLongestSilence)),
-                                 .stall_timeout = kLongestSilence,
-                                 .stop = stop.token()};
+  const net::CallOptions options{
+      .deadline = After(timeout.value_or(kLongestSilence)),
+      .stall_timeout = std::chrono::ceil<std::chrono::milliseconds>(silence),
+      .stop = stop.token()};
   auto response = co_await client_->AsyncCall(address, request, options);
   if (!response) co_return NoAnswer(question.address, response.error());
   if (response->status == 200) {  // One whose disk has failed refuses everything, and stays down.
@@ -328,7 +340,8 @@ std::vector<Result<std::string>> Peers::Ask(const std::vector<Question>& questio
 net::Task<> Peers::Gather(const std::vector<Question>& questions, const Patience& patience,
                           std::vector<Result<std::string>>& answers) {
   const auto ask = [&](size_t index, std::stop_token give_up) -> net::Task<bool> {
-    answers[index] = co_await Call(questions[index], patience.timeout, std::move(give_up));
+    answers[index] =
+        co_await Call(questions[index], patience.timeout, std::move(give_up), patience.silence);
     co_return patience.enough&& patience.enough(index, answers[index]);
   };
   std::vector<net::Race::Voter> voters;

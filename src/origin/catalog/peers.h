@@ -34,12 +34,24 @@ struct Ailments {
   bool operator==(const Ailments&) const = default;
 };
 
+// In milliseconds since 1970.
+struct TierTime {
+  int64_t now_ms = 0;  // This origin's clock, unless it is far from those of most others.
+  // The same, unless half of the clocks disagree with the other half. Then the time of each half.
+  int64_t early_ms = 0;
+  int64_t late_ms = 0;
+  bool of_most = false;  // Enough clocks are known that one can't decide alone.
+};
+
 // What an origin answers a ping with: `status`, whether it is full, and its clock.
 std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock);
 
 // Thread-safe. Calls block, and a reply that is not a success becomes its Error.
 class Peers {
  public:
+  // For work whose length can't be foreseen, such as copying files.
+  static constexpr Duration kLongestSilence = std::chrono::hours(1);
+
   struct Question {
     std::string address;
     std::string target;
@@ -47,12 +59,17 @@ class Peers {
   };
 
   struct Patience {
-    // Absent: until the origin fails a ping, for work whose length can't be foreseen.
+    // Absent: until the origin fails a ping, or has sent nothing for `silence`.
     std::optional<Duration> timeout;
     // Optional. Sees each answer as it comes. Once it returns true, origins that are up get a
     // moment longer and the rest are given up.
     std::function<bool(size_t question, const Result<std::string>& answer)> enough;
+    Duration silence = kLongestSilence;
   };
+
+  // For work that reads the disk once for each blob. An origin whose reads hang still answers
+  // pings.
+  static Patience ForBlobs(size_t count);
 
   Peers(const Options& options, const Roster& roster);
   ~Peers();
@@ -82,13 +99,11 @@ class Peers {
   bool IsLateItself() const;
   // As of the last pings. `patience` is how long "long" is.
   Ailments Ailing(Duration patience) const;
-  // Milliseconds since 1970: this origin's clock, unless it is far from those of most others.
-  int64_t NowMs() const;
-  // The same, unless half of the clocks disagree with the other half. Then the time of each half.
-  std::pair<int64_t, int64_t> EarlyAndLateMs() const;
-  // Call it before dating anything for good. Half may disagree with half only because an origin has
-  // just come back, and its clock is not known yet.
-  void BreakTieOfClocks();
+  // By the clocks that are known. Never blocks.
+  int64_t NowMs() const { return KnownTime().now_ms; }
+  // For dating anything for good. It pings if clocks may be missing that would change the answer,
+  // and fails with kTooFewOrigins unless it knows as many as make a majority of the active origins.
+  Result<TierTime> AgreedTime();
   // What was dated then or earlier is at least `span_ms` old, by real time on most members, or on
   // all that were heard if most have not been there so long. Absent while too few have answered a
   // ping.
@@ -97,10 +112,11 @@ class Peers {
   // What an origin has just said its clock reads, in answer to a question sent at `asked`.
   void NoteClock(const std::string& address, int64_t time_ms, Deadline asked);
 
-  // POSTs it, without blocking. `question` must outlive the call. `timeout` is as in Patience.
+  // POSTs it, without blocking. `question` must outlive the call. The times are as in Patience.
   net::Task<Result<std::string>> Call(const Question& question,
                                       std::optional<Duration> timeout = {},
-                                      std::stop_token give_up = {});
+                                      std::stop_token give_up = {},
+                                      Duration silence = kLongestSilence);
   // POSTs them all at once. The answers are in the same order.
   std::vector<Result<std::string>> Ask(const std::vector<Question>& questions,
                                        const Patience& patience);
@@ -128,6 +144,7 @@ class Peers {
 
   net::Task<> Gather(const std::vector<Question>& questions, const Patience& patience,
                      std::vector<Result<std::string>>& answers);
+  TierTime KnownTime() const;
   void NotePingReply(const std::string& address, std::string_view reply, Deadline asked);
   void SetUp(const std::string& address, bool up);
   std::vector<std::string> OthersUpLocked() const LACUNA_REQUIRES(mutex_);

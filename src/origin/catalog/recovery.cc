@@ -15,7 +15,30 @@ namespace {
 constexpr Duration kLedgerTimeout = std::chrono::seconds(2);
 constexpr size_t kTablesPerSecond = 2'000;  // That a ledger's reply is expected to list.
 
+Duration LedgerTimeout(const Ledger& ledger) {
+  return kLedgerTimeout + std::chrono::seconds(ledger.All().size() / kTablesPerSecond);
+}
+
+Testimony TestimonyOf(const LedgerReply& reply, uint64_t cluster) {
+  return {reply.instance, reply.whole, reply.vouched, reply.catalog.value_or(cluster) != cluster};
+}
+
 }  // namespace
+
+bool AllLedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint64_t cluster) {
+  Evidence evidence{.roster = ledger.roster(), .heard = {{peers.self(), own}}};
+  const auto questions = peers.ToOthers(Members(evidence.roster, {}), kLedgerPath,
+                                        net::ToJson(LedgerRequest{ledger.fingerprint()}));
+  const auto has_failed = [](size_t /*question*/, const auto& answer) { return !answer.ok(); };
+  const auto answers = peers.Ask(questions, {LedgerTimeout(ledger), has_failed});
+  const Summary ours = ledger.Summarize();
+  for (size_t i = 0; i < answers.size(); ++i) {
+    const auto reply = ParseReply<LedgerReply>(answers[i]);
+    if (!reply || !ours.Covers(reply->summary)) return false;
+    evidence.heard[questions[i].address] = TestimonyOf(*reply, cluster);
+  }
+  return ours.roster == evidence.roster && AllHaveVouched(evidence);
+}
 
 bool MayTrim(const Roster& roster) { return roster.With(Standing::kActive).size() >= net::kCopies; }
 
@@ -101,8 +124,7 @@ void Recovery::Hear() {
   LedgerRequest ask{ledger_.fingerprint()};
   if (evidence_.catalog_behind) ask.restoring = told_;
   const std::string request = net::ToJson(ask);
-  const Duration timeout =
-      kLedgerTimeout + std::chrono::seconds(ledger_.All().size() / kTablesPerSecond);
+  const Duration timeout = LedgerTimeout(ledger_);
   // A ledger may name members that this origin has not heard of.
   for (std::set<std::string> asked;;) {
     std::set<std::string> unasked = Members(evidence_.roster, evidence_.seeds);
@@ -115,8 +137,7 @@ void Recovery::Hear() {
       if (auto reply = ParseReply<LedgerReply>(answer)) {
         peers_.NoteClock(questions[i].address, reply->time_ms, sent);
         evidence_.roster.Merge(reply->summary.roster);
-        evidence_.heard[questions[i].address] = {reply->instance, reply->whole, reply->vouched,
-                                                 reply->catalog.value_or(cluster) != cluster};
+        evidence_.heard[questions[i].address] = TestimonyOf(*reply, cluster);
         summaries_[questions[i].address] = std::move(reply->summary);
       }
       return Awaited(evidence_).empty();
@@ -287,22 +308,8 @@ Result<format::Token> Recovery::Resolve(const format::Token& keep,
   LACUNA_ASSIGN(TableState state, ChooseHistory(ours, holders, keep));
   LACUNA_TRY(CheckChosenAlike(ledger_, ours, holders, state.tip()));
   format::Token head{keep.table, state.head, state.root};
-  // Files that nobody has freed may yet return with an origin that was forgotten.
-  const bool some_freed = std::ranges::any_of(holders, [&](const Holder& holder) {
-    return holder.state.tip() != state.tip() && holder.state.retention.expired_below > 0;
-  });
-  if (some_freed && state.head > 0 && !state.retention.Freed(state.head) && !is_whole(head)) {
-    for (const auto& [holder, tip] : ours.state().rivals) {
-      const format::Token other{keep.table, tip.number, tip.root};
-      if (tip.number == 0 || !CheckChosenAlike(ledger_, ours, holders, tip) || !is_whole(other)) {
-        continue;
-      }
-      return Fail(Code::kConflict, Reason::kBlobsMissing,
-                  "no member has some of the files of {}, as after an expiry in the other history, "
-                  "so nothing was changed; save any rows of it that you need, and choose {}",
-                  head.ToString(), other.ToString());
-    }
-  }
+  LACUNA_TRY(CheckNoFilesAreLost(ledger_, ours, std::bind_front(&Recovery::HoldersOf, this),
+                                 state.tip(), is_whole));
   state.rivals.clear();
   state.verdicts = ours.state().verdicts + 1;
   uint64_t revision = 0;
@@ -330,11 +337,10 @@ Result<bool> Recovery::Import(Summary summary) {
 
 std::vector<Holder> Recovery::HoldersOf(const std::string& table) {
   const History ours = ledger_.Of(table);
-  std::vector<Holder> holders = {
-      {ours.state(), [ours](uint64_t number) { return ours.Range(number, number); }},
-      {catalog_.summary.StateOf(table), [this, table](uint64_t number) {
-         return ReadRecords(store_, session_, table, number, number);
-       }}};
+  std::vector<Holder> holders = {HolderOf(ours),
+                                 {catalog_.summary.StateOf(table), [this, table](uint64_t number) {
+                                    return ReadRecords(store_, session_, table, number, number);
+                                  }}};
   for (const auto& [address, summary] : summaries_) {
     const TableState& state = summary.StateOf(table);
     holders.push_back({state, [this, address, table, tip = state.tip()](uint64_t number) {

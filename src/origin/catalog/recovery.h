@@ -81,6 +81,10 @@ class Recovery {
   uint64_t restored_ = 0;
 };
 
+// Whether rule.h's AllHaveVouched() holds, and `ledger` has all that the others had when they were
+// asked. It neither reads the catalog nor changes the ledger. `own` is this origin's testimony.
+bool AllLedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint64_t cluster);
+
 // Whether the catalog may let go of old records: only if the ledgers hold them three times.
 bool MayTrim(const Roster& roster);
 

@@ -19,6 +19,15 @@ std::set<std::string> Members(const Roster& roster, const std::set<std::string>&
   return members;
 }
 
+bool AllHaveVouched(const Evidence& evidence) {
+  const std::set<std::string> members = Members(evidence.roster, {});
+  return !members.empty() && std::ranges::all_of(members, [&](const std::string& member) {
+    const auto heard = evidence.heard.find(member);
+    return heard != evidence.heard.end() && !heard->second.elsewhere &&
+           heard->second.vouched == evidence.roster;
+  });
+}
+
 std::vector<std::string> Awaited(const Evidence& evidence) {
   std::vector<std::string> silent;
   for (const std::string& member : Members(evidence.roster, evidence.seeds)) {

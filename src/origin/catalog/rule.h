@@ -43,6 +43,11 @@ std::set<std::string> Members(const Roster& roster, const std::set<std::string>&
 // still has is in the catalog or in a ledger that was heard.
 std::vector<std::string> Awaited(const Evidence& evidence);
 
+// Whether the ledgers can stand in for a catalog that is stalled: every member was heard, and has
+// run since it vouched for this roster and this etcd. Each then has all that it ever stored or
+// answered with, so a ledger that covers theirs is as late as any answer so far.
+bool AllHaveVouched(const Evidence& evidence);
+
 // How many active origins must store a commit before it is confirmed: a majority, and at least as
 // many as hold a blob.
 size_t WitnessesNeeded(size_t origins);

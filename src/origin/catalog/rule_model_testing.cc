@@ -14,6 +14,7 @@ namespace {
 
 using Step = ModelledTier::Step;
 using Origins = unsigned;  // A bit for each.
+using Verdicts = std::unordered_map<uint64_t, bool>;
 
 // What a ledger or the catalog has.
 constexpr uint8_t kFirstChange = 1;  // The second is the next bit.
@@ -73,6 +74,7 @@ class Model {
         if (!vouched || (from_.origins[i] & ~from_.catalog) != 0) Check(i);
       }
       ChangeRoster();
+      for (size_t i = 0; i < tier_.origins && tier_.may_stand_in; ++i) StandIn(i);
     }
     finding_.states = seen_.size();
     return finding_;
@@ -209,7 +211,11 @@ class Model {
     to.made |= 1U << next;
     to.catalog |= kFounding | (1U << next);
     if (tier_.changes[next] == Step::kJoin) {
-      if (confirmed && from_.origins[next] == from_.catalog) Reach(to, {"origin {0} joins", next});
+      if (!confirmed || from_.origins[next] != from_.catalog) return;
+      Reach(to, {"origin {0} joins", next});
+      // It lacks a table's records, so it is neither whole nor warm.
+      to.origins[next] = 0;
+      Reach(to, {"origin {0} joins with a ledger that proves nothing", next});
     } else {
       // The operator may be wrong that it has stopped, but only about one, and not in doubt.
       if (!confirmed || (next > 0 && tier_.changes[0] == Step::kForget)) to.origins[next] &= kFacts;
@@ -246,14 +252,32 @@ class Model {
     }
   }
 
+  // It hears all whom it knows of, but those whose ledgers its own does not cover.
+  void StandIn(size_t self) {
+    const uint8_t facts = from_.origins[self] & kFacts;
+    if (!from_.confirmed || (facts & kCommit) != 0 || !finding_.fault.empty()) return;
+    Origins heard = 0;
+    for (size_t i = 0; i < tier_.origins; ++i) {
+      if ((from_.origins[i] & kFacts & ~facts) == 0) heard |= 1U << i;
+    }
+    if (!Judge(tier_.may_stand_in, stand_ins_, self, facts, heard)) return;
+    Report(from_);
+    finding_.fault.emplace_back("the ledgers stand in for the catalog");
+  }
+
   bool MayVouch(size_t self, uint8_t facts, Origins heard) {
+    return Judge(tier_.may_vouch, verdicts_, self, facts, heard);
+  }
+
+  bool Judge(const std::function<bool(const Evidence&)>& rule, Verdicts& verdicts, size_t self,
+             uint8_t facts, Origins heard) {
     const Origins whole = Holding(from_, kFounding) & heard;
     const Origins warm = Holding(from_, kWarm) & heard;
     const Origins ahead = Holding(from_, kWarm | (facts & kChanges)) & heard;
     const bool behind = facts != (from_.catalog & kFacts);
     uint64_t key = (((self * 2) + (behind ? 1 : 0)) * 16) + facts;
     for (const Origins origins : {heard, whole, warm, ahead}) key = (key << 8U) | origins;
-    const auto [verdict, is_new] = verdicts_.try_emplace(key);
+    const auto [verdict, is_new] = verdicts.try_emplace(key);
     if (!is_new) return verdict->second;
 
     Evidence evidence{.catalog_behind = behind};
@@ -271,7 +295,7 @@ class Model {
       const std::string address = std::to_string(i);
       evidence.heard[address] = {address, Has(whole, i), Has(warm, i) ? vouched : Roster()};
     }
-    return verdict->second = tier_.may_vouch(evidence);
+    return verdict->second = rule(evidence);
   }
 
   const ModelledTier& tier_;
@@ -281,7 +305,8 @@ class Model {
   State from_;
   std::deque<State> queue_;
   std::unordered_map<uint64_t, std::pair<uint64_t, Move>> seen_;  // With how it was first reached.
-  std::unordered_map<uint64_t, bool> verdicts_;
+  Verdicts verdicts_;
+  Verdicts stand_ins_;
   Finding finding_;
 };
 

@@ -29,6 +29,8 @@ struct ModelledTier {
   bool rosters_are_confirmed = true;  // As Catalog::Join() and SetStanding() do.
   bool rosters_are_told = true;       // See LedgerRequest::restoring.
   bool seeds_name_joiners = false;
+  // If given, an origin may at any time answer from its ledger where this allows it.
+  std::function<bool(const Evidence&)> may_stand_in;
 };
 
 struct Finding {

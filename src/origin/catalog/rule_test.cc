@@ -94,6 +94,15 @@ TEST(RuleModel, FindsThatALostJoinMustNotComeBackUnannounced) {
   EXPECT_THAT(fault, Contains("the catalog is restored").Times(2));
 }
 
+TEST(RuleModel, FindsThatOnlyLedgersThatHaveVouchedCanStandInForTheCatalog) {
+  const auto all_are_heard = [](Evidence evidence) {
+    for (auto& [address, testimony] : evidence.heard) testimony.vouched = evidence.roster;
+    return AllHaveVouched(evidence);
+  };
+  EXPECT_THAT(FaultIn({.may_vouch = TheRule, .origins = 3, .may_stand_in = all_are_heard}),
+              Contains("the ledgers stand in for the catalog"));
+}
+
 // Origins, disks that are lost at a time, and changes of the roster.
 class EveryOrderOfFaults : public ::testing::TestWithParam<std::tuple<size_t, size_t, size_t>> {};
 
@@ -115,7 +124,8 @@ TEST_P(EveryOrderOfFaults, LeavesNoOldHeadToVouchFor) {
                                       .origins = origins,
                                       .changes = changes,
                                       .disks_lost_max = disks,
-                                      .seeds_name_joiners = named});
+                                      .seeds_name_joiners = named,
+                                      .may_stand_in = AllHaveVouched});
       EXPECT_THAT(finding.fault, IsEmpty()) << ::testing::PrintToString(changes) << named;
       EXPECT_GT(finding.recoveries, 0);
       states += finding.states;

@@ -95,26 +95,125 @@ Result<TableState> StateWith(const TableState& ours, std::span<const Holder> hol
 }
 
 // Whether the last commit that the two share is the same one to both. Its parts have one time.
-Result<bool> GoTogether(const std::string& table, const Holder& holder, const History& other) {
-  const auto ours = other.state().partners.find(table);
-  const auto theirs = holder.state.partners.find(other.table());
-  const bool has_ours = ours != other.state().partners.end();
+Result<bool> GoTogether(const std::string& table, const Holder& holder, const std::string& partner,
+                        const Holder& other) {
+  const auto ours = other.state.partners.find(table);
+  const auto theirs = holder.state.partners.find(partner);
+  const bool has_ours = ours != other.state.partners.end();
   if (has_ours != (theirs != holder.state.partners.end())) return false;
   if (!has_ours) return true;
-  if (ours->second > holder.state.head || theirs->second > other.state().head) return false;
+  if (ours->second > holder.state.head || theirs->second > other.state.head) return false;
   LACUNA_ASSIGN(const std::vector<Record> part, holder.read(ours->second));
-  LACUNA_ASSIGN(const Record other_part, other.At(theirs->second));
-  return part.empty() || part.front().time_ms == other_part.time_ms;
+  LACUNA_ASSIGN(const std::vector<Record> other_part, other.read(theirs->second));
+  return part.empty() || other_part.empty() || part.front().time_ms == other_part.front().time_ms;
 }
 
-}  // namespace
-
-Status CheckChosenAlike(const Ledger& ledger, const History& ours, std::span<const Holder> holders,
-                        const Tip& chosen) {
+std::set<std::string> PartnersOf(std::span<const Holder> holders) {
   std::set<std::string> partners;
   for (const Holder& holder : holders) {
     for (const auto& [partner, number] : holder.state.partners) partners.insert(partner);
   }
+  return partners;
+}
+
+// A history, and those that choosing it forces on the other tables that are stopped.
+class Side {
+ public:
+  using Flaw = std::function<bool(const format::Token& head, const TableState& state,
+                                  std::span<const Holder> holders)>;
+
+  Side(const Ledger& ledger, const HoldersOf& holders_of, Flaw has_flaw)
+      : ledger_(ledger), holders_of_(holders_of), has_flaw_(std::move(has_flaw)) {}
+
+  // The head of one of them that has the flaw.
+  Result<std::optional<format::Token>> FindFlaw(const std::string& table, const Tip& tip) {
+    const std::vector<Holder> holders = holders_of_(table);
+    const Holder* const holder = LatestAt(holders, tip);
+    if (holder == nullptr || !seen_.emplace(table, tip).second) return std::nullopt;
+    format::Token head{table, tip.number, tip.root};
+    if (has_flaw_(head, holder->state, holders)) return head;
+    for (const std::string& partner : PartnersOf(holders)) {
+      LACUNA_ASSIGN(const std::set<Tip> open, TipsThatGoWith(table, *holder, partner));
+      if (open.size() != 1) continue;
+      LACUNA_ASSIGN(auto flawed, FindFlaw(partner, *open.begin()));
+      if (flawed) return flawed;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  static const Holder* LatestAt(std::span<const Holder> holders, const Tip& tip) {
+    const Holder* latest = nullptr;
+    for (const Holder& holder : holders) {
+      if (holder.state.tip() != tip) continue;
+      if (latest == nullptr || holder.state.retention.revision > latest->state.retention.revision) {
+        latest = &holder;
+      }
+    }
+    return latest;
+  }
+
+  Result<std::set<Tip>> TipsThatGoWith(const std::string& table, const Holder& holder,
+                                       const std::string& partner) const {
+    const History history = ledger_.Of(partner);
+    const std::vector<Holder> holders = holders_of_(partner);
+    std::set<Tip> tips;
+    for (const auto& [origin, tip] : history.state().rivals) {
+      const Holder* const other = LatestAt(holders, tip);
+      if (other == nullptr) continue;
+      LACUNA_ASSIGN(const bool together, GoTogether(table, holder, partner, *other));
+      if (together) tips.insert(tip);
+    }
+    return tips;
+  }
+
+  const Ledger& ledger_;
+  const HoldersOf& holders_of_;
+  const Flaw has_flaw_;
+  std::set<std::pair<std::string, Tip>> seen_;
+};
+
+}  // namespace
+
+Holder HolderOf(const History& history) {
+  return {history.state(), [history](uint64_t number) { return history.Range(number, number); }};
+}
+
+Status CheckNoFilesAreLost(const Ledger& ledger, const History& ours, const HoldersOf& holders_of,
+                           const Tip& chosen,
+                           const std::function<bool(const format::Token&)>& is_whole) {
+  // Files that nobody has freed may yet return with an origin that was forgotten.
+  const auto has_lost_files = [&](const format::Token& head, const TableState& state,
+                                  std::span<const Holder> holders) {
+    const bool some_freed = std::ranges::any_of(holders, [&](const Holder& holder) {
+      return holder.state.tip() != state.tip() && holder.state.retention.expired_below > 0;
+    });
+    return some_freed && head.number > 0 && !state.retention.Freed(head.number) && !is_whole(head);
+  };
+  const auto lacks_files = [&](const format::Token& head, const auto& /*state*/, auto /*holders*/) {
+    return head.number > 0 && !is_whole(head);
+  };
+  const std::string& table = ours.table();
+  LACUNA_ASSIGN(const auto lost, Side(ledger, holders_of, has_lost_files).FindFlaw(table, chosen));
+  if (!lost) return {};
+  for (const auto& [origin, tip] : ours.state().rivals) {
+    // To give up the whole table is no way to save it.
+    if (tip == chosen || (tip.number == 0 && lost->table == table)) continue;
+    if (!CheckChosenAlike(ledger, ours, holders_of(table), tip)) continue;
+    LACUNA_ASSIGN(const auto flawed, Side(ledger, holders_of, lacks_files).FindFlaw(table, tip));
+    if (flawed) continue;
+    return Fail(Code::kConflict, Reason::kBlobsMissing,
+                "no member has some of the files of {}{}, as after an expiry in the other history, "
+                "so nothing was changed; save any rows of it that you need, and choose {}",
+                lost->ToString(), lost->table == table ? "" : ", which goes with that history",
+                NameOfEnd({table, tip.number, tip.root}));
+  }
+  return {};
+}
+
+Status CheckChosenAlike(const Ledger& ledger, const History& ours, std::span<const Holder> holders,
+                        const Tip& chosen) {
+  const std::set<std::string> partners = PartnersOf(holders);
   std::map<Tip, std::string> at_odds_with;
   for (const Holder& holder : holders) {
     const Tip tip = holder.state.tip();
@@ -126,7 +225,8 @@ Status CheckChosenAlike(const Ledger& ledger, const History& ours, std::span<con
       const TableState& state = other.state();
       if (state.verdicts == 0 || !state.rivals.empty()) continue;
       if (state.head > 0 && state.retention.Freed(state.head)) continue;
-      LACUNA_ASSIGN(const bool together, GoTogether(ours.table(), holder, other));
+      LACUNA_ASSIGN(const bool together,
+                    GoTogether(ours.table(), holder, partner, HolderOf(other)));
       if (!together) odd = partner;
     }
   }

@@ -18,6 +18,9 @@ struct Holder {
   std::function<Result<std::vector<Record>>(uint64_t number)> read;
 };
 
+Holder HolderOf(const History& history);
+using HoldersOf = std::function<std::vector<Holder>(const std::string& table)>;
+
 // The state of the longest history that has `keep`, which must be one of `ours`' rivals. But where
 // the rivals differ only in length, that is what the operator chooses, and it ends at `keep`. A
 // version that both histories have stays if the other one has since tagged or kept it.
@@ -28,5 +31,11 @@ Result<TableState> ChooseHistory(const History& ours, std::span<const Holder> ho
 // verdict on another table, and one of the other rivals would not.
 Status CheckChosenAlike(const Ledger& ledger, const History& ours, std::span<const Holder> holders,
                         const Tip& chosen);
+
+// Fails with kConflict if an expiry may have freed files of the head `chosen`, or of one that it
+// forces on another table, while another rival and all that it forces are whole.
+Status CheckNoFilesAreLost(const Ledger& ledger, const History& ours, const HoldersOf& holders_of,
+                           const Tip& chosen,
+                           const std::function<bool(const format::Token&)>& is_whole);
 
 }  // namespace lacuna::origin

@@ -98,6 +98,9 @@ class HeadsReader {
     for (const History& history : ledger_.Of(named, request_.all)) {
       const size_t index = reply.tables.size();
       const bool asked_for = index < named.size();
+      if (!asked_for && request_.tag && !request_.with_state &&
+          !tag_.versions.contains(history.table()))
+        continue;
       if (reader_.MayRead(history.table())) LACUNA_TRY(history.current());
       // A backup copies a dropped table too, until its grace ends.
       const bool for_backup = request_.with_state && CanComeBack(history, reader_);
@@ -242,9 +245,16 @@ Status CheckExists(const History& history, std::optional<uint64_t> number) {
 Result<net::TableList> ListTables(const Ledger& ledger, const net::Identity& reader) {
   net::TableList list;
   for (const History& history : ledger.All()) {
-    if (reader.MayRead(history.table())) LACUNA_TRY(history.current());
-    if (!IsListed(history, reader)) continue;
-    LACUNA_ASSIGN(list.heads.emplace_back(), Describe(history, history.state().head));
+    const Lack* const lack = history.lack();
+    if (lack == nullptr) {
+      if (!IsListed(history, reader)) continue;
+      LACUNA_ASSIGN(list.heads.emplace_back(), Describe(history, history.state().head));
+      continue;
+    }
+    const History in_catalog(ledger, history.table(), std::make_shared<TableState>(lack->state));
+    if (!IsListed(in_catalog, reader)) continue;
+    if (!lack->head) return lack->cause;
+    list.heads.push_back(Describe(in_catalog, *lack->head));
   }
   return list;
 }

@@ -94,7 +94,8 @@ class Copies::Tally {
         asked.push_back(member);
       }
     }
-    const auto answers = copies_.peers_.Ask(questions, {});
+    const auto answers = copies_.peers_.Ask(
+        questions, fetch_for_stage.empty() ? Peers::ForBlobs(entries_.size()) : Peers::Patience());
     for (size_t i = 0; i < asked.size(); ++i) {
       Note(asked[i], batches.at(asked[i]), ParseReply<HoldReply>(answers[i]));
     }
@@ -169,7 +170,7 @@ std::vector<std::vector<Holding>> Copies::Census(const std::string& table,
       questions.push_back({address, std::string(kHoldPath), request});
       asked.push_back(member);
     }
-    const auto answers = peers_.Ask(questions, {});
+    const auto answers = peers_.Ask(questions, Peers::ForBlobs(batch.size()));
     const auto first = static_cast<size_t>(batch.data() - blobs.data());
     for (size_t i = 0; i < asked.size(); ++i) {
       const Result<HoldReply> reply = ParseReply<HoldReply>(answers[i]);

@@ -89,7 +89,7 @@ std::map<Digest, std::string> Fetcher::RemoteMetadata(const std::string& table, 
       questions.push_back(
           {address, net::PathOf(net::Call::kGetMetadata, table), net::EncodeBlobs(blobs)});
     }
-    const auto answers = peers_.Ask(questions, {});
+    const auto answers = peers_.Ask(questions, Peers::ForBlobs(leads.size()));
     for (size_t i = 0; i < answers.size(); ++i) {
       TakePages(batches[questions[i].address], answers[i], leads, pages);
     }
@@ -134,7 +134,7 @@ Result<bool> Fetcher::PullFile(const std::string& address, const std::string& ta
   }
   if (code == Code::kCorrupt) {
     const std::string suspect = net::EncodeBlobs({{BlobKind::kFile, id}});
-    peers_.Ask({{address, net::PathOf(net::Call::kSuspect, table), suspect}}, {});
+    peers_.Ask({{address, net::PathOf(net::Call::kSuspect, table), suspect}}, Peers::ForBlobs(1));
     if (upload && upload->written_bytes() == upload->size() && damaged.size() < kVoters)
       damaged.push_back(std::move(upload));
   }

@@ -70,7 +70,8 @@ Result<StagedBlobs> ShareStages(Core& core) {
   std::ranges::for_each(own.stages, note);
   // Time is counted from before the question, or origins would renew each other's leases for ever.
   const Deadline asked = Clock::now();
-  for (const auto& answer : core.peers().Ask(AskAllThatAreUp(core.peers()), {})) {
+  const Peers::Patience patience = Peers::ForBlobs(net::kBatchItemsMax);
+  for (const auto& answer : core.peers().Ask(AskAllThatAreUp(core.peers()), patience)) {
     const Result<StagesReply> reply = ParseReply<StagesReply>(answer);
     if (!reply) {
       // An origin of an earlier release never will say.

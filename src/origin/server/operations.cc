@@ -55,6 +55,8 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
     if (member.address != core.peers().self()) {
       status = *answer ? net::Decode<net::OriginStatus>(**answer) : answer->error();
       ++answer;
+    } else if (const Status pulse = steward.pulse().health(); !pulse && !core.peers().lone()) {
+      status = WithContext("origin " + member.address, pulse.error());  // As the others show it.
     }
     cluster.origins.push_back(status ? *status
                                      : net::OriginStatus{.problem = status.error().message});

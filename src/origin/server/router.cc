@@ -57,6 +57,18 @@ bool IsWrite(Call call) {
          call == Call::kPutMetadata || call == Call::kClaim || call == Call::kDrop;
 }
 
+// Any success would tell another origin that this one is up, so an origin's certificate counts as a
+// command's only in calls that origins never make.
+bool IsCommandsRead(const net::RequestHead& request, net::Role role) {
+  const Result<net::Route> route = net::ParseRoute(request.method, request.Path());
+  // That header marks a ping on behalf of a change, whose sender must learn to go elsewhere.
+  if (!route || request.headers.Find(net::kAwaitedHeader)) return false;
+  const Call call = route->call;
+  if (call == Call::kMembership || call == Call::kClusterStatus) return true;
+  return role != net::Role::kOrigin && !IsWrite(call) && call != Call::kJointCommit &&
+         call != Call::kTag;
+}
+
 Status CheckGrant(const net::Identity& client, const net::Route& route) {
   if (route.table.empty()) return {};
   if (IsWrite(route.call)) return CheckMayPublish(client, route.table);
@@ -120,11 +132,13 @@ size_t Router::blocking_threads_needed() const {
   return threads;
 }
 
-// With a disk that takes no writes, it is dead to publishers and to the rest of the tier. Hosts may
-// still read, since they go elsewhere by themselves and it may have the last copy.
+// With a disk that takes no writes, it is dead to changes and to the rest of the tier. Hosts and
+// commands may still read, since they go elsewhere by themselves and it may have the last copy.
 Status Router::CheckFitToServe(const net::AsyncExchange& exchange) const {
-  if (core_.peers().lone() || exchange.peer()->role == net::Role::kHost) return {};
-  return steward_.pulse().health();
+  const net::Role role = exchange.peer()->role;
+  if (core_.peers().lone() || role == net::Role::kHost) return {};
+  Status health = steward_.pulse().health();
+  return health || IsCommandsRead(exchange.request(), role) ? Status() : health;
 }
 
 Task<Status> Router::Membership(net::AsyncExchange& exchange) {
@@ -195,7 +209,12 @@ Task<Status> Router::Heads(net::AsyncExchange& exchange) {
   if (request.time_ms && !curator.IsSettled(*request.time_ms)) {
     Turn turn;
     LACUNA_CO_TRY(co_await turn.Wait(exchange, settling_));
-    LACUNA_CO_TRY(co_await Blocking(exchange, [&] { return curator.Settle(*request.time_ms); }));
+    std::vector<std::string> tables;
+    tables.reserve(request.tables.size());
+    for (const auto& wanted : request.tables) tables.push_back(wanted.table);
+    if (request.all) tables.clear();
+    LACUNA_CO_TRY(
+        co_await Blocking(exchange, [&] { return curator.Settle(*request.time_ms, tables); }));
   }
   if (!request.unvouched) {
     ++head_checks_;
@@ -416,6 +435,7 @@ Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
   if (path == kRecoverPath) {
     return InTurn(exchange, commits_, [this, &client](auto) -> Reply {
       LACUNA_TRY(core_.catalog().Recover());
+      LACUNA_TRY(core_.ledger().current());
       return Encoded(ListTables(core_.ledger(), client));
     });
   }

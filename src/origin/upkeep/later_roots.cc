@@ -6,7 +6,6 @@
 #include "format/new_table.h"
 #include "format/root.h"
 #include "origin/catalog/messages.h"
-#include "origin/upkeep/inventory.h"
 
 namespace lacuna::origin {
 
@@ -66,7 +65,9 @@ Result<std::string> ReportLaterRoots(Core& core, std::string_view request) {
   return net::ToJson(later);
 }
 
-Result<LaterRoots> GatherLaterRoots(Core& core, const std::string& table, const BlobSet& needed) {
+Result<LaterRoots> GatherLaterRoots(Core& core, const std::string& table,
+                                    const Inventory& inventory) {
+  const BlobSet& needed = inventory.needed.blobs;
   LACUNA_ASSIGN(LaterRoots later, OnThisDisk(core, table, needed));
   Peers& peers = core.peers();
   if (peers.lone()) return later;
@@ -80,7 +81,8 @@ Result<LaterRoots> GatherLaterRoots(Core& core, const std::string& table, const 
     }
   }
   const auto questions = peers.ToOthers(up, kLaterRootsPath, net::ToJson(LaterRootsRequest{table}));
-  for (const auto& answer : peers.Ask(questions, {})) {
+  const Peers::Patience patience = Peers::ForBlobs(needed.size() + inventory.stored.size());
+  for (const auto& answer : peers.Ask(questions, patience)) {
     if (const Result<LaterRoots> theirs = ParseReply<LaterRoots>(answer)) {
       later.head = std::max(later.head, theirs->head);
       later.roots.insert(later.roots.end(), theirs->roots.begin(), theirs->roots.end());

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "origin/core.h"
+#include "origin/upkeep/inventory.h"
 
 namespace lacuna::origin {
 
@@ -29,8 +30,8 @@ struct LaterRoots {
 // The reply to kLaterRootsPath.
 Result<std::string> ReportLaterRoots(Core& core, std::string_view request);
 
-// Asks every member. Fails if so many are silent that they may have all copies of a root. `needed`
-// are blobs of the ledger's versions, which are then not read.
-Result<LaterRoots> GatherLaterRoots(Core& core, const std::string& table, const BlobSet& needed);
+// Asks every member. Fails if so many are silent that they may have all copies of a root.
+Result<LaterRoots> GatherLaterRoots(Core& core, const std::string& table,
+                                    const Inventory& inventory);
 
 }  // namespace lacuna::origin

@@ -138,6 +138,10 @@ Result<Inventory> Steward::SweepTable(const std::string& table, Survey& survey) 
     LACUNA_ASSIGN(inventory, TakeInventory(core_, table));
   }
   survey.complete = survey.complete && inventory.needed.complete;
+  // Without a table's records it can't hand over that table's copies, and must not look retired.
+  if (!core_.CheckActive() && !inventory.stored.empty() && !core_.ledger().Of(table).current()) {
+    survey.complete = false;
+  }
   survey.needed += inventory.needed.blobs.size();
   survey.blobs += inventory.stored.size();
   for (const BlobStore::Stored& stored : inventory.stored) survey.bytes += stored.size;

@@ -30,6 +30,7 @@ class Steward {
   // Measures the disk's free space, for status().
   void CheckDisk();
   Pulse& pulse() { return pulse_; }
+  const Pulse& pulse() const { return pulse_; }
 
   // Never waits for the disk or the network.
   net::OriginStatus status() const;

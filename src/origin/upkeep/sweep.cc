@@ -98,7 +98,7 @@ Result<uint64_t> Sweep(Core& core, const std::string& table, Inventory inventory
   if (!MayFree(inventory) || !core.ledger().Of(table).current()) return 0;
   LaterRoots later;
   if (!FindGarbage(inventory).empty()) {
-    LACUNA_ASSIGN(later, GatherLaterRoots(core, table, inventory.needed.blobs));
+    LACUNA_ASSIGN(later, GatherLaterRoots(core, table, inventory));
     LACUNA_TRY(CheckNotBehind(table, inventory.state, later));
     KeepLostCommits(core, table, later, inventory);
   }
