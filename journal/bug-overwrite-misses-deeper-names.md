@@ -8,5 +8,9 @@
 **Fix.** It passes over only names that have a folder for each of the removed one's columns. The command is refused, and
 names the file.
 
-**Test.** `test_a_folder_does_not_leave_without_files_that_were_named_from_within_it`, in
+The same tester then left rows behind in a file that another tool had written, and that stores the column. Such a file
+now counts if its bounds have the folder's value.
+
+**Test.** `test_a_folder_does_not_leave_without_files_that_were_named_from_within_it` and
+`test_a_folder_does_not_leave_without_a_file_that_stores_its_value`, in
 tests/e2e/test_publish_places.py.

@@ -14,4 +14,4 @@ what such a command then came to as a whole.
 `test_taking_a_correction_back_never_leaves_only_a_gap`, in tests/e2e/test_removed_files.py.
 
 **Cost and limits.** A job is refused if a removed file [moves alone](bug-moved-folder-stops-job.md) to another plain
-subfolder. In a table with no time, the second check applies only if every file of the command stays out.
+subfolder. The second check has [since been widened](bug-undone-correction-leaves-gap.md).

@@ -18,6 +18,7 @@
 #include "publish/rows/evaluator.h"
 #include "publish/sift.h"
 #include "publish/unclear_removals.h"
+#include "publish/unfilled_removals.h"
 
 namespace lacuna::publish {
 namespace {
@@ -194,6 +195,7 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   LACUNA_ASSIGN(Arrivals arrivals, SiftFiles(table, root, change, removals));
   for (const auto& [file, error] : arrivals.refused) problems.Check(file->source.native(), error);
   LACUNA_TRY(CheckRemovalsAreClear(table, root, change, removals, arrivals, problems));
+  LACUNA_TRY(CheckRemovalsAreFilled(table, root, change, removals, arrivals, problems));
   const bool same_files =
       arrivals.files.empty() && removals.empty() && removed.rows == 0 && !change.replace_all;
   if (change.based_on && (!same_files || change.files.empty())) {

@@ -125,6 +125,10 @@ bool Clocks::AreApart(size_t entry, size_t old) const {
   return ours && theirs && !ours->Overlaps(*theirs);
 }
 
+bool Clocks::EndsBefore(size_t entry, size_t old) const {
+  return TimeOf(entries_[entry]).value_or(Span()).max < TimeOf(leaving_[old]).value_or(Span()).min;
+}
+
 bool Clocks::StartsBefore(size_t entry, size_t other_entry) const {
   return TimeOf(entries_[entry]).value_or(Span()).min <
          TimeOf(entries_[other_entry]).value_or(Span()).min;

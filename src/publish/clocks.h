@@ -29,6 +29,7 @@ class Clocks {
 
   // The rest go only by a timestamp.
   bool AreApart(size_t entry, size_t old) const;
+  bool EndsBefore(size_t entry, size_t old) const;
   bool StartsBefore(size_t entry, size_t other_entry) const;
   // Whether it only has late rows of the files that leave: most of its span comes after their end,
   // and a later file ends in that part. If it starts no later than they do, most later files must.

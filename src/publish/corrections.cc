@@ -66,11 +66,11 @@ class Placer {
 
   // A correction of the times themselves overlaps nothing. Only the nearest file can be its own.
   Status PlaceInGaps() {
-    const std::set<std::optional<size_t>> taken(corrected_.begin(), corrected_.end());
     for (size_t i = 0; i < entries_.size(); ++i) {
       if (corrected_[i]) continue;
       for (const size_t old : clocks_.Nearest(i)) {
-        if (taken.contains(old)) continue;
+        // What comes before a file that was corrected under its own name is a late day.
+        if (named_.contains(old) && clocks_.EndsBefore(i, old)) continue;
         LACUNA_ASSIGN(const bool fills, clocks_.FillsGap(i, old, holders_[old]));
         if (fills) corrected_[i] = old;
       }
@@ -99,6 +99,7 @@ class Placer {
   const std::vector<FileEntry> holders_;
   const std::span<const FileEntry> entries_;
   const std::span<std::optional<size_t>> corrected_;
+  const std::set<std::optional<size_t>> named_{corrected_.begin(), corrected_.end()};
 };
 
 Result<std::vector<FileEntry>> HoldersOf(Table& table, const format::Root& head,

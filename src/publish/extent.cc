@@ -140,8 +140,8 @@ Result<std::vector<Published>> FilesNear(Table& table, const format::Root& root,
   if (files.empty() || others.empty()) return near;
   const format::Root places = WithPlacingColumns(root);
   const format::Root times = WithTimestamps(root);
-  LACUNA_ASSIGN(const std::vector<Extent> our_places, ExtentsOf(table, places, files));
-  LACUNA_ASSIGN(const std::vector<Extent> our_times, ExtentsOf(table, times, files));
+  LACUNA_ASSIGN(const std::vector<Extent> our_places, OwnExtentsOf(table, places, files));
+  LACUNA_ASSIGN(const std::vector<Extent> our_times, OwnExtentsOf(table, times, files));
   std::vector<std::pair<Extent, Extent>> theirs;
   theirs.reserve(others.size());
   for (const StagedFile* other : others)

@@ -7,6 +7,7 @@
 #include "format/tree/name_prefix.h"
 #include "format/tree/notes.h"
 #include "publish/columns/partition.h"
+#include "publish/extent.h"
 
 namespace lacuna::publish {
 namespace {
@@ -67,28 +68,47 @@ Result<Files> FilesBelow(const format::Tree& tree, format::PageSource& pages,
   return files;
 }
 
-// A file that was published from further down has its folders' values, but not in its name.
-Status CheckNoneStays(const format::Tree& tree, format::PageSource& pages, PlaceComparer& places,
-                      const std::string& folder, const std::set<std::string>& going) {
+// Whether a file may have rows with these values, from its folders or in columns of its own.
+bool MayHaveValues(const format::Root& draft, PlaceComparer& places, const format::FileEntry& file,
+                   std::span<const format::PartitionValue> values) {
+  const Place own = Place::Of(file.partition);
+  return std::ranges::all_of(values, [&](const format::PartitionValue& value) {
+    const Place wanted = Place::Of({&value, 1});
+    if (places.HasColumnsOf(own, wanted)) return places.IsWithin(wanted, own);
+    const format::Column* column = format::FindColumn(draft.columns, value.column);
+    if (column == nullptr || !value.text) return false;
+    const auto typed = ReadPartitionValue(value, column->type);
+    return typed.ok() && MayShareValue(typed->bounds, file.BoundsOf(*column));
+  });
+}
+
+// A file that was published from further down has its folders' values, but not in its name. One
+// that another tool wrote may store them.
+Status CheckNoneStays(const format::Tree& tree, format::PageSource& pages,
+                      const format::Root& draft, PlaceComparer& places, const std::string& folder,
+                      const std::set<std::string>& going) {
   const auto values = PartitionOf(folder + "file");
   if (!values.ok() || std::ssize(*values) != std::ranges::count(folder, '/')) return {};
   const Place place = Place::Of(*values);
-  LACUNA_ASSIGN(std::vector<std::string> names, format::NamesWithPrefix(tree, pages, ""));
-  std::erase_if(names, [&](const std::string& name) {
-    if (format::IsNoteName(name) || going.contains(name)) return true;
+  LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(tree, pages, ""));
+  // The names of a merged file's parts tell more than its own.
+  std::set<std::string_view> merged;
+  for (const format::Page::Name& record : records) merged.insert(record.absorber_name);
+  std::vector<std::string> names;
+  for (const format::Page::Name& record : records) {
+    const std::string& name = record.name;
+    if (format::IsNoteName(name) || going.contains(name) || merged.contains(name)) continue;
     const auto own = PartitionOf(name);
-    return own.ok() && places.HasColumnsOf(Place::Of(*own), place);
-  });
+    if (!own.ok() || !places.HasColumnsOf(Place::Of(*own), place)) names.push_back(name);
+  }
   LACUNA_ASSIGN(const auto files, Present(tree, pages, std::move(names)));
   for (const auto& [name, file] : files) {
-    if (file.entry.rows == 0 || !places.IsWithin(place, Place::Of(file.entry.partition))) {
-      continue;
-    }
-    return Fail(
-        Code::kConflict, Reason::kRowsInDoubt,
-        "'{}' has the values of {} too, but its name lacks that folder; give it a --remove of "
-        "its own, or name the files that are to leave",
-        Printable(name), Printable(folder));
+    if (file.entry.rows == 0 || !MayHaveValues(draft, places, file.entry, *values)) continue;
+    return Fail(Code::kConflict, Reason::kRowsInDoubt,
+                "'{}' has the values of {} too, as far as its bounds tell, but its name lacks that "
+                "folder; give it a --remove of its own, use --delete-where, or name the files that "
+                "are to leave",
+                Printable(name), Printable(folder));
   }
   return {};
 }
@@ -133,7 +153,7 @@ Result<std::set<std::string>> ExpandRemovals(const format::Tree& tree, format::P
   }
   holders.insert(removed.begin(), removed.end());
   for (const std::string& folder : matched)
-    LACUNA_TRY(CheckNoneStays(tree, pages, places, folder, holders));
+    LACUNA_TRY(CheckNoneStays(tree, pages, draft, places, folder, holders));
   return removed;
 }
 

@@ -78,4 +78,26 @@ std::string PlainNameOf(const std::string& name) {
   return plain / Path(name).filename();
 }
 
+std::optional<std::pair<std::string, std::string>> FoldersApart(const std::string& a,
+                                                                const std::string& b) {
+  std::vector<Path> ours;
+  std::vector<Path> theirs;
+  std::ranges::copy(Path(a), std::back_inserter(ours));
+  std::ranges::copy(Path(b), std::back_inserter(theirs));
+  if (ours.back() != theirs.back()) return std::nullopt;
+  while (!ours.empty() && !theirs.empty() && ours.back() == theirs.back()) {
+    ours.pop_back();
+    theirs.pop_back();
+  }
+  std::pair<std::string, std::string> folders;
+  for (const Path& part : ours) folders.first += part.native() + '/';
+  for (const Path& part : theirs) folders.second += part.native() + '/';
+  return folders;
+}
+
+bool MayNameOneFile(const std::string& a, const std::string& b) {
+  const auto folders = FoldersApart(PlainNameOf(a), PlainNameOf(b));
+  return folders && (folders->first.empty() || folders->second.empty());
+}
+
 }  // namespace lacuna::publish

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -35,5 +36,11 @@ class Namesakes {
 
 // The name without its `column=value` folders.
 std::string PlainNameOf(const std::string& name);
+// The folders in which two names differ, each empty or ending in '/'. Nothing if their last parts
+// do.
+std::optional<std::pair<std::string, std::string>> FoldersApart(const std::string& a,
+                                                                const std::string& b);
+// Whether one name ends as the other is. Folders that give values are left to PlaceComparer.
+bool MayNameOneFile(const std::string& a, const std::string& b);
 
 }  // namespace lacuna::publish

@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "base/text.h"
+#include "format/tree/notes.h"
 #include "publish/contents.h"
 #include "publish/earlier_exports.h"
 #include "publish/exported_files.h"
@@ -59,7 +60,7 @@ Error RowsInDoubt(const Twin& twin) {
   return Fail(Code::kConflict, Reason::kRowsInDoubt,
               "it has the same bytes as '{}'{}, so nothing tells whether it doubles rows or takes "
               "the place of what this command removes; leave it out, or add --allow-duplicates",
-              twin.name, twin.successor.empty() ? "" : ", which a re-sort replaced");
+              twin.name, twin.successor.empty() ? "" : ", which was replaced under --based-on");
 }
 
 Error MayBeWantedBack(const Twin& twin) {
@@ -112,31 +113,6 @@ Error HasRowsOfExport(const std::string& part) {
               "an export wrote it from '{}', whose rows the table may have; leave it out, publish "
               "a whole export with --replace-all, or add --allow-duplicates",
               part);
-}
-
-// The folders in which two names differ, each empty or ending in '/'. Nothing if their last parts
-// do.
-std::optional<std::pair<std::string, std::string>> FoldersApart(const std::string& a,
-                                                                const std::string& b) {
-  std::vector<Path> ours;
-  std::vector<Path> theirs;
-  std::ranges::copy(Path(a), std::back_inserter(ours));
-  std::ranges::copy(Path(b), std::back_inserter(theirs));
-  if (ours.back() != theirs.back()) return std::nullopt;
-  while (!ours.empty() && !theirs.empty() && ours.back() == theirs.back()) {
-    ours.pop_back();
-    theirs.pop_back();
-  }
-  std::pair<std::string, std::string> folders;
-  for (const Path& part : ours) folders.first += part.native() + '/';
-  for (const Path& part : theirs) folders.second += part.native() + '/';
-  return folders;
-}
-
-// Whether one name ends as the other is. Folders that give values are left to PlaceComparer.
-bool MayNameOneFile(const std::string& a, const std::string& b) {
-  const auto folders = FoldersApart(PlainNameOf(a), PlainNameOf(b));
-  return folders && (folders->first.empty() || folders->second.empty());
 }
 
 // Of equal files, the one to take comes first: that with most values from its folders, and then
@@ -212,6 +188,11 @@ class Sifter {
       if (rewritten && !MayDouble(file)) in_place_of_heirs_.emplace(&file, *rewritten);
     }
     if (!twin) return SiftNew(file, place);
+    // --allow-duplicates does not bring back a folder's file that another has replaced.
+    if (MayDouble(file) && twin->name == file.entry.name && !twin->successor.empty() &&
+        !twin->in_doubt && !Rewrites(file) && !ComesBack(file, own) && !IsInRemovedFolder(file)) {
+      return KeepOut(file, *twin);
+    }
     if (MayDouble(file) || TakesPlace(file, *twin)) return Take(file, place, true);
     if (twin->in_doubt && !leaves_a_gap_ && IsTheVeryFile(file, *twin)) return KeepOut(file, *twin);
     if (twin->in_doubt) return Refuse(file, RowsInDoubt(*twin));
@@ -447,12 +428,35 @@ class Sifter {
     const auto is_fresh = [&](const StagedFile* file) {
       return file->entry.rows > 0 && !in_place_of_heirs_.contains(file);
     };
-    if (in_place_of_heirs_.empty() || std::ranges::none_of(arrivals_.files, is_fresh)) return {};
+    if (in_place_of_heirs_.empty()) return {};
+    if (std::ranges::none_of(arrivals_.files, is_fresh)) return CheckRewriteIsUndone();
     LACUNA_ASSIGN(const bool adds_up,
                   RowsAddUp(table_, change_.based_on ? *change_.based_on : root_, replaced_,
                             arrivals_.files));
     for (const auto& [file, twin] : in_place_of_heirs_) {
       if (!adds_up || !Rewrites(*file)) LACUNA_TRY(Refuse(*file, RowsInDoubt(twin)));
+    }
+    return {};
+  }
+
+  // A file of another time than all that leave is the old day of a window. And one that had lost
+  // rows would bring them back.
+  Status CheckRewriteIsUndone() {
+    const std::vector<std::string> names(leaving_.begin(), leaving_.end());
+    std::vector<Published> leaving;
+    leaving.reserve(names.size());
+    for (const std::string& name : names) leaving.push_back({name});
+    LACUNA_ASSIGN(const auto found, format::FindFiles(root_.tree, table_, names));
+    for (size_t i = 0; i < names.size(); ++i) leaving[i].id = found[i].value_or(NamedFile()).id;
+    const format::Root basis = WithPlacingColumns(root_);
+    LACUNA_ASSIGN(const std::vector<Extent> extents, OwnExtentsOf(table_, basis, leaving));
+    for (const auto& [file, twin] : in_place_of_heirs_) {
+      const std::string key = NoteOnCut(twin.name).first;
+      LACUNA_ASSIGN(const auto cut, format::FindNotes(root_.tree, table_, {&key, 1}));
+      const bool is_apart =
+          std::ranges::all_of(extents, std::bind_front(AreApart, ExtentOf(*file, basis)));
+      if ((is_apart || !cut.front().empty()) && !IsInRemovedFolder(*file))
+        LACUNA_TRY(Refuse(*file, RowsInDoubt(twin)));
     }
     return {};
   }
@@ -464,7 +468,7 @@ class Sifter {
     std::vector<Extent> inputs;
     if (!kept_out_.empty() ||
         std::ranges::any_of(arrivals_.files, &StagedFile::apart_from_rewrite)) {
-      LACUNA_ASSIGN(inputs, ExtentsOf(table_, basis, replaced_));
+      LACUNA_ASSIGN(inputs, OwnExtentsOf(table_, basis, replaced_));
     }
     const auto may_be_output = [&](const StagedFile* file) {
       const Extent own = ExtentOf(*file, basis);

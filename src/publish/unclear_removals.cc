@@ -9,6 +9,7 @@
 #include "format/tree/notes.h"
 #include "publish/extent.h"
 #include "publish/merge/merge_files.h"
+#include "publish/namesakes.h"
 
 namespace lacuna::publish {
 namespace {
@@ -26,20 +27,20 @@ Error WouldStay(const std::string& name, const std::string& other) {
               name, other);
 }
 
+Error RowsWouldStay(const std::string& name, const std::string& other) {
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "the command removes '{}', but the folder still has its rows in files such as this, "
+              "which would go back in beside '{}'. To be rid of them, take them out of the folder "
+              "or name only the new files. To publish them again, add --allow-duplicates",
+              name, other);
+}
+
 Error FolderWouldStay(const std::string& folder, const std::string& other) {
   return Fail(Code::kConflict, Reason::kRowsInDoubt,
               "the command removes {}, but the folder still has just those files, which would go "
               "back in beside '{}'. To be rid of them, take them out of the folder or name only "
               "the new files. To publish them again, add --allow-duplicates",
               folder, other);
-}
-
-Error MayReplace(const std::string& removed) {
-  return Fail(Code::kConflict, Reason::kRowsInDoubt,
-              "--remove took it out of the table, so a folder's publish leaves it out, and nothing "
-              "would take the place of '{}'. Name the file itself to bring it back, or give no "
-              "folder to only remove",
-              removed);
 }
 
 // The names that a job replaces at every run, as it does a growing file's: a commit has replaced
@@ -113,9 +114,10 @@ class Judge {
     std::erase_if(fresh, [&](const StagedFile* file) {
       return file->entry.rows == 0 || LeavingAs(file->entry.name) != nullptr;
     });
+    LACUNA_ASSIGN(const auto disguised, FindUnderOtherNames(fresh));
     if (!arrivals_.files.empty()) LACUNA_TRY(NoteStanding(!fresh.empty()));
     const auto unchanged = FindUnchanged(change_);
-    if (unchanged.empty()) return {};
+    if (unchanged.empty() && disguised.empty()) return {};
     // A tool may write one of its inputs again, byte for byte.
     const std::vector<Published> inputs(leaving_.begin(), leaving_.end());
     LACUNA_ASSIGN(const bool adds_up,
@@ -135,23 +137,15 @@ class Judge {
         problems_.Check(file->source.native(), WouldStay(file->entry.name, NameOf(fresh)));
       kept.push_back(file->entry.name);
     }
+    for (const auto& [name, file] : disguised) {
+      if (!fresh.empty() && change_.columns.add.empty())
+        problems_.Check(file->source.native(), RowsWouldStay(name, NameOf(fresh)));
+      kept.push_back(name);
+    }
     const size_t more = kept.size() - 1;
     arrivals_.notes.push_back(
         std::format("'{}' is removed, and published again from the folder, which still has it{}",
                     kept.front(), more == 0 ? "" : std::format("; so are {} more", more)));
-    return {};
-  }
-
-  Status CheckFilesThatStayOut() {
-    if (arrivals_.taken_out.empty() || !arrivals_.files.empty() || leaving_.empty()) return {};
-    const bool alone = arrivals_.taken_out.size() == change_.files.size();
-    if (!alone && !ClockOf(head_)) return {};
-    const std::vector<Published> removed(leaving_.begin(), leaving_.end());
-    for (const StagedFile* file : arrivals_.taken_out) {
-      if (file->entry.rows == 0) continue;
-      LACUNA_ASSIGN(const auto own, FilesNear(table_, head_, removed, {&file, 1}));
-      if (!own.empty()) problems_.Check(file->source.native(), MayReplace(own.front().name));
-    }
     return {};
   }
 
@@ -162,6 +156,56 @@ class Judge {
   }
 
   static const std::string& NameOf(const Files& files) { return files.front()->entry.name; }
+
+  // The removed names whose rows the folder has unchanged in other files, each with one of those:
+  // the parts of a merged file, or the file itself from another base. They leave `fresh`.
+  Result<std::map<std::string, const StagedFile*>> FindUnderOtherNames(Files& fresh) const {
+    std::map<std::string, const StagedFile*> found;
+    if (leaving_.empty() || fresh.empty()) return found;
+    std::multimap<Digest, std::string> by_id;
+    for (const Published& file : leaving_) by_id.emplace(file.id, file.name);
+    // A file's own name, and then those of the removed files with its bytes.
+    std::vector<std::string> names;
+    Files owners;
+    for (const StagedFile* file : fresh) {
+      names.push_back(file->entry.name);
+      for (auto [same, end] = by_id.equal_range(file->published_id()); same != end; ++same) {
+        if (MayNameOneFile(file->entry.name, same->second)) names.push_back(same->second);
+      }
+      owners.resize(names.size(), file);
+    }
+    LACUNA_ASSIGN(const auto named, format::FindFiles(head_.tree, table_, names));
+    const std::set<std::string> folders(change_.removed_folders.begin(),
+                                        change_.removed_folders.end());
+    PlaceComparer places(head_.columns, change_.columns.rename);
+    std::map<std::string, int64_t> rows_lacking;
+    std::set<std::string> overwritten;
+    std::set<const StagedFile*> old;
+    for (size_t i = 0; i < names.size(); ++i) {
+      const StagedFile& file = *owners[i];
+      const std::optional<NamedFile>& held = named[i];
+      if (!held || !places.Equal(Place::Of(file.entry.partition), Place::Of(held->entry.partition)))
+        continue;
+      const bool is_part = names[i] == file.entry.name;
+      const std::string& removed = is_part ? held->entry.name : names[i];
+      if (LeavingAs(removed) == nullptr) continue;
+      old.insert(&file);
+      if (held->id != file.published_id() || !file.from_folder || file.allow_duplicates ||
+          !FolderOf(removed, folders).empty()) {
+        overwritten.insert(removed);
+      }
+      found.emplace(removed, &file);
+      if (is_part) {
+        rows_lacking.try_emplace(removed, held->entry.rows).first->second -=
+            static_cast<int64_t>(file.entry.rows);
+      }
+    }
+    std::erase_if(fresh, [&](const StagedFile* file) { return old.contains(file); });
+    std::erase_if(found, [&](const auto& each) {
+      return overwritten.contains(each.first) || rows_lacking[each.first] > 0;
+    });
+    return found;
+  }
 
   Status NoteStanding(bool beside_new_file) {
     LACUNA_ASSIGN(standing_, FindStanding(table_, head_.tree));
@@ -257,9 +301,7 @@ Status CheckRemovalsAreClear(Table& table, const format::Root& head, const Chang
                              Problems& problems) {
   if (change.replace_all || change.operation == kSyncOperation || !change.delete_where.empty())
     return {};
-  Judge judge(table, head, change, removals, arrivals, problems);
-  LACUNA_TRY(judge.CheckFilesThatStay());
-  return judge.CheckFilesThatStayOut();
+  return Judge(table, head, change, removals, arrivals, problems).CheckFilesThatStay();
 }
 
 }  // namespace lacuna::publish

@@ -459,3 +459,14 @@ def test_an_hour_that_was_cut_short_stays_before_the_other_feeds(cluster, table,
     fixed = write(tmp_path / "fixed.parquet", ts=times(9, 9.9), x=[9] * 2)
     cluster.publish(table, fixed, "--remove=0.parquet")
     assert in_order(cluster, table, "x")[::2] == [(9,), (1,), (2,), (3,)]
+
+
+@pytest.mark.parametrize(("first", "hour"), [(0, 9), (1, 9), (1, 10)])
+def test_a_correction_in_several_files_stays_in_place(cluster, table, tmp_path, first, hour):
+    def file(x, hour):
+        return write(tmp_path / f"{x}.parquet", ts=times(hour, hour + 0.5), x=[x] * 2)
+
+    cluster.publish(table, file(0, hour), file(4, 33))
+    files = file(first, 9), file(2, 10), file(3, 11), file(5, 57)
+    cluster.publish(table, *files, "--remove=0.parquet")
+    assert in_order(cluster, table, "x")[::2] == [(first,), (2,), (3,), (4,), (5,)]

@@ -237,3 +237,26 @@ def test_a_lists_options_do_not_meet_another_column(cluster, table, tmp_path, op
         assert cluster.run("commit", tmp_path / "list").stdout.startswith(f"{table}@3")
     else:
         assert "table_changed" in refusal(cluster, "commit", tmp_path / "list")
+
+
+@pytest.mark.parametrize("days", [[1], [1, 2], [2, 3]])
+def test_a_folder_does_not_leave_without_a_file_that_stores_its_value(
+    cluster, table, tmp_path, days
+):
+    cluster.publish(table, write(tmp_path / "day=1/late.parquet", x=[0]).parents[1])
+    cluster.publish(table, write(tmp_path / "sorted.parquet", x=days, day=days))
+    if 1 in days:
+        assert "'sorted.parquet'" in refusal(cluster, "publish", table, "--remove=day=1/")
+    else:
+        cluster.publish(table, "--remove=day=1/")
+        assert values(cluster, table) == days
+
+
+def test_a_folder_leaves_though_the_days_around_it_were_merged(cluster, table, tmp_path):
+    for day in (1, 3, 2):
+        write(tmp_path / f"day={day}/a.parquet", x=[day], day=[day])
+        cluster.publish(table, tmp_path)
+        if day == 3:
+            cluster.run("compact", table)
+    cluster.publish(table, "--remove=day=2/")
+    assert values(cluster, table) == [1, 3]

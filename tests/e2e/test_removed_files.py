@@ -344,3 +344,90 @@ def test_a_removal_that_the_folder_undoes_gets_a_note(cluster, table, days, remo
         f"'{removal}' is removed, and published again"
         in cluster.run(*days, "--remove", removal).stderr
     )
+
+
+@pytest.mark.parametrize("beside_a_new_file", [False, True])
+@pytest.mark.parametrize("how", ["moved back", "timestamp", "integer"])
+def test_undoing_a_correction_from_a_folder_leaves_no_gap(
+    cluster, table, tmp_path, how, beside_a_new_file
+):
+    def hour(name, number, x):
+        time = 1_800_000_000 + number if how == "integer" else datetime(2027, 1, 5, number)
+        return write(tmp_path / f"{name}.parquet", ts=[time], x=[x])
+
+    hour("v=X/9", 9, 9)
+    original = hour("v=X/10", 10, 10)
+    cluster.publish(table, tmp_path)
+    name, x = ("v=Y/10", 10) if how == "moved back" else ("v=X/fixed", 99)
+    original.unlink()
+    correction = hour(name, 10, x)
+    cluster.publish(table, tmp_path, "--remove=v=X/10.parquet")
+    correction.unlink()
+    hour("v=X/10", 10, 10)
+    if beside_a_new_file:
+        hour("v=Z/11", 11, 11)
+    job = ("publish", table, tmp_path, f"--remove={name}.parquet")
+    assert f"take the place of '{name}.parquet'" in refusal(cluster, *job)
+    cluster.run(*job, original, "--base", tmp_path)
+    assert values(cluster, table) == [9, 10] + [11] * beside_a_new_file
+
+
+@pytest.mark.parametrize("sort", [[], ["--sort-by=x"]])
+@pytest.mark.parametrize("guarded", [False, True])
+def test_a_merged_file_does_not_come_back_as_its_parts(cluster, table, tmp_path, sort, guarded):
+    cluster.publish(table, day(tmp_path, 1), day(tmp_path, 2))
+    basis = cluster.run("compact", table, *sort).stdout.strip()
+    day(tmp_path, 3)
+    job = ("publish", table, tmp_path, "--remove", *names(cluster, table))
+    job += ("--based-on", basis) * guarded
+    assert "the folder still has its rows" in refusal(cluster, *job)
+    # With a part that has changed, it is how the day is written anew.
+    day(tmp_path, 2, 20)
+    cluster.run(*job)
+    assert values(cluster, table) == [1, 3, 20]
+
+
+@pytest.mark.parametrize("renamed", [False, True])
+def test_a_removed_file_does_not_come_back_from_another_base(cluster, table, tmp_path, renamed):
+    file = day(tmp_path / "d1", 1)
+    cluster.publish(table, file)
+    day(tmp_path / "d2", 2)
+    job = ("publish", table, tmp_path, "--remove=1.parquet")
+    if renamed:
+        file.rename(file.with_name("first.parquet"))
+        cluster.run(*job)
+        assert values(cluster, table) == [1, 2]
+    else:
+        assert "the folder still has its rows" in refusal(cluster, *job)
+
+
+@pytest.mark.parametrize("why", ["window", "deletion"])
+def test_a_file_does_not_come_back_unasked_as_its_heir_leaves(cluster, table, tmp_path, why):
+    lake, times = tmp_path / "lake", [datetime(2027, 1, 1)] * 2
+    basis = cluster.publish(table, write(lake / "1.parquet", ts=times, x=[1, -1]), day(lake, 2))
+    if why == "deletion":
+        basis = cluster.publish(table, "--delete-where=x < 0")
+    heir = day(tmp_path, 3 if why == "window" else 1, name="heir")
+    cluster.publish(table, heir, "--remove=1.parquet", "--based-on", basis)
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, lake, "--remove=heir.parquet")
+    cluster.publish(table, "--remove=heir.parquet")
+    cluster.publish(table, lake)
+    assert values(cluster, table) == [2]
+
+
+def test_a_job_that_allows_duplicates_undoes_no_guarded_correction(cluster, table, tmp_path):
+    job = (day(tmp_path / "lake", 1).parent, "--allow-duplicates")
+    basis = cluster.publish(table, *job)
+    cluster.publish(table, day(tmp_path, 1, 10, "fixed"), "--remove=1.parquet", "--based-on", basis)
+    day(tmp_path / "lake", 2)
+    cluster.publish(table, *job)
+    assert values(cluster, table) == [2, 10]
+
+
+def test_a_guarded_correction_in_a_sorted_day_minds_no_other_hour(cluster, table, tmp_path):
+    basis = cluster.publish(table, day(tmp_path, 1), day(tmp_path, 2), day(tmp_path, 3))
+    cluster.publish(table, day(tmp_path, 2, 20, "fixed"), "--remove=2.parquet", "--based-on", basis)
+    basis = cluster.run("compact", table, "--sort-by=x").stdout.strip()
+    write(tmp_path / "1.parquet", ts=[datetime(2027, 1, 1)] * 2, x=[10, 11])
+    cluster.publish(table, tmp_path, "--remove=1.parquet", "--split-compacted", "--based-on", basis)
+    assert values(cluster, table) == [3, 10, 11, 20]
