@@ -9,4 +9,3 @@ are in `tests/e2e/test_open_sync.py` and `tests/e2e/test_open_origins.py`.
 | A copy of a synced folder that was accepted as equal is refused later, if it loses a file before it gains one | Only a version can record the new path, and a sync with nothing new makes none. Without that record the copy looks like one that is not finished. `--take-over` decides. |
 | A synced folder's column stays `DOUBLE` where its files have integers and whole floats, of which a new table would make integers | We found it by comparing with new tables. The values are equal. Only decoding a file tells that its floats are whole, and no footer records it. |
 | An address that has gone to another tier is believed by a client that reaches none of its other origins | No fix is possible with today's configs; see [that bug](bug-address-reused-by-another-tier.md). |
-| With peers off, hosts are refused as `overloaded` while others hold the turns | Not built. A turn would have to end after some bytes; see [slow origins](slow-origins.md). A reply that paused for others would look like a stalled one to hosts, so they must learn to ask for the rest. |

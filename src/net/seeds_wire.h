@@ -14,8 +14,10 @@ inline constexpr std::string_view kSeedsHeader = "Lacuna-Origins";
 // Sent with those requests too: addresses between commas, all of which the origin must know.
 inline constexpr std::string_view kTierHeader = "Lacuna-Tier";
 // In a request for the membership, it asks for itself in the reply. There it has the origin's own
-// address, and then every address that was ever in its tier.
+// address, and then every address that was ever in its tier. A lone origin that only knows that it
+// listens on every address names its process instead.
 inline constexpr std::string_view kKnownHeader = "Lacuna-Known";
+inline constexpr std::string_view kProcessPrefix = "process/";
 
 inline std::string JoinAddresses(const std::vector<std::string>& addresses) {
   std::string list;

@@ -84,12 +84,12 @@ Status Core::CheckActive() const {
               "this origin is leaving the tier, and takes no new copies");
 }
 
-bool Core::IsWhole(const format::Token& version) {
-  const Graph::Closure closure = graph_.Reach(version.table, {version.root});
+bool Core::AreWhole(const std::string& table, const std::vector<Digest>& roots) {
+  const Graph::Closure closure = graph_.Reach(table, roots);
   if (!closure.complete) return false;
   const std::vector<BlobId> blobs(closure.blobs.begin(), closure.blobs.end());
-  const std::vector<bool> here = store_->Hold(version.table, blobs);
-  const auto elsewhere = copies_.Census(version.table, blobs, *peers_.placement());
+  const std::vector<bool> here = store_->Hold(table, blobs);
+  const auto elsewhere = copies_.Census(table, blobs, *peers_.placement());
   for (size_t i = 0; i < blobs.size(); ++i) {
     if (!here[i] && std::ranges::count(elsewhere[i], Holding::kHolds) == 0) return false;
   }

@@ -38,8 +38,8 @@ class Core {
   Result<std::vector<bool>> Claim(const std::string& table, const std::string& stage,
                                   const std::vector<BlobId>& blobs);
 
-  // Whether each blob of the version is on some member that answers.
-  bool IsWhole(const format::Token& version);
+  // Whether each blob of these versions is on some member that answers.
+  bool AreWhole(const std::string& table, const std::vector<Digest>& roots);
 
   // Fails with kUnavailable once this origin is retiring or forgotten.
   Status CheckActive() const;

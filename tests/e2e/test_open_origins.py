@@ -1,26 +1,6 @@
 """Known bugs of origins. Each test asks for what should happen."""
 
-import contextlib
-
 import pytest
-from operating import issue
-from test_origin_server import RANGES, ranges_request, stall
-from tier_table import Ticks
-
-from harness.tier import OriginConnection, blob_paths, tls_context
-
-
-@pytest.mark.xfail(strict=True, reason="a turn lasts for a whole read")
-def test_a_short_read_gets_a_turn_during_a_long_one(cluster, tmp_path):
-    Ticks(cluster, tmp_path / "files").append()
-    cluster.origin.restart(transfers_max=1, send_rate="100K")
-    (path,) = blob_paths(cluster.origin, "*.file")
-    with contextlib.ExitStack() as stack:
-        first = issue(cluster, "first", "--role=host", "--read=ticks")
-        assert stall(cluster, first, stack).getresponse().status == 200
-        second = OriginConnection(cluster.origin, tls_context(cluster.host.config), timeout_s=3)
-        stack.callback(second.close)
-        assert second.call("POST", RANGES, ranges_request([(path.stem, 0, 4)]))[0].status == 200
 
 
 @pytest.mark.xfail(strict=True, reason="the only origin that knows better is down")

@@ -136,6 +136,18 @@ def test_a_stalled_client_gets_its_share_and_is_then_cut_off(cluster, ticks):
         wait_until(lambda: metric(cluster.origin, "reads_active") == 0, "the origin to hang up")
 
 
+def test_a_short_read_gets_a_turn_during_a_long_one(cluster, tmp_path):
+    Ticks(cluster, tmp_path / "files").append()
+    cluster.origin.restart(transfers_max=1, send_rate="100K")
+    (path,) = blob_paths(cluster.origin, "*.file")
+    with contextlib.ExitStack() as stack:
+        first = issue(cluster, "first", "--role=host", "--read=ticks")
+        assert stall(cluster, first, stack).getresponse().status == 200
+        second = OriginConnection(cluster.origin, tls_context(cluster.host.config), timeout_s=3)
+        stack.callback(second.close)
+        assert second.call("POST", RANGES, ranges_request([(path.stem, 0, 4)]))[0].status == 200
+
+
 def test_an_overloaded_origin_says_503_and_still_answers_head_checks(cluster, ticks):
     cluster.origin.restart(transfers_max=1, queue_max=1)
     greedy = issue(cluster, "greedy", "--role=host", "--read=ticks")

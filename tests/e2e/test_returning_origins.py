@@ -266,6 +266,33 @@ def test_no_history_is_chosen_that_forces_lost_files_on_another_table(cluster, t
         assert values(cluster, table) == [7]
 
 
+def test_a_shared_version_that_the_other_history_has_freed_stays_expired(cluster, tmp_path):
+    def files():
+        return {path for origin in cluster.origins for path in blob_paths(origin, "*.file")}
+
+    before = files()
+    wait_for_head(cluster, replace(cluster, tmp_path, 20))
+    of_sixth = files() - before
+    wait_for_head(cluster, replace(cluster, tmp_path, 21))
+    lost = []
+    absent, come_back = lose(cluster, tmp_path, lambda: lost.append(replace(cluster, tmp_path, 22)))
+    replace(cluster, tmp_path, 23)
+    cluster.run("expire", "t", *EXPIRE, 2)
+    # Of three, the absent origin would have every file. In a larger tier it does not.
+    for path in of_sixth:
+        path.unlink(missing_ok=True)
+    come_back()
+    wait_until(lambda: stopped(cluster, "t"), "the table to stop")
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    for origin in cluster.origins:
+        origin.restart()
+    wait_until(lambda: stopped(cluster, "t"), "the origins to be back")
+    cluster.run("cluster", "resolve", *lost)
+    assert readable(cluster) >= {1, 7, 8} and 6 not in readable(cluster)
+    assert cluster.host.query("FROM t", at="t@6")["reason"] == "version_expired"
+    cluster.run("backup", tmp_path / "backup")
+
+
 def test_a_longer_history_that_was_rejected_holds_up_no_freeing(cluster, tmp_path):
     absent, come_back = lose(
         cluster, tmp_path, lambda: [replace(cluster, tmp_path, value) for value in (6, 7, 8)]

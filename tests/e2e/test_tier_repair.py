@@ -230,6 +230,29 @@ def test_a_lone_origin_serves_clients_that_list_one_more_address(make_tier, stra
         ticks.assert_latest()
 
 
+def test_lone_origins_without_an_address_of_their_own_are_told_apart(make_tier):
+    cluster, ticks = make_tier(1)
+    ticks.append()
+    cluster.origin.restart(advertise="0.0.0.0:7700")
+    spare = add_origin(cluster)
+    both = f"--origins={cluster.origin.address},{spare.address}"
+    done = cluster.run("publish", "ticks", ticks.new_file(), both, "--origin-wait=0s", check=False)
+    assert done.returncode == 1 and "are in different tiers" in done.stderr
+    ticks.append(flags=[f"--origins={cluster.origin.address},{by_name(cluster.origin)[0]}"])
+
+    def latest():
+        return cluster.host.query("SELECT count(*) FROM ticks")
+
+    spare.stop()
+    cluster.host.restart(origins=[cluster.origin.address, spare.address])
+    for _ in range(2):
+        wait_until(lambda: "rows" in latest(), "an answer")
+        cluster.origin.restart()
+    cluster.origin.stop()
+    spare.start()
+    assert latest()["reason"] == "latest_unconfirmed"
+
+
 def test_a_host_finds_remembered_origins_while_those_that_it_names_are_down(make_tier):
     cluster, ticks = make_tier(5)
     ticks.append()

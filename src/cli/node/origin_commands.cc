@@ -90,7 +90,7 @@ void AddOriginSettings(CLI::App& command, OriginArguments& arguments) {
   Setting(command, "threads", options.threads, "Threads for TLS (default: one a core, up to 8)")
       ->check(CLI::Range(1, 1024));
   Setting(command, "transfers-max", options.transfers_max,
-          "Reads served at once (default: 16 a thread)")
+          "Reads served at once, besides long ones that gave way (default: 16 a thread)")
       ->check(CLI::Range(1, 65'536));
   Setting(command, "queue-max", options.queue_max,
           "Reads that may wait before others get 503 (default: 128 a thread)")

@@ -22,6 +22,7 @@ struct Account {
   std::vector<std::string> members;
   std::set<std::string> known;
 
+  bool is_nameless() const { return self.starts_with(kProcessPrefix); }
   bool Knows(const Account& other) const { return known.contains(other.self); }
 };
 
@@ -34,6 +35,7 @@ Result<Account> AccountOf(const Address& seed, const Response& response) {
   std::vector<std::string> known = SplitAddresses(response.headers.Find(kKnownHeader).value_or(""));
   known.insert(known.end(), account.members.begin(), account.members.end());
   account.self = known.front();
+  if (membership.lone) account.members = {account.self};
   account.known = {known.begin(), known.end()};
   return account;
 }
@@ -157,7 +159,8 @@ Task<Status> MeantTier::Choose(CallOptions options) {
                    best.seed.ToString(), other.seed.ToString());
   }
   const MutexLock lock(mutex_);
-  const bool is_made_anew = members_ == std::set(best.members.begin(), best.members.end());
+  const bool is_made_anew = members_ == std::set(best.members.begin(), best.members.end()) ||
+                            (best.is_nameless() && nameless_seeds_.contains(best.seed));
   // The silent seeds may be the tier that has served this client so far.
   if (served_ && !is_made_anew && (asked != seeds_ || votes(best) < seeds_.size())) {
     co_return Fail(Code::kUnavailable, Reason::kClusterDiffers,
@@ -166,6 +169,10 @@ Task<Status> MeantTier::Choose(CallOptions options) {
                    best.seed.ToString());
   }
   addresses_ = JoinAddresses(best.members);
+  nameless_seeds_.clear();
+  for (const Account& account : accounts) {
+    if (best.is_nameless() && account.self == best.self) nameless_seeds_.insert(account.seed);
+  }
   next_choice_ = After(kChoicePause);
   co_return Status();
 }

@@ -367,13 +367,12 @@ Status Catalog::Join(StoreSession session) {
   return {};
 }
 
-Result<format::Token> Catalog::Resolve(const format::Token& keep,
-                                       const std::function<bool(const format::Token&)>& is_whole) {
+Result<format::Token> Catalog::Resolve(const format::Token& keep, const AreWhole& are_whole) {
   LACUNA_ASSIGN(const StoreSession session, Begin());
   if (full_) return CatalogFull();  // The ledger would be left ahead of the catalog.
   MutexLock changing(changing_);
   followed_ = {};
-  LACUNA_ASSIGN(format::Token head, NewRecovery(session).Resolve(keep, is_whole));
+  LACUNA_ASSIGN(format::Token head, NewRecovery(session).Resolve(keep, are_whole));
   changing.unlock();
   LACUNA_TRY(Confirm({head.table, head.number, head.root}));
   return head;

@@ -16,6 +16,7 @@
 #include "origin/catalog/keys.h"
 #include "origin/catalog/ledger.h"
 #include "origin/catalog/peers.h"
+#include "origin/catalog/verdict.h"
 
 namespace lacuna::origin {
 
@@ -51,8 +52,7 @@ class Catalog {
   // long as a roll-forward takes.
   Status Recover();
   // See Recovery::Resolve().
-  Result<format::Token> Resolve(const format::Token& keep,
-                                const std::function<bool(const format::Token&)>& is_whole);
+  Result<format::Token> Resolve(const format::Token& keep, const AreWhole& are_whole);
   // Keeps records for Import(), unless the table has versions.
   Status Stage(const std::string& table, const std::vector<Record>& records);
   // See Recovery::Import().

@@ -282,8 +282,7 @@ Result<bool> Recovery::RestoreTable(const std::string& table, const TableState& 
   return true;
 }
 
-Result<format::Token> Recovery::Resolve(const format::Token& keep,
-                                        const std::function<bool(const format::Token&)>& is_whole) {
+Result<format::Token> Recovery::Resolve(const format::Token& keep, const AreWhole& are_whole) {
   evidence_.catalog_behind = true;
   LACUNA_TRY(ReadCatalog());
   Hear();
@@ -309,7 +308,8 @@ Result<format::Token> Recovery::Resolve(const format::Token& keep,
   LACUNA_TRY(CheckChosenAlike(ledger_, ours, holders, state.tip()));
   format::Token head{keep.table, state.head, state.root};
   LACUNA_TRY(CheckNoFilesAreLost(ledger_, ours, std::bind_front(&Recovery::HoldersOf, this),
-                                 state.tip(), is_whole));
+                                 state.tip(), are_whole));
+  LACUNA_TRY(ExpireWhatWasFreed(ours, holders, are_whole, state));
   state.rivals.clear();
   state.verdicts = ours.state().verdicts + 1;
   uint64_t revision = 0;

@@ -39,9 +39,8 @@ class Recovery {
   Status Run(bool has_moved);
   // Ends a table's conflict in favour of the history that has `keep`, and returns its head. It
   // needs every member, since one that is silent may have more of that history. It gives up no
-  // history whose head `is_whole` for one whose files an expiry may have freed.
-  Result<format::Token> Resolve(const format::Token& keep,
-                                const std::function<bool(const format::Token&)>& is_whole);
+  // history whose head is whole for one whose files an expiry may have freed.
+  Result<format::Token> Resolve(const format::Token& keep, const AreWhole& are_whole);
   // Adds tables whose records are staged in the ledger, and their tags, leaving out those that are
   // there already. They go to the catalog, and reach the ledger only from there. Fails with
   // kConflict, having added nothing, if one has other versions. Returns false if another change

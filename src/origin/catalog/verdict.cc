@@ -173,25 +173,70 @@ class Side {
   std::set<std::pair<std::string, Tip>> seen_;
 };
 
+// By halves, since versions share most of their blobs.
+void FindBroken(const std::string& table, std::span<const Tip> versions, const AreWhole& are_whole,
+                std::set<uint64_t>& broken) {
+  std::vector<Digest> roots;
+  roots.reserve(versions.size());
+  for (const Tip& version : versions) roots.push_back(version.root);
+  if (versions.empty() || are_whole(table, roots)) return;
+  if (versions.size() == 1) {
+    broken.insert(versions.front().number);
+    return;
+  }
+  FindBroken(table, versions.first(versions.size() / 2), are_whole, broken);
+  FindBroken(table, versions.subspan(versions.size() / 2), are_whole, broken);
+}
+
 }  // namespace
+
+Status ExpireWhatWasFreed(const History& ours, std::span<const Holder> holders,
+                          const AreWhole& are_whole, TableState& chosen) {
+  Retention& retention = chosen.retention;
+  std::set<uint64_t> let_go;
+  for (const Holder& holder : holders) {
+    LACUNA_ASSIGN(const uint64_t fork, Fork(holders, chosen.tip(), holder.state.tip()));
+    for (uint64_t number = 1; number <= fork && number < chosen.head; ++number) {
+      if (holder.state.retention.Expired(number) && !retention.Expired(number))
+        let_go.insert(number);
+    }
+  }
+  std::vector<Tip> in_doubt;
+  for (const uint64_t number : let_go) {
+    LACUNA_ASSIGN(const std::optional<Digest> root, RootAt(holders, chosen.tip(), number));
+    if (root && !retention.kept.contains(number) && ours.TagsOf({number, *root}).empty()) {
+      in_doubt.push_back({number, *root});
+    }
+  }
+  std::set<uint64_t> broken;
+  FindBroken(ours.table(), in_doubt, are_whole, broken);
+  if (broken.empty()) return {};
+  const uint64_t last = *broken.rbegin();
+  for (uint64_t number = std::max<uint64_t>(retention.expired_below, 1); number < last; ++number) {
+    if (!retention.Freed(number)) retention.spared.insert(number);
+  }
+  retention.expired_below = std::max(retention.expired_below, last + 1);
+  for (const uint64_t number : broken) retention.spared.erase(number);
+  return {};
+}
 
 Holder HolderOf(const History& history) {
   return {history.state(), [history](uint64_t number) { return history.Range(number, number); }};
 }
 
 Status CheckNoFilesAreLost(const Ledger& ledger, const History& ours, const HoldersOf& holders_of,
-                           const Tip& chosen,
-                           const std::function<bool(const format::Token&)>& is_whole) {
+                           const Tip& chosen, const AreWhole& are_whole) {
   // Files that nobody has freed may yet return with an origin that was forgotten.
   const auto has_lost_files = [&](const format::Token& head, const TableState& state,
                                   std::span<const Holder> holders) {
     const bool some_freed = std::ranges::any_of(holders, [&](const Holder& holder) {
       return holder.state.tip() != state.tip() && holder.state.retention.expired_below > 0;
     });
-    return some_freed && head.number > 0 && !state.retention.Freed(head.number) && !is_whole(head);
+    return some_freed && head.number > 0 && !state.retention.Freed(head.number) &&
+           !are_whole(head.table, {head.root});
   };
   const auto lacks_files = [&](const format::Token& head, const auto& /*state*/, auto /*holders*/) {
-    return head.number > 0 && !is_whole(head);
+    return head.number > 0 && !are_whole(head.table, {head.root});
   };
   const std::string& table = ours.table();
   LACUNA_ASSIGN(const auto lost, Side(ledger, holders_of, has_lost_files).FindFlaw(table, chosen));

@@ -18,6 +18,9 @@ struct Holder {
   std::function<Result<std::vector<Record>>(uint64_t number)> read;
 };
 
+// Whether each blob of these versions is on some member that answers.
+using AreWhole = std::function<bool(const std::string& table, const std::vector<Digest>& roots)>;
+
 Holder HolderOf(const History& history);
 using HoldersOf = std::function<std::vector<Holder>(const std::string& table)>;
 
@@ -35,7 +38,11 @@ Status CheckChosenAlike(const Ledger& ledger, const History& ours, std::span<con
 // Fails with kConflict if an expiry may have freed files of the head `chosen`, or of one that it
 // forces on another table, while another rival and all that it forces are whole.
 Status CheckNoFilesAreLost(const Ledger& ledger, const History& ours, const HoldersOf& holders_of,
-                           const Tip& chosen,
-                           const std::function<bool(const format::Token&)>& is_whole);
+                           const Tip& chosen, const AreWhole& are_whole);
+
+// Expires the versions of `chosen` that have lost files after another holder let them go, unless
+// they are its head, kept or tagged.
+Status ExpireWhatWasFreed(const History& ours, std::span<const Holder> holders,
+                          const AreWhole& are_whole, TableState& chosen);
 
 }  // namespace lacuna::origin

@@ -9,9 +9,18 @@
 namespace lacuna::origin {
 namespace {
 
+// Only a lone origin may go without an address of its own, and all that do have the same.
+std::string OwnName(const Peers& peers) {
+  const bool is_any = peers.self().starts_with("0.0.0.0:") || peers.self().starts_with("[::]:");
+  return is_any ? std::string(net::kProcessPrefix) + peers.instance() : peers.self();
+}
+
 std::vector<std::string> Strangers(Core& core, std::vector<std::string> addresses) {
   const auto& seeds = core.peers().seeds();
-  std::erase_if(addresses, [&](const std::string& address) { return seeds.contains(address); });
+  const std::string name = OwnName(core.peers());
+  std::erase_if(addresses, [&](const std::string& address) {
+    return address == name || seeds.contains(address);
+  });
   if (addresses.empty()) return addresses;
   const Roster roster = core.ledger().roster();
   std::erase_if(addresses,
@@ -40,7 +49,7 @@ Status CheckMeansThisTier(Core& core, const net::Headers& headers) {
 }
 
 std::string KnownAddresses(Core& core) {
-  std::vector<std::string> known = {core.peers().self()};
+  std::vector<std::string> known = {OwnName(core.peers())};
   for (const auto& [address, seat] : core.ledger().roster().seats) known.push_back(address);
   return net::JoinAddresses(known);
 }

@@ -78,11 +78,12 @@ Status CheckGrant(const net::Identity& client, const net::Route& route) {
 // Holds a turn from a successful Wait() until it is destroyed.
 class Turn {
  public:
-  Task<Status> Wait(net::AsyncExchange& exchange, TurnQueue& turns) {
+  Task<Status> Wait(net::AsyncExchange& exchange, TurnQueue& turns, bool may_take_over = false) {
     using State = TurnQueue::Ticket::State;
     const net::Signal& decided = decided_.emplace(co_await boost::asio::this_coro::executor);
     ticket_.emplace(turns, exchange.peer()->name, [&decided] { decided.Notify(); });
     if (ticket_->state() == State::kWaiting) co_await decided.Wait(After(kQueueWaitMax));
+    if (may_take_over) ticket_->TakeOverTurn(Clock::now() - kQueueWaitMax);
     if (ticket_->state() == State::kAdmitted) co_return Status();
     co_return Fail(Code::kOverloaded, Reason::kOverloaded,
                    "the origin is overloaded; try again shortly");
@@ -119,11 +120,11 @@ Router::Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& 
 TurnQueue::Load Router::read_load() const {
   const TurnQueue::Load usual = reads_.load();
   const TurnQueue::Load spare = spare_reads_.load();
-  return {usual.admitted + spare.admitted, usual.waiting + spare.waiting};
+  return {usual.admitted + usual.in_overtime + spare.admitted, usual.waiting + spare.waiting};
 }
 
 size_t Router::blocking_threads_needed() const {
-  size_t threads = 0;
+  size_t threads = reads_.overtime_max();
   for (const TurnQueue* turns :
        {&reads_, &spare_reads_, &tier_reads_, &uploads_, &copies_in_, &copies_out_, &commits_,
         &holds_, &witnessing_, &settling_, &reports_, &searches_}) {
@@ -240,7 +241,8 @@ Task<Status> Router::InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Answ
 Task<Status> Router::InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Transfer transfer,
                             net::Route route) {
   Turn turn;
-  LACUNA_CO_TRY(co_await turn.Wait(exchange, turns));
+  // A query is behind it, and the reads that have the turns may go on for minutes.
+  LACUNA_CO_TRY(co_await turn.Wait(exchange, turns, /*may_take_over=*/&turns == &reads_));
   co_return co_await (downloads_.*transfer)(exchange, route);
 }
 
@@ -464,8 +466,8 @@ Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
   if (path == kVerdictPath) {
     return InTurn(exchange, commits_, [this](std::string_view body) -> Reply {
       LACUNA_ASSIGN(const auto verdict, net::FromJson<Verdict>(body));
-      const auto is_whole = std::bind_front(&Core::IsWhole, &core_);
-      LACUNA_ASSIGN(const format::Token head, core_.catalog().Resolve(verdict.keep, is_whole));
+      const auto are_whole = std::bind_front(&Core::AreWhole, &core_);
+      LACUNA_ASSIGN(const format::Token head, core_.catalog().Resolve(verdict.keep, are_whole));
       return net::ToJson(Verdict{head});
     });
   }

@@ -29,9 +29,11 @@ TurnQueue::Ticket::~Ticket() {
   on_decided_ = nullptr;
   if (state_ == State::kWaiting) admission_.DecideLocked(ours, *this, State::kRefused);
   if (state_ == State::kAdmitted) {
-    LACUNA_CHECK(ours.admitted > 0 && ours.admitted <= admission_.load_.admitted);
+    const bool has_turn = std::erase(admission_.holders_, this) > 0;
+    size_t& running = has_turn ? admission_.load_.admitted : admission_.load_.in_overtime;
+    LACUNA_CHECK(ours.admitted > 0 && running > 0);
     --ours.admitted;
-    --admission_.load_.admitted;
+    --running;
     admission_.AdmitWaitersLocked();
   }
   if (ours.admitted == 0 && ours.waiting.empty()) admission_.clients_.erase(client_);
@@ -40,6 +42,20 @@ TurnQueue::Ticket::~Ticket() {
 TurnQueue::Ticket::State TurnQueue::Ticket::state() const {
   const MutexLock lock(admission_.mutex_);
   return state_;
+}
+
+void TurnQueue::Ticket::TakeOverTurn(Deadline since) {
+  const MutexLock lock(admission_.mutex_);
+  Client& ours = admission_.clients_[client_];
+  if (state_ != State::kWaiting || ours.admitted > 0 || admission_.holders_.empty() ||
+      admission_.holders_.front()->admitted_at_ > since ||
+      admission_.load_.in_overtime == admission_.overtime_max()) {
+    return;
+  }
+  admission_.holders_.pop_front();
+  --admission_.load_.admitted;
+  ++admission_.load_.in_overtime;
+  admission_.DecideLocked(ours, *this, State::kAdmitted);
 }
 
 TurnQueue::Load TurnQueue::load() const {
@@ -60,6 +76,8 @@ void TurnQueue::DecideLocked(Client& client, Ticket& ticket, Ticket::State state
     LACUNA_CHECK(load_.admitted < turns_);
     ++client.admitted;
     ++load_.admitted;
+    ticket.admitted_at_ = Clock::now();
+    holders_.push_back(&ticket);
     client.waiting_since = ++clock_;
   }
   ticket.state_ = state;

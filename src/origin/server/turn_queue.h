@@ -7,6 +7,7 @@
 #include <map>
 #include <string>
 
+#include "base/clock.h"
 #include "base/mutex.h"
 
 namespace lacuna::origin {
@@ -32,6 +33,9 @@ class TurnQueue {
     ~Ticket();
 
     State state() const;
+    // If this waits and its client has nothing running, takes over the oldest turn, provided that
+    // it began by `since`. The request that had it runs on, in overtime. As many may as can queue.
+    void TakeOverTurn(Deadline since);
 
    private:
     friend class TurnQueue;
@@ -40,21 +44,24 @@ class TurnQueue {
     const std::string client_;
     std::function<void()> on_decided_;
     State state_ = State::kWaiting;
+    Deadline admitted_at_;
   };
 
   struct Load {
     size_t admitted = 0;
     size_t waiting = 0;
+    size_t in_overtime = 0;
   };
 
   TurnQueue(size_t turns, size_t queue_max) : turns_(turns), queue_max_(queue_max) {}
 
   size_t turns() const { return turns_; }
+  size_t overtime_max() const { return queue_max_; }
   Load load() const;
 
  private:
   struct Client {
-    size_t admitted = 0;
+    size_t admitted = 0;  // With those in overtime.
     std::deque<Ticket*> waiting;
     uint64_t waiting_since = 0;  // Its arrival or its last turn, by clock_.
   };
@@ -70,6 +77,7 @@ class TurnQueue {
   mutable Mutex mutex_;
   // Only those with a turn or a place.
   std::map<std::string, Client> clients_ LACUNA_GUARDED_BY(mutex_);
+  std::deque<const Ticket*> holders_ LACUNA_GUARDED_BY(mutex_);  // Of the turns, oldest first.
   Load load_ LACUNA_GUARDED_BY(mutex_);
   uint64_t clock_ LACUNA_GUARDED_BY(mutex_) = 0;
 };

@@ -34,6 +34,22 @@ TEST_F(TurnQueueTest, OneClientLeavesAThirdOfTheTurnsForOthers) {
   EXPECT_EQ(Ask(wide_, "late").state(), State::kWaiting);
 }
 
+TEST_F(TurnQueueTest, OnlyAClientWithNothingRunningTakesOverAnOldTurnAndOnlySoManyDo) {
+  Ask(narrow_, "long");
+  Ticket& second = Ask(narrow_, "long");
+  second.TakeOverTurn(Deadline::max());
+  EXPECT_EQ(second.state(), State::kWaiting);
+  Ask(narrow_, "early").TakeOverTurn(Deadline::min());
+  EXPECT_EQ(Count(State::kAdmitted), 1);
+  for (int i = 0; i < 5; ++i) Ask(narrow_, std::to_string(i)).TakeOverTurn(Deadline::max());
+  EXPECT_EQ(Count(State::kAdmitted), 5);
+  EXPECT_EQ(narrow_.load().in_overtime, 4);
+  FinishOne();
+  EXPECT_EQ(Count(State::kAdmitted), 4);
+  tickets_.clear();
+  EXPECT_EQ(narrow_.load().admitted + narrow_.load().in_overtime, 0);
+}
+
 TEST_F(TurnQueueTest, WaitingClientsTakeTurnsHoweverMuchEachHasQueued) {
   for (const char* client : {"a", "a", "a", "a", "b"}) Ask(narrow_, client);
   for (int i = 0; i < 4; ++i) FinishOne();
