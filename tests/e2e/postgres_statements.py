@@ -233,6 +233,8 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT id, count(*), (SELECT max(n) FROM generate_series(1, 3) n WHERE n = id) FROM t JOIN (VALUES (1::int8), (2)) v (id) USING (id) GROUP BY id HAVING EXISTS (SELECT 1 WHERE id > 1)
     SELECT id / 2 FROM (SELECT id FROM t WHERE id = ANY('{5,1}')) a JOIN (VALUES (5::float8)) v (id) USING (id)
     SELECT * FROM (SELECT 1 AS id, 2 AS id, 3 AS id_1) s
+    SELECT generate_series.generate_series, * FROM generate_series(1, 1), t JOIN t u USING (id) WHERE id = 1 UNION ALL SELECT generate_series.generate_series, * FROM generate_series(1, 1), t JOIN t u USING (id) WHERE id = 1
+    SELECT (DATE '0044-03-15 BC' + id)::text, TIMESTAMP '0044-03-15 10:00 BC' || '!', concat(TIMESTAMPTZ '0044-03-15 10:00+00 BC', day) FROM t ORDER BY id
     SELECT a_1 FROM (SELECT 1 AS a, 2 AS a, 3 AS a_1) s
     WITH s (a, a, a_1) AS (SELECT 1, 2, 3) SELECT s.a_1 FROM s
     SELECT a_1, (SELECT a_1 FROM (SELECT 1 AS a, 2 AS a) s) AS b FROM (SELECT 3 AS a_1) u, (SELECT 4 AS a, 5 AS a) v

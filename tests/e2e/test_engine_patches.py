@@ -15,6 +15,7 @@ SPANS = "(VALUES (1, INTERVAL '1 day 2 hours'), (2, INTERVAL 36 HOUR), (3, INTER
 PRICES = (
     "(SELECT unnest(range(7)) AS i, unnest([100, 101, 100, NULL, 107, 102, 150]::DOUBLE[]) AS p)"
 )
+NEWEST = "FROM range(1000) r(t) WHERE t % 100 = k ORDER BY t DESC"
 # One row for the outer row k = 0, and none for any other.
 OWN_ROWS = "range(1) r(x) WHERE x = k"
 # Its batches have from none to all of their rows.
@@ -37,6 +38,10 @@ CASES = {
     ],
     "asof-conditions": [
         ("SELECT 1 FROM range(3) a(t) ASOF FULL JOIN range(3) b(t) ON a.t >= b.t AND b.t > 1", Refused("RIGHT or FULL")),
+        ("SELECT 1 FROM range(3) a(t) ASOF JOIN range(3) b(t) ON a.t >= b.t AND a.t - b.t < (SELECT b.t)", Refused("only the left row")),
+    ] + [
+        (f"SELECT b.t FROM range(4) a(t) ASOF LEFT JOIN (SELECT 1 AS t) b ON a.t >= b.t AND {limit} ORDER BY a.t", [None, "1", "1", None])
+        for limit in ("a.t - b.t < (SELECT 2)", "a.t - b.t < (SELECT 5 - a.t)", "a.t IN (SELECT range FROM range(3))")
     ],
     "asof-empty-side": [
         ("SELECT count(*) FROM range(3) a(t) ASOF LEFT JOIN (SELECT 1 AS t WHERE false) b ON a.t >= b.t", ["3"]),
@@ -101,6 +106,20 @@ CASES = {
     ],
     "correlated-not-equal": [
         ("SELECT count(*) FROM (VALUES (1), (NULL)) a(x) WHERE EXISTS (FROM (VALUES (1), (1)) b(y) WHERE x IS DISTINCT FROM y)", ["1"]),
+    ],
+    "correlated-order": [
+        (f"WITH shared AS (FROM range(1000) r(t) ORDER BY t DESC) SELECT count_if(({first}) = 900 + k) FROM (SELECT k, [900 + k - n FOR n IN range(30)] AS times FROM range(100) r(k))", ["100"])
+        for first in (
+            f"FROM ({NEWEST}) LIMIT 1",
+            f"FROM ({NEWEST} LIMIT 5) LIMIT 1",
+            f"SELECT t + 100 FROM ({NEWEST}) LIMIT 1 OFFSET 1",
+            f"WITH own AS ({NEWEST}) FROM own WHERE t IN (FROM own) LIMIT 1",
+            f"SELECT list(t)[1] FROM ({NEWEST})",
+            "FROM shared WHERE t % 100 = k LIMIT 1",
+            "SELECT t + 1 FROM unnest(times) u(t) WHERE t < times[1] LIMIT 1",
+            "SELECT unnest(times) LIMIT 1",
+            "SELECT first(t) FROM (SELECT unnest(times) AS t LIMIT 20)",
+        )
     ],
     "correlated-totals": [
         (f"SELECT concat_ws(' ', k, g, n) FROM range(2) o(k), LATERAL (SELECT grouping(x, y) AS g, count(*) AS n FROM (SELECT 0 AS x, 0 AS y) WHERE x = k GROUP BY {groups}) ORDER BY 1", right)

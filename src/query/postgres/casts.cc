@@ -88,6 +88,8 @@ ExpressionPtr FromText(ClientContext& context, ExpressionPtr value, const Logica
 
 ExpressionPtr ToText(ClientContext& context, ExpressionPtr value) {
   const LogicalType type = value->return_type;
+  if (HasEra(type))
+    return Call(context, "__pg_era", PlainCast(context, std::move(value), LogicalType::VARCHAR));
   if (PrintsAlike(type)) return PlainCast(context, std::move(value), LogicalType::VARCHAR);
   if (IsList(type) || IsNumeric(type) || type.id() == LogicalTypeId::STRUCT) {
     throw duck::NotImplementedException(
@@ -103,6 +105,19 @@ void RunInput(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& resul
         return duck::StringVector::AddString(
             result, Respell({text.GetData(), text.GetSize()}, rows.data[1].GetType()));
       });
+}
+
+// The engine writes (BC) after the day, and PostgreSQL BC at the end.
+void RunEra(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
+  constexpr std::string_view kEra = " (BC)";
+  duck::UnaryExecutor::Execute<string_t, string_t>(
+      rows.data[0], result, rows.size(), [&](string_t time) {
+        const size_t era = std::string_view(time.GetData(), time.GetSize()).find(kEra);
+        if (era == std::string_view::npos) return time;
+        return duck::StringVector::AddString(result,
+                                             time.GetString().erase(era, kEra.size()) + " BC");
+      });
+  duck::StringVector::AddHeapReference(result, rows.data[0]);
 }
 
 void Print(std::string& out, float value) { AppendFloat(out, value); }
@@ -209,7 +224,14 @@ bool PrintsAlike(const LogicalType& type) {
          ScaleOf(type) < kFreeScale;
 }
 
+bool HasEra(const LogicalType& type) {
+  return type == LogicalType::DATE || type == LogicalType::TIMESTAMP ||
+         type == LogicalType::TIMESTAMP_TZ;
+}
+
 void RegisterCasts(duck::ExtensionLoader& loader) {
+  loader.RegisterFunction(
+      duck::ScalarFunction("__pg_era", {LogicalType::VARCHAR}, LogicalType::VARCHAR, RunEra));
   duck::ScalarFunction input("__pg_input", {LogicalType::VARCHAR, LogicalType::ANY},
                              LogicalType::VARCHAR, RunInput);
   input.null_handling = duck::FunctionNullHandling::SPECIAL_HANDLING;

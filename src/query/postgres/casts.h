@@ -29,6 +29,8 @@ ExpressionPtr CopyOf(const duck::Expression& value);
 
 // Whether the engine prints values of this type as PostgreSQL does.
 bool PrintsAlike(const duck::LogicalType& type);
+// These do so from the year 1 on.
+bool HasEra(const duck::LogicalType& type);
 
 void RegisterCasts(duck::ExtensionLoader& loader);
 

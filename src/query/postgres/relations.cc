@@ -180,13 +180,21 @@ const std::optional<OfferedColumns>& Relations::ColumnsOf(duck::TableRef& from,
   return known_[&from] = std::move(columns);
 }
 
+bool Relations::Sees(const duck::TableRef& table, const duck::TableRef& other) {
+  return std::ranges::any_of(around_[&table], [&](const OuterTables& outer) {
+    return std::ranges::count(TablesIn(*outer.from), &other) > 0;
+  });
+}
+
 std::string Relations::NameFor(duck::TableRef& table) {
   // The engine gives a table macro no name, and it can't be told from a function until it is bound.
   if (table.alias.empty() && table.type == TableReferenceType::TABLE_FUNCTION) {
     const std::string function = NameInQuery(table);
-    table.alias = functions_named_.insert(function).second
-                      ? function
-                      : std::format("__from_{}", ++names_given_);
+    const bool is_taken = std::ranges::any_of(functions_named_, [&](const duck::TableRef* other) {
+      return other->alias == function && (Sees(table, *other) || Sees(*other, table));
+    });
+    table.alias = is_taken ? std::format("__from_{}", ++names_given_) : function;
+    functions_named_.push_back(&table);
   }
   if (NameInQuery(table).empty()) table.alias = std::format("__from_{}", ++names_given_);
   return NameInQuery(table);

@@ -3,7 +3,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -69,6 +68,7 @@ class Relations {
  private:
   using Names = std::optional<duck::vector<std::string>>;
 
+  bool Sees(const duck::TableRef& table, const duck::TableRef& other);
   std::optional<OfferedColumns> Join(duck::JoinRef& join, const WithItem* with);
   void Widen(OfferedColumn& merged, const OfferedColumn& other, bool is_inner,
              const WithItem* with);
@@ -91,7 +91,7 @@ class Relations {
   std::map<const duck::TableRef*, std::optional<OfferedColumns>> known_;
   std::map<const duck::TableRef*, std::optional<Bound>> bound_;
   std::map<const duck::TableRef*, std::vector<OuterTables>> around_;
-  std::set<std::string> functions_named_;
+  std::vector<const duck::TableRef*> functions_named_;
   int names_given_ = 0;
 };
 

@@ -110,7 +110,7 @@ ExpressionPtr Concatenation(Use& use) {
       argument = Call(use.context, "left",
                       PlainCast(use.context, std::move(argument), LogicalType::VARCHAR),
                       Constant(Value::INTEGER(1)));
-    } else if (!PrintsAlike(argument->return_type)) {
+    } else if (!PrintsAlike(argument->return_type) || HasEra(argument->return_type)) {
       argument = CastAs(use.context, std::move(argument), LogicalType::VARCHAR);
     }
   }
