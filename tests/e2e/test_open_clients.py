@@ -18,6 +18,7 @@ from harness.program import wait_until
 
 DIFFERENCES = {
     "root": "SELECT sqrt(2.0)",
+    "era": "SELECT array_to_string(ARRAY[DATE '0044-03-15 BC'], ',')",
 }  # fmt: skip
 
 
