@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "base/bytes.h"
+#include "base/text.h"
 #include "format/tree/name_prefix.h"
 #include "format/tree/notes.h"
 #include "format/tree/page_search.h"
@@ -64,6 +65,9 @@ Result<Difference> Difference::Load(format::PageSource& table, const format::Tre
     for (const Record* absorbed : passed) holders[absorbed] = holder;
     if (holder != nullptr)
       difference.files_[record.name] = {record.id, holder->name, holder->id, note_on(record)};
+    else
+      difference.former_parts_[record.name] = {record.id, passed.back()->absorber_name,
+                                               passed.back()->absorber_id};
   }
   if (difference.has_synced_file()) return difference;
   LACUNA_ASSIGN(const std::vector<format::FileEntry> files, format::ListFiles(tree, table));
@@ -131,8 +135,40 @@ const Digest* Difference::IdOfEqual(const std::string& name) const {
   return known != files_.end() && known->second.stays ? &known->second.id : nullptr;
 }
 
+// A merged file's name brings back the records of its parts, so a table can't have both.
+Status Difference::CheckNoneIsHeldTwice(const publish::Change& change) const {
+  const auto refusal = [](std::string_view merged, std::string_view part) {
+    return Fail(
+        Code::kInvalid, Reason::kDuplicateName,
+        "the source has both {0}, which this table merged, and its part {1}; take one of them "
+        "out, or give {0} another name to have those rows twice",
+        Printable(merged), Printable(part));
+  };
+  std::unordered_map<std::string_view, const Digest*> arriving;
+  for (const publish::StagedFile& file : change.files)
+    arriving[file.entry.name] = &file.published_id();
+  const auto arrives = [&](const std::string& name, const Digest& id) {
+    const auto found = arriving.find(name);
+    return found != arriving.end() && *found->second == id;
+  };
+  const auto is_in_source = [&](const std::string& name, const Digest& id) {
+    const auto known = files_.find(name);
+    return arrives(name, id) ||
+           (known != files_.end() && known->second.stays && known->second.id == id);
+  };
+  for (const auto* parts : {&files_, &former_parts_}) {
+    for (const auto& [name, part] : *parts) {
+      if (name != part.holder && is_in_source(part.holder, part.holder_id) &&
+          is_in_source(name, part.id))
+        return refusal(part.holder, name);
+    }
+  }
+  return {};
+}
+
 Result<bool> Difference::Complete(publish::Table& table, publish::Change& change,
                                   const KeepTest& may_keep) {
+  LACUNA_TRY(CheckNoneIsHeldTwice(change));
   std::unordered_map<std::string, uint64_t> source_rows;
   std::vector<std::string> names;
   std::vector<publish::StagedFile*> copies;

@@ -62,10 +62,13 @@ class Difference {
   };
 
   std::map<std::string, Digest> Leaving() const;
+  Status CheckNoneIsHeldTwice(const publish::Change& change) const;
 
   format::Tree tree_;
   size_t among_sources_ = 0;
   std::unordered_map<std::string, File> files_;
+  // The parts of merged files that the source itself has come to hold.
+  std::unordered_map<std::string, File> former_parts_;
   // By holder, in a table that no sync has filled. --delete-where leaves a file its name and id, so
   // only these tell that it is no longer equal to the source's.
   std::unordered_map<std::string, uint64_t> rows_;

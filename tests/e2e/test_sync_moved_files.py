@@ -75,3 +75,21 @@ def test_a_job_may_repeat_a_chain_of_renames(cluster, tmp_path):
         hour = write(tmp_path / f"{k}.parquet", a=[k])
         cluster.publish("t", hour, "--rename-column=a=b", "--rename-column=b=c")
     assert cluster.host.rows("SELECT c FROM t") == [[1], [2]]
+
+
+def test_a_merged_file_beside_its_own_part_is_refused(cluster, lake, tmp_path):
+    cluster.run("compact", "t")
+    cluster.run("export", "t", tmp_path / "out")
+    write(lake / "2.parquet", k=[2], bid=[22], ask=[12])
+    cluster.run("sync", "t", lake)
+    (merged,) = (tmp_path / "out").iterdir()
+    merged = merged.rename(lake / merged.name)
+    assert "which this table merged" in refusal(cluster, "sync", "t", lake)
+    part = (lake / "0.parquet").rename(tmp_path / "0.parquet")
+    (lake / "1.parquet").unlink()
+    cluster.run("sync", "t", lake)
+    part.rename(lake / part.name)
+    assert "which this table merged" in refusal(cluster, "sync", "t", lake)
+    merged.rename(lake / "other.parquet")
+    cluster.run("sync", "t", lake)
+    assert quotes(cluster) == [[20, 10], [20, 10], [21, 11], [22, 12]]
