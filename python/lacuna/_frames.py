@@ -24,7 +24,7 @@ def to_pandas(table: pa.Table, options: dict[str, Any]) -> "pandas.DataFrame":
 
     table = with_durations(table)
     check_times_of_day(table)
-    holed = {}
+    replaced: dict[int, Any] = {}
     for index, field in enumerate(table.schema):
         if field.type == _HUGE_INTEGER:
             with suppress(pa.ArrowInvalid):
@@ -34,13 +34,16 @@ def to_pandas(table: pa.Table, options: dict[str, Any]) -> "pandas.DataFrame":
             table = table.set_column(index, field.name, column.cast(pa.string()))
         if pa.types.is_integer(column.type) and column.null_count and "types_mapper" not in options:
             missing = column.is_null().to_numpy()
-            holed[index] = pandas.arrays.IntegerArray(
+            replaced[index] = pandas.arrays.IntegerArray(
                 column.fill_null(0).to_numpy().copy(), missing
             )
             table = table.set_column(index, field.name, column.fill_null(0))
+        if _has_field_in_nanoseconds(field.type) and "types_mapper" not in options:
+            with converting("pandas"):
+                replaced[index] = pandas.Series(column.to_pylist(), dtype=object).array
     with converting("pandas"):
         frame: pandas.DataFrame = table.to_pandas(**{"integer_object_nulls": True, **options})
-    for index, values in holed.items():
+    for index, values in replaced.items():
         frame.isetitem(index, values)
     return frame
 
@@ -93,6 +96,13 @@ def check_times_of_day(table: pa.Table) -> None:
 
 def _has_nanoseconds(times: pa.ChunkedArray) -> bool:
     return bool(pc.any(pc.not_equal(pc.nanosecond(times), 0)).as_py())
+
+
+def _has_field_in_nanoseconds(kind: pa.DataType) -> bool:
+    """Arrow would give pandas such a time, in a struct or a map, as a bare integer."""
+    parts = [kind.field(index).type for index in range(kind.num_fields)]
+    is_here = pa.types.is_struct(kind) and any(getattr(p, "unit", "") == "ns" for p in parts)
+    return is_here or any(map(_has_field_in_nanoseconds, parts))
 
 
 def with_durations(table: pa.Table) -> pa.Table:

@@ -141,6 +141,18 @@ def test_a_lazy_frame_stays_on_its_version_and_fetches_what_sql_would(cluster, t
 
 
 @pytest.mark.filterwarnings("ignore:pandas only supports SQLAlchemy")
+def test_a_time_inside_a_struct_or_a_map_reaches_pandas_as_a_time(shared_cluster):
+    time = pd.Timestamp("2027-01-05 09:30:00.123456789")
+    sql = f"""SELECT {{'t': t}} AS s, [{{'t': t}}] AS l, MAP {{1: t}} AS m
+              FROM (VALUES (TIMESTAMP_NS '{time}'), (NULL)) v (t)"""
+    frame = lacuna.connect(shared_cluster.host.config).sql(sql).to_pandas()
+    assert frame.to_dict("list") == {
+        "s": [{"t": time}, {"t": None}],
+        "l": [[{"t": time}], [{"t": None}]],
+        "m": [[(1, time)], [(1, None)]],
+    }
+
+
 def test_pandas_and_polars_read_through_the_dbapi(shared_cluster, source):
     with lacuna.dbapi.connect(shared_cluster.host.config) as connection:
         assert_frame_equal(pl.read_database("FROM mixed", connection), source)
