@@ -214,6 +214,8 @@ struct EvictRequest {
   std::optional<std::set<Digest>> files;
   // Not the files that this has. Take it from Mirror::WatchAsks() before choosing what to evict.
   const AskLog::Since* spared = nullptr;
+  // Evicting a table or some files outright otherwise erases Mirror::derived() first.
+  bool keep_derived = false;
 };
 
 struct EvictReport {

@@ -30,6 +30,7 @@ constexpr size_t kFiles = 8;
 const std::vector<TestFile>& TheFiles() {
   static const std::vector<TestFile> kAll = [] {
     std::vector<TestFile> files;
+    files.reserve(kFiles);
     for (size_t i = 0; i < kFiles; ++i) {
       files.push_back(format::MakeTestFile({.row_groups = 1,
                                             .columns = 2,

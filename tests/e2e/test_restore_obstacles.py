@@ -9,6 +9,7 @@ from publishing import heads, listing, refusal, values
 from test_restored_state import EXPIRE_ALL, commit_together
 from tier_support import lose_tier
 
+from harness.program import run
 from harness.relay import Relay, Reply
 from harness.tier import blob_paths
 
@@ -47,6 +48,41 @@ def test_a_partner_that_was_dropped_holds_up_no_restore(cluster, folder, tmp_pat
     assert values(cluster, "a") == [1, 2] and "b" not in heads(cluster)
     cluster.run("restore", folder, "b")
     assert values(cluster, "b") == [1]
+
+
+def only_for(cluster, table):
+    """The options for a certificate that has no other table."""
+    bundle, authority = cluster.directory / f"only-{table}", cluster.directory / "authority"
+    grant = ("--role=publisher", f"--publish={table}")
+    run("cert", "issue", bundle.name, *grant, "--authority", authority, "--out", bundle)
+    return "--cert", bundle / "cert.pem", "--key", bundle / "key.pem"
+
+
+@pytest.mark.parametrize("named", [[], ["a"]])
+def test_a_certificate_for_one_table_leaves_no_partner_behind(cluster, folder, tmp_path, named):
+    commit_together(cluster, tmp_path, 1)
+    cluster.run("backup", folder)
+    commit_together(cluster, tmp_path, 2)
+    limited = only_for(cluster, "a")
+    done = cluster.run("backup", folder, *named, *limited, check=False)
+    assert done.returncode != 0 and "half of the commit" in done.stderr
+    cluster.run("backup", tmp_path / "own", *named, *limited)
+    lose_tier(cluster)
+    cluster.run("restore", folder)
+    assert values(cluster, "a") == values(cluster, "b") == [1]
+
+
+def test_it_keeps_the_partners_that_the_folder_knew(cluster, append, folder, tmp_path):
+    commit_together(cluster, tmp_path, 1)
+    cluster.run("backup", folder)
+    commit_together(cluster, tmp_path, 2)
+    cluster.run("backup", folder, "a")
+    append(cluster, "a", 3)
+    assert "back up b too" in cluster.run("backup", folder, *only_for(cluster, "a")).stderr
+    cluster.run("backup", folder, *only_for(cluster, "b"))
+    lose_tier(cluster)
+    cluster.run("restore", folder)
+    assert (values(cluster, "a"), values(cluster, "b")) == ([1, 2, 3], [1, 2])
 
 
 def test_a_partner_whose_drop_was_undone_counts_again(cluster, folder, tmp_path):

@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 from follow_support import rest
+from host_support import numbers, publish, relay_for
 from reuse_support import hour_of_ticks, reusing_and_afresh, save
 
 from harness.program import LACUNA, wait_until
@@ -138,3 +139,34 @@ def test_so_does_one_that_only_recurs(make_cluster, tmp_path):
     stats = host.query(VWAP)["stats"]
     assert (stats["reuse"]["row_groups"], stats["bytes_fetched"]) == (12, 0)
     reuse_of(host, afresh, VWAP)
+
+
+@pytest.mark.parametrize("pinned", ["sum(a)", "count(*)"])
+def test_a_pin_of_a_dropped_table_costs_no_other_tables_results(asked, pinned):
+    cluster, host, afresh = asked
+    publish(cluster, numbers(1))
+    host.run("fetch", f"SELECT {pinned} FROM t", "--pin=old")
+    publish(cluster, numbers(1, seed=1))
+    host.rows("SELECT sum(b) FROM t")
+    rest(host)
+    cluster.run("drop", "t", "--grace=0")
+    wait_until(lambda: "of the dropped table t" in host.log.read_text(), "the rest to be freed")
+    sql = "SELECT sym, max(size) FROM ticks GROUP BY 1 ORDER BY 1"
+    reuse_of(host, afresh, sql)
+    with relay_for(cluster) as relay:
+        looks = []
+
+        def count_look(reply):
+            looks.extend(
+                each for each in json.loads(reply.body).get("tables", []) if each["dropped"]
+            )
+            return reply
+
+        relay.spoil["heads"] = count_look
+        host.restart()
+        looks.clear()
+        wait_until(lambda: len(looks) >= 2, "a second look for dropped tables")
+        host.restart()
+        assert reuse_of(host, afresh, sql)["answer"]
+        host.run("unpin", "old")
+        wait_until(lambda: not (host.data / "partials").exists(), "the results to be erased")

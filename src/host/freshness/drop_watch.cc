@@ -34,6 +34,11 @@ std::set<Digest> FilesOf(mirror::Mirror& mirror, std::span<const format::Token> 
   return files;
 }
 
+bool IsPinned(const mirror::Mirror& mirror, const Digest& id) {
+  return std::ranges::any_of(
+      mirror.Pins(), [&](const mirror::PinInfo& pin) { return mirror.PinKeeps(pin.name, id); });
+}
+
 }  // namespace
 
 DropWatch::DropWatch(mirror::Mirror& mirror, net::Tier& tier, std::shared_ptr<net::TlsContext> tls)
@@ -95,7 +100,13 @@ Status DropWatch::Free(const net::HeadsReply::Found& found, const Spans& freed) 
     freed_[found.table] = freed;
     if (request.files->empty()) return {};
   }
+  // What a pin keeps comes here again at every beat. Its results go when the pin does.
+  request.keep_derived = std::ranges::all_of(
+      gone, [&](const format::Token& token) { return IsPinned(mirror_, token.root); });
   const Result<mirror::EvictReport> report = mirror_.Evict(request);
+  if (report.ok() && request.keep_derived && report->evicted.chunks + report->files_removed > 0) {
+    LACUNA_TRY(mirror_.derived().Erase());
+  }
   const auto was_asked = [&](const Digest& id) { return asked.Has(id); };
   const bool spared_some = request.files && std::ranges::any_of(*request.files, was_asked);
   if (!report.ok() || spared_some) freed_.erase(found.table);

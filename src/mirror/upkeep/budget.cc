@@ -167,7 +167,8 @@ Result<EvictReport> Budget::Evict(const EvictRequest& request) {
   const Turn turn(turn_mutex_);
   been_full_ = false;
   const uint64_t used_before = used_bytes();
-  if (!request.dead_only && request.keep_bytes == 0) LACUNA_TRY(derived_.Erase());
+  const bool outright = !request.dead_only && request.keep_bytes == 0;
+  if (outright && !request.keep_derived) LACUNA_TRY(derived_.Erase());
   LACUNA_TRY(recorder_.Reclaim(files_.Loaded()));
   Evictor::Scope scope{.table = request.table};
   if (request.dead_only) scope.rank_below = 0;

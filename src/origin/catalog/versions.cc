@@ -74,14 +74,27 @@ Error BeforeItBegan(const History& history, int64_t time_ms) {
               FormatMillis(std::max<int64_t>(time_ms, 0)), FormatMillis(first->time_ms));
 }
 
+// When that version was committed, if this origin can tell.
+int64_t LatestPossibleMs(const History& history, uint64_t number) {
+  if (number == 0 || number > history.state().head) return INT64_MAX;
+  const Result<Record> record = history.At(number);
+  return record.ok() ? record->time_ms : INT64_MAX;
+}
+
 std::string StateFor(const Ledger& ledger, const net::Identity& reader, TableState state) {
-  // A table that was restored alone may name commits of a partner that this tier never had.
+  int64_t hidden_commit_ms = 0;
   std::erase_if(state.partners, [&](const auto& each) {
     const History partner = ledger.Of(each.first);
-    return !reader.MayRead(each.first) || (partner.current() && each.second > partner.state().head);
+    // A table that was restored alone may name commits of a partner that this tier never had.
+    if (partner.current() && each.second > partner.state().head) return true;
+    if (reader.MayRead(each.first)) return false;
+    hidden_commit_ms = std::max(hidden_commit_ms, LatestPossibleMs(partner, each.second));
+    return true;
   });
   state.retention.Shorten();
-  return net::ToJson(state);
+  nlohmann::json described = state;
+  if (hidden_commit_ms > 0) described["hidden_commit_ms"] = hidden_commit_ms;
+  return net::ToJson(described);
 }
 
 class HeadsReader {

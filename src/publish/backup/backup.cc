@@ -125,9 +125,8 @@ class Backer {
   Status AddDropped(const BackupIndex& index, const std::set<std::string>& seen,
                     std::vector<Found>& tables) {
     net::HeadsRequest request{.with_state = true};
-    const net::Identity identity = tier_.options().tls->identity();
     for (const auto& [table, versions] : index.tables) {
-      if (seen.contains(table) || !identity.MayRead(table)) continue;
+      if (seen.contains(table) || !identity_.MayRead(table)) continue;
       request.tables.push_back({table, versions.back().token});
     }
     if (request.tables.empty()) return {};
@@ -214,6 +213,7 @@ class Backer {
 
   Result<BackupTally> CopyListed(const Found& found, BackupIndex& index, Blobs& blobs) {
     const format::Token& head = found.version->token;
+    LACUNA_ASSIGN(std::string state, StateToRecord(index, head.table, found.state, identity_));
     Versions& versions = index.tables[head.table];
     Result<Versions> history = History(head, versions);
     // A restore leaves such a table out, and so frees its name.
@@ -229,7 +229,7 @@ class Backer {
       return Fail(Code::kMissing, Reason::kNotHere, "{} expired as the backup began",
                   head.ToString());
     }
-    index.states[head.table] = found.state;
+    index.states[head.table] = std::move(state);
     index.dropped.erase(head.table);
     index.never_listed.erase(head.table);
     if (found.undoable == 0) return Copy(versions, blobs);
@@ -261,7 +261,9 @@ class Backer {
     }
     // The state is that of the name's last table, whose grace may be over.
     const bool is_last = found.freed.empty() || found.freed.rbegin()->second < found.undoable;
-    index.states[found.table] = is_last ? found.state : "";
+    LACUNA_ASSIGN(std::string state,
+                  StateToRecord(index, found.table, is_last ? found.state : "", identity_));
+    index.states[found.table] = std::move(state);
     index.tables[found.table] = std::move(versions);
     index.dropped.insert(found.table);
     if (earlier.empty()) index.never_listed.insert(found.table);
@@ -341,6 +343,7 @@ class Backer {
   const BackupFolder& folder_;
   const BackupRequest& request_;
   const Workspace& workspace_;
+  const net::Identity identity_ = tier_.options().tls->identity();
 };
 
 }  // namespace

@@ -10,8 +10,14 @@ namespace {
 // A part of net::HeadsReply::Found::state.
 struct Shared {
   std::map<std::string, uint64_t> partners;
+  int64_t hidden_commit_ms = 0;  // of the last that it shares with a table that is not listed
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shared, partners)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shared, partners, hidden_commit_ms)
+
+int64_t LastCommitMs(const BackupIndex& index, const std::string& table) {
+  const auto found = index.tables.find(table);
+  return found == index.tables.end() || found->second.empty() ? 0 : found->second.back().time_ms;
+}
 
 }  // namespace
 
@@ -27,6 +33,33 @@ Result<std::vector<HalfCommit>> FindHalfCommits(const BackupIndex& index) {
     }
   }
   return halves;
+}
+
+Result<std::string> StateToRecord(const BackupIndex& index, const std::string& table,
+                                  const std::string& state, const net::Identity& reader) {
+  if (state.empty()) return state;
+  LACUNA_ASSIGN(Shared shared, net::FromJson<Shared>(state));
+  if (shared.hidden_commit_ms == 0) return state;
+  const bool is_new = shared.hidden_commit_ms > LastCommitMs(index, table);
+  for (const auto& [other, versions] : index.tables) {
+    if (!is_new || reader.MayRead(other) || LastCommitMs(index, other) >= shared.hidden_commit_ms) {
+      continue;
+    }
+    return Fail(Code::kDenied, Reason::kNoGrant,
+                "{0} shares a commit with a table that this certificate may not read, and the "
+                "backup has {1} only from before that, so it could restore half of the commit; use "
+                "a certificate that may read {1} too, or another folder",
+                table, other);
+  }
+  const auto earlier = index.states.find(table);
+  if (earlier == index.states.end() || earlier->second.empty()) return state;
+  LACUNA_ASSIGN(const Shared known, net::FromJson<Shared>(earlier->second));
+  for (const auto& [partner, number] : known.partners) {
+    if (!reader.MayRead(partner)) shared.partners.emplace(partner, number);
+  }
+  LACUNA_ASSIGN(nlohmann::json whole, net::FromJson<nlohmann::json>(state));
+  whole["partners"] = shared.partners;
+  return net::ToJson(whole);
 }
 
 Result<std::vector<std::string>> LeaveOutDropped(BackupIndex& index) {

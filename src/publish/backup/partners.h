@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "net/tls/identity.h"
 #include "publish/backup/folder.h"
 
 namespace lacuna::publish {
@@ -20,6 +21,12 @@ struct HalfCommit {
 
 // A table whose state the backup lacks is not judged. Fails if a state is malformed.
 Result<std::vector<HalfCommit>> FindHalfCommits(const BackupIndex& index);
+
+// The state to record for the table, whose entry in `index` is still the earlier one. An origin
+// hides the partners that `reader` may not read, so those come from the earlier state. Fails if the
+// table has since shared a commit with one, and the folder has such a table only from before that.
+Result<std::string> StateToRecord(const BackupIndex& index, const std::string& table,
+                                  const std::string& state, const net::Identity& reader);
 
 // Takes out the dropped tables that are restored only by name: those that the folder has only from
 // after their drop, and those that would show half of a commit. Gives a note on each.
