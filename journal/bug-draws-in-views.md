@@ -15,3 +15,8 @@ draws is never copied, even if it is `NOT MATERIALIZED`, which is PostgreSQL's r
 
 **Still refused.** A bare `random()` that a macro uses twice, once in a query or a window. One use there is drawn for
 each of its rows, so one value for the call would silently mean something else, and 0.2.0's answer drew twice.
+
+**What the fix broke.** A second independent tester (a model) was refused subqueries that draw nothing: any that read
+`query_table`, or a view with a `uuid()` that it did not use. `query_table` now counts only for the views that some text
+names. More to the point, a random subquery is no longer refused: its copies are merged into one CTE in the plan. That
+leaves a refusal for one that also reads the caller's row, in a macro that is more than a query.

@@ -29,6 +29,10 @@ CREATE VIEW next_lottery AS FROM lottery;
 CREATE VIEW picked AS FROM range(99) s(k) USING SAMPLE 1;
 CREATE VIEW settled AS SELECT 1 AS v;
 CREATE MACRO lotteries() AS TABLE FROM lottery;
+CREATE VIEW tagged AS SELECT k, uuid() AS tag FROM range(5) s(k);
+CREATE MACRO highest(name) AS TABLE SELECT max(v) AS v FROM query_table(name);
+CREATE MACRO in_and_out(x) AS x = (SELECT x FROM range(1));
+CREATE MACRO passed_in(x) AS in_and_out(x) AND x IN (SELECT x);
 CREATE MACRO same_inside(x) AS (SELECT x = x FROM range(1));
 CREATE MACRO around(x) AS TABLE WITH low AS (FROM range(99) s(k) WHERE k <= x) FROM low WHERE k >= x;
 """
@@ -59,6 +63,14 @@ ALWAYS = [
     "same((FROM picked))",
     "same((FROM lotteries()))",
     "same((FROM query_table('lottery')))",
+    "same((FROM highest('lottery')))",
+    "in_and_out((FROM lottery))",
+    "in_and_out(n + (FROM picked) + (FROM lottery))",
+    "passed_in((FROM lottery))",
+    "same(in_and_out((FROM lottery)))",
+    "(SELECT in_and_out(k + (FROM lottery)) FROM range(5000) s(k) WHERE k = n)",
+    "in_and_out((SELECT max(k) FROM tagged))",
+    "in_and_out((SELECT v + n FROM highest('settled')))",
     "same_inside((FROM lottery))",
     "same_inside((SELECT random() + n))",
     "CASE (SELECT v < 0.5 + 0 * n FROM lottery) WHEN true THEN true WHEN false THEN true END",
@@ -115,6 +127,9 @@ CASES = {
     "SELECT count(*) FROM around((SELECT k FROM range(99) s(k) ORDER BY random() LIMIT 1))": 1,
     "SELECT count(DISTINCT a) FROM range(99) r(n), twice(n + (SELECT random() + n)) WHERE a = b": 99,
     "SELECT centred((FROM settled))": 0,
+    "SELECT centred((FROM lottery))": 0,
+    "SELECT max(gap) FROM (SELECT gaps((FROM lottery)) AS gap)": 0,
+    "SELECT top + c FROM (SELECT nullif((SELECT max(k) FROM tagged), 0) AS top, count(*) AS c FROM range(9) GROUP BY ALL)": 13,
     "WITH lottery AS (SELECT random() AS v) SELECT centred((FROM lottery))": 0,
     f"SELECT b - a FROM (SELECT count(nullif(coin(), 0)) AS a, a + 1 AS b FROM {ROWS})": 1,
     f"SELECT max(a) FROM (SELECT count(nullif(coin(), 0)) AS a FROM {ROWS} GROUP BY n HAVING a = 0)": 0,
@@ -137,7 +152,7 @@ def test_each_draw_is_made_where_it_is_written(host, sql):
         f"SELECT centred(coin()) FROM {ROWS}",
         "SELECT if_selected(coin())",
         "SELECT gaps(coin())",
-        "SELECT centred((FROM lottery))",
+        f"SELECT in_and_out((SELECT v + n FROM lottery)) FROM {ROWS}",
     ],
 )
 def test_a_draw_that_cannot_be_shared_is_refused(host, sql):

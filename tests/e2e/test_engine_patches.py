@@ -297,11 +297,14 @@ CASES = {
         for rows in ("SELECT uuid() AS v FROM range(1000)", "FROM range(90000) r(v) USING SAMPLE 1000")
     ],
     "quantiles": [
+        ("SELECT [percentile_cont('-0.0'::DOUBLE) WITHIN GROUP (ORDER BY range), percentile_cont('-0.0'::DOUBLE) WITHIN GROUP (ORDER BY range DESC)] FROM range(5)", ["[0.0, 4.0]"]),
         ("SELECT percentile_cont([0, 0.5]) WITHIN GROUP (ORDER BY range DESC) FROM range(5)", ["[4.0, 2.0]"]),
         ("SELECT percentile_disc(0) WITHIN GROUP (ORDER BY range DESC) FROM range(5)", ["4"]),
         ("SELECT median(v) FROM unnest([INTERVAL 1 SECOND, INTERVAL 2 SECOND]) t(v)", ["00:00:01.5"]),
     ],
     "range-of-times": [
+        ("SELECT count(*) FROM range(-20, 20) t(n), range(TIMESTAMPTZ '2020-01-02', TIMESTAMPTZ '2020-01-02' + to_days(n::INT), INTERVAL 1 DAY)", ["190"]),
+        ("SELECT count(*) FROM range(-20, 20) t(n), range(TIMESTAMPTZ '2020-01-02', TIMESTAMPTZ '2020-01-02' - to_days(n::INT), INTERVAL 1 DAY)", ["210"]),
         ("SELECT count(*) FROM range(-20, 20) t(n), range(TIMESTAMP '2020-01-02', TIMESTAMP '2020-01-02' + to_days(n::INT), INTERVAL 1 DAY)", ["190"]),
     ],
     "recursive-union": [("WITH RECURSIVE r AS (SELECT 1 UNION SELECT 1) FROM r", ["1"])],

@@ -41,6 +41,13 @@ def test_the_port_answers_as_postgresql_does(servers, name):
     assert answers[0] == answers[1]
 
 
+@pytest.mark.xfail(strict=True, reason="each use is bound before the first has given it a type")
+def test_an_untyped_parameter_can_be_a_time_and_have_an_interval_added(servers):
+    with psycopg.connect(servers[0].address, cursor_factory=psycopg.RawCursor) as db:
+        sql = "SELECT now() > $1 AND now() < $1 + INTERVAL '1 day'"
+        assert db.execute(sql, ["2000-01-01"]).fetchall() == [(False,)]
+
+
 @pytest.mark.xfail(strict=True, reason="a reader that forgives an unclosed quote takes the mark")
 def test_a_lenient_reader_fails_on_csv_that_a_signal_cut(shared_cluster):
     arguments = ("query", ENDLESS, "--format=csv")

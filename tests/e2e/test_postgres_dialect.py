@@ -118,6 +118,16 @@ def test_parameters_inside_the_sides_of_a_merging_join_are_described_and_answere
         assert db.pgconn.describe_prepared(b"").nparams == 7
 
 
+def test_percentiles_that_are_a_parameter_are_described(pair):
+    for db in pair:
+        db.pgconn.prepare(
+            b"", b"SELECT percentile_disc($1::float8[]) WITHIN GROUP (ORDER BY id) FROM t"
+        )
+    ours, real = (db.pgconn.describe_prepared(b"") for db in pair)
+    assert (ours.error_message, ours.nparams) == (b"", 1)
+    assert (ours.param_type(0), ours.ftype(0)) == (real.param_type(0), real.ftype(0))
+
+
 def test_days_are_added_alike_where_clocks_change(pair):
     times = "(SELECT start + n * INTERVAL '30 minutes' AS tz, n FROM generate_series(0, 150) n, (VALUES (TIMESTAMPTZ '2027-03-13'), ('2027-11-06'), ('2027-10-06')) v (start)) s"
     shifts = ["+ INTERVAL '1 day'", "- INTERVAL '1 day'", "+ INTERVAL '1 month'", "+ INTERVAL '1 day 12 hours'", "+ n % 2 * INTERVAL '1 day'", "+ INTERVAL '0 days'", "+ INTERVAL '1 month 1 day'", "- INTERVAL '1 day 12 hours'", "+ INTERVAL '-1 month 30 days 1 hour'"]  # fmt: skip

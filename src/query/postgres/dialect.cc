@@ -233,7 +233,9 @@ class Translation {
   }
 
   static Value ExampleOf(const LogicalType& type, duck::ParsedExpression& given) {
-    if (type.id() == LogicalTypeId::LIST) return {"{}"};
+    // A percentile needs a fraction.
+    if (type.id() == LogicalTypeId::LIST)
+      return {duck::ListType::GetChildType(type).IsNumeric() ? "{1}" : "{}"};
     if (type.id() == LogicalTypeId::TIME || type.id() == LogicalTypeId::TIME_NS) return {"00:00"};
     if (type.IsTemporal() && type.id() != LogicalTypeId::INTERVAL) return {"2000-01-01"};
     const Value* text = UntypedValue(given);
