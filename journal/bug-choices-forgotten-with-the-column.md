@@ -5,7 +5,8 @@ an empty frame, made `price` come back as `px`, and `zip=10002` as a number. So 
 
 **Cause.** An earlier fix kept those choices only in memory, for one command.
 
-**Fix.** They are properties of the root until a file brings the column. A later edit of either name replaces them.
+**Fix.** They are properties of the root until a file brings the column. A later edit of either name replaces them. The first fix
+forgot a drop, so a dropped column came back under its old name.
 Choices that are already forgotten can't be told from ones that were never made, so give them again.
 
 **Test.** tests/e2e/test_column_choices.py.

@@ -10,4 +10,7 @@ name.
 its new folders need a column that did not exist then, the sync is refused, and names `--take-over`. A file that leaves in one
 sync and comes back in another is a new one. Values that have already gone astray look like any others, so roll back.
 
+A second tester found that this missed swapped folders and a swap in the same sync, and took any two empty files for a move.
+All three are mended.
+
 **Test.** tests/e2e/test_sync_moved_files.py.

@@ -37,17 +37,20 @@ class _Task:
     def __init__(self, function: Function, *, by_thread: bool = False) -> None:
         self._function = function
         self._lenders = None if by_thread else _held.lenders()
+        self._is_foreign = _held.is_foreign() and not by_thread
         self._work = _held.Held(_held.to_hand_out().blocks, by_thread=by_thread)
         # Now, since a pool pickles later, when this process may have gone on to another task.
         self._inherited = _held.for_process(_held.Held())
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         reset = _held.held.set(self._work)
-        before, _held.running.lenders = _held.running.lenders, self._lenders
+        running = _held.running
+        before = running.lenders, running.works_for_foreign
+        running.lenders, running.works_for_foreign = self._lenders, self._is_foreign
         try:
             return self._function(*args, **kwargs)
         finally:
-            _held.running.lenders = before
+            running.lenders, running.works_for_foreign = before
             _held.held.reset(reset)
 
     def __reduce__(self) -> tuple[Any, ...]:

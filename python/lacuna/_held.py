@@ -67,6 +67,10 @@ class _Running(threading.local):
 
     # For a pool's task, the blocks that were open when it was given. It borrows from no later one.
     lenders: tuple[Block, ...] | None = None
+    # For a task, whether a library's own thread gave it.
+    works_for_foreign = False
+    # Between the two halves of a fork, after which no thread is a library's any more.
+    for_child: BySocket
 
 
 running = _Running()
@@ -110,9 +114,10 @@ def lenders() -> tuple[Block, ...]:
     return () if getattr(target, "__module__", "") in _POOLS else _process.open
 
 
-def _is_foreign() -> bool:
+def is_foreign() -> bool:
     """A library's own thread, such as Polars', can't say whose work it does."""
-    return isinstance(threading.current_thread(), threading._DummyThread)
+    thread = threading.current_thread()
+    return running.works_for_foreign or isinstance(thread, threading._DummyThread)
 
 
 def _as_one(blocks: tuple[Block, ...]) -> Iterator[Block]:
@@ -126,7 +131,7 @@ def _as_one(blocks: tuple[Block, ...]) -> Iterator[Block]:
 def to_hand_out() -> Held:
     """The blocks of the work that the running code hands out."""
     work = held.get()
-    return Held(tuple(_as_one(lenders()))) if _is_foreign() and not work.blocks else work
+    return Held(tuple(_as_one(lenders()))) if is_foreign() and not work.blocks else work
 
 
 def for_process(work: Held) -> BySocket:
@@ -147,7 +152,7 @@ def _change(**changes: Any) -> None:
 def become(inherited: BySocket) -> None:
     """In a new process."""
     held.set(_NONE)
-    running.lenders = None
+    running.lenders, running.works_for_foreign = None, False
     _change(inherited=inherited, open=())
 
 
@@ -182,13 +187,18 @@ def opened(versions: Mapping[str, str], scope: "Scope | None") -> Iterator[Block
             block.void = True
 
 
+def _before_fork() -> None:
+    changing.acquire()
+    running.for_child = for_process(to_hand_out())
+
+
 def _after_fork() -> None:
     changing.release()
-    become(for_process(to_hand_out()))
+    become(running.for_child)
 
 
 os.register_at_fork(
-    before=changing.acquire, after_in_parent=changing.release, after_in_child=_after_fork
+    before=_before_fork, after_in_parent=changing.release, after_in_child=_after_fork
 )
 
 
@@ -200,7 +210,7 @@ class Scope:
         # Whether those of every other `Host` on the socket do too.
         self.follows_all = False
         self._serial = next(_serials)
-        self._made_in = held.get().blocks or (lenders() if _is_foreign() else ())
+        self._made_in = held.get().blocks or (lenders() if is_foreign() else ())
         # Only after pickling: those that held where it came from.
         self._carried: Tokens = {}
 

@@ -252,7 +252,9 @@ Result<bool> DeletionWasApplied(Table& table, const format::Root& head, const Ch
   const auto is_safe = [&](const StagedFile& file) {
     return file.entry.rows == 0 || not_left_out.contains(&file);
   };
-  if (std::ranges::all_of(change.files, is_safe)) return false;
+  // With nothing new, this may be a repeat, which must not take later rows.
+  const bool has_news = !not_left_out.empty() || change.files.empty();
+  if (has_news && std::ranges::all_of(change.files, is_safe)) return false;
   if (arrivals.present.size() == change.files.size()) {
     LACUNA_ASSIGN(const Lookups found,
                   format::FindFiles(head.tree, table, {&*arrivals.present.begin(), 1}));

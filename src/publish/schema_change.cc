@@ -139,6 +139,9 @@ Status SchemaChange::Drop(const std::string& name, std::span<const StagedFile> i
   } else if (const Column* renamed = Find(name)) {
     return Fail(Code::kNotFound, Reason::kNoSuchColumn, "that column is now named '{}'",
                 renamed->name);
+  } else if (const ColumnChoice choice = FindChoice(root_, name); !choice.stored_names.empty()) {
+    std::ranges::copy(choice.stored_names, std::back_inserter(root_.dropped_columns));
+    ForgetChoice(root_, choice);
   } else {
     if (!SomeFileHas(incoming, name)) return column.error();
     root_.dropped_columns.push_back(name);

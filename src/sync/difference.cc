@@ -219,6 +219,7 @@ Result<Difference::Moves> Difference::FindMoves(publish::Table& table,
   std::vector<std::string> names;
   std::vector<publish::StagedFile*> copies;
   for (publish::StagedFile& file : change.files) {
+    if (file.entry.rows == 0) continue;  // All of those are equal.
     const auto before = gone.find(file.published_id());
     const auto own = files_.find(file.entry.name);
     if (before == gone.end() || (own != files_.end() && own->second.id == before->first)) continue;

@@ -63,6 +63,7 @@ class Attempt {
     before_ = Record::Of(root_);
     LACUNA_ASSIGN(difference_, Difference::Load(table_, root_.tree));
     publish::PublishRequest request = options_.settings;
+    if (options_.is_later_round && head_) request.columns.rename.clear();
     LACUNA_ASSIGN(target_, ReadTarget());
     const std::optional<Lineage>& lineage = target_.lineage;
     if (lineage) request.declared_columns = lineage->columns;
@@ -256,9 +257,12 @@ class Attempt {
   // Returns whether a file that was moved has to be read by the columns of an earlier version.
   Result<bool> FollowMoves(publish::Change& change) const {
     LACUNA_ASSIGN(const Difference::Moves moves, difference_.FindMoves(table_, change));
+    format::Root renamed = publish::DraftAfter(table_, head_).root;
+    publish::Problems judged_later;
+    publish::SchemaChange(renamed, {}).Edit(change.columns, {}, judged_later);
     bool is_old = false;
     for (const auto& [held, copy] : moves) {
-      const Status kept = KeepColumnsOfMoved(root_, held.entry, *copy);
+      const Status kept = KeepColumnsOfMoved(renamed, held.entry, *copy);
       if (!options_.take_over) LACUNA_TRY(kept);
       is_old = is_old || copy->entry.written_at != 0;
     }

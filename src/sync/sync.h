@@ -15,7 +15,9 @@ namespace lacuna::sync {
 struct Options {
   publish::PublishRequest settings;  // what concerns how files are published, and none of which
   bool take_over = false;            // replace rows that `publish` or another source gave the table
-  std::string partition_zone;        // see PartitionTimes; in place of the one that the table knows
+  // Of a watch. A table that still exists has had the renames, and a second swap would undo them.
+  bool is_later_round = false;
+  std::string partition_zone;  // see PartitionTimes; in place of the one that the table knows
   IcebergOptions iceberg;
 };
 

@@ -96,13 +96,27 @@ Status CheckValuesStay(const format::Root& head, const format::FileEntry& held,
 
 Status KeepColumnsOfMoved(const format::Root& head, const format::FileEntry& held,
                           publish::StagedFile& copy) {
-  Status stay = CheckValuesStay(head, held, copy);
-  const auto suits_then = [&](const format::PartitionValue& value) {
-    return MeansTheSame(head, value.column, held.written_at);
-  };
-  if (stay.ok() || !std::ranges::all_of(copy.entry.partition, suits_then)) return stay;
-  copy.entry.written_at = held.written_at;
-  return {};
+  bool needs_old_columns = !CheckValuesStay(head, held, copy).ok();
+  std::optional<std::string> new_folder;
+  for (const format::PartitionValue& value : copy.entry.partition) {
+    if (MeansTheSame(head, value.column, held.written_at)) continue;
+    const auto same = std::bind_front(format::SameColumnName, value.column);
+    if (std::ranges::any_of(held.partition, same, &format::PartitionValue::column)) {
+      needs_old_columns = true;
+    } else {
+      new_folder = value.column;
+    }
+  }
+  if (!needs_old_columns) return {};
+  if (!new_folder) {
+    copy.entry.written_at = held.written_at;
+    return {};
+  }
+  return Fail(Code::kInvalid, Reason::kOtherSource,
+              "{} has moved, and '{}' must read it as a new file to take its folder's '{}', which "
+              "would give its old values to later columns of their names; move it back, add "
+              "--take-over if that will do, or sync into a new table",
+              Printable(copy.entry.name), head.table, Printable(*new_folder));
 }
 
 }  // namespace lacuna::sync

@@ -48,6 +48,13 @@ def test_a_waiting_rename_gives_way_to_a_later_edit(renamed, tmp_path, edit, wan
     assert renamed.host.rows("FROM t") == [[2, None], [4, 4.5]]
 
 
+def test_a_waiting_column_is_dropped_under_all_its_names(renamed, tmp_path):
+    renamed.publish("t", "--drop-column=price")
+    for name in ("px", "price"):
+        renamed.publish("t", write(tmp_path / f"{name}.parquet", {"x": [4], name: [4.5]}))
+    assert columns(renamed, "t") == [("x", "BIGINT")]
+
+
 def test_a_chosen_type_waits_for_its_column(cluster, replace):
     replace("--partition-type=zip=VARCHAR", name="zip=10001/a.parquet", x=[1])
     replace(x=[2])

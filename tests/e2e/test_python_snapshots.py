@@ -141,12 +141,27 @@ def by_program(config, _):
     return int(subprocess.check_output(line).split()[-1])
 
 
+def by_fork(config, _):
+    context = multiprocessing.get_context("fork")
+    counts = context.SimpleQueue()
+    child = context.Process(target=lambda: counts.put(by_program(config, None)))
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+    return counts.get()
+
+
+def by_asyncio(config, _):
+    return asyncio.run(asyncio.to_thread(lambda: count(lacuna.connect(config))))
+
+
 def count_in_polars(counter):
     column = pl.col("a").map_elements(lambda _: counter(), pl.Int64)
     return pl.DataFrame({"a": [0]}).select(column, b=column + 0).row(0)
 
 
-@pytest.mark.parametrize("counter", [by_task, by_thread, by_program])
+@pytest.mark.filterwarnings("ignore:This process .* is multi-threaded")
+@pytest.mark.parametrize("counter", [by_task, by_thread, by_program, by_fork, by_asyncio])
 def test_work_that_a_function_of_polars_hands_out_reads_it(config, counter):
     with ThreadPoolExecutor(1) as pool:
         for number in (1, 2):

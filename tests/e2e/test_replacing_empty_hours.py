@@ -2,7 +2,7 @@
 
 import pyarrow as pa
 import pytest
-from publishing import names, values, write
+from publishing import names, refusal, values, write
 
 
 @pytest.mark.parametrize("is_compacted", [False, True])
@@ -20,3 +20,13 @@ def test_a_day_with_an_empty_hour_is_replaced(cluster, tmp_path, later, is_compa
     assert cluster.publish("t", tmp_path / "in", "--delete-where=d = 1") == token
     assert values(cluster, "t") == [5, *later]
     assert names(cluster, "t") == ["d=1/08.parquet", "d=1/09.parquet"]
+
+
+def test_a_used_list_of_an_empty_file_deletes_no_later_row(cluster, tmp_path):
+    cluster.publish("t", write(tmp_path / "1.parquet", x=[1]))
+    empty = write(tmp_path / "2.parquet", x=pa.array([], pa.int64()))
+    cluster.run("publish", "t", empty, "--delete-where=x < 5", "--stage", tmp_path / "list")
+    cluster.run("commit", tmp_path / "list")
+    cluster.publish("t", write(tmp_path / "3.parquet", x=[3]))
+    assert "[already_published]" in refusal(cluster, "commit", tmp_path / "list")
+    assert values(cluster, "t") == [3]

@@ -1,5 +1,6 @@
 """In a synced folder, neither a move nor a watch gives a file's values to another column."""
 
+import pyarrow.parquet as pq
 import pytest
 from publishing import listing, refusal, start, write
 
@@ -54,8 +55,45 @@ def test_a_move_into_a_new_partition_is_refused_only_after_a_swap(cluster, lake)
     assert cluster.host.rows("SELECT year FROM t ORDER BY k") == [[2026], [None]]
     cluster.publish("t", *SWAP)
     move(lake, "desk=a", [1])
-    assert "old values of 'bid'" in refusal(cluster, "sync", "t", lake)
+    assert "its folder's 'desk'" in refusal(cluster, "sync", "t", lake)
     assert quotes(cluster) == [[10, 20], [11, 21]]
+
+
+def test_a_swap_covers_a_file_that_the_same_sync_finds_moved(cluster, lake):
+    move(lake, "2026", [1])
+    cluster.run("sync", "t", lake, *SWAP)
+    assert quotes(cluster) == [[10, 20], [11, 21]]
+
+
+def test_a_moved_file_keeps_a_swap_of_its_folders(cluster, tmp_path):
+    for k in (0, 1):
+        path = write(tmp_path / f"lake/bid=2{k}/ask=1{k}/a.parquet", k=[k])
+    cluster.run("sync", "t", tmp_path / "lake")
+    cluster.publish("t", *SWAP)
+    path.rename(path.with_name("b.parquet"))
+    cluster.run("sync", "t", tmp_path / "lake")
+    assert quotes(cluster) == [[10, 20], [11, 21]]
+
+
+def test_an_empty_file_is_not_taken_for_a_moved_one(cluster, lake):
+    pq.write_table(pq.read_table(lake / "0.parquet")[:0], lake / "2.parquet")
+    cluster.run("sync", "t", lake)
+    cluster.publish("t", *SWAP)
+    move(lake, "desk=a", [2])
+    cluster.run("sync", "t", lake)
+    assert quotes(cluster) == [[10, 20], [11, 21]]
+
+
+def test_a_watch_renames_a_table_that_it_makes_anew(cluster, lake):
+    flags = ["--watch", "--interval=50ms", "--rename-column=bid=px"]
+    with start(cluster, "sync", "t", lake, *flags) as watch:
+        try:
+            assert watch.stdout.readline().startswith("t@2-")
+            cluster.run("drop", "t")
+            assert watch.stdout.readline().startswith("t@")
+        finally:
+            watch.terminate()
+    assert cluster.host.rows("SELECT px FROM t") == [[20], [21]]
 
 
 def test_a_watch_renames_once(cluster, lake, tmp_path):

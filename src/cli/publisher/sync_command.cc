@@ -74,8 +74,7 @@ Status Watch(PublisherSession& session, sync::Store& store, const std::string& u
         session.Tell(outcome.error().message + "; trying again");
     } else {
       options.take_over = false;  // It was given for this source, and not for any that follows it.
-      // The table keeps these edits, and a swap that is made again would be undone.
-      options.settings.columns = {.allow_changes = options.settings.columns.allow_changes};
+      options.is_later_round = true;
       if (!std::exchange(faults, {}).empty()) session.Tell("the table follows its source again");
       if (std::exchange(shown, outcome->version.token) != outcome->version.token) {
         LACUNA_TRY(PrintOutcome(session, *outcome, arguments.json));
