@@ -6,6 +6,7 @@ start was past its end.
 **Cause.** A flag for an empty series was never cleared. The patch `range-of-times` had mended only the twin function for
 times without a zone.
 
-**Fix.** It mends both, and gives a value to the estimate of rows that a lateral call left unset.
+**Fix.** It mends both, and gives a value to the estimate of rows that a lateral call left unset. For an empty
+series that estimate was negative, which failed a join as `engine_bug`, and is now 0.
 
 **Test.** Its cases in tests/e2e/test_engine_patches.py.

@@ -254,6 +254,7 @@ CASES = {
         ("SELECT count(*), 1 + 100 * random(), 'id-' || uuid() FROM range(99) GROUP BY ALL", ["99"]),
     ],
     "list-after-null": [
+        ("SELECT a > ANY (SELECT {x: 1} FROM range(2)) FROM (VALUES ({x: 0}), ({x: NULL}), ({x: 0})) t(a)", ["false", "true", "false"]),
         ("SELECT a > ANY (SELECT [1] FROM range(2)) FROM (VALUES ([1]), (NULL), ([2])) t(a)", ["false", None, "true"]),
         ("SELECT a = ALL (SELECT [1] FROM range(2)) FROM (VALUES ([1]), (NULL), ([2])) t(a)", ["true", None, "false"]),
     ],
@@ -303,6 +304,9 @@ CASES = {
         ("SELECT median(v) FROM unnest([INTERVAL 1 SECOND, INTERVAL 2 SECOND]) t(v)", ["00:00:01.5"]),
     ],
     "range-of-times": [
+        (f"SELECT count(*) FROM range(90), generate_series({kind} '2026-03-09', {kind} '2026-03-01', INTERVAL 1 DAY)", ["0"])
+        for kind in ("TIMESTAMP", "TIMESTAMPTZ")
+    ] + [
         ("SELECT count(*) FROM range(-20, 20) t(n), range(TIMESTAMPTZ '2020-01-02', TIMESTAMPTZ '2020-01-02' + to_days(n::INT), INTERVAL 1 DAY)", ["190"]),
         ("SELECT count(*) FROM range(-20, 20) t(n), range(TIMESTAMPTZ '2020-01-02', TIMESTAMPTZ '2020-01-02' - to_days(n::INT), INTERVAL 1 DAY)", ["210"]),
         ("SELECT count(*) FROM range(-20, 20) t(n), range(TIMESTAMP '2020-01-02', TIMESTAMP '2020-01-02' + to_days(n::INT), INTERVAL 1 DAY)", ["190"]),
