@@ -6,6 +6,10 @@
 
 **Fix.** A query that runs out of memory with a top-N of over 5,000 rows starts again with a sort in its place.
 
+A second independent tester (a model) found that the worker could be killed before that. The probe that finds the deciding
+row groups kept the keys of nearly the whole table, if that was in no order. It now gives way to a whole scan if its keys
+would not fit.
+
 **Test.** `test_a_large_offset_spills` in tests/e2e/test_engine_limits.py.
 
 **What failed.** Making the sort part of the present second attempt, which tells every operator to spill. A sort then

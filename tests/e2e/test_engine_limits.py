@@ -31,10 +31,12 @@ def small_host(make_cluster, tmp_path):
 
 
 @pytest.mark.release_only
-@pytest.mark.parametrize("skipped", [150_000, 900_000])
+@pytest.mark.parametrize("skipped", [150_000, 400_000, 900_000])
 def test_a_large_offset_spills(small_host, skipped):
-    reply = small_host.query(f"SELECT k FROM {TEXT} ORDER BY k, text LIMIT 3 OFFSET {skipped}")
-    assert reply.get("rows") == [[skipped + n] for n in range(3)], reply
+    for columns, keys in (("k", "k, text"), ("k, i, text[:100]", "k")):
+        sql = f"SELECT {columns} FROM {TEXT} ORDER BY {keys} LIMIT 3 OFFSET {skipped}"
+        reply = small_host.query(sql)
+        assert [row[0] - skipped for row in reply.get("rows", [])] == [0, 1, 2], reply
 
 
 @pytest.mark.release_only

@@ -112,10 +112,11 @@ class Probe {
             !blind_ && (walk_.done() || (certain_rows >= goal_.rows && outranks_the_rest))};
   }
 
-  // Empty if it is quicker to scan every row group.
+  // Empty if it is quicker to scan every row group, or if memory allows nothing else.
   std::optional<std::vector<RowGroup>> Run() {
     FirstWave first = Start();
     if (first.decides) return std::move(first.row_groups);
+    if (goal_.key && !RanksFit()) return std::nullopt;
     if (goal_.recall != nullptr) known_ = goal_.recall(context_, examiner_.shape(), goal_);
     if (unordered_ && AllAreHeld()) {
       if (!SparesColumns()) return std::nullopt;
@@ -130,6 +131,12 @@ class Probe {
     Rank rank;
     std::shared_ptr<const RowGroup> row_group;
   };
+
+  // They can't be spilled. Without an order, each row group of a wave offers as many as the goal.
+  bool RanksFit() const {
+    const uint64_t copies = unordered_ ? 64 : 4;
+    return goal_.rows * copies * sizeof(Winner) <= query_.options().memory_bytes_max;
+  }
 
   bool SparesColumns() const {
     const auto is_filtered = [&](size_t slot) {
