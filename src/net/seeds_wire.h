@@ -15,9 +15,9 @@ inline constexpr std::string_view kSeedsHeader = "Lacuna-Origins";
 inline constexpr std::string_view kTierHeader = "Lacuna-Tier";
 // In a request for the membership, it asks for itself in the reply. There it has the origin's own
 // address, and then every address that was ever in its tier. A lone origin that only knows that it
-// listens on every address names its process instead.
+// listens on every address names its ledger instead.
 inline constexpr std::string_view kKnownHeader = "Lacuna-Known";
-inline constexpr std::string_view kProcessPrefix = "process/";
+inline constexpr std::string_view kLedgerPrefix = "ledger/";
 
 inline std::string JoinAddresses(const std::vector<std::string>& addresses) {
   std::string list;

@@ -18,8 +18,8 @@ constexpr std::chrono::milliseconds kUsualGrace = std::chrono::days(7);
 constexpr auto kClocksAwaited = std::chrono::seconds(1);
 // A reader's "now" may be a little ahead of the origins'. That much is waited out.
 constexpr int64_t kSettleWaitMaxMs = 250;
-// What is settled can't be taken back, so clocks that are ahead must not decide how far it goes.
-constexpr int64_t kSettleBeyondMaxMs = 1'000;
+// What is settled can't be taken back, so a clock that no other checks must not take it further.
+constexpr int64_t kSettleAloneMaxMs = 1'000;
 
 bool Names(const net::ExpireRequest& rule, uint64_t number) {
   if (!rule.only) return true;
@@ -218,12 +218,21 @@ Result<net::ExpireReply> Curator::Expire(const std::string& table,
                 "the latest version can't expire; keep at least 1");
   }
   net::ExpireReply reply;
-  LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
+  const Edit expire = [&](const History& history, Retention& retention) -> Status {
     LACUNA_TRY(CheckExists(history));
     LACUNA_ASSIGN(const int64_t cutoff_ms, SurelyAgoMs(request.older_than_s));
     LACUNA_ASSIGN(reply, ApplyRule(request, history, cutoff_ms, retention));
     return {};
-  }));
+  };
+  if (!request.dry_run) {
+    LACUNA_TRY(ChangeRetention(table, expire));
+    return reply;
+  }
+  // There is nothing for other origins to witness.
+  LACUNA_TRY(catalog_.Refresh());
+  const History history = ledger_.Of(table);
+  Retention retention = history.state().retention;
+  LACUNA_TRY(expire(history, retention));
   return reply;
 }
 
@@ -443,7 +452,9 @@ Status Curator::Settle(int64_t time_ms, const std::vector<std::string>& tables) 
                     FormatWallMicros(to_ms * 1000));
       }
       SleepFor(std::chrono::milliseconds(time_ms - to_ms), {});
-      to_ms = std::clamp(to_ms, time_ms, time_ms + kSettleBeyondMaxMs);
+      // All the past at once, so that other times need neither a write nor the other origins.
+      to_ms = std::max(to_ms, time_ms);
+      if (peers_.placement()->active() == 1) to_ms = std::min(to_ms, time_ms + kSettleAloneMaxMs);
       change.SetSettled(from_ms, to_ms);
     }
     const Result<bool> made = Make(session, change, {.settled_ms = to_ms}, "the settled time");

@@ -107,6 +107,43 @@ def stopped(cluster, table):
     return {ask_head(cluster, origin, table) for origin in cluster.origins} == {"table_conflict"}
 
 
+@pytest.mark.parametrize("choice", ["lost", "later"])
+@pytest.mark.parametrize("then", [("drop", "t", "--force"), ("tag", "audit", "t@2")], ids=" ".join)
+def test_a_later_change_does_not_undo_the_drop_of_versions_that_it_never_had(
+    cluster, tmp_path, then, choice
+):
+    def change():
+        ends["lost"] = replace(cluster, tmp_path, 6)
+        cluster.run("drop", "t", "--force")
+
+    ends = {"later": heads(cluster)["t"]}
+    absent, come_back = lose(cluster, tmp_path, change)
+    cluster.run(*then)
+    come_back()
+    assert ask_head(cluster, cluster.origin, "t") != ends["lost"]
+    wait_until(lambda: stopped(cluster, "t"), "the table to stop")
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    cluster.run("cluster", "resolve", ends[choice])
+    is_dropped = choice == "lost" or then[0] == "drop"
+    assert heads(cluster).get("t") == (None if is_dropped else ends["later"])
+    wait_for_head(cluster, replace(cluster, tmp_path, 8))
+    assert values(cluster, "t") == [8]
+
+
+def test_returning_versions_that_have_expired_stay_expired(cluster, tmp_path):
+    def change():
+        lost.extend(replace(cluster, tmp_path, value) for value in (6, 7, 8))
+        cluster.run("expire", "t", *EXPIRE, 2)
+
+    lost = []
+    absent, come_back = lose(cluster, tmp_path, change)
+    cluster.run("tag", "audit", "t@2")
+    come_back()
+    cluster.run("cluster", "retire", "--undo", absent.address)  # It has their files.
+    wait_for_head(cluster, lost[-1])
+    assert readable(cluster) == {1, 2, 3, 4, 5, 7, 8}
+
+
 def test_more_commits_than_etcd_keeps_return(cluster, tmp_path):
     tokens = []
 

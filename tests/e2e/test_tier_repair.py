@@ -1,6 +1,7 @@
 """Three copies of staged files, and beside origins that are full or were emptied."""
 
 import contextlib
+import shutil
 import socket
 import time
 
@@ -251,6 +252,11 @@ def test_lone_origins_without_an_address_of_their_own_are_told_apart(make_tier):
     cluster.origin.stop()
     spare.start()
     assert latest()["reason"] == "latest_unconfirmed"
+
+    spare.destroy()
+    shutil.copytree(cluster.origin.data, spare.data)
+    spare.start()
+    wait_until(lambda: "rows" in latest(), "the host to follow the origin to the other machine")
 
 
 def test_a_host_finds_remembered_origins_while_those_that_it_names_are_down(make_tier):

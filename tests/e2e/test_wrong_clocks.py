@@ -155,3 +155,18 @@ def test_one_clock_that_is_behind_starts_no_grace(make_cluster, append):
     wait_for_head(cluster, head)
     wait_until(lambda: "ends_ms" in drop(), "the drop")
     assert drop()["ends_ms"] / 1000 > time.time()
+
+
+def test_past_times_and_a_dry_run_need_no_witnesses(make_cluster, append):
+    cluster = make_cluster(origins=3)
+    first = append(cluster, "t", 1)
+    began_ms = listing(cluster, "log", "t")[0]["time_ms"]
+    wait_until(lambda: time.time() * 1000 > began_ms + 3000, "the table to age")
+    link = OriginConnection(cluster.origin, tls_context(cluster.publisher_config))
+    for stopped, time_ms in ((cluster.origins[1:], began_ms), ([], began_ms + 2000)):
+        reply = link.post("/v1/heads", tables=[{"table": "t"}], time_ms=time_ms)
+        assert reply["tables"][0]["version"]["token"] == first
+        for origin in stopped:
+            origin.stop()
+    rule = {"keep_last": 1, "older_than_s": 0, "dry_run": True}
+    assert link.post("/v1/tables/t/expire", **rule)["expired"] == []

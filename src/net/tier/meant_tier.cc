@@ -22,7 +22,7 @@ struct Account {
   std::vector<std::string> members;
   std::set<std::string> known;
 
-  bool is_nameless() const { return self.starts_with(kProcessPrefix); }
+  bool is_nameless() const { return self.starts_with(kLedgerPrefix); }
   bool Knows(const Account& other) const { return known.contains(other.self); }
 };
 

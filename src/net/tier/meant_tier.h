@@ -42,7 +42,7 @@ class MeantTier {
   std::string addresses_ LACUNA_GUARDED_BY(mutex_);  // Empty while it knows of only one origin.
   bool served_ LACUNA_GUARDED_BY(mutex_) = false;    // Some origin has known them.
   std::set<std::string> members_ LACUNA_GUARDED_BY(mutex_);
-  // Where it chose a lone origin that goes by its process, which a restart changes.
+  // Where it chose a lone origin that goes by its ledger, which a new disk changes.
   std::set<Address> nameless_seeds_ LACUNA_GUARDED_BY(mutex_);
   Deadline next_choice_ LACUNA_GUARDED_BY(mutex_);
 };

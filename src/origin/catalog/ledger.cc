@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <ranges>
 
+#include "base/bytes.h"
 #include "origin/catalog/keys.h"
 #include "origin/store/database.h"
 
@@ -13,6 +14,7 @@ namespace {
 constexpr StoreSession kSession = SqliteStore::kSession;
 constexpr std::string_view kWholeKey = "whole";
 constexpr std::string_view kCatalogKey = "catalog";
+constexpr std::string_view kOwnIdKey = "own-id";
 constexpr std::string_view kSeveralCatalogs = "several";
 // Enough for the floors of hosts that keep up, which then cost a head check no read of the disk.
 constexpr size_t kRecentRecords = 16;
@@ -132,6 +134,7 @@ Result<std::unique_ptr<Ledger>> Ledger::Load(FileSystem& file_system, const Path
   LACUNA_ASSIGN(const std::string whole, ledger->store_->Get(std::string(kWholeKey)));
   ledger->whole_ = ledger->whole_flushed_ = !whole.empty();
   LACUNA_ASSIGN(ledger->catalog_, ledger->store_->Get(std::string(kCatalogKey)));
+  LACUNA_ASSIGN(ledger->id_, ledger->store_->Get(std::string(kOwnIdKey)));
   return ledger;
 }
 
@@ -367,6 +370,12 @@ Result<bool> Ledger::NoteCatalog(uint64_t cluster, bool vouched) {
   lock.lock();
   catalog_ = kSeveralCatalogs;
   return false;
+}
+
+std::string Ledger::Id() {
+  const MutexLock lock(mutex_);
+  if (id_.empty()) unflushed_entries_[std::string(kOwnIdKey)] = id_ = HexEncode(RandomBytes(16));
+  return id_;
 }
 
 Status Ledger::Flush() {

@@ -117,6 +117,10 @@ class Ledger {
   // The rest is durable with the next Flush(), and so before this origin witnesses anything.
   Result<bool> NoteCatalog(uint64_t cluster, bool vouched);
 
+  // Tells this ledger from any but a copy of it. It is drawn at the first call, and durable with
+  // the next Flush().
+  std::string Id();
+
   // Makes every change so far durable.
   Status Flush();
 
@@ -153,6 +157,7 @@ class Ledger {
   std::set<std::string> conflicts_ LACUNA_GUARDED_BY(mutex_);
   std::map<std::string, std::shared_ptr<const Lack>> lacking_ LACUNA_GUARDED_BY(mutex_);
   std::string catalog_ LACUNA_GUARDED_BY(mutex_);  // See NoteCatalog().
+  std::string id_ LACUNA_GUARDED_BY(mutex_);
   uint64_t fingerprint_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::set<std::string> unflushed_tables_ LACUNA_GUARDED_BY(mutex_);
   // All that is not about a table.

@@ -35,9 +35,31 @@ bool GoesOnAfterDrop(const TableState& longer, const TableState& shorter) {
          longer.retention.revision < shorter.retention.revision;
 }
 
+// Whether `shorter` has the later word on what stays, and would undo the drop of versions that it
+// never had.
+bool HasMissedDrop(const TableState& longer, const TableState& shorter) {
+  return longer.retention.Dropped(shorter.head + 1) &&
+         longer.retention.revision < shorter.retention.revision;
+}
+
 bool DisputeADrop(const TableState& one, const TableState& other) {
   if (one.head == other.head) return false;
-  return one.head > other.head ? GoesOnAfterDrop(one, other) : GoesOnAfterDrop(other, one);
+  const TableState& longer = one.head > other.head ? one : other;
+  const TableState& shorter = one.head > other.head ? other : one;
+  return GoesOnAfterDrop(longer, shorter) || HasMissedDrop(longer, shorter);
+}
+
+// A later word on what stays says nothing of versions that it did not know, whose files may be
+// gone.
+void KeepExpiries(const TableState& longer, const TableState& shorter, Retention& merged) {
+  if (shorter.retention.revision <= longer.retention.revision) return;
+  std::set<uint64_t> expired;
+  for (uint64_t number = shorter.head + 1; number <= longer.head; ++number) {
+    if (longer.retention.Expired(number)) expired.insert(number);
+  }
+  if (expired.empty()) return;
+  merged.Expire(expired);
+  ++merged.revision;
 }
 
 // What the verdicts in `theirs` say of the ledger's history.
@@ -169,6 +191,8 @@ class Merger {
     if (Replaces(theirs.retention.revision, ours.retention.revision)) {
       merged.retention = theirs.retention;
     }
+    KeepExpiries(ours, theirs, merged.retention);
+    KeepExpiries(theirs, ours, merged.retention);
     if (from_ == kCatalogsName) {
       merged.epoch = theirs.epoch;
       merged.rejected = theirs.rejected;

@@ -41,6 +41,16 @@ const Drop* Retention::LastInGrace() const {
   return last == drops.rend() ? nullptr : &*last;
 }
 
+void Retention::Expire(const std::set<uint64_t>& numbers) {
+  if (numbers.empty()) return;
+  const uint64_t last = *numbers.rbegin();
+  for (uint64_t number = std::max<uint64_t>(expired_below, 1); number < last; ++number) {
+    if (!Freed(number)) spared.insert(number);
+  }
+  expired_below = std::max(expired_below, last + 1);
+  for (const uint64_t number : numbers) spared.erase(number);
+}
+
 void Retention::Shorten() {
   constexpr size_t kListedMax = 2'000;
   in_runs = spared.size() > kListedMax;

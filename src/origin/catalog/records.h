@@ -82,6 +82,8 @@ struct Retention {
   bool Freed(uint64_t number) const;
   // The drop that would be taken back first, or null.
   const Drop* LastInGrace() const;
+  // Expires these, and no others.
+  void Expire(const std::set<uint64_t>& numbers);
   // Sets `in_runs` if `spared` is long.
   void Shorten();
   // Frees each dropped table whose grace `has_ended`, and no other.

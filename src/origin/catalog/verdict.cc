@@ -210,13 +210,7 @@ Status ExpireWhatWasFreed(const History& ours, std::span<const Holder> holders,
   }
   std::set<uint64_t> broken;
   FindBroken(ours.table(), in_doubt, are_whole, broken);
-  if (broken.empty()) return {};
-  const uint64_t last = *broken.rbegin();
-  for (uint64_t number = std::max<uint64_t>(retention.expired_below, 1); number < last; ++number) {
-    if (!retention.Freed(number)) retention.spared.insert(number);
-  }
-  retention.expired_below = std::max(retention.expired_below, last + 1);
-  for (const uint64_t number : broken) retention.spared.erase(number);
+  retention.Expire(broken);
   return {};
 }
 

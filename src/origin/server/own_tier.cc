@@ -10,14 +10,15 @@ namespace lacuna::origin {
 namespace {
 
 // Only a lone origin may go without an address of its own, and all that do have the same.
-std::string OwnName(const Peers& peers) {
+std::string OwnName(Core& core) {
+  const Peers& peers = core.peers();
   const bool is_any = peers.self().starts_with("0.0.0.0:") || peers.self().starts_with("[::]:");
-  return is_any ? std::string(net::kProcessPrefix) + peers.instance() : peers.self();
+  return is_any ? std::string(net::kLedgerPrefix) + core.ledger().Id() : peers.self();
 }
 
 std::vector<std::string> Strangers(Core& core, std::vector<std::string> addresses) {
   const auto& seeds = core.peers().seeds();
-  const std::string name = OwnName(core.peers());
+  const std::string name = OwnName(core);
   std::erase_if(addresses, [&](const std::string& address) {
     return address == name || seeds.contains(address);
   });
@@ -49,7 +50,7 @@ Status CheckMeansThisTier(Core& core, const net::Headers& headers) {
 }
 
 std::string KnownAddresses(Core& core) {
-  std::vector<std::string> known = {OwnName(core.peers())};
+  std::vector<std::string> known = {OwnName(core)};
   for (const auto& [address, seat] : core.ledger().roster().seats) known.push_back(address);
   return net::JoinAddresses(known);
 }
