@@ -312,6 +312,16 @@ def test_a_client_that_reads_slowly_has_not_stalled(make_cluster):
 
 
 @pytest.mark.release_only
+def test_what_earlier_queries_left_in_a_worker_refuses_no_query_that_fits(make_cluster):
+    host = make_cluster(memory_limit="400M", threads=2).host
+    for _ in range(3):
+        sql = "SELECT hash(i) AS a, hash(i + 1) AS b FROM range(1600000) t(i)"
+        digest_of(start(host, sql, format="parquet"))
+        sql = "SELECT length(repeat('a', 120_000_000 + range)) FROM range(1)"
+        assert host.rows(sql) == [[120_000_000]]
+
+
+@pytest.mark.release_only
 def test_large_batches_wait_for_each_others_room_on_the_disk(make_cluster):
     host = make_cluster(memory_limit="400M", threads=2, disk_budget="200M").host
     sql = "SELECT hash(i) AS a, hash(i + 1) AS b FROM range(1600000) t(i)"

@@ -110,7 +110,8 @@ Result<WorkerPool::Loan> WorkerPool::Take(Turn turn, uid_t user, const std::stop
   Result<std::unique_ptr<Child>> process =
       Fail(Code::kCancelled, Reason::kCancelled, "it was cancelled");
   if (AwaitTurn(lock, turn, stop)) {
-    if (WorkerPtr worker = TakeIdleLocked(user)) return LendLocked(std::move(worker), turn);
+    if (WorkerPtr worker = turn == Turn::kAlone ? nullptr : TakeIdleLocked(user))
+      return LendLocked(std::move(worker), turn);
     ++starting_;
     lock.unlock();
     process = spawner_.StartWorker();
@@ -134,12 +135,13 @@ WorkerPool::Loan WorkerPool::LendLocked(WorkerPtr worker, Turn turn) {
   worker->reusable = false;
   worker->answering = false;
   worker->stalled = false;
-  worker->crowded = false;
   worker->spill_refusal = {};
   worker->busy_since = Clock::now();
   busy_.push_back(worker);
   GiveWayLocked();
   MeasureLocked();
+  // What earlier queries have left in it is in the way as another query's memory would be.
+  worker->crowded = worker->jobs_done > 0 && plan_.IsCrowd(worker->memory_bytes);
   AllowLocked(OccupantsLocked(), busy_.size() - 1);
   GrantLocked();
   if (!std::exchange(watching_, true)) work_began_.notify_one();
