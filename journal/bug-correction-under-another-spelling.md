@@ -16,3 +16,7 @@ escape, but reads the whole index at each hourly publish. We try the escapes of 
 
 **Cost and limits.** A descent of the index for each spelling, once for each folder of a command. They nearly all share
 their pages. Rows that have already doubled can't be told from a second file, so `check` does not find them.
+
+At first two files that store their partition column counted as of one place, since neither takes a value from its
+folder. A second tester had the next day refused, and a window's new day put first. Their names' folders now count too:
+`test_days_whose_files_store_the_column_are_not_one_name`.

@@ -17,5 +17,5 @@ still makes a correction of it, unless the file is the latest: a correction with
 
 Since 0.2.0, every new day also went first if the table's first timestamp was an expiry. A file that reaches the table's
 latest in that column is now new if it wholly follows the table in another timestamp, date or partition column:
-`test_a_new_day_goes_last_though_the_first_timestamp_is_an_expiry`. Both rules have
+`test_a_new_day_goes_last_though_the_first_timestamp_is_an_expiry`. The rule for late rows has
 [since been widened](bug-new-day-with-expiry-or-late-rows.md).

@@ -8,12 +8,13 @@ A reader of the tests (a model) saw that a late row from before the old day's st
 late and overlap. And only the first timestamp was compared, since a later time in another may be the time of loading.
 
 **Fix.** Most of the new file's span must now come after the old one's end, and a later file must end in that part. If it
-starts no later than the old one, most later files must. A time of loading comes after the rows' own time, and an expiry
-is ahead of it. So a second timestamp counts if the first runs over a day ahead of it, and only to tell files apart.
+starts no later than the old one, most later files must.
 
-**Test.** In tests/e2e/test_corrections.py, the tests from `test_a_new_day_without_the_latest_expiry_goes_last` on, and
-`test_a_new_day_with_a_late_row_goes_last_beside_later_rows`. In tests/e2e/test_publish_left_out.py,
-`test_a_rewritten_name_is_free_for_a_later_day_with_the_same_expiry`.
+For the expiry we let a second timestamp tell files apart if the first ran over a day ahead of it. A second tester then
+doubled the rows of a corrected forecast, whose time of loading is just such a timestamp, so we undid that. It is open.
+
+**Test.** In tests/e2e/test_corrections.py: `test_a_new_day_goes_last_in_a_feed_that_always_has_late_rows` and
+`test_a_new_day_with_a_late_row_goes_last_beside_later_rows`.
 
 **Limits.** Bounds don't say where most rows are. A day whose late rows go back over twice the window's length has the
 bounds of a correction with a stray row, and takes the old place unless it is the table's latest.

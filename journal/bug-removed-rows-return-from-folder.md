@@ -10,4 +10,4 @@ An independent tester (a model) found three ways, each with exit 0 and no note.
 
 Tests, in tests/e2e/test_removed_files.py: `test_a_merged_file_does_not_come_back_as_its_parts` and the three after it.
 
-In a table with no times and no partitions, a window's old day still can't be told from a rewrite that is undone.
+In a table with no times and no partitions, a window's old day still comes back as its heir leaves.

@@ -8,9 +8,13 @@ same in any table if the folder also had a new hour.
 bytes, needed a column of times, and was skipped if the command added anything.
 
 **Fix.** It now looks at each file that leaves with no new one of its name, bytes or time. A file that stays out is refused
-if it has that one's bytes or time. Without a column of times, any integer in which the two overlap will do.
+if it has that one's bytes or time. Without a column of times, any integer in which the two overlap will do, unless a
+new file overlaps in all of those.
 
 **Test.** `test_undoing_a_correction_from_a_folder_leaves_no_gap`, in tests/e2e/test_removed_files.py.
 
-**Cost and limits.** A folder's job that removes a correction is refused while the folder has the original. With no times
-and no partitions, any new file counts as the one that takes the place.
+**Cost and limits.** A folder's job that removes a correction is refused while the folder has the original.
+
+At first a window was refused for any removed file of its old day, as a second tester showed. Beside a new file, the one
+that leaves must now have come in the commit that removed the other. That is unknown once those versions have expired,
+or a merge has hidden its date, and the gap is then left as before.

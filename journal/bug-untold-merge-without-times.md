@@ -15,3 +15,6 @@ split or sorted that file again. Now only one that lists no parts itself does.
 **Test.** The three that start with `test_a_merged_file_that_lost_its_parts`, in tests/e2e/test_exports_published.py.
 
 **Limits.** Only some of the parts still go in, since nothing is left that tells them from new files.
+
+A rewrite's output that kept a merged file's name counted as such a file too, and stopped new ones. It no longer does:
+`test_a_rewrite_that_keeps_a_merged_name_stops_no_new_file`.

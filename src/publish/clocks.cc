@@ -51,13 +51,6 @@ Result<Clocks> Clocks::Of(Table& table, const format::Root& head,
   Clocks clocks(table, head);
   LACUNA_ASSIGN(const std::vector<Extent> extents, OwnExtentsOf(table, clocks.basis_, leaving));
   std::ranges::transform(extents, std::back_inserter(clocks.leaving_), File::Of);
-  const format::Root times = WithTimestamps(head);
-  std::vector<Extent> old_times;
-  if (times.columns.size() > 1) {
-    LACUNA_ASSIGN(old_times, OwnExtentsOf(table, times, leaving));
-  }
-  for (size_t old = 0; old < old_times.size(); ++old)
-    clocks.leaving_[old].times = std::move(old_times[old]);
   const BoundsIndex whole(head.tree.summary);
   for (const FileEntry& entry : entries) {
     const auto follows = [&](const format::Column& column) {
@@ -65,14 +58,12 @@ Result<Clocks> Clocks::Of(Table& table, const format::Root& head,
              IsBelow(whole.Of(column).max, entry.BoundsOf(column).min);
     };
     clocks.entries_.push_back(File::Of(ExtentOf(entry, clocks.basis_)));
-    clocks.entries_.back().times = ExtentOf(entry, times);
     clocks.entries_.back().follows_table = std::ranges::any_of(head.columns, follows);
   }
   return clocks;
 }
 
 int Clocks::Fit(size_t entry, size_t old) const {
-  if (FollowsBeforeExpiry(entries_[entry].times, leaving_[old].times)) return 0;
   int fit = 0;
   for (size_t i = 0; i < whole_.size(); ++i) {
     const std::optional<Span>& ours = entries_[entry].spans[i];
@@ -100,10 +91,6 @@ int Clocks::Fit(size_t entry, size_t old) const {
 }
 
 bool Clocks::FollowsAll(size_t entry) const {
-  const auto is_earlier = [&](const File& old) {
-    return FollowsBeforeExpiry(entries_[entry].times, old.times);
-  };
-  if (std::ranges::all_of(leaving_, is_earlier)) return true;
   for (size_t i = 0; i < whole_.size(); ++i) {
     const std::optional<Span>& ours = entries_[entry].spans[i];
     const auto precedes = [&](const File& old) {
@@ -176,7 +163,6 @@ Result<bool> Clocks::FillsGap(size_t entry, size_t old, const FileEntry& holder)
   const std::optional<Span> fresh = TimeOf(entries_[entry]);
   const std::optional<Span> gone = TimeOf(leaving_[old]);
   if (!fresh || !gone || IsShared(old)) return false;
-  if (FollowsBeforeExpiry(entries_[entry].times, leaving_[old].times)) return false;
   const Span gap = fresh->With(*gone);
   if (gap.max >= whole_.front().max) return false;
   const format::Column& clock = basis_.columns.front();

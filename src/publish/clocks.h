@@ -51,7 +51,6 @@ class Clocks {
   };
   struct File {
     std::vector<std::optional<Span>> spans;  // in the columns of `basis_`
-    Extent times;                            // in all the timestamps, if there are several
     uint64_t rows = 0;
     bool is_shared = false;
     bool follows_table = false;  // wholly, in some timestamp, date or partition column

@@ -153,10 +153,9 @@ Result<std::vector<std::optional<size_t>>> FindCorrected(Table& table, const for
     by_plain_name.emplace(PlainNameOf(leaving[old].name), old);
   PlaceComparer places(head.columns, change.columns.rename);
   for (size_t i = 0; i < entries.size(); ++i) {
-    const Place place = Place::Of(entries[i].partition);
     auto [same, end] = by_plain_name.equal_range(PlainNameOf(names[i]));
     for (; same != end && !corrected[i]; ++same) {
-      if (places.Equal(place, Place::Of(holders[same->second].partition)))
+      if (HaveOnePlace(places, entries[i], leaving[same->second].name, holders[same->second]))
         corrected[i] = same->second;
     }
   }

@@ -86,7 +86,9 @@ Status NoteUntold(std::span<const StagedFile* const> files, Contents& contents) 
   if (!untold) return {};
   const size_t before = untold->size();
   for (const StagedFile* file : files) {
-    if (IsUntold(*file)) untold->push_back({file->entry.name, file->published_id()});
+    // The output of a rewrite may keep such a name, and its inputs are known.
+    if (IsUntold(*file) && file->apart_from_rewrite)
+      untold->push_back({file->entry.name, file->published_id()});
   }
   if (untold->size() > before) contents.SetUntold(*untold);
   return {};

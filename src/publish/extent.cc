@@ -1,7 +1,6 @@
 #include "publish/extent.h"
 
 #include <algorithm>
-#include <chrono>
 #include <map>
 #include <utility>
 
@@ -14,8 +13,6 @@ namespace lacuna::publish {
 namespace {
 
 using format::Bounds;
-
-constexpr int64_t kDayNanos = std::chrono::nanoseconds(std::chrono::days(1)).count();
 
 // Of the `wanted` parts of one merged file, in their order.
 Result<std::vector<Extent>> ExtentsOfParts(Table& table, const format::Root& basis,
@@ -99,25 +96,6 @@ std::optional<size_t> ClockOf(const format::Root& root) {
   return clock - root.columns.begin();
 }
 
-bool FollowsBeforeExpiry(const Extent& file, const Extent& other) {
-  for (size_t i = 1; i < file.columns.size(); ++i) {
-    const Bounds& own = file.columns[i];
-    const auto* end = own.max ? std::get_if<format::Int128>(&*own.max) : nullptr;
-    if (end != nullptr && IsBelow(other.columns[i].max, own.min) &&
-        IsBelow(*end + kDayNanos, file.columns.front().max)) {
-      return true;
-    }
-  }
-  return false;
-}
-
-format::Root WithTimestamps(format::Root root) {
-  std::erase_if(root.columns, [](const format::Column& column) {
-    return !column.type.starts_with("TIMESTAMP") || column.type.ends_with("[]");
-  });
-  return root;
-}
-
 format::Root WithPlacingColumns(format::Root root) {
   const std::optional<size_t> clock = ClockOf(root);
   const uint32_t clock_id = clock ? root.columns[*clock].id : root.next_column_id;
@@ -138,20 +116,14 @@ Result<std::vector<Published>> FilesNear(Table& table, const format::Root& root,
                                          std::span<const StagedFile* const> others) {
   std::vector<Published> near;
   if (files.empty() || others.empty()) return near;
-  const format::Root places = WithPlacingColumns(root);
-  const format::Root times = WithTimestamps(root);
-  LACUNA_ASSIGN(const std::vector<Extent> our_places, OwnExtentsOf(table, places, files));
-  LACUNA_ASSIGN(const std::vector<Extent> our_times, OwnExtentsOf(table, times, files));
-  std::vector<std::pair<Extent, Extent>> theirs;
+  const format::Root basis = WithPlacingColumns(root);
+  LACUNA_ASSIGN(const std::vector<Extent> ours, OwnExtentsOf(table, basis, files));
+  std::vector<Extent> theirs;
   theirs.reserve(others.size());
-  for (const StagedFile* other : others)
-    theirs.emplace_back(ExtentOf(*other, places), ExtentOf(*other, times));
+  for (const StagedFile* other : others) theirs.push_back(ExtentOf(*other, basis));
   for (size_t i = 0; i < files.size(); ++i) {
-    const auto is_apart = [&](const auto& other) {
-      return AreApart(our_places[i], other.first) ||
-             FollowsBeforeExpiry(other.second, our_times[i]);
-    };
-    if (!std::ranges::all_of(theirs, is_apart)) near.push_back(files[i]);
+    if (!std::ranges::all_of(theirs, std::bind_front(AreApart, std::cref(ours[i]))))
+      near.push_back(files[i]);
   }
   return near;
 }

@@ -25,12 +25,6 @@ bool MayShareRow(const Extent& a, const Extent& b);
 bool IsBelow(const std::optional<format::Value>& a, const std::optional<format::Value>& b);
 // The place of the first timestamp among the columns, or else of the first date.
 std::optional<size_t> ClockOf(const format::Root& root);
-// Whether `file` is of a later time than `other` although its first timestamp may not show it. That
-// one is then an expiry: it runs over a day ahead of another, in which the file wholly follows.
-// Both are extents in WithTimestamps().
-bool FollowsBeforeExpiry(const Extent& file, const Extent& other);
-// `root` with only its timestamps.
-format::Root WithTimestamps(format::Root root);
 // `root` with only the columns that say where a row belongs: its partition, and its first time.
 format::Root WithPlacingColumns(format::Root root);
 // Whether some column has values in both, and none that they share.

@@ -64,6 +64,7 @@ Status CheckFoldersAbove(Table& table, const format::Tree& tree, const format::R
   LACUNA_ASSIGN(const auto notes, format::FindNotes(tree, table, {&key, 1}));
   if (notes.front().empty() && tree.summary.files > 0) return {};
   LACUNA_ASSIGN(Folders folders, Decode(notes.front()));
+  folders.try_emplace("");  // An empty note would pass for none.
   for (const StagedFile* file : arrivals.files) {
     Path base = file->source;
     for ([[maybe_unused]] const Path& part : Path(file->entry.name)) base = base.parent_path();

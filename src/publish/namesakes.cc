@@ -46,11 +46,10 @@ Result<std::map<std::string, format::NamedFile>> Namesakes::Of(const StagedFile&
   for (const std::string& name : NamesFromOtherBases(file)) LACUNA_TRY(add_spellings(name));
 
   LACUNA_ASSIGN(auto found, format::FindFiles(tree_, pages_, names));
-  const Place place = Place::Of(file.entry.partition);
   std::map<std::string, format::NamedFile> files;
   for (size_t i = 0; i < names.size(); ++i) {
     std::optional<format::NamedFile>& named = found[i];
-    if (named && (i < from_own_base || places_.Equal(place, Place::Of(named->entry.partition))))
+    if (named && (i < from_own_base || HaveOnePlace(places_, file.entry, names[i], named->entry)))
       files.emplace(names[i], *std::move(named));
   }
   return files;
@@ -68,6 +67,16 @@ Result<std::vector<std::string>> Namesakes::SpellingsInUse(const std::string& fo
   }
   LACUNA_ASSIGN(prefixes, format::PrefixesInUse(tree_, pages_, std::move(prefixes)));
   return in_use_[folder] = std::move(prefixes);
+}
+
+bool HaveOnePlace(PlaceComparer& places, const format::FileEntry& file, const std::string& name,
+                  const format::FileEntry& holder) {
+  const Place place = Place::Of(file.partition);
+  const auto ours = PartitionOf(file.name);
+  const auto theirs = PartitionOf(name);
+  if (!ours.ok() || !theirs.ok() || !places.Equal(place, Place::Of(holder.partition))) return false;
+  return places.Equal(Place::Of(*ours), Place::Of(*theirs)) ||
+         (places.IsWithin(Place::Of(*ours), place) && places.IsWithin(Place::Of(*theirs), place));
 }
 
 std::string PlainNameOf(const std::string& name) {

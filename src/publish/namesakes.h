@@ -34,6 +34,10 @@ class Namesakes {
   std::map<std::string, std::vector<std::string>> in_use_ = {{"", {""}}};
 };
 
+// Whether two files have the same values, and their names no `column=value` folder that may tell
+// them apart. A folder gives no value if the file stores that column.
+bool HaveOnePlace(PlaceComparer& places, const format::FileEntry& file, const std::string& name,
+                  const format::FileEntry& holder);
 // The name without its `column=value` folders.
 std::string PlainNameOf(const std::string& name);
 // The folders in which two names differ, each empty or ending in '/'. Nothing if their last parts

@@ -43,8 +43,8 @@ Error FolderWouldStay(const std::string& folder, const std::string& other) {
               folder, other);
 }
 
-// The names that a job replaces at every run, as it does a growing file's: a commit has replaced
-// each beside a new file, and none has since been given it without --remove.
+// The names and folders that a job replaces at every run, as it does a growing file's: a commit has
+// replaced each beside a new file, and none has since been given it without --remove.
 Result<std::set<std::string>> FindStanding(Table& table, const format::Tree& tree) {
   const std::string key = kStandingKey;
   LACUNA_ASSIGN(const auto notes, format::FindNotes(tree, table, {&key, 1}));
@@ -127,7 +127,10 @@ class Judge {
     std::vector<std::string> kept;
     for (const auto& [folder, files] : unchanged) {
       if (folder.empty()) continue;
-      LACUNA_ASSIGN(const bool meant, fresh.empty() ? true : IsMeantAgain(files, window_start));
+      LACUNA_ASSIGN(const bool meant,
+                    fresh.empty()
+                        ? true
+                        : IsMeantAgain(files, standing_.contains(folder) ? "" : window_start));
       if (!meant) problems_.Check("--remove " + folder, FolderWouldStay(folder, NameOf(fresh)));
       kept.push_back(folder);
     }
@@ -215,10 +218,12 @@ class Judge {
         beside_new_file && std::ranges::any_of(change_.files, &StagedFile::from_folder);
     std::set<std::string> names = standing_;
     for (const StagedFile& file : change_.files) {
-      if (LeavingAs(file.entry.name) == nullptr) {
+      const std::string folder = FolderOf(file.entry.name, folders);
+      if (folder.empty()) names.erase(FolderOf(file.entry.name, standing_));
+      if (folder.empty() && LeavingAs(file.entry.name) == nullptr) {
         names.erase(file.entry.name);
-      } else if (is_job && FolderOf(file.entry.name, folders).empty()) {
-        names.insert(file.entry.name);
+      } else if (is_job) {
+        names.insert(folder.empty() ? file.entry.name : folder);
       }
     }
     if (names != standing_) arrivals_.index_notes[kStandingKey] = EncodeStanding(names);

@@ -33,15 +33,43 @@ std::vector<Published> ListUnmatched(std::span<const Removal> removals, const Ar
   return files;
 }
 
-// Without a column of times, any integer may be one.
-Result<bool> SharesAnInteger(Table& table, format::Root basis, const Published& old,
-                             const StagedFile& file) {
+// Without a column of times, any integer in which the two overlap may be the time. A new file of
+// the partition takes the place only if it overlaps in all of those.
+Result<bool> MayBeOfItsTime(Table& table, format::Root basis, const Published& old,
+                            const StagedFile& file, std::span<const StagedFile* const> fresh) {
   std::erase_if(basis.columns, [](const format::Column& column) {
-    return column.partition || !RangeOf(column.type);
+    return !column.partition && !RangeOf(column.type);
   });
-  LACUNA_ASSIGN(const std::vector<Extent> theirs, OwnExtentsOf(table, basis, {&old, 1}));
-  return !std::ranges::equal(theirs.front().columns, ExtentOf(file, basis).columns,
-                             std::not_fn(MayShareValue));
+  LACUNA_ASSIGN(const std::vector<Extent> extents, OwnExtentsOf(table, basis, {&old, 1}));
+  const std::vector<format::Bounds>& theirs = extents.front().columns;
+  const Extent own = ExtentOf(file, basis);
+  std::vector<size_t> shared;
+  for (size_t i = 0; i < theirs.size(); ++i) {
+    if (MayShareValue(theirs[i], own.columns[i])) shared.push_back(i);
+  }
+  const auto fills = [&](const StagedFile* other) {
+    const Extent extent = ExtentOf(*other, basis);
+    return std::ranges::all_of(
+        shared, [&](size_t i) { return MayShareValue(theirs[i], extent.columns[i]); });
+  };
+  return std::ranges::any_of(shared, [&](size_t i) { return !basis.columns[i].partition; }) &&
+         std::ranges::none_of(fresh, fills);
+}
+
+// Whether the commit that brought `old` took the file out, as far as its versions are there to
+// tell.
+Result<bool> WasReplacedBy(Table& table, const format::Root& head, const StagedFile& file,
+                           const Published& old) {
+  LACUNA_ASSIGN(const auto found, format::FindFiles(head.tree, table, {&old.name, 1}));
+  const uint64_t came_at = found.front().value_or(format::NamedFile()).entry.written_at;
+  if (came_at <= 1) return false;
+  for (const uint64_t number : {came_at - 1, came_at}) {
+    const Result<Snapshot> then = table.Open(std::to_string(number));
+    if (!then.ok()) return then.error().code == Code::kStale ? Result<bool>(false) : then.error();
+    LACUNA_ASSIGN(const auto own, format::FindFiles(then->root.tree, table, {&file.entry.name, 1}));
+    if (own.front().has_value() != (number < came_at)) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -55,22 +83,27 @@ Status CheckRemovalsAreFilled(Table& table, const format::Root& head, const Chan
   }
   const std::vector<Published> unmatched = ListUnmatched(removals, arrivals);
   LACUNA_ASSIGN(std::vector<Published> gaps, FilesNear(table, head, unmatched, arrivals.taken_out));
-  LACUNA_ASSIGN(const auto near_new, FilesNear(table, head, gaps, arrivals.files));
-  const std::set<Published> filled(near_new.begin(), near_new.end());
-  std::erase_if(gaps, [&](const Published& file) { return filled.contains(file); });
+  if (ClockOf(head)) {
+    LACUNA_ASSIGN(const auto near_new, FilesNear(table, head, gaps, arrivals.files));
+    const std::set<Published> filled(near_new.begin(), near_new.end());
+    std::erase_if(gaps, [&](const Published& file) { return filled.contains(file); });
+  }
   const bool sure = ClockOf(head) || arrivals.taken_out.size() == change.files.size();
   for (const StagedFile* file : arrivals.taken_out) {
     if (file->entry.rows == 0) continue;
+    LACUNA_ASSIGN(std::vector<Published> rivals, FilesNear(table, head, gaps, {&file, 1}));
     // It may have been moved to another partition, and back.
-    const auto same = std::ranges::find(unmatched, file->published_id(), &Published::id);
-    if (same != unmatched.end()) {
-      problems.Check(file->source.native(), MayReplace(same->name));
-      continue;
-    }
-    LACUNA_ASSIGN(const auto near, FilesNear(table, head, gaps, {&file, 1}));
-    for (const Published& old : near) {
-      LACUNA_ASSIGN(const bool may_replace, sure ? true : SharesAnInteger(table, head, old, *file));
-      if (!may_replace) continue;
+    const auto has_its_bytes = [&](const Published& old) { return old.id == file->published_id(); };
+    std::ranges::copy_if(unmatched, std::back_inserter(rivals), has_its_bytes);
+    for (const Published& old : rivals) {
+      LACUNA_ASSIGN(const bool fits, sure || has_its_bytes(old)
+                                         ? true
+                                         : MayBeOfItsTime(table, head, old, *file, arrivals.files));
+      if (!fits) continue;
+      // Beside a new file, the command may be a window's step.
+      LACUNA_ASSIGN(const bool undoes,
+                    arrivals.files.empty() ? true : WasReplacedBy(table, head, *file, old));
+      if (!undoes) continue;
       problems.Check(file->source.native(), MayReplace(old.name));
       break;
     }

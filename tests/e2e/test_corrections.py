@@ -415,16 +415,6 @@ def test_a_new_day_goes_last_though_the_first_timestamp_is_an_expiry(
     assert in_order(cluster, table, "x")[::2] == [(3,), (4,), (5,)]
 
 
-def test_a_new_day_without_the_latest_expiry_goes_last(cluster, table, tmp_path):
-    def day(number, month):
-        times = {"expiry": [datetime(2027, month, 1)], "ts": [datetime(2027, 1, number)]}
-        return write(tmp_path / f"{number}.parquet", **times, x=[number])
-
-    cluster.publish(table, day(1, 3), day(2, 4))
-    cluster.publish(table, day(3, 3), "--remove=1.parquet")
-    assert cluster.host.rows(f"SELECT x FROM {table}") == [[2], [3]]
-
-
 def test_a_new_day_goes_last_in_a_feed_that_always_has_late_rows(cluster, table, tmp_path):
     def day(number, first, last):
         times = [datetime(2027, 1, first), datetime(2027, 1, last)]
@@ -470,3 +460,24 @@ def test_a_correction_in_several_files_stays_in_place(cluster, table, tmp_path, 
     files = file(first, 9), file(2, 10), file(3, 11), file(5, 57)
     cluster.publish(table, *files, "--remove=0.parquet")
     assert in_order(cluster, table, "x")[::2] == [(first,), (2,), (3,), (4,), (5,)]
+
+
+def test_a_rewrite_that_keeps_a_merged_name_stops_no_new_file(cluster, table, tmp_path):
+    cluster.publish(table, *(write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 9)))
+    basis = cluster.run("compact", table).stdout.strip()
+    (name,) = names(cluster, table)
+    cluster.publish(table, write(tmp_path / name, x=[9, 1]), "--remove", name, "--based-on", basis)
+    cluster.publish(table, write(tmp_path / "new.parquet", x=[4, 5]))
+    assert values(cluster, table) == [1, 4, 5, 9]
+
+
+def test_a_correction_of_future_times_stays_in_place_and_doubles_nothing(cluster, table, tmp_path):
+    def file(name, day, x, loaded):
+        stamps = {"valid": times(240 + 24 * day), "loaded": times(24 * loaded)}
+        return write(tmp_path / f"{name}.parquet", **stamps, x=[x])
+
+    cluster.publish(table, file(1, 1, 1, 1), file(2, 2, 2, 2))
+    basis = cluster.publish(table, file("fixed", 1, 9, 3), "--remove=1.parquet")
+    assert in_order(cluster, table, "x") == [(9,), (2,)]
+    cluster.publish(table, file("day", 2, 2, 2), "--remove=2.parquet", "--based-on", basis)
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, file(2, 2, 20, 4))

@@ -124,3 +124,55 @@ def test_the_removal_of_a_folder_can_be_retried_after_an_append(cluster, tmp_pat
     cluster.publish("t", write(tmp_path / "new/day=5/b.parquet", x=[2]).parents[1])
     assert cluster.run("publish", "t", "--remove=day=5/", check=False).returncode == 0
     assert cluster.host.rows("SELECT x FROM t") == [[2]]
+
+
+@pytest.mark.xfail(strict=True, reason="it is how a partition's overwrite is retried")
+def test_a_window_loses_its_old_day_on_a_night_with_no_new_one(cluster, tmp_path):
+    for day in (1, 2):
+        write(tmp_path / f"lake/day={day}/a.parquet", x=[day])
+    cluster.publish("t", tmp_path / "lake")
+    done = cluster.run("publish", "t", tmp_path / "lake", "--remove=day=1/", check=False)
+    assert done.returncode != 0 or cluster.host.rows("SELECT x FROM t") == [[2]]
+
+
+@pytest.mark.xfail(strict=True, reason="it has the bounds of a correction with a stray row")
+def test_a_new_day_goes_last_though_its_late_rows_go_back_two_windows(cluster, tmp_path):
+    def day(number, first, last):
+        times = [datetime(2027, 1, first), datetime(2027, 1, last)]
+        return write(tmp_path / f"{number}.parquet", ts=times, x=[number] * 2)
+
+    cluster.publish("t", day(10, 1, 10), day(11, 2, 14))
+    cluster.publish("t", day(12, 3, 12), "--remove=10.parquet")
+    assert cluster.host.rows("SELECT x FROM t")[::2] == [[11], [12]]
+
+
+@pytest.mark.xfail(strict=True, reason="it has the bounds of a correction that was loaded later")
+def test_a_rewritten_name_is_free_for_a_later_day_with_the_same_expiry(cluster, tmp_path):
+    def file(name, day):
+        times = {"expiry": [datetime(2027, 3, 1)], "ts": [datetime(2027, 1, day)]}
+        return write(tmp_path / f"{name}.parquet", **times, of=[name])
+
+    basis = cluster.publish("t", file("09", 1))
+    cluster.publish("t", file("day", 1), "--remove=09.parquet", "--based-on", basis)
+    assert cluster.run("publish", "t", file("09", 2), check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, reason="it has the bounds of a correction that was loaded later")
+def test_a_new_day_without_the_latest_expiry_goes_last(cluster, tmp_path):
+    def day(number, month):
+        times = {"expiry": [datetime(2027, month, 1)], "ts": [datetime(2027, 1, number)]}
+        return write(tmp_path / f"{number}.parquet", **times, x=[number])
+
+    cluster.publish("t", day(1, 3), day(2, 4))
+    cluster.publish("t", day(3, 3), "--remove=1.parquet")
+    assert cluster.host.rows("SELECT x FROM t") == [[2], [3]]
+
+
+@pytest.mark.xfail(strict=True, reason="without times it looks like a rewrite that is undone")
+def test_a_windows_old_day_does_not_come_back_in_a_table_without_times(cluster, tmp_path):
+    lake = write(tmp_path / "lake/1.parquet", x=[1]).parent
+    basis = cluster.publish("t", write(lake / "2.parquet", x=[2]).parent)
+    new = write(tmp_path / "3.parquet", x=[3])
+    cluster.publish("t", new, "--remove=1.parquet", "--based-on", basis)
+    cluster.run("publish", "t", lake, "--remove=3.parquet", check=False)
+    assert [1] not in cluster.host.rows("FROM t")

@@ -470,13 +470,3 @@ def test_a_later_export_of_a_sorted_table_does_not_double_its_copy(cluster, tabl
     for flags in ([], ["--replace-all"]):
         cluster.publish(f"{table}2", tmp_path / "second", *flags)
         assert values(cluster, f"{table}2") == [1, 2, 3, 4]
-
-
-def test_a_rewritten_name_is_free_for_a_later_day_with_the_same_expiry(cluster, table, tmp_path):
-    def file(name, day):
-        times = {"expiry": [datetime(2027, 3, 1)], "ts": [datetime(2027, 1, day)]}
-        return write(tmp_path / f"{name}.parquet", **times, of=[name])
-
-    basis = cluster.publish(table, file("09", 1))
-    cluster.publish(table, file("day", 1), "--remove=09.parquet", "--based-on", basis)
-    assert cluster.run("publish", table, file("09", 2), check=False).returncode == 0

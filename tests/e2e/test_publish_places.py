@@ -260,3 +260,23 @@ def test_a_folder_leaves_though_the_days_around_it_were_merged(cluster, table, t
             cluster.run("compact", table)
     cluster.publish(table, "--remove=day=2/")
     assert values(cluster, table) == [1, 3]
+
+
+def test_days_whose_files_store_the_column_are_not_one_name(cluster, table, tmp_path):
+    def day(number):
+        return write(tmp_path / f"day={number}/0.parquet", day=[number], x=[number]).parent
+
+    cluster.publish(table, day(1))
+    day(2), day(3)
+    cluster.publish(table, tmp_path)
+    for number, old in ((4, "0.parquet"), (5, "day=2/")):
+        shutil.rmtree(tmp_path / f"day={number - 3}"), day(number)
+        cluster.publish(table, tmp_path, "--remove", old)
+    assert cluster.host.rows(f"SELECT x FROM {table}") == [[3], [4], [5]]
+
+
+def test_a_second_value_above_is_refused_after_a_plain_first_file(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "0.parquet", x=["0"]))
+    a, b = (write(tmp_path / f"sym={s}/raw/{s}.parquet", x=[s]).parent for s in "AB")
+    cluster.publish(table, a)
+    assert "bad_partition" in refusal(cluster, "publish", table, b)

@@ -365,7 +365,7 @@ def test_undoing_a_correction_from_a_folder_leaves_no_gap(
     correction.unlink()
     hour("v=X/10", 10, 10)
     if beside_a_new_file:
-        hour("v=Z/11", 11, 11)
+        hour("v=X/11", 11, 11)
     job = ("publish", table, tmp_path, f"--remove={name}.parquet")
     assert f"take the place of '{name}.parquet'" in refusal(cluster, *job)
     cluster.run(*job, original, "--base", tmp_path)
@@ -431,3 +431,41 @@ def test_a_guarded_correction_in_a_sorted_day_minds_no_other_hour(cluster, table
     write(tmp_path / "1.parquet", ts=[datetime(2027, 1, 1)] * 2, x=[10, 11])
     cluster.publish(table, tmp_path, "--remove=1.parquet", "--split-compacted", "--based-on", basis)
     assert values(cluster, table) == [3, 10, 11, 20]
+
+
+def test_a_job_without_times_corrects_twice_and_rolls_on(cluster, table, tmp_path):
+    def hour(name, number, price):
+        return write(tmp_path / f"{name}.parquet", epoch=[number], side=[1], price=[price])
+
+    first = hour(1, 1, 1)
+    cluster.publish(table, first, hour(2, 2, 2))
+    second = hour("v2", 2, 20)
+    cluster.publish(table, second, "--remove=2.parquet")
+    for old, new in ((second, ("v3", 2, 200)), (first, (3, 3, 3))):
+        old.unlink(), hour(*new)
+        cluster.publish(table, tmp_path, "--remove", old.name)
+    assert values(cluster, table, "price") == [3, 200]
+
+
+def test_a_job_may_always_overwrite_the_tables_first_folder(cluster, table, tmp_path):
+    day(tmp_path / "current", 9), day(tmp_path / "history", 1)
+    cluster.publish(table, tmp_path)
+    day(tmp_path / "current", 9, 90)
+    job = ("publish", table, tmp_path, "--remove=current/")
+    for number in (2, 3, 4):
+        day(tmp_path / "history", number)
+        cluster.run(*job)
+    day(tmp_path / "history", 5)
+    cluster.publish(table, tmp_path)
+    assert values(cluster, table) == [1, 2, 3, 4, 5, 90]
+    day(tmp_path / "history", 6)
+    assert "the folder still has" in refusal(cluster, *job)
+
+
+def test_a_window_does_not_stop_for_another_feeds_removed_file(cluster, table, tmp_path):
+    cluster.publish(table, day(tmp_path, 2), day(tmp_path, 1, 10, "bad"))
+    cluster.publish(table, old := day(tmp_path, 1))
+    cluster.publish(table, "--remove=bad.parquet")
+    old.unlink(), day(tmp_path, 3)
+    cluster.publish(table, tmp_path, "--remove=1.parquet")
+    assert values(cluster, table) == [2, 3]
