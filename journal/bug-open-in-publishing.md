@@ -19,4 +19,4 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 | A window whose folder still has the old day keeps it, with a note, on a night with no new file | [The same command](bug-window-keeps-removed-folder.md) retries an overwrite, or asks deleted rows back. |
 | A new day takes the old one's place if its late rows go back over twice the window's length, and another feed closes later | [Bounds don't say](bug-new-day-with-expiry-or-late-rows.md) where most rows are. Reading the times themselves was not tried. |
 | If the first timestamp is an expiry, a new day that lacks the latest one takes the old day's place, and one under a name that `--based-on` freed is refused | It has the bounds of a corrected forecast that was loaded later. [An attempt](bug-new-day-with-expiry-or-late-rows.md) doubled rows. |
-| In a table without times, a window's old day comes back from the folder when the day that came with it under `--based-on` is removed | Comparing every column would make it a refusal. There was no time to land that. |
+| Undoing a correction from a folder, beside a new file, leaves a gap once the correction's version has expired or it was merged | [Nothing then tells it](bug-undone-correction-leaves-gap.md) from a window's step. A note of what replaced each file was not tried. |

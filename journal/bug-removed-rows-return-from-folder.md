@@ -10,4 +10,7 @@ An independent tester (a model) found three ways, each with exit 0 and no note.
 
 Tests, in tests/e2e/test_removed_files.py: `test_a_merged_file_does_not_come_back_as_its_parts` and the three after it.
 
-In a table with no times and no partitions, a window's old day still comes back as its heir leaves.
+In a table with no column of times, a file is of another time if it is apart in any column. So undoing a rewrite that
+changed all of a column's values takes naming the files.
+
+A second tester was told to add `--allow-duplicates` by a folder's publish that had it. The note now says to name the file.

@@ -229,7 +229,13 @@ class Sifter {
       arrivals_.notes.push_back(
           std::format("leaving out {} more such files", doubles_ - kDoublesNamedMax));
     }
-    if (doubles_ > 0) arrivals_.notes.emplace_back("--allow-duplicates would add those rows again");
+    const auto has_heir = [](const auto& kept) { return !kept.second.successor.empty(); };
+    if (std::ranges::any_of(kept_out_, has_heir)) {
+      arrivals_.notes.emplace_back(
+          "to add its rows again, name a file itself with --allow-duplicates");
+    } else if (doubles_ > 0) {
+      arrivals_.notes.emplace_back("--allow-duplicates would add those rows again");
+    }
     if (!taken_out.empty()) {
       const size_t more = taken_out.size() - 1;
       arrivals_.notes.push_back(
@@ -448,7 +454,8 @@ class Sifter {
     for (const std::string& name : names) leaving.push_back({name});
     LACUNA_ASSIGN(const auto found, format::FindFiles(root_.tree, table_, names));
     for (size_t i = 0; i < names.size(); ++i) leaving[i].id = found[i].value_or(NamedFile()).id;
-    const format::Root basis = WithPlacingColumns(root_);
+    // Without a column of times, any may be the one that tells.
+    const format::Root basis = ClockOf(root_) ? WithPlacingColumns(root_) : root_;
     LACUNA_ASSIGN(const std::vector<Extent> extents, OwnExtentsOf(table_, basis, leaving));
     for (const auto& [file, twin] : in_place_of_heirs_) {
       const std::string key = NoteOnCut(twin.name).first;

@@ -168,11 +168,14 @@ def test_a_new_day_without_the_latest_expiry_goes_last(cluster, tmp_path):
     assert cluster.host.rows("SELECT x FROM t") == [[2], [3]]
 
 
-@pytest.mark.xfail(strict=True, reason="without times it looks like a rewrite that is undone")
-def test_a_windows_old_day_does_not_come_back_in_a_table_without_times(cluster, tmp_path):
-    lake = write(tmp_path / "lake/1.parquet", x=[1]).parent
-    basis = cluster.publish("t", write(lake / "2.parquet", x=[2]).parent)
-    new = write(tmp_path / "3.parquet", x=[3])
-    cluster.publish("t", new, "--remove=1.parquet", "--based-on", basis)
-    cluster.run("publish", "t", lake, "--remove=3.parquet", check=False)
-    assert [1] not in cluster.host.rows("FROM t")
+@pytest.mark.xfail(strict=True, reason="nothing is left to tell it from a window's step")
+def test_undoing_an_old_correction_beside_a_new_day_leaves_no_gap(cluster, tmp_path):
+    def day(name, number, x):
+        return write(tmp_path / f"{name}.parquet", ts=[datetime(2027, 1, number)], x=[x])
+
+    cluster.publish("t", day("lake/1", 1, 1))
+    cluster.publish("t", day("fixed", 1, 10), "--remove=1.parquet")
+    cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
+    lake = day("lake/2", 2, 2).parent
+    done = cluster.run("publish", "t", lake, "--remove=fixed.parquet", check=False)
+    assert done.returncode != 0 or cluster.host.rows("SELECT x FROM t") == [[1], [2]]

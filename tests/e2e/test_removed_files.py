@@ -420,8 +420,12 @@ def test_a_job_that_allows_duplicates_undoes_no_guarded_correction(cluster, tabl
     basis = cluster.publish(table, *job)
     cluster.publish(table, day(tmp_path, 1, 10, "fixed"), "--remove=1.parquet", "--based-on", basis)
     day(tmp_path / "lake", 2)
-    cluster.publish(table, *job)
+    assert (
+        "name a file itself with --allow-duplicates" in cluster.run("publish", table, *job).stderr
+    )
     assert values(cluster, table) == [2, 10]
+    cluster.publish(table, tmp_path / "lake/1.parquet", "--allow-duplicates")
+    assert values(cluster, table) == [1, 2, 10]
 
 
 def test_a_guarded_correction_in_a_sorted_day_minds_no_other_hour(cluster, table, tmp_path):
@@ -469,3 +473,11 @@ def test_a_window_does_not_stop_for_another_feeds_removed_file(cluster, table, t
     old.unlink(), day(tmp_path, 3)
     cluster.publish(table, tmp_path, "--remove=1.parquet")
     assert values(cluster, table) == [2, 3]
+
+
+def test_a_windows_old_day_does_not_come_back_in_a_table_without_times(cluster, table, tmp_path):
+    lake = write(tmp_path / "lake/1.parquet", x=[1]).parent
+    basis = cluster.publish(table, write(lake / "2.parquet", x=[2]).parent)
+    new = write(tmp_path / "3.parquet", x=[3])
+    cluster.publish(table, new, "--remove=1.parquet", "--based-on", basis)
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, lake, "--remove=3.parquet")
