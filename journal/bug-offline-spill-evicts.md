@@ -9,7 +9,11 @@ We first changed only the manual, which was no fix.
 **Fix.** Both take free room first. They evict only if the query's latest versions are confirmed, an origin answers, or every
 version that it reads is pinned. Otherwise the query is refused with the way on, and a spool waits for its reader.
 
-**Tests.** The four after `full_host_offline` in tests/e2e/test_spilling.py.
+**What failed on the way.** We first asked the origins with no deadline, even for a spool that no query was waiting for. A
+second tester saw silent origins stall each such answer for 10 s. That spool now takes only free room, and the question is
+brief.
+
+**Tests.** Those after `full_host_offline` in tests/e2e/test_spilling.py.
 
 **Cost and limits.** On a full host that is offline, a large query of unpinned versions is refused where 0.2.0 answered it by
 evicting. A query of a pin still evicts there, even if it is then refused: a pin must work on a full host, and nothing says

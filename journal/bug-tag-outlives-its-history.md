@@ -12,7 +12,10 @@ table's tags, and the host asks for them again at once. A known tag or time wait
 `unpin` hands a record to another pin that has one of its versions. Records that an earlier release left in disagreement
 count as none.
 
-**Tests.** Five after `knows_offline` in tests/e2e/test_names_and_pins.py.
+**What failed on the way.** A reply that one table was dropped made the pins forget the tag for the others too, which a second
+tester found.
+
+**Tests.** Those after `knows_offline` in tests/e2e/test_names_and_pins.py.
 
 **Cost.** The first query of a tag waits 5 s for silent origins, where it waited one. A tag that the host knows to be removed
 no longer works offline.

@@ -44,19 +44,19 @@ Result<std::shared_ptr<void>> SpillAccount::ReserveStep(const mirror::Tenant& te
   }
 }
 
-bool SpillAccount::TrySpool(uint64_t bytes, Evicting evicting) {
+SpillAccount::Spooled SpillAccount::TrySpool(uint64_t bytes, Evicting evicting) {
   const MutexLock lock(mutex_);
-  if (spooled_bytes_ + bytes > spool_bytes_max_) return false;
+  if (spooled_bytes_ + bytes > spool_bytes_max_) return Spooled::kShareTaken;
   while (spool_steps_.size() < StepsFor(spooled_bytes_ + bytes)) {
     Result<std::shared_ptr<void>> step = mirror_.Reserve(step_bytes_, 0, evicting);
     if (!step.ok()) {
       spool_steps_.resize(StepsFor(spooled_bytes_));
-      return false;
+      return Spooled::kNoRoom;
     }
     spool_steps_.push_back(*std::move(step));
   }
   spooled_bytes_ += bytes;
-  return true;
+  return Spooled::kYes;
 }
 
 void SpillAccount::Unspool(uint64_t bytes) {

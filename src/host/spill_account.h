@@ -35,8 +35,9 @@ class SpillAccount {
                                             const std::stop_token& stop);
   uint64_t step_bytes() const { return step_bytes_; }
 
-  // False if all spools together would pass spool_bytes_max(), or the budget has no room.
-  bool TrySpool(uint64_t bytes, mirror::Mirror::Evicting evicting);
+  // kShareTaken if all spools together would pass spool_bytes_max(), which no eviction mends.
+  enum class Spooled : uint8_t { kYes, kShareTaken, kNoRoom };
+  Spooled TrySpool(uint64_t bytes, mirror::Mirror::Evicting evicting);
   void Unspool(uint64_t bytes);
   uint64_t spool_bytes_max() const { return spool_bytes_max_; }
 

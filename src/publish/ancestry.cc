@@ -10,7 +10,8 @@
 
 namespace lacuna::publish {
 
-Result<Ancestry> Ancestry::Load(const format::Root& root, format::PageSource& pages) {
+Result<Ancestry> Ancestry::Load(const format::Root& root, format::PageSource& pages,
+                                std::span<const format::FileEntry> exported) {
   LACUNA_ASSIGN(Contents contents, Contents::Open(root, pages));
   Ancestry ancestry;
   LACUNA_ASSIGN(ancestry.descents_, contents.Descents());
@@ -18,7 +19,54 @@ Result<Ancestry> Ancestry::Load(const format::Root& root, format::PageSource& pa
     if (descent.is_present) ancestry.published_ids_[file.name] = file.id;
     for (const Published& heir : descent.heirs) ancestry.parents_[heir].push_back(file);
   }
+  std::set<std::string_view> names;
+  for (const format::FileEntry& file : exported) names.insert(file.name);
+  std::vector<Published> chosen;
+  std::vector<Published> others;
+  for (const auto& [name, id] : ancestry.published_ids_) {
+    (names.contains(name) ? chosen : others).push_back({name, id});
+  }
+  const std::set<Published> withheld = ancestry.WithAncestors(std::move(others));
+  for (const auto& [file, descent] : ancestry.descents_) {
+    if (!descent.family.empty() && (descent.in_part || withheld.contains(file))) {
+      ancestry.families_in_part_.insert(descent.family);
+    }
+  }
+  while (!withheld.empty() && ancestry.LinkUnlisted(chosen)) {
+  }
   return ancestry;
+}
+
+std::set<Published> Ancestry::WithAncestors(std::vector<Published> files) const {
+  std::set<Published> all;
+  while (!files.empty()) {
+    const auto [file, is_new] = all.insert(std::move(files.back()));
+    files.pop_back();
+    const auto parents = parents_.find(*file);
+    if (!is_new || parents == parents_.end()) continue;
+    files.insert(files.end(), parents->second.begin(), parents->second.end());
+  }
+  return all;
+}
+
+// The inputs of a large rewrite are shared out among its outputs, though any may have rows of each.
+// So those of the outputs that are not exported go to those that are. Returns whether any did.
+bool Ancestry::LinkUnlisted(const std::vector<Published>& exported) {
+  const std::set<Published> listed = WithAncestors(exported);
+  std::map<std::string, std::vector<Published>> listed_heirs;  // by family
+  for (const auto& [file, descent] : descents_) {
+    if (!families_in_part_.contains(descent.family)) continue;
+    for (const Published& heir : descent.heirs) {
+      if (listed.contains(heir)) listed_heirs[descent.family].push_back(heir);
+    }
+  }
+  size_t linked = 0;
+  for (const auto& [file, descent] : descents_) {
+    const auto heirs = listed_heirs.find(descent.family);
+    if (heirs == listed_heirs.end() || listed.contains(file)) continue;
+    parents_[heirs->second[linked++ % heirs->second.size()]].push_back(file);
+  }
+  return linked > 0;
 }
 
 Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& footer) const {
@@ -34,7 +82,8 @@ Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& foo
       if (!descent.family.empty()) family = descent.family;
     }
     std::erase_if(place.folders, [](const Place::Folder& folder) { return !folder.gives_value; });
-    found.push_back({one.name, one.id, role, std::move(place), std::move(family)});
+    const bool in_part = families_in_part_.contains(family);
+    found.push_back({one.name, one.id, role, std::move(place), std::move(family), in_part});
   };
   const Published stored{file.name, mend::SourceOf(footer)};
   const auto named = published_ids_.find(file.name);

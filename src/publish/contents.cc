@@ -21,6 +21,8 @@ const char* const kUntoldKey = "untold";
 // A note can't be taken out, so this stands for the list of a file that is back as itself.
 const char* const kNoSuccessors = "-";
 const char* const kEmptied = "x";
+const char* const kInPart = "1";
+const char* const kWholly = "-";
 // So much of the key of a list of successors names their family.
 constexpr size_t kFamilyBytes = 12;
 // If a rewrite had more inputs and more outputs than this, an export shares the inputs out.
@@ -40,6 +42,8 @@ std::string SuccessorsKey(const Published& file) {
 }
 
 std::string FamilyKey(const Published& file) { return "f" + SuccessorsKey(file).substr(1); }
+
+std::string PartKey(const std::string& family) { return "p" + family; }
 
 std::string FormerKey(const std::string& name) { return "n" + name; }
 
@@ -342,6 +346,20 @@ void Contents::SetUntold(std::span<const Published> files) {
 
 Result<std::string> Contents::FamilyOf(const Published& file) { return Note(FamilyKey(file)); }
 
+Result<bool> Contents::HasOnlyPartOf(const Published& file) {
+  LACUNA_ASSIGN(const std::string family, FamilyOf(file));
+  if (family.empty()) return false;
+  LACUNA_ASSIGN(const std::string known, Note(PartKey(family)));
+  return known == kInPart;
+}
+
+Status Contents::NoteFamily(const std::string& family, bool in_part) {
+  if (family.empty()) return {};
+  LACUNA_ASSIGN(const std::string known, Note(PartKey(family)));
+  if (known != kWholly) notes_[PartKey(family)] = in_part ? kInPart : kWholly;
+  return {};
+}
+
 Status Contents::Adopt(const Published& file, std::vector<Published> heirs,
                        const std::string& family) {
   LACUNA_ASSIGN(const std::string earlier_family, FamilyOf(file));
@@ -406,6 +424,7 @@ Result<std::map<Published, Descent>> Contents::Descents() {
       descent.heirs.push_back(outputs[i]);
     descent.family = note(FamilyKey(file));
     if (descent.family == kNoSuccessors) descent.family.clear();
+    descent.in_part = note(PartKey(descent.family)) == kInPart;
     if (descent.family.empty() && (descent.heirs.size() > 1 || outputs.size() > 1))
       descent.family = fate.substr(0, kFamilyBytes);
     for (const Published& heir : descent.heirs) {

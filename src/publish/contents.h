@@ -55,6 +55,7 @@ struct Descent {
   std::vector<Published> heirs;
   std::optional<Place> place;  // if it was published, and not made by a compaction
   std::string family;          // see Ancestor
+  bool in_part = false;        // as Contents::HasOnlyPartOf
 };
 
 // Not thread-safe. Changes stay in memory until Notes() is put into an edit of the tree.
@@ -94,6 +95,9 @@ class Contents {
   // What Adopt() was last given for the file.
   Result<std::string> FamilyOf(const Published& file);
 
+  // Whether the file's rows came only by exports that lacked some of its family's heirs.
+  Result<bool> HasOnlyPartOf(const Published& file);
+
   enum class Intent : uint8_t { kOnce, kDuplicate };
   // A file of the version being drafted.
   Status Add(const Published& file, Place place, Intent intent);
@@ -111,6 +115,8 @@ class Contents {
   // The rows of another table's file come in `heirs`, which were exported. They join the earlier
   // heirs of the same `family`, unless that is empty.
   Status Adopt(const Published& file, std::vector<Published> heirs, const std::string& family);
+  // An export has brought heirs of the family. One that had them all counts for good.
+  Status NoteFamily(const std::string& family, bool in_part);
   // For a tree that is to take the place of `old` and of all its files, but keep their rows. Call
   // it before Load(). Gives the files to Replace().
   Result<std::vector<Published>> Inherit(const format::Root& old);

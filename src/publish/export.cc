@@ -104,10 +104,11 @@ std::optional<std::string> TypesForOthers(std::string_view file_metadata) {
 // Whether a publish would learn just these ancestors from the file as it is, under this name.
 bool TellsAll(const Provenance& provenance, const std::string& name, const format::Footer& footer) {
   const auto with_itself = [&](const Provenance& ancestors) {
-    std::map<Published, Ancestor::Role> files = {
-        {{name, mend::SourceOf(footer)}, Ancestor::Role::kWhole}};
+    std::map<Published, std::pair<Ancestor::Role, bool>> files = {
+        {{name, mend::SourceOf(footer)}, {Ancestor::Role::kWhole, false}}};
     for (const Ancestor& ancestor : ancestors)
-      files.emplace(Published{ancestor.name, ancestor.id}, ancestor.role);
+      files.emplace(Published{ancestor.name, ancestor.id},
+                    std::pair(ancestor.role, ancestor.in_part));
     return files;
   };
   return with_itself(provenance) == with_itself(ProvenanceOf(footer));
@@ -129,7 +130,7 @@ class Exporter {
     if (files_.empty()) return WriteEmpty();
     const std::vector<std::string> paths = ExportPaths(files_, keep_folders_);
     LACUNA_ASSIGN(const std::vector<bool> copied, ChooseCopies());
-    LACUNA_ASSIGN(const Ancestry ancestry, Ancestry::Load(root_, table_));
+    LACUNA_ASSIGN(const Ancestry ancestry, Ancestry::Load(root_, table_, files_));
     uint64_t total_bytes = 0;
     for (const FileEntry& file : files_) total_bytes += file.size;
     std::atomic<uint64_t> done_bytes = 0;

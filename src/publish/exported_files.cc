@@ -137,6 +137,7 @@ Status ExportedFiles::Link(const StagedFile& file, const Place& place) {
   for (const Ancestor& ancestor : ancestors) {
     const Published known{ancestor.name, ancestor.id};
     if (known == whole) continue;
+    LACUNA_TRY(contents_.NoteFamily(ancestor.family, ancestor.in_part));
     Links& links = links_[known];
     links.heirs.push_back(whole);
     if (links.heirs.size() > 1) continue;

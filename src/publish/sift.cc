@@ -173,6 +173,12 @@ class Sifter {
     if (twin && (twin->removed || file.entry.rows == 0)) twin.reset();
     // Deleted rows come back only by a command that asks for duplicates or replaces that file.
     if (twin && twin->emptied && (MayDouble(file) || IsReplaced(file))) twin.reset();
+    if (twin && !twin->successor.empty() && named == nullptr && !Rewrites(file)) {
+      LACUNA_ASSIGN(const bool in_part, contents_.HasOnlyPartOf({twin->name, file.published_id()}));
+      if (in_part) {
+        return MayDouble(file) ? Take(file, place, true) : Refuse(file, MayBePartlyThere(*twin));
+      }
+    }
     if (named != nullptr) {
       const bool replayed = twin && twin->name == file.entry.name && !twin->successor.empty();
       if (replayed && !MayDouble(file)) return SiftRewritten(file, *twin, named);

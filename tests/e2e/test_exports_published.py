@@ -340,3 +340,42 @@ def test_a_merged_file_that_lost_its_parts_is_not_doubled_by_a_later_export(
     cluster.run("compact", table)
     out = exported(cluster, table, tmp_path / "out")
     assert "does not list its parts" in refusal(cluster, "publish", copy, out)
+
+
+def rewritten_by_symbol(cluster, table, tmp_path, symbols):
+    """Returns the folder of the 20 hourly files that the table had before."""
+    times = [datetime(2027, 1, 5, number) for number in range(20)]
+    for number, time in enumerate(times):
+        ids = [100 * number + symbol for symbol in range(symbols)]
+        write(tmp_path / f"lake/{number}.parquet", ts=[time] * symbols, x=ids, sym=range(symbols))
+    basis = cluster.publish(table, tmp_path / "lake")
+    for symbol in range(symbols):
+        ids = [100 * number + symbol for number in range(20)]
+        write(tmp_path / f"by/{symbol}s.parquet", ts=times, x=ids, sym=[symbol] * 20)
+    cluster.publish(table, tmp_path / "by", "--replace-all", "--based-on", basis)
+    return tmp_path / "lake"
+
+
+@pytest.mark.parametrize("hops", [1, 2])
+@pytest.mark.parametrize("symbols", [3, 20])
+def test_a_part_of_a_rewrite_stands_for_none_of_its_inputs(cluster, table, tmp_path, symbols, hops):
+    lake = rewritten_by_symbol(cluster, table, tmp_path, symbols)
+    copy = f"{table}1"
+    cluster.publish(copy, exported(cluster, table, tmp_path / "e", "--where=sym = 1"))
+    if hops == 2:
+        first, copy = copy, f"{table}2"
+        cluster.publish(copy, exported(cluster, first, tmp_path / "f"))
+    for source in (lake, *(lake / f"{number}.parquet" for number in (0, 7, 19))):
+        assert "[rows_in_doubt]" in refusal(cluster, "publish", copy, source)
+    assert len(values(cluster, copy)) == 20
+    cluster.publish(copy, lake, "--replace-all")
+    assert values(cluster, copy) == values(cluster, table)
+
+
+@pytest.mark.parametrize("symbols", [3, 20])
+def test_the_rest_of_a_rewrite_makes_its_part_whole(cluster, table, tmp_path, symbols):
+    lake, copy = rewritten_by_symbol(cluster, table, tmp_path, symbols), f"{table}1"
+    for number, flags in enumerate((["--where=sym = 1"], ["--where=sym <= 1"], [])):
+        cluster.publish(copy, exported(cluster, table, tmp_path / f"e{number}", *flags))
+    cluster.publish(copy, lake)
+    assert values(cluster, copy) == values(cluster, table)

@@ -436,3 +436,13 @@ def test_a_pin_that_is_named_like_a_removed_tag_gets_the_latest(cluster):
     token = publish(cluster, numbers(1, seed=1))
     host.run("fetch", SUM, "--pin=eod")
     assert host.query(SUM, at="eod")["versions"] == {"t": token}
+
+
+def test_a_query_of_a_dropped_table_leaves_the_tag_of_the_others(cluster):
+    token = publish(cluster, numbers(1))
+    publish(cluster, numbers(1, seed=1), table="u")
+    cluster.run("tag", "eod", "t", "u")
+    cluster.host.run("fetch", f"{SUM} UNION ALL SELECT sum(a), 0 FROM u", "--at=eod", "--pin=trip")
+    cluster.run("drop", "u", "--force")
+    assert cluster.host.run("query", "FROM u", "--at=eod", check=False).returncode != 0
+    assert knows_offline(cluster, "eod") == token

@@ -1,8 +1,9 @@
-"""Known refusals of sound jobs that replace or archive days. Each test is expected to fail."""
+"""Known bugs of jobs that replace or archive days, or take exports. Each test is expected to fail."""
 
 import pyarrow as pa
 import pytest
 from publishing import values, write
+from test_exports_published import rewritten_by_symbol
 
 
 @pytest.mark.xfail(strict=True, reason="without times, a reused name looks like a correction")
@@ -25,3 +26,12 @@ def test_a_day_whose_empty_hour_was_merged_with_another_day_is_replaced(cluster,
     cluster.run("compact", "t")
     cluster.publish("t", write(tmp_path / "b.parquet", x=[1, 1]), "--delete-where=x = 1")
     assert values(cluster, "t") == [1, 1, 2]
+
+
+@pytest.mark.xfail(strict=True, reason="a file of a whole export can't tell that it came alone")
+def test_one_file_of_an_export_stands_for_none_of_its_rewrites_inputs(cluster, tmp_path):
+    lake = rewritten_by_symbol(cluster, "t", tmp_path, 3)
+    cluster.run("export", "t", tmp_path / "export")
+    cluster.publish("copy", tmp_path / "export/1s.parquet")
+    refused = cluster.run("publish", "copy", lake, check=False).returncode != 0
+    assert refused or values(cluster, "copy") == values(cluster, "t")

@@ -196,15 +196,29 @@ def test_a_query_of_a_pin_spills_offline_on_a_full_host(make_cluster, tmp_path):
     assert host.rows(LARGE_SORT, at="kept") == [[8_999_999]]
 
 
+def wait_for_stall(host):
+    def stalled():
+        running = json.loads(host.run("ps", "--json").stdout)["running"]
+        return running and running[0]["time"]["client"] > 2
+
+    wait_until(stalled, "the answer to wait for its reader")
+
+
 def test_a_spool_evicts_nothing_that_the_host_could_not_fetch_again(make_cluster, tmp_path):
     host = full_host_offline(make_cluster, tmp_path).host
     held = host.status()["held_chunks"]
     with started(host, "query", "FROM u", "--at=u@1", "--format=arrow") as query:
+        wait_for_stall(host)
+        assert pa.ipc.open_stream(query.stdout).read_all().num_rows == 16_000_000
+    assert host.status()["held_chunks"] == held
 
-        def stalled():
-            running = json.loads(host.run("ps", "--json").stdout)["running"]
-            return running and running[0]["time"]["client"] > 2
 
-        wait_until(stalled, "the answer to wait for its reader")
+def test_an_answer_that_no_query_waits_for_evicts_nothing_for_its_reader(make_cluster, tmp_path):
+    cluster = full_host_offline(make_cluster, tmp_path)
+    host = cluster.host
+    cluster.origin.start()
+    held = host.status()["held_chunks"]
+    with started(host, "query", "FROM u", "--at=u@1", "--format=arrow") as query:
+        wait_for_stall(host)
         assert pa.ipc.open_stream(query.stdout).read_all().num_rows == 16_000_000
     assert host.status()["held_chunks"] == held

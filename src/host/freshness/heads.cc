@@ -339,7 +339,8 @@ Result<format::Token> Heads::AskTagOrTime(const format::VersionName& name,
   const Result<net::HeadsReply> reply =
       known ? brief_asks_.Ask(limit.stop, ask, BriefAsks::Stake::kVersion)
             : AskAt(tier_, request, limit);
-  if (reply.ok() || reply.error().reason == Reason::kNoSuchTag) {
+  // That a table was dropped says nothing of the tag, which still names the others.
+  if (reply.ok() ? !reply->tables.front().dropped : reply.error().reason == Reason::kNoSuchTag) {
     const bool names_one = reply.ok() && reply->tables.front().version;
     const auto now = names_one ? std::optional(reply->tables.front().version->token) : std::nullopt;
     if (of_pins && now != of_pins) NoteTags(std::array{mirror::PinRecord{.tag = name.tag}});
@@ -526,6 +527,12 @@ Status Heads::CheckOnline(const std::stop_token& stop) {
       "this host does not hold all that the query needs, and no origin can be reached ({}); "
       "try again when one can",
       reply.error().message);
+}
+
+bool Heads::SeemsOnline(const std::stop_token& stop) {
+  const auto ask = [&](const net::Limit& limit) { return tier_.GetMembership(limit); };
+  const Result<net::Membership> reply = brief_asks_.Ask(stop, ask, BriefAsks::Stake::kVersion);
+  return reply.ok() || reply.error().code == Code::kOverloaded;
 }
 
 Error Heads::Diagnose(const format::Token& token, Error error, const std::stop_token& stop) {

@@ -89,6 +89,8 @@ class Heads final : public mirror::VersionSource {
 
   // Fails as a fetch would if no origin can be reached.
   Status CheckOnline(const std::stop_token& stop);
+  // The same question for a query that holds all its chunks, and so must not wait long.
+  bool SeemsOnline(const std::stop_token& stop);
 
   // To a fetch, an expired version looks like a lost blob, or like a blob on the one origin that is
   // down. Given a fetch's error, returns the true cause as far as the catalog tells it.

@@ -109,7 +109,7 @@ Status Outbox::AwaitSpoolRoom(MutexLock& lock, const Waiter& waiter, uint64_t pi
   const Deadline end = After(kSpoolRoomWaitMax);
   return Await(lock, waiter, [&]() LACUNA_REQUIRES(mutex_) {
     const uint64_t spooled_before = spill.spooled_bytes();
-    if (room_for_piece_ == 0 && TakeSpoolRoom(bytes)) room_for_piece_ = bytes;
+    if (room_for_piece_ == 0 && TakeSpoolRoom(bytes, Need::kNow)) room_for_piece_ = bytes;
     const bool others_spool = std::max(spooled_before, spill.spooled_bytes()) > spooled_bytes_;
     return room_for_piece_ > 0 || !others_spool || Clock::now() >= end;
   });
@@ -166,14 +166,16 @@ Duration Outbox::SilentFor() {
 // Fails if the query is in another's way, and can't get out of it.
 Status Outbox::RelieveLocked(Duration stalled_for) {
   if (memory_bytes_ == 0 || stalled_for < kSpoolForOthersAfter) return {};
-  const Duration silent_for = std::min(stalled_for, SilentFor());
+  SilentFor();  // It must look at each turn.
   const Duration others_wait = parts_.board.longest_wait();
   if (others_wait < kSpoolForOthersAfter && !parts_.workers.tight() && SharesTaken() == 0) {
     const uint64_t ahead = std::min(kSpoolAheadBytesMax, parts_.spill.spool_bytes_max() / 4);
-    if (stalled_for >= kStalledAfter) SpoolLocked(std::max(ahead, spooled_bytes_));
+    if (stalled_for >= kStalledAfter) SpoolLocked(std::max(ahead, spooled_bytes_), Need::kAhead);
     return {};
   }
-  if (SpoolLocked(kSpoolBytesMax) || std::min(silent_for, others_wait) < kGiveUpAfter) return {};
+  if (SpoolLocked(kSpoolBytesMax)) return {};
+  const Duration silent_for = std::min(stalled_for, SilentFor());
+  if (std::min(silent_for, others_wait) < kGiveUpAfter) return {};
   return Fail(Code::kMissing, Reason::kReaderStalled,
               "the client read nothing for {} while other queries waited, and the rest of the "
               "answer does not fit on the disk; run it again into a file, or add a LIMIT",
@@ -190,20 +192,27 @@ bool Outbox::OpenSpoolLocked() {
   return true;
 }
 
-bool Outbox::TakeSpoolRoom(uint64_t bytes) {
+bool Outbox::TakeSpoolRoom(uint64_t bytes, Need need) {
   using Evicting = mirror::Mirror::Evicting;
-  if (parts_.spill.TrySpool(bytes, Evicting::kNever)) return true;
-  if (!may_evict_) may_evict_ = check_may_evict_().ok();
-  return *may_evict_ && parts_.spill.TrySpool(bytes, Evicting::kIfItMust);
+  using Spooled = SpillAccount::Spooled;
+  const Spooled free = parts_.spill.TrySpool(bytes, Evicting::kNever);
+  if (free != Spooled::kNoRoom || need == Need::kAhead) return free == Spooled::kYes;
+  if (!may_evict_) {
+    may_evict_ = check_may_evict_().ok();
+    // Nothing was sent meanwhile, which is not the client's silence.
+    unread_since_ = Clock::now();
+  }
+  const Evicting evicting = *may_evict_ ? Evicting::kIfItMust : Evicting::kNever;
+  return parts_.spill.TrySpool(bytes, evicting) == Spooled::kYes;
 }
 
 // Returns whether no block is left in memory.
-bool Outbox::SpoolLocked(uint64_t own_bytes_max) {
+bool Outbox::SpoolLocked(uint64_t own_bytes_max, Need need) {
   if (spooled_bytes_ + memory_bytes_ > own_bytes_max || !OpenSpoolLocked()) return false;
   for (auto block = blocks_.rbegin(); block != blocks_.rend() && memory_bytes_ > 0; ++block) {
     if (block->bytes.empty()) continue;
     const uint64_t reserved = std::min(room_for_piece_, block->size);
-    if (!TakeSpoolRoom(block->size - reserved)) return false;
+    if (!TakeSpoolRoom(block->size - reserved, need)) return false;
     room_for_piece_ -= reserved;
     if (!spool_->Write(spool_end_, block->bytes).ok()) {
       parts_.spill.Unspool(block->size);

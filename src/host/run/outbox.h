@@ -67,8 +67,10 @@ class Outbox {
   // How many times over all outboxes have their share of the memory.
   uint64_t SharesTaken() const;
   Status RelieveLocked(Duration stalled_for) LACUNA_REQUIRES(mutex_);
-  bool SpoolLocked(uint64_t own_bytes_max) LACUNA_REQUIRES(mutex_);
-  bool TakeSpoolRoom(uint64_t bytes);
+  // A spool that no other query is waiting for evicts nothing.
+  enum class Need : uint8_t { kAhead, kNow };
+  bool SpoolLocked(uint64_t own_bytes_max, Need need = Need::kNow) LACUNA_REQUIRES(mutex_);
+  bool TakeSpoolRoom(uint64_t bytes, Need need);
   bool OpenSpoolLocked() LACUNA_REQUIRES(mutex_);
   void DropUnbegunLocked() LACUNA_REQUIRES(mutex_);
   void Send();

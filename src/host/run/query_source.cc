@@ -253,7 +253,7 @@ Status QuerySource::CheckMayEvictFor(std::span<const format::FileChunks> needs) 
 
 Status QuerySource::CheckMayEvictForSpill() {
   if (versions_.ReadsLatest()) return Await(Standing::kVouched).status();
-  if (ReadsOnlyPins() || parts_.heads.CheckOnline(options_.stop).ok()) return {};
+  if (ReadsOnlyPins() || parts_.heads.SeemsOnline(options_.stop)) return {};
   return Fail(Code::kMissing, Reason::kOriginsUnreachable,
               "the disk budget has no more room free, and while no origin can be reached only a "
               "query of pinned versions may evict; run `lacuna evict`, or pin the query first");
@@ -276,7 +276,7 @@ bool QuerySource::YieldRoom(const Error& refusal) {
   // A series keeps what the host holds for other queries, and needs no chunk twice.
   if (had_large_fill_ && !versions_.findings().answering) return false;
   // The query would evict chunks that it has yet to read.
-  if (!parts_.heads.CheckOnline(options_.stop).ok()) return false;
+  if (!parts_.heads.SeemsOnline(options_.stop)) return false;
   return yielding_.Yield().ok();
 }
 

@@ -29,6 +29,7 @@ struct Ancestor {
   Place place;  // only the folders that gave it values
   // Empty unless its rows went into other files too, which then all give the same text.
   std::string family;
+  bool in_part = false;  // The export lacks some of those files.
 };
 using Provenance = std::vector<Ancestor>;
 

@@ -3,13 +3,18 @@
 #include "publish/input/provenance.h"
 
 namespace lacuna::publish {
+namespace {
+
+constexpr uint8_t kInPart = 128;  // beside the role
+
+}  // namespace
 
 std::string EncodeProvenance(const Provenance& files) {
   ByteWriter out;
   for (const Ancestor& file : files) {
     out.String(file.name);
     out.Hash(file.id);
-    out.U8(static_cast<uint8_t>(file.role));
+    out.U8(static_cast<uint8_t>(file.role) + (file.in_part ? kInPart : 0));
     out.String(file.family);
     out.Varint(file.place.folders.size());
     for (const Place::Folder& folder : file.place.folders) {
@@ -28,7 +33,9 @@ Provenance DecodeProvenance(std::string_view text) {
     Ancestor& file = files.emplace_back();
     file.name = in.String();
     file.id = in.Hash();
-    file.role = static_cast<Ancestor::Role>(in.U8());
+    const uint8_t role = in.U8();
+    file.role = static_cast<Ancestor::Role>(role % kInPart);
+    file.in_part = role >= kInPart;
     if (file.role > Ancestor::Role::kEarlier) in.Reject();
     file.family = in.String();
     file.place.folders.resize(in.Count(2 * sizeof(uint64_t)));
