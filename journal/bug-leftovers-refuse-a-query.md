@@ -11,4 +11,8 @@ it was taken to be too large.
 **Fix.** Such leftovers count as a crowd, so the query runs again, and a query that runs alone gets a new worker. A query that
 really is too large may now run twice before it is refused.
 
+The test still failed in 3 runs of 128, from a second cause. A worker was killed as one that could run again, while the host took
+rows that it had already sent, and so began its answer. Beginning and killing now exclude each other. That race has no test
+but the one that found it.
+
 **Test.** `test_what_earlier_queries_left_in_a_worker_refuses_no_query_that_fits` in tests/e2e/test_workers.py.

@@ -207,6 +207,13 @@ void WorkerPool::RetireLocked(WorkerPtr worker) {
   });
 }
 
+bool WorkerPool::SpareForAnswer(Worker& worker) const {
+  const MutexLock lock(mutex_);
+  if (worker.condemned.stop_requested()) return false;
+  worker.answering = true;
+  return true;
+}
+
 size_t WorkerPool::busy() const {
   const MutexLock lock(mutex_);
   return busy_.size() + starting_;

@@ -90,6 +90,8 @@ class WorkerPool {
 
   // How many loans there are.
   size_t busy() const;
+  // Marks it as answering, so that others are killed first. False if it has been killed already.
+  bool SpareForAnswer(Worker& worker) const;
   // Whether several queries together are near the limit.
   bool tight() const { return tight_; }
   PoolUsage usage();

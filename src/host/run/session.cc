@@ -96,10 +96,12 @@ class WorkerSession {
     if (message.kind == Kind::kData) {
       LACUNA_TRY(noted_);
       if (!released_ || message.body.empty()) return Garbled();
-      if (worker_.answering) return Send(std::move(message.body), message.tag);
+      if (has_begun_) return Send(std::move(message.body), message.tag);
       held_bytes_ += message.body.size();
       held_.push_back(std::move(message));
-      return held_bytes_ > kUnsentBytesMax ? BeginAnswer() : Status();
+      if (held_bytes_ <= kUnsentBytesMax) return {};
+      // Rows that a killed worker had sent must not begin an answer, which could not be run again.
+      return pool_.SpareForAnswer(worker_) ? BeginAnswer() : WhyLost();
     }
     if (message.kind == Kind::kResolve && released_) return Garbled();
     if (message.kind == Kind::kAbandon) {
@@ -213,9 +215,9 @@ class WorkerSession {
   }
 
   Status BeginAnswer() {
-    if (worker_.answering) return {};
+    if (has_begun_) return {};
     LACUNA_TRY(parts_.answer->begin(*released_));
-    worker_.answering = true;
+    worker_.answering = has_begun_ = true;
     for (Message& block : std::exchange(held_, {})) {
       LACUNA_TRY(Send(std::move(block.body), block.tag));
     }
@@ -263,6 +265,7 @@ class WorkerSession {
 
   const SessionParts& parts_;
   const WorkerPool& pool_;
+  bool has_begun_ = false;  // the answer
   Worker& worker_;
   WorkerLink& link_;
   std::stop_source ended_;  // The worker has been killed.
