@@ -108,22 +108,24 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 
 ### Open
 
-- [Open: a long answer is cut if its own chunks have the room for its spill](bug-answer-cut-by-own-chunks.md)
 - [Bugs of the clients that are still open](bug-clients-still-open.md)
 - [Open: readers get text for an export's dates, and its folders out of order](bug-export-folders-misread.md)
 - [Open: a forgotten majority can offer an old version](bug-forgotten-majority.md)
 - [What a host still gets wrong](bug-host-limits-left-open.md)
-- [Open: latest queries are refused while etcd's leader has a lossy link](bug-lossy-leader.md)
 - [Open: a reused name is refused in a table whose time is a number](bug-number-is-no-clock.md)
 - [Bugs that are still open in publishing](bug-open-in-publishing.md)
 - [Bugs that are still open in syncing and on origins](bug-open-in-syncing-and-origins.md)
+- [Open: a value that a PIVOT lists twice counts only in its first column](bug-pivot-value-twice.md)
+- [Open: a product of two quantiles of fine decimals overflows](bug-product-of-quantiles.md)
 - [Open: a full etcd refuses a query of a recent time](bug-refusals-of-the-catalog.md)
 
 ### Fixed
 
 - [A retired origin's address, reused by another tier, took publishes and queries](bug-address-reused-by-another-tier.md)
 - [A tier whose addresses all changed never recovered](bug-all-origins-moved.md)
+- [A long answer was cut if its own chunks had the room for its spill](bug-answer-cut-by-own-chunks.md)
 - [The wrong condition chose the row of an ASOF join](bug-asof-condition.md)
+- [A correlated ASOF join mixed its outer rows](bug-asof-in-lateral.md)
 - [An ASOF join since midnight took the day's first quote](bug-asof-since-midnight.md)
 - [A backup fell behind on a dropped table, and did not verify it](bug-backup-of-dropped-tables.md)
 - [A backup within a drop's grace lacked the dropped table](bug-backup-skips-dropped-table.md)
@@ -136,21 +138,28 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A bucket folder with only a README emptied the table](bug-bucket-with-only-a-readme.md)
 - [A month was taken for a minute](bug-capital-m.md)
 - [Two checks against rounding refused sound queries](bug-checks-that-refused-too-much.md)
+- [A rename or a chosen type was forgotten with its column](bug-choices-forgotten-with-the-column.md)
 - [Renames and chosen partition types were lost with a table's last old file](bug-choices-lost-with-last-file.md)
 - [A lost expiry overruled a later tag](bug-clock-ordered-retention.md)
 - [A wrong clock freed a dropped table](bug-clocks-freed-data.md)
+- [Every command logged a revocation](bug-commands-log-revocations.md)
 - [A compaction carried hours past a sorted day's pieces](bug-compaction-passes-sorted-pieces.md)
 - [`--delete-where` ignored the end of its condition](bug-condition-loses-its-tail.md)
 - [`--delete-where` cut a time of nine digits](bug-condition-rounds-a-time.md)
 - [A file that 0.2.0 had read otherwise came back, or doubled](bug-converted-file-not-known.md)
+- [The later files of a correction went to the table's end](bug-correction-in-several-files.md)
 - [A correction lost its place](bug-correction-loses-place.md)
+- [A correction went in beside its file under another spelling of the name](bug-correction-under-another-spelling.md)
 - [A subquery on a correlated CTE failed, or saw other rows](bug-correlated-cte.md)
+- [A correlated LIMIT lost the order of its input](bug-correlated-order.md)
 - [A correlated ROLLUP lost the total of an outer row without matches](bug-correlated-totals.md)
 - [CSV passed for whole after kill -9](bug-csv-after-kill.md)
 - [A null and an empty text were the same in CSV of one column](bug-csv-null-and-empty.md)
 - [A materialized CTE lost the table's order](bug-cte-row-order.md)
+- [A host with peers and no origin went on serving a revoked host](bug-cut-off-host-serves-outcast.md)
 - [date(?) did not cut its text, and a lambda did](bug-cuts-in-lambdas-and-date.md)
 - [Stalled clients and verify took the daemon past its memory limit](bug-daemon-passes-memory-limit.md)
+- [A damaged excerpt cost all the chunks of its file](bug-damaged-excerpt-costs-chunks.md)
 - [A publish hung if its connection died behind a proxy](bug-dead-connection-behind-proxy.md)
 - [The recipe for a dead machine spoilt that for a lost catalog](bug-dead-machine-recipe.md)
 - [Decimals lost digits in silence](bug-decimals-lose-digits.md)
@@ -160,9 +169,14 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A deleted row at the source moved its file to the table's end](bug-deletion-vector-moves-file.md)
 - [A Delta log that was left over hid an Iceberg table](bug-delta-log-hides-iceberg.md)
 - [`..` after a link led to another folder](bug-dots-after-a-link.md)
+- [A macro drew anew from a view, and refused some sound draws](bug-draws-in-views.md)
 - [A drop took a wrong clock's date just after an origin came back](bug-drop-dated-in-a-tie.md)
 - [A partner that was dropped for good held up a whole restore](bug-dropped-partner-blocks-restore.md)
+- [`expire --dry-run` said that it may have changed something](bug-dry-run-needs-witnesses.md)
+- [The folder `p=` stayed null after its column had become text](bug-empty-folder-value-stays-null.md)
 - [count(*) gave one row for two empty grouping sets](bug-empty-grouping-sets.md)
+- [An empty hour kept a day from being replaced](bug-empty-hour-blocks-replacement.md)
+- [An hour that is always empty stopped a nightly archive](bug-empty-hour-stops-archive.md)
 - [An empty value passed for the default](bug-empty-value-taken-for-default.md)
 - [`--flag=` took the next word for its value](bug-empty-value-takes-next-word.md)
 - [An S3 error without an XML element crashed the program](bug-empty-xml-error-crashes.md)
@@ -172,10 +186,12 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Some functions confused equal values with same ones](bug-equal-values-in-sort-keys.md)
 - [An export copied files that other readers misread](bug-export-copies-misread-types.md)
 - [An export did not read as its version](bug-export-differs.md)
+- [A copy took a corrected hour beside the old one](bug-export-doubles-corrected-hour.md)
 - [An export forgot where its rows came from](bug-export-forgot-ancestors.md)
 - [An export gave a column of no type as integers, and failed on the longest names](bug-export-null-type-and-long-names.md)
 - [An export that was published again lost or doubled rows](bug-export-published-again.md)
 - [A folder replaced by its table's export made a version at every sync](bug-export-synced-again.md)
+- [An export of an Iceberg table's copy was refused as an Iceberg table](bug-export-taken-for-iceberg.md)
 - [A query that fits was refused, and should have waited](bug-fits-but-refused.md)
 - [An IntFlag parameter raised RecursionError](bug-flag-parameter.md)
 - [Times in a macro's default or a PIVOT list lost their zone and digits](bug-folded-literals.md)
@@ -184,6 +200,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A window frame far ahead had every row](bug-frame-overflow.md)
 - [GROUP BY ALL took a random key for a constant](bug-group-by-all-with-chance.md)
 - [One bad byte lost every table as a lone origin became a tier](bug-growth-ignored-catalog.md)
+- [A guarded correction was refused for another hour's old file](bug-guarded-correction-after-resort.md)
 - [Spark's LZ4 pages of over 256 KiB were refused as corrupt](bug-hadoop-lz4-pieces.md)
 - [A sync took half a copy for its source](bug-half-a-copy-taken-over.md)
 - [An Iceberg default read as null in a file with none of today's columns](bug-iceberg-default-lost.md)
@@ -192,44 +209,62 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [least and greatest chose the wrong interval](bug-interval-sort-keys.md)
 - [JSON numbers with a fraction lost digits](bug-json-digits.md)
 - [`--keep-last` counted the versions of a table that was gone](bug-keep-last-counted-dropped.md)
+- [A large OFFSET ran out of memory](bug-large-offset.md)
 - [A late request of one backup could harm a later one](bug-late-delete-in-bucket.md)
 - [A late or failed request changed newer data](bug-late-requests.md)
+- [A table that both sides had dropped came back](bug-later-change-revives-versions.md)
 - [lead wrote past the end of a vector](bug-lead-writes-past-its-vector.md)
 - [A failed publish's chunks, and a dropped table's results, stayed on hosts](bug-leftovers-on-hosts.md)
+- [What earlier queries had left in a worker refused one that fits](bug-leftovers-refuse-a-query.md)
 - [Lists in two levels were misread or refused](bug-legacy-lists.md)
+- [A backup by a certificate for one table could restore half of a commit](bug-limited-backup-half-a-commit.md)
 - [A link in a synced folder doubled rows](bug-link-doubles-synced-rows.md)
+- [After a null list, ALL and ANY took later lists for null](bug-list-after-null.md)
 - [list_select crashed on empty lists](bug-list-select.md)
 - [A file that moved during a listing was lost or doubled](bug-listing-not-whole.md)
 - [A time from the log named the version before](bug-log-time-names-earlier-version.md)
+- [Logins that differed only in case shared pins](bug-logins-share-pins.md)
 - [A tier counted a running lone origin as a member](bug-lone-origin-as-member.md)
 - [Some queries with a long IN list failed as engine_bug](bug-long-in-lists.md)
 - [Long texts among short ones took gigabytes](bug-long-texts-among-short.md)
+- [Latest queries were refused while etcd's leader had a lossy link](bug-lossy-leader.md)
 - [A lost commit's files were freed as abandoned](bug-lost-commit-swept.md)
 - [A macro's argument bound to a column inside the macro](bug-macro-arguments.md)
+- [A map's key was looked up with text cut to a date](bug-map-keys-cut.md)
 - [A map whose key and value share a field's name was refused](bug-map-of-structs.md)
 - [The mean of intervals was too large](bug-mean-of-intervals.md)
 - [Files that sync read again gave their values to another column](bug-merged-files-change-column.md)
+- [One table's missing records stopped listings and joins](bug-missing-records-stopped-listing.md)
 - [One table's missing records stopped the tier](bug-missing-records-stopped-tier.md)
 - [The kurtosis of ordinary prices was nonsense](bug-moments-of-prices.md)
+- [A file that was moved in a synced folder gave its values to another column](bug-moved-file-changes-column.md)
+- [A removed file stopped a job once its folder had moved](bug-moved-folder-stops-job.md)
 - [A filter on random() changed the rows that it kept](bug-moved-random-filters.md)
 - [A named file lost its folder's value](bug-named-file-loses-folder.md)
 - [Local nanoseconds were compared with instants by the wall clock](bug-nanoseconds-by-the-wall-clock.md)
+- [A time inside a struct reached pandas as an integer](bug-nested-time-as-integer.md)
 - [A new day with a late row went to the table's start](bug-new-day-goes-first.md)
+- [A new day took the old one's place, with late rows or an expiry column](bug-new-day-with-expiry-or-late-rows.md)
 - [Two partitions were taken for one](bug-null-and-empty-folders.md)
+- [pyarrow could not read Parquet output that had a null array](bug-null-array-in-parquet.md)
 - [A number that was read again stayed unknown offline](bug-number-forgotten.md)
-- [The manual said that an offline host evicts nothing](bug-offline-spill-evicts.md)
+- [An offline host evicted for a spill](bug-offline-spill-evicts.md)
 - [An old accept-history covered a later loss](bug-old-acceptance.md)
 - [A pin of 0.1.2 could show half of a commit](bug-old-pin-torn.md)
 - [An old snapshot of etcd ruined a restored table](bug-old-snapshot-after-restore.md)
 - [Some zones were an hour off since the autumn of 2026](bug-old-zone-rules.md)
 - [One bad bit or sector stopped a host, or a query, for good](bug-one-bad-bit-stops-host.md)
 - [One bad copy of three failed backups and exports](bug-one-bad-copy-fails-backup.md)
+- [One wrong clock settled tomorrow, or ended a grace](bug-one-clock-alone.md)
 - [One flag decided for every file](bug-one-flag-for-all-files.md)
 - [An origin that reached no other origin failed publishes](bug-origin-cut-from-origins.md)
 - [One origin's dead or hung disk stopped everyone](bug-origin-with-sick-disk.md)
+- [Outer ASOF and range joins turned values into nulls](bug-outer-join-stale-nulls.md)
 - [An answer started from an old version after a newer one had ended](bug-overtaken-before-first-byte.md)
+- [An overwritten partition kept files that were named from within it](bug-overwrite-misses-deeper-names.md)
 - [pandas' NaT, Timestamp.min and Timestamp.max were misread](bug-pandas-marks-of-time.md)
 - [Parallel scans passed the fetch limit](bug-parallel-scans-pass-fetch-limit.md)
+- [Some files of a rewrite passed for all the rows of its inputs](bug-part-of-export-stands-for-all.md)
 - [One query left partials that lacked groups](bug-partials-lose-groups.md)
 - [A macro drew its random argument anew for each use](bug-pasted-draws.md)
 - [Another table's trouble moved a pin to an older version](bug-pin-falls-back-for-another.md)
@@ -240,6 +275,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A pin could have a name that reads as a version](bug-pin-named-like-a-version.md)
 - [A pin outlasted its chunks](bug-pin-not-refilled.md)
 - [A join with a pin waited twice, and a pin did not learn of later tags](bug-pin-waits-twice.md)
+- [A pin of a dropped table cost every other table its kept results](bug-pinned-drop-erases-results.md)
 - [A PIVOT searched its list for each row](bug-pivot-searched-its-list.md)
 - [Files lost their places after a re-sort, or in a rewrite of several days](bug-places-after-a-re-sort.md)
 - [`cluster plan` let two nodes listen on one port](bug-plan-port-twice.md)
@@ -249,10 +285,12 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [On the port, JSON's arrows bound too loosely](bug-postgres-json-arrows.md)
 - [The PostgreSQL port's limits and codes differed from the manual](bug-postgres-limits-and-codes.md)
 - [The port gave a merged column the wrong type, a twin another name, and a percentile the wrong row](bug-postgres-merged-columns.md)
+- [A RANGE of days or months differed from PostgreSQL's](bug-postgres-range-frames.md)
 - [Rarer differences from PostgreSQL](bug-postgres-rarer-differences.md)
 - [Names and stars meant other columns on the PostgreSQL port](bug-postgres-scopes.md)
 - [A transaction's first query ignored cancels and timeouts](bug-postgres-snapshot-wait.md)
 - [On the port, a star went wrong beside macros and ASOF joins](bug-postgres-stars-beside-additions.md)
+- [The port mistook `a_1`, and the type of a correlated USING](bug-postgres-twins-and-sides.md)
 - [Some values had other types on the PostgreSQL port](bug-postgres-types.md)
 - [A prepared statement kept its old column names](bug-prepared-column-names.md)
 - [Some lateral queries with CTEs failed as engine_bug](bug-projection-maps.md)
@@ -260,14 +298,18 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Work inside a Python snapshot read another version](bug-python-snapshot-scope.md)
 - [A query could wait for its metadata for ever](bug-query-waits-for-metadata.md)
 - [A query waited for the room that its own spill had](bug-query-waits-for-own-spill.md)
+- [A range join ignored zero bytes at the end of text](bug-range-join-with-nul.md)
 - [A refused query evicted what was held](bug-refusal-evicts.md)
 - [A folder's replacement was left out, and its removal applied](bug-removal-without-its-replacement.md)
 - [A file that was removed from a copy came back with the next export](bug-removed-file-returns-by-export.md)
 - [A removed file went straight back in from its folder](bug-removed-file-stays.md)
+- [Rows that a command removed came back from its folder under other names](bug-removed-rows-return-from-folder.md)
 - [A rename over two files was not refused](bug-rename-over-two-files.md)
 - [Renamed folders doubled a table](bug-renamed-folders-double.md)
 - [A busy host went on using its old certificate](bug-renewed-certificate-unused.md)
 - [A query that started again was refused for twice its size](bug-rerun-counts-fetch-twice.md)
+- [A verdict on one table forced lost files on another](bug-resolve-forces-lost-files.md)
+- [A verdict brought back versions whose files were gone](bug-resolve-revives-freed-version.md)
 - [`resolve` chose a history whose files were gone](bug-resolve-to-freed-history.md)
 - [`resolve` could not choose the side without a new table](bug-resolve-without-a-table.md)
 - [A restore did not mend a tier that had expired versions, and gave advice that failed](bug-restore-does-not-mend.md)
@@ -286,14 +328,22 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [rows_since a dropped table failed unless the new rows were held](bug-rows-since-dropped-table.md)
 - [rows_since missed rows that a rollback restored](bug-rows-since-misses-restored-rows.md)
 - [rows_since reported an expiry as a loss](bug-rows-since-not-here.md)
+- [The second of two equal exported files was left out](bug-second-equal-export-left-out.md)
+- [Files below `sym=A/raw` and `sym=B/raw` lost their symbols](bug-second-value-above-is-lost.md)
+- [One empty series of zoned times emptied the next ones](bug-series-of-instants.md)
+- [Sick disks held up backups, sweeps and an upgraded origin](bug-sick-disks-block-reads.md)
 - [A slow origin made a tag or a number give another version](bug-slow-origin-changes-name.md)
+- [Small gaps: ASOF limits, a function's name, eras and percentiles](bug-small-gaps-in-sql.md)
 - [Polars' threads and an early process left the snapshot](bug-snapshot-misses-foreign-threads.md)
 - [A sort key that the source renamed or dropped broke a sync](bug-sort-key-changed-at-source.md)
 - [Any local user could read a sort's spilled values](bug-sort-spill-readable.md)
+- [`--sort-by` refused a file whose footer counts no rows](bug-sort-trusts-row-total.md)
 - [Spark 4.0's variants came as two blobs](bug-spark-40-variants.md)
 - [A spill counted twice against the disk](bug-spill-counted-twice.md)
 - [One damaged block of a spill changed a sum](bug-spill-damage.md)
 - [A spill took the host past its disk budget](bug-spill-passes-budget.md)
+- [A power cut could leave a failed publish's files on a host](bug-spread-list-after-its-files.md)
+- [A staged deletion took other rows once a column's name had passed on](bug-staged-option-meets-another-column.md)
 - [A staged list lost or outlived its options](bug-staged-options-lost.md)
 - [A waiting list gave a dropped column's values to its successor](bug-staged-values-in-new-column.md)
 - [An Iceberg hint that was one commit behind was believed](bug-stale-iceberg-hint.md)
@@ -305,21 +355,33 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A sync lost the values of folders at or above its source](bug-sync-loses-folder-value.md)
 - [A sync put merged files back in the source's order](bug-sync-reorders-merged-files.md)
 - [A tag's name blocked a restore](bug-tag-blocks-restore.md)
+- [A pin kept what a tag had meant in a discarded history](bug-tag-outlives-its-history.md)
 - [A change was taken for already done](bug-taken-for-done.md)
 - [A test ran three commands inside the head check's five seconds](bug-test-raced-head-check.md)
+- [Tests took each other's ports](bug-tests-took-each-others-ports.md)
 - [Text was cut to the date or time that it was compared with](bug-text-cut-in-comparisons.md)
 - [A file with three damaged copies was never mended](bug-three-damaged-copies.md)
 - [With a short timeout, a pin was never answered while the origins were silent](bug-timeout-hides-silence.md)
+- [A correlated aggregate of no rows lost its row](bug-totals-of-no-rows.md)
+- [Hosts were refused while others held the origins' turns](bug-turns-held-for-long.md)
 - [An origin on a new etcd offered an old version](bug-two-catalogs.md)
+- [Two lone origins passed for one tier](bug-two-lone-origins.md)
+- [Undoing a correction from a folder left neither file](bug-undone-correction-leaves-gap.md)
 - [lag and POSITIONAL JOIN went wrong after a short batch](bug-uneven-batches.md)
 - [A log that could not be examined was taken for none](bug-unreadable-log-is-no-log.md)
 - [Several of the engine's shortcuts changed answers](bug-unsound-shortcuts.md)
+- [A folder doubled a merged file of 0.2.0's export, in a table without times](bug-untold-merge-without-times.md)
 - [A used id swallowed another change](bug-used-id-swallows-change.md)
 - [`backup --verify` mended a file under a name that the restore did not read](bug-verify-mends-other-name.md)
 - [Setting the clock back lengthened timeouts](bug-waits-on-wall-clock.md)
 - [`sync --watch` sometimes died of SIGTERM in place of exiting 0](bug-watch-dies-of-sigterm.md)
+- [A watch renamed columns at every round](bug-watch-renames-again.md)
 - [`sync --watch` reported a standing fault again and again](bug-watch-repeats-fault.md)
 - [A window on two random values had four partitions](bug-window-drawn-keys.md)
+- [OVER () failed now and then](bug-window-empty-input.md)
+- [A window kept a corrected file, and a job stopped after an expiry](bug-window-keeps-corrected-file.md)
+- [A window kept the partition that it removed](bug-window-keeps-removed-folder.md)
+- [A window without keys went by its neighbour's order](bug-window-without-keys.md)
 - [Workers together passed the memory limit](bug-workers-pass-memory-limit.md)
 - [A zone in one row's text applied to the next rows](bug-zone-outlives-its-row.md)
 - [Arithmetic on zoned times was off by an hour or by days](bug-zoned-arithmetic.md)

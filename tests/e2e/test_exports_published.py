@@ -301,7 +301,7 @@ def test_a_merged_file_that_lost_its_parts_is_not_doubled(cluster, table, tmp_pa
     for x in (1, 2):
         write(tmp_path / f"lake/{x}.parquet", x=[x])
     cluster.publish(table, write(tmp_path / "out/compacted-0123456789abcdef.parquet", x=[1, 2]))
-    cluster.run("publish", table, tmp_path / "lake", check=False)
+    assert "[rows_in_doubt]" in refusal(cluster, "publish", table, tmp_path / "lake")
     assert cluster.host.rows(f"SELECT count(*) FROM {table}") == [[2]]
 
 

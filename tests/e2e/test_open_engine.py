@@ -8,3 +8,9 @@ def test_two_quantiles_of_fine_decimals_can_be_multiplied(shared_cluster):
     product = "(quantile_cont(px, 0.9) * quantile_cont(px, 0.1))::BIGINT"
     sql = f"SELECT {product} FROM (SELECT 8000::DECIMAL(18, 10) AS px)"
     assert shared_cluster.host.query(sql).get("rows") == [[64_000_000]]
+
+
+@pytest.mark.xfail(strict=True, reason="a row goes only to the first column of its value")
+def test_a_value_that_a_pivot_lists_twice_counts_in_both_columns(shared_cluster):
+    sql = "PIVOT (SELECT 1 AS k) ON k IN (1 AS a, 1.0 AS b) USING count(*)"
+    assert shared_cluster.host.query(sql).get("rows") in (None, [[1, 1]])

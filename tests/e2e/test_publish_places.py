@@ -119,9 +119,8 @@ def test_a_folder_does_not_leave_without_its_file_that_came_by_itself(cluster, t
 def test_a_correction_is_known_under_another_spelling_of_its_folder(cluster, table, tmp_path):
     cluster.publish(table, write(tmp_path / "old/hour=9/a.parquet", x=[9]).parents[1])
     again = write(tmp_path / "new/hour=09/a.parquet", x=[90]).parents[1]
-    assert cluster.run(
-        "publish", table, again, "--partition-type=hour=BIGINT", check=False
-    ).returncode
+    message = refusal(cluster, "publish", table, again, "--partition-type=hour=BIGINT")
+    assert "[name_in_use]" in message
 
 
 @pytest.mark.parametrize(

@@ -219,8 +219,7 @@ def test_a_corrected_file_leaves_a_window_though_the_folder_has_it(cluster, tabl
     write(lake / "1.parquet", x=[1])
     cluster.publish(table, lake, "--remove=1.parquet")
     write(lake / "2.parquet", x=[2])
-    refused = cluster.run("publish", table, lake, "--remove=1.parquet", check=False).returncode != 0
-    assert refused or cluster.host.rows(f"FROM {table}") == [[2]]
+    assert "[rows_in_doubt]" in refusal(cluster, "publish", table, lake, "--remove=1.parquet")
 
 
 def test_a_file_that_was_corrected_beside_a_new_day_still_leaves_a_window(cluster, table, tmp_path):
