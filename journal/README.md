@@ -118,6 +118,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Open: a value that a PIVOT lists twice counts only in its first column](bug-pivot-value-twice.md)
 - [Open: a product of two quantiles of fine decimals overflows](bug-product-of-quantiles.md)
 - [Open: a full etcd refuses a query of a recent time](bug-refusals-of-the-catalog.md)
+- [Open: a sorted aggregate of very many groups does not fit, and may crash its worker](bug-sorted-aggregates-do-not-fit.md)
 
 ### Fixed
 

@@ -11,4 +11,4 @@ through projections, filters and CTEs. A `LIMIT` there sorts by them, and so do 
 
 **Test.** Its cases in tests/e2e/test_engine_patches.py. 698 generated statements also agreed with PostgreSQL.
 
-**Cost.** Such an aggregate now sorts its rows.
+**Cost.** Such an aggregate now sorts its rows, and [may not fit in memory](bug-sorted-aggregates-do-not-fit.md).

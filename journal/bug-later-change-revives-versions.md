@@ -13,3 +13,6 @@ side goes on with a table that the other has dropped.
 `test_returning_versions_that_have_expired_stay_expired` in tests/e2e/test_returning_origins.py.
 
 **Cost.** A table that both sides have dropped takes a `cluster resolve` too.
+
+A third tester showed that a `keep` of such a version was still lost. It is now carried over with the expiries
+(`test_returning_versions_that_were_kept_stay_kept`).

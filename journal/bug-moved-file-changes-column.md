@@ -11,6 +11,7 @@ its new folders need a column that did not exist then, the sync is refused, and 
 sync and comes back in another is a new one. Values that have already gone astray look like any others, so roll back.
 
 A second tester found that this missed swapped folders and a swap in the same sync, and took any two empty files for a move.
-All three are mended.
+All three are mended. A third found that a new value of a dropped and restarted folder column then read as null, so only
+the old value now stays out.
 
 **Test.** tests/e2e/test_sync_moved_files.py.

@@ -20,3 +20,5 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 | A new day takes the old one's place if its late rows go back over twice the window's length, and another feed closes later | [Bounds don't say](bug-new-day-with-expiry-or-late-rows.md) where most rows are. Reading the times themselves was not tried. |
 | If the first timestamp is an expiry, a new day that lacks the latest one takes the old day's place, and one under a name that `--based-on` freed is refused | It has the bounds of a corrected forecast that was loaded later. [An attempt](bug-new-day-with-expiry-or-late-rows.md) doubled rows. |
 | Undoing a correction from a folder, beside a new file, leaves a gap once the correction's version has expired or it was merged | [Nothing then tells it](bug-undone-correction-leaves-gap.md) from a window's step. A note of what replaced each file was not tried. |
+| A changed file that stores its partition column goes in beside its old self if it is published from another base | Comparing by name alone refused the next day's `0.parquet`. Its bounds could tell; that was not tried. |
+| Without times, undoing a guarded correction from its folder is refused if some column has left its range | Any column may be the time. Not tried. |

@@ -18,3 +18,6 @@ new file overlaps in all of those.
 At first a window was refused for any removed file of its old day, as a second tester showed. Beside a new file, the one
 that leaves must now have come in the commit that removed the other. That is unknown once those versions have expired,
 or a merge has hidden its date, and the gap is then left as before.
+
+A third tester showed that this missed a correction that was itself corrected, or came in a later commit. It is now enough
+that the original was out when the correction came (`test_undoing_a_later_correction_leaves_no_gap`).

@@ -19,3 +19,6 @@ are asked back and how an overwrite is retried.
 
 A second tester's job overwrote `current/`, the table's first folder, at every run, and was refused whenever that had not
 changed. The note `job` now lists folders too: `test_a_job_may_always_overwrite_the_tables_first_folder`.
+
+A third tester showed that one overwrite with a late file made a day count as a job's standing folder, so the window kept it.
+Only a new file outside the removed folders now marks a job (`test_a_day_that_was_once_overwritten_does_not_stay_in_silence`).

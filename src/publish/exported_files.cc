@@ -137,7 +137,11 @@ Status ExportedFiles::Link(const StagedFile& file, const Place& place) {
   for (const Ancestor& ancestor : ancestors) {
     const Published known{ancestor.name, ancestor.id};
     if (known == whole) continue;
-    LACUNA_TRY(contents_.NoteFamily(ancestor.family, ancestor.in_part));
+    // A table that has made the rewrite itself has had all of it.
+    LACUNA_ASSIGN(const std::optional<Published> former, contents_.FormerFile(ancestor.name));
+    LACUNA_ASSIGN(const std::string adopted, contents_.FamilyOf(known));
+    const bool is_own = former == known && adopted.empty();
+    LACUNA_TRY(contents_.NoteFamily(ancestor.family, ancestor.in_part && !is_own));
     Links& links = links_[known];
     links.heirs.push_back(whole);
     if (links.heirs.size() > 1) continue;

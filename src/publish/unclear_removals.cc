@@ -115,7 +115,7 @@ class Judge {
       return file->entry.rows == 0 || LeavingAs(file->entry.name) != nullptr;
     });
     LACUNA_ASSIGN(const auto disguised, FindUnderOtherNames(fresh));
-    if (!arrivals_.files.empty()) LACUNA_TRY(NoteStanding(!fresh.empty()));
+    if (!arrivals_.files.empty()) LACUNA_TRY(NoteStanding(fresh));
     const auto unchanged = FindUnchanged(change_);
     if (unchanged.empty() && disguised.empty()) return {};
     // A tool may write one of its inputs again, byte for byte.
@@ -210,12 +210,15 @@ class Judge {
     return found;
   }
 
-  Status NoteStanding(bool beside_new_file) {
+  Status NoteStanding(std::span<const StagedFile* const> fresh) {
     LACUNA_ASSIGN(standing_, FindStanding(table_, head_.tree));
     const std::set<std::string> folders(change_.removed_folders.begin(),
                                         change_.removed_folders.end());
-    const bool is_job =
-        beside_new_file && std::ranges::any_of(change_.files, &StagedFile::from_folder);
+    const auto is_elsewhere = [&](const StagedFile* file) {
+      return FolderOf(file->entry.name, folders).empty();
+    };
+    const bool is_job = std::ranges::any_of(fresh, is_elsewhere) &&
+                        std::ranges::any_of(change_.files, &StagedFile::from_folder);
     std::set<std::string> names = standing_;
     for (const StagedFile& file : change_.files) {
       const std::string folder = FolderOf(file.entry.name, folders);

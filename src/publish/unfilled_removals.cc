@@ -56,20 +56,17 @@ Result<bool> MayBeOfItsTime(Table& table, format::Root basis, const Published& o
          std::ranges::none_of(fresh, fills);
 }
 
-// Whether the commit that brought `old` took the file out, as far as its versions are there to
-// tell.
+// Whether the file had left when `old` came, as far as that version is there to tell. A correction
+// may have come by way of others, or in a later commit.
 Result<bool> WasReplacedBy(Table& table, const format::Root& head, const StagedFile& file,
                            const Published& old) {
   LACUNA_ASSIGN(const auto found, format::FindFiles(head.tree, table, {&old.name, 1}));
   const uint64_t came_at = found.front().value_or(format::NamedFile()).entry.written_at;
   if (came_at <= 1) return false;
-  for (const uint64_t number : {came_at - 1, came_at}) {
-    const Result<Snapshot> then = table.Open(std::to_string(number));
-    if (!then.ok()) return then.error().code == Code::kStale ? Result<bool>(false) : then.error();
-    LACUNA_ASSIGN(const auto own, format::FindFiles(then->root.tree, table, {&file.entry.name, 1}));
-    if (own.front().has_value() != (number < came_at)) return false;
-  }
-  return true;
+  const Result<Snapshot> then = table.Open(std::to_string(came_at));
+  if (!then.ok()) return then.error().code == Code::kStale ? Result<bool>(false) : then.error();
+  LACUNA_ASSIGN(const auto own, format::FindFiles(then->root.tree, table, {&file.entry.name, 1}));
+  return !own.front().has_value();
 }
 
 }  // namespace

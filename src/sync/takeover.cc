@@ -100,8 +100,15 @@ Status KeepColumnsOfMoved(const format::Root& head, const format::FileEntry& hel
   std::optional<std::string> new_folder;
   for (const format::PartitionValue& value : copy.entry.partition) {
     if (MeansTheSame(head, value.column, held.written_at)) continue;
-    const auto same = std::bind_front(format::SameColumnName, value.column);
-    if (std::ranges::any_of(held.partition, same, &format::PartitionValue::column)) {
+    const auto took_it = [&](const format::Column& column) {
+      return column.IsStoredAs(value.column, held.written_at);
+    };
+    // A column that has been dropped since must not get its value back, but another value is new.
+    const auto gave_it = [&](const format::PartitionValue& old) {
+      return format::SameColumnName(old.column, value.column) && old.text == value.text;
+    };
+    if (std::ranges::any_of(head.columns, took_it) ||
+        std::ranges::any_of(held.partition, gave_it)) {
       needs_old_columns = true;
     } else {
       new_folder = value.column;

@@ -2,7 +2,7 @@
 
 import pyarrow.parquet as pq
 import pytest
-from publishing import names, refusal, values
+from publishing import names, refusal, values, write
 from test_exports_published import exported, hour, rows_of
 
 
@@ -60,3 +60,20 @@ def test_an_hour_that_is_empty_each_day_holds_up_no_archive(cluster, tmp_path, f
             cluster.publish("archive", "--remove", names(cluster, "archive")[0])
         cluster.publish("archive", exported(cluster, "today", tmp_path / f"out{day}"))
     assert values(cluster, "archive") == [40, 41, 50, *rows_of(6, 7)]
+
+
+def rewrite_by_symbol(cluster, tmp_path):
+    for n in range(3):
+        write(tmp_path / f"lake/{n}.parquet", sym=range(3), x=[10 * n + s for s in range(3)])
+        write(tmp_path / f"by/s{n}.parquet", sym=[n] * 3, x=[10 * h + n for h in range(3)])
+    basis = cluster.publish("t", tmp_path / "lake")
+    return cluster.publish("t", tmp_path / "by", "--replace-all", "--based-on", basis)
+
+
+def test_a_table_that_takes_back_one_of_its_own_files_goes_on_with_its_job(cluster, tmp_path):
+    before = rewrite_by_symbol(cluster, tmp_path)
+    cluster.publish("t", "--delete-where=x = 11")
+    out = exported(cluster, "t", tmp_path / "out", "--at", before, "--where=sym = 1")
+    cluster.publish("t", out / "s1.parquet", "--remove=s1.parquet")
+    cluster.publish("t", write(tmp_path / "lake/new.parquet", sym=[0], x=[99]).parent)
+    assert values(cluster, "t") == [0, 1, 2, 10, 11, 12, 20, 21, 22, 99]

@@ -3,6 +3,7 @@
 import pyarrow as pa
 import pytest
 from publishing import values, write
+from test_exports_of_corrections import rewrite_by_symbol
 from test_exports_published import rewritten_by_symbol
 
 
@@ -35,3 +36,13 @@ def test_one_file_of_an_export_stands_for_none_of_its_rewrites_inputs(cluster, t
     cluster.publish("copy", tmp_path / "export/1s.parquet")
     refused = cluster.run("publish", "copy", lake, check=False).returncode != 0
     assert refused or values(cluster, "copy") == values(cluster, "t")
+
+
+@pytest.mark.xfail(strict=True, reason="an export that is left out does not show that all is there")
+def test_a_copy_that_took_both_halves_of_a_rewrite_takes_its_folder(cluster, tmp_path):
+    rewrite_by_symbol(cluster, tmp_path)
+    for number, flags in enumerate([["--where=sym <= 1"], ["--where=sym > 1"], []]):
+        cluster.run("export", "t", tmp_path / f"out{number}", *flags)
+        cluster.publish("copy", tmp_path / f"out{number}")
+    cluster.publish("copy", tmp_path / "lake")
+    assert len(values(cluster, "copy")) == 9

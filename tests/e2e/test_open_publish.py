@@ -175,7 +175,25 @@ def test_undoing_an_old_correction_beside_a_new_day_leaves_no_gap(cluster, tmp_p
 
     cluster.publish("t", day("lake/1", 1, 1))
     cluster.publish("t", day("fixed", 1, 10), "--remove=1.parquet")
+    cluster.publish("t", day("lake/2", 2, 2))
     cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
-    lake = day("lake/2", 2, 2).parent
+    lake = day("lake/3", 3, 3).parent
     done = cluster.run("publish", "t", lake, "--remove=fixed.parquet", check=False)
-    assert done.returncode != 0 or cluster.host.rows("SELECT x FROM t") == [[1], [2]]
+    assert done.returncode != 0 or cluster.host.rows("SELECT x FROM t") == [[1], [2], [3]]
+
+
+@pytest.mark.xfail(strict=True, reason="a folder whose column is stored gives a name no place")
+def test_a_changed_file_that_stores_its_partition_is_known_from_another_base(cluster, tmp_path):
+    cluster.publish("t", write(tmp_path / "day=1/a.parquet", x=[1], day=[1]).parents[1])
+    grown = write(tmp_path / "day=1/a.parquet", x=[1, 2], day=[1, 1])
+    cluster.run("publish", "t", grown.parent, check=False)
+    assert cluster.host.rows("SELECT count(*) FROM t WHERE x = 1") == [[1]]
+
+
+@pytest.mark.xfail(strict=True, reason="without times, any column that is apart counts as the time")
+def test_a_guarded_correction_without_times_can_be_undone_from_its_folder(cluster, tmp_path):
+    lake = write(tmp_path / "lake/1.parquet", id=[1, 2], price=[5, 5]).parent
+    fix = write(tmp_path / "fix.parquet", id=[1, 2], price=[500, 500])
+    cluster.publish("t", fix, "--remove=1.parquet", "--based-on", cluster.publish("t", lake))
+    cluster.publish("t", lake, "--remove=fix.parquet")
+    assert cluster.host.rows("SELECT price FROM t") == [[5], [5]]

@@ -480,3 +480,30 @@ def test_a_windows_old_day_does_not_come_back_in_a_table_without_times(cluster, 
     new = write(tmp_path / "3.parquet", x=[3])
     cluster.publish(table, new, "--remove=1.parquet", "--based-on", basis)
     assert "rows_in_doubt" in refusal(cluster, "publish", table, lake, "--remove=3.parquet")
+
+
+def test_a_day_that_was_once_overwritten_does_not_stay_in_silence(cluster, table, tmp_path):
+    for number in (1, 2):
+        write(tmp_path / f"day={number}/a.parquet", x=[number])
+    cluster.publish(table, tmp_path)
+    first = write(tmp_path / "day=1/late.parquet", x=[11]).parent
+    cluster.publish(table, first, "--base", tmp_path, "--remove=day=1/")
+    write(tmp_path / "day=3/a.parquet", x=[3])
+    assert "[rows_in_doubt]" in refusal(cluster, "publish", table, tmp_path, "--remove=day=1/")
+
+
+@pytest.mark.parametrize("how", ["twice", "in two commands", "before an expiry"])
+def test_undoing_a_later_correction_leaves_no_gap(cluster, table, tmp_path, how):
+    lake = tmp_path / "lake"
+    cluster.publish(table, day(lake, 1), day(lake, 2))
+    if how == "twice":
+        cluster.publish(table, day(tmp_path, 1, 10, "fix"), "--remove=1.parquet")
+        cluster.publish(table, day(tmp_path, 1, 100, "fix"), "--remove=fix.parquet")
+    elif how == "in two commands":
+        cluster.publish(table, "--remove=1.parquet")
+        cluster.publish(table, day(tmp_path, 1, 10, "fix"))
+    else:
+        cluster.publish(table, day(tmp_path, 1, 10, "fix"), "--remove=1.parquet")
+        cluster.run("expire", table, "--older-than=0", "--keep-last=1")
+    day(lake, 3)
+    assert "[rows_in_doubt]" in refusal(cluster, "publish", table, lake, "--remove=fix.parquet")

@@ -144,6 +144,21 @@ def test_returning_versions_that_have_expired_stay_expired(cluster, tmp_path):
     assert readable(cluster) == {1, 2, 3, 4, 5, 7, 8}
 
 
+def test_returning_versions_that_were_kept_stay_kept(cluster, tmp_path):
+    def change():
+        lost.extend(replace(cluster, tmp_path, value) for value in (6, 7))
+        cluster.run("keep", "t", 6)
+
+    lost = []
+    absent, come_back = lose(cluster, tmp_path, change)
+    cluster.run("tag", "audit", "t@2")
+    come_back()
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    wait_for_head(cluster, lost[-1])
+    cluster.run("expire", "t", *EXPIRE, 1)
+    assert readable(cluster) & {5, 6, 7} == {6, 7}
+
+
 def test_more_commits_than_etcd_keeps_return(cluster, tmp_path):
     tokens = []
 

@@ -75,6 +75,19 @@ def test_a_moved_file_keeps_a_swap_of_its_folders(cluster, tmp_path):
     assert quotes(cluster) == [[10, 20], [11, 21]]
 
 
+def test_a_move_gives_a_column_that_was_started_again_only_a_new_value(cluster, tmp_path):
+    old = [write(tmp_path / f"lake/y=1/{k}.parquet", k=[k]) for k in (0, 1)]
+    cluster.run("sync", "t", tmp_path / "lake")
+    for flag in ("--drop-column=y", "--add-column=y"):
+        cluster.publish("t", flag)
+    new = write(tmp_path / "lake/y=2/2.parquet", k=[2])
+    cluster.run("sync", "t", tmp_path / "lake")
+    old[0].rename(new.with_name("0.parquet"))
+    old[1].rename(old[1].with_name("other.parquet"))
+    cluster.run("sync", "t", tmp_path / "lake")
+    assert cluster.host.rows("SELECT y FROM t ORDER BY k") == [[2], [None], [2]]
+
+
 def test_an_empty_file_is_not_taken_for_a_moved_one(cluster, lake):
     pq.write_table(pq.read_table(lake / "0.parquet")[:0], lake / "2.parquet")
     cluster.run("sync", "t", lake)

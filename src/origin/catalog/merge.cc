@@ -49,16 +49,18 @@ bool DisputeADrop(const TableState& one, const TableState& other) {
   return GoesOnAfterDrop(longer, shorter) || HasMissedDrop(longer, shorter);
 }
 
-// A later word on what stays says nothing of versions that it did not know, whose files may be
-// gone.
-void KeepExpiries(const TableState& longer, const TableState& shorter, Retention& merged) {
+// A later word on what stays says nothing of versions that it did not know, which may be kept, or
+// have lost their files.
+void KeepUnknownFates(const TableState& longer, const TableState& shorter, Retention& merged) {
   if (shorter.retention.revision <= longer.retention.revision) return;
   std::set<uint64_t> expired;
   for (uint64_t number = shorter.head + 1; number <= longer.head; ++number) {
     if (longer.retention.Expired(number)) expired.insert(number);
   }
-  if (expired.empty()) return;
+  const auto kept = longer.retention.kept.upper_bound(shorter.head);
+  if (expired.empty() && kept == longer.retention.kept.end()) return;
   merged.Expire(expired);
+  merged.kept.insert(kept, longer.retention.kept.end());
   ++merged.revision;
 }
 
@@ -191,8 +193,8 @@ class Merger {
     if (Replaces(theirs.retention.revision, ours.retention.revision)) {
       merged.retention = theirs.retention;
     }
-    KeepExpiries(ours, theirs, merged.retention);
-    KeepExpiries(theirs, ours, merged.retention);
+    KeepUnknownFates(ours, theirs, merged.retention);
+    KeepUnknownFates(theirs, ours, merged.retention);
     if (from_ == kCatalogsName) {
       merged.epoch = theirs.epoch;
       merged.rejected = theirs.rejected;
