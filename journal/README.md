@@ -367,6 +367,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Hosts were refused while others held the origins' turns](bug-turns-held-for-long.md)
 - [An origin on a new etcd offered an old version](bug-two-catalogs.md)
 - [Two lone origins passed for one tier](bug-two-lone-origins.md)
+- [Two tests did not always stage their fault](bug-two-tests-missed-their-fault.md)
 - [Undoing a correction from a folder left neither file](bug-undone-correction-leaves-gap.md)
 - [lag and POSITIONAL JOIN went wrong after a short batch](bug-uneven-batches.md)
 - [A log that could not be examined was taken for none](bug-unreadable-log-is-no-log.md)

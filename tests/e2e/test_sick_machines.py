@@ -109,9 +109,24 @@ def state_of(cluster, origin):
     return re.split("  +", next(each for each in lines if each.startswith(f"{origin.address} ")))[1]
 
 
+def restart_and_meet(cluster, origin):
+    """Until the others have pinged it, since its pauses leave no time for a handshake."""
+    others = [each for each in cluster.origins if each is not origin]
+
+    def last_words():
+        pattern = rf"origin {re.escape(origin.address)} (does not answer|answers again)"
+        return {("", *re.findall(pattern, each.log.read_text()))[-1] for each in others}
+
+    origin.kill()
+    wait_until(lambda: last_words() == {"does not answer"}, "the others to miss it")
+    origin.start()
+    wait_until(lambda: last_words() == {"answers again"}, "the others to reach it")
+
+
 def test_an_origin_that_stalls_or_scrubs_too_slowly_is_named(cluster, ticks, tmp_path):
     sick = cluster.origin
     with prometheus(cluster, tmp_path) as call:
+        restart_and_meet(cluster, sick)
         with stalling(sick):
             wait_until(lambda: state_of(cluster, sick) == "slow", "the status", 120)
             wait_for_alert(call, "LacunaOriginSlow")

@@ -150,9 +150,9 @@ def test_a_bad_record_in_one_ledger_fails_no_query_and_no_other_tables_repair(ma
             committer.commit(table)
 
     grow("long", 40)
-    # Enough further records to push those out of SQLite's cache.
+    # Enough further records, 2.4 MB, to push those out of SQLite's cache of 2 MB.
     with ThreadPoolExecutor(8) as pool:
-        list(pool.map(grow, [f"more{n}".ljust(120, "_") for n in range(8)], [400] * 8))
+        list(pool.map(grow, [f"more{n}".ljust(120, "_") for n in range(8)], [600] * 8))
     bad = cluster.origin
     bad.restart()
     wait_settled(cluster)
