@@ -96,6 +96,12 @@ def test_states_too_large_for_one_reply_are_read_in_pages(cluster, tmp_path):
         keys = (packed(f"lacuna/1/state/table/a{batch}_{i}") for i in range(100))
         puts = [{"request_put": {"key": key, "value": value}} for key in keys]
         assert link.post("/v3/kv/txn", success=puts)["succeeded"]
+
+    # A head no longer shows that an origin has read them, as the ledgers stand in meanwhile.
+    def has_read(origin):
+        return any(b"a6_99" in path.read_bytes() for path in origin.data.glob("ledger.db*"))
+
+    wait_until(lambda: all(map(has_read, cluster.origins)), "the origins to read the states")
     wait_for_head(cluster, ticks.head)
     ticks.append()
     replace_catalog(cluster)
