@@ -1,5 +1,6 @@
 """Arrow as pandas and Polars like it."""
 
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, Any
@@ -14,6 +15,7 @@ if TYPE_CHECKING:
     import polars
 
 _DAY_MICROS = 86_400 * 10**6
+_TIME_TYPE = re.compile("time64|timestamp|date32")
 # How the engine's 128-bit integers, such as `sum(size)`, arrive.
 _HUGE_INTEGER = pa.decimal128(38, 0)
 
@@ -23,7 +25,7 @@ def to_pandas(table: pa.Table, options: dict[str, Any]) -> "pandas.DataFrame":
     import pandas  # noqa: PLC0415 (only those who call this need it)
 
     table = with_durations(table)
-    check_times_of_day(table)
+    check_times(table)
     replaced: dict[int, Any] = {}
     for index, field in enumerate(table.schema):
         if field.type == _HUGE_INTEGER:
@@ -52,7 +54,7 @@ def to_polars(table: pa.Table) -> "polars.DataFrame":
     import polars  # noqa: PLC0415 (only those who call this need it)
 
     table = with_durations(table)
-    check_times_of_day(table)
+    check_times(table)
     with converting("Polars"):
         for name, column in zip(table.column_names, table.columns, strict=True):
             # Polars would panic.
@@ -84,14 +86,30 @@ def leaves(values: pa.Array | pa.ChunkedArray) -> Iterator[pa.Array | pa.Chunked
         yield values
 
 
-def check_times_of_day(table: pa.Table) -> None:
-    """SQL has 24:00, of which Python would make midnight, and Polars a null."""
-    for column in table.columns:
-        for leaf in leaves(column) if "time64" in str(column.type) else ():
-            if pa.types.is_time64(leaf.type):
-                day = _DAY_MICROS * (1000 if leaf.type.unit == "ns" else 1)
-                if (pc.max(leaf.cast(pa.int64())).as_py() or 0) >= day:
+def check_times(table: pa.Table) -> None:
+    """Raises for SQL's 24:00 and infinities, which would pass for other times or for null."""
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        for leaf in leaves(column) if _TIME_TYPE.search(str(column.type)) else ():
+            kind = leaf.type
+            if pa.types.is_time64(kind):
+                if _magnitude(leaf) >= _DAY_MICROS * (1000 if kind.unit == "ns" else 1):
                     raise BadValue("Python has no time 24:00; cast it to text", "bad_sql")
+            elif _has_infinity(leaf):
+                raise BadValue(
+                    f"{name!r} has an infinite time, which Python lacks; make it null with "
+                    "CASE WHEN isfinite(x) THEN x END, or cast it to text",
+                    "bad_sql",
+                )
+
+
+def _has_infinity(values: pa.Array | pa.ChunkedArray) -> bool:
+    is_dated = pa.types.is_timestamp(values.type) or pa.types.is_date32(values.type)
+    return bool(is_dated and _magnitude(values) == 2 ** (values.type.bit_width - 1) - 1)
+
+
+def _magnitude(times: pa.Array | pa.ChunkedArray) -> int:
+    ends = pc.min_max(times.cast(pa.int32() if times.type.bit_width == 32 else pa.int64()))
+    return max(abs(int(end or 0)) for end in ends.as_py().values())
 
 
 def _has_nanoseconds(times: pa.ChunkedArray) -> bool:

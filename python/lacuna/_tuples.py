@@ -13,7 +13,7 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from lacuna._frames import check_times_of_day
+from lacuna._frames import check_times, converting
 
 Row = tuple[Any, ...]
 
@@ -34,10 +34,11 @@ _OFTEN_REPEATED = (pa.string(), pa.large_string(), pa.date32(), pa.bool_())
 
 
 def tuples_of(table: pa.Table) -> list[Row]:
-    check_times_of_day(table)
+    check_times(table)
     rows: list[Row] = []
-    for batch in table.to_batches():
-        rows += zip(*map(_values, batch.columns), strict=True)
+    with converting("Python"):
+        for batch in table.to_batches():
+            rows += zip(*map(_values, batch.columns), strict=True)
     return rows
 
 

@@ -86,8 +86,8 @@ class NotSupportedError(DatabaseError):
     """It would write."""
 
 
-class DataError(DatabaseError):
-    """Never raised."""
+class DataError(DatabaseError, ValueError):
+    """Python can't hold a value of the row."""
 
 
 class IntegrityError(DatabaseError):
@@ -105,6 +105,13 @@ def _standard_errors() -> Iterator[None]:
     except lacuna.Error as error:
         kind = ProgrammingError if isinstance(error, lacuna.QueryError) else OperationalError
         raise kind(error.message, error.reason) from error
+
+
+def _as_tuples(table: pa.Table) -> list[Row]:
+    try:
+        return tuples_of(table)
+    except lacuna.Error as error:
+        raise DataError(error.message, error.reason) from error
 
 
 def connect(
@@ -163,14 +170,14 @@ class Rows:
 
     @cached_property
     def _tuples(self) -> list[Row]:
-        return tuples_of(self._table)
+        return _as_tuples(self._table)
 
     def __len__(self) -> int:
         return len(self._table)
 
     def __getitem__(self, index: Any) -> Any:
         # Polars looks at the first row, which must not cost the conversion of all.
-        return tuples_of(self._table[:1])[0] if index == 0 else self._tuples[index]
+        return _as_tuples(self._table[:1])[0] if index == 0 else self._tuples[index]
 
     def __iter__(self) -> Iterator[Row]:
         return iter(self._tuples)
@@ -229,8 +236,8 @@ class Cursor:
             return self._peeked[self._peeked_given - 1]
         row = next(iter(self.fetchmany(1)), None)
         # A value that Python can't hold is an error only once its row is asked for.
-        with suppress(ValueError, OverflowError):
-            self._peeked = tuples_of(self._unread[:_PEEK_ROWS])
+        with suppress(DataError):
+            self._peeked = _as_tuples(self._unread[:_PEEK_ROWS])
         return row
 
     def fetchmany(self, size: int | None = None) -> Rows:

@@ -12,7 +12,6 @@ from host_support import started
 from publishing import write
 from test_csv_files import ENDLESS, waits_to_write
 
-import lacuna
 from harness.postgres import postgres_for, real_postgres
 from harness.program import wait_until
 
@@ -66,14 +65,6 @@ def test_a_lone_null_in_csv_is_no_empty_text(shared_cluster):
         for value in ("NULL", "''")
     )
     assert null != empty
-
-
-@pytest.mark.xfail(strict=True, reason="an infinite time arrives as one in 2262")
-def test_an_infinite_time_is_not_given_as_a_real_one(shared_cluster):
-    with pytest.raises(lacuna.Error):
-        lacuna.connect(shared_cluster.host.config).sql(
-            "SELECT 'infinity'::TIMESTAMP_NS"
-        ).to_pandas()
 
 
 @pytest.mark.xfail(strict=True, reason="pyarrow gives the dates of an export's folders as text")

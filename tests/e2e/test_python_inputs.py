@@ -138,6 +138,36 @@ def test_a_result_that_python_cannot_hold_is_not_changed(host, shared_cluster):
             convert()
 
 
+@pytest.mark.parametrize("sign", ["", "-"])
+@pytest.mark.parametrize(
+    "kind", ["DATE", "TIMESTAMP", "TIMESTAMPTZ", "TIMESTAMP_MS", "TIMESTAMP_NS", "TIMESTAMPTZ_NS"]
+)
+def test_an_infinite_time_is_not_given_as_a_real_one(shared_cluster, kind, sign):
+    host = lacuna.connect(shared_cluster.host.config)
+    cursor = lacuna.dbapi.connect(shared_cluster.host.config).cursor()
+    rows = f"FROM (VALUES ('2027-01-05'::{kind}), (NULL), ('{sign}infinity'::{kind})) t(x)"
+    for value in ("x", "[{'a': x}]"):
+        result = host.sql(f"SELECT {value} AS until {rows}")
+        assert len(result.to_arrow()) == 3
+        for convert in (result.to_pandas, result.to_polars):
+            with pytest.raises(lacuna.Error, match="'until' has an infinite time"):
+                convert()
+        cursor.execute(f"SELECT {value} {rows}")
+        assert cursor.fetchone() and cursor.fetchone()
+        with pytest.raises(lacuna.dbapi.DataError, match="infinite"):
+            cursor.fetchone()
+    finite = host.sql(f"SELECT CASE WHEN isfinite(x) THEN x END AS x {rows}")
+    assert finite.to_pandas()["x"].isna().tolist() == [False, True, True]
+
+
+@pytest.mark.parametrize("count", [1, 200])
+@pytest.mark.parametrize("value", ["DATE '10000-01-01'", "TIMESTAMP '0044-03-15 (BC)'"])
+def test_a_year_that_python_lacks_is_an_error_of_the_data(shared_cluster, value, count):
+    cursor = lacuna.dbapi.connect(shared_cluster.host.config).cursor()
+    with pytest.raises(lacuna.dbapi.DataError, match="cast that column"):
+        list(cursor.execute(f"SELECT {value} FROM range({count})").fetchall())
+
+
 def test_the_command_line_keeps_a_lone_list(shared_cluster):
     for given, found in [("[[2200]]", [2200]), ("[[]]", []), ("[[1,2]]", [1, 2])]:
         for flags in (["--params", given], [f"--params={given}"]):
