@@ -2,11 +2,15 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 #include "base/result.h"
 
 namespace lacuna::net {
+
+// On a refusal as `overloaded`, while the origin serves other reads of the same certificate.
+inline constexpr std::string_view kOwnReadsHeader = "Lacuna-Own-Reads";
 
 // Of one request to one origin.
 struct Outcome {
@@ -19,8 +23,9 @@ struct Outcome {
 
   Kind kind = Kind::kDone;
   Error error;
-  bool answered = false;  // The error is the origin's own word.
-  bool repeated = false;  // It was sent twice, and only the second was answered.
+  bool answered = false;    // The error is the origin's own word.
+  bool repeated = false;    // It was sent twice, and only the second was answered.
+  bool behind_own = false;  // The origin is busy, in part with other reads of this certificate.
 };
 
 // Whether an origin's error is about its own files, so that another origin may do better.

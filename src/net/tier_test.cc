@@ -380,6 +380,16 @@ TEST_F(TierTest, OverloadIsWaitedOutWhileTheOriginServesAnotherOfOurReads) {
   EXPECT_OK(ReadAll());
 }
 
+TEST_F(TierTest, OverloadIsWaitedOutWhileTheOriginSaysThatItServesOurCertificate) {
+  options_.overload_patience = 2500ms;
+  StartTier(1);
+  AddFile(3, 1000, {0});
+  Faults faults = Refusing(Code::kOverloaded, Reason::kOverloaded, 6);
+  faults.serves_own_reads = true;
+  origins_[0]->Set(faults);
+  EXPECT_OK(ReadAll());
+}
+
 TEST_F(TierTest, ReadEndsOnAStopADeadlineAStallOrTheSinksError) {
   options_.stall_timeout = 1s;
   StartTier(3);

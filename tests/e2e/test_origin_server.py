@@ -5,6 +5,8 @@ import resource
 import socket
 import struct
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -156,10 +158,24 @@ def test_an_overloaded_origin_says_503_and_still_answers_head_checks(cluster, ti
         for link in [stall(cluster, greedy, stack) for _ in range(5)]:
             response = link.getresponse()
             assert (response.status, response.headers["Retry-After"]) == (503, "1")
+            assert response.headers["Lacuna-Own-Reads"] == "1"
         assert connect(cluster).post(HEAD)["head"]["token"] == ticks.head
         assert metric(cluster.origin, "failures_total", reason="overloaded") == 5
         assert cluster.host.status()["held_chunks"] == 0
     ticks.assert_latest()
+
+
+@pytest.mark.release_only
+def test_a_query_waits_for_as_long_as_reads_of_its_own_certificate_have_the_turns(cluster, ticks):
+    cluster.origin.restart(transfers_max=1, send_rate="100K")
+    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
+        long_read = stall(cluster, cluster.host.config, stack).getresponse()
+        query = pool.submit(ticks.assert_latest)
+        past_its_patience = time.monotonic() + 70
+        while time.monotonic() < past_its_patience and not query.done():
+            assert long_read.read(10_000)
+        assert not query.done()
+    query.result()
 
 
 def test_a_client_that_hangs_up_uses_no_more_of_the_send_rate(cluster, ticks):

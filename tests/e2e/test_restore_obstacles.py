@@ -123,6 +123,24 @@ def test_a_dropped_table_is_copied_though_its_name_is_used_again(
     assert values(cluster, "t") == ([1, 2, 3] if successor == "--grace=0" else [4])
 
 
+@pytest.mark.parametrize("name", ["free", "used again"])
+def test_a_dropped_table_has_the_marks_that_it_was_dropped_with(cluster, append, folder, name):
+    released, kept, _ = (append(cluster, "t", value) for value in (1, 2, 3))
+    cluster.run("keep", "t", 1)
+    cluster.run("backup", folder)
+    cluster.run("keep", "t", 1, "--release")
+    cluster.run("keep", "t", 2)
+    cluster.run("drop", "t", "--force")
+    if name == "used again":
+        append(cluster, "t", 4)
+    cluster.run("backup", folder)
+    lose_tier(cluster)
+    cluster.run("restore", folder)
+    cluster.run("expire", "t", *EXPIRE_ALL)
+    assert values(cluster, "t", at=kept) == [1, 2]
+    assert cluster.host.query("FROM t", at=released)["reason"] == "version_expired"
+
+
 def test_a_table_that_was_dropped_before_its_first_backup_comes_back_by_name(
     cluster, append, folder
 ):

@@ -11,7 +11,7 @@ Copies::Copies(const Carrier& carrier, Layout layout)
       tuning_(carrier.tuning()),
       layout_(std::move(layout)),
       members_(layout_.origins),
-      delivered_at_(carrier.now()) {}
+      served_at_(carrier.now()) {}
 
 std::vector<Copies::Standing> Copies::Standings() const {
   std::vector<Standing> standings;
@@ -67,7 +67,7 @@ void Copies::NoteAbsent(size_t origin, uint32_t piece, bool damaged) {
 
 void Copies::NoteDelivery() {
   for (Member& member : members_) member.failures = 0;
-  delivered_at_ = carrier_.now();
+  served_at_ = carrier_.now();
 }
 
 void Copies::NoteOutcome(size_t origin, Outcome outcome) {
@@ -82,9 +82,11 @@ void Copies::NoteOutcome(size_t origin, Outcome outcome) {
     member.rest_until = carrier_.now() + tuning_.rest_after_failure;
     return;
   }
-  // A busy origin gives a host one turn at a time, so this request may be waiting for our own.
+  // A busy origin gives a certificate one turn at a time, and to wait for our own is no overload.
+  // Origins up to 0.2.0 don't say so, and then only their deliveries to this node show it.
+  if (outcome.behind_own) served_at_ = carrier_.now();
   const Repute repute = carrier_.ReputeOf(origin);
-  const Deadline served_at = std::max(delivered_at_, repute.delivered_at);
+  const Deadline served_at = std::max(served_at_, repute.delivered_at);
   if (repute.busy_until > served_at + tuning_.overload_patience) {
     member.failures = tuning_.failures_max;
   }

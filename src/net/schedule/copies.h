@@ -61,7 +61,7 @@ class Copies {
   const Layout layout_;
   std::map<uint32_t, Lack> lacks_;  // By piece.
   std::vector<Member> members_;
-  Deadline delivered_at_;
+  Deadline served_at_;
 };
 
 }  // namespace lacuna::net

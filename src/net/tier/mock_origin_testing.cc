@@ -4,6 +4,7 @@
 
 #include "net/moment_wire.h"
 #include "net/net_testing.h"
+#include "net/outcome.h"
 
 namespace lacuna::net {
 namespace {
@@ -99,8 +100,10 @@ void MockOrigin::Serve(BlockingExchange& exchange) {
 
   if (!SleepFor(faults.delay, exchange.stop_token())) return;
   if (refuse) {
+    Headers headers{{"Retry-After", "1"}};
+    if (faults.serves_own_reads) headers.Add(std::string(kOwnReadsHeader), "1");
     static_cast<void>(exchange.Respond(
-        {HttpStatusOf(*faults.refusal), {{"Retry-After", "1"}}, EncodeError(*faults.refusal)}));
+        {HttpStatusOf(*faults.refusal), std::move(headers), EncodeError(*faults.refusal)}));
     return;
   }
   const Result<std::string> body = exchange.ReadBody(kRequestBytesMax);

@@ -37,6 +37,7 @@ struct Faults {
   std::optional<uint64_t> pause_after_bytes;
   std::optional<Error> refusal;  // Of all but kMembership.
   size_t refusals_max = SIZE_MAX;
+  bool serves_own_reads = false;  // Its refusals say so.
   bool lose_commit_reply = false;
 };
 

@@ -99,7 +99,10 @@ Outcome Origins::Judge(const Address& origin, const Status& status, const Respon
     error.code = Code::kOverloaded;
     const MutexLock lock(mutex_);
     health_[origin].busy_until = After(RetryWait(refusal.headers));
-    return {Outcome::Kind::kBusy, WithContext(origin.ToString(), std::move(error)), answered};
+    return {.kind = Outcome::Kind::kBusy,
+            .error = WithContext(origin.ToString(), std::move(error)),
+            .answered = answered,
+            .behind_own = refusal.headers.Find(kOwnReadsHeader).has_value()};
   }
   if (answered && !IsAboutOneOrigin(error)) return {Outcome::Kind::kFinal, std::move(error), true};
   ++counters_.failed_requests;

@@ -27,8 +27,10 @@ net::Task<Status> Send(net::AsyncExchange& exchange, Result<std::string> body,
   co_return Status();
 }
 
-net::Task<> SendError(net::AsyncExchange& exchange, Error error) {
-  net::Response response{.status = net::HttpStatusOf(error), .body = net::EncodeError(error)};
+net::Task<> SendError(net::AsyncExchange& exchange, Error error, net::Headers headers) {
+  net::Response response{.status = net::HttpStatusOf(error),
+                         .headers = std::move(headers),
+                         .body = net::EncodeError(error)};
   if (response.status == 503) response.headers.Add("Retry-After", kRetryAfterSeconds);
   LogIfCutShort(exchange, co_await exchange.Respond(std::move(response)));
 }

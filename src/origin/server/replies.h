@@ -20,7 +20,7 @@ net::Task<Value> Blocking(net::AsyncExchange& exchange, Work work) {
 // Sends `body`, or returns its error unsent.
 net::Task<Status> Send(net::AsyncExchange& exchange, Result<std::string> body,
                        net::Headers headers = {});
-net::Task<> SendError(net::AsyncExchange& exchange, Error error);
+net::Task<> SendError(net::AsyncExchange& exchange, Error error, net::Headers headers = {});
 // Sends `head`, then runs `write_body`. If that fails the reply is cut short.
 net::Task<Status> SendStream(net::AsyncExchange& exchange, net::ResponseHead head,
                              net::Task<Status> write_body);

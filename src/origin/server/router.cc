@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "net/chain_wire.h"
+#include "net/outcome.h"
 #include "net/preview.h"
 #include "net/revocation_feed.h"
 #include "net/seeds_wire.h"
@@ -171,7 +172,12 @@ Task<> Router::Serve(net::AsyncExchange& exchange) {
   if (error.code == Code::kIo || error.code == Code::kNoSpace || error.code == Code::kDenied) {
     spdlog::warn("{}: {}", exchange.request().Path(), error.message);
   }
-  co_await SendError(exchange, error);
+  net::Headers headers;
+  if (error.reason == Reason::kOverloaded &&
+      ReadTurnsFor(exchange).IsServing(exchange.peer()->name)) {
+    headers.Add(std::string(net::kOwnReadsHeader), "1");
+  }
+  co_await SendError(exchange, error, std::move(headers));
 }
 
 Task<Status> Router::AtOnce(net::AsyncExchange& exchange, Answer answer) {

@@ -63,6 +63,12 @@ TurnQueue::Load TurnQueue::load() const {
   return load_;
 }
 
+bool TurnQueue::IsServing(const std::string& client) const {
+  const MutexLock lock(mutex_);
+  const auto found = clients_.find(client);
+  return found != clients_.end() && found->second.admitted > 0;
+}
+
 bool TurnQueue::MayTakeLocked(const Client& client) const {
   return client.admitted < 2 * (turns_ - load_.admitted);
 }

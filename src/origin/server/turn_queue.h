@@ -58,6 +58,8 @@ class TurnQueue {
   size_t turns() const { return turns_; }
   size_t overtime_max() const { return queue_max_; }
   Load load() const;
+  // Whether the client has a request running, in overtime or not.
+  bool IsServing(const std::string& client) const;
 
  private:
   struct Client {

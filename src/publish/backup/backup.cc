@@ -35,15 +35,16 @@ struct Drop {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Drop, through)
 struct Retention {
   std::vector<Drop> drops;
+  std::set<uint64_t> kept;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Retention, drops)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Retention, drops, kept)
 struct State {
   Retention retention;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(State, retention)
 
 // Of each dropped table in its grace, the last version and the tagged and kept ones are to be
-// copied. Returns whether there is any such that `versions` did not show.
+// copied, and its marks are the tier's. Returns whether `versions` did not show one to be copied.
 Result<bool> ShowDropsInGrace(const Found& table, Versions& versions) {
   if (table.undoable == 0 || table.state.empty()) return false;
   LACUNA_ASSIGN(const State state, net::FromJson<State>(table.state));
@@ -53,9 +54,9 @@ Result<bool> ShowDropsInGrace(const Found& table, Versions& versions) {
     const auto has_it = [&](const auto& run) {
       return run.first <= number && number <= run.second;
     };
-    if (!version.dropped || number <= table.freed_through ||
-        std::ranges::any_of(table.freed, has_it))
-      continue;
+    if (number <= table.freed_through || std::ranges::any_of(table.freed, has_it)) continue;
+    version.kept = state.retention.kept.contains(number);
+    if (!version.dropped) continue;
     const bool is_last = std::ranges::count(state.retention.drops, number, &Drop::through) > 0;
     version.dropped = false;
     version.expired = !is_last && !version.kept && version.tags.empty();
@@ -167,7 +168,7 @@ class Backer {
       net::Version& version = versions[i];
       // A dropped table stays as it was, whether or not its name has been used again.
       if (earlier[i].expired || (request_.prune && !version.dropped)) continue;
-      if (version.dropped) version.kept = earlier[i].kept;
+      if (version.dropped) version.kept = earlier[i].kept;  // Its grace's end erases the tier's.
       version.expired = version.dropped = false;
     }
     return versions;
