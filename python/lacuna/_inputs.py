@@ -89,9 +89,13 @@ def _parts(kind: pa.DataType) -> Iterator[pa.DataType]:
 
 
 def _from_pandas(frame: Any) -> pa.Table:
-    # Left to choose, Arrow would keep an index of evenly spaced integers only as a note.
-    has_key = any(name is not None and name not in frame.columns for name in frame.index.names)
-    table = pa.Table.from_pandas(frame, preserve_index=has_key or None)
+    # Left to choose, Arrow would keep any index but evenly spaced integers, whatever its name.
+    names = frame.index.names
+    labels = [level for level, name in enumerate(names) if name is None or name in frame.columns]
+    has_key = len(labels) < len(names)
+    if has_key and labels:
+        frame = frame.reset_index(level=labels, drop=True)
+    table = pa.Table.from_pandas(frame, preserve_index=has_key)
     sources = [frame.iloc[:, index] for index in range(frame.shape[1])]
     sources += map(frame.index.get_level_values, range(table.num_columns - len(sources)))
     for index, source in enumerate(sources):
@@ -134,7 +138,7 @@ def _array(values: list[Any]) -> pa.Array:
         return pa.StructArray.from_arrays(fields, keys, mask=_nulls(values))
     if kinds and all(map(_is_list, kinds)):
         return _lists(values)
-    if any(hasattr(kind, "kwds") and hasattr(kind, "rollforward") for kind in kinds):
+    if any(hasattr(kind, "rollforward") or kind.__name__ == "relativedelta" for kind in kinds):
         return pa.array([None if value is None else _interval(value) for value in values])
     if {kind.__name__ for kind in kinds} == {"Period"}:
         return pa.array([None if value is None else str(value) for value in values])
@@ -151,15 +155,21 @@ def _array(values: list[Any]) -> pa.Array:
 
 
 def _interval(offset: Any) -> pa.MonthDayNano:
-    """Of a pandas DateOffset, Arrow would take only the fields that it knows, once each."""
+    """Of a DateOffset or a relativedelta, Arrow would take only the fields that it knows."""
     kind = type(offset).__name__
-    counts = dict(offset.kwds) or {_UNITS_OF_OFFSETS.get(kind, kind): 1}
+    if hasattr(offset, "kwds"):
+        counts = dict(offset.kwds) or {_UNITS_OF_OFFSETS.get(kind, kind): 1}
+        times, is_plain = offset.n, kind in _UNITS_OF_OFFSETS and not offset.normalize
+    else:
+        fields = vars(offset.normalized()).items()
+        counts = {name: value for name, value in fields if value is not None and name[0] != "_"}
+        times, is_plain = 1, counts.pop("leapdays") == 0
     months = 12 * counts.pop("years", 0) + counts.pop("months", 0)
     days = 7 * counts.pop("weeks", 0) + counts.pop("days", 0)
     nanos = sum(counts.pop(unit, 0) * size for unit, size in _NANOSECONDS.items())
-    if counts or offset.normalize or kind not in _UNITS_OF_OFFSETS:
+    if counts or not is_plain:
         raise TypeError(f"{offset!r} is no interval; send a Timedelta, or add it to a time first")
-    return pa.MonthDayNano([offset.n * part for part in (months, days, nanos)])
+    return pa.MonthDayNano([times * part for part in (months, days, nanos)])
 
 
 def _nulls(values: list[Any]) -> pa.Array:

@@ -8,6 +8,7 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
+from dateutil.relativedelta import FR, relativedelta
 from publishing import write
 
 import lacuna
@@ -136,6 +137,33 @@ def test_a_result_that_python_cannot_hold_is_not_changed(host, shared_cluster):
     ):
         with pytest.raises(lacuna.Error):
             convert()
+
+
+def test_only_the_named_levels_of_an_index_become_columns(host):
+    def sent(frame):
+        return host.sql("FROM f", tables={"f": frame}).to_arrow().to_pydict()
+
+    frame = pd.DataFrame({"sym": ["A", "C", "A", "B"]})
+    for changed in (frame[frame.sym != "C"], frame.sort_values("sym"), frame.set_index(frame.sym)):
+        assert sent(changed) == {"sym": list(changed.sym)}
+    frame["id"] = [7, 8, 9, 5]
+    levels = frame.set_index("sym", append=True, drop=False).set_index("id", append=True)
+    assert sent(levels.iloc[[3, 0]]) == {"sym": ["B", "A"], "id": [5, 7]}
+
+
+def test_a_relativedelta_arrives_whole_or_is_refused(host):
+    start = dt.datetime(2027, 1, 31, 9, 30)  # noqa: DTZ001
+    for span in (
+        relativedelta(),
+        relativedelta(years=1, months=1, weeks=2, hours=3, microseconds=4),
+        -relativedelta(days=1.5),
+    ):
+        (row,) = host.sql("SELECT ? + ? AS t", [start, span]).to_arrow().to_pylist()
+        assert row == {"t": start + span}
+    for anchor in ({"day": 31}, {"weekday": FR}, {"hour": 0}, {"leapdays": 1}):
+        for value in (relativedelta(months=1, **anchor), [relativedelta(**anchor)]):
+            with pytest.raises(lacuna.QueryError, match="no interval"):
+                host.sql("SELECT ?", [value])
 
 
 @pytest.mark.parametrize("sign", ["", "-"])
