@@ -46,4 +46,20 @@ def scan(
             frame = to_polars(pa.Table.from_batches([batch]))
             yield (frame if predicate is None else frame.filter(predicate)).select(wanted)
 
-    return register_io_source(read, schema=schema, is_pure=True)
+    return _keeping_limits(register_io_source(read, schema=schema, is_pure=True), schema)
+
+
+def _keeping_limits(source: pl.LazyFrame, schema: pl.Schema) -> pl.LazyFrame:
+    """The same rows. Polars lets a second `head` overwrite the first in a source, but not here.
+
+    A union keeps both limits. Its rows would be miscounted after `tail`, which the step above it
+    prevents. Filters, columns and limits still reach the source through both.
+    """
+    return pl.concat([pl.LazyFrame(schema=schema), source]).map_batches(
+        lambda rows: rows,
+        predicate_pushdown=True,
+        projection_pushdown=True,
+        slice_pushdown=True,
+        streamable=True,
+        validate_output_schema=False,
+    )

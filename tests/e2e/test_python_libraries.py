@@ -120,6 +120,25 @@ def test_limits_counts_and_joins(host, source):
         assert_frame_equal(shape(lazy).collect(), shape(source.lazy()).collect())
 
 
+@pytest.mark.parametrize("engine", ["in-memory", "streaming"])
+def test_limits_in_any_order_equal_those_of_a_plain_frame(host, source, engine):
+    lazy, draw = host.scan_polars("mixed"), random.Random(1)
+    steps = [
+        *("head(5)", "head(300)", "slice(2, 50)", "tail(40)", "sort('id', descending=True)"),
+        "with_columns(gain=pl.col('id').diff())",
+        "with_columns(total=pl.col('id').sum().over('sym'))",
+        "filter(pl.col('id') > 3)",
+    ]
+    chains = [[steps[0], steps[5], steps[1]], [steps[3]], ["with_row_index()"]]
+    chains += [draw.choices(steps, k=draw.randint(2, 5)) for _ in range(40)]
+    for chain in chains:
+        for last in ("select('id')", "select(pl.len())"):
+            code = ".".join(["frame", *chain, last])
+            ours, plain = (eval(code, {"pl": pl, "frame": f}) for f in (lazy, source.lazy()))
+            right = plain.collect(optimizations=pl.QueryOptFlags.none())
+            assert ours.collect(engine=engine).equals(right), code
+
+
 def test_a_lazy_frame_stays_on_its_version_and_fetches_what_sql_would(cluster, tmp_path):
     frame = pl.DataFrame(
         {"sym": [f"S{n // 100:02}" for n in range(ROWS)], "a": range(ROWS), "b": 1}
