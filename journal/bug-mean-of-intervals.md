@@ -8,3 +8,6 @@
 
 **Test.** tests/e2e/test_statistics.py compares plain, grouped and windowed means with Python's fractions. Plain DuckDB
 has the same fault, so the differential tests could not see it.
+
+One tester's script still shows 248 for a mean of 249 µs. The mean is right. The script takes
+`floor(extract(epoch FROM mean) * 1e6)`, and as doubles `249 / 1e6 * 1e6` is 248.99999999999997.

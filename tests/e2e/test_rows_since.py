@@ -114,3 +114,17 @@ def test_deleted_rows_never_come_back(history):
     assert cluster.host.rows(sql) == [[5], [6], [7]]
     cluster.publish(table, "--delete-where=x = 6")
     assert "EXCEPT ALL" in cluster.host.run("query", sql, check=False).stderr
+
+
+@pytest.mark.parametrize("merge", [[], ["--sort-by=x"]])
+def test_a_rollback_past_a_merge_repeats_no_file_that_kept_its_rows(history, merge):
+    cluster, table = history.cluster, history.table
+    for name in "abc":
+        history.publish([f"{name}.parquet"])
+    history.compact(*merge)
+    cluster.publish(table, "--delete-where=x = 6")
+    cluster.run("rollback", table, 3)
+    failed = cluster.host.run("query", f"FROM rows_since('{table}', 5)", check=False)
+    assert failed.returncode != 0 and "EXCEPT ALL" in failed.stderr
+    assert cluster.host.rows(f"FROM rows_since('{table}', 4)") == []
+    assert cluster.host.rows(f"FROM rows_since('{table}', 2) ORDER BY x") == [[6], [7]]

@@ -228,6 +228,19 @@ Result<std::map<std::string, NamedFile>> FindThinned(const Root& earlier, uint64
   return thinned;
 }
 
+// A count that rose tells nothing of a merged file's parts once they are apart again.
+Status CheckNoneWasParted(const Root& earlier, const Comparison& names) {
+  for (const size_t i : names.restored) {
+    const NamedFile& before = *names.before[i];
+    if (!before.absorbed || before.entry.name == names.now[i]->entry.name) continue;
+    return Fail(Code::kInvalid, Reason::kRowsMixed,
+                "a rollback undid a deletion from '{}' of {}@{} and also its merge, so nothing "
+                "tells whose rows came back; compare the two versions with EXCEPT ALL",
+                before.entry.name, earlier.table, earlier.number);
+  }
+  return {};
+}
+
 // Counts tell which files got rows back only at the rollback itself, and only if no other rows
 // came or went with them. Deletions since can hide the gain, and merges can spread it over old
 // files. For the other files that the rollback changed, the deletions that it undid tell.
@@ -368,6 +381,7 @@ Result<std::set<std::string>> PublishedAfter(uint64_t number, Root version,
 Result<std::vector<FileEntry>> FindAddedFiles(const Root& earlier, const Root& later,
                                               PageSource& pages, const ParentSource& parent_of) {
   LACUNA_ASSIGN(Comparison names, Compare(earlier, later, pages, parent_of));
+  LACUNA_TRY(CheckNoneWasParted(earlier, names));
   LACUNA_TRY(CheckRestored(earlier, later, names, pages, parent_of));
   std::map<std::string, Digest> added;
   for (size_t i = 0; i < names.records.size(); ++i) {
