@@ -7,8 +7,8 @@ sorts, and an arbitrary element from `unnest` with a `LIMIT`.
 only if `ORDER BY` stood right beside the `LIMIT`.
 
 **Fix.** With the patch `correlated-order`, a step before that passes the keys of a sort, or the places in a list, up
-through projections, filters and CTEs. A `LIMIT` there sorts by them, and so do `list`, `string_agg`, `first` and `last`.
+through projections, filters, CTEs and lateral joins. A `LIMIT` there sorts by them, and so do `list`, `string_agg`, `first` and `last`.
 
 **Test.** Its cases in tests/e2e/test_engine_patches.py. 698 generated statements also agreed with PostgreSQL.
 
-**Cost.** Such an aggregate now sorts its rows, and [may not fit in memory](bug-sorted-aggregates-do-not-fit.md).
+**Cost.** Such an aggregate now sorts its rows, which [at first did not spill](bug-sorted-aggregates-do-not-fit.md).

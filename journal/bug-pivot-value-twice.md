@@ -1,8 +1,10 @@
-# Open: a value that a PIVOT lists twice counts only in its first column
+# A value that a PIVOT listed twice counted only in its first column
 
-**Found.** An independent tester (a model), with `IN (1, 1.0)`. 0.2.0 does the same.
+**Found.** An independent tester (a model), with `IN (1, 1.0)`.
 
-**Why it is open.** No fix was tried. The engine seems to look each row's value up once, so it would have to fill every
-column of that value, or refuse the list.
+**Cause.** Each row goes to the first entry that it matches. The check for an entry that is listed twice compared only texts.
 
-**Test.** tests/e2e/test_open_engine.py, which is expected to fail.
+**Fix.** The patch `pivot-value-twice` also compares the entries as values of the key's type, and refuses the list as it does
+`IN (1, 1)`. For a key of text, `1` and `1.0` are still two values.
+
+**Test.** Its cases in tests/e2e/test_engine_patches.py.

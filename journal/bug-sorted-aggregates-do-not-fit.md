@@ -1,12 +1,22 @@
-# Open: a sorted aggregate of very many groups does not fit, and may crash its worker
+# A sorted aggregate of many groups did not fit, and crashed its worker
 
-**Found.** An independent tester (a model), with `list(x ORDER BY x)` for a million groups on a host of 400 MB. The query is
-refused, or its worker dies and the message blames deep nesting. No other query suffers. 0.2.0 does the same.
+**Found.** An independent tester (a model), with `list(x ORDER BY x)` for a million groups on a host of 400 MB. The query was
+refused, or its worker died. [Keeping a correlated subquery's order](bug-correlated-order.md) had turned `list` and
+`string_agg` over a row's own `unnest` into such aggregates, so queries that 0.2.0 answered failed too.
 
-**Cause.** The engine keeps each group's rows in memory to sort them. We did not trace the crash.
+**Cause.** The hash table kept every group's rows in states that can't spill, with a whole chunk for each group of over 16.
 
-**Why it matters more now.** [Keeping a correlated subquery's order](bug-correlated-order.md) turns `list` and `string_agg`
-over a row's own `unnest` into such aggregates, with a group for each outer row. 0.2.0 answered those, and where they fit they
-are now 2.5 to 5 times slower. We keep that fix, since a wrong order is worse than a refusal. Nothing else was tried.
+The crash was another fault, which any aggregate with a destructor could meet. The engine counted a new row, and then loaded
+its spilled block to zero the states. If there was no memory for the block, the cleanup destroyed whatever bytes were there.
+That corrupts the heap, and a query that runs out of memory is tried again in the same process.
 
-**Test.** Two in tests/e2e/test_open_engine.py, which are expected to fail.
+**Fix.** With the patch `sorted-groups`, such a query sorts its rows by group, as a window does, and aggregates one chunk's
+groups at a time. With `states-after-no-memory`, the block is loaded before the row counts, and the cleanup can't throw.
+
+**Test.** tests/e2e/test_sorted_groups.py.
+
+**What failed.** The first version freed its arena after each chunk, while the results of `string_agg` still pointed into it.
+The new test found that.
+
+**Cost.** These queries give their groups in another order, which was never promised. With `DISTINCT` in any aggregate, or
+with grouping sets, the hash table is still used. Its states are smaller now, but a query whose groups don't fit is refused.

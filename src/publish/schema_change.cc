@@ -365,8 +365,10 @@ SchemaChange::Tally& SchemaChange::TallyOf(size_t place) {
 void SchemaChange::Retype(size_t place, const std::string& type) {
   Column& column = root_.columns[place];
   Tally& tally = TallyOf(place);
-  if (tally.had_values && !format::HoldBoundsAlike(column.type, type))
-    column.id = root_.next_column_id++;
+  // A folder's text is another number as a DOUBLE than as a FLOAT.
+  const bool is_alike =
+      format::HoldBoundsAlike(column.type, type) && (column.type != "FLOAT" || type == "FLOAT");
+  if (tally.had_values && !is_alike) column.id = root_.next_column_id++;
   tally.values.bounds = format::ConvertBounds(std::move(tally.values.bounds), column.type, type);
   tally.values.type = column.type = type;
 }
@@ -407,6 +409,11 @@ Status SchemaChange::CarryBounds(const StayingFiles& staying) const {
       auto all = file.bounds.All();
       all.emplace_back(column.id, format::ConvertBounds(file.BoundsOf(tally.before),
                                                         tally.before.type, column.type));
+      if (const format::PartitionValue* folder = file.PartitionValueOf(column);
+          folder != nullptr && tally.before.type == "FLOAT") {
+        LACUNA_ASSIGN(auto typed, ReadPartitionValue(*folder, column.type));
+        all.back().second = std::move(typed.bounds);
+      }
       std::erase_if(all, [&](const auto& known) { return known.first == tally.before.id; });
       file.bounds = format::BoundsSet(std::move(all));
     }

@@ -119,6 +119,9 @@ CASES = {
             "SELECT t + 1 FROM unnest(times) u(t) WHERE t < times[1] LIMIT 1",
             "SELECT unnest(times) LIMIT 1",
             "SELECT first(t) FROM (SELECT unnest(times) AS t LIMIT 20)",
+            "SELECT t FROM unnest([times[:3], times[4:]]) a(part), unnest(part) b(t) LIMIT 1",
+            "SELECT list(t)[4] + 3 FROM unnest([times[:3], times[4:]]) a(part) LEFT JOIN unnest(part) b(t) ON true",
+            "SELECT list(s - t)[2] + times[1] - 1 FROM unnest(times) a(s), unnest(times) b(t)",
         )
     ],
     "correlated-totals": [
@@ -239,6 +242,20 @@ CASES = {
     ],
     "pivot-keys": [
         ("SELECT concat(*COLUMNS(*)) FROM (PIVOT (SELECT 'x_y' AS a, 'z' AS b, 7 AS v UNION ALL SELECT 'x', 'y_z', 9 UNION ALL SELECT range::TEXT, 'z', NULL FROM range(20)) ON a, b USING max(v))", ["97"]),
+    ],
+    "pivot-value-twice": [
+        (f"PIVOT (SELECT {key} AS k) ON {listed} USING count(*)", Refused("multiple times"))
+        for key, listed in (
+            ("1", "k IN (1 AS a, 1.0 AS b)"),
+            ("1.5::DOUBLE", "k IN (2, '1.50', 1.5)"),
+            ("DATE '2027-01-05'", "k IN ('2027-01-05', '2027-1-5')"),
+        )
+    ] + [
+        (f"SELECT concat(*COLUMNS(*)) FROM (PIVOT (SELECT {key} AS k) ON k IN ({listed}) USING count(*))", [right])
+        for key, listed, right in (("'1.0'", "1, 1.0", "01"), ("1", "1.4, 1, NULL", "010"), ("1::TINYINT", "300, 400, 1", "001"))
+    ],
+    "range-key-with-subquery": [
+        ("SELECT sum(x) OVER (ORDER BY (SELECT x) RANGE 1 PRECEDING) FROM range(3) r(x)", Refused("Select the key in FROM")),
     ],
     "printf-negative": [("SELECT printf('%,.0f', -5)", ["-5"])],
     "projection-maps": [
@@ -490,6 +507,12 @@ TESTED_ELSEWHERE = {
     "correlated-cte-nested": "test_ctes.py",
     "count-of-grouping-sets": "test_statistics.py",
     "cte-row-order": "test_ctes.py",
+    "failures-of-other-rows": "test_skipped_rows.py",
+    "like-prefix-bound": "test_pruning_rules.py",
+    "parquet-skipped-rows": "test_skipped_rows.py",
+    "shadowing-ctes-of-macros": "test_macro_arguments.py",
+    "sorted-groups": "test_sorted_groups.py",
+    "states-after-no-memory": "test_sorted_groups.py",
     "places-of-casts": "test_time_literals.py",
     "equal-is-not-same": "test_equal_values.py",
     "literal-times": "test_time_literals.py",

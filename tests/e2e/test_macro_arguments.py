@@ -15,6 +15,14 @@ CREATE MACRO echo(x) AS TABLE SELECT x;
 CREATE MACRO gap(ask, id) AS ask - id;
 CREATE MACRO total(x) AS sum(x);
 CREATE MACRO latest(x, t) AS last(x ORDER BY t);
+CREATE MACRO plus_one(x) AS (WITH orders AS (SELECT 1 AS one) SELECT x + orders.one FROM orders);
+CREATE MACRO sizes(a, b) AS TABLE
+WITH venues AS (FROM venues WHERE id = 1), orders AS (FROM query_table(a) WHERE id < 3)
+SELECT [(SELECT count(*) FROM venues), (SELECT count(*) FROM orders), count(*)] FROM query_table(b);
+CREATE MACRO upto(n) AS TABLE
+WITH RECURSIVE orders(k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM orders WHERE k < n) FROM orders;
+CREATE MACRO passing(label) AS TABLE
+WITH orders AS (SELECT 1) SELECT label || count(*) FROM query_table('orders'), orders o;
 """
 NAMES = ["west", "south", "north"]
 
@@ -57,6 +65,13 @@ CASES = {
     'SELECT "(id + 1)" FROM orders, echo(id + 1) ORDER BY id': [2, 3, 4],
     "SELECT list_transform([{'tags': [1, 2]}], f -> list_intersect(f.tags, [2]))": [[[2]]],
     "SELECT list_transform([{'n': 5}], id -> raised([10], id.n))[1][1]": [15],
+    "SELECT plus_one((SELECT count(*) FROM orders))": [4],
+    "WITH orders AS (FROM range(7)) SELECT plus_one((SELECT count(*) FROM orders))": [8],
+    "SELECT plus_one(plus_one((SELECT count(*) FROM ORDERS)))": [5],
+    "FROM sizes('venues', 'orders')": [[1, 2, 3]],
+    "FROM sizes(orders, venues)": [[1, 2, 3]],
+    "FROM upto((SELECT count(*) FROM orders))": [1, 2, 3],
+    "FROM passing('orders')": ["orders1"],
     "SELECT gap(#1, #2) FROM orders": [-5, -7, -6],
     "SELECT greatest_of(name) FROM orders LIMIT 1": ["west"],
     "SELECT total(ask) FILTER (id > 1) OVER () FROM orders": [16] * 3,

@@ -10,6 +10,7 @@ from decimal import Decimal
 
 import pyarrow as pa
 import pytest
+from publishing import write
 from sql_support import QueryFailed, ask, publish_rows
 
 EXPRESSIONS = int(os.environ.get("LACUNA_FUZZ_EXPRESSIONS", 60))
@@ -121,3 +122,25 @@ def test_a_filter_finds_every_row_that_has_the_value(host, column):
             assert (pruned, counted) == (whole, whole[0]), (condition, zone)
             checked += 1
     assert checked > EXPRESSIONS / 2
+
+
+def test_like_finds_text_whatever_letter_ends_its_prefix(shared_cluster, tmp_path):
+    letters = ["a", "\x7f", "ÿ", "п", "长", "\ud7ff", "\U0010ffff"]
+    names = [f"x{letter}yz" for letter in letters]
+    publish_rows(shared_cluster, tmp_path, "issuers", pa.table({"name": names}))
+    for name in names:
+        sql = f"FROM issuers WHERE name LIKE '{name[:2]}_z'"
+        assert ask(shared_cluster.host, sql)[0].to_pylist() == [name]
+
+
+def test_a_folders_float_is_found_after_its_column_has_widened(shared_cluster, tmp_path):
+    for name, columns in {
+        "old": {"id": [1], "strike": pa.array([1.5], pa.float32())},
+        "strike=97.3/a": {"id": [2]},
+        "new": {"id": [3], "strike": [2.5]},
+    }.items():
+        path = write(tmp_path / f"{name}.parquet", columns)
+        shared_cluster.publish("options", path, "--base", tmp_path)
+    rows = shared_cluster.host.rows
+    assert rows("SELECT id, strike FROM options WHERE strike = 97.3") == [[2, 97.3]]
+    assert rows("SELECT id FROM options WHERE strike > 97.3") == []

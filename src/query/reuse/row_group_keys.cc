@@ -2,6 +2,7 @@
 
 #include "query/reuse/purity.h"
 #include "query/types/expressions.h"
+#include "query/types/stored_values.h"
 
 namespace lacuna::query {
 namespace {
@@ -53,9 +54,8 @@ void RowGroupKeys::OpenFile(const ScanFile& file) {
         key.Add(KeyPart::kColumn, element);
       }
     } else if (const format::Column* column = shape_->slots[slot].column) {
-      const format::PartitionValue* partition = file.node.file()->PartitionValueOf(*column);
-      if (partition != nullptr && partition->text) {
-        key.Add(KeyPart::kPartitionValue, *partition->text);
+      if (const auto text = FolderText(*file.node.file(), *column)) {
+        key.Add(KeyPart::kPartitionValue, *text);
       }
     }
     columns_.push_back(key.Finish());

@@ -31,9 +31,8 @@ constexpr uint64_t kKeyFilterTrialRows = 16'384;
 // The value in every row of a file that does not store the column.
 duck::Value ImpliedValue(duck::ClientContext& context, const format::FileEntry& file,
                          const Slot& slot) {
-  const format::PartitionValue* partition = file.PartitionValueOf(*slot.column);
-  if (partition == nullptr || !partition->text) return duck::Value(slot.type);
-  return duck::Value(*partition->text).CastAs(context, slot.type);
+  const std::optional<std::string> text = FolderText(file, *slot.column);
+  return text ? duck::Value(*text).CastAs(context, slot.type) : duck::Value(slot.type);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "query/types/stored_values.h"
 
 #include <algorithm>
+#include <format>
 
 #include "duckdb/common/vector_operations/vector_operations.hpp"
 #include "format/schema.h"
@@ -91,6 +92,17 @@ void ConvertStored(duck::ClientContext& context, Vector& stored, Vector& out, si
   } else {
     duck::VectorOperations::Cast(context, stored, out, count);
   }
+}
+
+std::optional<std::string> FolderText(const format::FileEntry& file, const format::Column& column) {
+  const format::PartitionValue* folder = file.PartitionValueOf(column);
+  if (folder == nullptr) return std::nullopt;
+  if (column.type != "DOUBLE") return folder->text;
+  // If 0.2.0 widened the column from FLOAT, the bounds still have the value that was read then.
+  const format::Bounds bounds = file.BoundsOf(column);
+  const double* value = bounds.min ? std::get_if<double>(&*bounds.min) : nullptr;
+  if (value == nullptr || *value == 0 || bounds.min != bounds.max) return folder->text;
+  return std::format("{}", *value);
 }
 
 }  // namespace lacuna::query

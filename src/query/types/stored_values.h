@@ -2,8 +2,11 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
+#include <string>
 
 #include "duckdb/common/types/vector.hpp"
+#include "format/file_entry.h"
 
 namespace lacuna::query {
 
@@ -12,5 +15,8 @@ namespace lacuna::query {
 // may come to share the memory of `stored`. Throws duckdb::Exception.
 void ConvertStored(duckdb::ClientContext& context, duckdb::Vector& stored, duckdb::Vector& out,
                    size_t count);
+
+// What a file's folder gives the column, as text to cast to the column's type.
+std::optional<std::string> FolderText(const format::FileEntry& file, const format::Column& column);
 
 }  // namespace lacuna::query

@@ -1,0 +1,78 @@
+"""Rows that a filter makes a scan skip leave no trace in those that it reads."""
+
+import datetime as dt
+
+import pyarrow as pa
+import pytest
+from sql_support import QueryFailed, ask, publish_rows
+
+ROWS = 10_000
+
+
+def missing_at_first(value):
+    return [None if n < 2000 else value(n) for n in range(ROWS)]
+
+
+TRADES = pa.table(
+    {
+        "id": range(ROWS),
+        "quote": missing_at_first(lambda n: {"bid": n, "ask": n + 1}),
+        "deep": [{"quote": quote} for quote in missing_at_first(lambda n: {"text": str(n)})],
+        "book": missing_at_first(lambda n: {"bids": [n], "size": n}),
+        "nothing": pa.nulls(ROWS),
+        "half": [{"id": n, "nothing": None} for n in range(ROWS)],
+    }
+)
+
+
+@pytest.mark.parametrize("dictionary", [True, False])
+@pytest.mark.parametrize("column", TRADES.column_names[1:])
+def test_a_filter_leaves_the_values_of_other_columns(shared_cluster, tmp_path, column, dictionary):
+    name = f"{column}_{dictionary}".lower()
+    rows = TRADES.select(["id", column])
+    publish_rows(shared_cluster, tmp_path, name, rows, use_dictionary=dictionary)
+    for first in (2500, 5000):
+        found = ask(shared_cluster.host, f"FROM {name} WHERE id >= {first}")
+        assert found.to_pylist() == rows[first:].to_pylist()
+
+
+@pytest.fixture(scope="module")
+def events(shared_cluster, tmp_path_factory):
+    """Every fourth row has values on which functions fail."""
+    good, bad = dt.datetime(2026, 1, 1), dt.datetime(9999, 12, 31)
+    four = {
+        "kind": ["json", "text", "json", "json"],
+        "payload": ['{"qty": 1}', "N/A", '{"qty": 2}', '{"qty": 3}'],
+        "ends": [good, bad, good, good],
+        "seconds": [1.0, float("nan"), 2.0, 3.0],
+        "point": [[1.0, 0.0], [None, 1.0], None, [0.0, 1.0]],
+    }
+    rows = pa.table({name: values * 1500 for name, values in four.items()})
+    publish_rows(shared_cluster, tmp_path_factory.mktemp("events"), "events", rows)
+    return shared_cluster.host
+
+
+GUARDED = {
+    "SELECT sum(try(payload->>'qty')::INT) FROM events": 9000,
+    "SELECT sum(try(json_array_length(payload) + 1)) FROM events": 4500,
+    "SELECT count(try(epoch_ns(ends))) FROM events": 4500,
+    "SELECT sum((payload->>'qty')::INT) FROM events WHERE json_valid(payload)": 9000,
+    "SELECT sum(if(json_valid(payload), (payload->>'qty')::INT, 0)) FROM events": 9000,
+    "SELECT count(*) FROM events WHERE kind = 'json' AND (payload->>'qty') = '1'": 1500,
+    "SELECT count(*) FROM events WHERE json_valid(payload) AND (payload->>'qty') = '1'": 1500,
+    "SELECT count(*) FROM events WHERE kind = 'json' AND (payload->'qty') = '1'": 1500,
+    "SELECT count(to_timestamp(seconds)) FROM events WHERE isfinite(seconds)": 4500,
+    "SELECT count(*) FROM events WHERE isfinite(seconds) AND to_timestamp(seconds) < now()": 4500,
+    "SELECT sum(list_dot_product(point, [2, 3])) FROM events WHERE kind = 'json'": 7500,
+}
+
+
+@pytest.mark.parametrize("sql", GUARDED)
+def test_a_function_fails_on_no_row_that_it_is_kept_from(events, sql):
+    assert ask(events, sql)[0].to_pylist() == [GUARDED[sql]]
+
+
+@pytest.mark.parametrize("call", ["payload->>'qty'", "point <-> [1, 2]"])
+def test_a_function_still_fails_on_a_row_that_it_is_given(events, call):
+    with pytest.raises(QueryFailed, match=r"Malformed JSON|can not contain NULL"):
+        ask(events, f"SELECT count({call}) FROM events")
