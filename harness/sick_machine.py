@@ -29,6 +29,10 @@ class SickMachine:
         (self._faults / f"no-route-{other.address.rsplit(':', 1)[1]}").touch()
         other.restart()
 
+    def mend_routes(self) -> None:
+        for fault in self._faults.glob("no-route-*"):
+            fault.unlink()
+
     @contextlib.contextmanager
     def disk(self, does: str) -> Iterator[None]:
         """Within the block, each sync of its disk "hangs" or "fails".

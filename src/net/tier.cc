@@ -113,9 +113,9 @@ struct Tier::State {
       Status status = attempt();
       if (status.ok() || EndsDoubt(status.error())) return status;
       if (status.error().reason == Reason::kOutcomeUnknown) doubt = status;
-      // Origins that have just come back take a moment to vouch for the catalog.
-      const bool restarting = LacksOrigins(status.error()) ||
-                              (gives_up && status.error().reason == Reason::kCatalogUnavailable);
+      // Origins take a moment to vouch for the catalog once they, or its members, have come back.
+      const bool restarting =
+          LacksOrigins(status.error()) || status.error().reason == Reason::kCatalogUnavailable;
       const bool may_wait =
           restarting && limit.deadline == Deadline::max() && options.restart_patience > Duration();
       if (may_wait && !gives_up) {

@@ -15,6 +15,7 @@
 #include "origin/fleet/gossip.h"
 #include "origin/fleet/metric_family.h"
 #include "origin/server/router.h"
+#include "origin/store/spare_room.h"
 
 namespace lacuna::origin {
 namespace {
@@ -192,11 +193,12 @@ class RunningOrigin final : public Origin {
     });
     Repeat(kChoreInterval, [this] { steward_.pulse().Beat(); });
     // If the disk fails this, a restart takes more of the time since for a step, and no less.
-    const auto save_clock = [this, &file_system, path = options.data / kClockFile] {
-      std::ignore = core_->peers().clock().Save(file_system, path);
+    const auto keep_files = [this, &file_system, data = options.data] {
+      std::ignore = core_->peers().clock().Save(file_system, data / kClockFile);
+      std::ignore = KeepSpareRoom(file_system, data);
     };
-    save_clock();
-    Repeat(kChoreInterval, save_clock);
+    keep_files();
+    Repeat(kChoreInterval, keep_files);
     if (!options.lone()) Repeat(kPingPause, [this] { Ping(); });
     Repeat(kGossipInterval, [this, gossip = Gossip(core_->peers(), core_->fleet())]() mutable {
       gossip.Round();

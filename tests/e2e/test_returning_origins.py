@@ -2,11 +2,12 @@
 
 import pytest
 from publishing import heads, listing, values, write
-from tier_support import ask_head, keep_disks, replace_catalog, start_all, wait_for_head
+from tier_support import ask_head, keep_disks, lose_tier, replace_catalog, start_all, swap_databases, wait_for_head
 
 from harness.commits import Committer
 from harness.program import wait_until
-from harness.tier import blob_paths
+from harness.tier import blob_paths, holders, tier_status, wait_settled
+from harness.tokens import number_of
 
 EXPIRE = ("--older-than=0", "--keep-last")
 
@@ -26,10 +27,10 @@ def cluster(make_cluster, tmp_path):
     return cluster
 
 
-def lose(cluster, tmp_path, change):
+def lose(cluster, tmp_path, change, head=None):
     """Makes the change, and goes on without the only origin that still has it."""
     *others, absent = cluster.origins
-    head = heads(cluster)["t"]
+    head = head or heads(cluster)["t"]
     put_back = keep_disks(others)
     wait_for_head(cluster, head)
     change()
@@ -103,8 +104,12 @@ def test_choosing_its_history_does_not_either(cluster, tmp_path):
         assert values(cluster, "t", at=name) == [value]
 
 
+def everywhere(cluster, table, head):
+    return {ask_head(cluster, origin, table) for origin in cluster.origins} == {head}
+
+
 def stopped(cluster, table):
-    return {ask_head(cluster, origin, table) for origin in cluster.origins} == {"table_conflict"}
+    return everywhere(cluster, table, "table_conflict")
 
 
 @pytest.mark.parametrize("choice", ["lost", "later"])
@@ -358,3 +363,101 @@ def test_a_longer_history_that_was_rejected_holds_up_no_freeing(cluster, tmp_pat
     cluster.run("drop", "t", "--grace=0")
     folders = [origin.data / "blobs/t" for origin in cluster.origins]
     wait_until(lambda: not any(any(each.glob("*.file")) for each in folders), "the files to go")
+
+
+@pytest.mark.parametrize("dropped", ["before the loss", "after it"])
+def test_a_version_after_a_lost_undo_does_not_undo_a_drop_for_good(cluster, tmp_path, dropped):
+    def change():
+        if dropped == "after it":
+            cluster.run("drop", "t", "--force")
+        cluster.run("drop", "t", "--undo")
+        cluster.publish("t", write(tmp_path / "more.parquet", x=[6]))
+
+    last = heads(cluster)["t"]
+    steady = replace(cluster, tmp_path, 1, "steady")
+    if dropped == "before the loss":
+        cluster.run("drop", "t", "--force")
+        wait_until(lambda: everywhere(cluster, "t", "table_dropped"), "the drop")
+    absent, come_back = lose(cluster, tmp_path, change, steady)
+    cluster.run("drop", "t", "--force", "--grace=0")
+    come_back()
+    wait_until(lambda: stopped(cluster, "t"), "the table to stop")
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    cluster.run("cluster", "resolve", last)
+    assert "t" not in heads(cluster)
+
+
+def test_a_history_can_be_chosen_over_a_drop_for_good_whose_files_it_needs(cluster, tmp_path):
+    def files():
+        return [path for each in cluster.origins for path in each.data.glob("blobs/t/*.file")]
+
+    lost, early = [], files()
+    more = write(tmp_path / "more.parquet", x=[6])
+    absent, come_back = lose(cluster, tmp_path, lambda: lost.append(cluster.publish("t", more)))
+    cluster.run("drop", "t", "--force", "--grace=0")
+    # Of three, the absent origin would have every file. In a larger tier it does not.
+    for path in early:
+        path.unlink(missing_ok=True)
+    come_back()
+    wait_until(lambda: stopped(cluster, "t"), "the table to stop")
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    cluster.run("cluster", "resolve", *lost)
+    assert "refused" in cluster.host.query("SELECT sum(x) FROM t")
+    cluster.run("publish", "t", "--remove", "5.parquet")
+    assert values(cluster, "t") == [6]
+
+
+def test_a_command_whose_version_returns_is_not_taken_for_its_retry(cluster, tmp_path):
+    lost = []
+    absent, come_back = lose(cluster, tmp_path, lambda: lost.append(replace(cluster, tmp_path, 6)))
+    cluster.run("tag", "audit", "t@2")
+    come_back()
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    wait_for_head(cluster, *lost)
+    cluster.run("rollback", "t", 2, "--id=back")
+    assert number_of(cluster.publish("t", tmp_path / "6.parquet", "--replace-all")) == 8
+
+
+def test_a_tag_that_returns_after_its_version_has_expired_names_no_other(cluster, tmp_path):
+    absent, come_back = lose(cluster, tmp_path, lambda: cluster.run("tag", "audit", "t@2"))
+    cluster.run("expire", "t", *EXPIRE, 1)
+    come_back()
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    assert cluster.host.query("FROM t", at="audit")["reason"] == "version_expired"
+    cluster.run("backup", tmp_path / "backup")
+    lose_tier(cluster)
+    cluster.run("restore", tmp_path / "backup")
+    assert readable(cluster) == {1, 5}
+    cluster.run("tag", "audit", "--remove")
+
+
+def test_a_lost_commit_with_the_number_of_a_rejected_one_keeps_its_files(cluster, tmp_path):
+    absent, come_back = lose(
+        cluster, tmp_path, lambda: [replace(cluster, tmp_path, value) for value in (6, 7, 8)]
+    )
+    chosen = replace(cluster, tmp_path, 9)
+    come_back()
+    wait_until(lambda: stopped(cluster, "t"), "the table to stop")
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    cluster.run("cluster", "resolve", chosen)
+    cluster.run("expire", "t", *EXPIRE, 1)
+    wait_settled(cluster)
+    earlier = swap_databases(cluster)
+    wait_for_head(cluster, chosen)
+    lost = replace(cluster, tmp_path, 10)
+    wait_settled(cluster)
+    before = holders(cluster.origins, "*.file")
+
+    later = swap_databases(cluster, earlier)
+    wait_for_head(cluster, chosen)
+    wait_until(
+        lambda: (
+            holders(cluster.origins, "*.file") != before
+            or all("has version 7 of" in each["problem"] for each in tier_status(cluster).values())
+        ),
+        "the sweeps",
+    )
+    assert holders(cluster.origins, "*.file") == before
+    swap_databases(cluster, later)
+    wait_for_head(cluster, lost)
+    assert values(cluster, "t") == [10]

@@ -185,19 +185,21 @@ def test_an_origin_on_another_etcd_waits_until_all_have_moved(make_cluster, appe
 def test_every_origin_can_get_a_new_address_at_once(make_cluster, append, lose_catalog):
     cluster = make_cluster(origins=3)
     head = append(cluster, "ticks", 1)
-    old = ",".join(origin.address for origin in cluster.origins)
-    for origin in cluster.origins:
-        origin.stop()
-    new = free_addresses(3)
-    for origin, address in zip(cluster.origins, new, strict=True):
-        origin.address = address
-        origin.configure(listen=address, advertise=address, origins=new)
-    write_config(cluster.publisher_config, read_config(cluster.publisher_config) | {"origins": new})
-    if lose_catalog:
-        replace_catalog(cluster)
-    start_all(cluster.origins)
-    assert cluster.run("cluster", "recover", "--without", old).stdout.strip() == head
-    wait_for_head(cluster, head)
-    append(cluster, "ticks", 2)
-    cluster.host.restart(origins=new)
-    assert values(cluster, "ticks") == [1, 2]
+    first = [origin.address for origin in cluster.origins]
+    for value, new in ((2, free_addresses(3)), (3, first)):  # And then back.
+        old = ",".join(origin.address for origin in cluster.origins)
+        for origin in cluster.origins:
+            origin.stop()
+        for origin, address in zip(cluster.origins, new, strict=True):
+            origin.address = address
+            origin.configure(listen=address, advertise=address, origins=new)
+        write_config(cluster.publisher_config, read_config(cluster.publisher_config) | {"origins": new})
+        if lose_catalog:
+            replace_catalog(cluster)
+        start_all(cluster.origins)
+        assert cluster.run("cluster", "recover", "--without", old).stdout.strip() == head
+        wait_for_head(cluster, head)
+        head = append(cluster, "ticks", value)
+        cluster.host.restart(origins=new)
+        assert values(cluster, "ticks") == list(range(1, value + 1))
+        assert sorted(tier_status(cluster)) == sorted(new)

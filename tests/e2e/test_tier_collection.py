@@ -1,7 +1,7 @@
 """Origins free what has expired, and nothing else."""
 
 import pytest
-from tier_support import replace_catalog, start_all, wait_for_head
+from tier_support import replace_catalog, start_all, swap_databases, wait_for_head
 from tier_table import SQL, Repeating, Ticks
 
 from harness.program import wait_until
@@ -115,20 +115,6 @@ def test_a_lapsed_stage_frees_nothing_of_a_commit_that_the_databases_have_lost(c
     cluster.run("publish", "unfinished", ticks.new_file(), "--stage", tmp_path / "other")
     wait_until(lambda: stored_files(cluster) <= before, "a later stage to lapse")
     assert stored_files(cluster) == before
-
-
-def swap_databases(cluster, contents=None, **settings):
-    """Restarts the tier with these files and an empty catalog. Returns the files that it had."""
-    for origin in cluster.origins:
-        origin.stop()
-    had = {path: path.read_bytes() for each in cluster.origins for path in each.data.glob("*.db")}
-    for path, content in (contents or {}).items():
-        path.write_bytes(content)
-    for origin in cluster.origins:
-        origin.configure(**settings)
-    replace_catalog(cluster)
-    start_all(cluster.origins)
-    return had
 
 
 def wait_for_sweeps(cluster, ticks, folder):

@@ -214,13 +214,6 @@ def test_a_verdict_discards_no_commit_that_it_did_not_hear_of(make_tier):
     cluster, ticks = make_tier(5)
     early, late, *rest = cluster.origins
     put_back = keep_disks(rest)
-
-    def misses_none(origin):
-        log = origin.log.read_text()
-        missed = log.count(" does not answer") - log.count(": it does not answer")
-        return missed == log.count(" answers again")
-
-    wait_until(lambda: misses_none(early) and misses_none(late), "the two to see the rest return")
     ends = {}
     for origin in (early, late):
         wait_for_head(cluster, ticks.head)

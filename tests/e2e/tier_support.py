@@ -86,3 +86,17 @@ def keep_disks(nodes):
             node.data.with_name("old").rename(node.data)
 
     return put_back
+
+
+def swap_databases(cluster, contents=None, **settings):
+    """Restarts the tier with these files and an empty catalog. Returns the files that it had."""
+    for origin in cluster.origins:
+        origin.stop()
+    had = {path: path.read_bytes() for each in cluster.origins for path in each.data.glob("*.db")}
+    for path, content in (contents or {}).items():
+        path.write_bytes(content)
+    for origin in cluster.origins:
+        origin.configure(**settings)
+    replace_catalog(cluster)
+    start_all(cluster.origins)
+    return had

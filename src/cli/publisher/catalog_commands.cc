@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstdlib>
 
 #include "base/text.h"
 #include "cli/command.h"
@@ -153,12 +154,27 @@ Result<bool> CommitAgain(publish::Table& table, uint64_t number) {
   return outcome.kind != Outcome::Kind::kUnchanged;
 }
 
-Status RunUndo(PublisherSession& session, const net::HeadsReply::Found& found, uint64_t head,
-               bool json) {
+// Of the run that makes the count of the table's undone drops `undos`. Its id is the last version
+// that it brings back.
+Result<publish::PendingCommit> RecordOfUndo(PublisherSession& session, const net::Version& newest,
+                                            uint64_t undos) {
+  const std::string command = std::format("undo {} {} {}", newest.token.table, newest.uuid, undos);
+  return publish::PendingCommit::Load(session.workspace(), Sha256(command));
+}
+
+Status RunUndo(PublisherSession& session, const net::HeadsReply::Found& found,
+               const net::Version& newest, bool json) {
   publish::Table& table = session.table();
+  const uint64_t head = newest.token.number;
   net::DropRequest request{.number = found.undoable, .undo = true, .undos = found.undos};
+  // A retry must not go on to the drop before.
+  LACUNA_ASSIGN(auto pending, RecordOfUndo(session, newest, found.undos));
+  const uint64_t brought_back = std::strtoull(pending.id().c_str(), nullptr, 10);
+  const bool is_retry = !found.dropped && brought_back > found.undoable;
   bool again = false;
-  if (found.undoable == 0) {
+  if (is_retry) {
+    request.number = brought_back;
+  } else if (found.undoable == 0) {
     if (!found.dropped && found.undos > 0) {  // This may be a repeat of the command that undid it.
       return Fail(Code::kInvalid, Reason::kNotDropped,
                   "table {} has not been dropped since it was last brought back", table.name());
@@ -166,6 +182,10 @@ Status RunUndo(PublisherSession& session, const net::HeadsReply::Found& found, u
     LACUNA_ASSIGN(request.number, LastDropped(table, head));
   } else if (found.dropped && found.undoable < head) {
     LACUNA_ASSIGN(again, CommitAgain(table, found.undoable));
+  }
+  if (!is_retry) {
+    LACUNA_ASSIGN(pending, RecordOfUndo(session, newest, found.undos + 1));
+    pending.SetLocalId(session.workspace(), std::to_string(request.number));
   }
   LACUNA_ASSIGN(const net::DropReply reply, table.tier().Drop(table.name(), request));
   if (reply.followed && !again) {
@@ -176,7 +196,9 @@ Status RunUndo(PublisherSession& session, const net::HeadsReply::Found& found, u
   } else {
     session.Tell(std::format("{} is back", table.name()));
   }
-  return session.Print(json ? JsonText(VersionJson(reply.last)) : reply.last.token.ToString());
+  LACUNA_TRY(session.Print(json ? JsonText(VersionJson(reply.last)) : reply.last.token.ToString()));
+  pending.Forget();
+  return {};
 }
 
 std::string DropOutcome(const net::DropReply& reply) {
@@ -209,7 +231,7 @@ Status RunDrop(PublisherSession& session, const DropArguments& arguments) {
   LACUNA_ASSIGN(const net::HeadsReply heads,
                 table.tier().Heads({.tables = {{table.name()}}}, {After(kHeadPatience)}));
   const uint64_t head = newest->front().token.number;
-  if (arguments.undo) return RunUndo(session, heads.tables.front(), head, arguments.json);
+  if (arguments.undo) return RunUndo(session, heads.tables.front(), newest->front(), arguments.json);
   const auto grace = std::chrono::ceil<std::chrono::seconds>(arguments.grace);
   const net::DropRequest request{.number = head,
                                  .grace_s = static_cast<uint64_t>(grace.count()),

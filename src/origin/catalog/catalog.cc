@@ -61,10 +61,15 @@ Result<bool> Reseat(const StandingRequest& request, const Peers& peers, bool con
                 "run it again",
                 address);
   }
+  const bool is_outside = !Members(roster, {}).contains(peers.self());
   seat = {standing, seat.revision + (confirmed ? 1 : kRevisionsInDoubt)};
-  // Every origin has a new address, and there is no member left to let them join.
-  if (forgets && !roster.seats.contains(peers.self()) && roster.With(Standing::kActive).empty()) {
-    for (const std::string& seed : peers.seeds()) roster.seats.try_emplace(seed);
+  // Every origin has moved, perhaps back, and there is no member left to let them join.
+  if (forgets && is_outside && roster.With(Standing::kActive).empty()) {
+    for (const std::string& seed : peers.seeds()) {
+      Seat& taken = roster.seats[seed];
+      if (seed == address || taken.standing != Standing::kForgotten) continue;
+      taken = {Standing::kActive, taken.revision + kRevisionsInDoubt};
+    }
   }
   if (!roster.With(Standing::kActive).empty()) return true;
   return Fail(Code::kInvalid, Reason::kLastOrigin,

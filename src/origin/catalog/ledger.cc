@@ -23,6 +23,10 @@ std::string IdKey(const std::string& table, const std::string& commit_id) {
   return std::format("id/{}/{}", table, commit_id);
 }
 
+std::string AsidePrefix(const std::string& table, uint64_t number) {
+  return std::format("aside/{}/{:020}/", table, number);
+}
+
 void AddEntries(const std::string& table, const Record& record, std::vector<Entry>& entries) {
   entries.push_back(EntryOf(table, record));
   entries.push_back({IdKey(table, record.commit_id), std::to_string(record.number)});
@@ -343,8 +347,8 @@ Status Ledger::SetAside(const std::string& table, const TableState& state) {
                   history.Range(first, std::min(head, first + kPageRecords - 1)));
     std::vector<Entry> entries;
     for (const Record& record : records) {
-      entries.push_back({std::format("aside/{}/{:020}/{}", table, record.number, record.root.Hex()),
-                         EntryOf(table, record).value});
+      entries.push_back(
+          {AsidePrefix(table, record.number) + record.root.Hex(), EntryOf(table, record).value});
     }
     LACUNA_TRY(store_->Put(entries));
   }
@@ -354,6 +358,16 @@ Status Ledger::SetAside(const std::string& table, const TableState& state) {
   tables_[table].flushed_through = state.head;
   SetStateLocked(table, state);
   return {};
+}
+
+Result<std::set<Digest>> Ledger::RootsSetAside(const std::string& table, uint64_t number) const {
+  const std::string from = AsidePrefix(table, number + 1);
+  LACUNA_ASSIGN(const auto scanned, store_->Scan(kSession, from, AsidePrefix(table, UINT64_MAX)));
+  std::set<Digest> roots;
+  for (const Entry& entry : scanned.entries) {
+    if (const auto root = Digest::FromHex(entry.key.substr(from.size()))) roots.insert(*root);
+  }
+  return roots;
 }
 
 Result<bool> Ledger::NoteCatalog(uint64_t cluster, bool vouched) {

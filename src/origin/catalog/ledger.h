@@ -110,6 +110,8 @@ class Ledger {
   void Apply(Update update);
   // Moves the records after `state`'s head to keys that nothing reads, durably, and takes `state`.
   Status SetAside(const std::string& table, const TableState& state);
+  // The roots of the table's versions after `number` that were ever set aside.
+  Result<std::set<Digest>> RootsSetAside(const std::string& table, uint64_t number) const;
   void MarkWhole() { whole_ = true; }
 
   // Notes that this origin follows that etcd (CatalogStore::cluster()). Returns whether it has

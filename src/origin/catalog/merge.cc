@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "format/token.h"
+#include "origin/catalog/fates.h"
 #include "origin/catalog/messages.h"
 
 namespace lacuna::origin {
@@ -25,43 +26,6 @@ Result<std::vector<Record>> Page(const Source& source, uint64_t first, uint64_t 
 
 Error Broken() {
   return Fail(Code::kCorrupt, Reason::kNoRecords, "its records do not lead to that version");
-}
-
-// Whether `longer` went on with a table that `shorter` has dropped. Its versions would then undo
-// the drop, and the drop would free theirs.
-bool GoesOnAfterDrop(const TableState& longer, const TableState& shorter) {
-  return shorter.dropped() && !longer.retention.Dropped(shorter.head) &&
-         longer.retention.undos <= shorter.retention.undos &&
-         longer.retention.revision < shorter.retention.revision;
-}
-
-// Whether `shorter` has the later word on what stays, and would undo the drop of versions that it
-// never had.
-bool HasMissedDrop(const TableState& longer, const TableState& shorter) {
-  return longer.retention.Dropped(shorter.head + 1) &&
-         longer.retention.revision < shorter.retention.revision;
-}
-
-bool DisputeADrop(const TableState& one, const TableState& other) {
-  if (one.head == other.head) return false;
-  const TableState& longer = one.head > other.head ? one : other;
-  const TableState& shorter = one.head > other.head ? other : one;
-  return GoesOnAfterDrop(longer, shorter) || HasMissedDrop(longer, shorter);
-}
-
-// A later word on what stays says nothing of versions that it did not know, which may be kept, or
-// have lost their files.
-void KeepUnknownFates(const TableState& longer, const TableState& shorter, Retention& merged) {
-  if (shorter.retention.revision <= longer.retention.revision) return;
-  std::set<uint64_t> expired;
-  for (uint64_t number = shorter.head + 1; number <= longer.head; ++number) {
-    if (longer.retention.Expired(number)) expired.insert(number);
-  }
-  const auto kept = longer.retention.kept.upper_bound(shorter.head);
-  if (expired.empty() && kept == longer.retention.kept.end()) return;
-  merged.Expire(expired);
-  merged.kept.insert(kept, longer.retention.kept.end());
-  ++merged.revision;
 }
 
 // What the verdicts in `theirs` say of the ledger's history.
@@ -190,11 +154,7 @@ class Merger {
       merged.root = theirs.root;
       merged.partners = theirs.partners;
     }
-    if (Replaces(theirs.retention.revision, ours.retention.revision)) {
-      merged.retention = theirs.retention;
-    }
-    KeepUnknownFates(ours, theirs, merged.retention);
-    KeepUnknownFates(theirs, ours, merged.retention);
+    merged.retention = from_ == kCatalogsName ? JoinFates(theirs, ours) : JoinFates(ours, theirs);
     if (from_ == kCatalogsName) {
       merged.epoch = theirs.epoch;
       merged.rejected = theirs.rejected;

@@ -83,6 +83,8 @@ Peers::Patience Peers::ForBlobs(size_t count) {
   return {.silence = kSilenceOfAnyWork + (kSilencePerBlob * static_cast<int64_t>(count))};
 }
 
+Peers::Patience Peers::ForStatus() { return {.timeout = 2 * kPingTimeout, .silence = kPingTimeout}; }
+
 void Peers::SetRoster(const Roster& roster) {
   net::Membership membership;
   for (const auto& [address, seat] : roster.seats) {
@@ -119,14 +121,19 @@ void Peers::Ping() {
   const std::vector<Question> questions = ToOthers(members, kStatusPath);
   const Deadline asked = Clock::now();
   Punctuality::Round round;
-  Ask(questions, {kPingTimeout, [&](size_t index, const Result<std::string>& answer) {
-                    const std::string& address = questions[index].address;
-                    const Duration took = Clock::now() - asked;
-                    if (answer || took >= kPingTimeout) round[address] = took;
-                    SetUp(address, answer.ok());
-                    if (answer) NotePingReply(address, *answer, asked);
-                    return false;
-                  }});
+  Patience patience = ForStatus();
+  patience.enough = [&](size_t index, const Result<std::string>& answer) {
+    const std::string& address = questions[index].address;
+    const Duration took = Clock::now() - asked;
+    if (answer || took >= kPingTimeout) round[address] = took;
+    if (answer) {
+      NotePingReply(address, *answer, asked);
+    } else {
+      SetDown(address, asked);
+    }
+    return false;
+  };
+  Ask(questions, patience);
   const MutexLock lock(mutex_);
   punctuality_.Note(round);
 }
@@ -211,19 +218,26 @@ std::optional<int64_t> Peers::SurelyAgoMs(int64_t span_ms) const {
   return proven[most - 1];
 }
 
-void Peers::SetUp(const std::string& address, bool up) {
+void Peers::SetUp(const std::string& address) {
   MutexLock lock(mutex_);
   Liveness& liveness = liveness_[address];
-  if (up != liveness.down_since.has_value() || shutdown_.stop_requested()) return;
-  if (up) {
-    liveness = {.short_since = liveness.short_since.value_or(*liveness.down_since)};
-  } else {
-    liveness.down_since = Clock::now();
-  }
+  const std::optional<Deadline> down_since = liveness.down_since;
+  if (down_since) liveness = {.short_since = liveness.short_since.value_or(*down_since)};
+  liveness.answered = Clock::now();
+  lock.unlock();
+  if (down_since) spdlog::info("origin {} answers again", address);
+}
+
+// A ping that fails says nothing against an answer that has come since it was sent.
+void Peers::SetDown(const std::string& address, Deadline asked) {
+  MutexLock lock(mutex_);
+  Liveness& liveness = liveness_[address];
+  if (liveness.down_since || liveness.answered > asked || shutdown_.stop_requested()) return;
+  liveness.down_since = Clock::now();
   const std::stop_source calls = liveness.up;
   lock.unlock();
-  spdlog::info("origin {} {}", address, up ? "answers again" : "does not answer");
-  if (!up) calls.request_stop();
+  spdlog::info("origin {} does not answer", address);
+  calls.request_stop();
 }
 
 bool Peers::IsUp(const std::string& address) const {
@@ -254,6 +268,11 @@ std::vector<std::string> Peers::OthersUpLocked() const {
 bool Peers::MostAreUp() const {
   const MutexLock lock(mutex_);
   return OthersUpLocked().size() + 1 >= Majority(placement_->members().size());
+}
+
+bool Peers::AllAreUp() const {
+  return std::ranges::all_of(placement()->members(),
+                             [this](const net::Member& member) { return IsUp(member.address); });
 }
 
 std::optional<std::string> Peers::OfEarlierRelease() const {
@@ -321,7 +340,7 @@ net::Task<Result<std::string>> Peers::Call(const Question& question,
   auto response = co_await client_->AsyncCall(address, request, options);
   if (!response) co_return NoAnswer(question.address, response.error());
   if (response->status == 200) {  // One whose disk has failed refuses everything, and stays down.
-    SetUp(question.address, true);
+    SetUp(question.address);
     co_return std::move(response->body);
   }
   co_return WithContext("origin " + question.address,

@@ -70,6 +70,8 @@ class Peers {
   // For work that reads the disk once for each blob. An origin whose reads hang still answers
   // pings.
   static Patience ForBlobs(size_t count);
+  // For telling whether an origin is up. A handshake, if it needs one, has its own time.
+  static Patience ForStatus();
 
   Peers(const Options& options, const Roster& roster);
   ~Peers();
@@ -91,6 +93,7 @@ class Peers {
   bool IsUp(const std::string& address) const;
   std::set<std::string> DownFor(Duration least) const;
   bool MostAreUp() const;
+  bool AllAreUp() const;
   // A member that is up and runs 0.2.0 or an earlier release, as of the last pings.
   std::optional<std::string> OfEarlierRelease() const;
   // The members that keep answering pings late.
@@ -133,6 +136,7 @@ class Peers {
  private:
   struct Liveness {
     std::optional<Deadline> down_since;
+    Deadline answered;                    // When a call last succeeded.
     std::stop_source up;                  // Stopped while it is down.
     std::optional<int64_t> clock_ms;      // Its wall clock, less this origin's monotonic one.
     std::optional<ClockReading> reading;  // As of the monotonic clock's zero.
@@ -146,7 +150,8 @@ class Peers {
                      std::vector<Result<std::string>>& answers);
   TierTime KnownTime() const;
   void NotePingReply(const std::string& address, std::string_view reply, Deadline asked);
-  void SetUp(const std::string& address, bool up);
+  void SetUp(const std::string& address);
+  void SetDown(const std::string& address, Deadline asked);
   std::vector<std::string> OthersUpLocked() const LACUNA_REQUIRES(mutex_);
   std::stop_token WhileUp(const std::string& address);
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "origin/store/database.h"
+#include "origin/store/spare_room.h"
 
 namespace lacuna::origin {
 namespace {
@@ -17,7 +18,7 @@ uint64_t Checksum(const Entry& entry) { return FastHash(entry.value, FastHash(en
 
 Result<std::unique_ptr<SqliteStore>> SqliteStore::Open(FileSystem& file_system, const Path& path) {
   LACUNA_ASSIGN(auto database, OpenChecked(file_system, path, kSchema));
-  std::unique_ptr<SqliteStore> store(new SqliteStore(std::move(database), path));
+  std::unique_ptr<SqliteStore> store(new SqliteStore(file_system, std::move(database), path));
   const MutexLock lock(store->mutex_);
   LACUNA_TRY(store->VisitLocked("", "\xff\xff", [](const Entry&) {}));
   return store;
@@ -97,7 +98,7 @@ Status SqliteStore::Put(const std::vector<Entry>& entries) {
 
 Status SqliteStore::WriteLocked(const std::vector<Entry>& entries,
                                 const std::vector<Transaction::Range>& erasures) {
-  Status status = database_->Transaction([&]() LACUNA_REQUIRES(mutex_) -> Status {
+  const auto write = [&]() LACUNA_REQUIRES(mutex_) -> Status {
     for (const Entry& entry : entries) {
       LACUNA_TRY(database_->Run("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", entry.key,
                                 entry.value, Checksum(entry)));
@@ -107,7 +108,12 @@ Status SqliteStore::WriteLocked(const std::vector<Entry>& entries,
           database_->Run("DELETE FROM entries WHERE key >= ? AND key < ?", range.from, range.to));
     }
     return {};
-  });
+  };
+  Status status = database_->Transaction(write);
+  while (!status && status.error().code == Code::kNoSpace &&
+         YieldSpareRoom(file_system_, path_.parent_path())) {
+    status = database_->Transaction(write);
+  }
   ++revision_;
   return status;
 }

@@ -30,8 +30,8 @@ class SqliteStore final : public CatalogStore {
   Status Put(const std::vector<Entry>& entries);
 
  private:
-  SqliteStore(std::unique_ptr<Database> database, Path path)
-      : database_(std::move(database)), path_(std::move(path)) {}
+  SqliteStore(FileSystem& file_system, std::unique_ptr<Database> database, Path path)
+      : file_system_(file_system), database_(std::move(database)), path_(std::move(path)) {}
 
   Status VisitLocked(std::string_view from, std::string_view to,
                      const std::function<void(Entry)>& visit) LACUNA_REQUIRES(mutex_);
@@ -39,6 +39,7 @@ class SqliteStore final : public CatalogStore {
   Status WriteLocked(const std::vector<Entry>& entries,
                      const std::vector<Transaction::Range>& erasures) LACUNA_REQUIRES(mutex_);
 
+  FileSystem& file_system_;
   Mutex mutex_;
   const std::unique_ptr<Database> database_ LACUNA_PT_GUARDED_BY(mutex_);
   const Path path_;

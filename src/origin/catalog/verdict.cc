@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "origin/catalog/fates.h"
 #include "origin/catalog/messages.h"
 
 namespace lacuna::origin {
@@ -284,6 +285,10 @@ Result<TableState> ChooseHistory(const History& ours, std::span<const Holder> ho
                                  const format::Token& keep) {
   LACUNA_ASSIGN(TableState chosen, StateWith(ours.state(), holders, keep));
   LACUNA_ASSIGN(chosen.rejected, Rejected(ours.state(), holders, chosen.tip()));
+  for (const Holder& holder : holders) {
+    LACUNA_ASSIGN(const uint64_t shared, Fork(holders, chosen.tip(), holder.state.tip()));
+    AddSeen(holder.state.retention, shared, chosen.retention);
+  }
 
   const TableState& latest = std::ranges::max_element(holders, {}, [](const Holder& holder) {
                                return holder.state.retention.revision;

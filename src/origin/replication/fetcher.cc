@@ -58,6 +58,18 @@ Error Fetcher::UnlessCutOff(Error missing) {
               silent);
 }
 
+std::map<Digest, std::string> Fetcher::Pages(const std::string& table,
+                                             std::span<const Digest> ids) {
+  const bool skips_some = !peers_.AllAreUp();
+  std::map<Digest, std::string> pages = Metadata(table, BlobKind::kPage, ids);
+  std::vector<Digest> absent(ids.begin(), ids.end());
+  std::erase_if(absent, [&](const Digest& id) { return pages.contains(id); });
+  if (absent.empty() || !skips_some) return pages;
+  peers_.Ping();
+  pages.merge(RemoteMetadata(table, BlobKind::kPage, absent));
+  return pages;
+}
+
 std::map<Digest, std::string> Fetcher::Metadata(const std::string& table, BlobKind kind,
                                                 std::span<const Digest> ids) {
   std::map<Digest, std::string> pages;

@@ -19,11 +19,10 @@ class Fetcher {
  public:
   Fetcher(BlobStore& store, Peers& peers) : store_(store), peers_(peers) {}
 
-  // Roots or pages, from this disk or else from other origins. Stores nothing.
-  std::map<Digest, std::string> Pages(const std::string& table, std::span<const Digest> ids) {
-    return Metadata(table, BlobKind::kPage, ids);
-  }
-  // The same, or the footers of files.
+  // Roots or pages, from this disk or else from other origins, even those that were down at the
+  // last ping. Stores nothing.
+  std::map<Digest, std::string> Pages(const std::string& table, std::span<const Digest> ids);
+  // The same, or the footers of files, but it waits for no origin that is thought to be down.
   std::map<Digest, std::string> Metadata(const std::string& table, BlobKind kind,
                                          std::span<const Digest> ids);
 

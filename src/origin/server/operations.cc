@@ -12,8 +12,6 @@
 namespace lacuna::origin {
 namespace {
 
-constexpr Duration kStatusTimeout = std::chrono::seconds(2);
-
 // These commands are needed most when the catalog can't be vouched for.
 void RefreshIfPossible(Core& core) {
   if (const Status fresh = core.catalog().Refresh(); !fresh) {
@@ -46,7 +44,7 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
   std::set<std::string> addresses;
   for (const net::Member& member : membership.members) addresses.insert(member.address);
   const auto answers =
-      core.peers().Ask(core.peers().ToOthers(addresses, kStatusPath), {kStatusTimeout});
+      core.peers().Ask(core.peers().ToOthers(addresses, kStatusPath), Peers::ForStatus());
 
   net::ClusterStatus cluster{.copies = net::Placement(membership.members).copies()};
   auto answer = answers.begin();  // Members are in order of address too.

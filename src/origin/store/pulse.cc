@@ -8,7 +8,6 @@
 namespace lacuna::origin {
 namespace {
 
-constexpr Duration kStuckAfter = std::chrono::seconds(10);
 constexpr int kFailuresMax = 2;
 
 Error Sick(std::string_view what) {
@@ -36,11 +35,11 @@ void Pulse::Beat() {
   last_ = std::move(written);
 }
 
-Status Pulse::health() const {
+Status Pulse::health(Duration stuck_after) const {
   const MutexLock lock(mutex_);
   if (failures_ == kFailuresMax) return Sick(last_.error().message);
-  if (beating_since_ && Clock::now() - *beating_since_ >= kStuckAfter) {
-    return Sick(std::format("one has waited for over {}", FormatDuration(kStuckAfter)));
+  if (beating_since_ && Clock::now() - *beating_since_ >= stuck_after) {
+    return Sick(std::format("one has waited for over {}", FormatDuration(stuck_after)));
   }
   return {};
 }

@@ -19,8 +19,8 @@ class Pulse {
   // Writes and syncs a few bytes in place. It waits for as long as the disk does.
   void Beat();
   // Never waits for the disk. Fails, with kUnavailable and Reason::kDiskError, if the last two
-  // beats failed or the present one is stuck. A full disk is healthy.
-  Status health() const;
+  // beats failed or the present one has been stuck for so long. A full disk is healthy.
+  Status health(Duration stuck_after = std::chrono::seconds(10)) const;
 
  private:
   Status Write();

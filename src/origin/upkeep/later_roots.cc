@@ -10,7 +10,7 @@
 namespace lacuna::origin {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaterRoot, id, number, leased)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaterRoots, head, roots)
+LACUNA_GROWN_JSON(LaterRoots, (head, roots), rejected)
 
 namespace {
 
@@ -19,11 +19,12 @@ struct LaterRootsRequest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaterRootsRequest, table)
 
-// A verdict for a shorter history leaves roots beyond the head, which are not lost.
-bool WasRejected(const TableState& state, uint64_t number) {
-  return state.rejected && std::ranges::any_of(*state.rejected, [&](const Branch& branch) {
-           return number >= branch.first.number && number <= branch.last.number;
-         });
+Result<std::set<Digest>> Rejected(const Ledger& ledger, const std::string& table,
+                                  const TableState& state) {
+  if (!state.rejected) return std::set<Digest>();
+  LACUNA_ASSIGN(std::set<Digest> roots, ledger.RootsSetAside(table, state.head));
+  for (const Branch& branch : *state.rejected) roots.insert({branch.first.root, branch.last.root});
+  return roots;
 }
 
 Result<LaterRoots> OnThisDisk(Core& core, const std::string& table, const BlobSet& needed) {
@@ -39,6 +40,7 @@ Result<LaterRoots> OnThisDisk(Core& core, const std::string& table, const BlobSe
   }
   const bool is_gone = state.head > 0 && state.retention.Freed(state.head);
   LaterRoots later{.head = state.head};
+  LACUNA_ASSIGN(later.rejected, Rejected(core.ledger(), table, state));
   for (const BlobStore::Stored& blob : stored) {
     if (blob.id.kind != BlobKind::kPage || needed.contains(blob.id)) continue;
     const bool leased = inherited.contains(blob.id);
@@ -49,7 +51,6 @@ Result<LaterRoots> OnThisDisk(Core& core, const std::string& table, const BlobSe
     if (leased && is_gone && root->number == state.head + 1 && !format::FollowsADrop(*root)) {
       continue;
     }
-    if (!leased && WasRejected(state, root->number)) continue;
     later.roots.push_back({blob.id.digest, root->number, leased});
   }
   return later;
@@ -70,7 +71,6 @@ Result<LaterRoots> GatherLaterRoots(Core& core, const std::string& table,
   const BlobSet& needed = inventory.needed.blobs;
   LACUNA_ASSIGN(LaterRoots later, OnThisDisk(core, table, needed));
   Peers& peers = core.peers();
-  if (peers.lone()) return later;
   std::set<std::string> up;
   size_t silent = 0;
   for (const net::Member& member : peers.membership().members) {
@@ -86,10 +86,14 @@ Result<LaterRoots> GatherLaterRoots(Core& core, const std::string& table,
     if (const Result<LaterRoots> theirs = ParseReply<LaterRoots>(answer)) {
       later.head = std::max(later.head, theirs->head);
       later.roots.insert(later.roots.end(), theirs->roots.begin(), theirs->roots.end());
+      later.rejected.insert(theirs->rejected.begin(), theirs->rejected.end());
     } else if (theirs.error().reason != Reason::kNoSuchCall) {  // An earlier release never says.
       ++silent;
     }
   }
+  std::erase_if(later.roots, [&](const LaterRoot& root) {
+    return !root.leased && later.rejected.contains(root.id);
+  });
   if (silent < net::kCopies) return later;
   return Fail(Code::kUnavailable, Reason::kTooFewOrigins,
               "{} origins do not answer, and may have later versions of table {}; start them, or "

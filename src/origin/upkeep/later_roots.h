@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,12 +26,16 @@ struct LaterRoots {
   uint64_t head = 0;  // The highest of any ledger that was asked.
   // Without those of publishes that their origin has watched from the start.
   std::vector<LaterRoot> roots;
+  // A verdict for a shorter history leaves these beyond the head, and they are not lost. Their
+  // numbers don't tell, since the history that was chosen takes those too.
+  std::set<Digest> rejected;
 };
 
 // The reply to kLaterRootsPath.
 Result<std::string> ReportLaterRoots(Core& core, std::string_view request);
 
-// Asks every member. Fails if so many are silent that they may have all copies of a root.
+// Asks every member, and leaves out the roots that any knows to be rejected.
+// Fails if so many are silent that they may have all copies of a root.
 Result<LaterRoots> GatherLaterRoots(Core& core, const std::string& table,
                                     const Inventory& inventory);
 

@@ -86,11 +86,14 @@ Result<std::string> PendingCommit::IdFor(std::span<Table* const> tables, const W
 }
 
 std::string PendingCommit::LocalId(const Workspace& workspace) {
-  if (exists()) return id_;
-  contents_ = command_.Hex();
-  id_ = NewCommitId();
-  std::ignore = Store(workspace);  // Without it, a retry may be refused.
+  if (!exists()) SetLocalId(workspace, NewCommitId());
   return id_;
+}
+
+void PendingCommit::SetLocalId(const Workspace& workspace, std::string id) {
+  contents_ = command_.Hex();
+  id_ = std::move(id);
+  std::ignore = Store(workspace);  // Without it, a retry may be refused.
 }
 
 Status PendingCommit::Store(const Workspace& workspace) const {

@@ -27,6 +27,7 @@ class PendingCommit {
 
   // Whether an earlier run of this command was left unconfirmed.
   bool exists() const { return !id_.empty(); }
+  const std::string& id() const { return id_; }
   // That run's id if it had the same `contents`. Otherwise the one that commit_series.h gives,
   // which may be that of a run on another machine, and is stored durably. If the user has `given`
   // an id it is that, and settling it settles such a run too, so that a job can go on without one.
@@ -35,6 +36,8 @@ class PendingCommit {
   // For a change that makes no version: that run's id, or else a new one, which is stored durably
   // if it can be. Call Forget() in place of Settle().
   std::string LocalId(const Workspace& workspace);
+  // The same, with an id of the caller's in place of any other.
+  void SetLocalId(const Workspace& workspace, std::string id);
   void Forget() const;
   // Call once the outcome has reached the user. The same command is then a new commit.
   void Settle(Table& table, const Workspace& workspace, const Outcome& outcome) const;

@@ -1,0 +1,19 @@
+// A file that only takes up room, and gives it to the databases if something else fills the disk.
+// Without it no expiry could be recorded there, and so nothing could be freed.
+#pragma once
+
+#include <cstdint>
+
+#include "base/file.h"
+#include "base/result.h"
+
+namespace lacuna::origin {
+
+// Makes the file whole, if the disk has plenty of room for that.
+Status KeepSpareRoom(FileSystem& file_system, const Path& folder);
+
+// Gives up a part only, since whatever filled the disk may take what is left over. Returns false if
+// there is none.
+bool YieldSpareRoom(FileSystem& file_system, const Path& folder);
+
+}  // namespace lacuna::origin

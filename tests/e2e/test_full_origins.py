@@ -1,0 +1,47 @@
+"""Something else has taken the last byte of the origins' disks."""
+
+import contextlib
+import subprocess
+from pathlib import Path
+
+import pytest
+from tier_support import start_all, wait_for_head
+from tier_table import Ticks
+
+from harness.program import wait_until
+from harness.tier import metric
+
+
+def fill(origin):
+    """It goes on from where it last stopped."""
+    disk = Path(f"/proc/{origin.pid}/root{origin.data}")
+    wait_until((disk / "ledger.db").exists, "the origin's disk")
+    with contextlib.suppress(OSError), (disk / "filler").open("ab", buffering=0) as filler:
+        while True:
+            filler.write(bytes(1 << 20))
+
+
+@pytest.mark.parametrize("origins", [1, 3])
+def test_expiry_makes_room(make_cluster, tmp_path, origins):
+    cluster = make_cluster(origins=origins)
+    mount = ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs -o size=32m disk "$0" && exec "$@"']
+    if subprocess.run([*mount, cluster.origin.data, "true"], capture_output=True).returncode != 0:
+        pytest.skip("can't mount a small disk here")
+    for origin in cluster.origins:
+        origin.stop()
+        origin.argv = [*mount, str(origin.data), *origin.argv]
+    start_all(cluster.origins)
+    ticks = Ticks(cluster, tmp_path / "files")
+    for _ in range(4):
+        ticks.append(rows=200_000, replace=True)
+    wait_for_head(cluster, ticks.head)
+    for origin in cluster.origins:
+        fill(origin)
+    cluster.run("expire", "ticks", "--older-than=0", "--keep-last=1")
+    wait_until(
+        lambda: all(metric(each, "freed_bytes_total") > 3_000_000 for each in cluster.origins),
+        "the sweeps",
+    )
+    ticks.answers = {ticks.head: ticks.answers[ticks.head]}
+    ticks.append()
+    ticks.assert_reads_whole()
