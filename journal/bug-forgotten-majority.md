@@ -8,5 +8,10 @@ which nobody was forgotten. In that case they must answer, since one origin may 
 tell the two apart. A lease would make every long pause wait for an operator, who would know no more than one who
 follows the manual and stops the origins before forgetting them. A host that has seen the newer version does refuse.
 
+We checked this again. Pauses are not the point, so an origin that distrusts itself after one would pass the test and
+close nothing. Cut the two off instead, together with a new host and an etcd that goes on running. They see one origin
+fail and nothing else, which the tier promises to survive. The operator's side sees two machines that are silent, as dead
+ones are, and `--without` exists for just that. One of the two sides would have to stop for good.
+
 **Test.** `test_a_forgotten_majority_with_the_old_catalog_offers_no_old_head` in tests/e2e/test_open_catalog.py, which
 is expected to fail.

@@ -27,5 +27,5 @@ With 30% of the leader's packets dropped each way, in rounds of 9 seconds on a b
 the fault in a rule that counts restarted origins.
 
 **Cost and limits.** One more thread. During a stall, each origin with waiting questions asks all others and all of etcd up to
-four times a second. With an origin down as well, queries wait for etcd as before. An origin that lacks the last commit before
+four times a second. An origin that is down as well is [another bug](bug-stall-with-an-origin-down.md). An origin that lacks the last commit before
 the stall does not fetch it, and leaves the answer to one that has it.

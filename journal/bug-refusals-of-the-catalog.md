@@ -7,7 +7,16 @@ and is now answered once that version is confirmed. The test is in tests/e2e/tes
 
 **Why the rest is open.** A commit that is on its way to etcd, or one under a slow clock, may land once there is room and change
 the answer for a later time. Only a write to etcd can fail such a commit. A full etcd still takes deletions, so commits could
-depend on a key that a reader deletes, with the time kept in the ledgers. Origins of earlier releases would not heed it, and we
-did not build it.
+depend on a key that a reader deletes, with the time kept in the ledgers. We worked that through, and did not build it:
+
+- The only key that the commits of every release depend on is the settled time. With that deleted the catalog lacks something, so
+  origins of 0.2.0 would refuse all latest queries, and once there is room the tier would wait for every origin. A query could
+  then stop the tier.
+- Putting the key back must come after hearing the ledgers, yet must also stop readers from settling more in them. In between, a
+  commit that was delayed could land with a time that has been answered. That needs a second key, which 0.2.0 does not heed.
+- A promise from each origin to date nothing earlier does not cover a commit that a dead process has left in etcd's queue.
+
+Each trades a refusal for a rare wrong answer or a stop. `SHOW TABLES` at a time that is not yet settled is refused for the same
+reason, since such a commit may create a table.
 
 **Test.** It is in tests/e2e/test_open_catalog.py, and is expected to fail.

@@ -12,5 +12,4 @@ news, so those are no longer reused.
 **Test.** The first two tests in tests/e2e/test_revoked_origins.py.
 
 **Cost and limits.** Up to seven handshakes for each command on a tier, and one every 4 s for each host. etcd still
-keeps open connections until it is restarted. Ending those needs etcd's own users and roles, or a proxy before it, and
-neither was built.
+keeps open connections until it is restarted. [Its unit now does that](bug-etcd-keeps-revoked-connections.md).

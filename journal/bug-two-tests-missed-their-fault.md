@@ -14,4 +14,4 @@ Two more failed under the sanitizers, each in a publish that came too early. The
 - `test_states_too_large_for_one_reply_are_read_in_pages` took a head as proof that the origins had read 5 MB of states. Since
   [the ledgers stand in for a slow etcd](bug-lossy-leader.md), it is none.
 - `test_a_verdict_discards_no_commit_that_it_did_not_hear_of` published within a second of restarting all three holders of a
-  page, before the committing origin's next ping. That refusal is the product's, and is still open: it could ask them at once.
+  page, before the committing origin's next ping. That refusal was the product's. It is [fixed](bug-origins-just-back.md), and the wait is gone.

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <limits>
 
+#include "origin/catalog/fates.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/versions.h"
 #include "origin/committer.h"
@@ -181,7 +182,9 @@ Status Curator::ChangeRetention(const std::string& table, const Edit& edit) {
     LACUNA_TRY(edit(history, to.retention));
     Change change;
     if (to != history.state()) {
-      to.retention.revision = RevisionAfter(history.state().retention.revision);
+      const Retention& from = history.state().retention;
+      to.retention.revision =
+          IsOnlySeen(from, to.retention) ? from.revision + 1 : RevisionAfter(from.revision);
       change.Set(table, history.state(), to);
     }
     LACUNA_ASSIGN(const bool made, Make(session, change, Mark::Of(table, to), "table " + table));

@@ -12,7 +12,7 @@ from publishing import write
 
 from harness.deployment import Placement, node_of_bundle, write_bundles
 from harness.program import LACUNA, ROOT, run, wait_until
-from harness.tier import blob_paths, metrics_page
+from harness.tier import OriginConnection, blob_paths, metrics_page, tls_context
 
 
 def needs(program):
@@ -72,6 +72,28 @@ def test_the_units_run_the_bundles_of_a_plan_and_stop_cleanly(units, tmp_path):
         for role in ("host", "origin"):
             nodes[role].stop()
             assert nodes[role].child.returncode == 0
+
+
+def test_the_catalogs_unit_ends_a_revoked_origins_open_connection(units, tmp_path):
+    fleet, unit = tmp_path / "fleet", units["catalog"].read_text()
+    write_bundles(fleet, [Placement(role, role, ADDRESS) for role in units])
+    member = node_of_bundle(fleet / "catalog", "catalog", LACUNA, [])
+    link = OriginConnection(member, tls_context(fleet / "origin/config.toml"))
+    with contextlib.ExitStack() as stack:
+        stack.callback(member.kill)
+        stack.callback(link.close)
+        start_unit(member, unit)
+        assert link.call("GET", "/version")[0].status == 200
+        run("cert", "revoke", "origin", "--authority", fleet / "authority")
+        shutil.copy(fleet / "authority/revoked.pem", fleet / "catalog")
+        wait_until(lambda: not member.running(), "etcd to end")
+        assert "\nRestart=always\n" in unit
+        member.kill()
+        start_unit(member, unit)
+        for _ in ("the open connection", "a new one"):
+            with pytest.raises(OSError):
+                link.call("GET", "/version")
+            link.close()
 
 
 def test_prometheus_notices_a_dead_origin_and_nothing_before(cluster, tmp_path):

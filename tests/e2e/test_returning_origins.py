@@ -461,3 +461,23 @@ def test_a_lost_commit_with_the_number_of_a_rejected_one_keeps_its_files(cluster
     swap_databases(cluster, later)
     wait_for_head(cluster, lost)
     assert values(cluster, "t") == [10]
+
+
+def test_a_later_publish_does_not_overrule_a_keep_that_was_lost(cluster, tmp_path):
+    _, come_back = lose(cluster, tmp_path, lambda: cluster.run("keep", "t", 3))
+    head = replace(cluster, tmp_path, 6)
+    come_back()
+    wait_for_head(cluster, head)
+    cluster.run("expire", "t", *EXPIRE, 1)
+    assert readable(cluster) == {1, 3, 6}
+    assert values(cluster, "t", at="t@3") == [3]
+
+
+def test_a_later_publish_does_not_undo_a_lost_drop_unasked(cluster, tmp_path):
+    absent, come_back = lose(cluster, tmp_path, lambda: cluster.run("drop", "t", "--force"))
+    head = cluster.publish("t", write(tmp_path / "more.parquet", x=[6]))
+    come_back()
+    wait_until(lambda: stopped(cluster, "t"), "the table to stop")
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    cluster.run("cluster", "resolve", head)
+    assert values(cluster, "t") == [5, 6]

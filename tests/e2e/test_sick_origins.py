@@ -1,17 +1,18 @@
 """One origin's trouble is its own, also while its process goes on answering."""
 
 import contextlib
+import json
 import re
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from tier_support import lose_tier, wait_for_head
+from tier_support import add_origin, free_addresses, lose_tier, wait_for_head
 
 from harness.commits import Committer
 from harness.program import wait_until
 from harness.sick_machine import SickMachine
-from harness.tier import blob_paths, holders, metric, tier_status, wait_settled
+from harness.tier import OriginConnection, blob_paths, holders, metric, tier_status, tls_context, wait_settled
 
 
 def publish_to_many_tables(cluster, ticks, count):
@@ -183,3 +184,35 @@ def test_a_publish_goes_on_when_its_connection_dies_behind_a_proxy(make_tier, ma
     ticks.append(rows=400_000, flags=["--origins", proxy.address])
     assert proxy.swallow_after_bytes is None
     ticks.assert_reads_whole()
+
+
+@pytest.mark.release_only
+def test_a_publish_to_a_lone_origin_whose_disk_hangs_ends_and_names_it(make_tier):
+    cluster, ticks = make_tier(origins=1)
+    machine = SickMachine(cluster.origin)
+    ticks.append()
+    late = ticks.new_file()
+    with machine.disk("hangs"):
+        done = cluster.run("publish", "ticks", late, "--origin-wait=0s", check=False, timeout=150)
+        assert done.returncode == 1 and "its disk takes no writes" in done.stderr
+        ticks.assert_reads_whole()
+    ticks.publish(late)
+    ticks.assert_reads_whole()
+
+
+@pytest.mark.release_only
+def test_a_far_origin_whose_handshake_takes_a_while_is_not_down(make_tier, make_proxy):
+    cluster, _ = make_tier(3)
+    (address,) = free_addresses(1)
+    way = make_proxy(address)
+    way.delay_s = 0.55  # A handshake and a question then take over 2 seconds together.
+    add_origin(cluster, listen=address, advertise=way.address)
+    wait_until(lambda: way.address in tier_status(cluster), "it to join")
+
+    def is_reached_on_a_new_connection():
+        cluster.origin.restart()
+        link = OriginConnection(cluster.origin, tls_context(cluster.publisher_config))
+        origins = json.loads(link.call("GET", "/v1/status")[1])["origins"]
+        return any(each["reachable"] for each in origins if each["address"] == way.address)
+
+    wait_until(is_reached_on_a_new_connection, "it to count as up")

@@ -46,6 +46,14 @@ class Tier:
         enter = self._network.machines["host"].enter
         return subprocess.run([*enter, *command], capture_output=True, text=True)
 
+    def etcdctl(self, *line):
+        member = self.nodes["catalog-0"]
+        files = {"cacert": "ca", "cert": "cert", "key": "key"}
+        flags = [f"--{flag}={member.config.parent / name}.pem" for flag, name in files.items()]
+        program = LACUNA.with_name("etcd").resolve().with_name("etcdctl")
+        command = [program, f"--endpoints=https://{member.address}", *flags, *line]
+        subprocess.run([*self._network.machines["host"].enter, *command], check=True)
+
     def status(self):
         return json.loads(self.run("cluster", "status", "--json").stdout or "{}")
 
@@ -57,11 +65,11 @@ class Tier:
         wait_until(lambda: found.extend(self.leaders()) or found, "a leader")
         return found[0]
 
-    def all_know_etcd(self):
+    def all_know_etcd(self, members=3):
         origins = self.status().get("origins", [])
         return [each["state"] for origin in origins for each in origin.get("catalog", [])] == [
             "ok"
-        ] * 9
+        ] * (3 * members)
 
     @contextlib.contextmanager
     def dropping(self, *packets):
@@ -94,21 +102,65 @@ def test_latest_queries_are_answered_while_the_leader_has_a_lossy_link(tier):
                 assert "rows" in tier.host.query(SUM)
 
 
-@pytest.mark.parametrize("then", ["an origin stops", "an origin restarts", "most of etcd stops"])
-def test_the_ledgers_stand_in_for_a_stalled_etcd_only_while_all_can_vouch(tier, tmp_path, then):
+@contextlib.contextmanager
+def stalled(tier):
+    with tier.dropping("tcp dport 2380", "tcp sport 2380"):
+        wait_until(lambda: not tier.leaders(), "the leader to step down")
+        yield
+
+
+def stop(tier, how):
+    tier.nodes["origin-0"].kill()
+    if how == "restarts":
+        tier.nodes["origin-0"].start(wait=False)
+        wait_until(
+            lambda: all(each["reachable"] for each in tier.status().get("origins", [])),
+            "the origin",
+        )
+
+
+@pytest.mark.parametrize("origin", ["stops", "restarts"])
+def test_most_ledgers_stand_in_only_while_all_of_etcd_answers(tier, tmp_path, origin):
     head = tier.run(
         "publish", "t", write(tmp_path / "u.parquet", numbers(1, seed=1))
     ).stdout.strip()
-    with tier.dropping("tcp dport 2380", "tcp sport 2380"):
-        wait_until(lambda: not tier.leaders(), "the leader to step down")
+    with stalled(tier):
         assert tier.host.query(SUM)["versions"] == {"t": head}
-        stopped = ["catalog-0", "catalog-1"] if then == "most of etcd stops" else ["origin-0"]
-        for name in stopped:
-            tier.nodes[name].kill()
-        if then == "an origin restarts":
-            tier.nodes["origin-0"].start(wait=False)
-            wait_until(
-                lambda: all(each["reachable"] for each in tier.status().get("origins", [])),
-                "the origin",
-            )
+        stop(tier, origin)
+        wait_until(lambda: tier.host.query(SUM).get("versions") == {"t": head}, "an answer")
+        tier.nodes["catalog-0"].kill()
+        assert tier.host.query(SUM)["reason"] == "latest_unconfirmed"
+
+
+def test_all_ledgers_stand_in_only_while_most_of_etcd_answers(tier):
+    with stalled(tier):
+        tier.nodes["catalog-0"].kill()
+        wait_until(lambda: "rows" in tier.host.query(SUM), "an answer")
+        tier.nodes["catalog-1"].kill()
+        assert tier.host.query(SUM)["reason"] == "latest_unconfirmed"
+
+
+def test_most_ledgers_do_not_stand_in_for_a_write_that_they_have_not_read(tier):
+    unaware = [tier.nodes[f"origin-{number}"] for number in (1, 2)]
+    for origin in unaware:
+        origin.pause()
+    tier.nodes["origin-0"].kill()
+    tier.etcdctl("put", "anything", "new")
+    with tier.dropping("tcp dport 2380", "tcp sport 2380"):
+        for origin in unaware:
+            origin.resume()
+        assert tier.host.query(SUM)["reason"] == "latest_unconfirmed"
+    wait_until(lambda: "rows" in tier.host.query(SUM), "an answer")
+
+
+def test_most_ledgers_do_not_stand_in_if_their_settings_lack_a_member_of_etcd(tier):
+    members = [tier.nodes[f"catalog-{number}"].address for number in (0, 1)]
+    for number in range(3):
+        origin = tier.nodes[f"origin-{number}"]
+        origin.kill()
+        origin.configure(catalog=members)
+        origin.start(wait=False)
+    wait_until(lambda: tier.all_know_etcd(2) and tier.run("tables").returncode == 0, "the origins")
+    with stalled(tier):
+        stop(tier, "stops")
         assert tier.host.query(SUM)["reason"] == "latest_unconfirmed"

@@ -5,7 +5,7 @@ import socket
 
 import pytest
 from publishing import heads, listing, values
-from tier_support import add_origin, ask_head, replace_catalog, start_all, wait_for_head
+from tier_support import free_addresses, add_origin, ask_head, replace_catalog, start_all, wait_for_head
 
 from harness.commits import Committer
 from harness.config import read_config, write_config
@@ -15,14 +15,6 @@ from harness.tier import OriginConnection, etcdctl, tier_status, tls_context
 
 UNAVAILABLE = "catalog_unavailable"
 MORE_THAN_ETCD_KEEPS = 70
-
-
-def free_addresses(count):
-    with contextlib.ExitStack() as stack:
-        servers = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [f"127.0.0.1:{server.getsockname()[1]}" for server in servers]
 
 
 def status_of(cluster, origin):

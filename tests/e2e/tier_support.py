@@ -1,5 +1,6 @@
 """Asking origins for heads, and what an operator or a disaster does to a tier."""
 
+import contextlib
 import shutil
 import socket
 
@@ -55,10 +56,17 @@ def lose_tier(cluster):
     start_all(cluster.origins)
 
 
+def free_addresses(count):
+    with contextlib.ExitStack() as stack:
+        servers = [
+            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
+        ]
+        return [f"127.0.0.1:{server.getsockname()[1]}" for server in servers]
+
+
 def add_origin(cluster, name="joined", **settings):
     """It borrows the first origin's certificate."""
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
+    address = settings.get("listen") or free_addresses(1)[0]
     folder = cluster.directory / name
     shutil.copytree(cluster.origin.config.parent, folder, ignore=lambda *_: ["data", "log"])
     config = folder / "config.toml"

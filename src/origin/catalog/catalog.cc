@@ -166,13 +166,29 @@ void Catalog::StandIn(const std::stop_token& stop) {
     MutexLock lock(mutex_);
     if (merging_ || !awaited_.empty() || std::ranges::none_of(waiters_, is_stalled)) continue;
     const std::vector<std::string> processes = vouched_.processes;
+    const Deadline surveyed = survey_began_;
+    const auto before_survey = [&](const Waiter& waiter) { return waiter.asked < surveyed; };
+    const bool is_current = SurveyFoundNoNews() && std::ranges::any_of(waiters_, before_survey);
     lock.unlock();
-    const Testimony own{peers_.instance(), ledger_.whole(), VouchedRoster()};
-    if (store_->MostStillRun(processes, stop) && AllLedgersAgree(ledger_, peers_, own, cluster_) &&
-        !merging_) {
+    const auto agree = [&](const auto& are_enough) {
+      const Testimony own{peers_.instance(), ledger_.whole(), VouchedRoster()};
+      return LedgersAgree(ledger_, peers_, own, cluster_, are_enough) && !merging_;
+    };
+    // An origin that is silent may have answered with a commit that no other has, unless etcd never
+    // had one.
+    if (is_current && agree(MostHaveVouched)) {
+      Release({}, before_survey);
+    } else if (peers_.AllAreUp() && store_->MostStillRun(processes, stop) && agree(AllHaveVouched)) {
       Release({}, [&](const Waiter& waiter) { return waiter.asked < began; });
     }
   }
+}
+
+bool Catalog::SurveyFoundNoNews() const {
+  return surveyed_.revision && *surveyed_.revision <= read_through_ &&
+         std::ranges::all_of(surveyed_.processes, [&](const std::string& process) LACUNA_REQUIRES(mutex_) {
+           return std::ranges::count(vouched_.processes, process) > 0;
+         });
 }
 
 void Catalog::Answer(const Status& status, const std::function<bool(const Waiter&)>& which) {
@@ -208,19 +224,21 @@ std::vector<std::string> Catalog::awaited() const {
 
 std::vector<net::CatalogMemberStatus> Catalog::members() const {
   const MutexLock lock(mutex_);
-  return members_;
+  return surveyed_.members;
 }
 
 void Catalog::Survey(const std::stop_token& stop) {
   // A steady pace could fall into step with a member's stalls.
   for (bool noted = true; !peers_.lone();
        SleepFor(noted ? Jitter(kSurveyInterval) : kRetryPause, stop)) {
+    const Deadline began = Clock::now();
     const CatalogStore::Condition condition = store_->Survey(stop);
     if (stop.stop_requested()) return;
     full_ = condition.full;
     {
       const MutexLock lock(mutex_);
-      members_ = condition.members;
+      surveyed_ = condition;
+      survey_began_ = began;
     }
     noted = full_ || NoteProcesses(condition.processes).ok();
     // A new session has to be checked against the ledgers. Slow is better than stopped.
@@ -294,6 +312,7 @@ void Catalog::NoteRead(const Contents& catalog) {
   followed_.revision = catalog.revision;
   if (ledger_.current()) ledger_.MarkWhole();
   const MutexLock lock(mutex_);
+  read_through_ = catalog.revision;
   vouched_roster_.Merge(catalog.summary.roster);
   if (catalog.vouched) vouched_ = *catalog.vouched;
 }

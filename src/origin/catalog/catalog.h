@@ -44,7 +44,7 @@ class Catalog {
   // Calls `done`, on a thread of the catalog's, once the ledger has been brought up to date by a
   // read that began after this call. One read serves all who wait. Otherwise it gives the error
   // kCatalogUnavailable, after about three seconds at most. While etcd runs but is stalled, it is
-  // enough that no other ledger has more.
+  // enough that no other ledger has more, or that neither any member of etcd nor most ledgers do.
   void WhenFresh(Callback done);
   // The same, but blocks, and only a read of the catalog will do.
   Status Refresh();
@@ -101,6 +101,7 @@ class Catalog {
   void Survey(const std::stop_token& stop);
   Status NoteProcesses(const std::vector<std::string>& processes);
   void StandIn(const std::stop_token& stop);
+  bool SurveyFoundNoNews() const LACUNA_REQUIRES(mutex_);
   void Enqueue(Waiter waiter);
   Status Await(Deadline gives_up);
   void Answer(const Status& status, const std::function<bool(const Waiter&)>& which);
@@ -139,7 +140,9 @@ class Catalog {
   Status health_ LACUNA_GUARDED_BY(mutex_);
   std::string failure_ LACUNA_GUARDED_BY(mutex_);  // Of the last read, if it failed.
   std::vector<std::string> awaited_ LACUNA_GUARDED_BY(mutex_);
-  std::vector<net::CatalogMemberStatus> members_ LACUNA_GUARDED_BY(mutex_);
+  CatalogStore::Condition surveyed_ LACUNA_GUARDED_BY(mutex_);
+  Deadline survey_began_ LACUNA_GUARDED_BY(mutex_);
+  int64_t read_through_ LACUNA_GUARDED_BY(mutex_) = 0;  // The revision at which it last vouched.
   Vouched vouched_ LACUNA_GUARDED_BY(mutex_);
   Roster vouched_roster_ LACUNA_GUARDED_BY(mutex_);  // See Testimony.
 

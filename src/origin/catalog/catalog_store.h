@@ -60,6 +60,9 @@ class CatalogStore {
     std::vector<std::string> processes;  // Of the members that answer. See Process().
     bool full = false;                   // It takes no writes until an operator has made room.
     std::vector<net::CatalogMemberStatus> members;
+    // The latest that any member has applied, and so could have shown to anyone. Absent unless all
+    // of etcd's members have answered, and `processes` names each.
+    std::optional<int64_t> revision;
   };
 
   virtual ~CatalogStore() = default;

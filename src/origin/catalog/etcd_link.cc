@@ -60,11 +60,15 @@ Result<Reply> Parse(const net::Response& response) {
     Reply reply{.reign = header.at("cluster_id").dump() + header.at("raft_term").dump(),
                 .cluster = std::stoull(header.at("cluster_id").get<std::string>()),
                 .member = header.at("member_id").get<std::string>(),
-                .revision = Number(header.at("revision")),
+                .revision = Number(header.value("revision", Json("0"))),
                 .succeeded = json.value("succeeded", false),
                 .more = json.value("more", false),
                 .full = json.value("errors", Json()).dump().find("NOSPACE") != std::string::npos};
     reply.leads = json.value("leader", "") == reply.member;
+    reply.applied = json.value("raftAppliedIndex", "");
+    for (const Json& member : json.value("members", Json::array())) {
+      reply.members.insert(member.at("ID").get<std::string>());
+    }
     ReadEntries(json, reply);
     for (const Json& part : json.value("responses", Json::array())) {
       if (part.contains("response_range")) ReadEntries(part.at("response_range"), reply);
@@ -90,6 +94,8 @@ Json Comparison(const Entry& entry, std::string_view result) {
 Call ProcessCall() { return {std::string(kMetricsPath), ""}; }
 
 Call StatusCall() { return Post("/v3/maintenance/status", Json::object()); }
+
+Call MembersCall() { return Post("/v3/cluster/member/list", Json::object()); }
 
 Call HandoverCall(const std::string& member) {
   return Post("/v3/maintenance/transfer-leadership", {{"targetID", member}});

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,8 @@ struct Call {
 // Asks which process the member is. It is the one call that is not JSON.
 Call ProcessCall();
 Call StatusCall();
+// Asks whom the member knows as members. Like StatusCall(), it needs no leader.
+Call MembersCall();
 // For the leader. `member` is an id, as in a Reply.
 Call HandoverCall(const std::string& member);
 // A limit or a revision of 0 is none.
@@ -43,6 +46,8 @@ struct Reply {
   bool more = false;
   bool full = false;   // For StatusCall().
   bool leads = false;  // Likewise.
+  std::string applied;  // Likewise. It changes with every write, and with the list of members.
+  std::set<std::string> members;  // For MembersCall().
   std::vector<Entry> entries;
   std::vector<int64_t> written_at;  // The revision of each entry.
 };

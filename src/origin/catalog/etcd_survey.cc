@@ -29,7 +29,7 @@ CatalogStore::Condition Survey::Take(const std::stop_token& stop) {
   for (Member& member : members_) visits.push_back(Visit(member, stop, round));
   if (!net::RunHere(net::All(std::move(visits))).ok()) return {};
   punctuality_.Note(round);
-  CatalogStore::Condition condition;
+  CatalogStore::Condition condition{.revision = RevisionOfAll()};
   for (const Member& member : members_) {
     condition.members.push_back(StatusOf(member));
     if (!member.link) continue;
@@ -43,14 +43,38 @@ CatalogStore::Condition Survey::Take(const std::stop_token& stop) {
 net::Task<> Survey::Visit(Member& member, std::stop_token stop, Punctuality::Round& round) {
   if (!member.link) member.link = std::make_unique<EtcdLink>(tls_, member.address);
   const Deadline began = Clock::now();
-  const net::CallOptions options{.deadline = began + kTimeout, .stop = std::move(stop)};
+  net::CallOptions options{.deadline = began + kTimeout, .stop = std::move(stop)};
   Result<Reply> reply = Reply();
   if (!member.link->process()) reply = co_await member.link->Ask(ProcessCall(), options);
   if (reply) reply = co_await member.link->Ask(StatusCall(), options);
   const Duration took = Clock::now() - began;
   if (reply || took >= kTimeout) round[member.address.ToString()] = took;
   if (!reply) member.link.reset();
+  if (!reply || reply->applied != member.status.applied) member.fellows.clear();
   member.status = reply ? *std::move(reply) : Reply();
+  if (!member.link || !member.fellows.empty()) co_return;
+  options.deadline = After(kTimeout);
+  Result<Reply> list = co_await member.link->Ask(MembersCall(), options);
+  if (list) member.fellows = std::move(list->members);
+}
+
+// The settings need not name every member.
+std::optional<int64_t> Survey::RevisionOfAll() const {
+  std::set<std::string> heard;
+  std::set<std::string> known;
+  int64_t revision = 0;
+  for (const Member& member : members_) {
+    if (!member.link) continue;
+    if (member.fellows.empty() || member.status.revision == 0 ||
+        member.link->process().value_or("").empty() || !CheckVersion(member.link->version())) {
+      return std::nullopt;
+    }
+    heard.insert(member.status.member);
+    known.insert(member.fellows.begin(), member.fellows.end());
+    revision = std::max(revision, member.status.revision);
+  }
+  if (heard.empty() || heard != known) return std::nullopt;
+  return revision;
 }
 
 net::CatalogMemberStatus Survey::StatusOf(const Member& member) const {

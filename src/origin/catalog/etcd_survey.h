@@ -31,9 +31,11 @@ class Survey {
     net::Address address;
     std::unique_ptr<EtcdLink> link;  // Null unless it answered last time.
     Reply status;
+    std::set<std::string> fellows;  // All members, as it knew them at `status` or later.
   };
 
   net::Task<> Visit(Member& member, std::stop_token stop, Punctuality::Round& round);
+  std::optional<int64_t> RevisionOfAll() const;
   net::CatalogMemberStatus StatusOf(const Member& member) const;
 
   const std::shared_ptr<net::TlsContext> tls_;

@@ -29,6 +29,10 @@ void KeepUnknownFates(const TableState& earlier, uint64_t known_through, Retenti
   later.kept.insert(kept.upper_bound(known_through), kept.end());
 }
 
+bool HaveSeenAlike(const Retention& one, const Retention& other) {
+  return one.seen_through == other.seen_through && one.unseen == other.unseen;
+}
+
 }  // namespace
 
 bool DisputeADrop(const TableState& one, const TableState& other) {
@@ -44,10 +48,20 @@ Retention JoinFates(const TableState& preferred, const TableState& other) {
   const TableState& later = is_overruled ? other : preferred;
   const TableState& earlier = is_overruled ? preferred : other;
   Retention joined = later.retention;
-  if (earlier.retention.revision < joined.revision) KeepUnknownFates(earlier, later.head, joined);
+  const bool is_tie = earlier.retention.revision == joined.revision;
+  if (!is_tie) KeepUnknownFates(earlier, later.head, joined);
   AddSeen(earlier.retention, earlier.head, joined);
-  if (joined != later.retention) ++joined.revision;
+  // A ledger passes on only what has a higher revision than the other's.
+  if (joined != later.retention || (is_tie && !HaveSeenAlike(joined, earlier.retention))) {
+    ++joined.revision;
+  }
   return joined;
+}
+
+bool IsOnlySeen(const Retention& from, Retention to) {
+  to.seen_through = from.seen_through;
+  to.unseen = from.unseen;
+  return to == from;
 }
 
 void AddSeen(const Retention& other, uint64_t through, Retention& retention) {

@@ -12,7 +12,9 @@
 namespace lacuna::origin {
 namespace {
 
-constexpr uint64_t kEra = 1'000;  // What forgetting an origin adds to later revisions.
+// The least revisions of the changes that are lost, and of those after the origin was forgotten.
+constexpr uint64_t kLostEra = 100;
+constexpr uint64_t kEra = 1'000;
 
 struct Life {
   TableState state;
@@ -40,7 +42,7 @@ std::vector<std::pair<const char*, Retention>> Changes(const TableState& state) 
   }
   if (state.dropped()) return changes;
   add("drop").drops.push_back({head});
-  add("tag");
+  ++add("tag").revision;
   add("keep").kept.insert(head);
   Retention& seen = add("see");
   while (seen.seen_through < head) seen.unseen.insert(++seen.seen_through);
@@ -58,7 +60,8 @@ void ForEachFuture(const Life& life, int steps, uint64_t era, bool commits,
   for (const auto& [what, retention] : Changes(life.state)) {
     Life next = life;
     next.state.retention = retention;
-    next.state.retention.revision = std::max(retention.revision + 1, era);
+    next.state.retention.revision =
+        std::max(retention.revision + 1, IsOnlySeen(life.state.retention, retention) ? 0 : era);
     next.story += std::format(" {}", what);
     ForEachFuture(next, steps - 1, era, commits, visit);
   }
@@ -94,9 +97,8 @@ std::string FaultOfJoining(const Life& lost, const Life& later) {
         (IsSeen(ours.retention, number) || IsSeen(theirs.retention, number))) {
       return "a mark of a publisher is lost or made up";
     }
-    const bool is_later_word = ours.retention.revision >= kEra && number <= ours.head;
-    if (!is_later_word && number <= shared) continue;
-    const Retention& word = is_later_word ? ours.retention : longer.state.retention;
+    const Retention& of_shared = (ours.retention.revision >= kEra ? ours : theirs).retention;
+    const Retention& word = number <= shared ? of_shared : longer.state.retention;
     if (fates.Dropped(number) != word.Dropped(number) ||
         fates.Expired(number) != word.Expired(number) ||
         fates.kept.contains(number) != word.kept.contains(number)) {
@@ -114,7 +116,7 @@ TEST_P(EveryOrderOfFaultsApart, UndoesNoDropAndLosesNoMark) {
   std::string first_fault;
   ForEachFuture({{.head = 1}}, before, 0, true, [&](Life start) {
     const std::string shared = std::exchange(start.story, "");
-    ForEachFuture(start, apart, 0, true, [&](const Life& lost) {
+    ForEachFuture(start, apart, kLostEra, true, [&](const Life& lost) {
       if (DisputeADrop(start.state, lost.state) ||
           JoinFates(start.state, lost.state) != lost.state.retention) {
         first_fault = std::format("a ledger that is only behind changes{};{}", shared, lost.story);

@@ -25,19 +25,23 @@ Testimony TestimonyOf(const LedgerReply& reply, uint64_t cluster) {
 
 }  // namespace
 
-bool AllLedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint64_t cluster) {
+bool LedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint64_t cluster,
+                  const std::function<bool(const Evidence&)>& are_enough) {
   Evidence evidence{.roster = ledger.roster(), .heard = {{peers.self(), own}}};
   const auto questions = peers.ToOthers(Members(evidence.roster, {}), kLedgerPath,
                                         net::ToJson(LedgerRequest{ledger.fingerprint()}));
-  const auto has_failed = [](size_t /*question*/, const auto& answer) { return !answer.ok(); };
-  const auto answers = peers.Ask(questions, {LedgerTimeout(ledger), has_failed});
+  std::vector<Summary> summaries;
+  const auto note = [&](size_t i, const Result<std::string>& answer) {
+    if (auto reply = ParseReply<LedgerReply>(answer)) {
+      evidence.heard[questions[i].address] = TestimonyOf(*reply, cluster);
+      summaries.push_back(std::move(reply->summary));
+    }
+    return are_enough(evidence);
+  };
+  peers.Ask(questions, {LedgerTimeout(ledger), note});
   const Summary ours = ledger.Summarize();
-  for (size_t i = 0; i < answers.size(); ++i) {
-    const auto reply = ParseReply<LedgerReply>(answers[i]);
-    if (!reply || !ours.Covers(reply->summary)) return false;
-    evidence.heard[questions[i].address] = TestimonyOf(*reply, cluster);
-  }
-  return ours.roster == evidence.roster && AllHaveVouched(evidence);
+  return ours.roster == evidence.roster && are_enough(evidence) &&
+         std::ranges::all_of(summaries, [&](const Summary& theirs) { return ours.Covers(theirs); });
 }
 
 bool MayTrim(const Roster& roster) { return roster.With(Standing::kActive).size() >= net::kCopies; }

@@ -28,6 +28,16 @@ bool AllHaveVouched(const Evidence& evidence) {
   });
 }
 
+bool MostHaveVouched(const Evidence& evidence) {
+  const std::set<std::string> voters = evidence.roster.With(Standing::kActive);
+  std::set<std::string> warm;
+  for (const auto& [address, testimony] : evidence.heard) {
+    if (!voters.contains(address) || !testimony.whole || testimony.elsewhere) continue;
+    if (testimony.vouched == evidence.roster) warm.insert(testimony.instance);
+  }
+  return warm.size() >= Majority(voters.size());
+}
+
 std::vector<std::string> Awaited(const Evidence& evidence) {
   std::vector<std::string> silent;
   for (const std::string& member : Members(evidence.roster, evidence.seeds)) {
@@ -38,16 +48,12 @@ std::vector<std::string> Awaited(const Evidence& evidence) {
   const std::set<std::string> voters = evidence.roster.With(Standing::kActive);
   if (evidence.catalog_behind || voters.empty()) return silent;
 
+  if (MostHaveVouched(evidence)) return {};
   std::set<std::string> whole;
-  std::set<std::string> warm;
   for (const auto& [address, testimony] : evidence.heard) {
     if (!voters.contains(address) || !testimony.whole || testimony.elsewhere) continue;
     whole.insert(testimony.instance);
-    if (testimony.vouched == evidence.roster) warm.insert(testimony.instance);
   }
-  // One of any majority stored each confirmed commit, and each roster that another has replaced.
-  // A roster that they have not vouched for could be a lost change, or have been cut down in doubt.
-  if (warm.size() >= Majority(voters.size())) return {};
   // A restore has to restart etcd. The count is for members that went back while this one ran on.
   const bool meets_every_witnessing = voters.size() - whole.size() < WitnessesNeeded(voters.size());
   if (evidence.catalog_unbroken && !evidence.has_moved && meets_every_witnessing) return {};

@@ -48,6 +48,11 @@ std::vector<std::string> Awaited(const Evidence& evidence);
 // answered with, so a ledger that covers theirs is as late as any answer so far.
 bool AllHaveVouched(const Evidence& evidence);
 
+// Whether most active origins were heard, and have run since they vouched for this roster and this
+// etcd. One of any majority stored each confirmed commit, and each roster that another has replaced.
+// A roster that they have not vouched for could be a lost change, or have been cut down in doubt.
+bool MostHaveVouched(const Evidence& evidence);
+
 // How many active origins must store a commit before it is confirmed: a majority, and at least as
 // many as hold a blob.
 size_t WitnessesNeeded(size_t origins);

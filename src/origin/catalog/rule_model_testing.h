@@ -31,6 +31,9 @@ struct ModelledTier {
   bool seeds_name_joiners = false;
   // If given, an origin may at any time answer from its ledger where this allows it.
   std::function<bool(const Evidence&)> may_stand_in;
+  // The same, but only while the catalog has run on since it was vouched for, and has nothing that
+  // the ledger lacks.
+  std::function<bool(const Evidence&)> may_stand_in_if_no_news;
 };
 
 struct Finding {

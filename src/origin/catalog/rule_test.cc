@@ -103,6 +103,15 @@ TEST(RuleModel, FindsThatOnlyLedgersThatHaveVouchedCanStandInForTheCatalog) {
               Contains("the ledgers stand in for the catalog"));
 }
 
+TEST(RuleModel, FindsThatMostLedgersAloneCannotStandInForTheCatalog) {
+  EXPECT_THAT(FaultIn({.may_vouch = TheRule,
+                       .origins = 5,
+                       .changes = {kForget, kForget},
+                       .disks_lost_max = 0,
+                       .may_stand_in = MostHaveVouched}),
+              Contains("the ledgers stand in for the catalog"));
+}
+
 // Origins, disks that are lost at a time, and changes of the roster.
 class EveryOrderOfFaults : public ::testing::TestWithParam<std::tuple<size_t, size_t, size_t>> {};
 
@@ -125,7 +134,7 @@ TEST_P(EveryOrderOfFaults, LeavesNoOldHeadToVouchFor) {
                                       .changes = changes,
                                       .disks_lost_max = disks,
                                       .seeds_name_joiners = named,
-                                      .may_stand_in = AllHaveVouched});
+                                      .may_stand_in = AllHaveVouched, .may_stand_in_if_no_news = MostHaveVouched});
       EXPECT_THAT(finding.fault, IsEmpty()) << ::testing::PrintToString(changes) << named;
       EXPECT_GT(finding.recoveries, 0);
       states += finding.states;

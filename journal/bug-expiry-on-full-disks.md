@@ -1,0 +1,12 @@
+# `expire` could not make room on a disk with no byte left
+
+**Found.** An independent tester (a model) filled the origins' disks with another file.
+
+**Cause.** Uploads leave a reserve, but other programs don't. An expiry must be in the ledgers before anything is freed, and
+those could not grow. The manual and the error both gave `expire` as the remedy.
+
+**Fix.** Each origin keeps a file of 1 MB. When a write to its ledger or its own catalog finds no room, it gives up an eighth
+and tries again. It does not give up all, since whatever filled the disk may still be writing. The file is made whole once
+4 MB are free.
+
+**Test.** tests/e2e/test_full_origins.py.
