@@ -61,7 +61,9 @@ def test_a_commit_finds_its_pages_on_origins_that_have_only_just_come_back(make_
     packed = pa.compress(root, "zstd", asbytes=True)
     pages = b"LMI1\x01" + struct.pack("<I", len(packed)) + packed
     stage = {"Lacuna-Stage": "0" * 32}
-    links = [OriginConnection(each, tls_context(cluster.publisher_config)) for each in cluster.origins]
+    links = [
+        OriginConnection(each, tls_context(cluster.publisher_config)) for each in cluster.origins
+    ]
     for holder, link in zip(holders, links[1:], strict=True):
         wait_until(lambda at=holder: metric(at, "catalog_up"), "its catalog")
         assert link.call("POST", "/v1/tables/t/pages", pages, **stage)[0].status == 200

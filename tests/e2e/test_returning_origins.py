@@ -2,7 +2,15 @@
 
 import pytest
 from publishing import heads, listing, values, write
-from tier_support import ask_head, keep_disks, lose_tier, replace_catalog, start_all, swap_databases, wait_for_head
+from tier_support import (
+    ask_head,
+    keep_disks,
+    lose_tier,
+    replace_catalog,
+    start_all,
+    swap_databases,
+    wait_for_head,
+)
 
 from harness.commits import Committer
 from harness.program import wait_until

@@ -12,7 +12,15 @@ from tier_support import add_origin, free_addresses, lose_tier, wait_for_head
 from harness.commits import Committer
 from harness.program import wait_until
 from harness.sick_machine import SickMachine
-from harness.tier import OriginConnection, blob_paths, holders, metric, tier_status, tls_context, wait_settled
+from harness.tier import (
+    OriginConnection,
+    blob_paths,
+    holders,
+    metric,
+    tier_status,
+    tls_context,
+    wait_settled,
+)
 
 
 def publish_to_many_tables(cluster, ticks, count):

@@ -1,11 +1,16 @@
 """A tier grows out of a lone origin, takes one in, or moves to other addresses or another etcd."""
 
-import contextlib
-import socket
 
 import pytest
 from publishing import heads, listing, values
-from tier_support import free_addresses, add_origin, ask_head, replace_catalog, start_all, wait_for_head
+from tier_support import (
+    add_origin,
+    ask_head,
+    free_addresses,
+    replace_catalog,
+    start_all,
+    wait_for_head,
+)
 
 from harness.commits import Committer
 from harness.config import read_config, write_config
@@ -185,7 +190,9 @@ def test_every_origin_can_get_a_new_address_at_once(make_cluster, append, lose_c
         for origin, address in zip(cluster.origins, new, strict=True):
             origin.address = address
             origin.configure(listen=address, advertise=address, origins=new)
-        write_config(cluster.publisher_config, read_config(cluster.publisher_config) | {"origins": new})
+        write_config(
+            cluster.publisher_config, read_config(cluster.publisher_config) | {"origins": new}
+        )
         if lose_catalog:
             replace_catalog(cluster)
         start_all(cluster.origins)

@@ -1,7 +1,7 @@
 """Origins free what has expired, and nothing else."""
 
 import pytest
-from tier_support import replace_catalog, start_all, swap_databases, wait_for_head
+from tier_support import swap_databases, wait_for_head
 from tier_table import SQL, Repeating, Ticks
 
 from harness.program import wait_until

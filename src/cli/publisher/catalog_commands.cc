@@ -231,7 +231,8 @@ Status RunDrop(PublisherSession& session, const DropArguments& arguments) {
   LACUNA_ASSIGN(const net::HeadsReply heads,
                 table.tier().Heads({.tables = {{table.name()}}}, {After(kHeadPatience)}));
   const uint64_t head = newest->front().token.number;
-  if (arguments.undo) return RunUndo(session, heads.tables.front(), newest->front(), arguments.json);
+  if (arguments.undo)
+    return RunUndo(session, heads.tables.front(), newest->front(), arguments.json);
   const auto grace = std::chrono::ceil<std::chrono::seconds>(arguments.grace);
   const net::DropRequest request{.number = head,
                                  .grace_s = static_cast<uint64_t>(grace.count()),

@@ -178,7 +178,8 @@ void Catalog::StandIn(const std::stop_token& stop) {
     // had one.
     if (is_current && agree(MostHaveVouched)) {
       Release({}, before_survey);
-    } else if (peers_.AllAreUp() && store_->MostStillRun(processes, stop) && agree(AllHaveVouched)) {
+    } else if (peers_.AllAreUp() && store_->MostStillRun(processes, stop) &&
+               agree(AllHaveVouched)) {
       Release({}, [&](const Waiter& waiter) { return waiter.asked < began; });
     }
   }
@@ -186,9 +187,10 @@ void Catalog::StandIn(const std::stop_token& stop) {
 
 bool Catalog::SurveyFoundNoNews() const {
   return surveyed_.revision && *surveyed_.revision <= read_through_ &&
-         std::ranges::all_of(surveyed_.processes, [&](const std::string& process) LACUNA_REQUIRES(mutex_) {
-           return std::ranges::count(vouched_.processes, process) > 0;
-         });
+         std::ranges::all_of(surveyed_.processes,
+                             [&](const std::string& process) LACUNA_REQUIRES(mutex_) {
+                               return std::ranges::count(vouched_.processes, process) > 0;
+                             });
 }
 
 void Catalog::Answer(const Status& status, const std::function<bool(const Waiter&)>& which) {

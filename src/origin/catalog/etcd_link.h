@@ -44,8 +44,8 @@ struct Reply {
   int64_t revision = 0;
   bool succeeded = false;
   bool more = false;
-  bool full = false;   // For StatusCall().
-  bool leads = false;  // Likewise.
+  bool full = false;    // For StatusCall().
+  bool leads = false;   // Likewise.
   std::string applied;  // Likewise. It changes with every write, and with the list of members.
   std::set<std::string> members;  // For MembersCall().
   std::vector<Entry> entries;

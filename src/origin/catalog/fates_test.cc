@@ -121,13 +121,14 @@ TEST_P(EveryOrderOfFaultsApart, UndoesNoDropAndLosesNoMark) {
           JoinFates(start.state, lost.state) != lost.state.retention) {
         first_fault = std::format("a ledger that is only behind changes{};{}", shared, lost.story);
       }
-      ForEachFuture(start, apart, kEra, lost.state.head == start.state.head, [&](const Life& later) {
-        if (!first_fault.empty()) return;
-        const std::string fault = FaultOfJoining(lost, later);
-        if (fault.empty()) return;
-        first_fault =
-            std::format("{}, after{}; lost:{}; later:{}", fault, shared, lost.story, later.story);
-      });
+      ForEachFuture(start, apart, kEra, lost.state.head == start.state.head,
+                    [&](const Life& later) {
+                      if (!first_fault.empty()) return;
+                      const std::string fault = FaultOfJoining(lost, later);
+                      if (fault.empty()) return;
+                      first_fault = std::format("{}, after{}; lost:{}; later:{}", fault, shared,
+                                                lost.story, later.story);
+                    });
     });
   });
   EXPECT_EQ(first_fault, "");

@@ -83,7 +83,9 @@ Peers::Patience Peers::ForBlobs(size_t count) {
   return {.silence = kSilenceOfAnyWork + (kSilencePerBlob * static_cast<int64_t>(count))};
 }
 
-Peers::Patience Peers::ForStatus() { return {.timeout = 2 * kPingTimeout, .silence = kPingTimeout}; }
+Peers::Patience Peers::ForStatus() {
+  return {.timeout = 2 * kPingTimeout, .silence = kPingTimeout};
+}
 
 void Peers::SetRoster(const Roster& roster) {
   net::Membership membership;

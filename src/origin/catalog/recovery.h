@@ -80,9 +80,11 @@ class Recovery {
   uint64_t restored_ = 0;
 };
 
-// Whether `are_enough`, one of rule.h's, holds of the origins that answer, and `ledger` has all that
-// they had when they were asked. It neither reads the catalog nor changes the ledger. `own` is this origin's testimony.
-bool LedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint64_t cluster, const std::function<bool(const Evidence&)>& are_enough);
+// Whether `are_enough`, one of rule.h's, holds of the origins that answer, and `ledger` has all
+// that they had when they were asked. It neither reads the catalog nor changes the ledger. `own` is
+// this origin's testimony.
+bool LedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint64_t cluster,
+                  const std::function<bool(const Evidence&)>& are_enough);
 
 // Whether the catalog may let go of old records: only if the ledgers hold them three times.
 bool MayTrim(const Roster& roster);

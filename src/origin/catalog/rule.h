@@ -49,8 +49,9 @@ std::vector<std::string> Awaited(const Evidence& evidence);
 bool AllHaveVouched(const Evidence& evidence);
 
 // Whether most active origins were heard, and have run since they vouched for this roster and this
-// etcd. One of any majority stored each confirmed commit, and each roster that another has replaced.
-// A roster that they have not vouched for could be a lost change, or have been cut down in doubt.
+// etcd. One of any majority stored each confirmed commit, and each roster that another has
+// replaced. A roster that they have not vouched for could be a lost change, or have been cut down
+// in doubt.
 bool MostHaveVouched(const Evidence& evidence);
 
 // How many active origins must store a commit before it is confirmed: a majority, and at least as

@@ -134,7 +134,8 @@ TEST_P(EveryOrderOfFaults, LeavesNoOldHeadToVouchFor) {
                                       .changes = changes,
                                       .disks_lost_max = disks,
                                       .seeds_name_joiners = named,
-                                      .may_stand_in = AllHaveVouched, .may_stand_in_if_no_news = MostHaveVouched});
+                                      .may_stand_in = AllHaveVouched,
+                                      .may_stand_in_if_no_news = MostHaveVouched});
       EXPECT_THAT(finding.fault, IsEmpty()) << ::testing::PrintToString(changes) << named;
       EXPECT_GT(finding.recoveries, 0);
       states += finding.states;

@@ -29,6 +29,8 @@ constexpr Duration kSilentAfter = std::chrono::seconds(30);
 using net::Call;
 using net::Task;
 
+// No other origin can stand in, so a disk that is only slow is worth waiting for.
+constexpr Duration kLoneStuckAfter = std::chrono::seconds(30);
 constexpr size_t kTurns = 32;         // For each kind of work but reads.
 constexpr size_t kSettlingTurns = 4;  // One turn settles the time for all who wait.
 constexpr size_t kSearchTurns = 8;    // Each other origin asks for one at a time.
@@ -138,8 +140,9 @@ size_t Router::blocking_threads_needed() const {
 // commands may still read, since they go elsewhere by themselves and it may have the last copy.
 Status Router::CheckFitToServe(const net::AsyncExchange& exchange) const {
   const net::Role role = exchange.peer()->role;
-  if (core_.peers().lone() || role == net::Role::kHost) return {};
-  Status health = steward_.pulse().health();
+  if (role == net::Role::kHost) return {};
+  const Pulse& pulse = steward_.pulse();
+  Status health = core_.peers().lone() ? pulse.health(kLoneStuckAfter) : pulse.health();
   return health || IsCommandsRead(exchange.request(), role) ? Status() : health;
 }
 
