@@ -5,7 +5,7 @@
 **Cause.** etcd checks its revocation list only in a handshake. It has no limit on a connection's age, and its gateway, which
 origins use, does not pass on a certificate's name to its users and roles.
 
-**Fix.** `lacuna-catalog.service` ends etcd within a second of a change to `revoked.pem`, and systemd starts it again.
+**Fix.** `lacuna-catalog.service` kills etcd within a second of a change to `revoked.pem`, and systemd starts it again.
 
 **Test.** `test_the_catalogs_unit_ends_a_revoked_origins_open_connection` in tests/e2e/test_deploy.py runs the unit's command.
 

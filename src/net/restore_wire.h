@@ -18,6 +18,8 @@ inline constexpr std::string_view kStageHistoryPath = "/v1/admin/stage-history";
 // A RestoreRequest, once every version has been staged and the blobs of those that have not expired
 // are uploaded. All the tables appear at once. The reply is empty.
 inline constexpr std::string_view kRestorePath = "/v1/admin/restore";
+// The stage of every restore's uploads. It has ended for a table that has a version.
+inline constexpr const char* kRestoreStage = "restore";
 
 struct RestoreRequest {
   struct Table {

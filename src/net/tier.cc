@@ -91,7 +91,9 @@ struct Tier::State {
     const auto ask = mode == Mode::kChange ? AskInTurn : AskAny;
     const bool renews = mode != Mode::kChange && limit.deadline != Deadline::max();
     const Duration span = limit.deadline - Clock::now();
-    LACUNA_TRY(Patiently(renews ? Limit{.stop = limit.stop} : limit, [&] {
+    Limit whole = limit;
+    if (renews) whole.deadline = Deadline::max();
+    LACUNA_TRY(Patiently(whole, [&] {
       Limit each = limit;
       if (renews) each.deadline = After(span);
       return RunHere(ask(origins, directory.AnyOrder(), question, each));
@@ -115,7 +117,8 @@ struct Tier::State {
       if (status.error().reason == Reason::kOutcomeUnknown) doubt = status;
       // Origins take a moment to vouch for the catalog once they, or its members, have come back.
       const bool restarting =
-          LacksOrigins(status.error()) || status.error().reason == Reason::kCatalogUnavailable;
+          LacksOrigins(status.error()) ||
+          (limit.waits_for_catalog && status.error().reason == Reason::kCatalogUnavailable);
       const bool may_wait =
           restarting && limit.deadline == Deadline::max() && options.restart_patience > Duration();
       if (may_wait && !gives_up) {
@@ -311,6 +314,11 @@ std::shared_ptr<Carrier> Tier::CarrierFor(const Executor& executor, std::string 
 }
 
 void Tier::BeginPublish() { state_->publish_began = Clock::now(); }
+
+void Tier::SetStage(const std::string& table, std::string stage) {
+  const MutexLock lock(state_->mutex);
+  state_->stages[table] = std::move(stage);
+}
 
 Result<std::vector<bool>> Tier::Claim(std::string_view table, std::span<const BlobId> blobs,
                                       const Limit& limit) {

@@ -63,6 +63,7 @@ struct Limit {
   std::stop_token stop;
   // No query waits for this read, or other hosts could supply it. The origins let others go first.
   bool spare = false;
+  bool waits_for_catalog = true;  // As for origins. See TierOptions::restart_patience.
 };
 
 // Since the Tier was made.
@@ -152,6 +153,8 @@ class Tier {
   // Origins show operators how long each publish took. That counts from the making of the Tier, or
   // from the last call of this.
   void BeginPublish();
+  // Names the stage of the table's next uploads, which is otherwise random.
+  void SetStage(const std::string& table, std::string stage);
   // Which blobs need no upload, because a rightful owner has them. Commit() tops up their copies.
   Result<std::vector<bool>> Claim(std::string_view table, std::span<const BlobId> blobs,
                                   const Limit& limit = {});

@@ -10,8 +10,6 @@
 namespace lacuna::origin {
 namespace {
 
-constexpr const char* kStage = "restore";
-
 // Of a backup that does not say which commits their publishers have seen, so many are in doubt.
 constexpr uint64_t kCommitsInDoubt = 1'000;
 
@@ -119,7 +117,7 @@ Status EnsureCopies(Core& core, const std::string& table, const TableState& stat
     }
   }
   const BlobSet blobs = core.graph().Reach(table, roots).blobs;
-  return core.copies().Ensure(table, {blobs.begin(), blobs.end()}, kStage);
+  return core.copies().Ensure(table, {blobs.begin(), blobs.end()}, net::kRestoreStage);
 }
 
 }  // namespace

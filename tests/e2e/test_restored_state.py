@@ -312,3 +312,19 @@ def test_an_origin_on_an_empty_disk_does_not_believe_that_snapshot(
     wait_for_head(cluster, head)
     append(cluster, "t", 4)
     assert values(cluster, "t") == [1, *[3] * went_on, 4]
+
+
+@pytest.mark.parametrize("origins", [1, 3])
+def test_restored_files_are_freed_by_an_expiry_or_a_drop(make_cluster, append, folder, origins):
+    lost, cluster = make_cluster(hosts=0), make_cluster(origins=origins)
+    for table in ("gone", "old"):
+        for value in range(3):
+            append(lost, table, value, "--replace-all")
+    lost.run("backup", folder)
+    cluster.run("restore", folder)
+    cluster.run("drop", "gone", "--grace=0")
+    cluster.run("expire", "old", *EXPIRE_ALL)
+    wait_until(
+        lambda: all(len(blob_paths(each, "*.file")) == 1 for each in cluster.origins), "the sweeps"
+    )
+    assert values(cluster, "old") == [2]

@@ -224,3 +224,27 @@ def test_a_far_origin_whose_handshake_takes_a_while_is_not_down(make_tier, make_
         return any(each["reachable"] for each in origins if each["address"] == way.address)
 
     wait_until(is_reached_on_a_new_connection, "it to count as up")
+
+
+@pytest.mark.release_only
+def test_an_origin_that_has_not_counted_its_copies_is_not_ok(make_tier):
+    cluster, ticks = make_tier(3)
+    ticks.append()
+    emptied = cluster.origins[-1]
+    machine = SickMachine(emptied)
+    emptied.destroy()
+    for member in cluster.catalogs:
+        member.pause()
+    machine.start()
+
+    def state():
+        lines = cluster.run("cluster", "status").stdout.splitlines()
+        return next(line.split()[1] for line in lines if line.startswith(emptied.address))
+
+    with machine.disk("lists-nothing"):
+        for member in cluster.catalogs:
+            member.resume()
+        wait_for_head(cluster, ticks.head)
+        assert state() == "counting"
+    wait_until(lambda: state() == "ok", "its repair")
+    assert len(blob_paths(emptied, "*.file")) == 1

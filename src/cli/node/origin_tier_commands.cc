@@ -36,6 +36,7 @@ std::string_view StateOf(const net::OriginStatus& origin) {
     return origin.surveyed && origin.surplus_copies == 0 ? "retired" : "retiring";
   if (!origin.slow.empty()) return "slow";
   if (origin.missing_copies > 0) return "repairing";
+  if (origin.membership == 0) return "counting";  // It has no survey for these members.
   return origin.scrub_late_s > 0 ? "scrub late" : "ok";
 }
 

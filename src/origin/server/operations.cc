@@ -62,7 +62,8 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
     origin.address = member.address;
     origin.retiring = member.retiring;
     // One that has yet to hear of its retirement has no surplus, and would look retired.
-    origin.surveyed = origin.surveyed && origin.membership == membership.revision;
+    if (origin.membership != membership.revision) origin.membership = 0;
+    origin.surveyed = origin.surveyed && origin.membership != 0;
     // Nor does it hand over the copies of a table with two histories.
     if (origin.retiring && !origin.conflicts.empty()) origin.surveyed = false;
   }

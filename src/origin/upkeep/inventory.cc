@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "net/restore_wire.h"
+
 namespace lacuna::origin {
 
 Result<Inventory> TakeInventory(Core& core, const std::string& table) {
@@ -12,6 +14,9 @@ Result<Inventory> TakeInventory(Core& core, const std::string& table) {
   std::vector<Digest> roots;
   const History history = core.ledger().Of(table);
   inventory.state = history.state();
+  if (inventory.state.head > 0 && history.current() && stages.erase(net::kRestoreStage) > 0) {
+    inventory.committed_stages.insert(net::kRestoreStage);
+  }
   const auto note_stage = [&](const Record& record) {
     if (stages.erase(record.stage) > 0) inventory.committed_stages.insert(record.stage);
   };

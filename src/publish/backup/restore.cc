@@ -182,14 +182,15 @@ struct Counterpart {
 
 Result<Counterpart> FindCounterpart(net::Tier& tier, const Versions& versions) {
   const format::Token& head = versions.back().token;
-  const auto ask = [&] {
-    return tier.Heads({.tables = {{head.table, head}}}, {After(kHeadPatience)});
+  const auto ask = [&](bool waits) {
+    return tier.Heads({.tables = {{head.table, head}}},
+                      {.deadline = After(kHeadPatience), .waits_for_catalog = waits});
   };
-  Result<net::HeadsReply> reply = ask();
+  Result<net::HeadsReply> reply = ask(/*waits=*/false);
   if (!reply && reply.error().reason == Reason::kCatalogUnavailable) {
     // The catalog may have the table, and no origin its older records.
     LACUNA_TRY(StageHistory(tier, versions));
-    reply = ask();
+    reply = ask(/*waits=*/true);
   }
   LACUNA_TRY(reply);
   const net::HeadsReply::Found& found = reply->tables.front();
@@ -293,6 +294,7 @@ Result<std::vector<BackupTally>> Restore(net::Tier& tier, BackupPlace& place,
   std::map<std::string, Counterpart> theirs;
   Status verdict;
   for (const auto& [table, versions] : index.tables) {
+    tier.SetStage(table, net::kRestoreStage);
     LACUNA_ASSIGN(theirs[table], FindCounterpart(tier, versions));
     if (verdict) verdict = theirs[table].verdict;
   }
