@@ -104,11 +104,11 @@ def replace_a_dead_machine(site):
     page = (ROOT / "docs/origins.md").read_text()
     site.shell(re.search(r"If the address is new, run `(.*?)`", page)[1])
     for number in (1, 2):
-        member = site.nodes[f"etcd-{number}"]
-        site.copy_bundle(member.name, "catalog")
+        member = site.nodes[name := f"etcd-{number}"]
+        site.copy_bundle(name, "catalog")
         wait_until(lambda node=member: not node.running(), "its unit to notice the revocations")
         member.kill()
-        site.start(member.name)  # As systemd does.
+        site.start(name)  # As systemd does.
         site.nodes[f"origin-{number}"].stop()
         site.start(f"origin-{number}")
         site.wait_until_ok()

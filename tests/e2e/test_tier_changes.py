@@ -1,6 +1,5 @@
 """A tier grows out of a lone origin, takes one in, or moves to other addresses or another etcd."""
 
-
 import pytest
 from publishing import heads, listing, values
 from tier_support import (
