@@ -179,7 +179,9 @@ class RunningHost final : public Host {
     std::error_code error;
     std::filesystem::remove_all(engine.spill_folder, error);
     if (error) return SystemError(error.value(), "empty", engine.spill_folder);
-    LACUNA_TRY(PosixFileSystem().MakeDirectory(engine.spill_folder));
+    // On a full disk what is held can still be read, and whoever spills later makes the folder.
+    Status made = PosixFileSystem().MakeDirectory(engine.spill_folder);
+    if (!made.ok() && made.error().code != Code::kNoSpace) return made;
     if (!CanConfineFiles()) {
       spdlog::warn("this kernel has no Landlock, so workers are not kept from the host's files");
     }

@@ -4,6 +4,7 @@ import json
 import os
 import resource
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -21,6 +22,7 @@ from host_support import (
 )
 
 from harness.program import run, wait_until
+from harness.sick_machine import SickMachine
 from harness.tier import blob_paths, holders
 
 
@@ -289,3 +291,31 @@ def test_the_small_files_of_the_data_folder_are_made_again(cluster, harm, runnin
     assert host.rows(SUM, "--fetch-limit=0") == sum_of(data)
     learnt = host.data / "revocations.pem"
     wait_until(lambda: learnt.exists() and b"CRL" in learnt.read_bytes(), "it to learn again")
+
+
+def test_a_host_starts_where_it_can_make_no_folder(cluster, tmp_path):
+    host = cluster.host
+    cluster.publish("t", write(tmp_path / "a.parquet", pa.table({"x": [1, 2]})))
+    host.run("fetch", "FROM t", "--pin=p")
+    host.kill()
+    shutil.rmtree(host.data / "spill")
+    saved = shutil.copytree(host.data, tmp_path / "saved", ignore=shutil.ignore_patterns("*.sock"))
+    script = """mount -t tmpfs -o nr_inodes=100,mode=700 disk "$0" && cp -a "$1/." "$0" || exit
+        for n in $(seq 100); do touch "$0/other-$n" 2>/dev/null; done; shift; exec "$@" """
+    if subprocess.run(["unshare", "-rm", "true"]).returncode != 0:
+        pytest.skip("can't mount a small disk here")
+    host.argv = ["unshare", "-rm", "sh", "-c", script, str(host.data), str(saved), *host.argv]
+    host.start()
+    assert host.rows("FROM t", "--at=p") == [[1], [2]]
+
+
+@pytest.mark.release_only
+def test_an_eviction_on_a_full_disk_says_what_to_do(cluster, tmp_path):
+    cluster.publish("t", write(tmp_path / "a.parquet", pa.table({"x": [1, 2]})))
+    machine = SickMachine(cluster.host)
+    cluster.host.rows("FROM t")
+    with machine.disk("is-full"):
+        failed = cluster.host.run("evict", "--all", check=False)
+        assert failed.returncode != 0 and "free a few megabytes first" in failed.stderr
+    cluster.host.run("evict", "--all")
+    assert cluster.host.status()["held_bytes"] == 0

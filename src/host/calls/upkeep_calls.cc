@@ -55,10 +55,16 @@ Status Evict(const Call& call) {
   if (!all) {
     LACUNA_TRY(CheckIsHeld(call.parts.mirror, request.table));
   }
-  LACUNA_ASSIGN(const mirror::EvictReport report, call.parts.mirror.Evict(request));
-  return call.reply.EndWith({{"chunks_evicted", report.evicted.chunks},
-                             {"bytes_evicted", report.evicted.bytes},
-                             {"bytes_freed", report.freed_bytes},
+  const Result<mirror::EvictReport> report = call.parts.mirror.Evict(request);
+  if (!report.ok() && report.error().reason == Reason::kDiskFull) {
+    return WithContext(
+        "an eviction is recorded before it frees anything, so free a few megabytes first",
+        report.error());
+  }
+  LACUNA_TRY(report.status());
+  return call.reply.EndWith({{"chunks_evicted", report->evicted.chunks},
+                             {"bytes_evicted", report->evicted.bytes},
+                             {"bytes_freed", report->freed_bytes},
                              {"held_bytes", call.parts.mirror.usage().held.bytes}});
 }
 
