@@ -144,6 +144,19 @@ def test_damage_is_named_and_mended(cluster, append, folder):
     assert cluster.run("restore", folder).stdout.strip() == token
 
 
+def test_a_tier_that_has_lost_a_table_is_not_backed_up_over_it(cluster, append, folder):
+    append(cluster, "lost", 1)
+    append(cluster, "dropped", 1)
+    cluster.run("backup", folder)
+    cluster.run("drop", "dropped", "--grace=0s")
+    cluster.run("backup", folder)
+    lose_tier(cluster)
+    append(cluster, "other", 2)
+    assert "lost, which the tier never had" in refusal(cluster, "backup", folder)
+    cluster.run("restore", folder, "lost")
+    assert copied(cluster, "backup", folder) == {"lost": 0, "other": 1}
+
+
 def test_bad_folders_and_tables_are_refused(shared_cluster, folder, tmp_path):
     (tmp_path / "notes.txt").write_text("mine")
     assert "other things" in refusal(shared_cluster, "backup", tmp_path)

@@ -135,7 +135,15 @@ class Backer {
     // Naming the tables is the way past one that is stopped.
     if (!reply) return request_.tables.empty() ? reply.status() : Status();
     for (Found& found : reply->tables) {
-      if (found.dropped && found.descends) tables.push_back(std::move(found));
+      if (found.dropped && found.descends) {
+        tables.push_back(std::move(found));
+      } else if (request_.tables.empty() && !found.version && !found.dropped &&
+                 !index.dropped.contains(found.table)) {
+        return Fail(Code::kConflict, Reason::kOtherHistory,
+                    "the backup has the table {}, which the tier never had, so nothing was "
+                    "changed; restore it first, or back up to a new folder",
+                    found.table);
+      }
     }
     return {};
   }
