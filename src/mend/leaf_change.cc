@@ -100,6 +100,17 @@ class Judge {
     });
   }
 
+  bool MayHaveEndsOfTime() const {
+    for (int i = 0; i < input_.metadata().num_row_groups(); ++i) {
+      const auto known = input_.metadata().RowGroup(i)->ColumnChunk(index_)->statistics();
+      if (!known || !known->HasMinMax()) return true;
+      if (Load<int64_t>(known->EncodeMin()) <= -kEndOfTime ||
+          Load<int64_t>(known->EncodeMax()) == kEndOfTime)
+        return true;
+    }
+    return false;
+  }
+
  private:
   bool Is(Physical::type type) const { return leaf_.physical_type() == type; }
 
@@ -202,17 +213,6 @@ class Judge {
   }
 
   // Statistics only spare the search here: a file that lies in them gets what it claims.
-  bool MayHaveEndsOfTime() const {
-    for (int i = 0; i < input_.metadata().num_row_groups(); ++i) {
-      const auto known = input_.metadata().RowGroup(i)->ColumnChunk(index_)->statistics();
-      if (!known || !known->HasMinMax()) return true;
-      if (Load<int64_t>(known->EncodeMin()) <= -kEndOfTime ||
-          Load<int64_t>(known->EncodeMax()) == kEndOfTime)
-        return true;
-    }
-    return false;
-  }
-
   bool CountsNanoseconds() const {
     if (!Is(Physical::INT64)) return false;
     if (logical_.is_timestamp())
@@ -396,10 +396,13 @@ void RefuseEndsOfTime(const Input& input, int leaf, const Meaning& meaning) {
 bool HasNotATime(const Input& input, int leaf, const Meaning& meaning) {
   const parquet::ColumnDescriptor& stored = input.leaf(leaf);
   const bool is_time = stored.logical_type()->is_timestamp() || meaning.kind == Kind::kDuration;
-  if (!is_time || stored.physical_type() != Physical::INT64 || stored.max_definition_level() > 0 ||
-      !input.metadata().created_by().starts_with("fastparquet")) {
+  if (!is_time || stored.physical_type() != Physical::INT64 || stored.max_definition_level() > 0)
     return false;
-  }
+  // An earlier release kept the value as it sorted, merged or cut such a file.
+  const std::string& writer = input.metadata().created_by();
+  const bool may_be_kept =
+      writer.starts_with("lacuna") && Judge(input, leaf, meaning).MayHaveEndsOfTime();
+  if (!may_be_kept && !writer.starts_with("fastparquet")) return false;
   bool found = false;
   input.ForEachValue(leaf,
                      [&](std::string_view bytes) { found |= Load<int64_t>(bytes) == kNotATime; });

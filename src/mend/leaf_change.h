@@ -32,7 +32,8 @@ void RefuseEndsOfTime(const Input& input, int leaf, const Meaning& meaning);
 
 // How pandas holds NaT.
 inline constexpr int64_t kNotATime = std::numeric_limits<int64_t>::min();
-// Whether it is a required leaf of times or durations in which fastparquet has stored that.
+// Whether it is a required leaf of times or durations in which fastparquet has stored that,
+// whether or not the file was written again since.
 bool HasNotATime(const Input& input, int leaf, const Meaning& meaning);
 
 }  // namespace lacuna::mend

@@ -163,6 +163,18 @@ def test_a_file_that_an_earlier_release_read_otherwise_goes_in_once(tmp_path, ki
         assert (heads(cluster), values(cluster, kind, "day")) == before
 
 
+def test_check_finds_a_nat_that_an_earlier_release_wrote_again(tmp_path):
+    lake = unpack("4b03eac-rewritten-nats", tmp_path) / "lake"
+    with cluster_of(tmp_path) as cluster:
+        cluster.run("check", "sound")
+        for table in ("sorted", "cut"):
+            found = cluster.run("check", table, check=False)
+            assert found.returncode == 1 and "NaT" in found.stdout
+        cluster.publish("sorted", lake, "--remove=a.parquet")
+        cluster.run("check", "sorted")
+        assert values(cluster, "sorted", "count(t)") == [1]
+
+
 def test_a_folder_job_goes_on_beside_an_end_of_time_that_the_table_has(tmp_path):
     lake = unpack("4b03eac-ends-of-time", tmp_path) / "lake"
     with cluster_of(tmp_path) as cluster:
