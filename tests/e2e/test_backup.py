@@ -157,6 +157,21 @@ def test_a_tier_that_has_lost_a_table_is_not_backed_up_over_it(cluster, append, 
     assert copied(cluster, "backup", folder) == {"lost": 0, "other": 1}
 
 
+def test_a_table_that_a_restore_left_out_keeps_its_tags_in_the_folder(cluster, append, folder):
+    append(cluster, "other", 0)
+    append(cluster, "t", 1)
+    cluster.run("tag", "audit", "t")
+    append(cluster, "t", 2, "--replace-all")
+    cluster.run("drop", "t", "--force")
+    cluster.run("backup", folder)
+    lose_tier(cluster)
+    assert "leaving out t" in cluster.run("restore", folder).stderr
+    cluster.run("backup", folder)
+    cluster.run("restore", folder, "t")
+    cluster.run("expire", "t", *EXPIRE_ALL)
+    assert distinct(cluster, "t", at="audit") == [1]
+
+
 def test_bad_folders_and_tables_are_refused(shared_cluster, folder, tmp_path):
     (tmp_path / "notes.txt").write_text("mine")
     assert "other things" in refusal(shared_cluster, "backup", tmp_path)

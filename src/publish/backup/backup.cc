@@ -137,8 +137,9 @@ class Backer {
     for (Found& found : reply->tables) {
       if (found.dropped && found.descends) {
         tables.push_back(std::move(found));
-      } else if (request_.tables.empty() && !found.version && !found.dropped &&
-                 !index.dropped.contains(found.table)) {
+      } else if (!found.version && !found.dropped) {
+        never_on_tier_.insert(found.table);
+        if (!request_.tables.empty() || index.dropped.contains(found.table)) continue;
         return Fail(Code::kConflict, Reason::kOtherHistory,
                     "the backup has the table {}, which the tier never had, so nothing was "
                     "changed; restore it first, or back up to a new folder",
@@ -333,11 +334,14 @@ class Backer {
       std::ranges::copy_if(tag.versions, std::back_inserter(ours.versions),
                            [&](const auto& token) { return copied.contains(token.table); });
     }
-    std::erase_if(index.tags, [](const auto& tag) { return tag.second.versions.empty(); });
     for (const net::Tag& tag : tags.removed) {
-      index.tags.erase(tag.name);
-      index.removed_tags[tag.name] = tag;
+      // A restore keeps the names of a left-out table's tags taken in this way.
+      std::vector<format::Token>& named = index.tags[tag.name].versions;
+      std::erase_if(named,
+                    [&](const auto& token) { return !never_on_tier_.contains(token.table); });
+      if (named.empty()) index.removed_tags[tag.name] = tag;
     }
+    std::erase_if(index.tags, [](const auto& tag) { return tag.second.versions.empty(); });
     for (const net::Tag& tag : tags.tags) {
       if (index.tags.contains(tag.name)) {
         index.removed_tags.erase(tag.name);
@@ -353,6 +357,7 @@ class Backer {
   const BackupRequest& request_;
   const Workspace& workspace_;
   const net::Identity identity_ = tier_.options().tls->identity();
+  std::set<std::string> never_on_tier_;  // of the folder's tables
 };
 
 }  // namespace

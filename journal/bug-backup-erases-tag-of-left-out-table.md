@@ -1,0 +1,10 @@
+# A backup erased the tags of a table that a restore had left out
+
+**Found.** An independent tester (a model). Restored by name after the next backup, the table had no tags, and `expire` took
+the tagged version.
+
+**Cause.** A restore keeps such a tag's name taken by recording it as removed. The backup took that for the user's removal.
+
+**Fix.** A tier's removal of a tag counts only for the tables that the tier has had.
+
+**Test.** `test_a_table_that_a_restore_left_out_keeps_its_tags_in_the_folder` in tests/e2e/test_backup.py. There is no cost.
