@@ -409,6 +409,15 @@ bool HasNotATime(const Input& input, int leaf, const Meaning& meaning) {
   return found;
 }
 
+std::optional<LeafChange> WithoutFalseZone(const parquet::ColumnDescriptor& leaf,
+                                           const Meaning& meaning) {
+  if (meaning.kind != Kind::kTimeOfDay || !leaf.logical_type()->is_time()) return std::nullopt;
+  const auto& time = static_cast<const parquet::TimeLogicalType&>(*leaf.logical_type());
+  if (!time.is_adjusted_to_utc()) return std::nullopt;
+  return LeafChange{"Arrow's times of day marked as in UTC, now without a zone",
+                    LogicalType::Time(false, time.time_unit()), leaf.physical_type()};
+}
+
 std::optional<LeafChange> ChangeOfLeaf(const Input& input, int leaf, const Meaning& meaning) {
   return Judge(input, leaf, meaning).Run();
 }

@@ -27,6 +27,11 @@ struct LeafChange {
 // holds its values.
 std::optional<LeafChange> ChangeOfLeaf(const Input& input, int leaf, const Meaning& meaning);
 
+// Arrow's times of day have no zone, but its older writers mark them all as in UTC. Empty for any
+// other leaf.
+std::optional<LeafChange> WithoutFalseZone(const parquet::ColumnDescriptor& leaf,
+                                           const Meaning& meaning);
+
 // Throws Failure if the leaf has a time or a duration that the engine would take for infinite.
 void RefuseEndsOfTime(const Input& input, int leaf, const Meaning& meaning);
 

@@ -406,7 +406,8 @@ class Planner {
       meanings_[leaf] = {Meaning::Kind::kInstant, 1, "", true};
     }
     if (!as_earlier_release_) RefuseEndsOfTime(input_, leaf, meanings_[leaf]);
-    const std::optional<LeafChange> found = ChangeOfLeaf(input_, leaf, meanings_[leaf]);
+    std::optional<LeafChange> found = WithoutFalseZone(stored, meanings_[leaf]);
+    if (!FollowsLaterRule(found.has_value())) found = ChangeOfLeaf(input_, leaf, meanings_[leaf]);
     if (found) Found(Kind::kMisread, found->what, found->is_duration);
     LeafChange change = found.value_or(
         LeafChange{"", KnownType(node), stored.physical_type(), stored.type_length()});

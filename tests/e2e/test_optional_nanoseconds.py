@@ -86,11 +86,13 @@ def test_int96_with_both_far_years_and_nanoseconds_is_refused(shared_cluster, tm
 
 
 @pytest.mark.parametrize("first", [0, 1], ids=["widened", "narrower"])
-def test_zoned_times_of_day_keep_their_digits(shared_cluster, tmp_path, first):
-    table, files = f"zoned_times_{first}", [[1000, None], [1, 86_399_999_999_999]]
+@pytest.mark.parametrize("by_arrow", [0, 1])
+def test_zoned_times_of_day_keep_their_digits(shared_cluster, tmp_path, first, by_arrow):
+    table, files = f"zoned_times_{first}{by_arrow}", [[1000, None], [1, 86_399_999_999_999]]
     for i in (first, 1 - first):
         rows = pa.table({"t": pa.array(files[i], pa.time64("ns"))})
-        pq.write_table(rows, tmp_path / f"{i}.parquet", write_time_adjusted_to_utc=True)
+        zoned = {"write_time_adjusted_to_utc": True, "store_schema": by_arrow}
+        pq.write_table(rows, tmp_path / f"{i}.parquet", **zoned)
         shared_cluster.publish(table, tmp_path / f"{i}.parquet")
     found = ask(shared_cluster.host, f"FROM {table} WHERE t > '00:00:00' ORDER BY t")["t"]
     assert found.cast(pa.int64()).to_pylist() == [1, 1000, 86_399_999_999_999]

@@ -1,5 +1,6 @@
 """A file gives the values that its writer meant, or is refused."""
 
+import datetime as dt
 import json
 import struct
 
@@ -161,6 +162,38 @@ def test_a_file_that_an_earlier_release_read_otherwise_goes_in_once(tmp_path, ki
         cluster.run("publish", kind, lake, "--stage", tmp_path / "list")
         cluster.run("commit", tmp_path / "list")
         assert (heads(cluster), values(cluster, kind, "day")) == before
+
+
+MORNING = [dt.time(9), dt.time(10), None]
+
+
+def later_than_the_open(cluster, table, column="t"):
+    sql = f"SELECT {column}::VARCHAR FROM {table} WHERE {column} >= '09:30'"
+    return cluster.host.rows(sql, "--time-zone=America/New_York")
+
+
+@pytest.mark.parametrize(
+    "kind", [pa.time32("s"), pa.time32("ms"), pa.time64("us"), pa.time64("ns")]
+)
+def test_arrows_times_of_day_have_no_zone(cluster, table, path, kind):
+    times = pa.array(MORNING, kind)
+    rows = pa.table({"t": times, "s": pa.StructArray.from_arrays([times], ["t"])})
+    pq.write_table(rows, path, write_time_adjusted_to_utc=True)
+    cluster.publish(table, path)
+    assert later_than_the_open(cluster, table) == [["10:00:00"]]
+    assert later_than_the_open(cluster, table, "s.t") == [["10:00:00"]]
+
+
+@pytest.mark.parametrize("zoned_first", [True, False])
+def test_zoned_and_plain_times_of_day_share_a_column(cluster, table, tmp_path, zoned_first):
+    for zoned in (zoned_first, not zoned_first):
+        path = tmp_path / f"{zoned}.parquet"
+        options = {"write_time_adjusted_to_utc": zoned, "store_schema": False, "row_group_size": 1}
+        pq.write_table(pa.table({"t": MORNING}), path, **options)
+        cluster.publish(table, path)
+    assert later_than_the_open(cluster, table) == [["10:00:00"]] * 2
+    cluster.run("export", table, tmp_path / "out")
+    assert pq.read_table(tmp_path / "out")["t"].to_pylist() == MORNING * 2
 
 
 def test_check_finds_a_nat_that_an_earlier_release_wrote_again(tmp_path):

@@ -256,7 +256,8 @@ bool HoldsWithoutLoss(std::string_view wide, std::string_view narrow,
   if (wide == narrow || narrow == kNullType || !HasValues(values)) return true;
   if (wide == "VARCHAR" && narrow == "JSON") return true;
   // Parquet's zoned times of day are all in UTC, and are TIME_NS in a file that uses the digits.
-  if (wide == "TIME_NS" && (narrow == "TIME" || narrow == "TIME WITH TIME ZONE")) return true;
+  if (wide == "TIME_NS" && narrow == "TIME") return true;
+  if ((wide == "TIME" || wide == "TIME_NS") && narrow == "TIME WITH TIME ZONE") return true;
   if ((wide == "TIMESTAMP_NS" && narrow == "TIMESTAMP") ||
       (wide == kZonedNanos && narrow == kZonedMicros)) {
     constexpr Int128 kNanosMax = std::numeric_limits<int64_t>::max() - 1;
