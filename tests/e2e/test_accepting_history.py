@@ -1,8 +1,16 @@
 """One command lets every host go back with the origins, once."""
 
+import contextlib
+import json
+import os
+import signal
+
 import pytest
 from publishing import values, write
 from tier_support import keep_disks, lose_tier, replace_catalog, start_all, wait_for_head
+
+from harness.host_client import HostConnection
+from harness.program import wait_until
 
 
 @pytest.fixture
@@ -66,6 +74,42 @@ def test_a_loss_after_that_is_refused_again(cluster, append, tmp_path):
     start_all(cluster.origins)
     assert answers(cluster.host, "t") == ["head_behind"]
     cluster.run("cluster", "accept-history")
+    assert values(cluster, "t") == [1]
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("who", ["operator", "user"])
+@pytest.mark.parametrize("floor", ["on the lost version", "below it"])
+def test_a_query_from_before_does_not_bring_the_discarded_history_back(
+    make_cluster, append, who, floor
+):
+    cluster = make_cluster(threads=1, follow=False, reuse=False)
+    host = cluster.host
+    first = append(cluster, "t", 1)
+    put_back = keep_disks(cluster.origins)
+    assert values(cluster, "t") == [1]
+    lost = append(cluster, "t", 2)
+    assert values(cluster, "t", **({"at": lost} if floor == "below it" else {})) == [1, 2]
+    sql = "FROM t WHERE x + (SELECT min(hash(i)) % 2 FROM range(600_000_000) r(i)) > 0"
+
+    def workers_at_work():
+        with contextlib.closing(HostConnection(host.socket)) as link:
+            running = link.call("/v1/ps", {})["running"]
+        return [query["worker"] for query in running if query["time"]["engine"] > 0.5]
+
+    with contextlib.closing(HostConnection(host.socket)) as slow:
+        slow.request("POST", "/v1/query", json.dumps({"sql": sql}).encode())
+        wait_until(workers_at_work, "the query to run")
+        (worker,) = workers_at_work()
+        os.kill(worker, signal.SIGSTOP)
+        put_back()
+        start_all(cluster.origins)
+        cluster.run("cluster", "accept-history") if who == "operator" else host.run(
+            "accept-history", "t"
+        )
+        assert values(cluster, "t") == [1]
+        os.kill(worker, signal.SIGCONT)
+        assert json.load(slow.getresponse())["versions"] == {"t": first}
     assert values(cluster, "t") == [1]
 
 

@@ -12,6 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from host_support import SUM, numbers, publish, refusal, relay_for, sum_of
 
+from harness.host_client import HostConnection
+from harness.program import wait_until
 from harness.relay import Relay
 
 COUNT = "SELECT count(*) FROM t"
@@ -88,6 +90,63 @@ def test_a_slow_latest_query_that_is_overtaken_runs_again(cluster):
     assert (reply["versions"], reply["rows"]) == ({"t": second}, sum_of(old, new))
     assert reply["stats"]["attempts"] == 2
     assert reply["releases"]["t"] > fast["releases"]["t"]
+
+
+def call(host, path, **keys):
+    with contextlib.closing(HostConnection(host.socket)) as link:
+        return link.call(f"/v1/{path}", keys)
+
+
+def test_a_first_watch_beside_a_newer_answer_lets_no_older_one_out(make_cluster):
+    cluster = make_cluster(follow=False)
+    host, asked, answered = cluster.host, threading.Event(), threading.Event()
+    publish(cluster, numbers())
+
+    def keep_the_first(reply):
+        if not asked.is_set():
+            asked.set()
+            answered.wait(60)
+        return reply
+
+    with relay_for(cluster) as relay, ThreadPoolExecutor() as pool:
+        relay.hold("ranges")
+        slow = pool.submit(host.query, SUM)
+        assert relay.holding.wait(30)
+        second = publish(cluster, numbers(start=1_000_000))
+        relay.spoil["heads"] = keep_the_first
+        watch = pool.submit(call, host, "watch", table="t", wait_seconds=0)
+        assert asked.wait(30)
+        assert host.query(COUNT)["versions"] == {"t": second}
+        answered.set()
+        watch.result()
+        relay.resume()
+        assert slow.result()["versions"] == {"t": second}
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("form", ["csv", "arrow"])
+def test_an_answer_that_is_overtaken_while_it_waits_for_room_runs_again(make_cluster, form):
+    cluster = make_cluster(threads=2, memory_limit="600M", disk_budget="120M")
+    host = cluster.host
+    publish(cluster, numbers(1))
+
+    def start(link, sql, waiting):
+        link.request("POST", "/v1/query", json.dumps({"sql": sql, "format": form}).encode())
+
+        def seconds_waited():
+            return [query["time"]["client"] for query in call(host, "ps")["running"]]
+
+        wait_until(lambda: sum(each > 1 for each in seconds_waited()) == waiting, "its wait")
+
+    with contextlib.closing(HostConnection(host.socket)) as large:
+        with contextlib.closing(HostConnection(host.socket)) as stalled:
+            start(stalled, "SELECT repeat('s', 28_000_000) AS v", 1)
+            start(large, "SELECT repeat('x', 22_000_000 + min(id)) AS v FROM t", 2)
+            second = publish(cluster, numbers(1, start=1_000_000))
+            assert host.query(COUNT)["versions"] == {"t": second}
+        response = large.getresponse()
+        assert json.loads(response.headers["Lacuna-Versions"]) == {"t": second}
+        assert response.read().count(b"x" * 1000) == 22_000
 
 
 def test_a_query_ahead_of_a_floor_that_moved_under_it_is_not_run_again(cluster):

@@ -17,6 +17,7 @@ from host_support import SUM, numbers, publish, sum_of
 
 from harness import memory
 from harness.commits import Committer
+from harness.held_thread import threads_waiting_on_sockets, traced
 from harness.host_client import HostConnection
 from harness.program import wait_until
 from torture import fuzz_host
@@ -251,6 +252,24 @@ def test_queries_that_fit_alone_and_not_together_are_all_answered(make_cluster):
 
 
 @pytest.mark.release_only
+def test_a_query_that_is_run_again_is_not_crowded_out_by_later_ones(make_cluster):
+    cluster = make_cluster(memory_limit=LIMIT_BYTES, threads=2, reuse=False)
+    host, rows = cluster.host, 1_500_000
+    texts = pa.array(np.random.default_rng(1).integers(0, 1 << 60, rows)).cast(pa.string())
+    publish(cluster, pa.table({"id": np.arange(rows), "s": texts}))
+    report = (
+        "SELECT count(*), sum(m), max(ss) FROM (SELECT max(id) m, min(s || s) ss FROM t GROUP BY s)"
+    )
+    board = "SELECT count(*), sum(length(a.s || b.s)) FROM t a JOIN t b ON a.s = b.s"
+    report_rows, board_rows = host.rows(report), host.rows(board)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        reports = pool.submit(lambda: [host.rows(report) for _ in range(3)])
+        while concurrent.futures.wait([reports], 0.5).not_done:
+            assert host.rows(board) == board_rows
+        assert reports.result() == [report_rows] * 3
+
+
+@pytest.mark.release_only
 def test_long_queries_that_need_little_memory_keep_nobody_waiting_for_good(make_cluster):
     host = make_cluster(memory_limit=LIMIT_BYTES, threads=1).host
     with contextlib.ExitStack() as stack:
@@ -319,6 +338,28 @@ def test_what_earlier_queries_left_in_a_worker_refuses_no_query_that_fits(make_c
         digest_of(start(host, sql, format="parquet"))
         sql = "SELECT length(repeat('a', 120_000_000 + range)) FROM range(1)"
         assert host.rows(sql) == [[120_000_000]]
+
+
+@pytest.mark.release_only
+def test_rows_that_a_worker_sent_before_it_was_killed_for_memory_begin_no_answer(make_cluster):
+    host = make_cluster(memory_limit="520M", threads=1).host
+    # It holds 250 MB until its last row, and each rival holds 150 MB for good.
+    sql = "FROM range(1_000_000) t(i) WHERE i < 0 OR i IN (FROM range(6_000_000))"
+    rival = "SELECT levenshtein(repeat('a', 8_000_000), repeat('b', 8_000_000))"
+    children = memory.children(host.pid)
+    (worker,) = (pid for pid in children if "worker" in Path(f"/proc/{pid}/comm").read_text())
+    os.kill(worker, signal.SIGSTOP)
+    with contextlib.closing(start(host, sql, format="csv")) as reader:
+        assert worker_of(host) == worker
+        wait_until(lambda: threads_waiting_on_sockets(host.pid), "the query's thread to listen")
+        (listener,) = threads_waiting_on_sockets(host.pid)
+        with traced(host.pid, listener) as run_until_moved:
+            os.kill(worker, signal.SIGCONT)
+            run_until_moved(16_000)  # Only rows are that long.
+            with contextlib.closing(start(host, rival)), contextlib.closing(start(host, rival)):
+                wait_until(lambda: has_ended(worker), "the largest worker to be killed")
+        _, *rows = reader.getresponse().read().split()
+    assert sorted(map(int, rows)) == list(range(1_000_000))
 
 
 @pytest.mark.release_only

@@ -137,10 +137,10 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
   // The floors are read before the question is sent, so a true head can't be below them.
   net::HeadsRequest request;
   std::vector<std::string> uuids;
-  std::map<std::string, int64_t> heeded;
+  std::map<std::string, Acceptances> before;
   for (const std::string& table : tables) {
     if (!format::CheckTableName(table).ok()) return NoSuchTable(table, limit.stop);
-    heeded[table] = mirror_.floor().Heeded(table);
+    before[table] = AcceptancesOf(table);
     LACUNA_ASSIGN(const std::optional<mirror::Head> floor, mirror_.floor().Get(table));
     request.tables.push_back({table, floor ? std::optional(floor->token) : std::nullopt});
     if (preview != nullptr) {
@@ -155,8 +155,10 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
   }
   LACUNA_ASSIGN(const net::HeadsReply reply, AskHeads(request, limit));
   const Duration confirmed_at = SinceBoot();
-  LACUNA_ASSIGN(const bool lowered, HeedOperator(reply, tables.size(), heeded, limit.stop));
-  if (lowered) return PinLatest(tables, limit, preview);
+  LACUNA_ASSIGN(
+      const bool outdated,
+      HeedOperator(reply, std::span(request.tables).first(tables.size()), before, limit.stop));
+  if (outdated) return PinLatest(tables, limit, preview);
   for (size_t i = 0; i < request.tables.size(); ++i) {
     const std::optional<format::Token>& floor = request.tables[i].floor;
     const std::optional<net::Version>& head = reply.tables[i].version;
@@ -173,6 +175,8 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
     const format::Token& token = reply.tables[i].version->token;
     heads[i] = {token, mirror_.GetRoot(token.table, token.root), true, request.tables[i].floor};
     heads[i].accepted_ms = reply.accepted_ms;
+    const Acceptances& known = before.at(tables[i]);
+    heads[i].acceptances = {std::max(known.heeded_ms, reply.accepted_ms), known.by_user};
     for (const net::Version& partner : reply.tables[i].partners) {
       heads[i].partners.push_back(partner.token);
     }
@@ -277,16 +281,19 @@ Result<net::HeadsReply> Heads::AskHeads(const net::HeadsRequest& request, const 
 }
 
 // Each call to accept the origins' history counts once for each table, so that a loss which comes
-// after it is refused again. `heeded` is from before the floors were read. The reply has that
-// many floors, and then the bounds that partners set. Returns whether they are out of date.
-Result<bool> Heads::HeedOperator(const net::HeadsReply& reply, size_t floors,
-                                 const std::map<std::string, int64_t>& heeded,
+// after it is refused again. `before` is from before the floors were read. The reply is about
+// `floors`, and then the bounds that partners set. Returns whether they are out of date.
+Result<bool> Heads::HeedOperator(const net::HeadsReply& reply,
+                                 std::span<const net::HeadsRequest::Wanted> floors,
+                                 const std::map<std::string, Acceptances>& before,
                                  const std::stop_token& stop) {
   std::vector<std::string> due;
-  bool lowered = false;
-  for (const auto& [table, last_ms] : heeded) {
-    if (last_ms >= reply.accepted_ms) continue;
-    const auto bounds = std::span(reply.tables).subspan(floors);
+  bool outdated = false;
+  std::vector<const net::HeadsRequest::Wanted*> vouched;
+  for (const net::HeadsRequest::Wanted& floor : floors) {
+    const std::string& table = floor.table;
+    if (before.at(table).heeded_ms >= reply.accepted_ms) continue;
+    const auto bounds = std::span(reply.tables).subspan(floors.size());
     const auto bound = std::ranges::find(bounds, table, &net::HeadsReply::Found::table);
     const bool lost_since = bound != bounds.end() && !bound->descends &&
                             mirror_.floor().LeastSince(table) >= reply.accepted_ms;
@@ -297,18 +304,36 @@ Result<bool> Heads::HeedOperator(const net::HeadsReply& reply, size_t floors,
       });
     };
     const bool off = is([](const auto& found) { return !found.descends; });
-    lowered = lowered || off;
+    outdated = outdated || off;
     // Another query may have seen to it, and a name that nothing has gets no entry.
     if (mirror_.floor().Heeded(table) >= reply.accepted_ms) continue;
-    if (off || is([](const auto& found) { return found.version.has_value(); }))
-      due.push_back(table);
-    if (!off) continue;
-    const auto head = AcceptHistory(table, stop);
+    if (!off) {
+      if (is([](const auto& found) { return found.version.has_value(); }))
+        vouched.push_back(&floor);
+      continue;
+    }
+    due.push_back(table);
+    const auto head = MoveFloorToHead(table, Asker::kOperator, stop);
     if (!head.ok() && head.error().reason != Reason::kNoSuchTable) return head.error();
     spdlog::warn("accepted the origins' history of {}, as their operator asked", table);
   }
+  if (due.empty() && vouched.empty()) return outdated;
+  const MutexLock releasing(release_mutex_);
+  for (const net::HeadsRequest::Wanted* asked : vouched) {
+    // A query from before the call may have raised it meanwhile.
+    LACUNA_ASSIGN(const std::optional<format::Token> floor, FloorOf(asked->table));
+    if (floor == asked->floor) due.push_back(asked->table);
+    outdated = outdated || floor != asked->floor;
+  }
   if (!due.empty()) LACUNA_TRY(mirror_.floor().NoteHeeded(due, reply.accepted_ms));
-  return lowered;
+  return outdated;
+}
+
+Acceptances Heads::AcceptancesOf(const std::string& table) const {
+  const int64_t heeded_ms = mirror_.floor().Heeded(table);
+  const MutexLock lock(heard_mutex_);
+  const auto found = accepted_by_user_.find(table);
+  return {heeded_ms, found == accepted_by_user_.end() ? 0 : found->second};
 }
 
 Status Heads::CheckHead(const net::HeadsReply::Found& found,
@@ -584,8 +609,10 @@ Status Heads::Announce(Pinned head, const std::stop_token& stop) {
   LACUNA_TRY(CatchUpLocked(heads, false, lock, stop));
   const Pinned& caught_up = heads.front();
   const std::string& table = caught_up.token.table;
+  // An answer may have raised the floor to this very head since its check.
+  LACUNA_ASSIGN(const std::optional<format::Token> before, FloorOf(table));
   const std::optional<format::Token> least = mirror_.floor().Least(table);
-  answered_.try_emplace(table, least.value_or(caught_up.floor.value_or(format::Token())).number);
+  answered_.try_emplace(table, std::max(least ? least->number : 0, before ? before->number : 0));
   const mirror::Head floor{caught_up.token, caught_up.root->uuid, WallMicros()};
   return mirror_.floor().Release({&floor, 1}).status();
 }
@@ -596,6 +623,12 @@ Status Heads::CatchUpLocked(std::vector<Pinned>& heads, bool answering, MutexLoc
                             const std::stop_token& stop) LACUNA_UNCHECKED {
   for (size_t i = 0; i < heads.size();) {
     Pinned& head = heads[i];
+    const Acceptances now = AcceptancesOf(head.token.table);
+    if (now.heeded_ms > head.acceptances.heeded_ms || now.by_user > head.acceptances.by_user) {
+      return Fail(Code::kStale, Reason::kOvertaken,
+                  "the origins' history of {} was accepted while this query ran; run it again",
+                  head.token.table);
+    }
     LACUNA_ASSIGN(const std::optional<format::Token> floor, FloorOf(head.token.table));
     const bool below = floor && floor->number > head.token.number;
     const bool may_answer = !below || (answering && OnlyAnnouncedPastLocked(head.token));
@@ -645,6 +678,11 @@ bool Heads::Descends(format::Token version, const format::Token& ancestor,
 Result<std::optional<format::Token>> Heads::AcceptHistory(const std::string& table,
                                                           const std::stop_token& stop) {
   LACUNA_TRY(format::CheckTableName(table));
+  return MoveFloorToHead(table, Asker::kUser, stop);
+}
+
+Result<std::optional<format::Token>> Heads::MoveFloorToHead(const std::string& table, Asker asker,
+                                                            const std::stop_token& stop) {
   LACUNA_ASSIGN(const net::HeadsReply reply,
                 AskHeads({.tables = {{table}}}, {After(kConfirmTimeout), stop}));
   const std::optional<net::Version>& head = reply.tables.front().version;
@@ -657,6 +695,7 @@ Result<std::optional<format::Token>> Heads::AcceptHistory(const std::string& tab
   const MutexLock releasing(release_mutex_);
   const MutexLock lock(heard_mutex_);
   resolved_.clear();
+  if (asker == Asker::kUser) ++accepted_by_user_[table];
   // Names go first: a crash after that leaves the old floor, and the command can be repeated.
   LACUNA_TRY(mirror_.ForgetNumbers(table));
   LACUNA_TRY(ForgetTags(table));

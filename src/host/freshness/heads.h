@@ -27,6 +27,13 @@
 
 namespace lacuna::host {
 
+// How far a host has given up one table's history. A head check that was made under an earlier
+// value may be of a history that has since been discarded.
+struct Acceptances {
+  int64_t heeded_ms = 0;  // the last call of the origins' operator
+  uint64_t by_user = 0;   // since the host started
+};
+
 // A version that a query reads.
 struct Pinned {
   format::Token token;
@@ -38,6 +45,7 @@ struct Pinned {
   std::vector<format::Token> partners;
   // If `latest`: when the origins' operator had last called on hosts to accept their history.
   int64_t accepted_ms = 0;
+  Acceptances acceptances;  // If `latest`: those that its check has allowed for.
 };
 
 // Thread-safe. It is also the mirror's source of current versions.
@@ -97,7 +105,8 @@ class Heads final : public mirror::VersionSource {
   Error Diagnose(const format::Token& token, Error error, const std::stop_token& stop);
 
   // Raises the floors to these latest versions, all or none, and returns the sequence number.
-  // Refuses as overtaken if a floor has moved to a version that a head does not descend from.
+  // Refuses as overtaken if a floor has moved to a version that a head does not descend from, or
+  // if the origins' history has been accepted since a head was checked.
   Result<uint64_t> Release(std::vector<Pinned> heads, const std::stop_token& stop);
   // The same for a version that is only named as the latest, as by `watch`. It binds the queries
   // that start later, but does not overtake one that is running.
@@ -145,9 +154,14 @@ class Heads final : public mirror::VersionSource {
   uint64_t NewestNumber(const std::string& table) const;
   Result<std::shared_ptr<const format::Root>> PeekAtRoot(const format::Token& token,
                                                          const net::Limit& limit);
-  Result<bool> HeedOperator(const net::HeadsReply& reply, size_t floors,
-                            const std::map<std::string, int64_t>& heeded,
+  Result<bool> HeedOperator(const net::HeadsReply& reply,
+                            std::span<const net::HeadsRequest::Wanted> floors,
+                            const std::map<std::string, Acceptances>& before,
                             const std::stop_token& stop);
+  enum class Asker : uint8_t { kUser, kOperator };
+  Result<std::optional<format::Token>> MoveFloorToHead(const std::string& table, Asker asker,
+                                                       const std::stop_token& stop);
+  Acceptances AcceptancesOf(const std::string& table) const;
   Status CheckHead(const net::HeadsReply::Found& found, const std::optional<format::Token>& floor,
                    const std::stop_token& stop);
   Result<format::Token> AskTagOrTime(const format::VersionName& name,
@@ -179,6 +193,8 @@ class Heads final : public mirror::VersionSource {
   std::map<std::string, uint64_t> answered_ LACUNA_GUARDED_BY(release_mutex_);
   mutable Mutex heard_mutex_;
   std::map<std::string, Heard> heard_ LACUNA_GUARDED_BY(heard_mutex_);
+  // Acceptances::by_user. It rises only while release_mutex_ is held too.
+  std::map<std::string, uint64_t> accepted_by_user_ LACUNA_GUARDED_BY(heard_mutex_);
   // By TABLE@TAG or TABLE@TIME.
   std::map<std::string, format::Token> resolved_ LACUNA_GUARDED_BY(heard_mutex_);
 };

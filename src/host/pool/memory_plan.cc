@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t kOccupantBytesMin = 48'000'000;
 // Queries that fill the memory must not keep a small one waiting.
 constexpr size_t kOccupantsAlwaysAdmitted = 3;
+constexpr Duration kCrowdWait = std::chrono::seconds(60);
 // About what the kernel can fault in for one thread.
 constexpr uint64_t kGrowthBytesPerMicrosecond = 3000;
 // What a worker takes in one of the kernel's ticks, before it sees that it has passed its grant.
@@ -18,6 +19,12 @@ constexpr std::chrono::microseconds kLookIntervalMin(1000);
 constexpr std::chrono::microseconds kLookIntervalMax(50'000);
 
 uint64_t Less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); }
+
+// Whether it may take the other's memory. One that is answering may if the other can still be run
+// again, and one that is being run again may if the other came later, too.
+bool Outranks(const Occupant& one, const Occupant& other) {
+  return !other.answering && (one.answering || (one.alone && other.age < one.age));
+}
 
 template <typename Test>
 std::optional<size_t> Largest(std::span<const Occupant> occupants, const Test& eligible) {
@@ -40,14 +47,24 @@ bool MemoryPlan::HasRoomForAnother(uint64_t fixed_bytes,
   return occupants.size() < kOccupantsAlwaysAdmitted || !IsNearLimit(promised);
 }
 
+bool MemoryPlan::MayRunInCrowd(Duration waited, bool patient,
+                               std::span<const Occupant> occupants) const {
+  uint64_t ahead_bytes = 0;
+  for (const Occupant& occupant : occupants) {
+    // Those that were crowded out together must not come back together.
+    if (occupant.alone && occupant.age < kCrowdWait) return false;
+    if (occupant.alone || occupant.age > waited) ahead_bytes += occupant.bytes;
+  }
+  return waited >= kCrowdWait && !(patient && IsCrowd(ahead_bytes));
+}
+
 uint64_t MemoryPlan::Allowance(uint64_t fixed_bytes, std::span<const Occupant> occupants,
                                size_t index) const {
   const uint64_t room = Less(kill_bytes(), fixed_bytes);
   uint64_t left = room;
   for (size_t i = 0; i < occupants.size(); ++i) {
-    // One that is answering may take the memory of those that can still be run again.
-    if (i == index || (occupants[index].answering && !occupants[i].answering)) continue;
-    left = Less(left, occupants[i].bytes);
+    if (i != index && !Outranks(occupants[index], occupants[i]))
+      left = Less(left, occupants[i].bytes);
   }
   return std::max({left, room / occupants.size(), kOccupantBytesMin});
 }

@@ -20,6 +20,7 @@ struct Occupant {
   bool settled = false;       // It has run for long enough to have taken what it needs at first.
   bool standing = false;      // It has used up its grant.
   uint64_t recent_bytes = 0;  // The most that it has lately held.
+  Duration age{};             // Of its run.
 };
 
 // `fixed_bytes` is all that is not an occupant's. Idle workers are left out, since they go first.
@@ -34,6 +35,9 @@ class MemoryPlan {
   bool IsNearLimit(uint64_t total_bytes) const { return total_bytes > limit_bytes_ / 4 * 3; }
   // Whether a query that fails beside this much might fit alone.
   bool IsCrowd(uint64_t others_bytes) const { return others_bytes > limit_bytes_ / 8; }
+  // Whether a query that was crowded out, and has waited for so long, runs again though the crowd
+  // is still there. A `patient` one waits for all that were there before it.
+  bool MayRunInCrowd(Duration waited, bool patient, std::span<const Occupant> occupants) const;
   // What an occupant should keep within, by spilling or by failing.
   uint64_t Allowance(uint64_t fixed_bytes, std::span<const Occupant> occupants, size_t index) const;
   // What each occupant may hold until the next look, past which it stands still. Together they

@@ -34,6 +34,17 @@ TEST(MemoryPlan, AGreedyQueryCannotSqueezeOutAModestOrAnAnsweringOne) {
   EXPECT_EQ(plan.Allowance(kFixed, Occupants{{900 * kMb}, {50 * kMb, true}}, 1), 1000 * kMb);
 }
 
+TEST(MemoryPlan, AQueryThatIsRunAgainYieldsToNoLaterOneThatCanBe) {
+  using std::chrono::seconds;
+  const Occupant again{.bytes = 300 * kMb, .alone = true, .age = seconds(2)};
+  const auto beside = [&](const Occupant& other) {
+    return MemoryPlan(kLimit).Allowance(kFixed, Occupants{again, other}, 0);
+  };
+  EXPECT_EQ(beside({.bytes = 400 * kMb, .age = seconds(1)}), 1000 * kMb);
+  EXPECT_EQ(beside({.bytes = 400 * kMb, .age = seconds(3)}), 600 * kMb);
+  EXPECT_EQ(beside({.bytes = 400 * kMb, .answering = true, .age = seconds(1)}), 600 * kMb);
+}
+
 TEST(MemoryPlan, GrantsTogetherFitBesideWhatIsNotYetFree) {
   const MemoryPlan plan(kLimit);
   const Occupants occupants{{300 * kMb}, {50 * kMb}, {50 * kMb}};
@@ -63,6 +74,29 @@ TEST(MemoryPlan, ThreeAlwaysRunAndMoreIfEachHasItsMinimum) {
   EXPECT_TRUE(plan.HasRoomForAnother(kFixed, Occupants(15)));
   EXPECT_FALSE(plan.HasRoomForAnother(kFixed, Occupants(16)));
   EXPECT_TRUE(plan.HasRoomForAnother(kFixed, Occupants(100, {.bytes = 5 * kMb, .settled = true})));
+}
+
+TEST(MemoryPlan, QueriesThatWereCrowdedOutComeBackOneAtATime) {
+  using std::chrono::seconds;
+  const MemoryPlan plan(kLimit);
+  const Occupant crowd{.bytes = 500 * kMb, .age = seconds(900)};
+  EXPECT_FALSE(plan.MayRunInCrowd(seconds(59), false, Occupants{crowd}));
+  EXPECT_TRUE(plan.MayRunInCrowd(seconds(60), false, Occupants{crowd}));
+  EXPECT_FALSE(plan.MayRunInCrowd(seconds(600), false, Occupants{crowd, {.alone = true}}));
+  EXPECT_TRUE(
+      plan.MayRunInCrowd(seconds(60), false, Occupants{{.alone = true, .age = seconds(60)}}));
+}
+
+TEST(MemoryPlan, APatientQueryWaitsForTheLargeOnesBeforeItAndNotForLaterOnes) {
+  using std::chrono::seconds;
+  const MemoryPlan plan(kLimit);
+  const Occupant small{.bytes = 100 * kMb, .age = seconds(900)};
+  Occupant large{.bytes = 500 * kMb, .age = seconds(601)};
+  EXPECT_FALSE(plan.MayRunInCrowd(seconds(600), true, Occupants{small, large}));
+  large.age = seconds(599);
+  EXPECT_TRUE(plan.MayRunInCrowd(seconds(600), true, Occupants{small, large}));
+  large.alone = true;
+  EXPECT_FALSE(plan.MayRunInCrowd(seconds(600), true, Occupants{small, large}));
 }
 
 }  // namespace

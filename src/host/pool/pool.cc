@@ -16,8 +16,6 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-constexpr Duration kAloneWaitMax = seconds(60);
-constexpr Duration kSettlingTime = seconds(1);
 constexpr Duration kSpillLookInterval = milliseconds(50);
 // The supervisor goes on looking for this long after a query, so the next need not wake it.
 constexpr Duration kWatchLinger = milliseconds(250);
@@ -64,9 +62,11 @@ WorkerPool::WorkerPool(WorkerSettings settings, uint64_t memory_bytes_max, Threa
       supervisor_([this](const std::stop_token& stop) { Supervise(stop); }) {}
 
 bool WorkerPool::AwaitTurn(MutexLock& lock, Turn turn, const std::stop_token& stop) {
-  if (turn == Turn::kAlone) {
-    turn_changed_.wait_for(lock, stop, kAloneWaitMax, [this]() LACUNA_REQUIRES(mutex_) {
-      return alone_ == 0 && (busy_.empty() || !IsCrowdLocked(nullptr));
+  if (turn != Turn::kShared) {
+    // The supervisor wakes it at each look.
+    const Clock::time_point came = Clock::now();
+    turn_changed_.wait(lock, stop, [&]() LACUNA_REQUIRES(mutex_) {
+      return MayRunAloneLocked(turn, Clock::now() - came);
     });
     ++alone_;
   }
@@ -80,6 +80,14 @@ bool WorkerPool::AwaitTurn(MutexLock& lock, Turn turn, const std::stop_token& st
   std::erase(queue_, ticket);
   if (!queue_.empty()) turn_changed_.notify_all();
   return admitted && !stop.stop_requested();
+}
+
+bool WorkerPool::MayRunAloneLocked(Turn turn, Duration waited) const {
+  if (alone_ == 0 && (busy_.empty() || !IsCrowdLocked(nullptr))) return true;
+  const std::vector<Occupant> occupants = OccupantsLocked();
+  const bool all_have_begun =
+      std::cmp_equal(std::ranges::count_if(occupants, &Occupant::alone), alone_);
+  return all_have_begun && plan_.MayRunInCrowd(waited, turn == Turn::kPatient, occupants);
 }
 
 WorkerPool::WorkerPtr WorkerPool::TakeIdleLocked(uid_t user) {
@@ -110,7 +118,7 @@ Result<WorkerPool::Loan> WorkerPool::Take(Turn turn, uid_t user, const std::stop
   Result<std::unique_ptr<Child>> process =
       Fail(Code::kCancelled, Reason::kCancelled, "it was cancelled");
   if (AwaitTurn(lock, turn, stop)) {
-    if (WorkerPtr worker = turn == Turn::kAlone ? nullptr : TakeIdleLocked(user))
+    if (WorkerPtr worker = turn == Turn::kShared ? TakeIdleLocked(user) : nullptr)
       return LendLocked(std::move(worker), turn);
     ++starting_;
     lock.unlock();
@@ -119,7 +127,7 @@ Result<WorkerPool::Loan> WorkerPool::Take(Turn turn, uid_t user, const std::stop
     --starting_;
   }
   if (!process.ok()) {
-    if (turn == Turn::kAlone) --alone_;
+    if (turn != Turn::kShared) --alone_;
     turn_changed_.notify_all();
     return process.error();
   }
@@ -131,12 +139,13 @@ Result<WorkerPool::Loan> WorkerPool::Take(Turn turn, uid_t user, const std::stop
 }
 
 WorkerPool::Loan WorkerPool::LendLocked(WorkerPtr worker, Turn turn) {
-  worker->alone = turn == Turn::kAlone;
+  worker->alone = turn != Turn::kShared;
   worker->reusable = false;
   worker->answering = false;
   worker->stalled = false;
   worker->spill_refusal = {};
   worker->busy_since = Clock::now();
+  worker->settling = Settling(worker->busy_since);
   busy_.push_back(worker);
   GiveWayLocked();
   MeasureLocked();
@@ -239,6 +248,10 @@ void WorkerPool::Supervise(const std::stop_token& stop) {
     GiveWayLocked();
     MeasureLocked();
     EnforceMemoryLocked();
+    for (const WorkerPtr& worker : busy_) {
+      if (!worker->settling.WantsLook(Clock::now())) continue;
+      worker->settling.Look(Clock::now(), worker->process->core_times());
+    }
     if (Clock::now() >= next_spill_look) {
       EnforceSpillLocked();
       next_spill_look = After(kSpillLookInterval);
@@ -291,12 +304,11 @@ void WorkerPool::MeasureLocked() {
 std::vector<Occupant> WorkerPool::OccupantsLocked() const {
   std::vector<Occupant> occupants;
   occupants.reserve(busy_.size());
-  const Clock::time_point settled_before = Clock::now() - kSettlingTime;
+  const Clock::time_point now = Clock::now();
   for (const WorkerPtr& worker : busy_) {
-    occupants.push_back(
-        {worker->memory_bytes, worker->answering, worker->stalled, worker->alone,
-         worker->busy_since<settled_before, worker->memory_bytes> worker->grant_bytes,
-         worker->recent.bytes()});
+    occupants.push_back({worker->memory_bytes, worker->answering, worker->stalled, worker->alone,
+                         worker->settling.settled(), worker->memory_bytes > worker->grant_bytes,
+                         worker->recent.bytes(), now - worker->busy_since});
   }
   return occupants;
 }

@@ -22,6 +22,7 @@
 #include "host/pool/memory_plan.h"
 #include "host/pool/recent_peak.h"
 #include "host/pool/right_of_way.h"
+#include "host/pool/settling.h"
 
 namespace lacuna::host {
 
@@ -55,6 +56,7 @@ struct Worker {
   uint64_t allowance_bytes = 0;
   uint64_t grant_bytes = UINT64_MAX;
   RecentPeak recent;
+  Settling settling;
   bool killed = false;
   uint64_t spill_bytes = 0;
   Clock::time_point busy_since;
@@ -77,7 +79,8 @@ class WorkerPool {
   using Loan = std::shared_ptr<Worker>;
   enum class Turn : uint8_t {
     kShared,
-    kAlone,  // For a query that was crowded out. It waits a while for other large ones to end.
+    kAlone,    // For a query that was crowded out. It waits a while for other large ones to end.
+    kPatient,  // Likewise, but for those that began before it, it waits as long as they run.
   };
 
   // `memory_bytes_max` is for the daemon and all its children. `helpers` must outlive the pool.
@@ -111,6 +114,7 @@ class WorkerPool {
   };
 
   bool AwaitTurn(MutexLock& lock, Turn turn, const std::stop_token& stop) LACUNA_REQUIRES(mutex_);
+  bool MayRunAloneLocked(Turn turn, Duration waited) const LACUNA_REQUIRES(mutex_);
   WorkerPtr TakeIdleLocked(uid_t user) LACUNA_REQUIRES(mutex_);
   Loan LendLocked(WorkerPtr worker, Turn turn) LACUNA_REQUIRES(mutex_);
   void GiveBack(WorkerPtr worker);
@@ -141,7 +145,7 @@ class WorkerPool {
   std::deque<uint64_t> queue_ LACUNA_GUARDED_BY(mutex_);  // of tickets
   uint64_t last_ticket_ LACUNA_GUARDED_BY(mutex_) = 0;
   size_t starting_ LACUNA_GUARDED_BY(mutex_) = 0;  // turns whose workers are being forked
-  size_t alone_ LACUNA_GUARDED_BY(mutex_) = 0;     // turns of that kind
+  size_t alone_ LACUNA_GUARDED_BY(mutex_) = 0;     // turns that are not shared
   std::vector<WorkerPtr> busy_ LACUNA_GUARDED_BY(mutex_);
   std::deque<WorkerPtr> idle_ LACUNA_GUARDED_BY(mutex_);  // the last to be used is last
   std::vector<Ending> ending_ LACUNA_GUARDED_BY(mutex_);

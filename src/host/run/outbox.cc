@@ -35,6 +35,11 @@ uint64_t InWholeFileBlocks(uint64_t bytes) {
   return (bytes + kFileBlockBytes - 1) / kFileBlockBytes * kFileBlockBytes;
 }
 
+Error GarbledAnswer() {
+  return Fail(Code::kInvalid, Reason::kEngineBug,
+              "a worker garbled its answer; please report this query");
+}
+
 }  // namespace
 
 Outbox::~Outbox() {
@@ -60,14 +65,22 @@ Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter
   const uint64_t size = block.size();
   if (size == 0 || (piece_bytes == 0) == (piece_bytes_left_ == 0) ||
       size > piece_bytes + piece_bytes_left_) {
-    return Fail(Code::kInvalid, Reason::kEngineBug,
-                "a worker garbled its answer; please report this query");
+    return GarbledAnswer();
   }
   piece_bytes_left_ += piece_bytes - size;
   bytes_added_ += size;
-  waiter.activity.bytes_sent += size;
+  if (open_) {
+    waiter.activity.bytes_sent += size;
+  } else {
+    held_bytes_ += size;
+  }
   Block added{.piece_bytes = piece_bytes, .size = size, .bytes = std::move(block)};
-  if (bytes_added_ <= kDirectBytesMax && size == piece_bytes) return Deliver(added);
+  if (!open_ && bytes_added_ <= kDirectBytesMax && size == piece_bytes) {
+    const MutexLock lock(mutex_);
+    blocks_.push_back(std::move(added));
+    memory_bytes_ += size;
+    return {};
+  }
   bytes_added_ += kDirectBytesMax;
 
   const uint64_t piece_bytes_max =
@@ -83,13 +96,10 @@ Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter
   blocks_.push_back(std::move(added));
   memory_bytes_ += size;
   RecountLocked();
-  if (piece_bytes_left_ == 0) {
-    ready_ = blocks_.size();
-    changed_.notify_all();
-    if (status_.ok() && !std::exchange(sending_, true)) parts_.helpers.Run([this] { Send(); });
-  }
+  if (open_ && piece_bytes_left_ == 0) HandOverLocked();
   Status status = Await(lock, waiter, [&]() LACUNA_REQUIRES(mutex_) {
     if (memory_bytes_ <= (SharesTaken() == 0 ? kMemoryBytesMax : 0)) return true;
+    if (!open_ && piece_bytes_left_ == 0) return true;
     if (ready_ > 0 || writing_since_) return false;
     if (memory_bytes_ <= piece_bytes_max || SpoolLocked(kSpoolBytesMax)) return true;
     status_ = Fail(Code::kMissing, Reason::kOutOfMemory,
@@ -99,6 +109,28 @@ Status Outbox::Add(std::string block, uint64_t piece_bytes, const Waiter& waiter
   });
   if (piece_bytes_left_ == 0) parts_.spill.Unspool(std::exchange(room_for_piece_, 0));
   return status;
+}
+
+Status Outbox::Open(Activity& activity) {
+  if (piece_bytes_left_ > 0) return GarbledAnswer();
+  open_ = true;
+  activity.bytes_sent += std::exchange(held_bytes_, 0);
+  MutexLock lock(mutex_);
+  if (bytes_added_ > kDirectBytesMax) {
+    HandOverLocked();
+    return status_;
+  }
+  std::deque<Block> blocks = std::exchange(blocks_, {});
+  memory_bytes_ = 0;
+  lock.unlock();
+  for (Block& block : blocks) LACUNA_TRY(Deliver(block));
+  return {};
+}
+
+void Outbox::HandOverLocked() {
+  ready_ = blocks_.size();
+  changed_.notify_all();
+  if (status_.ok() && !std::exchange(sending_, true)) parts_.helpers.Run([this] { Send(); });
 }
 
 // It takes the room for the whole piece at once, or large answers could each have a part and wait

@@ -24,8 +24,9 @@
 
 namespace lacuna::host {
 
-// For one thread. Another gives the observer whole pieces, in order. After a failure every call
-// fails: with kCancelled, or with kMissing (reader_stalled, host_busy, out_of_memory).
+// For one thread. It holds all back until it is opened, so every wait for room comes before the
+// answer begins. Then another thread gives the observer whole pieces, in order. After a failure
+// every call fails: with kCancelled, or with kMissing (reader_stalled, host_busy, out_of_memory).
 class Outbox {
  public:
   // Who waits, and until when. `on_stall` hears whether the client has stopped reading.
@@ -45,6 +46,10 @@ class Outbox {
   void EvictOnlyIf(std::function<Status()> check) { check_may_evict_ = std::move(check); }
   // `piece_bytes` is the size of the piece that this block starts, or 0 if it continues one.
   Status Add(std::string block, uint64_t piece_bytes, const Waiter& waiter);
+  // Whether it holds so much, in whole pieces, that the observer would send some at once.
+  bool WantsOpening() const { return piece_bytes_left_ == 0 && held_bytes_ > kUnsentBytesMax; }
+  // Call it once, between pieces.
+  Status Open(Activity& activity);
   // Waits until the observer has had every whole piece.
   Status Drain(const Waiter& waiter);
 
@@ -62,6 +67,7 @@ class Outbox {
   bool AwaitShare(MutexLock& lock, const Waiter& waiter) LACUNA_REQUIRES(mutex_);
   Status AwaitSpoolRoom(MutexLock& lock, const Waiter& waiter, uint64_t piece_bytes)
       LACUNA_REQUIRES(mutex_);
+  void HandOverLocked() LACUNA_REQUIRES(mutex_);
   Duration SilentFor();
   void RecountLocked() LACUNA_REQUIRES(mutex_);
   // How many times over all outboxes have their share of the memory.
@@ -81,6 +87,8 @@ class Outbox {
   QueryObserver& observer_;
   std::function<Status()> check_may_evict_;
   std::optional<bool> may_evict_;
+  bool open_ = false;
+  uint64_t held_bytes_ = 0;  // added while it is not open
   uint64_t bytes_added_ = 0;
   uint64_t piece_bytes_left_ = 0;
   uint64_t room_for_piece_ = 0;  // In the spool, reserved and not yet used.

@@ -79,13 +79,14 @@ Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const Answer
                          const Asker& asker) {
   LACUNA_ASSIGN(const Format* found, FindFormat(format.name));
   // It outlasts the query, whose end must not wait for a client that has stopped reading.
-  Outbox outbox(parts, asker.observer);
+  std::optional<Outbox> last_outbox;
   return RunAttempts({"query", parts, spec, asker}, [&](Attempt& attempt) -> Result<Json> {
+    Outbox& outbox = last_outbox.emplace(parts, asker.observer);
+    outbox.EvictOnlyIf([&attempt] { return attempt.source().CheckMayEvictForSpill(); });
     Json stats;
     const auto release = [&] { return Release(attempt); };
     const auto begin = [&](const Json& head) -> Status {
       LACUNA_TRY(attempt.versions().BeginAnswer());
-      outbox.EvictOnlyIf([&attempt] { return attempt.source().CheckMayEvictForSpill(); });
       asker.observer.BeginAnswer(found->content_type, head);
       return {};
     };

@@ -197,7 +197,8 @@ struct Course {
         metrics.QueryRestarted();
         return;
       case Step::kAlone:
-        turn = WorkerPool::Turn::kAlone;
+      case Step::kPatient:
+        turn = step == Step::kAlone ? WorkerPool::Turn::kAlone : WorkerPool::Turn::kPatient;
         [[fallthrough]];
       case Step::kNewWorker:
         metrics.QueryRestarted();

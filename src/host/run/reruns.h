@@ -32,6 +32,7 @@ enum class Step : uint8_t {
   kCorrectGuess,  // It takes the versions that the same head check has found.
   kNewWorker,     // It needs no new head check either.
   kAlone,         // Likewise, and from now on no other query runs beside it.
+  kPatient,       // Likewise, and it waits for as long as large queries that are older run.
   kSeries,        // Likewise, and from now on it scans in a series of small fills.
   kAskAgain,      // It has a new head check.
   kOlderPin,      // It takes the pin's next choice.

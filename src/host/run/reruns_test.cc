@@ -94,6 +94,13 @@ TEST(Reruns, RepeatedFailuresEnd) {
   EXPECT_EQ(RunsUntilRefused({Overtaken()}), 5);
 }
 
+TEST(Reruns, AQueryThatIsCrowdedOutAgainAndAgainWaitsForTheCrowdToEnd) {
+  FakeWorker worker{
+      std::vector<Failure>(20, {.error = Missing(Reason::kOutOfMemory), .worker_crowded = true})};
+  EXPECT_FALSE(worker.Run().ok());
+  EXPECT_EQ(worker.steps, (Steps{kFirst, kAlone, kAlone, kPatient, kPatient}));
+}
+
 TEST(Reruns, GuessesAndNewTablesDoNotCountAsBeingOvertaken) {
   FakeWorker worker;
   for (int i = 0; i < 4; ++i) {

@@ -96,10 +96,9 @@ class WorkerSession {
     if (message.kind == Kind::kData) {
       LACUNA_TRY(noted_);
       if (!released_ || message.body.empty()) return Garbled();
-      if (has_begun_) return Send(std::move(message.body), message.tag);
-      held_bytes_ += message.body.size();
-      held_.push_back(std::move(message));
-      if (held_bytes_ <= kUnsentBytesMax) return {};
+      LACUNA_TRY(Send(std::move(message.body), message.tag));
+      // A reply would not send less before its end, by when the answer might have been overtaken.
+      if (!parts_.answer->outbox.WantsOpening()) return {};
       // Rows that a killed worker had sent must not begin an answer, which could not be run again.
       return pool_.SpareForAnswer(worker_) ? BeginAnswer() : WhyLost();
     }
@@ -205,6 +204,7 @@ class WorkerSession {
     }
     if (!in.done()) return Garbled();
     ++worker_.jobs_done;
+    is_done_ = true;
     // A worker that has met one of the engine's bugs, or its limit, may be in any state.
     worker_.reusable = status.ok() || (status.error().reason != Reason::kEngineBug &&
                                        status.error().reason != Reason::kOutOfMemory);
@@ -218,10 +218,7 @@ class WorkerSession {
     if (has_begun_) return {};
     LACUNA_TRY(parts_.answer->begin(*released_));
     worker_.answering = has_begun_ = true;
-    for (Message& block : std::exchange(held_, {})) {
-      LACUNA_TRY(Send(std::move(block.body), block.tag));
-    }
-    return {};
+    return parts_.answer->outbox.Open(parts_.activity);
   }
 
   Status EndAnswer(std::string_view format_name, uint64_t rows) {
@@ -229,17 +226,20 @@ class WorkerSession {
     LACUNA_ASSIGN(const Format* format, FindFormat(format_name));
     if (format->needs_stats) return BeginAnswer();
     LACUNA_ASSIGN(const Json stats, parts_.answer->stats(rows));
-    LACUNA_TRY(BeginAnswer());
-    if (format->stats_ending == nullptr) return {};
-    std::string ending = format->stats_ending(stats);
-    const size_t piece_bytes = ending.size();
-    return Send(std::move(ending), piece_bytes);
+    if (format->stats_ending != nullptr) {
+      std::string ending = format->stats_ending(stats);
+      const size_t piece_bytes = ending.size();
+      LACUNA_TRY(Send(std::move(ending), piece_bytes));
+    }
+    return BeginAnswer();
   }
 
   Status Send(std::string block, uint64_t piece_bytes) {
+    // Once the daemon has the whole answer, the worker's end is no reason to cut it.
+    const std::stop_token stop = is_done_ ? parts_.activity.stop() : ended_.get_token();
     return parts_.answer->outbox.Add(
         std::move(block), piece_bytes,
-        {parts_.activity, ended_.get_token(), [this](bool stalled) { worker_.stalled = stalled; }});
+        {parts_.activity, stop, [this](bool stalled) { worker_.stalled = stalled; }});
   }
 
   Error WhyLost() const {
@@ -266,6 +266,7 @@ class WorkerSession {
   const SessionParts& parts_;
   const WorkerPool& pool_;
   bool has_begun_ = false;  // the answer
+  bool is_done_ = false;    // the job
   Worker& worker_;
   WorkerLink& link_;
   std::stop_source ended_;  // The worker has been killed.
@@ -274,10 +275,6 @@ class WorkerSession {
   WorkerCalls calls_;
   Status noted_;  // The first failure of a call that has no reply.
   std::optional<Json> released_;
-  // The answer's first blocks. A reply would not send so little before its end, by when the answer
-  // might have been overtaken.
-  std::vector<Message> held_;
-  uint64_t held_bytes_ = 0;
 
   Mutex spill_mutex_;  // for the worker's spill_room and spill_refusal
   Mutex mutex_;
