@@ -115,19 +115,20 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Open: a reused name is refused in a table whose time is a number](bug-number-is-no-clock.md)
 - [Bugs that are still open in publishing](bug-open-in-publishing.md)
 - [Bugs that are still open in syncing and on origins](bug-open-in-syncing-and-origins.md)
-- [Open: a value that a PIVOT lists twice counts only in its first column](bug-pivot-value-twice.md)
 - [Open: a product of two quantiles of fine decimals overflows](bug-product-of-quantiles.md)
 - [Open: a full etcd refuses a query of a recent time](bug-refusals-of-the-catalog.md)
-- [Open: a sorted aggregate of very many groups does not fit, and may crash its worker](bug-sorted-aggregates-do-not-fit.md)
 
 ### Fixed
 
 - [A retired origin's address, reused by another tier, took publishes and queries](bug-address-reused-by-another-tier.md)
 - [A tier whose addresses all changed never recovered](bug-all-origins-moved.md)
 - [A long answer was cut if its own chunks had the room for its spill](bug-answer-cut-by-own-chunks.md)
+- [A time of day from an older pyarrow got a zone](bug-arrow-time-of-day-gets-a-zone.md)
 - [The wrong condition chose the row of an ASOF join](bug-asof-condition.md)
 - [A correlated ASOF join mixed its outer rows](bug-asof-in-lateral.md)
 - [An ASOF join since midnight took the day's first quote](bug-asof-since-midnight.md)
+- [A backup erased the tags of a table that a restore had left out](bug-backup-erases-tag-of-left-out-table.md)
+- [A backup succeeded on a tier that had lost its tables](bug-backup-of-an-emptied-tier.md)
 - [A backup fell behind on a dropped table, and did not verify it](bug-backup-of-dropped-tables.md)
 - [A backup within a drop's grace lacked the dropped table](bug-backup-skips-dropped-table.md)
 - [A backup exited 0 without a file](bug-backup-without-a-file.md)
@@ -138,6 +139,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A first file with both names of a column lost one](bug-both-names-in-first-file.md)
 - [A bucket folder with only a README emptied the table](bug-bucket-with-only-a-readme.md)
 - [A month was taken for a minute](bug-capital-m.md)
+- [`check` missed a NaT in a file that had been written again](bug-check-misses-rewritten-nat.md)
 - [Two checks against rounding refused sound queries](bug-checks-that-refused-too-much.md)
 - [A rename or a chosen type was forgotten with its column](bug-choices-forgotten-with-the-column.md)
 - [Renames and chosen partition types were lost with a table's last old file](bug-choices-lost-with-last-file.md)
@@ -172,12 +174,15 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [`..` after a link led to another folder](bug-dots-after-a-link.md)
 - [A macro drew anew from a view, and refused some sound draws](bug-draws-in-views.md)
 - [A drop took a wrong clock's date just after an origin came back](bug-drop-dated-in-a-tie.md)
+- [A returning version undid a drop for good, and had lost its files](bug-drop-undone-by-lost-undo.md)
 - [A partner that was dropped for good held up a whole restore](bug-dropped-partner-blocks-restore.md)
+- [A backup gave a dropped table the marks of the backup before](bug-dropped-table-loses-its-keep.md)
 - [`expire --dry-run` said that it may have changed something](bug-dry-run-needs-witnesses.md)
 - [The folder `p=` stayed null after its column had become text](bug-empty-folder-value-stays-null.md)
 - [count(*) gave one row for two empty grouping sets](bug-empty-grouping-sets.md)
 - [An empty hour kept a day from being replaced](bug-empty-hour-blocks-replacement.md)
 - [An hour that is always empty stopped a nightly archive](bug-empty-hour-stops-archive.md)
+- [An empty origin was shown as `ok`, with nothing missing](bug-empty-origin-shown-ok.md)
 - [An empty value passed for the default](bug-empty-value-taken-for-default.md)
 - [`--flag=` took the next word for its value](bug-empty-value-takes-next-word.md)
 - [An S3 error without an XML element crashed the program](bug-empty-xml-error-crashes.md)
@@ -185,6 +190,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Long histories outgrew etcd and the reader of a backup](bug-entries-too-large.md)
 - [A month was taken for 30 days, and 0.0 for -0.0](bug-equal-is-not-same.md)
 - [Some functions confused equal values with same ones](bug-equal-values-in-sort-keys.md)
+- [etcd kept a revoked origin's open connections](bug-etcd-keeps-revoked-connections.md)
+- [`expire` could not make room on a disk with no byte left](bug-expiry-on-full-disks.md)
 - [An export copied files that other readers misread](bug-export-copies-misread-types.md)
 - [An export did not read as its version](bug-export-differs.md)
 - [A copy took a corrected hour beside the old one](bug-export-doubles-corrected-hour.md)
@@ -193,9 +200,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An export that was published again lost or doubled rows](bug-export-published-again.md)
 - [A folder replaced by its table's export made a version at every sync](bug-export-synced-again.md)
 - [An export of an Iceberg table's copy was refused as an Iceberg table](bug-export-taken-for-iceberg.md)
+- [Functions failed on rows that they were kept from, and TRY gave garbage](bug-failures-of-other-rows.md)
 - [A query that fits was refused, and should have waited](bug-fits-but-refused.md)
 - [An IntFlag parameter raised RecursionError](bug-flag-parameter.md)
 - [Times in a macro's default or a PIVOT list lost their zone and digits](bug-folded-literals.md)
+- [A folder's value was pruned after its column widened to DOUBLE](bug-folder-float-widened.md)
 - [A synced folder's table kept a column after its last file had gone](bug-folder-keeps-column.md)
 - [`--remove` took out only a part of a partition](bug-folder-removed-in-part.md)
 - [A window frame far ahead had every row](bug-frame-overflow.md)
@@ -204,8 +213,10 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A guarded correction was refused for another hour's old file](bug-guarded-correction-after-resort.md)
 - [Spark's LZ4 pages of over 256 KiB were refused as corrupt](bug-hadoop-lz4-pieces.md)
 - [A sync took half a copy for its source](bug-half-a-copy-taken-over.md)
+- [A host could not start on a full disk](bug-host-cannot-start-on-full-disk.md)
 - [An Iceberg default read as null in a file with none of today's columns](bug-iceberg-default-lost.md)
 - [Iceberg's name mapping was matched without regard to case](bug-iceberg-mapping-case.md)
+- [Python got a real time for an infinite one](bug-infinite-time-in-python.md)
 - [Parameters and users' tables were changed on their way in](bug-inputs-changed.md)
 - [least and greatest chose the wrong interval](bug-interval-sort-keys.md)
 - [JSON numbers with a fraction lost digits](bug-json-digits.md)
@@ -226,11 +237,13 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A time from the log named the version before](bug-log-time-names-earlier-version.md)
 - [Logins that differed only in case shared pins](bug-logins-share-pins.md)
 - [A tier counted a running lone origin as a member](bug-lone-origin-as-member.md)
+- [A publish to a lone origin with a hung disk waited for half an hour](bug-lone-origin-hung-disk.md)
 - [Some queries with a long IN list failed as engine_bug](bug-long-in-lists.md)
 - [Long texts among short ones took gigabytes](bug-long-texts-among-short.md)
 - [Latest queries were refused while etcd's leader had a lossy link](bug-lossy-leader.md)
 - [A lost commit's files were freed as abandoned](bug-lost-commit-swept.md)
 - [A macro's argument bound to a column inside the macro](bug-macro-arguments.md)
+- [A macro's CTE took the place of a table in its argument](bug-macro-cte-captures-table.md)
 - [A map's key was looked up with text cut to a date](bug-map-keys-cut.md)
 - [A map whose key and value share a field's name was refused](bug-map-of-structs.md)
 - [The mean of intervals was too large](bug-mean-of-intervals.md)
@@ -260,7 +273,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [One flag decided for every file](bug-one-flag-for-all-files.md)
 - [An origin that reached no other origin failed publishes](bug-origin-cut-from-origins.md)
 - [One origin's dead or hung disk stopped everyone](bug-origin-with-sick-disk.md)
+- [Publishes failed just after origins or etcd had come back](bug-origins-just-back.md)
 - [Outer ASOF and range joins turned values into nulls](bug-outer-join-stale-nulls.md)
+- [A query was refused behind its own host's long reads](bug-overloaded-by-own-reads.md)
 - [An answer started from an old version after a newer one had ended](bug-overtaken-before-first-byte.md)
 - [An overwritten partition kept files that were named from within it](bug-overwrite-misses-deeper-names.md)
 - [pandas' NaT, Timestamp.min and Timestamp.max were misread](bug-pandas-marks-of-time.md)
@@ -278,6 +293,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A join with a pin waited twice, and a pin did not learn of later tags](bug-pin-waits-twice.md)
 - [A pin of a dropped table cost every other table its kept results](bug-pinned-drop-erases-results.md)
 - [A PIVOT searched its list for each row](bug-pivot-searched-its-list.md)
+- [A value that a PIVOT listed twice counted only in its first column](bug-pivot-value-twice.md)
 - [Files lost their places after a re-sort, or in a rewrite of several days](bug-places-after-a-re-sort.md)
 - [`cluster plan` let two nodes listen on one port](bug-plan-port-twice.md)
 - [A date filter for Polars lost rows](bug-polars-zone-rules.md)
@@ -295,12 +311,15 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Some values had other types on the PostgreSQL port](bug-postgres-types.md)
 - [A prepared statement kept its old column names](bug-prepared-column-names.md)
 - [Some lateral queries with CTEs failed as engine_bug](bug-projection-maps.md)
+- [Any publish overruled a `keep` or a drop that was away with a forgotten origin](bug-publish-overrules-lost-keep.md)
 - [Publishing a damaged file again mended nothing](bug-publishing-again-mends-nothing.md)
 - [Work inside a Python snapshot read another version](bug-python-snapshot-scope.md)
 - [A query could wait for its metadata for ever](bug-query-waits-for-metadata.md)
 - [A query waited for the room that its own spill had](bug-query-waits-for-own-spill.md)
 - [A range join ignored zero bytes at the end of text](bug-range-join-with-nul.md)
 - [A refused query evicted what was held](bug-refusal-evicts.md)
+- [A lost commit's files were freed because a rejected version had its number](bug-rejected-by-number.md)
+- [A relativedelta lost its day of the month](bug-relativedelta-lost-its-anchor.md)
 - [A folder's replacement was left out, and its removal applied](bug-removal-without-its-replacement.md)
 - [A file that was removed from a copy came back with the next export](bug-removed-file-returns-by-export.md)
 - [A removed file went straight back in from its folder](bug-removed-file-stays.md)
@@ -317,6 +336,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An origin of 0.1.2 showed a part of a restore](bug-restore-during-upgrade.md)
 - [A restore forgot joint commits, retries and which table an id belonged to](bug-restore-forgot-state.md)
 - [A restore exited 0 and restored nothing](bug-restore-said-done.md)
+- [Restored files outlasted an expiry or a drop by a week](bug-restored-files-not-freed.md)
 - [Some results lost values in Python and JSON](bug-results-changed-in-clients.md)
 - [One of three origins dropped its copies as it retired](bug-retirement-drops-third-copy.md)
 - [A retry misjudged what later commits had done](bug-retry-and-later-commits.md)
@@ -329,16 +349,21 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [rows_since a dropped table failed unless the new rows were held](bug-rows-since-dropped-table.md)
 - [rows_since missed rows that a rollback restored](bug-rows-since-misses-restored-rows.md)
 - [rows_since reported an expiry as a loss](bug-rows-since-not-here.md)
+- [`rows_since` repeated whole files after a rollback past a merge](bug-rows-since-repeats-merged-neighbours.md)
 - [The second of two equal exported files was left out](bug-second-equal-export-left-out.md)
+- [A second `head` of a lazy Polars frame replaced the first](bug-second-head-replaces-the-first.md)
 - [Files below `sym=A/raw` and `sym=B/raw` lost their symbols](bug-second-value-above-is-lost.md)
+- [A command whose version had returned was taken for its own retry](bug-seen-marks-lost-in-merge.md)
 - [One empty series of zoned times emptied the next ones](bug-series-of-instants.md)
 - [Sick disks held up backups, sweeps and an upgraded origin](bug-sick-disks-block-reads.md)
+- [Rows that a filter skipped changed those that it kept](bug-skipped-rows.md)
 - [A slow origin made a tag or a number give another version](bug-slow-origin-changes-name.md)
 - [Small gaps: ASOF limits, a function's name, eras and percentiles](bug-small-gaps-in-sql.md)
 - [Polars' threads and an early process left the snapshot](bug-snapshot-misses-foreign-threads.md)
 - [A sort key that the source renamed or dropped broke a sync](bug-sort-key-changed-at-source.md)
 - [Any local user could read a sort's spilled values](bug-sort-spill-readable.md)
 - [`--sort-by` refused a file whose footer counts no rows](bug-sort-trusts-row-total.md)
+- [A sorted aggregate of many groups did not fit, and crashed its worker](bug-sorted-aggregates-do-not-fit.md)
 - [Spark 4.0's variants came as two blobs](bug-spark-40-variants.md)
 - [A spill counted twice against the disk](bug-spill-counted-twice.md)
 - [One damaged block of a spill changed a sum](bug-spill-damage.md)
@@ -348,6 +373,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A staged list lost or outlived its options](bug-staged-options-lost.md)
 - [A waiting list gave a dropped column's values to its successor](bug-staged-values-in-new-column.md)
 - [An Iceberg hint that was one commit behind was believed](bug-stale-iceberg-hint.md)
+- [Latest queries were refused while etcd stalled and an origin was down](bug-stall-with-an-origin-down.md)
 - [cluster status named tables to any certificate](bug-status-names-tables.md)
 - [Clients that never stopped reading were refused](bug-steady-readers-refused.md)
 - [Small faults that sweeps of the engine found](bug-sweeps-of-the-engine.md)
@@ -368,8 +394,10 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An origin on a new etcd offered an old version](bug-two-catalogs.md)
 - [Two lone origins passed for one tier](bug-two-lone-origins.md)
 - [Two tests did not always stage their fault](bug-two-tests-missed-their-fault.md)
+- [The retry of an interrupted `drop --undo` undid an earlier drop too](bug-undo-retried.md)
 - [Undoing a correction from a folder left neither file](bug-undone-correction-leaves-gap.md)
 - [lag and POSITIONAL JOIN went wrong after a short batch](bug-uneven-batches.md)
+- [A filtered pandas frame gained a column](bug-unnamed-index-became-a-column.md)
 - [A log that could not be examined was taken for none](bug-unreadable-log-is-no-log.md)
 - [Several of the engine's shortcuts changed answers](bug-unsound-shortcuts.md)
 - [A folder doubled a merged file of 0.2.0's export, in a table without times](bug-untold-merge-without-times.md)
@@ -392,6 +420,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 
 These files keep earlier measurements in full, with their commits, targets and misses.
 
+- [The fixes since 0.2.0 against it](runs/against-4b03eac.md)
 - [0.2.0 and f2a52a7 against the release c472ea5, with the targets](runs/against-c472ea5.md)
 - [Herds on one machine](runs/herds.md)
 - [The release 9f30f78 on separate machines](runs/leases-on-a-fleet.md)

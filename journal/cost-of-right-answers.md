@@ -15,4 +15,4 @@ count.
 | The example `bars` | 870, 870, 730 | 813, 593, 613 | [Ties](bug-bars-close-on-a-tie.md) |
 
 `bars` now runs on one thread, so it takes longer on an idle host although its processor time is no more. We did not
-measure that, and did not run `make bench-query`.
+measure that. [The main benchmarks](runs/against-4b03eac.md) show what all the fixes cost together.
