@@ -4,8 +4,6 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 
 | Bug | What was tried |
 |---|---|
-| In JSON or an array's text, a date before the year 1 has `(BC)` | [Casts and concatenation were mended](bug-small-gaps-in-sql.md). These print the parts of a nested value, and were not tried. |
-| `ts > $1 AND ts < $1 + INTERVAL '1 day'` is refused if `$1` has no type, as with asyncpg | Nothing yet. Types come from one trial, in which the second `$1` is taken for an interval. A cast of it works. |
 | Roots and variances of `NUMERIC`s are floats | Decimals of 38 digits were tried by casting. With 20 places, as a quotient has, the square of one tick's log return keeps too few digits and is refused, and a variance of 10^18 does not fit. Both are ordinary, and right to 15 digits as floats. A fix needs a type of any precision in the engine. |
 | A lone null in CSV looks like empty text | [A blank line made pandas drop rows](bug-csv-null-and-empty.md). |
 | Python's `csv` takes the mark of a cut for a row | [A longer mark stops it](bug-csv-after-kill.md), but is used only after a kill, since programs may look for the present one. |

@@ -1,7 +1,8 @@
 # Functions failed on rows that they were kept from, and TRY gave garbage
 
 **Found.** An independent tester (a model) got only nulls from `try(payload->>'qty')` on a published column with one bad value,
-and unset memory after the first 2,048 rows. No `WHERE` or `CASE` could guard the call. The distance between two lists failed
+and unset memory after the first 2,048 rows. No `WHERE` or `CASE` could guard the call, and `--delete-where` with such a
+`try` deleted sound rows. The distance between two lists failed
 if a row nearby had none.
 
 **Cause.** The engine runs a function once on a column's whole dictionary, unless the function declares that it can fail. Many

@@ -1,12 +1,14 @@
-# Open: a product of two quantiles of fine decimals overflows
+# A product of two quantiles of fine decimals overflowed
 
 **Found.** An independent tester (a model) multiplied two `quantile_cont`s of `DECIMAL(18, 10)` prices near 8,000, which
-0.2.0 answered. The error says to cast.
+0.2.0 answered.
 
-**Cause.** A quantile now has six more places than its input, so that it is not cut. Two have 32, which leaves six
+**Cause.** Every quantile had been given six more places than its input, so that it is not cut. Two had 32, which left six
 digits before the point.
 
-**Why it is open.** Fewer places would bring back the cut values, and a product that rounds would change the engine's
-rule for all decimals. Neither was tried.
+**Fix.** A quantile lies a multiple of its fraction's last place along the gap between two values, so it needs only as many more
+places as the fraction has. The patch `decimal-quantiles` now gives it those, and rounds its last digit.
 
-**Test.** tests/e2e/test_open_engine.py, which is expected to fail.
+**Test.** That patch's cases in tests/e2e/test_engine_patches.py.
+
+**Cost.** Fractions of six places, as in `1 / 3`, still take six. A product of those can overflow, with an error that says to cast.

@@ -9,3 +9,6 @@ Independent testers (models) found these, but for the third, which the manual li
 | On the port, a date cast or joined to text had `(BC)` | The engine's spelling | The era moves to the end | The same |
 | The percentile -0.0 was the maximum | A negative fraction stands for the reverse order | The patch `quantiles` drops a zero's sign | Its cases in tests/e2e/test_engine_patches.py |
 | `percentile_disc($1::float8[])` could not be described | An empty array stood in for the parameter | An array of numbers has one item | tests/e2e/test_postgres_dialect.py |
+| On the port, such a date still had `(BC)` in JSON and in `array_to_string` | Those print the parts of a nested value | The era moves at any depth | tests/e2e/postgres_statements.py |
+| On the port, `ts > $1 AND ts < $1 + INTERVAL '1 day'` was refused if `$1` had no type | Types came from one trial, in which the second `$1` was an interval | An earlier trial takes it for a time, to learn the type of its first use | The same |
+| A subquery in the key of a `RANGE` frame failed with "Cannot copy" | The engine copies the key into each end of the frame | The patch `range-key-with-subquery` refuses it, and says what to write | Its case in tests/e2e/test_engine_patches.py |

@@ -235,6 +235,9 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT * FROM (SELECT 1 AS id, 2 AS id, 3 AS id_1) s
     SELECT generate_series.generate_series, * FROM generate_series(1, 1), t JOIN t u USING (id) WHERE id = 1 UNION ALL SELECT generate_series.generate_series, * FROM generate_series(1, 1), t JOIN t u USING (id) WHERE id = 1
     SELECT (DATE '0044-03-15 BC' + id)::text, TIMESTAMP '0044-03-15 10:00 BC' || '!', concat(TIMESTAMPTZ '0044-03-15 10:00+00 BC', day) FROM t ORDER BY id
+    SELECT array_to_string(ARRAY[DATE '0044-03-15 BC' + id, NULL, day], ','), array_to_string(ARRAY[TIMESTAMP '0044-03-15 10:00 BC'], ' (BC)') FROM t ORDER BY id
+    SELECT to_json(DATE '0044-03-15 BC')::text, array_to_json(ARRAY[DATE '0044-03-15 BC' + id, day])::text, to_json(day)::text FROM t ORDER BY id
+    SELECT row_to_json(s)::text FROM (SELECT id, DATE '0044-03-15 BC' + id AS old, ARRAY[day] AS days, ' (BC)' AS note FROM t) s ORDER BY id
     SELECT a_1 FROM (SELECT 1 AS a, 2 AS a, 3 AS a_1) s
     WITH s (a, a, a_1) AS (SELECT 1, 2, 3) SELECT s.a_1 FROM s
     SELECT a_1, (SELECT a_1 FROM (SELECT 1 AS a, 2 AS a) s) AS b FROM (SELECT 3 AS a_1) u, (SELECT 4 AS a, 5 AS a) v
@@ -263,6 +266,9 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
 REPEATED = [
     ("tz <= $1 AND day = $1::date", "2027-03-15 02:00:00+00"), ("ts >= $1 AND day >= $1", "2027-03-14 05:00"),
     ("day = $1 AND ts > $1", "2027-03-14 12:00"), ("px < $1 AND size < $1", "7.5"), ("f4 = $1 AND f8 < $1", "0.2"),
+    ("tz > $1 AND tz < $1 + INTERVAL '1 day'", "2027-03-14"), ("ts >= $1 AND ts - INTERVAL '1 day' < INTERVAL '1 hour' + $1", "2027-03-14 05:00"),
+    ("day <= $1 AND day > $1 - 2", "2027-03-15"), ("tz BETWEEN $1 AND $1 + id * INTERVAL '1 day'", "2027-03-01"),
+    ("ts - ts < $1 AND ts - ts > $1 - INTERVAL '2 hours'", "1 hour"), ("id > $1 AND id < $1 + 3", "1"),
 ]  # fmt: skip
 
 # PostgreSQL gives NUMERICs for these, and Lacuna the nearest floats.

@@ -149,17 +149,20 @@ CASES = {
         (f"SELECT coalesce({10**37}::DECIMAL(38, 0), 0.25)", Refused("out of range")),
     ],
     "decimal-quantiles": [
+        ("SELECT (quantile_cont(px, 0.9) * quantile_cont(px, 0.1))::BIGINT FROM (SELECT 8000::DECIMAL(18, 10) AS px)", ["64000000"]),
+        ("SELECT quantile_cont(range::DECIMAL(9, 0), [0.1, 0.7, 0.9]) FROM range(300_002)", ["[30000.1, 210000.7, 270000.9]"]),
+    ] + [
         (f"SELECT {call} FROM (SELECT (1 + range / 100)::DECIMAL({width}, 2) AS x FROM range(50)) LIMIT 1", [right])
         for width in (4, 38)
         for call, right in {
             "median(x)": "1.245",
             "median(x) OVER ()": "1.245",
-            "quantile_cont(x, [0.33])": "[1.16170000]",
+            "quantile_cont(x, [0.33])": "[1.1617]",
             "mad(x)": "0.1250",
             "approx_quantile(x, 0.5) BETWEEN 1.23 AND 1.26": "true",
             "reservoir_quantile(x, 0.5)": "1.24",
             "reservoir_quantile(x, [0.1, 0.9])": "[1.04, 1.44]",
-            "quantile_cont(x + 1234567890123456, 0.33)": "1234567890123457.16170000",
+            "quantile_cont(x + 1234567890123456, 0.33)": "1234567890123457.1617",
             "median(92345678.12345679 + 0 * x::INT) * 1000000": "92345678123456.790000000",
             "median((x + 1234567890123456789)::DECIMAL(38, 2))": "1234567890123456790.245",
         }.items()
@@ -508,6 +511,7 @@ TESTED_ELSEWHERE = {
     "count-of-grouping-sets": "test_statistics.py",
     "cte-row-order": "test_ctes.py",
     "failures-of-other-rows": "test_skipped_rows.py",
+    "reused-vectors": "test_skipped_rows.py",
     "like-prefix-bound": "test_pruning_rules.py",
     "parquet-skipped-rows": "test_skipped_rows.py",
     "shadowing-ctes-of-macros": "test_macro_arguments.py",

@@ -17,7 +17,6 @@ from harness.program import wait_until
 
 DIFFERENCES = {
     "root": "SELECT sqrt(2.0)",
-    "era": "SELECT array_to_string(ARRAY[DATE '0044-03-15 BC'], ',')",
 }  # fmt: skip
 
 
@@ -38,13 +37,6 @@ def test_the_port_answers_as_postgresql_does(servers, name):
                 ([column.name for column in cursor.description], repr(cursor.fetchall()))
             )
     assert answers[0] == answers[1]
-
-
-@pytest.mark.xfail(strict=True, reason="each use is bound before the first has given it a type")
-def test_an_untyped_parameter_can_be_a_time_and_have_an_interval_added(servers):
-    with psycopg.connect(servers[0].address, cursor_factory=psycopg.RawCursor) as db:
-        sql = "SELECT now() > $1 AND now() < $1 + INTERVAL '1 day'"
-        assert db.execute(sql, ["2000-01-01"]).fetchall() == [(False,)]
 
 
 @pytest.mark.xfail(strict=True, reason="a reader that forgives an unclosed quote takes the mark")

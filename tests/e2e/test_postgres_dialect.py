@@ -180,6 +180,12 @@ def test_a_parameter_has_one_type_in_all_its_uses(pair):
         assert_alike(pair, f"SELECT id FROM t WHERE {condition} ORDER BY id", [text])
 
 
+def test_an_untyped_parameter_can_be_a_time_and_have_an_interval_added(servers):
+    with psycopg.connect(servers[0].address, cursor_factory=psycopg.RawCursor) as db:
+        sql = "SELECT now() > $1 AND now() < $1 + INTERVAL '1 day'"
+        assert db.execute(sql, ["2000-01-01"]).fetchall() == [(False,)]
+
+
 def test_mistakes_have_the_same_codes(pair):
     mistakes = ["SELECT nope", "SELECT t.nope FROM t", "SELECT u.id FROM t", "SELECT nope(1)", "SELECT upper(1, 2)", "SELECT id FROM t, t u"]  # fmt: skip
     mistakes += ["SELECT (SELECT id FROM t)", "SELECT id, count(*) FROM t", "SELECT 1::nope", "SET TimeZone = 'Nowhere'"]  # fmt: skip
@@ -244,6 +250,7 @@ def test_values_are_spelled_alike(pair):
 def test_parameters_are_described_alike(pair):
     conditions = [condition.replace("%s", "$1") for condition, _ in UNTYPED]
     conditions += ["true LIMIT $1", "date_trunc($1, ts) < $2", "big + $1 > $2", "ts + $1 > $2"]
+    conditions += [condition for condition, _ in REPEATED]
     for condition in conditions:
         types = []
         for db in pair:

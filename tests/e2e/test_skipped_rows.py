@@ -76,3 +76,33 @@ def test_a_function_fails_on_no_row_that_it_is_kept_from(events, sql):
 def test_a_function_still_fails_on_a_row_that_it_is_given(events, call):
     with pytest.raises(QueryFailed, match=r"Malformed JSON|can not contain NULL"):
         ask(events, f"SELECT count({call}) FROM events")
+
+
+STRUCTS = "(SELECT {'a': i, 'b': i} AS x FROM range(3000) t(i) WHERE i % 9 > 0)"
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        f"SELECT x, x > ANY (SELECT {{'a': i, 'b': i}} FROM range(3) t(i)) AS m FROM {STRUCTS}",
+        f"SELECT x, m FROM {STRUCTS}, unnest([x.b + x.a]) u(m)",
+    ],
+    ids=["any", "lateral"],
+)
+def test_a_struct_keeps_its_fields_when_it_is_read_a_row_at_a_time(shared_cluster, rows):
+    assert shared_cluster.host.rows(f"SELECT sum(x.a), count(m) FROM ({rows})") == [[3998001, 2666]]
+
+
+def test_an_outer_asof_join_gives_null_lists_after_rows_without_a_match(shared_cluster):
+    left = "(SELECT range % 3 AS k, 0 AS ts, [range] AS tags, {'a': range} AS s FROM range(99))"
+    right = "(SELECT range % 3 AS k, 1 + range AS ts FROM range(99))"
+    join = f"{left} a ASOF RIGHT JOIN {right} q ON a.k = q.k AND a.ts > q.ts"
+    found = ask(shared_cluster.host, f"SELECT tags, s FROM {join}")
+    assert found.to_pylist() == [{"tags": None, "s": None}] * 99
+
+
+def test_a_deletion_with_try_takes_only_the_rows_that_fail(shared_cluster, tmp_path):
+    payloads = ["N/A" if n == 7 else f'{{"qty": {n % 50}}}' for n in range(2000)]
+    publish_rows(shared_cluster, tmp_path, "fills", pa.table({"payload": payloads}))
+    shared_cluster.publish("fills", "--delete-where", "try(payload->>'qty') IS NULL")
+    assert shared_cluster.host.rows("SELECT count(*) FROM fills") == [[1999]]

@@ -76,9 +76,8 @@ def small_host(make_cluster):
     [
         f"SELECT (SELECT list(x * 2) FROM unnest(l) q(x)) AS l FROM {LISTS}",
         f"SELECT list(x * 2 ORDER BY x) AS l FROM {ITEMS} GROUP BY i",
-        "SELECT list(DISTINCT i ORDER BY i) AS l FROM range(4_500_000) r(i) GROUP BY i // 100",
     ],
-    ids=["own values", "many groups", "distinct"],
+    ids=["own values", "many groups"],
 )
 def test_many_sorted_lists_fit_in_memory(small_host, lists):
     assert small_host.rows(f"SELECT sum(len(l)) FROM ({lists})") == [[4_500_000]]
@@ -89,3 +88,10 @@ def test_states_that_do_not_fit_crash_no_worker(small_host):
     lists = f"SELECT list(x * 2 ORDER BY x) AS l FROM {ITEMS} GROUP BY GROUPING SETS (i, x < 0)"
     reply = small_host.query(f"SELECT sum(len(l)) FROM ({lists})")
     assert reply.get("rows") == [[9_000_000]] or reply["reason"] == "out_of_memory"
+
+
+@pytest.mark.release_only
+def test_sorted_lists_beside_a_distinct_aggregate_take_little_room(small_host):
+    groups = "FROM range(1_000_000) r(i) GROUP BY i // 50 HAVING count(DISTINCT i % 2) = 2"
+    sql = f"SELECT sum(len(l)) FROM (SELECT list(i ORDER BY -i) AS l {groups})"
+    assert small_host.rows(sql) == [[1_000_000]]

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "duckdb/common/exception/conversion_exception.hpp"
+#include "duckdb/common/type_visitor.hpp"
 #include "duckdb/common/vector_operations/unary_executor.hpp"
 #include "duckdb/planner/expression/bound_cast_expression.hpp"
 #include "duckdb/planner/expression/bound_constant_expression.hpp"
@@ -88,8 +89,7 @@ ExpressionPtr FromText(ClientContext& context, ExpressionPtr value, const Logica
 
 ExpressionPtr ToText(ClientContext& context, ExpressionPtr value) {
   const LogicalType type = value->return_type;
-  if (HasEra(type))
-    return Call(context, "__pg_era", PlainCast(context, std::move(value), LogicalType::VARCHAR));
+  if (HasEra(type)) return TimesAsText(context, std::move(value));
   if (PrintsAlike(type)) return PlainCast(context, std::move(value), LogicalType::VARCHAR);
   if (IsList(type) || IsNumeric(type) || type.id() == LogicalTypeId::STRUCT) {
     throw duck::NotImplementedException(
@@ -107,17 +107,42 @@ void RunInput(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& resul
       });
 }
 
-// The engine writes (BC) after the day, and PostgreSQL BC at the end.
-void RunEra(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
+// The engine writes (BC) after the day, and PostgreSQL BC at the end. `values` is flat, and has
+// text where `type` has a time.
+void MoveEras(duck::Vector& values, const LogicalType& type, duck::idx_t count) {
   constexpr std::string_view kEra = " (BC)";
-  duck::UnaryExecutor::Execute<string_t, string_t>(
-      rows.data[0], result, rows.size(), [&](string_t time) {
-        const size_t era = std::string_view(time.GetData(), time.GetSize()).find(kEra);
-        if (era == std::string_view::npos) return time;
-        return duck::StringVector::AddString(result,
-                                             time.GetString().erase(era, kEra.size()) + " BC");
-      });
-  duck::StringVector::AddHeapReference(result, rows.data[0]);
+  if (type.InternalType() == duck::PhysicalType::STRUCT) {
+    for (duck::idx_t i = 0; const auto& field : duck::StructVector::GetEntries(values))
+      MoveEras(*field, duck::StructType::GetChildType(type, i++), count);
+  } else if (type.InternalType() == duck::PhysicalType::LIST) {
+    MoveEras(duck::ListVector::GetEntry(values), duck::ListType::GetChildType(type),
+             duck::ListVector::GetListSize(values));
+  } else if (type.InternalType() == duck::PhysicalType::ARRAY) {
+    MoveEras(duck::ArrayVector::GetEntry(values), duck::ArrayType::GetChildType(type),
+             count * duck::ArrayType::GetSize(type));
+  }
+  for (duck::idx_t row = 0; HasEra(type) && row < count; ++row) {
+    if (duck::FlatVector::IsNull(values, row)) continue;
+    string_t& time = duck::FlatVector::GetData<string_t>(values)[row];
+    const size_t era = std::string_view(time.GetData(), time.GetSize()).find(kEra);
+    if (era == std::string_view::npos) continue;
+    time = duck::StringVector::AddString(values, time.GetString().erase(era, kEra.size()) + " BC");
+  }
+}
+
+// The second argument only gives the type that the first had.
+void RunEra(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
+  duck::Vector moved(result.GetType(), rows.size());
+  duck::VectorOperations::Copy(rows.data[0], moved, rows.size(), 0, 0);
+  MoveEras(moved, rows.data[1].GetType(), rows.size());
+  result.Reference(moved);
+  if (rows.AllConstant()) result.SetVectorType(duck::VectorType::CONSTANT_VECTOR);
+}
+
+duck::unique_ptr<duck::FunctionData> BindEra(ClientContext&, duck::ScalarFunction& function,
+                                             duck::vector<ExpressionPtr>& arguments) {
+  function.return_type = arguments[0]->return_type;
+  return nullptr;
 }
 
 void Print(std::string& out, float value) { AppendFloat(out, value); }
@@ -229,9 +254,21 @@ bool HasEra(const LogicalType& type) {
          type == LogicalType::TIMESTAMP_TZ;
 }
 
+ExpressionPtr TimesAsText(ClientContext& context, ExpressionPtr value) {
+  const LogicalType type = value->return_type;
+  if (!duck::TypeVisitor::Contains(type, HasEra)) return value;
+  const LogicalType with_text = duck::TypeVisitor::VisitReplace(type, [](const LogicalType& part) {
+    return HasEra(part) ? LogicalType(LogicalType::VARCHAR) : part;
+  });
+  return Call(context, "__pg_era", PlainCast(context, std::move(value), with_text),
+              Constant(Value(type)));
+}
+
 void RegisterCasts(duck::ExtensionLoader& loader) {
-  loader.RegisterFunction(
-      duck::ScalarFunction("__pg_era", {LogicalType::VARCHAR}, LogicalType::VARCHAR, RunEra));
+  duck::ScalarFunction era("__pg_era", {LogicalType::ANY, LogicalType::ANY}, LogicalType::ANY,
+                           RunEra, BindEra);
+  era.null_handling = duck::FunctionNullHandling::SPECIAL_HANDLING;
+  loader.RegisterFunction(std::move(era));
   duck::ScalarFunction input("__pg_input", {LogicalType::VARCHAR, LogicalType::ANY},
                              LogicalType::VARCHAR, RunInput);
   input.null_handling = duck::FunctionNullHandling::SPECIAL_HANDLING;

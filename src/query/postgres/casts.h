@@ -31,6 +31,8 @@ ExpressionPtr CopyOf(const duck::Expression& value);
 bool PrintsAlike(const duck::LogicalType& type);
 // These do so from the year 1 on.
 bool HasEra(const duck::LogicalType& type);
+// Puts PostgreSQL's text in place of each such part of the value, at any depth.
+ExpressionPtr TimesAsText(duck::ClientContext& context, ExpressionPtr value);
 
 void RegisterCasts(duck::ExtensionLoader& loader);
 

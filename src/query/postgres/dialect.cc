@@ -146,6 +146,7 @@ class Translation {
       Visitor{.before = [this](Parsed& place) { PutInExample(*place); }}.Visit(query());
     ResolveScopes(context_, query(), sql_);
     Visitor{.before = [this](Parsed& place) { Survey(*place); }}.Visit(query());
+    TypeTimesInSums(values);
   }
 
   void Finish() {
@@ -242,9 +243,55 @@ class Translation {
     return text != nullptr ? *text : Value();
   }
 
-  // Binds a copy.
-  TypesByPlace Trial() {
-    duck::unique_ptr<duck::SQLStatement> copy = statement_.Copy();
+  // Alone, the $1 of `$1 + INTERVAL '1 day'` is an interval. After `ts > $1` it is a time, but no
+  // trial could bind both to show that.
+  void TypeTimesInSums(Values values) {
+    std::map<std::string, idx_t> first_uses;
+    for (const auto& [place, name] : parameter_at_) first_uses.emplace(name, place);
+    const auto for_later_operands = [&](duck::SQLStatement& statement, const auto& act) {
+      const auto visit = [&](Parsed& expression) {
+        auto* sum = AsCall(*expression, "+");
+        if (sum == nullptr) sum = AsCall(*expression, "-");
+        if (sum == nullptr || sum->children.size() != 2) return;
+        for (Parsed& operand : sum->children) {
+          const auto place = PlaceOfUntyped(*operand);
+          if (!place || !parameter_at_.contains(*place)) continue;
+          const idx_t first = first_uses.at(parameter_at_.at(*place));
+          if (first != *place) act(operand, *place, first);
+        }
+      };
+      Visitor{.after = visit}.Visit(*QueryOf(statement));
+    };
+    auto with_times = statement_.Copy();
+    bool any = false;
+    for_later_operands(*with_times, [&](Parsed& operand, idx_t, idx_t) {
+      *UntypedValue(*operand) = Value("2000-01-01");
+      WrapInCast(operand, LogicalType::DATE);
+      any = true;
+    });
+    if (!any) return;
+    TypesByPlace types;
+    try {
+      types = Trial(std::move(with_times));
+    } catch (const std::exception&) {
+      return;  // They are no times, or the next trial fails too.
+    }
+    for (const auto& [place, type] : written_types_) types[place] = type;
+    for_later_operands(statement_, [&](Parsed& operand, idx_t place, idx_t first) {
+      const auto type = types.find(first);
+      if (type == types.end() || !type->second.IsTemporal() ||
+          type->second == LogicalType::INTERVAL) {
+        return;
+      }
+      written_types_[place] = type->second;
+      WrapInCast(operand, type->second);
+      if (values == Values::kStandIns) PutInExample(*operand);
+    });
+  }
+
+  TypesByPlace Trial() { return Trial(statement_.Copy()); }
+
+  TypesByPlace Trial(duck::unique_ptr<duck::SQLStatement> copy) {
     SimplifyUntypedAny(*QueryOf(*copy));
     Rewrite(*QueryOf(*copy), sql_);
     TypesByPlace types;

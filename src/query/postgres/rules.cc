@@ -133,7 +133,8 @@ ExpressionPtr Printable(Use& use) {
            (part.id() == LogicalTypeId::DECIMAL && duck::DecimalType::GetWidth(part) > 15) ||
            (!PrintsAlike(part) && !part.IsFloating());
   };
-  if (!duck::TypeVisitor::Contains(use.Type(0), differs)) return use.Take(0);
+  if (!duck::TypeVisitor::Contains(use.Type(0), differs))
+    return TimesAsText(use.context, use.Take(0));
   throw duck::NotImplementedException(
       "PostgreSQL would print a %s otherwise; cast its parts to TEXT first",
       use.Type(0).ToString());
