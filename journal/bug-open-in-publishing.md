@@ -16,9 +16,6 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 | A correction under another name goes at the end if it shares no time with its file, and other rows lie between | It is just like a late day that comes while another is removed. Under the file's own name it keeps the place. |
 | A publish that lost its token and was then undone fails as `retry_undone` when it is made again on purpose | Its retry is the same command in the same state, and [must not undo the undoing](bug-retry-undoes-correction.md). |
 | Without `--id`, so does the retry of `--remove DIR/` after an append to that folder | The job's next run is the same command, and must take the appended file out, which the retry must not. An exit of 0 would be wrong for one of them. |
-| A window whose folder still has the old day keeps it, with a note, on a night with no new file | [The same command](bug-window-keeps-removed-folder.md) retries an overwrite, or asks deleted rows back. |
 | A new day takes the old one's place if its late rows go back over twice the window's length, and another feed closes later | [Bounds don't say](bug-new-day-with-expiry-or-late-rows.md) where most rows are. Reading the times themselves was not tried. |
 | If the first timestamp is an expiry, a new day that lacks the latest one takes the old day's place, and one under a name that `--based-on` freed is refused | It has the bounds of a corrected forecast that was loaded later. [An attempt](bug-new-day-with-expiry-or-late-rows.md) doubled rows. |
-| Undoing a correction from a folder, beside a new file, leaves a gap once the correction's version has expired or it was merged | [Nothing then tells it](bug-undone-correction-leaves-gap.md) from a window's step. A note of what replaced each file was not tried. |
-| A changed file that stores its partition column goes in beside its old self if it is published from another base | Comparing by name alone refused the next day's `0.parquet`. Its bounds could tell; that was not tried. |
 | Without times, undoing a guarded correction from its folder is refused if some column has left its range | Any column may be the time. Not tried. |

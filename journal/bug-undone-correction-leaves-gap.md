@@ -21,3 +21,4 @@ or a merge has hidden its date, and the gap is then left as before.
 
 A third tester showed that this missed a correction that was itself corrected, or came in a later commit. It is now enough
 that the original was out when the correction came (`test_undoing_a_later_correction_leaves_no_gap`).
+[A note now says when it left](bug-old-correction-undone-leaves-gap.md), so expiry no longer matters.

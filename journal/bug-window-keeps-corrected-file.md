@@ -15,5 +15,5 @@ and never if it has lost rows.
 three after it.
 
 **Cost and limits.** A job whose file is unchanged at its first run with a new file must name that file, once. That
-command and its table are those of a window's first step, so no rule can pass one and stop the other. For the same reason
-a window still keeps a file that was corrected beside a new day in the very commit before. 0.2.0 left no such note.
+command and its table are those of a window's first step, so no rule can pass one and stop the other. 0.2.0 left no such note.
+[The table's oldest file](bug-window-keeps-day-on-quiet-night.md) now needs more than one replacement to be listed.

@@ -14,8 +14,7 @@ overwrites its last few days each night. Whatever is removed and comes straight 
 tests/e2e/test_removed_files.py.
 
 **Cost and limits.** An overwrite of the first partition with the same bytes, beside a new one, needs
-`--allow-duplicates`. On a night with no new file a window keeps the day, with the note, since that is how deleted rows
-are asked back and how an overwrite is retried.
+`--allow-duplicates`. A night with no new file was [dealt with later](bug-window-keeps-day-on-quiet-night.md).
 
 A second tester's job overwrote `current/`, the table's first folder, at every run, and was refused whenever that had not
 changed. The note `job` now lists folders too: `test_a_job_may_always_overwrite_the_tables_first_folder`.

@@ -25,6 +25,8 @@ const char* const kInPart = "1";
 const char* const kWholly = "-";
 // So much of the key of a list of successors names their family.
 constexpr size_t kFamilyBytes = 12;
+// And so much of a path's hash names it.
+constexpr size_t kSourceBytes = 12;
 // If a rewrite had more inputs and more outputs than this, an export shares the inputs out.
 constexpr size_t kLinksEachMax = 16;
 
@@ -42,6 +44,12 @@ std::string SuccessorsKey(const Published& file) {
 }
 
 std::string FamilyKey(const Published& file) { return "f" + SuccessorsKey(file).substr(1); }
+
+std::string LeftKey(const Published& file) { return "r" + SuccessorsKey(file).substr(1); }
+
+std::string SourceKey(const Path& source) {
+  return "o" + std::string(Sha256(source.native()).view().substr(0, kSourceBytes));
+}
 
 std::string PartKey(const std::string& family) { return "p" + family; }
 
@@ -216,6 +224,49 @@ Result<std::optional<Published>> Contents::FormerFile(const std::string& name) {
   LACUNA_ASSIGN(const std::string note, Note(FormerKey(name)));
   const std::optional<Digest> id = Digest::FromHex(note);
   return id ? std::optional(Published{name, *id}) : std::nullopt;
+}
+
+Result<std::optional<Published>> Contents::LastFrom(const Path& source) {
+  LACUNA_ASSIGN(const std::string note, Note(SourceKey(source)));
+  if (note.empty()) return std::nullopt;
+  ByteReader in(note);
+  Published file{std::string(in.String()), in.Hash()};
+  if (!in.done()) return format::BadTree("a note on a file's path is malformed");
+  return std::optional(std::move(file));
+}
+
+void Contents::NoteSource(const Published& file, const Path& source) {
+  ByteWriter out;
+  out.String(file.name);
+  out.Hash(file.id);
+  notes_[SourceKey(source)] = out.Take();
+}
+
+Result<uint64_t> Contents::LeftAt(const Published& file) {
+  uint64_t last = 0;
+  std::set<Published> seen;
+  for (std::vector<Published> ahead = {file}; !ahead.empty();) {
+    const auto [one, is_new] = seen.insert(std::move(ahead.back()));
+    ahead.pop_back();
+    if (!is_new) continue;
+    LACUNA_ASSIGN(const std::string left, Note(LeftKey(*one)));
+    if (!left.empty()) last = std::max(last, ByteReader(left).Varint());
+    LACUNA_ASSIGN(const std::string fate, Note(SuccessorsKey(*one)));
+    LACUNA_ASSIGN(const std::vector<Published> heirs, SuccessorsIn(fate));
+    ahead.insert(ahead.end(), heirs.begin(), heirs.end());
+    LACUNA_ASSIGN(const auto records,
+                  search_.Find<format::Page::Name>(tree_.names, {&one->name, 1}));
+    const format::Page::Name* record = records.front();
+    if (record != nullptr && record->id == one->id && !record->absorber_name.empty())
+      ahead.push_back({record->absorber_name, record->absorber_id});
+  }
+  return last;
+}
+
+void Contents::NoteLeaving(const Published& file, uint64_t version) {
+  ByteWriter out;
+  out.Varint(version);
+  notes_[LeftKey(file)] = out.Take();
 }
 
 Place Contents::PlaceOf(const Published& file) const {

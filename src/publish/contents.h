@@ -84,6 +84,11 @@ class Contents {
   // for.
   Result<std::optional<Twin>> FindOther(const Published& file);
 
+  // The last file that was published from that path, on any machine.
+  Result<std::optional<Published>> LastFrom(const Path& source);
+  // The number of the version that took the last of a file's rows out, or 0 if none has noted it.
+  Result<uint64_t> LeftAt(const Published& file);
+
   // Where a file that has been loaded came from, as far as is known.
   Place PlaceOf(const Published& file) const;
 
@@ -106,6 +111,9 @@ class Contents {
   Status Reclaim(const Published& file, const Place& place, bool carried);
   // --delete-where took the file's last rows, and the same bytes must not bring them back.
   void MarkEmptied(const Published& file);
+  void NoteSource(const Published& file, const Path& source);
+  // The version being drafted takes the file out.
+  void NoteLeaving(const Published& file, uint64_t version);
   // A file that some earlier version had.
   void Recall(const Published& file, Place place);
   // The rows of `inputs` live on for as long as any of `outputs` does. Those in `returning`

@@ -152,11 +152,22 @@ Result<std::vector<std::optional<size_t>>> FindCorrected(Table& table, const for
   for (size_t old = 0; old < leaving.size(); ++old)
     by_plain_name.emplace(PlainNameOf(leaving[old].name), old);
   PlaceComparer places(head.columns, change.columns.rename);
+  LACUNA_ASSIGN(Contents contents, Contents::Open(head, table));
   for (size_t i = 0; i < entries.size(); ++i) {
+    if (corrected[i]) continue;
+    const StagedFile& file = *staged.at(names[i]);
+    // Or it may be the same path from another base.
+    LACUNA_ASSIGN(const std::optional<Published> last, contents.LastFrom(file.source));
+    if (const auto old = last ? by_name.find(last->name) : by_name.end();
+        old != by_name.end() && leaving[old->second] == last) {
+      corrected[i] = old->second;
+    }
     auto [same, end] = by_plain_name.equal_range(PlainNameOf(names[i]));
     for (; same != end && !corrected[i]; ++same) {
-      if (HaveOnePlace(places, entries[i], leaving[same->second].name, holders[same->second]))
-        corrected[i] = same->second;
+      const size_t old = same->second;
+      LACUNA_ASSIGN(const bool is_it,
+                    HaveOnePlace(places, contents, file, leaving[old], holders[old]));
+      if (is_it) corrected[i] = old;
     }
   }
   Placer placer(clocks, std::move(holders), entries, corrected);

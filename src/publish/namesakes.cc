@@ -44,13 +44,21 @@ Result<std::map<std::string, format::NamedFile>> Namesakes::Of(const StagedFile&
   std::erase(names, file.entry.name);
   const size_t from_own_base = names.size();
   for (const std::string& name : NamesFromOtherBases(file)) LACUNA_TRY(add_spellings(name));
+  const size_t by_folders = names.size();
+  LACUNA_ASSIGN(const std::optional<Published> same_path, contents_.LastFrom(file.source));
+  if (same_path && same_path->name != file.entry.name) names.push_back(same_path->name);
 
   LACUNA_ASSIGN(auto found, format::FindFiles(tree_, pages_, names));
   std::map<std::string, format::NamedFile> files;
   for (size_t i = 0; i < names.size(); ++i) {
     std::optional<format::NamedFile>& named = found[i];
-    if (named && (i < from_own_base || HaveOnePlace(places_, file.entry, names[i], named->entry)))
-      files.emplace(names[i], *std::move(named));
+    if (!named) continue;
+    const Published old{names[i], named->id};
+    bool is_one = i < from_own_base || old == same_path;
+    if (!is_one && i < by_folders) {
+      LACUNA_ASSIGN(is_one, HaveOnePlace(places_, contents_, file, old, named->entry));
+    }
+    if (is_one) files.emplace(names[i], *std::move(named));
   }
   return files;
 }
@@ -69,14 +77,20 @@ Result<std::vector<std::string>> Namesakes::SpellingsInUse(const std::string& fo
   return in_use_[folder] = std::move(prefixes);
 }
 
-bool HaveOnePlace(PlaceComparer& places, const format::FileEntry& file, const std::string& name,
-                  const format::FileEntry& holder) {
-  const Place place = Place::Of(file.partition);
-  const auto ours = PartitionOf(file.name);
-  const auto theirs = PartitionOf(name);
-  if (!ours.ok() || !theirs.ok() || !places.Equal(place, Place::Of(holder.partition))) return false;
-  return places.Equal(Place::Of(*ours), Place::Of(*theirs)) ||
-         (places.IsWithin(Place::Of(*ours), place) && places.IsWithin(Place::Of(*theirs), place));
+Result<bool> HaveOnePlace(PlaceComparer& places, Contents& contents, const StagedFile& file,
+                          const Published& old, const format::FileEntry& holder) {
+  const Place values = Place::Of(file.entry.partition);
+  const auto ours = PartitionOf(file.entry.name);
+  const auto theirs = PartitionOf(old.name);
+  if (!ours.ok() || !theirs.ok() || !places.Equal(values, Place::Of(holder.partition)))
+    return false;
+  if (places.Equal(Place::Of(*ours), Place::Of(*theirs))) return true;
+  if (!places.IsWithin(Place::Of(*theirs), Place::Of(file.entry.partition, file.source)))
+    return false;
+  LACUNA_TRY(contents.Load({&old.id, 1}));
+  Place old_place = contents.PlaceOf(old);
+  std::ranges::copy(values.folders, std::back_inserter(old_place.folders));
+  return places.IsWithin(Place::Of(*ours), old_place);
 }
 
 std::string PlainNameOf(const std::string& name) {

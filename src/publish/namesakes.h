@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "format/tree/tree.h"
+#include "publish/contents.h"
 #include "publish/input/staged_file.h"
 #include "publish/places.h"
 
@@ -17,11 +18,13 @@ namespace lacuna::publish {
 // What it is given must outlive it. Not thread-safe.
 class Namesakes {
  public:
-  Namesakes(const format::Tree& tree, format::PageSource& pages, PlaceComparer& places)
-      : tree_(tree), pages_(pages), places_(places) {}
+  Namesakes(const format::Tree& tree, format::PageSource& pages, PlaceComparer& places,
+            Contents& contents)
+      : tree_(tree), pages_(pages), places_(places), contents_(contents) {}
 
-  // By name: those whose `column=value` folders are spelt otherwise, and those of the same values
-  // whose names start at another of them. The file's own name is not among them.
+  // By name: those whose `column=value` folders are spelt otherwise, those of the same values whose
+  // names start at another of them, and the one that came from the same path. The file's own name
+  // is not among them.
   Result<std::map<std::string, format::NamedFile>> Of(const StagedFile& file);
 
  private:
@@ -31,13 +34,15 @@ class Namesakes {
   const format::Tree& tree_;
   format::PageSource& pages_;
   PlaceComparer& places_;
+  Contents& contents_;
   std::map<std::string, std::vector<std::string>> in_use_ = {{"", {""}}};
 };
 
-// Whether two files have the same values, and their names no `column=value` folder that may tell
-// them apart. A folder gives no value if the file stores that column.
-bool HaveOnePlace(PlaceComparer& places, const format::FileEntry& file, const std::string& name,
-                  const format::FileEntry& holder);
+// Whether a new file and `old`, whose rows are in `holder`, have the same values, and each lay in
+// the `column=value` folders of the other's name. A folder gives no value if the file stores that
+// column.
+Result<bool> HaveOnePlace(PlaceComparer& places, Contents& contents, const StagedFile& file,
+                          const Published& old, const format::FileEntry& holder);
 // The name without its `column=value` folders.
 std::string PlainNameOf(const std::string& name);
 // The folders in which two names differ, each empty or ending in '/'. Nothing if their last parts

@@ -223,8 +223,13 @@ class Sifter {
     LACUNA_TRY(NoteUntold(arrivals_.files, contents_));
     LACUNA_TRY(CheckInPlaceOfHeirs());
     if (change_.based_on) LACUNA_TRY(FinishRewrite(*change_.based_on));
-    std::vector<const StagedFile*>& taken_out = arrivals_.taken_out;
+    std::vector<const StagedFile*> taken_out;
     for (const auto& [file, twin] : kept_out_) {
+      if (twin.removed || twin.emptied) {
+        LACUNA_ASSIGN(const uint64_t left_at,
+                      leaving_.empty() ? 0 : contents_.LeftAt({twin.name, file->published_id()}));
+        arrivals_.taken_out.push_back({file, twin.emptied, left_at});
+      }
       if (twin.removed) {
         taken_out.push_back(file);
       } else {
@@ -398,8 +403,9 @@ class Sifter {
     const bool asked = has_twin && MayDouble(file);
     LACUNA_TRY(contents_.Add(PublishedAs(file), place,
                              asked ? Contents::Intent::kDuplicate : Contents::Intent::kOnce));
-    // A sync keeps no other file's rows, so whatever replaced these bytes no longer has them.
     const bool syncs = change_.operation == kSyncOperation;
+    if (!syncs) contents_.NoteSource(PublishedAs(file), file.source);
+    // A sync keeps no other file's rows, so whatever replaced these bytes no longer has them.
     if (has_twin && !resort && !syncs) return {};
     LACUNA_TRY(contents_.Reclaim(PublishedAs(file), place, resort));
     return resort ? Status() : exports_.Link(file, place);
@@ -512,7 +518,6 @@ class Sifter {
   const format::Root& root_;
   const Change& change_;
   PlaceComparer& places_;
-  Namesakes namesakes_{root_.tree, table_, places_};
   const std::set<std::string>& leaving_;
   const std::vector<Published> replaced_;
   std::multimap<Digest, const StagedFile*> by_id_;  // the change's files
@@ -522,6 +527,7 @@ class Sifter {
   std::vector<const StagedFile*> unvouched_;  // new ones, which no option speaks for
   std::map<const StagedFile*, Twin> in_place_of_heirs_;
   Contents& contents_;
+  Namesakes namesakes_{root_.tree, table_, places_, contents_};
   ExportedFiles exports_{table_, root_, contents_};
   Arrivals arrivals_;
   size_t doubles_ = 0;
@@ -573,6 +579,8 @@ Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change&
   if (!change.is_of_one_file) LACUNA_TRY(LinkEarlierExports(table, root, contents));
   for (const Removal& removal : removals) {
     if (!removal.id) continue;
+    if (!change.is_of_one_file && change.operation != kSyncOperation)
+      contents.NoteLeaving({removal.name, *removal.id}, root.number);
     if (removal.emptied) {
       contents.MarkEmptied({removal.name, *removal.id});
     } else if (change.based_on && !removal.apart_from_rewrite) {

@@ -13,10 +13,17 @@
 
 namespace lacuna::publish {
 
+// A file that is found in a folder, and left out since --remove or --delete-where took its rows.
+struct TakenOut {
+  const StagedFile* file = nullptr;
+  bool was_deleted = false;
+  uint64_t left_at = 0;  // As Contents::LeftAt, if the change removes anything.
+};
+
 struct Arrivals {
-  std::vector<const StagedFile*> files;      // the new ones, in the change's order
-  std::set<std::string> present;             // names under which the version has those very files
-  std::vector<const StagedFile*> taken_out;  // found in a folder, and left out as removed
+  std::vector<const StagedFile*> files;  // the new ones, in the change's order
+  std::set<std::string> present;         // names under which the version has those very files
+  std::vector<TakenOut> taken_out;
   std::vector<std::pair<const StagedFile*, Error>> refused;
   std::vector<std::string> notes;                  // for the user, on files that are doubles
   std::map<std::string, std::string> index_notes;  // for TreeEdit::notes

@@ -5,11 +5,11 @@
 #include <map>
 #include <set>
 
-#include "base/bytes.h"
-#include "format/tree/notes.h"
 #include "publish/extent.h"
 #include "publish/merge/merge_files.h"
 #include "publish/namesakes.h"
+#include "publish/standing.h"
+#include "publish/window.h"
 
 namespace lacuna::publish {
 namespace {
@@ -17,58 +17,44 @@ namespace {
 using format::NamedFile;
 using Files = std::vector<const StagedFile*>;
 
-constexpr const char* kStandingKey = "job";
+std::string Beside(const Files& fresh) {
+  return fresh.empty() ? "" : std::format(" beside '{}'", fresh.front()->entry.name);
+}
 
-Error WouldStay(const std::string& name, const std::string& other) {
+// How to be rid of `them`.
+std::string WayOut(std::string_view them, const Files& fresh) {
+  return std::format("To be rid of {0}, take {0} out of the folder or {1}", them,
+                     fresh.empty() ? "give --remove alone" : "name only the new files");
+}
+
+Error WouldStay(const std::string& name, const Files& fresh) {
   return Fail(Code::kConflict, Reason::kRowsInDoubt,
               "the command removes '{}', but the folder still has that very file, which would go "
-              "back in beside '{}'. To be rid of it, take it out of the folder or name only the "
-              "new files. To replace it at every run, name it too, once",
-              name, other);
+              "back in{}. {}. To {}",
+              name, Beside(fresh), WayOut("it", fresh),
+              fresh.empty() ? "publish it again, name it too"
+                            : "replace it at every run, name it too, once");
 }
 
-Error RowsWouldStay(const std::string& name, const std::string& other) {
+Error RowsWouldStay(const std::string& name, const Files& fresh) {
   return Fail(Code::kConflict, Reason::kRowsInDoubt,
               "the command removes '{}', but the folder still has its rows in files such as this, "
-              "which would go back in beside '{}'. To be rid of them, take them out of the folder "
-              "or name only the new files. To publish them again, add --allow-duplicates",
-              name, other);
+              "which would go back in{}. {}. To publish them again, add --allow-duplicates",
+              name, Beside(fresh), WayOut("them", fresh));
 }
 
-Error FolderWouldStay(const std::string& folder, const std::string& other) {
+Error FolderWouldStay(const std::string& folder, const Files& fresh) {
   return Fail(Code::kConflict, Reason::kRowsInDoubt,
               "the command removes {}, but the folder still has just those files, which would go "
-              "back in beside '{}'. To be rid of them, take them out of the folder or name only "
-              "the new files. To publish them again, add --allow-duplicates",
-              folder, other);
+              "back in{}. {}. To publish them again, add --allow-duplicates",
+              folder, Beside(fresh), WayOut("them", fresh));
 }
 
-// The names and folders that a job replaces at every run, as it does a growing file's: a commit has
-// replaced each beside a new file, and none has since been given it without --remove.
-Result<std::set<std::string>> FindStanding(Table& table, const format::Tree& tree) {
-  const std::string key = kStandingKey;
-  LACUNA_ASSIGN(const auto notes, format::FindNotes(tree, table, {&key, 1}));
-  std::set<std::string> names;
-  if (notes.front().empty()) return names;
-  ByteReader in(notes.front());
-  for (size_t left = in.Count(1); left > 0; --left) names.emplace(in.String());
-  if (!in.done()) return format::BadTree("the note on the names that a job replaces is malformed");
-  return names;
-}
-
-std::string EncodeStanding(const std::set<std::string>& names) {
-  ByteWriter out;
-  out.Varint(names.size());
-  for (const std::string& name : names) out.String(name);
-  return out.Take();
-}
-
-// The longest of `folders` that has the name below it, or nothing.
-std::string FolderOf(const std::string& name, const std::set<std::string>& folders) {
-  for (size_t end = name.rfind('/'); end != name.npos && end > 0; end = name.rfind('/', end - 1)) {
-    if (folders.contains(name.substr(0, end + 1))) return name.substr(0, end + 1);
-  }
-  return "";
+std::vector<Published> PublishedAs(const Files& files) {
+  std::vector<Published> all;
+  all.reserve(files.size());
+  for (const StagedFile* file : files) all.push_back({file->entry.name, file->published_id()});
+  return all;
 }
 
 // The files that are removed, and only found in a folder as they were. They are kept by the removed
@@ -107,6 +93,7 @@ class Judge {
     for (const Removal& removal : removals) {
       if (removal.id) leaving_.insert({removal.name, *removal.id});
     }
+    for (const Removal& removal : change.removals) removed_.insert(removal.name);
   }
 
   Status CheckFilesThatStay() {
@@ -115,34 +102,35 @@ class Judge {
       return file->entry.rows == 0 || LeavingAs(file->entry.name) != nullptr;
     });
     LACUNA_ASSIGN(const auto disguised, FindUnderOtherNames(fresh));
-    if (!arrivals_.files.empty()) LACUNA_TRY(NoteStanding(fresh));
+    LACUNA_ASSIGN(standing_, Standing::Load(table_, head_.tree));
+    if (!arrivals_.files.empty()) standing_.Note(change_, fresh, arrivals_.index_notes);
     const auto unchanged = FindUnchanged(change_);
     if (unchanged.empty() && disguised.empty()) return {};
-    // A tool may write one of its inputs again, byte for byte.
-    const std::vector<Published> inputs(leaving_.begin(), leaving_.end());
-    LACUNA_ASSIGN(const bool adds_up,
-                  change_.based_on ? RowsAddUp(table_, head_, inputs, arrivals_.files) : false);
-    if (adds_up) return {};
-    LACUNA_ASSIGN(const std::string window_start, FindWindowStart());
+    LACUNA_ASSIGN(const bool is_rewrite, IsRewrite());
+    if (is_rewrite) return {};
+    // A command that repeats a commit has no removals left.
+    std::vector<Published> asked;
+    for (const Removal& removal : change_.removals) {
+      if (removal.id) asked.push_back({removal.name, *removal.id});
+    }
+    LACUNA_ASSIGN(const Window window, Window::Of(table_, head_, asked));
     std::vector<std::string> kept;
     for (const auto& [folder, files] : unchanged) {
       if (folder.empty()) continue;
-      LACUNA_ASSIGN(const bool meant,
-                    fresh.empty()
-                        ? true
-                        : IsMeantAgain(files, standing_.contains(folder) ? "" : window_start));
-      if (!meant) problems_.Check("--remove " + folder, FolderWouldStay(folder, NameOf(fresh)));
+      LACUNA_ASSIGN(const bool meant, IsMeantAgain(window, folder, files, fresh));
+      if (!meant) problems_.Check("--remove " + folder, FolderWouldStay(folder, fresh));
       kept.push_back(folder);
     }
     for (const StagedFile* file : unchanged.contains("") ? unchanged.at("") : Files()) {
-      LACUNA_ASSIGN(const bool meant, fresh.empty() ? true : IsMeantAgain(*file, fresh));
-      if (!meant)
-        problems_.Check(file->source.native(), WouldStay(file->entry.name, NameOf(fresh)));
+      LACUNA_ASSIGN(const bool meant, IsMeantAgain(window, *file, fresh));
+      if (!meant) problems_.Check(file->source.native(), WouldStay(file->entry.name, fresh));
       kept.push_back(file->entry.name);
     }
     for (const auto& [name, file] : disguised) {
-      if (!fresh.empty() && change_.columns.add.empty())
-        problems_.Check(file->source.native(), RowsWouldStay(name, NameOf(fresh)));
+      LACUNA_ASSIGN(const bool in_doubt,
+                    fresh.empty() ? MayBeOldDay(window, name, {LeavingAs(name), 1}, *file, fresh)
+                                  : change_.columns.add.empty());
+      if (in_doubt) problems_.Check(file->source.native(), RowsWouldStay(name, fresh));
       kept.push_back(name);
     }
     const size_t more = kept.size() - 1;
@@ -157,8 +145,6 @@ class Judge {
     const auto old = leaving_.lower_bound({name});
     return old == leaving_.end() || old->name != name ? nullptr : &*old;
   }
-
-  static const std::string& NameOf(const Files& files) { return files.front()->entry.name; }
 
   // The removed names whose rows the folder has unchanged in other files, each with one of those:
   // the parts of a merged file, or the file itself from another base. They leave `fresh`.
@@ -210,87 +196,74 @@ class Judge {
     return found;
   }
 
-  Status NoteStanding(std::span<const StagedFile* const> fresh) {
-    LACUNA_ASSIGN(standing_, FindStanding(table_, head_.tree));
-    const std::set<std::string> folders(change_.removed_folders.begin(),
-                                        change_.removed_folders.end());
-    const auto is_elsewhere = [&](const StagedFile* file) {
-      return FolderOf(file->entry.name, folders).empty();
+  // A tool may write one of its inputs again, byte for byte. If it gives nothing else beside files
+  // that stay, the command looks like any other.
+  Result<bool> IsRewrite() const {
+    const auto is_other = [&](const StagedFile* file) {
+      return file->entry.rows > 0 && !leaving_.contains({file->entry.name, file->published_id()});
     };
-    const bool is_job = std::ranges::any_of(fresh, is_elsewhere) &&
-                        std::ranges::any_of(change_.files, &StagedFile::from_folder);
-    std::set<std::string> names = standing_;
-    for (const StagedFile& file : change_.files) {
-      const std::string folder = FolderOf(file.entry.name, folders);
-      if (folder.empty()) names.erase(FolderOf(file.entry.name, standing_));
-      if (folder.empty() && LeavingAs(file.entry.name) == nullptr) {
-        names.erase(file.entry.name);
-      } else if (is_job) {
-        names.insert(folder.empty() ? file.entry.name : folder);
+    if (!change_.based_on) return false;
+    if (!arrivals_.present.empty() && std::ranges::none_of(arrivals_.files, is_other)) return false;
+    return RowsAddUp(table_, head_, std::vector(leaving_.begin(), leaving_.end()), arrivals_.files);
+  }
+
+  // Whether the command stores the file in another order or encoding.
+  Result<bool> StoresAnew(const StagedFile& file) const {
+    LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, {&file.entry.name, 1}));
+    const std::optional<NamedFile>& named = found.front();
+    return named && !named->absorbed && named->entry.id != file.entry.id &&
+           !change_.properties.empty();
+  }
+
+  // Whether the removal of `what`, which stands for `old`, may be a window's. Its days have numbers
+  // in their names, and its folder has the others too. `file` is one that would bring the rows
+  // back.
+  Result<bool> MayBeOldDay(const Window& window, const std::string& what,
+                           std::span<const Published> old, const StagedFile& file,
+                           const Files& fresh) const {
+    if (what.find_first_of("0123456789") == what.npos || standing_.WasAskedFor(what) ||
+        !change_.columns.add.empty()) {
+      return false;
+    }
+    if (fresh.empty()) {
+      const auto stays = [&](const std::string& name) { return !removed_.contains(name); };
+      if (std::ranges::none_of(arrivals_.present, stays) || !change_.columns.rename.empty() ||
+          standing_.IsRepeated(what, change_)) {
+        return false;
       }
     }
-    if (names != standing_) arrivals_.index_notes[kStandingKey] = EncodeStanding(names);
-    return {};
+    LACUNA_ASSIGN(const bool anew, StoresAnew(file));
+    return anew ? false : window.AreOldest(old);
   }
 
   // For the files of a removed folder. A job may overwrite a partition that has not changed. But a
   // window removes the table's first rows and keeps others, and deleted rows must not slip back.
-  Result<bool> IsMeantAgain(const Files& files, const std::string& window_start) const {
-    std::vector<Published> old;
-    std::vector<std::string> names;
-    for (const StagedFile* file : files) {
-      old.push_back({file->entry.name, file->published_id()});
-      names.push_back(file->entry.name);
-    }
+  Result<bool> IsMeantAgain(const Window& window, const std::string& folder, const Files& files,
+                            const Files& fresh) const {
+    const std::vector<Published> old = PublishedAs(files);
+    LACUNA_ASSIGN(const bool is_old_day, MayBeOldDay(window, folder, old, *files.front(), fresh));
+    if (is_old_day || fresh.empty()) return !is_old_day;
     LACUNA_ASSIGN(const bool is_whole, RowsAddUp(table_, head_, old, files));
-    if (!is_whole) return false;
-    LACUNA_ASSIGN(const std::set<std::string> own, HoldersOf(names));
-    return !change_.columns.add.empty() || !own.contains(window_start);
-  }
-
-  // The name of the table's first file, unless all its files leave.
-  Result<std::string> FindWindowStart() const {
-    std::string first;
-    if (!head_.tree.files) return first;
-    bool others_stay = false;
-    std::vector<std::string> all(leaving_.size());
-    std::ranges::transform(leaving_, all.begin(), &Published::name);
-    LACUNA_ASSIGN(const std::set<std::string> holders, HoldersOf(all));
-    const auto visit = [&](const format::Page::File& file) {
-      if (first.empty()) first = file.entry.name;
-      others_stay = !holders.contains(file.entry.name);
-      return !others_stay;
-    };
-    LACUNA_TRY(format::PageSearch(table_).VisitFilesAfter(*head_.tree.files, "", visit));
-    return others_stay ? first : "";
-  }
-
-  Result<std::set<std::string>> HoldersOf(std::span<const std::string> names) const {
-    LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, names));
-    std::set<std::string> holders;
-    for (const std::optional<NamedFile>& named : found) {
-      if (named) holders.insert(named->entry.name);
-    }
-    return holders;
+    return is_whole &&
+           (!change_.columns.add.empty() || standing_.IsJobs(folder) || !window.StartsWith(old));
   }
 
   // Whether the command or the history gives a cause to publish the same bytes again.
-  Result<bool> IsMeantAgain(const StagedFile& file,
-                            std::span<const StagedFile* const> fresh) const {
+  Result<bool> IsMeantAgain(const Window& window, const StagedFile& file,
+                            const Files& fresh) const {
     const Published own{file.entry.name, file.published_id()};
+    LACUNA_ASSIGN(const bool is_old_day, MayBeOldDay(window, own.name, {&own, 1}, file, fresh));
+    if (is_old_day || fresh.empty()) return !is_old_day;
     if (change_.based_on && !file.apart_from_rewrite) {
       LACUNA_ASSIGN(const auto near, FilesNear(table_, head_, {&own, 1}, fresh));
       if (!near.empty()) return false;
     }
     if (!change_.columns.add.empty()) return true;
-    LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, {&file.entry.name, 1}));
-    const std::optional<NamedFile>& named = found.front();
-    if (!named) return true;
+    LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, {&own.name, 1}));
+    if (!found.front()) return true;
     LACUNA_ASSIGN(const bool is_whole, RowsAddUp(table_, head_, {&own, 1}, std::array{&file}));
-    // The command stores it in another order or encoding.
-    const bool changes =
-        !named->absorbed && named->entry.id != file.entry.id && !change_.properties.empty();
-    return is_whole && (changes || standing_.contains(file.entry.name));
+    LACUNA_ASSIGN(const bool anew, StoresAnew(file));
+    return is_whole && (anew || standing_.IsJobs(own.name));
   }
 
   Table& table_;
@@ -299,7 +272,8 @@ class Judge {
   Arrivals& arrivals_;
   Problems& problems_;
   std::set<Published> leaving_;
-  std::set<std::string> standing_;
+  std::set<std::string> removed_;  // as the command asks
+  Standing standing_;
 };
 
 }  // namespace

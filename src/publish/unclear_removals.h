@@ -11,9 +11,9 @@
 namespace lacuna::publish {
 
 // Adds to `problems`, as rows_in_doubt, each file that was only found in a folder, and that is
-// removed and would go straight back in unchanged, beside a new file. One that has a cause to go
-// back in gets a note in `arrivals` instead. One cause is that a job replaces it at every run, of
-// which this keeps a record in the index's notes.
+// removed and would go straight back in unchanged, beside a new file or as the old day of a window.
+// One that has a cause to go back in gets a note in `arrivals` instead. One cause is that a job
+// replaces it at every run: see standing.h.
 // `head` is a draft of the next version. Fails only if metadata can't be read.
 Status CheckRemovalsAreClear(Table& table, const format::Root& head, const Change& change,
                              std::span<const Removal> removals, Arrivals& arrivals,

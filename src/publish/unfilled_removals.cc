@@ -5,16 +5,18 @@
 
 #include "publish/columns/widening.h"
 #include "publish/extent.h"
+#include "publish/window.h"
 
 namespace lacuna::publish {
 namespace {
 
-Error MayReplace(const std::string& removed) {
+Error MayReplace(const TakenOut& out, const std::string& removed) {
   return Fail(Code::kConflict, Reason::kRowsInDoubt,
-              "--remove took it out of the table, so a folder's publish leaves it out, and nothing "
-              "would take the place of '{}'. Name the file itself to bring it back, or name only "
-              "the new files, if any, to leave it out",
-              removed);
+              "{} took it out of the table, so a folder's publish leaves it out, and nothing would "
+              "take the place of '{}'. Name the file itself{} to bring it back, or name only the "
+              "new files, if any, to leave it out",
+              out.was_deleted ? "--delete-where" : "--remove", removed,
+              out.was_deleted ? ", with --allow-duplicates," : "");
 }
 
 // The files that leave, and whose name and bytes no new file has.
@@ -56,17 +58,29 @@ Result<bool> MayBeOfItsTime(Table& table, format::Root basis, const Published& o
          std::ranges::none_of(fresh, fills);
 }
 
-// Whether the file had left when `old` came, as far as that version is there to tell. A correction
-// may have come by way of others, or in a later commit.
-Result<bool> WasReplacedBy(Table& table, const format::Root& head, const StagedFile& file,
-                           const Published& old) {
+// Whether the file may have left by the time that `old` came. A correction may have come by way of
+// others, or in a later commit. A merged file has the date of its newest part.
+Result<bool> MayHaveMadeWay(Table& table, const format::Root& head, const TakenOut& out,
+                            const Published& old) {
   LACUNA_ASSIGN(const auto found, format::FindFiles(head.tree, table, {&old.name, 1}));
   const uint64_t came_at = found.front().value_or(format::NamedFile()).entry.written_at;
   if (came_at <= 1) return false;
+  if (out.left_at != 0) return out.left_at <= came_at;
+  // Earlier releases did not note when a file left.
   const Result<Snapshot> then = table.Open(std::to_string(came_at));
-  if (!then.ok()) return then.error().code == Code::kStale ? Result<bool>(false) : then.error();
-  LACUNA_ASSIGN(const auto own, format::FindFiles(then->root.tree, table, {&file.entry.name, 1}));
+  if (!then.ok()) return then.error().code == Code::kStale ? Result<bool>(true) : then.error();
+  LACUNA_ASSIGN(const auto own,
+                format::FindFiles(then->root.tree, table, {&out.file->entry.name, 1}));
   return !own.front().has_value();
+}
+
+// Beside a new file, the command may only be a window's step.
+Result<bool> MayUndo(Table& table, const format::Root& head, const TakenOut& out,
+                     const Published& old, bool is_step) {
+  // Another file may have taken its name, and so its place.
+  LACUNA_ASSIGN(const auto heir, format::FindFiles(head.tree, table, {&out.file->entry.name, 1}));
+  if (heir.front()) return false;
+  return is_step ? MayHaveMadeWay(table, head, out, old) : true;
 }
 
 }  // namespace
@@ -79,14 +93,20 @@ Status CheckRemovalsAreFilled(Table& table, const format::Root& head, const Chan
     return {};
   }
   const std::vector<Published> unmatched = ListUnmatched(removals, arrivals);
-  LACUNA_ASSIGN(std::vector<Published> gaps, FilesNear(table, head, unmatched, arrivals.taken_out));
+  if (unmatched.empty()) return {};
+  std::vector<const StagedFile*> files(arrivals.taken_out.size());
+  std::ranges::transform(arrivals.taken_out, files.begin(), &TakenOut::file);
+  LACUNA_ASSIGN(std::vector<Published> gaps, FilesNear(table, head, unmatched, files));
+  LACUNA_ASSIGN(const Window window, Window::Of(table, head, unmatched));
+  LACUNA_ASSIGN(const bool is_step, window.IsStep(unmatched));
   if (ClockOf(head)) {
     LACUNA_ASSIGN(const auto near_new, FilesNear(table, head, gaps, arrivals.files));
     const std::set<Published> filled(near_new.begin(), near_new.end());
     std::erase_if(gaps, [&](const Published& file) { return filled.contains(file); });
   }
   const bool sure = ClockOf(head) || arrivals.taken_out.size() == change.files.size();
-  for (const StagedFile* file : arrivals.taken_out) {
+  for (const TakenOut& out : arrivals.taken_out) {
+    const StagedFile* file = out.file;
     if (file->entry.rows == 0) continue;
     LACUNA_ASSIGN(std::vector<Published> rivals, FilesNear(table, head, gaps, {&file, 1}));
     // It may have been moved to another partition, and back.
@@ -97,11 +117,10 @@ Status CheckRemovalsAreFilled(Table& table, const format::Root& head, const Chan
                                          ? true
                                          : MayBeOfItsTime(table, head, old, *file, arrivals.files));
       if (!fits) continue;
-      // Beside a new file, the command may be a window's step.
       LACUNA_ASSIGN(const bool undoes,
-                    arrivals.files.empty() ? true : WasReplacedBy(table, head, *file, old));
+                    arrivals.files.empty() ? true : MayUndo(table, head, out, old, is_step));
       if (!undoes) continue;
-      problems.Check(file->source.native(), MayReplace(old.name));
+      problems.Check(file->source.native(), MayReplace(out, old.name));
       break;
     }
   }

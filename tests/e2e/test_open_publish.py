@@ -126,15 +126,6 @@ def test_the_removal_of_a_folder_can_be_retried_after_an_append(cluster, tmp_pat
     assert cluster.host.rows("SELECT x FROM t") == [[2]]
 
 
-@pytest.mark.xfail(strict=True, reason="it is how a partition's overwrite is retried")
-def test_a_window_loses_its_old_day_on_a_night_with_no_new_one(cluster, tmp_path):
-    for day in (1, 2):
-        write(tmp_path / f"lake/day={day}/a.parquet", x=[day])
-    cluster.publish("t", tmp_path / "lake")
-    done = cluster.run("publish", "t", tmp_path / "lake", "--remove=day=1/", check=False)
-    assert done.returncode != 0 or cluster.host.rows("SELECT x FROM t") == [[2]]
-
-
 @pytest.mark.xfail(strict=True, reason="it has the bounds of a correction with a stray row")
 def test_a_new_day_goes_last_though_its_late_rows_go_back_two_windows(cluster, tmp_path):
     def day(number, first, last):
@@ -166,28 +157,6 @@ def test_a_new_day_without_the_latest_expiry_goes_last(cluster, tmp_path):
     cluster.publish("t", day(1, 3), day(2, 4))
     cluster.publish("t", day(3, 3), "--remove=1.parquet")
     assert cluster.host.rows("SELECT x FROM t") == [[2], [3]]
-
-
-@pytest.mark.xfail(strict=True, reason="nothing is left to tell it from a window's step")
-def test_undoing_an_old_correction_beside_a_new_day_leaves_no_gap(cluster, tmp_path):
-    def day(name, number, x):
-        return write(tmp_path / f"{name}.parquet", ts=[datetime(2027, 1, number)], x=[x])
-
-    cluster.publish("t", day("lake/1", 1, 1))
-    cluster.publish("t", day("fixed", 1, 10), "--remove=1.parquet")
-    cluster.publish("t", day("lake/2", 2, 2))
-    cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
-    lake = day("lake/3", 3, 3).parent
-    done = cluster.run("publish", "t", lake, "--remove=fixed.parquet", check=False)
-    assert done.returncode != 0 or cluster.host.rows("SELECT x FROM t") == [[1], [2], [3]]
-
-
-@pytest.mark.xfail(strict=True, reason="a folder whose column is stored gives a name no place")
-def test_a_changed_file_that_stores_its_partition_is_known_from_another_base(cluster, tmp_path):
-    cluster.publish("t", write(tmp_path / "day=1/a.parquet", x=[1], day=[1]).parents[1])
-    grown = write(tmp_path / "day=1/a.parquet", x=[1, 2], day=[1, 1])
-    cluster.run("publish", "t", grown.parent, check=False)
-    assert cluster.host.rows("SELECT count(*) FROM t WHERE x = 1") == [[1]]
 
 
 @pytest.mark.xfail(strict=True, reason="without times, any column that is apart counts as the time")

@@ -279,3 +279,31 @@ def test_a_second_value_above_is_refused_after_a_plain_first_file(cluster, table
     a, b = (write(tmp_path / f"sym={s}/raw/{s}.parquet", x=[s]).parent for s in "AB")
     cluster.publish(table, a)
     assert "bad_partition" in refusal(cluster, "publish", table, b)
+
+
+@pytest.mark.parametrize("wide_first", [False, True])
+@pytest.mark.parametrize(
+    ("folder", "elsewhere"), [("day=1", False), ("day=1", True), ("day=1/raw", False), ("a", False)]
+)
+def test_a_changed_file_is_known_from_another_base(
+    cluster, table, tmp_path, folder, elsewhere, wide_first
+):
+    def given(lake, wide):
+        return (tmp_path / lake / folder, "--base", tmp_path / lake / ("" if wide else folder))
+
+    write(tmp_path / f"lake/{folder}/a.parquet", x=[1], day=[1])
+    cluster.publish(table, *given("lake", wide_first))
+    cluster.publish(table, write(tmp_path / "later.parquet", x=[3], day=[2]))
+    lake = "fixed" if elsewhere else "lake"
+    write(tmp_path / f"{lake}/{folder}/a.parquet", x=[1, 2], day=[1, 1])
+    job = ("publish", table, *given(lake, not wide_first))
+    name = f"{folder}/a.parquet" if wide_first else "a.parquet"
+    assert f"--remove {name}" in refusal(cluster, *job)
+    cluster.run(*job, "--remove", name)
+    assert cluster.host.rows(f"SELECT x FROM {table}") == [[1], [2], [3]]
+
+
+def test_a_name_of_another_path_is_free_from_another_base(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "one/raw/a.parquet", x=[1]).parents[1])
+    cluster.publish(table, write(tmp_path / "two/raw/a.parquet", x=[2]))
+    assert values(cluster, table) == [1, 2]

@@ -144,10 +144,13 @@ def test_a_removed_file_that_the_folder_still_has_does_not_stay_unseen(
     assert values(cluster, table) == [2, 10]
 
 
-def test_a_job_may_replace_a_file_that_has_not_changed_this_time(cluster, table, tmp_path):
-    job = (tmp_path, "--remove=1.parquet")
-    cluster.publish(table, day(tmp_path, 1))
-    day(tmp_path, 1, 10)
+@pytest.mark.parametrize(("name", "time"), [("open", 1), ("0", 9)])
+def test_a_job_may_replace_a_file_that_has_not_changed_this_time(
+    cluster, table, tmp_path, name, time
+):
+    job = (tmp_path, f"--remove={name}.parquet")
+    cluster.publish(table, day(tmp_path, time, name=name))
+    day(tmp_path, time, 10, name)
     for number in (2, 3, 4):
         day(tmp_path, number)
         cluster.publish(table, *job)
@@ -333,12 +336,12 @@ def test_an_unchanged_partition_brings_no_deleted_rows_back_unasked(cluster, tab
     assert values(cluster, table).count(30) == 2
 
 
-@pytest.mark.parametrize("removal", ["day=1/", "day=1/a.parquet"])
+@pytest.mark.parametrize("removal", ["day=2/", "day=2/a.parquet"])
 @pytest.mark.parametrize("thinned", [False, True])
 def test_a_removal_that_the_folder_undoes_gets_a_note(cluster, table, days, removal, thinned):
     cluster.run(*days)
     if thinned:
-        cluster.publish(table, "--delete-where=x = 10")
+        cluster.publish(table, "--delete-where=x = 20")
     assert (
         f"'{removal}' is removed, and published again"
         in cluster.run(*days, "--remove", removal).stderr
@@ -507,3 +510,125 @@ def test_undoing_a_later_correction_leaves_no_gap(cluster, table, tmp_path, how)
         cluster.run("expire", table, "--older-than=0", "--keep-last=1")
     day(lake, 3)
     assert "[rows_in_doubt]" in refusal(cluster, "publish", table, lake, "--remove=fix.parquet")
+
+
+def test_a_window_loses_its_old_day_on_a_night_with_no_new_one(cluster, table, tmp_path):
+    for day in (1, 2):
+        write(tmp_path / f"lake/day={day}/a.parquet", x=[day])
+    cluster.publish(table, tmp_path / "lake")
+    job = ("publish", table, tmp_path / "lake", "--remove=day=1/")
+    assert "give --remove alone" in refusal(cluster, *job)
+    cluster.publish(table, "--remove=day=1/")
+    cluster.publish(table, tmp_path / "lake")
+    assert values(cluster, table) == [2]
+
+
+@pytest.mark.parametrize("removal", ["day=1/", "day=1/a.parquet"])
+@pytest.mark.parametrize("before", [None, "--delete-where=x = 10", "compact", "--based-on"])
+def test_a_quiet_night_keeps_no_old_day(cluster, table, tmp_path, days, removal, before):
+    flags = ["--remove", removal, "--split-compacted"]
+    basis = cluster.publish(table, tmp_path)
+    if before == "compact":
+        cluster.run(before, table)
+    elif before == "--based-on":
+        flags += [before, basis]
+    elif before:
+        cluster.publish(table, before)
+    assert "[rows_in_doubt]" in refusal(cluster, *days, *flags)
+    # Given without the other days, it is clearly wanted.
+    cluster.publish(table, tmp_path / removal, "--base", tmp_path, *flags)
+    assert values(cluster, table).count(10) == 2
+
+
+def test_a_quiet_night_keeps_no_old_merged_file(cluster, table, tmp_path):
+    cluster.publish(table, day(tmp_path, 1), day(tmp_path, 2))
+    cluster.run("compact", table)
+    cluster.publish(table, day(tmp_path, 3))
+    job = ("publish", table, tmp_path, "--remove", names(cluster, table)[0])
+    assert "the folder still has its rows" in refusal(cluster, *job)
+
+
+@pytest.mark.parametrize("removal", ["day=1/", "day=1/a.parquet"])
+@pytest.mark.parametrize("beside_a_new_day", [False, True])
+def test_a_correction_of_the_oldest_day_can_be_repeated_but_does_not_keep_it(
+    cluster, table, tmp_path, days, removal, beside_a_new_day
+):
+    if not beside_a_new_day:
+        cluster.run(*days)
+    write(tmp_path / "day=1/a.parquet", x=[11], of=["a"])
+    job = (table, tmp_path, "--remove", removal)
+    token = cluster.publish(*job)
+    cluster.run("expire", table, "--older-than=0", "--keep-last=1")
+    cluster.run("publish", *job, "--dry-run")
+    assert cluster.publish(*job) == token
+    write(tmp_path / "day=5/a.parquet", x=[5], of=["a"])
+    assert "the folder still has" in refusal(cluster, "publish", *job)
+
+
+def test_a_job_that_replaces_the_oldest_file_is_asked_once(cluster, table, tmp_path):
+    cluster.publish(table, day(tmp_path, 1))
+    job = ("publish", table, tmp_path, "--remove=1.parquet")
+    oldest, _ = day(tmp_path, 1, 10), day(tmp_path, 2)
+    cluster.run(*job)
+    day(tmp_path, 3)
+    assert "name it too, once" in refusal(cluster, *job)
+    cluster.run(*job, oldest)
+    for number in (4, 4, 5):
+        day(tmp_path, number)
+        cluster.run(*job)
+    assert values(cluster, table) == [2, 3, 4, 5, 10]
+
+
+def test_a_window_keeps_no_old_day_that_is_not_first_in_order(cluster, table, tmp_path):
+    for number in (9, 10, 11):
+        day(tmp_path / f"day={number}", number)
+    cluster.publish(table, tmp_path)
+    day(tmp_path / "day=12", 12)
+    assert "removes day=9/" in refusal(cluster, "publish", table, tmp_path, "--remove=day=9/")
+
+
+def test_the_last_part_of_the_first_file_is_no_old_day(cluster, table, lake):
+    cluster.publish(table, lake)
+    cluster.run("compact", table)
+    job = ("publish", table, lake, "--split-compacted")
+    assert "[rows_in_doubt]" in refusal(cluster, *job, "--remove=1.parquet")
+    cluster.run(*job, "--remove=3.parquet")
+    assert values(cluster, table) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("merged", [False, True])
+@pytest.mark.parametrize("how", ["--remove=1.parquet", "--delete-where=x = 1"])
+def test_undoing_an_old_correction_beside_a_new_day_leaves_no_gap(
+    cluster, table, tmp_path, how, merged
+):
+    lake = tmp_path / "lake"
+    cluster.publish(table, day(lake, 1))
+    cluster.publish(table, day(tmp_path, 1, 10, "fixed"), how)
+    cluster.publish(table, day(lake, 2))
+    if merged:
+        cluster.run("compact", table)
+    cluster.run("expire", table, "--older-than=0", "--keep-last=1")
+    day(lake, 3)
+    job = ("publish", table, lake, "--remove=fixed.parquet", "--split-compacted")
+    assert "take the place of 'fixed.parquet'" in refusal(cluster, *job)
+    cluster.run(*job, lake / "1.parquet", *["--allow-duplicates"] * ("delete" in how))
+    assert cluster.host.rows(f"SELECT x FROM {table}") == [[1], [2], [3]]
+
+
+def test_undoing_a_correction_that_came_before_the_removal_leaves_no_gap(cluster, table, tmp_path):
+    lake = tmp_path / "lake"
+    cluster.publish(table, day(lake, 1), day(lake, 2))
+    cluster.publish(table, day(tmp_path, 2, 20, "fixed"))
+    cluster.publish(table, "--remove=2.parquet")
+    day(lake, 3)
+    assert "[rows_in_doubt]" in refusal(cluster, "publish", table, lake, "--remove=fixed.parquet")
+
+
+def test_an_expiry_does_not_stop_a_window_for_another_feeds_removed_file(cluster, table, tmp_path):
+    cluster.publish(table, day(tmp_path, 1, 10, "bad"))
+    cluster.publish(table, old := day(tmp_path, 1), day(tmp_path, 2))
+    cluster.publish(table, "--remove=bad.parquet")
+    cluster.run("expire", table, "--older-than=0", "--keep-last=1")
+    old.unlink(), day(tmp_path, 3)
+    cluster.publish(table, tmp_path, "--remove=1.parquet")
+    assert values(cluster, table) == [2, 3]

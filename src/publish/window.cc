@@ -1,0 +1,96 @@
+#include "publish/window.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "publish/columns/bounds_index.h"
+#include "publish/merge/merge_files.h"
+#include "publish/rows/parts.h"
+
+namespace lacuna::publish {
+namespace {
+
+// There are several if the first was itself merged.
+std::set<std::string> FirstPartsOf(const format::Footer& merged) {
+  std::set<std::string> names;
+  std::optional<uint32_t> start;
+  for (const Part& part : PartsOf(merged)) {
+    if (HasNoRows(merged, part)) continue;
+    if (part.first_row_group > start.value_or(part.first_row_group)) break;
+    start = part.first_row_group;
+    names.insert(part.name);
+  }
+  return names;
+}
+
+}  // namespace
+
+Window::Window(Table& table, const format::Root& head) : table_(table), basis_(head) {
+  const std::optional<size_t> clock = ClockOf(head);
+  has_clock_ = clock.has_value();
+  if (!head.columns.empty()) basis_.columns = {head.columns[clock.value_or(0)]};
+}
+
+Result<Window> Window::Of(Table& table, const format::Root& head,
+                          std::span<const Published> leaving) {
+  Window window(table, head);
+  if (!head.tree.files) return window;
+  std::vector<std::string> names(leaving.size());
+  std::ranges::transform(leaving, names.begin(), &Published::name);
+  const std::set<std::string> gone(names.begin(), names.end());
+  LACUNA_ASSIGN(const auto found, format::FindFiles(head.tree, table, names));
+  format::FileEntry first;
+  const auto visit = [&](const format::Page::File& file) {
+    first = file.entry;
+    return first.rows == 0;
+  };
+  LACUNA_TRY(format::PageSearch(table).VisitFilesAfter(*head.tree.files, "", visit));
+  std::set<std::string> of_first;
+  std::vector<Published> distinct;  // A merged file and its parts have the same rows.
+  for (size_t i = 0; i < names.size(); ++i) {
+    const std::optional<format::NamedFile>& named = found[i];
+    if (!named) continue;
+    if (named->entry.name == first.name) of_first.insert(names[i]);
+    if (!named->absorbed || (!gone.contains(named->entry.name) && !IsMergedName(names[i])))
+      distinct.push_back(leaving[i]);
+  }
+  LACUNA_ASSIGN(const std::vector<Extent> extents, OwnExtentsOf(table, window.basis_, distinct));
+  uint64_t rows = 0;
+  for (const Extent& extent : extents) rows += extent.is_shared ? 0 : extent.rows;
+  window.some_stay_ = rows < head.tree.summary.rows;
+  if (of_first.empty() || gone.contains(first.name)) {
+    window.first_ = std::move(of_first);
+  } else {
+    LACUNA_ASSIGN(const auto footers, table.Footers({&first, 1}));
+    window.first_ = FirstPartsOf(*footers.front());
+  }
+  return window;
+}
+
+bool Window::StartsWith(std::span<const Published> files) const {
+  return some_stay_ && std::ranges::any_of(files, [&](const Published& file) {
+           return first_.contains(file.name);
+         });
+}
+
+Result<bool> Window::AreOldest(std::span<const Published> files) const {
+  if (!some_stay_ || !has_clock_) return StartsWith(files);
+  LACUNA_ASSIGN(const std::vector<Extent> extents, OwnExtentsOf(table_, basis_, files));
+  format::Bounds own = format::Bounds::NoRows();
+  for (const Extent& extent : extents) own = format::Union(own, extent.columns.front());
+  const format::Bounds all = BoundsIndex(basis_.tree.summary).Of(basis_.columns.front());
+  const bool is_shared = std::ranges::any_of(extents, &Extent::is_shared);
+  const auto time = [](const std::optional<format::Value>& end) {
+    return end ? std::get_if<format::Int128>(&*end) : nullptr;
+  };
+  if (is_shared || !IsBelow(all.min, all.max) || time(own.min) == nullptr ||
+      time(own.max) == nullptr) {
+    return StartsWith(files);
+  }
+  if (!IsBelow(own.max, all.max)) return false;
+  // A partition by anything but time has much of the table's whole span.
+  const bool is_narrow = *time(own.max) - *time(own.min) <= *time(all.max) - *time(own.max);
+  return StartsWith(files) || (!IsBelow(all.min, own.min) && is_narrow);
+}
+
+}  // namespace lacuna::publish
