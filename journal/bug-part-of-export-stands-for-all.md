@@ -13,9 +13,5 @@ that brings the rest clears it.
 
 **Tests.** The last two in tests/e2e/test_exports_published.py.
 
-**Limits.** Partial exports that together have every output still count as a part, so the inputs are refused and not left
-out. The export can't know of a user who publishes only some files of a whole export: see tests/e2e/test_open_exports.py.
-
 A third tester showed that a table which took back one of its own files was marked too, and its job then refused for good. A
-table that made the rewrite itself is no longer marked. A copy that took both halves stays refused even after a whole export
-(tests/e2e/test_open_exports.py).
+table that made the rewrite itself is no longer marked. [A count](bug-some-files-of-an-export.md) has since replaced the flag.

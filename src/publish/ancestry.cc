@@ -1,6 +1,7 @@
 #include "publish/ancestry.h"
 
 #include <algorithm>
+#include <iterator>
 #include <set>
 #include <utility>
 
@@ -19,6 +20,7 @@ Result<Ancestry> Ancestry::Load(const format::Root& root, format::PageSource& pa
     if (descent.is_present) ancestry.published_ids_[file.name] = file.id;
     for (const Published& heir : descent.heirs) ancestry.parents_[heir].push_back(file);
   }
+  ancestry.FindFamilies();
   std::set<std::string_view> names;
   for (const format::FileEntry& file : exported) names.insert(file.name);
   std::vector<Published> chosen;
@@ -35,6 +37,52 @@ Result<Ancestry> Ancestry::Load(const format::Root& root, format::PageSource& pa
   while (!withheld.empty() && ancestry.LinkUnlisted(chosen)) {
   }
   return ancestry;
+}
+
+void Ancestry::FindFamilies() {
+  for (const auto& [file, descent] : descents_) {
+    if (descent.family.empty()) continue;
+    Family& family = families_[descent.family];
+    family.inputs.push_back(file);
+    family.in_part = family.in_part || descent.in_part;
+    family.lacks_inputs = family.lacks_inputs || descent.lacks_inputs;
+  }
+  for (auto& [key, family] : families_) {
+    std::set<Published> seen;
+    for (std::vector<Published> ahead = family.inputs; !ahead.empty();) {
+      const auto [file, is_new] = seen.insert(std::move(ahead.back()));
+      ahead.pop_back();
+      const auto known = descents_.find(*file);
+      if (is_new && known != descents_.end())
+        std::ranges::copy(known->second.heirs, std::back_inserter(ahead));
+    }
+    std::string all;
+    for (const Published& file : seen) {
+      const auto own = published_ids_.find(file.name);
+      if (own == published_ids_.end() || own->second != file.id) continue;
+      family.places.emplace(file.name, family.places.size());
+      families_of_[file.name].push_back(key);
+      all.append(file.id.view()).append(file.name);
+    }
+    family.set = FastHash(all);
+  }
+}
+
+void Ancestry::AddShares(const std::string& name, Provenance& ancestors) const {
+  std::map<std::string, size_t> listed;
+  for (const Ancestor& ancestor : ancestors) {
+    const auto known = descents_.find({ancestor.name, ancestor.id});
+    if (known != descents_.end()) ++listed[known->second.family];
+  }
+  for (Ancestor& ancestor : ancestors) {
+    if (ancestor.family.empty()) continue;
+    const Family& family = families_.at(ancestor.family);
+    const auto own = family.places.find(name);
+    if (own != family.places.end() && !family.in_part)
+      ancestor.share = {family.set, own->second, static_cast<uint32_t>(family.places.size())};
+    ancestor.share.lists_all =
+        !family.lacks_inputs && listed[ancestor.family] == family.inputs.size();
+  }
 }
 
 std::set<Published> Ancestry::WithAncestors(std::vector<Published> files) const {
@@ -82,8 +130,7 @@ Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& foo
       if (!descent.family.empty()) family = descent.family;
     }
     std::erase_if(place.folders, [](const Place::Folder& folder) { return !folder.gives_value; });
-    const bool in_part = families_in_part_.contains(family);
-    found.push_back({one.name, one.id, role, std::move(place), std::move(family), in_part});
+    found.push_back({one.name, one.id, role, std::move(place), std::move(family)});
   };
   const Published stored{file.name, mend::SourceOf(footer)};
   const auto named = published_ids_.find(file.name);
@@ -111,6 +158,15 @@ Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& foo
     for (const Published& parent : parents->second)
       add(parent, Ancestor::Role::kEarlier, found[next].family);
   }
+  // A table must be able to count a file whose only part of a family has no rows.
+  if (const auto own = families_of_.find(file.name); own != families_of_.end()) {
+    for (const std::string& family : own->second) {
+      if (std::ranges::count(found, family, &Ancestor::family) > 0) continue;
+      seen.erase(families_.at(family).inputs.front());
+      add(families_.at(family).inputs.front(), Ancestor::Role::kEarlier, family);
+    }
+  }
+  AddShares(file.name, found);
   return found;
 }
 

@@ -22,19 +22,31 @@ class Ancestry {
   static Result<Ancestry> Load(const format::Root& root, format::PageSource& pages,
                                std::span<const format::FileEntry> exported);
 
-  // For one of those. The first is that file, as it is stored. Every export gives the same, unless
-  // it lacks a file that was written by the same rewrite.
+  // For one of those. The first is that file, as it is stored. Every export of a version gives the
+  // same, unless it lacks a file that was written by the same wide rewrite.
   Provenance Of(const format::FileEntry& file, const format::Footer& footer) const;
 
  private:
+  struct Family {
+    std::vector<Published> inputs;
+    std::map<std::string, uint32_t> places;  // by the names of the version's files with its rows
+    uint64_t set = 0;                        // see Share
+    bool in_part = false;                    // These are as in Descent.
+    bool lacks_inputs = false;
+  };
+
   Ancestry() = default;
 
+  void FindFamilies();
+  void AddShares(const std::string& name, Provenance& ancestors) const;
   std::set<Published> WithAncestors(std::vector<Published> files) const;
   bool LinkUnlisted(const std::vector<Published>& exported);
 
   std::map<Published, Descent> descents_;
   std::map<Published, std::vector<Published>> parents_;
-  std::set<std::string> families_in_part_;
+  std::map<std::string, Family> families_;
+  std::map<std::string, std::vector<std::string>> families_of_;  // by the names in their `places`
+  std::set<std::string> families_in_part_;                       // in this export
   std::map<std::string, Digest> published_ids_;  // by the names of the version's own files
 };
 

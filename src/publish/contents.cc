@@ -21,7 +21,7 @@ const char* const kUntoldKey = "untold";
 // A note can't be taken out, so this stands for the list of a file that is back as itself.
 const char* const kNoSuccessors = "-";
 const char* const kEmptied = "x";
-const char* const kInPart = "1";
+const char* const kUnlistedKey = "unlisted";
 const char* const kWholly = "-";
 // So much of the key of a list of successors names their family.
 constexpr size_t kFamilyBytes = 12;
@@ -399,16 +399,51 @@ Result<std::string> Contents::FamilyOf(const Published& file) { return Note(Fami
 
 Result<bool> Contents::HasOnlyPartOf(const Published& file) {
   LACUNA_ASSIGN(const std::string family, FamilyOf(file));
-  if (family.empty()) return false;
+  if (family.empty() || family == kNoSuccessors) return false;
   LACUNA_ASSIGN(const std::string known, Note(PartKey(family)));
-  return known == kInPart;
+  return !known.empty() && known != kWholly;
 }
 
-Status Contents::NoteFamily(const std::string& family, bool in_part) {
-  if (family.empty()) return {};
-  LACUNA_ASSIGN(const std::string known, Note(PartKey(family)));
-  if (known != kWholly) notes_[PartKey(family)] = in_part ? kInPart : kWholly;
-  return {};
+Result<Gathering> Contents::GatheringOf(const std::string& family) {
+  LACUNA_ASSIGN(const std::string note, Note(PartKey(family)));
+  if (note.empty() || note == kWholly) return Gathering{.is_whole = !note.empty()};
+  ByteReader in(note);
+  Gathering gathering{.knows_inputs = in.U8() != 0, .set = in.U64()};
+  while (in.ok() && !in.rest().empty()) gathering.places.insert(in.U32());
+  if (!in.ok()) return format::BadTree("a note on the files of an export is malformed");
+  return gathering;
+}
+
+void Contents::SetGathering(const std::string& family, const Gathering& gathering) {
+  ByteWriter out;
+  out.U8(gathering.knows_inputs ? 1 : 0);
+  out.U64(gathering.set);
+  for (const uint32_t place : gathering.places) out.U32(place);
+  notes_[PartKey(family)] = gathering.is_whole ? kWholly : out.Take();
+}
+
+Result<Unlisted> Contents::GetUnlisted() {
+  LACUNA_ASSIGN(const std::string note, Note(kUnlistedKey));
+  Unlisted unlisted;
+  if (note.empty()) return unlisted;
+  ByteReader in(note);
+  for (size_t left = in.Count(2); left > 0; --left) {
+    const std::string family(in.String());
+    LACUNA_ASSIGN(const std::vector<Published> files, SuccessorsIn(std::string(in.String())));
+    unlisted[family].insert(files.begin(), files.end());
+  }
+  if (!in.done()) return format::BadTree("the note on unlisted inputs is malformed");
+  return unlisted;
+}
+
+void Contents::SetUnlisted(const Unlisted& unlisted) {
+  ByteWriter out;
+  out.Varint(unlisted.size());
+  for (const auto& [family, files] : unlisted) {
+    out.String(family);
+    out.String(NoteList(std::vector(files.begin(), files.end())));
+  }
+  notes_[kUnlistedKey] = out.Take();
 }
 
 Status Contents::Adopt(const Published& file, std::vector<Published> heirs,
@@ -475,7 +510,9 @@ Result<std::map<Published, Descent>> Contents::Descents() {
       descent.heirs.push_back(outputs[i]);
     descent.family = note(FamilyKey(file));
     if (descent.family == kNoSuccessors) descent.family.clear();
-    descent.in_part = note(PartKey(descent.family)) == kInPart;
+    const std::string gathered = note(PartKey(descent.family));
+    descent.in_part = !gathered.empty() && gathered != kWholly;
+    descent.lacks_inputs = descent.in_part && gathered.front() == 0;
     if (descent.family.empty() && (descent.heirs.size() > 1 || outputs.size() > 1))
       descent.family = fate.substr(0, kFamilyBytes);
     for (const Published& heir : descent.heirs) {

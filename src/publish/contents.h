@@ -56,7 +56,18 @@ struct Descent {
   std::optional<Place> place;  // if it was published, and not made by a compaction
   std::string family;          // see Ancestor
   bool in_part = false;        // as Contents::HasOnlyPartOf
+  bool lacks_inputs = false;   // If so, the table does not know all of the family's.
 };
+
+// How much of a family exports have brought. See shares.h.
+struct Gathering {
+  bool is_whole = false;  // for good
+  bool knows_inputs = false;
+  uint64_t set = 0;  // see Share
+  std::set<uint32_t> places;
+};
+// By family: the files that came without its other files, and listed only some of its inputs.
+using Unlisted = std::map<std::string, std::set<Published>>;
 
 // Not thread-safe. Changes stay in memory until Notes() is put into an edit of the tree.
 class Contents {
@@ -102,6 +113,10 @@ class Contents {
 
   // Whether the file's rows came only by exports that lacked some of its family's heirs.
   Result<bool> HasOnlyPartOf(const Published& file);
+  Result<Gathering> GatheringOf(const std::string& family);
+  void SetGathering(const std::string& family, const Gathering& gathering);
+  Result<Unlisted> GetUnlisted();
+  void SetUnlisted(const Unlisted& unlisted);
 
   enum class Intent : uint8_t { kOnce, kDuplicate };
   // A file of the version being drafted.
@@ -123,8 +138,6 @@ class Contents {
   // The rows of another table's file come in `heirs`, which were exported. They join the earlier
   // heirs of the same `family`, unless that is empty.
   Status Adopt(const Published& file, std::vector<Published> heirs, const std::string& family);
-  // An export has brought heirs of the family. One that had them all counts for good.
-  Status NoteFamily(const std::string& family, bool in_part);
   // For a tree that is to take the place of `old` and of all its files, but keep their rows. Call
   // it before Load(). Gives the files to Replace().
   Result<std::vector<Published>> Inherit(const format::Root& old);

@@ -104,11 +104,11 @@ std::optional<std::string> TypesForOthers(std::string_view file_metadata) {
 // Whether a publish would learn just these ancestors from the file as it is, under this name.
 bool TellsAll(const Provenance& provenance, const std::string& name, const format::Footer& footer) {
   const auto with_itself = [&](const Provenance& ancestors) {
-    std::map<Published, std::pair<Ancestor::Role, bool>> files = {
-        {{name, mend::SourceOf(footer)}, {Ancestor::Role::kWhole, false}}};
+    std::map<Published, std::pair<Ancestor::Role, Share>> files = {
+        {{name, mend::SourceOf(footer)}, {Ancestor::Role::kWhole, {}}}};
     for (const Ancestor& ancestor : ancestors)
       files.emplace(Published{ancestor.name, ancestor.id},
-                    std::pair(ancestor.role, ancestor.in_part));
+                    std::pair(ancestor.role, ancestor.share));
     return files;
   };
   return with_itself(provenance) == with_itself(ProvenanceOf(footer));

@@ -140,8 +140,8 @@ Status ExportedFiles::Link(const StagedFile& file, const Place& place) {
     // A table that has made the rewrite itself has had all of it.
     LACUNA_ASSIGN(const std::optional<Published> former, contents_.FormerFile(ancestor.name));
     LACUNA_ASSIGN(const std::string adopted, contents_.FamilyOf(known));
-    const bool is_own = former == known && adopted.empty();
-    LACUNA_TRY(contents_.NoteFamily(ancestor.family, ancestor.in_part && !is_own));
+    if (former == known && adopted.empty() && !ancestor.family.empty())
+      contents_.SetGathering(ancestor.family, {.is_whole = true});
     Links& links = links_[known];
     links.heirs.push_back(whole);
     if (links.heirs.size() > 1) continue;

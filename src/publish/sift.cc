@@ -14,6 +14,7 @@
 #include "publish/extent.h"
 #include "publish/families.h"
 #include "publish/namesakes.h"
+#include "publish/shares.h"
 
 namespace lacuna::publish {
 namespace {
@@ -106,6 +107,14 @@ Error MayBeMergedInto(const std::string& merged) {
               "its rows may be in '{}', a merged file from an export that does not list its parts; "
               "leave it out, or add --allow-duplicates",
               merged);
+}
+
+Error MayShareRows(const std::string& other) {
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "it may share rows with '{}': one of the two comes from a wide rewrite whose other "
+              "files the table lacks, and does not list all its inputs. Publish the rest of that "
+              "export too, or add --allow-duplicates if the rows are new",
+              other);
 }
 
 Error HasRowsOfExport(const std::string& part) {
@@ -219,6 +228,13 @@ class Sifter {
     LACUNA_ASSIGN(const auto holders, FindUntoldHolders(table_, root_, contents_, unvouched_));
     for (const auto& [file, holder] : holders) {
       if (std::erase(arrivals_.files, file) > 0) LACUNA_TRY(Refuse(*file, MayBeMergedInto(holder)));
+    }
+    if (!change_.is_of_one_file) {
+      LACUNA_ASSIGN(const auto kin, FindUnlistedKin(table_, root_, contents_, arrivals_.files,
+                                                    unvouched_, leaving_));
+      for (const auto& [file, other] : kin) {
+        if (std::erase(arrivals_.files, file) > 0) LACUNA_TRY(Refuse(*file, MayShareRows(other)));
+      }
     }
     LACUNA_TRY(NoteUntold(arrivals_.files, contents_));
     LACUNA_TRY(CheckInPlaceOfHeirs());
@@ -587,6 +603,7 @@ Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change&
       replaced.push_back({removal.name, *removal.id});
     }
   }
+  LACUNA_TRY(CountShares(change.files, contents));
   LACUNA_TRY(contents.Load(ids));
   Sifter sifter(table, root, places, change, leaving, std::move(replaced), contents);
   for (const size_t i : ByPreference(change.files)) {

@@ -3,7 +3,7 @@
 import pyarrow.parquet as pq
 import pytest
 from publishing import names, refusal, values, write
-from test_exports_published import exported, hour, rows_of
+from test_exports_published import exported, hour, rewritten_by_symbol, rows_of
 
 
 def cut(cluster, tmp_path):
@@ -77,3 +77,55 @@ def test_a_table_that_takes_back_one_of_its_own_files_goes_on_with_its_job(clust
     cluster.publish("t", out / "s1.parquet", "--remove=s1.parquet")
     cluster.publish("t", write(tmp_path / "lake/new.parquet", sym=[0], x=[99]).parent)
     assert values(cluster, "t") == [0, 1, 2, 10, 11, 12, 20, 21, 22, 99]
+
+
+def test_a_copy_that_took_both_halves_of_a_rewrite_takes_its_folder(cluster, tmp_path):
+    rewrite_by_symbol(cluster, tmp_path)
+    for number, flags in enumerate([["--where=sym <= 1"], ["--where=sym > 1"], []]):
+        cluster.run("export", "t", tmp_path / f"out{number}", *flags)
+        cluster.publish("copy", tmp_path / f"out{number}")
+    cluster.publish("copy", tmp_path / "lake")
+    assert len(values(cluster, "copy")) == 9
+
+
+@pytest.mark.parametrize("hops", [1, 2])
+@pytest.mark.parametrize("symbols", [3, 20])
+def test_one_file_of_an_export_stands_for_none_of_its_rewrites_inputs(
+    cluster, tmp_path, symbols, hops
+):
+    lake = rewritten_by_symbol(cluster, "t", tmp_path, symbols)
+    first, *rest = sorted(exported(cluster, "t", tmp_path / "export").iterdir())
+    cluster.publish("copy1", first)
+    cluster.publish("copy2", exported(cluster, "copy1", tmp_path / "hop"))
+    copy = f"copy{hops}"
+    for source in (lake, *(lake / f"{number}.parquet" for number in (0, 7, 19))):
+        assert "[rows_in_doubt]" in refusal(cluster, "publish", copy, source)
+    later = pq.read_table(hour(tmp_path / "later.parquet", 23)).to_pydict() | {"sym": [0, 0]}
+    cluster.publish(copy, write(tmp_path / "later.parquet", later))
+    for files in (rest[:1], [first, *rest[1:]]):
+        cluster.publish(copy, *files)
+    cluster.publish(copy, lake)
+    assert values(cluster, copy) == sorted(values(cluster, "t") + rows_of(23))
+
+
+def test_one_file_of_a_wide_rewrite_does_not_double_an_input(cluster, tmp_path):
+    lake = rewritten_by_symbol(cluster, "t", tmp_path, 20)
+    cluster.publish("copy", lake / "7.parquet")
+    for file in exported(cluster, "t", tmp_path / "export").iterdir():
+        assert "[rows_in_doubt]" in refusal(cluster, "publish", "copy", file)
+
+
+@pytest.mark.parametrize("step", ["compact", "remove", "empty output"])
+def test_a_whole_export_is_whole_whatever_became_of_the_outputs(cluster, tmp_path, step):
+    if step == "empty output":
+        rows = pq.read_table(write(tmp_path / "by/z.parquet", sym=[0], x=[0]))
+        pq.write_table(rows[:0], tmp_path / "by/z.parquet")
+    rewrite_by_symbol(cluster, tmp_path)
+    if step == "remove":
+        cluster.publish("t", "--remove=s1.parquet")
+    else:
+        cluster.publish("t", write(tmp_path / "lake/new.parquet", sym=[0], x=[99]))
+        cluster.run("compact", "t", "--max-row-groups=2" if step == "compact" else "--where=true")
+    cluster.publish("copy", exported(cluster, "t", tmp_path / "export"))
+    cluster.publish("copy", tmp_path / "lake")
+    assert values(cluster, "copy") == values(cluster, "t")

@@ -3,8 +3,6 @@
 import pyarrow as pa
 import pytest
 from publishing import values, write
-from test_exports_of_corrections import rewrite_by_symbol
-from test_exports_published import rewritten_by_symbol
 
 
 @pytest.mark.xfail(strict=True, reason="without times, a reused name looks like a correction")
@@ -27,22 +25,3 @@ def test_a_day_whose_empty_hour_was_merged_with_another_day_is_replaced(cluster,
     cluster.run("compact", "t")
     cluster.publish("t", write(tmp_path / "b.parquet", x=[1, 1]), "--delete-where=x = 1")
     assert values(cluster, "t") == [1, 1, 2]
-
-
-@pytest.mark.xfail(strict=True, reason="a file of a whole export can't tell that it came alone")
-def test_one_file_of_an_export_stands_for_none_of_its_rewrites_inputs(cluster, tmp_path):
-    lake = rewritten_by_symbol(cluster, "t", tmp_path, 3)
-    cluster.run("export", "t", tmp_path / "export")
-    cluster.publish("copy", tmp_path / "export/1s.parquet")
-    refused = cluster.run("publish", "copy", lake, check=False).returncode != 0
-    assert refused or values(cluster, "copy") == values(cluster, "t")
-
-
-@pytest.mark.xfail(strict=True, reason="an export that is left out does not show that all is there")
-def test_a_copy_that_took_both_halves_of_a_rewrite_takes_its_folder(cluster, tmp_path):
-    rewrite_by_symbol(cluster, tmp_path)
-    for number, flags in enumerate([["--where=sym <= 1"], ["--where=sym > 1"], []]):
-        cluster.run("export", "t", tmp_path / f"out{number}", *flags)
-        cluster.publish("copy", tmp_path / f"out{number}")
-    cluster.publish("copy", tmp_path / "lake")
-    assert len(values(cluster, "copy")) == 9

@@ -15,6 +15,16 @@
 
 namespace lacuna::publish {
 
+// An exported file's place among all those of its table that have rows of one family.
+struct Share {
+  uint64_t set = 0;  // a hash of them all
+  uint32_t place = 0;
+  uint32_t count = 0;      // 0 if that table had only some of them itself
+  bool lists_all = false;  // Each input of the family is among the file's ancestors.
+
+  bool operator==(const Share&) const = default;
+};
+
 // A file of some table, whose rows have passed into the exported one.
 struct Ancestor {
   enum class Role : uint8_t {
@@ -29,7 +39,7 @@ struct Ancestor {
   Place place;  // only the folders that gave it values
   // Empty unless its rows went into other files too, which then all give the same text.
   std::string family;
-  bool in_part = false;  // The export lacks some of those files.
+  Share share;  // if it has one
 };
 using Provenance = std::vector<Ancestor>;
 

@@ -3,19 +3,20 @@
 #include "publish/input/provenance.h"
 
 namespace lacuna::publish {
-namespace {
-
-constexpr uint8_t kInPart = 128;  // beside the role
-
-}  // namespace
 
 std::string EncodeProvenance(const Provenance& files) {
   ByteWriter out;
   for (const Ancestor& file : files) {
     out.String(file.name);
     out.Hash(file.id);
-    out.U8(static_cast<uint8_t>(file.role) + (file.in_part ? kInPart : 0));
+    out.U8(static_cast<uint8_t>(file.role));
     out.String(file.family);
+    if (!file.family.empty()) {
+      out.U64(file.share.set);
+      out.U32(file.share.place);
+      out.U32(file.share.count);
+      out.U8(file.share.lists_all ? 1 : 0);
+    }
     out.Varint(file.place.folders.size());
     for (const Place::Folder& folder : file.place.folders) {
       out.U64(folder.column);
@@ -33,11 +34,10 @@ Provenance DecodeProvenance(std::string_view text) {
     Ancestor& file = files.emplace_back();
     file.name = in.String();
     file.id = in.Hash();
-    const uint8_t role = in.U8();
-    file.role = static_cast<Ancestor::Role>(role % kInPart);
-    file.in_part = role >= kInPart;
+    file.role = static_cast<Ancestor::Role>(in.U8());
     if (file.role > Ancestor::Role::kEarlier) in.Reject();
     file.family = in.String();
+    if (!file.family.empty()) file.share = {in.U64(), in.U32(), in.U32(), in.U8() != 0};
     file.place.folders.resize(in.Count(2 * sizeof(uint64_t)));
     for (Place::Folder& folder : file.place.folders) folder = {in.U64(), in.U64(), true};
   }
