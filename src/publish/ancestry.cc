@@ -121,16 +121,17 @@ Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& foo
   const Place own_place = Place::Of(file.partition);
   Provenance found;
   std::set<Published> seen;
-  const auto add = [&](const Published& one, Ancestor::Role role, std::string family) {
+  const auto add = [&](const Published& one, Ancestor::Role role, std::string family, bool is_cut) {
     if (!seen.insert(one).second) return;
     Place place = own_place;
     if (const auto known = descents_.find(one); known != descents_.end()) {
       const Descent& descent = known->second;
       if (role != Ancestor::Role::kWhole && descent.place) place = *descent.place;
       if (!descent.family.empty()) family = descent.family;
+      is_cut = is_cut || descent.adopted == Adopted::kCut;
     }
     std::erase_if(place.folders, [](const Place::Folder& folder) { return !folder.gives_value; });
-    found.push_back({one.name, one.id, role, std::move(place), std::move(family)});
+    found.push_back({one.name, one.id, role, std::move(place), std::move(family), {}, is_cut});
   };
   const Published stored{file.name, mend::SourceOf(footer)};
   const auto named = published_ids_.find(file.name);
@@ -148,22 +149,22 @@ Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& foo
       is_cut(published) || (stored != published && FindKeyValue(footer, kOrderKey).empty()) ||
       std::ranges::any_of(parts,
                           [&](const Ancestor& part) { return is_cut({part.name, part.id}); });
-  add(stored, Ancestor::Role::kWhole, "");
-  add(published, lost_rows ? Ancestor::Role::kEarlier : Ancestor::Role::kWhole, "");
+  add(stored, Ancestor::Role::kWhole, "", false);
+  add(published, lost_rows ? Ancestor::Role::kEarlier : Ancestor::Role::kWhole, "", lost_rows);
   for (const Ancestor& part : parts)
-    add({part.name, part.id}, lost_rows ? Ancestor::Role::kEarlier : part.role, "");
+    add({part.name, part.id}, lost_rows ? Ancestor::Role::kEarlier : part.role, "", lost_rows);
   for (size_t next = 0; next < found.size(); ++next) {
     const auto parents = parents_.find({found[next].name, found[next].id});
     if (parents == parents_.end()) continue;
     for (const Published& parent : parents->second)
-      add(parent, Ancestor::Role::kEarlier, found[next].family);
+      add(parent, Ancestor::Role::kEarlier, found[next].family, lost_rows || found[next].is_cut);
   }
   // A table must be able to count a file whose only part of a family has no rows.
   if (const auto own = families_of_.find(file.name); own != families_of_.end()) {
     for (const std::string& family : own->second) {
       if (std::ranges::count(found, family, &Ancestor::family) > 0) continue;
       seen.erase(families_.at(family).inputs.front());
-      add(families_.at(family).inputs.front(), Ancestor::Role::kEarlier, family);
+      add(families_.at(family).inputs.front(), Ancestor::Role::kEarlier, family, lost_rows);
     }
   }
   AddShares(file.name, found);

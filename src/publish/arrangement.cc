@@ -47,6 +47,7 @@ class Arranger {
       (old ? arrivals_[leaving[*old].name] : edit_.append).push_back(std::move(entries[i]));
     }
     edit_.forget = removed_.emptied_parts;
+    std::ranges::copy(removed_.forgotten, std::back_inserter(edit_.forget));
     for (const Holder& holder : holders) {
       if (const Status status = Replace(holder); !status.ok())
         return WithContext(holder.record.name, status.error());

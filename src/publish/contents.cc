@@ -22,6 +22,7 @@ const char* const kUntoldKey = "untold";
 const char* const kNoSuccessors = "-";
 const char* const kEmptied = "x";
 const char* const kUnlistedKey = "unlisted";
+const char* const kCut = "d";
 const char* const kWholly = "-";
 // So much of the key of a list of successors names their family.
 constexpr size_t kFamilyBytes = 12;
@@ -44,6 +45,13 @@ std::string SuccessorsKey(const Published& file) {
 }
 
 std::string FamilyKey(const Published& file) { return "f" + SuccessorsKey(file).substr(1); }
+
+std::string AdoptedKey(const Published& file) { return "a" + SuccessorsKey(file).substr(1); }
+
+Adopted AdoptedIn(std::string_view note) {
+  if (note.empty()) return Adopted::kNo;
+  return note == kCut ? Adopted::kCut : Adopted::kYes;
+}
 
 std::string LeftKey(const Published& file) { return "r" + SuccessorsKey(file).substr(1); }
 
@@ -404,6 +412,16 @@ Result<bool> Contents::HasOnlyPartOf(const Published& file) {
   return !known.empty() && known != kWholly;
 }
 
+Result<Adopted> Contents::HowAdopted(const Published& file) {
+  LACUNA_ASSIGN(const std::string note, Note(AdoptedKey(file)));
+  return AdoptedIn(note);
+}
+
+void Contents::NoteAdopted(const Published& file, bool is_cut) {
+  if (std::ranges::count(copies_.at(file.id), file.name, &Copy::name) == 0)
+    notes_[AdoptedKey(file)] = is_cut ? kCut : kWholly;
+}
+
 Result<Gathering> Contents::GatheringOf(const std::string& family) {
   LACUNA_ASSIGN(const std::string note, Note(PartKey(family)));
   if (note.empty() || note == kWholly) return Gathering{.is_whole = !note.empty()};
@@ -510,6 +528,7 @@ Result<std::map<Published, Descent>> Contents::Descents() {
       descent.heirs.push_back(outputs[i]);
     descent.family = note(FamilyKey(file));
     if (descent.family == kNoSuccessors) descent.family.clear();
+    descent.adopted = AdoptedIn(note(AdoptedKey(file)));
     const std::string gathered = note(PartKey(descent.family));
     descent.in_part = !gathered.empty() && gathered != kWholly;
     descent.lacks_inputs = descent.in_part && gathered.front() == 0;

@@ -47,6 +47,13 @@ struct Heirs {
   bool all = true;  // No file that took some of the rows has been removed, or is leaving.
 };
 
+// Whether a table knows a file only as an ancestor of an exported one.
+enum class Adopted : uint8_t {
+  kNo,
+  kYes,
+  kCut,  // Rows were deleted on the way.
+};
+
 // Where the rows of a file went next.
 struct Descent {
   bool is_present = false;  // They went nowhere: it is one of the version's own files.
@@ -55,8 +62,9 @@ struct Descent {
   std::vector<Published> heirs;
   std::optional<Place> place;  // if it was published, and not made by a compaction
   std::string family;          // see Ancestor
-  bool in_part = false;        // as Contents::HasOnlyPartOf
-  bool lacks_inputs = false;   // If so, the table does not know all of the family's.
+  Adopted adopted = Adopted::kNo;
+  bool in_part = false;       // as Contents::HasOnlyPartOf
+  bool lacks_inputs = false;  // If so, the table does not know all of the family's.
 };
 
 // How much of a family exports have brought. See shares.h.
@@ -113,6 +121,9 @@ class Contents {
 
   // Whether the file's rows came only by exports that lacked some of its family's heirs.
   Result<bool> HasOnlyPartOf(const Published& file);
+  Result<Adopted> HowAdopted(const Published& file);
+  // Before Recall(). It does nothing if the table knows the file already.
+  void NoteAdopted(const Published& file, bool is_cut);
   Result<Gathering> GatheringOf(const std::string& family);
   void SetGathering(const std::string& family, const Gathering& gathering);
   Result<Unlisted> GetUnlisted();

@@ -27,6 +27,14 @@ Status CheckRemovable(const Removal& removal, const std::optional<NamedFile>& na
   return Changed(named ? "replaced" : "removed");
 }
 
+Result<bool> IsEmpty(Table& table, const std::string& name, const NamedFile& named) {
+  if (!named.absorbed) return named.entry.rows == 0;
+  LACUNA_ASSIGN(const auto footers, table.Footers({&named.entry, 1}));
+  const Part wanted{name, named.id};
+  const auto parts = FindParts(*footers.front(), {&wanted, 1});
+  return parts.ok() && HasNoRows(*footers.front(), parts->front());
+}
+
 }  // namespace
 
 std::vector<std::string> NamesOf(std::span<const Removal> removals) {
@@ -112,15 +120,27 @@ Result<Removed> DeleteRows(Table& table, const format::Root& root, const Change&
   arriving.reserve(change.files.size());
   for (const StagedFile& file : change.files) arriving.push_back(file.entry.name);
   LACUNA_ASSIGN(const Lookups namesakes, format::FindFiles(root.tree, table, arriving));
-  for (const std::optional<format::NamedFile>& named : namesakes) {
-    if (named && !named->absorbed && named->entry.rows == 0)
-      deletion.emptied.push_back(named->entry.name);
+  std::vector<std::string> untouched_parts;
+  for (size_t i = 0; i < arriving.size(); ++i) {
+    const std::optional<NamedFile>& named = namesakes[i];
+    if (!named || std::ranges::count(deletion.emptied, named->entry.name) > 0) continue;
+    LACUNA_ASSIGN(const bool is_empty, IsEmpty(table, arriving[i], *named));
+    if (!is_empty || std::ranges::count(deletion.emptied_parts, arriving[i]) > 0) continue;
+    const bool is_thinned =
+        std::ranges::count(deletion.updated, named->entry.name, &format::FileEntry::name) > 0;
+    if (!named->absorbed) {
+      deletion.emptied.push_back(arriving[i]);
+    } else {
+      (is_thinned ? deletion.emptied_parts : untouched_parts).push_back(arriving[i]);
+    }
   }
   Removed removed{.whole = std::move(deletion.emptied),
                   .emptied_parts = std::move(deletion.emptied_parts),
+                  .forgotten = std::move(untouched_parts),
                   .rows = deletion.rows};
   for (format::FileEntry& file : deletion.updated) removed.thinned[file.name] = std::move(file);
-  for (const std::vector<std::string>* names : {&removed.whole, &removed.emptied_parts}) {
+  for (const std::vector<std::string>* names :
+       {&removed.whole, &removed.emptied_parts, &removed.forgotten}) {
     LACUNA_ASSIGN(const Lookups found, format::FindFiles(root.tree, table, *names));
     for (size_t i = 0; i < found.size(); ++i) {
       if (const auto& named = found[i]) removals.push_back({(*names)[i], named->id, true});

@@ -26,6 +26,7 @@ struct Removed {
   // For a deletion of rows.
   std::map<std::string, format::FileEntry> thinned;  // by name
   std::vector<std::string> emptied_parts;
+  std::vector<std::string> forgotten;  // parts that had no rows, of files that lose none
   uint64_t rows = 0;
 };
 

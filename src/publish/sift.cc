@@ -57,6 +57,22 @@ Error NameInUse(const std::string& name, const NamedFile& named) {
               name, named.absorbed ? ", merged into " + named.entry.name : "");
 }
 
+Error NameInOtherPartition(const std::string& name) {
+  return Fail(Code::kConflict, Reason::kNameInUse,
+              "the table already has a different file named '{0}', with other values from its "
+              "folders. To keep both, give the folder above those as --base. Only if that one is "
+              "to leave, give --remove {0}",
+              name);
+}
+
+Error MayHaveRowsBack(const Twin& twin) {
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "the table took the rows of '{}' from another export, as '{}', after some were "
+              "deleted. To follow the source as it is here, publish its whole export with "
+              "--replace-all; otherwise leave this one out",
+              twin.name, twin.successor);
+}
+
 Error RowsInDoubt(const Twin& twin) {
   return Fail(Code::kConflict, Reason::kRowsInDoubt,
               "it has the same bytes as '{}'{}, so nothing tells whether it doubles rows or takes "
@@ -194,6 +210,8 @@ class Sifter {
       LACUNA_ASSIGN(const auto held, exports_.Find(file, place));
       if (held && held->is_whole && !MayDouble(file) && !Rewrites(file))
         return LeaveOutExported(file, held->name);
+      if (places_.Contradicts(PlaceAsStored(file, root_), Place::Of(named->entry.partition)))
+        return Refuse(file, NameInOtherPartition(file.entry.name));
       return Refuse(file, NameInUse(file.entry.name, *named));
     }
     if (!twin && file.from_folder && !leaving_.empty() && !IsReplaced(file)) {
@@ -364,8 +382,15 @@ class Sifter {
   // --based-on says what replaced these bytes, but not that the same rows did, nor that they
   // stayed.
   Status SiftRewritten(const StagedFile& file, const Twin& twin, const NamedFile* named) {
-    if (!twin.arriving && !IsInRemovedFolder(file) && IsTheVeryFile(file, twin))
+    // If both come from exports, their table may have gone back to this file.
+    LACUNA_ASSIGN(
+        const Adopted adopted,
+        file.exported ? contents_.HowAdopted({twin.name, file.published_id()}) : Adopted::kNo);
+    if (adopted == Adopted::kCut) return Refuse(file, MayHaveRowsBack(twin));
+    if (adopted == Adopted::kNo && !twin.arriving && !IsInRemovedFolder(file) &&
+        IsTheVeryFile(file, twin)) {
       return KeepOut(file, twin);
+    }
     LACUNA_ASSIGN(const Heirs heirs, contents_.HeirsOf({twin.name, file.published_id()}));
     LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table_, root_, heirs.files));
     if (heirs.all && MayHoldAll(extents, ExtentOf(file, root_))) {

@@ -17,6 +17,7 @@ class Standing {
  public:
   static Result<Standing> Load(Table& table, const format::Tree& tree);
 
+  bool Has(const std::string& what) const { return entries_.contains(what); }
   // Whether a commit has replaced it beside a new file.
   bool IsJobs(const std::string& what) const { return KindOf(what) >= Kind::kBesideNew; }
   // Whether such a commit was told to, though it had not changed.

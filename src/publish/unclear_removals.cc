@@ -50,6 +50,8 @@ Error FolderWouldStay(const std::string& folder, const Files& fresh) {
               folder, Beside(fresh), WayOut("them", fresh));
 }
 
+bool IsNumbered(std::string_view name) { return name.find_first_of("0123456789") != name.npos; }
+
 std::vector<Published> PublishedAs(const Files& files) {
   std::vector<Published> all;
   all.reserve(files.size());
@@ -221,8 +223,7 @@ class Judge {
   Result<bool> MayBeOldDay(const Window& window, const std::string& what,
                            std::span<const Published> old, const StagedFile& file,
                            const Files& fresh) const {
-    if (what.find_first_of("0123456789") == what.npos || standing_.WasAskedFor(what) ||
-        !change_.columns.add.empty()) {
+    if (!IsNumbered(what) || standing_.WasAskedFor(what) || !change_.columns.add.empty()) {
       return false;
     }
     if (fresh.empty()) {
@@ -244,8 +245,8 @@ class Judge {
     LACUNA_ASSIGN(const bool is_old_day, MayBeOldDay(window, folder, old, *files.front(), fresh));
     if (is_old_day || fresh.empty()) return !is_old_day;
     LACUNA_ASSIGN(const bool is_whole, RowsAddUp(table_, head_, old, files));
-    return is_whole &&
-           (!change_.columns.add.empty() || standing_.IsJobs(folder) || !window.StartsWith(old));
+    const bool is_jobs = IsNumbered(folder) ? standing_.IsJobs(folder) : standing_.Has(folder);
+    return is_whole && (!change_.columns.add.empty() || is_jobs || !window.StartsWith(old));
   }
 
   // Whether the command or the history gives a cause to publish the same bytes again.

@@ -1,7 +1,7 @@
 """What a column was given outlasts versions that lack it, or that have it in another type."""
 
 import pytest
-from publishing import columns, listing, values, write
+from publishing import columns, listing, refusal, values, write
 
 
 @pytest.fixture
@@ -87,3 +87,23 @@ def test_an_empty_folder_value_is_text_once_its_column_is(cluster, tmp_path, thi
     cluster.publish("t", tmp_path / "lake", *flags)
     assert cluster.host.rows("SELECT p FROM t ORDER BY x") == [[""], [None], ["10"], [third]]
     assert cluster.host.rows("SELECT x FROM t WHERE p = ''") == [[0]]
+
+
+@pytest.mark.parametrize("flags", [[], ["--sort-by=x"]])
+def test_an_empty_folder_value_is_not_merged_with_nulls(cluster, tmp_path, flags):
+    for x, name in enumerate(["/a", "/b", "10/a", "NULL/a", "NULL/b"]):
+        write(tmp_path / f"lake/p={name}.parquet", x=[x])
+    cluster.publish("t", tmp_path / "lake")
+    cluster.run("compact", "t", *flags)
+    cluster.publish("t", "--partition-type=p=VARCHAR")
+    assert cluster.host.rows("SELECT p FROM t ORDER BY x") == [[""], [""], ["10"], [None], [None]]
+
+
+@pytest.mark.parametrize("command", ["publish", "sync"])
+def test_a_first_sort_key_may_be_missing_from_some_files(cluster, tmp_path, command):
+    write(tmp_path / "lake/1.parquet", x=[2, 1])
+    write(tmp_path / "lake/2.parquet", x=[4, 3], a=[2, 1])
+    job = (command, "t", tmp_path / "lake")
+    assert "typo" in refusal(cluster, *job, "--sort-by=typo")
+    cluster.run(*job, "--sort-by=a,x")
+    assert cluster.host.rows("SELECT x FROM t") == [[1], [2], [3], [4]]

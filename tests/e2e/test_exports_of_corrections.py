@@ -129,3 +129,26 @@ def test_a_whole_export_is_whole_whatever_became_of_the_outputs(cluster, tmp_pat
     cluster.publish("copy", exported(cluster, "t", tmp_path / "export"))
     cluster.publish("copy", tmp_path / "lake")
     assert values(cluster, "copy") == values(cluster, "t")
+
+
+@pytest.mark.parametrize("hops", [1, 2])
+@pytest.mark.parametrize(("merged", "back_to"), [(False, 1), (True, 1), (True, 2)])
+def test_a_deletion_that_was_rolled_back_is_not_missing_in_silence(
+    cluster, tmp_path, merged, back_to, hops
+):
+    for number in (0, 1):
+        write(tmp_path / f"lake/{number}.parquet", x=range(10 * number, 10 * number + 3))
+    cluster.publish("a", tmp_path / "lake")
+    if merged:
+        cluster.run("compact", "a")
+    cluster.publish("a", "--delete-where=x = 1")
+    cluster.publish("copy1", exported(cluster, "a", tmp_path / "first"))
+    cluster.publish("copy2", exported(cluster, "copy1", tmp_path / "hop"))
+    copy = f"copy{hops}"
+    cluster.publish(copy, tmp_path / "lake")
+    assert values(cluster, copy) == [0, 2, 10, 11, 12]
+    cluster.run("rollback", "a", back_to)
+    job = ("publish", copy, exported(cluster, "a", tmp_path / "second"))
+    assert "--replace-all" in refusal(cluster, *job)
+    cluster.run(*job, "--replace-all")
+    assert values(cluster, copy) == values(cluster, "a")

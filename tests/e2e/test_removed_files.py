@@ -537,7 +537,7 @@ def test_a_quiet_night_keeps_no_old_day(cluster, table, tmp_path, days, removal,
     assert "[rows_in_doubt]" in refusal(cluster, *days, *flags)
     # Given without the other days, it is clearly wanted.
     cluster.publish(table, tmp_path / removal, "--base", tmp_path, *flags)
-    assert values(cluster, table).count(10) == 2
+    assert values(cluster, f"{table} WHERE of = 'a' AND day = 1") == [1, 10]
 
 
 def test_a_quiet_night_keeps_no_old_merged_file(cluster, table, tmp_path):
@@ -632,3 +632,13 @@ def test_an_expiry_does_not_stop_a_window_for_another_feeds_removed_file(cluster
     old.unlink(), day(tmp_path, 3)
     cluster.publish(table, tmp_path, "--remove=1.parquet")
     assert values(cluster, table) == [2, 3]
+
+
+def test_a_job_may_overwrite_a_first_folder_that_alone_had_news(cluster, table, tmp_path):
+    old, _ = day(tmp_path / "current", 9), day(tmp_path / "history", 1)
+    cluster.publish(table, tmp_path)
+    old.unlink(), day(tmp_path / "current", 10)
+    cluster.publish(table, tmp_path, "--remove=current/")
+    day(tmp_path / "history", 2)
+    cluster.publish(table, tmp_path, "--remove=current/")
+    assert values(cluster, table) == [1, 2, 10]

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/parallel.h"
+#include "format/tree/added_files.h"
 #include "mend/mend.h"
 #include "publish/change.h"
 #include "publish/check/advice.h"
@@ -14,6 +15,7 @@
 #include "publish/check/renames.h"
 #include "publish/columns/case_twins.h"
 #include "publish/columns/partition.h"
+#include "publish/merge/merge_files.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
@@ -24,13 +26,54 @@ using format::FileEntry;
 
 constexpr size_t kFootersAtOnce = 16;
 
-std::string PublishAgain(const Table& table, const FileEntry& file, const format::Footer& footer) {
+std::string PublishAgain(const Table& table, const FileEntry& file, const format::Footer& footer,
+                         bool synced) {
+  if (synced) return "a sync does not read its files again, so sync the source into a new table";
+  std::vector<std::string> names;
   const std::vector<Part> parts = PartsOf(footer);
+  for (size_t i = 0; i < parts.size(); ++i) {
+    if (!WasMerged(parts, i)) names.push_back(parts[i].name);
+  }
+  const std::string what = names.empty()
+                               ? "the original"
+                               : std::format("all {} originals that it has, from '{}' to '{}',",
+                                             names.size(), names.front(), names.back());
+  names.push_back(file.name);
+  const bool in_folder = std::ranges::any_of(
+      names, [](const std::string& name) { return name.find('/') != name.npos; });
   return std::format(
-      "publish {} again, in one command with the other such files if a type changes: {}",
-      parts.empty() ? "the original"
-                    : std::format("the originals, such as '{}',", parts.back().name),
-      Command(table, "ORIGINAL --remove " + Quoted(file.name)));
+      "publish {} again, in one command with the other such files if a type changes{}: {}", what,
+      in_folder ? ", and with the folder where their names start as DIR" : "",
+      Command(table, std::format("ORIGINAL{}{} --remove {}", parts.empty() ? "" : "S",
+                                 in_folder ? " --base DIR" : "", Quoted(file.name))));
+}
+
+// An original has the rows that were deleted from it.
+Status WarnOfDeletions(Table& table, const format::Root& root, std::vector<Finding>& findings) {
+  std::optional<std::vector<net::Version>> newest_first;
+  for (auto& [name, suspicion] : findings) {
+    if (suspicion.mend.find("ORIGINAL") == std::string::npos) continue;
+    LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, table, {&name, 1}));
+    const std::optional<format::NamedFile>& named = found.front();
+    if (!named) continue;
+    const bool merged = named->absorbed || IsMergedName(name);
+    if (!merged && named->id == named->entry.id) continue;
+    if (!newest_first) {
+      LACUNA_ASSIGN(newest_first, table.tier().History(table.name(), {root.number, root.number}));
+    }
+    std::string numbers;
+    for (const net::Version& version : *newest_first) {
+      if (version.dropped || (!merged && version.token.number <= named->entry.written_at)) break;
+      if (version.operation == format::kDeleteOperation)
+        numbers.insert(0, std::format(", {}", version.token.number));
+    }
+    if (numbers.empty()) continue;
+    suspicion.mend = std::format(
+        "first leave out of the originals any rows that --delete-where took (version{} {} in "
+        "the log), or they come back. Then {}",
+        std::ranges::count(numbers, ',') > 1 ? "s" : "", numbers.substr(2), suspicion.mend);
+  }
+  return {};
 }
 
 // What the writers of table formats leave in their data files. Spark's Delta leaves nothing.
@@ -100,7 +143,8 @@ Status CheckFiles(Table& table, const format::Root& root, std::span<const FileEn
           std::vector<Suspicion>& all = found[(batch * step) + i] =
               SuspectFooter(root, *footers[i], synced);
           for (const std::string& what : *misread) {
-            all.push_back({"misread_values", "", what, PublishAgain(table, some[i], *footers[i])});
+            all.push_back(
+                {"misread_values", "", what, PublishAgain(table, some[i], *footers[i], synced)});
           }
           renames.See((batch * step) + i, *footers[i]);
           workspace.progress(done_bytes += some[i].footer_size, total_bytes);
@@ -184,6 +228,7 @@ Result<std::vector<Finding>> Check(Table& table, const Snapshot& snapshot,
   LACUNA_TRY(FindLostFolders(table, snapshot.root, files, findings));
   LACUNA_TRY(FindMisplaced(table, snapshot.root, files, findings));
   LACUNA_TRY(CheckFiles(table, snapshot.root, files, workspace, findings));
+  LACUNA_TRY(WarnOfDeletions(table, snapshot.root, findings));
   return findings;
 }
 

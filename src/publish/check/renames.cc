@@ -3,11 +3,19 @@
 #include <algorithm>
 
 #include "publish/check/advice.h"
+#include "publish/merge/merge_files.h"
 
 namespace lacuna::publish {
 namespace {
 
-Suspicion Suspect(const Table& table, const Drift& drift) {
+Suspicion Suspect(const Table& table, const Drift& drift,
+                  std::span<const format::FileEntry> files) {
+  const auto has_folder = [](const std::string& name) { return name.find('/') != name.npos; };
+  const bool merged = std::ranges::any_of(files, IsMergedName, &format::FileEntry::name);
+  const bool in_folders = std::ranges::any_of(files, has_folder, &format::FileEntry::name);
+  const std::string again =
+      std::format("ORIGINAL{} --remove NAME{}", in_folders ? " --base DIR" : "",
+                  merged ? " --split-compacted" : "");
   const std::string& column = drift.added.front();
   const bool pair = drift.absent.size() == 1 && drift.added.size() == 1;
   const std::string rename = pair ? Quoted(drift.absent.front() + "=" + column) : "OLD=NEW";
@@ -16,7 +24,7 @@ Suspicion Suspect(const Table& table, const Drift& drift) {
           std::format("drop the new name with {}, and publish each file that has it again with {}; "
                       "or confirm that the columns differ with {}",
                       Command(table, "--drop-column " + Quoted(column)),
-                      Command(table, "ORIGINAL --remove NAME --rename-column " + rename),
+                      Command(table, again + " --rename-column " + rename),
                       Command(table, "--allow-column-changes"))};
 }
 
@@ -46,7 +54,7 @@ std::vector<Finding> RenameFinder::Findings(const Table& table) const {
       const uint64_t written_at = files_[i].written_at;
       return LastAccepted(root_, written_at) >= std::min(previous + 1, written_at);
     });
-    if (drift.ambiguous()) findings.push_back({files_[i].name, Suspect(table, drift)});
+    if (drift.ambiguous()) findings.push_back({files_[i].name, Suspect(table, drift, files_)});
     if (files_[i].rows > 0) before = supplies_[i];
   }
   return findings;

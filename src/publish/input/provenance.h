@@ -39,7 +39,8 @@ struct Ancestor {
   Place place;  // only the folders that gave it values
   // Empty unless its rows went into other files too, which then all give the same text.
   std::string family;
-  Share share;  // if it has one
+  Share share;          // if it has one
+  bool is_cut = false;  // A deletion may have taken some of its rows on the way.
 };
 using Provenance = std::vector<Ancestor>;
 

@@ -4,12 +4,18 @@
 
 namespace lacuna::publish {
 
+namespace {
+
+constexpr uint8_t kCut = 128;  // beside the role
+
+}  // namespace
+
 std::string EncodeProvenance(const Provenance& files) {
   ByteWriter out;
   for (const Ancestor& file : files) {
     out.String(file.name);
     out.Hash(file.id);
-    out.U8(static_cast<uint8_t>(file.role));
+    out.U8(static_cast<uint8_t>(file.role) + (file.is_cut ? kCut : 0));
     out.String(file.family);
     if (!file.family.empty()) {
       out.U64(file.share.set);
@@ -34,7 +40,9 @@ Provenance DecodeProvenance(std::string_view text) {
     Ancestor& file = files.emplace_back();
     file.name = in.String();
     file.id = in.Hash();
-    file.role = static_cast<Ancestor::Role>(in.U8());
+    const uint8_t role = in.U8();
+    file.role = static_cast<Ancestor::Role>(role % kCut);
+    file.is_cut = role >= kCut;
     if (file.role > Ancestor::Role::kEarlier) in.Reject();
     file.family = in.String();
     if (!file.family.empty()) file.share = {in.U64(), in.U32(), in.U32(), in.U8() != 0};

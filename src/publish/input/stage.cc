@@ -91,7 +91,9 @@ class Stager {
         options_(options),
         workspace_(workspace),
         problems_(problems),
-        staged_(inputs.size()) {
+        staged_(inputs.size()),
+        keyless_(inputs.size()),
+        waits_(inputs.size()) {
     for (size_t i = 0; i < inputs.size(); ++i) {
       staged_[i] = AsHeld(inputs[i]);
       if (!staged_[i]) total_bytes_ += inputs[i].stamp.size;
@@ -100,17 +102,8 @@ class Stager {
 
   Result<std::vector<StagedFile>> Run() {
     LACUNA_TRY(Resume());
-    LACUNA_TRY(ParallelFor(inputs_.size(), workspace_.jobs, [this](size_t i) -> Status {
-      if (staged_[i] || (!options_.keep_going && !problems_.empty())) return {};
-      const InputFile& input = inputs_[i];
-      const Result<FetchedFile> fetched = Fetch(input);
-      if (!problems_.Check(input.path.native(), fetched.status())) return {};
-      if (!fetched->file) return PassOver(input);
-      in_hand_bytes_ += input.stamp.size;
-      Status staged = StageOne(input, *fetched, staged_[i]);
-      in_hand_bytes_ -= input.stamp.size;
-      return staged.ok() ? PassOver(input) : staged;
-    }));
+    LACUNA_TRY(ParallelFor(inputs_.size(), workspace_.jobs, std::bind_front(&Stager::Stage, this)));
+    LACUNA_TRY(StageKeyless());
     const MutexLock lock(notes_mutex_);
     if (rewritten_ > 0) {
       workspace_.note(
@@ -125,6 +118,50 @@ class Stager {
   }
 
  private:
+  Status Stage(size_t i) {
+    if (staged_[i] || (!options_.keep_going && !problems_.empty())) return {};
+    const InputFile& input = inputs_[i];
+    if (MayWait(input)) {
+      waits_[i] = 1;
+      return {};
+    }
+    const Result<FetchedFile> fetched = Fetch(input);
+    if (!problems_.Check(input.path.native(), fetched.status())) return {};
+    if (!fetched->file) return PassOver(input);
+    in_hand_bytes_ += input.stamp.size;
+    Status staged = StageOne(input, *fetched, staged_[i], keyless_[i]);
+    in_hand_bytes_ -= input.stamp.size;
+    if (!keyless_[i]) return staged.ok() ? PassOver(input) : staged;
+    waits_[i] = 1;
+    const MutexLock lock(samples_mutex_);
+    if (!samples_) samples_ = FirstOfEachSchema(inputs_, 1);
+    return staged;
+  }
+
+  // A key may be mistyped, so no more is read than it takes to tell.
+  bool MayWait(const InputFile& input) {
+    const MutexLock lock(samples_mutex_);
+    return samples_ && !others_columns_ && !input.fetch && !samples_->contains(input.name);
+  }
+
+  // A key that neither a file nor the table has may come with another of the files.
+  Status StageKeyless() {
+    std::vector<size_t> waiting;
+    std::set<const FileSchema*> seen;
+    std::vector<ExportColumn>& columns = others_columns_.emplace();
+    for (size_t i = 0; i < inputs_.size(); ++i) {
+      if (waits_[i] != 0) waiting.push_back(i);
+      const std::optional<StagedFile>& file = keyless_[i] ? keyless_[i] : staged_[i];
+      if (!file || !seen.insert(file->schema.get()).second) continue;
+      for (const auto& column : file->schema->columns)
+        columns.emplace_back(column.name, column.type);
+    }
+    return ParallelFor(waiting.size(), workspace_.jobs, [&](size_t i) {
+      keyless_[waiting[i]].reset();
+      return Stage(waiting[i]);
+    });
+  }
+
   Status PassOver(const InputFile& input) {
     if (options_.spreader != nullptr && problems_.empty()) options_.spreader->PassOver(input.name);
     return {};
@@ -169,7 +206,7 @@ class Stager {
   }
 
   Status StageOne(const InputFile& input, const FetchedFile& fetched,
-                  std::optional<StagedFile>& result) {
+                  std::optional<StagedFile>& result, std::optional<StagedFile>& keyless) {
     const auto accepted = [&](const Status& status) {
       // Whatever went wrong with a file that was changing, the change is the cause to report.
       return problems_.Check(input.path.native(), fetched.check_unchanged()) &&
@@ -206,8 +243,16 @@ class Stager {
       return {};
     }
     if (!accepted(upload.status())) return {};
+    const Result<std::vector<ExportColumn>> keys = BindKeys(*inspected->footer, staged);
+    if (!keys.ok() && !others_columns_) {
+      const MutexLock lock(notes_mutex_);
+      rewritten_ -= static_cast<size_t>(rewritten);
+      keyless = std::move(staged);
+      return {};
+    }
+    if (!accepted(keys.status())) return {};
     SealedFile sealed{data, inspected->footer};
-    const Result<EditedFile> sorted = Sort(sealed, *upload, staged);
+    const Result<EditedFile> sorted = Sort(sealed, *keys, *upload, staged);
     if (!accepted(sorted.status())) return {};
     if (sorted->file) sealed = sorted->sealed;
     if ((*upload || options_.keep_going) && !sorted->file && options_.should_reencode) {
@@ -296,13 +341,24 @@ class Stager {
     }
   }
 
-  // Has no file if there is nothing to do. Otherwise `staged` comes to describe the sorted one.
-  Result<EditedFile> Sort(const SealedFile& input, bool wanted, StagedFile& staged) {
-    if (options_.order.keys.empty() || input.footer->rows() == 0) return EditedFile();
-    auto columns = KeyColumns(*options_.root, input.footer->columns(), staged.entry.partition);
+  // The columns that the keys may name, if the file is to be sorted.
+  Result<std::vector<ExportColumn>> BindKeys(const format::Footer& footer,
+                                             const StagedFile& staged) const {
+    if (options_.order.keys.empty() || footer.rows() == 0) return std::vector<ExportColumn>();
+    auto columns = KeyColumns(*options_.root, footer.columns(), staged.entry.partition);
+    for (const ExportColumn& other : others_columns_.value_or(std::vector<ExportColumn>())) {
+      const auto is_it = std::bind_front(format::SameColumnName, other.name);
+      if (std::ranges::none_of(columns, is_it, &ExportColumn::name)) columns.push_back(other);
+    }
     LACUNA_TRY(
         workspace_.evaluator->ColumnsUsed({Clause::Kind::kOrder, options_.order.keys, columns}));
-    if (!wanted) return EditedFile();
+    return columns;
+  }
+
+  // Has no file if there is nothing to do. Otherwise `staged` comes to describe the sorted one.
+  Result<EditedFile> Sort(const SealedFile& input, std::vector<ExportColumn> columns, bool wanted,
+                          StagedFile& staged) {
+    if (columns.empty() || !wanted) return EditedFile();
     LACUNA_ASSIGN(EditedFile sorted,
                   editor_.Sort(input, options_.order, std::move(columns), {{kPartsKey, ""}}));
     DescribeInstead(*sorted.sealed.footer, sorted.facts, staged);
@@ -405,6 +461,11 @@ class Stager {
   const Workspace& workspace_;
   Problems& problems_;
   std::vector<std::optional<StagedFile>> staged_;
+  std::vector<std::optional<StagedFile>> keyless_;  // those that lack a key
+  std::vector<uint8_t> waits_;                      // for the second pass
+  Mutex samples_mutex_;
+  std::optional<std::set<std::string>> samples_ LACUNA_GUARDED_BY(samples_mutex_);
+  std::optional<std::vector<ExportColumn>> others_columns_;  // Set for that pass.
   ThreadBudget threads_{std::max<size_t>(workspace_.jobs, 1)};
   SchemaPool schemas_;
   RowEditor editor_{workspace_};

@@ -42,6 +42,9 @@ Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& foo
   ByteWriter out;
   out.Hash(format::MergeKey(footer));
   out.String(PartitionKey(file));
+  // Only the name tells `p=` from a null while p is no text, so the output's must have that folder.
+  const size_t empty_value = file.name.rfind("=/");
+  out.String(empty_value == std::string::npos ? "" : file.name.substr(0, empty_value));
   out.String(IsMixed(footer) ? file.name : "");
   // An output has one `written_at`, so each of its columns must mean the same in all of its rows.
   for (const format::Column& column : columns) {

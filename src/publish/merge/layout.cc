@@ -28,6 +28,7 @@ Result<MergedLayout> LayOutMerged(Table& table, const format::Tree& tree,
   uint32_t covered = 0;
   for (size_t i = 0; i < parts.size(); ++i) {
     const Part& part = parts[i];
+    if (!known[i] && HasNoRows(*footers.front(), part)) continue;
     const bool leaves = known[i] && leaving.contains(part.name);
     if (known[i] && !seen.insert(part.name).second && part.row_groups > 0) return MergedLayout();
     if (part.row_groups == 0 || part.first_row_group < covered) {

@@ -1,0 +1,52 @@
+"""The remedy for a misread file changes nothing else."""
+
+import re
+import shlex
+
+import pytest
+from kept_faults import cluster_of, unpack
+from publishing import refusal
+from test_check import findings
+
+
+@pytest.fixture(scope="module")
+def kept(tmp_path_factory):
+    return unpack("4b03eac-remedies", tmp_path_factory.mktemp("remedies"))
+
+
+@pytest.fixture(scope="module")
+def cluster(kept):
+    with cluster_of(kept) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("table", ["plain", "merged"])
+def test_each_file_keeps_its_folder(cluster, kept, table):
+    lake, query = kept / "lake", f"SELECT day, x FROM {table}"
+    before = cluster.host.rows(query)
+    for finding in findings(cluster, table):
+        file = lake / finding["file"]
+        words = {"ORIGINAL": file, "ORIGINALS": file.parent, "DIR": lake}
+        command = shlex.split(re.search("`lacuna (.*?)`", finding["mend"])[1])
+        cluster.run(*(words.get(word, word) for word in command))
+    cluster.publish(table, lake)
+    assert cluster.host.rows(query) == before
+    assert cluster.host.rows(f"SELECT count(t) FROM {table}") == [[3]]
+    assert findings(cluster, table) == []
+
+
+def test_deleted_rows_are_spoken_of_first(cluster):
+    whole, thinned = (finding["mend"] for finding in findings(cluster, "erased"))
+    assert "--delete-where" not in whole
+    assert thinned.startswith("first leave out") and "version 3" in thinned
+
+
+def test_a_synced_table_is_not_told_to_publish(cluster):
+    (mend,) = {finding["mend"] for finding in findings(cluster, "synced")}
+    assert "into a new table" in mend and "publish" not in mend
+
+
+def test_a_namesake_of_another_day_is_not_offered_for_removal(cluster, kept):
+    cluster.publish("named", kept / "lake/day=5/part.0.parquet")
+    message = refusal(cluster, "publish", "named", kept / "lake/day=6/part.0.parquet")
+    assert "--base" in message and "add `--remove" not in message
