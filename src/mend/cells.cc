@@ -12,6 +12,7 @@
 #include "base/text.h"
 #include "format/footer.h"
 #include "mend/hadoop_lz4.h"
+#include "mend/readable_pages.h"
 
 namespace lacuna::mend {
 namespace {
@@ -347,6 +348,11 @@ std::unique_ptr<parquet::PageReader> Input::Pages(int row_group, int leaf) const
   return HadoopLz4Pages(parquet::PageReader::Open(
       properties.GetStream(ArrowFile(bytes_), start, chunk->total_compressed_size()),
       chunk->num_values(), arrow::Compression::UNCOMPRESSED, properties, this->leaf(leaf)));
+}
+
+std::shared_ptr<parquet::ColumnReader> Input::Column(int row_group, int leaf) const {
+  const parquet::ColumnDescriptor& column = this->leaf(leaf);
+  return parquet::ColumnReader::Make(&column, ReadablePages(column, Pages(row_group, leaf)));
 }
 
 std::unique_ptr<Cells> Input::Read(int row_group, int leaf) const {

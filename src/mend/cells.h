@@ -128,9 +128,7 @@ class Input {
   uint64_t FirstRow(int row_group) const { return first_rows_[row_group]; }
   uint64_t rows() const { return first_rows_.back(); }
 
-  std::shared_ptr<parquet::ColumnReader> Column(int row_group, int leaf) const {
-    return parquet::ColumnReader::Make(&this->leaf(leaf), Pages(row_group, leaf));
-  }
+  std::shared_ptr<parquet::ColumnReader> Column(int row_group, int leaf) const;
   std::unique_ptr<parquet::PageReader> Pages(int row_group, int leaf) const;
   std::unique_ptr<Cells> Read(int row_group, int leaf) const;
   void ForEachValue(int leaf, const std::function<void(std::string_view)>& visit) const;

@@ -9,6 +9,7 @@
 #include <parquet/arrow/schema.h>
 #include <parquet/metadata.h>
 #include <parquet/properties.h>
+#include <parquet/statistics.h>
 
 #include <algorithm>
 #include <array>
@@ -77,6 +78,24 @@ bool MayHaveFarInt96(const format::Footer& footer) {
   return false;
 }
 
+// DuckDB works out the differences of 32-bit values in 64 bits, and Arrow refuses any of over 32.
+bool MayHaveWideDifferences(const parquet::FileMetaData& metadata) {
+  for (int group = 0; group < metadata.num_row_groups(); ++group) {
+    const auto chunks = metadata.RowGroup(group);
+    for (int leaf = 0; leaf < metadata.num_columns(); ++leaf) {
+      if (metadata.schema()->Column(leaf)->physical_type() != parquet::Type::INT32) continue;
+      const auto chunk = chunks->ColumnChunk(leaf);
+      if (std::ranges::count(chunk->encodings(), parquet::Encoding::DELTA_BINARY_PACKED) == 0)
+        continue;
+      const auto known = std::static_pointer_cast<parquet::Int32Statistics>(chunk->statistics());
+      if (!known || !known->HasMinMax()) return true;
+      const int64_t span = int64_t{known->max()} - known->min();
+      if (span < 0 || span > INT32_MAX) return true;
+    }
+  }
+  return false;
+}
+
 // The columns' types as Arrow's readers see them. They tell apart what Lacuna's types don't, such
 // as units of time, and they take one file's types for all. Empty if they can't read the footer,
 // and nothing if one of them may get other values from the file.
@@ -84,7 +103,8 @@ std::optional<std::string> TypesForOthers(std::string_view file_metadata) {
   try {
     auto length = static_cast<uint32_t>(file_metadata.size());
     const auto metadata = parquet::FileMetaData::Make(file_metadata.data(), &length);
-    if (DeclaresWhatPolarsMisreads(*metadata)) return std::nullopt;
+    if (DeclaresWhatPolarsMisreads(*metadata) || MayHaveWideDifferences(*metadata))
+      return std::nullopt;
     std::shared_ptr<arrow::Schema> schema;
     const arrow::Status read =
         parquet::arrow::FromParquetSchema(metadata->schema(), parquet::ArrowReaderProperties(),

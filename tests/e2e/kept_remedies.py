@@ -2,10 +2,12 @@
 kept_faults.py is.
 """
 
+import json
+
 import odd_files
 import pyarrow as pa
 from kept_faults import keep
-from test_mending import write_bare
+from test_mending import SPARK_SCHEMA, write_bare
 
 
 def write_nat(path, x):
@@ -15,6 +17,13 @@ def write_nat(path, x):
     odd_files.rename_writer(path, b"fastparquet-python version 2025.12.0")
 
 
+def write_variants(path, x):
+    fields = [{"name": "v", "type": "variant"}, {"name": "x", "type": "long"}]
+    rows = {"v": [{"value": b"\x0c\x07", "metadata": b"\x01\x00\x00"}] * 2, "x": [x, x + 1]}
+    write_bare(path, rows, {SPARK_SCHEMA: json.dumps({"type": "struct", "fields": fields})})
+    return path
+
+
 def publish_remedies(cluster, lake):
     for day in (5, 6):
         write_nat(lake / f"day={day}/part.0.parquet", 10 * day)
@@ -22,9 +31,9 @@ def publish_remedies(cluster, lake):
     for table in ("plain", "merged"):
         cluster.publish(table, lake)
     cluster.run("compact", "merged")
-    cluster.publish("erased", lake, "--keep-encoding")
-    cluster.run("compact", "erased")
-    cluster.publish("erased", "--delete-where=x IN (62, 63)")
+    for x in (1, 2):
+        cluster.publish("erased", write_variants(lake.parent / f"{x}.parquet", 10 * x))
+    cluster.publish("erased", "--delete-where=x = 21")
     cluster.run("sync", "synced", lake)
 
 
