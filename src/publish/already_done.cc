@@ -6,6 +6,7 @@
 
 #include "format/token.h"
 #include "publish/contents.h"
+#include "publish/extent.h"
 #include "publish/merge/deletion.h"
 #include "publish/places.h"
 #include "publish/removals.h"
@@ -99,6 +100,24 @@ bool HasColumnEdits(const format::Root& root, const Change& change) {
   });
 }
 
+// Whether the change's files of those names have all their rows. Only the history can tell that of
+// one whose rows were sorted together with others.
+Result<bool> AreWhole(Table& table, const format::Root& root, const Change& change,
+                      const std::set<std::string>& names, uint64_t made_at, uint64_t last) {
+  LACUNA_ASSIGN(const bool may_have_lost, MayHaveLostRows(table, made_at, last));
+  if (!may_have_lost) return true;
+  std::vector<Published> files;
+  std::vector<uint64_t> rows;
+  for (const StagedFile& file : change.files) {
+    if (!names.contains(file.entry.name)) continue;
+    files.push_back({file.entry.name, file.published_id()});
+    rows.push_back(file.entry.rows);
+  }
+  LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, root, files));
+  return std::ranges::none_of(extents, &Extent::is_shared) &&
+         std::ranges::equal(extents, rows, {}, &Extent::rows);
+}
+
 // Whether the rows that match the change's condition are just those of its own files.
 Result<bool> MatchesOnlyOwnRows(Table& table, const format::Root& root, const Change& change,
                                 uint64_t made_at, uint64_t last, const Workspace& workspace) {
@@ -120,9 +139,10 @@ Result<bool> MatchesOnlyOwnRows(Table& table, const format::Root& root, const Ch
   // Rows that came since may be in the same merged file.
   const Result<Snapshot> made = table.Open(std::to_string(made_at));
   if (!made.ok()) return made.error().code == Code::kStale ? Result<bool>(false) : made.error();
-  LACUNA_ASSIGN(const bool thinned, MayHaveLostRows(table, made_at, last));
+  LACUNA_ASSIGN(const bool whole,
+                AreWhole(table, root, change, {names.begin(), names.end()}, made_at, last));
   LACUNA_ASSIGN(const Deletion then, counter.DeleteWhere(made->root, change.delete_where));
-  return !thinned && then.rows == now.rows;
+  return whole && then.rows == now.rows;
 }
 
 // A file that replaces itself brings deleted rows back, and its name and id don't show that.
@@ -137,8 +157,7 @@ Result<bool> HasRowsBack(Table& table, const format::Root& root, const Change& c
     merged = merged || named->absorbed;
   }
   if (!merged) return true;
-  LACUNA_ASSIGN(const bool thinned, MayHaveLostRows(table, made_at, root.number));
-  return !thinned;
+  return AreWhole(table, root, change, {names.begin(), names.end()}, made_at, root.number);
 }
 
 // The files whose rows the version once had, and --remove or --delete-where has taken out.

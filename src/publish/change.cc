@@ -157,6 +157,13 @@ Result<format::TreeEdit> BeginEdit(Table& table, const format::Root& head, const
     LACUNA_ASSIGN(auto carried, RecentNotesOnLists(table, head.tree));
     edit.notes.merge(carried);
   }
+  // An export stands for the table's rows, and its folder's job must still leave the same files
+  // out.
+  if (change.replace_all && change.operation != kSyncOperation &&
+      std::ranges::any_of(change.files, &StagedFile::exported)) {
+    LACUNA_ASSIGN(Contents contents, Contents::Open(head, table));
+    LACUNA_TRY(contents.PassOnTakenOut(edit.notes));
+  }
   for (const StagedFile* file : arrivals.files)
     edit.published_ids[file->entry.name] = file->published_id();
   return edit;

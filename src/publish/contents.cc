@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
 #include "base/bytes.h"
@@ -304,19 +305,23 @@ Result<std::optional<Twin>> Contents::FindWithLeavingHeir(const Published& file,
   return found;
 }
 
-Result<std::optional<Twin>> Contents::FindOther(const Published& file) {
+Result<std::optional<Twin>> Contents::FindOther(const Published& file,
+                                                const std::map<Published, uint64_t>& rows_left) {
   const std::vector<Copy>& copies = copies_.at(file.id);
   const auto own = std::ranges::find(copies, file.name, &Copy::name);
   if (own == copies.end() || own->intent == Intent::kDuplicate) return std::nullopt;
-  const auto rank = [](const Copy& copy) {
-    return std::pair(-std::ranges::count_if(copy.place.folders, &Place::Folder::gives_value),
-                     std::string_view(copy.name));
+  const auto rank = [&](const Copy& copy) {
+    const auto cut = rows_left.find({copy.name, file.id});
+    return std::tuple(cut == rows_left.end() ? UINT64_MAX : cut->second,
+                      -std::ranges::count_if(copy.place.folders, &Place::Folder::gives_value),
+                      std::string_view(copy.name));
   };
   for (const Copy& copy : copies) {
     if (copy.intent == Intent::kDuplicate || !places_.Overlap(own->place, copy.place)) continue;
     LACUNA_ASSIGN(const Trail trail, Follow({copy.name, file.id}, &file));
     const std::optional<Twin>& twin = trail.twin;
-    // Of two equal files only one is too many: the one with fewer values from its folders.
+    // Of two equal files only one is too many: the one that still has deleted rows, or else
+    // that with fewer values from its folders.
     if (twin && !twin->emptied && (!twin->successor.empty() || rank(copy) < rank(*own)))
       return twin;
   }
@@ -591,6 +596,26 @@ std::map<std::string, std::string> Contents::Notes() const {
     notes[CopiesKey(id)] = out.Take();
   }
   return notes;
+}
+
+Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes) {
+  LACUNA_TRY(Descents());  // It loads every file.
+  const format::Root none;
+  Contents kept(none, pages_, {}, {});
+  for (const auto& [id, copies] : copies_) {
+    if (notes.contains(CopiesKey(id))) continue;
+    for (const Copy& copy : copies) {
+      const Published file{copy.name, id};
+      LACUNA_ASSIGN(const Trail trail, Follow(file, nullptr));
+      if (trail.twin && !trail.twin->emptied) continue;
+      kept.Recall(file, copy.place);
+      if (trail.twin) kept.MarkEmptied(file);
+      LACUNA_ASSIGN(const uint64_t left_at, LeftAt(file));
+      if (left_at != 0) kept.NoteLeaving(file, left_at);
+    }
+  }
+  notes.merge(kept.Notes());
+  return {};
 }
 
 std::pair<std::string, std::string> NoteOnCut(const std::string& name) { return {"d" + name, "1"}; }

@@ -100,8 +100,9 @@ class Contents {
   // The file of those bytes that was rewritten, if one of those that replaced it is leaving.
   Result<std::optional<Twin>> FindWithLeavingHeir(const Published& file, const Place& place);
   // Like Find(), for a file that the version has: another that doubles it, unless that was asked
-  // for.
-  Result<std::optional<Twin>> FindOther(const Published& file);
+  // for. `rows_left` has those that are known to have lost rows.
+  Result<std::optional<Twin>> FindOther(const Published& file,
+                                        const std::map<Published, uint64_t>& rows_left);
 
   // The last file that was published from that path, on any machine.
   Result<std::optional<Published>> LastFrom(const Path& source);
@@ -154,6 +155,9 @@ class Contents {
   Result<std::vector<Published>> Inherit(const format::Root& old);
 
   std::map<std::string, std::string> Notes() const;
+  // For a tree that starts afresh with `notes`: adds what keeps out the files that were taken out
+  // of this one, unless it has their bytes. Reads the whole name index.
+  Status PassOnTakenOut(std::map<std::string, std::string>& notes);
 
  private:
   struct Copy {

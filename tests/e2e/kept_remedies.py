@@ -7,6 +7,7 @@ import json
 import odd_files
 import pyarrow as pa
 from kept_faults import keep
+from publishing import write
 from test_mending import SPARK_SCHEMA, write_bare
 
 
@@ -35,6 +36,12 @@ def publish_remedies(cluster, lake):
         cluster.publish("erased", write_variants(lake.parent / f"{x}.parquet", 10 * x))
     cluster.publish("erased", "--delete-where=x = 21")
     cluster.run("sync", "synced", lake)
+
+    # A cut file, and then its whole double under a name that sorts earlier.
+    folder = write(lake.parent / "doubled/day=1/p.parquet", x=[10, 11, 12]).parent
+    for arguments in (folder.parent, "--delete-where=x = 11", "--rename-column=day=date"):
+        cluster.publish("doubled", arguments)
+    cluster.publish("doubled", folder.rename(folder.with_name("date=1")).parent)
 
 
 if __name__ == "__main__":

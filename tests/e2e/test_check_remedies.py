@@ -1,12 +1,12 @@
-"""The remedy for a misread file changes nothing else."""
+"""The remedy that `check` gives changes nothing else."""
 
 import re
 import shlex
 
 import pytest
 from kept_faults import cluster_of, unpack
-from publishing import refusal
-from test_check import findings
+from publishing import refusal, values
+from test_check import findings, mend
 
 
 @pytest.fixture(scope="module")
@@ -42,11 +42,26 @@ def test_deleted_rows_are_spoken_of_first(cluster):
 
 
 def test_a_synced_table_is_not_told_to_publish(cluster):
-    (mend,) = {finding["mend"] for finding in findings(cluster, "synced")}
-    assert "into a new table" in mend and "publish" not in mend
+    (remedy,) = {finding["mend"] for finding in findings(cluster, "synced")}
+    assert "into a new table" in remedy and "publish" not in remedy
 
 
 def test_a_namesake_of_another_day_is_not_offered_for_removal(cluster, kept):
     cluster.publish("named", kept / "lake/day=5/part.0.parquet")
     message = refusal(cluster, "publish", "named", kept / "lake/day=6/part.0.parquet")
     assert "--base" in message and "add `--remove" not in message
+
+
+def test_of_two_doubles_the_one_that_lost_rows_stays(cluster):
+    mend(cluster, "doubled", ("doubled_rows", "date=1/p.parquet"))
+    assert values(cluster, "doubled") == [10, 12]
+
+
+def test_a_lost_file_that_was_misread_is_not_taken_for_mended(tmp_path):
+    lake = unpack("4b03eac-remedies", tmp_path) / "lake"
+    for blob in (tmp_path / "origin/blobs/plain").glob("*.file"):
+        blob.unlink()
+    with cluster_of(tmp_path) as cluster:
+        assert "is lost or damaged" in refusal(cluster, "publish", "plain", lake)
+        cluster.publish("plain", lake, "--remove=day=5/", "--remove=day=6/")
+        assert values(cluster, "plain") == [50, 51, 60, 61, 62, 63]

@@ -166,3 +166,18 @@ def test_a_guarded_correction_without_times_can_be_undone_from_its_folder(cluste
     cluster.publish("t", fix, "--remove=1.parquet", "--based-on", cluster.publish("t", lake))
     cluster.publish("t", lake, "--remove=fix.parquet")
     assert cluster.host.rows("SELECT price FROM t") == [[5], [5]]
+
+
+@pytest.mark.xfail(strict=True, reason="the basis is opened before the id is looked up")
+def test_a_guarded_correction_can_be_retried_once_its_basis_has_expired(cluster, tmp_path):
+    cluster.publish("t", write(tmp_path / "a.parquet", x=[1]))
+    job = (
+        "t",
+        write(tmp_path / "a.parquet", x=[2]),
+        "--remove=a.parquet",
+        "--based-on=1",
+        "--id=a",
+    )
+    cluster.publish(*job)
+    cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
+    assert cluster.run("publish", *job, check=False).returncode == 0

@@ -75,3 +75,21 @@ def test_a_command_that_printed_its_token_can_be_repeated_anywhere(cluster, tmp_
         assert values(cluster, "t") == [1, 2]
         cluster.publish("t", "--remove", new.name, elsewhere())
     assert len(listing(cluster, "log", "t", "--all")) == 13
+
+
+@pytest.mark.parametrize("removal", ["--remove=d=2/a.parquet", "--delete-where=x IN (3, 30)"])
+@pytest.mark.parametrize("deleted", [1, 4, 30])
+def test_a_merged_correction_is_undone_only_by_a_deletion_of_its_own_rows(
+    cluster, tmp_path, removal, deleted
+):
+    for x, name in enumerate(("d=1/a", "d=1/b", "d=2/a", "d=2/b"), 1):
+        write(tmp_path / f"lake/{name}.parquet", x=[x])
+    cluster.publish("t", tmp_path / "lake")
+    job = ("t", write(tmp_path / "fix/d=2/a.parquet", x=[30, 31]).parents[1], removal, "--id=fix")
+    token = cluster.publish(*job)
+    cluster.run("compact", "t")
+    cluster.publish("t", f"--delete-where=x = {deleted}")
+    if deleted == 30:
+        assert "[retry_undone]" in refusal(cluster, "publish", *job)
+    else:
+        assert cluster.publish(*job) == token

@@ -642,3 +642,17 @@ def test_a_job_may_overwrite_a_first_folder_that_alone_had_news(cluster, table, 
     day(tmp_path / "history", 2)
     cluster.publish(table, tmp_path, "--remove=current/")
     assert values(cluster, table) == [1, 2, 10]
+
+
+@pytest.mark.parametrize("version", [1, 4])
+def test_a_tables_export_in_its_place_keeps_the_same_files_out(cluster, table, lake, version):
+    cluster.publish(table, lake)
+    cluster.run("compact", table)
+    cluster.publish(table, "--remove=1.parquet", "--split-compacted")
+    cluster.publish(table, "--delete-where=x = 2")
+    cluster.publish(table, write(lake / "4.parquet", x=[4]))
+    cluster.run("export", table, lake.parent / "out", "--at", version)
+    for _ in range(2):
+        cluster.publish(table, lake.parent / "out", "--replace-all")
+    cluster.publish(table, lake)
+    assert values(cluster, table) == ([1, 2, 3, 4] if version == 1 else [3, 4])

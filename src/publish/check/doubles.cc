@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "publish/check/differences.h"
 #include "publish/rows/parts.h"
@@ -47,17 +48,40 @@ Status RecallResorts(Table& table, uint64_t number, Contents& contents) {
   return {};
 }
 
-Result<bool> HasRows(Table& table, const std::string& name, const format::NamedFile& named) {
-  if (!named.absorbed) return named.entry.rows > 0;
+// Nothing if it has some, and they are mixed with others.
+Result<std::optional<uint64_t>> RowsOf(Table& table, const std::string& name,
+                                       const format::NamedFile& named) {
+  if (!named.absorbed) return std::optional(named.entry.rows);
   LACUNA_ASSIGN(const auto footers, table.Footers({&named.entry, 1}));
   const std::vector<Part> parts = PartsOf(*footers.front());
   const auto part = std::ranges::find(parts, name, &Part::name);
-  if (part == parts.end()) return true;
-  if (IsMixed(*footers.front())) return part->row_groups > 0;
-  for (uint32_t i = 0; i < part->row_groups; ++i) {
-    if (footers.front()->rows(part->first_row_group + i) > 0) return true;
+  if (part == parts.end() || (IsMixed(*footers.front()) && part->row_groups > 0))
+    return std::nullopt;
+  uint64_t rows = 0;
+  for (uint32_t i = 0; i < part->row_groups; ++i)
+    rows += footers.front()->rows(part->first_row_group + i);
+  return std::optional(rows);
+}
+
+// The rows of each file that has fewer than another that was published with the same bytes.
+Result<std::map<Published, uint64_t>> FindCut(
+    Table& table, std::span<const std::pair<std::string, format::NamedFile>> all) {
+  std::map<Digest, std::vector<size_t>> by_id;
+  for (size_t i = 0; i < all.size(); ++i) by_id[all[i].second.id].push_back(i);
+  std::map<Published, uint64_t> cut;
+  for (const auto& [id, places] : by_id) {
+    if (places.size() < 2) continue;
+    std::map<Published, uint64_t> known;
+    uint64_t most = 0;
+    for (const size_t place : places) {
+      const auto& [name, named] = all[place];
+      LACUNA_ASSIGN(const std::optional<uint64_t> rows, RowsOf(table, name, named));
+      if (rows) most = std::max(most, known[{name, id}] = *rows);
+    }
+    std::erase_if(known, [&](const auto& each) { return each.second == most; });
+    cut.merge(known);
   }
-  return false;
+  return cut;
 }
 
 }  // namespace
@@ -74,12 +98,13 @@ Result<std::vector<Double>> FindDoubles(Table& table, const Snapshot& snapshot) 
     contents.Recall({name, named.id}, Place::Of(named.entry.partition));
   }
   LACUNA_TRY(RecallResorts(table, snapshot.root.number, contents));
+  LACUNA_ASSIGN(const auto cut, FindCut(table, all));
   std::vector<Double> doubles;
   for (const auto& [name, named] : all) {
-    LACUNA_ASSIGN(const std::optional<Twin> twin, contents.FindOther({name, named.id}));
+    LACUNA_ASSIGN(const std::optional<Twin> twin, contents.FindOther({name, named.id}, cut));
     if (!twin) continue;
-    LACUNA_ASSIGN(const bool has_rows, HasRows(table, name, named));
-    if (has_rows) doubles.push_back({name, named.entry.name, *twin});
+    LACUNA_ASSIGN(const std::optional<uint64_t> rows, RowsOf(table, name, named));
+    if (rows != 0) doubles.push_back({name, named.entry.name, *twin});
   }
   return doubles;
 }

@@ -225,8 +225,11 @@ class Stager {
       if (!result && (refused || (rewritten && options_.predates_mending))) {
         LACUNA_ASSIGN(result, FindUnmended(input, original, rewritten));
       }
-      if (result && accepted({})) return {};
-      result.reset();
+      // Asking finds out whether the origins have lost it.
+      if (result) {
+        if (!accepted(options_.should_upload(*result).status())) result.reset();
+        return {};
+      }
     }
     if (!accepted(mended.status()) || mended->is_blank) return {};
     LACUNA_ASSIGN(const format::ByteSource data,
@@ -239,7 +242,7 @@ class Stager {
     const Result<bool> upload = options_.should_upload(staged);
     if (!upload.ok() && upload.error().reason == Reason::kNameInUse && mended->file &&
         IsPublishedUnmended(input, original, staged)) {
-      result = std::move(staged);
+      if (accepted(options_.should_upload(staged).status())) result = std::move(staged);
       return {};
     }
     if (!accepted(upload.status())) return {};
