@@ -8,4 +8,8 @@
 **Fix.** Every restore uses the stage `restore`, which has ended for a table that has a version. That covers an interrupted
 first run too. What an earlier release's restore has leased still lapses by itself.
 
+The new test then failed one time in four. Another origin's question about stages had touched the files during the sweep,
+which spares them, and the next survey came a minute later. Any drop just after a publish could meet that. A sweep that
+leaves garbage is now repeated after a second.
+
 **Test.** `test_restored_files_are_freed_by_an_expiry_or_a_drop` in tests/e2e/test_restored_state.py.

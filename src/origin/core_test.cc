@@ -79,7 +79,8 @@ class CoreTest : public ::testing::Test {
   Result<uint64_t> SweepNow() {
     LACUNA_TRY(core_->catalog().Refresh());
     LACUNA_ASSIGN(const Inventory inventory, TakeInventory(*core_, "ticks"));
-    return Sweep(*core_, "ticks", inventory);
+    LACUNA_ASSIGN(const Swept swept, Sweep(*core_, "ticks", inventory));
+    return swept.freed_bytes;
   }
 
   bool Stored(uint64_t seed) {

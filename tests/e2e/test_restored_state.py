@@ -328,3 +328,37 @@ def test_restored_files_are_freed_by_an_expiry_or_a_drop(make_cluster, append, f
         lambda: all(len(blob_paths(each, "*.file")) == 1 for each in cluster.origins), "the sweeps"
     )
     assert values(cluster, "old") == [2]
+
+
+def test_a_table_that_a_restore_left_out_stays_out_after_the_next_backup(
+    make_cluster, folder, tmp_path
+):
+    first, second, third = (make_cluster(hosts=0) for _ in range(3))
+    commit_together(first, tmp_path, 1)
+    first.run("backup", folder)
+    commit_together(first, tmp_path, 2)
+    first.run("drop", "b", "--grace=0")
+    first.run("backup", folder)
+    second.run("restore", folder)
+    second.run("backup", folder)
+    assert "leaving out b" in third.run("restore", folder).stderr
+    assert list(heads(third)) == ["a"]
+
+
+@pytest.mark.parametrize("needs", ["the last", "an earlier one"])
+def test_a_restore_puts_back_the_files_of_a_later_version_that_is_tagged(
+    cluster, append, folder, needs
+):
+    append(cluster, "t", 1)
+    append(cluster, "t", 2, "--replace-all")
+    cluster.run("backup", folder)
+    if needs == "an earlier one":
+        cluster.run("rollback", "t", 1)
+    append(cluster, "t", 3)
+    cluster.run("tag", "eod", "t")
+    append(cluster, "t", 4, "--replace-all")
+    cluster.run("expire", "t", *EXPIRE_ALL)
+    for saved in folder.glob("blobs/t/*.file"):
+        (cluster.origin.data / "blobs/t" / saved.name).unlink(missing_ok=True)
+    assert "put back 1 file" in refusal(cluster, "restore", folder)
+    assert values(cluster, "t", at="eod") == [2 if needs == "the last" else 1, 3]

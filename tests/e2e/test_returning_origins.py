@@ -489,3 +489,26 @@ def test_a_later_publish_does_not_undo_a_lost_drop_unasked(cluster, tmp_path):
     cluster.run("cluster", "retire", "--undo", absent.address)
     cluster.run("cluster", "resolve", head)
     assert values(cluster, "t") == [5, 6]
+
+
+def test_a_table_that_a_verdict_gave_up_can_be_restored(cluster, tmp_path):
+    def change():
+        lists = [tmp_path / f"{table}.staged" for table in "tu"]
+        path = write(tmp_path / "both.parquet", x=[6])
+        for table, staged in zip("tu", lists, strict=True):
+            cluster.run("publish", table, path, "--stage", staged)
+        given_up.extend(cluster.run("commit", *lists).stdout.split())
+        cluster.run("backup", tmp_path / "backup")
+
+    given_up = []
+    absent, come_back = lose(cluster, tmp_path, change)
+    chosen = replace(cluster, tmp_path, 7)
+    come_back()
+    wait_until(lambda: stopped(cluster, "t") and stopped(cluster, "u"), "both tables to stop")
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    for end in (chosen, "u@0"):
+        cluster.run("cluster", "resolve", end)
+    cluster.run("restore", tmp_path / "backup", "u")
+    replace_catalog(cluster)
+    wait_for_head(cluster, given_up[1])
+    assert (values(cluster, "t"), values(cluster, "u")) == ([7], [6])

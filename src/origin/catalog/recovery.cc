@@ -330,6 +330,13 @@ Result<format::Token> Recovery::Resolve(const format::Token& keep, const AreWhol
 Result<bool> Recovery::Import(Summary summary) {
   LACUNA_TRY(ReadCatalog());
   LACUNA_TRY(LeaveOutWhatIsThere(ledger_, catalog_, summary));
+  for (auto& [table, state] : summary.tables) {
+    // After a verdict for the side without that table, no ledger takes a state from before it.
+    const TableState ours = ledger_.Of(table).state();
+    if (ours.verdicts <= state.verdicts) continue;
+    state.verdicts = ours.verdicts;
+    state.rejected = ours.rejected;
+  }
   Result<bool> written = WriteImport(store_, session_, ledger_, catalog_, summary);
   if (written && *written) spdlog::info("put back {} tables from a backup", summary.tables.size());
   if (!written && written.error().reason != Reason::kCatalogFull) return written;

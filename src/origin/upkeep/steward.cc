@@ -80,8 +80,8 @@ void Steward::Tick() {
   note(unsupplied.status());
 
   if (!survey.problem.empty() && survey.problem != last.problem) spdlog::warn("{}", survey.problem);
-  const bool settled =
-      survey.complete && survey.missing == 0 && survey.surplus == 0 && survey.problem.empty();
+  const bool settled = survey.complete && survey.missing == 0 && survey.surplus == 0 &&
+                       !survey.has_garbage && survey.problem.empty();
   not_before_ = began + (kRestPerBlob * survey.needed);
   const Duration retry = std::max(kRetryInterval, (began - last_change_) / 8);
   due_ = began + (settled ? survey_interval_ : std::min(retry, survey_interval_));
@@ -129,12 +129,13 @@ Result<Chores> Steward::SurveyDisk(Survey& survey) {
 
 Result<Inventory> Steward::SweepTable(const std::string& table, Survey& survey) {
   LACUNA_ASSIGN(Inventory inventory, TakeInventory(core_, table));
-  const Result<uint64_t> freed = Sweep(core_, table, inventory);
-  if (!freed) {
-    survey.problem = WithContext("can't free space", freed.error()).message;
-  } else if (*freed > 0) {
-    spdlog::info("freed {} of table {}", FormatSize(*freed), table);
-    freed_bytes_ += *freed;
+  const Result<Swept> swept = Sweep(core_, table, inventory);
+  if (swept && swept->unfinished) survey.has_garbage = true;
+  if (!swept) {
+    survey.problem = WithContext("can't free space", swept.error()).message;
+  } else if (swept->freed_bytes > 0) {
+    spdlog::info("freed {} of table {}", FormatSize(swept->freed_bytes), table);
+    freed_bytes_ += swept->freed_bytes;
     LACUNA_ASSIGN(inventory, TakeInventory(core_, table));
   }
   survey.complete = survey.complete && inventory.needed.complete;

@@ -59,6 +59,7 @@ class Steward {
     uint64_t bytes = 0;
     uint64_t missing = 0;
     uint64_t surplus = 0;
+    bool has_garbage = false;
     std::string problem;
     Deadline grace_ends = Deadline::max();  // The first of any dropped table.
   };

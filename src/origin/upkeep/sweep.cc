@@ -94,8 +94,8 @@ Status DropEndedStages(Core& core, const std::string& table, const Inventory& in
 // A commit reads the epoch, holds its copies, then moves the head if the epoch is the same. One
 // that read it before step 2 is in the inventory of step 3, or fails and starts again. One that
 // read it later holds its copies after step 1, so each is spared or found to be gone.
-Result<uint64_t> Sweep(Core& core, const std::string& table, Inventory inventory) {
-  if (!MayFree(inventory) || !core.ledger().Of(table).current()) return 0;
+Result<Swept> Sweep(Core& core, const std::string& table, Inventory inventory) {
+  if (!MayFree(inventory) || !core.ledger().Of(table).current()) return Swept();
   LaterRoots later;
   if (!FindGarbage(inventory).empty()) {
     LACUNA_ASSIGN(later, GatherLaterRoots(core, table, inventory));
@@ -104,26 +104,25 @@ Result<uint64_t> Sweep(Core& core, const std::string& table, Inventory inventory
   }
   if (FindGarbage(inventory).empty()) {
     LACUNA_TRY(DropEndedStages(core, table, inventory));
-    return 0;
+    return Swept();
   }
 
   BlobStore::Collector collector(core.store());                // 1
   LACUNA_TRY(ChangeEpoch(core.catalog(), table));              // 2
   LACUNA_ASSIGN(Inventory fresh, TakeInventory(core, table));  // 3
-  if (!MayFree(fresh) || fresh.state.head < later.head) return 0;
+  if (!MayFree(fresh) || fresh.state.head < later.head) return Swept{.unfinished = true};
   KeepLostCommits(core, table, later, fresh);
   // An expiry that a lost catalog could take back must not be acted on.
   LACUNA_TRY(core.catalog().Confirm(Mark::Of(table, fresh.state)));
-  uint64_t freed_bytes = 0;
-  bool spared_any = false;
+  Swept swept;
   for (const BlobStore::Stored& stored : FindGarbage(fresh)) {
     LACUNA_CHECK(fresh.needed.complete && !fresh.needed.blobs.contains(stored.id));
     LACUNA_ASSIGN(const bool removed, collector.Remove(table, stored.id));
-    freed_bytes += removed ? stored.size : 0;
-    spared_any = spared_any || !removed;
+    swept.freed_bytes += removed ? stored.size : 0;
+    swept.unfinished = swept.unfinished || !removed;
   }
-  if (!spared_any) LACUNA_TRY(DropEndedStages(core, table, fresh));
-  return freed_bytes;
+  if (!swept.unfinished) LACUNA_TRY(DropEndedStages(core, table, fresh));
+  return swept;
 }
 
 }  // namespace lacuna::origin

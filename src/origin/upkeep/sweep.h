@@ -9,10 +9,16 @@
 
 namespace lacuna::origin {
 
-// Returns the bytes freed. `inventory` only says whether there is anything to try: what goes is
+struct Swept {
+  uint64_t freed_bytes = 0;
+  // It left garbage that was asked about meanwhile, or had not caught up. Try again soon.
+  bool unfinished = false;
+};
+
+// `inventory` only says whether there is anything to try: what goes is
 // decided afresh. Frees nothing unless the catalog is reachable, checked against the ledgers and
 // confirmed, every kept version can be read, and the origins have said which later roots they have.
 // Only one thread may sweep or drop copies.
-Result<uint64_t> Sweep(Core& core, const std::string& table, Inventory inventory);
+Result<Swept> Sweep(Core& core, const std::string& table, Inventory inventory);
 
 }  // namespace lacuna::origin

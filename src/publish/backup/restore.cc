@@ -5,6 +5,7 @@
 
 #include "base/parallel.h"
 #include "base/text.h"
+#include "format/tree/page_search.h"
 #include "format/tree/tree.h"
 #include "net/restore_wire.h"
 #include "net/wire_json.h"
@@ -237,22 +238,52 @@ Result<std::vector<format::FileEntry>> FilesOfLatest(net::Tier& tier, const std:
   return format::ListFiles(latest.root.tree, table);
 }
 
+// Leaves out what is under the pages in `seen`, since versions share most of theirs.
+Status AddFiles(Table& table, const net::Version& version, std::set<Digest>& seen,
+                std::set<Digest>& files) {
+  LACUNA_ASSIGN(const Snapshot snapshot, table.Open(version));
+  std::vector<Digest> level;
+  if (snapshot.root.tree.files) level.push_back(*snapshot.root.tree.files);
+  std::set<Digest> opened;
+  while (!level.empty()) {
+    std::erase_if(level, [&](const Digest& id) { return seen.contains(id); });
+    opened.insert(level.begin(), level.end());
+    LACUNA_ASSIGN(const auto pages, format::LoadPages(std::exchange(level, {}), table));
+    for (const format::PagePtr& page : pages) {
+      for (const auto& child : page->children()) level.push_back(child.page);
+      for (const auto& file : page->files()) files.insert(file.entry.id);
+    }
+  }
+  seen.merge(opened);
+  return {};
+}
+
+// Of the versions after `saved` that have not expired, as far as their lists are not lost.
+Result<std::set<Digest>> FilesAfter(net::Tier& tier, const format::Token& saved, uint64_t head) {
+  Table table(tier, saved.table, "");
+  LACUNA_ASSIGN(const Versions versions, tier.History(saved.table, {head, head - saved.number}));
+  std::set<Digest> seen;
+  std::set<Digest> files;
+  for (const net::Version& version : versions) {
+    const Status added = version.expired ? Status() : AddFiles(table, version, seen, files);
+    if (!added && added.error().code != Code::kMissing) return added.error();
+  }
+  return files;
+}
+
 // Puts back what the origins have lost of a table, though the restore is to be refused.
 Status Mend(net::Tier& tier, const BackupFolder& folder, const Versions& versions,
             const Counterpart& counterpart, const Workspace& workspace) {
   BackupTally tally{versions.back().token};
   LACUNA_ASSIGN(Blobs blobs, folder.Walk(counterpart.shared));
-  if (counterpart.shared.back().expired) {
-    // Later versions have some of the pages and files of the backup's last.
-    LACUNA_ASSIGN(const Blobs last, folder.Walk({versions.back()}));
-    LACUNA_TRY(UploadPages(tier, folder, tally.head.table, last.pages));
-    std::set<Digest> spare(last.files.begin(), last.files.end());
+  if (counterpart.head > versions.size()) {
+    // Later versions have some of the pages and files of those that the tier has let go.
+    LACUNA_ASSIGN(const Blobs saved, folder.Walk(versions));
+    LACUNA_TRY(UploadPages(tier, folder, tally.head.table, saved.pages));
+    std::set<Digest> spare(saved.files.begin(), saved.files.end());
     for (const Digest& id : blobs.files) spare.erase(id);
-    const auto latest = FilesOfLatest(tier, tally.head.table);
-    if (!latest && latest.error().code != Code::kMissing) return latest.error();
-    for (const format::FileEntry& file : latest ? *latest : std::span<const format::FileEntry>()) {
-      if (spare.erase(file.id) > 0) blobs.files.push_back(file.id);
-    }
+    LACUNA_ASSIGN(const std::set<Digest> later, FilesAfter(tier, tally.head, counterpart.head));
+    std::ranges::set_intersection(spare, later, std::back_inserter(blobs.files));
   }
   LACUNA_TRY(Upload(tier, folder, blobs, workspace, tally));
   if (tally.files_copied > 0) {

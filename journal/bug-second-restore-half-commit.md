@@ -1,0 +1,10 @@
+# A second restore showed half of a commit
+
+**Found.** An independent tester (a model). A restore rightly left out a dropped table that the backup had only from before a
+joint commit. After the restored tier's next backup, another restore brought it back.
+
+**Cause.** An origin hid a table's partners whose commits the tier never had, so the backup forgot that one.
+
+**Fix.** It hides such a partner only once the tier has a table of that name.
+
+**Test.** `test_a_table_that_a_restore_left_out_stays_out_after_the_next_backup` in tests/e2e/test_restored_state.py.
