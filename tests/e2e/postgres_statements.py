@@ -238,6 +238,9 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT array_to_string(ARRAY[DATE '0044-03-15 BC' + id, NULL, day], ','), array_to_string(ARRAY[TIMESTAMP '0044-03-15 10:00 BC'], ' (BC)') FROM t ORDER BY id
     SELECT to_json(DATE '0044-03-15 BC')::text, array_to_json(ARRAY[DATE '0044-03-15 BC' + id, day])::text, to_json(day)::text FROM t ORDER BY id
     SELECT row_to_json(s)::text FROM (SELECT id, DATE '0044-03-15 BC' + id AS old, ARRAY[day] AS days, ' (BC)' AS note FROM t) s ORDER BY id
+    SELECT sum(12.0::float8 / n) FILTER (WHERE n <> 0), max(12.0::float8 / n) FILTER (WHERE n < 0), count(ln(n)) FILTER (WHERE n > 0), array_agg(n ORDER BY 12.0 / n) FILTER (WHERE n <> 0) FROM generate_series(-2, 3) n
+    SELECT n, sum(12.0::float8 / n) FILTER (WHERE n <> 0) OVER (ORDER BY n ROWS 1 PRECEDING) FROM generate_series(-2, 3) n ORDER BY n
+    SELECT length(code), max(code::int) FILTER (WHERE code ~ '^[0-9]+$'), count(DISTINCT code::int) FILTER (WHERE code <> 'N/A') FROM (VALUES ('7'), ('N/A'), ('9'), ('100')) v (code) GROUP BY 1 ORDER BY 1
     SELECT a_1 FROM (SELECT 1 AS a, 2 AS a, 3 AS a_1) s
     WITH s (a, a, a_1) AS (SELECT 1, 2, 3) SELECT s.a_1 FROM s
     SELECT a_1, (SELECT a_1 FROM (SELECT 1 AS a, 2 AS a) s) AS b FROM (SELECT 3 AS a_1) u, (SELECT 4 AS a, 5 AS a) v

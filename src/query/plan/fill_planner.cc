@@ -11,6 +11,7 @@
 #include "query/plan/asof_ties.h"
 #include "query/plan/asof_tolerance.h"
 #include "query/plan/exists_join.h"
+#include "query/plan/guarded_arguments.h"
 #include "query/plan/large_tops.h"
 #include "query/plan/merged_aggregates.h"
 #include "query/plan/order_advice.h"
@@ -153,6 +154,7 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
     ApplyTolerancesAfterAsofJoins(input.optimizer.binder, plan);
     InlinePlainCtes(*plan);
     NoteAsofOrders(input.optimizer.binder, *plan);
+    GuardFilteredArguments(*plan);
   };
   extension.optimize_function = [](duck::OptimizerExtensionInput& input,
                                    duck::unique_ptr<duck::LogicalOperator>& plan) {
