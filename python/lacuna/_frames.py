@@ -40,7 +40,7 @@ def to_pandas(table: pa.Table, options: dict[str, Any]) -> "pandas.DataFrame":
                 column.fill_null(0).to_numpy().copy(), missing
             )
             table = table.set_column(index, field.name, column.fill_null(0))
-        if _has_field_in_nanoseconds(field.type) and "types_mapper" not in options:
+        if _has_inner_time_to_lose(field.type) and "types_mapper" not in options:
             with converting("pandas"):
                 replaced[index] = pandas.Series(column.to_pylist(), dtype=object).array
     with converting("pandas"):
@@ -60,7 +60,10 @@ def to_polars(table: pa.Table) -> "polars.DataFrame":
             # Polars would panic.
             if any(pa.types.is_interval(leaf.type) for leaf in leaves(column)):
                 raise ValueError(f"{name!r} has intervals with months, or inside other values")
-        return polars.DataFrame(table)
+        try:
+            return polars.DataFrame(table)
+        except polars.exceptions.PolarsError as error:
+            raise ValueError(str(error)) from error
 
 
 @contextmanager
@@ -116,11 +119,14 @@ def _has_nanoseconds(times: pa.ChunkedArray) -> bool:
     return bool(pc.any(pc.not_equal(pc.nanosecond(times), 0)).as_py())
 
 
-def _has_field_in_nanoseconds(kind: pa.DataType) -> bool:
-    """Arrow would give pandas such a time, in a struct or a map, as a bare integer."""
+def _has_inner_time_to_lose(kind: pa.DataType) -> bool:
+    """For pandas, Arrow makes bare integers of a struct's nanoseconds, and drops a list's zone."""
     parts = [kind.field(index).type for index in range(kind.num_fields)]
-    is_here = pa.types.is_struct(kind) and any(getattr(p, "unit", "") == "ns" for p in parts)
-    return is_here or any(map(_has_field_in_nanoseconds, parts))
+    if pa.types.is_struct(kind):
+        is_here = any(getattr(part, "unit", "") == "ns" for part in parts)
+    else:
+        is_here = any(getattr(part, "tz", None) for part in parts)
+    return is_here or any(map(_has_inner_time_to_lose, parts))
 
 
 def with_durations(table: pa.Table) -> pa.Table:

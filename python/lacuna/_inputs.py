@@ -190,10 +190,17 @@ def _lists(values: list[Any]) -> pa.Array:
     if all(isinstance(one, pa.Array) for one in lists):
         items = pa.concat_arrays(lists)
     else:
-        lists = [list(one) for one in lists]
+        lists = list(map(_items, lists))
         items = _array([item for one in lists for item in one])
     offsets = pa.array(itertools.accumulate(map(len, lists), initial=0), pa.int32())
     return pa.ListArray.from_arrays(offsets, items, mask=_nulls(values))
+
+
+def _items(values: Any) -> list[Any]:
+    """pandas marks a missing text as NaN. Among floats, that stays a value."""
+    if hasattr(values, "isna") and values.dtype.kind != "f" and not hasattr(values, "levels"):
+        return [None if absent else one for one, absent in zip(values, values.isna(), strict=True)]
+    return list(values)
 
 
 def _times(values: list[Any]) -> pa.Array:

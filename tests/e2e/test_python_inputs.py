@@ -151,6 +151,28 @@ def test_only_the_named_levels_of_an_index_become_columns(host):
     assert sent(levels.iloc[[3, 0]]) == {"sym": ["B", "A"], "id": [5, 7]}
 
 
+@pytest.mark.parametrize("kind", ["str", "object", "category"])
+def test_a_pandas_column_with_a_missing_text_can_be_a_parameter(host, kind):
+    column = pd.Series(["A", np.nan, "B"], dtype=kind)
+    for value in (column, pd.Index(column), column.array):
+        assert host.sql("SELECT ?", [value]).to_arrow()[0].to_pylist() == [["A", None, "B"]]
+
+
+@pytest.mark.parametrize("kind", ["TIMESTAMPTZ", "TIMESTAMPTZ_NS"])
+def test_times_in_a_list_keep_their_zone_in_pandas(host, kind):
+    times = f"['2027-01-05 18:00:00'::{kind}]"
+    sql = f"SELECT {times} AS plain, [{times}] AS deep, {{'a': {times}}} AS field"
+    row = host.sql(sql, time_zone="Asia/Tokyo").to_pandas().iloc[0]
+    for time in (row["plain"][0], row["deep"][0][0], row["field"]["a"][0]):
+        assert str(time) == "2027-01-05 18:00:00+09:00"
+
+
+@pytest.mark.parametrize("columns", ["1 AS a, 2 AS a", "union_value(a := 1)"])
+def test_what_polars_cannot_hold_is_our_error(host, columns):
+    with pytest.raises(lacuna.QueryError, match="Polars can't hold"):
+        host.sql(f"SELECT {columns}").to_polars()
+
+
 def test_a_relativedelta_arrives_whole_or_is_refused(host):
     start = dt.datetime(2027, 1, 31, 9, 30)  # noqa: DTZ001
     for span in (
