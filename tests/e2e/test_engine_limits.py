@@ -4,9 +4,10 @@ import concurrent.futures
 import contextlib
 import json
 
+import numpy as np
 import pyarrow as pa
 import pytest
-from sql_support import plain_duckdb
+from sql_support import plain_duckdb, publish_rows
 
 from harness import memory
 from harness.host_client import HostConnection
@@ -37,6 +38,22 @@ def test_a_large_offset_spills(small_host, skipped):
         sql = f"SELECT {columns} FROM {TEXT} ORDER BY {keys} LIMIT 3 OFFSET {skipped}"
         reply = small_host.query(sql)
         assert [row[0] - skipped for row in reply.get("rows", [])] == [0, 1, 2], reply
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("direction", ["ASC", "DESC"])
+def test_a_top_n_too_large_to_rank_still_prunes(make_cluster, tmp_path, direction):
+    cluster = make_cluster(memory_limit=MEMORY_BYTES, threads=2)
+    # Each row group overlaps its neighbours.
+    times = np.arange(ROWS) + np.random.default_rng(1).integers(150_000, size=ROWS)
+    publish_rows(cluster, tmp_path, "late", pa.table({"t": times}), row_group_size=100_000)
+    skipped = 700_000
+    sql = f"SELECT t FROM late ORDER BY t {direction} LIMIT 3 OFFSET {skipped}"
+    in_order = np.sort(times)[:: 1 if direction == "ASC" else -1]
+    assert cluster.host.rows(sql) == [[t] for t in in_order[skipped : skipped + 3]]
+    held = cluster.host.status()["held_chunks"]
+    cluster.host.rows("SELECT sum(t) FROM late")
+    assert held < cluster.host.status()["held_chunks"] / 2
 
 
 @pytest.mark.release_only

@@ -102,21 +102,18 @@ class Probe {
 
   FirstWave Start() {
     TreeWalk::Batch batch = NextBatch(goal_.rows);
-    uint64_t certain_rows = 0;
-    for (const RowGroup& row_group : batch.row_groups) {
-      certain_rows += row_group.all_match ? row_group.rows : 0;
-    }
+    Count(batch);
     const bool outranks_the_rest = !goal_.key || !walk_.MayBeat(batch.last, goal_.keep_ties);
     unordered_ = goal_.key && walk_.MostMayBeat(batch.last);
     return {std::move(batch.row_groups),
-            !blind_ && (walk_.done() || (certain_rows >= goal_.rows && outranks_the_rest))};
+            !blind_ && (walk_.done() || (certain_rows_ >= goal_.rows && outranks_the_rest))};
   }
 
-  // Empty if it is quicker to scan every row group, or if memory allows nothing else.
+  // Empty if it is quicker to scan every row group.
   std::optional<std::vector<RowGroup>> Run() {
     FirstWave first = Start();
     if (first.decides) return std::move(first.row_groups);
-    if (goal_.key && !RanksFit()) return std::nullopt;
+    if (goal_.key && !RanksFit()) return DecideByBounds(std::move(first.row_groups));
     if (goal_.recall != nullptr) known_ = goal_.recall(context_, examiner_.shape(), goal_);
     if (unordered_ && AllAreHeld()) {
       if (!SparesColumns()) return std::nullopt;
@@ -136,6 +133,26 @@ class Probe {
   bool RanksFit() const {
     const uint64_t copies = unordered_ ? 64 : 4;
     return goal_.rows * copies * sizeof(Winner) <= query_.options().memory_bytes_max;
+  }
+
+  void Count(const TreeWalk::Batch& batch) {
+    for (const RowGroup& row_group : batch.row_groups) {
+      certain_rows_ += row_group.all_match ? row_group.rows : 0;
+    }
+    if (goal_.key && goal_.key->ranking(last_counted_, batch.last)) last_counted_ = batch.last;
+  }
+
+  // Once enough rows are certain, none that comes after all of them can win.
+  std::optional<std::vector<RowGroup>> DecideByBounds(std::vector<RowGroup> deciding) {
+    if (blind_) return std::nullopt;
+    for (bool stopped = false; !walk_.done();) {
+      if (certain_rows_ >= goal_.rows && !std::exchange(stopped, true))
+        walk_.StopAt(last_counted_, /*keep_ties=*/true);
+      TreeWalk::Batch batch = NextBatch(goal_.rows - std::min(goal_.rows, certain_rows_));
+      Count(batch);
+      std::ranges::move(batch.row_groups, std::back_inserter(deciding));
+    }
+    return deciding;
   }
 
   bool SparesColumns() const {
@@ -269,7 +286,9 @@ class Probe {
   std::unique_ptr<KnownRanks> known_;
   const bool blind_;  // bounds say nothing about the key
   uint64_t wave_size_;
-  bool unordered_ = false;  // the first wave overlaps most of the other row groups
+  uint64_t certain_rows_ = 0;  // of the batches that were counted
+  Rank last_counted_;          // none of their rows comes after this
+  bool unordered_ = false;     // the first wave overlaps most of the other row groups
 };
 
 }  // namespace
