@@ -4,6 +4,9 @@ import contextlib
 import itertools
 import os
 import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from host_support import numbers, publish
@@ -238,3 +241,28 @@ def test_publishing_a_damaged_file_again_mends_it_or_says_how(cluster, tmp_path,
         assert " ".join(flags) in refusal(cluster, "publish", "t", *files)
     cluster.publish("t", *files, *flags)
     assert cluster.host.rows("SELECT sum(x % 2) FROM t") == [[9000]]
+
+
+@pytest.mark.parametrize("command", ["publish", "sync"])
+def test_a_writers_working_copies_may_come_and_go(cluster, tmp_path, command):
+    lake, done = tmp_path / "lake", threading.Event()
+
+    def churn():
+        while not done.is_set():
+            for step in (Path.touch, Path.unlink):
+                for number in range(200):
+                    step(lake / f"{number}.parquet.tmp")
+
+    lake.mkdir()
+    with ThreadPoolExecutor() as pool:
+        writer = pool.submit(churn)
+        try:
+            for x in range(15):
+                write(lake / f"{x}.parquet", x=[x])
+                cluster.run(command, "t", lake)
+        finally:
+            done.set()
+        writer.result()
+    assert values(cluster, "t") == list(range(15))
+    (lake / "day=1.5").symlink_to(tmp_path / "unmounted")
+    assert "day=1.5" in refusal(cluster, command, "t", lake)

@@ -44,6 +44,14 @@ Result<bool> LooksLikeParquet(const Path& path, uint64_t size) {
   return path.has_extension() || size < 4 ? false : FileStartsAsParquet(path);
 }
 
+// Whether it is such a copy that has gone since its folder was listed. A link that leads nowhere
+// has not gone, and may be a folder that is not mounted.
+bool WasWorkingCopy(const Path& path, const Error& error) {
+  std::error_code gone;
+  return error.code == Code::kNotFound && path.has_extension() && !IsNamedAsParquet(path) &&
+         !std::filesystem::is_symlink(path, gone);
+}
+
 // Summaries of other files' footers have no rows to miss. macOS's "._a.parquet" is not Parquet.
 bool HasRowsToMiss(const Path& path) {
   std::error_code ignored;
@@ -103,7 +111,9 @@ class Finder {
   Status AddEntry(const Path& path, const Path& name) {
     const std::string last = path.filename().string();
     if (IsHidden(last, true)) return PassOver(path);
-    LACUNA_ASSIGN(const struct stat info, StatOf(path));
+    const Result<struct stat> found = StatOf(path);
+    if (!found.ok()) return WasWorkingCopy(path, found.error()) ? Status() : found.status();
+    const struct stat& info = *found;
     if (S_ISDIR(info.st_mode)) return AddFolder(path, name, info);
     if (IsHidden(last, false) || !S_ISREG(info.st_mode)) return PassOver(path);
     LACUNA_ASSIGN(const bool parquet, LooksLikeParquet(path, static_cast<uint64_t>(info.st_size)));
