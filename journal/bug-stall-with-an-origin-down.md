@@ -10,6 +10,15 @@ every member answers, has run since the origin vouched, and has no later revisio
 nothing new. Most ledgers must then agree, as after an election. The survey that already visits each member supplies this. It
 also asks them who the members are, since the settings may name only some.
 
+With one origin stopped and 30% of the leader's packets dropped each way, in 14 rounds of 9 seconds on a busy machine:
+
+| | Rounds with a refusal | Slowest query of a round, median | At most |
+|---|---|---|---|
+| Before | 2 | 3.3 s | The limit of 5 s |
+| After | 0 | 1.4 s | 4.1 s |
+
+The survey has to hear the lossy leader too, so a refusal is rarer, and not ruled out.
+
 **Test.** tests/e2e/test_stalled_catalog.py, and the model.
 
 **Cost and limits.** One more small call to each member in each second that had a write. With a member of etcd silent as
