@@ -10,9 +10,11 @@ that can do not. After a failure, the half-filled result passed for complete. Th
 ahead of its guard. The distances checked all of a vector's items for nulls, and a missing list leaves one there.
 
 **Fix.** With the patch `failures-of-other-rows`, a function that fails on a dictionary goes back to the rows themselves. The
-readers of JSON count as able to fail on plain text. The distances check each row's own items.
+distances check each row's own items. If one of a scan's filters fails, it is tried again on the rows that the others keep.
 
 **Test.** tests/e2e/test_skipped_rows.py.
 
-**Cost.** JSON in a column of text is parsed for each row, and no longer once for each entry of the dictionary. Functions such
-as `to_timestamp` stay unmarked, since a filter on them could then not prune through a view.
+**What failed.** Marking the readers of JSON as able to fail. That kept them out of the scan, so a test of JSON no longer ran
+before the cast that it guarded. A second independent tester (a model) found that.
+
+**Cost.** Beside another filter, one that calls a function is tested on the rows, and not by the decoder on its dictionary.

@@ -12,3 +12,5 @@ Independent testers (models) found these, but for the third, which the manual li
 | On the port, such a date still had `(BC)` in JSON and in `array_to_string` | Those print the parts of a nested value | The era moves at any depth | tests/e2e/postgres_statements.py |
 | On the port, `ts > $1 AND ts < $1 + INTERVAL '1 day'` was refused if `$1` had no type | Types came from one trial, in which the second `$1` was an interval | An earlier trial takes it for a time, to learn the type of its first use | The same |
 | A subquery in the key of a `RANGE` frame failed with "Cannot copy" | The engine copies the key into each end of the frame | The patch `range-key-with-subquery` refuses it, and says what to write | Its case in tests/e2e/test_engine_patches.py |
+| `var_pop` of a lone NaN was 0, and a line through a NaN was null | One value was taken not to vary, and a NaN slope for a vertical one | The patch `regressions-of-nan`, and the port asks `regr_sxx` | Its cases in tests/e2e/test_engine_patches.py |
+| `symbol IN ?` with `'AAPL'` matched `A` too | `IN` of text looks for a substring | With the patch `parameter-after-in`, a parameter there must be a list | `test_in_takes_no_text_for_a_list` |

@@ -16,7 +16,9 @@ groups at a time. With `states-after-no-memory`, the block is loaded before the 
 **Test.** tests/e2e/test_sorted_groups.py.
 
 **What failed.** The first version freed its arena after each chunk, while the results of `string_agg` still pointed into it.
-The new test found that.
+The new test found that. It also sorted every row for an aggregate whose `FILTER` keeps a few, which a second independent tester
+(a model) found.
 
-**Cost.** These queries give their groups in another order, which was never promised. With `DISTINCT` in any aggregate, or
-with grouping sets, the hash table is still used. Its states are smaller now, but a query whose groups don't fit is refused.
+**Cost.** These queries give their groups in another order, which was never promised. Ten million rows in 50 groups take
+up to twice as long, and a million small groups a third as long. With `DISTINCT` in any aggregate, a `FILTER` on each sorted one, text
+that only other aggregates read, or grouping sets, the hash table is still used. Its states are smaller now, but a query whose groups don't fit is refused.

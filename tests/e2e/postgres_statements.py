@@ -241,6 +241,8 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT sum(12.0::float8 / n) FILTER (WHERE n <> 0), max(12.0::float8 / n) FILTER (WHERE n < 0), count(ln(n)) FILTER (WHERE n > 0), array_agg(n ORDER BY 12.0 / n) FILTER (WHERE n <> 0) FROM generate_series(-2, 3) n
     SELECT n, sum(12.0::float8 / n) FILTER (WHERE n <> 0) OVER (ORDER BY n ROWS 1 PRECEDING) FROM generate_series(-2, 3) n ORDER BY n
     SELECT length(code), max(code::int) FILTER (WHERE code ~ '^[0-9]+$'), count(DISTINCT code::int) FILTER (WHERE code <> 'N/A') FROM (VALUES ('7'), ('N/A'), ('9'), ('100')) v (code) GROUP BY 1 ORDER BY 1
+    SELECT k, regr_slope(y, x)::text, regr_intercept(y, x)::text FROM (VALUES (1, 1::float8, 1::float8), (1, 2, 'NaN'), (2, 1, 1), (2, 1, 2), (3, 1, 1), (3, 2, 3)) v (k, x, y) GROUP BY k ORDER BY k
+    SELECT n, regr_slope(n * 2, n) OVER (ORDER BY n) FROM generate_series(1, 3) n ORDER BY n
     SELECT a_1 FROM (SELECT 1 AS a, 2 AS a, 3 AS a_1) s
     WITH s (a, a, a_1) AS (SELECT 1, 2, 3) SELECT s.a_1 FROM s
     SELECT a_1, (SELECT a_1 FROM (SELECT 1 AS a, 2 AS a) s) AS b FROM (SELECT 3 AS a_1) u, (SELECT 4 AS a, 5 AS a) v

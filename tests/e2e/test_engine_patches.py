@@ -257,6 +257,14 @@ CASES = {
         (f"SELECT concat(*COLUMNS(*)) FROM (PIVOT (SELECT {key} AS k) ON k IN ({listed}) USING count(*))", [right])
         for key, listed, right in (("'1.0'", "1, 1.0", "01"), ("1", "1.4, 1, NULL", "010"), ("1::TINYINT", "300, 400, 1", "001"))
     ],
+    "regressions-of-nan": [
+        (f"SELECT {call}", [right])
+        for call, right in {
+            "isnan(var_pop('nan'::DOUBLE)) AND isnan(stddev_pop('inf'::DOUBLE)) AND isnan(regr_sxx(1, 'nan'::DOUBLE))": "true",
+            "concat_ws(' ', var_pop(-1e300), stddev_pop(-5), regr_syy(-2, 1), regr_intercept(1, 1))": "0.0 0.0 0.0",
+            "isnan(regr_intercept('nan'::DOUBLE, range)) FROM range(3)": "true",
+        }.items()
+    ],
     "range-key-with-subquery": [
         ("SELECT sum(x) OVER (ORDER BY (SELECT x) RANGE 1 PRECEDING) FROM range(3) r(x)", Refused("Select the key in FROM")),
     ],
@@ -512,6 +520,7 @@ TESTED_ELSEWHERE = {
     "cte-row-order": "test_ctes.py",
     "failures-of-other-rows": "test_skipped_rows.py",
     "reused-vectors": "test_skipped_rows.py",
+    "parameter-after-in": "test_in_takes_no_text_for_a_list",
     "like-prefix-bound": "test_pruning_rules.py",
     "parquet-skipped-rows": "test_skipped_rows.py",
     "shadowing-ctes-of-macros": "test_macro_arguments.py",
@@ -569,6 +578,15 @@ def test_a_window_whose_first_input_is_empty_never_fails(shared_cluster):
     for run in range(500):
         sql = f"SELECT count(DISTINCT range + {run}) OVER () FROM {rows}"
         assert ask(shared_cluster.host, sql)[0].to_pylist() == [9] * 9
+
+
+def test_in_takes_no_text_for_a_list(shared_cluster):
+    sql = "FROM unnest(['A', 'AAPL']) t(symbol) WHERE symbol IN ?"
+    assert ask(shared_cluster.host, sql, params=[["AAPL"]])[0].to_pylist() == ["AAPL"]
+    assert ask(shared_cluster.host, sql, params=[[]])[0].to_pylist() == []
+    assert ask(shared_cluster.host, sql, params=[None])[0].to_pylist() == []
+    with pytest.raises(QueryFailed, match=r'"message".*VARCHAR\[\]'):
+        ask(shared_cluster.host, sql, params=["AAPL"])
 
 
 def test_every_patch_has_a_test():

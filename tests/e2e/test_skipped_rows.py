@@ -47,6 +47,7 @@ def events(shared_cluster, tmp_path_factory):
         "seconds": [1.0, float("nan"), 2.0, 3.0],
         "point": [[1.0, 0.0], [None, 1.0], None, [0.0, 1.0]],
     }
+    four["head"] = [f'{{"a": "{kind}"}}' for kind in four["kind"]]
     rows = pa.table({name: values * 1500 for name, values in four.items()})
     publish_rows(shared_cluster, tmp_path_factory.mktemp("events"), "events", rows)
     return shared_cluster.host
@@ -64,6 +65,10 @@ GUARDED = {
     "SELECT sum((payload->>'qty')::INT) FILTER (kind = 'json') FROM events": 9000,
     "SELECT sum(seconds::INT) FILTER (isfinite(seconds)) OVER () FROM events LIMIT 1": 9000,
     "SELECT len(list(array_value(seconds)) FILTER (kind = 'json')) FROM events": 4500,
+    "SELECT count(*) FROM events WHERE (payload->>'qty') = '1' AND kind = 'json'": 1500,
+    "SELECT count(*) FROM events WHERE epoch_ns(ends) > 0 AND (head->>'a') = 'json'": 4500,
+    "SELECT count(*) FROM events WHERE (head->>'a') = 'json' AND epoch_ns(ends) > 0": 4500,
+    "SELECT count(*) FROM (SELECT seconds::INT AS n FROM events WHERE (head->>'a') = 'json') WHERE n > 1": 3000,
     "SELECT count(to_timestamp(seconds)) FROM events WHERE isfinite(seconds)": 4500,
     "SELECT count(*) FROM events WHERE isfinite(seconds) AND to_timestamp(seconds) < now()": 4500,
     "SELECT sum(list_dot_product(point, [2, 3])) FROM events WHERE kind = 'json'": 7500,
@@ -109,3 +114,8 @@ def test_a_deletion_with_try_takes_only_the_rows_that_fail(shared_cluster, tmp_p
     publish_rows(shared_cluster, tmp_path, "fills", pa.table({"payload": payloads}))
     shared_cluster.publish("fills", "--delete-where", "try(payload->>'qty') IS NULL")
     assert shared_cluster.host.rows("SELECT count(*) FROM fills") == [[1999]]
+
+
+def test_a_filter_fails_on_a_row_that_the_others_keep(events):
+    with pytest.raises(QueryFailed, match="Malformed JSON"):
+        ask(events, "FROM events WHERE (payload->>'qty') = '1' AND kind = 'text'")

@@ -42,11 +42,11 @@ def test_each_group_gets_its_own_rows_in_order(shared_cluster, rows, key, beside
     expected = []
     for group in groups.values():
         ids = [row["id"] for row in group]
-        large = [str(row["id"]) for row in group if row["size"] in (2, 3)]
+        large = [row["id"] for row in group if row["size"] in (2, 3)]
         other = {"c": len(ids), "l": sorted(ids, reverse=True), "f": min(ids)}[beside[0]]
-        expected.append((ids, "-".join(large) or None, other))
+        expected.append(("-".join(map(str, ids)), large or None, other))
     sql = (
-        "SELECT list(id ORDER BY rank), string_agg(id, '-' ORDER BY rank) FILTER (size > 1), "
+        "SELECT string_agg(id, '-' ORDER BY rank), list(id ORDER BY rank) FILTER (size > 1), "
         f"{beside} FROM ranked GROUP BY {key} ORDER BY 1"
     )
     answer = ask(shared_cluster.host, sql)
@@ -95,3 +95,17 @@ def test_sorted_lists_beside_a_distinct_aggregate_take_little_room(small_host):
     groups = "FROM range(1_000_000) r(i) GROUP BY i // 50 HAVING count(DISTINCT i % 2) = 2"
     sql = f"SELECT sum(len(l)) FROM (SELECT list(i ORDER BY -i) AS l {groups})"
     assert small_host.rows(sql) == [[1_000_000]]
+
+
+@pytest.mark.parametrize(
+    ("lists", "sorts"),
+    [
+        ("list(text ORDER BY i), count(*)", True),
+        ("list(text ORDER BY i) FILTER (i < 10), count(*)", False),
+        ("list(i ORDER BY i), max(text)", False),
+    ],
+)
+def test_text_that_no_aggregate_keeps_is_not_sorted(shared_cluster, lists, sorts):
+    rows = "(SELECT i, repeat('x', i) AS text FROM range(50) r(i))"
+    plan = shared_cluster.host.rows(f"EXPLAIN SELECT {lists} FROM {rows} GROUP BY i % 5")
+    assert ("SORTED_GROUP_BY" in str(plan)) == sorts

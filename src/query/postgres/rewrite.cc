@@ -361,8 +361,11 @@ class Rewriter {
   static Parsed Aggregate(const duck::ParsedExpression& call, std::string& name) {
     if (name == "sum" || name == "avg" || IsSpread(name)) name = "__pg_" + name;
     // Of values that don't vary, the engine's is NaN.
-    if (name != "corr" && name != "regr_slope") return nullptr;
-    return Fill("nullif(a, 'NaN'::DOUBLE)", ListOf(call.Copy()));
+    if (name == "corr") return Fill("nullif(a, 'NaN'::DOUBLE)", ListOf(call.Copy()));
+    if (name != "regr_slope") return nullptr;
+    Parsed slope = call.Copy();
+    name = "regr_sxx";  // It is the call's own.
+    return Fill("CASE WHEN b <> 0 THEN a END", ListOf(std::move(slope), call.Copy()));
   }
 
   Parsed Function(duck::FunctionExpression& call, bool in_unnest) const {
@@ -372,7 +375,8 @@ class Rewriter {
     // With another schema it is a method, as in price.round(2), which PostgreSQL does not have.
     if (!call.schema.empty() && call.schema != DEFAULT_SCHEMA) return nullptr;
     if (Parsed other = Aggregate(call, call.function_name)) return other;
-    if (name == "contains" && word != name && UntypedValue(*call.children[0]) != nullptr)
+    const bool is_in = (name == "contains" || name == "list_contains") && word != name;
+    if (is_in && UntypedValue(*call.children[0]) != nullptr)
       throw duck::NotImplementedException("IN needs a list in brackets; for an array, use = ANY");
     if (word == "percentile_cont" && !call.order_bys->orders.empty()) return Percentile(call);
     if (name == "string_agg" && !call.children.empty()) ApplyRule("joined parts", call.children[0]);

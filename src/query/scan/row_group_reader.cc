@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <deque>
+#include <exception>
 #include <numeric>
 #include <utility>
 
+#include "duckdb/planner/filter/conjunction_filter.hpp"
 #include "duckdb/planner/table_filter_state.hpp"
 #include "query/scan/chunk_decoders.h"
 #include "query/scan/key_filters.h"
@@ -33,6 +35,14 @@ duck::Value ImpliedValue(duck::ClientContext& context, const format::FileEntry& 
                          const Slot& slot) {
   const std::optional<std::string> text = FolderText(file, *slot.column);
   return text ? duck::Value(*text).CastAs(context, slot.type) : duck::Value(slot.type);
+}
+
+// Many functions that can fail don't say so.
+bool MayFail(const duck::TableFilter& filter) {
+  if (filter.filter_type != duck::TableFilterType::CONJUNCTION_AND)
+    return filter.filter_type == duck::TableFilterType::EXPRESSION_FILTER;
+  return std::ranges::any_of(filter.Cast<duck::ConjunctionAndFilter>().child_filters,
+                             [](const auto& child) { return MayFail(*child); });
 }
 
 }  // namespace
@@ -238,6 +248,9 @@ class RowGroupReader::Impl {
   idx_t ApplyFilters(idx_t count, duck::SelectionVector& passed) {
     idx_t passed_count = count;
     bool first = true;
+    const auto is_open = [&](const Filter& entry) { return !row_group_.Proves(entry.index); };
+    const bool has_guards = std::ranges::count_if(filters_, is_open) > 1;
+    std::vector<Filter*> failed;
     for (Filter& entry : filters_) {
       if (row_group_.Proves(entry.index)) continue;
       const auto& [slot, filter] = shape_.filters[entry.index];
@@ -246,7 +259,10 @@ class RowGroupReader::Impl {
       if (passed_count == 0) break;
       Column& column = columns_[slot];
       entry.rows_seen += passed_count;
-      if (column.stored && !column.narrow && !column.filled) {
+      if (has_guards && MayFail(*filter)) {
+        if (!column.filled) Fill(slot, count, passed, passed_count);
+        if (TryFilter(entry, count, passed, passed_count)) failed.push_back(&entry);
+      } else if (column.stored && !column.narrow && !column.filled) {
         // The decoder can test a dictionary's entries in place of the rows.
         decoders_.Loaded(slot).Filter(count, levels_.defines.data(), levels_.repeats.data(),
                                       rows_.data[slot], *filter, *entry.state, passed, passed_count,
@@ -260,7 +276,34 @@ class RowGroupReader::Impl {
       column.filled = true;
       first = false;
     }
+    // A filter's failure counts only if the others keep the row, whatever order they ran in.
+    while (!failed.empty() && passed_count > 0) {
+      std::exception_ptr failure;
+      const size_t applied = std::erase_if(failed, [&](Filter* entry) {
+        failure = TryFilter(*entry, count, passed, passed_count);
+        return !failure;
+      });
+      if (applied == 0) std::rethrow_exception(failure);
+    }
     return ApplyKeyFilters(count, passed, passed_count, std::nullopt);
+  }
+
+  // Its column must be filled. After a failure, which it returns, the same rows have passed.
+  std::exception_ptr TryFilter(Filter& entry, idx_t count, duck::SelectionVector& passed,
+                               idx_t& passed_count) {
+    if (passed_count == 0) return nullptr;
+    const auto& [slot, filter] = shape_.filters[entry.index];
+    duck::SelectionVector kept(passed);
+    idx_t kept_count = passed_count;
+    try {
+      duck::ColumnReader::ApplyFilter(rows_.data[slot], *filter, *entry.state, count, kept,
+                                      kept_count);
+    } catch (const std::exception&) {
+      return std::current_exception();
+    }
+    passed.Initialize(kept);
+    passed_count = kept_count;
+    return nullptr;
   }
 
   // Drops rows that a join would drop, before their other columns are decoded.
