@@ -13,3 +13,7 @@ Taking every such folder as a column would have made the next copy of a lake und
 
 **Cost and limits.** A job that publishes `run=N/out` to a new table needs `--base` at its second run, once. A table that
 0.2.0 began has no note and is not asked; `check` reports it as `lost_partition`.
+
+A table whose files all lay below one value still got only a note. If that is the files' only such folder, the publish that
+makes the table is now refused until `--base` decides, as it already was for a named file
+(`test_a_folder_above_the_given_one_is_taken_or_refused`). That costs a flat lake under `env=prod/` one flag, once.

@@ -14,7 +14,12 @@ split or sorted that file again. Now only one that lists no parts itself does.
 
 **Test.** The three that start with `test_a_merged_file_that_lost_its_parts`, in tests/e2e/test_exports_published.py.
 
-**Limits.** Only some of the parts still go in, since nothing is left that tells them from new files.
+Fewer parts still went in. The rows themselves tell: a publish now looks in the merged file for the least and greatest value of
+each of the file's numbers, and takes it at the first that is missing
+(`test_one_part_of_a_merged_file_that_lost_its_parts_is_not_doubled`).
+
+**Cost.** Only in such a table, a file within the bounds reads one or more columns of the merged file. One that has no number
+of its own there needs `--allow-duplicates`.
 
 A rewrite's output that kept a merged file's name counted as such a file too, and stopped new ones. It no longer does:
 `test_a_rewrite_that_keeps_a_merged_name_stops_no_new_file`.

@@ -9,6 +9,7 @@
 #include "format/tree/name_prefix.h"
 #include "format/tree/notes.h"
 #include "format/tree/tree.h"
+#include "publish/columns/widening.h"
 #include "publish/extent.h"
 #include "publish/merge/merge_files.h"
 #include "publish/rows/parts.h"
@@ -45,6 +46,42 @@ std::vector<Part> PartsWithin(const Published& file, const format::NamedFile& ho
   std::copy_if(own + 1, parts.end(), std::back_inserter(within),
                [&](const Part& part) { return Contains(*own, part); });
   return within;
+}
+
+// A condition for each least and greatest value of the file's numbers, whose bounds are exact.
+std::vector<std::string> ConditionsOnEnds(const format::Root& root, const StagedFile& file) {
+  const Extent extent = ExtentOf(file, root);
+  std::vector<std::string> conditions;
+  for (size_t i = 0; i < root.columns.size(); ++i) {
+    const format::Column& column = root.columns[i];
+    std::string name;
+    for (const char c : column.name) name.append(c == '"' ? 2 : 1, c);
+    for (const auto& end : {extent.columns[i].min, extent.columns[i].max}) {
+      if (!end) continue;
+      if (const auto* real = std::get_if<double>(&*end); real != nullptr && column.type == "DOUBLE")
+        conditions.push_back(std::format("\"{}\" = '{}'::DOUBLE", name, *real));
+      if (const auto* whole = std::get_if<format::Int128>(&*end); whole != nullptr && RangeOf(column.type))
+        conditions.push_back(std::format("\"{}\" = {}", name, *whole));
+    }
+  }
+  return conditions;
+}
+
+// Reads a column at a time, and stops at the first value that `heirs` lack.
+Result<bool> HaveEndsOf(Table& table, const format::Root& root, const RowRemover& rows,
+                        std::span<const Published> heirs, const StagedFile& file) {
+  std::vector<std::string> names(heirs.size());
+  std::ranges::transform(heirs, names.begin(), &Published::name);
+  LACUNA_ASSIGN(const auto holders, format::FindFiles(root.tree, table, names));
+  for (const std::string& condition : ConditionsOnEnds(root, file)) {
+    bool found = false;
+    for (const std::optional<format::NamedFile>& holder : holders) {
+      if (found || !holder) continue;
+      LACUNA_ASSIGN(found, rows.HasRow(root, holder->entry, condition));
+    }
+    if (!found) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -96,7 +133,7 @@ Status NoteUntold(std::span<const StagedFile* const> files, Contents& contents) 
 
 Result<std::map<const StagedFile*, std::string>> FindUntoldHolders(
     Table& table, const format::Root& root, Contents& contents,
-    std::span<const StagedFile* const> files) {
+    std::span<const StagedFile* const> files, const RowRemover* rows) {
   std::map<const StagedFile*, std::string> holders;
   if (files.empty()) return holders;
   LACUNA_ASSIGN(const auto untold, contents.Untold());
@@ -110,9 +147,14 @@ Result<std::map<const StagedFile*, std::string>> FindUntoldHolders(
       within.emplace(file, merged.name);
       rows_within += file->entry.rows;
     }
-    uint64_t rows = 0;
-    for (const Extent& extent : extents) rows += extent.rows;
-    if (ClockOf(root) || rows_within >= rows) holders.merge(within);
+    uint64_t rows_held = 0;
+    for (const Extent& extent : extents) rows_held += extent.rows;
+    if (ClockOf(root) || rows_within >= rows_held) holders.merge(within);
+    for (const auto& [file, name] : within) {
+      LACUNA_ASSIGN(const bool may_hold,
+                    rows == nullptr ? false : HaveEndsOf(table, root, *rows, heirs.files, *file));
+      if (may_hold) holders.emplace(file, name);
+    }
   }
   return holders;
 }

@@ -10,6 +10,7 @@
 #include "publish/contents.h"
 #include "publish/head/table.h"
 #include "publish/input/staged_file.h"
+#include "publish/merge/deletion.h"
 
 namespace lacuna::publish {
 
@@ -21,9 +22,10 @@ Status LinkEarlierExports(Table& table, const format::Root& root, Contents& cont
 Status NoteUntold(std::span<const StagedFile* const> files, Contents& contents);
 
 // Those of a commit's new files whose rows may all be in an untold file, with its name. Without
-// times most files lie within its bounds, so they count only if together they could fill it.
+// times most files lie within its bounds, so they count only if together they could fill it, or if
+// `rows` finds their least and greatest numbers there. That may be null.
 Result<std::map<const StagedFile*, std::string>> FindUntoldHolders(
     Table& table, const format::Root& root, Contents& contents,
-    std::span<const StagedFile* const> files);
+    std::span<const StagedFile* const> files, const RowRemover* rows);
 
 }  // namespace lacuna::publish

@@ -81,8 +81,11 @@ Status Publication::Prepare() {
     LACUNA_ASSIGN(required_head_, table_.Resolve(request_.if_latest));
   }
   if (!request_.based_on.empty()) {
-    LACUNA_ASSIGN(Snapshot basis, table_.Open(request_.based_on));
-    change_.based_on = std::move(basis.root);
+    LACUNA_ASSIGN(basis_, table_.Resolve(request_.based_on));
+    Result<Snapshot> basis = table_.Open(basis_.value());
+    if (basis.ok()) change_.based_on = std::move(basis->root);
+    basis_status_ = basis.status();
+    if (!basis.ok() && basis.error().code != Code::kStale) return basis.error();
   }
   return ResolveRemovals();
 }
@@ -93,6 +96,7 @@ Status Publication::CheckEarly() {
   for (const InputFile& input : inputs_) names.push_back(input.name);
   LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, names));
   if (std::ranges::all_of(found, [](const auto& named) { return named.has_value(); })) return {};
+  LACUNA_TRY(basis_status_);
   LACUNA_TRY(CheckHead(head_));
   if (change_.removals.empty()) return {};
   // Edits of columns may name those of files that have not been read yet.
@@ -104,7 +108,8 @@ Status Publication::CheckEarly() {
 }
 
 Result<bool> Publication::CheckEarly(const StagedFile& file) const {
-  if (change_.replace_all || request_.amend || !change_.delete_where.empty()) return true;
+  if (change_.replace_all || request_.amend || !change_.delete_where.empty() || !basis_status_.ok())
+    return true;
   if (!removed_.contains(file.entry.name)) {
     LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, {&file.entry.name, 1}));
     if (found.front()) {
@@ -219,6 +224,7 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
   options.has_base = !request_.base.empty() || request_.amend;
   // A sync reads each file as it would for a new table.
   options.first_files = request_.amend || ((!head_ || change_.replace_all) && !options.has_base);
+  options.makes_table = !head_ && !options.has_base;
   options.spreader = spreader_ ? &*spreader_ : nullptr;
   // Other commands take the place of rows, or ask for them twice.
   if (!change_.replace_all && !change_.allow_duplicates && !change_.based_on &&
@@ -237,6 +243,7 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
 
 Result<std::optional<Draft>> Publication::DraftOn(const std::optional<Snapshot>& head,
                                                   Problems& problems) const {
+  LACUNA_TRY(basis_status_);
   LACUNA_ASSIGN(std::optional<Draft> draft,
                 DraftChange(table_, head, change_, workspace_, problems));
   if (draft) {
@@ -370,7 +377,7 @@ StagedOptions Publication::Options() const {
   for (const Removal& removal : change_.removals)
     resolved.resolved_removals[removal.name] = removal.id;
   if (required_head_) resolved.if_latest = required_head_->token.ToString();
-  if (change_.based_on) resolved.based_on = change_.based_on->token().ToString();
+  if (basis_) resolved.based_on = basis_->token.ToString();
   return OptionsOf(resolved);
 }
 

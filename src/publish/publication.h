@@ -77,6 +77,8 @@ class Publication {
   Result<bool> UploadsAgain(const StagedFile& file);
   // Fails if they did not, and the upload has not put that right.
   Status CheckMended() const;
+  // A failure if the version of --based-on has expired, and so the command can only be a retry.
+  const Status& basis_status() const { return basis_status_; }
   const std::optional<Snapshot>& head() const { return head_; }
   const std::vector<StagedFile>& files() const { return change_.files; }
   const std::set<std::string>& asked_removals() const { return asked_removals_; }
@@ -119,6 +121,8 @@ class Publication {
   std::optional<Snapshot> head_;  // when the command began
   format::Root start_;            // a draft on top of that
   std::optional<net::Version> required_head_;
+  std::optional<net::Version> basis_;  // of --based-on
+  Status basis_status_;
   std::set<std::string> removed_;
   std::set<std::string> asked_removals_;
   std::unordered_map<std::string, uint64_t> staged_at_;  // by the names that lists remove

@@ -100,6 +100,7 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
                      const Workspace& workspace) {
   Publication publication(table, request, workspace);
   LACUNA_TRY(publication.Prepare());
+  LACUNA_TRY(publication.basis_status());
   ResumeLog log(workspace, table.name(), publication.PathsDigest());
   // Names and types are judged by the commit, which may remove what is in their way.
   const auto always = [](const StagedFile&) { return true; };

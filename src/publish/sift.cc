@@ -243,7 +243,7 @@ class Sifter {
   Result<Arrivals> Finish() && {
     std::ranges::sort(arrivals_.files);
     LACUNA_TRY(exports_.Finish());
-    LACUNA_ASSIGN(const auto holders, FindUntoldHolders(table_, root_, contents_, unvouched_));
+    LACUNA_ASSIGN(const auto holders, FindUntoldHolders(table_, root_, contents_, unvouched_, change_.remover));
     for (const auto& [file, holder] : holders) {
       if (std::erase(arrivals_.files, file) > 0) LACUNA_TRY(Refuse(*file, MayBeMergedInto(holder)));
     }

@@ -3,17 +3,10 @@
 from datetime import datetime
 
 import pytest
-from publishing import columns, lose_token, write
+from publishing import lose_token, write
 
 from harness.program import wait_until
 from harness.tier import blob_paths
-
-
-@pytest.mark.xfail(strict=True, reason="a column=value folder above a given one gets only a note")
-def test_a_folder_above_the_given_one_is_taken_or_refused(cluster, tmp_path):
-    folder = write(tmp_path / "sym=A/raw/1.parquet", x=[1]).parent
-    refused = cluster.run("publish", "t", folder, check=False).returncode != 0
-    assert refused or ("sym", "VARCHAR") in columns(cluster, "t")
 
 
 @pytest.mark.xfail(strict=True, reason="a folder's publish does not look for damage")
@@ -91,13 +84,6 @@ def test_a_job_may_replace_a_file_that_has_never_changed(cluster, tmp_path):
     assert cluster.run("publish", "t", lake, "--remove=open.parquet", check=False).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells some of its parts from new files")
-def test_one_part_of_a_merged_file_that_lost_its_parts_is_not_doubled(cluster, tmp_path):
-    cluster.publish("t", write(tmp_path / "out/compacted-0123456789abcdef.parquet", x=[1, 2]))
-    cluster.run("publish", "t", write(tmp_path / "1.parquet", x=[1]), check=False)
-    assert cluster.host.rows("SELECT count(*) FROM t") == [[2]]
-
-
 @pytest.mark.xfail(strict=True, reason="it looks like a late day that comes as another leaves")
 def test_a_correction_whose_times_pass_another_file_keeps_its_place(cluster, tmp_path):
     def day(number):
@@ -166,18 +152,3 @@ def test_a_guarded_correction_without_times_can_be_undone_from_its_folder(cluste
     cluster.publish("t", fix, "--remove=1.parquet", "--based-on", cluster.publish("t", lake))
     cluster.publish("t", lake, "--remove=fix.parquet")
     assert cluster.host.rows("SELECT price FROM t") == [[5], [5]]
-
-
-@pytest.mark.xfail(strict=True, reason="the basis is opened before the id is looked up")
-def test_a_guarded_correction_can_be_retried_once_its_basis_has_expired(cluster, tmp_path):
-    cluster.publish("t", write(tmp_path / "a.parquet", x=[1]))
-    job = (
-        "t",
-        write(tmp_path / "a.parquet", x=[2]),
-        "--remove=a.parquet",
-        "--based-on=1",
-        "--id=a",
-    )
-    cluster.publish(*job)
-    cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
-    assert cluster.run("publish", *job, check=False).returncode == 0

@@ -176,14 +176,15 @@ def test_a_second_value_above_the_given_folders_is_not_lost(cluster, table, tmp_
     a, b = (write(tmp_path / f"sym={s}/raw/{s}.parquet", x=[s]).parent for s in "AB")
     job = ("publish", table, a, b)
     if how == "in turn":
-        cluster.publish(table, a)
+        cluster.publish(table, a, "--base", a)
         job = ("publish", table, b)
     if how == "staged":
+        cluster.publish(table, write(tmp_path / "0.parquet", x=["0"]))
         for number, folder in enumerate((a, b)):
             cluster.run("publish", table, folder, "--stage", tmp_path / str(number))
         job = ("commit", tmp_path / "0", tmp_path / "1")
     assert f"`--base {tmp_path}`" in refusal(cluster, *job)
-    cluster.publish(table, a, b, "--base", tmp_path, *["--replace-all"] * (how == "in turn"))
+    cluster.publish(table, a, b, "--base", tmp_path, *["--replace-all"] * (how != "together"))
     cluster.publish(table, write(tmp_path / "sym=C/raw/C.parquet", x=["C"]).parent)
     assert values(cluster, table, "sym") == ["A", "B", "C"]
 
@@ -193,7 +194,8 @@ def test_a_job_is_asked_once_about_the_folders_of_its_runs(cluster, table, tmp_p
     def run(number, x):
         return write(tmp_path / f"env=prod/run={number}/out/{x}.parquet", x=[x]).parent
 
-    cluster.publish(table, run(1, 1))
+    first = run(1, 1)
+    cluster.publish(table, first, "--base", first)
     cluster.publish(table, run(1, 2))
     out = run(2, 3)
     assert f"`--base {out}` once" in refusal(cluster, "publish", table, out)
@@ -307,3 +309,15 @@ def test_a_name_of_another_path_is_free_from_another_base(cluster, table, tmp_pa
     cluster.publish(table, write(tmp_path / "one/raw/a.parquet", x=[1]).parents[1])
     cluster.publish(table, write(tmp_path / "two/raw/a.parquet", x=[2]))
     assert values(cluster, table) == [1, 2]
+
+
+@pytest.mark.parametrize("is_column", [False, True])
+def test_a_folder_above_the_given_one_is_taken_or_refused(cluster, table, tmp_path, is_column):
+    folder = write(tmp_path / "sym=A/raw/1.parquet", x=[1]).parent
+    base = tmp_path if is_column else folder
+    assert f"`--base {base}`" in refusal(cluster, "publish", table, folder)
+    cluster.publish(table, folder, "--base", base)
+    write(folder / "2.parquet", x=[2])
+    for flags in ([], ["--replace-all"] * (not is_column)):
+        cluster.publish(table, folder, *flags)
+        assert cluster.host.rows(f"FROM {table}") == [[x] + ["A"] * is_column for x in (1, 2)]

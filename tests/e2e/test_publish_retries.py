@@ -5,7 +5,7 @@ import itertools
 import re
 
 import pytest
-from publishing import listing, refusal, start, values, write
+from publishing import listing, lose_token, refusal, start, values, write
 from step_relay import StepRelay
 
 from harness.program import wait_until
@@ -93,3 +93,17 @@ def test_a_merged_correction_is_undone_only_by_a_deletion_of_its_own_rows(
         assert "[retry_undone]" in refusal(cluster, "publish", *job)
     else:
         assert cluster.publish(*job) == token
+
+
+@pytest.mark.parametrize("named", [False, True])
+def test_a_guarded_correction_can_be_retried_once_its_basis_has_expired(cluster, tmp_path, named):
+    cluster.publish("t", write(tmp_path / "a.parquet", x=[1]))
+    flags = ("--remove=a.parquet", "--based-on=1")
+    job = ("publish", "t", write(tmp_path / "b.parquet", x=[2]), *flags, *["--id=fix"] * named)
+    lose_token(cluster, *job)
+    cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
+    assert number_of(cluster.run(*job).stdout) == 2
+    other = ("publish", "t", write(tmp_path / "b.parquet", x=[3]), "--remove=b.parquet", flags[1])
+    for more in ([], ["--stage", tmp_path / "list"], ["--id=other"]):
+        assert "has expired" in refusal(cluster, *other, *more, code=4)
+    assert values(cluster, "t") == [2]

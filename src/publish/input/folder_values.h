@@ -18,8 +18,8 @@ struct InputFolders {
 // The folders in the file's name count, and those above it for the columns that `root` has or
 // awaits. For one of the `first_files`, so do those just above its name, and dates further up.
 // Fails with kInvalid (bad_partition) on a folder that can't be read, or if nothing tells whether a
-// first file's folder is the table's.
+// first file's folder is the table's, and the file is named or `makes_table`.
 Result<InputFolders> FolderValuesOf(const InputFile& input, const FileSchema& schema,
-                                    const format::Root& root, bool first_files);
+                                    const format::Root& root, bool first_files, bool makes_table = false);
 
 }  // namespace lacuna::publish

@@ -162,6 +162,13 @@ Result<Deletion> RowRemover::DeleteWhere(const format::Root& root, const std::st
   return all;
 }
 
+Result<bool> RowRemover::HasRow(const format::Root& root, const FileEntry& file,
+                                const std::string& condition) const {
+  RowRemover counter(table_, workspace_);
+  LACUNA_ASSIGN(const Deletion found, counter.DeleteFrom(file, root, condition, workspace_.jobs));
+  return found.rows > 0;
+}
+
 Result<FooterPtr> RowRemover::RemoveParts(const FooterPtr& mixed, std::span<const Part> parts) {
   LACUNA_ASSIGN(const std::vector<Part> found, FindParts(*mixed, parts));
   if (!writing_) return mixed;
