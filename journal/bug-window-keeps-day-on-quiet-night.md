@@ -6,7 +6,7 @@ still had it, and either there was no new file or the commit before had correcte
 **Cause.** The first is also how an overwrite is repeated, and the second is the run of a job that replaces a growing
 file. We guessed those.
 
-**Fix.** What a window removes is now told in one place, src/publish/window.h: the table's first or earliest rows, while
+**Fix.** What a window removes is now told in one place, src/publish/window.h: the table's first or earliest rows, by time or by a folder's number, while
 later ones stay. If those come back unchanged from a folder with other days, under a name with a number in it, the command
 is refused. Two recorded facts let it pass. The note `job` has a hash of the files of the commit that last replaced them, so a
 repeat is known. And it says whether the user once asked for them unchanged.

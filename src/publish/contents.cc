@@ -278,6 +278,12 @@ void Contents::NoteLeaving(const Published& file, uint64_t version) {
   notes_[LeftKey(file)] = out.Take();
 }
 
+std::vector<std::string> Contents::NamesOf(const Digest& id) const {
+  std::vector<std::string> names;
+  for (const Copy& copy : copies_.at(id)) names.push_back(copy.name);
+  return names;
+}
+
 Place Contents::PlaceOf(const Published& file) const {
   const std::vector<Copy>& copies = copies_.at(file.id);
   const auto own = std::ranges::find(copies, file.name, &Copy::name);

@@ -109,6 +109,8 @@ class Contents {
   // The number of the version that took the last of a file's rows out, or 0 if none has noted it.
   Result<uint64_t> LeftAt(const Published& file);
 
+  // All that bytes which have been loaded were published under.
+  std::vector<std::string> NamesOf(const Digest& id) const;
   // Where a file that has been loaded came from, as far as is known.
   Place PlaceOf(const Published& file) const;
 

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "format/token.h"
 #include "publish/columns/bounds_index.h"
 #include "publish/columns/partition.h"
+#include "publish/merge/merge_files.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
@@ -24,6 +26,11 @@ Result<std::vector<Extent>> ExtentsOfParts(Table& table, const format::Root& bas
   if (!parts.ok() || IsMixed(footer)) {
     std::vector<Extent> alike(wanted.size(), {0, ExtentOf(merged, basis).columns, true});
     alike.front().rows = merged.rows;
+    const std::vector<Part> all = PartsOf(footer);
+    for (size_t i = 0; i < all.size(); ++i) {
+      alike.front().counts_others |= all[i].row_groups > 0 && !WasMerged(all, i) &&
+                                     std::ranges::count(wanted, all[i].name, &Part::name) == 0;
+    }
     return alike;
   }
   std::vector<Extent> extents(wanted.size(), {0, {basis.columns.size(), Bounds::NoRows()}});
@@ -128,9 +135,34 @@ Result<std::vector<Published>> FilesNear(Table& table, const format::Root& root,
   return near;
 }
 
+Result<std::vector<Published>> WithoutOverlap(Table& table, const format::Root& basis,
+                                              std::span<const Published> files) {
+  std::vector<std::string> names(files.size());
+  std::ranges::transform(files, names.begin(), &Published::name);
+  const std::set<std::string> all(names.begin(), names.end());
+  LACUNA_ASSIGN(const auto found, format::FindFiles(basis.tree, table, names));
+  std::set<std::string> with_parts;
+  for (size_t i = 0; i < names.size(); ++i) {
+    const std::optional<format::NamedFile>& named = found[i];
+    if (named && named->absorbed && !IsMergedName(names[i])) with_parts.insert(named->entry.name);
+  }
+  std::vector<Published> distinct;
+  for (size_t i = 0; i < names.size(); ++i) {
+    const std::optional<format::NamedFile>& named = found[i];
+    if (!named) continue;
+    // A removed folder lists a part that was itself merged beside its own parts.
+    const bool is_listed = all.contains(named->entry.name) ||
+                           (IsMergedName(names[i]) && with_parts.contains(named->entry.name));
+    if (!named->absorbed || !is_listed) distinct.push_back(files[i]);
+  }
+  return distinct;
+}
+
 Result<bool> RowsAddUp(Table& table, const format::Root& basis, std::span<const Published> inputs,
                        std::span<const StagedFile* const> outputs) {
-  LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, basis, inputs));
+  LACUNA_ASSIGN(const std::vector<Published> distinct, WithoutOverlap(table, basis, inputs));
+  LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, basis, distinct));
+  if (std::ranges::any_of(extents, &Extent::counts_others)) return false;
   uint64_t rows_in = 0;
   uint64_t rows_out = 0;
   for (const Extent& input : extents) rows_in += input.rows;

@@ -15,7 +15,8 @@ namespace lacuna::publish {
 struct Extent {
   uint64_t rows = 0;
   std::vector<format::Bounds> columns;  // in the order of the basis
-  bool is_shared = false;  // with the other parts of a merged file, whose rows it also counts
+  bool is_shared = false;      // with the other parts of a merged file, whose rows it also counts
+  bool counts_others = false;  // If so, some of those were not asked about.
 };
 
 bool MayShareValue(const format::Bounds& a, const format::Bounds& b);
@@ -43,7 +44,10 @@ Result<std::vector<Extent>> ExtentsOf(Table& table, const format::Root& basis,
 Result<std::vector<Extent>> OwnExtentsOf(Table& table, const format::Root& basis,
                                          std::span<const Published> inputs);
 
-// Whether `outputs` have as many rows as `inputs`, which are files of `basis`.
+// Those of `files` that `basis` has, less the parts of merged files that are among them.
+Result<std::vector<Published>> WithoutOverlap(Table& table, const format::Root& basis,
+                                              std::span<const Published> files);
+// Whether `outputs` are known to have as many rows as `inputs`, which are files of `basis`.
 Result<bool> RowsAddUp(Table& table, const format::Root& basis, std::span<const Published> inputs,
                        std::span<const StagedFile* const> outputs);
 

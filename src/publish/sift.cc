@@ -226,6 +226,11 @@ class Sifter {
         !twin->in_doubt && !Rewrites(file) && !ComesBack(file, own) && !IsInRemovedFolder(file)) {
       return KeepOut(file, *twin);
     }
+    // An earlier rewrite's input has rows in outputs that stay. FinishRewrite counts without it.
+    if (Rewrites(file) && twin->in_doubt && !MayDouble(file) && !IsReplaced(file) &&
+        !IsInRemovedFolder(file) && IsTheVeryFile(file, *twin)) {
+      return KeepOut(file, *twin);
+    }
     if (MayDouble(file) || TakesPlace(file, *twin)) return Take(file, place, true);
     if (twin->in_doubt && !leaves_a_gap_ && IsTheVeryFile(file, *twin)) return KeepOut(file, *twin);
     if (twin->in_doubt) return Refuse(file, RowsInDoubt(*twin));
@@ -243,7 +248,8 @@ class Sifter {
   Result<Arrivals> Finish() && {
     std::ranges::sort(arrivals_.files);
     LACUNA_TRY(exports_.Finish());
-    LACUNA_ASSIGN(const auto holders, FindUntoldHolders(table_, root_, contents_, unvouched_, change_.remover));
+    LACUNA_ASSIGN(const auto holders,
+                  FindUntoldHolders(table_, root_, contents_, unvouched_, change_.remover));
     for (const auto& [file, holder] : holders) {
       if (std::erase(arrivals_.files, file) > 0) LACUNA_TRY(Refuse(*file, MayBeMergedInto(holder)));
     }

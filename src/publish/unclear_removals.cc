@@ -50,7 +50,31 @@ Error FolderWouldStay(const std::string& folder, const Files& fresh) {
               folder, Beside(fresh), WayOut("them", fresh));
 }
 
+Error CopyWouldStay(const std::string& name) {
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "it has the old bytes of '{}', which this command corrects, so those rows would go "
+              "back in beside the correction. Take it out of the folder, or name it too if both "
+              "are wanted",
+              name);
+}
+
 bool IsNumbered(std::string_view name) { return name.find_first_of("0123456789") != name.npos; }
+
+// Whether `file` is of the partition and time of `old`, and does not go on from it.
+bool MayCorrect(format::Root basis, const StagedFile& file, const StagedFile& old) {
+  const auto is_time = [](const format::Column& column) {
+    return column.type.starts_with("TIMESTAMP");
+  };
+  if (std::ranges::none_of(basis.columns, is_time))
+    return IsNumbered(file.entry.name) && MayShareRow(ExtentOf(file, basis), ExtentOf(old, basis));
+  std::erase_if(basis.columns,
+                [&](const auto& column) { return !column.partition && !is_time(column); });
+  const Extent ours = ExtentOf(file, basis);
+  const Extent theirs = ExtentOf(old, basis);
+  const size_t clock = ClockOf(basis).value_or(0);
+  return !AreApart(ours, theirs) && !(IsBelow(theirs.columns[clock].min, ours.columns[clock].min) &&
+                                      IsBelow(theirs.columns[clock].max, ours.columns[clock].max));
+}
 
 std::vector<Published> PublishedAs(const Files& files) {
   std::vector<Published> all;
@@ -103,6 +127,7 @@ class Judge {
     std::erase_if(fresh, [&](const StagedFile* file) {
       return file->entry.rows == 0 || LeavingAs(file->entry.name) != nullptr;
     });
+    CheckCopiesOfCorrected(fresh);
     LACUNA_ASSIGN(const auto disguised, FindUnderOtherNames(fresh));
     LACUNA_ASSIGN(standing_, Standing::Load(table_, head_.tree));
     if (!arrivals_.files.empty()) standing_.Note(change_, fresh, arrivals_.index_notes);
@@ -148,20 +173,43 @@ class Judge {
     return old == leaving_.end() || old->name != name ? nullptr : &*old;
   }
 
+  // A folder may have a copy of a file that is corrected under its own name. But a job may also
+  // close `open.parquet` under another name, and begin the next.
+  void CheckCopiesOfCorrected(const Files& fresh) {
+    std::multimap<Digest, const StagedFile*> copies;
+    for (const StagedFile* file : fresh) {
+      if (file->from_folder && !file->allow_duplicates) copies.emplace(file->published_id(), file);
+    }
+    for (const StagedFile* file : arrivals_.files) {
+      const Published* old = LeavingAs(file->entry.name);
+      if (old == nullptr || old->id == file->published_id() || file->entry.rows == 0) continue;
+      for (auto [same, end] = copies.equal_range(old->id); same != end; ++same) {
+        const StagedFile& copy = *same->second;
+        if (MayCorrect(head_, *file, copy))
+          problems_.Check(copy.source.native(), CopyWouldStay(old->name));
+      }
+    }
+  }
+
   // The removed names whose rows the folder has unchanged in other files, each with one of those:
   // the parts of a merged file, or the file itself from another base. They leave `fresh`.
   Result<std::map<std::string, const StagedFile*>> FindUnderOtherNames(Files& fresh) const {
     std::map<std::string, const StagedFile*> found;
     if (leaving_.empty() || fresh.empty()) return found;
-    std::multimap<Digest, std::string> by_id;
-    for (const Published& file : leaving_) by_id.emplace(file.id, file.name);
-    // A file's own name, and then those of the removed files with its bytes.
+    LACUNA_ASSIGN(Contents contents, Contents::Open(head_, table_));
+    std::vector<Digest> ids;
+    for (const StagedFile* file : fresh) ids.push_back(file->published_id());
+    LACUNA_TRY(contents.Load(ids));
+    // A file's own name, and then those that the table may have given it.
     std::vector<std::string> names;
     Files owners;
     for (const StagedFile* file : fresh) {
-      names.push_back(file->entry.name);
-      for (auto [same, end] = by_id.equal_range(file->published_id()); same != end; ++same) {
-        if (MayNameOneFile(file->entry.name, same->second)) names.push_back(same->second);
+      const std::string& own = file->entry.name;
+      names.push_back(own);
+      const std::vector<std::string> known = contents.NamesOf(file->published_id());
+      const bool had_own = std::ranges::count(known, own) > 0;
+      for (const std::string& name : known) {
+        if (name != own && (had_own || MayNameOneFile(own, name))) names.push_back(name);
       }
       owners.resize(names.size(), file);
     }
@@ -177,7 +225,8 @@ class Judge {
       const std::optional<NamedFile>& held = named[i];
       if (!held || !places.Equal(Place::Of(file.entry.partition), Place::Of(held->entry.partition)))
         continue;
-      const bool is_part = names[i] == file.entry.name;
+      if (names[i] != file.entry.name && held->id != file.published_id()) continue;
+      const bool is_part = LeavingAs(names[i]) == nullptr;
       const std::string& removed = is_part ? held->entry.name : names[i];
       if (LeavingAs(removed) == nullptr) continue;
       old.insert(&file);

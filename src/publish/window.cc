@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "publish/columns/bounds_index.h"
-#include "publish/merge/merge_files.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
@@ -26,7 +25,12 @@ std::set<std::string> FirstPartsOf(const format::Footer& merged) {
 }  // namespace
 
 Window::Window(Table& table, const format::Root& head) : table_(table), basis_(head) {
-  const std::optional<size_t> clock = ClockOf(head);
+  std::optional<size_t> clock = ClockOf(head);
+  const BoundsIndex whole(head.tree.summary);
+  for (size_t i = 0; i < head.columns.size() && !clock; ++i) {
+    const format::Bounds all = whole.Of(head.columns[i]);
+    if (head.columns[i].partition && IsBelow(all.min, all.max)) clock = i;
+  }
   has_clock_ = clock.has_value();
   if (!head.columns.empty()) basis_.columns = {head.columns[clock.value_or(0)]};
 }
@@ -46,14 +50,11 @@ Result<Window> Window::Of(Table& table, const format::Root& head,
   };
   LACUNA_TRY(format::PageSearch(table).VisitFilesAfter(*head.tree.files, "", visit));
   std::set<std::string> of_first;
-  std::vector<Published> distinct;  // A merged file and its parts have the same rows.
   for (size_t i = 0; i < names.size(); ++i) {
     const std::optional<format::NamedFile>& named = found[i];
-    if (!named) continue;
-    if (named->entry.name == first.name) of_first.insert(names[i]);
-    if (!named->absorbed || (!gone.contains(named->entry.name) && !IsMergedName(names[i])))
-      distinct.push_back(leaving[i]);
+    if (named && named->entry.name == first.name) of_first.insert(names[i]);
   }
+  LACUNA_ASSIGN(const std::vector<Published> distinct, WithoutOverlap(table, head, leaving));
   LACUNA_ASSIGN(const std::vector<Extent> extents, OwnExtentsOf(table, window.basis_, distinct));
   uint64_t rows = 0;
   for (const Extent& extent : extents) rows += extent.is_shared ? 0 : extent.rows;

@@ -33,7 +33,8 @@ class Window {
   Window(Table& table, const format::Root& head);
 
   Table& table_;
-  format::Root basis_;  // the head, with only its column of times, or else its first
+  // The head, with only its column of times, or else its folders' numbers, or else its first.
+  format::Root basis_;
   bool has_clock_ = false;
   bool some_stay_ = false;
   std::set<std::string> first_;  // the names that have the first rows, if they leave

@@ -382,9 +382,13 @@ def test_the_rest_of_a_rewrite_makes_its_part_whole(cluster, table, tmp_path, sy
 
 
 @pytest.mark.parametrize("kind", [int, float])
-def test_one_part_of_a_merged_file_that_lost_its_parts_is_not_doubled(cluster, table, tmp_path, kind):
+def test_one_part_of_a_merged_file_that_lost_its_parts_is_not_doubled(
+    cluster, table, tmp_path, kind
+):
     def file(name, *xs):
-        return write(tmp_path / f"{name}.parquet", {'a "b"': [0] * len(xs), "x": [kind(x) for x in xs]})
+        return write(
+            tmp_path / f"{name}.parquet", {'a "b"': [0] * len(xs), "x": [kind(x) for x in xs]}
+        )
 
     cluster.publish(table, file("compacted-0123456789abcdef", 1, 2, 5, 9))
     assert "does not list its parts" in refusal(cluster, "publish", table, file("1", 1, 2))

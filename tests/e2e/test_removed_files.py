@@ -579,11 +579,13 @@ def test_a_job_that_replaces_the_oldest_file_is_asked_once(cluster, table, tmp_p
     assert values(cluster, table) == [2, 3, 4, 5, 10]
 
 
-def test_a_window_keeps_no_old_day_that_is_not_first_in_order(cluster, table, tmp_path):
-    for number in (9, 10, 11):
-        day(tmp_path / f"day={number}", number)
-    cluster.publish(table, tmp_path)
-    day(tmp_path / "day=12", 12)
+@pytest.mark.parametrize("timed", [False, True])
+def test_a_window_keeps_no_old_day_that_is_not_first_in_order(cluster, table, tmp_path, timed):
+    for number in (9, 10, 11, 12):
+        folder = tmp_path / f"day={number}"
+        day(folder, number) if timed else write(folder / "a.parquet", x=[number])
+        if number == 11:
+            cluster.publish(table, tmp_path)
     assert "removes day=9/" in refusal(cluster, "publish", table, tmp_path, "--remove=day=9/")
 
 
@@ -656,3 +658,78 @@ def test_a_tables_export_in_its_place_keeps_the_same_files_out(cluster, table, l
         cluster.publish(table, lake.parent / "out", "--replace-all")
     cluster.publish(table, lake)
     assert values(cluster, table) == ([1, 2, 3, 4] if version == 1 else [3, 4])
+
+
+def hours(path, *xs):
+    return write(path, ts=[datetime(2027, 1, 1, x % 100) for x in xs], x=list(xs))
+
+
+@pytest.mark.parametrize(("name", "xs"), [("b", [3, 1]), ("b2", [3, 1]), ("b", [1, 3, 5])])
+def test_rewriting_one_output_does_not_bring_the_inputs_back(cluster, table, tmp_path, name, xs):
+    cluster.publish(
+        table, hours(tmp_path / "09.parquet", 1, 2), hours(tmp_path / "10.parquet", 3, 4)
+    )
+    outputs = hours(tmp_path / "a.parquet", 2, 4), hours(tmp_path / "b.parquet", 1, 3)
+    basis = cluster.publish(table, *outputs, "--replace-all", "--based-on=1")
+    outputs[1].unlink()
+    given, flags = tmp_path, ("--remove=b.parquet", "--based-on", basis)
+    new = hours(tmp_path / f"{name}.parquet", *xs)
+    if len(xs) > 2:
+        assert "[rows_in_doubt]" in refusal(cluster, "publish", table, given, *flags)
+        given = new
+    cluster.publish(table, given, *flags)
+    cluster.publish(table, tmp_path)
+    assert values(cluster, table) == sorted([2, 4, *xs])
+
+
+@pytest.mark.parametrize("guarded", [False, True])
+@pytest.mark.parametrize("how", ["by name", "export"])
+def test_merged_parts_of_other_names_do_not_come_back(cluster, table, tmp_path, how, guarded):
+    lake = tmp_path / "lake"
+    for x in (1, 2):
+        file = write(lake / f"day=1/{x}.parquet", x=[x], day=[1])
+        cluster.publish(table, file if how == "by name" else lake)
+    if how == "export":
+        cluster.run("export", table, tmp_path / "out")
+        cluster.publish(table, tmp_path / "out", "--replace-all", "--based-on=2")
+    basis = cluster.run("compact", table).stdout.strip()
+    new = write(lake / "day=1/all.parquet", x=[2, 1], day=[1, 1])
+    flags = ("--remove", *names(cluster, table), *("--based-on", basis) * guarded)
+    assert "[rows_in_doubt]" in refusal(cluster, "publish", table, lake, *flags)
+    cluster.publish(table, new, *flags)
+    cluster.publish(table, lake)
+    assert values(cluster, table) == [1, 2]
+
+
+@pytest.mark.parametrize(("sort", "removal"), [(["--sort-by=x"], "d1/1.parquet"), ([], "d1/")])
+def test_a_merged_files_rows_do_not_add_up_by_chance(cluster, table, tmp_path, sort, removal):
+    cluster.publish(table, day(tmp_path / "d1", 1), day(tmp_path / "d1", 2), "--base", tmp_path)
+    cluster.run("compact", table, *sort)
+    day(tmp_path / "d2", 3)
+    basis = cluster.publish(table, tmp_path)
+    for number in range(4, 5 if sort else 6):
+        day(tmp_path / "d3", number)
+    flags = ("--remove", removal, "--split-compacted", "--based-on", basis)
+    assert "[rows_in_doubt]" in refusal(cluster, "publish", table, tmp_path, *flags)
+
+
+@pytest.mark.parametrize("copy", ["latest.parquet", "done/10.parquet"])
+def test_a_copy_does_not_bring_corrected_rows_back(cluster, table, tmp_path, copy):
+    cluster.publish(table, hours(tmp_path / "new/10.parquet", 10).parents[1])
+    old = hours(tmp_path / copy, 10)
+    hours(tmp_path / "new/10.parquet", 110)
+    job = ("publish", table, tmp_path, "--remove=new/10.parquet")
+    assert "it has the old bytes of" in refusal(cluster, *job)
+    old.unlink()
+    cluster.run(*job)
+    assert values(cluster, table) == [110]
+
+
+@pytest.mark.parametrize("next_hours", [[3], [2, 3]])
+def test_a_job_may_close_its_open_file_under_another_name(cluster, table, tmp_path, next_hours):
+    file = hours(tmp_path / "open.parquet", 1, 2)
+    cluster.publish(table, tmp_path)
+    file.rename(tmp_path / "1.parquet")
+    hours(file, *next_hours)
+    cluster.publish(table, tmp_path, "--remove=open.parquet")
+    assert values(cluster, table) == [1, 2, *next_hours]
