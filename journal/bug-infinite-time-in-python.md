@@ -12,5 +12,6 @@ raises `DataError` for any value that Python can't hold. `to_arrow` still passes
 **Test.** `test_an_infinite_time_is_not_given_as_a_real_one` and `test_a_year_that_python_lacks_is_an_error_of_the_data` in
 tests/e2e/test_python_inputs.py.
 
-**Cost.** One pass over each column of times. A table that says "still valid" with infinity needs a `CASE` in the query, or
-a view for `scan_polars`. We weighed giving null instead, but that would turn "for ever" into "unknown" without a word.
+**Cost.** One pass over each column of times. A table that says "still valid" with infinity needs a `CASE` in the query.
+A second tester (a model) found that `scan_polars`, which has no place for one, could then not even filter on that column. So
+there only nanoseconds are refused. The other infinities lie beyond any calendar, and compare rightly. We weighed giving null instead, but that would turn "for ever" into "unknown" without a word.

@@ -90,17 +90,27 @@ def _parts(kind: pa.DataType) -> Iterator[pa.DataType]:
 
 def _from_pandas(frame: Any) -> pa.Table:
     # Left to choose, Arrow would keep any index but evenly spaced integers, whatever its name.
-    names = frame.index.names
-    labels = [level for level, name in enumerate(names) if name is None or name in frame.columns]
-    has_key = len(labels) < len(names)
-    if has_key and labels:
-        frame = frame.reset_index(level=labels, drop=True)
-    table = pa.Table.from_pandas(frame, preserve_index=has_key)
+    names = list(frame.index.names)
+    index = frame.index.set_names(list(range(len(names))))
+    keys = [level for level, name in enumerate(names) if _is_key(frame, name, index, level)]
+    if keys:
+        others = [level for level in range(len(names)) if level not in keys]
+        frame = frame.set_axis(index.droplevel(others).set_names([names[key] for key in keys]))
+    table = pa.Table.from_pandas(frame, preserve_index=bool(keys))
     sources = [frame.iloc[:, index] for index in range(frame.shape[1])]
-    sources += map(frame.index.get_level_values, range(table.num_columns - len(sources)))
-    for index, source in enumerate(sources):
-        table = table.set_column(index, table.field(index).name, _exact(table[index], source))
+    sources += map(index.get_level_values, keys)
+    for place, source in enumerate(sources):
+        table = table.set_column(place, table.field(place).name, _exact(table[place], source))
     return table
+
+
+def _is_key(frame: Any, name: Any, index: Any, level: int) -> bool:
+    """Whether a level of the index has a name, and is no mere copy of a column."""
+    if name is None or name not in list(frame.columns):
+        return name is not None
+    if index.get_level_values(level).equals(sys.modules["pandas"].Index(frame[name])):
+        return False
+    raise ValueError(f"its index and a column are both named {name!r}, and differ; rename one")
 
 
 def _column(values: Any) -> Any:
@@ -138,7 +148,7 @@ def _array(values: list[Any]) -> pa.Array:
         return pa.StructArray.from_arrays(fields, keys, mask=_nulls(values))
     if kinds and all(map(_is_list, kinds)):
         return _lists(values)
-    if any(hasattr(kind, "rollforward") or kind.__name__ == "relativedelta" for kind in kinds):
+    if any(map(_is_offset, kinds)):
         return pa.array([None if value is None else _interval(value) for value in values])
     if {kind.__name__ for kind in kinds} == {"Period"}:
         return pa.array([None if value is None else str(value) for value in values])
@@ -154,8 +164,16 @@ def _array(values: list[Any]) -> pa.Array:
         return pa.array([None if value is None else Decimal(value) for value in values])
 
 
+def _is_offset(kind: type) -> bool:
+    return hasattr(kind, "rollforward") or any(k.__name__ == "relativedelta" for k in kind.__mro__)
+
+
 def _interval(offset: Any) -> pa.MonthDayNano:
     """Of a DateOffset or a relativedelta, Arrow would take only the fields that it knows."""
+    if isinstance(offset, pa.MonthDayNano):
+        return offset
+    if not _is_offset(type(offset)):
+        raise TypeError(f"a list mixes calendar offsets with {offset!r}; use one kind")
     kind = type(offset).__name__
     if hasattr(offset, "kwds"):
         counts = dict(offset.kwds) or {_UNITS_OF_OFFSETS.get(kind, kind): 1}

@@ -3,6 +3,7 @@
 import datetime as dt
 import enum
 
+import duckdb
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -149,6 +150,11 @@ def test_only_the_named_levels_of_an_index_become_columns(host):
     frame["id"] = [7, 8, 9, 5]
     levels = frame.set_index("sym", append=True, drop=False).set_index("id", append=True)
     assert sent(levels.iloc[[3, 0]]) == {"sym": ["B", "A"], "id": [5, 7]}
+    assert sent(frame.groupby("sym").agg({"id": ["max"], "sym": "count"}))["sym"] == ["A", "B", "C"]
+    numbered = pd.MultiIndex.from_tuples([("A", 7)], names=[1, None])
+    assert sent(pd.DataFrame({"x": [0]}, numbered)) == {"x": [0], "1": ["A"]}
+    with pytest.raises(lacuna.QueryError, match="both named 'sym'"):
+        sent(frame.groupby("sym").agg({"sym": "count"}))
 
 
 @pytest.mark.parametrize("kind", ["str", "object", "category"])
@@ -182,6 +188,13 @@ def test_a_relativedelta_arrives_whole_or_is_refused(host):
     ):
         (row,) = host.sql("SELECT ? + ? AS t", [start, span]).to_arrow().to_pylist()
         assert row == {"t": start + span}
+    month, days = relativedelta(months=1), pa.MonthDayNano([0, 2, 0])
+    assert (
+        host.sql("SELECT ?::TEXT", [[month, days]]).to_arrow()[0][0].as_py() == "[1 month, 2 days]"
+    )
+    for value in ([month, dt.timedelta(7)], type("Tenor", (relativedelta,), {})(day=31)):
+        with pytest.raises(lacuna.QueryError):
+            host.sql("SELECT ?", [value])
     for anchor in ({"day": 31}, {"weekday": FR}, {"hour": 0}, {"leapdays": 1}):
         for value in (relativedelta(months=1, **anchor), [relativedelta(**anchor)]):
             with pytest.raises(lacuna.QueryError, match="no interval"):
@@ -208,6 +221,15 @@ def test_an_infinite_time_is_not_given_as_a_real_one(shared_cluster, kind, sign)
             cursor.fetchone()
     finite = host.sql(f"SELECT CASE WHEN isfinite(x) THEN x END AS x {rows}")
     assert finite.to_pandas()["x"].isna().tolist() == [False, True, True]
+
+
+@pytest.mark.parametrize("kind", ["DATE", "TIMESTAMP"])
+def test_a_lazy_frame_can_compare_with_an_infinite_time(shared_cluster, host, tmp_path, kind):
+    rows = f"(VALUES (1, {kind} '2020-01-01'), (2, 'infinity'), (3, '-infinity')) t(id, until)"
+    duckdb.sql(f"COPY (FROM {rows}) TO '{tmp_path}/a.parquet'")
+    shared_cluster.publish(f"open_{kind.lower()}", tmp_path / "a.parquet")
+    current = host.scan_polars(f"open_{kind.lower()}").filter(pl.col("until") > dt.date(2027, 1, 1))
+    assert current.select("id").collect().rows() == [(2,)]
 
 
 @pytest.mark.parametrize("count", [1, 200])
