@@ -23,6 +23,11 @@ CREATE MACRO upto(n) AS TABLE
 WITH RECURSIVE orders(k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM orders WHERE k < n) FROM orders;
 CREATE MACRO passing(label) AS TABLE
 WITH orders AS (SELECT 1) SELECT label || count(*) FROM query_table('orders'), orders o;
+CREATE MACRO size_of(t) AS (SELECT count(*) FROM query_table(t));
+CREATE MACRO counting(x) AS TABLE
+WITH orders AS (SELECT 1) SELECT x || size_of('orders') || count(*) FROM query('FROM orders'), orders;
+CREATE MACRO summing_up(x) AS TABLE
+WITH orders AS (SELECT 7 AS id) SELECT x || max FROM (SUMMARIZE SELECT id FROM orders), orders;
 """
 NAMES = ["west", "south", "north"]
 
@@ -72,6 +77,9 @@ CASES = {
     "FROM sizes(orders, venues)": [[1, 2, 3]],
     "FROM upto((SELECT count(*) FROM orders))": [1, 2, 3],
     "FROM passing('orders')": ["orders1"],
+    "FROM counting('orders')": ["orders11"],
+    "FROM counting((SELECT count(*) FROM main.orders))": ["311"],
+    "FROM summing_up('orders')": ["orders7"],
     "SELECT gap(#1, #2) FROM orders": [-5, -7, -6],
     "SELECT greatest_of(name) FROM orders LIMIT 1": ["west"],
     "SELECT total(ask) FILTER (id > 1) OVER () FROM orders": [16] * 3,
@@ -88,3 +96,8 @@ def test_an_argument_is_the_callers(host, sql):
 def test_a_table_macro_refuses_a_bare_name_that_both_sides_have(host):
     with pytest.raises(QueryFailed, match="both inside and outside"):
         ask(host, "FROM orders, named(id)")
+
+
+def test_a_table_in_an_argument_is_refused_if_the_macro_passes_on_a_cte_of_its_name(host):
+    with pytest.raises(QueryFailed, match=r"Write main\.orders"):
+        ask(host, "FROM counting((SELECT count(*) FROM orders))")
