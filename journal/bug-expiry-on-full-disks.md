@@ -9,4 +9,7 @@ those could not grow. The manual and the error both gave `expire` as the remedy.
 and tries again. It does not give up all, since whatever filled the disk may still be writing. The file is made whole once
 4 MB are free.
 
+A second independent tester (a model) used it all up with queries of a time, so only a change to a table takes any now. An
+origin that starts on a full disk takes a part too.
+
 **Test.** tests/e2e/test_full_origins.py.

@@ -12,4 +12,7 @@ The new test then failed one time in four. Another origin's question about stage
 which spares them, and the next survey came a minute later. Any drop just after a publish could meet that. A sweep that
 leaves garbage is now repeated after a second.
 
+A second independent tester (a model) broke the fix with a restore that failed, a restart, and an older backup. The first
+restore's roots lost their lease and passed for lost commits, which stopped all freeing. They now count as garbage.
+
 **Test.** `test_restored_files_are_freed_by_an_expiry_or_a_drop` in tests/e2e/test_restored_state.py.

@@ -7,6 +7,7 @@
 #include "origin/catalog/sqlite_store.h"
 #include "origin/fleet/fleet.h"
 #include "origin/store/database.h"
+#include "origin/store/spare_room.h"
 
 namespace lacuna::origin {
 namespace {
@@ -69,6 +70,7 @@ Core::~Core() { peers_.Shutdown(); }
 Result<std::unique_ptr<Core>> Core::Open(FileSystem& file_system, const Options& options) {
   const Path& data = options.data;
   LACUNA_ASSIGN(auto store, BlobStore::Open(file_system, data, options.disk_reserve_bytes));
+  YieldRoomToStart(file_system, data);
   LACUNA_ASSIGN(auto leases, Leases::Open(file_system, data / "leases.db", options.staging_grace));
   LACUNA_ASSIGN(auto ledger, Ledger::Open(file_system, data / "ledger.db"));
   if (!options.lone()) LACUNA_TRY(TakeInFormerCatalog(file_system, options, *ledger));

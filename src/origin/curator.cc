@@ -360,7 +360,8 @@ Result<uint64_t> Curator::DraftDrop(const History& history, const net::DropReque
       static_cast<int64_t>(std::min<uint64_t>(request.grace_s, kGraceMax.count()) * 1000);
   origin::Drop asked{.through = head, .ends_ms = now_ms};
   if (grace_ms > 0) asked.ends_ms = now.late_ms + grace_ms;
-  if (request.exact) asked.grace_ms = grace_ms;  // Publishers are upgraded after the origins.
+  // An origin of 0.2.0 can't change a table that has this. Publishers are upgraded after them.
+  if (request.exact && !peers_.OfEarlierRelease()) asked.grace_ms = grace_ms;
   if (drop == drops.end()) {
     if (request.exact && request.number != head) {
       return Fail(Code::kConflict, Reason::kTableChanged,

@@ -2,6 +2,7 @@
 
 import contextlib
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -9,7 +10,7 @@ from tier_support import start_all, wait_for_head
 from tier_table import Ticks
 
 from harness.program import wait_until
-from harness.tier import metric
+from harness.tier import OriginConnection, metric, tls_context
 
 
 def fill(origin):
@@ -35,6 +36,13 @@ def test_expiry_makes_room(make_cluster, tmp_path, origins):
     for _ in range(4):
         ticks.append(rows=200_000, replace=True)
     wait_for_head(cluster, ticks.head)
+    for _ in range(10):  # Readers must not use up the room.
+        for origin in cluster.origins:
+            fill(origin)
+        link = OriginConnection(cluster.origin, tls_context(cluster.host.config))
+        link.post("/v1/heads", tables=[{"table": "ticks"}], time_ms=int(time.time() * 1000))
+        if origins == 1:
+            time.sleep(1.1)  # A lone origin settles a second ahead.
     for origin in cluster.origins:
         fill(origin)
     cluster.run("expire", "ticks", "--older-than=0", "--keep-last=1")
@@ -45,3 +53,19 @@ def test_expiry_makes_room(make_cluster, tmp_path, origins):
     ticks.answers = {ticks.head: ticks.answers[ticks.head]}
     ticks.append()
     ticks.assert_reads_whole()
+
+
+def test_an_origin_starts_on_a_full_disk_and_an_expiry_makes_room(cluster, tmp_path):
+    origin, ticks = cluster.origin, Ticks(cluster, tmp_path / "files")
+    for _ in range(3):
+        ticks.append(rows=200_000, replace=True)
+    small = 'cd "$0" && mount -t tmpfs -o size=32m disk "$0" && cp -r ./* "$0" && cd /'
+    if subprocess.run(["unshare", "-rm", "sh", "-c", small, origin.data]).returncode != 0:
+        pytest.skip("can't mount a small disk here")
+    origin.stop()
+    full = f'{small} && ! cat /dev/zero > "$0/filler" && exec "$@"'
+    origin.argv = ["unshare", "-rm", "sh", "-c", full, str(origin.data), *origin.argv]
+    origin.start()
+    cluster.run("expire", "ticks", "--older-than=0", "--keep-last=1")
+    wait_until(lambda: metric(origin, "freed_bytes_total") > 2_000_000, "the sweep")
+    ticks.assert_reads_whole(ticks.head)

@@ -330,8 +330,9 @@ def test_restored_files_are_freed_by_an_expiry_or_a_drop(make_cluster, append, f
     assert values(cluster, "old") == [2]
 
 
+@pytest.mark.parametrize("name", ["is free", "is in use", "was used"])
 def test_a_table_that_a_restore_left_out_stays_out_after_the_next_backup(
-    make_cluster, folder, tmp_path
+    make_cluster, folder, tmp_path, append, name
 ):
     first, second, third = (make_cluster(hosts=0) for _ in range(3))
     commit_together(first, tmp_path, 1)
@@ -340,7 +341,11 @@ def test_a_table_that_a_restore_left_out_stays_out_after_the_next_backup(
     first.run("drop", "b", "--grace=0")
     first.run("backup", folder)
     second.run("restore", folder)
-    second.run("backup", folder)
+    if name != "is free":
+        append(second, "b", 0)
+    if name == "was used":
+        second.run("drop", "b", "--grace=0")
+    second.run("backup", folder, *["a"] * (name == "is in use"))
     assert "leaving out b" in third.run("restore", folder).stderr
     assert list(heads(third)) == ["a"]
 
@@ -362,3 +367,25 @@ def test_a_restore_puts_back_the_files_of_a_later_version_that_is_tagged(
         (cluster.origin.data / "blobs/t" / saved.name).unlink(missing_ok=True)
     assert "put back 1 file" in refusal(cluster, "restore", folder)
     assert values(cluster, "t", at="eod") == [2 if needs == "the last" else 1, 3]
+
+
+@pytest.mark.parametrize("origins", [1, 3])
+def test_a_restore_that_did_not_finish_holds_up_no_freeing(make_cluster, append, tmp_path, origins):
+    lost, cluster = make_cluster(hosts=0), make_cluster(origins=origins)
+    older, newer = tmp_path / "older", tmp_path / "newer"
+    for value in range(6):
+        append(lost, "t", value, "--replace-all")
+        if value == 1:
+            lost.run("backup", older)
+    append(lost, "z", 0)
+    lost.run("backup", newer)
+    next(newer.glob("blobs/z/*.file")).unlink()
+    assert cluster.run("restore", newer, check=False).returncode == 1
+    assert len(blob_paths(cluster.origin, "*.file")) == 6
+    cluster.origin.restart()
+    cluster.run("restore", older)
+    cluster.run("expire", "t", *EXPIRE_ALL)
+    wait_until(
+        lambda: all(len(blob_paths(each, "*.file")) == 1 for each in cluster.origins), "the sweeps"
+    )
+    assert values(cluster, "t") == [1]

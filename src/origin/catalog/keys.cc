@@ -124,6 +124,8 @@ Entry AcceptedEntry(int64_t accepted_ms) {
   return {std::string(kAcceptedKey), std::to_string(accepted_ms)};
 }
 
+bool IsTableState(const Entry& entry) { return entry.key.starts_with(kTablePrefix); }
+
 bool Change::Full() const {
   constexpr size_t kOperationsOfATable = 4;
   constexpr size_t kBytesMax = 128 << 10;  // etcd takes 1.5 MiB, with the conditions and the copy.

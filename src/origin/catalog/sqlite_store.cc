@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "origin/catalog/keys.h"
 #include "origin/store/database.h"
 #include "origin/store/spare_room.h"
 
@@ -110,7 +111,9 @@ Status SqliteStore::WriteLocked(const std::vector<Entry>& entries,
     return {};
   };
   Status status = database_->Transaction(write);
+  // Readers settle times, and must not use up the room that an expiry needs.
   while (!status && status.error().code == Code::kNoSpace &&
+         std::ranges::any_of(entries, IsTableState) &&
          YieldSpareRoom(file_system_, path_.parent_path())) {
     status = database_->Transaction(write);
   }

@@ -85,11 +85,8 @@ std::string StateFor(const Ledger& ledger, const net::Identity& reader, TableSta
   int64_t hidden_commit_ms = 0;
   std::erase_if(state.partners, [&](const auto& each) {
     const History partner = ledger.Of(each.first);
-    // A table that was restored alone may name commits of a partner that this tier never had. While
-    // the name is free, a backup may still have that partner, from before them.
-    const uint64_t head = partner.state().head;
-    if (head == 0 && reader.MayRead(each.first)) return false;
-    if (partner.current() && each.second > head) return true;
+    // A table that was restored alone may name commits of a partner that this tier never had.
+    if (partner.current() && each.second > partner.state().head) return true;
     if (reader.MayRead(each.first)) return false;
     hidden_commit_ms = std::max(hidden_commit_ms, LatestPossibleMs(partner, each.second));
     return true;

@@ -30,4 +30,11 @@ bool YieldSpareRoom(FileSystem& file_system, const Path& folder) {
   return file && (*file)->Resize(info->size - std::min(info->size, kPartBytes)) && (*file)->Sync();
 }
 
+void YieldRoomToStart(FileSystem& file_system, const Path& folder) {
+  for (;;) {
+    const Result<DiskSpace> space = file_system.Space(folder);
+    if (!space || space->free_bytes >= kPartBytes || !YieldSpareRoom(file_system, folder)) return;
+  }
+}
+
 }  // namespace lacuna::origin

@@ -16,4 +16,7 @@ Status KeepSpareRoom(FileSystem& file_system, const Path& folder);
 // there is none.
 bool YieldSpareRoom(FileSystem& file_system, const Path& folder);
 
+// Gives up as much as it takes to open the databases, if the disk lacks that.
+void YieldRoomToStart(FileSystem& file_system, const Path& folder);
+
 }  // namespace lacuna::origin

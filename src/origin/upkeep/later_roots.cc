@@ -5,6 +5,7 @@
 
 #include "format/new_table.h"
 #include "format/root.h"
+#include "net/restore_wire.h"
 #include "origin/catalog/messages.h"
 
 namespace lacuna::origin {
@@ -36,7 +37,9 @@ Result<LaterRoots> OnThisDisk(Core& core, const std::string& table, const BlobSe
   BlobSet watched;
   BlobSet inherited;
   for (const Leases::Stage& stage : stages) {
-    (stage.inherited ? inherited : watched).insert(stage.blobs.begin(), stage.blobs.end());
+    // A restore that did not make the table confirmed nothing.
+    const bool is_known = !stage.inherited || (stage.name == net::kRestoreStage && state.head > 0);
+    (is_known ? watched : inherited).insert(stage.blobs.begin(), stage.blobs.end());
   }
   const bool is_gone = state.head > 0 && state.retention.Freed(state.head);
   LaterRoots later{.head = state.head};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "net/restore_wire.h"
 #include "origin/catalog/messages.h"
 #include "origin/upkeep/later_roots.h"
 
@@ -63,7 +64,9 @@ void KeepLostCommits(Core& core, const std::string& table, const LaterRoots& lat
                 [&](const BlobId& blob) { return inventory.needed.blobs.contains(blob); });
   const auto is_named = [&](const BlobId& blob) { return named.blobs.contains(blob); };
   for (Leases::Stage& stage : inventory.stages) {
-    if (!named.complete || std::ranges::any_of(stage.blobs, is_named)) stage.lapsed = false;
+    if (named.complete && std::ranges::none_of(stage.blobs, is_named)) continue;
+    stage.lapsed = false;
+    if (stage.name == net::kRestoreStage) inventory.committed_stages.erase(stage.name);
   }
   inventory.needed.blobs.merge(named.blobs);
 }

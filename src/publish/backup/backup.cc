@@ -129,12 +129,14 @@ class Backer {
     for (const auto& [table, versions] : index.tables) {
       if (seen.contains(table) || !identity_.MayRead(table)) continue;
       request.tables.push_back({table, versions.back().token});
+      absent_.insert(table);
     }
     if (request.tables.empty()) return {};
     Result<net::HeadsReply> reply = tier_.Heads(request, {After(kHeadPatience)});
     // Naming the tables is the way past one that is stopped.
     if (!reply) return request_.tables.empty() ? reply.status() : Status();
     for (Found& found : reply->tables) {
+      if (found.descends) absent_.erase(found.table);
       if (found.dropped && found.descends) {
         tables.push_back(std::move(found));
       } else if (!found.version && !found.dropped) {
@@ -223,7 +225,8 @@ class Backer {
 
   Result<BackupTally> CopyListed(const Found& found, BackupIndex& index, Blobs& blobs) {
     const format::Token& head = found.version->token;
-    LACUNA_ASSIGN(std::string state, StateToRecord(index, head.table, found.state, identity_));
+    LACUNA_ASSIGN(std::string state,
+                  StateToRecord(index, head.table, found.state, identity_, absent_));
     Versions& versions = index.tables[head.table];
     Result<Versions> history = History(head, versions);
     // A restore leaves such a table out, and so frees its name.
@@ -271,8 +274,8 @@ class Backer {
     }
     // The state is that of the name's last table, whose grace may be over.
     const bool is_last = found.freed.empty() || found.freed.rbegin()->second < found.undoable;
-    LACUNA_ASSIGN(std::string state,
-                  StateToRecord(index, found.table, is_last ? found.state : "", identity_));
+    LACUNA_ASSIGN(std::string state, StateToRecord(index, found.table, is_last ? found.state : "",
+                                                   identity_, absent_));
     index.states[found.table] = std::move(state);
     index.tables[found.table] = std::move(versions);
     index.dropped.insert(found.table);
@@ -357,6 +360,7 @@ class Backer {
   const BackupRequest& request_;
   const Workspace& workspace_;
   const net::Identity identity_ = tier_.options().tls->identity();
+  std::set<std::string> absent_;         // The folder's tables that the tier is not known to have.
   std::set<std::string> never_on_tier_;  // of the folder's tables
 };
 

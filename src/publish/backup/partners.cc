@@ -36,10 +36,11 @@ Result<std::vector<HalfCommit>> FindHalfCommits(const BackupIndex& index) {
 }
 
 Result<std::string> StateToRecord(const BackupIndex& index, const std::string& table,
-                                  const std::string& state, const net::Identity& reader) {
+                                  const std::string& state, const net::Identity& reader,
+                                  const std::set<std::string>& absent) {
   if (state.empty()) return state;
   LACUNA_ASSIGN(Shared shared, net::FromJson<Shared>(state));
-  if (shared.hidden_commit_ms == 0) return state;
+  if (shared.hidden_commit_ms == 0 && absent.empty()) return state;
   const bool is_new = shared.hidden_commit_ms > LastCommitMs(index, table);
   for (const auto& [other, versions] : index.tables) {
     if (!is_new || reader.MayRead(other) || LastCommitMs(index, other) >= shared.hidden_commit_ms) {
@@ -55,8 +56,11 @@ Result<std::string> StateToRecord(const BackupIndex& index, const std::string& t
   if (earlier == index.states.end() || earlier->second.empty()) return state;
   LACUNA_ASSIGN(const Shared known, net::FromJson<Shared>(earlier->second));
   for (const auto& [partner, number] : known.partners) {
-    if (!reader.MayRead(partner)) shared.partners.emplace(partner, number);
+    if (absent.contains(partner) || (shared.hidden_commit_ms > 0 && !reader.MayRead(partner))) {
+      shared.partners.emplace(partner, number);
+    }
   }
+  if (shared.partners.empty()) return state;
   LACUNA_ASSIGN(nlohmann::json whole, net::FromJson<nlohmann::json>(state));
   whole["partners"] = shared.partners;
   return net::ToJson(whole);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,10 +24,13 @@ struct HalfCommit {
 Result<std::vector<HalfCommit>> FindHalfCommits(const BackupIndex& index);
 
 // The state to record for the table, whose entry in `index` is still the earlier one. An origin
-// hides the partners that `reader` may not read, so those come from the earlier state. Fails if the
-// table has since shared a commit with one, and the folder has such a table only from before that.
+// hides the partners that `reader` may not read, and does not know the folder's tables that are
+// `absent` from its tier, so those come from the earlier state. Fails if the
+// table has since shared a commit with a hidden one, and the folder has such a table only from
+// before that.
 Result<std::string> StateToRecord(const BackupIndex& index, const std::string& table,
-                                  const std::string& state, const net::Identity& reader);
+                                  const std::string& state, const net::Identity& reader,
+                                  const std::set<std::string>& absent);
 
 // Takes out the dropped tables that are restored only by name: those that the folder has only from
 // after their drop, and those that would show half of a commit. Gives a note on each.
