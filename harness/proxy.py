@@ -31,6 +31,10 @@ class Proxy:
                 connection.shutdown(socket.SHUT_RDWR)
             connection.close()
 
+    def silence_open_connections(self) -> None:
+        """They pass nothing more either way, as after a change of network. New ones work."""
+        self._mute.update(self._sockets)
+
     def _accept(self) -> None:
         while not self._closed:
             with contextlib.suppress(OSError), contextlib.ExitStack() as unless_relayed:

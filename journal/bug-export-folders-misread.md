@@ -14,5 +14,17 @@ hourly appends. A program that follows 0.2.0's manual and opens `day=...` broke.
 an option. The layout could change from one export to the next, and every file was written again. Users lost more than
 they gained.
 
+**Why nothing else is left.** We then tried each way that keeps a `column=value` folder, in all three readers.
+
+| Layout | Result |
+|---|---|
+| The date in the file as well as in `day=2027-01-05` | pyarrow fails, since it can't merge a date with the folder's text. |
+| A `_common_metadata` file with the types | pyarrow still gives text, and Polars fails on the folder. |
+| `hour=09` | The order is right, but DuckDB gives text, and `hour=9` is gone. |
+| `0/hour=9` and `1/hour=10` | All three are right, but `hour=9` is no longer where a program opens it. |
+
+While `hour=9` and `hour=10` lie side by side, readers sort them by name, and pyarrow gives any such folder only as a number or
+as text. So the old paths and the right reading exclude each other.
+
 **Tests.** `test_pyarrow_gets_dates_from_an_export` and the one after it in tests/e2e/test_open_clients.py are expected
 to fail.

@@ -32,8 +32,9 @@ def start_unit(node, unit):
 
 
 @contextlib.contextmanager
-def prometheus(cluster, folder):
-    """Runs it with the manual's config, on the first origin. Gives a function that calls its API."""
+def prometheus(cluster, folder, hosts=()):
+    """Runs it with the manual's config, on the first origin and `hosts`. Gives a function that calls
+    its API."""
     # As in the manual's plan. Off loopback, the port asks for a certificate.
     port = cluster.origin.settings["metrics_listen"].rsplit(":", 1)[1]
     cluster.origin.restart(metrics_listen=f"0.0.0.0:{port}")
@@ -41,6 +42,9 @@ def prometheus(cluster, folder):
     run_script(issue.replace("fleet/", f"{cluster.directory}/"), folder)
     targets = f"targets: ['127.0.0.1:{port}']"
     config = re.sub(r"targets: \[.*?\]", targets, examples("docs/monitoring.md", "yaml"))
+    if hosts:
+        ports = [host.settings["metrics_listen"] for host in hosts]
+        config += f"\n  - {{job_name: lacuna-host, static_configs: [{{targets: {ports}}}]}}\n"
     pace = "global: {scrape_interval: 1s, evaluation_interval: 1s}\n"
     (folder / "prometheus.yml").write_text(pace + config)
     shutil.copy(ALERTS, folder)

@@ -6,7 +6,8 @@ import os
 import signal
 
 import pytest
-from publishing import values, write
+from publishing import heads, values, write
+from test_restored_state import commit_together
 from tier_support import keep_disks, lose_tier, replace_catalog, start_all, wait_for_head
 
 from harness.host_client import HostConnection
@@ -77,20 +78,11 @@ def test_a_loss_after_that_is_refused_again(cluster, append, tmp_path):
     assert values(cluster, "t") == [1]
 
 
-@pytest.mark.release_only
-@pytest.mark.parametrize("who", ["operator", "user"])
-@pytest.mark.parametrize("floor", ["on the lost version", "below it"])
-def test_a_query_from_before_does_not_bring_the_discarded_history_back(
-    make_cluster, append, who, floor
-):
-    cluster = make_cluster(threads=1, follow=False, reuse=False)
+def outlasting_query(cluster, table, put_back, who, accepted):
+    """The versions of a query of `table` that runs while the origins go back, and the host accepts
+    their history of the table `accepted`."""
     host = cluster.host
-    first = append(cluster, "t", 1)
-    put_back = keep_disks(cluster.origins)
-    assert values(cluster, "t") == [1]
-    lost = append(cluster, "t", 2)
-    assert values(cluster, "t", **({"at": lost} if floor == "below it" else {})) == [1, 2]
-    sql = "FROM t WHERE x + (SELECT min(hash(i)) % 2 FROM range(600_000_000) r(i)) > 0"
+    sql = f"FROM {table} WHERE x + (SELECT min(hash(i)) % 2 FROM range(600_000_000) r(i)) > 0"
 
     def workers_at_work():
         with contextlib.closing(HostConnection(host.socket)) as link:
@@ -104,13 +96,42 @@ def test_a_query_from_before_does_not_bring_the_discarded_history_back(
         os.kill(worker, signal.SIGSTOP)
         put_back()
         start_all(cluster.origins)
-        cluster.run("cluster", "accept-history") if who == "operator" else host.run(
-            "accept-history", "t"
-        )
-        assert values(cluster, "t") == [1]
+        if who == "operator":
+            cluster.run("cluster", "accept-history")
+        else:
+            host.run("accept-history", accepted)
+        assert values(cluster, accepted) == [1]
         os.kill(worker, signal.SIGCONT)
-        assert json.load(slow.getresponse())["versions"] == {"t": first}
+        return json.load(slow.getresponse())["versions"]
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("who", ["operator", "user"])
+@pytest.mark.parametrize("floor", ["on the lost version", "below it"])
+def test_a_query_from_before_does_not_bring_the_discarded_history_back(
+    make_cluster, append, who, floor
+):
+    cluster = make_cluster(threads=1, follow=False, reuse=False)
+    first = append(cluster, "t", 1)
+    put_back = keep_disks(cluster.origins)
     assert values(cluster, "t") == [1]
+    lost = append(cluster, "t", 2)
+    assert values(cluster, "t", **({"at": lost} if floor == "below it" else {})) == [1, 2]
+    assert outlasting_query(cluster, "t", put_back, who, "t") == {"t": first}
+    assert values(cluster, "t") == [1]
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("who", ["operator", "user"])
+def test_nor_does_a_query_of_a_table_that_was_committed_with_it(make_cluster, tmp_path, who):
+    cluster = make_cluster(threads=1, follow=False, reuse=False)
+    commit_together(cluster, tmp_path, 1)
+    first = heads(cluster)["a"]
+    put_back = keep_disks(cluster.origins)
+    commit_together(cluster, tmp_path, 2)
+    assert values(cluster, "a", at="a@2") == values(cluster, "b", at="b@2") == [1, 2]
+    assert outlasting_query(cluster, "a", put_back, who, "b") == {"a": first}
+    assert answers(cluster.host, "b", "a") == [[1], [1]]
 
 
 def test_the_other_half_of_a_lost_commit_is_given_up_too(cluster, append, tmp_path):

@@ -1,14 +1,18 @@
 """The example alerts fire in a real Prometheus when the tier is in trouble."""
 
 import base64
+import contextlib
 
 import pytest
+from host_support import CHUNK_BYTES, SUM, numbers, publish, relay_for, sparse_files
 from operating import prometheus, wait_for_alert
+from test_origin_server import stall
 from test_tier_etcd import etcd_link
 from test_tier_recovery import go_on_without, kill_all, lose_the_catalog_and_one_witness
 from tier_support import replace_catalog, start_all, wait_for_head
 
 from harness.program import run, wait_until
+from harness.relay import Reply
 from harness.tier import blob_paths
 
 
@@ -53,6 +57,14 @@ def test_a_lost_catalog_that_waits_for_origins(tier, tmp_path):
         wait_for_alert(call, "LacunaCatalogAwaitsOrigins")
 
 
+def test_a_catalog_that_the_origins_have_rolled_forward(tier, tmp_path):
+    with prometheus(tier, tmp_path, tier.origins[1:]) as call:  # Any of them may do it.
+        query = "query?query=lacuna_origin_versions_restored_total"
+        wait_until(lambda: len(call(query)["result"]) == 3, "a scrape of each")
+        replace_catalog(tier)
+        wait_for_alert(call, "LacunaCatalogRolledForward")
+
+
 def test_a_table_with_two_histories(make_tier, tmp_path):
     cluster, ticks = make_tier(5)
     wait_for_head(cluster, ticks.append())
@@ -76,3 +88,76 @@ def test_an_origins_certificate_that_ends_soon(cluster, tmp_path):
     run("cert", "renew", cluster.origin.config.parent, "--authority", authority, "--lifetime=9d")
     with prometheus(cluster, tmp_path) as call:
         wait_for_alert(call, "LacunaCertificateExpiring")
+
+
+def test_a_copy_that_no_origin_can_be_asked_for(tier, tmp_path):
+    kill_all(tier.origins)
+    for origin in tier.origins:
+        blob_paths(origin, "*.file")[0].unlink()
+    start_all(tier.origins)
+    with prometheus(tier, tmp_path) as call:
+        wait_for_alert(call, "LacunaRepairStalled")
+
+
+def wait_for_host_scrape(call):
+    wait_until(lambda: call("query?query=lacuna_host_floor_damaged")["result"], "a scrape")
+
+
+def test_a_host_that_has_lost_its_floor_and_then_is_down(cluster, tmp_path):
+    host = cluster.host
+    publish(cluster, numbers(1))
+    host.rows(SUM)
+    host.stop()
+    for copy in host.data.glob("floor.*"):
+        copy.unlink()
+    host.start()
+    with prometheus(cluster, tmp_path, [host]) as call:
+        wait_for_alert(call, "LacunaFloorDamaged")
+
+        def has_fired():
+            assert "refused" in host.query(SUM)
+            return "LacunaQueriesRefused" in str(call("alerts"))
+
+        wait_until(has_fired, "the alert")
+        host.stop()
+        wait_for_alert(call, "LacunaManyHostsDown")
+
+
+def test_a_host_whose_disk_damages_chunks(cluster, tmp_path):
+    host = cluster.host
+    publish(cluster, numbers(12))
+    host.rows(SUM)
+    with prometheus(cluster, tmp_path, [host]) as call:
+        wait_for_host_scrape(call)
+        with sparse_files(host)[0].open("r+b") as file:
+            file.write(b"damage" * (6 * CHUNK_BYTES))
+        host.run("verify", check=False)
+        wait_for_alert(call, "LacunaHostDiskDamaged")
+
+
+def test_a_node_that_sends_bad_bytes(make_cluster, tmp_path):
+    cluster = make_cluster(follow=False)
+    publish(cluster, numbers(24))
+    with prometheus(cluster, tmp_path, [cluster.host]) as call, relay_for(cluster) as relay:
+        wait_for_host_scrape(call)
+        relay.spoil["ranges"] = lambda reply: Reply(200, reply.body[:99].ljust(len(reply.body)))
+
+        def has_fired():
+            assert "refused" in cluster.host.query(SUM)
+            return "LacunaBadTransfers" in str(call("alerts"))
+
+        wait_until(has_fired, "the alert")
+
+
+def test_an_origin_that_turns_reads_away(make_tier, tmp_path):
+    cluster, ticks = make_tier(1, transfers_max=1, queue_max=1)
+    ticks.append()
+    with prometheus(cluster, tmp_path) as call:
+
+        def has_fired():
+            with contextlib.ExitStack() as stack:
+                for _ in range(50):
+                    stall(cluster, cluster.host.config, stack)
+            return "LacunaOriginsOverloaded" in str(call("alerts"))
+
+        wait_until(has_fired, "the alert", 180)

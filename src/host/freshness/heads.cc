@@ -137,10 +137,11 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
   // The floors are read before the question is sent, so a true head can't be below them.
   net::HeadsRequest request;
   std::vector<std::string> uuids;
-  std::map<std::string, Acceptances> before;
+  std::map<std::string, int64_t> heeded;
+  const Acceptances before{heeded_ms_, accepted_by_user_};
   for (const std::string& table : tables) {
     if (!format::CheckTableName(table).ok()) return NoSuchTable(table, limit.stop);
-    before[table] = AcceptancesOf(table);
+    heeded[table] = mirror_.floor().Heeded(table);
     LACUNA_ASSIGN(const std::optional<mirror::Head> floor, mirror_.floor().Get(table));
     request.tables.push_back({table, floor ? std::optional(floor->token) : std::nullopt});
     if (preview != nullptr) {
@@ -157,7 +158,7 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
   const Duration confirmed_at = SinceBoot();
   LACUNA_ASSIGN(
       const bool outdated,
-      HeedOperator(reply, std::span(request.tables).first(tables.size()), before, limit.stop));
+      HeedOperator(reply, std::span(request.tables).first(tables.size()), heeded, limit.stop));
   if (outdated) return PinLatest(tables, limit, preview);
   for (size_t i = 0; i < request.tables.size(); ++i) {
     const std::optional<format::Token>& floor = request.tables[i].floor;
@@ -175,8 +176,7 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
     const format::Token& token = reply.tables[i].version->token;
     heads[i] = {token, mirror_.GetRoot(token.table, token.root), true, request.tables[i].floor};
     heads[i].accepted_ms = reply.accepted_ms;
-    const Acceptances& known = before.at(tables[i]);
-    heads[i].acceptances = {std::max(known.heeded_ms, reply.accepted_ms), known.by_user};
+    heads[i].acceptances = {std::max(before.heeded_ms, reply.accepted_ms), before.by_user};
     for (const net::Version& partner : reply.tables[i].partners) {
       heads[i].partners.push_back(partner.token);
     }
@@ -281,18 +281,18 @@ Result<net::HeadsReply> Heads::AskHeads(const net::HeadsRequest& request, const 
 }
 
 // Each call to accept the origins' history counts once for each table, so that a loss which comes
-// after it is refused again. `before` is from before the floors were read. The reply is about
+// after it is refused again. `heeded` is from before the floors were read. The reply is about
 // `floors`, and then the bounds that partners set. Returns whether they are out of date.
 Result<bool> Heads::HeedOperator(const net::HeadsReply& reply,
                                  std::span<const net::HeadsRequest::Wanted> floors,
-                                 const std::map<std::string, Acceptances>& before,
+                                 const std::map<std::string, int64_t>& heeded,
                                  const std::stop_token& stop) {
   std::vector<std::string> due;
   bool outdated = false;
   std::vector<const net::HeadsRequest::Wanted*> vouched;
   for (const net::HeadsRequest::Wanted& floor : floors) {
     const std::string& table = floor.table;
-    if (before.at(table).heeded_ms >= reply.accepted_ms) continue;
+    if (heeded.at(table) >= reply.accepted_ms) continue;
     const auto bounds = std::span(reply.tables).subspan(floors.size());
     const auto bound = std::ranges::find(bounds, table, &net::HeadsReply::Found::table);
     const bool lost_since = bound != bounds.end() && !bound->descends &&
@@ -319,6 +319,7 @@ Result<bool> Heads::HeedOperator(const net::HeadsReply& reply,
   }
   if (due.empty() && vouched.empty()) return outdated;
   const MutexLock releasing(release_mutex_);
+  heeded_ms_ = std::max(heeded_ms_.load(), reply.accepted_ms);
   for (const net::HeadsRequest::Wanted* asked : vouched) {
     // A query from before the call may have raised it meanwhile.
     LACUNA_ASSIGN(const std::optional<format::Token> floor, FloorOf(asked->table));
@@ -329,11 +330,14 @@ Result<bool> Heads::HeedOperator(const net::HeadsReply& reply,
   return outdated;
 }
 
-Acceptances Heads::AcceptancesOf(const std::string& table) const {
-  const int64_t heeded_ms = mirror_.floor().Heeded(table);
-  const MutexLock lock(heard_mutex_);
-  const auto found = accepted_by_user_.find(table);
-  return {heeded_ms, found == accepted_by_user_.end() ? 0 : found->second};
+// Its release would also bind the tables that were committed with it.
+bool Heads::PredatesAcceptanceLocked(const Pinned& head) const {
+  const auto accepted_since = [&](const format::Token& token) LACUNA_REQUIRES(release_mutex_) {
+    const auto found = accepted_at_.find(token.table);
+    return found != accepted_at_.end() && found->second > head.acceptances.by_user;
+  };
+  return heeded_ms_ > head.acceptances.heeded_ms || accepted_since(head.token) ||
+         std::ranges::any_of(head.partners, accepted_since);
 }
 
 Status Heads::CheckHead(const net::HeadsReply::Found& found,
@@ -623,8 +627,7 @@ Status Heads::CatchUpLocked(std::vector<Pinned>& heads, bool answering, MutexLoc
                             const std::stop_token& stop) LACUNA_UNCHECKED {
   for (size_t i = 0; i < heads.size();) {
     Pinned& head = heads[i];
-    const Acceptances now = AcceptancesOf(head.token.table);
-    if (now.heeded_ms > head.acceptances.heeded_ms || now.by_user > head.acceptances.by_user) {
+    if (PredatesAcceptanceLocked(head)) {
       return Fail(Code::kStale, Reason::kOvertaken,
                   "the origins' history of {} was accepted while this query ran; run it again",
                   head.token.table);
@@ -695,7 +698,8 @@ Result<std::optional<format::Token>> Heads::MoveFloorToHead(const std::string& t
   const MutexLock releasing(release_mutex_);
   const MutexLock lock(heard_mutex_);
   resolved_.clear();
-  if (asker == Asker::kUser) ++accepted_by_user_[table];
+  heeded_ms_ = std::max(heeded_ms_.load(), reply.accepted_ms);
+  if (asker == Asker::kUser) accepted_at_[table] = ++accepted_by_user_;
   // Names go first: a crash after that leaves the old floor, and the command can be repeated.
   LACUNA_TRY(mirror_.ForgetNumbers(table));
   LACUNA_TRY(ForgetTags(table));

@@ -27,11 +27,11 @@
 
 namespace lacuna::host {
 
-// How far a host has given up one table's history. A head check that was made under an earlier
-// value may be of a history that has since been discarded.
+// How far a host has accepted the origins' history since it started. A head check that was made
+// under an earlier value may be of a history that has since been discarded.
 struct Acceptances {
-  int64_t heeded_ms = 0;  // the last call of the origins' operator
-  uint64_t by_user = 0;   // since the host started
+  int64_t heeded_ms = 0;  // the last call of the origins' operator, which is for all tables
+  uint64_t by_user = 0;   // each for one table
 };
 
 // A version that a query reads.
@@ -156,12 +156,12 @@ class Heads final : public mirror::VersionSource {
                                                          const net::Limit& limit);
   Result<bool> HeedOperator(const net::HeadsReply& reply,
                             std::span<const net::HeadsRequest::Wanted> floors,
-                            const std::map<std::string, Acceptances>& before,
+                            const std::map<std::string, int64_t>& heeded,
                             const std::stop_token& stop);
   enum class Asker : uint8_t { kUser, kOperator };
   Result<std::optional<format::Token>> MoveFloorToHead(const std::string& table, Asker asker,
                                                        const std::stop_token& stop);
-  Acceptances AcceptancesOf(const std::string& table) const;
+  bool PredatesAcceptanceLocked(const Pinned& head) const LACUNA_REQUIRES(release_mutex_);
   Status CheckHead(const net::HeadsReply::Found& found, const std::optional<format::Token>& floor,
                    const std::stop_token& stop);
   Result<format::Token> AskTagOrTime(const format::VersionName& name,
@@ -191,10 +191,13 @@ class Heads final : public mirror::VersionSource {
   Mutex release_mutex_;
   // Of tables that have been announced: where the floor would be with answers alone.
   std::map<std::string, uint64_t> answered_ LACUNA_GUARDED_BY(release_mutex_);
+  // As in Acceptances. They rise only under release_mutex_.
+  std::atomic<int64_t> heeded_ms_ = 0;
+  std::atomic<uint64_t> accepted_by_user_ = 0;
+  // That count, when the user last accepted each table's history.
+  std::map<std::string, uint64_t> accepted_at_ LACUNA_GUARDED_BY(release_mutex_);
   mutable Mutex heard_mutex_;
   std::map<std::string, Heard> heard_ LACUNA_GUARDED_BY(heard_mutex_);
-  // Acceptances::by_user. It rises only while release_mutex_ is held too.
-  std::map<std::string, uint64_t> accepted_by_user_ LACUNA_GUARDED_BY(heard_mutex_);
   // By TABLE@TAG or TABLE@TIME.
   std::map<std::string, format::Token> resolved_ LACUNA_GUARDED_BY(heard_mutex_);
 };

@@ -12,13 +12,9 @@
 #include <chrono>
 #include <csignal>
 #include <cstring>
-#include <format>
-#include <fstream>
 #include <thread>
 #include <utility>
 #include <vector>
-
-#include "base/file.h"
 
 namespace lacuna::host {
 namespace {
@@ -95,21 +91,6 @@ siginfo_t Await(pid_t pid, int options) {
 Child::~Child() {
   Kill();
   Await(pid_, 0);
-}
-
-CoreTimes Child::core_times() const {
-  const Path folder = std::format("/proc/{}/task", pid_);
-  const Result<std::vector<std::string>> threads = PosixFileSystem().List(folder);
-  if (!threads.ok()) return {};
-  CoreTimes times;
-  for (const std::string& thread : *threads) {
-    int64_t ran_ns = 0;
-    int64_t waited_ns = 0;
-    std::ifstream(folder / thread / "schedstat") >> ran_ns >> waited_ns;
-    times.ran += std::chrono::nanoseconds(ran_ns);
-    times.waited += std::chrono::nanoseconds(waited_ns);
-  }
-  return times;
 }
 
 void Child::Kill() const { ::kill(pid_, SIGKILL); }

@@ -9,7 +9,6 @@
 #include "base/mutex.h"
 #include "base/resident_memory.h"
 #include "base/result.h"
-#include "host/pool/settling.h"
 #include "host/worker/link.h"
 
 namespace lacuna::host {
@@ -27,8 +26,6 @@ class Child {
   pid_t pid() const { return pid_; }
   WorkerLink& link() const { return *link_; }
   Residence residence() const { return gauge_.Read(); }
-  // Both are 0 if the kernel does not count them.
-  CoreTimes core_times() const;
 
   // Returns at once. Calls on its link then fail.
   void Kill() const;

@@ -8,6 +8,8 @@ namespace {
 
 // Each query may count on this much, which a scan with a small result needs.
 constexpr uint64_t kOccupantBytesMin = 48'000'000;
+// By then it has mostly taken what it needs at first. If not, one is killed and runs again.
+constexpr Duration kSettlingTime = std::chrono::seconds(1);
 // Queries that fill the memory must not keep a small one waiting.
 constexpr size_t kOccupantsAlwaysAdmitted = 3;
 constexpr Duration kCrowdWait = std::chrono::seconds(60);
@@ -42,7 +44,8 @@ bool MemoryPlan::HasRoomForAnother(uint64_t fixed_bytes,
                                    std::span<const Occupant> occupants) const {
   uint64_t promised = fixed_bytes + kOccupantBytesMin;
   for (const Occupant& occupant : occupants) {
-    promised += occupant.settled ? occupant.bytes : std::max(occupant.bytes, kOccupantBytesMin);
+    const bool settled = occupant.age >= kSettlingTime;
+    promised += settled ? occupant.bytes : std::max(occupant.bytes, kOccupantBytesMin);
   }
   return occupants.size() < kOccupantsAlwaysAdmitted || !IsNearLimit(promised);
 }
@@ -56,6 +59,17 @@ bool MemoryPlan::MayRunInCrowd(Duration waited, bool patient,
     if (occupant.alone || occupant.age > waited) ahead_bytes += occupant.bytes;
   }
   return waited >= kCrowdWait && !(patient && IsCrowd(ahead_bytes));
+}
+
+bool MemoryPlan::HasRoomToAnswer(uint64_t fixed_bytes, std::span<const Occupant> occupants,
+                                 size_t index) const {
+  uint64_t others_bytes = 0;
+  for (const Occupant& occupant : occupants) {
+    if (occupant.answering) others_bytes += std::max(occupant.bytes, occupant.recent_bytes);
+  }
+  const uint64_t own_bytes = std::max(occupants[index].bytes, occupants[index].recent_bytes);
+  return !IsCrowd(own_bytes) || !IsCrowd(others_bytes) ||
+         own_bytes + others_bytes <= Less(kill_bytes(), fixed_bytes) / 2;
 }
 
 uint64_t MemoryPlan::Allowance(uint64_t fixed_bytes, std::span<const Occupant> occupants,

@@ -17,7 +17,6 @@ struct Occupant {
   bool answering = false;     // It has sent a byte, so it can't be run again.
   bool stalled = false;       // Its client has stopped reading.
   bool alone = false;         // It is being run again already.
-  bool settled = false;       // It has run for long enough to have taken what it needs at first.
   bool standing = false;      // It has used up its grant.
   uint64_t recent_bytes = 0;  // The most that it has lately held.
   Duration age{};             // Of its run.
@@ -38,6 +37,9 @@ class MemoryPlan {
   // Whether a query that was crowded out, and has waited for so long, runs again though the crowd
   // is still there. A `patient` one waits for all that were there before it.
   bool MayRunInCrowd(Duration waited, bool patient, std::span<const Occupant> occupants) const;
+  // Answers can't be run again, so large ones need room to grow beside each other.
+  bool HasRoomToAnswer(uint64_t fixed_bytes, std::span<const Occupant> occupants,
+                       size_t index) const;
   // What an occupant should keep within, by spilling or by failing.
   uint64_t Allowance(uint64_t fixed_bytes, std::span<const Occupant> occupants, size_t index) const;
   // What each occupant may hold until the next look, past which it stands still. Together they

@@ -45,6 +45,17 @@ TEST(MemoryPlan, AQueryThatIsRunAgainYieldsToNoLaterOneThatCanBe) {
   EXPECT_EQ(beside({.bytes = 400 * kMb, .answering = true, .age = seconds(1)}), 600 * kMb);
 }
 
+TEST(MemoryPlan, LargeAnswersBeginTogetherOnlyIfTheyCouldDouble) {
+  const auto may_begin = [](uint64_t own_mb, const Occupant& other) {
+    return MemoryPlan(kLimit).HasRoomToAnswer(kFixed, Occupants{{own_mb * kMb}, other}, 0);
+  };
+  EXPECT_TRUE(may_begin(250, {250 * kMb, true}));
+  EXPECT_FALSE(may_begin(251, {250 * kMb, true}));
+  EXPECT_TRUE(may_begin(150, {800 * kMb, true}));
+  EXPECT_TRUE(may_begin(800, {150 * kMb, true}));
+  EXPECT_TRUE(may_begin(500, {500 * kMb}));
+}
+
 TEST(MemoryPlan, GrantsTogetherFitBesideWhatIsNotYetFree) {
   const MemoryPlan plan(kLimit);
   const Occupants occupants{{300 * kMb}, {50 * kMb}, {50 * kMb}};
@@ -73,7 +84,8 @@ TEST(MemoryPlan, ThreeAlwaysRunAndMoreIfEachHasItsMinimum) {
   EXPECT_FALSE(plan.HasRoomForAnother(kFixed, Occupants(3, {300 * kMb})));
   EXPECT_TRUE(plan.HasRoomForAnother(kFixed, Occupants(15)));
   EXPECT_FALSE(plan.HasRoomForAnother(kFixed, Occupants(16)));
-  EXPECT_TRUE(plan.HasRoomForAnother(kFixed, Occupants(100, {.bytes = 5 * kMb, .settled = true})));
+  EXPECT_TRUE(plan.HasRoomForAnother(
+      kFixed, Occupants(100, {.bytes = 5 * kMb, .age = std::chrono::seconds(1)})));
 }
 
 TEST(MemoryPlan, QueriesThatWereCrowdedOutComeBackOneAtATime) {

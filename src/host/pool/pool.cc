@@ -16,6 +16,7 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
+constexpr Duration kAnswerWaitMax = seconds(10);
 constexpr Duration kSpillLookInterval = milliseconds(50);
 // The supervisor goes on looking for this long after a query, so the next need not wake it.
 constexpr Duration kWatchLinger = milliseconds(250);
@@ -145,7 +146,6 @@ WorkerPool::Loan WorkerPool::LendLocked(WorkerPtr worker, Turn turn) {
   worker->stalled = false;
   worker->spill_refusal = {};
   worker->busy_since = Clock::now();
-  worker->settling = Settling(worker->busy_since);
   busy_.push_back(worker);
   GiveWayLocked();
   MeasureLocked();
@@ -216,9 +216,13 @@ void WorkerPool::RetireLocked(WorkerPtr worker) {
   });
 }
 
-bool WorkerPool::SpareForAnswer(Worker& worker) const {
-  const MutexLock lock(mutex_);
-  if (worker.condemned.stop_requested()) return false;
+bool WorkerPool::SpareForAnswer(Worker& worker, const std::stop_token& stop) {
+  MutexLock lock(mutex_);
+  turn_changed_.wait_for(lock, stop, kAnswerWaitMax, [&]() LACUNA_REQUIRES(mutex_) {
+    const auto place = std::ranges::find(busy_, &worker, &WorkerPtr::get);
+    return plan_.HasRoomToAnswer(fixed_bytes_, OccupantsLocked(), place - busy_.begin());
+  });
+  if (worker.condemned.stop_requested() || stop.stop_requested()) return false;
   worker.answering = true;
   return true;
 }
@@ -248,10 +252,6 @@ void WorkerPool::Supervise(const std::stop_token& stop) {
     GiveWayLocked();
     MeasureLocked();
     EnforceMemoryLocked();
-    for (const WorkerPtr& worker : busy_) {
-      if (!worker->settling.WantsLook(Clock::now())) continue;
-      worker->settling.Look(Clock::now(), worker->process->core_times());
-    }
     if (Clock::now() >= next_spill_look) {
       EnforceSpillLocked();
       next_spill_look = After(kSpillLookInterval);
@@ -307,8 +307,8 @@ std::vector<Occupant> WorkerPool::OccupantsLocked() const {
   const Clock::time_point now = Clock::now();
   for (const WorkerPtr& worker : busy_) {
     occupants.push_back({worker->memory_bytes, worker->answering, worker->stalled, worker->alone,
-                         worker->settling.settled(), worker->memory_bytes > worker->grant_bytes,
-                         worker->recent.bytes(), now - worker->busy_since});
+                         worker->memory_bytes > worker->grant_bytes, worker->recent.bytes(),
+                         now - worker->busy_since});
   }
   return occupants;
 }

@@ -22,7 +22,6 @@
 #include "host/pool/memory_plan.h"
 #include "host/pool/recent_peak.h"
 #include "host/pool/right_of_way.h"
-#include "host/pool/settling.h"
 
 namespace lacuna::host {
 
@@ -56,7 +55,6 @@ struct Worker {
   uint64_t allowance_bytes = 0;
   uint64_t grant_bytes = UINT64_MAX;
   RecentPeak recent;
-  Settling settling;
   bool killed = false;
   uint64_t spill_bytes = 0;
   Clock::time_point busy_since;
@@ -94,7 +92,8 @@ class WorkerPool {
   // How many loans there are.
   size_t busy() const;
   // Marks it as answering, so that others are killed first. False if it has been killed already.
-  bool SpareForAnswer(Worker& worker) const;
+  // It first waits a while, if other answers leave it too little room to grow.
+  bool SpareForAnswer(Worker& worker, const std::stop_token& stop);
   // Whether several queries together are near the limit.
   bool tight() const { return tight_; }
   PoolUsage usage();

@@ -356,9 +356,13 @@ Result<uint64_t> QuerySource::BeginSeries() {
   if (options_.will_pin) return 0;
   in_series_ = true;
   uint64_t room = parts_.mirror.usage().budget_bytes;
-  const std::vector<mirror::PinInfo> pins = parts_.mirror.Pins();
-  // Pins may overlap, so this can only be too little.
-  for (const mirror::PinInfo& pin : pins) room -= std::min(room / 4 * 3, pin.pinned.bytes);
+  uint64_t beside_largest = room;
+  for (const uint64_t budget = room; const mirror::PinInfo& pin : parts_.mirror.Pins()) {
+    beside_largest = std::min(beside_largest, budget - std::min(budget, pin.pinned.bytes));
+    // Pins may overlap, so their sum may be far more than they take.
+    room -= std::min(room / 4 * 3, pin.pinned.bytes);
+  }
+  room = std::min(room, beside_largest);
   return std::clamp<uint64_t>(room / kSeriesFillsPerBudget, 1, kSeriesFillBytesMax);
 }
 

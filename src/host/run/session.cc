@@ -100,7 +100,7 @@ class WorkerSession {
       // A reply would not send less before its end, by when the answer might have been overtaken.
       if (!parts_.answer->outbox.WantsOpening()) return {};
       // Rows that a killed worker had sent must not begin an answer, which could not be run again.
-      return pool_.SpareForAnswer(worker_) ? BeginAnswer() : WhyLost();
+      return pool_.SpareForAnswer(worker_, ended_.get_token()) ? BeginAnswer() : WhyLost();
     }
     if (message.kind == Kind::kResolve && released_) return Garbled();
     if (message.kind == Kind::kAbandon) {
@@ -264,7 +264,7 @@ class WorkerSession {
   }
 
   const SessionParts& parts_;
-  const WorkerPool& pool_;
+  WorkerPool& pool_;
   bool has_begun_ = false;  // the answer
   bool is_done_ = false;    // the job
   Worker& worker_;

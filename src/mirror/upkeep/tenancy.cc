@@ -190,6 +190,9 @@ Tenancy::Neighbours Tenancy::SurveyLocked(const Seat& seat, bool overdue) const 
     const bool waits = queued != queue_.end() && queued->first == number;
     if (number == seat.tenant_.number) {
       neighbours.own_in_use = neighbours.own_in_use || !idle;
+      // Each scan of a series holds its first fill from the start, long before it is read.
+      if (idle && seat.tenant_.passing && other->tenant_.passing)
+        neighbours.yielding.push_back(other);
     } else if (other->tenant_.purpose != Purpose::kQuery) {
       neighbours.ahead.push_back(other);
       neighbours.yielding.push_back(other);
