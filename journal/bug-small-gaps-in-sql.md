@@ -14,3 +14,4 @@ Independent testers (models) found these, but for the third, which the manual li
 | A subquery in the key of a `RANGE` frame failed with "Cannot copy" | The engine copies the key into each end of the frame | The patch `range-key-with-subquery` refuses it, and says what to write | Its case in tests/e2e/test_engine_patches.py |
 | `var_pop` of a lone NaN was 0, and a line through a NaN was null | One value was taken not to vary, and a NaN slope for a vertical one | The patch `regressions-of-nan`, and the port asks `regr_sxx` | Its cases in tests/e2e/test_engine_patches.py |
 | `symbol IN ?` with `'AAPL'` matched `A` too | `IN` of text looks for a substring | With the patch `parameter-after-in`, a parameter there must be a list | `test_in_takes_no_text_for_a_list` |
+| A bare `SHOW`, or `SHOW TABLES` in a view, left out views, and in a CTE it failed | A query gets all definitions only if its own text seems to list them, and only a copy of the CTE was looked at | The definitions' texts count too, and so does the CTE | `test_every_way_to_list_the_tables_shows_the_views` |

@@ -49,6 +49,7 @@ class NameFinder {
         break;
       case duck::QueryNodeType::CTE_NODE:
         hidden_.insert(format::FoldCase(node.Cast<duck::CTENode>().ctename));
+        Visit(*node.Cast<duck::CTENode>().query);
         Visit(*node.Cast<duck::CTENode>().child);
         break;
       default:

@@ -419,6 +419,18 @@ def test_a_users_own_stay_private(own_desk):
         assert call(NOBODY - 1, "query", sql="FROM common", definitions=common)["rows"] == [[0]]
 
 
+def test_every_way_to_list_the_tables_shows_the_views(desk):
+    desk.share("CREATE VIEW v AS SELECT 1; CREATE VIEW names AS FROM (SHOW TABLES)")
+    for sql in (
+        "SHOW",
+        "DESCRIBE;",
+        "SHOW /* the */ TABLES",
+        "FROM names",
+        "WITH listed AS (FROM (SHOW TABLES)) FROM listed",
+    ):
+        assert desk.host.rows(sql) == [["names"], ["t"], ["v"]], sql
+
+
 def test_listings_show_views_and_survive_broken_ones(desk):
     desk.share("CREATE VIEW v AS SELECT x / 2 AS half FROM t; CREATE VIEW broken AS FROM nowhere")
     assert ["v"] in desk.host.rows("SHOW TABLES")

@@ -24,13 +24,14 @@ std::string TakeWord(std::string_view& text) {
 }  // namespace
 
 bool MayListViews(std::string_view sql) {
-  for (std::string before; !sql.empty();) {
-    std::string word = TakeWord(sql);
-    if (word == "information_schema") return true;
-    if (word == "tables" && (before == "show" || before == "all")) return true;
-    before = std::move(word);
+  bool shows = false;
+  bool is_bare = false;  // SHOW and DESCRIBE list the tables if nothing follows them.
+  for (std::string word = TakeWord(sql); !word.empty(); word = TakeWord(sql)) {
+    if (word == "information_schema" || (shows && word == "tables")) return true;
+    is_bare = word == "show" || word == "describe";
+    shows = shows || is_bare;
   }
-  return false;
+  return is_bare;
 }
 
 Library::Library(std::vector<SqlFile> files) : files_(std::move(files)) {
@@ -59,12 +60,12 @@ void Library::Add(query::Definition definition) {
 
 std::vector<query::Definition> Library::Mentioned(std::span<const std::string_view> texts) const {
   if (definitions_.empty()) return {};
-  if (std::ranges::any_of(texts, MayListViews)) return definitions_;
   std::set<size_t> found;
   std::vector<std::string_view> unread(texts.begin(), texts.end());
   while (!unread.empty()) {
     std::string_view text = unread.back();
     unread.pop_back();
+    if (MayListViews(text)) return definitions_;
     while (!text.empty()) {
       const auto named = by_name_.find(TakeWord(text));
       if (named == by_name_.end()) continue;
