@@ -13,5 +13,7 @@ raises `DataError` for any value that Python can't hold. `to_arrow` still passes
 tests/e2e/test_python_inputs.py.
 
 **Cost.** One pass over each column of times. A table that says "still valid" with infinity needs a `CASE` in the query.
-A second tester (a model) found that `scan_polars`, which has no place for one, could then not even filter on that column. So
-there only nanoseconds are refused. The other infinities lie beyond any calendar, and compare rightly. We weighed giving null instead, but that would turn "for ever" into "unknown" without a word.
+A second tester (a model) found that `scan_polars`, which has no place for one, could then not even filter on that column. We
+let the infinities that lie beyond any calendar pass there, and undid it: Polars overflows as it casts such a date to compare
+it with a time, and lost the row in silence. Nor does Polars tell a source whether a tested column is also wanted. That
+refusal is still open. The same tester found that `polars.read_database` bypassed the check, which is mended. We weighed giving null instead, but that would turn "for ever" into "unknown" without a word.

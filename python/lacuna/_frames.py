@@ -50,11 +50,11 @@ def to_pandas(table: pa.Table, options: dict[str, Any]) -> "pandas.DataFrame":
     return frame
 
 
-def to_polars(table: pa.Table, *, to_compare: bool = False) -> "polars.DataFrame":
+def to_polars(table: pa.Table) -> "polars.DataFrame":
     import polars  # noqa: PLC0415 (only those who call this need it)
 
     table = with_durations(table)
-    check_times(table, to_compare=to_compare)
+    check_times(table)
     with converting("Polars"):
         for name, column in zip(table.column_names, table.columns, strict=True):
             # Polars would panic.
@@ -89,19 +89,15 @@ def leaves(values: pa.Array | pa.ChunkedArray) -> Iterator[pa.Array | pa.Chunked
         yield values
 
 
-def check_times(table: pa.Table, *, to_compare: bool = False) -> None:
-    """Raises for SQL's 24:00 and infinities, which would pass for other times or for null.
-
-    With `to_compare`, an infinity passes if it lies beyond any calendar, as all but those in
-    nanoseconds do. It then compares rightly, and can't be taken for a real time.
-    """
+def check_times(table: pa.Table) -> None:
+    """Raises for SQL's 24:00 and infinities, which would pass for other times or for null."""
     for name, column in zip(table.column_names, table.columns, strict=True):
         for leaf in leaves(column) if _TIME_TYPE.search(str(column.type)) else ():
             kind = leaf.type
             if pa.types.is_time64(kind):
                 if _magnitude(leaf) >= _DAY_MICROS * (1000 if kind.unit == "ns" else 1):
                     raise BadValue("Python has no time 24:00; cast it to text", "bad_sql")
-            elif (not to_compare or getattr(kind, "unit", "") == "ns") and _has_infinity(leaf):
+            elif _has_infinity(leaf):
                 raise BadValue(
                     f"{name!r} has an infinite time, which Python lacks; make it null with "
                     "CASE WHEN isfinite(x) THEN x END, or cast it to text",

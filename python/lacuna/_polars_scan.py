@@ -43,7 +43,7 @@ def scan(
             pushed = Filter(predicate, schema, sql_types)
             sql, params = f"{sql} WHERE {pushed.sql}", pushed.params
         for batch in ask(sql, params).batches():
-            frame = to_polars(pa.Table.from_batches([batch]), to_compare=True)
+            frame = to_polars(pa.Table.from_batches([batch]))
             yield (frame if predicate is None else frame.filter(predicate)).select(wanted)
 
     return _keeping_limits(register_io_source(read, schema=schema, is_pure=True), schema)

@@ -16,7 +16,7 @@ from typing import Any, NoReturn, Self
 import pyarrow as pa
 
 import lacuna
-from lacuna._frames import with_durations
+from lacuna._frames import check_times, with_durations
 from lacuna._host import At, Timeout
 from lacuna._inputs import Params
 from lacuna._tuples import Row, tuples_of
@@ -107,11 +107,17 @@ def _standard_errors() -> Iterator[None]:
         raise kind(error.message, error.reason) from error
 
 
-def _as_tuples(table: pa.Table) -> list[Row]:
+@contextmanager
+def _data_errors() -> Iterator[None]:
     try:
-        return tuples_of(table)
+        yield
     except lacuna.Error as error:
         raise DataError(error.message, error.reason) from error
+
+
+def _as_tuples(table: pa.Table) -> list[Row]:
+    with _data_errors():
+        return tuples_of(table)
 
 
 def connect(
@@ -189,6 +195,8 @@ class Rows:
         return repr(self._tuples)
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        with _data_errors():
+            check_times(self._table)
         return self._table.__arrow_c_stream__(requested_schema)
 
 

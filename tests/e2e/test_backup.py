@@ -172,6 +172,22 @@ def test_a_table_that_a_restore_left_out_keeps_its_tags_in_the_folder(cluster, a
     assert distinct(cluster, "t", at="audit") == [1]
 
 
+def test_a_removed_tag_stays_taken_though_it_named_a_left_out_table(cluster, append, folder):
+    for table in "ab":
+        append(cluster, table, 1)
+    cluster.run("tag", "eod", "a", "b")
+    cluster.run("drop", "b", "--force")
+    cluster.run("backup", folder)
+    lose_tier(cluster)
+    cluster.run("restore", folder)
+    cluster.run("tag", "eod", "--remove")
+    cluster.run("backup", folder)
+    lose_tier(cluster)
+    cluster.run("restore", folder, "a")
+    append(cluster, "a", 2)
+    assert "eod" in refusal(cluster, "tag", "eod", "a")
+
+
 def test_bad_folders_and_tables_are_refused(shared_cluster, folder, tmp_path):
     (tmp_path / "notes.txt").write_text("mine")
     assert "other things" in refusal(shared_cluster, "backup", tmp_path)

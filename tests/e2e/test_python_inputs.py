@@ -3,7 +3,6 @@
 import datetime as dt
 import enum
 
-import duckdb
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -219,17 +218,10 @@ def test_an_infinite_time_is_not_given_as_a_real_one(shared_cluster, kind, sign)
         assert cursor.fetchone() and cursor.fetchone()
         with pytest.raises(lacuna.dbapi.DataError, match="infinite"):
             cursor.fetchone()
+    with pytest.raises(Exception, match="infinite"):
+        pl.read_database(f"SELECT x {rows}", cursor.connection)
     finite = host.sql(f"SELECT CASE WHEN isfinite(x) THEN x END AS x {rows}")
     assert finite.to_pandas()["x"].isna().tolist() == [False, True, True]
-
-
-@pytest.mark.parametrize("kind", ["DATE", "TIMESTAMP"])
-def test_a_lazy_frame_can_compare_with_an_infinite_time(shared_cluster, host, tmp_path, kind):
-    rows = f"(VALUES (1, {kind} '2020-01-01'), (2, 'infinity'), (3, '-infinity')) t(id, until)"
-    duckdb.sql(f"COPY (FROM {rows}) TO '{tmp_path}/a.parquet'")
-    shared_cluster.publish(f"open_{kind.lower()}", tmp_path / "a.parquet")
-    current = host.scan_polars(f"open_{kind.lower()}").filter(pl.col("until") > dt.date(2027, 1, 1))
-    assert current.select("id").collect().rows() == [(2,)]
 
 
 @pytest.mark.parametrize("count", [1, 200])

@@ -339,10 +339,16 @@ class Backer {
     }
     for (const net::Tag& tag : tags.removed) {
       // A restore keeps the names of a left-out table's tags taken in this way.
+      const auto is_left_out = [&](const auto& token) {
+        return never_on_tier_.contains(token.table);
+      };
       std::vector<format::Token>& named = index.tags[tag.name].versions;
-      std::erase_if(named,
-                    [&](const auto& token) { return !never_on_tier_.contains(token.table); });
-      if (named.empty()) index.removed_tags[tag.name] = tag;
+      if (!named.empty() && std::ranges::all_of(named, is_left_out) &&
+          std::ranges::all_of(tag.versions, is_left_out)) {
+        continue;
+      }
+      named.clear();
+      index.removed_tags[tag.name] = tag;
     }
     std::erase_if(index.tags, [](const auto& tag) { return tag.second.versions.empty(); });
     for (const net::Tag& tag : tags.tags) {
