@@ -1,0 +1,13 @@
+"""Known bugs of the SQL engine. Each test asks for what should happen."""
+
+import pyarrow as pa
+import pytest
+from sql_support import publish_rows
+
+
+@pytest.mark.xfail(strict=True, reason="the scan tests the JSON, and the guard runs above it")
+def test_a_condition_on_two_columns_guards_a_test_of_json(shared_cluster, tmp_path):
+    rows = pa.table({"a": [1, 2], "b": [1, 3], "payload": ['{"qty": 1}', "N/A"]})
+    publish_rows(shared_cluster, tmp_path, "events", rows)
+    sql = "SELECT count(*) FROM events WHERE (a = 1 OR b = 1) AND (payload->>'qty') = '1'"
+    assert shared_cluster.host.query(sql).get("rows") == [[1]]
