@@ -9,6 +9,7 @@ showed the last.
 - A query that ran again was alone only at its start, and its allowance fell with each newcomer. It now yields no memory to a
   later query that can still be run again.
 - Queries that were crowded out together all came back after a minute, and killed each other. They now start one at a time.
+- Of two that ran again, the larger was killed, so a second tester's long report lost to a dashboard every minute. Now the later is.
 - After three tries, a query was refused though a long query still had the memory. Its third and fourth tries now wait, with no
   limit but its `timeout`, for the large queries that began before it.
 - Two or three answers began together, and each then grew by a third, so one was cut. A large query now waits up to ten seconds to

@@ -28,14 +28,24 @@ bool Outranks(const Occupant& one, const Occupant& other) {
   return !other.answering && (one.answering || (one.alone && other.age < one.age));
 }
 
+template <typename Test, typename Before>
+std::optional<size_t> First(std::span<const Occupant> occupants, const Test& eligible,
+                            const Before& before) {
+  std::optional<size_t> first;
+  for (size_t i = 0; i < occupants.size(); ++i) {
+    if (eligible(occupants[i]) && (!first || before(occupants[i], occupants[*first]))) first = i;
+  }
+  return first;
+}
+
 template <typename Test>
 std::optional<size_t> Largest(std::span<const Occupant> occupants, const Test& eligible) {
-  std::optional<size_t> largest;
-  for (size_t i = 0; i < occupants.size(); ++i) {
-    if (!eligible(occupants[i])) continue;
-    if (!largest || occupants[i].bytes > occupants[*largest].bytes) largest = i;
-  }
-  return largest;
+  return First(occupants, eligible, [](auto& one, auto& other) { return one.bytes > other.bytes; });
+}
+
+template <typename Test>
+std::optional<size_t> Youngest(std::span<const Occupant> occupants, const Test& eligible) {
+  return First(occupants, eligible, [](auto& one, auto& other) { return one.age < other.age; });
 }
 
 }  // namespace
@@ -117,7 +127,8 @@ std::optional<size_t> MemoryPlan::Victim(uint64_t fixed_bytes,
   // In order of the harm done. The first is run again, and its user notices only a delay.
   auto victim =
       Largest(occupants, [&](auto& it) { return large(it) && !it.answering && !it.alone; });
-  if (!victim) victim = Largest(occupants, [&](auto& it) { return large(it) && !it.answering; });
+  // Of those that are being run again, the oldest is spared, so that each ends in turn.
+  if (!victim) victim = Youngest(occupants, [&](auto& it) { return large(it) && !it.answering; });
   if (!victim) victim = Largest(occupants, [&](auto& it) { return large(it) && it.stalled; });
   if (!victim) victim = Largest(occupants, large);
   // With only a few small occupants, it is the daemon that has the memory.

@@ -27,6 +27,13 @@ TEST(MemoryPlan, TheVictimIsWhoeverLosesLeast) {
   EXPECT_EQ(plan.Victim(kFixed, Occupants(101, small)), 0U);
 }
 
+TEST(MemoryPlan, OfTwoThatAreRunAgainTheLaterIsKilled) {
+  const Occupant report{.bytes = 700 * kMb, .alone = true, .age = std::chrono::seconds(66)};
+  const Occupant board{.bytes = 400 * kMb, .alone = true, .age = std::chrono::seconds(1)};
+  EXPECT_EQ(MemoryPlan(kLimit).Victim(kFixed, Occupants{report, board}), 1U);
+  EXPECT_EQ(MemoryPlan(kLimit).Victim(kFixed, Occupants{board, report}), 0U);
+}
+
 TEST(MemoryPlan, AGreedyQueryCannotSqueezeOutAModestOrAnAnsweringOne) {
   const MemoryPlan plan(kLimit);
   EXPECT_EQ(plan.Allowance(kFixed, Occupants{{900 * kMb}, {50 * kMb}}, 0), 950 * kMb);
