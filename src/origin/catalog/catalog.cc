@@ -115,7 +115,13 @@ Status Catalog::Refresh() { return Await(After(kPatience)); }
 
 Status Catalog::Recover() {
   recovery_wanted_ = true;
-  return Await(Deadline::max());
+  LACUNA_TRY(Await(Deadline::max()));
+  // Or the next command may reach one that still waits, under the old roster.
+  const Mark mark{.roster = ledger_.roster()};
+  std::set<std::string> others = Members(mark.roster, {});
+  std::erase_if(others, [this](const std::string& address) { return !peers_.IsUp(address); });
+  peers_.Ask(peers_.ToOthers(others, kWitnessPath, net::ToJson(mark)), {kWitnessTimeout});
+  return {};
 }
 
 void Catalog::Serve(const std::stop_token& stop) {
