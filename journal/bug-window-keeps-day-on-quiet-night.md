@@ -15,5 +15,8 @@ repeat is known. And it says whether the user once asked for them unchanged.
 `test_the_last_part_of_the_first_file_is_no_old_day`, in tests/e2e/test_removed_files.py. Two earlier tests had the very
 commands of these bugs on the oldest day. They now use a later day, or a name such as `open.parquet`.
 
+A second tester showed that saying so on a quiet run was forgotten, since it made no version. Now it makes one, unless it
+brings deleted rows back. And a folder such as `mon/` counted as a job's after any overwrite; now it must have gained a file.
+
 **Cost.** To get deleted rows of the oldest day back, give that day by itself. A job that always replaces the oldest
 numbered file says so once.

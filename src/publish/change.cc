@@ -146,6 +146,14 @@ Status CheckBasedOn(Table& table, const format::Root& draft, const Change& chang
   return CheckNoRowsDeleted(table, *change.based_on, draft, removals);
 }
 
+Result<bool> IsApplied(Table& table, const format::Root& draft, const Change& change,
+                       const Workspace& workspace) {
+  if (!change.delete_where.empty()) return DeletionWasApplied(table, draft, change, workspace);
+  LACUNA_ASSIGN(const bool applied, WasApplied(table, draft, change));
+  LACUNA_ASSIGN(const bool is_news, applied ? AsksToReplaceAlways(table, draft, change) : true);
+  return !is_news;
+}
+
 // The notes and ids of the edit.
 Result<format::TreeEdit> BeginEdit(Table& table, const format::Root& head, const Change& change,
                                    uint64_t number, Arrivals& arrivals) {
@@ -185,8 +193,7 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   const format::Root before = head ? head->root : format::Root();
   LACUNA_TRY(CheckListsAgree(table, before.tree, change.lists));
   const bool deletes = !change.delete_where.empty();
-  LACUNA_ASSIGN(const bool applied, deletes ? DeletionWasApplied(table, root, change, workspace)
-                                            : WasApplied(table, root, change));
+  LACUNA_ASSIGN(const bool applied, IsApplied(table, root, change, workspace));
   if (!applied &&
       !problems.Check("the command", CheckOptionsKeepColumns(table, before, change, workspace))) {
     return problems.ToStatus().error();

@@ -608,19 +608,28 @@ Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes) {
   LACUNA_TRY(Descents());  // It loads every file.
   const format::Root none;
   Contents kept(none, pages_, {}, {});
+  kept.notes_ = std::move(notes);
   for (const auto& [id, copies] : copies_) {
-    if (notes.contains(CopiesKey(id))) continue;
+    std::optional<std::vector<Copy>> brought;
     for (const Copy& copy : copies) {
       const Published file{copy.name, id};
       LACUNA_ASSIGN(const Trail trail, Follow(file, nullptr));
       if (trail.twin && !trail.twin->emptied) continue;
+      if (!brought) {
+        LACUNA_TRY(kept.Load({&id, 1}));
+        brought = kept.copies_.at(id);
+      }
+      const auto is_it = [&](const Copy& other) {
+        return other.name == copy.name || places_.Overlap(copy.place, other.place);
+      };
+      if (std::ranges::any_of(*brought, is_it)) continue;
       kept.Recall(file, copy.place);
       if (trail.twin) kept.MarkEmptied(file);
       LACUNA_ASSIGN(const uint64_t left_at, LeftAt(file));
       if (left_at != 0) kept.NoteLeaving(file, left_at);
     }
   }
-  notes.merge(kept.Notes());
+  notes = kept.Notes();
   return {};
 }
 

@@ -158,7 +158,7 @@ class Contents {
 
   std::map<std::string, std::string> Notes() const;
   // For a tree that starts afresh with `notes`: adds what keeps out the files that were taken out
-  // of this one, unless it has their bytes. Reads the whole name index.
+  // of this one, unless it has them again. Reads the whole name index.
   Status PassOnTakenOut(std::map<std::string, std::string>& notes);
 
  private:

@@ -60,7 +60,8 @@ std::vector<std::string> ConditionsOnEnds(const format::Root& root, const Staged
       if (!end) continue;
       if (const auto* real = std::get_if<double>(&*end); real != nullptr && column.type == "DOUBLE")
         conditions.push_back(std::format("\"{}\" = '{}'::DOUBLE", name, *real));
-      if (const auto* whole = std::get_if<format::Int128>(&*end); whole != nullptr && RangeOf(column.type))
+      if (const auto* whole = std::get_if<format::Int128>(&*end);
+          whole != nullptr && RangeOf(column.type))
         conditions.push_back(std::format("\"{}\" = {}", name, *whole));
     }
   }

@@ -47,7 +47,7 @@ bool Standing::IsRepeated(const std::string& what, const Change& change) const {
   return found != entries_.end() && found->second.files == HashOfFiles(change);
 }
 
-void Standing::Note(const Change& change, std::span<const StagedFile* const> fresh,
+void Standing::Note(const Change& change, std::span<const StagedFile* const> fresh, bool asks,
                     std::map<std::string, std::string>& notes) const {
   const std::set<std::string> folders(change.removed_folders.begin(), change.removed_folders.end());
   std::map<std::string_view, Digest> removed;
@@ -75,11 +75,12 @@ void Standing::Note(const Change& change, std::span<const StagedFile* const> fre
     if (what.empty() || !is_job) continue;
     Entry& entry = entries[what];
     entry.files = files;
-    if (!beside_new) continue;
     const auto old = removed.find(file.entry.name);
     const bool asked = old != removed.end() && old->second == file.published_id() &&
                        (!file.from_folder || file.allow_duplicates);
-    entry.kind = std::max(entry.kind, asked ? Kind::kAsked : Kind::kBesideNew);
+    if (old == removed.end()) entry.kind = std::max(entry.kind, Kind::kGainedFile);
+    if (beside_new) entry.kind = std::max(entry.kind, Kind::kBesideNew);
+    if (asked && (beside_new || asks)) entry.kind = Kind::kAsked;
   }
   if (entries == entries_) return;
   ByteWriter out;

@@ -17,21 +17,22 @@ class Standing {
  public:
   static Result<Standing> Load(Table& table, const format::Tree& tree);
 
-  bool Has(const std::string& what) const { return entries_.contains(what); }
+  // Whether a commit has replaced it with a new file in it, or beside it.
+  bool HadNews(const std::string& what) const { return KindOf(what) >= Kind::kGainedFile; }
   // Whether a commit has replaced it beside a new file.
   bool IsJobs(const std::string& what) const { return KindOf(what) >= Kind::kBesideNew; }
-  // Whether such a commit was told to, though it had not changed.
+  // Whether a commit was told to, though it had not changed.
   bool WasAskedFor(const std::string& what) const { return KindOf(what) == Kind::kAsked; }
   // Whether the commit that last replaced it was given just the change's files.
   bool IsRepeated(const std::string& what, const Change& change) const;
 
   // Puts into `notes` the record as the change leaves it, if that differs. `fresh` are its files
-  // that replace none.
-  void Note(const Change& change, std::span<const StagedFile* const> fresh,
+  // that replace none. `asks` is as AsksToReplaceAlways.
+  void Note(const Change& change, std::span<const StagedFile* const> fresh, bool asks,
             std::map<std::string, std::string>& notes) const;
 
  private:
-  enum class Kind : uint8_t { kReplaced, kBesideNew, kAsked };
+  enum class Kind : uint8_t { kReplaced, kGainedFile, kBesideNew, kAsked };
   struct Entry {
     Kind kind = Kind::kReplaced;
     uint64_t files = 0;  // a hash

@@ -30,10 +30,8 @@ std::string WayOut(std::string_view them, const Files& fresh) {
 Error WouldStay(const std::string& name, const Files& fresh) {
   return Fail(Code::kConflict, Reason::kRowsInDoubt,
               "the command removes '{}', but the folder still has that very file, which would go "
-              "back in{}. {}. To {}",
-              name, Beside(fresh), WayOut("it", fresh),
-              fresh.empty() ? "publish it again, name it too"
-                            : "replace it at every run, name it too, once");
+              "back in{}. {}. To replace it at every run, name it too, once",
+              name, Beside(fresh), WayOut("it", fresh));
 }
 
 Error RowsWouldStay(const std::string& name, const Files& fresh) {
@@ -85,8 +83,8 @@ std::vector<Published> PublishedAs(const Files& files) {
 
 // The files that are removed, and only found in a folder as they were. They are kept by the removed
 // folder that they lie in, if any. One that gains, loses or changes a file is left out, since the
-// command overwrites it.
-std::map<std::string, Files> FindUnchanged(const Change& change) {
+// command overwrites it. With `asked`, it gives those instead that are named or may be duplicates.
+std::map<std::string, Files> FindUnchanged(const Change& change, bool asked = false) {
   std::set<Published> unmatched;
   for (const Removal& removal : change.removals) {
     if (removal.id) unmatched.insert({removal.name, *removal.id});
@@ -98,7 +96,7 @@ std::map<std::string, Files> FindUnchanged(const Change& change) {
     const std::string folder = FolderOf(file.entry.name, folders);
     if (unmatched.erase({file.entry.name, file.published_id()}) == 0) {
       overwritten.insert(folder);
-    } else if (file.from_folder && file.entry.rows > 0 && !file.allow_duplicates) {
+    } else if (file.entry.rows > 0 && asked == (!file.from_folder || file.allow_duplicates)) {
       unchanged[folder].push_back(&file);
     }
   }
@@ -130,7 +128,10 @@ class Judge {
     CheckCopiesOfCorrected(fresh);
     LACUNA_ASSIGN(const auto disguised, FindUnderOtherNames(fresh));
     LACUNA_ASSIGN(standing_, Standing::Load(table_, head_.tree));
-    if (!arrivals_.files.empty()) standing_.Note(change_, fresh, arrivals_.index_notes);
+    if (!arrivals_.files.empty()) {
+      LACUNA_ASSIGN(const bool asks, fresh.empty() ? AsksAlways() : false);
+      standing_.Note(change_, fresh, asks, arrivals_.index_notes);
+    }
     const auto unchanged = FindUnchanged(change_);
     if (unchanged.empty() && disguised.empty()) return {};
     LACUNA_ASSIGN(const bool is_rewrite, IsRewrite());
@@ -165,6 +166,24 @@ class Judge {
         std::format("'{}' is removed, and published again from the folder, which still has it{}",
                     kept.front(), more == 0 ? "" : std::format("; so are {} more", more)));
     return {};
+  }
+
+  // For a command with no new file. One that brings deleted rows back has another purpose.
+  Result<bool> AsksAlways() {
+    std::map<std::string, Files> asked = FindUnchanged(change_, true);
+    if (asked.empty()) return false;
+    for (const StagedFile* file : Files(asked[""])) asked[file->entry.name] = {file};
+    asked.erase("");
+    LACUNA_ASSIGN(standing_, Standing::Load(table_, head_.tree));
+    LACUNA_ASSIGN(const Window window,
+                  Window::Of(table_, head_, std::vector(leaving_.begin(), leaving_.end())));
+    for (const auto& [what, files] : asked) {
+      const std::vector<Published> old = PublishedAs(files);
+      LACUNA_ASSIGN(const bool in_doubt, MayBeOldDay(window, what, old, *files.front(), {}));
+      LACUNA_ASSIGN(const bool asks, in_doubt ? RowsAddUp(table_, head_, old, files) : false);
+      if (asks) return true;
+    }
+    return false;
   }
 
  private:
@@ -294,7 +313,7 @@ class Judge {
     LACUNA_ASSIGN(const bool is_old_day, MayBeOldDay(window, folder, old, *files.front(), fresh));
     if (is_old_day || fresh.empty()) return !is_old_day;
     LACUNA_ASSIGN(const bool is_whole, RowsAddUp(table_, head_, old, files));
-    const bool is_jobs = IsNumbered(folder) ? standing_.IsJobs(folder) : standing_.Has(folder);
+    const bool is_jobs = IsNumbered(folder) ? standing_.IsJobs(folder) : standing_.HadNews(folder);
     return is_whole && (!change_.columns.add.empty() || is_jobs || !window.StartsWith(old));
   }
 
@@ -327,6 +346,18 @@ class Judge {
 };
 
 }  // namespace
+
+Result<bool> AsksToReplaceAlways(Table& table, const format::Root& head, const Change& change) {
+  const auto is_there = [](const Removal& removal) { return removal.id.has_value(); };
+  if (change.replace_all || !std::ranges::all_of(change.removals, is_there) ||
+      std::ranges::none_of(change.files, &StagedFile::from_folder) ||
+      FindUnchanged(change, true).empty()) {
+    return false;
+  }
+  LACUNA_ASSIGN(Arrivals arrivals, SiftFiles(table, head, change, change.removals));
+  Problems none;
+  return Judge(table, head, change, change.removals, arrivals, none).AsksAlways();
+}
 
 Status CheckRemovalsAreClear(Table& table, const format::Root& head, const Change& change,
                              std::span<const Removal> removals, Arrivals& arrivals,

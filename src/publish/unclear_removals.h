@@ -19,4 +19,8 @@ Status CheckRemovalsAreClear(Table& table, const format::Root& head, const Chang
                              std::span<const Removal> removals, Arrivals& arrivals,
                              Problems& problems);
 
+// Whether a change that would leave the files as they are is the user's answer to such a refusal.
+// Only a version can record that.
+Result<bool> AsksToReplaceAlways(Table& table, const format::Root& head, const Change& change);
+
 }  // namespace lacuna::publish

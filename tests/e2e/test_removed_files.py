@@ -639,7 +639,7 @@ def test_an_expiry_does_not_stop_a_window_for_another_feeds_removed_file(cluster
 def test_a_job_may_overwrite_a_first_folder_that_alone_had_news(cluster, table, tmp_path):
     old, _ = day(tmp_path / "current", 9), day(tmp_path / "history", 1)
     cluster.publish(table, tmp_path)
-    old.unlink(), day(tmp_path / "current", 10)
+    old.unlink(), day(tmp_path / "current", 9, 10, "next")
     cluster.publish(table, tmp_path, "--remove=current/")
     day(tmp_path / "history", 2)
     cluster.publish(table, tmp_path, "--remove=current/")
@@ -733,3 +733,43 @@ def test_a_job_may_close_its_open_file_under_another_name(cluster, table, tmp_pa
     hours(file, *next_hours)
     cluster.publish(table, tmp_path, "--remove=open.parquet")
     assert values(cluster, table) == [1, 2, *next_hours]
+
+
+@pytest.mark.parametrize("compacted", [False, True])
+@pytest.mark.parametrize("removal", ["l1/", "l1/1.parquet"])
+def test_a_job_that_is_asked_on_a_quiet_run_is_not_asked_again(
+    cluster, table, tmp_path, removal, compacted
+):
+    oldest, _, _ = day(tmp_path / "l1", 1), day(tmp_path / "l1", 2), day(tmp_path / "l2", 9)
+    cluster.publish(table, tmp_path)
+    if compacted:
+        cluster.run("compact", table)
+    job = (table, tmp_path, "--remove", removal, "--split-compacted")
+    assert "[rows_in_doubt]" in refusal(cluster, "publish", *job)
+    once = ["--allow-duplicates"] if removal == "l1/" else [oldest, "--base", tmp_path]
+    assert cluster.publish(*job, *once) == cluster.publish(*job, *once) == cluster.publish(*job)
+    day(tmp_path / "l2", 10)
+    cluster.publish(*job)
+    assert values(cluster, table) == [1, 2, 9, 10]
+
+
+def test_a_corrected_weekday_does_not_stay_in_a_window(cluster, table, tmp_path):
+    day(tmp_path / "mon", 1), day(tmp_path / "tue", 2)
+    cluster.publish(table, tmp_path)
+    day(tmp_path / "mon", 1, 11)
+    cluster.publish(table, tmp_path, "--remove=mon/")
+    day(tmp_path / "wed", 3)
+    assert "removes mon/" in refusal(cluster, "publish", table, tmp_path, "--remove=mon/")
+
+
+def test_an_export_keeps_out_the_equal_bytes_of_other_days(cluster, table, tmp_path):
+    lake = tmp_path / "lake"
+    for number in (1, 2, 3):
+        write(lake / f"day={number}/a.parquet", x=[7])
+    cluster.publish(table, lake)
+    cluster.publish(table, "--remove=day=1/")
+    cluster.publish(table, "--delete-where=day = 2")
+    cluster.run("export", table, tmp_path / "out")
+    cluster.publish(table, tmp_path / "out", "--replace-all")
+    cluster.publish(table, lake)
+    assert values(cluster, table, "day") == [3]

@@ -60,7 +60,8 @@ Result<InputFolders> FolderValuesOf(const InputFile& input, const FileSchema& sc
   }
   // A nearer value shows where the table's folders start. A job that replaces all from a folder was
   // asked when it made the table.
-  if (first_files && (makes_table || !input.from_folder) && values.empty() && !found.unused.empty()) {
+  if (first_files && (makes_table || !input.from_folder) && values.empty() &&
+      !found.unused.empty()) {
     return Fail(Code::kInvalid, Reason::kBadPartition,
                 "nothing tells whether the folder {} above it gives the table a column; add "
                 "`--base {}` if it does, or `--base {}` if not",

@@ -20,6 +20,7 @@ struct InputFolders {
 // Fails with kInvalid (bad_partition) on a folder that can't be read, or if nothing tells whether a
 // first file's folder is the table's, and the file is named or `makes_table`.
 Result<InputFolders> FolderValuesOf(const InputFile& input, const FileSchema& schema,
-                                    const format::Root& root, bool first_files, bool makes_table = false);
+                                    const format::Root& root, bool first_files,
+                                    bool makes_table = false);
 
 }  // namespace lacuna::publish

@@ -175,7 +175,8 @@ class Stager {
   std::optional<StagedFile> AsHeld(const InputFile& input) const {
     if (options_.held == nullptr || !options_.held->contains(input.name)) return std::nullopt;
     const StagedFile& held = options_.held->at(input.name);
-    const auto folders = FolderValuesOf(input, *held.schema, *options_.root, options_.first_files, options_.makes_table);
+    const auto folders = FolderValuesOf(input, *held.schema, *options_.root, options_.first_files,
+                                        options_.makes_table);
     if (!folders.ok() || folders->values != held.entry.partition) return std::nullopt;
     return held;
   }
@@ -429,8 +430,8 @@ class Stager {
     file.entry.name = input.name;
     file.from_folder = input.from_folder;
     file.lacks_base = !options_.has_base;
-    LACUNA_ASSIGN(InputFolders folders,
-                  FolderValuesOf(input, *file.schema, *options_.root, options_.first_files, options_.makes_table));
+    LACUNA_ASSIGN(InputFolders folders, FolderValuesOf(input, *file.schema, *options_.root,
+                                                       options_.first_files, options_.makes_table));
     file.entry.partition = std::move(folders.values);
     if (options_.has_base || folders.unused.empty()) return {};
     const MutexLock lock(notes_mutex_);

@@ -37,7 +37,7 @@ class RowRemover {
   Result<Deletion> DeleteWhere(const format::Root& root, const std::string& condition);
   // Whether the condition holds for some row of one of the version's files. It makes no file.
   Result<bool> HasRow(const format::Root& root, const format::FileEntry& file,
- const std::string& condition) const;
+                      const std::string& condition) const;
   // A Splitter (change.h) for a file whose parts' rows are mixed.
   Result<format::FooterPtr> RemoveParts(const format::FooterPtr& mixed,
                                         std::span<const Part> parts);
