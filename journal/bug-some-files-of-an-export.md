@@ -15,3 +15,6 @@ tests/e2e/test_exports_of_corrections.py.
 
 **Cost and limits.** 17 bytes for each such input in a file's provenance. The count starts again if the source merges those
 files between two exports, and the next commit that is given a whole export then completes it.
+
+A second tester showed that a whole export did not list the inputs that were shared out to an output which had since left, so
+those went in again. Every export now gives them to the outputs that it has (`test_a_wide_rewrite_that_lost_an_output_lists_every_input`).

@@ -24,17 +24,10 @@ Result<Ancestry> Ancestry::Load(const format::Root& root, format::PageSource& pa
   std::set<std::string_view> names;
   for (const format::FileEntry& file : exported) names.insert(file.name);
   std::vector<Published> chosen;
-  std::vector<Published> others;
   for (const auto& [name, id] : ancestry.published_ids_) {
-    (names.contains(name) ? chosen : others).push_back({name, id});
+    if (names.contains(name)) chosen.push_back({name, id});
   }
-  const std::set<Published> withheld = ancestry.WithAncestors(std::move(others));
-  for (const auto& [file, descent] : ancestry.descents_) {
-    if (!descent.family.empty() && (descent.in_part || withheld.contains(file))) {
-      ancestry.families_in_part_.insert(descent.family);
-    }
-  }
-  while (!withheld.empty() && ancestry.LinkUnlisted(chosen)) {
+  while (!ancestry.families_.empty() && ancestry.LinkUnlisted(chosen)) {
   }
   return ancestry;
 }
@@ -98,12 +91,13 @@ std::set<Published> Ancestry::WithAncestors(std::vector<Published> files) const 
 }
 
 // The inputs of a large rewrite are shared out among its outputs, though any may have rows of each.
-// So those of the outputs that are not exported go to those that are. Returns whether any did.
+// So those of the outputs that have left, or are not exported, go to those that are. Returns
+// whether any did.
 bool Ancestry::LinkUnlisted(const std::vector<Published>& exported) {
   const std::set<Published> listed = WithAncestors(exported);
   std::map<std::string, std::vector<Published>> listed_heirs;  // by family
   for (const auto& [file, descent] : descents_) {
-    if (!families_in_part_.contains(descent.family)) continue;
+    if (descent.family.empty()) continue;
     for (const Published& heir : descent.heirs) {
       if (listed.contains(heir)) listed_heirs[descent.family].push_back(heir);
     }
@@ -128,7 +122,7 @@ Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& foo
       const Descent& descent = known->second;
       if (role != Ancestor::Role::kWhole && descent.place) place = *descent.place;
       if (!descent.family.empty()) family = descent.family;
-      is_cut = is_cut || descent.adopted == Adopted::kCut;
+      is_cut = is_cut || descent.came_cut;
     }
     std::erase_if(place.folders, [](const Place::Folder& folder) { return !folder.gives_value; });
     found.push_back({one.name, one.id, role, std::move(place), std::move(family), {}, is_cut});

@@ -46,7 +46,6 @@ class Ancestry {
   std::map<Published, std::vector<Published>> parents_;
   std::map<std::string, Family> families_;
   std::map<std::string, std::vector<std::string>> families_of_;  // by the names in their `places`
-  std::set<std::string> families_in_part_;                       // in this export
   std::map<std::string, Digest> published_ids_;  // by the names of the version's own files
 };
 

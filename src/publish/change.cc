@@ -170,7 +170,9 @@ Result<format::TreeEdit> BeginEdit(Table& table, const format::Root& head, const
   if (change.replace_all && change.operation != kSyncOperation &&
       std::ranges::any_of(change.files, &StagedFile::exported)) {
     LACUNA_ASSIGN(Contents contents, Contents::Open(head, table));
-    LACUNA_TRY(contents.PassOnTakenOut(edit.notes));
+    uint64_t rows = 0;
+    for (const StagedFile* file : arrivals.files) rows += file->entry.rows;
+    LACUNA_TRY(contents.PassOnTakenOut(edit.notes, rows == head.tree.summary.rows));
   }
   for (const StagedFile* file : arrivals.files)
     edit.published_ids[file->entry.name] = file->published_id();

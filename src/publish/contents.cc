@@ -23,7 +23,6 @@ const char* const kUntoldKey = "untold";
 const char* const kNoSuccessors = "-";
 const char* const kEmptied = "x";
 const char* const kUnlistedKey = "unlisted";
-const char* const kCut = "d";
 const char* const kWholly = "-";
 // So much of the key of a list of successors names their family.
 constexpr size_t kFamilyBytes = 12;
@@ -47,12 +46,9 @@ std::string SuccessorsKey(const Published& file) {
 
 std::string FamilyKey(const Published& file) { return "f" + SuccessorsKey(file).substr(1); }
 
-std::string AdoptedKey(const Published& file) { return "a" + SuccessorsKey(file).substr(1); }
+std::string CameCutKey(const Published& file) { return "a" + SuccessorsKey(file).substr(1); }
 
-Adopted AdoptedIn(std::string_view note) {
-  if (note.empty()) return Adopted::kNo;
-  return note == kCut ? Adopted::kCut : Adopted::kYes;
-}
+std::string CameKey(const Published& file) { return "b" + SuccessorsKey(file).substr(1); }
 
 std::string LeftKey(const Published& file) { return "r" + SuccessorsKey(file).substr(1); }
 
@@ -244,11 +240,19 @@ Result<std::optional<Published>> Contents::LastFrom(const Path& source) {
   return std::optional(std::move(file));
 }
 
-void Contents::NoteSource(const Published& file, const Path& source) {
+void Contents::NoteComing(const Published& file, const Path& source, uint64_t version) {
   ByteWriter out;
   out.String(file.name);
   out.Hash(file.id);
   notes_[SourceKey(source)] = out.Take();
+  ByteWriter number;
+  number.Varint(version);
+  notes_[CameKey(file)] = number.Take();
+}
+
+Result<uint64_t> Contents::CameAt(const Published& file) {
+  LACUNA_ASSIGN(const std::string came, Note(CameKey(file)));
+  return came.empty() ? 0 : ByteReader(came).Varint();
 }
 
 Result<uint64_t> Contents::LeftAt(const Published& file) {
@@ -423,14 +427,14 @@ Result<bool> Contents::HasOnlyPartOf(const Published& file) {
   return !known.empty() && known != kWholly;
 }
 
-Result<Adopted> Contents::HowAdopted(const Published& file) {
-  LACUNA_ASSIGN(const std::string note, Note(AdoptedKey(file)));
-  return AdoptedIn(note);
+Result<bool> Contents::CameCut(const Published& file) {
+  LACUNA_ASSIGN(const std::string note, Note(CameCutKey(file)));
+  return !note.empty();
 }
 
-void Contents::NoteAdopted(const Published& file, bool is_cut) {
+void Contents::NoteCameCut(const Published& file) {
   if (std::ranges::count(copies_.at(file.id), file.name, &Copy::name) == 0)
-    notes_[AdoptedKey(file)] = is_cut ? kCut : kWholly;
+    notes_[CameCutKey(file)] = "1";
 }
 
 Result<Gathering> Contents::GatheringOf(const std::string& family) {
@@ -539,7 +543,7 @@ Result<std::map<Published, Descent>> Contents::Descents() {
       descent.heirs.push_back(outputs[i]);
     descent.family = note(FamilyKey(file));
     if (descent.family == kNoSuccessors) descent.family.clear();
-    descent.adopted = AdoptedIn(note(AdoptedKey(file)));
+    descent.came_cut = notes.contains(CameCutKey(file));
     const std::string gathered = note(PartKey(descent.family));
     descent.in_part = !gathered.empty() && gathered != kWholly;
     descent.lacks_inputs = descent.in_part && gathered.front() == 0;
@@ -604,7 +608,7 @@ std::map<std::string, std::string> Contents::Notes() const {
   return notes;
 }
 
-Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes) {
+Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes, bool same_rows) {
   LACUNA_TRY(Descents());  // It loads every file.
   const format::Root none;
   Contents kept(none, pages_, {}, {});
@@ -613,6 +617,10 @@ Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes) {
     std::optional<std::vector<Copy>> brought;
     for (const Copy& copy : copies) {
       const Published file{copy.name, id};
+      if (same_rows && kept.notes_.contains(CameCutKey(file))) {
+        LACUNA_ASSIGN(const bool came_cut, CameCut(file));
+        if (!came_cut) kept.notes_.erase(CameCutKey(file));
+      }
       LACUNA_ASSIGN(const Trail trail, Follow(file, nullptr));
       if (trail.twin && !trail.twin->emptied) continue;
       if (!brought) {

@@ -47,13 +47,6 @@ struct Heirs {
   bool all = true;  // No file that took some of the rows has been removed, or is leaving.
 };
 
-// Whether a table knows a file only as an ancestor of an exported one.
-enum class Adopted : uint8_t {
-  kNo,
-  kYes,
-  kCut,  // Rows were deleted on the way.
-};
-
 // Where the rows of a file went next.
 struct Descent {
   bool is_present = false;  // They went nowhere: it is one of the version's own files.
@@ -62,9 +55,9 @@ struct Descent {
   std::vector<Published> heirs;
   std::optional<Place> place;  // if it was published, and not made by a compaction
   std::string family;          // see Ancestor
-  Adopted adopted = Adopted::kNo;
-  bool in_part = false;       // as Contents::HasOnlyPartOf
-  bool lacks_inputs = false;  // If so, the table does not know all of the family's.
+  bool came_cut = false;       // as Contents::CameCut
+  bool in_part = false;        // as Contents::HasOnlyPartOf
+  bool lacks_inputs = false;   // If so, the table does not know all of the family's.
 };
 
 // How much of a family exports have brought. See shares.h.
@@ -108,6 +101,8 @@ class Contents {
   Result<std::optional<Published>> LastFrom(const Path& source);
   // The number of the version that took the last of a file's rows out, or 0 if none has noted it.
   Result<uint64_t> LeftAt(const Published& file);
+  // Likewise, of the one that last published it.
+  Result<uint64_t> CameAt(const Published& file);
 
   // All that bytes which have been loaded were published under.
   std::vector<std::string> NamesOf(const Digest& id) const;
@@ -124,9 +119,10 @@ class Contents {
 
   // Whether the file's rows came only by exports that lacked some of its family's heirs.
   Result<bool> HasOnlyPartOf(const Published& file);
-  Result<Adopted> HowAdopted(const Published& file);
+  // Whether the table has the file only from an export, which may have lacked deleted rows of it.
+  Result<bool> CameCut(const Published& file);
   // Before Recall(). It does nothing if the table knows the file already.
-  void NoteAdopted(const Published& file, bool is_cut);
+  void NoteCameCut(const Published& file);
   Result<Gathering> GatheringOf(const std::string& family);
   void SetGathering(const std::string& family, const Gathering& gathering);
   Result<Unlisted> GetUnlisted();
@@ -140,7 +136,8 @@ class Contents {
   Status Reclaim(const Published& file, const Place& place, bool carried);
   // --delete-where took the file's last rows, and the same bytes must not bring them back.
   void MarkEmptied(const Published& file);
-  void NoteSource(const Published& file, const Path& source);
+  // The version being drafted publishes the file.
+  void NoteComing(const Published& file, const Path& source, uint64_t version);
   // The version being drafted takes the file out.
   void NoteLeaving(const Published& file, uint64_t version);
   // A file that some earlier version had.
@@ -158,8 +155,9 @@ class Contents {
 
   std::map<std::string, std::string> Notes() const;
   // For a tree that starts afresh with `notes`: adds what keeps out the files that were taken out
-  // of this one, unless it has them again. Reads the whole name index.
-  Status PassOnTakenOut(std::map<std::string, std::string>& notes);
+  // of this one, unless it has them again. If it has the same rows, the deletions were this table's
+  // own. Reads the whole name index.
+  Status PassOnTakenOut(std::map<std::string, std::string>& notes, bool same_rows);
 
  private:
   struct Copy {

@@ -147,7 +147,7 @@ Status ExportedFiles::Link(const StagedFile& file, const Place& place) {
     if (links.heirs.size() > 1) continue;
     // At once, so that the change's other files are judged by it.
     links.family = ancestor.family;
-    contents_.NoteAdopted(known, ancestor.is_cut);
+    if (ancestor.is_cut) contents_.NoteCameCut(known);
     contents_.Recall(known, ancestor.place);
     LACUNA_TRY(contents_.Adopt(known, links.heirs, links.family));
   }

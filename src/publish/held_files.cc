@@ -40,6 +40,12 @@ Result<StagedByName> FindHeldFiles(Table& table, const format::Root& root, const
     const Change alone = change.Only(known[i]);
     LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, root, alone, change.removals));
     if (!arrivals.files.empty() || !arrivals.refused.empty()) continue;
+    // What has its name now may be this very file, as a later release reads it.
+    if (!arrivals.taken_out.empty()) {
+      LACUNA_ASSIGN(const auto heir,
+                    format::FindFiles(root.tree, table, {&known[i].entry.name, 1}));
+      if (heir.front()) continue;
+    }
     held.emplace(alone.files.front().entry.name, std::move(known[i]));
   }
   return held;

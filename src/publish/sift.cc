@@ -389,14 +389,11 @@ class Sifter {
   // stayed.
   Status SiftRewritten(const StagedFile& file, const Twin& twin, const NamedFile* named) {
     // If both come from exports, their table may have gone back to this file.
-    LACUNA_ASSIGN(
-        const Adopted adopted,
-        file.exported ? contents_.HowAdopted({twin.name, file.published_id()}) : Adopted::kNo);
-    if (adopted == Adopted::kCut) return Refuse(file, MayHaveRowsBack(twin));
-    if (adopted == Adopted::kNo && !twin.arriving && !IsInRemovedFolder(file) &&
-        IsTheVeryFile(file, twin)) {
+    LACUNA_ASSIGN(const bool came_cut,
+                  file.exported ? contents_.CameCut({twin.name, file.published_id()}) : false);
+    if (came_cut) return Refuse(file, MayHaveRowsBack(twin));
+    if (!twin.arriving && !IsInRemovedFolder(file) && IsTheVeryFile(file, twin))
       return KeepOut(file, twin);
-    }
     LACUNA_ASSIGN(const Heirs heirs, contents_.HeirsOf({twin.name, file.published_id()}));
     LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table_, root_, heirs.files));
     if (heirs.all && MayHoldAll(extents, ExtentOf(file, root_))) {
@@ -451,7 +448,7 @@ class Sifter {
     LACUNA_TRY(contents_.Add(PublishedAs(file), place,
                              asked ? Contents::Intent::kDuplicate : Contents::Intent::kOnce));
     const bool syncs = change_.operation == kSyncOperation;
-    if (!syncs) contents_.NoteSource(PublishedAs(file), file.source);
+    if (!syncs) contents_.NoteComing(PublishedAs(file), file.source, root_.number);
     // A sync keeps no other file's rows, so whatever replaced these bytes no longer has them.
     if (has_twin && !resort && !syncs) return {};
     LACUNA_TRY(contents_.Reclaim(PublishedAs(file), place, resort));

@@ -11,12 +11,13 @@ namespace lacuna::publish {
 namespace {
 
 Error MayReplace(const TakenOut& out, const std::string& removed) {
-  return Fail(Code::kConflict, Reason::kRowsInDoubt,
-              "{} took it out of the table, so a folder's publish leaves it out, and nothing would "
-              "take the place of '{}'. Name the file itself{} to bring it back, or name only the "
-              "new files, if any, to leave it out",
-              out.was_deleted ? "--delete-where" : "--remove", removed,
-              out.was_deleted ? ", with --allow-duplicates," : "");
+  return Fail(
+      Code::kConflict, Reason::kRowsInDoubt,
+      "{} took it out of the table, so a folder's publish leaves it out, and nothing would "
+      "take the place of '{}'. If that is meant, take it out of the folder, or name only the "
+      "new files. To bring it back instead, name the file itself{}",
+      out.was_deleted ? "--delete-where" : "--remove", removed,
+      out.was_deleted ? ", with --allow-duplicates" : "");
 }
 
 // The files that leave, and whose name and bytes no new file has.
@@ -59,11 +60,14 @@ Result<bool> MayBeOfItsTime(Table& table, format::Root basis, const Published& o
 }
 
 // Whether the file may have left by the time that `old` came. A correction may have come by way of
-// others, or in a later commit. A merged file has the date of its newest part.
+// others, or in a later commit.
 Result<bool> MayHaveMadeWay(Table& table, const format::Root& head, const TakenOut& out,
                             const Published& old) {
   LACUNA_ASSIGN(const auto found, format::FindFiles(head.tree, table, {&old.name, 1}));
-  const uint64_t came_at = found.front().value_or(format::NamedFile()).entry.written_at;
+  LACUNA_ASSIGN(Contents contents, Contents::Open(head, table));
+  LACUNA_ASSIGN(uint64_t came_at, contents.CameAt(old));
+  // A merged file has the date of its newest part.
+  if (came_at == 0) came_at = found.front().value_or(format::NamedFile()).entry.written_at;
   if (came_at <= 1) return false;
   if (out.left_at != 0) return out.left_at <= came_at;
   // Earlier releases did not note when a file left.
@@ -72,15 +76,6 @@ Result<bool> MayHaveMadeWay(Table& table, const format::Root& head, const TakenO
   LACUNA_ASSIGN(const auto own,
                 format::FindFiles(then->root.tree, table, {&out.file->entry.name, 1}));
   return !own.front().has_value();
-}
-
-// Beside a new file, the command may only be a window's step.
-Result<bool> MayUndo(Table& table, const format::Root& head, const TakenOut& out,
-                     const Published& old, bool is_step) {
-  // Another file may have taken its name, and so its place.
-  LACUNA_ASSIGN(const auto heir, format::FindFiles(head.tree, table, {&out.file->entry.name, 1}));
-  if (heir.front()) return false;
-  return is_step ? MayHaveMadeWay(table, head, out, old) : true;
 }
 
 }  // namespace
@@ -107,7 +102,11 @@ Status CheckRemovalsAreFilled(Table& table, const format::Root& head, const Chan
   const bool sure = ClockOf(head) || arrivals.taken_out.size() == change.files.size();
   for (const TakenOut& out : arrivals.taken_out) {
     const StagedFile* file = out.file;
-    if (file->entry.rows == 0) continue;
+    // Old days that a deletion has dropped share integers with every other day.
+    if (file->entry.rows == 0 || (out.was_deleted && !ClockOf(head))) continue;
+    // Another file may have taken its name, and so its place.
+    LACUNA_ASSIGN(const auto heir, format::FindFiles(head.tree, table, {&file->entry.name, 1}));
+    if (heir.front()) continue;
     LACUNA_ASSIGN(std::vector<Published> rivals, FilesNear(table, head, gaps, {&file, 1}));
     // It may have been moved to another partition, and back.
     const auto has_its_bytes = [&](const Published& old) { return old.id == file->published_id(); };
@@ -117,8 +116,10 @@ Status CheckRemovalsAreFilled(Table& table, const format::Root& head, const Chan
                                          ? true
                                          : MayBeOfItsTime(table, head, old, *file, arrivals.files));
       if (!fits) continue;
-      LACUNA_ASSIGN(const bool undoes,
-                    arrivals.files.empty() ? true : MayUndo(table, head, out, old, is_step));
+      // Beside a new file, the command may only be a window's step.
+      LACUNA_ASSIGN(const bool undoes, arrivals.files.empty() || !is_step
+                                           ? true
+                                           : MayHaveMadeWay(table, head, out, old));
       if (!undoes) continue;
       problems.Check(file->source.native(), MayReplace(out, old.name));
       break;

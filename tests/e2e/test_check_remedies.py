@@ -65,3 +65,23 @@ def test_a_lost_file_that_was_misread_is_not_taken_for_mended(tmp_path):
         assert "is lost or damaged" in refusal(cluster, "publish", "plain", lake)
         cluster.publish("plain", lake, "--remove=day=5/", "--remove=day=6/")
         assert values(cluster, "plain") == [50, 51, 60, 61, 62, 63]
+
+
+@pytest.mark.parametrize("table", ["plain", "merged"])
+def test_the_export_of_misread_files_knows_them(tmp_path, table):
+    lake = unpack("4b03eac-remedies", tmp_path) / "lake"
+    with cluster_of(tmp_path) as cluster:
+        cluster.publish(table, "--remove=day=5/")
+        cluster.run("export", table, tmp_path / "out")
+        cluster.publish(table, tmp_path / "out", "--replace-all")
+        cluster.publish(table, lake)
+        assert values(cluster, table) == [60, 61, 62, 63]
+
+
+def test_a_mended_file_is_not_called_removed(tmp_path):
+    lake = unpack("4b03eac-remedies", tmp_path) / "lake"
+    with cluster_of(tmp_path) as cluster:
+        cluster.publish("plain", lake)
+        cluster.publish("plain", lake / "day=6", "--base", lake, "--remove=day=6/")
+        assert "took out" not in cluster.run("publish", "plain", lake).stderr
+        assert values(cluster, "plain") == [50, 51, 60, 61, 62, 63]

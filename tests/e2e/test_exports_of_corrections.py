@@ -152,3 +152,28 @@ def test_a_deletion_that_was_rolled_back_is_not_missing_in_silence(
     assert "--replace-all" in refusal(cluster, *job)
     cluster.run(*job, "--replace-all")
     assert values(cluster, copy) == values(cluster, "a")
+
+
+@pytest.mark.parametrize("step", ["--delete-where=sym = 1", "--remove=1s.parquet"])
+def test_a_wide_rewrite_that_lost_an_output_lists_every_input(cluster, tmp_path, step):
+    lake = rewritten_by_symbol(cluster, "t", tmp_path, 20)
+    cluster.publish("t", step)
+    cluster.publish("copy", exported(cluster, "t", tmp_path / "export"))
+    cluster.publish("copy", lake)
+    assert values(cluster, "copy") == values(cluster, "t")
+
+
+@pytest.mark.parametrize("deletes_first", [False, True])
+def test_an_archive_of_exports_goes_on_after_its_own_deletion(cluster, tmp_path, deletes_first):
+    for number in (1, 2):
+        cluster.publish("today", hour(tmp_path / f"{number}.parquet", number), "--replace-all")
+        lake = exported(cluster, "today", tmp_path / f"lake/d{number}").parent
+        cluster.publish("t", lake)
+    cluster.run("compact", "t")
+    if deletes_first:
+        cluster.publish("t", "--delete-where=x = 11")
+    cluster.publish("t", exported(cluster, "t", tmp_path / "out"), "--replace-all")
+    cluster.publish("t", "--delete-where=x = 11")
+    hour(lake / "d3/3.parquet", 3)
+    cluster.publish("t", lake)
+    assert values(cluster, "t") == [10, *rows_of(2, 3)]

@@ -626,13 +626,15 @@ def test_undoing_a_correction_that_came_before_the_removal_leaves_no_gap(cluster
     assert "[rows_in_doubt]" in refusal(cluster, "publish", table, lake, "--remove=fixed.parquet")
 
 
-def test_an_expiry_does_not_stop_a_window_for_another_feeds_removed_file(cluster, table, tmp_path):
+def test_upkeep_does_not_stop_a_window_for_another_feeds_removed_file(cluster, table, tmp_path):
     cluster.publish(table, day(tmp_path, 1, 10, "bad"))
-    cluster.publish(table, old := day(tmp_path, 1), day(tmp_path, 2))
+    cluster.publish(table, old := day(tmp_path, 1))
     cluster.publish(table, "--remove=bad.parquet")
+    cluster.publish(table, day(tmp_path, 2))
+    cluster.run("compact", table)
     cluster.run("expire", table, "--older-than=0", "--keep-last=1")
     old.unlink(), day(tmp_path, 3)
-    cluster.publish(table, tmp_path, "--remove=1.parquet")
+    cluster.publish(table, tmp_path, "--remove=1.parquet", "--split-compacted")
     assert values(cluster, table) == [2, 3]
 
 

@@ -8,6 +8,7 @@
 
 #include "base/mutex.h"
 #include "base/parallel.h"
+#include "format/parquet/layout.h"
 #include "format/seal.h"
 #include "format/token.h"
 #include "format/tree/tree.h"
@@ -226,6 +227,10 @@ class Stager {
       if (!result && (refused || (rewritten && options_.predates_mending))) {
         LACUNA_ASSIGN(result, FindUnmended(input, original, rewritten));
       }
+      if (result && mended.ok() && mended->file) {
+        LACUNA_ASSIGN(const bool is_mended, IsPublishedMended(input, *mended->file, *result));
+        if (is_mended) result.reset();
+      }
       // Asking finds out whether the origins have lost it.
       if (result) {
         if (!accepted(options_.should_upload(*result).status())) result.reset();
@@ -239,6 +244,8 @@ class Stager {
     const Result<Inspected> inspected = SealAndDescribe(input, data, {}, staged);
     if (!accepted(inspected.status())) return {};
     if (!accepted(NoteIfExported(original, mended->file != nullptr, *inspected->footer, staged)))
+      return {};
+    if (mended->file && !staged.exported && !accepted(NoteIfSealed(input, original, staged)))
       return {};
     const Result<bool> upload = options_.should_upload(staged);
     if (!upload.ok() && upload.error().reason == Reason::kNameInUse && mended->file &&
@@ -306,6 +313,38 @@ class Stager {
     }
     NoteUnmended(input, true);
     return true;
+  }
+
+  // Whether the mended file has taken the place of its `earlier` reading.
+  Result<bool> IsPublishedMended(const InputFile& input, const File& mended,
+                                 const StagedFile& earlier) {
+    LACUNA_ASSIGN(const auto found,
+                  format::FindFiles(options_.root->tree, table_, {&input.name, 1}));
+    const std::optional<format::NamedFile>& named = found.front();
+    if (!named || named->id == earlier.published_id()) return false;
+    LACUNA_ASSIGN(const format::ByteSource data, format::ByteSource::Of(mended));
+    StagedFile staged;
+    return SealAndDescribe(input, data, {}, staged).ok() && staged.published_id() == named->id;
+  }
+
+  // An export has a misread file as the table stored it, and mending drops the seal.
+  Status NoteIfSealed(const InputFile& input, const format::ByteSource& original,
+                      StagedFile& staged) {
+    LACUNA_ASSIGN(const std::string tail, format::ReadTail(original));
+    LACUNA_ASSIGN(const format::Layout layout, format::ParseLayout(tail));
+    if (!layout.seal) return {};
+    StagedFile stored;
+    const Result<Inspected> inspected = SealAndDescribe(input, original, {}, stored);
+    if (!inspected.ok()) return {};
+    LACUNA_TRY(NoteIfExported(original, false, *inspected->footer, stored));
+    if (!stored.exported) return {};
+    staged.exported = true;
+    staged.parts = std::move(stored.parts);
+    if (!ListsItsProvenance(*inspected->footer)) {
+      const size_t above = FoldersAboveExport(input.name, staged.parts).size();
+      staged.parts.insert(staged.parts.begin(), {input.name.substr(above), stored.published_id()});
+    }
+    return {};
   }
 
   // The same, if the table has its rows under any name.
