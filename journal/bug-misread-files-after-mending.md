@@ -9,7 +9,9 @@ the earlier reading was looked up first, and found as removed.
 **Fix.** The provenance is read from the file as it came. The earlier reading gives way if the table has the new one under
 that name.
 
-**Test.** The last two in tests/e2e/test_check_remedies.py.
+A folder's files are now also looked up by their earlier reading under `--based-on`, which had brought removed ones back.
+
+**Test.** The last three in tests/e2e/test_check_remedies.py.
 
 **Cost.** A sealed file that needs mending is decoded twice. A folder's file whose name a correction has taken is read at
 every run.

@@ -7,7 +7,9 @@ with a data page of no values.
 **Cause.** A publish checks a file with the engine, and a rewrite reads it with Arrow. DuckDB works out differences in 64
 bits, so some take 33, which Arrow refuses. And Arrow gives an empty batch for an empty page, which we took for the end.
 
-**Fix.** Rewrites pass over empty pages, and decode 32-bit differences in 64 bits. An export writes a file again if the
+**Fix.** Rewrites pass over empty pages, and decode 32-bit differences in 64 bits. An export writes DuckDB's file again if the
 span of such a chunk may be that wide. This holds for the files that tables already have.
 
 **Test.** tests/e2e/test_pages_that_arrow_refuses.py.
+
+**Limits.** A file that a deletion has rewritten in part no longer names DuckDB, and is exported as it is.

@@ -80,6 +80,7 @@ bool MayHaveFarInt96(const format::Footer& footer) {
 
 // DuckDB works out the differences of 32-bit values in 64 bits, and Arrow refuses any of over 32.
 bool MayHaveWideDifferences(const parquet::FileMetaData& metadata) {
+  if (!metadata.created_by().starts_with("DuckDB")) return false;
   for (int group = 0; group < metadata.num_row_groups(); ++group) {
     const auto chunks = metadata.RowGroup(group);
     for (int leaf = 0; leaf < metadata.num_columns(); ++leaf) {

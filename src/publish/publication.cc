@@ -227,8 +227,8 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
   options.makes_table = !head_ && !options.has_base;
   options.spreader = spreader_ ? &*spreader_ : nullptr;
   // Other commands take the place of rows, or ask for them twice.
-  if (!change_.replace_all && !change_.allow_duplicates && !change_.based_on &&
-      change_.delete_where.empty() && !inputs_.empty()) {
+  if (!change_.replace_all && !change_.allow_duplicates && change_.delete_where.empty() &&
+      !inputs_.empty()) {
     LACUNA_ASSIGN(options.predates_mending, PredatesContentNotes(start_.tree, table_));
     options.has_unmended = std::bind_front(&Publication::HasRowsOf, this);
   }
@@ -456,6 +456,8 @@ Status Publication::CheckMended() const {
 
 Result<bool> Publication::HasRowsOf(const StagedFile& file) {
   if (file.entry.rows == 0 || removed_.contains(file.entry.name)) return false;
+  // A named file is meant to take the place of the rows that leave.
+  if (change_.based_on && !file.from_folder) return false;
   const MutexLock lock(contents_mutex_);
   if (!contents_) {
     LACUNA_ASSIGN(Contents contents,

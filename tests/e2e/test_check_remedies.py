@@ -5,6 +5,7 @@ import shlex
 
 import pytest
 from kept_faults import cluster_of, unpack
+from kept_remedies import write_nat
 from publishing import refusal, values
 from test_check import findings, mend
 
@@ -85,3 +86,12 @@ def test_a_mended_file_is_not_called_removed(tmp_path):
         cluster.publish("plain", lake / "day=6", "--base", lake, "--remove=day=6/")
         assert "took out" not in cluster.run("publish", "plain", lake).stderr
         assert values(cluster, "plain") == [50, 51, 60, 61, 62, 63]
+
+
+def test_a_guarded_correction_brings_no_misread_file_back(tmp_path):
+    lake = unpack("4b03eac-remedies", tmp_path) / "lake"
+    with cluster_of(tmp_path) as cluster:
+        basis = cluster.publish("plain", "--remove=day=5/")
+        write_nat(lake / "day=6/part.1.parquet", 72)
+        cluster.publish("plain", lake, "--remove=day=6/part.1.parquet", "--based-on", basis)
+        assert values(cluster, "plain") == [60, 61, 72, 73]
