@@ -7,4 +7,5 @@
 
 **Fix.** `recover` then has each member that is up read the catalog, and waits for that for up to 10 seconds.
 
-**Test.** The same one, unchanged.
+**Test.** The same one, unchanged. Six runs without the fix did not repeat the failure, so the cause is read from its output and
+the code.
