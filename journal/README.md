@@ -111,11 +111,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Bugs of the clients that are still open](bug-clients-still-open.md)
 - [Open: readers get text for an export's dates, and its folders out of order](bug-export-folders-misread.md)
 - [Open: a forgotten majority can offer an old version](bug-forgotten-majority.md)
+- [Open: a condition that the scan can't test does not guard one that it can](bug-guard-outside-the-scan.md)
 - [What a host still gets wrong](bug-host-limits-left-open.md)
 - [Open: a reused name is refused in a table whose time is a number](bug-number-is-no-clock.md)
 - [Bugs that are still open in publishing](bug-open-in-publishing.md)
 - [Bugs that are still open in syncing and on origins](bug-open-in-syncing-and-origins.md)
-- [Open: a product of two quantiles of fine decimals overflows](bug-product-of-quantiles.md)
 - [Open: a full etcd refuses a query of a recent time](bug-refusals-of-the-catalog.md)
 
 ### Fixed
@@ -139,6 +139,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A first file with both names of a column lost one](bug-both-names-in-first-file.md)
 - [A bucket folder with only a README emptied the table](bug-bucket-with-only-a-readme.md)
 - [A month was taken for a minute](bug-capital-m.md)
+- [A changed file went in beside its old self from another base](bug-changed-file-from-another-base.md)
 - [`check` missed a NaT in a file that had been written again](bug-check-misses-rewritten-nat.md)
 - [Two checks against rounding refused sound queries](bug-checks-that-refused-too-much.md)
 - [A rename or a chosen type was forgotten with its column](bug-choices-forgotten-with-the-column.md)
@@ -201,6 +202,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A folder replaced by its table's export made a version at every sync](bug-export-synced-again.md)
 - [An export of an Iceberg table's copy was refused as an Iceberg table](bug-export-taken-for-iceberg.md)
 - [Functions failed on rows that they were kept from, and TRY gave garbage](bug-failures-of-other-rows.md)
+- [FILTER did not keep a row from an aggregate's argument](bug-filter-guards-nothing.md)
+- [A first `--sort-by` was refused if one file lacked the key](bug-first-sort-key-missing-from-a-file.md)
+- [A host's first watch let an older answer out](bug-first-watch-lets-old-answer-out.md)
 - [A query that fits was refused, and should have waited](bug-fits-but-refused.md)
 - [An IntFlag parameter raised RecursionError](bug-flag-parameter.md)
 - [Times in a macro's default or a PIVOT list lost their zone and digits](bug-folded-literals.md)
@@ -234,6 +238,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [After a null list, ALL and ANY took later lists for null](bug-list-after-null.md)
 - [list_select crashed on empty lists](bug-list-select.md)
 - [A file that moved during a listing was lost or doubled](bug-listing-not-whole.md)
+- [Lists lost their zone in pandas, and a column with a missing text was no parameter](bug-lists-between-pandas-and-the-host.md)
 - [A time from the log named the version before](bug-log-time-names-earlier-version.md)
 - [Logins that differed only in case shared pins](bug-logins-share-pins.md)
 - [A tier counted a running lone origin as a member](bug-lone-origin-as-member.md)
@@ -242,11 +247,13 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Long texts among short ones took gigabytes](bug-long-texts-among-short.md)
 - [Latest queries were refused while etcd's leader had a lossy link](bug-lossy-leader.md)
 - [A lost commit's files were freed as abandoned](bug-lost-commit-swept.md)
+- [Publishing a lost file again mended nothing if 0.2.0 had read it otherwise](bug-lost-misread-file-not-mended.md)
 - [A macro's argument bound to a column inside the macro](bug-macro-arguments.md)
 - [A macro's CTE took the place of a table in its argument](bug-macro-cte-captures-table.md)
 - [A map's key was looked up with text cut to a date](bug-map-keys-cut.md)
 - [A map whose key and value share a field's name was refused](bug-map-of-structs.md)
 - [The mean of intervals was too large](bug-mean-of-intervals.md)
+- [A merged empty hour stopped `--delete-where` from replacing its day](bug-merged-empty-hour-blocks-replacement.md)
 - [Files that sync read again gave their values to another column](bug-merged-files-change-column.md)
 - [One table's missing records stopped listings and joins](bug-missing-records-stopped-listing.md)
 - [One table's missing records stopped the tier](bug-missing-records-stopped-tier.md)
@@ -259,12 +266,16 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A time inside a struct reached pandas as an integer](bug-nested-time-as-integer.md)
 - [A new day with a late row went to the table's start](bug-new-day-goes-first.md)
 - [A new day took the old one's place, with late rows or an expiry column](bug-new-day-with-expiry-or-late-rows.md)
+- [A drop could not be undone through an origin of 0.2.0](bug-new-drop-stalls-old-origins.md)
 - [Two partitions were taken for one](bug-null-and-empty-folders.md)
 - [pyarrow could not read Parquet output that had a null array](bug-null-array-in-parquet.md)
 - [A number that was read again stayed unknown offline](bug-number-forgotten.md)
 - [An offline host evicted for a spill](bug-offline-spill-evicts.md)
 - [An old accept-history covered a later loss](bug-old-acceptance.md)
+- [An answer waited for room after its last look at the floor](bug-old-answer-waits-for-room.md)
+- [Undoing an old correction beside a new day left neither file](bug-old-correction-undone-leaves-gap.md)
 - [A pin of 0.1.2 could show half of a commit](bug-old-pin-torn.md)
+- [Four more ways for a command's folder to bring old rows back](bug-old-rows-return-from-the-folder.md)
 - [An old snapshot of etcd ruined a restored table](bug-old-snapshot-after-restore.md)
 - [Some zones were an hour off since the autumn of 2026](bug-old-zone-rules.md)
 - [One bad bit or sector stopped a host, or a query, for good](bug-one-bad-bit-stops-host.md)
@@ -278,6 +289,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A query was refused behind its own host's long reads](bug-overloaded-by-own-reads.md)
 - [An answer started from an old version after a newer one had ended](bug-overtaken-before-first-byte.md)
 - [An overwritten partition kept files that were named from within it](bug-overwrite-misses-deeper-names.md)
+- [Some sound files could not be sorted, thinned or exported](bug-pages-that-arrow-refuses.md)
 - [pandas' NaT, Timestamp.min and Timestamp.max were misread](bug-pandas-marks-of-time.md)
 - [Parallel scans passed the fetch limit](bug-parallel-scans-pass-fetch-limit.md)
 - [Some files of a rewrite passed for all the rows of its inputs](bug-part-of-export-stands-for-all.md)
@@ -310,6 +322,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The port mistook `a_1`, and the type of a correlated USING](bug-postgres-twins-and-sides.md)
 - [Some values had other types on the PostgreSQL port](bug-postgres-types.md)
 - [A prepared statement kept its old column names](bug-prepared-column-names.md)
+- [A product of two quantiles of fine decimals overflowed](bug-product-of-quantiles.md)
 - [Some lateral queries with CTEs failed as engine_bug](bug-projection-maps.md)
 - [Any publish overruled a `keep` or a drop that was away with a forgotten origin](bug-publish-overrules-lost-keep.md)
 - [Publishing a damaged file again mended nothing](bug-publishing-again-mends-nothing.md)
@@ -320,6 +333,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A refused query evicted what was held](bug-refusal-evicts.md)
 - [A lost commit's files were freed because a rejected version had its number](bug-rejected-by-number.md)
 - [A relativedelta lost its day of the month](bug-relativedelta-lost-its-anchor.md)
+- [Of two doubles, `check` kept the one with the erased rows](bug-remedy-keeps-erased-double.md)
+- [The remedy that `check` printed could lose a day, or bring deleted rows back](bug-remedy-of-check-loses-a-day.md)
 - [A folder's replacement was left out, and its removal applied](bug-removal-without-its-replacement.md)
 - [A file that was removed from a copy came back with the next export](bug-removed-file-returns-by-export.md)
 - [A removed file went straight back in from its folder](bug-removed-file-stays.md)
@@ -327,24 +342,31 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A rename over two files was not refused](bug-rename-over-two-files.md)
 - [Renamed folders doubled a table](bug-renamed-folders-double.md)
 - [A busy host went on using its old certificate](bug-renewed-certificate-unused.md)
+- [Erased files came back after a table was replaced by its export](bug-replace-all-forgets-erasures.md)
 - [A query that started again was refused for twice its size](bug-rerun-counts-fetch-twice.md)
+- [A query that fits alone was refused beside others](bug-rerun-crowded-out-again.md)
 - [A verdict on one table forced lost files on another](bug-resolve-forces-lost-files.md)
 - [A verdict brought back versions whose files were gone](bug-resolve-revives-freed-version.md)
 - [`resolve` chose a history whose files were gone](bug-resolve-to-freed-history.md)
 - [`resolve` could not choose the side without a new table](bug-resolve-without-a-table.md)
+- [A table that a verdict had given up could not be restored](bug-restore-after-verdict.md)
 - [A restore did not mend a tier that had expired versions, and gave advice that failed](bug-restore-does-not-mend.md)
 - [An origin of 0.1.2 showed a part of a restore](bug-restore-during-upgrade.md)
 - [A restore forgot joint commits, retries and which table an id belonged to](bug-restore-forgot-state.md)
+- [A restore did not put back the files of a tagged version](bug-restore-mends-only-latest.md)
 - [A restore exited 0 and restored nothing](bug-restore-said-done.md)
 - [Restored files outlasted an expiry or a drop by a week](bug-restored-files-not-freed.md)
 - [Some results lost values in Python and JSON](bug-results-changed-in-clients.md)
 - [One of three origins dropped its copies as it retired](bug-retirement-drops-third-copy.md)
 - [A retry misjudged what later commits had done](bug-retry-and-later-commits.md)
+- [A retry was refused after a compaction and any deletion](bug-retry-refused-for-other-deletion.md)
 - [A retry undid a correction](bug-retry-undoes-correction.md)
 - [A returning origin showed half a commit, undid a drop, or lost its commits](bug-returning-histories.md)
+- [Two joins damaged the vectors that they reused](bug-reused-vectors.md)
 - [A frame that ends before it starts had a negative count](bug-reversed-frames.md)
 - [A revoked origin still got new files, and vouched for the latest](bug-revoked-origin-trusted.md)
 - [A rewritten file was left out, though its rows were gone](bug-rewritten-input-left-out.md)
+- [A deletion that was rolled back stayed in a copy by exports](bug-rolled-back-deletion-missing-from-copy.md)
 - [`rows_since` missed a row that a Delta RESTORE brought back](bug-rows-since-after-delta-restore.md)
 - [rows_since a dropped table failed unless the new rows were held](bug-rows-since-dropped-table.md)
 - [rows_since missed rows that a rollback restored](bug-rows-since-misses-restored-rows.md)
@@ -352,14 +374,18 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [`rows_since` repeated whole files after a rollback past a merge](bug-rows-since-repeats-merged-neighbours.md)
 - [The second of two equal exported files was left out](bug-second-equal-export-left-out.md)
 - [A second `head` of a lazy Polars frame replaced the first](bug-second-head-replaces-the-first.md)
+- [A second restore showed half of a commit](bug-second-restore-half-commit.md)
 - [Files below `sym=A/raw` and `sym=B/raw` lost their symbols](bug-second-value-above-is-lost.md)
 - [A command whose version had returned was taken for its own retry](bug-seen-marks-lost-in-merge.md)
 - [One empty series of zoned times emptied the next ones](bug-series-of-instants.md)
+- [A query of many scans had no room beside its own fills](bug-series-refuses-itself.md)
 - [Sick disks held up backups, sweeps and an upgraded origin](bug-sick-disks-block-reads.md)
 - [Rows that a filter skipped changed those that it kept](bug-skipped-rows.md)
 - [A slow origin made a tag or a number give another version](bug-slow-origin-changes-name.md)
+- [A slow query undid `accept-history`](bug-slow-query-undoes-acceptance.md)
 - [Small gaps: ASOF limits, a function's name, eras and percentiles](bug-small-gaps-in-sql.md)
 - [Polars' threads and an early process left the snapshot](bug-snapshot-misses-foreign-threads.md)
+- [Some files of a whole export hid or doubled rows](bug-some-files-of-an-export.md)
 - [A sort key that the source renamed or dropped broke a sync](bug-sort-key-changed-at-source.md)
 - [Any local user could read a sort's spilled values](bug-sort-spill-readable.md)
 - [`--sort-by` refused a file whose footer counts no rows](bug-sort-trusts-row-total.md)
@@ -410,9 +436,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A window on two random values had four partitions](bug-window-drawn-keys.md)
 - [OVER () failed now and then](bug-window-empty-input.md)
 - [A window kept a corrected file, and a job stopped after an expiry](bug-window-keeps-corrected-file.md)
+- [A window kept its old day on a quiet night, or after a correction](bug-window-keeps-day-on-quiet-night.md)
 - [A window kept the partition that it removed](bug-window-keeps-removed-folder.md)
 - [A window without keys went by its neighbour's order](bug-window-without-keys.md)
 - [Workers together passed the memory limit](bug-workers-pass-memory-limit.md)
+- [A writer's temporary file could fail a folder's publish](bug-working-copy-fails-a-publish.md)
 - [A zone in one row's text applied to the next rows](bug-zone-outlives-its-row.md)
 - [Arithmetic on zoned times was off by an hour or by days](bug-zoned-arithmetic.md)
 

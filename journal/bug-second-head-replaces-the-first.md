@@ -14,3 +14,8 @@ alone had 18 or more, as it counts `tail(5)` wrongly, and a union with the sourc
 **Test.** `test_limits_in_any_order_equal_those_of_a_plain_frame` in tests/e2e/test_python_libraries.py.
 
 **Cost.** One Python call for each batch, not measured. A filter above a `head` is applied by Polars, as it was.
+
+**What a second tester (a model) found.** Under `.cache()`, a later filter overwrote those of two uses of one frame, in 0.2.0
+too. Polars may no longer share the source between uses, so each is a query (`test_filters_under_a_cache_are_kept`). And the
+union has a fault of its own, which is open: with the streaming engine, `concat([t, t]).slice(-30, 10)` runs to the end. We
+kept the union, since two `head`s are the likelier.

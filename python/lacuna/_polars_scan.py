@@ -46,7 +46,8 @@ def scan(
             frame = to_polars(pa.Table.from_batches([batch]))
             yield (frame if predicate is None else frame.filter(predicate)).select(wanted)
 
-    return _keeping_limits(register_io_source(read, schema=schema, is_pure=True), schema)
+    # If it may share a source between two uses, Polars lets a later filter overwrite theirs.
+    return _keeping_limits(register_io_source(read, schema=schema, is_pure=False), schema)
 
 
 def _keeping_limits(source: pl.LazyFrame, schema: pl.Schema) -> pl.LazyFrame:

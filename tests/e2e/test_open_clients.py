@@ -5,13 +5,17 @@ import datetime as dt
 import io
 import subprocess
 
+import duckdb
+import polars as pl
 import psycopg
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from host_support import started
 from publishing import write
 from test_csv_files import ENDLESS, waits_to_write
 
+import lacuna
 from harness.postgres import postgres_for, real_postgres
 from harness.program import wait_until
 
@@ -76,3 +80,31 @@ def test_an_exports_folders_are_read_in_the_order_of_the_version(shared_cluster,
         shared_cluster.publish("hourly", tmp_path / "in")
     shared_cluster.run("export", "hourly", tmp_path / "out")
     assert pq.read_table(tmp_path / "out")["x"].to_pylist() == [9, 10]
+
+
+@pytest.mark.xfail(strict=True, raises=pl.exceptions.ComputeError, reason="Polars has no infinity")
+def test_a_lazy_frame_can_test_a_column_with_an_infinite_time(shared_cluster, tmp_path):
+    rows = "(VALUES (1, DATE '2020-01-01'), (2, 'infinity')) t(id, until)"
+    duckdb.sql(f"COPY (FROM {rows}) TO '{tmp_path}/a.parquet'")
+    shared_cluster.publish("listings", tmp_path / "a.parquet")
+    lazy = lacuna.connect(shared_cluster.host.config).scan_polars("listings")
+    assert lazy.filter(pl.col("until") > dt.date(2027, 1, 1)).select("id").collect().rows() == [
+        (2,)
+    ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rewrite hides who wrote a value")
+def test_the_lowest_time_of_another_writer_is_no_nat(shared_cluster, tmp_path):
+    schema = pa.schema([pa.field("t", pa.timestamp("ns"), False)])
+    pq.write_table(pa.table({"t": [5, -(2**63)]}, schema=schema), tmp_path / "a.parquet")
+    shared_cluster.publish("lowest", tmp_path / "a.parquet", "--sort-by=t")
+    assert shared_cluster.run("check", "lowest", check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Polars miscounts unions in a union")
+def test_a_streamed_slice_from_the_end_of_lazy_frames_stops_short(shared_cluster, tmp_path):
+    rows = pa.table({"id": range(9000), "sym": ["a"] * 9000})
+    pq.write_table(rows, tmp_path / "a.parquet", row_group_size=2000)
+    shared_cluster.publish("sliced", tmp_path / "a.parquet")
+    lazy = lacuna.connect(shared_cluster.host.config).scan_polars("sliced")
+    assert pl.concat([lazy, lazy]).slice(-30, 10).collect(engine="streaming").height == 10

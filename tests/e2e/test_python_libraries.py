@@ -139,6 +139,14 @@ def test_limits_in_any_order_equal_those_of_a_plain_frame(host, source, engine):
             assert ours.collect(engine=engine).equals(right), code
 
 
+def test_filters_under_a_cache_are_kept(host, source):
+    def ends(frame):
+        n = pl.col("id")
+        return pl.concat([frame.filter(n < 10), frame.filter(n > 1900)]).cache().filter(n > 5)
+
+    assert_frame_equal(ends(host.scan_polars("mixed")).collect(), ends(source.lazy()).collect())
+
+
 def test_a_lazy_frame_stays_on_its_version_and_fetches_what_sql_would(cluster, tmp_path):
     frame = pl.DataFrame(
         {"sym": [f"S{n // 100:02}" for n in range(ROWS)], "a": range(ROWS), "b": 1}
