@@ -255,6 +255,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The mean of intervals was too large](bug-mean-of-intervals.md)
 - [A merged empty hour stopped `--delete-where` from replacing its day](bug-merged-empty-hour-blocks-replacement.md)
 - [Files that sync read again gave their values to another column](bug-merged-files-change-column.md)
+- [A file that 0.2.0 misread was not known once it had been mended](bug-misread-files-after-mending.md)
 - [One table's missing records stopped listings and joins](bug-missing-records-stopped-listing.md)
 - [One table's missing records stopped the tier](bug-missing-records-stopped-tier.md)
 - [The kurtosis of ordinary prices was nonsense](bug-moments-of-prices.md)
@@ -400,6 +401,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A waiting list gave a dropped column's values to its successor](bug-staged-values-in-new-column.md)
 - [An Iceberg hint that was one commit behind was believed](bug-stale-iceberg-hint.md)
 - [Latest queries were refused while etcd stalled and an origin was down](bug-stall-with-an-origin-down.md)
+- [`cluster status` still listed an origin that `recover --without` had dropped](bug-status-after-recover.md)
 - [cluster status named tables to any certificate](bug-status-names-tables.md)
 - [Clients that never stopped reading were refused](bug-steady-readers-refused.md)
 - [Small faults that sweeps of the engine found](bug-sweeps-of-the-engine.md)

@@ -76,8 +76,9 @@ def small_host(make_cluster):
     [
         f"SELECT (SELECT list(x * 2) FROM unnest(l) q(x)) AS l FROM {LISTS}",
         f"SELECT list(x * 2 ORDER BY x) AS l FROM {ITEMS} GROUP BY i",
+        "SELECT list(DISTINCT i ORDER BY i) AS l FROM range(4_500_000) r(i) GROUP BY i // 100",
     ],
-    ids=["own values", "many groups"],
+    ids=["own values", "many groups", "distinct"],
 )
 def test_many_sorted_lists_fit_in_memory(small_host, lists):
     assert small_host.rows(f"SELECT sum(len(l)) FROM ({lists})") == [[4_500_000]]

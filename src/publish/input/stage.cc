@@ -379,7 +379,7 @@ class Stager {
     if (noted_.insert("unmended").second) {
       workspace_.note(
           std::format("{}: the table has it as an earlier release read it, and keeps it so; "
-                      "`lacuna check` lists such files",
+                      "`lacuna check` lists most such files, and --remove replaces one",
                       input.path.string()));
     }
   }
