@@ -6,10 +6,14 @@
 **Cause.** Two names were compared by the values that their folders gave, and those folders give none.
 
 **Fix.** The index already notes every `column=value` folder that a file lay in, and those are now compared. It also notes
-a hash of the path that each file came from (`o`). Either makes the new file fail as `name_in_use`, and puts it in the
+a hash of the path that each file came from. Either makes the new file fail as `name_in_use`, and puts it in the
 old one's place once that is removed.
 
 **Test.** `test_a_changed_file_is_known_from_another_base`, in tests/e2e/test_publish_places.py.
 
 **Cost and limits.** One more note for each published file. 0.2.0 noted the folders and not the path, so a plain folder's
 file is known only if this release published it.
+
+**What the notes cost.** With the note of each file's version, this one doubled the name index. As two blocks of their own they
+made an append to 4,000 files read 42 KB and not 25, which failed `test_an_append_reads_little_of_a_large_tree`. They now sort
+among the notes of the files' ids, and it reads 31 to 37 KB.

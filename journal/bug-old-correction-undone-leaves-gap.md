@@ -15,7 +15,7 @@ is still read, and the command is refused if that has expired.
 tests/e2e/test_removed_files.py.
 
 A second tester's window was then refused after a compaction, whose output has the date of its newest part. Each published
-file now has its own version noted (`b`). And a deleted file counts only in a table with times.
+file now has its own version noted. And a deleted file counts only in a table with times.
 
 **Cost and limits.** One note for each published file, and one for each removed one. A correction of the oldest day that came before its original was
 removed is just like another feed's file of that day, and leaves as a window's old day does.

@@ -13,3 +13,6 @@ they are read. Fills are sized for no more than the largest pin leaves.
 
 **Limits.** The waits remain: both of the tester's queries are answered, after about 21 seconds of waiting for room. Ending that needs
 one share of the budget for all of a query's scans.
+
+**What the fix broke.** A series whose own spill had the room also took over its fills, and waited 11 seconds for its refusal and
+not 6. `test_a_query_does_not_wait_for_the_room_that_its_own_spill_has` failed on a busy machine. A query that spills no longer does so.

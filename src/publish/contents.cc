@@ -26,7 +26,7 @@ const char* const kUnlistedKey = "unlisted";
 const char* const kWholly = "-";
 // So much of the key of a list of successors names their family.
 constexpr size_t kFamilyBytes = 12;
-// And so much of a path's hash names it.
+// And so much of the hash of a path or a name stands for it.
 constexpr size_t kSourceBytes = 12;
 // If a rewrite had more inputs and more outputs than this, an export shares the inputs out.
 constexpr size_t kLinksEachMax = 16;
@@ -48,12 +48,16 @@ std::string FamilyKey(const Published& file) { return "f" + SuccessorsKey(file).
 
 std::string CameCutKey(const Published& file) { return "a" + SuccessorsKey(file).substr(1); }
 
-std::string CameKey(const Published& file) { return "b" + SuccessorsKey(file).substr(1); }
+// It sorts beside the note of the file's copies, so that an append reads one page for both.
+std::string CameKey(const Published& file) {
+  return CopiesKey(file.id) + std::string(Sha256(file.name).view().substr(0, kSourceBytes));
+}
 
 std::string LeftKey(const Published& file) { return "r" + SuccessorsKey(file).substr(1); }
 
+// A block of its own would part the few notes that every publish reads, and so cost it more pages.
 std::string SourceKey(const Path& source) {
-  return "o" + std::string(Sha256(source.native()).view().substr(0, kSourceBytes));
+  return "c" + std::string(Sha256(source.native()).view().substr(0, kSourceBytes));
 }
 
 std::string PartKey(const std::string& family) { return "p" + family; }

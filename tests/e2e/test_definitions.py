@@ -14,7 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 from follow_support import Hours, number_of, rest
 from manual import examples, run_script
-from publishing import write
+from publishing import heads, write
 
 import lacuna
 import lacuna.dbapi
@@ -421,6 +421,8 @@ def test_a_users_own_stay_private(own_desk):
 
 def test_every_way_to_list_the_tables_shows_the_views(desk):
     desk.share("CREATE VIEW v AS SELECT 1; CREATE VIEW names AS FROM (SHOW TABLES)")
+    # Other tests publish to this cluster too.
+    tables = heads(desk.cluster)
     for sql in (
         "SHOW",
         "DESCRIBE;",
@@ -428,7 +430,7 @@ def test_every_way_to_list_the_tables_shows_the_views(desk):
         "FROM names",
         "WITH listed AS (FROM (SHOW TABLES)) FROM listed",
     ):
-        assert desk.host.rows(sql) == [["names"], ["t"], ["v"]], sql
+        assert desk.host.rows(sql) == [[name] for name in sorted([*tables, "names", "v"])], sql
 
 
 def test_listings_show_views_and_survive_broken_ones(desk):

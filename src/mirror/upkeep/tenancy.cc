@@ -191,7 +191,8 @@ Tenancy::Neighbours Tenancy::SurveyLocked(const Seat& seat, bool overdue) const 
     if (number == seat.tenant_.number) {
       neighbours.own_in_use = neighbours.own_in_use || !idle;
       // Each scan of a series holds its first fill from the start, long before it is read.
-      if (idle && seat.tenant_.passing && other->tenant_.passing)
+      // If its spill is what takes the room, fetching those again would only put off its refusal.
+      if (idle && seat.tenant_.passing && other->tenant_.passing && !spillers_.contains(number))
         neighbours.yielding.push_back(other);
     } else if (other->tenant_.purpose != Purpose::kQuery) {
       neighbours.ahead.push_back(other);

@@ -24,7 +24,7 @@ namespace lacuna::mirror {
 // over* the room of other fills when waiting could go on for ever:
 //   - at once from fetching ahead, and from queries that are all waiting too, which is a cycle;
 //   - after `patience`, from younger queries, and from fills that nobody has used for that long.
-//     A query's own fills count among those only if it runs as a series.
+//     A query's own fills count among those only if it runs as a series, and does not spill.
 // A fill that has lost its room only loses its claims. It gets room again when it is next read, and
 // fetches what has been evicted meanwhile. The oldest query that is running always keeps its room,
 // so each one ends in turn. Thread-safe.
