@@ -115,6 +115,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [What a host still gets wrong](bug-host-limits-left-open.md)
 - [Open: a reused name is refused in a table whose time is a number](bug-number-is-no-clock.md)
 - [Bugs that are still open in jobs that give a folder beside a removal](bug-open-in-folder-jobs.md)
+- [Bugs that are still open in the latest fixes of the engine, backups and full origins](bug-open-in-macros-and-full-origins.md)
 - [Bugs that are still open in publishing](bug-open-in-publishing.md)
 - [Bugs that are still open in syncing and on origins](bug-open-in-syncing-and-origins.md)
 - [Open: a full etcd refuses a query of a recent time](bug-refusals-of-the-catalog.md)

@@ -6,6 +6,7 @@ import io
 import subprocess
 
 import duckdb
+import pandas as pd
 import polars as pl
 import psycopg
 import pyarrow as pa
@@ -108,3 +109,12 @@ def test_a_streamed_slice_from_the_end_of_lazy_frames_stops_short(shared_cluster
     shared_cluster.publish("sliced", tmp_path / "a.parquet")
     lazy = lacuna.connect(shared_cluster.host.config).scan_polars("sliced")
     assert pl.concat([lazy, lazy]).slice(-30, 10).collect(engine="streaming").height == 10
+
+
+@pytest.mark.xfail(
+    strict=True, raises=lacuna.QueryError, reason="equal values of two dtypes differ"
+)
+def test_an_index_that_copies_a_column_of_another_dtype_is_left_out(shared_cluster):
+    frame = pd.DataFrame({"id": [1, 2]}).set_index("id", drop=False).convert_dtypes()
+    host = lacuna.connect(shared_cluster.host.config)
+    assert host.sql("FROM f", tables={"f": frame}).to_arrow().to_pydict() == {"id": [1, 2]}
