@@ -10,7 +10,6 @@ An independent tester (a model) found these, and nothing has been tried yet. The
 | A backup erases a left-out table's tags once its name is used again | `never_on_tier_` goes by the name | Wrong too |
 | `SHOW ALL` leaves out views | `MayListViews` takes a bare `SHOW` only as the last word | Wrong too |
 | `FILTER` guards no subquery, and no window's own `ORDER BY` | `GuardWindow` skips those keys, and a subquery is joined first | Fails too |
-| An index that copies a column of another dtype is refused | `Index.equals` is false between NumPy's and nullable dtypes | Right |
 | On a full lone origin a tag can't be removed, and a query of a recent time is refused | Only tables' states get the spare room | The first fails too |
 
 One lead was seen once and has no test: restore `a` alone, commit it with a new `b`, and back up only `a`. A whole restore then took

@@ -17,5 +17,4 @@ alone had 18 or more, as it counts `tail(5)` wrongly, and a union with the sourc
 
 **What a second tester (a model) found.** Under `.cache()`, a later filter overwrote those of two uses of one frame, in 0.2.0
 too. Polars may no longer share the source between uses, so each is a query (`test_filters_under_a_cache_are_kept`). And the
-union has a fault of its own, which is open: with the streaming engine, `concat([t, t]).slice(-30, 10)` runs to the end. We
-kept the union, since two `head`s are the likelier.
+union had [a fault of its own](bug-streamed-slice-ran-to-the-end.md).

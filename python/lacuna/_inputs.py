@@ -108,9 +108,16 @@ def _is_key(frame: Any, name: Any, index: Any, level: int) -> bool:
     """Whether a level of the index has a name, and is no mere copy of a column."""
     if name is None or name not in list(frame.columns):
         return name is not None
-    if index.get_level_values(level).equals(sys.modules["pandas"].Index(frame[name])):
+    if _are_same(index.get_level_values(level), sys.modules["pandas"].Index(frame[name])):
         return False
     raise ValueError(f"its index and a column are both named {name!r}, and differ; rename one")
+
+
+def _are_same(left: Any, right: Any) -> bool:
+    """Whether two indexes have the same values. Each dtype has a null of its own."""
+    if left.dtype == right.dtype:
+        return bool(left.equals(right))
+    return bool((left.isna() == right.isna()).all()) and list(left.dropna()) == list(right.dropna())
 
 
 def _column(values: Any) -> Any:

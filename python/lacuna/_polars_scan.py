@@ -56,7 +56,9 @@ def _keeping_limits(source: pl.LazyFrame, schema: pl.Schema) -> pl.LazyFrame:
     A union keeps both limits. Its rows would be miscounted after `tail`, which the step above it
     prevents. Filters, columns and limits still reach the source through both.
     """
-    return pl.concat([pl.LazyFrame(schema=schema), source]).map_batches(
+    # Polars would share a plain empty frame between two uses, and then slice their union wrongly.
+    empty = register_io_source(lambda *_: iter(()), schema=schema, is_pure=False)
+    return pl.concat([empty, source]).map_batches(
         lambda rows: rows,
         predicate_pushdown=True,
         projection_pushdown=True,

@@ -6,7 +6,6 @@ import io
 import subprocess
 
 import duckdb
-import pandas as pd
 import polars as pl
 import psycopg
 import pyarrow as pa
@@ -100,21 +99,3 @@ def test_the_lowest_time_of_another_writer_is_no_nat(shared_cluster, tmp_path):
     pq.write_table(pa.table({"t": [5, -(2**63)]}, schema=schema), tmp_path / "a.parquet")
     shared_cluster.publish("lowest", tmp_path / "a.parquet", "--sort-by=t")
     assert shared_cluster.run("check", "lowest", check=False).returncode == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Polars miscounts unions in a union")
-def test_a_streamed_slice_from_the_end_of_lazy_frames_stops_short(shared_cluster, tmp_path):
-    rows = pa.table({"id": range(9000), "sym": ["a"] * 9000})
-    pq.write_table(rows, tmp_path / "a.parquet", row_group_size=2000)
-    shared_cluster.publish("sliced", tmp_path / "a.parquet")
-    lazy = lacuna.connect(shared_cluster.host.config).scan_polars("sliced")
-    assert pl.concat([lazy, lazy]).slice(-30, 10).collect(engine="streaming").height == 10
-
-
-@pytest.mark.xfail(
-    strict=True, raises=lacuna.QueryError, reason="equal values of two dtypes differ"
-)
-def test_an_index_that_copies_a_column_of_another_dtype_is_left_out(shared_cluster):
-    frame = pd.DataFrame({"id": [1, 2]}).set_index("id", drop=False).convert_dtypes()
-    host = lacuna.connect(shared_cluster.host.config)
-    assert host.sql("FROM f", tables={"f": frame}).to_arrow().to_pydict() == {"id": [1, 2]}

@@ -156,6 +156,26 @@ def test_only_the_named_levels_of_an_index_become_columns(host):
         sent(frame.groupby("sym").agg({"sym": "count"}))
 
 
+@pytest.mark.parametrize(
+    ("values", "kind"),
+    [
+        ([1, 2], "Int64"),
+        ([1, 2], "int64[pyarrow]"),
+        ([1.5, None], "Float64"),
+        ([True, False], "boolean"),
+        (["A", None], "string"),
+        (["A", None], "category"),
+        ([dt.datetime(2027, 1, 1), None], "timestamp[us][pyarrow]"),
+    ],
+)
+def test_an_index_that_copies_a_column_of_another_dtype_is_left_out(host, values, kind):
+    frame = pd.DataFrame({"id": values}, pd.Index(values, name="id")).astype(kind)
+    assert host.sql("FROM f", tables={"f": frame}).to_arrow().to_pydict() == {"id": values}
+    frame.index = frame.index[::-1]
+    with pytest.raises(lacuna.QueryError, match="both named 'id'"):
+        host.sql("FROM f", tables={"f": frame})
+
+
 @pytest.mark.parametrize("kind", ["str", "object", "category"])
 def test_a_pandas_column_with_a_missing_text_can_be_a_parameter(host, kind):
     column = pd.Series(["A", np.nan, "B"], dtype=kind)

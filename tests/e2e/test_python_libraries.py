@@ -139,6 +139,17 @@ def test_limits_in_any_order_equal_those_of_a_plain_frame(host, source, engine):
             assert ours.collect(engine=engine).equals(right), code
 
 
+@pytest.mark.parametrize("engine", ["in-memory", "streaming"])
+def test_a_frame_that_is_used_twice_equals_a_plain_one(host, source, engine):
+    for shape in [
+        lambda frame: pl.concat([frame, frame]).slice(-30, 10),
+        lambda frame: pl.concat([frame.slice(850), frame], how="diagonal").slice(-2100, 200),
+        lambda frame: pl.concat([frame.tail(40), frame], how="diagonal").cache(),
+    ]:
+        right = shape(source.lazy()).collect(optimizations=pl.QueryOptFlags.none())
+        assert_frame_equal(shape(host.scan_polars("mixed")).collect(engine=engine), right)
+
+
 def test_filters_under_a_cache_are_kept(host, source):
     def ends(frame):
         n = pl.col("id")
