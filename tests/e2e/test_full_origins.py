@@ -1,11 +1,13 @@
 """Something else has taken the last byte of the origins' disks."""
 
 import contextlib
+import datetime as dt
 import subprocess
 import time
 from pathlib import Path
 
 import pytest
+from publishing import values, write
 from tier_support import start_all, wait_for_head
 from tier_table import Ticks
 
@@ -69,3 +71,51 @@ def test_an_origin_starts_on_a_full_disk_and_an_expiry_makes_room(cluster, tmp_p
     cluster.run("expire", "ticks", "--older-than=0", "--keep-last=1")
     wait_until(lambda: metric(origin, "freed_bytes_total") > 2_000_000, "the sweep")
     ticks.assert_reads_whole(ticks.head)
+
+
+@pytest.fixture
+def origin(cluster):
+    """The lone origin, on a small disk of its own."""
+    origin = cluster.origin
+    mount = ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs -o size=32m disk "$0" && exec "$@"']
+    if subprocess.run([*mount, origin.data, "true"], capture_output=True).returncode != 0:
+        pytest.skip("can't mount a small disk here")
+    origin.stop()
+    origin.argv = [*mount, str(origin.data), *origin.argv]
+    start_all([origin])
+    return origin
+
+
+@pytest.mark.release_only
+def test_a_tag_can_be_removed_on_a_full_disk(cluster, origin, tmp_path):
+    cluster.publish("t", write(tmp_path / "1.parquet", x=[1]))
+    cluster.run("tag", "eod", "t")
+    fill(origin)
+    done = cluster.run("tag", "eod", "--remove", "--origin-wait=1s", check=False)
+    assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.release_only
+def test_a_lone_origin_on_a_full_disk_answers_a_query_of_a_time(cluster, origin, tmp_path):
+    cluster.publish("t", write(tmp_path / "1.parquet", x=[1]))
+    assert values(cluster, "t") == [1]
+    fill(origin)
+    time.sleep(1.1)  # A lone origin settles a second ahead.
+    reply = cluster.host.query("FROM t", at=dt.datetime.now(dt.UTC).strftime("%FT%T.%f")[:-3] + "Z")
+    assert reply.get("rows") == [[1]], reply
+
+
+@pytest.mark.release_only
+def test_queries_of_times_go_on_while_the_disk_is_kept_full(cluster, origin, tmp_path):
+    began_ms = int(time.time() * 1000)
+    cluster.publish("t", write(tmp_path / "1.parquet", x=[1]))
+    cluster.run("tag", "eod", "t")
+    cluster.publish("t", write(tmp_path / "2.parquet", x=[2]))
+    link = OriginConnection(origin, tls_context(cluster.host.config))
+    for step in range(40):  # Each is a write, and the spare room has 16 parts.
+        fill(origin)
+        assert "tables" in link.post("/v1/heads", all=True, time_ms=began_ms - 2_000 * (40 - step))
+    fill(origin)
+    cluster.run("tag", "eod", "--remove")
+    fill(origin)
+    cluster.run("expire", "t", "--older-than=0", "--keep-last=1")

@@ -5,7 +5,7 @@ import hashlib
 import json
 
 import pytest
-from publishing import heads, listing, refusal, values
+from publishing import heads, listing, refusal, values, write
 from test_restored_state import EXPIRE_ALL, commit_together
 from tier_support import lose_tier
 
@@ -278,3 +278,88 @@ def test_a_name_that_a_restore_left_free_stops_no_backup(cluster, append, folder
         cluster.run("restore", folder)
         append(cluster, "scratch", value)
     assert values(cluster, "scratch") == [2, 3]
+
+
+def test_a_left_out_table_keeps_its_tags_once_its_name_is_used_again(cluster, tmp_path):
+    folder = tmp_path / "backup"
+    cluster.publish("other", write(tmp_path / "0.parquet", x=[0]))
+    cluster.publish("t", write(tmp_path / "1.parquet", x=[1]))
+    cluster.run("tag", "audit", "t")
+    cluster.run("drop", "t", "--force")
+    cluster.run("backup", folder)
+    lose_tier(cluster)
+    cluster.run("restore", folder)  # It leaves t out.
+    cluster.publish("t", write(tmp_path / "2.parquet", x=[2]))
+    cluster.run("backup", folder, "other")
+    lose_tier(cluster)
+    cluster.run("restore", folder, "t")
+    assert "audit" in cluster.run("tags").stdout
+    assert values(cluster, "t", at="audit") == [1]
+
+
+def test_a_left_out_table_gets_its_tag_though_the_name_of_its_other_table_is_used_again(
+    cluster, append, folder
+):
+    for table in ("other", "t", "u"):
+        append(cluster, table, 1)
+    cluster.run("tag", "audit", "t", "u")
+    for table in "tu":
+        cluster.run("drop", table, "--force")
+    cluster.run("backup", folder)
+    lose_tier(cluster)
+    cluster.run("restore", folder)
+    append(cluster, "t", 2)
+    cluster.run("restore", folder, "u")
+    assert tags(cluster) == {"audit": [heads(cluster)["u"]]}
+
+
+@pytest.mark.parametrize("removed", [False, True])
+def test_a_backup_keeps_its_tag_apart_from_a_later_one_of_that_name(
+    cluster, append, folder, removed
+):
+    append(cluster, "a", 1)
+    earlier = append(cluster, "t", 1)
+    cluster.run("tag", "eod", "t")
+    cluster.run("backup", folder)
+    lose_tier(cluster)
+    cluster.run("restore", folder, "a")
+    later = append(cluster, "a", 2)
+    cluster.run("tag", "eod", "a")
+    if removed:
+        cluster.run("tag", "eod", "--remove")
+    assert "eod.restored" in cluster.run("backup", folder, "a").stderr
+    cluster.run("backup", folder, "a")
+    lose_tier(cluster)
+    cluster.run("restore", folder)
+    assert tags(cluster) == {"eod.restored": [earlier]} | ({} if removed else {"eod": [later]})
+
+
+def test_a_commit_with_a_namesake_is_not_restored_beside_the_earlier_table(
+    cluster, folder, tmp_path
+):
+    commit_together(cluster, tmp_path, 1)
+    cluster.run("backup", folder)
+    lose_tier(cluster)
+    cluster.run("restore", folder, "a")
+    commit_together(cluster, tmp_path, 2)
+    noted = cluster.run("backup", folder, "a").stderr
+    for _ in range(2):  # The second backup is of a tier that has no b.
+        lose_tier(cluster)
+        assert "earlier table of that name" in refusal(cluster, "restore", folder)
+        assert not heads(cluster)
+        cluster.run("restore", folder, "a")
+        assert values(cluster, "a") == [1, 2]
+        cluster.run("backup", folder, "a")
+    assert "another b" in noted
+
+
+def test_a_namesake_that_shares_no_commit_holds_up_no_restore(cluster, folder, tmp_path):
+    commit_together(cluster, tmp_path, 1)
+    cluster.run("backup", folder)
+    lose_tier(cluster)
+    cluster.run("restore", folder, "a")
+    cluster.publish("b", write(tmp_path / "other.parquet", x=[7]))
+    cluster.run("backup", folder, "a")
+    lose_tier(cluster)
+    cluster.run("restore", folder)
+    assert values(cluster, "a") == values(cluster, "b") == [1]

@@ -23,6 +23,13 @@ Status CheckNoOtherIsWithheld(const Contents& catalog, const Summary& summary) {
   return {};
 }
 
+Result<bool> HasAnyVersion(const Ledger& ledger, const Tag& tag) {
+  for (const auto& [table, tip] : tag.versions) {
+    if (auto has = ledger.Of(table).Contains(tip); !has || *has) return has;
+  }
+  return false;
+}
+
 // With `withhold`, the last one is not among them.
 Result<std::vector<Change>> ChangesOf(const Ledger& ledger, const Summary& catalog,
                                       const Summary& summary, bool withhold) {
@@ -81,12 +88,9 @@ Status LeaveOutWhatIsThere(const Ledger& ledger, const Contents& catalog, Summar
     // Its other tables may have been restored by an earlier command.
     const Tag ours = ledger.TagOf(name);
     if (ours.revision == 0) continue;
-    const auto is_absent = [&](const auto& named) {
-      return ledger.Of(named.first).state().head == 0;
-    };
     // An earlier restore kept the name for tables that it left out.
-    if (ours.removed && !tag.removed && tag.time_ms == ours.time_ms &&
-        std::ranges::all_of(ours.versions, is_absent)) {
+    LACUNA_ASSIGN(const bool has_any, HasAnyVersion(ledger, ours));
+    if (ours.removed && !tag.removed && tag.time_ms == ours.time_ms && !has_any) {
       tag.revision = ours.revision + 1;
       continue;
     }

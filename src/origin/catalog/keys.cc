@@ -124,7 +124,9 @@ Entry AcceptedEntry(int64_t accepted_ms) {
   return {std::string(kAcceptedKey), std::to_string(accepted_ms)};
 }
 
-bool IsTableState(const Entry& entry) { return entry.key.starts_with(kTablePrefix); }
+bool IsOfTableOrTag(const Entry& entry) {
+  return entry.key.starts_with(kTablePrefix) || entry.key.starts_with(kTagPrefix);
+}
 
 bool Change::Full() const {
   constexpr size_t kOperationsOfATable = 4;

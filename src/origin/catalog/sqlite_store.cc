@@ -111,11 +111,17 @@ Status SqliteStore::WriteLocked(const std::vector<Entry>& entries,
     return {};
   };
   Status status = database_->Transaction(write);
-  // Readers settle times, and must not use up the room that an expiry needs.
-  while (!status && status.error().code == Code::kNoSpace &&
-         std::ranges::any_of(entries, IsTableState) &&
-         YieldSpareRoom(file_system_, path_.parent_path())) {
-    status = database_->Transaction(write);
+  const auto is_full = [&] { return !status && status.error().code == Code::kNoSpace; };
+  // A log that the database has taken in is written over, so repeated writes need no more room.
+  const auto reuse_log = [&]() LACUNA_REQUIRES(mutex_) {
+    return database_->Run("PRAGMA wal_checkpoint").ok();
+  };
+  if (is_full() && reuse_log()) status = database_->Transaction(write);
+  const bool may_free = is_full() && std::ranges::any_of(entries, IsOfTableOrTag);
+  const Spender spender = may_free ? Spender::kCurator : Spender::kReader;
+  while (is_full() && YieldSpareRoom(file_system_, path_.parent_path(), spender)) {
+    // Taking in a long log could use up the room that the write itself needs.
+    if (may_free || reuse_log()) status = database_->Transaction(write);
   }
   ++revision_;
   return status;

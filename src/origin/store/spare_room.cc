@@ -8,9 +8,9 @@ namespace lacuna::origin {
 namespace {
 
 constexpr std::string_view kName = "spare-room";
-constexpr uint64_t kSpareBytes = 1 << 20;
+constexpr uint64_t kSpareBytes = 2 << 20;
 constexpr uint64_t kPartBytes = 128 << 10;
-constexpr uint64_t kPlentyBytes = 4 * kSpareBytes;
+constexpr uint64_t kPlentyBytes = 2 * kSpareBytes;
 
 }  // namespace
 
@@ -23,9 +23,9 @@ Status KeepSpareRoom(FileSystem& file_system, const Path& folder) {
   return file->Write(0, RandomBytes(kSpareBytes));  // No file system can compress these.
 }
 
-bool YieldSpareRoom(FileSystem& file_system, const Path& folder) {
+bool YieldSpareRoom(FileSystem& file_system, const Path& folder, Spender spender) {
   const Result<FileInfo> info = file_system.Stat(folder / kName);
-  if (!info || info->size == 0) return false;
+  if (!info || info->size <= (spender == Spender::kReader ? kSpareBytes / 2 : 0)) return false;
   const auto file = file_system.Open(folder / kName, OpenMode::kCreate);
   return file && (*file)->Resize(info->size - std::min(info->size, kPartBytes)) && (*file)->Sync();
 }
@@ -33,7 +33,8 @@ bool YieldSpareRoom(FileSystem& file_system, const Path& folder) {
 void YieldRoomToStart(FileSystem& file_system, const Path& folder) {
   for (;;) {
     const Result<DiskSpace> space = file_system.Space(folder);
-    if (!space || space->free_bytes >= kPartBytes || !YieldSpareRoom(file_system, folder)) return;
+    if (!space || space->free_bytes >= kPartBytes) return;
+    if (!YieldSpareRoom(file_system, folder, Spender::kCurator)) return;
   }
 }
 

@@ -12,9 +12,12 @@ namespace lacuna::origin {
 // Makes the file whole, if the disk has plenty of room for that.
 Status KeepSpareRoom(FileSystem& file_system, const Path& folder);
 
+// Readers settle times. They get only half, and so leave what it takes to remove a tag and expire.
+enum class Spender : uint8_t { kReader, kCurator };
+
 // Gives up a part only, since whatever filled the disk may take what is left over. Returns false if
-// there is none.
-bool YieldSpareRoom(FileSystem& file_system, const Path& folder);
+// there is none for `spender`.
+bool YieldSpareRoom(FileSystem& file_system, const Path& folder, Spender spender);
 
 // Gives up as much as it takes to open the databases, if the disk lacks that.
 void YieldRoomToStart(FileSystem& file_system, const Path& folder);

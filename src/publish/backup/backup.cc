@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <atomic>
 #include <set>
+#include <utility>
 
 #include "base/parallel.h"
 #include "format/file_check.h"
 #include "net/wire_json.h"
 #include "publish/backup/partners.h"
+#include "publish/backup/tag_names.h"
 #include "publish/head/download.h"
 
 namespace lacuna::publish {
@@ -140,7 +142,6 @@ class Backer {
       if (found.dropped && found.descends) {
         tables.push_back(std::move(found));
       } else if (!found.version && !found.dropped) {
-        never_on_tier_.insert(found.table);
         if (!request_.tables.empty() || index.dropped.contains(found.table)) continue;
         return Fail(Code::kConflict, Reason::kOtherHistory,
                     "the backup has the table {}, which the tier never had, so nothing was "
@@ -225,7 +226,7 @@ class Backer {
 
   Result<BackupTally> CopyListed(const Found& found, BackupIndex& index, Blobs& blobs) {
     const format::Token& head = found.version->token;
-    LACUNA_ASSIGN(std::string state,
+    LACUNA_ASSIGN(const std::string state,
                   StateToRecord(index, head.table, found.state, identity_, absent_));
     Versions& versions = index.tables[head.table];
     Result<Versions> history = History(head, versions);
@@ -242,7 +243,7 @@ class Backer {
       return Fail(Code::kMissing, Reason::kNotHere, "{} expired as the backup began",
                   head.ToString());
     }
-    index.states[head.table] = std::move(state);
+    LACUNA_ASSIGN(index.states[head.table], WithPartnerRoots(state, versions, tier_, absent_));
     index.dropped.erase(head.table);
     index.never_listed.erase(head.table);
     if (found.undoable == 0) return Copy(versions, blobs);
@@ -274,9 +275,10 @@ class Backer {
     }
     // The state is that of the name's last table, whose grace may be over.
     const bool is_last = found.freed.empty() || found.freed.rbegin()->second < found.undoable;
-    LACUNA_ASSIGN(std::string state, StateToRecord(index, found.table, is_last ? found.state : "",
-                                                   identity_, absent_));
-    index.states[found.table] = std::move(state);
+    LACUNA_ASSIGN(
+        const std::string state,
+        StateToRecord(index, found.table, is_last ? found.state : "", identity_, absent_));
+    LACUNA_ASSIGN(index.states[found.table], WithPartnerRoots(state, versions, tier_, absent_));
     index.tables[found.table] = std::move(versions);
     index.dropped.insert(found.table);
     if (earlier.empty()) index.never_listed.insert(found.table);
@@ -294,6 +296,13 @@ class Backer {
     LACUNA_TRY(LeaveOutDropped(index));
     LACUNA_ASSIGN(const std::vector<HalfCommit> halves, FindHalfCommits(index));
     for (const HalfCommit& half : halves) {
+      if (half.is_other_table) {
+        workspace_.note(std::format(
+            "{1} shares a commit with another {0} than the backup has; back up to a new folder, or "
+            "they can be restored only one by one",
+            half.partner, half.table));
+        continue;
+      }
       workspace_.note(std::format(
           "the backup has {0} only from before a commit that it shares with {1}; back up {0} too, "
           "or they can be restored only one by one",
@@ -321,12 +330,43 @@ class Backer {
         checked.error());
   }
 
+  // Whether the tier is known to have a version that the tag names, if only as expired or dropped.
+  Result<bool> HasAnyVersion(const net::Tag& tag) const {
+    for (const format::Token& token : tag.versions) {
+      const auto reply = tier_.Heads({.tables = {{token.table, token}}}, {After(kHeadPatience)});
+      if (!reply && reply.error().reason != Reason::kTableConflict) return reply.error();
+      if (reply && reply->tables.front().descends) return true;
+    }
+    return false;
+  }
+
+  // The folder's tag gets the name under which a restore would put it on this tier.
+  void MoveTakenTags(const net::TagList& theirs, BackupIndex& index) const {
+    std::vector<net::Tag> tags;
+    for (auto& [name, tag] : std::exchange(index.tags, {})) {
+      if (!tag.versions.empty()) tags.push_back(std::move(tag));
+    }
+    std::vector<net::Tag> removed;
+    removed.reserve(index.removed_tags.size());
+    for (const auto& [name, tag] : index.removed_tags) removed.push_back(tag);
+    std::ranges::for_each(RenameTakenTags(theirs, tags, removed), workspace_.note);
+    for (const net::Tag& tag : tags) {
+      const auto [ours, is_new] = index.tags.try_emplace(tag.name, tag);
+      if (is_new) continue;
+      for (const format::Token& token : tag.versions) {
+        std::vector<format::Token>& named = ours->second.versions;
+        if (std::ranges::count(named, token) == 0) named.push_back(token);
+      }
+    }
+  }
+
   // The tier's word holds for the tables that were just copied. A tag keeps what it has of others.
   Status UpdateTags(const std::map<std::string, Blobs>& copied, BackupIndex& index) {
     for (auto& [name, tag] : index.tags) {
       std::erase_if(tag.versions, [&](const auto& token) { return copied.contains(token.table); });
     }
     LACUNA_ASSIGN(const net::TagList tags, tier_.Tags());
+    MoveTakenTags(tags, index);
     for (const net::Tag& tag : tags.tags) {
       const auto is_later = [&](const format::Token& token) {
         return copied.contains(token.table) && token.number > index.tables[token.table].size();
@@ -338,14 +378,11 @@ class Backer {
                            [&](const auto& token) { return copied.contains(token.table); });
     }
     for (const net::Tag& tag : tags.removed) {
-      // A restore keeps the names of a left-out table's tags taken in this way.
-      const auto is_left_out = [&](const auto& token) {
-        return never_on_tier_.contains(token.table);
-      };
       std::vector<format::Token>& named = index.tags[tag.name].versions;
-      if (!named.empty() && std::ranges::all_of(named, is_left_out) &&
-          std::ranges::all_of(tag.versions, is_left_out)) {
-        continue;
+      if (!named.empty()) {
+        LACUNA_ASSIGN(const bool was_on_tier, HasAnyVersion(tag));
+        // A restore keeps the names of a left-out table's tags taken in this way.
+        if (!was_on_tier) continue;
       }
       named.clear();
       index.removed_tags[tag.name] = tag;
@@ -366,8 +403,7 @@ class Backer {
   const BackupRequest& request_;
   const Workspace& workspace_;
   const net::Identity identity_ = tier_.options().tls->identity();
-  std::set<std::string> absent_;         // The folder's tables that the tier is not known to have.
-  std::set<std::string> never_on_tier_;  // of the folder's tables
+  std::set<std::string> absent_;  // The folder's tables that the tier is not known to have.
 };
 
 }  // namespace

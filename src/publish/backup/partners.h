@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "net/tier.h"
 #include "net/tls/identity.h"
 #include "publish/backup/folder.h"
 
@@ -17,7 +18,8 @@ namespace lacuna::publish {
 struct HalfCommit {
   std::string table;
   std::string partner;
-  uint64_t number = 0;  // of the partner's version in that commit
+  uint64_t number = 0;          // of the partner's version in that commit
+  bool is_other_table = false;  // The backup's `partner` only has the same name.
 };
 
 // A table whose state the backup lacks is not judged. Fails if a state is malformed.
@@ -31,6 +33,13 @@ Result<std::vector<HalfCommit>> FindHalfCommits(const BackupIndex& index);
 Result<std::string> StateToRecord(const BackupIndex& index, const std::string& table,
                                   const std::string& state, const net::Identity& reader,
                                   const std::set<std::string>& absent);
+
+// A partner that is `absent` may have a namesake on the tier, whose numbers say nothing of the
+// folder's. So this adds to the state of the table with these `versions` the root that their commit
+// gave the namesake.
+Result<std::string> WithPartnerRoots(const std::string& state,
+                                     const std::vector<net::Version>& versions, net::Tier& tier,
+                                     const std::set<std::string>& absent);
 
 // Takes out the dropped tables that are restored only by name: those that the folder has only from
 // after their drop, and those that would show half of a commit. Gives a note on each.

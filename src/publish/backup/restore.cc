@@ -11,6 +11,7 @@
 #include "net/wire_json.h"
 #include "publish/backup/backup.h"
 #include "publish/backup/partners.h"
+#include "publish/backup/tag_names.h"
 #include "publish/head/table.h"
 
 namespace lacuna::publish {
@@ -64,12 +65,15 @@ std::map<std::string, Partners> PartnersByIds(const BackupIndex& index) {
 Status CheckNoHalfCommit(const BackupIndex& index) {
   LACUNA_ASSIGN(const std::vector<HalfCommit> halves, FindHalfCommits(index));
   if (halves.empty()) return {};
-  const auto& [table, partner, number] = halves.front();
+  const auto& [table, partner, number, is_other_table] = halves.front();
+  const std::string has =
+      is_other_table ? "only as an earlier table of that name"
+                     : std::format("only up to version {}", index.tables.at(partner).size());
   return Fail(Code::kConflict, Reason::kOtherHistory,
-              "the backup has {0} only up to version {1}, and {2} has a commit that it shares with "
+              "the backup has {0} {1}, and {2} has a commit that it shares with "
               "{0}@{3}, so nothing was restored; name the tables without {0}, and restore that one "
               "afterwards if half of that commit will do",
-              partner, index.tables.at(partner).size(), table, number);
+              partner, has, table, number);
 }
 
 // Leaves in `index` only the tables that it is for.
@@ -104,31 +108,6 @@ Result<net::RestoreRequest> RequestFor(BackupIndex& index, const std::vector<std
   }
   for (const auto& [name, tag] : index.removed_tags) request.removed_tags.push_back(tag);
   return request;
-}
-
-// A name is never given to other versions. So a tag whose name the tier has given out anew gets
-// another, which is the same each time.
-void RenameTakenTags(const net::TagList& theirs, net::RestoreRequest& request,
-                     std::vector<std::string>& notes) {
-  std::map<std::string, int64_t> made_at;
-  for (const auto* tags : {&theirs.tags, &theirs.removed}) {
-    for (const net::Tag& tag : *tags) made_at.emplace(tag.name, tag.time_ms);
-  }
-  for (const auto* tags : {&request.tags, &request.removed_tags}) {
-    for (const net::Tag& tag : *tags) made_at.emplace(tag.name, tag.time_ms);
-  }
-  for (net::Tag& tag : request.tags) {
-    if (made_at.at(tag.name) == tag.time_ms) continue;
-    const std::string first = tag.name;
-    for (int count = 1; made_at.try_emplace(tag.name, tag.time_ms).first->second != tag.time_ms;
-         ++count) {
-      const std::string end = count == 1 ? ".restored" : std::format(".restored{}", count);
-      tag.name = first.substr(0, format::kTagBytesMax - end.size()) + end;
-    }
-    notes.push_back(std::format(
-        "the tier has given the name {} to other versions, so the backup's tag is named {}", first,
-        tag.name));
-  }
 }
 
 Status UploadPages(net::Tier& tier, const BackupFolder& folder, const std::string& table,
@@ -321,7 +300,8 @@ Result<std::vector<BackupTally>> Restore(net::Tier& tier, BackupPlace& place,
   // Before any long upload: an empty request needs the same right as the real one.
   LACUNA_TRY(tier.PostInTurn(net::kRestorePath, net::Encode(net::RestoreRequest())));
   LACUNA_ASSIGN(const net::TagList their_tags, tier.Tags());
-  RenameTakenTags(their_tags, request, notes);
+  std::ranges::move(RenameTakenTags(their_tags, request.tags, request.removed_tags),
+                    std::back_inserter(notes));
   std::map<std::string, Counterpart> theirs;
   Status verdict;
   for (const auto& [table, versions] : index.tables) {
