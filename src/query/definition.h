@@ -37,6 +37,9 @@ struct DefinitionFile {
 // `text` is as DecodeTextFile gives it. This parses nothing, so that no text can crash it.
 DefinitionFile SplitDefinitions(const std::string& file, std::string_view text);
 
+// Whether it has SHOW TABLES in any of its forms. This parses nothing either.
+bool ShowsTables(std::string_view sql);
+
 // What one query may use, and what it has used so far. No two have the same kind and name.
 struct Definitions {
   std::span<const Definition> offered;
@@ -45,5 +48,8 @@ struct Definitions {
 
 // An expression's location says which text it comes from. Those from here on are in definitions.
 inline constexpr uint64_t kDefinitionLocations = uint64_t{1} << 40;
+
+// A location without its top bits, in which the engine notes the call of a macro that it is from.
+constexpr uint64_t PlaceOf(uint64_t location) { return location % (uint64_t{1} << 43); }
 
 }  // namespace lacuna::query

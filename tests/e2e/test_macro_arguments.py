@@ -28,7 +28,31 @@ CREATE MACRO counting(x) AS TABLE
 WITH orders AS (SELECT 1) SELECT x || size_of('orders') || count(*) FROM query('FROM orders'), orders;
 CREATE MACRO summing_up(x) AS TABLE
 WITH orders AS (SELECT 7 AS id) SELECT x || max FROM (SUMMARIZE SELECT id FROM orders), orders;
-"""
+CREATE MACRO by_default(t := 'orders') AS TABLE OWN SELECT count(*) FROM query_table(t);
+CREATE MACRO labelled(label) AS TABLE OWN SELECT label || size_of(orders);
+CREATE MACRO captioned(t) AS TABLE
+OWN SELECT format('{} orders', count(*)) || (SELECT count(*) FROM query_table(t)) FROM orders;
+CREATE MACRO counted(q) AS TABLE OWN SELECT [count(*), (SELECT count(*) FROM query(q))] FROM orders;
+CREATE MACRO joined(t) AS TABLE
+WITH orders AS (SELECT 1), pair AS (FROM range(2)) FROM query('SELECT count(*) FROM pair, ' || t);
+CREATE MACRO beside(t) AS TABLE OWN FROM query('SELECT count(*) FROM orders a, ' || t);
+CREATE MACRO grouped(grain) AS TABLE
+WITH by_day AS (SELECT 1), by_week AS (SELECT 7) FROM query_table('by_' || grain);
+CREATE MACRO chosen(t) AS TABLE
+OWN SELECT count(*) FROM query_table(CASE t WHEN 'orders' THEN 'orders' ELSE 'venues' END);
+CREATE MACRO added(x) AS
+(WITH orders AS (FROM query_table('orders') WHERE id > 1) SELECT min(x) + count(*) + min(id) FROM orders);
+CREATE MACRO all_orders() AS size_of('orders');
+CREATE MACRO with_default() AS TABLE WITH venues AS (FROM range(5)) FROM defaulted();
+CREATE MACRO defaulted(t := 'venues') AS TABLE SELECT count(*) FROM query_table(t);
+CREATE MACRO heading() AS TABLE OWN SELECT (SELECT count(*) FROM orders);
+CREATE MACRO keyed(n) AS TABLE
+WITH RECURSIVE orders(k, v) USING KEY (k) AS (
+    SELECT 1, 1 UNION SELECT k, (SELECT max(v) FROM recurring.orders) + 1 FROM orders WHERE v < n
+) SELECT v FROM orders;
+CREATE MACRO melted(ts := ['orders']) AS TABLE
+OWN SELECT value FROM (UNPIVOT (FROM query_table(ts) UNION FROM orders) ON ask);
+""".replace("OWN", "WITH orders AS (FROM orders WHERE id = 1)")
 NAMES = ["west", "south", "north"]
 
 
@@ -79,6 +103,30 @@ CASES = {
     "FROM passing('orders')": ["orders1"],
     "FROM counting('orders')": ["orders11"],
     "FROM counting((SELECT count(*) FROM main.orders))": ["311"],
+    "FROM counting((SELECT count(*) FROM orders))": ["311"],
+    "FROM by_default()": [1],
+    "FROM by_default('orders')": [3],
+    "FROM by_default(t := orders)": [3],
+    "FROM labelled('orders')": ["orders1"],
+    "FROM captioned('orders')": ["1 orders3"],
+    "FROM captioned('ord' || 'ers')": ["1 orders3"],
+    "FROM counted('FROM orders')": [[1, 3]],
+    "FROM counted('FROM query_table(''orders'')')": [[1, 3]],
+    "FROM counted('WITH orders AS (FROM range(9)) FROM orders')": [[1, 9]],
+    "WITH orders AS (FROM range(7)) FROM counted('FROM orders')": [[1, 7]],
+    "FROM joined('orders')": [6],
+    "FROM joined('ord' || 'ers')": [6],
+    "FROM beside('venues')": [3],
+    "FROM grouped('week')": [7],
+    "FROM chosen('orders')": [1],
+    "SELECT added(added(0))": [8],
+    "SELECT plus_one(all_orders())": [4],
+    "FROM with_default()": [5],
+    "WITH venues AS (FROM range(7)) FROM defaulted()": [7],
+    'SELECT "(SELECT count_star() FROM orders)" FROM heading()': [1],
+    "FROM keyed((SELECT count(*) FROM orders))": [3],
+    "FROM melted()": [8],
+    "WITH bins AS (FROM orders) SELECT sum(count)::INT FROM histogram(bins, id)": [3],
     "FROM summing_up('orders')": ["orders7"],
     "SELECT gap(#1, #2) FROM orders": [-5, -7, -6],
     "SELECT greatest_of(name) FROM orders LIMIT 1": ["west"],
@@ -98,6 +146,10 @@ def test_a_table_macro_refuses_a_bare_name_that_both_sides_have(host):
         ask(host, "FROM orders, named(id)")
 
 
-def test_a_table_in_an_argument_is_refused_if_the_macro_passes_on_a_cte_of_its_name(host):
-    with pytest.raises(QueryFailed, match=r"Write main\.orders"):
-        ask(host, "FROM counting((SELECT count(*) FROM orders))")
+def test_a_table_that_a_parameter_names_is_the_callers(host):
+    assert ask(host, "FROM joined(?)", params=["orders"])[0].to_pylist() == [6]
+
+
+def test_a_name_that_both_sides_put_into_one_text_is_refused(host):
+    with pytest.raises(QueryFailed, match="Rename the CTE"):
+        ask(host, "FROM beside('orders')")

@@ -84,7 +84,11 @@ void PrepareMacro(duck::ClientContext& context, duck::MacroFunction& macro, uint
       type = duck::TransformStringToLogicalType(type.ToString(), context);
     type = WithOwnNanos(type);
   }
-  for (auto& [name, value] : macro.default_parameters) KeepDigitsOfLiterals(value);
+  for (auto& [name, value] : macro.default_parameters) {
+    KeepDigitsOfLiterals(value);
+    // The parser gives it no location, and by that the engine knows who wrote a table's name.
+    Visitor{.before = [&](Parsed& part) { part->SetQueryLocation(location); }}.Visit(value);
+  }
   if (macro.type == duck::MacroType::TABLE_MACRO) {
     auto& body = macro.Cast<duck::TableMacroFunction>().query_node;
     Prepare(context, *body, location);
@@ -147,7 +151,7 @@ std::optional<uint64_t> LocationOf(const std::exception& exception) {
   const duck::ErrorData error(exception);
   const auto position = error.ExtraInfo().find("position");
   if (position == error.ExtraInfo().end()) return std::nullopt;
-  return std::stoull(position->second);
+  return PlaceOf(std::stoull(position->second));
 }
 
 }  // namespace lacuna::query

@@ -114,7 +114,7 @@ void RemoveFences(duck::unique_ptr<duck::LogicalOperator>& plan) { Remove(plan, 
 
 bool IsOfDefinition(const duck::Expression& expression) {
   const duck::optional_idx location = expression.GetQueryLocation();
-  return location.IsValid() && location.GetIndex() >= kDefinitionLocations;
+  return location.IsValid() && PlaceOf(location.GetIndex()) >= kDefinitionLocations;
 }
 
 }  // namespace lacuna::query::postgres

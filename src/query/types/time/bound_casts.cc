@@ -194,7 +194,7 @@ class Mender : public duck::LogicalOperatorVisitor {
     const duck::optional_idx location = expression.GetQueryLocation();
     const auto query = QueryState::Find(context_);  // A publisher's condition has none.
     return query && query->dialect.postgres &&
-           (!location.IsValid() || location.GetIndex() < kDefinitionLocations);
+           (!location.IsValid() || PlaceOf(location.GetIndex()) < kDefinitionLocations);
   }
 
   // Quoted text keeps its time of day beside a date. A column of text fails where it would be cut.
