@@ -25,6 +25,15 @@ struct Heading {
   std::string name;     // Empty if it has a schema of its own.
 };
 
+// A token in lower case and without quotes, or else its first character.
+std::string WordAt(std::string_view text, size_t start) {
+  const std::string_view rest = text.substr(start);
+  if (rest[0] == '"') return ToLower(rest.substr(1, rest.find('"', 1) - 1));
+  const auto end = std::ranges::find_if(
+      rest, [](unsigned char c) { return c < 0x80 && std::isalnum(c) == 0 && c != '_'; });
+  return ToLower(rest.substr(0, std::max<size_t>(end - rest.begin(), 1)));
+}
+
 class Splitter {
  public:
   Splitter(const std::string& file, std::string text) : file_(file), text_(std::move(text)) {
@@ -50,14 +59,8 @@ class Splitter {
   }
 
  private:
-  // In lower case and without quotes, or else the token's first character.
   std::string Word(size_t token) const {
-    if (token >= starts_.size()) return "";
-    const std::string_view rest = std::string_view(text_).substr(starts_[token]);
-    if (rest[0] == '"') return ToLower(rest.substr(1, rest.find('"', 1) - 1));
-    const auto end = std::ranges::find_if(
-        rest, [](unsigned char c) { return c < 0x80 && std::isalnum(c) == 0 && c != '_'; });
-    return ToLower(rest.substr(0, std::max<size_t>(end - rest.begin(), 1)));
+    return token < starts_.size() ? WordAt(text_, starts_[token]) : "";
   }
 
   std::optional<Heading> HeadingAt(size_t token) const {
@@ -144,6 +147,22 @@ DefinitionFile SplitDefinitions(const std::string& file, std::string_view text) 
   // Text that is pasted from a page has other spaces, which the parser would replace too.
   if (std::string spaced; duck::Parser::StripUnicodeSpaces(plain, spaced)) plain = spaced;
   return Splitter(file, std::move(plain)).Run();
+}
+
+bool ShowsTables(std::string_view sql) {
+  const std::string text = std::format(";{}\n;", sql);
+  const auto tokens = duck::Parser::Tokenize(text);
+  const auto is = [&](size_t token, std::initializer_list<std::string_view> words) {
+    return std::ranges::count(words, WordAt(text, tokens[token].start)) > 0;
+  };
+  for (size_t i = 1; i + 1 < tokens.size(); ++i) {
+    // Only where a query starts, since DESC is an order too. A name may be a string there.
+    if (is(i - 1, {";", "("}) && is(i, {"show", "describe", "desc", "summarize"}) &&
+        is(i + 1, {";", ")", "all", "tables", "'"})) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace lacuna::query

@@ -427,6 +427,12 @@ def test_every_way_to_list_the_tables_shows_the_views(desk):
         "SHOW",
         "DESCRIBE;",
         "SHOW /* the */ TABLES",
+        "SHOW ALL",
+        "SHOW -- them",
+        "/* all */ DESC",
+        'DESC "Tables"',
+        "FROM (SHOW) LIMIT 999",
+        "FROM (SHOW ALL TABLES) ORDER BY 1",
         "FROM names",
         "WITH listed AS (FROM (SHOW TABLES)) FROM listed",
     ):

@@ -24,14 +24,13 @@ std::string TakeWord(std::string_view& text) {
 }  // namespace
 
 bool MayListViews(std::string_view sql) {
-  bool shows = false;
-  bool is_bare = false;  // SHOW and DESCRIBE list the tables if nothing follows them.
-  for (std::string word = TakeWord(sql); !word.empty(); word = TakeWord(sql)) {
-    if (word == "information_schema" || (shows && word == "tables")) return true;
-    is_bare = word == "show" || word == "describe";
-    shows = shows || is_bare;
+  bool may_show = false;  // Most SQL is spared the tokenizer.
+  std::string_view rest = sql;
+  for (std::string word = TakeWord(rest); !word.empty(); word = TakeWord(rest)) {
+    if (word == "information_schema") return true;
+    may_show = may_show || word == "show" || word == "summarize" || word.starts_with("desc");
   }
-  return is_bare;
+  return may_show && query::ShowsTables(sql);
 }
 
 Library::Library(std::vector<SqlFile> files) : files_(std::move(files)) {
