@@ -64,6 +64,7 @@ GUARDED = {
     "SELECT count(*) FROM events WHERE kind = 'json' AND (payload->'qty') = '1'": 1500,
     "SELECT sum((payload->>'qty')::INT) FILTER (kind = 'json') FROM events": 9000,
     "SELECT sum(seconds::INT) FILTER (isfinite(seconds)) OVER () FROM events LIMIT 1": 9000,
+    "SELECT len(list(kind ORDER BY seconds::INT) FILTER (isfinite(seconds)) OVER ()) FROM events LIMIT 1": 4500,
     "SELECT len(list(array_value(seconds)) FILTER (kind = 'json')) FROM events": 4500,
     "SELECT count(*) FROM events WHERE (payload->>'qty') = '1' AND kind = 'json'": 1500,
     "SELECT count(*) FROM events WHERE epoch_ns(ends) > 0 AND (head->>'a') = 'json'": 4500,

@@ -34,6 +34,13 @@ void GuardAggregate(duck::BoundAggregateExpression& call) {
 void GuardWindow(duck::BoundWindowExpression& call) {
   if (!call.filter_expr) return;
   for (ExpressionPtr& argument : call.children) Guard(argument, *call.filter_expr);
+  // Keys that the window's own order starts with are computed for every row anyway, and while
+  // they are the same the engine sorts only once.
+  if (!call.distinct && duck::BoundWindowExpression::GetSharedOrders(
+                            call.orders, call.arg_orders) == call.arg_orders.size()) {
+    return;
+  }
+  for (auto& key : call.arg_orders) Guard(key.expression, *call.filter_expr);
 }
 
 }  // namespace
