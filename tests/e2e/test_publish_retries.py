@@ -107,3 +107,13 @@ def test_a_guarded_correction_can_be_retried_once_its_basis_has_expired(cluster,
     for more in ([], ["--stage", tmp_path / "list"], ["--id=other"]):
         assert "has expired" in refusal(cluster, *other, *more, code=4)
     assert values(cluster, "t") == [2]
+
+
+def test_so_can_one_that_kept_its_name_and_printed_its_token(cluster, tmp_path):
+    cluster.publish("t", write(tmp_path / "a.parquet", x=[1]))
+    flags = ("--remove=a.parquet", "--based-on=1", "--id=fix")
+    job = ("t", write(tmp_path / "a.parquet", x=[2]), *flags)
+    token = cluster.publish(*job)
+    cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
+    assert cluster.publish(*job) == token
+    assert values(cluster, "t") == [2]

@@ -35,7 +35,8 @@ def rows(shared_cluster, tmp_path_factory):
 
 @pytest.mark.parametrize("key", KEYS)
 @pytest.mark.parametrize("beside", ["count(*)", "list(id ORDER BY id DESC)", "first(id)"])
-def test_each_group_gets_its_own_rows_in_order(shared_cluster, rows, key, beside):
+@pytest.mark.parametrize("filtered", ["list", "string_agg"])
+def test_each_group_gets_its_own_rows_in_order(shared_cluster, rows, key, beside, filtered):
     groups = collections.defaultdict(list)
     for row in sorted(rows, key=lambda row: row["rank"]):
         groups[KEYS[key](row)].append(row)
@@ -44,11 +45,13 @@ def test_each_group_gets_its_own_rows_in_order(shared_cluster, rows, key, beside
         ids = [row["id"] for row in group]
         large = [row["id"] for row in group if row["size"] in (2, 3)]
         other = {"c": len(ids), "l": sorted(ids, reverse=True), "f": min(ids)}[beside[0]]
-        expected.append(("-".join(map(str, ids)), large or None, other))
-    sql = (
-        "SELECT string_agg(id, '-' ORDER BY rank), list(id ORDER BY rank) FILTER (size > 1), "
-        f"{beside} FROM ranked GROUP BY {key} ORDER BY 1"
-    )
+        if filtered == "list":
+            expected.append(("-".join(map(str, ids)), large or None, other))
+        else:
+            expected.append((ids, "-".join(map(str, large)) or None, other))
+    text, items = "string_agg(id, '-' ORDER BY rank)", "list(id ORDER BY rank)"
+    both = f"{text}, {items}" if filtered == "list" else f"{items}, {text}"
+    sql = f"SELECT {both} FILTER (size > 1), {beside} FROM ranked GROUP BY {key} ORDER BY 1"
     answer = ask(shared_cluster.host, sql)
     assert list(zip(*(column.to_pylist() for column in answer), strict=True)) == sorted(expected)
 

@@ -1,0 +1,31 @@
+# A second reading of changed tests and caveats
+
+A fix may not loosen a test or weaken a promise. A model that wrote none of these changes read each one, and ran the old
+form of the test on the new program (3c4d17b8), and where it mattered on 0.2.0.
+
+## Tests
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `test_a_job_may_replace_a_file_that_has_not_changed_this_time` | Lost the oldest file under a name with a number | Right, at a cost. 0.2.0 took it. A window's step past a corrected day is the same command on the same files, so Lacuna asks once. `test_a_job_that_replaces_the_oldest_file_is_asked_once` has the input. |
+| `test_a_removal_that_the_folder_undoes_gets_a_note` | Removes the second day and not the first | Right. 0.2.0 kept that day in silence. `test_a_quiet_night_keeps_no_old_day` has the four lost cases. |
+| `test_a_second_value_above_the_given_folders_is_not_lost`, `test_a_job_is_asked_once_about_the_folders_of_its_runs` | The first publish has `--base`, or follows a plain file | Right, at a cost. A new table's `sym=A/raw` is now refused, where 0.2.0 dropped the value, as its manual said. `test_a_folder_above_the_given_one_is_taken_or_refused` has the input, and the changelog tells such jobs to add `--base`. |
+| `test_each_group_gets_its_own_rows_in_order` | The filter moved from `string_agg` to `list` | Weaker, since the filtered `string_agg` now takes the hash table, which nothing checked. It hid no bug, and both forms run again. |
+| `test_a_guarded_correction_can_be_retried_once_its_basis_has_expired` | Lost a correction that keeps its name and has printed its token | Weaker. It hid no bug, and is back as `test_so_can_one_that_kept_its_name_and_printed_its_token`. |
+| `test_every_way_to_list_the_tables_shows_the_views` | Expects the origin's tables, and not just `t` | As strict. It still compares the whole list, and other tests share its cluster. |
+| Two tests of an expiry column | Expected to fail again | Right. Their fix doubled rows and was undone. They kept their assertions, and the README lists both bugs. |
+| `test_undoing_a_correction_from_a_folder_leaves_no_gap` | Its new file left the third partition, `v=Z` | Weaker. It hid no bug: the old case passes. |
+| `test_upkeep_does_not_stop_a_window_for_another_feeds_removed_file` | Gained a compaction | Stricter. The old form passes too. |
+
+## Caveats
+
+| The manual now says | 0.2.0 | Is a promise weaker? |
+|---|---|---|
+| The conditions of a `WHERE` run in any order | Of six guarded conditions it failed two, and we fail one of those | No. No order was promised. |
+| A subquery in an expression, or a window, reorders rows | The same, though its manual excepted only joins, aggregates and `IN` lists | **Yes, for windows.** `IN` and `EXISTS` are joins. ASOF ties were right behind each of five subqueries. |
+| A synced column stays out if it takes a dropped one's name | The same | No. A drop was promised to hold for later files, and `--add-column` brings the values. |
+| `rows_since` fails as `rows_mixed` after a rollback past a merge and a deletion | It repeated files that had not changed | **Yes.** A refusal replaced a wrong answer, but the restored file was promised. |
+| A large answer may wait ten seconds, and a query that was killed for memory may wait over a minute | It cut such answers, and refused such queries | **Yes, in time.** The minute was promised. To keep it would mean refusing a query that fits, and `--timeout` still ends the wait. |
+
+The first two that are weaker have tests in `tests/e2e/test_open_promises.py`, which are expected to fail. No fix was tried.
+A window would need a second sort of its rows, and `rows_since` a count for each part of a merged file.
