@@ -10,7 +10,7 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 CXX_FILES = $(shell find src bench fuzz engine -name '*.cc' -o -name '*.h')
 
 .PHONY: build program env lakes demo test build-asan build-tsan test-asan test-tsan lint format package \
-        install torture spark-check upgrade-check build-fuzz fuzz fuzz-pages bench bench-herd bench-origin bench-query bench-suites power-cuts model clean
+        install torture spark-check seaweed-check upgrade-check build-fuzz fuzz fuzz-pages bench bench-herd bench-origin bench-query bench-suites power-cuts model clean
 
 # `program` leaves out the unit tests and the benchmarks.
 build program: env
@@ -75,6 +75,9 @@ torture: build
 
 spark-check: program .conda-spark/.ready
 	$(PYTHON) -m pytest tests/e2e/test_exports_in_spark.py
+
+seaweed-check: program lakes .conda-seaweed/.ready
+	$(PYTHON) -m pytest tests/e2e/test_seaweed.py
 
 upgrade-check: program
 	$(PYTHON) -m torture.upgrade $(ARGS)

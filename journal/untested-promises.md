@@ -48,6 +48,24 @@ with them cut off, so one token had two answers. Such files now get seal format 
 
 ## Alerts
 
-tests/e2e/test_alerts.py makes seven more of the example alerts fire in a real Prometheus, among them every critical one
-about the catalog. All were right. Those that need hours of history, or many hosts, are still only checked to parse and to
-name real metrics.
+The tests make every example alert but one meet its condition in a real Prometheus, mostly in tests/e2e/test_alerts.py. They do not
+wait out a rule's `for`. Two need a relay: one makes etcd name a faulty version, and one adds 15 minutes to a publisher's report.
+`LacunaSiteFellSilent` takes too long for a test. In one run it fired 202 s after all 14 hosts were killed. All rules were right.
+
+## Clients that the history checker does not run
+
+| Test | Faults | Found |
+|---|---|---|
+| A Python snapshot and a PostgreSQL transaction read a team's view of two tables, past a joint commit | The host is killed, its chunks are damaged, all origins are killed, or the catalog is lost | Both keep their versions |
+| A PostgreSQL cursor | Its host is killed | It fails with `08006`, after rows that are right |
+| Two users with a view of one name, and a pin | The host is killed, or its chunks are damaged | Each keeps their own |
+| `sync --watch` of an Iceberg table in S3 | The sync, the store, all origins and the catalog each die during a copy | One version for each snapshot |
+
+They are in tests/e2e/test_clients_under_faults.py and test_sync_under_faults.py. Each has one fault at a time, so this is less than the
+checker does. etcd's clock still never jumps, since libfaketime can't move a Go program's.
+
+## Other servers
+
+`make seaweed-check` runs `sync`, `backup` and `restore` against the S3 server of SeaweedFS 4.18, and syncs from its Iceberg REST
+catalog through appends, a deletion, a rename and a rollback. All held. That catalog is asked without signing in, so tokens are still
+tested only against the mock. Amazon's own S3 is untested, and so is version 3 of Iceberg from a real writer.

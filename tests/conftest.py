@@ -26,7 +26,7 @@ def pytest_configure():
 
 # What `.ci/run` does not install, and what a sanitizer or an absent ../shared rules out.
 SKIPS_THAT_CI_ALLOWS = re.compile(
-    r"\.\./shared|Spark|NEWER_ETCD|sanitizer|any one build|socket buffers"
+    r"\.\./shared|Spark|SeaweedFS|NEWER_ETCD|sanitizer|any one build|socket buffers"
 )
 
 

@@ -2,17 +2,25 @@
 
 import base64
 import contextlib
+import dataclasses
+import json
+import re
+import subprocess
+from pathlib import Path
 
 import pytest
 from host_support import CHUNK_BYTES, SUM, numbers, publish, relay_for, sparse_files
 from operating import prometheus, wait_for_alert
+from publishing import write
+from step_relay import StepRelay
 from test_origin_server import stall
 from test_tier_etcd import etcd_link
 from test_tier_recovery import go_on_without, kill_all, lose_the_catalog_and_one_witness
 from tier_support import replace_catalog, start_all, wait_for_head
 
+from harness.config import write_config
 from harness.program import run, wait_until
-from harness.relay import Reply
+from harness.relay import Relay, Reply
 from harness.tier import blob_paths
 
 
@@ -161,3 +169,54 @@ def test_an_origin_that_turns_reads_away(make_tier, tmp_path):
             return "LacunaOriginsOverloaded" in str(call("alerts"))
 
         wait_until(has_fired, "the alert", 180)
+
+
+def test_catalog_members_of_a_faulty_version(make_cluster, append, tmp_path):
+    cluster = make_cluster(origins=3)
+    append(cluster, "t", 1)
+
+    def as_faulty(reply):
+        return Reply(200, re.sub(rb'server_version="[^"]*', b'server_version="3.5.27', reply.body))
+
+    with contextlib.ExitStack() as stack:
+        addresses = []
+        for member in cluster.catalogs:
+            config = member.config.with_name("relay.toml")
+            write_config(config, {name: f"{name}.pem" for name in ("ca", "cert", "key")})
+            relay = Relay(dataclasses.replace(member, config=config), cluster.origin)
+            stack.callback(relay.close)
+            relay.spoil["metrics"] = as_faulty
+            addresses.append(relay.address)
+        cluster.origin.configure(catalog=addresses)
+        with prometheus(cluster, tmp_path) as call:
+            for address in addresses:
+                wait_for_alert(call, "LacunaCatalogMemberRefused", member=address)
+
+
+def test_a_publish_that_took_a_quarter_of_an_hour(cluster, tmp_path):
+    class Delayed(StepRelay):
+        def _forward(self, handler):
+            if report := json.loads(handler.headers.get("Lacuna-Report", "null")):
+                report["took_ms"] += 15 * 60_000 + 1
+                handler.headers.replace_header("Lacuna-Report", json.dumps(report))
+            super()._forward(handler)
+
+    file = write(tmp_path / "a.parquet", x=[1])
+    with prometheus(cluster, tmp_path) as call, contextlib.closing(Delayed(cluster)) as relay:
+        cluster.publish("quick", file)
+        cluster.publish("slow", file, "--origins", relay.address)
+        wait_for_alert(call, "LacunaPublishSlow", table="slow")
+        assert "quick" not in str(call("alerts"))
+
+
+def test_an_origin_whose_disk_is_filling(cluster, tmp_path):
+    origin = cluster.origin
+    mount = ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs -o size=64m disk "$0" && exec "$@"']
+    if subprocess.run([*mount, origin.data, "true"], capture_output=True).returncode != 0:
+        pytest.skip("can't mount a small disk here")
+    origin.argv = [*mount, str(origin.data), *origin.argv]
+    with prometheus(cluster, tmp_path) as call:
+        query = "query?query=lacuna_origin_disk_free_bytes>50e6"
+        wait_until(lambda: call(query)["result"], "a scrape")
+        Path(f"/proc/{origin.pid}/root{origin.data}/filler").write_bytes(bytes(32 << 20))
+        wait_for_alert(call, "LacunaOriginDiskFilling")

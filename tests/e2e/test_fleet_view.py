@@ -57,6 +57,7 @@ def test_any_origin_shows_every_host_and_each_sites_waits(make_cluster, tmp_path
         wait_for_alert(call, "LacunaPublishWaitsLong", table="large", site="tiny")
         wait_for_alert(call, "LacunaFleetRefusesQueries")
         wait_for_alert(call, "LacunaHostsNeedCare", state="expiring")
+        wait_for_alert(call, "LacunaSiteAiling", site="tiny", state="full")
 
     seen = hosts(cluster)
     states = [set(host["states"]) - {"slow"} for host in seen.values()]  # This machine may be.

@@ -1,0 +1,6 @@
+name: lacuna-seaweed
+channels:
+  - conda-forge
+  - nodefaults
+dependencies:
+  - seaweedfs=4.18
