@@ -4,6 +4,7 @@
 #include <set>
 
 #include "publish/columns/drift.h"
+#include "publish/columns/passed_names.h"
 #include "publish/columns/widening.h"
 #include "publish/refit.h"
 #include "publish/rows/evaluator.h"
@@ -91,8 +92,8 @@ bool HasName(const StagedFile& file, const std::string& name) {
 // The columns of versions, by number. Empty for one that has expired.
 using ColumnsOfVersions = std::map<uint64_t, std::optional<std::vector<format::Column>>>;
 
-// A column that is newer than the file may have the name of one that has been dropped since.
-Status CheckNotReplaced(Table& table, const format::Column& column, uint64_t seen_in,
+// Whether that version had a column of the name, or has expired.
+Result<bool> MayHaveHad(Table& table, const std::string& name, uint64_t seen_in,
                         ColumnsOfVersions& versions) {
   const auto [known, first] = versions.try_emplace(seen_in);
   if (first) {
@@ -101,7 +102,14 @@ Status CheckNotReplaced(Table& table, const format::Column& column, uint64_t see
     if (seen.ok()) known->second = seen->root.columns;
   }
   const std::optional<std::vector<format::Column>>& then = known->second;
-  if (then && format::FindColumn(*then, column.name) == nullptr) return {};
+  return !then || ColumnTaking(*then, name) != nullptr;
+}
+
+// A column that is newer than the file may have the name of one that has been dropped since.
+Status CheckNotReplaced(Table& table, const format::Column& column, uint64_t seen_in,
+                        ColumnsOfVersions& versions) {
+  LACUNA_ASSIGN(const bool had_name, MayHaveHad(table, column.name, seen_in, versions));
+  if (!had_name) return {};
   return Fail(Code::kConflict, Reason::kTableChanged,
               "since it was staged, version {} has started a new column '{}', and it may "
               "mean an earlier one of that name; check that, and publish or stage it again",
@@ -123,10 +131,20 @@ Status CheckNamesKept(Table& table, const format::Root& head, uint64_t seen_in,
   }
   const auto is_newer = [&](const format::Column& column) { return column.added_at > seen_in; };
   // --replace-all starts every column anew, and gives no name another meaning.
-  if (std::ranges::all_of(head.columns, is_newer)) return {};
+  const bool are_all_newer = std::ranges::all_of(head.columns, is_newer);
   for (const format::Column& column : head.columns) {
-    if (is_newer(column) && uses(column.name))
+    if (!are_all_newer && is_newer(column) && uses(column.name))
       LACUNA_TRY(CheckNotReplaced(table, column, seen_in, versions));
+  }
+  if (seen_in == 0) return {};
+  for (const auto& [name, number] : PassedNames(head)) {
+    if (number <= seen_in || !uses(name)) continue;
+    LACUNA_ASSIGN(const bool had_name, MayHaveHad(table, name, seen_in, versions));
+    if (!had_name) continue;
+    return Fail(Code::kConflict, Reason::kTableChanged,
+                "since it was staged, version {} has taken the name '{}' from its column; check "
+                "which one it means, and publish or stage it again",
+                number, name);
   }
   return {};
 }

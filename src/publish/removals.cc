@@ -18,6 +18,12 @@ Error Changed(std::string_view how) {
               "another commit has {} that file; start again from the latest version", how);
 }
 
+Error ColumnChanged(const format::Column& column, std::string_view how) {
+  return Fail(Code::kConflict, Reason::kTableChanged,
+              "the column '{}' has been {} since; start again from the latest version", column.name,
+              how);
+}
+
 Status CheckRemovable(const Removal& removal, const std::optional<NamedFile>& named) {
   if (!removal.id) {
     return Fail(Code::kNotFound, Reason::kNoSuchFile,
@@ -157,10 +163,17 @@ Status CheckBasis(const format::Root& basis, const format::Root& head, bool repl
   }
   for (const format::Column& column : basis.columns) {
     const format::Column* now = format::FindSameColumn(head.columns, column);
-    if (now != nullptr && now->IsStoredAs(column.name, head.number)) continue;
-    return Fail(Code::kConflict, Reason::kTableChanged,
-                "the column '{}' has been {} since; start again from the latest version",
-                column.name, now == nullptr ? "dropped" : "renamed");
+    if (now == nullptr) return ColumnChanged(column, "dropped");
+    if (!now->IsStoredAs(column.name, head.number)) return ColumnChanged(column, "renamed");
+    // A folder's text is read anew under another type, and the new files have only the old reading.
+    if ((column.partition || now->partition || now->type_chosen) &&
+        !format::HoldBoundsAlike(column.type, now->type))
+      return ColumnChanged(column, "given another type");
+  }
+  // The files may have values of a column that a rollback has brought back.
+  for (const format::Column& column : head.columns) {
+    if (column.added_at <= basis.number && format::FindSameColumn(basis.columns, column) == nullptr)
+      return ColumnChanged(column, "brought back");
   }
   return {};
 }

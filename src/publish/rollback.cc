@@ -5,6 +5,7 @@
 #include "format/new_table.h"
 #include "format/rollback.h"
 #include "format/tree/tree_edit.h"
+#include "publish/columns/passed_names.h"
 #include "publish/input/reencoding.h"
 #include "publish/retries.h"
 #include "publish/rows/evaluator.h"
@@ -55,6 +56,7 @@ Result<Receipt> Rollback(Table& table, const std::string& version, const std::st
     Draft draft = DraftRollback(table, head, earlier.root);
     if (format::SameTable(head->root, earlier.root))
       KeepSettings(head->root, draft.root, workspace);
+    NoteNamesPassedBack(head->root, draft.root);
     format::TreeEdit edit;
     LACUNA_ASSIGN(edit.notes, RecentNotesOnLists(table, head->root.tree));
     LACUNA_ASSIGN(auto edited, format::EditTree(draft.root.tree, draft.root.columns, edit, table));

@@ -10,6 +10,7 @@
 #include "format/token.h"
 #include "publish/columns/choices.h"
 #include "publish/columns/partition.h"
+#include "publish/columns/passed_names.h"
 #include "publish/input/second_reading.h"
 
 namespace lacuna::publish {
@@ -168,6 +169,7 @@ bool SchemaChange::Release(const std::string& name) {
     KeepChoice(root_, choice);
     released = true;
   }
+  if (released) NoteNamePassed(root_, name);
   Index();
   return released;
 }
