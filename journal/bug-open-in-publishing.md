@@ -18,4 +18,3 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 | A new day takes the old one's place if its late rows go back over twice the window's length, and another feed closes later | [Bounds don't say](bug-new-day-with-expiry-or-late-rows.md) where most rows are. Reading the times themselves was not tried. |
 | If the first timestamp is an expiry, a new day that lacks the latest one takes the old day's place, and one under a name that `--based-on` freed is refused | It has the bounds of a corrected forecast that was loaded later. [An attempt](bug-new-day-with-expiry-or-late-rows.md) doubled rows. |
 | Without times, undoing a guarded correction from its folder is refused if some column has left its range | Any column may be the time. A window's step from `x = 1` to `x = 3` has the same commands and bounds, and undoing that must not bring the old day back. |
-| A list of an hour that changed no table is taken beside a fresh one | Only a version can note a list, and a job's quiet hour makes none. The late table's next list brings its rows. |

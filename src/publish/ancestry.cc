@@ -122,7 +122,7 @@ Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& foo
       const Descent& descent = known->second;
       if (role != Ancestor::Role::kWhole && descent.place) place = *descent.place;
       if (!descent.family.empty()) family = descent.family;
-      is_cut = is_cut || descent.came_cut;
+      is_cut = is_cut || descent.was_changed;
     }
     std::erase_if(place.folders, [](const Place::Folder& folder) { return !folder.gives_value; });
     found.push_back({one.name, one.id, role, std::move(place), std::move(family), {}, is_cut});

@@ -11,6 +11,7 @@
 #include "publish/arrangement.h"
 #include "publish/column_changes.h"
 #include "publish/contents.h"
+#include "publish/exported_files.h"
 #include "publish/folders_above.h"
 #include "publish/input/second_reading.h"
 #include "publish/refit.h"
@@ -170,9 +171,8 @@ Result<format::TreeEdit> BeginEdit(Table& table, const format::Root& head, const
   if (change.replace_all && change.operation != kSyncOperation &&
       std::ranges::any_of(change.files, &StagedFile::exported)) {
     LACUNA_ASSIGN(Contents contents, Contents::Open(head, table));
-    uint64_t rows = 0;
-    for (const StagedFile* file : arrivals.files) rows += file->entry.rows;
-    LACUNA_TRY(contents.PassOnTakenOut(edit.notes, rows == head.tree.summary.rows));
+    LACUNA_ASSIGN(const auto own, FindOwnExports(table, head, arrivals.files));
+    LACUNA_TRY(contents.PassOnTakenOut(edit.notes, own));
   }
   for (const StagedFile* file : arrivals.files)
     edit.published_ids[file->entry.name] = file->published_id();

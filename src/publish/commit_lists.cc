@@ -80,6 +80,12 @@ Status CommitLists(net::Tier& tier, const CommitListsRequest& request, const Wor
     if (outcomes[i].kind == Outcome::Kind::kRepeated)
       LACUNA_TRY(changes[i].check_retry(outcomes[i].version, id_from));
   }
+  if (std::ranges::count(outcomes, Outcome::Kind::kUnchanged, &Outcome::kind) ==
+      std::ssize(outcomes)) {
+    for (const TableLists& group : groups) {
+      for (const GivenList& list : group.lists) RememberQuietList(workspace, list.id);
+    }
+  }
   LACUNA_TRY(deliver(outcomes));
   for (size_t i = 0; i < outcomes.size(); ++i) pending.Settle(tables[i], workspace, outcomes[i]);
   return {};

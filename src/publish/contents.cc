@@ -24,6 +24,10 @@ const char* const kNoSuccessors = "-";
 const char* const kEmptied = "x";
 const char* const kUnlistedKey = "unlisted";
 const char* const kWholly = "-";
+// Where a file's rows were deleted or rewritten: before an export brought them, here, or nowhere.
+const char* const kChangedElsewhere = "1";
+const char* const kChangedHere = "h";
+const char* const kUnchanged = "-";
 // So much of the key of a list of successors names their family.
 constexpr size_t kFamilyBytes = 12;
 // And so much of the hash of a path or a name stands for it.
@@ -363,6 +367,8 @@ Status Contents::Reclaim(const Published& file, const Place& place, bool carried
     if (successors.empty() || !places_.Overlap(place, copy.place)) continue;
     if (earlier == file || !carried) {
       notes_[SuccessorsKey(earlier)] = kNoSuccessors;
+      LACUNA_ASSIGN(const std::string changed, Note(CameCutKey(earlier)));
+      if (!changed.empty()) notes_[CameCutKey(earlier)] = kUnchanged;
     } else {
       Replace({&earlier, 1}, {&file, 1});
     }
@@ -433,12 +439,18 @@ Result<bool> Contents::HasOnlyPartOf(const Published& file) {
 
 Result<bool> Contents::CameCut(const Published& file) {
   LACUNA_ASSIGN(const std::string note, Note(CameCutKey(file)));
-  return !note.empty();
+  return note == kChangedElsewhere;
 }
 
 void Contents::NoteCameCut(const Published& file) {
   if (std::ranges::count(copies_.at(file.id), file.name, &Copy::name) == 0)
-    notes_[CameCutKey(file)] = "1";
+    notes_[CameCutKey(file)] = kChangedElsewhere;
+}
+
+Status Contents::NoteRewritten(const Published& file) {
+  LACUNA_ASSIGN(const bool came_cut, CameCut(file));
+  if (!came_cut) notes_[CameCutKey(file)] = kChangedHere;
+  return {};
 }
 
 Result<Gathering> Contents::GatheringOf(const std::string& family) {
@@ -547,7 +559,8 @@ Result<std::map<Published, Descent>> Contents::Descents() {
       descent.heirs.push_back(outputs[i]);
     descent.family = note(FamilyKey(file));
     if (descent.family == kNoSuccessors) descent.family.clear();
-    descent.came_cut = notes.contains(CameCutKey(file));
+    const std::string changed = note(CameCutKey(file));
+    descent.was_changed = !changed.empty() && changed != kUnchanged;
     const std::string gathered = note(PartKey(descent.family));
     descent.in_part = !gathered.empty() && gathered != kWholly;
     descent.lacks_inputs = descent.in_part && gathered.front() == 0;
@@ -612,7 +625,18 @@ std::map<std::string, std::string> Contents::Notes() const {
   return notes;
 }
 
-Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes, bool same_rows) {
+Status Contents::PassOnOwn(const Published& file, Contents& next) {
+  LACUNA_ASSIGN(const bool came_cut, CameCut(file));
+  if (const auto changed = next.notes_.find(CameCutKey(file));
+      !came_cut && changed != next.notes_.end() && changed->second == kChangedElsewhere)
+    changed->second = kChangedHere;
+  LACUNA_ASSIGN(std::string came, Note(CameKey(file)));
+  if (!came.empty()) next.notes_[CameKey(file)] = std::move(came);
+  return {};
+}
+
+Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes,
+                                const std::set<Published>& own) {
   LACUNA_TRY(Descents());  // It loads every file.
   const format::Root none;
   Contents kept(none, pages_, {}, {});
@@ -621,11 +645,8 @@ Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes, bool 
     std::optional<std::vector<Copy>> brought;
     for (const Copy& copy : copies) {
       const Published file{copy.name, id};
-      if (same_rows && kept.notes_.contains(CameCutKey(file))) {
-        LACUNA_ASSIGN(const bool came_cut, CameCut(file));
-        if (!came_cut) kept.notes_.erase(CameCutKey(file));
-      }
       LACUNA_ASSIGN(const Trail trail, Follow(file, nullptr));
+      if (own.contains(file)) LACUNA_TRY(PassOnOwn(file, kept));
       if (trail.twin && !trail.twin->emptied) continue;
       if (!brought) {
         LACUNA_TRY(kept.Load({&id, 1}));
@@ -639,6 +660,7 @@ Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes, bool 
       if (trail.twin) kept.MarkEmptied(file);
       LACUNA_ASSIGN(const uint64_t left_at, LeftAt(file));
       if (left_at != 0) kept.NoteLeaving(file, left_at);
+      LACUNA_TRY(PassOnOwn(file, kept));
     }
   }
   notes = kept.Notes();

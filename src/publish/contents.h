@@ -55,7 +55,7 @@ struct Descent {
   std::vector<Published> heirs;
   std::optional<Place> place;  // if it was published, and not made by a compaction
   std::string family;          // see Ancestor
-  bool came_cut = false;       // as Contents::CameCut
+  bool was_changed = false;    // by a rewrite, or as Contents::CameCut
   bool in_part = false;        // as Contents::HasOnlyPartOf
   bool lacks_inputs = false;   // If so, the table does not know all of the family's.
 };
@@ -119,10 +119,13 @@ class Contents {
 
   // Whether the file's rows came only by exports that lacked some of its family's heirs.
   Result<bool> HasOnlyPartOf(const Published& file);
-  // Whether the table has the file only from an export, which may have lacked deleted rows of it.
+  // Whether the table has the file only from an export, in which its rows had been cut or
+  // rewritten.
   Result<bool> CameCut(const Published& file);
   // Before Recall(). It does nothing if the table knows the file already.
   void NoteCameCut(const Published& file);
+  // Another tool has rewritten the file's rows, and may have changed them.
+  Status NoteRewritten(const Published& file);
   Result<Gathering> GatheringOf(const std::string& family);
   void SetGathering(const std::string& family, const Gathering& gathering);
   Result<Unlisted> GetUnlisted();
@@ -155,9 +158,9 @@ class Contents {
 
   std::map<std::string, std::string> Notes() const;
   // For a tree that starts afresh with `notes`: adds what keeps out the files that were taken out
-  // of this one, unless it has them again. If it has the same rows, the deletions were this table's
-  // own. Reads the whole name index.
-  Status PassOnTakenOut(std::map<std::string, std::string>& notes, bool same_rows);
+  // of this one, unless it has them again. `own` are the files whose rows it gets back just as this
+  // one has them. Reads the whole name index.
+  Status PassOnTakenOut(std::map<std::string, std::string>& notes, const std::set<Published>& own);
 
  private:
   struct Copy {
@@ -184,6 +187,8 @@ class Contents {
   Status IndexAll();
   // Gives the key of the list.
   std::string NoteList(std::span<const Published> files);
+  // Tells `next` when the file came, and that what became of it since was the table's own doing.
+  Status PassOnOwn(const Published& file, Contents& next);
   Status KeepLink(const format::Page::Name& record);
   Result<std::string> Note(const std::string& key);
   Result<std::vector<Published>> SuccessorsIn(const std::string& list_key);

@@ -85,6 +85,39 @@ Result<bool> HaveEndsOf(Table& table, const format::Root& root, const RowRemover
   return true;
 }
 
+// A version, and those of its files that have a merged one's rows.
+struct Holders {
+  format::Root root;
+  std::vector<Published> files;
+  bool are_cut = false;  // A deletion may have taken some of those rows.
+};
+
+// From before any deletion, unless that has expired: a part that has lost rows must not go in
+// again.
+Result<Holders> HoldersOf(Table& table, const format::Root& root, Contents& contents,
+                          const Published& merged) {
+  LACUNA_ASSIGN(Heirs heirs, contents.HeirsOf(merged));
+  Holders now{root, std::move(heirs.files)};
+  std::vector<std::string> names(now.files.size());
+  std::ranges::transform(now.files, names.begin(), &Published::name);
+  LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, table, names));
+  std::vector<std::string> keys = {NoteOnCut(merged.name).first};
+  for (const auto& named : found) {
+    if (named) keys.push_back(NoteOnCut(named->entry.name).first);
+  }
+  LACUNA_ASSIGN(const auto cuts, format::FindNotes(root.tree, table, keys));
+  now.are_cut = !found.empty() && !std::ranges::all_of(cuts, &std::string::empty);
+  if (!now.are_cut) return now;
+  LACUNA_ASSIGN(uint64_t came_at, contents.CameAt(merged));
+  if (came_at == 0) came_at = found.front().value_or(format::NamedFile()).entry.written_at;
+  Result<Snapshot> then = table.Open(std::to_string(came_at));
+  if (!then.ok()) return then.error().code == Code::kStale ? Result<Holders>(now) : then.error();
+  LACUNA_ASSIGN(const auto own, format::FindFiles(then->root.tree, table, {&merged.name, 1}));
+  const std::optional<format::NamedFile>& named = own.front();
+  if (!named || named->id != merged.id || named->absorbed) return now;
+  return Holders{std::move(then->root), {merged}};
+}
+
 }  // namespace
 
 Status LinkEarlierExports(Table& table, const format::Root& root, Contents& contents) {
@@ -139,12 +172,16 @@ Result<std::map<const StagedFile*, std::string>> FindUntoldHolders(
   if (files.empty()) return holders;
   LACUNA_ASSIGN(const auto untold, contents.Untold());
   for (const Published& merged : untold.value_or(std::vector<Published>())) {
-    LACUNA_ASSIGN(const Heirs heirs, contents.HeirsOf(merged));
-    LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, root, heirs.files));
+    LACUNA_ASSIGN(const Holders heirs, HoldersOf(table, root, contents, merged));
+    LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, heirs.root, heirs.files));
     std::map<const StagedFile*, std::string> within;
     uint64_t rows_within = 0;
     for (const StagedFile* file : files) {
-      if (IsUntold(*file) || !MayHoldAll(extents, ExtentOf(*file, root))) continue;
+      if (IsUntold(*file)) continue;
+      const Extent own = ExtentOf(*file, heirs.root);
+      if (heirs.are_cut && std::ranges::any_of(extents, std::bind_front(MayShareRow, own)))
+        holders.emplace(file, merged.name);
+      if (!MayHoldAll(extents, own)) continue;
       within.emplace(file, merged.name);
       rows_within += file->entry.rows;
     }
@@ -152,8 +189,9 @@ Result<std::map<const StagedFile*, std::string>> FindUntoldHolders(
     for (const Extent& extent : extents) rows_held += extent.rows;
     if (ClockOf(root) || rows_within >= rows_held) holders.merge(within);
     for (const auto& [file, name] : within) {
-      LACUNA_ASSIGN(const bool may_hold,
-                    rows == nullptr ? false : HaveEndsOf(table, root, *rows, heirs.files, *file));
+      LACUNA_ASSIGN(
+          const bool may_hold,
+          rows == nullptr ? false : HaveEndsOf(table, heirs.root, *rows, heirs.files, *file));
       if (may_hold) holders.emplace(file, name);
     }
   }

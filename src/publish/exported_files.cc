@@ -5,6 +5,8 @@
 #include <set>
 #include <utility>
 
+#include "format/tree/notes.h"
+#include "mend/reencode.h"
 #include "publish/export_paths.h"
 #include "publish/extent.h"
 
@@ -31,6 +33,36 @@ uint64_t RowsOf(const std::vector<Extent>& extents) {
 }
 
 }  // namespace
+
+Result<std::set<Published>> FindOwnExports(Table& table, const format::Root& root,
+                                           std::span<const StagedFile* const> files) {
+  std::set<Published> own;
+  std::set<Published> foreign;
+  for (const StagedFile* file : files) {
+    if (!file->exported) continue;
+    const Published whole{file->entry.name, file->published_id()};
+    const bool is_listed = !file->parts.empty() && file->parts.front().role == Role::kWhole;
+    const Published stored =
+        is_listed ? Published{file->parts.front().name, file->parts.front().id} : whole;
+    LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, table, {&stored.name, 1}));
+    bool is_own = false;
+    if (const auto& named = found.front()) {
+      // A part is as it was merged unless a deletion has cut the merged file.
+      const std::string key = NoteOnCut(named->entry.name).first;
+      LACUNA_ASSIGN(const auto cut, format::FindNotes(root.tree, table, {&key, 1}));
+      is_own = named->entry.id == stored.id || (named->id == stored.id && cut.front().empty());
+      if (!is_own && !named->absorbed) {
+        LACUNA_ASSIGN(const auto footers, table.Footers({&named->entry, 1}));
+        is_own = mend::SourceOf(*footers.front()) == stored.id;
+      }
+    }
+    std::set<Published>& kind = is_own ? own : foreign;
+    kind.insert(whole);
+    for (const Ancestor& ancestor : file->parts) kind.insert({ancestor.name, ancestor.id});
+  }
+  std::erase_if(own, [&](const Published& file) { return foreign.contains(file); });
+  return own;
+}
 
 Result<Provenance> ExportedFiles::AncestorsOf(const StagedFile& file, const Place& place) {
   const std::string above = FoldersAboveExport(file.entry.name, file.parts);
@@ -123,7 +155,8 @@ Result<bool> ExportedFiles::HasJustTheRows(const std::vector<Published>& sources
   std::set<Published> holders;
   for (const Published& source : sources) {
     LACUNA_ASSIGN(const Heirs heirs, contents_.HeirsOf(source));
-    if (!heirs.all) return false;
+    LACUNA_ASSIGN(const bool came_cut, contents_.CameCut(source));
+    if (!heirs.all || came_cut) return false;
     holders.insert(heirs.files.begin(), heirs.files.end());
   }
   LACUNA_ASSIGN(const std::vector<Extent> extents,

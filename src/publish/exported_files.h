@@ -3,6 +3,8 @@
 
 #include <map>
 #include <optional>
+#include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -12,6 +14,10 @@
 #include "publish/input/staged_file.h"
 
 namespace lacuna::publish {
+
+// Those of `files` that are exports of what `root` now stores, with their ancestors.
+Result<std::set<Published>> FindOwnExports(Table& table, const format::Root& root,
+                                           std::span<const StagedFile* const> files);
 
 // For one change. What it is given must outlive it. Not thread-safe.
 class ExportedFiles {

@@ -9,6 +9,7 @@
 #include "format/tree/tree.h"
 #include "publish/folder_removals.h"
 #include "publish/held_files.h"
+#include "publish/input/local_state.h"
 #include "publish/input/reencoding.h"
 #include "publish/input/table_formats.h"
 #include "publish/sift.h"
@@ -60,6 +61,7 @@ Status Publication::Prepare() {
   if (!change_.options_seen_in) change_.options_seen_in = start_.number - 1;
   change_.lists.insert(change_.lists.end(), request_.other_lists.begin(),
                        request_.other_lists.end());
+  for (GivenList& list : change_.lists) list.was_quiet = WasQuietList(workspace_, list.id);
   if (request_.split_compacted || !request_.delete_where.empty())
     change_.split = std::bind_front(&FileSplitter::Split, &splitter_);
   change_.replace_all = request_.replace_all;
@@ -227,8 +229,7 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
   options.makes_table = !head_ && !options.has_base;
   options.spreader = spreader_ ? &*spreader_ : nullptr;
   // Other commands take the place of rows, or ask for them twice.
-  if (!change_.replace_all && !change_.allow_duplicates && change_.delete_where.empty() &&
-      !inputs_.empty()) {
+  if (!change_.replace_all && !change_.allow_duplicates && !inputs_.empty()) {
     LACUNA_ASSIGN(options.predates_mending, PredatesContentNotes(start_.tree, table_));
     options.has_unmended = std::bind_front(&Publication::HasRowsOf, this);
   }
@@ -457,7 +458,8 @@ Status Publication::CheckMended() const {
 Result<bool> Publication::HasRowsOf(const StagedFile& file) {
   if (file.entry.rows == 0 || removed_.contains(file.entry.name)) return false;
   // A named file is meant to take the place of the rows that leave.
-  if (change_.based_on && !file.from_folder) return false;
+  const bool deletes = !change_.delete_where.empty();
+  if ((change_.based_on || deletes) && !file.from_folder) return false;
   const MutexLock lock(contents_mutex_);
   if (!contents_) {
     LACUNA_ASSIGN(Contents contents,
@@ -468,7 +470,11 @@ Result<bool> Publication::HasRowsOf(const StagedFile& file) {
   LACUNA_ASSIGN(const std::optional<Twin> twin,
                 contents_->Find({file.entry.name, file.entry.id},
                                 Place::Of(file.entry.partition, file.source)));
-  return twin && (!twin->removed || file.from_folder);
+  if (!twin) return false;
+  // A deletion frees the name of a file whose rows it takes, and otherwise that is in the way.
+  const bool has_name =
+      !twin->removed && !twin->emptied && twin->successor.empty() && twin->name == file.entry.name;
+  return (!twin->removed || file.from_folder) && !(deletes && has_name);
 }
 
 Status Publication::FindInputs() {

@@ -81,6 +81,7 @@ class Publication {
   const Status& basis_status() const { return basis_status_; }
   const std::optional<Snapshot>& head() const { return head_; }
   const std::vector<StagedFile>& files() const { return change_.files; }
+  const std::vector<GivenList>& lists() const { return change_.lists; }
   const std::set<std::string>& asked_removals() const { return asked_removals_; }
 
  private:

@@ -57,6 +57,9 @@ Result<Receipt> Publish(Table& table, const PublishRequest& request, const Works
         publication.CheckRetry(receipt.outcome.version, named ? IdFrom::kUser : IdFrom::kSeries));
   }
   if (receipt.outcome.kind != Outcome::Kind::kCommitted) LACUNA_TRY(publication.CheckMended());
+  if (receipt.outcome.kind == Outcome::Kind::kUnchanged) {
+    for (const GivenList& list : publication.lists()) RememberQuietList(workspace, list.id);
+  }
   // A sync has no other record of the files that it found to be unchanged.
   if (!request.amend || receipt.outcome.kind != Outcome::Kind::kUnchanged) log.Discard();
   if (!request.amend) memory.Keep(publication.files());

@@ -66,11 +66,12 @@ Error NameInOtherPartition(const std::string& name) {
 }
 
 Error MayHaveRowsBack(const Twin& twin) {
-  return Fail(Code::kConflict, Reason::kRowsInDoubt,
-              "the table took the rows of '{}' from another export, as '{}', after some were "
-              "deleted. To follow the source as it is here, publish its whole export with "
-              "--replace-all; otherwise leave this one out",
-              twin.name, twin.successor);
+  return Fail(
+      Code::kConflict, Reason::kRowsInDoubt,
+      "the table took the rows of '{}' from another export, as '{}', after some were "
+      "deleted or rewritten. To follow the source as it is here, publish its whole export with "
+      "--replace-all; otherwise leave this one out",
+      twin.name, twin.successor);
 }
 
 Error RowsInDoubt(const Twin& twin) {
@@ -553,8 +554,15 @@ class Sifter {
       }
     }
     LACUNA_ASSIGN(const auto families, FindFamilies(table_, basis, replaced_, outputs));
-    for (const Family& family : families)
+    for (const Family& family : families) {
       contents_.Replace(family.inputs, family.outputs, returning_);
+      std::set<Digest> written;
+      for (const Published& output : family.outputs) written.insert(output.id);
+      for (const Published& input : family.inputs) {
+        if (!written.empty() && !written.contains(input.id))
+          LACUNA_TRY(contents_.NoteRewritten(input));
+      }
+    }
     return {};
   }
 

@@ -78,7 +78,6 @@ void Standing::Note(const Change& change, std::span<const StagedFile* const> fre
     const auto old = removed.find(file.entry.name);
     const bool asked = old != removed.end() && old->second == file.published_id() &&
                        (!file.from_folder || file.allow_duplicates);
-    if (old == removed.end()) entry.kind = std::max(entry.kind, Kind::kGainedFile);
     if (beside_new) entry.kind = std::max(entry.kind, Kind::kBesideNew);
     if (asked && (beside_new || asks)) entry.kind = Kind::kAsked;
   }

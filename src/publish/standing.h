@@ -17,8 +17,7 @@ class Standing {
  public:
   static Result<Standing> Load(Table& table, const format::Tree& tree);
 
-  // Whether a commit has replaced it with a new file in it, or beside it.
-  bool HadNews(const std::string& what) const { return KindOf(what) >= Kind::kGainedFile; }
+  bool WasReplaced(const std::string& what) const { return entries_.contains(what); }
   // Whether a commit has replaced it beside a new file.
   bool IsJobs(const std::string& what) const { return KindOf(what) >= Kind::kBesideNew; }
   // Whether a commit was told to, though it had not changed.
@@ -32,7 +31,7 @@ class Standing {
             std::map<std::string, std::string>& notes) const;
 
  private:
-  enum class Kind : uint8_t { kReplaced, kGainedFile, kBesideNew, kAsked };
+  enum class Kind : uint8_t { kReplaced = 0, kBesideNew = 2, kAsked = 3 };
   struct Entry {
     Kind kind = Kind::kReplaced;
     uint64_t files = 0;  // a hash

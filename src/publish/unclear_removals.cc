@@ -1,13 +1,13 @@
 #include "publish/unclear_removals.h"
 
 #include <algorithm>
-#include <array>
 #include <map>
 #include <set>
 
 #include "publish/extent.h"
 #include "publish/merge/merge_files.h"
 #include "publish/namesakes.h"
+#include "publish/removals.h"
 #include "publish/standing.h"
 #include "publish/window.h"
 
@@ -49,29 +49,31 @@ Error FolderWouldStay(const std::string& folder, const Files& fresh) {
 }
 
 Error CopyWouldStay(const std::string& name) {
-  return Fail(Code::kConflict, Reason::kRowsInDoubt,
-              "it has the old bytes of '{}', which this command corrects, so those rows would go "
-              "back in beside the correction. Take it out of the folder, or name it too if both "
-              "are wanted",
-              name);
+  return Fail(
+      Code::kConflict, Reason::kRowsInDoubt,
+      "it has the old bytes of '{}', which this command may correct, so those rows would go "
+      "back in beside the correction. Take it out of the folder, or name it too if both "
+      "are wanted",
+      name);
 }
 
 bool IsNumbered(std::string_view name) { return name.find_first_of("0123456789") != name.npos; }
 
-// Whether `file` is of the partition and time of `old`, and does not go on from it.
-bool MayCorrect(format::Root basis, const StagedFile& file, const StagedFile& old) {
-  const auto is_time = [](const format::Column& column) {
-    return column.type.starts_with("TIMESTAMP");
-  };
-  if (std::ranges::none_of(basis.columns, is_time))
-    return IsNumbered(file.entry.name) && MayShareRow(ExtentOf(file, basis), ExtentOf(old, basis));
-  std::erase_if(basis.columns,
-                [&](const auto& column) { return !column.partition && !is_time(column); });
+// Whether `file` is of the partition and time of `old`, and does not go on from it. `name` is the
+// one that is removed. A date is too coarse to tell.
+bool MayCorrect(const format::Root& head, const std::string& name, const StagedFile& file,
+                const StagedFile& old) {
+  const format::Root basis = WithPlacingColumns(head);
   const Extent ours = ExtentOf(file, basis);
   const Extent theirs = ExtentOf(old, basis);
-  const size_t clock = ClockOf(basis).value_or(0);
-  return !AreApart(ours, theirs) && !(IsBelow(theirs.columns[clock].min, ours.columns[clock].min) &&
-                                      IsBelow(theirs.columns[clock].max, ours.columns[clock].max));
+  if (AreApart(ours, theirs)) return false;
+  const std::optional<size_t> clock = ClockOf(basis);
+  if (!clock || !basis.columns[*clock].type.starts_with("TIMESTAMP")) {
+    return IsNumbered(name) &&
+           (file.entry.name == name || MayShareRow(ExtentOf(file, head), ExtentOf(old, head)));
+  }
+  return !IsBelow(theirs.columns[*clock].min, ours.columns[*clock].min) ||
+         !IsBelow(theirs.columns[*clock].max, ours.columns[*clock].max);
 }
 
 std::vector<Published> PublishedAs(const Files& files) {
@@ -180,7 +182,7 @@ class Judge {
     for (const auto& [what, files] : asked) {
       const std::vector<Published> old = PublishedAs(files);
       LACUNA_ASSIGN(const bool in_doubt, MayBeOldDay(window, what, old, *files.front(), {}));
-      LACUNA_ASSIGN(const bool asks, in_doubt ? RowsAddUp(table_, head_, old, files) : false);
+      LACUNA_ASSIGN(const bool asks, in_doubt ? HaveAllRows(files) : false);
       if (asks) return true;
     }
     return false;
@@ -192,20 +194,45 @@ class Judge {
     return old == leaving_.end() || old->name != name ? nullptr : &*old;
   }
 
-  // A folder may have a copy of a file that is corrected under its own name. But a job may also
-  // close `open.parquet` under another name, and begin the next.
+  // A folder may have a copy of a file that is corrected. But a job may also close `open.parquet`
+  // under another name, and begin the next.
   void CheckCopiesOfCorrected(const Files& fresh) {
+    std::set<Digest> old_ids;
+    for (const Published& old : leaving_) old_ids.insert(old.id);
     std::multimap<Digest, const StagedFile*> copies;
+    Files others;
     for (const StagedFile* file : fresh) {
-      if (file->from_folder && !file->allow_duplicates) copies.emplace(file->published_id(), file);
+      if (old_ids.contains(file->published_id())) {
+        copies.emplace(file->published_id(), file);
+      } else {
+        others.push_back(file);
+      }
     }
-    for (const StagedFile* file : arrivals_.files) {
-      const Published* old = LeavingAs(file->entry.name);
-      if (old == nullptr || old->id == file->published_id() || file->entry.rows == 0) continue;
-      for (auto [same, end] = copies.equal_range(old->id); same != end; ++same) {
+    if (copies.empty()) return;
+    std::map<std::string_view, const StagedFile*> by_name;
+    for (const StagedFile* file : arrivals_.files) by_name[file->entry.name] = file;
+    // The other new files may be meant for one that leaves with nothing else in its place.
+    const auto is_matched = [&](const Published& old) {
+      return by_name.contains(old.name) || copies.contains(old.id);
+    };
+    if (!std::ranges::all_of(leaving_, is_matched)) others.clear();
+    const std::set<std::string> folders(change_.removed_folders.begin(),
+                                        change_.removed_folders.end());
+    for (const Published& old : leaving_) {
+      const auto heir = by_name.find(old.name);
+      for (auto [same, end] = copies.equal_range(old.id); same != end; ++same) {
         const StagedFile& copy = *same->second;
-        if (MayCorrect(head_, *file, copy))
-          problems_.Check(copy.source.native(), CopyWouldStay(old->name));
+        if (!copy.from_folder || copy.allow_duplicates) continue;
+        const auto corrects = [&](const StagedFile* file) {
+          return file->entry.rows > 0 && file->published_id() != old.id &&
+                 MayCorrect(head_, old.name, *file, copy);
+        };
+        // It may be that file from another base, or a part of what overwrites its folder.
+        const bool is_stray = !MayNameOneFile(copy.entry.name, old.name) &&
+                              FolderOf(copy.entry.name, folders).empty();
+        if (heir != by_name.end() ? corrects(heir->second)
+                                  : is_stray && std::ranges::any_of(others, corrects))
+          problems_.Check(copy.source.native(), CopyWouldStay(old.name));
       }
     }
   }
@@ -277,6 +304,24 @@ class Judge {
     return RowsAddUp(table_, head_, std::vector(leaving_.begin(), leaving_.end()), arrivals_.files);
   }
 
+  // Whether the table has every row of files that it has. Only its history can tell that of those
+  // that were sorted together with others.
+  Result<bool> HaveAllRows(const Files& files) const {
+    const std::vector<Published> old = PublishedAs(files);
+    LACUNA_ASSIGN(const bool adds_up, RowsAddUp(table_, head_, old, files));
+    if (adds_up) return true;
+    LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table_, head_, old));
+    if (std::ranges::none_of(extents, &Extent::counts_others)) return false;
+    LACUNA_ASSIGN(Contents contents, Contents::Open(head_, table_));
+    uint64_t first = head_.number;
+    for (const Published& file : old) {
+      LACUNA_ASSIGN(const uint64_t came_at, contents.CameAt(file));
+      first = std::min(first, came_at);
+    }
+    LACUNA_ASSIGN(const bool may_have_lost, MayHaveLostRows(table_, first, head_.number - 1));
+    return !may_have_lost;
+  }
+
   // Whether the command stores the file in another order or encoding.
   Result<bool> StoresAnew(const StagedFile& file) const {
     LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, {&file.entry.name, 1}));
@@ -286,14 +331,13 @@ class Judge {
   }
 
   // Whether the removal of `what`, which stands for `old`, may be a window's. Its days have numbers
-  // in their names, and its folder has the others too. `file` is one that would bring the rows
-  // back.
+  // in their names or else the earliest times, and its folder has the others too. `file` is one
+  // that would bring the rows back.
   Result<bool> MayBeOldDay(const Window& window, const std::string& what,
                            std::span<const Published> old, const StagedFile& file,
                            const Files& fresh) const {
-    if (!IsNumbered(what) || standing_.WasAskedFor(what) || !change_.columns.add.empty()) {
-      return false;
-    }
+    if (standing_.WasAskedFor(what) || !change_.columns.add.empty()) return false;
+    if (!IsNumbered(what) && !what.ends_with('/') && standing_.IsJobs(what)) return false;
     if (fresh.empty()) {
       const auto stays = [&](const std::string& name) { return !removed_.contains(name); };
       if (std::ranges::none_of(arrivals_.present, stays) || !change_.columns.rename.empty() ||
@@ -302,7 +346,10 @@ class Judge {
       }
     }
     LACUNA_ASSIGN(const bool anew, StoresAnew(file));
-    return anew ? false : window.AreOldest(old);
+    if (anew) return false;
+    if (IsNumbered(what)) return window.AreOldest(old);
+    LACUNA_ASSIGN(const std::optional<bool> are_earliest, window.AreEarliest(old));
+    return are_earliest.value_or(false);
   }
 
   // For the files of a removed folder. A job may overwrite a partition that has not changed. But a
@@ -312,8 +359,11 @@ class Judge {
     const std::vector<Published> old = PublishedAs(files);
     LACUNA_ASSIGN(const bool is_old_day, MayBeOldDay(window, folder, old, *files.front(), fresh));
     if (is_old_day || fresh.empty()) return !is_old_day;
-    LACUNA_ASSIGN(const bool is_whole, RowsAddUp(table_, head_, old, files));
-    const bool is_jobs = IsNumbered(folder) ? standing_.IsJobs(folder) : standing_.HadNews(folder);
+    LACUNA_ASSIGN(const bool is_whole, HaveAllRows(files));
+    LACUNA_ASSIGN(const std::optional<bool> are_earliest, window.AreEarliest(old));
+    const bool is_jobs =
+        standing_.IsJobs(folder) ||
+        (!IsNumbered(folder) && are_earliest == false && standing_.WasReplaced(folder));
     return is_whole && (!change_.columns.add.empty() || is_jobs || !window.StartsWith(old));
   }
 
@@ -330,7 +380,7 @@ class Judge {
     if (!change_.columns.add.empty()) return true;
     LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, {&own.name, 1}));
     if (!found.front()) return true;
-    LACUNA_ASSIGN(const bool is_whole, RowsAddUp(table_, head_, {&own, 1}, std::array{&file}));
+    LACUNA_ASSIGN(const bool is_whole, HaveAllRows({&file}));
     LACUNA_ASSIGN(const bool anew, StoresAnew(file));
     return is_whole && (anew || standing_.IsJobs(own.name));
   }

@@ -34,16 +34,23 @@ Status CheckListsAgree(Table& table, const format::Tree& tree, std::span<const G
   if (lists.size() < 2) return {};
   std::vector<std::string> keys;
   for (const GivenList& list : lists) keys.push_back(KeyOf(list.id));
-  LACUNA_ASSIGN(const auto numbers, format::FindNotes(tree, table, keys));
-  const auto fresh = std::ranges::find_if(numbers, &std::string::empty);
-  const auto used = std::ranges::find_if_not(numbers, &std::string::empty);
-  if (fresh == numbers.end() || used == numbers.end()) return {};
+  LACUNA_ASSIGN(auto users, format::FindNotes(tree, table, keys));
+  for (size_t i = 0; i < lists.size(); ++i) {
+    if (!users[i].empty()) {
+      users[i] = std::format("the commit that made {}@{}", table.name(), users[i]);
+    } else if (lists[i].was_quiet) {
+      users[i] = "a commit that changed nothing";
+    }
+  }
+  const auto fresh = std::ranges::find_if(users, &std::string::empty);
+  const auto used = std::ranges::find_if_not(users, &std::string::empty);
+  if (fresh == users.end() || used == users.end()) return {};
   return Fail(Code::kConflict, Reason::kListUsed,
-              "nothing was committed: the commit that made {}@{} has already used {}, but not {}. "
+              "nothing was committed: {} has already used {}, but not {}. "
               "If the command that was to write it again has failed, run that first; otherwise "
               "leave it out [list_used]",
-              table.name(), *used, lists[used - numbers.begin()].path.string(),
-              lists[fresh - numbers.begin()].path.string());
+              *used, lists[used - users.begin()].path.string(),
+              lists[fresh - users.begin()].path.string());
 }
 
 std::map<std::string, std::string> NotesOnLists(std::span<const GivenList> lists, uint64_t number) {

@@ -16,6 +16,7 @@ namespace lacuna::publish {
 struct GivenList {
   Path path;
   std::string id;
+  bool was_quiet = false;  // A commit on this machine that made no version has used it.
 };
 
 // Differs for every list, even of the same files.

@@ -25,14 +25,15 @@ std::set<std::string> FirstPartsOf(const format::Footer& merged) {
 }  // namespace
 
 Window::Window(Table& table, const format::Root& head) : table_(table), basis_(head) {
-  std::optional<size_t> clock = ClockOf(head);
+  const std::optional<size_t> clock = ClockOf(head);
   const BoundsIndex whole(head.tree.summary);
-  for (size_t i = 0; i < head.columns.size() && !clock; ++i) {
-    const format::Bounds all = whole.Of(head.columns[i]);
-    if (head.columns[i].partition && IsBelow(all.min, all.max)) clock = i;
-  }
+  std::erase_if(basis_.columns, [&](const format::Column& column) {
+    const format::Bounds all = whole.Of(column);
+    return clock || !column.partition || !IsBelow(all.min, all.max);
+  });
   has_clock_ = clock.has_value();
-  if (!head.columns.empty()) basis_.columns = {head.columns[clock.value_or(0)]};
+  has_numbers_ = !basis_.columns.empty();
+  if (!has_numbers_ && !head.columns.empty()) basis_.columns = {head.columns[clock.value_or(0)]};
 }
 
 Result<Window> Window::Of(Table& table, const format::Root& head,
@@ -75,7 +76,19 @@ bool Window::StartsWith(std::span<const Published> files) const {
 }
 
 Result<bool> Window::AreOldest(std::span<const Published> files) const {
-  if (!some_stay_ || !has_clock_) return StartsWith(files);
+  if (some_stay_ && has_numbers_ && !StartsWith(files)) return HaveNoForerunner(files);
+  LACUNA_ASSIGN(const std::optional<Times> times, TimesOf(files));
+  if (!times) return StartsWith(files);
+  return !times->are_latest && (StartsWith(files) || times->are_earliest);
+}
+
+Result<std::optional<bool>> Window::AreEarliest(std::span<const Published> files) const {
+  LACUNA_ASSIGN(const std::optional<Times> times, TimesOf(files));
+  return times ? std::optional(times->are_earliest) : std::nullopt;
+}
+
+Result<std::optional<Window::Times>> Window::TimesOf(std::span<const Published> files) const {
+  if (!some_stay_ || !has_clock_) return std::nullopt;
   LACUNA_ASSIGN(const std::vector<Extent> extents, OwnExtentsOf(table_, basis_, files));
   format::Bounds own = format::Bounds::NoRows();
   for (const Extent& extent : extents) own = format::Union(own, extent.columns.front());
@@ -86,12 +99,36 @@ Result<bool> Window::AreOldest(std::span<const Published> files) const {
   };
   if (is_shared || !IsBelow(all.min, all.max) || time(own.min) == nullptr ||
       time(own.max) == nullptr) {
-    return StartsWith(files);
+    return std::nullopt;
   }
-  if (!IsBelow(own.max, all.max)) return false;
+  const bool are_latest = !IsBelow(own.max, all.max);
   // A partition by anything but time has much of the table's whole span.
   const bool is_narrow = *time(own.max) - *time(own.min) <= *time(all.max) - *time(own.max);
-  return StartsWith(files) || (!IsBelow(all.min, own.min) && is_narrow);
+  return std::optional(Times{!are_latest && !IsBelow(all.min, own.min) && is_narrow, are_latest});
+}
+
+// Numbers may wrap, and an outer one need not be the time. So a file with lower ones is older only
+// if it also comes first in the table, and either lies in the same outer folders or came earlier.
+Result<bool> Window::HaveNoForerunner(std::span<const Published> files) const {
+  std::vector<std::string> names(files.size());
+  std::ranges::transform(files, names.begin(), &Published::name);
+  LACUNA_ASSIGN(const auto found, format::FindFiles(basis_.tree, table_, names));
+  std::set<std::string> holders;
+  for (const auto& named : found) holders.insert(named.value_or(format::NamedFile()).entry.name);
+  LACUNA_ASSIGN(const auto all, format::ListFiles(basis_.tree, table_));
+  const auto first = std::ranges::find_if(
+      all, [&](const format::FileEntry& file) { return holders.contains(file.name); });
+  if (first == all.end()) return false;
+  const std::vector<format::Bounds> ours = ExtentOf(*first, basis_).columns;
+  if (std::ranges::none_of(ours, &format::Bounds::may_have_value)) return false;
+  return std::none_of(all.begin(), first, [&](const format::FileEntry& file) {
+    const std::vector<format::Bounds> theirs = ExtentOf(file, basis_).columns;
+    for (size_t i = 0; i < ours.size() && !IsBelow(ours[i].min, theirs[i].min); ++i) {
+      if (IsBelow(theirs[i].min, ours[i].min))
+        return i + 1 == ours.size() || file.written_at < first->written_at;
+    }
+    return false;
+  });
 }
 
 }  // namespace lacuna::publish

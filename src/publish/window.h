@@ -23,6 +23,9 @@ class Window {
   bool StartsWith(std::span<const Published> files) const;
   // Whether they come first in order or in time, and are not the table's latest.
   Result<bool> AreOldest(std::span<const Published> files) const;
+  // Whether they have the table's earliest time, and end well before its latest. Nothing if no
+  // column of times tells.
+  Result<std::optional<bool>> AreEarliest(std::span<const Published> files) const;
 
   // Whether removing the files may be a step at all: they are either, or all that there is.
   Result<bool> IsStep(std::span<const Published> files) const {
@@ -30,12 +33,22 @@ class Window {
   }
 
  private:
+  struct Times {
+    bool are_earliest = false;
+    bool are_latest = false;
+  };
+
   Window(Table& table, const format::Root& head);
 
+  Result<std::optional<Times>> TimesOf(std::span<const Published> files) const;
+  Result<bool> HaveNoForerunner(std::span<const Published> files) const;
+
   Table& table_;
-  // The head, with only its column of times, or else its folders' numbers, or else its first.
+  // The head, with only its column of times, or else its folders' numbers that vary, or else its
+  // first.
   format::Root basis_;
   bool has_clock_ = false;
+  bool has_numbers_ = false;
   bool some_stay_ = false;
   std::set<std::string> first_;  // the names that have the first rows, if they leave
 };

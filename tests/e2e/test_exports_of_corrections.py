@@ -177,3 +177,41 @@ def test_an_archive_of_exports_goes_on_after_its_own_deletion(cluster, tmp_path,
     hour(lake / "d3/3.parquet", 3)
     cluster.publish("t", lake)
     assert values(cluster, "t") == [10, *rows_of(2, 3)]
+
+
+@pytest.mark.parametrize("step", ["deletion", "rewrite", "rewrite under its name"])
+@pytest.mark.parametrize("began", [False, True])
+@pytest.mark.parametrize("sort", [[], ["--sort-by=x"]])
+def test_a_correction_that_was_rolled_back_does_not_stay_in_a_copy(
+    cluster, tmp_path, step, began, sort
+):
+    cluster.publish("t", write(tmp_path / "a.parquet", x=[3, 2, 1]), *sort)
+    if began:
+        cluster.publish("copy", exported(cluster, "t", tmp_path / "first"))
+    if step == "deletion":
+        cluster.publish("t", write(tmp_path / "b.parquet", x=[20]), "--delete-where=x = 2")
+        cluster.run("compact", "t")
+    else:
+        fix = write(tmp_path / f"{'b' if step == 'rewrite' else 'a'}.parquet", x=[1, 3, 3])
+        cluster.publish("t", fix, "--replace-all", "--based-on=1")
+    cluster.publish("copy", exported(cluster, "t", tmp_path / "second"), "--replace-all")
+    cluster.run("rollback", "t", 1)
+    job = ("publish", "copy", exported(cluster, "t", tmp_path / "third"))
+    refusal(cluster, *job)
+    cluster.run(*job, "--replace-all")
+    cluster.run(*job)
+    assert values(cluster, "copy") == [1, 2, 3]
+
+
+def test_an_archive_of_exports_goes_on_after_its_own_rewrite(cluster, tmp_path):
+    cluster.publish("today", hour(tmp_path / "1.parquet", 1))
+    lake = exported(cluster, "today", tmp_path / "lake/d1").parent
+    basis = cluster.publish("t", lake)
+    fix = hour(tmp_path / "fix.parquet", 1, 12)
+    cluster.publish("t", fix, "--replace-all", "--based-on", basis)
+    for number in (2, 3):
+        hour(lake / f"d{number}/{number}.parquet", number)
+        cluster.publish("t", lake)
+        cluster.publish("t", exported(cluster, "t", tmp_path / f"out{number}"), "--replace-all")
+    cluster.publish("t", lake)
+    assert values(cluster, "t") == [10, 12, *rows_of(2, 3)]

@@ -394,3 +394,18 @@ def test_one_part_of_a_merged_file_that_lost_its_parts_is_not_doubled(
     assert "does not list its parts" in refusal(cluster, "publish", table, file("1", 1, 2))
     cluster.publish(table, file("new", 2, 4))
     assert values(cluster, table) == [1, 2, 2, 4, 5, 9]
+
+
+@pytest.mark.parametrize("expired", [False, True])
+@pytest.mark.parametrize("cut", [1, 2])
+def test_a_cut_part_of_a_merged_file_that_lost_its_parts_is_not_doubled(
+    cluster, table, tmp_path, cut, expired
+):
+    cluster.publish(table, write(tmp_path / "compacted-0123456789abcdef.parquet", x=[1, 2, 5, 9]))
+    cluster.publish(table, f"--delete-where=x = {cut}")
+    if expired:
+        cluster.run("expire", table, "--older-than=0", "--keep-last=1")
+    part = write(tmp_path / "1.parquet", x=[1, 2])
+    assert "does not list its parts" in refusal(cluster, "publish", table, part)
+    cluster.publish(table, write(tmp_path / "new.parquet", x=[10 if expired else 4]))
+    assert values(cluster, table) == sorted([3 - cut, 5, 9, 10 if expired else 4])

@@ -14,15 +14,3 @@ def test_an_archive_without_times_takes_days_that_reuse_their_names(cluster, tmp
         cluster.run("export", "today", tmp_path / f"out{day}")
         cluster.publish("archive", tmp_path / f"out{day}")
     assert values(cluster, "archive") == [11, 12, 21, 22]
-
-
-@pytest.mark.xfail(strict=True, reason="the copy takes the original for a lake's rewritten file")
-def test_a_rewrite_that_was_rolled_back_does_not_stay_in_a_copy(cluster, tmp_path):
-    cluster.publish("t", write(tmp_path / "a.parquet", x=[1]))
-    cluster.publish("t", write(tmp_path / "b.parquet", x=[2]), "--replace-all", "--based-on=1")
-    cluster.run("export", "t", tmp_path / "first")
-    cluster.publish("copy", tmp_path / "first")
-    cluster.run("rollback", "t", 1)
-    cluster.run("export", "t", tmp_path / "second")
-    refused = cluster.run("publish", "copy", tmp_path / "second", check=False).returncode != 0
-    assert refused or values(cluster, "copy") == [1]

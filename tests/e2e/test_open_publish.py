@@ -152,18 +152,3 @@ def test_a_guarded_correction_without_times_can_be_undone_from_its_folder(cluste
     cluster.publish("t", fix, "--remove=1.parquet", "--based-on", cluster.publish("t", lake))
     cluster.publish("t", lake, "--remove=fix.parquet")
     assert cluster.host.rows("SELECT price FROM t") == [[5], [5]]
-
-
-@pytest.mark.xfail(strict=True, reason="a commit that makes no version notes no list")
-def test_a_list_of_a_quiet_hour_is_refused_beside_a_fresh_one(cluster, tmp_path):
-    lists = [tmp_path / f"{table}.staged" for table in "ab"]
-
-    def stage(table, x):
-        folder = write(tmp_path / f"{table}/{x}.parquet", x=[x]).parent
-        cluster.run("publish", table, folder, "--stage", tmp_path / f"{table}.staged")
-
-    for _ in range(2):
-        stage("a", 1), stage("b", 1)
-        cluster.run("commit", *lists)
-    stage("a", 2)
-    assert cluster.run("commit", *lists, check=False).returncode != 0

@@ -638,10 +638,11 @@ def test_upkeep_does_not_stop_a_window_for_another_feeds_removed_file(cluster, t
     assert values(cluster, table) == [2, 3]
 
 
-def test_a_job_may_overwrite_a_first_folder_that_alone_had_news(cluster, table, tmp_path):
+@pytest.mark.parametrize("new", [(10,), (9, 10, "next")])
+def test_a_job_may_overwrite_a_first_folder_that_alone_had_news(cluster, table, tmp_path, new):
     old, _ = day(tmp_path / "current", 9), day(tmp_path / "history", 1)
     cluster.publish(table, tmp_path)
-    old.unlink(), day(tmp_path / "current", 9, 10, "next")
+    old.unlink(), day(tmp_path / "current", *new)
     cluster.publish(table, tmp_path, "--remove=current/")
     day(tmp_path / "history", 2)
     cluster.publish(table, tmp_path, "--remove=current/")
@@ -775,3 +776,13 @@ def test_an_export_keeps_out_the_equal_bytes_of_other_days(cluster, table, tmp_p
     cluster.publish(table, tmp_path / "out", "--replace-all")
     cluster.publish(table, lake)
     assert values(cluster, table, "day") == [3]
+
+
+def test_an_expiry_does_not_stop_a_window_for_another_feeds_removed_file(cluster, table, tmp_path):
+    cluster.publish(table, day(tmp_path, 1, 10, "bad"))
+    cluster.publish(table, old := day(tmp_path, 1), day(tmp_path, 2))
+    cluster.publish(table, "--remove=bad.parquet")
+    cluster.run("expire", table, "--older-than=0", "--keep-last=1")
+    old.unlink(), day(tmp_path, 3)
+    cluster.publish(table, tmp_path, "--remove=1.parquet")
+    assert values(cluster, table) == [2, 3]

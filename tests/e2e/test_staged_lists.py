@@ -112,3 +112,13 @@ def test_if_latest_holds_for_a_table_that_has_nothing_left_to_change(job):
     job.stage(1, job.file(1, 2))
     job.cluster.publish(job.tables[0], file)
     assert "no longer the latest" in refusal(job.cluster, "commit", *job.lists)
+
+
+def test_a_list_of_a_quiet_hour_is_refused_beside_a_fresh_one(job):
+    for _ in range(2):
+        job.hour(1)
+    job.cluster.run("commit", *job.lists)
+    job.stage(0, job.file(0, 2))
+    assert "list_used" in refusal(job.cluster, "commit", *job.lists)
+    job.hour(2)
+    assert job.rows() == [[1, 2], [1, 2]]

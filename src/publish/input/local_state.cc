@@ -40,6 +40,10 @@ bool WouldShowAChange(const FileStamp& stamp, int64_t read_nanos) {
   return stamp.changed_nanos + step.count() < read_nanos;
 }
 
+Path PathOfQuietList(const Workspace& workspace, const std::string& list_id) {
+  return workspace.state_dir / Sha256(list_id).Hex().append(".used").append(kResumeSuffix);
+}
+
 Result<std::unique_ptr<File>> OpenLocked(const Path& path) {
   LACUNA_TRY(PosixFileSystem().MakeDirectories(path.parent_path()));
   LACUNA_ASSIGN(auto file, PosixFileSystem().Open(path, OpenMode::kCreate));
@@ -129,6 +133,19 @@ Error RetryUndone(const net::Version& earlier) {
               "and a later commit has changed what it did. If this was a retry, there is nothing "
               "left to do. To make the change again, add `--id {}` [retry_undone]",
               earlier.token.number, FormatWallMicros(earlier.time_ms * 1000), NewCommitId());
+}
+
+void RememberQuietList(const Workspace& workspace, const std::string& list_id) {
+  Status stored = PosixFileSystem().MakeDirectories(workspace.state_dir);
+  if (stored.ok()) stored = PosixFileSystem().WriteFile(PathOfQuietList(workspace, list_id), "");
+  if (stored.ok()) return;
+  workspace.note(
+      std::format("can't record that a list was used ({}); delete it, or set --state-dir",
+                  stored.error().message));
+}
+
+bool WasQuietList(const Workspace& workspace, const std::string& list_id) {
+  return PosixFileSystem().Stat(PathOfQuietList(workspace, list_id)).ok();
 }
 
 ResumeLog::ResumeLog(const Workspace& workspace, const std::string& table, const Digest& command)

@@ -58,6 +58,11 @@ class PendingCommit {
 // record stays, or a script that retries until it succeeds would apply the change twice.
 Error RetryUndone(const net::Version& earlier);
 
+// Only a version can note the staged lists that a commit has used, so one that makes none leaves a
+// record here. A failure to write it is a note.
+void RememberQuietList(const Workspace& workspace, const std::string& list_id);
+bool WasQuietList(const Workspace& workspace, const std::string& list_id);
+
 // The files that an import has sealed and uploaded so far. Losing it only costs time, so it is
 // never synced, and a failure to write it is ignored. Thread-safe.
 class ResumeLog {

@@ -40,7 +40,7 @@ struct Ancestor {
   // Empty unless its rows went into other files too, which then all give the same text.
   std::string family;
   Share share;          // if it has one
-  bool is_cut = false;  // A deletion may have taken some of its rows on the way.
+  bool is_cut = false;  // A deletion or a rewrite may have changed its rows on the way.
 };
 using Provenance = std::vector<Ancestor>;
 

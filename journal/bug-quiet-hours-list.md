@@ -1,0 +1,11 @@
+# The list of an hour that changed nothing was taken beside a fresh one
+
+**Found.** An independent tester (a model). `commit` then took half an hour.
+
+**Cause.** Only a version noted the lists that a commit had used.
+
+**Fix.** A commit that makes no version notes them in its state folder.
+
+**Cost.** Another machine does not know of it. The late table's next list then brings its rows.
+
+**Test.** `test_a_list_of_a_quiet_hour_is_refused_beside_a_fresh_one`, in tests/e2e/test_staged_lists.py.

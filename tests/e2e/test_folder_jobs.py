@@ -1,0 +1,238 @@
+"""A job gives its folder beside a removal, and gets the rows that it meant or a way on."""
+
+import shutil
+from datetime import datetime
+
+import pytest
+from kept_faults import cluster_of, unpack
+from publishing import names, refusal, values, write
+
+
+def day(path, number, x=None):
+    return write(path.with_suffix(".parquet"), ts=[datetime(2027, 1, number)], x=[x or number])
+
+
+@pytest.mark.parametrize("beside", [None, "a new day", "a new state of one part"])
+@pytest.mark.parametrize("prefix", ["", "fixed-"])
+def test_undoing_corrections_that_were_merged_leaves_no_gap(cluster, tmp_path, prefix, beside):
+    lake = tmp_path / "lake"
+    originals = [day(lake / str(number), number) for number in (1, 2)]
+    fixes = [day(tmp_path / f"{prefix}{number}", number, 10 * number) for number in (1, 2)]
+    cluster.publish("t", lake)
+    cluster.publish("t", *fixes, "--remove=1.parquet", "--remove=2.parquet")
+    cluster.run("compact", "t")
+    if beside:
+        day(lake / "3", 3) if beside == "a new day" else day(lake / "2", 2, 3)
+    job = ("publish", "t", lake, "--remove", *names(cluster, "t"))
+    assert "name the file itself" in refusal(cluster, *job)
+    cluster.run(*job, *originals)
+    expected = {None: [1, 2], "a new day": [1, 2, 3], "a new state of one part": [1, 3]}
+    assert values(cluster, "t") == expected[beside]
+
+
+@pytest.mark.parametrize("beside_a_new_file", [False, True])
+@pytest.mark.parametrize("ids", [[1, 2, 3], ["1", "2", "3"]])
+def test_undoing_a_deletions_correction_without_times_leaves_no_gap(
+    cluster, tmp_path, ids, beside_a_new_file
+):
+    original = write(tmp_path / "lake/1.parquet", id=ids[:2], x=[5, 5])
+    cluster.publish("t", original.parent)
+    cluster.publish(
+        "t", write(tmp_path / "fix.parquet", id=ids[:2], x=[6, 6]), "--delete-where=x = 5"
+    )
+    if beside_a_new_file:
+        write(tmp_path / "lake/2.parquet", id=ids[2:], x=[7])
+    job = ("publish", "t", original.parent, "--remove=fix.parquet")
+    assert "name the file itself, with --allow-duplicates" in refusal(cluster, *job)
+    cluster.run(*job, original, "--allow-duplicates")
+    assert values(cluster, "t") == [5, 5] + [7] * beside_a_new_file
+
+
+def test_a_correction_that_came_first_from_elsewhere_is_no_old_day(cluster, tmp_path):
+    lake = tmp_path / "lake"
+    cluster.publish("t", original := day(lake / "1", 1), day(lake / "2", 2))
+    cluster.publish("t", day(tmp_path / "fixed", 1, 10))
+    cluster.publish("t", "--remove=1.parquet")
+    day(lake / "3", 3)
+    job = ("publish", "t", lake, "--remove=fixed.parquet")
+    assert "name the file itself" in refusal(cluster, *job)
+    cluster.run(*job, original)
+    assert values(cluster, "t") == [1, 2, 3]
+
+
+def test_a_window_passes_a_withdrawn_file_after_its_own_export(cluster, tmp_path):
+    lake = tmp_path / "lake"
+    old, _, _ = day(lake / "1a", 1), day(lake / "1b", 1, 10), day(lake / "2a", 2)
+    cluster.publish("t", lake)
+    cluster.publish("t", "--remove=1b.parquet")
+    cluster.run("export", "t", tmp_path / "out")
+    cluster.publish("t", tmp_path / "out", "--replace-all")
+    old.unlink(), day(lake / "3a", 3)
+    cluster.publish("t", lake, "--remove=1a.parquet")
+    assert values(cluster, "t") == [2, 3]
+
+
+@pytest.fixture
+def stores(cluster, tmp_path):
+    for store, number in ((1, 1), (1, 2), (2, 1), (2, 2), (1, 3)):
+        if number == 3:
+            cluster.publish("t", tmp_path / "lake")
+        write(tmp_path / f"lake/store={store}/day={number}/a.parquet", x=[10 * store + number])
+    return ("publish", "t", tmp_path / "lake")
+
+
+@pytest.mark.parametrize("store", [1, 2])
+def test_a_job_may_overwrite_yesterday_in_any_store(cluster, stores, store):
+    cluster.run(*stores, f"--remove=store={store}/day=2/")
+    assert values(cluster, "t") == [11, 12, 13, 21, 22]
+
+
+@pytest.mark.parametrize("store", [1, 2])
+def test_a_window_keeps_no_old_day_in_any_store(cluster, stores, store):
+    assert "the folder still has" in refusal(cluster, *stores, f"--remove=store={store}/day=1/")
+
+
+@pytest.mark.parametrize("together", [False, True])
+def test_a_window_without_times_keeps_no_old_day_at_the_turn_of_the_year(
+    cluster, tmp_path, together
+):
+    lake = tmp_path / "lake"
+    for month, number in ((12, 30), (12, 31), (1, 1)):
+        write(lake / f"month={month}/day={number}/a.parquet", x=[number])
+        if month == 1 or not together:
+            cluster.publish("t", lake)
+    removal = "--remove=month=12/day=30/"
+    assert "give --remove alone" in refusal(cluster, "publish", "t", lake, removal)
+    cluster.publish("t", removal)
+    cluster.publish("t", lake)
+    assert values(cluster, "t") == [1, 31]
+
+
+def test_a_job_without_times_may_overwrite_the_first_day_of_a_month(cluster, tmp_path):
+    lake = tmp_path / "lake"
+    for month, number in ((1, 30), (1, 31), (2, 1)):
+        write(lake / f"month={month}/day={number}/a.parquet", x=[number])
+        cluster.publish("t", lake)
+    write(lake / "month=2/day=2/a.parquet", x=[2])
+    cluster.publish("t", lake, "--remove=month=2/day=1/")
+    assert values(cluster, "t") == [1, 2, 30, 31]
+
+
+@pytest.mark.parametrize("new_day", ["later", "never", "beside the correction"])
+def test_a_weekday_that_was_corrected_under_another_name_leaves_its_window(
+    cluster, tmp_path, new_day
+):
+    lake = tmp_path / "lake"
+    old, _ = day(lake / "mon/a", 1), day(lake / "tue/a", 2)
+    cluster.publish("t", lake)
+    old.unlink(), day(lake / "mon/b", 1, 11)
+    job = ("publish", "t", lake, "--remove=mon/")
+    if new_day == "beside the correction":
+        day(lake / "wed/a", 3)
+    cluster.run(*job)
+    day(lake / "wed/a", 3), day(lake / "thu/a", 4)
+    if new_day == "never":
+        cluster.publish("t", lake)
+    assert "take them out of the folder" in refusal(cluster, *job)
+    shutil.rmtree(lake / "mon")
+    cluster.run(*job)
+    assert values(cluster, "t") == [2, 3, 4]
+
+
+@pytest.mark.parametrize("timed", [False, True])
+def test_a_job_may_overwrite_a_first_folder_whose_file_keeps_its_name(cluster, tmp_path, timed):
+    """Without times, this is just like a window's step past a weekday that was corrected."""
+    lake = tmp_path / "lake"
+
+    def file(name, x):
+        day(lake / name, x) if timed else write(lake / f"{name}.parquet", x=[x])
+
+    job = ("publish", "t", lake, "--remove=current/")
+    file("history/1", 1), file("current/data", 8)
+    cluster.publish("t", lake)
+    file("current/data", 9)
+    cluster.run(*job)
+    file("history/2", 2)
+    if not timed:
+        assert "add --allow-duplicates" in refusal(cluster, *job)
+    cluster.run(*job, *["--allow-duplicates"] * (not timed))
+    file("history/3", 3)
+    cluster.run(*job)
+    assert values(cluster, "t") == [1, 2, 3, 9]
+
+
+@pytest.mark.parametrize(("name", "loaded"), [("10", 3), ("10-fix", 2)])
+def test_a_copy_stays_out_beside_any_correction(cluster, tmp_path, name, loaded):
+    def file(name, loaded, x):
+        times = {"ts": [datetime(2027, 1, 1)], "loaded": [datetime(2027, 1, loaded)]}
+        return write(tmp_path / f"lake/{name}.parquet", **times, x=[x])
+
+    old, copy = file("10", 2, 1), file("latest", 2, 1)
+    cluster.publish("t", old.parent)
+    old.unlink(), file(name, loaded, 2)
+    job = ("publish", "t", old.parent, "--remove=10.parquet")
+    assert "Take it out of the folder" in refusal(cluster, *job)
+    copy.unlink()
+    cluster.run(*job)
+    assert values(cluster, "t") == [2]
+
+
+def test_a_copy_stays_out_beside_a_correction_without_times(cluster, tmp_path):
+    lake = write(tmp_path / "lake/10.parquet", x=[1]).parent
+    cluster.publish("t", lake)
+    write(lake / "latest.parquet", x=[1]), write(lake / "10.parquet", x=[2])
+    assert "the old bytes" in refusal(cluster, "publish", "t", lake, "--remove=10.parquet")
+
+
+@pytest.mark.parametrize("removals", [["d/"], ["d/a1.parquet", "d/a2.parquet"]])
+def test_a_writer_may_give_one_of_its_parts_again_under_a_new_name(cluster, tmp_path, removals):
+    lake = tmp_path / "lake"
+    day(lake / "d/a1", 1, 1), day(lake / "d/a2", 1, 2)
+    cluster.publish("t", lake)
+    shutil.rmtree(lake)
+    day(lake / "d/b1", 1, 1), day(lake / "d/b2", 1, 20)
+    cluster.publish("t", lake, *(f"--remove={name}" for name in removals))
+    assert values(cluster, "t") == [1, 20]
+
+
+def test_a_job_names_its_closed_file_if_the_next_has_a_late_row(cluster, tmp_path):
+    """It is just like a correction that adds rows, beside a copy of the old bytes."""
+
+    def begin(*hours):
+        times = [datetime(2027, 1, 1, hour) for hour in hours]
+        return write(tmp_path / "lake/open.parquet", ts=times, x=hours)
+
+    lake = begin(9, 10).parent
+    cluster.publish("t", lake)
+    closed = (lake / "open.parquet").rename(lake / "09.parquet")
+    begin(8, 11)
+    job = ("publish", "t", lake, "--remove=open.parquet")
+    assert "name it too" in refusal(cluster, *job)
+    cluster.run(*job, closed)
+    assert values(cluster, "t") == [8, 9, 10, 11]
+
+
+@pytest.mark.parametrize("deletes", [False, True])
+def test_a_job_may_replace_an_unchanged_file_that_was_resorted(cluster, tmp_path, deletes):
+    lake = write(tmp_path / "lake/open.parquet", x=[8]).parent
+    job = ("publish", "t", lake, "--remove=open.parquet", "--split-compacted")
+    cluster.publish("t", lake)
+    write(lake / "1.parquet", x=[1]), write(lake / "open.parquet", x=[8, 9])
+    cluster.run(*job)
+    cluster.run("compact", "t", "--sort-by=x")
+    write(lake / "2.parquet", x=[2])
+    if deletes:
+        cluster.publish("t", "--delete-where=x = 9")
+        assert "the folder still has that very file" in refusal(cluster, *job)
+    else:
+        cluster.run(*job)
+        assert values(cluster, "t") == [1, 2, 8, 9]
+
+
+def test_a_deletion_brings_no_misread_file_back(tmp_path):
+    lake = unpack("4b03eac-remedies", tmp_path) / "lake"
+    with cluster_of(tmp_path) as cluster:
+        cluster.publish("plain", "--remove=day=5/")
+        job = ("publish", "plain", lake / "day=5", "--base", lake, "--delete-where=x = 63")
+        assert "[already_published]" in refusal(cluster, *job)
+        assert 50 not in values(cluster, "plain")
