@@ -99,6 +99,7 @@ now.
 - [A day in the life of 4,000 hosts, on 1,000 machines](fleet-day.md)
 - [A market's day at three sites, and 4,000 hosts again](market-day.md)
 - [Promises that had no test](untested-promises.md)
+- [A second reading of loosened tests and caveats](second-reading.md)
 - [ThreadSanitizer beside the engine](sanitizers.md)
 - [The time that CI takes](ci-time.md)
 
@@ -130,6 +131,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A correlated ASOF join mixed its outer rows](bug-asof-in-lateral.md)
 - [An ASOF join since midnight took the day's first quote](bug-asof-since-midnight.md)
 - [A backup erased the tags of a table that a restore had left out](bug-backup-erases-tag-of-left-out-table.md)
+- [A backup erased a left-out table's tags once its name was used again](bug-backup-judges-tags-by-name.md)
 - [A backup succeeded on a tier that had lost its tables](bug-backup-of-an-emptied-tier.md)
 - [A backup fell behind on a dropped table, and did not verify it](bug-backup-of-dropped-tables.md)
 - [A backup within a drop's grace lacked the dropped table](bug-backup-skips-dropped-table.md)
@@ -153,6 +155,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [`--delete-where` ignored the end of its condition](bug-condition-loses-its-tail.md)
 - [`--delete-where` cut a time of nine digits](bug-condition-rounds-a-time.md)
 - [A file that 0.2.0 had read otherwise came back, or doubled](bug-converted-file-not-known.md)
+- [A copy of old bytes went in beside a correction with another name or load time](bug-copy-beside-any-correction.md)
 - [The later files of a correction went to the table's end](bug-correction-in-several-files.md)
 - [A correction lost its place](bug-correction-loses-place.md)
 - [A correction went in beside its file under another spelling of the name](bug-correction-under-another-spelling.md)
@@ -163,6 +166,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A null and an empty text were the same in CSV of one column](bug-csv-null-and-empty.md)
 - [A materialized CTE lost the table's order](bug-cte-row-order.md)
 - [A host with peers and no origin went on serving a revoked host](bug-cut-off-host-serves-outcast.md)
+- [A part of a merged file that lists no parts was doubled after a deletion](bug-cut-part-of-untold-file.md)
 - [date(?) did not cut its text, and a lambda did](bug-cuts-in-lambdas-and-date.md)
 - [Stalled clients and verify took the daemon past its memory limit](bug-daemon-passes-memory-limit.md)
 - [A damaged excerpt cost all the chunks of its file](bug-damaged-excerpt-costs-chunks.md)
@@ -172,6 +176,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Deeply nested JSON crashed a query](bug-deep-json-crash.md)
 - [Deeply nested JSON crashed a sync](bug-deep-metadata-json.md)
 - [A deeply nested column hung a publish](bug-deep-nesting-hangs-publish.md)
+- [`--delete-where` brought back a removed file that 0.2.0 had misread](bug-deletion-returns-misread-file.md)
 - [A deleted row at the source moved its file to the table's end](bug-deletion-vector-moves-file.md)
 - [A Delta log that was left over hid an Iceberg table](bug-delta-log-hides-iceberg.md)
 - [`..` after a link led to another folder](bug-dots-after-a-link.md)
@@ -214,6 +219,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A synced folder's table kept a column after its last file had gone](bug-folder-keeps-column.md)
 - [`--remove` took out only a part of a partition](bug-folder-removed-in-part.md)
 - [A window frame far ahead had every row](bug-frame-overflow.md)
+- [A full origin refused queries of a time, and could not remove a tag](bug-full-origin-refuses-times-and-tags.md)
 - [GROUP BY ALL took a random key for a constant](bug-group-by-all-with-chance.md)
 - [One bad byte lost every table as a lone origin became a tier](bug-growth-ignored-catalog.md)
 - [A guarded correction was refused for another hour's old file](bug-guarded-correction-after-resort.md)
@@ -222,6 +228,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A host could not start on a full disk](bug-host-cannot-start-on-full-disk.md)
 - [An Iceberg default read as null in a file with none of today's columns](bug-iceberg-default-lost.md)
 - [Iceberg's name mapping was matched without regard to case](bug-iceberg-mapping-case.md)
+- [An index that copied a column of another dtype was refused](bug-index-of-another-dtype-was-refused.md)
 - [Python got a real time for an infinite one](bug-infinite-time-in-python.md)
 - [Parameters and users' tables were changed on their way in](bug-inputs-changed.md)
 - [least and greatest chose the wrong interval](bug-interval-sort-keys.md)
@@ -238,6 +245,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A backup by a certificate for one table could restore half of a commit](bug-limited-backup-half-a-commit.md)
 - [A link in a synced folder doubled rows](bug-link-doubles-synced-rows.md)
 - [After a null list, ALL and ANY took later lists for null](bug-list-after-null.md)
+- [A waiting list went into other columns after a rollback or `--replace-all`](bug-list-misses-passed-name.md)
 - [list_select crashed on empty lists](bug-list-select.md)
 - [A file that moved during a listing was lost or doubled](bug-listing-not-whole.md)
 - [Lists lost their zone in pandas, and a column with a missing text was no parameter](bug-lists-between-pandas-and-the-host.md)
@@ -251,7 +259,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A lost commit's files were freed as abandoned](bug-lost-commit-swept.md)
 - [Publishing a lost file again mended nothing if 0.2.0 had read it otherwise](bug-lost-misread-file-not-mended.md)
 - [A macro's argument bound to a column inside the macro](bug-macro-arguments.md)
-- [A macro's CTE took the place of a table in its argument](bug-macro-cte-captures-table.md)
+- [A macro's CTE and a table of the same name were taken for each other](bug-macro-cte-captures-table.md)
 - [A map's key was looked up with text cut to a date](bug-map-keys-cut.md)
 - [A map whose key and value share a field's name was refused](bug-map-of-structs.md)
 - [The mean of intervals was too large](bug-mean-of-intervals.md)
@@ -297,6 +305,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Parallel scans passed the fetch limit](bug-parallel-scans-pass-fetch-limit.md)
 - [Some files of a rewrite passed for all the rows of its inputs](bug-part-of-export-stands-for-all.md)
 - [One query left partials that lacked groups](bug-partials-lose-groups.md)
+- [A restore put half of a commit beside an earlier table of its partner's name](bug-partner-is-a-namesake.md)
 - [A macro drew its random argument anew for each use](bug-pasted-draws.md)
 - [Another table's trouble moved a pin to an older version](bug-pin-falls-back-for-another.md)
 - [A pinned rows_since gave no rows in place of a refusal](bug-pin-falls-back-on-its-mark.md)
@@ -332,6 +341,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Work inside a Python snapshot read another version](bug-python-snapshot-scope.md)
 - [A query could wait for its metadata for ever](bug-query-waits-for-metadata.md)
 - [A query waited for the room that its own spill had](bug-query-waits-for-own-spill.md)
+- [The list of an hour that changed nothing was taken beside a fresh one](bug-quiet-hours-list.md)
 - [A range join ignored zero bytes at the end of text](bug-range-join-with-nul.md)
 - [A refused query evicted what was held](bug-refusal-evicts.md)
 - [A lost commit's files were freed because a rejected version had its number](bug-rejected-by-number.md)
@@ -352,6 +362,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A verdict brought back versions whose files were gone](bug-resolve-revives-freed-version.md)
 - [`resolve` chose a history whose files were gone](bug-resolve-to-freed-history.md)
 - [`resolve` could not choose the side without a new table](bug-resolve-without-a-table.md)
+- [A job could not replace an unchanged file that had been re-sorted](bug-resorted-file-stops-job.md)
 - [A table that a verdict had given up could not be restored](bug-restore-after-verdict.md)
 - [A restore did not mend a tier that had expired versions, and gave advice that failed](bug-restore-does-not-mend.md)
 - [An origin of 0.1.2 showed a part of a restore](bug-restore-during-upgrade.md)
@@ -368,7 +379,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Two joins damaged the vectors that they reused](bug-reused-vectors.md)
 - [A frame that ends before it starts had a negative count](bug-reversed-frames.md)
 - [A revoked origin still got new files, and vouched for the latest](bug-revoked-origin-trusted.md)
+- [A rewrite undid the rollback of a dropped column, or a folder's new type](bug-rewrite-undoes-column-remedy.md)
 - [A rewritten file was left out, though its rows were gone](bug-rewritten-input-left-out.md)
+- [A copy by exports kept a correction that its source had rolled back](bug-rolled-back-correction-in-copy.md)
 - [A deletion that was rolled back stayed in a copy by exports](bug-rolled-back-deletion-missing-from-copy.md)
 - [`rows_since` missed a row that a Delta RESTORE brought back](bug-rows-since-after-delta-restore.md)
 - [rows_since a dropped table failed unless the new rows were held](bug-rows-since-dropped-table.md)
@@ -382,6 +395,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A command whose version had returned was taken for its own retry](bug-seen-marks-lost-in-merge.md)
 - [One empty series of zoned times emptied the next ones](bug-series-of-instants.md)
 - [A query of many scans had no room beside its own fills](bug-series-refuses-itself.md)
+- [Some forms of SHOW left out views](bug-show-without-views.md)
 - [Sick disks held up backups, sweeps and an upgraded origin](bug-sick-disks-block-reads.md)
 - [Rows that a filter skipped changed those that it kept](bug-skipped-rows.md)
 - [A slow origin made a tag or a number give another version](bug-slow-origin-changes-name.md)
@@ -406,6 +420,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [`cluster status` still listed an origin that `recover --without` had dropped](bug-status-after-recover.md)
 - [cluster status named tables to any certificate](bug-status-names-tables.md)
 - [Clients that never stopped reading were refused](bug-steady-readers-refused.md)
+- [A streamed slice of two lazy frames ran to the end](bug-streamed-slice-ran-to-the-end.md)
 - [Small faults that sweeps of the engine found](bug-sweeps-of-the-engine.md)
 - [Sync stopped for good after 1,000 merges of one file](bug-sync-after-many-merges.md)
 - [A sync turned a column to null when the source narrowed it again](bug-sync-empties-narrowed-column.md)
@@ -426,6 +441,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Two tests did not always stage their fault](bug-two-tests-missed-their-fault.md)
 - [The retry of an interrupted `drop --undo` undid an earlier drop too](bug-undo-retried.md)
 - [Undoing a correction from a folder left neither file](bug-undone-correction-leaves-gap.md)
+- [Undoing merged corrections, or one by a deletion, emptied the table](bug-undone-merged-corrections.md)
 - [lag and POSITIONAL JOIN went wrong after a short batch](bug-uneven-batches.md)
 - [A filtered pandas frame gained a column](bug-unnamed-index-became-a-column.md)
 - [A log that could not be examined was taken for none](bug-unreadable-log-is-no-log.md)
@@ -442,6 +458,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A window kept a corrected file, and a job stopped after an expiry](bug-window-keeps-corrected-file.md)
 - [A window kept its old day on a quiet night, or after a correction](bug-window-keeps-day-on-quiet-night.md)
 - [A window kept the partition that it removed](bug-window-keeps-removed-folder.md)
+- [A window kept its old day when folder numbers wrapped, or its folder had no number](bug-window-with-wrapping-numbers.md)
 - [A window without keys went by its neighbour's order](bug-window-without-keys.md)
 - [Workers together passed the memory limit](bug-workers-pass-memory-limit.md)
 - [A writer's temporary file could fail a folder's publish](bug-working-copy-fails-a-publish.md)

@@ -96,3 +96,5 @@ to share more clusters, or to keep clang-tidy's results across clones.
 The crowded runs showed four tests that raced, all mended without a looser limit. In two, a slow reply made the program ask again, which
 doubled a count of bytes or let a sync slip past its relay. One saw partials being computed after the follower had come to rest. One hung
 when a younger fill had a try under way before an older one was queued.
+
+The fixes for 0.3.0 brought many tests. At 3c4d17b8 the whole script took 53 minutes in a new clone with an empty cache.

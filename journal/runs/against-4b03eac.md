@@ -35,3 +35,27 @@ python -m bench.uploading
 Herds, cold and warm queries, and a large publish did not change. Publishers that compete wait about a tenth longer, also
 in the two runs that were not disturbed. Repeated queries were slower in our two disturbed runs, and equal in the third.
 Neither was traced.
+
+## c9dc6ba3 against 4b03eac
+
+The same commands ran in the same way, on the first commit that calls itself 0.3.0. No answer was wrong or refused. This time the
+release was disturbed: its processors waited for 0.3, 11.7 and 15.6 s, and ours for 0.7, 1.4 and 0.8 s.
+
+| | 4b03eac | c9dc6ba3 |
+|---|---|---|
+| A cold herd of 12, p50 in link floors | 1.07, 1.07, 1.07 | 1.06, 1.06, 1.06 |
+| Its p99 | 1.08, 1.08, 1.10 | 1.07, 1.07, 1.07 |
+| A host's processor s a GB | 7.9, 9.0, 9.2 | 8.2, 8.6, 8.2 |
+| Copies from the origins | 2.75, 2.63, 2.79 | 2.80, 2.89, 2.75 |
+| A cold query, p50 in ms | 136, 154, 159 | 144, 146, 132 |
+| A warm one | 23.8, 27.8, 24.7 | 24.5, 25.4, 24.1 |
+| 16 cold hosts on one disk | 754, 849, 887 | 740, 750, 741 |
+| VWAP over a day after an append, through Python | 13, 13, 16 | 14, 12, 12 |
+| The same over five days | 16, 21, 22 | 22, 15, 19 |
+| Five days, unchanged | 1.7, 1.8, 1.9 | 1.6, 1.8, 1.9 |
+| Seven panels, in the host's processor ms | 10, 10, 11 | 10, 10, 11 |
+| Publishing 0.61 GB, in s | 5.40, 5.42, 5.36 | 5.40, 5.42, 5.36 |
+| 50 publishers at once, p50 in s | 1.20, 1.41, 1.29 | **1.39, 1.41, 1.40** |
+| The slowest of them | 2.09, 2.60, 2.39 | **2.45, 2.50, 2.46** |
+
+Against the release's one undisturbed run, publishers that compete wait a sixth longer. The rest is within the spread of the runs.
