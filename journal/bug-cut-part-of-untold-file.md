@@ -6,6 +6,10 @@
 
 **Fix.** It is compared with the version that took the merged file. If that has expired, any overlap is refused.
 
+A part with fractions was doubled too, since the bounds of doubles are rounded outwards and no row had them. The search now
+allows for that. It also looks for the least texts, so that new ratings from 1 to 5 are taken. The two tests after this one's
+show both.
+
 **Cost.** New files within those bounds then need `--allow-duplicates`.
 
 **Test.** `test_a_cut_part_of_a_merged_file_that_lost_its_parts_is_not_doubled`, in tests/e2e/test_exports_published.py.

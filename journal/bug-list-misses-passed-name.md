@@ -7,6 +7,8 @@
 **Fix.** The property `passed_name/NAME` has the last version that freed a name. It outlasts `--replace-all`, and a rollback
 that undoes it sets it anew.
 
+A name that was dropped before the list was staged counts too, unless the list adds it itself.
+
 **Cost.** One property for each such name.
 
-**Test.** The last three in tests/e2e/test_columns_since.py.
+**Test.** From the third on, in tests/e2e/test_columns_since.py.

@@ -89,20 +89,26 @@ bool HasName(const StagedFile& file, const std::string& name) {
          std::ranges::any_of(file.entry.partition, same, &format::PartitionValue::column);
 }
 
-// The columns of versions, by number. Empty for one that has expired.
-using ColumnsOfVersions = std::map<uint64_t, std::optional<std::vector<format::Column>>>;
+// What names stood for in the versions that a change's files and options go by.
+struct ColumnsOfVersions {
+  std::span<const std::string> added;                     // by the change itself
+  std::map<uint64_t, std::optional<format::Root>> roots;  // empty for one that has expired
+};
 
-// Whether that version had a column of the name, or has expired.
+// Whether the name stood for a column in that version, even a dropped one, or that has expired.
 Result<bool> MayHaveHad(Table& table, const std::string& name, uint64_t seen_in,
                         ColumnsOfVersions& versions) {
-  const auto [known, first] = versions.try_emplace(seen_in);
+  const auto [known, first] = versions.roots.try_emplace(seen_in);
   if (first) {
     const Result<Snapshot> seen = table.Open(std::to_string(seen_in));
     if (!seen.ok() && seen.error().reason != Reason::kVersionExpired) return seen.error();
-    if (seen.ok()) known->second = seen->root.columns;
+    if (seen.ok()) known->second = seen->root;
   }
-  const std::optional<std::vector<format::Column>>& then = known->second;
-  return !then || ColumnTaking(*then, name) != nullptr;
+  const std::optional<format::Root>& then = known->second;
+  const auto is_it = std::bind_front(format::SameColumnName, name);
+  return !then || ColumnTaking(then->columns, name) != nullptr ||
+         (std::ranges::any_of(then->dropped_columns, is_it) &&
+          std::ranges::none_of(versions.added, is_it));
 }
 
 // A column that is newer than the file may have the name of one that has been dropped since.
@@ -177,7 +183,7 @@ Status CheckOptionsKeepColumns(Table& table, const format::Root& head, const Cha
   const auto uses = [&](const std::string& name) {
     return std::ranges::any_of(names, std::bind_front(format::SameColumnName, name));
   };
-  ColumnsOfVersions versions;
+  ColumnsOfVersions versions{.added = change.columns.add};
   return CheckNamesKept(table, head, seen_in, uses, versions);
 }
 
@@ -200,7 +206,7 @@ Result<std::vector<std::string>> JudgeColumnChanges(Table& table, const format::
   bool looked_back = !last;
   std::set<std::string> told;
   bool accepted = false;
-  ColumnsOfVersions versions;
+  ColumnsOfVersions versions{.added = change.columns.add};
   for (const StagedFile* file : files) {
     if (file->entry.written_at != 0) continue;  // It was judged when it first came.
     problems.Check(file->source.native(),

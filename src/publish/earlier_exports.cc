@@ -1,6 +1,7 @@
 #include "publish/earlier_exports.h"
 
 #include <algorithm>
+#include <cmath>
 #include <iterator>
 #include <set>
 #include <string_view>
@@ -48,21 +49,44 @@ std::vector<Part> PartsWithin(const Published& file, const format::NamedFile& ho
   return within;
 }
 
-// A condition for each least and greatest value of the file's numbers, whose bounds are exact.
+// More of a column's span than the bounds of doubles are rounded outwards by.
+constexpr double kRoundingMax = 1.0 / 32;
+
+std::string Quoted(std::string_view text, char quote) {
+  std::string quoted(1, quote);
+  for (const char c : text) quoted.append(c == quote ? 2 : 1, c);
+  return quoted + quote;
+}
+
+// Conditions that each hold for some row of the file: on the ends of its numbers, and on the start
+// of its least texts.
 std::vector<std::string> ConditionsOnEnds(const format::Root& root, const StagedFile& file) {
   const Extent extent = ExtentOf(file, root);
   std::vector<std::string> conditions;
   for (size_t i = 0; i < root.columns.size(); ++i) {
     const format::Column& column = root.columns[i];
-    std::string name;
-    for (const char c : column.name) name.append(c == '"' ? 2 : 1, c);
-    for (const auto& end : {extent.columns[i].min, extent.columns[i].max}) {
-      if (!end) continue;
-      if (const auto* real = std::get_if<double>(&*end); real != nullptr && column.type == "DOUBLE")
-        conditions.push_back(std::format("\"{}\" = '{}'::DOUBLE", name, *real));
-      if (const auto* whole = std::get_if<format::Int128>(&*end);
-          whole != nullptr && RangeOf(column.type))
-        conditions.push_back(std::format("\"{}\" = {}", name, *whole));
+    const std::string name = Quoted(column.name, '"');
+    const std::optional<format::Value>& min = extent.columns[i].min;
+    const std::optional<format::Value>& max = extent.columns[i].max;
+    if (!min || !max) continue;
+    if (const auto* low = std::get_if<double>(&*min); low != nullptr && column.type == "DOUBLE") {
+      const double high = std::get<double>(*max);
+      const double slack = (high - *low) * kRoundingMax;
+      if (!std::isfinite(slack)) continue;
+      for (const auto& [from, to] : {std::pair(*low, *low + slack), std::pair(high - slack, high)})
+        conditions.push_back(
+            std::format("{} BETWEEN '{}'::DOUBLE AND '{}'::DOUBLE", name, from, to));
+    }
+    if (std::holds_alternative<format::Int128>(*min) && RangeOf(column.type)) {
+      for (const format::Value& end : {*min, *max})
+        conditions.push_back(std::format("{} = {}", name, std::get<format::Int128>(end)));
+    }
+    if (const auto* text = std::get_if<std::string>(&*min);
+        text != nullptr && column.type == "VARCHAR" && !column.partition) {
+      // A bound may end inside a character.
+      const auto end = std::ranges::find_if(*text, [](char c) { return c < ' ' || c > '~'; });
+      conditions.push_back(
+          std::format("starts_with({}, {})", name, Quoted({text->begin(), end}, '\'')));
     }
   }
   return conditions;

@@ -84,3 +84,20 @@ def test_a_list_outlasts_changes_that_give_no_name_another_meaning(cluster, tmp_
     cluster.run("rollback", "t", 2)
     cluster.run("commit", tmp_path / "list")
     assert values(cluster, "t", "bid") == [1, 2]
+
+
+@pytest.mark.parametrize("replaced", [False, True])
+def test_a_list_fills_no_new_column_with_one_that_was_dropped_before_it(
+    cluster, tmp_path, replaced
+):
+    cluster.publish("t", write(tmp_path / "0.parquet", x=[0], px=[777]))
+    cluster.publish("t", "--drop-column=px")
+    for x, px, flags in ((1, 777, []), (2, 2, ["--add-column=px"]), (3, 3, ["--add-column=px"])):
+        file = write(tmp_path / f"{x}.parquet", x=[x], px=[px])
+        cluster.run("publish", "t", file, *flags, "--stage", tmp_path / str(x))
+    cluster.run("commit", tmp_path / "2")
+    if replaced:
+        replace_by_export(cluster, tmp_path)
+    assert "stage it again" in refusal(cluster, "commit", tmp_path / "1")
+    cluster.run("commit", tmp_path / "3")
+    assert values(cluster, "t", "px") == [2, 3, None]

@@ -409,3 +409,22 @@ def test_a_cut_part_of_a_merged_file_that_lost_its_parts_is_not_doubled(
     assert "does not list its parts" in refusal(cluster, "publish", table, part)
     cluster.publish(table, write(tmp_path / "new.parquet", x=[10 if expired else 4]))
     assert values(cluster, table) == sorted([3 - cut, 5, 9, 10 if expired else 4])
+
+
+@pytest.mark.parametrize("least", ["a", "it's", "é" * 99, "a" * 999], ids=range(4))
+def test_fractions_and_texts_tell_a_part_of_a_merged_file_that_lost_its_parts(
+    cluster, tmp_path, table, least
+):
+    merged = tmp_path / "compacted-0123456789abcdef.parquet"
+    cluster.publish(table, write(merged, x=[0.1, 1.1, 2.7, 9.3], who=["", least, "ü", "üü"]))
+    part = write(tmp_path / "part.parquet", x=[1.1, 2.7], who=[least, "ü"])
+    assert "does not list its parts" in refusal(cluster, "publish", table, part)
+    cluster.publish(table, write(tmp_path / "new.parquet", x=[1.1, 2.7], who=["b", "c"]))
+    assert values(cluster, table) == [0.1, 1.1, 1.1, 2.7, 2.7, 9.3]
+
+
+def test_new_ratings_are_taken_beside_a_merged_file_that_lost_its_parts(cluster, table, tmp_path):
+    merged = tmp_path / "compacted-0123456789abcdef.parquet"
+    cluster.publish(table, write(merged, stars=[1, 5, 5], who=["a", "m", "z"]))
+    cluster.publish(table, write(tmp_path / "new.parquet", stars=[1, 5], who=["b", "c"]))
+    assert values(cluster, table, "who") == list("abcmz")

@@ -1,22 +1,11 @@
 """Known bugs of jobs that give a folder beside a removal. Each test asks for what should happen."""
 
 import re
+from datetime import datetime
 
 import pytest
 from kept_faults import cluster_of, unpack
 from publishing import values, write
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="its least and greatest numbers are in the merged file",
-)
-def test_new_ratings_are_taken_beside_a_merged_file_that_lost_its_parts(cluster, tmp_path):
-    merged = tmp_path / "compacted-0123456789abcdef.parquet"
-    cluster.publish("t", write(merged, stars=[1, 5, 5], who=["a", "m", "z"]))
-    new = write(tmp_path / "new.parquet", stars=[1, 5], who=["b", "c"])
-    assert cluster.run("publish", "t", new, check=False).returncode == 0
 
 
 @pytest.mark.xfail(
@@ -50,3 +39,62 @@ def test_the_remedy_for_resorted_doubles_keeps_a_deletion(tmp_path):
         (command,) = re.findall("take it out: `lacuna (.*?)`", advice)
         cluster.run(*command.split())
         assert "--delete-where" in advice or values(cluster, "doubled") == [10, 12]
+
+
+def day(path, number, x):
+    return write(path.with_suffix(".parquet"), ts=[datetime(2027, 1, number)], x=[x])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it looks like another feed's file of the oldest day"
+)
+def test_undoing_a_correction_that_lay_beside_its_original_leaves_no_gap(cluster, tmp_path):
+    cluster.publish("t", day(tmp_path / "lake/1", 1, 1), day(tmp_path / "lake/2", 2, 2))
+    cluster.publish("t", fixed := day(tmp_path / "lake/fixed", 1, 10))
+    cluster.publish("t", "--remove=1.parquet")
+    fixed.unlink(), day(tmp_path / "lake/3", 3, 3)
+    cluster.run("publish", "t", fixed.parent, "--remove=fixed.parquet", check=False)
+    assert values(cluster, "t") in ([2, 10], [1, 2, 3])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="it looks like a file that is closed under another name",
+)
+def test_a_copy_stays_out_beside_a_correction_that_moves_the_times_on(cluster, tmp_path):
+    lake = day(tmp_path / "lake/1", 1, 1).parent
+    cluster.publish("t", lake)
+    day(lake / "latest", 1, 1), day(lake / "1", 2, 10)
+    cluster.run("publish", "t", lake, "--remove=1.parquet", check=False)
+    assert values(cluster, "t") in ([1], [10])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="it looks like a folder that a job overwrites at every run",
+)
+def test_a_weekday_without_times_that_was_corrected_beside_a_new_day_leaves(cluster, tmp_path):
+    lake = write(tmp_path / "lake/mon/a.parquet", x=[1]).parents[1]
+    cluster.publish("t", lake)
+    write(lake / "mon/a.parquet", x=[11]), write(lake / "tue/a.parquet", x=[2])
+    cluster.publish("t", lake, "--remove=mon/")
+    write(lake / "wed/a.parquet", x=[3])
+    cluster.run("publish", "t", lake, "--remove=mon/", check=False)
+    assert values(cluster, "t") in ([2, 11], [2, 3])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only that machine has a record")
+def test_a_list_of_a_quiet_hour_is_refused_on_another_machine(cluster, tmp_path):
+    def stage(table, x):
+        folder = write(tmp_path / f"{table}/{x}.parquet", x=[x]).parent
+        cluster.run("publish", table, folder, "--stage", tmp_path / f"{table}.staged")
+        return tmp_path / f"{table}.staged"
+
+    for _ in range(2):
+        cluster.run("commit", *(lists := [stage("a", 1), stage("b", 1)]))
+    stage("a", 2)
+    assert cluster.run(
+        "commit", *lists, f"--state-dir={tmp_path / 'other'}", check=False
+    ).returncode
