@@ -169,6 +169,8 @@ struct PinnedVersion {
   // For each table that has shared a commit with this version or an earlier one, a number from
   // which on that table has its part. Absent if no origin said.
   std::optional<std::map<std::string, uint64_t>> partners;
+  // The fetch's SQL named it beside the pin's own version. It is kept, but the name never means it.
+  bool is_aside = false;
 
   bool operator==(const PinnedVersion&) const = default;
 };

@@ -32,6 +32,19 @@ Status CheckCommitId(const std::string& id) {
               net::kCommitIdBytesMax, id.size());
 }
 
+// No ledger has the state of a table that a restore has yet to release, so no commit matches it.
+Error WithheldOrContended(Catalog& catalog, const std::vector<std::string>& tables) {
+  const Result<StoreSession> session = catalog.Begin();
+  for (const std::string& table : tables) {
+    if (!session) break;
+    const Result<bool> is_withheld = catalog.Holds(*session, Change().Withhold(table));
+    if (!is_withheld || !*is_withheld) continue;
+    return Fail(Code::kOverloaded, Reason::kCatalogBusy,
+                "a restore of table {} has not finished; wait for it, or run it again", table);
+  }
+  return Contended("table " + tables.front());
+}
+
 }  // namespace
 
 Error Contended(const std::string& what) {
@@ -207,7 +220,7 @@ Result<net::JointCommitReply> Committer::CommitJointly(const net::JointCommitReq
       if (moved_heads) spdlog::info("{} committed {}", publisher, part.token.ToString());
     }
   }
-  return failure(Contended(what));
+  return failure(WithheldOrContended(catalog_, tables));
 }
 
 Result<net::FindCommitReply> Committer::FindCommit(const std::string& table,

@@ -111,6 +111,10 @@ Error Describe(const std::exception& exception, const EngineOptions& options) {
       return {Code::kInvalid, Reason::kForbidden, message};
     case duck::ExceptionType::IO:
       if (message.starts_with(kSpillDamaged)) return {Code::kIo, Reason::kSpoolDamaged, message};
+      if (message.starts_with(kSpillDiskFull)) {
+        return Fail(Code::kNoSpace, Reason::kDiskFull, "{}; free space, or narrow the query",
+                    message);
+      }
       return {Code::kIo, Reason::kEngineIo, message};
     case duck::ExceptionType::INTERNAL:
       return Fail(Code::kInvalid, Reason::kEngineBug,

@@ -27,8 +27,8 @@ SpillGate& TheGate() {
 }
 
 [[noreturn]] void Throw(const Error& error) {
-  if (error.code == Code::kNoSpace) throw duck::IOException(error.message);
-  throw duck::IOException(std::format("{} ({})", kSpillDamaged, error.message));
+  const std::string_view what = error.code == Code::kNoSpace ? kSpillDiskFull : kSpillDamaged;
+  throw duck::IOException(std::format("{} ({})", what, error.message));
 }
 
 // DuckDB reads a block just as it wrote it, and never while it writes or removes that block.
@@ -117,6 +117,7 @@ class SpillFiles final : public duck::FileSystem {
   File& FileLocked() LACUNA_REQUIRES(mutex_) {
     if (!file_) {
       Result<std::unique_ptr<File>> opened = open_();
+      if (!opened.ok() && opened.error().code == Code::kNoSpace) Throw(opened.error());
       if (!opened.ok()) throw duck::IOException(opened.error().message);
       file_ = *std::move(opened);
     }

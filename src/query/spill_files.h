@@ -16,6 +16,8 @@ namespace lacuna::query {
 
 // How the duck::IOException starts if a block does not read back as it was written.
 inline constexpr std::string_view kSpillDamaged = "the disk damaged rows that were spilled";
+// And if the disk has no room for one.
+inline constexpr std::string_view kSpillDiskFull = "the disk has no room for the rows to spill";
 
 // Called once, at the first spill. The file must be empty.
 using SpillOpener = std::function<Result<std::unique_ptr<File>>()>;

@@ -1,13 +1,17 @@
 """A pin with several versions gives an older one only if the newest can't be read."""
 
+import contextlib
 import shutil
 import threading
 import time
 
 import pytest
-from host_support import SUM, numbers, publish, refusal, sum_of
+from host_support import GROUP_ROWS, SUM, numbers, publish, refusal, started, sum_of
+from publishing import write
+from test_restored_state import commit_together
 
 from harness.program import wait_until
+from harness.relay import Relay, Reply
 from harness.tier import blob_paths, wait_settled
 
 JOIN = "SELECT (SELECT sum(a) FROM t), (SELECT sum(a) FROM u)"
@@ -108,3 +112,78 @@ def test_a_join_of_a_pin_and_a_latest_table_waits_for_silent_origins_only_once(c
     began = time.monotonic()
     assert refusal(cluster.host.query(JOIN, at="t@week")) == ("stale", "latest_unconfirmed")
     assert time.monotonic() - began < 9.5
+
+
+def append_day(cluster, tmp_path, day):
+    ids = range(day * 100, day * 100 + 100)
+    path = write(tmp_path / f"{day}.parquet", day=[day] * 100, price=list(ids), size=list(ids))
+    return cluster.publish("t", path)
+
+
+@pytest.mark.parametrize(
+    ("sql", "flags"),
+    [
+        ("FROM t AT (VERSION => 2) EXCEPT ALL FROM t", ["--at=monday"]),
+        ("FROM t AT (VERSION => 2) EXCEPT ALL FROM t AT (VERSION => 'Monday')", []),
+        ("FROM t AT (VERSION => 2)", ["--at=monday"]),
+    ],
+)
+def test_a_pin_does_not_move_to_a_version_that_a_fetch_compares_with(cluster, tmp_path, sql, flags):
+    host = cluster.host
+    first = append_day(cluster, tmp_path, 1)
+    host.run("fetch", "FROM t", "--pin=monday")
+    append_day(cluster, tmp_path, 2)
+    host.run("fetch", sql, *flags, "--pin=monday")
+    host.run("evict", "--all")
+    cluster.origin.stop()
+    host.restart()
+    assert host.query("FROM t", at="monday")["versions"] == {"t": first}
+    assert len(host.rows("FROM t AT (VERSION => 2) EXCEPT ALL FROM t", at="monday")) == 100
+    assert "t@1, with --at monday" in host.query("FROM t")["message"]
+
+
+def test_a_pin_does_not_fall_back_on_where_its_rows_since_began(make_cluster, tmp_path):
+    cluster = make_cluster(follow=False)
+    append_day(cluster, tmp_path, 1)
+    append_day(cluster, tmp_path, 2)
+    cluster.host.run("fetch", "SELECT price FROM t AT (VERSION => 1)")
+    cluster.host.run("fetch", "SELECT sum(price) FROM rows_since('t', 1)", "--pin=trip")
+    cluster.origin.stop()
+    reply = cluster.host.query("SELECT sum(size) FROM t WHERE day = 2", at="trip")
+    assert reply.get("reason") == "origins_unreachable"
+
+
+def test_a_pin_named_like_a_tag_of_one_table_shows_no_half_of_a_commit(cluster, tmp_path):
+    host, sql = cluster.host, "SELECT (SELECT sum(x) FROM a), (SELECT sum(x) FROM b)"
+    commit_together(cluster, tmp_path, 1)
+    cluster.run("tag", "eod", "a")
+    commit_together(cluster, tmp_path, 10)
+    assert "(pin_torn)" in host.run("fetch", sql, "--pin=eod", check=False).stderr
+    assert host.status()["pins"] == []
+    host.run("fetch", sql, "--pin=eod", "--at=b@1")
+    assert host.rows(sql, at="eod") == [[1, 1]]
+    # The pin as 0.2.0 left it.
+    host.run("fetch", sql, "--pin=late", "--at=a@1")
+    cluster.run("tag", "late", "a@1")
+    assert host.query(sql, at="late").get("reason") == "pin_torn"
+
+
+def test_a_fetch_that_fails_at_its_end_gives_the_pin_no_version(make_cluster, tmp_path):
+    cluster = make_cluster(follow=False, reuse=False)
+    host = cluster.host
+    with contextlib.closing(Relay(cluster.origin, host)) as relay:
+        relay.previews = False
+        first = publish(cluster, numbers(1))
+        host.run("fetch", SUM, "--pin=trip")
+        second = publish(cluster, numbers(2, start=GROUP_ROWS))
+        relay.hold("ranges")
+        with started(host, "fetch", SUM, "--pin=trip") as fetch:
+            assert relay.holding.wait(60)
+            host.run("evict", "--all")
+            relay.refuse["metadata"] = Reply(400, b"{}")
+            relay.resume()
+            assert fetch.wait() != 0
+        assert [pin["versions"] for pin in host.status()["pins"]] == [[first]]
+        relay.refuse.clear()
+        host.run("fetch", SUM, "--pin=trip")
+        assert host.query(SUM, at="trip")["versions"] == {"t": second}

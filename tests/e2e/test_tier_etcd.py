@@ -199,3 +199,17 @@ def test_a_long_history_takes_none_of_an_origins_memory(cluster):
     state = {"epoch": 0, "head": versions, "retention": retention, "root": f"{versions:064x}"}
     link.post("/v3/kv/txn", success=[put("state/table/long", state)])
     assert memory_after_restart(f"long@{versions}-{versions:064x}") - before < versions * 250
+
+
+def test_a_publish_to_a_table_that_a_restore_has_not_released_says_so(cluster, tmp_path):
+    retention = {"expired_below": 0, "kept": [], "revision": 1, "spared": []}
+    state = {"epoch": 0, "head": 1, "retention": retention, "root": "1" * 64}
+    entries = {"table/t": json.dumps(state, separators=(",", ":")), "withheld/t": "1"}
+    puts = [
+        {"request_put": {"key": packed(f"lacuna/1/state/{key}"), "value": packed(value)}}
+        for key, value in entries.items()
+    ]
+    assert etcd_link(cluster).post("/v3/kv/txn", success=puts)["succeeded"]
+    path = Ticks(cluster, tmp_path / "files").new_file()
+    done = cluster.run("publish", "t", path, "--origin-wait=1s", check=False)
+    assert "a restore of table t has not finished" in done.stderr

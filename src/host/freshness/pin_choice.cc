@@ -16,12 +16,14 @@ struct Candidate {
   // Those of them that are a tag, or a fetch that knew the partners and so chose to do without.
   std::set<size_t> deliberate;
   std::optional<std::map<std::string, uint64_t>> partners;
+  bool is_tagged = false;  // The tag of the pin's name chose it, and not the fetch's user.
 
   // Whether `other` is known to have its table's part of every commit that this has a part of.
   bool GoesWith(const Candidate& other) const {
     if (partners) {
       const auto least = partners->find(other.token.table);
       if (least == partners->end() || other.token.number >= least->second) return true;
+      if (is_tagged != other.is_tagged) return false;
     }
     return std::ranges::any_of(partners ? deliberate : records,
                                [&](size_t one) { return other.records.contains(one); });
@@ -88,6 +90,11 @@ bool IsNewer(const TokensByTable& a, const TokensByTable& b) {
 
 }  // namespace
 
+void PinAndTag::AddFetch(mirror::PinRecord fetch) {
+  std::erase_if(fetch.versions, [](const auto& version) { return version.is_aside; });
+  fetches.push_back(std::move(fetch));
+}
+
 void PinAndTag::AddTag(const mirror::PinRecord& tag) {
   for (const mirror::PinnedVersion& version : tag.versions) {
     tagged.insert_or_assign(version.token.table, version.token);
@@ -128,6 +135,7 @@ Result<std::vector<TokensByTable>> PinAndTag::Choices(const std::set<std::string
     LACUNA_TRY(CheckAgree(table));
     candidates.push_back(CandidatesOf(all, table));
     LACUNA_CHECK(!candidates.back().empty());
+    for (Candidate& candidate : candidates.back()) candidate.is_tagged = tagged.contains(table);
     listed += std::format("{}{}@{}", listed.empty() ? "" : " and ", table,
                           candidates.back().front().token.number);
   }
@@ -142,6 +150,13 @@ Result<std::vector<TokensByTable>> PinAndTag::Choices(const std::set<std::string
     if (choices.size() > count_max) choices.pop_back();
   }
   if (!choices.empty()) return choices;
+  if (std::ranges::any_of(tables,
+                          [&](const std::string& table) { return tagged.contains(table); })) {
+    return Fail(Code::kStale, Reason::kPinTorn,
+                "'{}' is a tag of only some of {}, which together may show half of a commit across "
+                "tables; fetch into a pin with another name, or name the other tables' versions",
+                Printable(name), listed);
+  }
   return Fail(Code::kStale, Reason::kPinTorn,
               "the pin '{}' has {} from separate fetches, and together they may show half of a "
               "commit across tables; fetch this query itself into the pin, or name the versions",

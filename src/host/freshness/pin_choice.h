@@ -22,6 +22,8 @@ struct PinAndTag {
   TokensByTable tagged;
   bool tag_known = false;  // An origin has just said what the tag is, or that there is none.
 
+  // Takes in a fetch that is earlier than those it has, without the versions that are aside.
+  void AddFetch(mirror::PinRecord fetch);
   void AddTag(const mirror::PinRecord& tag);
   // The tables that either has.
   std::set<std::string> Tables() const;

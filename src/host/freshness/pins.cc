@@ -20,7 +20,7 @@ PinAndTag Gather(std::span<const mirror::PinInfo> pins, const std::string& name)
   for (const mirror::PinInfo& pin : pins) {
     const bool is_named = format::FoldCase(pin.name) == name;
     for (const mirror::PinRecord& record : pin.records) {
-      if (is_named && record.tag.empty()) found.fetches.push_back(record);
+      if (is_named && record.tag.empty()) found.AddFetch(record);
       if (record.tag != name) continue;
       for (const mirror::PinnedVersion& version : record.versions) {
         const auto known = found.tagged.try_emplace(version.token.table, version.token).first;
@@ -286,8 +286,14 @@ Result<net::HeadsReply> Pins::AskHeads(const net::HeadsRequest& request) const {
 std::map<std::string, format::Token> Pins::Of(const std::string& table) const {
   std::map<std::string, format::Token> pins;
   for (const mirror::PinInfo& pin : heads_.mirror().Pins()) {
-    const auto newest = std::ranges::find(pin.versions, table, &format::Token::table);
-    if (newest != pin.versions.end()) pins.emplace(pin.name, *newest);
+    const PinAndTag named = Gather({&pin, 1}, format::FoldCase(pin.name));
+    for (const mirror::PinRecord& fetch : named.fetches) {
+      for (const mirror::PinnedVersion& version : fetch.versions) {
+        if (version.token.table != table) continue;
+        format::Token& newest = pins[pin.name];
+        if (version.token.number > newest.number) newest = version.token;
+      }
+    }
   }
   return pins;
 }

@@ -454,6 +454,18 @@ std::vector<std::vector<Pinned>> Versions::Groups() const {
   return groups;
 }
 
+TokensByTable Versions::NamedBy(const std::string& name) const {
+  const MutexLock lock(mutex_);
+  TokensByTable tokens;
+  for (const auto& [key, pinned] : pinned_) {
+    const std::string& table = pinned.token.table;
+    if (format::FoldCase(key) == (name.empty() ? table : std::format("{}@{}", table, name))) {
+      tokens.emplace(table, pinned.token);
+    }
+  }
+  return tokens;
+}
+
 Duration Versions::time_waited() const {
   const MutexLock lock(mutex_);
   return waited_;

@@ -102,6 +102,8 @@ class Versions {
   // What the query reads, in groups that belong together: one of the tables that it names plainly,
   // and one for each tag, time or single version that its SQL names.
   std::vector<std::vector<Pinned>> Groups() const;
+  // What it reads of the tables that its SQL names with that pin or tag, or with none.
+  TokensByTable NamedBy(const std::string& name) const;
   Duration time_waited() const;
   // Of each table that was wanted at its latest.
   std::map<std::string, Heads::Confirmed> LastConfirmed() const;

@@ -29,11 +29,8 @@ void ReadAtTag(const PinAndTag& target, NamedVersions& named) {
   }
 }
 
-// What the SQL names beside a tag's versions is kept, but the name does not stand for it.
-Result<std::vector<std::vector<Pinned>>> GroupsToRecord(const PinAndTag& target,
-                                                        const Versions& versions) {
+Status CheckReadsTheTag(const PinAndTag& target, const Versions& versions) {
   const Json tokens = versions.Tokens();
-  std::vector<std::vector<Pinned>> groups = versions.Groups();
   for (const auto& [table, tagged] : target.tagged) {
     if (!tokens.contains(table)) continue;
     LACUNA_TRY(target.CheckAgree(table));
@@ -43,13 +40,38 @@ Result<std::vector<std::vector<Pinned>>> GroupsToRecord(const PinAndTag& target,
                 "name, or name no version",
                 target.name, tagged.ToString(), tokens.at(table).get<std::string>());
   }
-  for (std::vector<Pinned>& group : groups) {
-    std::erase_if(group, [&](const Pinned& pinned) {
-      const auto tagged = target.tagged.find(pinned.token.table);
-      return tagged != target.tagged.end() && tagged->second != pinned.token;
-    });
+  return {};
+}
+
+// Whether the fetch has another version of the table for the pin's name to stand for.
+bool IsAside(const format::Token& token, const PinAndTag& target, const NamedVersions& named,
+             const Versions& versions) {
+  for (const TokensByTable& own :
+       {target.tagged, versions.NamedBy(""), versions.NamedBy(target.name)}) {
+    if (own.contains(token.table)) return own.at(token.table) != token;
   }
-  return groups;
+  const std::optional<format::VersionName> at = named.For(token.table);
+  return at && at->tag == target.name && target.Tables().contains(token.table);
+}
+
+Result<std::vector<mirror::PinRecord>> RecordsOfFetch(const Pins& pins, const PinAndTag& target,
+                                                      const NamedVersions& named,
+                                                      const Versions& versions) {
+  std::vector<mirror::PinRecord> records = pins.RecordsOf(versions.Groups());
+  PinAndTag alone{.name = target.name, .tagged = target.tagged};
+  for (mirror::PinRecord& record : records) {
+    if (!record.tag.empty()) continue;
+    for (mirror::PinnedVersion& version : record.versions) {
+      version.is_aside = IsAside(version.token, target, named, versions);
+    }
+    alone.AddFetch(record);
+  }
+  if (target.tagged.empty()) return records;
+  // The tag may lack a table, which was then read at its latest.
+  std::set<std::string> tables;
+  for (const auto& [table, token] : versions.NamedBy("")) tables.insert(table);
+  LACUNA_TRY(alone.Choices(tables, 1));
+  return records;
 }
 
 // What every reply says of what was read.
@@ -146,9 +168,11 @@ Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& p
     }
     LACUNA_ASSIGN(Json reply, Release(attempt));
     if (run.will_pin) {
-      LACUNA_ASSIGN(const auto groups, GroupsToRecord(target, attempt.versions()));
-      LACUNA_TRY(pins.CheckOneHistory(before, groups));
-      LACUNA_TRY(attempt.source().Pin(name, pins.RecordsOf(groups)));
+      const Versions& versions = attempt.versions();
+      LACUNA_TRY(CheckReadsTheTag(target, versions));
+      LACUNA_TRY(pins.CheckOneHistory(before, versions.Groups()));
+      LACUNA_ASSIGN(const auto records, RecordsOfFetch(pins, target, spec.named, versions));
+      LACUNA_TRY(attempt.source().Pin(name, records));
     }
     reply["pin"] = run.will_pin ? Json(name) : Json();
     reply["stats"] = attempt.Stats(0);

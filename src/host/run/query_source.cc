@@ -473,11 +473,13 @@ Status QuerySource::FlushMetadata() {
 
 Status QuerySource::Pin(const std::string& name, std::span<const mirror::PinRecord> records) {
   const MutexLock lock(mutex_);
-  LACUNA_TRY(parts_.mirror.Pin(name, chunks_to_pin_, metadata_, records));
+  LACUNA_TRY(parts_.mirror.Pin(name, chunks_to_pin_, metadata_, {}));
   // Before the pin, another query may have taken over the room of an early fill.
   for (const auto& fill : fills_to_pin_) LACUNA_TRY(fill->Finish());
   LACUNA_TRY(metadata_to_pin_.Restore(parts_.mirror, filler_, options_.stop));
-  return parts_.mirror.Flush(metadata_);
+  LACUNA_TRY(parts_.mirror.Flush(metadata_));
+  // Only now does the name stand for these versions. A failure above leaves just their chunks.
+  return parts_.mirror.Pin(name, chunks_to_pin_, metadata_, records);
 }
 
 }  // namespace lacuna::host

@@ -9,6 +9,9 @@ namespace lacuna::mirror {
 namespace {
 
 constexpr std::string_view kMagic = "LPR1";
+// A version's flags. 0.2.0 expects a list of partners after any but 0.
+constexpr uint8_t kKnowsPartners = 1;
+constexpr uint8_t kIsAside = 2;
 
 std::string EncodePinRecord(const PinRecord& record) {
   ByteWriter out;
@@ -19,10 +22,13 @@ std::string EncodePinRecord(const PinRecord& record) {
     out.String(version.token.table);
     out.U64(version.token.number);
     out.Hash(version.token.root);
-    out.U8(version.partners ? 1 : 0);
-    if (!version.partners) continue;
-    out.Varint(version.partners->size());
-    for (const auto& [table, number] : *version.partners) {
+    const uint8_t flags =
+        (version.partners ? kKnowsPartners : 0U) | (version.is_aside ? kIsAside : 0U);
+    out.U8(flags);
+    if (flags == 0) continue;
+    const auto partners = version.partners.value_or(std::map<std::string, uint64_t>());
+    out.Varint(partners.size());
+    for (const auto& [table, number] : partners) {
       out.String(table);
       out.U64(number);
     }
@@ -121,12 +127,15 @@ std::optional<PinRecord> DecodePinRecord(std::string_view bytes) {
   record.versions.resize(in.Count());
   for (PinnedVersion& version : record.versions) {
     version.token = {std::string(in.String()), in.U64(), in.Hash()};
-    if (in.U8() == 0) continue;
+    const uint8_t flags = in.U8();
+    if (flags == 0) continue;
+    version.is_aside = (flags & kIsAside) != 0;
     version.partners.emplace();
     for (size_t left = in.Count(); left > 0; --left) {
       const std::string table(in.String());
       version.partners->emplace(table, in.U64());
     }
+    if ((flags & kKnowsPartners) == 0) version.partners.reset();
   }
   return in.done() ? std::optional(std::move(record)) : std::nullopt;
 }

@@ -48,6 +48,10 @@ Status CatchBadSql(const Clause& clause, const std::function<Status()>& work) {
                   "choose another --temp-dir",
                   EngineMessage(exception));
     }
+    if (error.RawMessage().starts_with(kSpillDiskFull)) {
+      return Fail(Code::kNoSpace, Reason::kDiskFull, "{}; free space, or choose another --temp-dir",
+                  error.RawMessage());
+    }
     if (error.RawMessage().starts_with(kSpillDamaged)) {
       return Fail(Code::kIo, Reason::kSpoolDamaged,
                   "{}; run it again, or choose another --temp-dir", error.RawMessage());

@@ -1,0 +1,12 @@
+# A pin that was named like a tag of one table showed half of a commit
+
+**Found.** An independent tester (a model) fetched a join into `eod`, a tag of only one of its tables.
+
+**Cause.** The fetch took the tag's version and the other table's latest. Versions of one fetch count as chosen together on purpose,
+so their partners were not checked.
+
+**Fix.** That waiver does not hold between a tagged table and another. So stored pins are refused as `pin_torn`, and so is the fetch.
+
+**Cost.** Such a pin can't show half of a commit even if its user named the versions. A pin with another name can.
+
+**Test.** `test_a_pin_named_like_a_tag_of_one_table_shows_no_half_of_a_commit` in tests/e2e/test_pin_fallbacks.py.
