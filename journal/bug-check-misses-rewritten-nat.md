@@ -11,6 +11,4 @@ them it may be a real time.
 **Test.** `test_check_finds_a_nat_that_an_earlier_release_wrote_again` in tests/e2e/test_writers_values.py, on a store
 that 0.2.0 made. It costs nothing for a file whose bounds rule the value out.
 
-**Still open.** A second tester (a model) showed that another writer's lowest time now passes for `NaT` once Lacuna has sorted
-its file. A rewritten file does not say who first wrote it, so the two can't be told apart. We kept the fix, since pandas reads
-that value as `NaT` too. `test_the_lowest_time_of_another_writer_is_no_nat` is expected to fail.
+**What failed.** [Another writer's lowest time](bug-lowest-time-taken-for-nat.md) then passed for `NaT`.

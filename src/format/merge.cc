@@ -8,6 +8,7 @@
 #include "format/parquet/relocate.h"
 #include "format/parquet/seal_record.h"
 #include "format/parquet/thrift.h"
+#include "format/writers.h"
 
 namespace lacuna::format {
 namespace {
@@ -119,6 +120,15 @@ std::vector<Footer::KeyValue> SharedKeyValues(std::span<const FooterPtr> inputs)
   return shared;
 }
 
+bool HidesRealLowestTime(std::span<const FooterPtr> inputs) {
+  std::vector<const Footer*> all;
+  for (const FooterPtr& input : inputs) all.push_back(input.get());
+  const std::string_view writer = all.front()->created_by();
+  const bool keeps_writer = !IsOwnWriter(writer) &&
+                            std::ranges::count(all, writer, &Footer::created_by) == std::ssize(all);
+  return !keeps_writer && HaveRealLowestTime(all);
+}
+
 }  // namespace
 
 Digest MergeKey(const Footer& footer) {
@@ -166,8 +176,10 @@ Result<FooterPtr> MergeFooters(std::span<const FooterPtr> inputs, const MergeOpt
   }
 
   std::vector<Footer::KeyValue> key_values = SharedKeyValues(inputs);
+  std::map<std::string, std::string> added = options.key_values;
+  if (HidesRealLowestTime(inputs)) added.emplace(kLowestTimeKey, kLowestTimeValue);
   std::deque<std::string> encoded;
-  for (const auto& [name, value] : options.key_values) {
+  for (const auto& [name, value] : added) {
     std::erase_if(key_values, [&](const Footer::KeyValue& pair) { return pair.key == name; });
     key_values.push_back({name, encoded.emplace_back(EncodeKeyValue(name, value))});
   }

@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "format/bounds.h"
+#include "format/writers.h"
 #include "mend/calendar.h"
 
 namespace lacuna::mend {
@@ -387,26 +388,37 @@ class Judge {
   Meaning meaning_;
 };
 
+bool StatesLowestTime(const Input& input, int leaf) {
+  for (int i = 0; i < input.metadata().num_row_groups(); ++i) {
+    const auto known = input.metadata().RowGroup(i)->ColumnChunk(leaf)->statistics();
+    if (known && known->HasMinMax() && Load<int64_t>(known->EncodeMin()) == kNotATime) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void RefuseEndsOfTime(const Input& input, int leaf, const Meaning& meaning) {
   Judge(input, leaf, meaning).RefuseEndsOfTime();
 }
 
-bool HasNotATime(const Input& input, int leaf, const Meaning& meaning) {
+LowestTime FindLowestTime(const Input& input, int leaf, const Meaning& meaning) {
   const parquet::ColumnDescriptor& stored = input.leaf(leaf);
   const bool is_time = stored.logical_type()->is_timestamp() || meaning.kind == Kind::kDuration;
   if (!is_time || stored.physical_type() != Physical::INT64 || stored.max_definition_level() > 0)
-    return false;
-  // An earlier release kept the value as it sorted, merged or cut such a file.
+    return LowestTime::kAbsent;
   const std::string& writer = input.metadata().created_by();
-  const bool may_be_kept =
-      writer.starts_with("lacuna") && Judge(input, leaf, meaning).MayHaveEndsOfTime();
-  if (!may_be_kept && !writer.starts_with("fastparquet")) return false;
+  const bool by_fastparquet = writer.starts_with("fastparquet");
+  if (!by_fastparquet && !Judge(input, leaf, meaning).MayHaveEndsOfTime())
+    return LowestTime::kAbsent;
+  if (!by_fastparquet && !format::IsOwnWriter(writer))
+    return StatesLowestTime(input, leaf) ? LowestTime::kTime : LowestTime::kAbsent;
   bool found = false;
   input.ForEachValue(leaf,
                      [&](std::string_view bytes) { found |= Load<int64_t>(bytes) == kNotATime; });
-  return found;
+  if (!found) return LowestTime::kAbsent;
+  if (by_fastparquet) return LowestTime::kNull;
+  return input.Find(format::kLowestTimeKey) ? LowestTime::kTime : LowestTime::kUnknown;
 }
 
 std::optional<LeafChange> WithoutFalseZone(const parquet::ColumnDescriptor& leaf,

@@ -37,8 +37,9 @@ void RefuseEndsOfTime(const Input& input, int leaf, const Meaning& meaning);
 
 // How pandas holds NaT.
 inline constexpr int64_t kNotATime = std::numeric_limits<int64_t>::min();
-// Whether it is a required leaf of times or durations in which fastparquet has stored that,
-// whether or not the file was written again since.
-bool HasNotATime(const Input& input, int leaf, const Meaning& meaning);
+// What that value stands for in a required leaf of times or durations. It is unknown in a file that
+// an earlier release wrote again (format/writers.h).
+enum class LowestTime : uint8_t { kAbsent, kTime, kNull, kUnknown };
+LowestTime FindLowestTime(const Input& input, int leaf, const Meaning& meaning);
 
 }  // namespace lacuna::mend

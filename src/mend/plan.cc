@@ -415,7 +415,12 @@ class Planner {
       change = *std::move(declared);
       plan_.is_edited = true;
     }
-    const bool marks_nulls = FollowsLaterRule(HasNotATime(input_, leaf, meanings_[leaf]));
+    const LowestTime lowest = FindLowestTime(input_, leaf, meanings_[leaf]);
+    if (FollowsLaterRule(lowest == LowestTime::kTime)) plan_.has_real_lowest_time = true;
+    if (lowest == LowestTime::kUnknown) {
+      Found(Kind::kRemark, "the lowest 64-bit time, which is pandas' NaT if fastparquet wrote it");
+    }
+    const bool marks_nulls = FollowsLaterRule(lowest == LowestTime::kNull);
     if (marks_nulls) Found(Kind::kMisread, "pandas' NaT stored as a number, now null");
     const bool copied = !change.conversion && !marks_nulls && undecodable_[leaf].empty();
     const auto read = [&input = input_, leaf, marks_nulls,

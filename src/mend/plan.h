@@ -42,9 +42,10 @@ struct Plan {
   std::vector<Finding> findings;
   parquet::schema::NodePtr root;
   std::vector<Leaf> leaves;
-  std::vector<RowGroup> row_groups;  // for each of the input's
-  bool is_edited = false;            // the edits change something
-  bool was_read_otherwise = false;   // see Edits::as_earlier_release
+  std::vector<RowGroup> row_groups;   // for each of the input's
+  bool is_edited = false;             // the edits change something
+  bool was_read_otherwise = false;    // see Edits::as_earlier_release
+  bool has_real_lowest_time = false;  // see format::kLowestTimeKey
 };
 
 // The arguments must outlive the plan. Throws Failure, and what Arrow throws.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/parallel.h"
+#include "format/writers.h"
 #include "mend/durations.h"
 #include "mend/meaning.h"
 
@@ -202,6 +203,8 @@ class Writer {
       }
       kept->Append(key, given->value(i));
     }
+    if (plan_.has_real_lowest_time)
+      kept->Append(std::string(format::kLowestTimeKey), std::string(format::kLowestTimeValue));
     std::vector<int> durations;
     for (size_t leaf = 0; leaf < plan_.leaves.size(); ++leaf) {
       if (plan_.leaves[leaf].is_duration) durations.push_back(static_cast<int>(leaf));

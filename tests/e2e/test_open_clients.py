@@ -8,7 +8,6 @@ import subprocess
 import duckdb
 import polars as pl
 import psycopg
-import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from host_support import started
@@ -91,11 +90,3 @@ def test_a_lazy_frame_can_test_a_column_with_an_infinite_time(shared_cluster, tm
     assert lazy.filter(pl.col("until") > dt.date(2027, 1, 1)).select("id").collect().rows() == [
         (2,)
     ]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rewrite hides who wrote a value")
-def test_the_lowest_time_of_another_writer_is_no_nat(shared_cluster, tmp_path):
-    schema = pa.schema([pa.field("t", pa.timestamp("ns"), False)])
-    pq.write_table(pa.table({"t": [5, -(2**63)]}, schema=schema), tmp_path / "a.parquet")
-    shared_cluster.publish("lowest", tmp_path / "a.parquet", "--sort-by=t")
-    assert shared_cluster.run("check", "lowest", check=False).returncode == 0

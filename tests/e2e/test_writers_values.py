@@ -208,6 +208,38 @@ def test_check_finds_a_nat_that_an_earlier_release_wrote_again(tmp_path):
         assert values(cluster, "sorted", "count(t)") == [1]
 
 
+def test_an_export_keeps_what_may_be_such_a_nat_and_check_still_finds_it(tmp_path):
+    unpack("4b03eac-rewritten-nats", tmp_path)
+    with cluster_of(tmp_path) as cluster:
+        cluster.publish("sorted", "--delete-where=d = 1")
+        cluster.run("export", "sorted", tmp_path / "out")
+        assert "NaT" in cluster.run("publish", "copy", tmp_path / "out").stderr
+        for table in ("sorted", "copy"):
+            assert values(cluster, table, "count(t)") == [1]
+            assert "NaT" in cluster.run("check", table, check=False).stdout
+
+
+@pytest.mark.parametrize("kind", [pa.timestamp("ns"), pa.duration("ns")], ids=["time", "length"])
+@pytest.mark.parametrize("step", ["sort", "cut", "merge", "resort", "convert"])
+def test_the_lowest_time_of_another_writer_is_no_nat(cluster, table, tmp_path, kind, step):
+    fields = [pa.field("t", kind, False), ("x", pa.int64()), ("lag", pa.duration("ms"))]
+    schema = pa.schema(fields if step == "convert" else fields[:2])
+    for x in (0, 2):
+        rows = {"t": [5, -(2**63) if x else 6], "x": [x, x + 1], "lag": [1, 1]}
+        pq.write_table(pa.table(rows, schema=schema), tmp_path / f"{x}.parquet")
+    odd_files.rename_writer(tmp_path / "0.parquet", b"parquet-cpp-arrow version 17.0.0")
+    cluster.publish(table, tmp_path, *["--sort-by=t"] * (step == "sort"))
+    if step in ("merge", "resort"):
+        cluster.run("compact", table, *["--sort-by=x DESC"] * (step == "resort"))
+    cluster.run("check", table)
+    cluster.publish(table, "--delete-where=x = 2")
+    cluster.run("check", table)
+    cluster.run("export", table, tmp_path / "out")
+    cluster.publish(f"{table}_copy", tmp_path / "out")
+    cluster.run("check", f"{table}_copy")
+    assert values(cluster, f"{table}_copy", "count(t)") == [3]
+
+
 def test_a_folder_job_goes_on_beside_an_end_of_time_that_the_table_has(tmp_path):
     lake = unpack("4b03eac-ends-of-time", tmp_path) / "lake"
     with cluster_of(tmp_path) as cluster:

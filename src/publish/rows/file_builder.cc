@@ -1,11 +1,13 @@
 #include "publish/rows/file_builder.h"
 
+#include <array>
 #include <numeric>
 
 #include "format/parquet/fields.h"
 #include "format/parquet/relocate.h"
 #include "format/parquet/seal_record.h"
 #include "format/parquet/thrift.h"
+#include "format/writers.h"
 
 namespace lacuna::publish {
 namespace {
@@ -105,7 +107,9 @@ void FileBuilder::WriteRowGroup(size_t index, std::string& out) const {
   writer.End();
 }
 
-Status FileBuilder::Finish(const std::map<std::string, std::string>& key_values) {
+Status FileBuilder::Finish(std::map<std::string, std::string> key_values) {
+  if (format::HaveRealLowestTime(std::array{&model_}))
+    key_values.emplace(format::kLowestTimeKey, format::kLowestTimeValue);
   std::vector<std::string> pairs;
   for (const format::Footer::KeyValue& pair : model_.key_values()) {
     if (!key_values.contains(std::string(pair.key))) pairs.emplace_back(pair.thrift);

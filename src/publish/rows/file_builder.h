@@ -25,7 +25,7 @@ class FileBuilder {
   // A whole row group of the model, verbatim.
   Status Copy(size_t row_group, const format::ByteSource& model_bytes, uint32_t model_row_group);
   // Writes the footer, with the model's key-value entries and these. An empty value removes one.
-  Status Finish(const std::map<std::string, std::string>& key_values);
+  Status Finish(std::map<std::string, std::string> key_values);
 
  private:
   struct RowGroup {

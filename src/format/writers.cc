@@ -1,0 +1,40 @@
+#include "format/writers.h"
+
+#include <algorithm>
+
+namespace lacuna::format {
+namespace {
+
+bool MayHaveLowestTime(const Footer& footer) {
+  const auto reaches_it = [](const Bounds& bounds) {
+    return bounds.may_have_value && (!bounds.min || *bounds.min <= Value(Int128{-INT64_MAX}));
+  };
+  for (uint32_t column = 0; column < footer.columns().size(); ++column) {
+    const std::string_view type = footer.columns()[column].type;
+    const bool has_times = type.find("TIMESTAMP") != std::string_view::npos ||
+                           type.find("DURATION") != std::string_view::npos;
+    if (has_times && std::ranges::any_of(footer.bounds(column), reaches_it)) return true;
+  }
+  return false;
+}
+
+bool MeansATime(const Footer& footer) {
+  if (!IsOwnWriter(footer.created_by())) return !footer.created_by().starts_with("fastparquet");
+  return std::ranges::count(footer.key_values(), kLowestTimeKey, &Footer::KeyValue::key) > 0;
+}
+
+}  // namespace
+
+bool IsOwnWriter(std::string_view created_by) { return created_by.starts_with("lacuna"); }
+
+bool HaveRealLowestTime(std::span<const Footer* const> inputs) {
+  bool found = false;
+  for (const Footer* input : inputs) {
+    if (!MayHaveLowestTime(*input)) continue;
+    if (!MeansATime(*input)) return false;
+    found = true;
+  }
+  return found;
+}
+
+}  // namespace lacuna::format
