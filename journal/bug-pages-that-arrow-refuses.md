@@ -12,4 +12,4 @@ span of such a chunk may be that wide. This holds for the files that tables alre
 
 **Test.** tests/e2e/test_pages_that_arrow_refuses.py.
 
-**Limits.** A file that a deletion has rewritten in part no longer names DuckDB, and is exported as it is.
+**What failed.** It missed [files that were rewritten in part](bug-export-keeps-wide-differences.md).

@@ -23,6 +23,7 @@
 #include "base/parallel.h"
 #include "format/parquet/fields.h"
 #include "format/parquet/thrift.h"
+#include "format/writers.h"
 #include "mend/reencode.h"
 #include "publish/ancestry.h"
 #include "publish/export_paths.h"
@@ -79,8 +80,10 @@ bool MayHaveFarInt96(const format::Footer& footer) {
 }
 
 // DuckDB works out the differences of 32-bit values in 64 bits, and Arrow refuses any of over 32.
+// A file that Lacuna has cut, merged or converted may still have some of DuckDB's chunks.
 bool MayHaveWideDifferences(const parquet::FileMetaData& metadata) {
-  if (!metadata.created_by().starts_with("DuckDB")) return false;
+  const std::string& writer = metadata.created_by();
+  if (!writer.starts_with("DuckDB") && !format::IsOwnWriter(writer)) return false;
   for (int group = 0; group < metadata.num_row_groups(); ++group) {
     const auto chunks = metadata.RowGroup(group);
     for (int leaf = 0; leaf < metadata.num_columns(); ++leaf) {

@@ -1,9 +1,13 @@
 """A file that the engine reads can be sorted, thinned and exported, though Arrow can't read it."""
 
+import json
+
 import duckdb
+import odd_files
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from publishing import names
 
 
 def write_wide_differences(path):
@@ -34,3 +38,28 @@ def test_every_value_is_kept(shared_cluster, tmp_path, writer, step):
     expected = duckdb.execute(f"FROM '{path}' WHERE {kept} ORDER BY x").fetch_arrow_table()
     assert cluster.host.arrow(f"FROM {table} ORDER BY x").to_pydict() == expected.to_pydict()
     assert pq.read_table(tmp_path / "out").sort_by("x").to_pydict() == expected.to_pydict()
+
+
+@pytest.mark.parametrize("step", ["delete", "merge", "convert"])
+def test_an_export_is_readable_if_a_rewrite_kept_some_chunks(shared_cluster, tmp_path, step):
+    cluster, table, path = shared_cluster, f"partly_{step}", tmp_path / "a.parquet"
+    options = "PARQUET_VERSION V2, ROW_GROUP_SIZE 2048"
+    rows = "SELECT x, (hash(x) % 4294967296)::UINTEGER AS ip FROM range(5000) r(x)"
+    duckdb.execute(f"COPY ({rows}) TO '{path}' ({options})")
+    if step == "convert":
+        index = {"kind": "range", "name": "i", "start": 0, "stop": 5000, "step": 1}
+        pandas = json.dumps({"index_columns": [index], "columns": []})
+        duckdb.execute(f"COPY ({rows}) TO '{path}' ({options}, KV_METADATA {{pandas: '{pandas}'}})")
+    cluster.publish(table, path, "--keep-encoding")
+    if step == "delete":
+        cluster.publish(table, "--delete-where=x = 5")
+    if step == "merge":
+        duckdb.execute(f"COPY ({rows} LIMIT 1) TO '{tmp_path}/b.parquet' ({options})")
+        odd_files.rename_writer(tmp_path / "b.parquet", b"DuckDB version v1.2.0")
+        cluster.publish(table, tmp_path / "b.parquet")
+        cluster.run("compact", table)
+        assert len(names(cluster, table)) == 1
+    cluster.run("export", table, tmp_path / "out")
+    expected = cluster.host.arrow(f"FROM {table}").to_pydict()
+    assert len(expected["x"]) >= 4999
+    assert pq.read_table(tmp_path / "out").to_pydict() == expected
