@@ -78,6 +78,7 @@ Status ReadPartitionType(const std::string& choice, std::map<std::string, std::s
 Status RunDryRun(PublisherSession& session, const PublishArguments& arguments) {
   LACUNA_ASSIGN(const publish::Rehearsal found,
                 publish::Rehearse(session.table(), arguments.request, session.workspace()));
+  if (!found.verdict.ok() && publish::WorkingFileWent(found.verdict.error())) return found.verdict;
   const Json json = {
       {"ok", found.verdict.ok()},     {"files_read", found.files_read},
       {"files_new", found.files_new}, {"rows", found.rows},
@@ -97,6 +98,14 @@ Status RunStage(PublisherSession& session, const PublishArguments& arguments) {
                            arguments.stage.string()));
   if (!arguments.json) return {};
   return session.Print(JsonText({{"list", arguments.stage.string()}, {"files", files}}));
+}
+
+Status RunOnce(PublisherSession& session, const PublishArguments& arguments) {
+  if (arguments.dry_run) return RunDryRun(session, arguments);
+  if (!arguments.stage.empty()) return RunStage(session, arguments);
+  LACUNA_ASSIGN(const publish::Receipt receipt,
+                publish::Publish(session.table(), arguments.request, session.workspace()));
+  return Deliver(session, receipt, arguments.json);
 }
 
 Status RunPublish(PublisherSession& session, PublishArguments& arguments) {
@@ -125,11 +134,12 @@ Status RunPublish(PublisherSession& session, PublishArguments& arguments) {
   }
   sync::Store store(session.workspace().temp_dir, arguments.jobs);
   LACUNA_TRY(sync::FindObjectsToPublish(store, request, session.workspace()));
-  if (arguments.dry_run) return RunDryRun(session, arguments);
-  if (!arguments.stage.empty()) return RunStage(session, arguments);
-  LACUNA_ASSIGN(const publish::Receipt receipt,
-                publish::Publish(session.table(), request, session.workspace()));
-  return Deliver(session, receipt, arguments.json);
+  constexpr int kAttemptsMax = 5;
+  for (int attempt = 1;; ++attempt) {
+    Status done = RunOnce(session, arguments);
+    if (done.ok() || !publish::WorkingFileWent(done.error()) || attempt == kAttemptsMax)
+      return done;
+  }
 }
 
 template <typename T>

@@ -18,6 +18,7 @@ namespace {
 constexpr std::array<std::string_view, 4> kParquetExtensions = {".parquet", ".parq", ".pq", ".pqt"};
 // A hidden folder may be a whole file system's snapshots, and is searched only to write a note.
 constexpr size_t kHiddenEntriesMax = 10'000;
+constexpr int kListingsMax = 5;
 
 int64_t Nanos(const timespec& time) { return (time.tv_sec * 1'000'000'000) + time.tv_nsec; }
 
@@ -44,11 +45,11 @@ Result<bool> LooksLikeParquet(const Path& path, uint64_t size) {
   return path.has_extension() || size < 4 ? false : FileStartsAsParquet(path);
 }
 
-// Whether it is such a copy that has gone since its folder was listed. A link that leads nowhere
-// has not gone, and may be a folder that is not mounted.
+// Whether it may have been such a copy, and has gone since its folder was listed. A link that leads
+// nowhere has not gone, and may be a folder that is not mounted.
 bool WasWorkingCopy(const Path& path, const Error& error) {
   std::error_code gone;
-  return error.code == Code::kNotFound && path.has_extension() && !IsNamedAsParquet(path) &&
+  return error.code == Code::kNotFound && !IsNamedAsParquet(path) &&
          !std::filesystem::is_symlink(path, gone);
 }
 
@@ -64,11 +65,42 @@ bool HasRowsToMiss(const Path& path) {
   return parquet.ok() && *parquet;
 }
 
-Status CheckUnchanged(const InputFile& input) {
-  const Result<struct stat> now = StatOf(input.path);
-  if (now.ok() && StampOf(*now) == input.stamp) return {};
-  return Fail(Code::kInvalid, Reason::kFileChanged,
-              "it changed while it was being published; publish it once its writer has finished");
+struct Entry {
+  enum class Kind : uint8_t { kFolder, kParquet, kHidden, kOther };
+  Path path;
+  Kind kind = Kind::kHidden;
+  struct stat info{};
+};
+
+Result<Entry> Examine(const Path& path) {
+  const std::string last = path.filename().string();
+  if (IsHidden(last, true)) return Entry{path};
+  LACUNA_ASSIGN(const struct stat info, StatOf(path));
+  if (S_ISDIR(info.st_mode)) return Entry{path, Entry::Kind::kFolder, info};
+  if (IsHidden(last, false) || !S_ISREG(info.st_mode)) return Entry{path};
+  LACUNA_ASSIGN(const bool parquet, LooksLikeParquet(path, static_cast<uint64_t>(info.st_size)));
+  return Entry{path, parquet ? Entry::Kind::kParquet : Entry::Kind::kOther, info};
+}
+
+// In order of name. What goes meanwhile without an extension may be one of Hive's files, or a
+// subfolder, that has got another name, so the folder is then listed again.
+Result<std::vector<Entry>> ListEntries(const Path& folder) {
+  std::vector<Entry> entries;
+  bool is_whole = false;
+  for (int count = 0; count < kListingsMax && !is_whole; ++count) {
+    LACUNA_ASSIGN(std::vector<std::string> names, PosixFileSystem().List(folder));
+    std::ranges::sort(names);
+    entries.clear();
+    is_whole = true;
+    for (const std::string& name : names) {
+      const Path path = folder / name;
+      Result<Entry> entry = Examine(path);
+      if (!entry.ok() && !WasWorkingCopy(path, entry.error())) return entry.error();
+      is_whole = is_whole && (entry.ok() || path.has_extension());
+      if (entry.ok()) entries.push_back(*std::move(entry));
+    }
+  }
+  return entries;
 }
 
 class Finder {
@@ -101,24 +133,23 @@ class Finder {
                   "{} links to a folder above it; remove the link", folder.string());
     }
     ancestors_.push_back(identity);
-    LACUNA_ASSIGN(std::vector<std::string> names, PosixFileSystem().List(folder));
-    std::ranges::sort(names);
-    for (const std::string& name : names) LACUNA_TRY(AddEntry(folder / name, prefix / name));
+    LACUNA_ASSIGN(const std::vector<Entry> entries, ListEntries(folder));
+    for (const Entry& entry : entries) LACUNA_TRY(AddEntry(entry, prefix / entry.path.filename()));
     ancestors_.pop_back();
     return {};
   }
 
-  Status AddEntry(const Path& path, const Path& name) {
-    const std::string last = path.filename().string();
-    if (IsHidden(last, true)) return PassOver(path);
-    const Result<struct stat> found = StatOf(path);
-    if (!found.ok()) return WasWorkingCopy(path, found.error()) ? Status() : found.status();
-    const struct stat& info = *found;
-    if (S_ISDIR(info.st_mode)) return AddFolder(path, name, info);
-    if (IsHidden(last, false) || !S_ISREG(info.st_mode)) return PassOver(path);
-    LACUNA_ASSIGN(const bool parquet, LooksLikeParquet(path, static_cast<uint64_t>(info.st_size)));
-    if (parquet) return AddFile(path, name, info);
-    found_.ignored.push_back(path);
+  Status AddEntry(const Entry& entry, const Path& name) {
+    switch (entry.kind) {
+      case Entry::Kind::kFolder:
+        return AddFolder(entry.path, name, entry.info);
+      case Entry::Kind::kParquet:
+        return AddFile(entry.path, name, entry.info);
+      case Entry::Kind::kHidden:
+        return PassOver(entry.path);
+      case Entry::Kind::kOther:
+        found_.ignored.push_back(entry.path);
+    }
     return {};
   }
 
@@ -224,11 +255,25 @@ Result<bool> StartsAsParquet(const File& file) {
   return IsParquetMagic(magic);
 }
 
+Status CheckUnchanged(const InputFile& input) {
+  const Result<struct stat> now = StatOf(input.path);
+  if (now.ok() && StampOf(*now) == input.stamp) return {};
+  const bool went = !now.ok() && input.from_folder && WasWorkingCopy(input.path, now.error());
+  return Fail(went ? Code::kConflict : Code::kInvalid, Reason::kFileChanged,
+              "it changed while it was being published; publish it once its writer has finished");
+}
+
+bool WorkingFileWent(const Error& error) {
+  return error.code == Code::kConflict && error.reason == Reason::kFileChanged;
+}
+
 Result<FetchedFile> Fetch(const InputFile& input) {
   if (input.fetch) return input.fetch();
   LACUNA_TRY(CheckUnchanged(input));
-  LACUNA_ASSIGN(auto file, PosixFileSystem().Open(input.path, OpenMode::kRead));
-  return FetchedFile{nullptr, std::move(file), [&input] { return CheckUnchanged(input); }};
+  Result<std::unique_ptr<File>> file = PosixFileSystem().Open(input.path, OpenMode::kRead);
+  LACUNA_TRY(CheckUnchanged(input));
+  if (!file.ok()) return file.error();
+  return FetchedFile{nullptr, *std::move(file), [&input] { return CheckUnchanged(input); }};
 }
 
 }  // namespace lacuna::publish

@@ -73,4 +73,11 @@ Result<bool> StartsAsParquet(const File& file);
 // Its check fails with kInvalid (file_changed) if a file on disk is no longer as it was found.
 Result<FetchedFile> Fetch(const InputFile& input);
 
+// Of a file on disk. Fails as file_changed.
+Status CheckUnchanged(const InputFile& input);
+
+// Whether a folder's file without an extension went after it had been found. It may have been a
+// writer's working file, so the folder should be listed again.
+bool WorkingFileWent(const Error& error);
+
 }  // namespace lacuna::publish

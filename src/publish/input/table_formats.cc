@@ -191,6 +191,8 @@ Status RefuseTableFormats(const FoundFiles& found) {
     LACUNA_TRY(guard.Check(file.absolute_path));
     std::error_code error;
     const Path target = std::filesystem::canonical(file.absolute_path, error);
+    if (const Status same = error ? CheckUnchanged(file) : Status(); !same.ok())
+      return WithContext(file.path.native(), same.error());
     if (error) return SystemError(error.value(), "follow", file.absolute_path);
     LACUNA_TRY(guard.Check(target));
   }

@@ -1,0 +1,58 @@
+"""A folder's publish goes on if a writer's file without an extension goes meanwhile."""
+
+import fcntl
+import os
+import shutil
+import subprocess
+
+import pytest
+from publishing import names, values, write
+
+from harness.program import command_line, wait_until
+
+
+@pytest.mark.release_only
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+@pytest.mark.parametrize("call", ["%%stat", "openat"])
+def test_a_file_that_goes_as_the_folder_is_listed(shared_cluster, tmp_path, call):
+    table, lake = "listed_" + call.strip("%"), write(tmp_path / "a.parquet", x=[1]).parent
+    (lake / "tmpabc").write_text("half a file")
+    gone = ["strace", "-fo", os.devnull, "-P", lake / "tmpabc", "-e", f"inject={call}:error=ENOENT"]
+    publish = command_line("publish", table, lake, config=shared_cluster.publisher_config)
+    subprocess.run([*gone, *publish], check=True)
+    assert values(shared_cluster, table) == [1]
+
+
+def rename_once_listed(cluster, working, *arguments):
+    """The note on a file that is left out comes after the listing, and waits for room in a pipe."""
+    (working.parent / "notes.txt").touch()
+    reader, writer = os.pipe()
+    os.write(writer, b"\n" * fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ))
+    line = command_line("publish", *arguments, config=cluster.publisher_config)
+    with subprocess.Popen(line, stderr=writer) as publish, open(reader) as notes:
+        os.close(writer)
+        with open(f"/proc/{publish.pid}/syscall", "rb", buffering=0) as call:
+            wait_until(lambda: os.pread(call.fileno(), 99, 0).split()[1:2] == [b"0x2"], "the note")
+        working.rename(working.with_name("b.parquet"))
+        said = notes.read().strip()
+    return publish.returncode, said
+
+
+@pytest.mark.parametrize("staged", [False, True])
+def test_a_file_that_gets_its_name_after_the_listing(shared_cluster, tmp_path, staged):
+    table, lake = f"renamed{staged:d}", write(tmp_path / "lake/a.parquet", x=[1]).parent
+    flags = ["--stage", tmp_path / "list"] * staged
+    code, said = rename_once_listed(
+        shared_cluster, write(lake / "tmpabc", x=[2]), table, lake, *flags
+    )
+    assert code == 0, said
+    if staged:
+        shared_cluster.run("commit", tmp_path / "list")
+    assert names(shared_cluster, table) == ["a.parquet", "b.parquet"]
+    assert values(shared_cluster, table) == [1, 2]
+
+
+def test_a_file_that_was_named_is_missed(shared_cluster, tmp_path):
+    lake, working = write(tmp_path / "a.parquet", x=[1]).parent, write(tmp_path / "tmpabc", x=[2])
+    code, said = rename_once_listed(shared_cluster, working, "named", lake, working)
+    assert code == 1 and "tmpabc: it changed" in said
