@@ -5,6 +5,6 @@ out whichever name sorted later.
 
 **Cause.** The two were ranked by their folders and names alone.
 
-**Fix.** The one with fewer rows stays. That can't be told of a file that was re-sorted with others.
+**Fix.** The one with fewer rows stays. Re-sorted files took [a second fix](bug-remedy-keeps-sorted-double.md).
 
 **Test.** `test_of_two_doubles_the_one_that_lost_rows_stays`, in tests/e2e/test_check_remedies.py.

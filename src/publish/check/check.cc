@@ -28,7 +28,7 @@ constexpr size_t kFootersAtOnce = 16;
 
 std::string PublishAgain(const Table& table, const FileEntry& file, const format::Footer& footer,
                          bool synced) {
-  if (synced) return "a sync does not read its files again, so sync the source into a new table";
+  if (synced) return "sync it again, and if that does not help, sync the source into a new table";
   std::vector<std::string> names;
   const std::vector<Part> parts = PartsOf(footer);
   for (size_t i = 0; i < parts.size(); ++i) {
@@ -188,10 +188,10 @@ void CheckFolderValues(const Table& table, const Column& column, std::span<const
 }
 
 Status CheckDoubles(Table& table, const Snapshot& snapshot, std::span<const FileEntry> files,
-                    std::vector<Finding>& findings) {
+                    const Workspace& workspace, std::vector<Finding>& findings) {
   std::set<std::string_view> chosen;
   for (const FileEntry& file : files) chosen.insert(file.name);
-  LACUNA_ASSIGN(const std::vector<Double> doubles, FindDoubles(table, snapshot));
+  LACUNA_ASSIGN(const std::vector<Double> doubles, FindDoubles(table, snapshot, workspace));
   for (const auto& [name, holder, twin] : doubles) {
     if (!chosen.contains(holder)) continue;
     const std::string what =
@@ -224,7 +224,7 @@ Result<std::vector<Finding>> Check(Table& table, const Snapshot& snapshot,
     }
     if (!column.type_chosen) CheckFolderValues(table, column, files, findings);
   }
-  LACUNA_TRY(CheckDoubles(table, snapshot, files, findings));
+  LACUNA_TRY(CheckDoubles(table, snapshot, files, workspace, findings));
   LACUNA_TRY(FindLostFolders(table, snapshot.root, files, findings));
   LACUNA_TRY(FindMisplaced(table, snapshot.root, files, findings));
   LACUNA_TRY(CheckFiles(table, snapshot.root, files, workspace, findings));

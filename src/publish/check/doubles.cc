@@ -5,6 +5,7 @@
 #include <map>
 
 #include "publish/check/differences.h"
+#include "publish/merge/deletion.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
@@ -48,16 +49,19 @@ Status RecallResorts(Table& table, uint64_t number, Contents& contents) {
   return {};
 }
 
-// Nothing if it has some, and they are mixed with others.
+// Nothing if the file that absorbed it does not tell its parts.
 Result<std::optional<uint64_t>> RowsOf(Table& table, const std::string& name,
-                                       const format::NamedFile& named) {
+                                       const format::NamedFile& named, const Workspace& workspace) {
   if (!named.absorbed) return std::optional(named.entry.rows);
   LACUNA_ASSIGN(const auto footers, table.Footers({&named.entry, 1}));
   const std::vector<Part> parts = PartsOf(*footers.front());
   const auto part = std::ranges::find(parts, name, &Part::name);
-  if (part == parts.end() || (IsMixed(*footers.front()) && part->row_groups > 0))
-    return std::nullopt;
+  if (part == parts.end()) return std::nullopt;
   uint64_t rows = 0;
+  if (IsMixed(*footers.front()) && part->row_groups > 0) {
+    LACUNA_ASSIGN(rows, RowRemover(table, workspace).CountRows(footers.front(), *part));
+    return std::optional(rows);
+  }
   for (uint32_t i = 0; i < part->row_groups; ++i)
     rows += footers.front()->rows(part->first_row_group + i);
   return std::optional(rows);
@@ -65,7 +69,8 @@ Result<std::optional<uint64_t>> RowsOf(Table& table, const std::string& name,
 
 // The rows of each file that has fewer than another that was published with the same bytes.
 Result<std::map<Published, uint64_t>> FindCut(
-    Table& table, std::span<const std::pair<std::string, format::NamedFile>> all) {
+    Table& table, std::span<const std::pair<std::string, format::NamedFile>> all,
+    const Workspace& workspace) {
   std::map<Digest, std::vector<size_t>> by_id;
   for (size_t i = 0; i < all.size(); ++i) by_id[all[i].second.id].push_back(i);
   std::map<Published, uint64_t> cut;
@@ -75,7 +80,7 @@ Result<std::map<Published, uint64_t>> FindCut(
     uint64_t most = 0;
     for (const size_t place : places) {
       const auto& [name, named] = all[place];
-      LACUNA_ASSIGN(const std::optional<uint64_t> rows, RowsOf(table, name, named));
+      LACUNA_ASSIGN(const std::optional<uint64_t> rows, RowsOf(table, name, named, workspace));
       if (rows) most = std::max(most, known[{name, id}] = *rows);
     }
     std::erase_if(known, [&](const auto& each) { return each.second == most; });
@@ -86,7 +91,8 @@ Result<std::map<Published, uint64_t>> FindCut(
 
 }  // namespace
 
-Result<std::vector<Double>> FindDoubles(Table& table, const Snapshot& snapshot) {
+Result<std::vector<Double>> FindDoubles(Table& table, const Snapshot& snapshot,
+                                        const Workspace& workspace) {
   LACUNA_ASSIGN(const auto all, ListPublished(snapshot.root.tree, table));
   LACUNA_ASSIGN(Contents contents, Contents::Open(snapshot.root, table));
   std::vector<Digest> ids;
@@ -98,12 +104,12 @@ Result<std::vector<Double>> FindDoubles(Table& table, const Snapshot& snapshot) 
     contents.Recall({name, named.id}, Place::Of(named.entry.partition));
   }
   LACUNA_TRY(RecallResorts(table, snapshot.root.number, contents));
-  LACUNA_ASSIGN(const auto cut, FindCut(table, all));
+  LACUNA_ASSIGN(const auto cut, FindCut(table, all, workspace));
   std::vector<Double> doubles;
   for (const auto& [name, named] : all) {
     LACUNA_ASSIGN(const std::optional<Twin> twin, contents.FindOther({name, named.id}, cut));
     if (!twin) continue;
-    LACUNA_ASSIGN(const std::optional<uint64_t> rows, RowsOf(table, name, named));
+    LACUNA_ASSIGN(const std::optional<uint64_t> rows, RowsOf(table, name, named, workspace));
     if (rows != 0) doubles.push_back({name, named.entry.name, *twin});
   }
   return doubles;

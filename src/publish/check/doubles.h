@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "publish/contents.h"
 #include "publish/head/table.h"
+#include "publish/workspace.h"
 
 namespace lacuna::publish {
 
@@ -18,6 +19,7 @@ struct Double {
 
 // Leaves out those that were added with --allow-duplicates. Earlier releases kept no record of a
 // re-sort, so any unexpired version that replaced files and kept the number of rows counts as one.
-Result<std::vector<Double>> FindDoubles(Table& table, const Snapshot& snapshot);
+Result<std::vector<Double>> FindDoubles(Table& table, const Snapshot& snapshot,
+                                        const Workspace& workspace);
 
 }  // namespace lacuna::publish

@@ -42,6 +42,17 @@ std::set<uint32_t> EmptiedGroups(const RowMarks& marks) {
   return emptied;
 }
 
+Clause RowsOfParts(const format::Footer& mixed, std::span<const Part> parts) {
+  std::set<uint32_t> numbers;
+  for (const Part& part : parts) {
+    for (uint32_t i = 0; i < part.row_groups; ++i) numbers.insert(part.first_row_group + i);
+  }
+  std::string list = "-1";
+  for (const uint32_t number : numbers) list += std::format(", {}", number);
+  const auto last = static_cast<uint32_t>(mixed.columns().size() - 1);
+  return {Clause::Kind::kCondition, std::format("part IN ({})", list), {{"part", "INTEGER", last}}};
+}
+
 }  // namespace
 
 Result<RowRemover::Thinned> RowRemover::Thin(const FooterPtr& footer, const Clause& condition,
@@ -169,19 +180,17 @@ Result<bool> RowRemover::HasRow(const format::Root& root, const FileEntry& file,
   return found.rows > 0;
 }
 
+Result<uint64_t> RowRemover::CountRows(const FooterPtr& mixed, const Part& part) const {
+  RowRemover counter(table_, workspace_);
+  LACUNA_ASSIGN(const Thinned found,
+                counter.Thin(mixed, RowsOfParts(*mixed, {&part, 1}), workspace_.jobs));
+  return found.rows_deleted;
+}
+
 Result<FooterPtr> RowRemover::RemoveParts(const FooterPtr& mixed, std::span<const Part> parts) {
   LACUNA_ASSIGN(const std::vector<Part> found, FindParts(*mixed, parts));
   if (!writing_) return mixed;
-  std::set<uint32_t> numbers;
-  for (const Part& part : found) {
-    for (uint32_t i = 0; i < part.row_groups; ++i) numbers.insert(part.first_row_group + i);
-  }
-  std::string list = "-1";
-  for (const uint32_t number : numbers) list += std::format(", {}", number);
-  const auto last = static_cast<uint32_t>(mixed->columns().size() - 1);
-  const Clause clause{
-      Clause::Kind::kCondition, std::format("part IN ({})", list), {{"part", "INTEGER", last}}};
-  LACUNA_ASSIGN(Thinned thinned, Thin(mixed, clause, workspace_.jobs));
+  LACUNA_ASSIGN(Thinned thinned, Thin(mixed, RowsOfParts(*mixed, found), workspace_.jobs));
   return std::move(thinned.footer);
 }
 

@@ -38,6 +38,8 @@ class RowRemover {
   // Whether the condition holds for some row of one of the version's files. It makes no file.
   Result<bool> HasRow(const format::Root& root, const format::FileEntry& file,
                       const std::string& condition) const;
+  // Of one of PartsOf(mixed), a file whose parts' rows are mixed. It makes no file.
+  Result<uint64_t> CountRows(const format::FooterPtr& mixed, const Part& part) const;
   // A Splitter (change.h) for a file whose parts' rows are mixed.
   Result<format::FooterPtr> RemoveParts(const format::FooterPtr& mixed,
                                         std::span<const Part> parts);
