@@ -6,7 +6,6 @@ are in `tests/e2e/test_open_sync.py` and `tests/e2e/test_open_origins.py`.
 | What happens | Why it is open |
 |---|---|
 | A folder whose files an Iceberg table took in with `add_files` is synced as plain files, with rows that the table has deleted | No fix is possible: the folder is byte for byte what it was before the table existed. A subfolder in a bucket where nothing above may be listed is the same to its reader. |
-| A copy of a synced folder that was accepted as equal is refused later, if it loses a file before it gains one | Only a version can record the new path, and a sync with nothing new makes none. Without that record the copy looks like one that is not finished. `--take-over` decides. |
+| A copy of a synced folder that was accepted as equal is refused later, if it loses a file before it gains one | Only a version can record the new path, and a sync with nothing new makes none. Without that record the copy looks like one that is not finished. `--take-over` decides. A version for the path alone would end the promise, which two tests hold, that an equal source makes none. |
 | A synced folder's column stays `DOUBLE` where its files have integers and whole floats, of which a new table would make integers | We found it by comparing with new tables. The values are equal. Only decoding a file tells that its floats are whole, and no footer records it. |
-| A synced folder whose variants or old lists of maps 0.2.0 misread stops at its next file, and its `NaT`s stay | Not tried. It needs a record of which release read each file, or one more read of every synced table. The changelog says to sync into a new table. It has no test, since a kept store's files are unpacked anew and so are read again. |
 | An address that has gone to another tier is believed by a client that reaches none of its other origins | No fix is possible with today's configs; see [that bug](bug-address-reused-by-another-tier.md). |

@@ -103,7 +103,8 @@ std::vector<publish::InputFile> Difference::Compare(std::vector<publish::InputFi
     if (known == files_.end()) continue;
     File& file = known->second;
     file.wanted = true;
-    file.stays = trust_notes && file.note == NoteOn(input.stamp, file.id);
+    file.untouched = file.note == NoteOn(input.stamp, file.id);
+    file.stays = trust_notes && file.untouched;
   }
   for (const auto& [name, file] : files_) among_sources_ += stems.count(StemOf(name));
   const std::map<std::string, Digest> leaving = Leaving();
@@ -222,8 +223,10 @@ Result<Difference::Moves> Difference::FindMoves(publish::Table& table,
     if (file.entry.rows == 0) continue;  // All of those are equal.
     const auto before = gone.find(file.published_id());
     const auto own = files_.find(file.entry.name);
-    if (before == gone.end() || (own != files_.end() && own->second.id == before->first)) continue;
-    names.push_back(before->second);
+    if (own != files_.end() && own->second.id == file.published_id()) continue;
+    const bool was_misread = own != files_.end() && own->second.untouched;
+    if (before == gone.end() && !was_misread) continue;
+    names.push_back(was_misread ? own->first : before->second);
     copies.push_back(&file);
   }
   LACUNA_ASSIGN(const auto held, format::FindFiles(tree_, table, names));

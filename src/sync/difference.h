@@ -35,7 +35,7 @@ class Difference {
   Result<bool> Complete(publish::Table& table, publish::Change& change, const KeepTest& may_keep);
 
   // After Complete: for each of the change's files that has the bytes of one that leaves under
-  // another name, that one.
+  // another name, or under another reading, that one.
   using Moves = std::vector<std::pair<format::NamedFile, publish::StagedFile*>>;
   Result<Moves> FindMoves(publish::Table& table, publish::Change& change) const;
 
@@ -58,7 +58,8 @@ class Difference {
     Digest holder_id;
     std::string note;
     bool wanted = false;
-    bool stays = false;  // unless it was merged with one that does not
+    bool untouched = false;  // in the source, since it was copied
+    bool stays = false;      // unless it was merged with one that does not
   };
 
   std::map<std::string, Digest> Leaving() const;

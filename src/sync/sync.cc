@@ -10,6 +10,7 @@
 #include "sync/folder.h"
 #include "sync/iceberg/committed.h"
 #include "sync/iceberg/iceberg.h"
+#include "sync/misreadings.h"
 #include "sync/places.h"
 #include "sync/rewrites.h"
 #include "sync/takeover.h"
@@ -19,6 +20,9 @@ namespace lacuna::sync {
 namespace {
 
 constexpr int kAttemptsMax = 5;
+constexpr const char* kReadingAgain =
+    "an earlier release synced this table, so each file is read once more, and is replaced if it "
+    "was misread";
 
 std::vector<std::string> PlacesOf(const std::string& url) {
   std::error_code absent;
@@ -67,8 +71,10 @@ class Attempt {
     LACUNA_ASSIGN(target_, ReadTarget());
     const std::optional<Lineage>& lineage = target_.lineage;
     if (lineage) request.declared_columns = lineage->columns;
-    request.inputs = difference_.Compare(std::move(target_.files),
-                                         lineage ? lineage->files_serve : HasSameFolders());
+    if (MayHaveMisreadFolder()) workspace_.note(kReadingAgain);
+    request.inputs = difference_.Compare(
+        std::move(target_.files),
+        lineage ? lineage->files_serve : HasSameFolders() && !MayHaveMisreadFolder());
     if (!request.inputs.empty() || !difference_.Unwanted().empty()) LACUNA_TRY(CheckListing());
     if (!options_.take_over) takeover_ = JudgeTakeover(root_, difference_, before_, target_.record);
     LACUNA_TRY(takeover_.Check(difference_.CountAmongSources()));
@@ -119,6 +125,12 @@ class Attempt {
 
   bool HasSameFolders() const {
     return (before_ ? before_->folders : "") == target_.record.folders;
+  }
+
+  // Every release since 0.2.0 gives a folder's record `fitted_at`.
+  bool MayHaveMisreadFolder() const {
+    return !target_.lineage && before_ && Follows(target_.record.identity) &&
+           before_->fitted_at == 0 && LooksMisread(root_);
   }
 
   Result<std::optional<SourceSnapshot>> ReadSnapshot(const std::string& zone) {
@@ -192,9 +204,7 @@ class Attempt {
   }
 
   Status MendEarlierSyncs(const Record& before) {
-    workspace_.note(
-        "an earlier release synced this table, so each file is read once more, and is replaced if "
-        "it was misread");
+    workspace_.note(kReadingAgain);
     LACUNA_ASSIGN(const auto returned, FindReturnedColumns(table_, root_, before));
     for (const std::string& name : returned) {
       workspace_.note(std::format(
@@ -278,7 +288,7 @@ class Attempt {
 
   // Whether the record is worth a version, though no file has changed.
   bool IsNews(Record record) const {
-    if (!before_ || before_->is_first_format) return true;
+    if (!before_ || before_->is_first_format || MayHaveMisreadFolder()) return true;
     const auto is_new = [](const auto& column) { return !column.was && !column.dropped; };
     if (target_.lineage && std::ranges::any_of(target_.lineage->columns, is_new)) return true;
     if (!options_.take_over) record.places = before_->places;
