@@ -4,11 +4,8 @@
 
 **Cause.** The bounds had been made from the text as a `FLOAT`, and widening kept them. The scan read the text as a `DOUBLE`.
 
-**Fix.** A column that widens from `FLOAT` gets new bounds, with its folders' values read again. In a table that 0.2.0 widened,
-the scan takes the value from the bounds, so that row shows 97.30000305 as the stored floats do, until its file is rewritten.
-
-**Still open.** In such a table of 0.2.0, a compaction or an export goes by the folder's text, and so turns that value back
-into 97.3. A second independent tester (a model) found this, and no fix was tried. It has no test, which would need a kept store.
+**Fix.** A column that widens from `FLOAT` gets new bounds, with its folders' values read again. Tables that 0.2.0 widened
+had [a bug of their own](bug-widened-folder-value-changes.md).
 
 **Test.** `test_a_folders_float_is_found_after_its_column_has_widened` in tests/e2e/test_pruning_rules.py.
 

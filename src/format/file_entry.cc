@@ -1,6 +1,9 @@
 #include "format/file_entry.h"
 
 #include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <limits>
 
 #include "format/excerpt.h"
 #include "format/outline.h"
@@ -16,10 +19,30 @@ std::vector<Bounds> SuppliedBounds(const Footer& footer, uint32_t supplier, cons
   return all;
 }
 
+// When 0.2.0 widened a column from FLOAT, it kept the bounds that it had made by reading a folder's
+// text as a FLOAT. A file has the text to go by. A summary can only allow for the rounding.
+void ReadAsDouble(const PartitionValue* folder, Bounds& bounds) {
+  if (folder == nullptr || !folder->text || !bounds.min || bounds.min != bounds.max) return;
+  const std::string_view text = *folder->text;
+  double value = 0;
+  if (std::from_chars(text.begin(), text.end(), value).ec == std::errc() && !std::isnan(value))
+    bounds.min = bounds.max = value;
+}
+
+void AllowForFloatRounding(std::optional<Value>& end, double direction) {
+  using Float = std::numeric_limits<float>;
+  double* value = end ? std::get_if<double>(&*end) : nullptr;
+  if (value != nullptr && std::isnormal(*value))
+    *value += direction * ((std::abs(*value) * Float::epsilon()) + Float::denorm_min());
+}
+
 }  // namespace
 
 Bounds FileEntry::BoundsOf(const Column& column) const {
-  return written_at < column.added_at ? Bounds::AllNull() : bounds.Get(column.id);
+  if (written_at < column.added_at) return Bounds::AllNull();
+  Bounds known = bounds.Get(column.id);
+  if (column.type == "DOUBLE") ReadAsDouble(PartitionValueOf(column), known);
+  return known;
 }
 
 const PartitionValue* FileEntry::PartitionValueOf(const Column& column) const {
@@ -30,7 +53,13 @@ const PartitionValue* FileEntry::PartitionValueOf(const Column& column) const {
 }
 
 Bounds Summary::BoundsOf(const Column& column) const {
-  return written_at_max < column.added_at ? Bounds::AllNull() : bounds.Get(column.id);
+  if (written_at_max < column.added_at) return Bounds::AllNull();
+  Bounds known = bounds.Get(column.id);
+  if (column.type == "DOUBLE") {
+    AllowForFloatRounding(known.min, -1);
+    AllowForFloatRounding(known.max, 1);
+  }
+  return known;
 }
 
 FileEntry DescribeFile(std::string name, const Footer& footer, std::span<const Column> columns,

@@ -1,7 +1,6 @@
 #include "query/types/stored_values.h"
 
 #include <algorithm>
-#include <format>
 
 #include "duckdb/common/vector_operations/vector_operations.hpp"
 #include "format/schema.h"
@@ -96,13 +95,7 @@ void ConvertStored(duck::ClientContext& context, Vector& stored, Vector& out, si
 
 std::optional<std::string> FolderText(const format::FileEntry& file, const format::Column& column) {
   const format::PartitionValue* folder = file.PartitionValueOf(column);
-  if (folder == nullptr) return std::nullopt;
-  if (column.type != "DOUBLE") return folder->text;
-  // If 0.2.0 widened the column from FLOAT, the bounds still have the value that was read then.
-  const format::Bounds bounds = file.BoundsOf(column);
-  const double* value = bounds.min ? std::get_if<double>(&*bounds.min) : nullptr;
-  if (value == nullptr || *value == 0 || bounds.min != bounds.max) return folder->text;
-  return std::format("{}", *value);
+  return folder == nullptr ? std::nullopt : folder->text;
 }
 
 }  // namespace lacuna::query
