@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -12,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from host_support import started
+from host_support import refusal, started
 
 from harness.program import command_line, wait_until
 
@@ -50,23 +49,16 @@ def test_a_query_whose_spilled_rows_are_damaged_runs_again(make_cluster):
 
 def test_a_spill_on_a_full_disk_is_refused_as_that(make_cluster):
     host = make_cluster(memory_limit="400M", threads=2, reuse=False).host
-    small = 'mount -t tmpfs -o size=512m,mode=700 disk "$0" && exec "$@"'
-    mount = ["unshare", "-rm", "sh", "-c", small, str(host.data)]
-    if subprocess.run([*mount, "true"], capture_output=True).returncode != 0:
+    if subprocess.run(["unshare", "-rm", "true"], capture_output=True).returncode != 0:
         pytest.skip("can't mount a small disk here")
     host.stop()
-    host.argv = [*mount, *host.argv]
+    host.argv = ["unshare", "-rm", *host.argv]
     host.start()
-    data = Path(f"/proc/{host.pid}/root{host.data}")
-    with started(host, "query", GROUPS) as query:
-        spilled = lambda: list((data / "spill").glob("*/*/*"))  # noqa: E731
-        wait_until(lambda: used_bytes(spilled()) > 0, "the spill")
-        worker = int(spilled()[0].parents[1].name)
-        os.kill(worker, signal.SIGSTOP)
-        with (data / "filler").open("wb") as filler:
-            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(data).free)
-        os.kill(worker, signal.SIGCONT)
-        assert b"(disk_full)" in query.stderr.read()
+    # The host sees room on its data folder's disk, as if that filled only after it had looked.
+    inside = ["nsenter", f"--target={host.pid}", "--user", "--mount", "--preserve-credentials"]
+    mount = ["mount", "-t", "tmpfs", "-o", "size=2m", "disk", host.data / "spill"]
+    subprocess.run([*inside, *mount], check=True)
+    assert refusal(host.query(GROUPS)) == ("missing", "disk_full")
 
 
 def test_a_sort_spills_to_no_file_that_has_a_name(cluster, tmp_path):
