@@ -3,9 +3,11 @@
 import json
 from datetime import UTC, datetime
 
+import pyarrow as pa
 import pytest
 from host_support import SUM, numbers, publish, refusal, sum_of
 from publishing import listing
+from sql_support import publish_rows
 
 import lacuna
 from harness.config import write_config
@@ -95,6 +97,19 @@ def test_a_pin_answers_offline_after_a_resort_and_later_queries(cluster):
     with pytest.raises(lacuna.Stale) as stale:
         lacuna.connect(host.config).sql(SUM)
     assert stale.value.last_confirmed["t"].pins == {"Week 1": pinned}
+
+
+@pytest.mark.parametrize("sql", ["SELECT max(x) FROM t WHERE {}", "SELECT x FROM t WHERE {} ORDER BY x DESC LIMIT 1"])  # fmt: skip
+def test_a_pinned_maximum_with_a_proven_filter_answers_offline(cluster, tmp_path, sql):
+    ids = range(40_000)
+    rows = pa.table(
+        {"id": ids, "odd": [n % 2 for n in ids], "x": [n % 2500 * 100 + n // 2500 for n in ids]}
+    )
+    publish_rows(cluster, tmp_path, "t", rows, row_group_size=2500)
+    sql = sql.format("odd = 0 AND id >= 5000")
+    cluster.host.run("fetch", sql, "--pin", "trip")
+    cluster.origin.stop()
+    assert cluster.host.query(sql, at="trip").get("rows") == [[249_815]]
 
 
 def test_a_pin_that_was_added_to_answers_from_the_version_that_has_the_chunks(cluster):

@@ -93,6 +93,7 @@ class Probe {
       : context_(context),
         query_(QueryState::Of(context)),
         goal_(goal),
+        scanned_(shape),
         walked_(WithCondition(shape, goal.only_if)),
         examiner_(context, walked_,
                   goal.key ? std::vector{goal.key->value} : std::vector<Condition>()),
@@ -115,8 +116,9 @@ class Probe {
     if (first.decides) return std::move(first.row_groups);
     if (goal_.key && !RanksFit()) return DecideByBounds(std::move(first.row_groups));
     if (goal_.recall != nullptr) known_ = goal_.recall(context_, examiner_.shape(), goal_);
-    if (unordered_ && AllAreHeld()) {
-      if (!SparesColumns()) return std::nullopt;
+    if (unordered_ && AllAreHeld(walked_, examiner_.shape())) {
+      // The scan may read columns that the probe does not, such as that of a proven filter.
+      if (!SparesColumns() && AllAreHeld(scanned_, scanned_)) return std::nullopt;
       wave_size_ = kWaveRowGroupsMax;
     }
     return goal_.key ? FindEarliest(std::move(first.row_groups))
@@ -169,11 +171,11 @@ class Probe {
   }
 
   // Small waves spare fetches. Where there are none to spare, they only leave threads idle.
-  bool AllAreHeld() const {
-    TreeWalk walk(context_, walked_);
+  bool AllAreHeld(const ScanShape& walked, const ScanShape& read) const {
+    TreeWalk walk(context_, walked);
     if (!walk.FootersFit(kHeldCheckFooterBytesMax)) return false;
     auto all = walk.Next({.footer_bytes = kHeldCheckFooterBytesMax}).row_groups;
-    return query_.Take(query_.source().MissingBytes(ListNeeds(examiner_.shape(), all))) == 0;
+    return query_.Take(query_.source().MissingBytes(ListNeeds(read, all))) == 0;
   }
 
   TreeWalk::Batch NextBatch(uint64_t rows_lacking) {
@@ -280,6 +282,7 @@ class Probe {
   duck::ClientContext& context_;
   QueryState& query_;
   const Goal& goal_;
+  const ScanShape& scanned_;
   ScanShape walked_;
   Examiner examiner_;
   TreeWalk walk_;
