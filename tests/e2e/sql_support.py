@@ -37,6 +37,12 @@ def plain_duckdb(time_zone="UTC"):
         " THEN timezone('UTC', a::TIMESTAMPTZ) - timezone('UTC', b::TIMESTAMPTZ)"
         " ELSE a::TIMESTAMP - b::TIMESTAMP END"
     )
+    # It also counts a day too few from one that starts at 01:00. Dates have no such fault.
+    connection.execute(
+        "CREATE MACRO date_diff(part, a, b) AS CASE WHEN part IN ('day', 'month')"
+        " THEN system.main.date_diff(part, a::DATE, b::DATE)"
+        " ELSE system.main.date_diff(part, a, b) END"
+    )
     return connection
 
 

@@ -222,12 +222,14 @@ def test_cases_that_duckdbs_rewrites_or_naive_bounds_get_wrong(shared_cluster, t
         "tiny * (-1)::TINYINT > (-128)::TINYINT",
         "list::INT[] = [1]",
         "round(x, -1) = 100",
-        "round(x, -1) = 0",
+        "round(x, -1) = 'inf'",
         "round(x, -1) > 50",
         "ts::TIMESTAMP_NS = '2026-11-01 01:30'",
     ):
         sql = f"SELECT id FROM edges WHERE {where}"
-        expected = rows_of(oracle.execute(sql.replace("_NS", "")).fetch_arrow_table())
+        # Plain DuckDB rounds infinity and NaN to 0.
+        plain = sql.replace("_NS", "").replace("round(x, -1)", "if(isfinite(x), round(x, -1), x)")
+        expected = rows_of(oracle.execute(plain).fetch_arrow_table())
         assert expected, sql
         assert answer_of(shared_cluster.host, sql, zone) == expected, sql
 

@@ -21,6 +21,14 @@ OWN_ROWS = "range(1) r(x) WHERE x = k"
 # Its batches have from none to all of their rows.
 UNEVEN = "(FROM range(40000) r(n) WHERE n % 2048 < [3, 0, 2048, 1, 30, 2048, 7][n // 2048 % 7 + 1])"
 
+ODD_AND_EVEN = "(VALUES (7), (9), (8), (11), (6)) t(a)"
+SIZES = "(VALUES (1), (2), (3), (200), (300), (400)) t(size)"
+CASED = "(VALUES ('aapl'), ('AAPL'), ('msft')) t(s)"
+QUOTES = (
+    "(VALUES ({'symbol': 'A', 'venue': 'Y'}, 'a'), ({'symbol': 'A', 'venue': 'X'}, 'B')) t(q, n)"
+)
+SIDES = "(FROM (VALUES (1, 'A', 'B', 12), (1, 'A', 'S', 100), (1, 'B', 'B', 5)) t(day, symbol, side, size))"
+
 
 class Refused(str):
     """Words of the error."""
@@ -512,6 +520,92 @@ CASES = {
         (f"SELECT count(*) FROM (SELECT {call} OVER () AS a, {call} OVER (ORDER BY n) AS b FROM {UNEVEN}) WHERE a IS DISTINCT FROM b", ["0"])
         for call in (f"lead({value}, {rows})" for value in ("7", "nullif(n % 5, 0) + 1", "{'a': [n, nullif(n % 3, 0)]}") for rows in (1, 5, 2047))
     ],
+    "wrong-arrays": [
+        ("SELECT (SELECT book::INT[2] FROM (VALUES (1, [20, 21]), (3, [40, 41])) b(i, book) WHERE i = n) FROM range(4) r(n) ORDER BY n", [None, "[20, 21]", None, "[40, 41]"]),
+        ("SELECT count(*) FROM (SELECT n, (SELECT {'a': array_value(i::VARCHAR, NULL), 'l': [i]} FROM range(0, 5000, 3) b(i) WHERE i = n) AS s FROM range(5000) r(n)) WHERE s.a[1] = n::VARCHAR AND s.a[2] IS NULL AND s.l = [n]", ["1667"]),
+        ("SELECT count(*) FROM (SELECT array_value(n, n) AS v FROM range(3) r(n) LIMIT 5) WHERE v >= [1, 1]::BIGINT[2] AND v = [1, 1]::BIGINT[2]", ["1"]),
+        ("SELECT array_value('a,b', 'NULL', NULL)", ["['a,b', 'NULL', NULL]"]),
+        ("SELECT l::VARCHAR[1] FROM (VALUES (['a,b']), (NULL), (['c'])) t(l)", ["['a,b']", None, "[c]"]),
+        ("SELECT array_length(l::INT[2], 1) FROM (VALUES (NULL), ([1, 2])) t(l)", [None, "2"]),
+    ],
+    "wrong-casts": [
+        (f"SELECT TRY_CAST(s AS {kind})::INT FROM (VALUES ('- '), ('+ '), (' -4 ')) t(s)", [None, None, "-4"])
+        for kind in ("BIGINT", "HUGEINT", "DECIMAL(10, 2)")
+    ] + [
+        ("SELECT ['0.10000000000000000000e0'::UBIGINT, '0.9000000000000000000e0'::BIGINT]", ["[0, 1]"]),
+        ("SELECT try_strptime(s, '%Y %j')::DATE FROM (VALUES ('2021 366'), ('2024 366')) t(s)", [None, "2024-12-31"]),
+        ("SELECT try_strptime(s, '%Y-%m-%d') FROM (VALUES ('epoch'), ('infinity')) t(s)", ["1970-01-01 00:00:00", "infinity"]),
+        ("SELECT count(*) FROM range(-1000, 1000) r(n) WHERE (2 ^ n)::VARCHAR::DOUBLE <> 2 ^ n", ["0"]),
+        ("SELECT epoch(INTERVAL '1 hour -00:30:00')", ["1800.0"]),
+    ],
+    "wrong-collations": [
+        (f"SELECT count(*) FROM {CASED} WHERE ends_with(s COLLATE NOCASE, 'pl')", ["2"]),
+        (f"SELECT DISTINCT [count(DISTINCT s COLLATE NOCASE) OVER (), count(DISTINCT s) OVER ()] FROM {CASED}", ["[2, 3]"]),
+        (f"SELECT list(DISTINCT s COLLATE NOCASE) OVER () FROM {CASED}", Refused("use lower")),
+        (f"SELECT count(DISTINCT (s COLLATE NOCASE, 1)) FROM {CASED}", Refused("use lower")),
+        (f"SELECT (s COLLATE NOCASE, 1) < ('B', 1) FROM {CASED}", Refused("use lower")),
+        (f"SELECT ('B', 1) > (s COLLATE NOCASE, 1) FROM {CASED}", Refused("use lower")),
+        (f"SELECT list_has_any([s COLLATE NOCASE], ['aapl']) FROM {CASED}", Refused("use lower")),
+        (f"SELECT count(*) FROM {CASED} WHERE (s COLLATE \"C\", 1) < ('B', 1)", ["1"]),
+        (f"SELECT quantile(size, 0.1 ORDER BY size DESC) FROM {SIZES}", ["400"]),
+    ],
+    "wrong-groups": [
+        (f"SELECT count(*) AS n, size >= 100 AS block FROM {SIZES} GROUP BY ALL HAVING block", ["3"]),
+        (f"SELECT count(*) AS n, size // 100 AS lot FROM {SIZES} GROUP BY ALL HAVING size // 100 = 0 AND n > 1", ["3"]),
+        (f"SELECT (SELECT n FROM (SELECT size // 100, count(*) AS n FROM {SIZES} GROUP BY ALL HAVING size // 100 = k)) FROM range(3) r(k) ORDER BY k", ["3", None, "1"]),
+        (f"SELECT sum(size) AS size, t.size < 9 FROM {SIZES} GROUP BY ALL HAVING size < 9", ["6"]),
+        (f"SELECT count(*), s COLLATE NOCASE AS k FROM {CASED} GROUP BY ALL HAVING k <> 'MSFT'", ["2"]),
+        (f"SELECT y FROM (SELECT a % 2 AS x, x + 100 AS y FROM {ODD_AND_EVEN} GROUP BY 1, x HAVING x = 1)", ["101"]),
+        (f"SELECT DISTINCT y FROM (SELECT a % 2 AS x, a % 3 AS \"0\", x + 100 AS y FROM {ODD_AND_EVEN} GROUP BY 1, \"0\") ORDER BY y", ["100", "101"]),
+        (f"SELECT a % 2 AS x FROM {ODD_AND_EVEN} GROUP BY GROUPING SETS ((1), (x), (a % 2)) ORDER BY x", ["0"] * 3 + ["1"] * 3),
+        (f"SELECT grouping(a) FROM {ODD_AND_EVEN} WHERE a = 7 GROUP BY ROLLUP (a, t.a) ORDER BY 1", ["0", "0", "1"]),
+        (f"SELECT 42 FROM {ODD_AND_EVEN} GROUP BY GROUPING SETS ((), ())", ["42", "42"]),
+        (f"SELECT count(*) FROM (SELECT DISTINCT unnest(q) FROM {QUOTES})", ["2"]),
+        (f"SELECT n FROM (SELECT unnest(q), n FROM {QUOTES} ORDER BY #2 DESC LIMIT 1)", ["a"]),
+        (f"SELECT n FROM (SELECT unnest(q), n FROM {QUOTES} ORDER BY #3 DESC LIMIT 1)", ["a"]),
+        (f"SELECT m FROM (SELECT unnest(q), n AS m FROM {QUOTES} ORDER BY m COLLATE NOCASE LIMIT 1)", ["a"]),
+    ],
+    "wrong-json": [
+        ("SELECT to_json([0.5, -0.25]::DECIMAL(18, 18)[])", ["[0.500000000000000000,-0.250000000000000000]"]),
+        ("""SELECT (j::JSON)['1'] FROM (VALUES ('{"1": 5}'), ('[6, 7]')) t(j)""", ["5", "7"]),
+    ],
+    "wrong-lists": [
+        ("SELECT list_reduce(l, lambda acc, y: acc + y + x, 0) FROM (VALUES (10, [1]), (30, [1, 2])) t(x, l)", ["11", "63"]),
+        ("SELECT list_transform([1], lambda x: struct_pack(a := x))[1].a FROM (VALUES (10)) t(x)", ["1"]),
+        ("WITH t AS MATERIALIZED (SELECT [NULL, 1, 1] AS items, n + 7 AS i, [5, n] AS l FROM range(1) r(n)) SELECT count(*) FROM (SELECT unnest(items) AS x, i, l FROM t) p JOIN (SELECT unnest(items) AS x, i, l FROM t) q ON p.i = q.i AND p.l = q.l AND p.x = q.x", ["4"]),
+        ("SELECT list_has_all(l, m) FROM (VALUES (NULL, [NULL]), ([NULL], [NULL])) v(l, m)", [None, "true"]),
+        ("SELECT list_grade_up([1 FOR y IN range(30)]) = range(1, 31)", ["true"]),
+        ("SELECT x[2049]['b'] FROM (SELECT list({'a': NULL, 'b': i} ORDER BY i)::MAP(VARCHAR, INT)[] AS x FROM range(2049) t(i))", ["2048"]),
+    ],
+    "wrong-numbers": [
+        ("SELECT approx_quantile(x, 0.99) BETWEEN -5 AND -1 FROM (VALUES (-5e0), (-3e0), (-1e0)) t(x)", ["true"]),
+        ("SELECT round_even(d, 2) FROM (VALUES (128.045), (1.005), (-1.015), (1.006), (2.5)) t(d)", ["128.04", "1.0", "-1.02", "1.01", "2.5"]),
+        ("SELECT map_values(histogram(x, [0.5, 2.5, 5.5])) FROM range(1, 6) t(x)", ["[0, 2, 3]"]),
+        ("SELECT [round(d, -10), trunc(d, -10)] FROM (VALUES (NULL), (1.5)) t(d)", ["[NULL, NULL]", "[0, 0]"]),
+        ("SELECT [fsum(x / 0), favg(x / 0), round(max(x / 0), -1)] FROM range(1, 6) t(x)", ["[inf, inf, inf]"]),
+        ("SELECT bit_count(-1::HUGEINT)", ["128"]),
+    ],
+    "wrong-pivots": [
+        (f"SELECT [A, B] FROM (PIVOT {SIDES} ON symbol IN ('A', 'B') USING max(size) FILTER (side = 'B') GROUP BY day)", ["[12, 5]"]),
+        ("SELECT g_1 FROM (PIVOT (SELECT 'x' AS g, 'g' AS c, 7 AS v) ON c IN ('g', " + ", ".join(f"'c{n}'" for n in range(30)) + ") USING max(v) GROUP BY g)", ["7"]),
+        ("SELECT #3 FROM (UNPIVOT (FROM (VALUES (NULL, 10), (7, NULL)) w(price, bid)) ON bid INTO NAME kind VALUE price)", ["10"]),
+    ],
+    "wrong-query-parts": [
+        ("(FROM range(5) ORDER BY 1 LIMIT 2) OFFSET 1", Refused("write FROM")),
+        ("(FROM range(5) LIMIT 2) ORDER BY 1 DESC", Refused("write FROM")),
+        ("(FROM range(5) ORDER BY 1 OFFSET 1) LIMIT 1", ["1"]),
+        ("SELECT COLUMNS(lambda c: c IN ('id', 'a')) FROM (SELECT 1 AS id, 5 AS a) FULL JOIN (SELECT 2 AS id) USING (id) ORDER BY ALL", ["1", "2"]),
+        ("WITH c AS (SELECT 1 AS x) (WITH d AS (SELECT 3 AS x) FROM d) UNION ALL (WITH d AS (SELECT 2 AS x) FROM d) ORDER BY x", ["2", "3"]),
+    ],
+    "wrong-windows": [
+        ("SELECT fill(y) OVER (ORDER BY x) FROM (VALUES (0, NULL), (1, 19), (2, 5), (3, NULL)) t(x, y)", ["33", "19", "5", "-9"]),
+        ("SELECT fill(y ORDER BY x) OVER (ORDER BY x, y) FROM (VALUES (1, 2), (2, NULL), (3, 4)) t(x, y)", ["2", "3", "4"]),
+        ("SELECT count(v) FROM (SELECT last_value(nullif(i, 3) ORDER BY i IGNORE NULLS) OVER (ORDER BY i) AS v FROM range(40000) r(i))", ["40000"]),
+    ] + [
+        (f"SELECT count(*) FROM (SELECT {call.format('x')} OVER w AS a, {call.format('x + 1')} OVER w AS b FROM range(9) r(x) WINDOW w AS (ORDER BY x ROWS BETWEEN {ends})) WHERE a IS DISTINCT FROM b", ["0"])
+        for call in ("rank(ORDER BY {})", "percent_rank(ORDER BY {})", "row_number(ORDER BY {})", "lag(x ORDER BY {})", "lead(x ORDER BY {})")
+        for ends in ("3 PRECEDING AND 2 PRECEDING", "2 FOLLOWING AND 4 FOLLOWING")
+    ],
 }  # fmt: skip
 TESTED_ELSEWHERE = {
     "asof-order-of-conditions": "test_asof_tolerance.py",
@@ -539,6 +633,7 @@ TESTED_ELSEWHERE = {
     "arrow-validity-overread": "test_user_inputs.py, under ASan",
     "cast-time-statistics": "test_time_zones.py",
     "nanosecond-bins-and-text": "test_time_sweep.py",
+    "zones-without-midnight": "test_days_are_counted_where_clocks_change_at_midnight",
     "zones-of-minutes": "test_postgres_dialect.py",
     "zone-names": "test_time_zones.py",
     "join-filter-below-limit": "test_second_oracle.py",
@@ -587,6 +682,17 @@ def test_in_takes_no_text_for_a_list(shared_cluster):
     assert ask(shared_cluster.host, sql, params=[None])[0].to_pylist() == []
     with pytest.raises(QueryFailed, match=r'"message".*VARCHAR\[\]'):
         ask(shared_cluster.host, sql, params=["AAPL"])
+
+
+def test_days_are_counted_where_clocks_change_at_midnight(shared_cluster):
+    days = "(SELECT TIMESTAMPTZ '2026-09-06 15:00:00+00' AS a, a + INTERVAL 7 DAY AS b)"
+    sql = f"SELECT [date_diff('day', a, b), date_diff('week', a, b), date_diff('day', b, a)] FROM {days}"
+    assert ask(shared_cluster.host, sql, time_zone="America/Santiago")[0].to_pylist() == [
+        [7, 1, -7]
+    ]
+    hours = "range(TIMESTAMPTZ '2026-11-01 04:21:00+00', TIMESTAMPTZ '2026-11-02', INTERVAL 1 HOUR) r(t)"
+    sql = f"SELECT DISTINCT time_bucket(INTERVAL 1 MONTH, t, 'America/Havana')::TEXT FROM {hours}"
+    assert ask(shared_cluster.host, sql)[0].to_pylist() == ["2026-11-01 04:00:00+00"]
 
 
 def test_every_patch_has_a_test():

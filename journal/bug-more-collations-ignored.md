@@ -1,0 +1,10 @@
+# More functions ignored a collation
+
+**Found.** An independent tester (a model), from DuckDB's later tests. `ends_with`, a window's `count(DISTINCT)`,
+comparisons of rows and lists, and searches of lists and maps compared bytes. `quantile` ignored `ORDER BY x DESC`.
+
+**Cause.** The engine applies a collation only to plain text, and only where a function asks.
+
+**Fix.** The first two follow it. The others refuse it and name `lower`, unless it is `C`.
+
+**Test.** The cases of the patch `wrong-collations` in tests/e2e/test_engine_patches.py.

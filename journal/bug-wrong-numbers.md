@@ -1,0 +1,15 @@
+# Quantiles, rounding and sums were wrong at their edges
+
+**Found.** An independent tester (a model), from DuckDB's later tests. `approx_quantile` of losses gave 2.2e-308,
+`round_even(128.045, 2)` rounded up, and `histogram` of integers rounded its bounds. `round` of a null decimal was 0,
+`round` and `fsum` lost infinity, and `bit_count` overflowed.
+
+**Cause.** The digest's maximum started at the least positive float, and a decimal's half was sought in floats. The others
+are slips in single functions.
+
+**Fix.** Each at its place.
+
+**Cost.** `bit_count` of a `HUGEINT` is a `SMALLINT`, and `histogram` of integers with fractional bounds has keys of
+`DOUBLE`.
+
+**Test.** The cases of the patch `wrong-numbers` in tests/e2e/test_engine_patches.py.
