@@ -5,7 +5,6 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 | Bug | What was tried |
 |---|---|
 | A subquery in a branch of `CASE` that is not taken is run, and can fail | Nothing. The engine joins a subquery to all outer rows before it looks at the branch. The query fails, and no answer is wrong. |
-| In JSON, `NaN` and `Infinity` have no quotes | Nothing. A refusal would stop `row_to_json` of any table with a NaN, and the right text needs a JSON writer of the port's own. |
 | Roots and variances of `NUMERIC`s are floats | Decimals of 38 digits were tried by casting. With 20 places, as a quotient has, the square of one tick's log return keeps too few digits and is refused, and a variance of 10^18 does not fit. Both are ordinary, and right to 15 digits as floats. A fix needs a type of any precision in the engine. |
 | `scan_polars` can't test a column that has an infinite time | [Letting it pass lost rows](bug-infinite-time-in-python.md), and was undone. |
 | A lone null in CSV looks like empty text | [A blank line made pandas drop rows](bug-csv-null-and-empty.md). |

@@ -20,7 +20,6 @@ from harness.program import wait_until
 
 DIFFERENCES = {
     "root": "SELECT sqrt(2.0)",
-    "nan": "SELECT to_json('NaN'::float8)::text",
     "branch": "SELECT CASE WHEN n <> 0 THEN (SELECT 1::float8 / n) END FROM generate_series(0, 1) n",
 }  # fmt: skip
 

@@ -27,7 +27,7 @@ const std::map<std::string, std::string>& Formulas() {
       {"array_length/2", "nullif(array_length(a, b), 0)::INTEGER"},
       {"array_lower/2", "CASE WHEN array_length(a, b) > 0 THEN 1 END"},
       {"array_upper/2", "nullif(array_length(a, b), 0)::INTEGER"},
-      {"array_to_json/1", "array_to_json(__pg_call('json parts', a))"},
+      {"array_to_json/1", "__pg_json_floats(array_to_json(__pg_call('json parts', a)))"},
       {"array_to_string/2", R"(CASE WHEN a IS NOT NULL AND b IS NOT NULL
           THEN coalesce(array_to_string(__pg_call('text parts', a), b), '') END)"},
       {"btrim/1", "trim(a, ' ')"},
@@ -47,7 +47,7 @@ const std::map<std::string, std::string>& Formulas() {
           THEN a ELSE '"' || replace(a, '"', '""') || '"' END)"},
       {"regexp_split_to_array/2", "string_split_regex(a, __pg_call('as separator', b))"},
       {"regexp_split_to_table/2", "unnest(string_split_regex(a, __pg_call('as separator', b)))"},
-      {"row_to_json/1", "row_to_json(__pg_call('json parts', a))"},
+      {"row_to_json/1", "__pg_json_floats(row_to_json(__pg_call('json parts', a)))"},
       {"sha256/1", "unhex(sha256(a::BLOB))"},
       {"split_part/3", R"(CASE WHEN c = 0 THEN error('field position must not be zero')
           WHEN b = '' AND abs(c) = 1 THEN a WHEN b = '' AND abs(c) > 1 THEN left(a, 0)
@@ -60,7 +60,7 @@ const std::map<std::string, std::string>& Formulas() {
       {"substring/3", kSubstring3},
       {"to_hex/1", R"(lower(to_hex(CASE WHEN a < 0 AND typeof(a) = 'INTEGER'
           THEN a::BIGINT + 4294967296 ELSE a END)))"},
-      {"to_json/1", "to_json(__pg_call('json parts', a))"},
+      {"to_json/1", "__pg_json_floats(to_json(__pg_call('json parts', a)))"},
       {"upper/1", R"(CASE WHEN contains(a, 'ß') THEN array_to_string(
           list_transform(string_split(a, 'ß'), lambda part: upper(part)), 'ß') ELSE upper(a) END)"}};
   return kFormulas;
@@ -134,8 +134,9 @@ Parsed ByFormula(duck::FunctionExpression& call) {
     duck::vector<Parsed> parts;
     for (const Parsed& part : call.children)
       parts.push_back(Fill("__pg_call('json parts', a)", ListOf(part->Copy())));
-    return duck::make_uniq<duck::FunctionExpression>(
+    Parsed built = duck::make_uniq<duck::FunctionExpression>(
         name == "json_build_array" ? "json_array" : "json_object", std::move(parts));
+    return Fill("__pg_json_floats(a)", ListOf(std::move(built)));
   }
   const auto refused = Refused().find(name);
   if (refused == Refused().end()) return nullptr;

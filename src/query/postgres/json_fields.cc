@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "duckdb/common/vector_operations/binary_executor.hpp"
+#include "duckdb/common/vector_operations/unary_executor.hpp"
 #include "query/postgres/numeric.h"
 
 namespace lacuna::query::postgres {
@@ -89,6 +90,33 @@ void RunField(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& resul
       });
 }
 
+// The engine writes NaN and the infinities bare, which no reader of JSON need accept.
+std::string WithQuotedFloats(std::string_view json) {
+  std::string quoted;
+  bool in_string = false;
+  while (!json.empty()) {
+    size_t size = in_string && json[0] == '\\' ? 2 : 1;
+    std::string_view quote;
+    for (const std::string_view word : {"NaN", "Infinity", "-Infinity"}) {
+      if (in_string || !json.starts_with(word)) continue;
+      size = word.size();
+      quote = "\"";
+    }
+    in_string = in_string != (json[0] == '"');
+    quoted.append(quote).append(json.substr(0, size)).append(quote);
+    json.remove_prefix(std::min(size, json.size()));
+  }
+  return quoted;
+}
+
+void RunFloats(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
+  duck::UnaryExecutor::Execute<string_t, string_t>(
+      rows.data[0], result, rows.size(), [&](string_t json) {
+        return duck::StringVector::AddString(result,
+                                             WithQuotedFloats({json.GetData(), json.GetSize()}));
+      });
+}
+
 }  // namespace
 
 ExpressionPtr JsonField(Use& use) {
@@ -114,6 +142,8 @@ void RegisterJsonFields(duck::ExtensionLoader& loader) {
     function.errors = duck::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
     loader.RegisterFunction(std::move(function));
   }
+  loader.RegisterFunction(duck::ScalarFunction("__pg_json_floats", {LogicalType::JSON()},
+                                               LogicalType::JSON(), RunFloats));
 }
 
 }  // namespace lacuna::query::postgres

@@ -10,6 +10,7 @@ namespace lacuna::query::postgres {
 // an array's index.
 ExpressionPtr JsonField(Use& use);
 
+// Also __pg_json_floats, which puts NaN and the infinities of a JSON value in quotes.
 void RegisterJsonFields(duck::ExtensionLoader& loader);
 
 }  // namespace lacuna::query::postgres
