@@ -34,6 +34,27 @@ def sort_doubles(cluster, lake):
     cluster.run("compact", "doubled", "--sort-by=x DESC")
 
 
+def double_by_exports(cluster, lake):
+    """Each table is replaced by its export, and then takes its first files again."""
+    for table, flags in (
+        ("merged", []),
+        ("rebased", []),
+        ("sorted", ["--sort-by=x"]),
+        ("days", []),
+    ):
+        inner = "day=1" if table == "days" else "raw"
+        folder = write(lake / table / inner / "a.parquet", x=[2, 1]).parent
+        write(folder / "b.parquet", x=[3])
+        cluster.publish(table, folder.parent, *flags)
+        if not flags:
+            cluster.run("compact", table)
+        cluster.run("export", table, lake / f"{table}_export")
+        cluster.publish(table, lake / f"{table}_export", "--replace-all")
+        if table == "days":  # Equal bytes of another day are other rows.
+            folder.rename(folder.with_name("day=2"))
+        cluster.publish(table, folder if table in ("rebased", "sorted") else folder.parent)
+
+
 def sync_misreadings(cluster, lake):
     with Minio(lake.parent / "minio") as minio:
         for table in SYNCED:
@@ -48,7 +69,7 @@ def sync_misreadings(cluster, lake):
 
 
 def publish_values(cluster, lake):
-    for step in (widen_floats, sort_doubles, sync_misreadings):
+    for step in (widen_floats, sort_doubles, double_by_exports, sync_misreadings):
         step(cluster, lake)
 
 

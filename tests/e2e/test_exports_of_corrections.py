@@ -215,3 +215,17 @@ def test_an_archive_of_exports_goes_on_after_its_own_rewrite(cluster, tmp_path):
         cluster.publish("t", exported(cluster, "t", tmp_path / f"out{number}"), "--replace-all")
     cluster.publish("t", lake)
     assert values(cluster, "t") == [10, 12, *rows_of(2, 3)]
+
+
+def test_a_folder_of_exports_goes_on_after_the_table_took_an_older_export_of_its_own(
+    cluster, tmp_path
+):
+    cluster.publish("source", write(tmp_path / "a.parquet", x=[1, 2]))
+    cluster.run("export", "source", tmp_path / "lake")
+    for arguments in (tmp_path / "lake", "--delete-where=x = 1"):
+        cluster.publish("t", arguments)
+    cluster.run("export", "t", tmp_path / "own")
+    cluster.publish("t", write(tmp_path / "lake/b.parquet", x=[3]))
+    cluster.publish("t", tmp_path / "own", "--replace-all")
+    cluster.publish("t", tmp_path / "lake")
+    assert values(cluster, "t") == [2, 3]

@@ -51,6 +51,18 @@ def test_of_two_sorted_doubles_the_one_that_lost_rows_stays(cluster):
     assert values(cluster, "doubled") == [10, 12]
 
 
+@pytest.mark.parametrize(("table", "folder"), [("merged", "raw/"), ("rebased", "")])
+def test_the_parts_of_an_exported_file_are_found_beside_it(cluster, table, folder):
+    assert values(cluster, table) == [1, 1, 2, 2, 3, 3]
+    mend(cluster, table, *(("doubled_rows", f"{folder}{name}.parquet") for name in "ab"))
+    assert values(cluster, table) == [1, 2, 3]
+
+
+def test_their_bytes_in_another_folder_are_no_doubles(cluster):
+    assert values(cluster, "days", "day") == [1, 1, 1, 2, 2, 2]
+    cluster.run("check", "days")
+
+
 def fill_source(minio, lake, source, files):
     url = f"{SYNCED_URL}/{source}"
     minio.files.delete_dir_contents(url.removeprefix("s3://"), missing_dir_ok=True)

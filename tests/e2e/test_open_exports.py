@@ -1,6 +1,7 @@
 """Known bugs of jobs that replace or archive days, or take exports. Each test is expected to fail."""
 
 import pytest
+from kept_faults import cluster_of, unpack
 from publishing import values, write
 
 
@@ -14,3 +15,22 @@ def test_an_archive_without_times_takes_days_that_reuse_their_names(cluster, tmp
         cluster.run("export", "today", tmp_path / f"out{day}")
         cluster.publish("archive", tmp_path / f"out{day}")
     assert values(cluster, "archive") == [11, 12, 21, 22]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0's export names no originals")
+def test_check_finds_originals_beside_their_sorted_exports(tmp_path):
+    with cluster_of(unpack("4b03eac-values", tmp_path)) as cluster:
+        assert "doubled_rows" in cluster.run("check", "sorted", check=False).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="it looks like another table's export")
+def test_a_folder_of_exports_goes_on_after_an_export_from_between_two_deletions(cluster, tmp_path):
+    cluster.publish("source", write(tmp_path / "a.parquet", x=[1, 2, 3]))
+    cluster.run("export", "source", tmp_path / "lake")
+    for arguments in (tmp_path / "lake", "--delete-where=x = 1"):
+        cluster.publish("t", arguments)
+    cluster.run("export", "t", tmp_path / "own")
+    cluster.publish("t", "--delete-where=x = 2")
+    cluster.publish("t", tmp_path / "own", "--replace-all")
+    cluster.publish("t", tmp_path / "lake")
+    assert values(cluster, "t") == [2, 3]

@@ -152,3 +152,10 @@ def test_a_guarded_correction_without_times_can_be_undone_from_its_folder(cluste
     cluster.publish("t", fix, "--remove=1.parquet", "--based-on", cluster.publish("t", lake))
     cluster.publish("t", lake, "--remove=fix.parquet")
     assert cluster.host.rows("SELECT price FROM t") == [[5], [5]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like `env=prod/lake`")
+def test_a_folder_above_nearer_ones_is_taken_or_refused(cluster, tmp_path):
+    folder = write(tmp_path / "sym=A/raw/day=5/a.parquet", x=[1]).parents[1]
+    refused = cluster.run("publish", "t", folder, check=False).returncode != 0
+    assert refused or "sym" in cluster.host.arrow("FROM t").column_names
