@@ -10,6 +10,8 @@ from publishing import names, values, write
 
 from harness.program import command_line, wait_until
 
+WRITES_TO_STDERR = (b"1 0x2 ", b"64 0x2 ")  # in /proc/PID/syscall, on x86-64 and on ARM
+
 
 @pytest.mark.release_only
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
@@ -32,7 +34,9 @@ def rename_once_listed(cluster, working, *arguments):
     with subprocess.Popen(line, stderr=writer) as publish, open(reader) as notes:
         os.close(writer)
         with open(f"/proc/{publish.pid}/syscall", "rb", buffering=0) as call:
-            wait_until(lambda: os.pread(call.fileno(), 99, 0).split()[1:2] == [b"0x2"], "the note")
+            wait_until(
+                lambda: os.pread(call.fileno(), 99, 0).startswith(WRITES_TO_STDERR), "the note"
+            )
         working.rename(working.with_name("b.parquet"))
         said = notes.read().strip()
     return publish.returncode, said
