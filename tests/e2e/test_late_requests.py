@@ -4,11 +4,9 @@ import contextlib
 from types import SimpleNamespace
 
 import pytest
-from publishing import heads, listing, start, values
-from step_relay import StepRelay
+from publishing import heads, listing, values
 
 from harness.config import read_config
-from harness.program import wait_until
 from harness.relay import Relay
 from harness.tier import OriginConnection, tier_status, tls_context
 
@@ -130,27 +128,3 @@ def test_a_retirement_that_was_undone_stays_undone(make_cluster, append):
     cluster.run("cluster", "retire", address, "--undo")
     late = link.post("/v1/admin/standing", address=address, standing="retiring", revision=revision)
     assert late["code"] == "conflict" and not tier_status(cluster)[address]["retiring"]
-
-
-class DropRelay(StepRelay):
-    def wait_if_held(self, call, midway):
-        if call == "drop" and midway:
-            self.holding.set()
-            self.go_on.wait()
-
-
-def test_the_retry_of_an_undo_brings_no_earlier_table_back(shared_cluster, append):
-    cluster = shared_cluster
-    for value in (1, 2):
-        last = append(cluster, "retried", value)
-        cluster.run("drop", "retried")
-    with contextlib.closing(DropRelay(cluster)) as relay:
-        process = start(cluster, "drop", "retried", "--undo", "--origins", relay.address)
-        wait_until(relay.holding.is_set, "the reply")
-        process.kill()
-        assert process.communicate()[0] == ""
-        relay.go_on.set()
-    assert cluster.run("drop", "retried", "--undo").stdout.strip() == last
-    assert "refused" in cluster.host.query("FROM retried", at="retried@1")
-    cluster.run("drop", "retried", "--undo")  # Once it has printed its token, it is a new request.
-    assert values(cluster, "retried", at="retried@1") == [1]

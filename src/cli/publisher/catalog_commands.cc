@@ -1,8 +1,6 @@
 #include "cli/publisher/catalog_commands.h"
 
 #include <algorithm>
-#include <chrono>
-#include <cstdlib>
 
 #include "base/text.h"
 #include "cli/command.h"
@@ -15,8 +13,6 @@ namespace {
 
 using publish::Outcome;
 
-constexpr auto kHeadPatience = std::chrono::seconds(5);
-
 struct CommitArguments : TableArguments {
   publish::CommitListsRequest request;
 };
@@ -25,12 +21,6 @@ struct TagArguments : TableArguments {
   std::string name;
   std::vector<std::string> versions;
   bool remove = false;
-};
-
-struct DropArguments : TableArguments {
-  Duration grace = std::chrono::days(7);
-  bool force = false;
-  bool undo = false;
 };
 
 Status PrintOutcomes(PublisherSession& session, std::span<const Outcome> outcomes, bool json) {
@@ -125,128 +115,6 @@ Status RunTags(PublisherSession& session, const TableArguments& arguments) {
   return {};
 }
 
-// The last version of the table that was most lately dropped under this name. For when the origin
-// names none that can be brought back, which one of an earlier release never does.
-Result<uint64_t> LastDropped(publish::Table& table, uint64_t head) {
-  uint64_t low = 0;
-  for (uint64_t high = head; low < high;) {
-    const uint64_t middle = high - ((high - low) / 2);
-    LACUNA_ASSIGN(const net::Version version, table.tier().Resolve(table.name(), middle));
-    if (version.dropped) {
-      low = middle;
-    } else {
-      high = middle - 1;
-    }
-  }
-  if (low > 0) return low;
-  return Fail(Code::kInvalid, Reason::kNotDropped, "table {} has not been dropped", table.name());
-}
-
-// The latest version of a table that is gone for good can't be the head again. So the earlier
-// table's contents are committed after it, unless the name is in use once more.
-Result<bool> CommitAgain(publish::Table& table, uint64_t number) {
-  LACUNA_ASSIGN(const net::Version last, table.tier().Resolve(table.name(), number));
-  LACUNA_ASSIGN(const std::vector<format::Root> roots, table.Roots({&last.token, 1}));
-  const auto drafter = [&](const std::optional<publish::Snapshot>& head) {
-    return head ? std::nullopt : std::optional(publish::DraftRollback(table, head, roots.front()));
-  };
-  LACUNA_ASSIGN(const Outcome outcome, publish::Commit(table, publish::NewCommitId(), drafter));
-  return outcome.kind != Outcome::Kind::kUnchanged;
-}
-
-// Of the run that makes the count of the table's undone drops `undos`. Its id is the last version
-// that it brings back.
-Result<publish::PendingCommit> RecordOfUndo(PublisherSession& session, const net::Version& newest,
-                                            uint64_t undos) {
-  const std::string command = std::format("undo {} {} {}", newest.token.table, newest.uuid, undos);
-  return publish::PendingCommit::Load(session.workspace(), Sha256(command));
-}
-
-Status RunUndo(PublisherSession& session, const net::HeadsReply::Found& found,
-               const net::Version& newest, bool json) {
-  publish::Table& table = session.table();
-  const uint64_t head = newest.token.number;
-  net::DropRequest request{.number = found.undoable, .undo = true, .undos = found.undos};
-  // A retry must not go on to the drop before.
-  LACUNA_ASSIGN(auto pending, RecordOfUndo(session, newest, found.undos));
-  const uint64_t brought_back = std::strtoull(pending.id().c_str(), nullptr, 10);
-  const bool is_retry = !found.dropped && brought_back > found.undoable;
-  bool again = false;
-  if (is_retry) {
-    request.number = brought_back;
-  } else if (found.undoable == 0) {
-    if (!found.dropped && found.undos > 0) {  // This may be a repeat of the command that undid it.
-      return Fail(Code::kInvalid, Reason::kNotDropped,
-                  "table {} has not been dropped since it was last brought back", table.name());
-    }
-    LACUNA_ASSIGN(request.number, LastDropped(table, head));
-  } else if (found.dropped && found.undoable < head) {
-    LACUNA_ASSIGN(again, CommitAgain(table, found.undoable));
-  }
-  if (!is_retry) {
-    LACUNA_ASSIGN(pending, RecordOfUndo(session, newest, found.undos + 1));
-    pending.SetLocalId(session.workspace(), std::to_string(request.number));
-  }
-  LACUNA_ASSIGN(const net::DropReply reply, table.tier().Drop(table.name(), request));
-  if (reply.followed && !again) {
-    session.Tell(std::format(
-        "the versions of the dropped {0} are back, but the name has had commits since; to make "
-        "them the latest, run `lacuna rollback {0} {1}`",
-        table.name(), reply.last.token.number));
-  } else {
-    session.Tell(std::format("{} is back", table.name()));
-  }
-  LACUNA_TRY(session.Print(json ? JsonText(VersionJson(reply.last)) : reply.last.token.ToString()));
-  pending.Forget();
-  return {};
-}
-
-std::string DropOutcome(const net::DropReply& reply) {
-  const format::Token& last = reply.last.token;
-  if (reply.ends_ms <= WallMicros() / 1000) return std::format("dropped {} for good", last.table);
-  return std::format("dropped {0}; until {1}, `lacuna drop {0} --undo` brings it back", last.table,
-                     FormatWallMicros(reply.ends_ms * 1000));
-}
-
-// A commit may come between the two calls, so that conflict is tried again. If the name has been
-// dropped meanwhile, the request still means the table that the command saw.
-Result<net::DropReply> Drop(publish::Table& table, net::DropRequest request) {
-  constexpr int kAttemptsMax = 16;
-  for (int attempt = 1;; ++attempt) {
-    Result<net::DropReply> reply = table.tier().Drop(table.name(), request);
-    if (reply || reply.error().reason != Reason::kTableChanged || attempt == kAttemptsMax)
-      return reply;
-    LACUNA_ASSIGN(const net::HeadsReply heads, table.tier().Heads({.tables = {{table.name()}}}));
-    LACUNA_ASSIGN(const net::Version meant, table.tier().Resolve(table.name(), request.number));
-    const std::optional<net::Version>& head = heads.tables.front().version;
-    if (head && !meant.dropped) request.number = head->token.number;
-  }
-}
-
-Status RunDrop(PublisherSession& session, const DropArguments& arguments) {
-  publish::Table& table = session.table();
-  const auto newest = table.tier().History(table.name(), {.limit = 1}, {After(kHeadPatience)});
-  if (!newest)
-    return newest.error().code == Code::kNotFound ? table.Resolve("").status() : newest.status();
-  LACUNA_ASSIGN(const net::HeadsReply heads,
-                table.tier().Heads({.tables = {{table.name()}}}, {After(kHeadPatience)}));
-  const uint64_t head = newest->front().token.number;
-  if (arguments.undo)
-    return RunUndo(session, heads.tables.front(), newest->front(), arguments.json);
-  const auto grace = std::chrono::ceil<std::chrono::seconds>(arguments.grace);
-  const net::DropRequest request{.number = head,
-                                 .grace_s = static_cast<uint64_t>(grace.count()),
-                                 .force = arguments.force,
-                                 .undos = heads.tables.front().undos,
-                                 .exact = true};
-  LACUNA_ASSIGN(const net::DropReply reply, Drop(table, request));
-  session.Tell(DropOutcome(reply));
-  if (!arguments.json) return session.Print(reply.last.token.ToString());
-  Json result = VersionJson(reply.last);
-  result["grace_ends"] = FormatWallMicros(reply.ends_ms * 1000);
-  return session.Print(JsonText(result));
-}
-
 void AddCommit(CLI::App& app) {
   auto arguments = std::make_shared<CommitArguments>();
   CLI::App& command = AddTierCommand(
@@ -280,21 +148,9 @@ void AddTags(CLI::App& app) {
   command
       .add_flag("--remove", arguments->remove, "Let its versions expire. The name is not reused.")
       ->excludes(tables);
+  AddStateDirSetting(command, *arguments);
   AddTierCommand(app, "tags", "List the tags", "lacuna tags", *arguments,
                  [arguments](PublisherSession& session) { return RunTags(session, *arguments); });
-}
-
-void AddDrop(CLI::App& app) {
-  auto arguments = std::make_shared<DropArguments>();
-  CLI::App& command = AddTableCommand(
-      app, "drop", "Drop a table, and free its space after a grace; print its last token",
-      "lacuna drop ticks\nlacuna drop ticks --undo\nlacuna drop scratch --grace 0", *arguments,
-      [arguments](PublisherSession& session) { return RunDrop(session, *arguments); });
-  CLI::Option* grace = DurationOption(command, "--grace", arguments->grace,
-                                      "How long it can be brought back (default: 7d)");
-  CLI::Option* force = command.add_flag("--force", arguments->force,
-                                        "Even if it has versions that are tagged or kept");
-  command.add_flag("--undo", arguments->undo, "Bring it back")->excludes(grace, force);
 }
 
 }  // namespace
@@ -302,7 +158,6 @@ void AddDrop(CLI::App& app) {
 void AddCatalogCommands(CLI::App& app) {
   AddCommit(app);
   AddTags(app);
-  AddDrop(app);
 }
 
 }  // namespace lacuna::cli

@@ -6,6 +6,7 @@
 namespace lacuna::cli {
 
 void AddCatalogCommands(CLI::App& app);
+void AddDropCommand(CLI::App& app);
 void AddBackupCommands(CLI::App& app);
 
 }  // namespace lacuna::cli

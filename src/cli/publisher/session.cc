@@ -190,6 +190,7 @@ void AddPublishCommands(CLI::App& app) {
   AddListingCommands(app);
   AddCheckCommand(app);
   AddCatalogCommands(app);
+  AddDropCommand(app);
   AddBackupCommands(app);
 }
 

@@ -1,0 +1,17 @@
+# A retried drop took the table that a job had made since
+
+**Found.** An independent tester (a model) killed `drop t --grace 0` after the origin had taken it, let the hourly job make `t`
+anew, and ran the command again, as the manual says to. It dropped the new table for good, with exit 0. So did 0.2.0.
+
+**Cause.** A request names the version that it means, but each run of the command looked that up afresh.
+
+**Fix.** The command records the version and the count of undone drops until it has printed its token, and a retry sends those.
+If the name has a new table, or the drop was undone, it fails as `retry_undone`. Exit 0 would be a guess: the run may be a new
+command, and a script that then publishes would append to rows that it takes for gone. Another `--grace` makes it a new one. `drop`
+and `tag` also ignored the publisher's `state_dir`, which the manual says that they use.
+
+**Left.** A retry on another machine is a new command. The request has no id by which an origin could know it.
+
+**Test.** tests/e2e/test_drop_retries.py, and the tester's script.
+
+**Cost.** One durable write and one removal for each drop, not measured.

@@ -1,0 +1,94 @@
+"""A `drop` is killed after the origin took its request, and is run again."""
+
+import contextlib
+
+import pytest
+from publishing import start, values
+from step_relay import StepRelay
+
+from harness.program import wait_until
+
+
+class HoldingRelay(StepRelay):
+    def __init__(self, cluster, call):
+        super().__init__(cluster)
+        self.awaited = call
+
+    def wait_if_held(self, call, midway):
+        if call == self.awaited and midway:
+            self.holding.set()
+            self.go_on.wait()
+
+
+def kill_before_reply(cluster, call, *words):
+    with contextlib.closing(HoldingRelay(cluster, call)) as relay:
+        process = start(cluster, *words, "--origins", relay.address)
+        wait_until(relay.holding.is_set, "the reply")
+        process.kill()
+        assert process.communicate()[0] == ""
+        relay.go_on.set()
+
+
+def test_the_retry_of_an_undo_brings_no_earlier_table_back(shared_cluster, append):
+    cluster = shared_cluster
+    for value in (1, 2):
+        last = append(cluster, "retried", value)
+        cluster.run("drop", "retried")
+    kill_before_reply(cluster, "drop", "drop", "retried", "--undo")
+    assert cluster.run("drop", "retried", "--undo").stdout.strip() == last
+    assert "refused" in cluster.host.query("FROM retried", at="retried@1")
+    cluster.run("drop", "retried", "--undo")  # Once it has printed its token, it is a new request.
+    assert values(cluster, "retried", at="retried@1") == [1]
+
+
+@pytest.mark.parametrize("call", ["commit", "drop"])
+def test_the_retry_of_an_undo_knows_that_the_rows_are_the_latest(shared_cluster, append, call):
+    cluster, table = shared_cluster, f"back_{call}"
+    for value, grace in ((1, "1d"), (2, "0")):
+        append(cluster, table, value)
+        cluster.run("drop", table, "--grace", grace)
+    kill_before_reply(cluster, call, "drop", table, "--undo")
+    append(cluster, table, 3)
+    assert "rollback" not in cluster.run("drop", table, "--undo").stderr
+    assert (values(cluster, table), values(cluster, table, at=f"{table}@1")) == ([1, 3], [1])
+
+
+@pytest.mark.parametrize("grace", ["0", "1d"])
+def test_the_retry_of_a_drop_takes_no_new_table(shared_cluster, append, grace):
+    cluster, table = shared_cluster, f"anew_{grace}"
+    append(cluster, table, 1)
+    command = ("drop", table, "--grace", grace)
+    kill_before_reply(cluster, "drop", *command)
+    append(cluster, table, 2)
+    for _ in range(2):
+        assert "[retry_undone]" in cluster.run(*command, check=False).stderr
+        assert values(cluster, table) == [2]
+    cluster.run("drop", table, "--grace", "2d")
+    last = append(cluster, table, 3)
+    assert cluster.run(*command).stdout.strip() == last
+
+
+def test_a_drop_that_was_retried_is_then_a_new_request(shared_cluster, append):
+    first = append(shared_cluster, "settled", 1)
+    kill_before_reply(shared_cluster, "drop", "drop", "settled")
+    assert shared_cluster.run("drop", "settled").stdout.strip() == first
+    second = append(shared_cluster, "settled", 2)
+    assert shared_cluster.run("drop", "settled").stdout.strip() == second
+
+
+def test_the_retry_of_a_drop_takes_no_table_that_another_brought_back(
+    shared_cluster, append, tmp_path
+):
+    cluster = shared_cluster
+    append(cluster, "saved", 1)
+    kill_before_reply(cluster, "drop", "drop", "saved")
+    cluster.run("drop", "saved", "--undo", "--state-dir", tmp_path)
+    assert "[retry_undone]" in cluster.run("drop", "saved", check=False).stderr
+    assert values(cluster, "saved") == [1]
+
+
+def test_a_drop_that_its_own_machine_undid_can_be_made_again(shared_cluster, append):
+    last = append(shared_cluster, "twice", 1)
+    kill_before_reply(shared_cluster, "drop", "drop", "twice")
+    shared_cluster.run("drop", "twice", "--undo")
+    assert shared_cluster.run("drop", "twice").stdout.strip() == last
