@@ -115,8 +115,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Open: a condition that the scan can't test does not guard one that it can](bug-guard-outside-the-scan.md)
 - [What a host still gets wrong](bug-host-limits-left-open.md)
 - [Open: a reused name is refused in a table whose time is a number](bug-number-is-no-clock.md)
+- [Open: a forgotten origin that returns on 0.2.0 can undo a drop](bug-old-forgotten-origin-undoes-drop.md)
 - [Bugs that are still open in jobs that give a folder beside a removal](bug-open-in-folder-jobs.md)
-- [Bugs that are still open in the latest fixes of the engine, backups and full origins](bug-open-in-macros-and-full-origins.md)
+- [Bugs of the engine that are still open](bug-open-in-macros-and-full-origins.md)
 - [Bugs that are still open in publishing](bug-open-in-publishing.md)
 - [Bugs that are still open in syncing and on origins](bug-open-in-syncing-and-origins.md)
 - [Open: a full etcd refuses a query of a recent time](bug-refusals-of-the-catalog.md)
@@ -144,10 +145,12 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A bucket folder with only a README emptied the table](bug-bucket-with-only-a-readme.md)
 - [A month was taken for a minute](bug-capital-m.md)
 - [A changed file went in beside its old self from another base](bug-changed-file-from-another-base.md)
+- [`check` missed files that 0.2.0 took beside their merged export](bug-check-misses-exported-parts.md)
 - [`check` missed a NaT in a file that had been written again](bug-check-misses-rewritten-nat.md)
 - [Two checks against rounding refused sound queries](bug-checks-that-refused-too-much.md)
 - [A rename or a chosen type was forgotten with its column](bug-choices-forgotten-with-the-column.md)
 - [Renames and chosen partition types were lost with a table's last old file](bug-choices-lost-with-last-file.md)
+- [OFFSET after parentheses ran before the LIMIT in them](bug-clauses-after-parentheses.md)
 - [A lost expiry overruled a later tag](bug-clock-ordered-retention.md)
 - [A wrong clock freed a dropped table](bug-clocks-freed-data.md)
 - [Every command logged a revocation](bug-commands-log-revocations.md)
@@ -170,6 +173,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [date(?) did not cut its text, and a lambda did](bug-cuts-in-lambdas-and-date.md)
 - [Stalled clients and verify took the daemon past its memory limit](bug-daemon-passes-memory-limit.md)
 - [A damaged excerpt cost all the chunks of its file](bug-damaged-excerpt-costs-chunks.md)
+- [Days were miscounted where clocks change at midnight](bug-days-without-midnight.md)
 - [A publish hung if its connection died behind a proxy](bug-dead-connection-behind-proxy.md)
 - [The recipe for a dead machine spoilt that for a lost catalog](bug-dead-machine-recipe.md)
 - [Decimals lost digits in silence](bug-decimals-lose-digits.md)
@@ -204,11 +208,14 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An export did not read as its version](bug-export-differs.md)
 - [A copy took a corrected hour beside the old one](bug-export-doubles-corrected-hour.md)
 - [An export forgot where its rows came from](bug-export-forgot-ancestors.md)
+- [pyarrow could not read the export of a DuckDB file that was rewritten in part](bug-export-keeps-wide-differences.md)
 - [An export gave a column of no type as integers, and failed on the longest names](bug-export-null-type-and-long-names.md)
 - [An export that was published again lost or doubled rows](bug-export-published-again.md)
 - [A folder replaced by its table's export made a version at every sync](bug-export-synced-again.md)
 - [An export of an Iceberg table's copy was refused as an Iceberg table](bug-export-taken-for-iceberg.md)
+- [A fetch that failed left its version in the pin](bug-failed-fetch-moves-pin.md)
 - [Functions failed on rows that they were kept from, and TRY gave garbage](bug-failures-of-other-rows.md)
+- [fill and a window function's own order were wrong](bug-fill-and-own-order.md)
 - [FILTER did not keep a row from an aggregate's argument](bug-filter-guards-nothing.md)
 - [A first `--sort-by` was refused if one file lacked the key](bug-first-sort-key-missing-from-a-file.md)
 - [A host's first watch let an older answer out](bug-first-watch-lets-old-answer-out.md)
@@ -221,6 +228,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A window frame far ahead had every row](bug-frame-overflow.md)
 - [A full origin refused queries of a time, and could not remove a tag](bug-full-origin-refuses-times-and-tags.md)
 - [GROUP BY ALL took a random key for a constant](bug-group-by-all-with-chance.md)
+- [Groups and columns were bound to the wrong items](bug-groups-and-select-list.md)
 - [One bad byte lost every table as a lone origin became a tier](bug-growth-ignored-catalog.md)
 - [A guarded correction was refused for another hour's old file](bug-guarded-correction-after-resort.md)
 - [Spark's LZ4 pages of over 256 KiB were refused as corrupt](bug-hadoop-lz4-pieces.md)
@@ -258,6 +266,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Latest queries were refused while etcd's leader had a lossy link](bug-lossy-leader.md)
 - [A lost commit's files were freed as abandoned](bug-lost-commit-swept.md)
 - [Publishing a lost file again mended nothing if 0.2.0 had read it otherwise](bug-lost-misread-file-not-mended.md)
+- [Another writer's lowest time passed for pandas' NaT](bug-lowest-time-taken-for-nat.md)
 - [A macro's argument bound to a column inside the macro](bug-macro-arguments.md)
 - [A macro's CTE and a table of the same name were taken for each other](bug-macro-cte-captures-table.md)
 - [A map's key was looked up with text cut to a date](bug-map-keys-cut.md)
@@ -269,6 +278,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [One table's missing records stopped listings and joins](bug-missing-records-stopped-listing.md)
 - [One table's missing records stopped the tier](bug-missing-records-stopped-tier.md)
 - [The kurtosis of ordinary prices was nonsense](bug-moments-of-prices.md)
+- [More functions ignored a collation](bug-more-collations-ignored.md)
 - [A file that was moved in a synced folder gave its values to another column](bug-moved-file-changes-column.md)
 - [A removed file stopped a job once its folder had moved](bug-moved-folder-stops-job.md)
 - [A filter on random() changed the rows that it kept](bug-moved-random-filters.md)
@@ -314,8 +324,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A pin that exited 0 did not work offline](bug-pin-loses-metadata.md)
 - [A pin could have a name that reads as a version](bug-pin-named-like-a-version.md)
 - [A pin outlasted its chunks](bug-pin-not-refilled.md)
+- [A pin's name came to mean a version that a fetch only compared with](bug-pin-takes-compared-versions.md)
 - [A join with a pin waited twice, and a pin did not learn of later tags](bug-pin-waits-twice.md)
 - [A pin of a dropped table cost every other table its kept results](bug-pinned-drop-erases-results.md)
+- [A pinned maximum was refused offline](bug-pinned-maximum-refused.md)
+- [PIVOT dropped a FILTER, and mixed up columns of one name](bug-pivot-filter-and-names.md)
 - [A PIVOT searched its list for each row](bug-pivot-searched-its-list.md)
 - [A value that a PIVOT listed twice counted only in its first column](bug-pivot-value-twice.md)
 - [Files lost their places after a re-sort, or in a rewrite of several days](bug-places-after-a-re-sort.md)
@@ -326,6 +339,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [On the port, JSON's arrows bound too loosely](bug-postgres-json-arrows.md)
 - [The PostgreSQL port's limits and codes differed from the manual](bug-postgres-limits-and-codes.md)
 - [The port gave a merged column the wrong type, a twin another name, and a percentile the wrong row](bug-postgres-merged-columns.md)
+- [On the PostgreSQL port, NaN had no quotes in JSON](bug-postgres-nan-in-json.md)
 - [A RANGE of days or months differed from PostgreSQL's](bug-postgres-range-frames.md)
 - [Rarer differences from PostgreSQL](bug-postgres-rarer-differences.md)
 - [Names and stars meant other columns on the PostgreSQL port](bug-postgres-scopes.md)
@@ -344,9 +358,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The list of an hour that changed nothing was taken beside a fresh one](bug-quiet-hours-list.md)
 - [A range join ignored zero bytes at the end of text](bug-range-join-with-nul.md)
 - [A refused query evicted what was held](bug-refusal-evicts.md)
+- [Two refusals did not name their cause](bug-refusals-hid-their-cause.md)
 - [A lost commit's files were freed because a rejected version had its number](bug-rejected-by-number.md)
 - [A relativedelta lost its day of the month](bug-relativedelta-lost-its-anchor.md)
 - [Of two doubles, `check` kept the one with the erased rows](bug-remedy-keeps-erased-double.md)
+- [Of two re-sorted doubles, `check` kept the one with the erased rows](bug-remedy-keeps-sorted-double.md)
 - [The remedy that `check` printed could lose a day, or bring deleted rows back](bug-remedy-of-check-loses-a-day.md)
 - [A folder's replacement was left out, and its removal applied](bug-removal-without-its-replacement.md)
 - [A file that was removed from a copy came back with the next export](bug-removed-file-returns-by-export.md)
@@ -372,6 +388,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Restored files outlasted an expiry or a drop by a week](bug-restored-files-not-freed.md)
 - [Some results lost values in Python and JSON](bug-results-changed-in-clients.md)
 - [One of three origins dropped its copies as it retired](bug-retirement-drops-third-copy.md)
+- [A retried drop took the table that a job had made since](bug-retried-drop-takes-next-table.md)
+- [A retried undo advised a rollback that lost an hour](bug-retried-undo-advises-rollback.md)
 - [A retry misjudged what later commits had done](bug-retry-and-later-commits.md)
 - [A retry was refused after a compaction and any deletion](bug-retry-refused-for-other-deletion.md)
 - [A retry undid a correction](bug-retry-undoes-correction.md)
@@ -424,9 +442,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Small faults that sweeps of the engine found](bug-sweeps-of-the-engine.md)
 - [Sync stopped for good after 1,000 merges of one file](bug-sync-after-many-merges.md)
 - [A sync turned a column to null when the source narrowed it again](bug-sync-empties-narrowed-column.md)
+- [A synced folder kept the files that 0.2.0 had misread](bug-sync-keeps-misread-files.md)
 - [A sync lost the values of folders at or above its source](bug-sync-loses-folder-value.md)
 - [A sync put merged files back in the source's order](bug-sync-reorders-merged-files.md)
 - [A tag's name blocked a restore](bug-tag-blocks-restore.md)
+- [A pin that was named like a tag of one table showed half of a commit](bug-tag-named-pin-torn.md)
 - [A pin kept what a tag had meant in a discarded history](bug-tag-outlives-its-history.md)
 - [A change was taken for already done](bug-taken-for-done.md)
 - [A test ran three commands inside the head check's five seconds](bug-test-raced-head-check.md)
@@ -453,6 +473,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [`sync --watch` sometimes died of SIGTERM in place of exiting 0](bug-watch-dies-of-sigterm.md)
 - [A watch renamed columns at every round](bug-watch-renames-again.md)
 - [`sync --watch` reported a standing fault again and again](bug-watch-repeats-fault.md)
+- [A compaction changed a folder's value in a column that 0.2.0 had widened](bug-widened-folder-value-changes.md)
 - [A window on two random values had four partitions](bug-window-drawn-keys.md)
 - [OVER () failed now and then](bug-window-empty-input.md)
 - [A window kept a corrected file, and a job stopped after an expiry](bug-window-keeps-corrected-file.md)
@@ -462,6 +483,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A window without keys went by its neighbour's order](bug-window-without-keys.md)
 - [Workers together passed the memory limit](bug-workers-pass-memory-limit.md)
 - [A writer's temporary file could fail a folder's publish](bug-working-copy-fails-a-publish.md)
+- [A working file without an extension failed its folder's publish](bug-working-file-fails-publish.md)
+- [A join gave rows the arrays of other rows](bug-wrong-arrays.md)
+- [Some text became the wrong number or time](bug-wrong-casts.md)
+- [Lambdas and lists read the wrong values](bug-wrong-lists.md)
+- [Quantiles, rounding and sums were wrong at their edges](bug-wrong-numbers.md)
 - [A zone in one row's text applied to the next rows](bug-zone-outlives-its-row.md)
 - [Arithmetic on zoned times was off by an hour or by days](bug-zoned-arithmetic.md)
 
