@@ -116,6 +116,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [What a host still gets wrong](bug-host-limits-left-open.md)
 - [Open: a reused name is refused in a table whose time is a number](bug-number-is-no-clock.md)
 - [Open: a forgotten origin that returns on 0.2.0 can undo a drop](bug-old-forgotten-origin-undoes-drop.md)
+- [Bugs of `drop` that are still open](bug-open-in-drops.md)
 - [Bugs that are still open in jobs that give a folder beside a removal](bug-open-in-folder-jobs.md)
 - [Bugs of the engine that are still open](bug-open-in-macros-and-full-origins.md)
 - [Bugs that are still open in publishing](bug-open-in-publishing.md)
