@@ -9,4 +9,3 @@ An independent tester (a model) found these. The tests are in `tests/e2e/test_op
 | Without times, `mon/` stays if it was corrected beside a new day | It is [just like](bug-window-with-wrapping-numbers.md) a job's `current/` | 0.2.0 |
 | A quiet hour's list is taken on another machine | [No version](bug-quiet-hours-list.md) notes it | 0.2.0 |
 | A whole export is refused if a rewrite repeated an earlier output's bytes | It is just like two exports in one command. Not tried. | This release |
-| A working copy without an extension that goes fails the publish | It may be one of Hive's files. It is a race, and has no test. | 0.2.0 |

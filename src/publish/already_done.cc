@@ -10,6 +10,7 @@
 #include "publish/merge/deletion.h"
 #include "publish/places.h"
 #include "publish/removals.h"
+#include "publish/rows/evaluator.h"
 #include "publish/sift.h"
 
 namespace lacuna::publish {
@@ -118,6 +119,42 @@ Result<bool> AreWhole(Table& table, const format::Root& root, const Change& chan
          std::ranges::equal(extents, rows, {}, &Extent::rows);
 }
 
+// `root` with the names that its columns had in `before`. One that has been dropped since is null.
+format::Root WithNamesOf(const format::Root& before, format::Root root) {
+  std::vector<format::Column> named;
+  std::set<uint32_t> ids;
+  for (const format::Column& old : before.columns) {
+    if (const format::Column* now = format::FindSameColumn(root.columns, old)) {
+      named.emplace_back(*now).name = old.name;
+      ids.insert(now->id);
+    } else if (format::FindColumn(root.columns, old.name) == nullptr &&
+               std::ranges::any_of(root.dropped_columns,
+                                   std::bind_front(format::SameColumnName, old.name))) {
+      named.push_back({root.next_column_id++, old.name, old.type, root.number + 1});
+    }
+  }
+  std::erase_if(root.columns, [&](const format::Column& column) {
+    return ids.contains(column.id) || format::FindColumn(named, column.name) != nullptr;
+  });
+  root.columns.insert(root.columns.end(), named.begin(), named.end());
+  return root;
+}
+
+// What the condition of the commit that made `made_at` matches in `root`, if that can be told.
+Result<std::optional<Deletion>> MatchAgain(Table& table, const format::Root& root,
+                                           const std::string& condition, uint64_t made_at,
+                                           const Workspace& workspace) {
+  format::Root named = root;
+  if (made_at > 1) {
+    const Result<Snapshot> before = table.Open(std::to_string(made_at - 1));
+    if (!before.ok() && before.error().code != Code::kStale) return before.error();
+    if (before.ok()) named = WithNamesOf(before->root, root);
+  }
+  if (!workspace.evaluator->FilterFiles(condition, named.columns).ok()) return std::nullopt;
+  LACUNA_ASSIGN(Deletion found, RowRemover(table, workspace).DeleteWhere(named, condition));
+  return std::optional(std::move(found));
+}
+
 // Whether the rows that match the change's condition are just those of its own files.
 Result<bool> MatchesOnlyOwnRows(Table& table, const format::Root& root, const Change& change,
                                 uint64_t made_at, uint64_t last, const Workspace& workspace) {
@@ -125,8 +162,9 @@ Result<bool> MatchesOnlyOwnRows(Table& table, const format::Root& root, const Ch
   names.reserve(change.files.size());
   for (const StagedFile& file : change.files) names.push_back(file.entry.name);
   LACUNA_ASSIGN(const Lookups own, format::FindFiles(root.tree, table, names));
-  RowRemover counter(table, workspace);
-  LACUNA_ASSIGN(Deletion now, counter.DeleteWhere(root, change.delete_where));
+  LACUNA_ASSIGN(auto found, MatchAgain(table, root, change.delete_where, made_at, workspace));
+  if (!found) return false;
+  Deletion& now = *found;
   bool merged = false;
   for (size_t i = 0; i < names.size(); ++i) {
     const std::optional<NamedFile>& named = own[i];
@@ -141,8 +179,9 @@ Result<bool> MatchesOnlyOwnRows(Table& table, const format::Root& root, const Ch
   if (!made.ok()) return made.error().code == Code::kStale ? Result<bool>(false) : made.error();
   LACUNA_ASSIGN(const bool whole,
                 AreWhole(table, root, change, {names.begin(), names.end()}, made_at, last));
-  LACUNA_ASSIGN(const Deletion then, counter.DeleteWhere(made->root, change.delete_where));
-  return whole && then.rows == now.rows;
+  LACUNA_ASSIGN(const auto then,
+                MatchAgain(table, made->root, change.delete_where, made_at, workspace));
+  return whole && then && then->rows == now.rows;
 }
 
 // A file that replaces itself brings deleted rows back, and its name and id don't show that.

@@ -117,3 +117,20 @@ def test_so_can_one_that_kept_its_name_and_printed_its_token(cluster, tmp_path):
     cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
     assert cluster.publish(*job) == token
     assert values(cluster, "t") == [2]
+
+
+@pytest.mark.parametrize("later", ["append", "match", "expiry"])
+@pytest.mark.parametrize("edit", ["--drop-column=test", "--rename-column=test=trial"])
+def test_a_retry_reads_its_condition_by_the_names_that_it_changed(cluster, tmp_path, edit, later):
+    cluster.publish("t", write(tmp_path / "a.parquet", x=[1, 2], test=[True, False]))
+    job = ("publish", "t", "--delete-where=test OR x = 9", edit)
+    lose_token(cluster, *job)
+    x = 9 if later == "match" and "drop" in edit else 3
+    cluster.publish("t", write(tmp_path / "b.parquet", x=[x], test=[later == "match"]))
+    if later == "expiry":
+        cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
+    if later == "append":
+        assert number_of(cluster.run(*job).stdout.strip()) == 2
+    else:
+        assert "[retry_undone]" in refusal(cluster, *job)
+    assert values(cluster, "t") == [2, x]
