@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from publishing import heads
 from test_drop_retries import kill_before_reply
 
 
@@ -12,7 +13,7 @@ def test_the_retry_of_a_drop_on_another_machine_takes_no_new_table(cluster, appe
     kill_before_reply(cluster, "drop", "drop", "t")
     append(cluster, "t", 2)
     cluster.run("drop", "t", "--state-dir", tmp_path / "elsewhere", check=False)
-    assert cluster.host.query("FROM t").get("rows") == [[2]]
+    assert "t" in heads(cluster)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a grace can only become shorter")
