@@ -7,15 +7,25 @@ form of the test on the new program (3c4d17b8), and where it mattered on 0.2.0.
 
 | Test | What changed | Verdict |
 |---|---|---|
-| `test_a_job_may_replace_a_file_that_has_not_changed_this_time` | Lost the oldest file under a name with a number | Right, at a cost. 0.2.0 took it. A window's step past a corrected day is the same command on the same files, so Lacuna asks once. `test_a_job_that_replaces_the_oldest_file_is_asked_once` has the input. |
+| `test_a_job_may_replace_a_file_that_has_not_changed_this_time` | Lost the oldest file under a name with a number | It hid a refusal of a job that 0.2.0 took. A window's step past a corrected day is the same command on the same files, so Lacuna asks once. The case is back, expected to fail. |
 | `test_a_removal_that_the_folder_undoes_gets_a_note` | Removes the second day and not the first | Right. 0.2.0 kept that day in silence. `test_a_quiet_night_keeps_no_old_day` has the four lost cases. |
-| `test_a_second_value_above_the_given_folders_is_not_lost`, `test_a_job_is_asked_once_about_the_folders_of_its_runs` | The first publish has `--base`, or follows a plain file | Right, at a cost. A new table's `sym=A/raw` is now refused, where 0.2.0 dropped the value, as its manual said. `test_a_folder_above_the_given_one_is_taken_or_refused` has the input, and the changelog tells such jobs to add `--base`. |
+| `test_a_second_value_above_the_given_folders_is_not_lost`, `test_a_job_is_asked_once_about_the_folders_of_its_runs` | The first publish has `--base`, or follows a plain file | Right for `sym=A/raw`, whose value 0.2.0 dropped. But it hid that a new table's `run=1/out` is refused too, which 0.2.0's manual allowed. That case is back, expected to fail. |
 | `test_each_group_gets_its_own_rows_in_order` | The filter moved from `string_agg` to `list` | Weaker, since the filtered `string_agg` now takes the hash table, which nothing checked. It hid no bug, and both forms run again. |
 | `test_a_guarded_correction_can_be_retried_once_its_basis_has_expired` | Lost a correction that keeps its name and has printed its token | Weaker. It hid no bug, and is back as `test_so_can_one_that_kept_its_name_and_printed_its_token`. |
 | `test_every_way_to_list_the_tables_shows_the_views` | Expects the origin's tables, and not just `t` | As strict. It still compares the whole list, and other tests share its cluster. |
 | Two tests of an expiry column | Expected to fail again | Right. Their fix doubled rows and was undone. They kept their assertions, and the README lists both bugs. |
-| `test_undoing_a_correction_from_a_folder_leaves_no_gap` | Its new file left the third partition, `v=Z` | Weaker. It hid no bug: the old case passes. |
-| `test_upkeep_does_not_stop_a_window_for_another_feeds_removed_file` | Gained a compaction | Stricter. The old form passes too. |
+| `test_undoing_a_correction_from_a_folder_leaves_no_gap` | Its new file left the third partition, `v=Z` | Weaker. It hid no bug, and the case is back. |
+| `test_upkeep_does_not_stop_a_window_for_another_feeds_removed_file` | Gained a compaction | Another case, not a weaker one. Both run now. |
+
+## Tests that changed after 3c4d17b8
+
+Each test that was changed or removed was run in its old form on the new program. All passed but these.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `test_cases_that_duckdbs_rewrites_or_naive_bounds_get_wrong` | Lost `round(x, -1) = 0` | Right. Its oracle rounded infinity and NaN to 0. The case is back, and expects no row. |
+| `test_a_table_in_an_argument_is_refused_if_the_macro_passes_on_a_cte_of_its_name` | Removed | Right. Its query is now answered, and a case checks the value. |
+| A job that closes `open.parquet` beside a late row, and one without times that overwrites `current/` | Two open bugs became tests that assert the refusal | The new tests are right for the way on, but the jobs are still refused. Both are back, expected to fail. |
 
 ## Caveats
 
@@ -27,5 +37,5 @@ form of the test on the new program (3c4d17b8), and where it mattered on 0.2.0.
 | `rows_since` fails as `rows_mixed` after a rollback past a merge and a deletion | It repeated files that had not changed | **Yes.** A refusal replaced a wrong answer, but the restored file was promised. |
 | A large answer may wait ten seconds, and a query that was killed for memory may wait over a minute | It cut such answers, and refused such queries | **Yes, in time.** The minute was promised. To keep it would mean refusing a query that fits, and `--timeout` still ends the wait. |
 
-The first two that are weaker have tests in `tests/e2e/test_open_promises.py`, which are expected to fail. No fix was tried.
-A window would need a second sort of its rows, and `rows_since` a count for each part of a merged file.
+The first two that are weaker have tests that are expected to fail. They are in `tests/e2e/test_open_promises.py`, with those
+from the tables above. No fix of these two was tried. A window would need a second sort of its rows, and `rows_since` a count for each part of a merged file.

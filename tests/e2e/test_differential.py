@@ -232,6 +232,7 @@ def test_cases_that_duckdbs_rewrites_or_naive_bounds_get_wrong(shared_cluster, t
         expected = rows_of(oracle.execute(plain).fetch_arrow_table())
         assert expected, sql
         assert answer_of(shared_cluster.host, sql, zone) == expected, sql
+    assert answer_of(shared_cluster.host, "SELECT id FROM edges WHERE round(x, -1) = 0", zone) == []
 
 
 def test_first_and_last_by_a_key_read_only_the_deciding_row_group(shared_cluster, tmp_path):

@@ -348,7 +348,7 @@ def test_a_removal_that_the_folder_undoes_gets_a_note(cluster, table, days, remo
     )
 
 
-@pytest.mark.parametrize("beside_a_new_file", [False, True])
+@pytest.mark.parametrize("beside_a_new_file", [None, "v=X/11", "v=Z/11"])
 @pytest.mark.parametrize("how", ["moved back", "timestamp", "integer"])
 def test_undoing_a_correction_from_a_folder_leaves_no_gap(
     cluster, table, tmp_path, how, beside_a_new_file
@@ -367,11 +367,11 @@ def test_undoing_a_correction_from_a_folder_leaves_no_gap(
     correction.unlink()
     hour("v=X/10", 10, 10)
     if beside_a_new_file:
-        hour("v=X/11", 11, 11)
+        hour(beside_a_new_file, 11, 11)
     job = ("publish", table, tmp_path, f"--remove={name}.parquet")
     assert f"take the place of '{name}.parquet'" in refusal(cluster, *job)
     cluster.run(*job, original, "--base", tmp_path)
-    assert values(cluster, table) == [9, 10] + [11] * beside_a_new_file
+    assert values(cluster, table) == [9, 10] + [11] * bool(beside_a_new_file)
 
 
 @pytest.mark.parametrize("sort", [[], ["--sort-by=x"]])
