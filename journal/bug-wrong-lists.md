@@ -7,6 +7,6 @@ nulls lost rows. `list_has_all` of a null was true, `list_grade_up` mixed ties, 
 **Cause.** An index missed the start's offset, a parameter was looked up by its alias, and constant vectors were expanded to
 too few rows.
 
-**Fix.** Each at its place.
+**Fix.** Each at its place. The cause of the crash was read in DuckDB's own later fix.
 
 **Test.** The cases of the patch `wrong-lists` in tests/e2e/test_engine_patches.py.

@@ -536,6 +536,8 @@ CASES = {
         ("SELECT try_strptime(s, '%Y %j')::DATE FROM (VALUES ('2021 366'), ('2024 366')) t(s)", [None, "2024-12-31"]),
         ("SELECT try_strptime(s, '%Y-%m-%d') FROM (VALUES ('epoch'), ('infinity')) t(s)", ["1970-01-01 00:00:00", "infinity"]),
         ("SELECT count(*) FROM range(-1000, 1000) r(n) WHERE (2 ^ n)::VARCHAR::DOUBLE <> 2 ^ n", ["0"]),
+        ("SELECT epoch(s::INTERVAL) FROM (VALUES ('1 day 02:00:00 ago'), ('01:00:00 1 day'), ('01:00:00.5 ')) t(s)", ["-93600.0", "90000.0", "3600.5"]),
+        ("SELECT TRY_CAST(n::BIGNUM AS UTINYINT) FROM (VALUES (-100), (0), (255), (256)) t(n)", [None, "0", "255", None]),
         ("SELECT epoch(INTERVAL '1 hour -00:30:00')", ["1800.0"]),
     ],
     "wrong-collations": [
@@ -547,6 +549,7 @@ CASES = {
         (f"SELECT ('B', 1) > (s COLLATE NOCASE, 1) FROM {CASED}", Refused("use lower")),
         (f"SELECT list_has_any([s COLLATE NOCASE], ['aapl']) FROM {CASED}", Refused("use lower")),
         (f"SELECT count(*) FROM {CASED} WHERE (s COLLATE \"C\", 1) < ('B', 1)", ["1"]),
+        ("SELECT list_concat([[1, 2, 3]::INT[3]], [[5]::INT[1]])", Refused("array of size 1")),
         (f"SELECT quantile(size, 0.1 ORDER BY size DESC) FROM {SIZES}", ["400"]),
     ],
     "wrong-groups": [
@@ -559,6 +562,9 @@ CASES = {
         (f"SELECT DISTINCT y FROM (SELECT a % 2 AS x, a % 3 AS \"0\", x + 100 AS y FROM {ODD_AND_EVEN} GROUP BY 1, \"0\") ORDER BY y", ["100", "101"]),
         (f"SELECT a % 2 AS x FROM {ODD_AND_EVEN} GROUP BY GROUPING SETS ((1), (x), (a % 2)) ORDER BY x", ["0"] * 3 + ["1"] * 3),
         (f"SELECT grouping(a) FROM {ODD_AND_EVEN} WHERE a = 7 GROUP BY ROLLUP (a, t.a) ORDER BY 1", ["0", "0", "1"]),
+        (f"SELECT max(a) > 2.5, 2.5 AS g FROM {ODD_AND_EVEN} GROUP BY ROLLUP (2)", ["true", "true"]),
+        (f"SELECT 'all' AS g FROM {ODD_AND_EVEN} GROUP BY ROLLUP (1) HAVING g IS NULL AND grouping(g) = 1", [None]),
+        (f"SELECT list_transform([1], lambda p: p), a AS p FROM {ODD_AND_EVEN} WHERE a = 7 GROUP BY p", ["[1]"]),
         (f"SELECT 42 FROM {ODD_AND_EVEN} GROUP BY GROUPING SETS ((), ())", ["42", "42"]),
         (f"SELECT count(*) FROM (SELECT DISTINCT unnest(q) FROM {QUOTES})", ["2"]),
         (f"SELECT n FROM (SELECT unnest(q), n FROM {QUOTES} ORDER BY #2 DESC LIMIT 1)", ["a"]),
@@ -569,13 +575,27 @@ CASES = {
         ("SELECT to_json([0.5, -0.25]::DECIMAL(18, 18)[])", ["[0.500000000000000000,-0.250000000000000000]"]),
         ("""SELECT (j::JSON)['1'] FROM (VALUES ('{"1": 5}'), ('[6, 7]')) t(j)""", ["5", "7"]),
     ],
+    "wrong-laterals": [
+        ("FROM range(5, 6) l(t) ASOF JOIN LATERAL (FROM range(9) r(t) WHERE r.t <> l.t) r ON l.t >= r.t", Refused("Put the keys in ON")),
+        ("SELECT [q.value::INT, q.ordinality] FROM (VALUES ('[5, 6]'), ('[7]')) d(j), json_each(j) WITH ORDINALITY q ORDER BY 1", ["[5, 1]", "[6, 2]", "[7, 1]"]),
+        ("SELECT count(*) FROM (VALUES ('[5, 6]')) d(j), json_each(j) WITH ORDINALITY q", ["2"]),
+        ("SELECT [n, i] FROM (VALUES ([5, 6]), ([7])) d(l), unnest(l) WITH ORDINALITY q(n, i) ORDER BY 1", ["[5, 1]", "[6, 2]", "[7, 1]"]),
+    ],
     "wrong-lists": [
         ("SELECT list_reduce(l, lambda acc, y: acc + y + x, 0) FROM (VALUES (10, [1]), (30, [1, 2])) t(x, l)", ["11", "63"]),
         ("SELECT list_transform([1], lambda x: struct_pack(a := x))[1].a FROM (VALUES (10)) t(x)", ["1"]),
         ("WITH t AS MATERIALIZED (SELECT [NULL, 1, 1] AS items, n + 7 AS i, [5, n] AS l FROM range(1) r(n)) SELECT count(*) FROM (SELECT unnest(items) AS x, i, l FROM t) p JOIN (SELECT unnest(items) AS x, i, l FROM t) q ON p.i = q.i AND p.l = q.l AND p.x = q.x", ["4"]),
         ("SELECT list_has_all(l, m) FROM (VALUES (NULL, [NULL]), ([NULL], [NULL])) v(l, m)", [None, "true"]),
+        ("SELECT list_transform([{'a': 5}], lambda q: q.a) FROM (VALUES ({'a': 1})) t(q)", ["[5]"]),
+        ("SELECT list_transform([{'a': 5}], lambda t: t.a) FROM (VALUES (1)) t(a)", Refused("Rename the parameter")),
+        ("SELECT list_transform([5], lambda t: t + t.a) FROM (VALUES (1)) t(a)", ["[6]"]),
         ("SELECT list_grade_up([1 FOR y IN range(30)]) = range(1, 31)", ["true"]),
         ("SELECT x[2049]['b'] FROM (SELECT list({'a': NULL, 'b': i} ORDER BY i)::MAP(VARCHAR, INT)[] AS x FROM range(2049) t(i))", ["2048"]),
+    ],
+    "wrong-null-lists": [
+        ("SELECT [1 <> ALL(l), 1 = ANY(l)] FROM (VALUES (1, NULL), (2, []), (3, [1]), (4, [2])) t(n, l) ORDER BY n", ["[NULL, NULL]", "[true, false]", "[false, true]", "[true, false]"]),
+        ("SELECT 1 <> ALL(l::INT[2]) FROM (VALUES (1, NULL), (2, [2, 3])) t(n, l) ORDER BY n", [None, "true"]),
+        ("SELECT [1 <> ALL(NULL::INT[]), 1 <> ALL(SELECT unnest(NULL::INT[]))]", ["[NULL, true]"]),
     ],
     "wrong-numbers": [
         ("SELECT approx_quantile(x, 0.99) BETWEEN -5 AND -1 FROM (VALUES (-5e0), (-3e0), (-1e0)) t(x)", ["true"]),
@@ -583,7 +603,12 @@ CASES = {
         ("SELECT map_values(histogram(x, [0.5, 2.5, 5.5])) FROM range(1, 6) t(x)", ["[0, 2, 3]"]),
         ("SELECT [round(d, -10), trunc(d, -10)] FROM (VALUES (NULL), (1.5)) t(d)", ["[NULL, NULL]", "[0, 0]"]),
         ("SELECT [fsum(x / 0), favg(x / 0), round(max(x / 0), -1)] FROM range(1, 6) t(x)", ["[inf, inf, inf]"]),
+        (f"SELECT TRY(0::UHUGEINT - {2**128 - 1}::UHUGEINT)", [None]),
         ("SELECT bit_count(-1::HUGEINT)", ["128"]),
+    ],
+    # The filter puts 75,000 partitions into one hash group.
+    "wrong-partitions": [
+        ("SELECT count(*) FROM (SELECT n, sum(n::DOUBLE) OVER (PARTITION BY n ORDER BY -n ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) AS total FROM range(1200000) r(n) WHERE hash(n) >> 44 & 15 = 0) WHERE total IS DISTINCT FROM n", ["0"]),
     ],
     "wrong-pivots": [
         (f"SELECT [A, B] FROM (PIVOT {SIDES} ON symbol IN ('A', 'B') USING max(size) FILTER (side = 'B') GROUP BY day)", ["[12, 5]"]),
@@ -593,6 +618,7 @@ CASES = {
     "wrong-query-parts": [
         ("(FROM range(5) ORDER BY 1 LIMIT 2) OFFSET 1", Refused("write FROM")),
         ("(FROM range(5) LIMIT 2) ORDER BY 1 DESC", Refused("write FROM")),
+        ("SELECT [*COLUMNS(* REPLACE 9 AS a)] FROM range(1) l(a), range(1) r(a)", ["[9, 9]"]),
         ("(FROM range(5) ORDER BY 1 OFFSET 1) LIMIT 1", ["1"]),
         ("SELECT COLUMNS(lambda c: c IN ('id', 'a')) FROM (SELECT 1 AS id, 5 AS a) FULL JOIN (SELECT 2 AS id) USING (id) ORDER BY ALL", ["1", "2"]),
         ("WITH c AS (SELECT 1 AS x) (WITH d AS (SELECT 3 AS x) FROM d) UNION ALL (WITH d AS (SELECT 2 AS x) FROM d) ORDER BY x", ["2", "3"]),
