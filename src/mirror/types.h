@@ -171,6 +171,8 @@ struct PinnedVersion {
   std::optional<std::map<std::string, uint64_t>> partners;
   // The fetch's SQL named it beside the pin's own version. It is kept, but the name never means it.
   bool is_aside = false;
+  // It was not read. It is the last that the host knew of a dropped table, for which a view stood.
+  bool is_dropped = false;
 
   bool operator==(const PinnedVersion&) const = default;
 };

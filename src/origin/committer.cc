@@ -132,6 +132,7 @@ Result<Record> Committer::Prepare(const net::JointCommitRequest::Part& part,
                   root.uuid);
     }
     record.time_ms = head.since_ms() + 1;
+    record.lead_ms = head.lead_ms;
   }
   // A dropped table's blobs may be gone already, so they can't be counted on.
   LACUNA_ASSIGN(const auto added, graph_.Added(token.table, token.root,
@@ -152,7 +153,11 @@ Result<Change> Committer::Prepare(const net::JointCommitRequest& request,
   // One time for all the tables, later than their heads' and than any that a reader has settled.
   const int64_t settled_ms = ledger_.settled_ms();
   int64_t time_ms = std::max(now.now_ms, settled_ms + 1 + (attempt * kLeadPerAttemptMs));
-  for (const Record& record : records) time_ms = std::max(time_ms, record.time_ms);
+  int64_t lead_ms = attempt * kLeadPerAttemptMs;
+  for (const Record& record : records) {
+    time_ms = std::max(time_ms, record.time_ms);
+    lead_ms = std::max(lead_ms, record.lead_ms);
+  }
 
   Change change;
   change.ExpectUnsettled(settled_ms, time_ms);
@@ -161,6 +166,7 @@ Result<Change> Committer::Prepare(const net::JointCommitRequest& request,
     const std::string& table = histories[i].table();
     Record& record = records[i];
     record.time_ms = time_ms;
+    record.lead_ms = std::min(lead_ms, time_ms - now.now_ms);
     record.publisher = publisher;
     record.commit_id = request.commit_id;
     TableState to = histories[i].state();
@@ -202,7 +208,10 @@ Result<net::JointCommitReply> Committer::CommitJointly(const net::JointCommitReq
     // 4. Store the commit record. Until then, losing the catalog may lose the versions.
     const auto versions = FindAndConfirm(histories, request.commit_id);
     if (!versions) return failure(versions.error());
-    if (!versions->empty()) return net::JointCommitReply{*versions, !moved_heads && !in_doubt};
+    if (!versions->empty()) {
+      SleepFor(TimeToShow(versions->front()), {});
+      return net::JointCommitReply{*versions, !moved_heads && !in_doubt};
+    }
     if (no_space) return failure(*std::exchange(no_space, std::nullopt));
     // 2. Make sure of every copy. A crash here leaves the old versions, and blobs for the sweep.
     const Result<Change> change = Prepare(request, publisher, histories, attempt);
@@ -221,6 +230,15 @@ Result<net::JointCommitReply> Committer::CommitJointly(const net::JointCommitReq
     }
   }
   return failure(WithheldOrContended(catalog_, tables));
+}
+
+Duration Committer::TimeToShow(const net::Version& version) const {
+  const int64_t early_ms = version.time_ms - peers_.NowMs();
+  if (early_ms <= 0) return {};
+  const History history = ledger_.Of(version.token.table);
+  if (version.token.number > history.state().head) return {};
+  const Result<Record> record = history.At(version.token.number);
+  return std::chrono::milliseconds(record ? std::min(early_ms, record->lead_ms) : 0);
 }
 
 Result<net::FindCommitReply> Committer::FindCommit(const std::string& table,

@@ -30,6 +30,9 @@ class Committer {
   Result<net::JointCommitReply> CommitJointly(const net::JointCommitRequest& request,
                                               const std::string& publisher);
   Result<net::FindCommitReply> FindCommit(const std::string& table, const std::string& commit_id);
+  // How long nobody may yet be told of the version, since a time that they took then would name the
+  // one before. It is never longer than Record::lead_ms, so a slow clock holds up no other commit.
+  Duration TimeToShow(const net::Version& version) const;
 
  private:
   Result<Record> Prepare(const net::JointCommitRequest::Part& part, const History& history);

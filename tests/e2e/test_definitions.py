@@ -1,5 +1,6 @@
 """Views and macros from SQL files."""
 
+import datetime as dt
 import itertools
 import json
 import os
@@ -270,6 +271,28 @@ def test_a_pin_works_through_a_view_offline(own_desk):
     assert desk.value("FROM v", "--at=trip") == desk.value("FROM v", "--at", desk.token) == 9999
     desk.share("CREATE VIEW w AS SELECT max(x) + 1 FROM t")
     assert desk.value("FROM w", "--at=trip") == 10_000
+
+
+def test_a_view_in_place_of_a_dropped_table_works_at_a_pin_a_tag_and_a_time(own_desk):
+    desk, sql = own_desk, "SELECT max(x) FROM ticks"
+    desk.publish("ticks", x=[-1])
+    desk.host.run("fetch", sql, "--pin=before")
+    desk.cluster.run("drop", "ticks", "--grace=0")
+    desk.define("CREATE VIEW ticks AS FROM t")
+    desk.cluster.run("tag", "eod", "t")
+    desk.host.run("fetch", sql, "--pin=after")
+    now = dt.datetime.now(dt.UTC).isoformat(timespec="milliseconds")
+    assert [desk.value(sql, "--at", at) for at in ("after", "eod", now)] == [9999] * 3
+    desk.cluster.origin.stop()
+    desk.host.restart()
+    assert [desk.value(sql, "--at", at) for at in ("before", "after")] == [-1, 9999]
+    assert desk.host.status()["pins"][0]["versions"] == [desk.token]
+    # A table of that name wins again, even offline.
+    desk.cluster.origin.start()
+    desk.publish("ticks", x=[-2])
+    assert desk.value(sql) == -2
+    desk.cluster.origin.stop()
+    assert "no version of 'ticks'" in desk.error(sql, "--at=after")
 
 
 def test_a_follow_goes_where_its_view_goes(own_desk):

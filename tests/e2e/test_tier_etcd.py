@@ -1,7 +1,10 @@
 """etcd's limits: its quota, the size of a reply, and histories that it could never hold."""
 
 import base64
+import concurrent.futures
 import json
+import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -213,3 +216,34 @@ def test_a_publish_to_a_table_that_a_restore_has_not_released_says_so(cluster, t
     path = Ticks(cluster, tmp_path / "files").new_file()
     done = cluster.run("publish", "t", path, "--origin-wait=1s", check=False)
     assert "a restore of table t has not finished" in done.stderr
+
+
+@pytest.mark.parametrize("origins", [1, 3])
+def test_no_version_is_shown_before_its_time_while_readers_settle_the_present(
+    make_cluster, origins
+):
+    cluster = make_cluster(origins=origins)
+    stop = threading.Event()
+    early = []
+
+    def ask(settles):
+        link = OriginConnection(cluster.origin, tls_context(cluster.host.config))
+        while not stop.is_set():
+            at = {"time_ms": int(time.time() * 1000)} if settles else {}
+            for found in link.post("/v1/heads", tables=[{"table": "t"}], **at).get("tables", []):
+                # A commit may take the millisecond after one that is settled.
+                if (ahead_ms := found["version"]["time_ms"] - time.time() * 1000) > 2:
+                    early.append(ahead_ms)
+
+    committer = Committer(cluster)
+    committer.commit("t")
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        readers = [pool.submit(ask, settles) for settles in (True, True, True, False)]
+        try:
+            for _ in range(60):
+                committer.commit("t")
+        finally:
+            stop.set()
+    for reader in readers:
+        reader.result()
+    assert not early

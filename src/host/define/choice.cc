@@ -4,6 +4,8 @@
 #include <array>
 #include <utility>
 
+#include "host/freshness/pins.h"
+
 namespace lacuna::host {
 namespace {
 
@@ -37,15 +39,17 @@ Status DefinitionChoice::Choose(const std::string& hash) {
   return {};
 }
 
-// A tag, a time or a pin may stand for a table that has been dropped since.
-bool DefinitionChoice::IsNamedAsTable(const std::string& name) const {
-  return query_.named.by_table.contains(name) ||
-         (!is_repeat_ && query_.named.for_others && heads_.NewestKnown(name));
-}
-
 void DefinitionChoice::Select() {
   offered_ = library_->Mentioned(std::array<std::string_view, 2>{query_.sql, missed_});
-  std::erase_if(offered_, [&](const auto& one) { return IsView(one) && IsNamedAsTable(one.name); });
+  // A pin, or a tag that one remembers, may have a table that has been dropped since.
+  const std::optional<format::VersionName>& at = query_.named.for_others;
+  const bool may_be_pin =
+      !is_repeat_ && at && !at->tag.empty() && std::ranges::any_of(offered_, IsView);
+  const PinAndTag pin = may_be_pin ? Pins(heads_, query_.stop).Recall(at->tag) : PinAndTag();
+  const std::set<std::string> pinned = pin.Tables();
+  std::erase_if(offered_, [&](const auto& one) {
+    return IsView(one) && (query_.named.by_table.contains(one.name) || pinned.contains(one.name));
+  });
   // A repeat gets the views that its answer had, whatever has been published since.
   if (is_repeat_) return;
   TableCheck::Names names;
@@ -56,7 +60,9 @@ void DefinitionChoice::Select() {
     check_.reset();
     return;
   }
-  if (!check_ || check_->names() != names) check_.emplace(heads_, std::move(names), query_.stop);
+  if (!check_ || check_->names() != names) {
+    check_.emplace(heads_, std::move(names), query_.stop, pin.dropped);
+  }
   const TableCheck::Names& tables = check_->tables();
   std::erase_if(offered_,
                 [&](const auto& one) { return IsView(one) && tables.contains(one.name); });
@@ -78,6 +84,16 @@ Result<std::string> DefinitionChoice::Confirm(const Used& used, bool needs_origi
   const bool own =
       std::ranges::any_of(definitions, [&](auto& one) { return library_->IsOwn(one); });
   return store_.Keep(query_.user, JoinDefinitions(std::move(definitions)), own);
+}
+
+std::vector<format::Token> DefinitionChoice::DroppedTables(const Used& used) const {
+  std::vector<format::Token> dropped;
+  for (const size_t i : used) {
+    const query::Definition& one = offered_.at(i);
+    if (!IsView(one) || !check_ || !check_->names().contains(one.name)) continue;
+    if (auto known = heads_.NewestKnown(one.name)) dropped.push_back(*std::move(known));
+  }
+  return dropped;
 }
 
 // Other refusals must not wait for the team's folder, which is likely to hang when the host is

@@ -40,6 +40,9 @@ class DefinitionChoice {
   // it also refuses if none says whether that is so.
   Result<std::string> Confirm(const Used& used, bool needs_origins);
 
+  // After Confirm(). The last known version of each dropped table whose name a used view has.
+  std::vector<format::Token> DroppedTables(const Used& used) const;
+
   // After a run has failed: looks at the files and the tables again. Returns whether it now offers
   // others.
   bool Reconsider(const Error& error);
@@ -49,7 +52,6 @@ class DefinitionChoice {
  private:
   void Select();
   bool MayBeOfUnknownName(const Error& error) const;
-  bool IsNamedAsTable(const std::string& name) const;
 
   DefinitionStore& store_;
   Heads& heads_;

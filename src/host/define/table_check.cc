@@ -1,12 +1,14 @@
 #include "host/define/table_check.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/text.h"
 
 namespace lacuna::host {
 
-TableCheck::TableCheck(Heads& heads, Names names, const std::stop_token& stop)
+TableCheck::TableCheck(Heads& heads, Names names, const std::stop_token& stop,
+                       std::span<const format::Token> dropped)
     : heads_(heads),
       names_(std::move(names)),
       cancel_(stop, [this] { end_.request_stop(); }),
@@ -15,7 +17,8 @@ TableCheck::TableCheck(Heads& heads, Names names, const std::stop_token& stop)
                                        [this](const net::Limit& limit) { return Ask(limit); });
       }) {
   for (const std::string& name : names_) {
-    if (heads_.NewestKnown(name)) tables_.insert(name);
+    const std::optional<format::Token> known = heads_.NewestKnown(name);
+    if (known && std::ranges::count(dropped, *known) == 0) tables_.insert(name);
   }
 }
 

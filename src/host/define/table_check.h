@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <set>
+#include <span>
 #include <stop_token>
 #include <string>
 
@@ -17,8 +18,10 @@ class TableCheck {
  public:
   using Names = std::set<std::string>;
 
-  // The host's grants must cover the names.
-  TableCheck(Heads& heads, Names names, const std::stop_token& stop);
+  // The host's grants must cover the names. A table whose last known version is among `dropped`
+  // counts as none until an origin says otherwise.
+  TableCheck(Heads& heads, Names names, const std::stop_token& stop,
+             std::span<const format::Token> dropped = {});
   TableCheck(const TableCheck&) = delete;
   TableCheck& operator=(const TableCheck&) = delete;
   ~TableCheck() { end_.request_stop(); }

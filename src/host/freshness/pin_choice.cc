@@ -91,7 +91,10 @@ bool IsNewer(const TokensByTable& a, const TokensByTable& b) {
 }  // namespace
 
 void PinAndTag::AddFetch(mirror::PinRecord fetch) {
-  std::erase_if(fetch.versions, [](const auto& version) { return version.is_aside; });
+  for (const mirror::PinnedVersion& version : fetch.versions) {
+    if (version.is_dropped) dropped.push_back(version.token);
+  }
+  std::erase_if(fetch.versions, [](const auto& one) { return one.is_aside || one.is_dropped; });
   fetches.push_back(std::move(fetch));
 }
 

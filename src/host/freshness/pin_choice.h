@@ -19,10 +19,11 @@ using TokensByTable = std::map<std::string, format::Token>;
 struct PinAndTag {
   std::string name;
   std::vector<mirror::PinRecord> fetches;  // The last first.
+  std::vector<format::Token> dropped;      // See mirror::PinnedVersion::is_dropped.
   TokensByTable tagged;
   bool tag_known = false;  // An origin has just said what the tag is, or that there is none.
 
-  // Takes in a fetch that is earlier than those it has, without the versions that are aside.
+  // Takes in a fetch that is earlier than those it has, with only the versions that it stands for.
   void AddFetch(mirror::PinRecord fetch);
   void AddTag(const mirror::PinRecord& tag);
   // The tables that either has.

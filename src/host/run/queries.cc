@@ -171,7 +171,11 @@ Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& p
       const Versions& versions = attempt.versions();
       LACUNA_TRY(CheckReadsTheTag(target, versions));
       LACUNA_TRY(pins.CheckOneHistory(before, versions.Groups()));
-      LACUNA_ASSIGN(const auto records, RecordsOfFetch(pins, target, spec.named, versions));
+      LACUNA_ASSIGN(auto records, RecordsOfFetch(pins, target, spec.named, versions));
+      // Offline, the host would take the view's name for that table's.
+      for (const format::Token& token : attempt.DroppedTables()) {
+        records.push_back({.versions = {{.token = token, .is_dropped = true}}});
+      }
       LACUNA_TRY(attempt.source().Pin(name, records));
     }
     reply["pin"] = run.will_pin ? Json(name) : Json();

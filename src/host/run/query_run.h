@@ -43,6 +43,10 @@ class Attempt {
   Result<query::Outcome> Check(std::vector<query::Definition> definitions);
   // After Execute, or before its answer: as DefinitionChoice::Confirm.
   Result<std::string> ConfirmDefinitions();
+  // After that: as DefinitionChoice::DroppedTables.
+  std::vector<format::Token> DroppedTables() const {
+    return definitions_.DroppedTables(definitions_used_);
+  }
   // Makes what was used durable, then releases the latest versions. Returns their sequence
   // numbers. No byte of an answer may leave before it succeeds.
   Result<Json> Release();

@@ -12,6 +12,7 @@ constexpr std::string_view kMagic = "LPR1";
 // A version's flags. 0.2.0 expects a list of partners after any but 0.
 constexpr uint8_t kKnowsPartners = 1;
 constexpr uint8_t kIsAside = 2;
+constexpr uint8_t kIsDropped = 4;
 
 std::string EncodePinRecord(const PinRecord& record) {
   ByteWriter out;
@@ -22,8 +23,9 @@ std::string EncodePinRecord(const PinRecord& record) {
     out.String(version.token.table);
     out.U64(version.token.number);
     out.Hash(version.token.root);
-    const uint8_t flags =
-        (version.partners ? kKnowsPartners : 0U) | (version.is_aside ? kIsAside : 0U);
+    const uint8_t flags = (version.partners ? kKnowsPartners : 0U) |
+                          (version.is_aside ? kIsAside : 0U) |
+                          (version.is_dropped ? kIsDropped : 0U);
     out.U8(flags);
     if (flags == 0) continue;
     const auto partners = version.partners.value_or(std::map<std::string, uint64_t>());
@@ -130,6 +132,7 @@ std::optional<PinRecord> DecodePinRecord(std::string_view bytes) {
     const uint8_t flags = in.U8();
     if (flags == 0) continue;
     version.is_aside = (flags & kIsAside) != 0;
+    version.is_dropped = (flags & kIsDropped) != 0;
     version.partners.emplace();
     for (size_t left = in.Count(); left > 0; --left) {
       const std::string table(in.String());

@@ -18,7 +18,9 @@ std::vector<format::Token> FetchedVersions(std::span<const PinRecord> records) {
   std::vector<format::Token> tokens;
   for (const PinRecord& record : records) {
     if (!record.tag.empty()) continue;
-    for (const PinnedVersion& version : record.versions) tokens.push_back(version.token);
+    for (const PinnedVersion& version : record.versions) {
+      if (!version.is_dropped) tokens.push_back(version.token);
+    }
   }
   std::ranges::sort(tokens, [](const format::Token& a, const format::Token& b) {
     return std::tie(a.table, b.number, a.root) < std::tie(b.table, a.number, b.root);

@@ -297,9 +297,10 @@ Result<bool> Catalog::Follow(const CatalogStore::Position& position) {
   if (!search) {
     LACUNA_ASSIGN(writes, store_->Changes(session, followed_.revision, position.revision));
   }
-  LACUNA_ASSIGN(Contents catalog, writes ? Decode(*writes) : ReadContents(*store_, session));
+  LACUNA_ASSIGN(Contents catalog,
+                writes ? Decode(*writes) : ReadContents(*store_, session, ledger_.known_states()));
   if (catalog.released && !catalog.whole) {
-    LACUNA_ASSIGN(catalog, ReadContents(*store_, session));
+    LACUNA_ASSIGN(catalog, ReadContents(*store_, session, ledger_.known_states()));
   }
   merging_ = true;
   const Status merged = MergeCatalog(ledger_, peers_, *store_, session, catalog);

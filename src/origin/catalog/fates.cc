@@ -25,7 +25,7 @@ void KeepUnknownFates(const TableState& earlier, uint64_t known_through, Retenti
     if (earlier.retention.Expired(number)) expired.insert(number);
   }
   later.Expire(expired);
-  const std::set<uint64_t>& kept = earlier.retention.kept;
+  const auto& kept = earlier.retention.kept;
   later.kept.insert(kept.upper_bound(known_through), kept.end());
 }
 

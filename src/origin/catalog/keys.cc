@@ -40,7 +40,7 @@ Result<Value> ValueOf(const Entry& entry) {
   return Damaged(entry, value.error().message);
 }
 
-Status Decode(const Entry& entry, Contents& contents) {
+Status Decode(const Entry& entry, const KnownState& known, Contents& contents) {
   Summary& summary = contents.summary;
   const std::string& key = entry.key;
   if (key == kRosterKey) {
@@ -56,7 +56,8 @@ Status Decode(const Entry& entry, Contents& contents) {
   } else if (key.starts_with(kTablePrefix)) {
     const std::string table = key.substr(kTablePrefix.size());
     LACUNA_TRY(format::CheckTableName(table));
-    LACUNA_ASSIGN(summary.tables[table], ValueOf<TableState>(entry));
+    const std::shared_ptr<const TableState> state = known ? known(table, entry) : nullptr;
+    LACUNA_ASSIGN(summary.tables[table], state ? *state : ValueOf<TableState>(entry));
   } else if (key.starts_with(kTagPrefix)) {
     LACUNA_ASSIGN(summary.tags[key.substr(kTagPrefix.size())], ValueOf<Tag>(entry));
   } else if (key.starts_with(kWithheldPrefix)) {
@@ -77,13 +78,14 @@ Entry EntryOf(const Vouched& vouched) { return {std::string(kVouchedKey), net::T
 
 Result<Contents> Decode(const std::vector<Entry>& entries) {
   Contents contents;
-  for (const Entry& entry : entries) LACUNA_TRY(Decode(entry, contents));
+  for (const Entry& entry : entries) LACUNA_TRY(Decode(entry, {}, contents));
   return contents;
 }
 
-Result<Contents> ReadContents(CatalogStore& store, StoreSession session) {
+Result<Contents> ReadContents(CatalogStore& store, StoreSession session, const KnownState& known) {
   LACUNA_ASSIGN(const auto scanned, store.Scan(session, kStateFrom, kStateTo));
-  LACUNA_ASSIGN(Contents contents, Decode(scanned.entries));
+  Contents contents;
+  for (const Entry& entry : scanned.entries) LACUNA_TRY(Decode(entry, known, contents));
   contents.revision = scanned.revision;
   contents.whole = true;
   if (!contents.vouched) contents.vouched.emplace();

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -37,10 +39,16 @@ struct Contents {
   bool whole = false;  // What the summary lacks, the store lacks.
 };
 
+// The state that a table's entry holds, if that is at hand, or else null. It spares the parsing,
+// which is most of the time that a read of the whole catalog takes.
+using KnownState =
+    std::function<std::shared_ptr<const TableState>(const std::string& table, const Entry& entry)>;
+
 // These fail with kCorrupt if an entry can't be read.
 Result<Contents> Decode(const std::vector<Entry>& entries);
 // All but the records.
-Result<Contents> ReadContents(CatalogStore& store, StoreSession session);
+Result<Contents> ReadContents(CatalogStore& store, StoreSession session,
+                              const KnownState& known = {});
 // Those of the records `first` to `last` that the store has.
 Result<std::vector<Record>> ReadRecords(CatalogStore& store, StoreSession session,
                                         const std::string& table, uint64_t first, uint64_t last);

@@ -233,6 +233,15 @@ Status Ledger::current() const {
   return lacking_.empty() ? Status() : lacking_.begin()->second->cause;
 }
 
+KnownState Ledger::known_states() const {
+  return [this](const std::string& name, const Entry& entry) {
+    const uint64_t hash = HashOf(entry);
+    const MutexLock lock(mutex_);
+    const Table& table = TableLocked(name);
+    return table.hash == hash ? table.state : nullptr;
+  };
+}
+
 uint64_t Ledger::fingerprint() const {
   const MutexLock lock(mutex_);
   return fingerprint_;

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "origin/catalog/keys.h"
 #include "origin/catalog/records.h"
 #include "origin/catalog/sqlite_store.h"
 
@@ -93,6 +94,8 @@ class Ledger {
   // The failure of History::current() for some table, if there is one.
   Status current() const;
   Summary Summarize() const;
+  // For ReadContents(), while this ledger lasts.
+  KnownState known_states() const;
   // A hash of all tables and tags, by which two ledgers can tell that they agree.
   uint64_t fingerprint() const;
   // Whether it has ever copied the whole catalog. An empty ledger that has not proves nothing.

@@ -48,7 +48,8 @@ void from_json(const nlohmann::json& in, Retention& retention) {
   retention.in_runs = in.contains("spared_runs");
   retention.spared =
       NumbersIn(in.at(retention.in_runs ? "spared_runs" : "spared").get<std::vector<net::Run>>());
-  in.at("kept").get_to(retention.kept);
+  const auto kept = in.at("kept").get<std::vector<uint64_t>>();
+  retention.kept = {kept.begin(), kept.end()};
   retention.drops = in.value("drops", std::vector<Drop>());
   retention.freed_through = in.value("freed_through", uint64_t{0});
   retention.undos = in.value("undos", uint64_t{0});

@@ -129,7 +129,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Standing, {{Standing::kActive, "active"},
                                         {Standing::kForgotten, "forgotten"}})
 LACUNA_GROWN_JSON(Record,
                   (number, root, parent, uuid, time_ms, operation, publisher, commit_id, stage),
-                  overtaken_ms, request)
+                  overtaken_ms, request, lead_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, number, root)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Branch, first, last)
 LACUNA_GROWN_JSON(Drop, (through, ends_ms), freed_from, grace_ms)

@@ -78,7 +78,7 @@ void Retention::EndGraces(int64_t now_ms, const std::function<bool(const Drop&)>
   expired_below = std::max(expired_below, freed_through + 1);
   const auto freed = [&](uint64_t number) { return Freed(number); };
   std::erase_if(spared, freed);
-  std::erase_if(kept, freed);
+  boost::container::erase_if(kept, freed);
 }
 
 bool TableState::HasRival(const Tip& end) const {

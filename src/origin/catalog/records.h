@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/container/flat_set.hpp>
 #include <chrono>
 #include <cstdint>
 #include <functional>
@@ -29,6 +30,8 @@ struct Record {
   // Earlier releases let times go back. Where one did, this is the latest time before it.
   int64_t overtaken_ms = 0;
   std::string request;  // The root's format::kRequestRemark, which so outlasts the version.
+  // How far ahead of the present it was dated, to get past readers who were settling that.
+  int64_t lead_ms = 0;
 
   // From when it counts as the latest. It never falls as the number rises.
   int64_t since_ms() const { return std::max(time_ms, overtaken_ms); }
@@ -64,7 +67,8 @@ struct Retention {
   uint64_t revision = 0;  // See NextRevision().
   uint64_t expired_below = 0;
   std::set<uint64_t> spared;  // Below `expired_below`, yet not expired.
-  std::set<uint64_t> kept;    // Marked to be kept for good.
+  // Marked to be kept for good. Flat, since a recovery copies and compares every state many times.
+  boost::container::flat_set<uint64_t> kept;
   // Whose publishers have shown their tokens: all up to this, except those in `unseen`.
   uint64_t seen_through = 0;
   std::set<uint64_t> unseen;

@@ -231,6 +231,11 @@ Task<Status> Router::Heads(net::AsyncExchange& exchange) {
     LACUNA_CO_TRY(co_await Refresh());
   }
   LACUNA_CO_ASSIGN(const net::HeadsReply reply, AnswerHeads(core_, *exchange.peer(), request));
+  Duration hold{};
+  for (const net::HeadsReply::Found& found : reply.tables) {
+    if (found.version) hold = std::max(hold, core_.committer().TimeToShow(*found.version));
+  }
+  if (hold > Duration::zero() && !request.unvouched) co_await net::SleepUntil(After(hold));
   const std::optional<uint32_t> crowd = CountIn(exchange);
   const bool far = exchange.request().headers.Find(net::kFarHeader).has_value();
   const uint64_t bytes_max = net::PreviewBytesMax(crowd.value_or(0), far);
