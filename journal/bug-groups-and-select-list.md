@@ -7,7 +7,9 @@
 **Cause.** `HAVING` was bound before the keys were known, and made a key of each column that it met. A repeated key became a
 constant, and keys went by their position as text. Columns were counted before the struct was expanded.
 
-**Fix.** `HAVING` waits for the keys, a repeated key is the same group, and columns are counted afterwards. A column in such
-a `HAVING` that no key covers still becomes a key, as in DuckDB.
+**Fix.** `HAVING` waits for the keys, a repeated key is the same group, and columns are counted afterwards.
+
+**What failed.** At first a column in such a `HAVING` that no key covers still became a key, as in DuckDB. A second independent
+tester (a model) showed that this too splits groups, so it is refused, as it is when the keys are listed.
 
 **Test.** The cases of the patch `wrong-groups` in tests/e2e/test_engine_patches.py.

@@ -7,4 +7,7 @@ comparisons of rows and lists, and searches of lists and maps compared bytes. `q
 
 **Fix.** The first two follow it. The others refuse it and name `lower`, unless it is `C`.
 
+**What failed.** `quantile` first did as `quantile_disc`, which counted from the top for the descending order of any column. A
+second independent tester (a model) found that. Now only the order of the values counts, in all three quantile functions.
+
 **Test.** The cases of the patch `wrong-collations` in tests/e2e/test_engine_patches.py.

@@ -9,6 +9,9 @@ are slips in single functions.
 
 **Fix.** Each at its place.
 
+**What failed.** `round_even` first doubled the value, which a second independent tester (a model) made overflow. It now doubles
+only the digits that it drops.
+
 **Cost.** `bit_count` of a `HUGEINT` is a `SMALLINT`, and `histogram` of integers with fractional bounds has keys of
 `DOUBLE`.
 

@@ -550,6 +550,7 @@ CASES = {
         (f"SELECT list_has_any([s COLLATE NOCASE], ['aapl']) FROM {CASED}", Refused("use lower")),
         (f"SELECT count(*) FROM {CASED} WHERE (s COLLATE \"C\", 1) < ('B', 1)", ["1"]),
         ("SELECT list_concat([[1, 2, 3]::INT[3]], [[5]::INT[1]])", Refused("array of size 1")),
+        (f"SELECT [quantile(size, 0.1 ORDER BY size % 7 DESC), quantile_disc(size, 0.1 ORDER BY size % 7 DESC)] FROM {SIZES}", ["[1, 1]"]),
         (f"SELECT quantile(size, 0.1 ORDER BY size DESC) FROM {SIZES}", ["400"]),
     ],
     "wrong-groups": [
@@ -565,6 +566,8 @@ CASES = {
         (f"SELECT max(a) > 2.5, 2.5 AS g FROM {ODD_AND_EVEN} GROUP BY ROLLUP (2)", ["true", "true"]),
         (f"SELECT 'all' AS g FROM {ODD_AND_EVEN} GROUP BY ROLLUP (1) HAVING g IS NULL AND grouping(g) = 1", [None]),
         (f"SELECT list_transform([1], lambda p: p), a AS p FROM {ODD_AND_EVEN} WHERE a = 7 GROUP BY p", ["[1]"]),
+        (f"SELECT count(*), size // 1000 FROM {SIZES} GROUP BY ALL HAVING size > 0", Refused("must appear in the GROUP BY")),
+        (f"SELECT count(*), size AS s FROM {SIZES} GROUP BY ALL HAVING size = 3 AND s + t.size = 6", ["1"]),
         (f"SELECT 42 FROM {ODD_AND_EVEN} GROUP BY GROUPING SETS ((), ())", ["42", "42"]),
         (f"SELECT count(*) FROM (SELECT DISTINCT unnest(q) FROM {QUOTES})", ["2"]),
         (f"SELECT n FROM (SELECT unnest(q), n FROM {QUOTES} ORDER BY #2 DESC LIMIT 1)", ["a"]),
@@ -604,6 +607,8 @@ CASES = {
         ("SELECT [round(d, -10), trunc(d, -10)] FROM (VALUES (NULL), (1.5)) t(d)", ["[NULL, NULL]", "[0, 0]"]),
         ("SELECT [fsum(x / 0), favg(x / 0), round(max(x / 0), -1)] FROM range(1, 6) t(x)", ["[inf, inf, inf]"]),
         (f"SELECT TRY(0::UHUGEINT - {2**128 - 1}::UHUGEINT)", [None]),
+        ("SELECT round_even(d::DECIMAL(18, 8), 2) FROM (VALUES (6000000000.125), (-9999999999.135)) t(d)", ["6000000000.12", "-9999999999.14"]),
+        ("SELECT [round_even(25.0, -1), round_even(2.5e0, 0), round_even(125::TINYINT, 0), round_even(7::UBIGINT, 0)]", ["[20.0, 2.0, 125.0, 7.0]"]),
         ("SELECT bit_count(-1::HUGEINT)", ["128"]),
     ],
     # The filter puts 75,000 partitions into one hash group.
