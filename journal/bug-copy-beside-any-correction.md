@@ -13,5 +13,8 @@ stays refused until it names the closed file.
 **Cost.** So is that job if its first timestamp is an expiry. A copy still goes in if the correction is later at both ends,
 or has no times and no number in its name.
 
+A second tester's jobs, which move a file to `done/` or close one feed's file beside another's, were then refused. So under
+another name a correction is looked for only if the removed file's own name has a number, and the copy has a different one.
+
 **Test.** From `test_a_copy_stays_out_beside_any_correction` to
 `test_a_job_names_its_closed_file_if_the_next_has_a_late_row`, in tests/e2e/test_folder_jobs.py.

@@ -59,6 +59,8 @@ Error CopyWouldStay(const std::string& name) {
 
 bool IsNumbered(std::string_view name) { return name.find_first_of("0123456789") != name.npos; }
 
+std::string_view LastPartOf(std::string_view name) { return name.substr(name.rfind('/') + 1); }
+
 // Whether `file` is of the partition and time of `old`, and does not go on from it. `name` is the
 // one that is removed. A date is too coarse to tell.
 bool MayCorrect(const format::Root& head, const std::string& name, const StagedFile& file,
@@ -69,8 +71,8 @@ bool MayCorrect(const format::Root& head, const std::string& name, const StagedF
   if (AreApart(ours, theirs)) return false;
   const std::optional<size_t> clock = ClockOf(basis);
   if (!clock || !basis.columns[*clock].type.starts_with("TIMESTAMP")) {
-    return IsNumbered(name) &&
-           (file.entry.name == name || MayShareRow(ExtentOf(file, head), ExtentOf(old, head)));
+    return (file.entry.name == name && IsNumbered(LastPartOf(name))) ||
+           (IsNumbered(name) && MayShareRow(ExtentOf(file, head), ExtentOf(old, head)));
   }
   return !IsBelow(theirs.columns[*clock].min, ours.columns[*clock].min) ||
          !IsBelow(theirs.columns[*clock].max, ours.columns[*clock].max);
@@ -227,8 +229,9 @@ class Judge {
           return file->entry.rows > 0 && file->published_id() != old.id &&
                  MayCorrect(head_, old.name, *file, copy);
         };
-        // It may be that file from another base, or a part of what overwrites its folder.
-        const bool is_stray = !MayNameOneFile(copy.entry.name, old.name) &&
+        // It may be that file, moved or closed, or a part of what overwrites its folder.
+        const bool is_stray = LastPartOf(copy.entry.name) != LastPartOf(old.name) &&
+                              IsNumbered(LastPartOf(old.name)) &&
                               FolderOf(copy.entry.name, folders).empty();
         if (heir != by_name.end() ? corrects(heir->second)
                                   : is_stray && std::ranges::any_of(others, corrects))
@@ -347,9 +350,9 @@ class Judge {
     }
     LACUNA_ASSIGN(const bool anew, StoresAnew(file));
     if (anew) return false;
-    if (IsNumbered(what)) return window.AreOldest(old);
-    LACUNA_ASSIGN(const std::optional<bool> are_earliest, window.AreEarliest(old));
-    return are_earliest.value_or(false);
+    if (IsNumbered(what)) return window.AreOldest(old, what.ends_with('/') ? what : "");
+    LACUNA_ASSIGN(const std::optional<Window::Times> times, window.TimesOf(old));
+    return times && times->are_earliest;
   }
 
   // For the files of a removed folder. A job may overwrite a partition that has not changed. But a
@@ -360,10 +363,10 @@ class Judge {
     LACUNA_ASSIGN(const bool is_old_day, MayBeOldDay(window, folder, old, *files.front(), fresh));
     if (is_old_day || fresh.empty()) return !is_old_day;
     LACUNA_ASSIGN(const bool is_whole, HaveAllRows(files));
-    LACUNA_ASSIGN(const std::optional<bool> are_earliest, window.AreEarliest(old));
-    const bool is_jobs =
-        standing_.IsJobs(folder) ||
-        (!IsNumbered(folder) && are_earliest == false && standing_.WasReplaced(folder));
+    LACUNA_ASSIGN(const std::optional<Window::Times> times, window.TimesOf(old));
+    const bool is_newest = times && times->are_latest && times->start_later;
+    const bool is_jobs = standing_.IsJobs(folder) ||
+                         (!IsNumbered(folder) && is_newest && standing_.WasReplaced(folder));
     return is_whole && (!change_.columns.add.empty() || is_jobs || !window.StartsWith(old));
   }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "publish/columns/bounds_index.h"
+#include "publish/columns/partition.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
@@ -75,16 +76,11 @@ bool Window::StartsWith(std::span<const Published> files) const {
          });
 }
 
-Result<bool> Window::AreOldest(std::span<const Published> files) const {
-  if (some_stay_ && has_numbers_ && !StartsWith(files)) return HaveNoForerunner(files);
+Result<bool> Window::AreOldest(std::span<const Published> files, const std::string& folder) const {
+  if (some_stay_ && has_numbers_ && !StartsWith(files)) return HaveNoForerunner(files, folder);
   LACUNA_ASSIGN(const std::optional<Times> times, TimesOf(files));
   if (!times) return StartsWith(files);
   return !times->are_latest && (StartsWith(files) || times->are_earliest);
-}
-
-Result<std::optional<bool>> Window::AreEarliest(std::span<const Published> files) const {
-  LACUNA_ASSIGN(const std::optional<Times> times, TimesOf(files));
-  return times ? std::optional(times->are_earliest) : std::nullopt;
 }
 
 Result<std::optional<Window::Times>> Window::TimesOf(std::span<const Published> files) const {
@@ -104,12 +100,14 @@ Result<std::optional<Window::Times>> Window::TimesOf(std::span<const Published> 
   const bool are_latest = !IsBelow(own.max, all.max);
   // A partition by anything but time has much of the table's whole span.
   const bool is_narrow = *time(own.max) - *time(own.min) <= *time(all.max) - *time(own.max);
-  return std::optional(Times{!are_latest && !IsBelow(all.min, own.min) && is_narrow, are_latest});
+  const bool start_later = IsBelow(all.min, own.min);
+  return std::optional(Times{!are_latest && !start_later && is_narrow, are_latest, start_later});
 }
 
 // Numbers may wrap, and an outer one need not be the time. So a file with lower ones is older only
 // if it also comes first in the table, and either lies in the same outer folders or came earlier.
-Result<bool> Window::HaveNoForerunner(std::span<const Published> files) const {
+Result<bool> Window::HaveNoForerunner(std::span<const Published> files,
+                                      const std::string& folder) const {
   std::vector<std::string> names(files.size());
   std::ranges::transform(files, names.begin(), &Published::name);
   LACUNA_ASSIGN(const auto found, format::FindFiles(basis_.tree, table_, names));
@@ -119,7 +117,17 @@ Result<bool> Window::HaveNoForerunner(std::span<const Published> files) const {
   const auto first = std::ranges::find_if(
       all, [&](const format::FileEntry& file) { return holders.contains(file.name); });
   if (first == all.end()) return false;
-  const std::vector<format::Bounds> ours = ExtentOf(*first, basis_).columns;
+  std::vector<format::Bounds> ours = ExtentOf(*first, basis_).columns;
+  // The numbers below the folder tell nothing of its age.
+  if (const auto named = PartitionOf(folder + "file"); named.ok()) {
+    const auto is_named = [&](const format::Column& column) {
+      return std::ranges::any_of(*named, [&](const format::PartitionValue& value) {
+        return column.IsStoredAs(value.column, basis_.number);
+      });
+    };
+    const auto last = std::find_if(basis_.columns.rbegin(), basis_.columns.rend(), is_named);
+    if (last != basis_.columns.rend()) ours.resize(basis_.columns.rend() - last);
+  }
   if (std::ranges::none_of(ours, &format::Bounds::may_have_value)) return false;
   return std::none_of(all.begin(), first, [&](const format::FileEntry& file) {
     const std::vector<format::Bounds> theirs = ExtentOf(file, basis_).columns;

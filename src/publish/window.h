@@ -21,11 +21,16 @@ class Window {
   // Both take some of those that leave, and are false if no row stays.
   // Whether they have the table's first rows.
   bool StartsWith(std::span<const Published> files) const;
-  // Whether they come first in order or in time, and are not the table's latest.
-  Result<bool> AreOldest(std::span<const Published> files) const;
-  // Whether they have the table's earliest time, and end well before its latest. Nothing if no
-  // column of times tells.
-  Result<std::optional<bool>> AreEarliest(std::span<const Published> files) const;
+  // Whether they come first in order or in time, and are not the table's latest. `folder` is the
+  // one that stands for them, if any.
+  Result<bool> AreOldest(std::span<const Published> files, const std::string& folder = "") const;
+  struct Times {
+    bool are_earliest = false;  // and end well before the table's latest
+    bool are_latest = false;
+    bool start_later = false;  // than the table
+  };
+  // Nothing if no column of times tells.
+  Result<std::optional<Times>> TimesOf(std::span<const Published> files) const;
 
   // Whether removing the files may be a step at all: they are either, or all that there is.
   Result<bool> IsStep(std::span<const Published> files) const {
@@ -33,15 +38,9 @@ class Window {
   }
 
  private:
-  struct Times {
-    bool are_earliest = false;
-    bool are_latest = false;
-  };
-
   Window(Table& table, const format::Root& head);
 
-  Result<std::optional<Times>> TimesOf(std::span<const Published> files) const;
-  Result<bool> HaveNoForerunner(std::span<const Published> files) const;
+  Result<bool> HaveNoForerunner(std::span<const Published> files, const std::string& folder) const;
 
   Table& table_;
   // The head, with only its column of times, or else its folders' numbers that vary, or else its

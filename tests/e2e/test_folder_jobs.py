@@ -236,3 +236,47 @@ def test_a_deletion_brings_no_misread_file_back(tmp_path):
         job = ("publish", "plain", lake / "day=5", "--base", lake, "--delete-where=x = 63")
         assert "[already_published]" in refusal(cluster, *job)
         assert 50 not in values(cluster, "plain")
+
+
+@pytest.mark.parametrize("tuesday", [[(1, 0), (3, 23)], [(3, 0), (3, 12)]], ids=["late", "short"])
+def test_a_corrected_weekday_leaves_whatever_the_other_days_span(cluster, tmp_path, tuesday):
+    def file(name, times, x):
+        times = [datetime(2027, 1, *time) for time in times]
+        return write(tmp_path / f"lake/{name}/a.parquet", ts=times, x=[x] * 2).parents[1]
+
+    lake = file("mon", [(2, 0), (2, 23)], 1)
+    cluster.publish("t", file("tue", tuesday, 2))
+    cluster.publish("t", file("mon", [(2, 0), (2, 23)], 11), "--remove=mon/")
+    file("wed", [(4, 0), (4, 23)], 3)
+    assert "the folder still has" in refusal(cluster, "publish", "t", lake, "--remove=mon/")
+
+
+def test_a_job_may_overwrite_yesterdays_hours_after_a_backfill(cluster, tmp_path):
+    lake = tmp_path / "lake"
+    for number, hour in ((1, 0), (1, 1), (2, 0), (2, 1)):
+        write(lake / f"day={number}/hour={hour}/a.parquet", x=[10 * number + hour])
+    cluster.publish("t", lake)
+    write(lake / "day=3/hour=0/a.parquet", x=[30])
+    assert "the folder still has" in refusal(cluster, "publish", "t", lake, "--remove=day=1/")
+    cluster.publish("t", lake, "--remove=day=2/")
+    assert values(cluster, "t") == [10, 11, 20, 21, 30]
+
+
+@pytest.mark.parametrize(
+    ("old", "closed", "new"), [("in/1", "done/1", "in/2"), ("a-open", "a-1", "b-1")]
+)
+def test_a_file_may_move_beside_another_of_its_time(cluster, tmp_path, old, closed, new):
+    lake = tmp_path / "lake"
+    file = day(lake / old, 1)
+    cluster.publish("t", lake)
+    file.unlink(), day(lake / closed, 1), day(lake / new, 1, 7)
+    cluster.publish("t", lake, f"--remove={old}.parquet")
+    assert values(cluster, "t") == [1, 7]
+
+
+def test_a_job_without_times_may_close_its_file_in_a_days_folder(cluster, tmp_path):
+    file = write(tmp_path / "lake/day=2027-01-05/open.parquet", x=[1, 2])
+    cluster.publish("t", tmp_path / "lake")
+    file.rename(file.with_name("a.parquet")), write(file, x=[3, 4])
+    cluster.publish("t", tmp_path / "lake", "--remove=day=2027-01-05/open.parquet")
+    assert values(cluster, "t") == [1, 2, 3, 4]
