@@ -7,6 +7,9 @@
 **Fix.** The folder is listed again, or the command starts again, up to five times. Passing over the file would have missed its
 new name, which `--replace-all` can't afford. None of 60 publishes fails now.
 
+**What failed.** At first each attempt looked its removals up anew, and could have taken a correction that came meanwhile. All
+attempts of a removal now start from one head.
+
 **Cost.** Notes may be printed twice. A half-written file that is still there is refused, like any of Hive's that was cut.
 
 **Test.** tests/e2e/test_working_copies.py.

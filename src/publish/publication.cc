@@ -54,7 +54,7 @@ Status Publication::Prepare() {
   LACUNA_TRY(FindInputs());
   asked_removals_.insert(request_.remove.begin(), request_.remove.end());
   for (const Path& list : request_.staged_lists) LACUNA_TRY(ReadList(list));
-  LACUNA_ASSIGN(head_, table_.Head());
+  LACUNA_ASSIGN(head_, request_.start ? request_.start : table_.Head());
   if (!head_ && inputs_.empty() && change_.files.empty() && !request_.amend)
     return table_.Resolve("").status();
   start_ = DraftAfter(table_, head_).root;

@@ -131,8 +131,11 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
 Result<StagedChange> LoadStagedChange(Table& table, const std::vector<Path>& lists,
                                       std::vector<GivenList> others, const Workspace& workspace) {
   const PublishRequest request{.staged_lists = lists, .other_lists = std::move(others)};
-  const auto publication = std::make_shared<Publication>(table, request, workspace);
-  LACUNA_TRY(publication->Prepare());
+  std::shared_ptr<Publication> publication;
+  LACUNA_TRY(table.OnLiveHead([&] {
+    publication = std::make_shared<Publication>(table, request, workspace);
+    return publication->Prepare();
+  }));
   publication->StartWriting();
   return StagedChange{.drafter =
                           [publication](const std::optional<Snapshot>& head) {

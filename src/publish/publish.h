@@ -25,6 +25,7 @@ struct PublishRequest {
   std::vector<Path> paths;
   std::vector<InputFile> inputs;       // more files, which the caller has found
   std::string inputs_source;           // where, so that an interrupted command can resume
+  std::optional<Snapshot> start;       // the head that the command began at, if it has been read
   Path base;                           // see FindInputFiles
   std::vector<Path> staged_lists;      // written by Stage(), perhaps on other machines
   std::vector<GivenList> other_lists;  // of the other tables in the same commit

@@ -12,9 +12,12 @@ from harness.relay import Relay
 
 
 class StepRelay(Relay):
-    """Steps count from 0. An even one is before a request arrives, an odd one during its reply."""
+    """Steps count from 0. An even one is before a request arrives, an odd one during its reply.
 
-    def __init__(self, cluster, step=-1):
+    With `only`, just that call's steps count.
+    """
+
+    def __init__(self, cluster, step=-1, only=None):
         publisher = dataclasses.replace(
             cluster.origin, role="publisher", config=cluster.publisher_config
         )
@@ -22,9 +25,10 @@ class StepRelay(Relay):
         self.go_on = threading.Event()
         self.held_request = None  # Its thread, which ends with the connection.
         self._steps_left = itertools.count(step, -1)
+        self._only = only
 
     def wait_if_held(self, call, midway):
-        if next(self._steps_left) == 0:
+        if self._only in (None, call) and next(self._steps_left) == 0:
             self.held_request = threading.current_thread()
             self.holding.set()
         if self.holding.is_set():
@@ -32,14 +36,14 @@ class StepRelay(Relay):
 
 
 @contextlib.contextmanager
-def held_at_step(cluster, step, *arguments):
+def held_at_step(cluster, step, *arguments, only=None):
     """Gives a command's process once it is held, or has ended because it needs fewer steps.
 
     A held request reaches the origin afterwards, even if the process has been killed.
     The process waits only until its own timeout, so a test that runs commands meanwhile needs the
     release build.
     """
-    with contextlib.closing(StepRelay(cluster, step)) as relay:
+    with contextlib.closing(StepRelay(cluster, step, only)) as relay:
         process = start(cluster, *arguments, "--origins", relay.address)
         try:
             wait_until(lambda: relay.holding.is_set() or process.poll() is not None, "the step")

@@ -25,7 +25,7 @@ def test_a_file_that_goes_as_the_folder_is_listed(shared_cluster, tmp_path, call
     assert values(shared_cluster, table) == [1]
 
 
-def rename_once_listed(cluster, working, *arguments):
+def rename_once_listed(cluster, working, *arguments, meanwhile=lambda: None):
     """The note on a file that is left out comes after the listing, and waits for room in a pipe."""
     (working.parent / "notes.txt").touch()
     reader, writer = os.pipe()
@@ -37,6 +37,7 @@ def rename_once_listed(cluster, working, *arguments):
             wait_until(
                 lambda: os.pread(call.fileno(), 99, 0).startswith(WRITES_TO_STDERR), "the note"
             )
+        meanwhile()
         working.rename(working.with_name("b.parquet"))
         said = notes.read().strip()
     return publish.returncode, said
@@ -60,3 +61,19 @@ def test_a_file_that_was_named_is_missed(shared_cluster, tmp_path):
     lake, working = write(tmp_path / "a.parquet", x=[1]).parent, write(tmp_path / "tmpabc", x=[2])
     code, said = rename_once_listed(shared_cluster, working, "named", lake, working)
     assert code == 1 and "tmpabc: it changed" in said
+
+
+@pytest.mark.parametrize("corrected", [False, True])
+def test_a_removal_takes_only_what_the_first_attempt_saw(shared_cluster, tmp_path, corrected):
+    table, working = f"removing{corrected:d}", write(tmp_path / "lake/tmpabc", x=[2])
+    shared_cluster.publish(table, write(tmp_path / "old.parquet", x=[1]))
+
+    def correct():
+        if corrected:
+            fixed = write(tmp_path / "old.parquet", x=[7])
+            shared_cluster.publish(table, fixed, "--remove=old.parquet")
+
+    arguments = table, working.parent, "--remove=old.parquet"
+    code, said = rename_once_listed(shared_cluster, working, *arguments, meanwhile=correct)
+    assert (code != 0, "file_replaced" in said) == (corrected, corrected), said
+    assert values(shared_cluster, table) == [7 if corrected else 2]

@@ -108,6 +108,27 @@ Status RunOnce(PublisherSession& session, const PublishArguments& arguments) {
   return Deliver(session, receipt, arguments.json);
 }
 
+Status RunUntilSettled(PublisherSession& session, PublishArguments& arguments) {
+  constexpr int kAttemptsMax = 5;
+  publish::Table& table = session.table();
+  std::optional<publish::Snapshot>& start = arguments.request.start;
+  // A removal takes only the file that the command saw when it began, however often it starts.
+  if (!arguments.request.remove.empty()) {
+    LACUNA_ASSIGN(start, table.OnLiveHead([&] { return table.Head(); }));
+  }
+  const auto run = [&] { return RunOnce(session, arguments); };
+  for (int attempt = 1;; ++attempt) {
+    Status done = start ? run() : table.OnLiveHead(run);
+    if (done.ok()) return done;
+    if (start && table.IsHeadFreed(done.error())) {
+      return Fail(Code::kConflict, Reason::kTableChanged,
+                  "the version in which the command was looking up its removals has expired, so "
+                  "nothing was committed; run it again");
+    }
+    if (!publish::WorkingFileWent(done.error()) || attempt == kAttemptsMax) return done;
+  }
+}
+
 Status RunPublish(PublisherSession& session, PublishArguments& arguments) {
   publish::PublishRequest& request = arguments.request;
   const auto is_written = [&](const Path& list) {
@@ -134,12 +155,7 @@ Status RunPublish(PublisherSession& session, PublishArguments& arguments) {
   }
   sync::Store store(session.workspace().temp_dir, arguments.jobs);
   LACUNA_TRY(sync::FindObjectsToPublish(store, request, session.workspace()));
-  constexpr int kAttemptsMax = 5;
-  for (int attempt = 1;; ++attempt) {
-    Status done = RunOnce(session, arguments);
-    if (done.ok() || !publish::WorkingFileWent(done.error()) || attempt == kAttemptsMax)
-      return done;
-  }
+  return RunUntilSettled(session, arguments);
 }
 
 template <typename T>

@@ -38,11 +38,12 @@ struct ExportArguments : TableArguments {
 };
 
 Status RunCompact(PublisherSession& session, const CompactArguments& arguments) {
-  LACUNA_ASSIGN(const publish::Snapshot head, session.table().Open(""));
-  LACUNA_ASSIGN(const auto files, session.Select(head.root, arguments.selection));
-  LACUNA_ASSIGN(
-      const publish::Compacted done,
-      publish::Compact(session.table(), head, files, arguments.options, session.workspace()));
+  const auto compact = [&]() -> Result<publish::Compacted> {
+    LACUNA_ASSIGN(const publish::Snapshot head, session.table().Open(""));
+    LACUNA_ASSIGN(const auto files, session.Select(head.root, arguments.selection));
+    return publish::Compact(session.table(), head, files, arguments.options, session.workspace());
+  };
+  LACUNA_ASSIGN(const publish::Compacted done, session.table().OnLiveHead(compact));
   if (done.outputs == 0) {
     session.Tell(std::format(
         "there are no {}, so no version was made",

@@ -167,7 +167,12 @@ Result<std::vector<Outcome>> CommitJointly(std::span<const JointPart> parts,
                   "will not be applied twice. The commit's id is {}",
                   outcome.error().message, commit_id);
     }
-    if (outcome.ok() || outcome.error().reason != Reason::kHeadMoved) return outcome;
+    if (outcome.ok()) return outcome;
+    const auto is_freed = [&](const JointPart& part) {
+      return part.table.IsHeadFreed(outcome.error());
+    };
+    if (outcome.error().reason != Reason::kHeadMoved && std::ranges::none_of(parts, is_freed))
+      return outcome;
     turn.reset();
     turn = first.tier().AwaitCommitTurn(first.name());
     if (!turn) SleepFor(Jitter(wait), {});

@@ -44,8 +44,21 @@ Result<net::Version> ResolveTagOrTime(net::Tier& tier, const format::VersionName
 
 }  // namespace
 
+Result<net::HeadReply> Table::Latest() {
+  Result<net::HeadReply> reply = tier_.Latest(name_, std::nullopt, {After(kHeadPatience)});
+  if (reply.ok()) last_head_ = reply->head.token.number;
+  return reply;
+}
+
+bool Table::IsHeadFreed(const Error& error) {
+  if (error.reason != Reason::kNotHere || last_head_ == 0) return false;
+  const Result<net::Version> read = tier_.Resolve(name_, last_head_);
+  return read.ok() ? read->expired && !read->dropped
+                   : read.error().reason == Reason::kVersionExpired;
+}
+
 Result<std::optional<Snapshot>> Table::Head() {
-  const Result<net::HeadReply> reply = tier_.Latest(name_, std::nullopt, {After(kHeadPatience)});
+  const Result<net::HeadReply> reply = Latest();
   std::optional<net::Version> last;
   if (!reply.ok() && reply.error().reason == Reason::kTableDropped) {
     LACUNA_ASSIGN(const auto newest, tier_.History(name_, {.limit = 1}, {After(kHeadPatience)}));
@@ -69,7 +82,7 @@ std::optional<net::Version> Table::dropped() const {
 
 Result<net::Version> Table::Resolve(std::string_view version) {
   if (version.empty()) {
-    const Result<net::HeadReply> reply = tier_.Latest(name_, std::nullopt, {After(kHeadPatience)});
+    const Result<net::HeadReply> reply = Latest();
     if (IsNoSuchTable(reply.status())) return NoSuchTable(tier_, name_);
     LACUNA_TRY(reply);
     return reply->head;

@@ -1,6 +1,7 @@
 // One table, as the origins have it. All that it returns has been checked against its hash.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <span>
@@ -44,6 +45,18 @@ class Table : public format::PageSource {
   // Fails with kStale if the version has expired.
   Result<Snapshot> Open(std::string_view version);
   Result<Snapshot> Open(const net::Version& version);
+  // Whether the error may be that of reading a version which was the latest when this last asked,
+  // and has expired since. The work should then start again from the new head.
+  bool IsHeadFreed(const Error& error);
+  // Does so. `work` gives a Result, and must have committed nothing if it fails.
+  template <typename Work>
+  auto OnLiveHead(const Work& work) {
+    constexpr int kAttemptsMax = 8;
+    for (int attempt = 1;; ++attempt) {
+      auto result = work();
+      if (result.ok() || attempt == kAttemptsMax || !IsHeadFreed(result.error())) return result;
+    }
+  }
   // The roots of versions that have not expired.
   Result<std::vector<format::Root>> Roots(std::span<const format::Token> tokens);
 
@@ -55,9 +68,12 @@ class Table : public format::PageSource {
   Status ReadChunks(std::span<const format::FooterPtr> files, const ChunkSink& sink);
 
  private:
+  Result<net::HeadReply> Latest();
+
   net::Tier& tier_;
   const std::string name_;
   const std::string publisher_;
+  std::atomic<uint64_t> last_head_ = 0;
   mutable Mutex mutex_;
   std::optional<net::Version> dropped_ LACUNA_GUARDED_BY(mutex_);
   std::unordered_map<Digest, format::PagePtr> pages_ LACUNA_GUARDED_BY(mutex_);
