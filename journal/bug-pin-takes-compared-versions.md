@@ -9,7 +9,8 @@ name read `t@2`. A pin of `rows_since('t', 1)` fell back on `t@1` offline.
 never chosen. That replaces the rule for tags. A table that is read only with `AT` still gives the pin its version.
 
 **What failed.** The earlier guard, which holds only for a query that names that version again. It stays for stored pins, whose
-records don't tell the two kinds apart.
+records don't tell the two kinds apart. A second tester (a model) showed that our first fix missed a fetch that names the pin's own
+version by number, and that `fetch` and `status` still listed the other as the pin's.
 
 **Cost.** A flag in a byte that 0.2.0 reads as "partners follow".
 

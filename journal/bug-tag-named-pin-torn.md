@@ -7,6 +7,9 @@ so their partners were not checked.
 
 **Fix.** That waiver does not hold between a tagged table and another. So stored pins are refused as `pin_torn`, and so is the fetch.
 
-**Cost.** Such a pin can't show half of a commit even if its user named the versions. A pin with another name can.
+**What failed.** We first refused a version that the user had named with `--at` too, as a second tester (a model) showed. The record
+now flags it as chosen.
+
+**Cost.** A stored pin lacks that flag, so one that was torn on purpose is refused until it is fetched again.
 
 **Test.** `test_a_pin_named_like_a_tag_of_one_table_shows_no_half_of_a_commit` in tests/e2e/test_pin_fallbacks.py.

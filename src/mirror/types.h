@@ -173,6 +173,8 @@ struct PinnedVersion {
   bool is_aside = false;
   // It was not read. It is the last that the host knew of a dropped table, for which a view stood.
   bool is_dropped = false;
+  // The user chose it to go with the versions of the tag that has the pin's name.
+  bool is_chosen = false;
 
   bool operator==(const PinnedVersion&) const = default;
 };

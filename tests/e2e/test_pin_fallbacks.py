@@ -125,6 +125,7 @@ def append_day(cluster, tmp_path, day):
     [
         ("FROM t AT (VERSION => 2) EXCEPT ALL FROM t", ["--at=monday"]),
         ("FROM t AT (VERSION => 2) EXCEPT ALL FROM t AT (VERSION => 'Monday')", []),
+        ("FROM t AT (VERSION => 2) EXCEPT ALL FROM t AT (VERSION => 1)", []),
         ("FROM t AT (VERSION => 2)", ["--at=monday"]),
     ],
 )
@@ -132,8 +133,10 @@ def test_a_pin_does_not_move_to_a_version_that_a_fetch_compares_with(cluster, tm
     host = cluster.host
     first = append_day(cluster, tmp_path, 1)
     host.run("fetch", "FROM t", "--pin=monday")
-    append_day(cluster, tmp_path, 2)
-    host.run("fetch", sql, *flags, "--pin=monday")
+    second = append_day(cluster, tmp_path, 2)
+    done = host.run("fetch", sql, *flags, "--pin=monday")
+    assert f"also keeps what the query read of:\n{second}" in done.stdout + done.stderr
+    assert host.status()["pins"][0]["versions"] == [first]
     host.run("evict", "--all")
     cluster.origin.stop()
     host.restart()
@@ -162,6 +165,9 @@ def test_a_pin_named_like_a_tag_of_one_table_shows_no_half_of_a_commit(cluster, 
     assert host.status()["pins"] == []
     host.run("fetch", sql, "--pin=eod", "--at=b@1")
     assert host.rows(sql, at="eod") == [[1, 1]]
+    host.run("fetch", sql, "--pin=eod", "--at=b@2")
+    host.restart()
+    assert host.rows(sql, at="eod") == [[1, 11]]
     # The pin as 0.2.0 left it.
     host.run("fetch", sql, "--pin=late", "--at=a@1")
     cluster.run("tag", "late", "a@1")

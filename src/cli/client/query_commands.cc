@@ -174,7 +174,14 @@ std::string DescribeFetch(const Json& reply) {
         std::format("Pinned as '{}'. To query it offline, give --at that name, which stands for:\n",
                     TextAt(reply, "pin"));
   }
-  return text + TokenLines(reply);
+  const Json aside = reply.value("aside", Json::array());
+  std::string kept;
+  for (const Json& token : reply.at("versions")) {
+    const bool is_aside = std::count(aside.begin(), aside.end(), token) > 0;
+    (is_aside ? kept : text) += token.get<std::string>() + '\n';
+  }
+  if (!kept.empty()) text += "It also keeps what the query read of:\n" + kept;
+  return text + DefinitionsLine(reply);
 }
 
 void AddQuery(CLI::App& app) {

@@ -40,7 +40,15 @@ Json DescribePins(const Parts& parts) {
   Json described = Json::array();
   for (const mirror::PinInfo& pin : pins) {
     Json versions = Json::array();
-    for (const format::Token& token : pin.versions) versions.push_back(token.ToString());
+    std::set<Digest> meant;
+    for (const mirror::PinRecord& record : pin.records) {
+      for (const mirror::PinnedVersion& version : record.versions) {
+        if (record.tag.empty() && !version.is_aside) meant.insert(version.token.root);
+      }
+    }
+    for (const format::Token& token : pin.versions) {
+      if (meant.contains(token.root)) versions.push_back(token.ToString());
+    }
     described.push_back({{"name", pin.name},
                          {"versions", versions},
                          {"chunks", pin.pinned.chunks},

@@ -17,13 +17,14 @@ struct Candidate {
   std::set<size_t> deliberate;
   std::optional<std::map<std::string, uint64_t>> partners;
   bool is_tagged = false;  // The tag of the pin's name chose it, and not the fetch's user.
+  bool is_chosen = false;  // As in any of the records.
 
   // Whether `other` is known to have its table's part of every commit that this has a part of.
   bool GoesWith(const Candidate& other) const {
     if (partners) {
       const auto least = partners->find(other.token.table);
       if (least == partners->end() || other.token.number >= least->second) return true;
-      if (is_tagged != other.is_tagged) return false;
+      if (is_tagged != other.is_tagged && !is_chosen && !other.is_chosen) return false;
     }
     return std::ranges::any_of(partners ? deliberate : records,
                                [&](size_t one) { return other.records.contains(one); });
@@ -44,6 +45,7 @@ std::vector<Candidate> CandidatesOf(const std::vector<mirror::PinRecord>& record
       if (is_new) found.push_back({version.token});
       Candidate& candidate = found[place->second];
       candidate.records.insert(record);
+      candidate.is_chosen = candidate.is_chosen || version.is_chosen;
       if (version.partners || !records[record].tag.empty()) candidate.deliberate.insert(record);
       if (!candidate.partners) candidate.partners = version.partners;
     }

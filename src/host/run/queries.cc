@@ -1,6 +1,7 @@
 #include "host/run/queries.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -50,8 +51,18 @@ bool IsAside(const format::Token& token, const PinAndTag& target, const NamedVer
        {target.tagged, versions.NamedBy(""), versions.NamedBy(target.name)}) {
     if (own.contains(token.table)) return own.at(token.table) != token;
   }
+  std::set<Digest> had;
+  for (const mirror::PinRecord& fetch : target.fetches) {
+    for (const mirror::PinnedVersion& version : fetch.versions) {
+      if (version.token.table == token.table) had.insert(version.token.root);
+    }
+  }
+  if (had.empty() || had.contains(token.root)) return false;
   const std::optional<format::VersionName> at = named.For(token.table);
-  return at && at->tag == target.name && target.Tables().contains(token.table);
+  const std::vector<std::vector<Pinned>> groups = versions.Groups();
+  return (at && at->tag == target.name) ||
+         std::ranges::any_of(std::views::join(groups),
+                             [&](const Pinned& read) { return had.contains(read.token.root); });
 }
 
 Result<std::vector<mirror::PinRecord>> RecordsOfFetch(const Pins& pins, const PinAndTag& target,
@@ -63,6 +74,9 @@ Result<std::vector<mirror::PinRecord>> RecordsOfFetch(const Pins& pins, const Pi
     if (!record.tag.empty()) continue;
     for (mirror::PinnedVersion& version : record.versions) {
       version.is_aside = IsAside(version.token, target, named, versions);
+      const std::string& table = version.token.table;
+      version.is_chosen = !target.tagged.empty() && !target.tagged.contains(table) &&
+                          named.by_table.contains(table);
     }
     alone.AddFetch(record);
   }
@@ -172,6 +186,11 @@ Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& p
       LACUNA_TRY(CheckReadsTheTag(target, versions));
       LACUNA_TRY(pins.CheckOneHistory(before, versions.Groups()));
       LACUNA_ASSIGN(auto records, RecordsOfFetch(pins, target, spec.named, versions));
+      for (const mirror::PinRecord& record : records) {
+        for (const mirror::PinnedVersion& version : record.versions) {
+          if (version.is_aside) reply["aside"].push_back(version.token.ToString());
+        }
+      }
       // Offline, the host would take the view's name for that table's.
       for (const format::Token& token : attempt.DroppedTables()) {
         records.push_back({.versions = {{.token = token, .is_dropped = true}}});

@@ -13,6 +13,7 @@ constexpr std::string_view kMagic = "LPR1";
 constexpr uint8_t kKnowsPartners = 1;
 constexpr uint8_t kIsAside = 2;
 constexpr uint8_t kIsDropped = 4;
+constexpr uint8_t kIsChosen = 8;
 
 std::string EncodePinRecord(const PinRecord& record) {
   ByteWriter out;
@@ -23,9 +24,9 @@ std::string EncodePinRecord(const PinRecord& record) {
     out.String(version.token.table);
     out.U64(version.token.number);
     out.Hash(version.token.root);
-    const uint8_t flags = (version.partners ? kKnowsPartners : 0U) |
-                          (version.is_aside ? kIsAside : 0U) |
-                          (version.is_dropped ? kIsDropped : 0U);
+    const uint8_t flags =
+        (version.partners ? kKnowsPartners : 0U) | (version.is_aside ? kIsAside : 0U) |
+        (version.is_dropped ? kIsDropped : 0U) | (version.is_chosen ? kIsChosen : 0U);
     out.U8(flags);
     if (flags == 0) continue;
     const auto partners = version.partners.value_or(std::map<std::string, uint64_t>());
@@ -133,6 +134,7 @@ std::optional<PinRecord> DecodePinRecord(std::string_view bytes) {
     if (flags == 0) continue;
     version.is_aside = (flags & kIsAside) != 0;
     version.is_dropped = (flags & kIsDropped) != 0;
+    version.is_chosen = (flags & kIsChosen) != 0;
     version.partners.emplace();
     for (size_t left = in.Count(); left > 0; --left) {
       const std::string table(in.String());
