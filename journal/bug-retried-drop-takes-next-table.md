@@ -10,7 +10,12 @@ If the name has a new table, or the drop was undone, it fails as `retry_undone`.
 command, and a script that then publishes would append to rows that it takes for gone. Another `--grace` makes it a new one. `drop`
 and `tag` also ignored the publisher's `state_dir`, which the manual says that they use.
 
-**Left.** A retry on another machine is a new command. The request has no id by which an origin could know it.
+**What failed.** A second independent tester (a model) found two faults. At first `--undo` erased the record, so a retry then took
+the table that had been brought back. And the record lasted 30 days, so one killed drop failed every later run of a nightly job. It
+now counts for 20 hours. That is a choice and not a fact: nothing tells a retry from the next run. An hourly job is refused that long,
+so the tester's script, whose nights follow at once, still fails.
+
+**Left.** A retry on another machine, or after those hours, is a new command. The request has no id by which an origin could know it.
 
 **Test.** tests/e2e/test_drop_retries.py, and the tester's script.
 

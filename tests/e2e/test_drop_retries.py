@@ -1,6 +1,8 @@
 """A `drop` is killed after the origin took its request, and is run again."""
 
 import contextlib
+import os
+import time
 
 import pytest
 from publishing import start, values
@@ -76,19 +78,35 @@ def test_a_drop_that_was_retried_is_then_a_new_request(shared_cluster, append):
     assert shared_cluster.run("drop", "settled").stdout.strip() == second
 
 
-def test_the_retry_of_a_drop_takes_no_table_that_another_brought_back(
-    shared_cluster, append, tmp_path
+@pytest.mark.parametrize("is_elsewhere", [False, True])
+def test_the_retry_of_a_drop_takes_no_table_that_was_brought_back(
+    shared_cluster, append, tmp_path, is_elsewhere
 ):
-    cluster = shared_cluster
-    append(cluster, "saved", 1)
-    kill_before_reply(cluster, "drop", "drop", "saved")
-    cluster.run("drop", "saved", "--undo", "--state-dir", tmp_path)
-    assert "[retry_undone]" in cluster.run("drop", "saved", check=False).stderr
-    assert values(cluster, "saved") == [1]
+    cluster, table = shared_cluster, f"saved_{is_elsewhere:d}"
+    append(cluster, table, 1)
+    kill_before_reply(cluster, "drop", "drop", table)
+    cluster.run("drop", table, "--undo", *(["--state-dir", tmp_path] if is_elsewhere else []))
+    assert "[retry_undone]" in cluster.run("drop", table, check=False).stderr
+    assert values(cluster, table) == [1]
 
 
-def test_a_drop_that_its_own_machine_undid_can_be_made_again(shared_cluster, append):
-    last = append(shared_cluster, "twice", 1)
-    kill_before_reply(shared_cluster, "drop", "drop", "twice")
-    shared_cluster.run("drop", "twice", "--undo")
-    assert shared_cluster.run("drop", "twice").stdout.strip() == last
+def test_the_retry_of_a_drop_takes_no_earlier_table_that_was_brought_back(shared_cluster, append):
+    cluster, command = shared_cluster, ("drop", "earlier", "--grace", "0")
+    append(cluster, "earlier", 1)
+    cluster.run("drop", "earlier")
+    append(cluster, "earlier", 2)
+    kill_before_reply(cluster, "drop", *command)
+    cluster.run("drop", "earlier", "--undo")
+    assert "[retry_undone]" in cluster.run(*command, check=False).stderr
+    assert values(cluster, "earlier") == [1]
+
+
+def test_an_interrupted_drop_does_not_stop_the_next_nights(shared_cluster, append, tmp_path):
+    command = ("drop", "nightly", "--grace", "0", "--state-dir", tmp_path / "state")
+    append(shared_cluster, "nightly", 1)
+    kill_before_reply(shared_cluster, "drop", *command)
+    last = append(shared_cluster, "nightly", 2)
+    (record,) = (tmp_path / "state").glob("*/*")
+    for hours, printed in ((19, ""), (23, last)):
+        os.utime(record, (time.time() - hours * 3600,) * 2)
+        assert shared_cluster.run(*command, check=False).stdout.strip() == printed

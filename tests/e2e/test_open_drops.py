@@ -22,3 +22,12 @@ def test_a_second_drop_gets_its_longer_grace_or_fails(cluster, append):
     first = json.loads(cluster.run("drop", "t", "--grace=1d", "--json").stdout)
     second = cluster.run("drop", "t", "--grace=30d", "--json", check=False)
     assert second.returncode or json.loads(second.stdout)["grace_ends"] > first["grace_ends"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a retry")
+def test_an_interrupted_drop_does_not_stop_the_next_hours(cluster, append):
+    append(cluster, "t", 1)
+    kill_before_reply(cluster, "drop", "drop", "t")
+    for hour in (2, 3):
+        append(cluster, "t", hour)
+    assert cluster.run("drop", "t", check=False).returncode == 0

@@ -13,6 +13,8 @@ namespace lacuna::cli {
 namespace {
 
 constexpr auto kHeadPatience = std::chrono::seconds(5);
+// Under a day, so that an interrupted drop does not stop the next night's run of its job.
+constexpr auto kRetryWindow = std::chrono::hours(20);
 
 struct DropArguments : TableArguments {
   Duration grace = std::chrono::days(7);
@@ -54,12 +56,6 @@ Status CommitAgain(publish::Table& table, const net::HeadsReply::Found& found) {
   return publish::Commit(table, IdOfReturn(found, found.undoable), drafter).status();
 }
 
-// Of a `drop` whose outcome the user has not been given. Its id is an IdOf().
-Result<publish::PendingCommit> RecordOfDrop(PublisherSession& session) {
-  return publish::PendingCommit::Load(session.workspace(),
-                                      Sha256("drop " + session.table().name()));
-}
-
 // Of the run that makes the count of the table's undone drops `undos`. Its id is the last version
 // that it brings back.
 Result<publish::PendingCommit> RecordOfUndo(PublisherSession& session, const net::Version& newest,
@@ -94,8 +90,6 @@ Status RunUndo(PublisherSession& session, const net::HeadsReply::Found& found,
     pending.SetLocalId(session.workspace(), std::to_string(request.number));
   }
   LACUNA_ASSIGN(const net::DropReply reply, table.tier().Drop(table.name(), request));
-  LACUNA_ASSIGN(const auto undone, RecordOfDrop(session));
-  undone.Forget();
   if (reply.followed && !again) {
     session.Tell(std::format(
         "the versions of the dropped {0} are back, but the name has had commits since; to make "
@@ -185,7 +179,9 @@ Status RunDrop(PublisherSession& session, const DropArguments& arguments) {
                                  .force = arguments.force,
                                  .undos = heads.tables.front().undos,
                                  .exact = true};
-  LACUNA_ASSIGN(auto pending, RecordOfDrop(session));
+  LACUNA_ASSIGN(auto pending,
+                publish::PendingCommit::Load(session.workspace(), Sha256("drop " + table.name()),
+                                             kRetryWindow));
   LACUNA_ASSIGN(const net::DropReply reply,
                 DropOnce(session, request, newest->front().token, pending));
   session.Tell(DropOutcome(reply));

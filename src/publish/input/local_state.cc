@@ -19,16 +19,18 @@ constexpr std::string_view kResumeSuffix = ".staged";
 constexpr std::chrono::nanoseconds kRecordLifetime = std::chrono::days(30);
 constexpr auto kMarkPatience = std::chrono::seconds(10);
 
+bool IsOlder(const Path& record, std::chrono::nanoseconds age) {
+  const Result<FileInfo> info = PosixFileSystem().Stat(record);
+  return info.ok() && info->modified_nanos < (WallMicros() * 1000) - age.count();
+}
+
 void DeleteAbandonedRecords(const Path& state_dir) {
   FileSystem& disk = PosixFileSystem();
   const auto names = disk.List(state_dir);
   if (!names.ok()) return;
-  const int64_t oldest_nanos = (WallMicros() * 1000) - kRecordLifetime.count();
   for (const std::string& name : *names) {
     if (!name.ends_with(kPendingSuffix) && !name.ends_with(kResumeSuffix)) continue;
-    const Result<FileInfo> info = disk.Stat(state_dir / name);
-    if (info.ok() && info->modified_nanos < oldest_nanos)
-      std::ignore = disk.Remove(state_dir / name);
+    if (IsOlder(state_dir / name, kRecordLifetime)) std::ignore = disk.Remove(state_dir / name);
   }
 }
 
@@ -53,13 +55,14 @@ Result<std::unique_ptr<File>> OpenLocked(const Path& path) {
 
 }  // namespace
 
-Result<PendingCommit> PendingCommit::Load(const Workspace& workspace, const Digest& command) {
+Result<PendingCommit> PendingCommit::Load(const Workspace& workspace, const Digest& command,
+                                          std::optional<Duration> age_max) {
   DeleteAbandonedRecords(workspace.state_dir);
   PendingCommit pending;
   pending.command_ = command;
   pending.path_ = workspace.state_dir / command.Hex().append(kPendingSuffix);
   const Result<std::string> text = PosixFileSystem().ReadFile(pending.path_);
-  if (!text.ok()) return pending;
+  if (!text.ok() || (age_max && IsOlder(pending.path_, *age_max))) return pending;
   LACUNA_TRY(RefuseOtherFormat(Code::kInvalid, pending.path_.native(), *text, kPendingMagic));
   std::istringstream words(*text);
   if (std::string magic; words >> magic && magic == kPendingMagic) {

@@ -22,8 +22,10 @@ namespace lacuna::publish {
 class PendingCommit {
  public:
   // `command` identifies what was asked, as far as is known before any file is read. Fails on a
-  // record in another release's format, since a new id could apply its commit twice.
-  static Result<PendingCommit> Load(const Workspace& workspace, const Digest& command);
+  // record in another release's format, since a new id could apply its commit twice. One that is
+  // older than `age_max` is passed over.
+  static Result<PendingCommit> Load(const Workspace& workspace, const Digest& command,
+                                    std::optional<Duration> age_max = {});
 
   // Whether an earlier run of this command was left unconfirmed.
   bool exists() const { return !id_.empty(); }
