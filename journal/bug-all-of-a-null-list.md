@@ -7,6 +7,9 @@ whose list was null. The PostgreSQL port was right.
 
 **Fix.** The binder puts a list of one null in the place of a null list.
 
-**Cost.** A list that comes from a column is sliced once.
+**What failed.** At first it left out lists that are computed from constants or parameters. A second independent tester (a
+model) found those, and now only a list that is written out is spared.
+
+**Cost.** Any other list is sliced once.
 
 **Test.** The cases of the patch `wrong-null-lists` in tests/e2e/test_engine_patches.py.

@@ -10,4 +10,6 @@ comparisons of rows and lists, and searches of lists and maps compared bytes. `q
 **What failed.** `quantile` first did as `quantile_disc`, which counted from the top for the descending order of any column. A
 second independent tester (a model) found that. Now only the order of the values counts, in all three quantile functions.
 
+That tester also found that `min`, `max`, `arg_min` and `arg_max` of a row or list still compared bytes, and they now refuse.
+
 **Test.** The cases of the patch `wrong-collations` in tests/e2e/test_engine_patches.py.

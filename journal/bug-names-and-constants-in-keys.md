@@ -11,6 +11,9 @@ was meant only for `USING`.
 **Fix.** Each at its place. Where `t.x` is both a table's column and a field of the parameter, it is refused: a bare `x` has
 become `t.x` too by then.
 
+**What failed.** `REPLACE` first replaced both columns, as plain DuckDB does. A second independent tester (a model) showed that the
+second then passes for the other table's, so it now keeps its own values.
+
 **Cost.** Text that is not part of an interval is an error after a time too.
 
 **Test.** The cases of the patches `wrong-groups`, `wrong-lists`, `wrong-query-parts`, `wrong-casts`, `wrong-numbers` and

@@ -551,6 +551,8 @@ CASES = {
         (f"SELECT count(*) FROM {CASED} WHERE (s COLLATE \"C\", 1) < ('B', 1)", ["1"]),
         ("SELECT list_concat([[1, 2, 3]::INT[3]], [[5]::INT[1]])", Refused("array of size 1")),
         (f"SELECT [quantile(size, 0.1 ORDER BY size % 7 DESC), quantile_disc(size, 0.1 ORDER BY size % 7 DESC)] FROM {SIZES}", ["[1, 1]"]),
+        (f"SELECT arg_min(s, (s COLLATE NOCASE, 1)) FROM {CASED}", Refused("use lower")),
+        (f"SELECT max([s COLLATE NOCASE]) FROM {CASED}", Refused("use lower")),
         (f"SELECT quantile(size, 0.1 ORDER BY size DESC) FROM {SIZES}", ["400"]),
     ],
     "wrong-groups": [
@@ -568,6 +570,7 @@ CASES = {
         (f"SELECT list_transform([1], lambda p: p), a AS p FROM {ODD_AND_EVEN} WHERE a = 7 GROUP BY p", ["[1]"]),
         (f"SELECT count(*), size // 1000 FROM {SIZES} GROUP BY ALL HAVING size > 0", Refused("must appear in the GROUP BY")),
         (f"SELECT count(*), size AS s FROM {SIZES} GROUP BY ALL HAVING size = 3 AND s + t.size = 6", ["1"]),
+        (f"SELECT count(*), j FROM (SELECT to_json([a % 2]) AS j FROM {ODD_AND_EVEN}) GROUP BY ALL HAVING upper(j->0) = '1'", ["3"]),
         (f"SELECT 42 FROM {ODD_AND_EVEN} GROUP BY GROUPING SETS ((), ())", ["42", "42"]),
         (f"SELECT count(*) FROM (SELECT DISTINCT unnest(q) FROM {QUOTES})", ["2"]),
         (f"SELECT n FROM (SELECT unnest(q), n FROM {QUOTES} ORDER BY #2 DESC LIMIT 1)", ["a"]),
@@ -597,6 +600,7 @@ CASES = {
     ],
     "wrong-null-lists": [
         ("SELECT [1 <> ALL(l), 1 = ANY(l)] FROM (VALUES (1, NULL), (2, []), (3, [1]), (4, [2])) t(n, l) ORDER BY n", ["[NULL, NULL]", "[true, false]", "[false, true]", "[true, false]"]),
+        ("SELECT ['a' <> ALL(string_split(NULL, ',')), 'a' <> ALL(string_split('b', ',')), 1 = ANY(range(0))]", ["[NULL, true, false]"]),
         ("SELECT 1 <> ALL(l::INT[2]) FROM (VALUES (1, NULL), (2, [2, 3])) t(n, l) ORDER BY n", [None, "true"]),
         ("SELECT [1 <> ALL(NULL::INT[]), 1 <> ALL(SELECT unnest(NULL::INT[]))]", ["[NULL, true]"]),
     ],
@@ -623,7 +627,7 @@ CASES = {
     "wrong-query-parts": [
         ("(FROM range(5) ORDER BY 1 LIMIT 2) OFFSET 1", Refused("write FROM")),
         ("(FROM range(5) LIMIT 2) ORDER BY 1 DESC", Refused("write FROM")),
-        ("SELECT [*COLUMNS(* REPLACE 9 AS a)] FROM range(1) l(a), range(1) r(a)", ["[9, 9]"]),
+        ("SELECT [*COLUMNS(* REPLACE 9 AS a)] FROM range(1) l(a), range(1) r(a)", ["[9, 0]"]),
         ("(FROM range(5) ORDER BY 1 OFFSET 1) LIMIT 1", ["1"]),
         ("SELECT COLUMNS(lambda c: c IN ('id', 'a')) FROM (SELECT 1 AS id, 5 AS a) FULL JOIN (SELECT 2 AS id) USING (id) ORDER BY ALL", ["1", "2"]),
         ("WITH c AS (SELECT 1 AS x) (WITH d AS (SELECT 3 AS x) FROM d) UNION ALL (WITH d AS (SELECT 2 AS x) FROM d) ORDER BY x", ["2", "3"]),
@@ -724,6 +728,14 @@ def test_days_are_counted_where_clocks_change_at_midnight(shared_cluster):
     hours = "range(TIMESTAMPTZ '2026-11-01 04:21:00+00', TIMESTAMPTZ '2026-11-02', INTERVAL 1 HOUR) r(t)"
     sql = f"SELECT DISTINCT time_bucket(INTERVAL 1 MONTH, t, 'America/Havana')::TEXT FROM {hours}"
     assert ask(shared_cluster.host, sql)[0].to_pylist() == ["2026-11-01 04:00:00+00"]
+
+
+def test_all_of_a_null_list_with_a_parameter_is_null(shared_cluster):
+    sql = (
+        "SELECT 'a' <> ALL(string_split(tags, ?)) FROM (VALUES (NULL), ('b')) t(tags) ORDER BY tags"
+    )
+    assert ask(shared_cluster.host, sql, params=[","])[0].to_pylist() == [True, None]
+    assert ask(shared_cluster.host, "SELECT 1 <> ALL(?)", params=[None])[0].to_pylist() == [None]
 
 
 def test_every_patch_has_a_test():

@@ -19,3 +19,11 @@ def test_a_filter_guards_a_subquery(shared_cluster):
     sql = f"SELECT sum((SELECT code::INT)) FILTER (code <> 'N/A') FROM {rows}"
     done = shared_cluster.host.run("query", sql, check=False)
     assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bare key is the left side's")
+def test_having_may_name_a_key_of_using_without_its_table(shared_cluster):
+    rows = "range(2) t(k) JOIN range(2) u(k) USING (k)"
+    sql = f"SELECT u.k, count(*) FROM {rows} GROUP BY ALL HAVING k = 1"
+    done = shared_cluster.host.run("query", sql, "--format=csv", check=False)
+    assert done.stdout.splitlines()[1:] == ["1,1"], done.stderr
