@@ -7,7 +7,8 @@
 **Fix.** An exported file is the table's own if the table stores the very file that it was written from. A rewrite is noted,
 and exports mark its inputs as they do cut files. The copy refuses such an original, and names `--replace-all`.
 
-**What failed.** Counting rows, which a correction often keeps.
+**What failed.** Counting rows, which a correction often keeps. A second tester's own export was not known once a compaction
+had merged the cut file; such a part is now known by the table's note of the cut and its rows.
 
 **Cost.** One note for each input of a rewrite. Rewrites by 0.2.0 have none.
 

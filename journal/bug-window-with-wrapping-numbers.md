@@ -12,7 +12,8 @@ is gone.
 
 **What failed.** A second tester showed that any folder that was not exactly the earliest passed for a job's once it had been
 corrected. It must now be the latest. And `day=3/` was refused after a backfill by hours, so numbers below the folder don't count.
-The last four tests of the file show that, and the same tester's finds on copies.
+`day=1/store=2/` stayed, so the lowest outer number counts as old again, unless a new file has it too. The last
+tests of the file show that, and the same tester's finds on copies.
 
 **Cost.** Without times, a job that overwrites the table's first folder gives `--allow-duplicates` once, unless that changed
 beside a new file. So does one whose folder has the earliest time. A weekday without times that was corrected beside a new

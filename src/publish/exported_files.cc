@@ -32,6 +32,18 @@ uint64_t RowsOf(const std::vector<Extent>& extents) {
   return rows;
 }
 
+// A merge keeps only the id that a part was published under, so one that the table had cut before
+// is known by its note and its rows.
+Result<bool> IsCutPart(Table& table, const format::Root& root, const Published& part,
+                       const StagedFile& file) {
+  const std::string key = NoteOnCut(part.name).first;
+  LACUNA_ASSIGN(const auto cut, format::FindNotes(root.tree, table, {&key, 1}));
+  if (cut.front().empty() || std::ranges::count(file.parts, part.id, &Ancestor::id) == 0)
+    return false;
+  LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, root, {&part, 1}));
+  return extents.front().is_shared || extents.front().rows == file.entry.rows;
+}
+
 }  // namespace
 
 Result<std::set<Published>> FindOwnExports(Table& table, const format::Root& root,
@@ -54,6 +66,8 @@ Result<std::set<Published>> FindOwnExports(Table& table, const format::Root& roo
       if (!is_own && !named->absorbed) {
         LACUNA_ASSIGN(const auto footers, table.Footers({&named->entry, 1}));
         is_own = mend::SourceOf(*footers.front()) == stored.id;
+      } else if (!is_own && cut.front().empty()) {
+        LACUNA_ASSIGN(is_own, IsCutPart(table, root, {stored.name, named->id}, *file));
       }
     }
     std::set<Published>& kind = is_own ? own : foreign;

@@ -83,6 +83,19 @@ Result<bool> Window::AreOldest(std::span<const Published> files, const std::stri
   return !times->are_latest && (StartsWith(files) || times->are_earliest);
 }
 
+Result<bool> Window::AreLeftBehind(std::span<const Published> files,
+                                   std::span<const StagedFile* const> fresh) const {
+  if (!some_stay_ || !has_numbers_) return false;
+  LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table_, basis_, files));
+  format::Bounds own = format::Bounds::NoRows();
+  for (const Extent& extent : extents) own = format::Union(own, extent.columns.front());
+  const format::Bounds all = BoundsIndex(basis_.tree.summary).Of(basis_.columns.front());
+  return !IsBelow(all.min, own.min) && IsBelow(own.max, all.max) &&
+         std::ranges::all_of(fresh, [&](const StagedFile* file) {
+           return IsBelow(own.max, ExtentOf(*file, basis_).columns.front().min);
+         });
+}
+
 Result<std::optional<Window::Times>> Window::TimesOf(std::span<const Published> files) const {
   if (!some_stay_ || !has_clock_) return std::nullopt;
   LACUNA_ASSIGN(const std::vector<Extent> extents, OwnExtentsOf(table_, basis_, files));

@@ -24,6 +24,9 @@ class Window {
   // Whether they come first in order or in time, and are not the table's latest. `folder` is the
   // one that stands for them, if any.
   Result<bool> AreOldest(std::span<const Published> files, const std::string& folder = "") const;
+  // Without times: whether they have the lowest outer number, and all of `fresh` a higher one.
+  Result<bool> AreLeftBehind(std::span<const Published> files,
+                             std::span<const StagedFile* const> fresh) const;
   struct Times {
     bool are_earliest = false;  // and end well before the table's latest
     bool are_latest = false;

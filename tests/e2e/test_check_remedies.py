@@ -95,3 +95,12 @@ def test_a_guarded_correction_brings_no_misread_file_back(tmp_path):
         write_nat(lake / "day=6/part.1.parquet", 72)
         cluster.publish("plain", lake, "--remove=day=6/part.1.parquet", "--based-on", basis)
         assert values(cluster, "plain") == [60, 61, 72, 73]
+
+
+def test_the_remedy_for_resorted_doubles_keeps_a_deletion(tmp_path):
+    with cluster_of(unpack("4b03eac-remedies", tmp_path)) as cluster:
+        cluster.run("compact", "doubled", "--sort-by=x")
+        advice = cluster.run("check", "doubled", check=False).stdout
+        (command,) = re.findall("take it out: `lacuna (.*?)`", advice)
+        cluster.run(*command.split())
+        assert values(cluster, "doubled") == [10, 12]

@@ -229,3 +229,18 @@ def test_a_folder_of_exports_goes_on_after_the_table_took_an_older_export_of_its
     cluster.publish("t", tmp_path / "own", "--replace-all")
     cluster.publish("t", tmp_path / "lake")
     assert values(cluster, "t") == [2, 3]
+
+
+@pytest.mark.parametrize("sort", [[], ["--sort-by=x"]])
+def test_an_archive_knows_its_own_export_from_before_a_compaction(cluster, tmp_path, sort):
+    for number in (1, 2):
+        cluster.publish("today", hour(tmp_path / f"{number}.parquet", number), "--replace-all")
+        lake = exported(cluster, "today", tmp_path / f"lake/d{number}").parent
+    cluster.publish("t", lake)
+    cluster.publish("t", "--delete-where=x = 11")
+    out = exported(cluster, "t", tmp_path / "out")
+    cluster.run("compact", "t", *sort)
+    cluster.publish("t", out, "--replace-all")
+    hour(lake / "d3/3.parquet", 3)
+    cluster.publish("t", lake)
+    assert values(cluster, "t") == [10, *rows_of(2, 3)]

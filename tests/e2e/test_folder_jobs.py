@@ -280,3 +280,26 @@ def test_a_job_without_times_may_close_its_file_in_a_days_folder(cluster, tmp_pa
     file.rename(file.with_name("a.parquet")), write(file, x=[3, 4])
     cluster.publish("t", tmp_path / "lake", "--remove=day=2027-01-05/open.parquet")
     assert values(cluster, "t") == [1, 2, 3, 4]
+
+
+def test_one_stores_window_keeps_no_old_day(cluster, tmp_path):
+    def file(number, store):
+        return write(
+            tmp_path / f"lake/day={number}/store={store}/a.parquet", x=[10 * number + store]
+        )
+
+    for number, store in ((1, 1), (1, 2), (2, 1), (2, 2)):
+        cluster.publish("t", file(number, store).parents[2])
+    job = ("publish", "t", file(3, 2).parents[2], "--remove=day=1/store=2/")
+    assert "the folder still has" in refusal(cluster, *job)
+
+
+def test_a_job_may_close_its_open_file_though_an_expiry_comes_first(cluster, tmp_path):
+    def begin(hour):
+        times = {"expiry": [datetime(2027, 3, 1)], "ts": [datetime(2027, 1, 1, hour)]}
+        return write(tmp_path / "lake/open.parquet", **times, x=[hour])
+
+    cluster.publish("t", lake := begin(1).parent)
+    (lake / "open.parquet").rename(lake / "01.parquet"), begin(2)
+    cluster.publish("t", lake, "--remove=open.parquet")
+    assert values(cluster, "t") == [1, 2]

@@ -1,10 +1,8 @@
 """Known bugs of jobs that give a folder beside a removal. Each test asks for what should happen."""
 
-import re
 from datetime import datetime
 
 import pytest
-from kept_faults import cluster_of, unpack
 from publishing import values, write
 
 
@@ -25,20 +23,6 @@ def test_the_export_of_a_rewrite_that_repeated_an_output_is_taken(cluster, tmp_p
     rewrite(2, [10, 20], cluster.run("compact", "t", "--sort-by=x").stdout.strip())
     cluster.run("export", "t", tmp_path / "out")
     assert cluster.run("publish", "copy", tmp_path / "out", check=False).returncode == 0
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the rows of a re-sorted file's parts can't be counted",
-)
-def test_the_remedy_for_resorted_doubles_keeps_a_deletion(tmp_path):
-    with cluster_of(unpack("4b03eac-remedies", tmp_path)) as cluster:
-        cluster.run("compact", "doubled", "--sort-by=x")
-        advice = cluster.run("check", "doubled", check=False).stdout
-        (command,) = re.findall("take it out: `lacuna (.*?)`", advice)
-        cluster.run(*command.split())
-        assert "--delete-where" in advice or values(cluster, "doubled") == [10, 12]
 
 
 def day(path, number, x):
@@ -98,3 +82,43 @@ def test_a_list_of_a_quiet_hour_is_refused_on_another_machine(cluster, tmp_path)
     assert cluster.run(
         "commit", *lists, f"--state-dir={tmp_path / 'other'}", check=False
     ).returncode
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it looks like the first day of the second month"
+)
+def test_the_second_stores_window_keeps_no_old_day(cluster, tmp_path):
+    def file(number, store):
+        return write(
+            tmp_path / f"lake/store={store}/day={number}/a.parquet", x=[10 * number + store]
+        )
+
+    for number, store in ((1, 1), (1, 2), (2, 1), (2, 2)):
+        cluster.publish("t", file(number, store).parents[2])
+    job = ("publish", "t", file(3, 2).parents[2], "--remove=store=2/day=1/")
+    assert cluster.run(*job, check=False).returncode != 0 or 12 not in values(cluster, "t")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the old day looks like a correction from elsewhere"
+)
+def test_a_window_passes_a_withdrawn_file_after_its_folder_has_moved(cluster, tmp_path):
+    cluster.publish("t", lake := day(tmp_path / "a/bad", 1, 9).parent)
+    cluster.publish("t", day(lake / "1", 1, 1), day(lake / "2", 2, 2))
+    cluster.publish("t", "--remove=bad.parquet")
+    lake = lake.rename(tmp_path / "b")
+    (lake / "1.parquet").unlink(), day(lake / "3", 3, 3)
+    assert cluster.run("publish", "t", lake, "--remove=1.parquet", check=False).returncode == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="each rollback marks the name as passed again"
+)
+def test_a_list_outlasts_a_second_rollback_to_the_same_columns(cluster, tmp_path):
+    files = [write(tmp_path / f"{x}.parquet", x=[x], y=[x]) for x in (1, 2, 3)]
+    for arguments in ([files[0]], ["--drop-column=y"], [files[1], "--add-column=y"]):
+        cluster.publish("t", *arguments)
+    cluster.run("rollback", "t", 1)
+    cluster.run("publish", "t", files[2], "--stage", tmp_path / "list")
+    cluster.run("rollback", "t", 1)
+    assert cluster.run("commit", tmp_path / "list", check=False).returncode == 0
