@@ -10,8 +10,8 @@ If the name has a new table, or the drop was undone, it fails as `retry_undone`.
 command, and a script that then publishes would append to rows that it takes for gone. Another `--grace` makes it a new one. `drop`
 and `tag` also ignored the publisher's `state_dir`, which the manual says that they use.
 
-**What failed.** A second independent tester (a model) found two faults. At first `--undo` erased the record, so a retry then took
-the table that had been brought back. And the record lasted 30 days, so one killed drop failed every later run of a nightly job. It
+**What failed.** A second independent tester (a model) found three faults. At first `--undo` erased the record, and so did a
+refused drop with other options, so a retry then took the table after all. And the record lasted 30 days, so one killed drop failed every later run of a nightly job. It
 now counts for 20 hours. That is a choice and not a fact: nothing tells a retry from the next run. An hourly job is refused that long,
 so the tester's script, whose nights follow at once, still fails.
 

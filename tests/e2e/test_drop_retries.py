@@ -110,3 +110,14 @@ def test_an_interrupted_drop_does_not_stop_the_next_nights(shared_cluster, appen
     for hours, printed in ((19, ""), (23, last)):
         os.utime(record, (time.time() - hours * 3600,) * 2)
         assert shared_cluster.run(*command, check=False).stdout.strip() == printed
+
+
+def test_a_refused_drop_leaves_an_interrupted_one_known(shared_cluster, append):
+    cluster, command = shared_cluster, ("drop", "guarded", "--force", "--grace", "0")
+    append(cluster, "guarded", 1)
+    kill_before_reply(cluster, "drop", *command)
+    append(cluster, "guarded", 2)
+    cluster.run("tag", "guard", "guarded")
+    assert "guard" in cluster.run("drop", "guarded", check=False).stderr
+    assert "[retry_undone]" in cluster.run(*command, check=False).stderr
+    assert values(cluster, "guarded") == [2]

@@ -149,9 +149,13 @@ Result<net::DropReply> DropOnce(PublisherSession& session, const net::DropReques
   publish::Table& table = session.table();
   LACUNA_ASSIGN(const auto earlier, EarlierRequest(table, pending.id(), request));
   if (!earlier) {
+    const std::string other = pending.id();
     pending.SetLocalId(session.workspace(), IdOf(request, head));
     Result<net::DropReply> reply = Drop(table, request);
-    if (!reply && reply.error().reason != Reason::kOutcomeUnknown) pending.Forget();
+    if (reply || reply.error().reason == Reason::kOutcomeUnknown) return reply;
+    // A drop that changed nothing leaves the record of one with other options.
+    pending.Forget();
+    if (!other.empty()) pending.SetLocalId(session.workspace(), other);
     return reply;
   }
   Result<net::DropReply> reply = Drop(table, *earlier);
