@@ -273,7 +273,7 @@ def test_a_pin_works_through_a_view_offline(own_desk):
     assert desk.value("FROM w", "--at=trip") == 10_000
 
 
-def test_a_view_in_place_of_a_dropped_table_works_at_a_pin_a_tag_and_a_time(own_desk):
+def test_a_view_in_place_of_a_dropped_table_works_at_later_pins_and_tags(own_desk):
     desk, sql = own_desk, "SELECT max(x) FROM ticks"
     desk.publish("ticks", x=[-1])
     desk.host.run("fetch", sql, "--pin=before")
@@ -281,8 +281,7 @@ def test_a_view_in_place_of_a_dropped_table_works_at_a_pin_a_tag_and_a_time(own_
     desk.define("CREATE VIEW ticks AS FROM t")
     desk.cluster.run("tag", "eod", "t")
     desk.host.run("fetch", sql, "--pin=after")
-    now = dt.datetime.now(dt.UTC).isoformat(timespec="milliseconds")
-    assert [desk.value(sql, "--at", at) for at in ("after", "eod", now)] == [9999] * 3
+    assert [desk.value(sql, "--at", at) for at in ("after", "eod")] == [9999] * 2
     desk.cluster.origin.stop()
     desk.host.restart()
     assert [desk.value(sql, "--at", at) for at in ("before", "after")] == [-1, 9999]
@@ -293,6 +292,20 @@ def test_a_view_in_place_of_a_dropped_table_works_at_a_pin_a_tag_and_a_time(own_
     assert desk.value(sql) == -2
     desk.cluster.origin.stop()
     assert "no version of 'ticks'" in desk.error(sql, "--at=after")
+
+
+@pytest.mark.parametrize("has_read", [False, True])
+def test_a_view_does_not_stand_for_a_dropped_table_that_a_tag_or_time_names(own_desk, has_read):
+    desk, sql = own_desk, "SELECT max(x) FROM ticks"
+    desk.publish("ticks", x=[-1])
+    desk.cluster.run("tag", "eod", "ticks", "t")
+    then = dt.datetime.now(dt.UTC).isoformat(timespec="milliseconds")
+    if has_read:
+        assert desk.value(sql) == -1
+    desk.cluster.run("drop", "ticks", "--force")
+    desk.define("CREATE VIEW ticks AS FROM t")
+    for at in ["eod", then] if has_read else ["eod"]:
+        assert "has been dropped" in desk.error(sql, "--at", at)
 
 
 def test_a_follow_goes_where_its_view_goes(own_desk):

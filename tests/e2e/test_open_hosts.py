@@ -1,6 +1,7 @@
 """What hosts still get wrong. journal/bug-host-limits-left-open.md says why."""
 
 import contextlib
+import datetime as dt
 import shutil
 
 import pytest
@@ -61,3 +62,21 @@ def test_an_answer_at_the_fetch_limit_leaves_what_a_narrower_query_needs(make_cl
     wait_until(lambda: cluster.host.status()["chunks_to_fetch_later"] == 0, "the later fill")
     cluster.origin.stop()
     assert "rows" in cluster.host.query(f"{SUM} WHERE id >= {GROUP_ROWS // 2}", at=token)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no origin says when a drop was")
+@pytest.mark.parametrize("has_read", [False, True])
+def test_a_time_tells_a_dropped_table_from_the_view_in_its_place(cluster, tmp_path, has_read):
+    def now():
+        return dt.datetime.now(dt.UTC).isoformat(timespec="milliseconds")
+
+    publish(cluster, numbers(1), table="other")
+    publish(cluster, numbers(1, seed=1))
+    before = now()
+    if has_read:
+        cluster.host.rows(SUM)
+    cluster.run("drop", "t")
+    (tmp_path / "views.sql").write_text("CREATE VIEW t AS FROM other")
+    cluster.host.run("define", tmp_path / "views.sql")
+    assert cluster.host.run("query", SUM, "--at", now(), check=False).returncode == 0
+    assert cluster.host.run("query", SUM, "--at", before, check=False).returncode != 0

@@ -48,7 +48,10 @@ void DefinitionChoice::Select() {
   const PinAndTag pin = may_be_pin ? Pins(heads_, query_.stop).Recall(at->tag) : PinAndTag();
   const std::set<std::string> pinned = pin.Tables();
   std::erase_if(offered_, [&](const auto& one) {
-    return IsView(one) && (query_.named.by_table.contains(one.name) || pinned.contains(one.name));
+    if (!IsView(one)) return false;
+    // No origin says whether a time is from before a drop.
+    if (!is_repeat_ && at && at->time_ms && heads_.NewestKnown(one.name)) return true;
+    return query_.named.by_table.contains(one.name) || pinned.contains(one.name);
   });
   // A repeat gets the views that its answer had, whatever has been published since.
   if (is_repeat_) return;
@@ -61,7 +64,7 @@ void DefinitionChoice::Select() {
     return;
   }
   if (!check_ || check_->names() != names) {
-    check_.emplace(heads_, std::move(names), query_.stop, pin.dropped);
+    check_.emplace(heads_, std::move(names), query_.stop, pin.dropped, pin.name);
   }
   const TableCheck::Names& tables = check_->tables();
   std::erase_if(offered_,

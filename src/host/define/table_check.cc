@@ -8,9 +8,10 @@
 namespace lacuna::host {
 
 TableCheck::TableCheck(Heads& heads, Names names, const std::stop_token& stop,
-                       std::span<const format::Token> dropped)
+                       std::span<const format::Token> dropped, std::string tag)
     : heads_(heads),
       names_(std::move(names)),
+      tag_(std::move(tag)),
       cancel_(stop, [this] { end_.request_stop(); }),
       first_reply_([this] {
         return heads_.brief_asks().Ask(end_.get_token(),
@@ -29,6 +30,14 @@ Result<TableCheck::Names> TableCheck::Ask(const net::Limit& limit) const {
   Names tables;
   for (const net::HeadsReply::Found& found : reply.tables) {
     if (found.version && !found.dropped) tables.insert(found.table);
+  }
+  if (tag_.empty() || std::ranges::none_of(reply.tables, &net::HeadsReply::Found::dropped))
+    return tables;
+  LACUNA_ASSIGN(const net::TagList tags, heads_.tier().Tags(limit));
+  for (const net::Tag& tag : tags.tags) {
+    for (const format::Token& token : tag.versions) {
+      if (tag.name == tag_ && names_.contains(token.table)) tables.insert(token.table);
+    }
   }
   return tables;
 }

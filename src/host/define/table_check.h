@@ -19,9 +19,10 @@ class TableCheck {
   using Names = std::set<std::string>;
 
   // The host's grants must cover the names. A table whose last known version is among `dropped`
-  // counts as none until an origin says otherwise.
+  // counts as none until an origin says otherwise. One that `tag` names counts even if it is
+  // dropped.
   TableCheck(Heads& heads, Names names, const std::stop_token& stop,
-             std::span<const format::Token> dropped = {});
+             std::span<const format::Token> dropped = {}, std::string tag = "");
   TableCheck(const TableCheck&) = delete;
   TableCheck& operator=(const TableCheck&) = delete;
   ~TableCheck() { end_.request_stop(); }
@@ -41,6 +42,7 @@ class TableCheck {
 
   Heads& heads_;
   const Names names_;
+  const std::string tag_;
   Names tables_;
   bool awaited_ = false;
   bool confirmed_ = false;
