@@ -5,7 +5,8 @@ first folder again. Every row was there twice, and `check` found nothing.
 
 **Cause.** 0.2.0 did not learn the parts of an exported file, and `check` went by the table's notes alone.
 
-**Fix.** `check` reads the parts from the footer of each merged file that 0.2.0 took from elsewhere.
+**Fix.** `check` reads the parts from the footer of each merged file that 0.2.0 took from elsewhere. A second tester (a model)
+showed that a later compaction hid them, so it now looks inside that too.
 
 **Cost.** One more footer for each such file.
 
@@ -13,5 +14,4 @@ first folder again. Every row was there twice, and `check` found nothing.
 tests/e2e/test_kept_values.py.
 
 **Still open.** If 0.2.0 sorted a file as it published it, the export has other bytes and names no original, so only the rows could
-tell. `test_check_finds_originals_beside_their_sorted_exports` in tests/e2e/test_open_exports.py is expected to fail. Nor is a merged
-export searched once a compaction has absorbed it, since the remedy could not tell two parts of one name apart.
+tell. `test_check_finds_originals_beside_their_sorted_exports` in tests/e2e/test_open_exports.py is expected to fail.

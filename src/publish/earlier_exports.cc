@@ -22,33 +22,6 @@ bool IsUntold(const StagedFile& file) {
   return file.parts.empty() && IsMergedName(file.entry.name);
 }
 
-// The files with a compaction's name that no compaction of this table made.
-Result<std::vector<Published>> ListMergedElsewhere(Table& table, const format::Tree& tree) {
-  LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(tree, table, ""));
-  std::set<std::string_view> absorbers;
-  std::vector<Published> files;
-  for (const format::Page::Name& record : records) {
-    if (format::IsNoteName(record.name)) continue;
-    absorbers.insert(record.absorber_name);
-    if (IsMergedName(record.name)) files.push_back({record.name, record.id});
-  }
-  std::erase_if(files, [&](const Published& file) { return absorbers.contains(file.name); });
-  return files;
-}
-
-// `holder` is the file itself, or what it has been merged into.
-std::vector<Part> PartsWithin(const Published& file, const format::NamedFile& holder,
-                              const format::Footer& footer) {
-  std::vector<Part> parts = PartsOf(footer);
-  if (!holder.absorbed) return parts;
-  const auto own = std::ranges::find(parts, file.name, &Part::name);
-  if (own == parts.end()) return {};
-  std::vector<Part> within;
-  std::copy_if(own + 1, parts.end(), std::back_inserter(within),
-               [&](const Part& part) { return Contains(*own, part); });
-  return within;
-}
-
 // More of a column's span than the bounds of doubles are rounded outwards by.
 constexpr double kRoundingMax = 1.0 / 32;
 
@@ -143,6 +116,31 @@ Result<Holders> HoldersOf(Table& table, const format::Root& root, Contents& cont
 }
 
 }  // namespace
+
+Result<std::vector<Published>> ListMergedElsewhere(Table& table, const format::Tree& tree) {
+  LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(tree, table, ""));
+  std::set<std::string_view> absorbers;
+  std::vector<Published> files;
+  for (const format::Page::Name& record : records) {
+    if (format::IsNoteName(record.name)) continue;
+    absorbers.insert(record.absorber_name);
+    if (IsMergedName(record.name)) files.push_back({record.name, record.id});
+  }
+  std::erase_if(files, [&](const Published& file) { return absorbers.contains(file.name); });
+  return files;
+}
+
+std::vector<Part> PartsWithin(const Published& file, const format::NamedFile& holder,
+                              const format::Footer& footer) {
+  std::vector<Part> parts = PartsOf(footer);
+  if (!holder.absorbed) return parts;
+  const auto own = std::ranges::find(parts, file.name, &Part::name);
+  if (own == parts.end()) return {};
+  std::vector<Part> within;
+  std::copy_if(own + 1, parts.end(), std::back_inserter(within),
+               [&](const Part& part) { return Contains(*own, part); });
+  return within;
+}
 
 Status LinkEarlierExports(Table& table, const format::Root& root, Contents& contents) {
   LACUNA_ASSIGN(const auto noted, contents.Untold());

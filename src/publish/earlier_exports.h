@@ -5,6 +5,7 @@
 #include <map>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "publish/contents.h"
@@ -13,6 +14,13 @@
 #include "publish/merge/deletion.h"
 
 namespace lacuna::publish {
+
+// The files with a compaction's name that no compaction of this table made. It reads the whole name
+// index.
+Result<std::vector<Published>> ListMergedElsewhere(Table& table, const format::Tree& tree);
+// The parts of one of them. `holder` is the file itself, or what it has been merged into.
+std::vector<Part> PartsWithin(const Published& file, const format::NamedFile& holder,
+                              const format::Footer& footer);
 
 // Links the parts that such files list, and notes as *untold* those that list none. It reads the
 // whole name index, unless an earlier commit has done this.

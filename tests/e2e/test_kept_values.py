@@ -58,6 +58,18 @@ def test_the_parts_of_an_exported_file_are_found_beside_it(cluster, table, folde
     assert values(cluster, table) == [1, 2, 3]
 
 
+@pytest.mark.parametrize("order", [[], ["--sort-by=x DESC"]], ids=["joined", "sorted"])
+def test_they_are_found_after_a_compaction_has_merged_both(tmp_path, order):
+    lake = unpack("4b03eac-values", tmp_path) / "lake"
+    with cluster_of(tmp_path) as cluster:
+        for table, folder in (("merged", "raw/"), ("rebased", "")):
+            cluster.run("compact", table, *order)
+            assert len(names(cluster, table)) == 1
+            mend(cluster, table, *(("doubled_rows", f"{folder}{name}.parquet") for name in "ab"))
+            cluster.publish(table, lake / table)
+            assert values(cluster, table) == [1, 2, 3]
+
+
 def test_their_bytes_in_another_folder_are_no_doubles(cluster):
     assert values(cluster, "days", "day") == [1, 1, 1, 2, 2, 2]
     cluster.run("check", "days")

@@ -3,12 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <map>
-#include <set>
 
 #include "publish/change.h"
 #include "publish/check/differences.h"
+#include "publish/earlier_exports.h"
 #include "publish/merge/deletion.h"
-#include "publish/merge/merge_files.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
@@ -53,21 +52,18 @@ Status RecallResorts(Table& table, uint64_t number, Contents& contents) {
 }
 
 // 0.2.0 took an export's merged file without learning its parts, and so took those again.
-Status RecallExportedParts(Table& table,
-                           std::span<const std::pair<std::string, format::NamedFile>> all,
-                           Contents& contents) {
-  std::set<std::string_view> merged_here;
-  for (const auto& [name, named] : all) {
-    if (named.absorbed) merged_here.insert(named.entry.name);
-  }
-  for (const auto& [name, named] : all) {
-    if (named.absorbed || !IsMergedName(name) || merged_here.contains(name)) continue;
-    const Published whole{name, named.id};
+Status RecallExportedParts(Table& table, const format::Tree& tree, Contents& contents) {
+  LACUNA_ASSIGN(const std::vector<Published> merged, ListMergedElsewhere(table, tree));
+  for (const Published& whole : merged) {
+    LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table, {&whole.name, 1}));
+    const std::optional<format::NamedFile>& holder = found.front();
+    if (!holder) continue;
+    const format::NamedFile& named = *holder;
     LACUNA_ASSIGN(const uint64_t came_at, contents.CameAt(whole));
     if (came_at != 0) continue;
     LACUNA_ASSIGN(const auto footers, table.Footers({&named.entry, 1}));
     std::vector<Published> parts;
-    for (const Part& part : PartsOf(*footers.front())) {
+    for (const Part& part : PartsWithin(whole, named, *footers.front())) {
       if (part.row_groups == 0) continue;
       LACUNA_TRY(contents.Load({&part.id, 1}));
       contents.Recall(parts.emplace_back(part.name, part.id), Place::Of(named.entry.partition));
@@ -133,7 +129,7 @@ Result<std::vector<Double>> FindDoubles(Table& table, const Snapshot& snapshot,
   }
   LACUNA_TRY(RecallResorts(table, snapshot.root.number, contents));
   LACUNA_ASSIGN(const bool synced, IsSynced(table, snapshot.root.tree));
-  if (!synced) LACUNA_TRY(RecallExportedParts(table, all, contents));
+  if (!synced) LACUNA_TRY(RecallExportedParts(table, snapshot.root.tree, contents));
   LACUNA_ASSIGN(const auto cut, FindCut(table, all, workspace));
   std::vector<Double> doubles;
   for (const auto& [name, named] : all) {
