@@ -23,13 +23,13 @@
 #include "base/parallel.h"
 #include "format/parquet/fields.h"
 #include "format/parquet/thrift.h"
-#include "format/writers.h"
 #include "mend/reencode.h"
 #include "publish/ancestry.h"
 #include "publish/export_paths.h"
 #include "publish/head/download.h"
 #include "publish/input/input_files.h"
 #include "publish/input/provenance.h"
+#include "publish/wide_differences.h"
 
 namespace lacuna::publish {
 namespace {
@@ -79,27 +79,6 @@ bool MayHaveFarInt96(const format::Footer& footer) {
   return false;
 }
 
-// DuckDB works out the differences of 32-bit values in 64 bits, and Arrow refuses any of over 32.
-// A file that Lacuna has cut, merged or converted may still have some of DuckDB's chunks.
-bool MayHaveWideDifferences(const parquet::FileMetaData& metadata) {
-  const std::string& writer = metadata.created_by();
-  if (!writer.starts_with("DuckDB") && !format::IsOwnWriter(writer)) return false;
-  for (int group = 0; group < metadata.num_row_groups(); ++group) {
-    const auto chunks = metadata.RowGroup(group);
-    for (int leaf = 0; leaf < metadata.num_columns(); ++leaf) {
-      if (metadata.schema()->Column(leaf)->physical_type() != parquet::Type::INT32) continue;
-      const auto chunk = chunks->ColumnChunk(leaf);
-      if (std::ranges::count(chunk->encodings(), parquet::Encoding::DELTA_BINARY_PACKED) == 0)
-        continue;
-      const auto known = std::static_pointer_cast<parquet::Int32Statistics>(chunk->statistics());
-      if (!known || !known->HasMinMax()) return true;
-      const int64_t span = int64_t{known->max()} - known->min();
-      if (span < 0 || span > INT32_MAX) return true;
-    }
-  }
-  return false;
-}
-
 // The columns' types as Arrow's readers see them. They tell apart what Lacuna's types don't, such
 // as units of time, and they take one file's types for all. Empty if they can't read the footer,
 // and nothing if one of them may get other values from the file.
@@ -107,8 +86,7 @@ std::optional<std::string> TypesForOthers(std::string_view file_metadata) {
   try {
     auto length = static_cast<uint32_t>(file_metadata.size());
     const auto metadata = parquet::FileMetaData::Make(file_metadata.data(), &length);
-    if (DeclaresWhatPolarsMisreads(*metadata) || MayHaveWideDifferences(*metadata))
-      return std::nullopt;
+    if (DeclaresWhatPolarsMisreads(*metadata)) return std::nullopt;
     std::shared_ptr<arrow::Schema> schema;
     const arrow::Status read =
         parquet::arrow::FromParquetSchema(metadata->schema(), parquet::ArrowReaderProperties(),
@@ -190,6 +168,8 @@ class Exporter {
       const format::Footer& footer = *footers.front();
       if (!AreTheFilesOwn(ColumnsOf(files_[i], &footer), footer) || MayHaveFarInt96(footer))
         return {};
+      LACUNA_ASSIGN(const bool is_wide, HasWideDifferences(footers.front(), i));
+      if (is_wide) return {};
       if (const auto seen = TypesForOthers(footer.file_metadata_thrift())) types[i] = Sha256(*seen);
       return {};
     }));
@@ -200,6 +180,17 @@ class Exporter {
     std::vector<bool> copied(files_.size());
     for (size_t i = 0; i < types.size(); ++i) copied[i] = types[i] == common;
     return copied;
+  }
+
+  Result<bool> HasWideDifferences(const format::FooterPtr& footer, size_t index) const {
+    const WideDifferences known = WideDifferencesOf(*footer);
+    if (known != WideDifferences::kUnknown) return known == WideDifferences::kLikely;
+    const Path path = folder_ / std::format(".{}.tried", index);
+    LACUNA_ASSIGN(const auto copy, Create(path));
+    LACUNA_TRY(Download(table_, footer, *copy));
+    const bool is_wide = !ArrowReadsDifferences(path);
+    LACUNA_TRY(PosixFileSystem().Remove(path));
+    return is_wide;
   }
 
   Result<Digest> RewrittenTypes() const {

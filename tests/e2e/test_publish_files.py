@@ -75,7 +75,7 @@ def check_round_trip(cluster, table, path, tmp_path):
     return tmp_path / "out" / path.name
 
 
-@pytest.mark.parametrize("name", SAMPLES)
+@pytest.mark.parametrize("name", SAMPLES or ["absent"])
 def test_a_sample_gives_the_values_that_pyarrow_reads(
     shared_cluster, parquet_testing, tmp_path, name
 ):
