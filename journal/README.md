@@ -126,6 +126,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 ### Fixed
 
 - [A retired origin's address, reused by another tier, took publishes and queries](bug-address-reused-by-another-tier.md)
+- [ALL of a null list was true](bug-all-of-a-null-list.md)
 - [A tier whose addresses all changed never recovered](bug-all-origins-moved.md)
 - [A long answer was cut if its own chunks had the room for its spill](bug-answer-cut-by-own-chunks.md)
 - [A time of day from an older pyarrow got a zone](bug-arrow-time-of-day-gets-a-zone.md)
@@ -145,6 +146,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A first file with both names of a column lost one](bug-both-names-in-first-file.md)
 - [A bucket folder with only a README emptied the table](bug-bucket-with-only-a-readme.md)
 - [A month was taken for a minute](bug-capital-m.md)
+- [A recovery parsed the whole catalog again after every lost race](bug-catalog-parsed-again.md)
 - [A changed file went in beside its old self from another base](bug-changed-file-from-another-base.md)
 - [`check` missed files that 0.2.0 took beside their merged export](bug-check-misses-exported-parts.md)
 - [`check` missed a NaT in a file that had been written again](bug-check-misses-rewritten-nat.md)
@@ -155,6 +157,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A lost expiry overruled a later tag](bug-clock-ordered-retention.md)
 - [A wrong clock freed a dropped table](bug-clocks-freed-data.md)
 - [Every command logged a revocation](bug-commands-log-revocations.md)
+- [A commit was shown before its own time](bug-commit-shown-before-its-time.md)
 - [A compaction carried hours past a sorted day's pieces](bug-compaction-passes-sorted-pieces.md)
 - [`--delete-where` ignored the end of its condition](bug-condition-loses-its-tail.md)
 - [`--delete-where` cut a time of nine digits](bug-condition-rounds-a-time.md)
@@ -189,6 +192,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A drop took a wrong clock's date just after an origin came back](bug-drop-dated-in-a-tie.md)
 - [A returning version undid a drop for good, and had lost its files](bug-drop-undone-by-lost-undo.md)
 - [A partner that was dropped for good held up a whole restore](bug-dropped-partner-blocks-restore.md)
+- [A dropped table hid the view of its name from pins and tags](bug-dropped-table-hides-view.md)
 - [A backup gave a dropped table the marks of the backup before](bug-dropped-table-loses-its-keep.md)
 - [`expire --dry-run` said that it may have changed something](bug-dry-run-needs-witnesses.md)
 - [The folder `p=` stayed null after its column had become text](bug-empty-folder-value-stays-null.md)
@@ -227,6 +231,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A synced folder's table kept a column after its last file had gone](bug-folder-keeps-column.md)
 - [`--remove` took out only a part of a partition](bug-folder-removed-in-part.md)
 - [A window frame far ahead had every row](bug-frame-overflow.md)
+- [A publish failed if the head that it had read expired](bug-freed-head-fails-publish.md)
 - [A full origin refused queries of a time, and could not remove a tag](bug-full-origin-refuses-times-and-tags.md)
 - [GROUP BY ALL took a random key for a constant](bug-group-by-all-with-chance.md)
 - [Groups and columns were bound to the wrong items](bug-groups-and-select-list.md)
@@ -247,6 +252,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A late request of one backup could harm a later one](bug-late-delete-in-bucket.md)
 - [A late or failed request changed newer data](bug-late-requests.md)
 - [A table that both sides had dropped came back](bug-later-change-revives-versions.md)
+- [A lateral ASOF join gave every earlier row](bug-lateral-asof-join.md)
 - [lead wrote past the end of a vector](bug-lead-writes-past-its-vector.md)
 - [A failed publish's chunks, and a dropped table's results, stayed on hosts](bug-leftovers-on-hosts.md)
 - [What earlier queries had left in a worker refused one that fits](bug-leftovers-refuse-a-query.md)
@@ -284,6 +290,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A removed file stopped a job once its folder had moved](bug-moved-folder-stops-job.md)
 - [A filter on random() changed the rows that it kept](bug-moved-random-filters.md)
 - [A named file lost its folder's value](bug-named-file-loses-folder.md)
+- [Constants, lambdas and REPLACE met the wrong column](bug-names-and-constants-in-keys.md)
 - [Local nanoseconds were compared with instants by the wall clock](bug-nanoseconds-by-the-wall-clock.md)
 - [A time inside a struct reached pandas as an integer](bug-nested-time-as-integer.md)
 - [A new day with a late row went to the table's start](bug-new-day-goes-first.md)
@@ -392,6 +399,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A retried drop took the table that a job had made since](bug-retried-drop-takes-next-table.md)
 - [A retried undo advised a rollback that lost an hour](bug-retried-undo-advises-rollback.md)
 - [A retry misjudged what later commits had done](bug-retry-and-later-commits.md)
+- [The retry of a deletion that also dropped or renamed its column failed](bug-retry-of-deletion-with-column-edit.md)
 - [A retry was refused after a compaction and any deletion](bug-retry-refused-for-other-deletion.md)
 - [A retry undid a correction](bug-retry-undoes-correction.md)
 - [A returning origin showed half a commit, undid a drop, or lost its commits](bug-returning-histories.md)
@@ -480,6 +488,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A window kept a corrected file, and a job stopped after an expiry](bug-window-keeps-corrected-file.md)
 - [A window kept its old day on a quiet night, or after a correction](bug-window-keeps-day-on-quiet-night.md)
 - [A window kept the partition that it removed](bug-window-keeps-removed-folder.md)
+- [A window gave rows the sum of another partition](bug-window-of-another-partition.md)
 - [A window kept its old day when folder numbers wrapped, or its folder had no number](bug-window-with-wrapping-numbers.md)
 - [A window without keys went by its neighbour's order](bug-window-without-keys.md)
 - [Workers together passed the memory limit](bug-workers-pass-memory-limit.md)
