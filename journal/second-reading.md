@@ -19,13 +19,14 @@ form of the test on the new program (3c4d17b8), and where it mattered on 0.2.0.
 
 ## Tests that changed after 3c4d17b8
 
-Each test that was changed or removed was run in its old form on the new program. All passed but these.
+Each test that was changed or removed up to a72b0f06 was run in its old form on the new program. All passed but these.
 
 | Test | What changed | Verdict |
 |---|---|---|
 | `test_cases_that_duckdbs_rewrites_or_naive_bounds_get_wrong` | Lost `round(x, -1) = 0` | Right. Its oracle rounded infinity and NaN to 0. The case is back, and expects no row. |
 | `test_a_table_in_an_argument_is_refused_if_the_macro_passes_on_a_cte_of_its_name` | Removed | Right. Its query is now answered, and a case checks the value. |
 | A job that closes `open.parquet` beside a late row, and one without times that overwrites `current/` | Two open bugs became tests that assert the refusal | The new tests are right for the way on, but the jobs are still refused. Both are back, expected to fail. |
+| `test_a_drop_that_its_own_machine_undid_can_be_made_again` | Now asserts that the drop is refused | Right. After an interrupted drop and an undo, the same command may be a retry, which would drop the rescued table. The README lists the refusal. |
 
 ## Caveats
 
