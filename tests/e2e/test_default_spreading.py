@@ -60,10 +60,13 @@ def test_a_sync_spreads_too(cluster, tmp_path):
     sync(0)
     cluster.host.run("follow", "SELECT sum(a) FROM t")
     rest(cluster.host, "t", 1)
+    # The origin knows of a follower only from its request for news, which this version answers.
+    sync(1)
+    rest(cluster.host, "t", 2)
     cluster.host.pause()
-    assert sync(1, "--hold=300ms")
-    assert not sync(2, "--no-spread")
-    assert not sync(3, "--hold=300ms")
+    assert sync(2, "--hold=300ms")
+    assert not sync(3, "--no-spread")
+    assert not sync(4, "--hold=300ms")
 
 
 @pytest.mark.parametrize("fault", ["schema", "name", "garbage"])
