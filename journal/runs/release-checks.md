@@ -16,6 +16,7 @@ An answer counts if its version was judged.
 | 94001 | Five far hosts | e4900331 | 253 | 14,029 |
 | 95001 | Five far hosts | e4900331 | 236 | 12,692 |
 | 95002 | `LACUNA_SCALE=8` | e4900331 | 227 | 14,398 |
+| 94001 | Five far hosts | a72b0f06 | 294 | 18,699 |
 
 Seed 94001 had failed before 0.2.0, when etcd's leader probably had a lossy link. A seed does not fix the timing, so these runs
 need not have met that case.
@@ -29,4 +30,5 @@ need not have met that case.
 | `make model` | All 31 tests, in 29 minutes |
 | `make demo` | Ran to its end |
 
-Fixes of publishing, drops, pins, commit times and the engine landed after e4900331. These checks did not run on them.
+Fixes of publishing, drops, pins, commit times and the engine landed after e4900331. Only the one history check at a72b0f06 ran
+on them, and none ran on a later commit.
