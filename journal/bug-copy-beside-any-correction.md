@@ -10,7 +10,10 @@ other leaving file can account for it. Without times, a file under the same numb
 **What failed.** A job that closes `open.parquet` beside a late row has just the bounds of a correction that adds rows, so it
 stays refused until it names the closed file.
 
-**Cost.** So is that job if its first timestamp is an expiry and its name has a number. A copy still goes in if the correction is later at both ends,
+**Undone.** We took that job again if any timestamp of the new file lay apart from the old one's. A later tester's correction with a
+new `updated_at` then went in beside its copy. Nothing tells the two apart, and we prefer the refusal.
+
+**Cost.** That job is refused too if its first timestamp is an expiry. A copy still goes in if the correction is later at both ends,
 or has no times and no number in its name.
 
 A second tester's jobs, which move a file to `done/` or close one feed's file beside another's, were then refused. So under

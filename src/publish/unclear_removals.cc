@@ -74,12 +74,6 @@ bool MayCorrect(const format::Root& head, const std::string& name, const StagedF
     return (file.entry.name == name && IsNumbered(LastPartOf(name))) ||
            (IsNumbered(name) && MayShareRow(ExtentOf(file, head), ExtentOf(old, head)));
   }
-  // The first timestamp may be an expiry. Under a name such as `open.parquet`, any will do.
-  format::Root times = head;
-  std::erase_if(times.columns,
-                [](const auto& column) { return !column.type.starts_with("TIMESTAMP"); });
-  if (!IsNumbered(LastPartOf(name)) && AreApart(ExtentOf(file, times), ExtentOf(old, times)))
-    return false;
   return !IsBelow(theirs.columns[*clock].min, ours.columns[*clock].min) ||
          !IsBelow(theirs.columns[*clock].max, ours.columns[*clock].max);
 }

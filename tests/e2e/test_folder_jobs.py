@@ -294,12 +294,14 @@ def test_one_stores_window_keeps_no_old_day(cluster, tmp_path):
     assert "the folder still has" in refusal(cluster, *job)
 
 
-def test_a_job_may_close_its_open_file_though_an_expiry_comes_first(cluster, tmp_path):
-    def begin(hour):
-        times = {"expiry": [datetime(2027, 3, 1)], "ts": [datetime(2027, 1, 1, hour)]}
-        return write(tmp_path / "lake/open.parquet", **times, x=[hour])
+def test_a_copy_of_old_bytes_is_refused_beside_a_correction_that_was_updated_later(
+    cluster, tmp_path
+):
+    def file(x):
+        times = {"ts": [datetime(2027, 1, 1)], "updated_at": [datetime(2027, 2, x)]}
+        return write(tmp_path / "lake/data.parquet", **times, x=[x])
 
-    cluster.publish("t", lake := begin(1).parent)
-    (lake / "open.parquet").rename(lake / "01.parquet"), begin(2)
-    cluster.publish("t", lake, "--remove=open.parquet")
-    assert values(cluster, "t") == [1, 2]
+    cluster.publish("t", lake := file(1).parent)
+    (lake / "data.parquet").rename(lake / "data_old.parquet"), file(2)
+    assert "old bytes" in refusal(cluster, "publish", "t", lake, "--remove=data.parquet")
+    assert values(cluster, "t") == [1]

@@ -122,3 +122,15 @@ def test_a_list_outlasts_a_second_rollback_to_the_same_columns(cluster, tmp_path
     cluster.run("publish", "t", files[2], "--stage", tmp_path / "list")
     cluster.run("rollback", "t", 1)
     assert cluster.run("commit", tmp_path / "list", check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, reason="it is just like a correction with a later time of update")
+def test_a_job_may_close_its_open_file_though_an_expiry_comes_first(cluster, tmp_path):
+    def begin(hour):
+        times = {"expiry": [datetime(2027, 3, 1)], "ts": [datetime(2027, 1, 1, hour)]}
+        return write(tmp_path / "lake/open.parquet", **times, x=[hour])
+
+    cluster.publish("t", lake := begin(1).parent)
+    (lake / "open.parquet").rename(lake / "01.parquet"), begin(2)
+    cluster.publish("t", lake, "--remove=open.parquet")
+    assert values(cluster, "t") == [1, 2]
