@@ -513,3 +513,4 @@ These files keep earlier measurements in full, with their commits, targets and m
 - [The mirror, and the power-cut simulator](runs/mirror.md)
 - [Origins](runs/origins.md)
 - [Publishing, sorting and syncing](runs/publishing.md)
+- [The checks of release 0.3.0](runs/release-checks.md)

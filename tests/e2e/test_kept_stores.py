@@ -1,4 +1,4 @@
-"""What earlier builds stored opens whole in this one. Each archive is named for its commit."""
+"""What earlier builds stored opens whole in this one. Each archive is named for its build."""
 
 import json
 import shutil
