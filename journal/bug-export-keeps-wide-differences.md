@@ -8,7 +8,8 @@ conversion all copy chunks into a file that names Lacuna.
 **Fix.** It looks in Lacuna's files too, which covers those that are stored already. Their footers don't say who encoded a chunk, so
 Arrow tries to read each delta-encoded 32-bit chunk that spans over 2^31.
 
-**What failed.** At first the span alone decided. That wrote sound files again, and CI's tests of re-encoding failed.
+**What failed.** At first the span alone decided. That wrote sound files again, and CI's tests of re-encoding failed. The span also
+missed unsigned values that are high but close together, as an independent tester (a model) found.
 
 **Cost.** An export downloads a file with such a chunk twice.
 

@@ -18,3 +18,7 @@ second then passes for the other table's, so it now keeps its own values.
 
 **Test.** The cases of the patches `wrong-groups`, `wrong-lists`, `wrong-query-parts`, `wrong-casts`, `wrong-numbers` and
 `wrong-collations` in tests/e2e/test_engine_patches.py.
+
+**Undone.** We then kept the other table's column beside the replaced one. A third tester's overlay,
+`* REPLACE (coalesce(f.px, a.px) AS px)`, so had two `px`, and a reader by name got the raw one. That is worse than the missing column,
+so `REPLACE` is as in 0.2.0 again, and that part is open (`tests/e2e/test_open_engine.py`).

@@ -12,3 +12,5 @@ An independent tester (a model) found these. The tests are in `tests/e2e/test_op
 | A list is refused after a second rollback to the same columns | Each rollback marks the name as passed. Not tried; stage it again. | 9cdcfec8 |
 | A quiet hour's list is taken on another machine | [No version](bug-quiet-hours-list.md) notes it | 0.2.0 |
 | A whole export is refused if a rewrite repeated an earlier output's bytes | It is just like two exports in one command. Not tried. | This release |
+| Without times, `store=1/day=30/` stays if one commit brought it with `day=1` | The lower number passes for the older day. Not tried. | 0.2.0; refused before 84741689 |
+| Without times, overwriting an unchanged `day=3/store=1/` is refused if one commit brought all days | A lower outer number counts only from an earlier commit. Not tried. | 84741689 |

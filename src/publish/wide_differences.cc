@@ -15,7 +15,7 @@
 namespace lacuna::publish {
 namespace {
 
-// The row group and leaf of each chunk of 32-bit differences whose values may span over 2^31.
+// The row group and leaf of each chunk of 32-bit differences that may need more bits.
 std::vector<std::pair<int, int>> SpreadChunks(const parquet::FileMetaData& metadata) {
   std::vector<std::pair<int, int>> found;
   for (int group = 0; group < metadata.num_row_groups(); ++group) {
@@ -27,7 +27,11 @@ std::vector<std::pair<int, int>> SpreadChunks(const parquet::FileMetaData& metad
         continue;
       const auto known = std::static_pointer_cast<parquet::Int32Statistics>(chunk->statistics());
       const int64_t span = known && known->HasMinMax() ? int64_t{known->max()} - known->min() : -1;
-      if (span < 0 || span > INT32_MAX) found.emplace_back(group, leaf);
+      // An unsigned value of over 31 bits is too wide as a page's first, whatever the span.
+      const bool is_unsigned =
+          metadata.schema()->Column(leaf)->sort_order() == parquet::SortOrder::UNSIGNED;
+      if (span < 0 || span > INT32_MAX || (is_unsigned && known->max() < 0))
+        found.emplace_back(group, leaf);
     }
   }
   return found;

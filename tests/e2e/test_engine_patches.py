@@ -630,7 +630,7 @@ CASES = {
     "wrong-query-parts": [
         ("(FROM range(5) ORDER BY 1 LIMIT 2) OFFSET 1", Refused("write FROM")),
         ("(FROM range(5) LIMIT 2) ORDER BY 1 DESC", Refused("write FROM")),
-        ("SELECT [*COLUMNS(* REPLACE 9 AS a)] FROM range(1) l(a), range(1) r(a)", ["[9, 0]"]),
+        ("SELECT [*COLUMNS(* REPLACE coalesce(f.px, a.px) AS px)] FROM (VALUES (1, 5)) a(id, px) LEFT JOIN (VALUES (2, 6)) f(id, px) USING (id)", ["[1, 5]"]),
         ("(FROM range(5) ORDER BY 1 OFFSET 1) LIMIT 1", ["1"]),
         ("SELECT COLUMNS(lambda c: c IN ('id', 'a')) FROM (SELECT 1 AS id, 5 AS a) FULL JOIN (SELECT 2 AS id) USING (id) ORDER BY ALL", ["1", "2"]),
         ("WITH c AS (SELECT 1 AS x) (WITH d AS (SELECT 3 AS x) FROM d) UNION ALL (WITH d AS (SELECT 2 AS x) FROM d) ORDER BY x", ["2", "3"]),

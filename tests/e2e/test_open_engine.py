@@ -27,3 +27,9 @@ def test_having_may_name_a_key_of_using_without_its_table(shared_cluster):
     sql = f"SELECT u.k, count(*) FROM {rows} GROUP BY ALL HAVING k = 1"
     done = shared_cluster.host.run("query", sql, "--format=csv", check=False)
     assert done.stdout.splitlines()[1:] == ["1,1"], done.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an overlay relies on it")
+def test_replace_keeps_another_tables_column_of_that_name(shared_cluster):
+    sql = "SELECT len([*COLUMNS(* REPLACE 9 AS a)]) FROM range(1) l(a), range(1) r(a)"
+    assert shared_cluster.host.rows(sql) == [[2]]

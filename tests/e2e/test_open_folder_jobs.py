@@ -134,3 +134,28 @@ def test_a_job_may_close_its_open_file_though_an_expiry_comes_first(cluster, tmp
     (lake / "open.parquet").rename(lake / "01.parquet"), begin(2)
     cluster.publish("t", lake, "--remove=open.parquet")
     assert values(cluster, "t") == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="day 1 passes for older than day 30")
+def test_a_stores_window_keeps_no_old_day_after_a_backfill_across_months(cluster, tmp_path):
+    def add(day):
+        for store in (1, 2):
+            write(tmp_path / f"lake/store={store}/day={day}/a.parquet", x=[10 * day + store])
+
+    for day in (30, 31, 1):
+        add(day)
+    cluster.publish("t", tmp_path / "lake")
+    add(2)
+    done = cluster.run("publish", "t", tmp_path / "lake", "--remove=store=1/day=30/", check=False)
+    assert done.returncode or 301 not in values(cluster, "t")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a window's old day")
+def test_a_job_may_overwrite_the_first_stores_last_day_after_a_backfill(cluster, tmp_path):
+    for day in (1, 2, 3):
+        for store in (1, 2):
+            write(tmp_path / f"lake/day={day}/store={store}/a.parquet", x=[10 * day + store])
+    cluster.publish("t", tmp_path / "lake")
+    write(tmp_path / "lake/day=4/store=1/a.parquet", x=[41])
+    done = cluster.run("publish", "t", tmp_path / "lake", "--remove=day=3/store=1/", check=False)
+    assert done.returncode == 0

@@ -63,3 +63,14 @@ def test_an_export_is_readable_if_a_rewrite_kept_some_chunks(shared_cluster, tmp
     expected = cluster.host.arrow(f"FROM {table}").to_pydict()
     assert len(expected["x"]) >= 4999
     assert pq.read_table(tmp_path / "out").to_pydict() == expected
+
+
+def test_an_export_of_high_unsigned_values_is_readable_after_a_deletion(shared_cluster, tmp_path):
+    rows = "SELECT x, (3232235520 + x)::UINTEGER AS ip FROM range(5000) r(x)"
+    options = "PARQUET_VERSION V2, ROW_GROUP_SIZE 2048"
+    duckdb.execute(f"COPY ({rows}) TO '{tmp_path}/a.parquet' ({options})")
+    shared_cluster.publish("addresses", tmp_path / "a.parquet", "--keep-encoding")
+    shared_cluster.publish("addresses", "--delete-where=x = 5")
+    shared_cluster.run("export", "addresses", tmp_path / "out")
+    addresses = pq.read_table(tmp_path / "out")["ip"].to_pylist()
+    assert addresses == [3232235520 + x for x in range(5000) if x != 5]
