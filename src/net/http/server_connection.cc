@@ -293,6 +293,10 @@ Task<> ServeRequests(ServerContext server, Stream& stream, std::stop_token gone)
       reader.Release();
       const Deadline idle_end = Sooner(Deadline::max(), server.options.idle_timeout);
       if (!(co_await stream.WaitReadable(idle_end)).ok()) co_return;
+      // A wake-up may bring nothing, and a request's limits count only from its first byte.
+      const Result<size_t> received = co_await stream.ReadSome(reader.Space(), idle_end);
+      if (!received.ok()) co_return;
+      reader.Filled(*received);
     }
     ServerExchange exchange(server, stream, reader, gone);
     if (!co_await exchange.Run()) co_return;

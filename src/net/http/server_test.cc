@@ -1,9 +1,12 @@
 // The server and both clients, against each other over real sockets.
 #include "net/http/server.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <openssl/ssl.h>
 #include <sys/resource.h>
 
+#include <array>
 #include <atomic>
 #include <fstream>
 #include <latch>
@@ -244,6 +247,27 @@ TEST_F(TlsHttpTest, ServesBesideThousandsOfIdleConnections) {
   while (idle.size() < 4000) idle.push_back(*ConnectIdle());
   EXPECT_OK(HttpClient({.tls = host_}).Call(AddressOf(*server_), {}));
   EXPECT_GE(server_->stats().connections_open, 4000);
+}
+
+// A change of keys wakes the server with nothing to read, as a stale event of the kernel's does.
+TEST_F(TlsHttpTest, AConnectionIsIdleUntilARequestsFirstByte) {
+  options_.stall_timeout = 50ms;
+  server_ = *HttpServer::Start(options_, Echo);
+  const Socket socket = *StartConnect(Resolve(AddressOf(*server_))->front());
+  ASSERT_EQ(fcntl(socket.fd(), F_SETFL, 0), 0);
+  const std::unique_ptr<SSL, void (*)(SSL*)> ssl(SSL_new(host_->native().get()), SSL_free);
+  SSL_set_fd(ssl.get(), socket.fd());
+  ASSERT_EQ(SSL_connect(ssl.get()), 1);
+  ASSERT_EQ(SSL_key_update(ssl.get(), SSL_KEY_UPDATE_NOT_REQUESTED), 1);
+  ASSERT_EQ(SSL_do_handshake(ssl.get()), 1);
+
+  std::this_thread::sleep_for(1s);
+  ASSERT_FALSE(socket.HungUp());
+  constexpr std::string_view kRequest = "GET / HTTP/1.1\r\n\r\n";
+  ASSERT_GT(SSL_write(ssl.get(), kRequest.data(), kRequest.size()), 0);
+  std::array<char, 12> status{};
+  ASSERT_GT(SSL_read(ssl.get(), status.data(), status.size()), 0);
+  EXPECT_EQ(std::string_view(status.data(), status.size()), "HTTP/1.1 200");
 }
 
 TEST_F(TlsHttpTest, DropsClientsThatNeverSpeakAndRefusesPastTheLimit) {
