@@ -21,4 +21,4 @@ second then passes for the other table's, so it now keeps its own values.
 
 **Undone.** We then kept the other table's column beside the replaced one. A third tester's overlay,
 `* REPLACE (coalesce(f.px, a.px) AS px)`, so had two `px`, and a reader by name got the raw one. That is worse than the missing column,
-so `REPLACE` is as in 0.2.0 again, and that part is open (`tests/e2e/test_open_engine.py`).
+so we undid it. [A third way](bug-replace-loses-a-column.md) keeps both.

@@ -28,6 +28,7 @@ QUOTES = (
     "(VALUES ({'symbol': 'A', 'venue': 'Y'}, 'a'), ({'symbol': 'A', 'venue': 'X'}, 'B')) t(q, n)"
 )
 SIDES = "(FROM (VALUES (1, 'A', 'B', 12), (1, 'A', 'S', 100), (1, 'B', 'B', 5)) t(day, symbol, side, size))"
+FULL_JOIN = "(SELECT 1 AS id, 5 AS a) l FULL JOIN (SELECT 2 AS id, 6 AS b) r USING (id)"
 
 
 class Refused(str):
@@ -388,7 +389,13 @@ CASES = {
         ("SELECT round(5000::DECIMAL(4, 0), -4)", Refused("Overflow")),
         ("SELECT round(5000.25, -4)", ["10000"]),
     ],
-    "star-replace": [("SELECT len([*COLUMNS(* REPLACE a + 1 AS a)]) FROM range(1) l(a) JOIN range(1) r(a) USING (a)", ["1"])],
+    "star-replace": [
+        ("SELECT len([*COLUMNS(* REPLACE a + 1 AS a)]) FROM range(1) l(a) JOIN range(1) r(a) USING (a)", ["1"]),
+        ("SELECT [*COLUMNS(* REPLACE 9 AS a)] FROM range(1) l(a), range(1) r(a)", ["[9, 0]"]),
+        ("SELECT [*COLUMNS(* REPLACE 9 AS a)] FROM range(1) l(a) FULL JOIN range(1) r(a) USING (a), range(5, 6) z(a)", ["[9, 5]"]),
+        ("SELECT [*COLUMNS(* REPLACE 9 AS a)] FROM range(5, 6) z(a), range(1) l(a) FULL JOIN range(1) r(a) USING (a)", ["[9, 0]"]),
+        ("SELECT [*COLUMNS(* REPLACE R.A + 1 AS a)] FROM range(5, 6) z(a), range(1) l(a) JOIN range(1) r(a) USING (a)", ["[1]"]),
+    ],
     "substring-past-the-ends": [
         ("SELECT count(*) FROM range(-5, 6) a(o), range(-5, 6) b(n) WHERE substr('abc', o, n) <> replace(substr('ébc', o, n), 'é', 'a')", ["0"]),
         ("SELECT substr('abc', range, 3) FROM range(-5, 1)", ["a", "ab", "abc", "bc", "c", "ab"]),
@@ -570,6 +577,9 @@ CASES = {
         (f"SELECT grouping(a) FROM {ODD_AND_EVEN} WHERE a = 7 GROUP BY ROLLUP (a, t.a) ORDER BY 1", ["0", "0", "1"]),
         (f"SELECT max(a) > 2.5, 2.5 AS g FROM {ODD_AND_EVEN} GROUP BY ROLLUP (2)", ["true", "true"]),
         (f"SELECT 'all' AS g FROM {ODD_AND_EVEN} GROUP BY ROLLUP (1) HAVING g IS NULL AND grouping(g) = 1", [None]),
+        (f"SELECT grouping('all'), 'all' AS g FROM {ODD_AND_EVEN} GROUP BY ROLLUP (g) ORDER BY g", ["0", "1"]),
+        (f"SELECT grouping('x'), 'all', 'x' FROM {ODD_AND_EVEN} GROUP BY ROLLUP (2)", Refused("must be a grouping column")),
+        (f"SELECT count(*), j->0 FROM (SELECT to_json([a % 2, a]) AS j FROM {ODD_AND_EVEN}) GROUP BY ALL HAVING upper(j->0) = '1'", ["3"]),
         (f"SELECT list_transform([1], lambda p: p), a AS p FROM {ODD_AND_EVEN} WHERE a = 7 GROUP BY p", ["[1]"]),
         (f"SELECT count(*), size // 1000 FROM {SIZES} GROUP BY ALL HAVING size > 0", Refused("must appear in the GROUP BY")),
         (f"SELECT count(*), size AS s FROM {SIZES} GROUP BY ALL HAVING size = 3 AND s + t.size = 6", ["1"]),
@@ -615,6 +625,8 @@ CASES = {
         ("SELECT [fsum(x / 0), favg(x / 0), round(max(x / 0), -1)] FROM range(1, 6) t(x)", ["[inf, inf, inf]"]),
         (f"SELECT TRY(0::UHUGEINT - {2**128 - 1}::UHUGEINT)", [None]),
         ("SELECT round_even(d::DECIMAL(18, 8), 2) FROM (VALUES (6000000000.125), (-9999999999.135)) t(d)", ["6000000000.12", "-9999999999.14"]),
+        ("SELECT round_even(d::DECIMAL(38, 38), 0) FROM (VALUES ('0.5'), ('-0.7'), ('0.50000000000000000000000001')) t(d)", ["0.0", "-1.0", "1.0"]),
+        ("SELECT round_even(d::DECIMAL(38, 37), -1) FROM (VALUES ('5'), ('9.995')) t(d)", ["0.0", "10.0"]),
         ("SELECT [round_even(25.0, -1), round_even(2.5e0, 0), round_even(125::TINYINT, 0), round_even(7::UBIGINT, 0)]", ["[20.0, 2.0, 125.0, 7.0]"]),
         ("SELECT bit_count(-1::HUGEINT)", ["128"]),
     ],
@@ -626,6 +638,9 @@ CASES = {
         (f"SELECT [A, B] FROM (PIVOT {SIDES} ON symbol IN ('A', 'B') USING max(size) FILTER (side = 'B') GROUP BY day)", ["[12, 5]"]),
         ("SELECT g_1 FROM (PIVOT (SELECT 'x' AS g, 'g' AS c, 7 AS v) ON c IN ('g', " + ", ".join(f"'c{n}'" for n in range(30)) + ") USING max(v) GROUP BY g)", ["7"]),
         ("SELECT #3 FROM (UNPIVOT (FROM (VALUES (NULL, 10), (7, NULL)) w(price, bid)) ON bid INTO NAME kind VALUE price)", ["10"]),
+        ("SELECT (n, x, y) FROM (VALUES (1, NULL, NULL, NULL, NULL, 2)) t(a, b, c, d, e, f) UNPIVOT ((x, y) FOR n IN ((a, b), (c, d), (e, f))) ORDER BY n", ["(a_b, 1, NULL)", "(e_f, NULL, 2)"]),
+        (f"SELECT (id, name, value) FROM (UNPIVOT {FULL_JOIN} ON a, b) ORDER BY id", ["(1, a, 5)", "(2, b, 6)"]),
+        (f"SELECT name || value FROM (UNPIVOT {FULL_JOIN} ON COLUMNS(*)) ORDER BY 1", ["a5", "b6", "id1", "id2"]),
     ],
     "wrong-query-parts": [
         ("(FROM range(5) ORDER BY 1 LIMIT 2) OFFSET 1", Refused("write FROM")),
@@ -739,6 +754,13 @@ def test_all_of_a_null_list_with_a_parameter_is_null(shared_cluster):
     )
     assert ask(shared_cluster.host, sql, params=[","])[0].to_pylist() == [True, None]
     assert ask(shared_cluster.host, "SELECT 1 <> ALL(?)", params=[None])[0].to_pylist() == [None]
+
+
+def test_replace_gives_another_tables_column_a_name_of_its_own(shared_cluster):
+    rows = "(SELECT 1 AS k, 10 AS px) t JOIN (SELECT 1 AS k, 7 AS px, 3 AS px_1) q USING (k)"
+    for star in ("* REPLACE (t.px AS px)", "max(COLUMNS(* REPLACE (t.px AS px)))"):
+        answer = ask(shared_cluster.host, f"SELECT {star} FROM {rows}")
+        assert answer.to_pylist() == [{"k": 1, "px": 10, "px_2": 7, "px_1": 3}]
 
 
 def test_every_patch_has_a_test():

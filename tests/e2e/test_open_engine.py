@@ -29,7 +29,8 @@ def test_having_may_name_a_key_of_using_without_its_table(shared_cluster):
     assert done.stdout.splitlines()[1:] == ["1,1"], done.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an overlay relies on it")
-def test_replace_keeps_another_tables_column_of_that_name(shared_cluster):
-    sql = "SELECT len([*COLUMNS(* REPLACE 9 AS a)]) FROM range(1) l(a), range(1) r(a)"
-    assert shared_cluster.host.rows(sql) == [[2]]
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="keys are matched as written")
+def test_having_may_name_a_structs_field_in_another_way(shared_cluster):
+    sql = "SELECT s.a, count(*) FROM (SELECT {'a': 1} AS s) GROUP BY ALL HAVING s['a'] = 1"
+    done = shared_cluster.host.run("query", sql, "--format=csv", check=False)
+    assert done.stdout.splitlines()[1:] == ["1,1"], done.stderr
