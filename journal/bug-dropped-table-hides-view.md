@@ -9,10 +9,7 @@ or the tag names a dropped one. A
 fetch records the last known version of a dropped table that a view stood for, so the pin works offline until a later one is read.
 
 **What failed.** Our first fix gave the view's rows for a tag or time from before the drop, as a second tester (a model) showed. Hosts
-that had never read the table always did.
-
-**Still open.** No origin says when a table was dropped. So at a time, a host that has read the table refuses, and another reads the
-view, whichever side of the drop the time is on. tests/e2e/test_open_hosts.py has the test.
+that had never read the table always did. Times got [a fix of their own](bug-time-before-drop-reads-view.md).
 
 **Cost.** A flag in the pin's record, and one more call for such a view at a tag.
 

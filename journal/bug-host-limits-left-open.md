@@ -8,6 +8,8 @@ tests/e2e/test_open_hosts.py has tests that are expected to fail, for all but th
 - **An offline host answers from a pin whose name a tag has since taken.** It can't know of the tag, and refusing every
   such name offline would make pins useless. Separate names for pins and tags would end it, and break every `--at NAME`.
   A host now asks for such tags as it starts and every five minutes, and not only when the pin is read.
+- **If answers that have begun outgrow `memory_limit` together, one is cut,** since [it can't be run again](bug-rerun-crowded-out-again.md).
+- **A view in a dropped table's place is refused at [some times after the drop](bug-time-before-drop-reads-view.md).**
 - **etcd keeps a revoked origin's open connections** if it is run [without our unit](bug-etcd-keeps-revoked-connections.md).
 
 **A proven filter's column is not fetched past the fetch limit**, so a narrower query may be refused offline. No fix keeps

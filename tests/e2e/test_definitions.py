@@ -304,8 +304,26 @@ def test_a_view_does_not_stand_for_a_dropped_table_that_a_tag_or_time_names(own_
         assert desk.value(sql) == -1
     desk.cluster.run("drop", "ticks", "--force")
     desk.define("CREATE VIEW ticks AS FROM t")
-    for at in ["eod", then] if has_read else ["eod"]:
+    for at in ("eod", then):
         assert "has been dropped" in desk.error(sql, "--at", at)
+
+
+@pytest.mark.parametrize("has_read", [False, True])
+@pytest.mark.parametrize("grace", ["0", "1d"])
+def test_a_time_tells_a_dropped_table_from_the_view_in_its_place(own_desk, has_read, grace):
+    def now():
+        return dt.datetime.now(dt.UTC).isoformat(timespec="milliseconds")
+
+    desk, sql, earlier = own_desk, "SELECT max(x) FROM ticks", now()
+    desk.publish("ticks", x=[-1])
+    during = now()
+    if has_read:
+        assert desk.value(sql) == -1
+    desk.cluster.run("drop", "ticks", "--grace", grace)
+    desk.define("CREATE VIEW ticks AS FROM t; CREATE VIEW alone AS SELECT max(x) FROM ticks")
+    for query in (sql, "FROM alone"):
+        assert [desk.value(query, "--at", at) for at in (earlier, now())] == [9999] * 2
+        assert "has been dropped" in desk.error(query, "--at", during)
 
 
 def test_a_follow_goes_where_its_view_goes(own_desk):

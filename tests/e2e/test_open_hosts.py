@@ -3,10 +3,13 @@
 import contextlib
 import datetime as dt
 import shutil
+import time
 
 import pytest
 from host_support import CHUNK_BYTES, GROUP_ROWS, SUM, numbers, publish
+from test_workers import LIMIT_BYTES, running, start, worker_of
 
+from harness import memory
 from harness.program import run, wait_until
 from harness.tier import OriginConnection, tls_context
 
@@ -64,19 +67,32 @@ def test_an_answer_at_the_fetch_limit_leaves_what_a_narrower_query_needs(make_cl
     assert "rows" in cluster.host.query(f"{SUM} WHERE id >= {GROUP_ROWS // 2}", at=token)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no origin says when a drop was")
-@pytest.mark.parametrize("has_read", [False, True])
-def test_a_time_tells_a_dropped_table_from_the_view_in_its_place(cluster, tmp_path, has_read):
-    def now():
-        return dt.datetime.now(dt.UTC).isoformat(timespec="milliseconds")
-
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the grace's end redates the drop")
+def test_a_view_stands_for_a_freed_table_at_a_time_in_its_grace(cluster, tmp_path):
     publish(cluster, numbers(1), table="other")
     publish(cluster, numbers(1, seed=1))
-    before = now()
-    if has_read:
-        cluster.host.rows(SUM)
     cluster.run("drop", "t")
     (tmp_path / "views.sql").write_text("CREATE VIEW t AS FROM other")
     cluster.host.run("define", tmp_path / "views.sql")
-    assert cluster.host.run("query", SUM, "--at", now(), check=False).returncode == 0
-    assert cluster.host.run("query", SUM, "--at", before, check=False).returncode != 0
+    then = dt.datetime.now(dt.UTC).isoformat(timespec="milliseconds")
+    cluster.run("drop", "t", "--grace=0")
+    assert cluster.host.run("query", SUM, "--at", then, check=False).returncode == 0
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a begun answer can't be run again")
+def test_no_answer_is_cut_for_the_memory_of_another(make_cluster):
+    host = make_cluster(memory_limit=LIMIT_BYTES, threads=1).host
+    # After its first rows, it holds over half of the limit for good.
+    text = "repeat('a', 12_000_000 + range)"
+    sql = f"FROM range(2_000_000) UNION ALL SELECT levenshtein({text}, 'b' || {text}) FROM range(1)"
+    with contextlib.closing(start(host, sql, format="csv")) as first:
+        first.getresponse().read(10**7)
+        worker = worker_of(host)
+        wait_until(lambda: memory.private_bytes(worker) > LIMIT_BYTES / 2, "the first to grow")
+        with contextlib.closing(start(host, sql, format="csv")) as second:
+            second.getresponse().read(10**7)
+            deadline = time.monotonic() + 60
+            while time.monotonic() < deadline:
+                assert [bool(each["worker"]) for each in running(host)] == [True, True]
+                time.sleep(0.1)

@@ -49,8 +49,6 @@ void DefinitionChoice::Select() {
   const std::set<std::string> pinned = pin.Tables();
   std::erase_if(offered_, [&](const auto& one) {
     if (!IsView(one)) return false;
-    // No origin says whether a time is from before a drop.
-    if (!is_repeat_ && at && at->time_ms && heads_.NewestKnown(one.name)) return true;
     return query_.named.by_table.contains(one.name) || pinned.contains(one.name);
   });
   // A repeat gets the views that its answer had, whatever has been published since.
@@ -64,7 +62,8 @@ void DefinitionChoice::Select() {
     return;
   }
   if (!check_ || check_->names() != names) {
-    check_.emplace(heads_, std::move(names), query_.stop, pin.dropped, pin.name);
+    check_.emplace(heads_, std::move(names), query_.stop, pin.dropped, pin.name,
+                   at ? at->time_ms : std::nullopt);
   }
   const TableCheck::Names& tables = check_->tables();
   std::erase_if(offered_,

@@ -4,14 +4,29 @@
 #include <utility>
 
 #include "base/text.h"
+#include "net/revision.h"
 
 namespace lacuna::host {
+namespace {
+
+// A drop raises the revision, and so does the end of its grace.
+Result<bool> MayHaveExisted(net::Tier& tier, const net::HeadsReply::Found& dropped, int64_t time_ms,
+                            const net::Limit& limit) {
+  LACUNA_ASSIGN(const net::Version first, tier.Resolve(dropped.table, 1, limit));
+  const int64_t gone_ms = net::RevisionTimeMs(dropped.revision);
+  const bool is_dated = gone_ms >= first.time_ms;
+  return time_ms >= first.time_ms && (!is_dated || time_ms <= gone_ms);
+}
+
+}  // namespace
 
 TableCheck::TableCheck(Heads& heads, Names names, const std::stop_token& stop,
-                       std::span<const format::Token> dropped, std::string tag)
+                       std::span<const format::Token> dropped, std::string tag,
+                       std::optional<int64_t> time_ms)
     : heads_(heads),
       names_(std::move(names)),
       tag_(std::move(tag)),
+      time_ms_(time_ms),
       cancel_(stop, [this] { end_.request_stop(); }),
       first_reply_([this] {
         return heads_.brief_asks().Ask(end_.get_token(),
@@ -30,6 +45,9 @@ Result<TableCheck::Names> TableCheck::Ask(const net::Limit& limit) const {
   Names tables;
   for (const net::HeadsReply::Found& found : reply.tables) {
     if (found.version && !found.dropped) tables.insert(found.table);
+    if (!found.dropped || !time_ms_) continue;
+    LACUNA_ASSIGN(const bool existed, MayHaveExisted(heads_.tier(), found, *time_ms_, limit));
+    if (existed) tables.insert(found.table);
   }
   if (tag_.empty() || std::ranges::none_of(reply.tables, &net::HeadsReply::Found::dropped))
     return tables;

@@ -1,6 +1,7 @@
 // Asks the origins whether tables have the names of some views, while the query goes on.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <set>
 #include <span>
@@ -19,10 +20,11 @@ class TableCheck {
   using Names = std::set<std::string>;
 
   // The host's grants must cover the names. A table whose last known version is among `dropped`
-  // counts as none until an origin says otherwise. One that `tag` names counts even if it is
-  // dropped.
+  // counts as none until an origin says otherwise. One that `tag` names, or that may have
+  // been there at `time_ms`, counts even if it is dropped.
   TableCheck(Heads& heads, Names names, const std::stop_token& stop,
-             std::span<const format::Token> dropped = {}, std::string tag = "");
+             std::span<const format::Token> dropped = {}, std::string tag = "",
+             std::optional<int64_t> time_ms = {});
   TableCheck(const TableCheck&) = delete;
   TableCheck& operator=(const TableCheck&) = delete;
   ~TableCheck() { end_.request_stop(); }
@@ -43,6 +45,7 @@ class TableCheck {
   Heads& heads_;
   const Names names_;
   const std::string tag_;
+  const std::optional<int64_t> time_ms_;
   Names tables_;
   bool awaited_ = false;
   bool confirmed_ = false;

@@ -3,6 +3,8 @@
 #include <functional>
 #include <utility>
 
+#include "net/revision.h"
+
 namespace lacuna::origin {
 namespace {
 
@@ -109,7 +111,7 @@ std::set<std::string> Roster::With(Standing standing) const {
 }
 
 uint64_t NextRevision(uint64_t revision, const Roster& roster, int64_t now_ms) {
-  constexpr int64_t kEra = int64_t{1} << 43U;  // In milliseconds, it lasts until the year 2248.
+  constexpr int64_t kEra = net::kRevisionEraMs;
   uint64_t era = 0;
   for (const auto& [address, seat] : roster.seats) era += seat.revision;
   return std::max(revision + 1, (era * kEra) + std::clamp<int64_t>(now_ms, 0, kEra - 1));
