@@ -9,8 +9,9 @@ that test within the 20 s, so only the slow builds could show it. Hosts connect 
 
 **Fix.** A connection is idle until a byte of a request has been read.
 
-**What failed.** We first suspected a crash and the ten idle minutes. A first 48,000 connections, on two and four cores, showed nothing.
+**What failed.** We first suspected a crash and the ten idle minutes. Another 144,000 connections showed nothing, so the 288,000 that
+passed after the fix prove little by themselves.
 
-**Cost.** None that we measured: the same read is made one step earlier. After an empty wake-up a connection holds its small buffer.
+**Cost.** Not measured. The same read is made one step earlier. After an empty wake-up a connection holds its small buffer.
 
 **Test.** `AConnectionIsIdleUntilARequestsFirstByte` makes the empty wake-up with a change of keys. The test that found it is unchanged.
