@@ -20,6 +20,7 @@ constexpr Duration kStall = std::chrono::seconds(1);
 constexpr Duration kRetryPause = std::chrono::milliseconds(100);
 constexpr Duration kWatchInterval = std::chrono::milliseconds(250);
 constexpr Duration kWitnessTimeout = std::chrono::seconds(10);
+constexpr Duration kCheckTimeout = std::chrono::minutes(1);
 constexpr int kRosterAttempts = 20;
 constexpr int kConfirmAttempts = 4;
 // A check that waits for origins reads the whole catalog and every ledger each time.
@@ -112,6 +113,10 @@ void Catalog::WhenFresh(Callback done) {
 }
 
 Status Catalog::Refresh() { return Await(After(kPatience)); }
+
+// A check takes time in proportion to the catalog. With the patience of Refresh(), a command that
+// causes one could fail at every try. Whether it succeeded is for the next question to find.
+void Catalog::AwaitCheck() { std::ignore = Await(After(kCheckTimeout)); }
 
 Status Catalog::Recover() {
   recovery_wanted_ = true;
@@ -298,9 +303,9 @@ Result<bool> Catalog::Follow(const CatalogStore::Position& position) {
     LACUNA_ASSIGN(writes, store_->Changes(session, followed_.revision, position.revision));
   }
   LACUNA_ASSIGN(Contents catalog,
-                writes ? Decode(*writes) : ReadContents(*store_, session, ledger_.known_states()));
+                writes ? Decode(*writes) : ReadContents(*store_, session, ledger_.known()));
   if (catalog.released && !catalog.whole) {
-    LACUNA_ASSIGN(catalog, ReadContents(*store_, session, ledger_.known_states()));
+    LACUNA_ASSIGN(catalog, ReadContents(*store_, session, ledger_.known()));
   }
   merging_ = true;
   const Status merged = MergeCatalog(ledger_, peers_, *store_, session, catalog);
@@ -407,6 +412,7 @@ Result<format::Token> Catalog::Resolve(const format::Token& keep, const AreWhole
   followed_ = {};
   LACUNA_ASSIGN(format::Token head, NewRecovery(session).Resolve(keep, are_whole));
   changing.unlock();
+  AwaitCheck();
   LACUNA_TRY(Confirm({head.table, head.number, head.root}));
   return head;
 }
@@ -419,9 +425,11 @@ Status Catalog::Stage(const std::string& table, const std::vector<Record>& recor
 Status Catalog::Import(const Summary& summary) {
   for (int attempt = 0; attempt < kImportAttempts; ++attempt) {
     LACUNA_ASSIGN(const StoreSession session, Begin());
-    const MutexLock changing(changing_);
+    MutexLock changing(changing_);
     followed_ = {};
     LACUNA_ASSIGN(const bool imported, NewRecovery(session).Import(summary));
+    changing.unlock();
+    AwaitCheck();
     if (imported) return {};
   }
   return Fail(Code::kOverloaded, Reason::kCatalogBusy, "the catalog keeps changing; try again");

@@ -104,6 +104,7 @@ class Catalog {
   bool SurveyFoundNoNews() const LACUNA_REQUIRES(mutex_);
   void Enqueue(Waiter waiter);
   Status Await(Deadline gives_up);
+  void AwaitCheck();
   void Answer(const Status& status, const std::function<bool(const Waiter&)>& which);
   void Release(const Status& status, const std::function<bool(const Waiter&)>& which);
   Status ReadOnce();

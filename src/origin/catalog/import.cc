@@ -12,8 +12,8 @@ Error InUse(std::string_view kind, const std::string& name) {
               "the tier has another {} {}, so nothing was restored", kind, name);
 }
 
-Status CheckNoOtherIsWithheld(const Contents& catalog, const Summary& summary) {
-  for (const std::string& table : catalog.withheld) {
+Status CheckNoOtherIsWithheld(const std::set<std::string>& withheld, const Summary& summary) {
+  for (const std::string& table : withheld) {
     if (summary.tables.contains(table)) continue;
     return Fail(Code::kConflict, Reason::kTableExists,
                 "a restore of table {} has not finished, so nothing was restored; wait for it, or "
@@ -77,7 +77,7 @@ Result<bool> IsRestored(const History& ours, const TableState& backup) {
 }
 
 Status LeaveOutWhatIsThere(const Ledger& ledger, const Contents& catalog, Summary& summary) {
-  LACUNA_TRY(CheckNoOtherIsWithheld(catalog, summary));
+  LACUNA_TRY(CheckNoOtherIsWithheld(catalog.withheld, summary));
   std::set<std::string> there;
   for (const auto& [table, state] : summary.tables) {
     LACUNA_ASSIGN(const bool restored, IsRestored(ledger.Of(table), state));
@@ -135,8 +135,8 @@ Result<bool> WriteImport(CatalogStore& store, StoreSession session, const Ledger
     for (const Change& change : changes) {
       if (auto sent = store.Swap(session, change.transaction()); !sent || !*sent) return sent;
     }
-    LACUNA_ASSIGN(const Contents now, ReadContents(store, session));
-    LACUNA_TRY(CheckNoOtherIsWithheld(now, summary));
+    LACUNA_ASSIGN(const auto withheld, ReadWithheld(store, session));
+    LACUNA_TRY(CheckNoOtherIsWithheld(withheld, summary));
     last = Change().ReleaseAll();
   }
   Result<bool> sent = store.Swap(session, last.transaction());

@@ -40,7 +40,7 @@ Result<Value> ValueOf(const Entry& entry) {
   return Damaged(entry, value.error().message);
 }
 
-Status Decode(const Entry& entry, const KnownState& known, Contents& contents) {
+Status Decode(const Entry& entry, const Known& known, Contents& contents) {
   Summary& summary = contents.summary;
   const std::string& key = entry.key;
   if (key == kRosterKey) {
@@ -56,10 +56,12 @@ Status Decode(const Entry& entry, const KnownState& known, Contents& contents) {
   } else if (key.starts_with(kTablePrefix)) {
     const std::string table = key.substr(kTablePrefix.size());
     LACUNA_TRY(format::CheckTableName(table));
-    const std::shared_ptr<const TableState> state = known ? known(table, entry) : nullptr;
+    const auto state = known.state ? known.state(table, entry) : nullptr;
     LACUNA_ASSIGN(summary.tables[table], state ? *state : ValueOf<TableState>(entry));
   } else if (key.starts_with(kTagPrefix)) {
-    LACUNA_ASSIGN(summary.tags[key.substr(kTagPrefix.size())], ValueOf<Tag>(entry));
+    const std::string name = key.substr(kTagPrefix.size());
+    std::optional<Tag> tag = known.tag ? known.tag(name, entry) : std::nullopt;
+    LACUNA_ASSIGN(summary.tags[name], tag ? Result<Tag>(*std::move(tag)) : ValueOf<Tag>(entry));
   } else if (key.starts_with(kWithheldPrefix)) {
     contents.withheld.insert(key.substr(kWithheldPrefix.size()));
   } else if (key == kReleasedKey) {
@@ -82,7 +84,7 @@ Result<Contents> Decode(const std::vector<Entry>& entries) {
   return contents;
 }
 
-Result<Contents> ReadContents(CatalogStore& store, StoreSession session, const KnownState& known) {
+Result<Contents> ReadContents(CatalogStore& store, StoreSession session, const Known& known) {
   LACUNA_ASSIGN(const auto scanned, store.Scan(session, kStateFrom, kStateTo));
   Contents contents;
   for (const Entry& entry : scanned.entries) LACUNA_TRY(Decode(entry, known, contents));
@@ -90,6 +92,12 @@ Result<Contents> ReadContents(CatalogStore& store, StoreSession session, const K
   contents.whole = true;
   if (!contents.vouched) contents.vouched.emplace();
   return contents;
+}
+
+Result<std::set<std::string>> ReadWithheld(CatalogStore& store, StoreSession session) {
+  LACUNA_ASSIGN(const auto scanned, store.Scan(session, kWithheldPrefix, kWithheldEnd));
+  LACUNA_ASSIGN(Contents contents, Decode(scanned.entries));
+  return std::move(contents.withheld);
 }
 
 Result<std::vector<Record>> ReadRecords(CatalogStore& store, StoreSession session,

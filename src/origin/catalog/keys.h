@@ -39,16 +39,19 @@ struct Contents {
   bool whole = false;  // What the summary lacks, the store lacks.
 };
 
-// The state that a table's entry holds, if that is at hand, or else null. It spares the parsing,
-// which is most of the time that a read of the whole catalog takes.
-using KnownState =
-    std::function<std::shared_ptr<const TableState>(const std::string& table, const Entry& entry)>;
+// What the entry of a table or a tag holds, if that is at hand. It spares the parsing, which is
+// most of the time that a read of the whole catalog takes.
+struct Known {
+  std::function<std::shared_ptr<const TableState>(const std::string& table, const Entry&)> state;
+  std::function<std::optional<Tag>(const std::string& name, const Entry&)> tag;
+};
 
 // These fail with kCorrupt if an entry can't be read.
 Result<Contents> Decode(const std::vector<Entry>& entries);
 // All but the records.
-Result<Contents> ReadContents(CatalogStore& store, StoreSession session,
-                              const KnownState& known = {});
+Result<Contents> ReadContents(CatalogStore& store, StoreSession session, const Known& known = {});
+// See Contents::withheld.
+Result<std::set<std::string>> ReadWithheld(CatalogStore& store, StoreSession session);
 // Those of the records `first` to `last` that the store has.
 Result<std::vector<Record>> ReadRecords(CatalogStore& store, StoreSession session,
                                         const std::string& table, uint64_t first, uint64_t last);

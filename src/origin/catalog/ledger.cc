@@ -233,13 +233,21 @@ Status Ledger::current() const {
   return lacking_.empty() ? Status() : lacking_.begin()->second->cause;
 }
 
-KnownState Ledger::known_states() const {
-  return [this](const std::string& name, const Entry& entry) {
+Known Ledger::known() const {
+  const auto state = [this](const std::string& name, const Entry& entry) {
     const uint64_t hash = HashOf(entry);
     const MutexLock lock(mutex_);
     const Table& table = TableLocked(name);
     return table.hash == hash ? table.state : nullptr;
   };
+  const auto tag = [this](const std::string& name, const Entry& entry) -> std::optional<Tag> {
+    const uint64_t hash = HashOf(entry);
+    const MutexLock lock(mutex_);
+    const auto found = tag_hashes_.find(name);
+    if (found == tag_hashes_.end() || found->second != hash) return std::nullopt;
+    return tags_.at(name);
+  };
+  return {state, tag};
 }
 
 uint64_t Ledger::fingerprint() const {
@@ -296,7 +304,6 @@ void Ledger::SetStateLocked(const std::string& name, TableState state) {
 
 void Ledger::SetTagLocked(const std::string& name, Tag tag) {
   if (const auto old = tags_.find(name); old != tags_.end()) {
-    fingerprint_ ^= HashOf(EntryOf(name, old->second));
     for (const auto& [table, tip] : old->second.versions) {
       std::erase_if(tables_[table].tags, [&](const auto& each) { return each.second == name; });
     }
@@ -305,7 +312,8 @@ void Ledger::SetTagLocked(const std::string& name, Tag tag) {
     if (!tag.removed) tables_[table].tags.emplace(tip, name);
   }
   Entry entry = EntryOf(name, tag);
-  fingerprint_ ^= HashOf(entry);
+  const uint64_t hash = HashOf(entry);
+  fingerprint_ ^= std::exchange(tag_hashes_[name], hash) ^ hash;
   unflushed_entries_[entry.key] = std::move(entry.value);
   tags_[name] = std::move(tag);
 }

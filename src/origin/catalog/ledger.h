@@ -95,7 +95,7 @@ class Ledger {
   Status current() const;
   Summary Summarize() const;
   // For ReadContents(), while this ledger lasts.
-  KnownState known_states() const;
+  Known known() const;
   // A hash of all tables and tags, by which two ledgers can tell that they agree.
   uint64_t fingerprint() const;
   // Whether it has ever copied the whole catalog. An empty ledger that has not proves nothing.
@@ -156,6 +156,7 @@ class Ledger {
   const Table empty_;
   std::map<std::string, Table> tables_ LACUNA_GUARDED_BY(mutex_);
   std::map<std::string, Tag> tags_ LACUNA_GUARDED_BY(mutex_);
+  std::map<std::string, uint64_t> tag_hashes_ LACUNA_GUARDED_BY(mutex_);
   Roster roster_ LACUNA_GUARDED_BY(mutex_);
   int64_t settled_ms_ LACUNA_GUARDED_BY(mutex_) = 0;
   int64_t accepted_ms_ LACUNA_GUARDED_BY(mutex_) = 0;

@@ -84,7 +84,7 @@ Status Recovery::Run(bool has_moved) {
 // others are heard before a table that is new to this one is taken in, and passed on to them.
 Status Recovery::FirstReading() {
   MutexLock lock(reading_);
-  LACUNA_ASSIGN(catalog_, ReadContents(store_, session_, ledger_.known_states()));
+  LACUNA_ASSIGN(catalog_, ReadContents(store_, session_, ledger_.known()));
   const auto is_new = [&](const auto& table) {
     return table.second.head > 0 && ledger_.Of(table.first).state().head == 0;
   };
@@ -112,7 +112,7 @@ Status Recovery::FirstReading() {
 
 Status Recovery::ReadCatalog() {
   const MutexLock lock(reading_);
-  LACUNA_ASSIGN(catalog_, ReadContents(store_, session_, ledger_.known_states()));
+  LACUNA_ASSIGN(catalog_, ReadContents(store_, session_, ledger_.known()));
   if (outdated_.empty()) return MergeCatalog(ledger_, peers_, store_, session_, catalog_);
   Contents believed = catalog_;
   believed.withheld.insert(outdated_.begin(), outdated_.end());
