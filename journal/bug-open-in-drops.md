@@ -1,12 +1,9 @@
 # Bugs of `drop` that are still open
 
-The tests are in `tests/e2e/test_open_drops.py`. The first two are as in 0.2.0, and no fix was tried.
+The tests are in `tests/e2e/test_open_drops.py`. The first is as in 0.2.0, and no fix was tried.
 
 - **A retry on another machine takes a table that was made since.** This is what is left of
   [a fixed bug](bug-retried-drop-takes-next-table.md). The origins would have to record whether a drop's outcome was seen, as they do
   for commits, which changes what they store.
-- **A second drop with a longer `--grace` exits 0 and keeps the shorter.** An independent tester (a model) saw it. The command prints
-  when the grace really ends. A grace only ever shrinks, so that a late request or a returning origin can't bring one back. An origin
-  can't refuse it either, since it can't tell a `--grace` that was given from the default of a plain repeat.
 - **An hourly job's drops fail for 20 hours after one was interrupted.** That is the price of the fix above, and 0.2.0 took them. Only an
   id from the job could tell its next run from a retry, and we prefer the refusal to the loss.

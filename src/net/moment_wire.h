@@ -120,6 +120,8 @@ struct DropRequest {
   bool undo = false;   // Take back the last drop, if its grace has not ended.
   uint64_t undos = 0;  // From HeadsReply, so that a late request reverses nothing that followed it.
   bool exact = false;  // Fail with kConflict if the table has a later version than `number`.
+  // Fail with kConflict if the table was dropped with another grace, which ends sooner.
+  bool insists_on_grace = false;
 };
 
 struct DropReply {

@@ -156,7 +156,7 @@ LACUNA_GROWN_JSON(TagRequest, (name, tables, id), revision)
 LACUNA_INSTANTIATE(TagRequest);
 LACUNA_GROWN_JSON(TagList, (tags), removed)
 LACUNA_INSTANTIATE(TagList);
-LACUNA_GROWN_JSON(DropRequest, (number, grace_s, force, undo, undos), exact)
+LACUNA_GROWN_JSON(DropRequest, (number, grace_s, force, undo, undos), exact, insists_on_grace)
 LACUNA_INSTANTIATE(DropRequest);
 LACUNA_MESSAGE(DropReply, last, ends_ms, followed);
 LACUNA_GROWN_JSON(RestoreRequest::Table, (head, expired_below, spared, kept, dropped_through),

@@ -371,6 +371,14 @@ Result<uint64_t> Curator::DraftDrop(const History& history, const net::DropReque
     if (!request.force) LACUNA_TRY(CheckNothingIsKept(history));
     drop = drops.insert(drop, asked);
   }
+  // With the same grace it is a repeat, which comes later and so asks for a later end.
+  if (request.insists_on_grace && asked.ends_ms > drop->ends_ms &&
+      asked.grace_ms != drop->grace_ms) {
+    return Fail(Code::kConflict, Reason::kTableDropped,
+                "table {0} has already been dropped, with a grace that ends at {1} and can't be "
+                "made longer; run `lacuna drop {0} --undo`, and then drop it again",
+                history.table(), FormatWallMicros(drop->ends_ms * 1000));
+  }
   asked.through = drop->through;
   if (asked.ends_ms < drop->ends_ms) *drop = asked;
   reply.ends_ms = drop->ends_ms;

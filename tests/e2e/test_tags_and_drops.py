@@ -273,3 +273,17 @@ def test_tags_and_drops_outlive_the_catalog(make_cluster, append, tmp_path):
         assert listing(cluster, "expire", "t", *EXPIRE_ALL)["expired"] == []
     assert cluster.run("drop", "gone", "--undo").stdout.strip() == dropped
     assert values(cluster, "gone") == [1]
+
+
+def test_a_second_drop_gets_its_grace_or_fails(shared_cluster, append):
+    def ends(*flags):
+        return listing(shared_cluster, "drop", "regretted", *flags)["grace_ends"]
+
+    append(shared_cluster, "regretted", 1)
+    first = ends("--grace=2d")
+    assert "--undo" in refusal(shared_cluster, "drop", "regretted", "--grace=30d")
+    assert ends() == ends("--grace=48h") == first
+    assert ends("--grace=1d") < first
+    assert "--undo" in refusal(shared_cluster, "drop", "regretted", "--grace=2d")
+    shared_cluster.run("drop", "regretted", "--undo")
+    assert ends("--grace=30d") > first

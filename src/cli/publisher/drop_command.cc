@@ -12,12 +12,13 @@
 namespace lacuna::cli {
 namespace {
 
+constexpr Duration kDefaultGrace = std::chrono::days(7);
 constexpr auto kHeadPatience = std::chrono::seconds(5);
 // Under a day, so that an interrupted drop does not stop the next night's run of its job.
 constexpr auto kRetryWindow = std::chrono::hours(20);
 
 struct DropArguments : TableArguments {
-  Duration grace = std::chrono::days(7);
+  std::optional<Duration> grace;
   bool force = false;
   bool undo = false;
 };
@@ -177,12 +178,14 @@ Status RunDrop(PublisherSession& session, const DropArguments& arguments) {
   const uint64_t head = newest->front().token.number;
   if (arguments.undo)
     return RunUndo(session, heads.tables.front(), newest->front(), arguments.json);
-  const auto grace = std::chrono::ceil<std::chrono::seconds>(arguments.grace);
+  const auto grace =
+      std::chrono::ceil<std::chrono::seconds>(arguments.grace.value_or(kDefaultGrace));
   const net::DropRequest request{.number = head,
                                  .grace_s = static_cast<uint64_t>(grace.count()),
                                  .force = arguments.force,
                                  .undos = heads.tables.front().undos,
-                                 .exact = true};
+                                 .exact = true,
+                                 .insists_on_grace = arguments.grace.has_value()};
   LACUNA_ASSIGN(auto pending,
                 publish::PendingCommit::Load(session.workspace(), Sha256("drop " + table.name()),
                                              kRetryWindow));
@@ -204,8 +207,9 @@ void AddDropCommand(CLI::App& app) {
       app, "drop", "Drop a table, and free its space after a grace; print its last token",
       "lacuna drop ticks\nlacuna drop ticks --undo\nlacuna drop scratch --grace 0", *arguments,
       [arguments](PublisherSession& session) { return RunDrop(session, *arguments); });
-  CLI::Option* grace = DurationOption(command, "--grace", arguments->grace,
-                                      "How long it can be brought back (default: 7d)");
+  CLI::Option* grace = DurationOption(
+      command, "--grace", [arguments](Duration given) { arguments->grace = given; },
+      "How long it can be brought back (default: 7d)");
   CLI::Option* force = command.add_flag("--force", arguments->force,
                                         "Even if it has versions that are tagged or kept");
   command.add_flag("--undo", arguments->undo, "Bring it back")->excludes(grace, force);
