@@ -423,8 +423,22 @@ def test_logins_that_differ_only_in_case_share_no_pin(cluster):
     publish(cluster, numbers(1, seed=1))
     assert "pins of two users" in host.run("fetch", SUM, "--pin=bob/week", check=False).stderr
     assert host.query(SUM, at="Bob/week")["versions"] == {"t": token}
-    for pin in ("bob/day", "Bob/Week"):
+    for pin in ("bob/day", "Bob/week"):
         host.run("fetch", SUM, f"--pin={pin}")
+
+
+@pytest.mark.parametrize(("pin", "other"), [("Week", "week"), ("Bob/week", "Bob/Week")])
+def test_a_pin_does_not_move_another_whose_name_differs_only_in_case(cluster, pin, other):
+    host = cluster.host
+    first = publish(cluster, numbers(1))
+    host.run("fetch", SUM, f"--pin={pin}")
+    second = publish(cluster, numbers(1, seed=1))
+    refused = host.run("fetch", SUM, f"--pin={other}", check=False)
+    assert host.query(SUM, at=pin)["versions"] == {"t": first}
+    assert refused.returncode != 0 and f"there is a pin '{pin}'" in refused.stderr
+    host.run("unpin", pin)
+    host.run("fetch", SUM, f"--pin={other}")
+    assert host.query(SUM, at=pin)["versions"] == {"t": second}
 
 
 def test_a_pin_that_is_named_like_a_removed_tag_gets_the_latest(cluster):

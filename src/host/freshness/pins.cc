@@ -199,6 +199,33 @@ Status Pins::CheckOneOwner(const std::string& pin) const {
   return {};
 }
 
+Status Pins::CheckOneSpelling(const std::string& pin) const {
+  const std::vector<mirror::PinInfo> pins = heads_.mirror().Pins();
+  if (std::ranges::count(pins, pin, &mirror::PinInfo::name) > 0) return {};
+  for (const mirror::PinInfo& other : pins) {
+    if (format::FoldCase(other.name) != format::FoldCase(pin)) continue;
+    return Fail(Code::kInvalid, Reason::kNameConflict,
+                "there is a pin '{}', and --at could not tell '{}' from it; spell it so to add to "
+                "it, or choose another name",
+                Printable(other.name), Printable(pin));
+  }
+  return {};
+}
+
+Status Pins::CheckSpellingsAgree(const std::string& name, const std::string& table) const {
+  std::map<std::string, format::Token> pins = Of(table);
+  std::erase_if(pins, [&](const auto& pin) { return format::FoldCase(pin.first) != name; });
+  for (const auto& [pin, token] : pins) {
+    const auto& [first, its_token] = *pins.begin();
+    if (token == its_token) continue;
+    return Fail(Code::kInvalid, Reason::kNameConflict,
+                "the pin '{}' has {} and '{}' has {}, and --at ignores case; give one of those "
+                "tokens, or unpin one",
+                Printable(first), its_token.ToString(), Printable(pin), token.ToString());
+  }
+  return {};
+}
+
 Status Pins::CheckNamesOneOwner(const std::string& name) const {
   if (LoginOf(name).empty()) return {};
   for (const mirror::PinInfo& pin : heads_.mirror().Pins()) {

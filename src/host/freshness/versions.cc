@@ -224,6 +224,7 @@ Status Versions::CheckNameLocked(Wanted& wanted) {
   if (name.tag.empty()) return {};
   if (const Hindsight::UsedPin* used = FindPinLocked(name.tag)) {
     LACUNA_TRY(pins_.CheckNamesOneOwner(name.tag));
+    LACUNA_TRY(pins_.CheckSpellingsAgree(name.tag, name.table));
     const std::string own = format::FoldCase(named_.user.PinName(name.tag));
     const bool has_login = name.tag.find('/') != std::string::npos;
     if (!has_login && own != name.tag && !pins_.Recall(own).fetches.empty()) {

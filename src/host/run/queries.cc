@@ -165,7 +165,10 @@ Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& p
                         const Asker& asker) {
   const std::string name = asker.user.PinName(pin);
   const Pins pins(parts.heads, asker.stop);
-  if (!pin.empty()) LACUNA_TRY(pins.CheckOneOwner(name));
+  if (!pin.empty()) {
+    LACUNA_TRY(pins.CheckOneOwner(name));
+    LACUNA_TRY(pins.CheckOneSpelling(name));
+  }
   const Clock::time_point start = Clock::now();
   PinAndTag target = pin.empty() ? PinAndTag() : pins.Find(format::FoldCase(name));
   const PinAndTag before = target;
