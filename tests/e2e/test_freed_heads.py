@@ -41,3 +41,29 @@ def test_a_command_starts_again_from_the_new_head(cluster, tmp_path, name):
         assert process.returncode == 0, (step, process.errors)
         assert values(cluster, table) == [*expected, 9]
     assert step >= 4
+
+
+@pytest.mark.release_only
+def test_a_removal_whose_head_is_freed_takes_no_later_file(cluster, tmp_path):
+    first = write(tmp_path / "a.parquet", x=[1]), write(tmp_path / "b.parquet", x=[2])
+    new = write(tmp_path / "new.parquet", x=[3])
+    correction = write(tmp_path / "later/b.parquet", x=[9])
+    errors = []
+    for step in itertools.count(0, 2):
+        table = f"t{step}"
+        digest = cluster.publish(table, *first).rpartition("-")[2]
+        (root,) = (cluster.origin.data / "blobs" / table).glob(f"{digest}*")
+        command = ("publish", table, new, "--remove=b.parquet")
+        with held_at_step(cluster, step, *command, only="metadata") as process:
+            if not process.held:
+                break
+            cluster.publish(table, correction, "--remove=b.parquet")
+            cluster.run("expire", table, "--older-than=0", "--keep-last=1")
+            wait_until(lambda root=root: not root.exists(), "the head to be freed")
+            cluster.origin.restart()
+        if process.returncode == 0:  # It began again before it had seen any file.
+            assert not errors and values(cluster, table) == [1, 3]
+            continue
+        errors.append(process.errors)
+        assert values(cluster, table) == [1, 9]
+    assert any("looking up its removals has expired" in error for error in errors), errors

@@ -203,6 +203,22 @@ def test_an_append_to_a_removed_folder_undoes_no_named_commit(cluster, table, tm
     assert "[retry_undone]" in refusal(cluster, *job)
 
 
+@pytest.mark.parametrize("is_configured", [False, True])
+def test_an_interrupted_tag_is_remembered_in_the_state_dir(
+    cluster, table, file, tmp_path, monkeypatch, is_configured
+):
+    job = ("tag", f"kept-{is_configured:d}", table)
+    if not is_configured:
+        job += ("--state-dir", tmp_path / "state")
+    token = cluster.publish(table, file("a", 1))
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "first"))
+    lose_token(cluster, *job)
+    cluster.publish(table, file("b", 2))
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "second"))
+    assert "never moved" in refusal(cluster, *job[:3], "--state-dir", tmp_path / "another")
+    assert cluster.run(*job).stdout.strip() == token
+
+
 def test_a_tag_can_be_retried_after_another_commit(cluster, table, file, tmp_path):
     job = ("tag", "eod-retried", table)
     token = cluster.publish(table, file("a", 1))
