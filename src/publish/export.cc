@@ -97,6 +97,12 @@ std::optional<std::string> TypesForOthers(std::string_view file_metadata) {
       for (size_t at = 0; (at = types.find(layout, at)) != std::string::npos;)
         types.erase(at, layout.size());
     }
+    // Polars takes JSON for text if the file declares Arrow's types, and else for bytes.
+    const auto& notes = metadata->key_value_metadata();
+    for (int leaf = 0; leaf < metadata->num_columns(); ++leaf) {
+      if (metadata->schema()->Column(leaf)->logical_type()->is_JSON())
+        types += notes && notes->Contains("ARROW:schema") ? " text" : " bytes";
+    }
     return types;
   } catch (const std::exception&) {
     return "";

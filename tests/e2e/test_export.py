@@ -203,6 +203,20 @@ def test_a_file_that_others_misread_is_not_copied(shared_cluster, tmp_path, name
     assert pl.read_parquet(tmp_path / "out")["t"].to_list() == [value]
 
 
+@pytest.mark.parametrize("value", ["'[1]'::JSON", "{'j': ['[1]'::JSON]}"])
+@pytest.mark.parametrize("second", ["with a new column", "from pyarrow"])
+def test_polars_sees_one_type_in_all_files_with_json(cluster, tmp_path, value, second):
+    for x, more in enumerate(("", ", 1 AS z" if second == "with a new column" else "")):
+        path = tmp_path / f"{x}.parquet"
+        duckdb.execute(f"COPY (SELECT {x} AS x, {value} AS v {more}) TO '{path}'")
+        if x and not more:
+            pq.write_table(pq.read_table(path), path)
+        cluster.publish("t", path)
+    cluster.run("export", "t", tmp_path / "out")
+    text = {"j": ["[1]"]} if value.startswith("{") else "[1]"
+    assert pl.read_parquet(tmp_path / "out").select("x", "v").rows() == [(0, text), (1, text)]
+
+
 def test_json_that_is_written_again_is_text_to_polars(shared_cluster, tmp_path):
     write(tmp_path / "in/v=1.5/a.parquet", j=pa.array(["[1]"], pa.json_()))
     shared_cluster.publish("texts", tmp_path / "in")
