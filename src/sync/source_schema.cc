@@ -48,6 +48,10 @@ class SchemaReader {
       inner.field.in_struct = place;
       field.fields.push_back(std::move(inner.field));
     }
+    if (fields.empty()) {
+      return Unsupported(std::format("a struct without fields in '{}'", field.name),
+                         "drop it there, or give it a field");
+    }
     return std::format("STRUCT({})", fields);
   }
 

@@ -153,6 +153,30 @@ def test_a_default_fills_a_file_that_has_none_of_the_present_columns(lake, step)
 
 
 @on_disk
+@pytest.mark.parametrize("in_map", [False, True])
+@pytest.mark.parametrize(
+    "way_on", ["delete_column('m')", "add_column((*at, 'b'), types.LongType())"]
+)
+def test_a_struct_that_loses_its_last_field(lake, step, writer, in_map, way_on):
+    step(f"""
+        kind, value, at = pa.struct([("a", pa.int64())]), dict(a=1), ("m",)
+        if {in_map}:
+            kind, value, at = pa.map_(pa.string(), kind), [("k", value)], ("m", "value")
+        rows = pa.table(dict(id=[1], m=pa.array([value], kind)))
+        t = create(rows.schema)
+        t.append(rows)
+    """)
+    writer.run("t.update_schema().delete_column((*at, 'a')).commit()")
+    refused = lake.refusal()
+    assert "a struct without fields in 'm'" in refused and "damaged" not in refused
+    writer.run(f"t.update_schema().{way_on}.commit()")
+    lake.sync()
+    emptied = {"k": {"b": None}} if in_map else {"b": None}
+    row = lake.cluster.host.arrow(f"FROM {lake.name}").to_pylist(maps_as_pydicts="strict")
+    assert row == [{"id": 1} if "delete" in way_on else {"id": 1, "m": emptied}]
+
+
+@on_disk
 def test_delete_files(lake, step, writer):
     step("t = create(); t.append(ticks(0)); t.append(ticks(10))")
     writer.run("path = next(iter(t.scan(row_filter='id = 0').plan_files())).file.file_path")
