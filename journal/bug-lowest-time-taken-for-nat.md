@@ -15,3 +15,10 @@ converted file had no statistics. Publishing the original again ends the first.
 
 **Test.** `test_the_lowest_time_of_another_writer_is_no_nat` and
 `test_an_export_keeps_what_may_be_such_a_nat_and_check_still_finds_it` in tests/e2e/test_writers_values.py.
+
+**Still open.** Both cases have a test in tests/e2e/test_open_exports.py.
+
+- `check` reports a real lowest time that 0.2.0 sorted. The file names no earlier writer, so no fix is possible.
+- A `NaT` that 0.2.0 stored stays a time in a copy by exports, once a deletion or a sort has written its file again. The copy
+  then reads as its source does, where `check` still reports it. A second value of the entry could carry the fact through a
+  deletion, but not through an export that writes the file again. We did not try it. Publish the original again first.

@@ -4,7 +4,7 @@
 
 | What showed | Cause | Fix | Test |
 |---|---|---|---|
-| A spill on a disk that had just filled failed as `engine_io`, and a sort as `bad_sql` | The engine's exception did not say that it was for lack of room | Both are `disk_full` | `test_a_spill_on_a_full_disk_is_refused_as_that` |
+| A spill on a disk that had just filled failed as `engine_io`, and a sort as `bad_sql` | The engine's exception did not say that it was for lack of room | Both are `disk_full` | `test_a_spill_on_a_full_disk_is_refused_as_that`, `test_a_publishers_sort_on_a_full_disk_is_refused_as_that` |
 | After an interrupted restore, a publish to one of its tables failed with "keeps changing" | The catalog has the table's state, and withholds it from the ledgers | It says to run the restore again | `test_a_publish_to_a_table_that_a_restore_has_not_released_says_so` |
 
 There is no cost.

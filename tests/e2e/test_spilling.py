@@ -1,6 +1,7 @@
 """What does not fit in memory is checked, private, and within the disk budget."""
 
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -12,6 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from host_support import refusal, started
+from publishing import heads
 
 from harness.program import command_line, wait_until
 
@@ -59,6 +61,32 @@ def test_a_spill_on_a_full_disk_is_refused_as_that(make_cluster):
     mount = ["mount", "-t", "tmpfs", "-o", "size=2m", "disk", host.data / "spill"]
     subprocess.run([*inside, *mount], check=True)
     assert refusal(host.query(GROUPS)) == ("missing", "disk_full")
+
+
+def test_a_publishers_sort_on_a_full_disk_is_refused_as_that(cluster, tmp_path):
+    if subprocess.run(["unshare", "-rm", "true"], capture_output=True).returncode != 0:
+        pytest.skip("can't mount a small disk here")
+    keys = np.random.default_rng(0).integers(0, 1 << 62, 3_000_000)
+    pq.write_table(pa.table({"key": pa.array(keys).cast(pa.string())}), tmp_path / "t.parquet")
+    folder = tmp_path / "small"
+    folder.mkdir()
+    job = ("publish", "t", tmp_path / "t.parquet", "--sort-by=key", "--sort-memory=128M")
+    command = command_line(*job, "--temp-dir", folder, config=cluster.publisher_config)
+
+    def refusal_with(limit):
+        script = f'mount -t tmpfs -o {limit} disk "$0" && exec "$@"'
+        argv = ["unshare", "-rm", "sh", "-c", script, folder, *command]
+        done = subprocess.run(argv, capture_output=True, text=True)
+        assert (done.returncode, done.stdout, heads(cluster)) == (1, "", {}), done.stderr
+        return done.stderr
+
+    # The sort sees beforehand that bytes are short. It meets a lack of inodes only as it spills.
+    assert "choose another --temp-dir" in refusal_with("size=2m")
+    for inodes in itertools.count(2):
+        told = refusal_with(f"nr_inodes={inodes}")
+        assert "[disk_full]" in told
+        if "no room for the rows to spill" in told:
+            break
 
 
 def test_a_sort_spills_to_no_file_that_has_a_name(cluster, tmp_path):
