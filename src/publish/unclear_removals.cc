@@ -129,9 +129,9 @@ class Judge {
     std::erase_if(fresh, [&](const StagedFile* file) {
       return file->entry.rows == 0 || LeavingAs(file->entry.name) != nullptr;
     });
+    LACUNA_ASSIGN(standing_, Standing::Load(table_, head_.tree));
     CheckCopiesOfCorrected(fresh);
     LACUNA_ASSIGN(const auto disguised, FindUnderOtherNames(fresh));
-    LACUNA_ASSIGN(standing_, Standing::Load(table_, head_.tree));
     if (!arrivals_.files.empty()) {
       LACUNA_ASSIGN(const bool asks, fresh.empty() ? AsksAlways() : false);
       standing_.Note(change_, fresh, asks, arrivals_.index_notes);
@@ -222,12 +222,15 @@ class Judge {
                                         change_.removed_folders.end());
     for (const Published& old : leaving_) {
       const auto heir = by_name.find(old.name);
+      // Times can't tell a closed file from a correction that moves them on.
+      const bool may_be_open = !IsNumbered(LastPartOf(old.name)) || standing_.IsJobs(old.name);
       for (auto [same, end] = copies.equal_range(old.id); same != end; ++same) {
         const StagedFile& copy = *same->second;
         if (!copy.from_folder || copy.allow_duplicates) continue;
         const auto corrects = [&](const StagedFile* file) {
           return file->entry.rows > 0 && file->published_id() != old.id &&
-                 MayCorrect(head_, old.name, *file, copy);
+                 ((file->entry.name == old.name && !may_be_open) ||
+                  MayCorrect(head_, old.name, *file, copy));
         };
         // It may be that file, moved or closed, or a part of what overwrites its folder.
         const bool is_stray = LastPartOf(copy.entry.name) != LastPartOf(old.name) &&
@@ -352,10 +355,10 @@ class Judge {
     if (anew) return false;
     if (IsNumbered(what)) {
       LACUNA_ASSIGN(const bool are_behind, window.AreLeftBehind(old, fresh));
-      return are_behind ? true : window.AreOldest(old, what.ends_with('/') ? what : "");
+      return are_behind ? true : window.AreOldest(old, what.ends_with('/') ? what : "", fresh);
     }
     LACUNA_ASSIGN(const std::optional<Window::Times> times, window.TimesOf(old));
-    return times && times->are_earliest;
+    return times ? times->are_earliest : what.ends_with('/') && window.StartsWith(old);
   }
 
   // For the files of a removed folder. A job may overwrite a partition that has not changed. But a

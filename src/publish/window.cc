@@ -23,6 +23,28 @@ std::set<std::string> FirstPartsOf(const format::Footer& merged) {
   return names;
 }
 
+using Numbers = std::vector<format::Bounds>;  // of a file's folders, the outer ones first
+
+// The first of `ours` that `theirs` does not share, or their count.
+size_t FirstDifference(const Numbers& ours, const Numbers& theirs) {
+  size_t i = 0;
+  while (i < ours.size() && !IsBelow(ours[i].min, theirs[i].min) &&
+         !IsBelow(theirs[i].min, ours[i].min)) {
+    ++i;
+  }
+  return i;
+}
+
+const format::Int128* IntegerOf(const std::optional<format::Value>& end) {
+  return end ? std::get_if<format::Int128>(&*end) : nullptr;
+}
+
+bool HaveGap(const format::Bounds& low, const format::Bounds& high) {
+  const format::Int128* from = IntegerOf(low.min);
+  const format::Int128* to = IntegerOf(high.min);
+  return from != nullptr && to != nullptr && *from < *to - 1;
+}
+
 }  // namespace
 
 Window::Window(Table& table, const format::Root& head) : table_(table), basis_(head) {
@@ -76,8 +98,10 @@ bool Window::StartsWith(std::span<const Published> files) const {
          });
 }
 
-Result<bool> Window::AreOldest(std::span<const Published> files, const std::string& folder) const {
-  if (some_stay_ && has_numbers_ && !StartsWith(files)) return HaveNoForerunner(files, folder);
+Result<bool> Window::AreOldest(std::span<const Published> files, const std::string& folder,
+                               std::span<const StagedFile* const> fresh) const {
+  if (some_stay_ && has_numbers_ && !StartsWith(files))
+    return HaveNoForerunner(files, folder, fresh);
   LACUNA_ASSIGN(const std::optional<Times> times, TimesOf(files));
   if (!times) return StartsWith(files);
   return !times->are_latest && (StartsWith(files) || times->are_earliest);
@@ -103,24 +127,23 @@ Result<std::optional<Window::Times>> Window::TimesOf(std::span<const Published> 
   for (const Extent& extent : extents) own = format::Union(own, extent.columns.front());
   const format::Bounds all = BoundsIndex(basis_.tree.summary).Of(basis_.columns.front());
   const bool is_shared = std::ranges::any_of(extents, &Extent::is_shared);
-  const auto time = [](const std::optional<format::Value>& end) {
-    return end ? std::get_if<format::Int128>(&*end) : nullptr;
-  };
-  if (is_shared || !IsBelow(all.min, all.max) || time(own.min) == nullptr ||
-      time(own.max) == nullptr) {
+  if (is_shared || !IsBelow(all.min, all.max) || IntegerOf(own.min) == nullptr ||
+      IntegerOf(own.max) == nullptr) {
     return std::nullopt;
   }
   const bool are_latest = !IsBelow(own.max, all.max);
   // A partition by anything but time has much of the table's whole span.
-  const bool is_narrow = *time(own.max) - *time(own.min) <= *time(all.max) - *time(own.max);
+  const bool is_narrow =
+      *IntegerOf(own.max) - *IntegerOf(own.min) <= *IntegerOf(all.max) - *IntegerOf(own.max);
   const bool start_later = IsBelow(all.min, own.min);
   return std::optional(Times{!are_latest && !start_later && is_narrow, are_latest, start_later});
 }
 
-// Numbers may wrap, and an outer one need not be the time. So a file with lower ones is older only
-// if it also comes first in the table, and either lies in the same outer folders or came earlier.
-Result<bool> Window::HaveNoForerunner(std::span<const Published> files,
-                                      const std::string& folder) const {
+// A file with lower numbers is older only if it also comes first in the table. An outer number may
+// be a store's, unless the next one began again with a later commit. The last may have wrapped in a
+// gap: new files show whether it has, and without them nothing orders the table's first commit.
+Result<bool> Window::HaveNoForerunner(std::span<const Published> files, const std::string& folder,
+                                      std::span<const StagedFile* const> fresh) const {
   std::vector<std::string> names(files.size());
   std::ranges::transform(files, names.begin(), &Published::name);
   LACUNA_ASSIGN(const auto found, format::FindFiles(basis_.tree, table_, names));
@@ -130,7 +153,7 @@ Result<bool> Window::HaveNoForerunner(std::span<const Published> files,
   const auto first = std::ranges::find_if(
       all, [&](const format::FileEntry& file) { return holders.contains(file.name); });
   if (first == all.end()) return false;
-  std::vector<format::Bounds> ours = ExtentOf(*first, basis_).columns;
+  Numbers ours = ExtentOf(*first, basis_).columns;
   // The numbers below the folder tell nothing of its age.
   if (const auto named = PartitionOf(folder + "file"); named.ok()) {
     const auto is_named = [&](const format::Column& column) {
@@ -142,13 +165,24 @@ Result<bool> Window::HaveNoForerunner(std::span<const Published> files,
     if (last != basis_.columns.rend()) ours.resize(basis_.columns.rend() - last);
   }
   if (std::ranges::none_of(ours, &format::Bounds::may_have_value)) return false;
+  const size_t last = ours.size() - 1;
+  const auto is_earlier = [&](const auto& file) { return file.written_at < first->written_at; };
+  const bool came_first = std::none_of(all.begin(), first, is_earlier);
+  std::vector<format::Bounds> coming;  // the last numbers of new files in the same outer folders
+  for (const StagedFile* file : fresh) {
+    const Numbers own = ExtentOf(*file, basis_).columns;
+    if (FirstDifference(ours, own) >= last) coming.push_back(own[last]);
+  }
   return std::none_of(all.begin(), first, [&](const format::FileEntry& file) {
-    const std::vector<format::Bounds> theirs = ExtentOf(file, basis_).columns;
-    for (size_t i = 0; i < ours.size() && !IsBelow(ours[i].min, theirs[i].min); ++i) {
-      if (IsBelow(theirs[i].min, ours[i].min))
-        return i + 1 == ours.size() || file.written_at < first->written_at;
-    }
-    return false;
+    const Numbers theirs = ExtentOf(file, basis_).columns;
+    const size_t i = FirstDifference(ours, theirs);
+    if (i > last || !IsBelow(theirs[i].min, ours[i].min)) return false;
+    if (i < last) return is_earlier(file) && IsBelow(ours[i + 1].min, theirs[i + 1].min);
+    if (!HaveGap(theirs[i], ours[i])) return true;
+    const auto is_between = [&](const format::Bounds& next) {
+      return !IsBelow(next.min, theirs[i].min) && IsBelow(next.min, ours[i].min);
+    };
+    return coming.empty() ? !came_first : std::ranges::none_of(coming, is_between);
   });
 }
 

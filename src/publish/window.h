@@ -22,8 +22,9 @@ class Window {
   // Whether they have the table's first rows.
   bool StartsWith(std::span<const Published> files) const;
   // Whether they come first in order or in time, and are not the table's latest. `folder` is the
-  // one that stands for them, if any.
-  Result<bool> AreOldest(std::span<const Published> files, const std::string& folder = "") const;
+  // one that stands for them, if any, and `fresh` are the command's new files.
+  Result<bool> AreOldest(std::span<const Published> files, const std::string& folder = "",
+                         std::span<const StagedFile* const> fresh = {}) const;
   // Without times: whether they have the lowest outer number, and all of `fresh` a higher one.
   Result<bool> AreLeftBehind(std::span<const Published> files,
                              std::span<const StagedFile* const> fresh) const;
@@ -43,7 +44,8 @@ class Window {
  private:
   Window(Table& table, const format::Root& head);
 
-  Result<bool> HaveNoForerunner(std::span<const Published> files, const std::string& folder) const;
+  Result<bool> HaveNoForerunner(std::span<const Published> files, const std::string& folder,
+                                std::span<const StagedFile* const> fresh) const;
 
   Table& table_;
   // The head, with only its column of times, or else its folders' numbers that vary, or else its

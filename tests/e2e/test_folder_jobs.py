@@ -305,3 +305,104 @@ def test_a_copy_of_old_bytes_is_refused_beside_a_correction_that_was_updated_lat
     (lake / "data.parquet").rename(lake / "data_old.parquet"), file(2)
     assert "old bytes" in refusal(cluster, "publish", "t", lake, "--remove=data.parquet")
     assert values(cluster, "t") == [1]
+
+
+def test_undoing_a_correction_that_lay_beside_its_original_leaves_no_gap(cluster, tmp_path):
+    lake = tmp_path / "lake"
+    cluster.publish("t", original := day(lake / "1", 1), day(lake / "2", 2))
+    cluster.publish("t", fixed := day(lake / "fixed", 1, 10))
+    cluster.publish("t", "--remove=1.parquet")
+    fixed.unlink(), day(lake / "3", 3)
+    job = ("publish", "t", lake, "--remove=fixed.parquet")
+    assert "name the file itself" in refusal(cluster, *job)
+    assert values(cluster, "t") == [2, 10]
+    cluster.run(*job, original)
+    assert values(cluster, "t") == [1, 2, 3]
+
+
+def test_a_copy_stays_out_beside_a_correction_that_moves_the_times_on(cluster, tmp_path):
+    cluster.publish("t", lake := day(tmp_path / "lake/1", 1).parent)
+    copy, _ = day(lake / "latest", 1), day(lake / "1", 2, 10)
+    job = ("publish", "t", lake, "--remove=1.parquet")
+    assert "the old bytes" in refusal(cluster, *job)
+    copy.unlink()
+    cluster.run(*job)
+    assert values(cluster, "t") == [10]
+
+
+def test_a_job_whose_open_file_has_a_number_names_one_closed_file(cluster, tmp_path):
+    cluster.publish("t", file := day(tmp_path / "lake/feed1-open", 1))
+    job = ("publish", "t", file.parent, "--remove", file.name)
+    for number in (2, 3, 4):
+        closed = file.rename(file.with_name(f"feed1-{number - 1}.parquet"))
+        day(file, number)
+        if number == 2:
+            assert "name it too" in refusal(cluster, *job)
+        cluster.run(*job, *[closed] * (number == 2))
+    assert values(cluster, "t") == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("quiet", [False, True])
+def test_a_weekday_without_times_that_was_corrected_beside_a_new_day_leaves(
+    cluster, tmp_path, quiet
+):
+    lake = write(tmp_path / "lake/mon/a.parquet", x=[1]).parents[1]
+    cluster.publish("t", lake)
+    write(lake / "mon/a.parquet", x=[11]), write(lake / "tue/a.parquet", x=[2])
+    job = ("publish", "t", lake, "--remove=mon/")
+    cluster.run(*job)
+    wednesday = write(lake / "wed/a.parquet", x=[3])
+    if quiet:
+        cluster.publish("t", wednesday, "--base", lake)
+    assert "the folder still has" in refusal(cluster, *job)
+    shutil.rmtree(lake / "mon")
+    cluster.run(*job)
+    assert values(cluster, "t") == [2, 3]
+
+
+def store_days(tmp_path, stores, days):
+    for store in stores:
+        for number in days:
+            write(tmp_path / f"lake/store={store}/day={number}/a.parquet", x=[10 * number + store])
+    return tmp_path / "lake"
+
+
+def test_the_second_stores_window_keeps_no_old_day(cluster, tmp_path):
+    for number, store in ((1, 1), (1, 2), (2, 1), (2, 2)):
+        cluster.publish("t", store_days(tmp_path, [store], [number]))
+    job = ("publish", "t", store_days(tmp_path, [2], [3]))
+    assert "the folder still has" in refusal(cluster, *job, "--remove=store=2/day=1/")
+    cluster.run(*job, "--remove=store=2/day=2/")
+    assert values(cluster, "t") == [11, 12, 21, 22, 32]
+
+
+@pytest.mark.parametrize("store", [1, 2])
+@pytest.mark.parametrize("news", [(1, 2), (1,), ()], ids=str)
+def test_a_stores_window_keeps_no_old_day_after_a_backfill_across_months(
+    cluster, tmp_path, store, news
+):
+    cluster.publish("t", store_days(tmp_path, (1, 2), (30, 31, 1)))
+    job = ("publish", "t", lake := store_days(tmp_path, news, [2]))
+    removal = f"--remove=store={store}/day=30/"
+    assert "the folder still has" in refusal(cluster, *job, removal)
+    shutil.rmtree(lake / f"store={store}/day=30")
+    cluster.run(*job, removal)
+    assert values(cluster, "t WHERE day = 30") == [303 - store]
+
+
+def test_a_window_keeps_no_corrected_old_day_after_a_backfill_across_months(cluster, tmp_path):
+    cluster.publish("t", lake := store_days(tmp_path, [1], (30, 31, 1)))
+    write(lake / "store=1/day=30/a.parquet", x=[0])
+    job = ("publish", "t", lake, "--remove=store=1/day=30/")
+    cluster.run(*job)
+    store_days(tmp_path, [1], [2])
+    assert "the folder still has" in refusal(cluster, *job)
+
+
+@pytest.mark.parametrize("quiet", [False, True])
+def test_a_job_may_overwrite_the_day_after_a_weekend(cluster, tmp_path, quiet):
+    for days in [(4, 5), (8,)] if quiet else [(4, 5, 8)]:
+        cluster.publish("t", store_days(tmp_path, [1], days))
+    new = [] if quiet else [9]
+    cluster.publish("t", store_days(tmp_path, [1], new), "--remove=store=1/day=8/")
+    assert values(cluster, "t", "day") == [4, 5, 8, *new]

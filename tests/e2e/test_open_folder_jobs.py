@@ -29,46 +29,6 @@ def day(path, number, x):
     return write(path.with_suffix(".parquet"), ts=[datetime(2027, 1, number)], x=[x])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it looks like another feed's file of the oldest day"
-)
-def test_undoing_a_correction_that_lay_beside_its_original_leaves_no_gap(cluster, tmp_path):
-    cluster.publish("t", day(tmp_path / "lake/1", 1, 1), day(tmp_path / "lake/2", 2, 2))
-    cluster.publish("t", fixed := day(tmp_path / "lake/fixed", 1, 10))
-    cluster.publish("t", "--remove=1.parquet")
-    fixed.unlink(), day(tmp_path / "lake/3", 3, 3)
-    cluster.run("publish", "t", fixed.parent, "--remove=fixed.parquet", check=False)
-    assert values(cluster, "t") in ([2, 10], [1, 2, 3])
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="it looks like a file that is closed under another name",
-)
-def test_a_copy_stays_out_beside_a_correction_that_moves_the_times_on(cluster, tmp_path):
-    lake = day(tmp_path / "lake/1", 1, 1).parent
-    cluster.publish("t", lake)
-    day(lake / "latest", 1, 1), day(lake / "1", 2, 10)
-    cluster.run("publish", "t", lake, "--remove=1.parquet", check=False)
-    assert values(cluster, "t") in ([1], [10])
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="it looks like a folder that a job overwrites at every run",
-)
-def test_a_weekday_without_times_that_was_corrected_beside_a_new_day_leaves(cluster, tmp_path):
-    lake = write(tmp_path / "lake/mon/a.parquet", x=[1]).parents[1]
-    cluster.publish("t", lake)
-    write(lake / "mon/a.parquet", x=[11]), write(lake / "tue/a.parquet", x=[2])
-    cluster.publish("t", lake, "--remove=mon/")
-    write(lake / "wed/a.parquet", x=[3])
-    cluster.run("publish", "t", lake, "--remove=mon/", check=False)
-    assert values(cluster, "t") in ([2, 11], [2, 3])
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only that machine has a record")
 def test_a_list_of_a_quiet_hour_is_refused_on_another_machine(cluster, tmp_path):
     def stage(table, x):
@@ -85,28 +45,14 @@ def test_a_list_of_a_quiet_hour_is_refused_on_another_machine(cluster, tmp_path)
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it looks like the first day of the second month"
+    strict=True, raises=AssertionError, reason="the old day looks like that file's correction"
 )
-def test_the_second_stores_window_keeps_no_old_day(cluster, tmp_path):
-    def file(number, store):
-        return write(
-            tmp_path / f"lake/store={store}/day={number}/a.parquet", x=[10 * number + store]
-        )
-
-    for number, store in ((1, 1), (1, 2), (2, 1), (2, 2)):
-        cluster.publish("t", file(number, store).parents[2])
-    job = ("publish", "t", file(3, 2).parents[2], "--remove=store=2/day=1/")
-    assert cluster.run(*job, check=False).returncode != 0 or 12 not in values(cluster, "t")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the old day looks like a correction from elsewhere"
-)
-def test_a_window_passes_a_withdrawn_file_after_its_folder_has_moved(cluster, tmp_path):
+@pytest.mark.parametrize("folder", ["a", "b"], ids=["in place", "moved"])
+def test_a_window_passes_an_earlier_file_that_was_withdrawn(cluster, tmp_path, folder):
     cluster.publish("t", lake := day(tmp_path / "a/bad", 1, 9).parent)
     cluster.publish("t", day(lake / "1", 1, 1), day(lake / "2", 2, 2))
     cluster.publish("t", "--remove=bad.parquet")
-    lake = lake.rename(tmp_path / "b")
+    lake = lake.rename(tmp_path / folder)
     (lake / "1.parquet").unlink(), day(lake / "3", 3, 3)
     assert cluster.run("publish", "t", lake, "--remove=1.parquet", check=False).returncode == 0
 
@@ -136,20 +82,6 @@ def test_a_job_may_close_its_open_file_though_an_expiry_comes_first(cluster, tmp
     assert values(cluster, "t") == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="day 1 passes for older than day 30")
-def test_a_stores_window_keeps_no_old_day_after_a_backfill_across_months(cluster, tmp_path):
-    def add(day):
-        for store in (1, 2):
-            write(tmp_path / f"lake/store={store}/day={day}/a.parquet", x=[10 * day + store])
-
-    for day in (30, 31, 1):
-        add(day)
-    cluster.publish("t", tmp_path / "lake")
-    add(2)
-    done = cluster.run("publish", "t", tmp_path / "lake", "--remove=store=1/day=30/", check=False)
-    assert done.returncode or 301 not in values(cluster, "t")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a window's old day")
 def test_a_job_may_overwrite_the_first_stores_last_day_after_a_backfill(cluster, tmp_path):
     for day in (1, 2, 3):
@@ -159,3 +91,45 @@ def test_a_job_may_overwrite_the_first_stores_last_day_after_a_backfill(cluster,
     write(tmp_path / "lake/day=4/store=1/a.parquet", x=[41])
     done = cluster.run("publish", "t", tmp_path / "lake", "--remove=day=3/store=1/", check=False)
     assert done.returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is just like `month=2/day=1/`")
+def test_the_window_of_a_store_that_was_loaded_later_keeps_no_old_day(cluster, tmp_path):
+    def add(store, *days):
+        for day in days:
+            write(tmp_path / f"lake/store={store}/day={day}/a.parquet", x=[10 * day + store])
+        return tmp_path / "lake"
+
+    for store in (1, 2):
+        cluster.publish("t", add(store, 1, 2))
+    done = cluster.run("publish", "t", add(2, 3), "--remove=store=2/day=1/", check=False)
+    assert done.returncode or 12 not in values(cluster, "t")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is just like a job's `current/`")
+def test_a_window_without_times_keeps_no_old_weekday_after_a_backfill(cluster, tmp_path):
+    for x, name in enumerate(("thu", "fri", "mon")):
+        lake = write(tmp_path / f"lake/{name}/a.parquet", x=[x]).parents[1]
+        if name == "fri":
+            cluster.publish("t", lake)
+    done = cluster.run("publish", "t", lake, "--remove=thu/", check=False)
+    assert done.returncode or 0 not in values(cluster, "t")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is just like `open.parquet`")
+def test_a_copy_stays_out_beside_a_later_correction_without_a_number(cluster, tmp_path):
+    cluster.publish("t", lake := day(tmp_path / "lake/data", 1, 1).parent)
+    day(lake / "latest", 1, 1), day(lake / "data", 2, 10)
+    cluster.run("publish", "t", lake, "--remove=data.parquet", check=False)
+    assert values(cluster, "t") in ([1], [10])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is just like `store=30/day=2/`")
+def test_a_second_stores_old_day_does_not_stay_once_the_outer_days_wrap(cluster, tmp_path):
+    for day in (30, 31, 1, 2):
+        for store in (1, 2):
+            write(tmp_path / f"lake/day={day}/store={store}/a.parquet", x=[10 * day + store])
+        if day != 2:
+            cluster.publish("t", tmp_path / "lake")
+    done = cluster.run("publish", "t", tmp_path / "lake", "--remove=day=30/store=2/", check=False)
+    assert done.returncode or 302 not in values(cluster, "t")
