@@ -145,7 +145,14 @@ DefinitionFile SplitDefinitions(const std::string& file, std::string_view text) 
     return {.problems = {whole.Where(nul) + ": this is not text; save the file as UTF-8"}};
   }
   // Text that is pasted from a page has other spaces, which the parser would replace too.
-  if (std::string spaced; duck::Parser::StripUnicodeSpaces(plain, spaced)) plain = spaced;
+  if (std::string spaced; duck::Parser::StripUnicodeSpaces(plain, spaced)) {
+    // One blank for each, so that the hash is that of the plain text.
+    plain.clear();
+    for (size_t i = 0; i < text.size(); ++i) {
+      const bool starts_character = static_cast<uint8_t>(text[i]) >= 0xC0;
+      if (spaced[i] == text[i] || starts_character) plain += spaced[i];
+    }
+  }
   return Splitter(file, std::move(plain)).Run();
 }
 

@@ -266,7 +266,7 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT sum(id * INTERVAL '1 month 1 day')::text, avg(id * INTERVAL '1 month')::text, sum(ts - '2027-03-01')::text, sum(NULL::interval) FROM t
     SELECT (sum(id * INTERVAL '1 month') OVER (ORDER BY id ROWS 1 PRECEDING))::text FROM t ORDER BY id
     SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY id * INTERVAL '1 month')::text, percentile_cont(0.4) WITHIN GROUP (ORDER BY ts - '2027-03-01' DESC)::text, percentile_cont(0.5) WITHIN GROUP (ORDER BY size) FROM t
-""")  # fmt: skip
+""") + ["SELECT /* a\u3000b */ 'AAPL' ~ '^AA', 1e-1 + 2e-1"]  # fmt: skip
 
 # A parameter that is used twice, as text that has no type.
 REPEATED = [

@@ -565,6 +565,13 @@ CASES = {
         (f"SELECT max([s COLLATE NOCASE]) FROM {CASED}", Refused("use lower")),
         (f"SELECT quantile(size, 0.1 ORDER BY size DESC) FROM {SIZES}", ["400"]),
     ],
+    "wide-spaces": [
+        (f"SELECT\u3000unicode({text})\xa0AS\u202fx", ["160"])
+        for text in (
+            "/* it's */ '\xa0'", '/* /* nested */ 5" */ \'\xa0\'', "E'\\''[2:] || '\xa0'", "E''\n'\\'\xa0'[2:]",
+            "$a_b$\xa0$a_b$", "$a$a$\xa0$a$[3:]", "'\\'[2:] || '\xa0'", "(SELECT '\xa0' AS a$b$\xa0FROM range(1))",
+        )
+    ],
     "wrong-groups": [
         (f"SELECT count(*) AS n, size >= 100 AS block FROM {SIZES} GROUP BY ALL HAVING block", ["3"]),
         (f"SELECT count(*) AS n, size // 100 AS lot FROM {SIZES} GROUP BY ALL HAVING size // 100 = 0 AND n > 1", ["3"]),
@@ -641,6 +648,17 @@ CASES = {
         ("SELECT (n, x, y) FROM (VALUES (1, NULL, NULL, NULL, NULL, 2)) t(a, b, c, d, e, f) UNPIVOT ((x, y) FOR n IN ((a, b), (c, d), (e, f))) ORDER BY n", ["(a_b, 1, NULL)", "(e_f, NULL, 2)"]),
         (f"SELECT (id, name, value) FROM (UNPIVOT {FULL_JOIN} ON a, b) ORDER BY id", ["(1, a, 5)", "(2, b, 6)"]),
         (f"SELECT name || value FROM (UNPIVOT {FULL_JOIN} ON COLUMNS(*)) ORDER BY 1", ["a5", "b6", "id1", "id2"]),
+    ],
+    "wrong-quantile-orders": [
+        (f"SELECT (SELECT percentile_disc(0.1) WITHIN GROUP (ORDER BY size DESC) FILTER (size < k) FROM {SIZES}) FROM (VALUES (9), (999)) o(k) ORDER BY k", ["3", "400"]),
+        (f"SELECT (SELECT quantile(size * k, 0.1 ORDER BY size * k DESC) FROM {SIZES}) FROM range(1, 3) o(k) ORDER BY k", ["400", "800"]),
+        (f"SELECT (SELECT percentile_disc(0.1) WITHIN GROUP (ORDER BY size DESC)) FROM {SIZES}", ["400"]),
+        (f"SELECT quantile(size, 0.1 ORDER BY size DESC, size % 7) FROM {SIZES}", ["400"]),
+        (f"SELECT quantile(size, 0.1 ORDER BY size % 7 DESC, size) FROM {SIZES}", Refused("its own argument")),
+        (f"SELECT DISTINCT quantile(size, 0.1 ORDER BY size DESC) OVER () FROM {SIZES}", ["400"]),
+        (f"SELECT quantile(size, 0.1 ORDER BY size % 7 DESC) OVER () FROM {SIZES}", Refused("its own argument")),
+        ("SELECT quantile_cont(i, 0.25 ORDER BY i DESC) OVER (ORDER BY i ROWS 1 PRECEDING) FROM range(3) t(i) ORDER BY i", ["0.0", "0.75", "1.75"]),
+        ("SELECT quantile_cont(i, [0.25, 1] ORDER BY i DESC) OVER (ORDER BY i) FROM range(3) t(i) ORDER BY i", ["[0.0, 0.0]", "[0.75, 0.0]", "[1.5, 0.0]"]),
     ],
     "wrong-query-parts": [
         ("(FROM range(5) ORDER BY 1 LIMIT 2) OFFSET 1", Refused("write FROM")),
