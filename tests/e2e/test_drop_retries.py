@@ -121,3 +121,26 @@ def test_a_refused_drop_leaves_an_interrupted_one_known(shared_cluster, append):
     assert "guard" in cluster.run("drop", "guarded", check=False).stderr
     assert "[retry_undone]" in cluster.run(*command, check=False).stderr
     assert values(cluster, "guarded") == [2]
+
+
+@pytest.mark.parametrize("fate", ["undone", "interrupted"])
+def test_a_drop_that_does_not_stand_leaves_an_interrupted_one_known(shared_cluster, append, fate):
+    cluster, command = shared_cluster, ("drop", fate, "--force", "--grace", "0")
+    other = ("drop", fate, "--grace", "1d")
+    append(cluster, fate, 0)
+    cluster.run(*other)
+    append(cluster, fate, 1)
+    kill_before_reply(cluster, "drop", *command)
+    append(cluster, fate, 2)
+    if fate == "undone":
+        cluster.run(*other)
+        cluster.run("drop", fate, "--undo")
+    else:
+        kill_before_reply(cluster, "drop", *other)
+        append(cluster, fate, 2)
+        assert "[retry_undone]" in cluster.run(*other, check=False).stderr
+    assert "[retry_undone]" in cluster.run(*command, check=False).stderr
+    assert values(cluster, fate) == [2]
+    cluster.run("drop", fate, "--grace", "2d")
+    last = append(cluster, fate, 3)
+    assert cluster.run(*command).stdout.strip() == last

@@ -143,20 +143,42 @@ Result<std::optional<net::DropRequest>> EarlierRequest(publish::Table& table, co
   return IdOf(request, seen.token) == id ? std::optional(request) : std::nullopt;
 }
 
+// What this machine remembers of the drops of one name.
+struct DropRecords {
+  // Of the last run with these options, until it has printed its token.
+  publish::PendingCommit run;
+  // Of the last run with any options, if it has. Its id is the table's count of undone drops. While
+  // that count stands, the runs before it are over.
+  publish::PendingCommit finished;
+};
+
+Result<DropRecords> LoadRecords(PublisherSession& session, const net::DropRequest& request) {
+  const auto load = [&](const std::string& key) {
+    return publish::PendingCommit::Load(session.workspace(), Sha256(key), kRetryWindow);
+  };
+  const std::string& table = session.table().name();
+  LACUNA_ASSIGN(auto run,
+                load(std::format("drop {} {} {}", table, request.grace_s, request.force)));
+  LACUNA_ASSIGN(auto finished, load("dropped " + table));
+  return DropRecords{std::move(run), std::move(finished)};
+}
+
 // A retry sends the request of its first run, so it can't take a table that has since been made or
 // brought back. It then fails, as it may be a new command. The record stays for the next retry.
 Result<net::DropReply> DropOnce(PublisherSession& session, const net::DropRequest& request,
-                                const format::Token& head, publish::PendingCommit& pending) {
+                                const format::Token& head, DropRecords& records) {
   publish::Table& table = session.table();
-  LACUNA_ASSIGN(const auto earlier, EarlierRequest(table, pending.id(), request));
+  auto& [run, finished] = records;
+  const bool is_over = finished.id() == std::to_string(request.undos);
+  LACUNA_ASSIGN(const auto earlier, EarlierRequest(table, is_over ? "" : run.id(), request));
   if (!earlier) {
-    const std::string other = pending.id();
-    pending.SetLocalId(session.workspace(), IdOf(request, head));
+    run.SetLocalId(session.workspace(), IdOf(request, head));
+    finished.Forget();
     Result<net::DropReply> reply = Drop(table, request);
     if (reply || reply.error().reason == Reason::kOutcomeUnknown) return reply;
-    // A drop that changed nothing leaves the record of one with other options.
-    pending.Forget();
-    if (!other.empty()) pending.SetLocalId(session.workspace(), other);
+    // It changed nothing, so the other runs are as they were.
+    run.Forget();
+    if (finished.exists()) finished.SetLocalId(session.workspace(), finished.id());
     return reply;
   }
   Result<net::DropReply> reply = Drop(table, *earlier);
@@ -186,16 +208,15 @@ Status RunDrop(PublisherSession& session, const DropArguments& arguments) {
                                  .undos = heads.tables.front().undos,
                                  .exact = true,
                                  .insists_on_grace = arguments.grace.has_value()};
-  LACUNA_ASSIGN(auto pending,
-                publish::PendingCommit::Load(session.workspace(), Sha256("drop " + table.name()),
-                                             kRetryWindow));
+  LACUNA_ASSIGN(DropRecords records, LoadRecords(session, request));
   LACUNA_ASSIGN(const net::DropReply reply,
-                DropOnce(session, request, newest->front().token, pending));
+                DropOnce(session, request, newest->front().token, records));
   session.Tell(DropOutcome(reply));
   Json result = VersionJson(reply.last);
   result["grace_ends"] = FormatWallMicros(reply.ends_ms * 1000);
   LACUNA_TRY(session.Print(arguments.json ? JsonText(result) : reply.last.token.ToString()));
-  pending.Forget();
+  records.run.Forget();
+  records.finished.SetLocalId(session.workspace(), std::to_string(request.undos));
   return {};
 }
 
