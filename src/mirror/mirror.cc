@@ -98,9 +98,10 @@ Status AfterPuttingPages(Parts& parts) {
 Status StoreFooters(Parts& parts, const std::string& table,
                     std::span<const format::FooterPtr> footers) {
   std::vector<Claim> claims;
+  std::vector<std::pair<SparseFilePtr, format::FooterPtr>> excerpts;
   for (const format::FooterPtr& footer : footers) {
     LACUNA_ASSIGN(const SparseFilePtr file, parts.files.Obtain(table, footer));
-    if (!footer->whole()) file->Widen(footer);
+    if (!footer->whole()) excerpts.emplace_back(file, footer);
     parts.clock.Advance(footer->whole() ? footer->size() : footer->excerpt_bytes().size());
     file->Warm(file->footer_slot(), static_cast<float>(parts.clock.now()));
     claims.emplace_back(file, std::vector<uint32_t>());
@@ -112,6 +113,8 @@ Status StoreFooters(Parts& parts, const std::string& table,
     if (!room.ok()) claims.clear();
     LACUNA_TRY(UnlessOverBudget(room));
   }
+  // Not on a full disk, where every later query of the file would fail to store its wider excerpt.
+  for (const auto& [file, excerpt] : excerpts) file->Widen(excerpt);
   for (const Claim& claim : claims) LACUNA_TRY(claim.file()->WriteFooter());
   return {};
 }

@@ -113,9 +113,10 @@ class Mirror {
   // How large it may be now. Nothing is evicted for it.
   uint64_t RoomForDerived();
 
-  // Keeps every copy of these chunks, and the roots, pages and footers in `metadata`, from
-  // eviction. A pin goes by hash, so it outlasts restarts, compactions and the loss of what it
-  // keeps. It adds to a pin of the same name. Make it while an admission holds the chunks.
+  // Keeps these chunks, and the roots, pages and footers in `metadata`, from eviction. Of a chunk's
+  // copies in other files, each table keeps one. A pin goes by hash, so it outlasts restarts,
+  // compactions and the loss of what it keeps. It adds to a pin of the same name. Make it while an
+  // admission holds the chunks.
   Status Pin(const std::string& name, std::span<const format::FileChunks> chunks,
              std::span<const Digest> metadata, std::span<const PinRecord> records = {});
   // Does nothing if there is no such pin.

@@ -8,6 +8,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from host_support import (
     CHUNK_BYTES,
@@ -319,3 +320,58 @@ def test_an_eviction_on_a_full_disk_says_what_to_do(cluster, tmp_path):
         assert failed.returncode != 0 and "free a few megabytes first" in failed.stderr
     cluster.host.run("evict", "--all")
     assert cluster.host.status()["held_bytes"] == 0
+
+
+def test_a_refused_query_leaves_a_pin_readable_on_a_full_disk(cluster, tmp_path):
+    host = cluster.host
+    mount = [
+        "unshare",
+        "-rm",
+        "sh",
+        "-c",
+        'mount -t tmpfs -o size=32m,mode=700 disk "$0" && exec "$@"',
+    ]
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    if subprocess.run([*mount, disk, "true"], capture_output=True).returncode != 0:
+        pytest.skip("can't mount a small disk here")
+    host.argv = [*mount, str(disk), *host.argv]
+    host.restart(data=str(disk / "data"))
+    wide = pa.table({f"c{column}": range(column, column + 160) for column in range(120)})
+    pq.write_table(wide, tmp_path / "wide.parquet", row_group_size=10)
+    cluster.publish("t", tmp_path / "wide.parquet", "--keep-encoding")
+    sql = "SELECT sum(c0) FROM t"
+    host.run("fetch", sql, "--pin=trip")
+    filler = f"of=/proc/{host.pid}/root{disk}/filler"
+    subprocess.run(["dd", "if=/dev/zero", filler, "bs=4k", "count=10000"], capture_output=True)
+    assert host.query("SELECT sum(c1) FROM t")["reason"] == "disk_full"
+    assert host.rows(sql, at="trip") == [[sum(range(160))]]
+
+
+@pytest.mark.parametrize("compacted", [False, True])
+def test_a_pin_does_not_keep_every_copy_of_a_repeated_chunk(make_cluster, tmp_path, compacted):
+    cluster = make_cluster(follow=False)
+    host, repeated = cluster.host, numbers(1)["a"]
+
+    def publish_day(day):
+        own = {name: numbers(1, seed=3 * day + n + 1)["a"] for n, name in enumerate("xyz")}
+        rows = pa.table({"day": [day] * len(repeated), "a": repeated, **own})
+        cluster.publish("t", write(tmp_path / f"{day}.parquet", rows))
+
+    sql = "SELECT sum(a), sum(x) FROM t WHERE day = {}".format
+    publish_day(0)
+    host.run("fetch", sql(0), "--pin=trip")
+    pinned, pinned_bytes = host.rows(sql(0)), host.status()["held_bytes"]
+    publish_day(1)
+    if compacted:  # The pin's chunks move to a file that it does not name.
+        cluster.run("compact", "t")
+    for day in range(2, 6):
+        publish_day(day)
+    for day in range(6):
+        host.rows(sql(day))
+    cluster.origin.stop()
+    for _ in range(2):
+        host.run("evict", "--all")
+        assert pinned_bytes <= host.status()["held_bytes"] < 2 * pinned_bytes
+        host.restart()
+        assert host.rows(sql(0), at="trip") == pinned

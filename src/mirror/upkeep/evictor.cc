@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "mirror/carry.h"
+
 namespace lacuna::mirror {
 namespace {
 
@@ -23,17 +25,37 @@ void Offer(const EvictionPlan::Victim& victim, uint64_t bytes, EvictionPlan& pla
 
 }  // namespace
 
-// The lengths in the result are scaled to add up to the file's allocated bytes.
-std::vector<HeldSlot> Evictor::Candidates(SparseFile& file, double used_before) {
-  const std::vector<HeldSlot> held = file.HeldSlots();
+// A pin goes by hash, and a chunk may be in any number of files, so one copy outside the pin's own
+// files is enough. If that one has moved since the plan met it, all stay: any may be its new place.
+Result<std::vector<bool>> Evictor::Pinned(const SparseFile& file, std::span<const HeldSlot> held,
+                                          const EvictionPlan& plan, Keepers& keepers) {
+  const std::string& table = file.name().table;
+  const bool is_pins_own = pins_.Keeps(file.name().id);
+  const auto place = static_cast<uint32_t>(plan.files.size() - 1);
+  const auto stays = [&](uint32_t index) -> Result<bool> {
+    if (index == file.footer_slot()) return is_pins_own;
+    const Digest hash = file.footer()->chunk(index).sha256;
+    if (!pins_.Keeps(hash)) return false;
+    const auto [found, is_first] =
+        keepers.try_emplace(FastHash(table, hash.Prefix()), Keeper{place, index});
+    const Place keeper{plan.files[found->second.file], found->second.index};
+    if (is_first || is_pins_own || keeper.file.table != table) return true;
+    LACUNA_ASSIGN(const SparseFilePtr other, ConfirmPlace(files_, keeper, hash));
+    return !other || !other->Held(keeper.index);
+  };
   std::vector<bool> pinned;
-  uint64_t held_bytes = 0;
   for (const HeldSlot& slot : held) {
-    pinned.push_back(pins_.Keeps(slot.index == file.footer_slot()
-                                     ? file.name().id
-                                     : file.footer()->chunk(slot.index).sha256));
-    held_bytes += slot.length;
+    LACUNA_ASSIGN(const bool is_pinned, stays(slot.index));
+    pinned.push_back(is_pinned);
   }
+  return pinned;
+}
+
+// The lengths in the result are scaled to add up to the file's allocated bytes.
+std::vector<HeldSlot> Evictor::Candidates(SparseFile& file, std::span<const HeldSlot> held,
+                                          const std::vector<bool>& pinned, double used_before) {
+  uint64_t held_bytes = 0;
+  for (const HeldSlot& slot : held) held_bytes += slot.length;
   const double scale =
       static_cast<double>(file.allocated_bytes()) / static_cast<double>(held_bytes);
   std::vector<HeldSlot> candidates;
@@ -60,6 +82,7 @@ Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
   LACUNA_ASSIGN(std::vector<FileRow> rows, presence_.ListFiles(scope.table));
   std::ranges::stable_sort(rows, {}, &FileRow::coldest);
   EvictionPlan plan;
+  Keepers keepers;
   for (const FileRow& row : rows) {
     const bool enough =
         plan.bytes >= bytes && (plan.victims.empty() || plan.victims.front().rank <= row.coldest);
@@ -68,9 +91,11 @@ Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
     recorder_.TrimCache();
     LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(row.name, FileSet::Unplaced::kRemove));
     if (!file) continue;
-    const std::vector<HeldSlot> candidates = Candidates(*file, scope.used_before);
     const auto place = static_cast<uint32_t>(plan.files.size());
     plan.files.push_back(row.name);
+    const std::vector<HeldSlot> held = file->HeldSlots();
+    LACUNA_ASSIGN(const std::vector<bool> pinned, Pinned(*file, held, plan, keepers));
+    const std::vector<HeldSlot> candidates = Candidates(*file, held, pinned, scope.used_before);
     for (const HeldSlot& slot : candidates) {
       if (slot.rank >= scope.rank_below) continue;
       Offer({slot.rank, place, slot.index, slot.length}, bytes, plan);

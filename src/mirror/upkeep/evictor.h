@@ -4,7 +4,9 @@
 #include <cstdint>
 #include <limits>
 #include <set>
+#include <span>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "base/mutex.h"
@@ -61,7 +63,18 @@ class Evictor {
   ChunkCount evicted() const;
 
  private:
-  std::vector<HeldSlot> Candidates(SparseFile& file, double used_before);
+  // The first copy that a plan has met of each pinned chunk of each table.
+  struct Keeper {
+    uint32_t file = 0;  // in the plan's `files`
+    uint32_t index = 0;
+  };
+  using Keepers = std::unordered_map<uint64_t, Keeper>;
+
+  // Which of the slots of the plan's last file must stay for a pin.
+  Result<std::vector<bool>> Pinned(const SparseFile& file, std::span<const HeldSlot> held,
+                                   const EvictionPlan& plan, Keepers& keepers);
+  std::vector<HeldSlot> Candidates(SparseFile& file, std::span<const HeldSlot> held,
+                                   const std::vector<bool>& pinned, double used_before);
   Status EvictBatch(const Batch& batch, EvictReport& report, Punch punch);
 
   Presence& presence_;
