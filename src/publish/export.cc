@@ -79,6 +79,50 @@ bool MayHaveFarInt96(const format::Footer& footer) {
   return false;
 }
 
+bool IsCode(parquet::Encoding::type encoding) {
+  return encoding == parquet::Encoding::RLE_DICTIONARY ||
+         encoding == parquet::Encoding::PLAIN_DICTIONARY;
+}
+
+bool HasOnlyDictionaryCodes(const parquet::FileMetaData& metadata, int leaf) {
+  const auto is_plain = [](const parquet::PageEncodingStats& pages) {
+    return pages.page_type != parquet::PageType::DICTIONARY_PAGE && !IsCode(pages.encoding);
+  };
+  for (int i = 0; i < metadata.num_row_groups(); ++i) {
+    const auto group = metadata.RowGroup(i);
+    const auto chunk = group->ColumnChunk(leaf);
+    if (std::ranges::none_of(chunk->encodings(), IsCode) ||
+        std::ranges::any_of(chunk->encoding_stats(), is_plain)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// Polars takes JSON for text if the file declares Arrow's types, and else for bytes. It notes its
+// own categories on their field, and then reads only a dictionary's codes: nothing if there are
+// other pages.
+std::optional<std::string> TypesOnlyPolarsSees(const parquet::FileMetaData& metadata) {
+  const auto& notes = metadata.key_value_metadata();
+  if (!notes || !notes->Contains("ARROW:schema")) return "";
+  parquet::arrow::SchemaManifest manifest;
+  const arrow::Status read = parquet::arrow::SchemaManifest::Make(
+      metadata.schema(), notes, parquet::ArrowReaderProperties(), &manifest);
+  if (!read.ok()) return "";
+  std::string types;
+  for (int leaf = 0; leaf < metadata.num_columns(); ++leaf) {
+    if (metadata.schema()->Column(leaf)->logical_type()->is_JSON()) types += "\nJSON as text";
+    const parquet::arrow::SchemaField* own = nullptr;
+    if (!manifest.GetColumnField(leaf, &own).ok() || !own->field->metadata()) continue;
+    for (const auto& [key, value] : own->field->metadata()->sorted_pairs()) {
+      if (!key.starts_with("_PL_CATEGORICAL") && !key.starts_with("_PL_ENUM")) continue;
+      if (!HasOnlyDictionaryCodes(metadata, leaf)) return std::nullopt;
+      types += std::format("\n{} {}", leaf, value);
+    }
+  }
+  return types;
+}
+
 // The columns' types as Arrow's readers see them. They tell apart what Lacuna's types don't, such
 // as units of time, and they take one file's types for all. Empty if they can't read the footer,
 // and nothing if one of them may get other values from the file.
@@ -97,13 +141,8 @@ std::optional<std::string> TypesForOthers(std::string_view file_metadata) {
       for (size_t at = 0; (at = types.find(layout, at)) != std::string::npos;)
         types.erase(at, layout.size());
     }
-    // Polars takes JSON for text if the file declares Arrow's types, and else for bytes.
-    const auto& notes = metadata->key_value_metadata();
-    for (int leaf = 0; leaf < metadata->num_columns(); ++leaf) {
-      if (metadata->schema()->Column(leaf)->logical_type()->is_JSON())
-        types += notes && notes->Contains("ARROW:schema") ? " text" : " bytes";
-    }
-    return types;
+    const std::optional<std::string> more = TypesOnlyPolarsSees(*metadata);
+    return more ? std::optional(types + *more) : std::nullopt;
   } catch (const std::exception&) {
     return "";
   }

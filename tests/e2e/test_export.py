@@ -217,6 +217,42 @@ def test_polars_sees_one_type_in_all_files_with_json(cluster, tmp_path, value, s
     assert pl.read_parquet(tmp_path / "out").select("x", "v").rows() == [(0, text), (1, text)]
 
 
+@pytest.mark.parametrize("nested", [False, True])
+@pytest.mark.parametrize(
+    ("kinds", "width", "stay"),
+    [(3, 1, True), (20_000, 1, False), (150, 8000, False)],
+    ids=["few", "too many for a dictionary", "a dictionary that overflows"],
+)
+def test_polars_reads_its_categories_after_a_deletion(
+    cluster, tmp_path, nested, kinds, width, stay
+):
+    count = min(kinds * 20, 20_000)
+    texts = pl.Series(
+        [f"{i * kinds // count:0{width}}" for i in range(count)], dtype=pl.Categorical
+    )
+    frame = pl.DataFrame({"id": range(count), "s": texts})
+    if nested:
+        frame = frame.with_columns(s=pl.struct(a=pl.concat_list("s")))
+    frame.write_parquet(tmp_path / "a.parquet")
+    cluster.publish("t", tmp_path / "a.parquet")
+    cluster.publish("t", "--delete-where=id = 0")
+    cluster.run("export", "t", tmp_path / "out")
+    exported = pl.read_parquet(tmp_path / "out")
+    assert exported.rows() == frame.rows()[1:]
+    assert not stay or exported.schema == frame.schema
+
+
+@pytest.mark.parametrize(
+    "kind", [lambda text: pl.Enum([text]), pl.Categorical], ids=["enum", "named"]
+)
+def test_polars_reads_files_whose_categories_differ(cluster, tmp_path, kind):
+    for text in "ab":
+        pl.DataFrame({"v": [text]}, {"v": kind(text)}).write_parquet(tmp_path / f"{text}.parquet")
+        cluster.publish("t", tmp_path / f"{text}.parquet")
+    cluster.run("export", "t", tmp_path / "out")
+    assert pl.read_parquet(tmp_path / "out").rows() == [("a",), ("b",)]
+
+
 def test_json_that_is_written_again_is_text_to_polars(shared_cluster, tmp_path):
     write(tmp_path / "in/v=1.5/a.parquet", j=pa.array(["[1]"], pa.json_()))
     shared_cluster.publish("texts", tmp_path / "in")
