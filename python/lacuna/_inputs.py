@@ -123,7 +123,23 @@ def _are_same(left: Any, right: Any) -> bool:
 def _column(values: Any) -> Any:
     if isinstance(values, list | tuple):
         return _array(list(values))
-    return _exact(pa.table({"": values})[0], values)
+    return _exact(pa.table({"": _plain(values)})[0], values)
+
+
+def _plain(value: Any) -> Any:
+    """Arrow ignores the multiple in a unit such as `15s`, and cuts a half float in a list."""
+    numpy = sys.modules.get("numpy")
+    if numpy is None or not isinstance(value, numpy.generic | numpy.ndarray):
+        return value
+    if isinstance(value, numpy.float16):
+        return numpy.float32(value)
+    unit, multiple = numpy.datetime_data(value.dtype) if value.dtype.kind in "mM" else ("", 1)
+    if multiple == 1:
+        return value
+    plain = value.astype(f"{value.dtype.kind}8[{unit}]")
+    if not numpy.array_equal(plain.astype(value.dtype), value, equal_nan=True):
+        raise OverflowError(f"a time is too far off to count in {unit!r}")
+    return plain
 
 
 def _exact(column: pa.ChunkedArray, source: Any) -> Any:
@@ -147,6 +163,8 @@ def _with_nulls_of(converted: pa.Scalar, value: Any) -> Any:
 
 def _array(values: list[Any]) -> pa.Array:
     kinds = set(map(type, values)) - {type(None)}
+    if any(kind.__name__ in ("datetime64", "timedelta64", "float16") for kind in kinds):
+        values = list(map(_plain, values))
     if nulls := {kind for kind in kinds if kind.__name__ in _PANDAS_NULLS}:
         values, kinds = [None if type(v) in nulls else v for v in values], kinds - nulls
     if kinds and all(issubclass(kind, Mapping) for kind in kinds) and any(values):
@@ -192,9 +210,10 @@ def _interval(offset: Any) -> pa.MonthDayNano:
     months = 12 * counts.pop("years", 0) + counts.pop("months", 0)
     days = 7 * counts.pop("weeks", 0) + counts.pop("days", 0)
     nanos = sum(counts.pop(unit, 0) * size for unit, size in _NANOSECONDS.items())
-    if counts or not is_plain:
+    parts = [times * part for part in (months, days, nanos)]
+    if counts or not is_plain or any(part % 1 for part in parts[:2]):
         raise TypeError(f"{offset!r} is no interval; send a Timedelta, or add it to a time first")
-    return pa.MonthDayNano([times * part for part in (months, days, nanos)])
+    return pa.MonthDayNano(list(map(round, parts)))
 
 
 def _nulls(values: list[Any]) -> pa.Array:
@@ -242,7 +261,16 @@ def _times(values: list[Any]) -> pa.Array:
         return pa.array(values, pa.timestamp("ns", "UTC" if present[0].tzinfo else None))
     if any(getattr(value, "nanoseconds", 0) for value in present):
         return pa.array(values, pa.duration("ns"))
+    # Arrow reads them as Python's own, which pandas fills with other values where those don't fit.
+    if not all(map(_fits_python, present)):
+        raise OverflowError("a time is beyond Python's range; send it as a NumPy value")
     return pa.array(values)
+
+
+def _fits_python(value: Any) -> bool:
+    if isinstance(value, timedelta):
+        return timedelta.min.days <= value.days <= timedelta.max.days
+    return not isinstance(value, date) or date.min.year <= value.year <= date.max.year
 
 
 def _kind_of_time(value: Any) -> tuple[type, bool]:

@@ -115,10 +115,9 @@ class Rewriter {
  private:
   std::optional<std::string> InPlaceOf(WordReader& reader, size_t depth) {
     static const std::map<std::string_view, std::string_view> kPhrases = {
-        {"collate default", ""},    {"collate c", ""},
-        {":: regclass", "::TEXT"},  {":: regproc", "::TEXT"},
-        {":: regtype", "::TEXT"},   {"as regclass )", "AS TEXT)"},
-        {"operator ( ~ )", "~"},    {"current_catalog", "'lacuna'"},
+        {"collate default", ""},    {"collate c", ""},          {":: regclass", "::TEXT"},
+        {":: regproc", "::TEXT"},   {":: regtype", "::TEXT"},   {"as regclass )", "AS TEXT)"},
+        {"operator ( ~ )", "~"},    {"operator ( ! ~ )", "!~"}, {"current_catalog", "'lacuna'"},
         {"typreceive ! =", "1 !="}, {"typsend ! =", "1 !="}};
     if (auto number = NumberOfName(reader)) return number;
     if (auto columns = Columns(reader)) return columns;

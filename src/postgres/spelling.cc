@@ -30,8 +30,13 @@ std::string TakeModifier(WordReader& reader) {
 // Takes the type that `reader` starts with. Nothing means that it stays as it is.
 Result<Spelling> TakeType(WordReader& reader) {
   const bool is_quoted = reader.rest()[0].kind == Word::Kind::kQuotedName;
-  const bool is_varying = reader.Take("character varying") || reader.Take("char varying");
-  const std::string name = is_varying ? "varchar" : reader.Next();
+  const bool is_varying = reader.Take("character varying") || reader.Take("char varying") ||
+                          reader.Take("nchar varying") ||
+                          reader.Take("national character varying") ||
+                          reader.Take("national char varying");
+  const bool is_national =
+      !is_varying && (reader.Take("national character") || reader.Take("national char"));
+  const std::string name = is_varying ? "varchar" : is_national ? "nchar" : reader.Next();
   const bool has_list = !reader.rest().empty() && reader.rest()[0].Is("(");
   const bool has_brackets = !reader.rest().empty() && reader.rest()[0].Is("[");
   if (name == "numeric" || name == "decimal" || name == "dec")
@@ -45,7 +50,11 @@ Result<Spelling> TakeType(WordReader& reader) {
   if (name == "bit" || name == "varbit") return Unsupported(name, "BYTEA or an integer");
   if (name == "varchar") return size.empty() ? "text" : std::format("pg_varchar({})", size);
   if (name == "char" || name == "character" || name == "nchar" || name == "bpchar") {
-    if (name == "bpchar" && size.empty()) return Spelling(has_brackets ? "text" : "pg_bpchar");
+    // Only in a cast does CHAR without a length mean CHAR(1).
+    const bool makes_literal =
+        !reader.rest().empty() && reader.rest()[0].kind == Word::Kind::kString;
+    if ((name == "bpchar" || (makes_literal && !is_quoted)) && size.empty())
+      return Spelling(has_brackets ? "text" : "pg_bpchar");
     if (size.empty() || size == "1" || is_quoted) return Spelling("pg_varchar(1)");
     return Unsupported("CHAR(n)", "VARCHAR(n) or rpad");
   }

@@ -17,6 +17,7 @@
 #include "duckdb/parser/tableref/list.hpp"
 #include "format/token.h"
 #include "query/definition_catalog.h"
+#include "query/named_arguments.h"
 #include "query/query_state.h"
 #include "query/scan/table_scan.h"
 #include "query/scan/version_syntax.h"
@@ -221,6 +222,7 @@ Statement ParseStatement(duck::ClientContext& context, const std::string& sql) {
     TakeOutAtClauses(context, *values->Cast<duck::SelectStatement>().node);
     KeepDigitsOfLiterals(*values->Cast<duck::SelectStatement>().node);
   }
+  CheckNamedArguments(context, *read->Cast<duck::SelectStatement>().node);
   TakeOutAtClauses(context, *read->Cast<duck::SelectStatement>().node);
   // That dialect does so later, once it has read the literals in its own way.
   if (!query.dialect.postgres) KeepDigitsOfLiterals(*read->Cast<duck::SelectStatement>().node);

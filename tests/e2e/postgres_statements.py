@@ -266,6 +266,11 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT sum(id * INTERVAL '1 month 1 day')::text, avg(id * INTERVAL '1 month')::text, sum(ts - '2027-03-01')::text, sum(NULL::interval) FROM t
     SELECT (sum(id * INTERVAL '1 month') OVER (ORDER BY id ROWS 1 PRECEDING))::text FROM t ORDER BY id
     SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY id * INTERVAL '1 month')::text, percentile_cont(0.4) WITHIN GROUP (ORDER BY ts - '2027-03-01' DESC)::text, percentile_cont(0.5) WITHIN GROUP (ORDER BY size) FROM t
+    SELECT 'rate ' || '0.25'::numeric, (-0.25)::numeric(4, 4)::text, concat(0.5::numeric(1, 1)), to_json(0.25::numeric(2, 2))::text
+    SELECT 'abc' OPERATOR(pg_catalog.!~) 'b', 'abc' OPERATOR(pg_catalog.!~*) 'B', (CHAR 'abc')::text, 'abc'::char::text, 'abc'::NATIONAL CHARACTER VARYING(2) AS a, 'abc'::NCHAR VARYING(2) AS b, 'abc'::NATIONAL CHAR::text
+    SELECT g FROM generate_series(DATE '2024-03-10', TIMESTAMP '2024-03-10 01:00', INTERVAL '1 hour') g
+    SELECT generate_series(TIMESTAMP '2024-03-09 23:00', DATE '2024-03-10', INTERVAL '1 hour'), generate_series(DATE '2024-03-09', DATE '2024-03-10', INTERVAL '1 day')
+    SELECT make_date(year => 2024, month => 4, day => 3), make_time(1, 2, sec => 3)
 """) + ["SELECT /* a\u3000b */ 'AAPL' ~ '^AA', 1e-1 + 2e-1"]  # fmt: skip
 
 # A parameter that is used twice, as text that has no type.

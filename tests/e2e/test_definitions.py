@@ -527,8 +527,10 @@ def test_they_keep_lacunas_meaning_on_postgresqls_port(desk):
     sql += "CREATE MACRO shown(a) AS a::TEXT;\n"
     sql += "CREATE MACRO below(a) AS (SELECT avg(x / 2) FROM t WHERE x < a);\n"
     sql += "CREATE MACRO above(least) AS TABLE SELECT d FROM reals WHERE d > least;\n"
+    sql += "CREATE MACRO absent(a, items) AS a <> ALL(items);\n"
     uses = ["minus(TIMESTAMPTZ '2027-03-15 12:00', TIMESTAMPTZ '2027-03-13 12:00')"]
     uses += ["isinf(grown(1000))", "total(1) OVER ()", "(SELECT below(k) FROM range(5, 6) r(k))"]
+    uses += [f"absent(1, {items})" for items in ("NULL::INT[]", "(SELECT NULL::INT[])", "[2]")]
     for i, text in enumerate(LACUNAS_OWN):
         sql += f"CREATE VIEW v{i} AS SELECT {text}; CREATE MACRO m{i}() AS {text};"
         sql += f"CREATE MACRO t{i}() AS TABLE SELECT {text};\n"

@@ -565,6 +565,7 @@ CASES = {
         (f"SELECT max([s COLLATE NOCASE]) FROM {CASED}", Refused("use lower")),
         (f"SELECT quantile(size, 0.1 ORDER BY size DESC) FROM {SIZES}", ["400"]),
     ],
+    "variadic-refused": [("SELECT concat_ws('-', VARIADIC ['a', 'b'])", Refused("VARIADIC"))],
     "wide-spaces": [
         (f"SELECT\u3000unicode({text})\xa0AS\u202fx", ["160"])
         for text in (

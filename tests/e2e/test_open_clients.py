@@ -20,6 +20,7 @@ from harness.program import wait_until
 
 DIFFERENCES = {
     "root": "SELECT sqrt(2.0)",
+    "ntile": "SELECT ntile(x) OVER (ORDER BY x) FROM generate_series(1, 4) x ORDER BY x",
     "branch": "SELECT CASE WHEN n <> 0 THEN (SELECT 1::float8 / n) END FROM generate_series(0, 1) n",
 }  # fmt: skip
 

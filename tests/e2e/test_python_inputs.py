@@ -74,6 +74,21 @@ def test_numpy_days_are_dates(host):
     assert found == [{"one": dt.date(2027, 1, 5), "all": [dt.date(2027, 1, 5), None]}]
 
 
+@pytest.mark.parametrize(
+    "values, right",
+    [
+        (np.array(["2027-01-05T09:30", "NaT"], "M8[5s]"), [dt.datetime(2027, 1, 5, 9, 30), None]),
+        (np.array([5], "M8[2D]"), [dt.date(1970, 1, 11)]),
+        (np.array([3], "m8[10ms]"), [pa.MonthDayNano([0, 0, 30_000_000])]),
+        ([np.float16(0.5), 2], [0.5, 2]),
+    ],
+)
+def test_numpys_rarer_types_keep_their_values(host, values, right):
+    sql = "SELECT v FROM mine UNION ALL SELECT unnest(?)"
+    found = host.sql(sql, [values], tables={"mine": {"v": values}}).to_arrow()
+    assert found["v"].to_pylist() == right * 2
+
+
 def test_an_offset_moves_a_time_as_it_does_in_pandas(host):
     start = pd.Timestamp("2027-01-05")
     assert host.sql("SELECT ?", [pd.offsets.Hour(-2)]).to_pandas().iloc[0, 0] == pd.Timedelta("-2h")
@@ -108,6 +123,10 @@ def test_a_frame_keeps_its_key_and_its_periods(host):
         dt.time(9, tzinfo=dt.UTC),
         pa.MonthDayNano([1, 0, 7]),
         pd.DateOffset(day=15),
+        pd.DateOffset(days=1.5),
+        pd.Timestamp(np.datetime64("12000-01-01", "s")),
+        pd.Timedelta(np.timedelta64(10**15, "s")),
+        np.timedelta64(2**62, "10ms"),
         pd.offsets.BusinessDay(),
         pd.DataFrame({"sym": ["A"]}),
         object(),

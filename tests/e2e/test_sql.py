@@ -234,3 +234,26 @@ def test_an_anti_join_that_statistics_rule_out_keeps_its_columns(shared_cluster,
     joins = "high a ANTI JOIN low b ON a.x + a.x = b.k JOIN low c ON a.k + a.k = c.y"
     sql = f"SELECT a.y, count(*) OVER (PARTITION BY a.y ORDER BY c.k) FROM {joins}"
     assert rows_of(ask(shared_cluster.host, sql)) == []
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "make_date(year => 2024, day => 3, month => 4)",
+        "make_time(1, sec => 3, min => 2)",
+        "date_diff('day', enddate := DATE '2027-01-05', startdate := DATE '2027-01-01')",
+        'lag(1, "default" := 0) OVER ()',
+        "(SELECT arg_max(val := 1, arg := 2))",
+    ],
+)
+def test_names_that_would_reorder_a_built_in_functions_arguments_are_refused(shared_cluster, call):
+    with pytest.raises(QueryFailed, match="by position"):
+        ask(shared_cluster.host, f"SELECT {call}")
+
+
+def test_names_of_arguments_in_their_order_are_taken(shared_cluster):
+    days = "date_diff('day', startdate := DATE '2027-01-01', enddate := $day)"
+    calls = f"{days}, round(1.26, digits := 1) * 10, struct_insert({{'a': 1}}, struct := 2, b := 3, c := 4).b"
+    sql = f"SELECT [{calls}, list_append(e := 5, l := [])[1]]::INT[]"
+    found = ask(shared_cluster.host, sql, params={"day": "2027-01-05"})
+    assert found[0].to_pylist() == [[4, 13, 3, 5]]

@@ -88,6 +88,10 @@ ExpressionPtr FromText(ClientContext& context, ExpressionPtr value, const Logica
 }
 
 ExpressionPtr ToText(ClientContext& context, ExpressionPtr value) {
+  if (LacksLeadingZero(value->return_type)) {
+    const uint8_t scale = duck::DecimalType::GetScale(value->return_type);
+    value = PlainCast(context, std::move(value), LogicalType::DECIMAL(scale + 1, scale));
+  }
   const LogicalType type = value->return_type;
   if (HasEra(type)) return TimesAsText(context, std::move(value));
   if (PrintsAlike(type)) return PlainCast(context, std::move(value), LogicalType::VARCHAR);
@@ -246,7 +250,12 @@ bool PrintsAlike(const LogicalType& type) {
   const bool is_row = type.id() == LogicalTypeId::STRUCT && duck::StructType::IsUnnamed(type);
   return !type.IsFloating() && type.id() != LogicalTypeId::BLOB &&
          type.id() != LogicalTypeId::INTERVAL && !IsList(type) && !is_row &&
-         ScaleOf(type) < kFreeScale;
+         ScaleOf(type) < kFreeScale && !LacksLeadingZero(type);
+}
+
+bool LacksLeadingZero(const LogicalType& type) {
+  return type.id() == LogicalTypeId::DECIMAL && ScaleOf(type) < kFreeScale &&
+         duck::DecimalType::GetWidth(type) == duck::DecimalType::GetScale(type);
 }
 
 bool HasEra(const LogicalType& type) {

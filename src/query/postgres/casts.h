@@ -29,6 +29,8 @@ ExpressionPtr CopyOf(const duck::Expression& value);
 
 // Whether the engine prints values of this type as PostgreSQL does.
 bool PrintsAlike(const duck::LogicalType& type);
+// Whether it differs only in that the engine writes .25 for 0.25.
+bool LacksLeadingZero(const duck::LogicalType& type);
 // These do so from the year 1 on.
 bool HasEra(const duck::LogicalType& type);
 // Puts PostgreSQL's text in place of each such part of the value, at any depth.

@@ -391,7 +391,7 @@ class Rewriter {
       name = word == "~" || word == "!" ? "regex match" : "similar to";
     if (name == "!~*") return Not(RuleCall("~*", std::move(call.children)));
     if (name == "generate_series" && !in_unnest) {
-      for (Parsed& bound : call.children) ApplyRule("as instant", bound);
+      MakeInstants(call);
       return AsWideAsBounds(Fill("unnest(a)", ListOf(call.Copy())), call);
     }
     if (call.children.empty()) return nullptr;

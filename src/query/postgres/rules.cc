@@ -131,7 +131,7 @@ ExpressionPtr Printable(Use& use) {
     return part == LogicalType::FLOAT || part.id() == LogicalTypeId::TIMESTAMP_NS ||
            part.id() == LogicalTypeId::TIMESTAMP || part.id() == LogicalTypeId::TIMESTAMP_TZ ||
            (part.id() == LogicalTypeId::DECIMAL && duck::DecimalType::GetWidth(part) > 15) ||
-           (!PrintsAlike(part) && !part.IsFloating());
+           (!PrintsAlike(part) && !part.IsFloating() && !LacksLeadingZero(part));
   };
   if (!duck::TypeVisitor::Contains(use.Type(0), differs))
     return TimesAsText(use.context, use.Take(0));

@@ -37,11 +37,22 @@ void RefuseRowsUnderDistinctOn(duck::SelectNode& select) {
   }
 }
 
+void MakeInstants(duck::FunctionExpression& series) {
+  duck::vector<Parsed>& bounds = series.children;
+  if (bounds.size() != 3) return;
+  const Parsed first = bounds[0]->Copy();
+  for (size_t i = 0; i < 2; ++i) {
+    if (UntypedValue(*bounds[i]) != nullptr) continue;
+    duck::ParsedExpression& other = i == 0 ? *bounds[1] : *first;
+    duck::vector<Parsed> arguments = ListOf(std::move(bounds[i]));
+    if (UntypedValue(other) == nullptr) arguments.push_back(other.Copy());
+    bounds[i] = RuleCall("as instant", std::move(arguments));
+  }
+}
+
 void TypeBounds(duck::FunctionExpression& series) {
   duck::vector<Parsed>& arguments = series.children;
-  for (Parsed& argument : arguments) {
-    if (UntypedValue(*argument) == nullptr) ApplyRule("as instant", argument);
-  }
+  MakeInstants(series);
   for (size_t i = 0; i < 2 && arguments.size() >= 2; ++i) {
     if (UntypedValue(*arguments[i]) == nullptr) continue;
     arguments[i] = RuleCall("as type", ListOf(std::move(arguments[i]), arguments[1 - i]->Copy()));

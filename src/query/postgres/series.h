@@ -8,6 +8,8 @@ namespace lacuna::query::postgres {
 
 void RefuseRowsUnderDistinctOn(duck::SelectNode& select);
 
+// A bound of generate_series that is a date becomes the timestamp that PostgreSQL makes of it.
+void MakeInstants(duck::FunctionExpression& series);
 // For a call of generate_series in FROM. A bound that is untyped text gets the other one's type.
 void TypeBounds(duck::FunctionExpression& series);
 

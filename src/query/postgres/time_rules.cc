@@ -93,7 +93,10 @@ ExpressionPtr Part(Use& use) {
 
 // A date counts as its midnight in the session's zone.
 ExpressionPtr Instant(Use& use) {
-  if (use.Type(0).id() == LogicalTypeId::DATE) use.Cast(0, LogicalType::TIMESTAMP_TZ);
+  // A date gets a zone, unless the other bound of its series is a timestamp without one.
+  const bool is_local = use.arguments.size() > 1 && use.Type(1) == LogicalType::TIMESTAMP;
+  if (use.Type(0).id() == LogicalTypeId::DATE)
+    use.Cast(0, is_local ? LogicalType::TIMESTAMP : LogicalType::TIMESTAMP_TZ);
   return use.Take(0);
 }
 
