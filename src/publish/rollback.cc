@@ -1,5 +1,6 @@
 #include "publish/rollback.h"
 
+#include <algorithm>
 #include <array>
 
 #include "format/new_table.h"
@@ -38,6 +39,25 @@ void KeepSettings(const format::Root& head, format::Root& draft, const Workspace
   for (const auto& [key, value] : order.Properties()) keep(key);
 }
 
+// The origins find an id only in the latest table of a name, but a rollback to an earlier one may
+// have landed in that. One whose token was seen is over, unless the user gave its id.
+Status CheckNotMadeBefore(Table& table, uint64_t head, uint64_t target, const std::string& id) {
+  const std::string operation = format::RollbackOperation(target);
+  for (uint64_t newest = head; newest > target;) {
+    const uint64_t count = std::min<uint64_t>(newest - target, net::kHistoryPageMax);
+    LACUNA_ASSIGN(const auto page, table.tier().History(table.name(), {newest, count}));
+    for (const net::Version& version : page) {
+      if (version.commit_id != id || version.operation != operation) continue;
+      if (!id.starts_with(net::kSeriesIdPrefix)) return RetryUndone(version);
+      LACUNA_ASSIGN(const net::SeenReply reply,
+                    table.tier().Seen(table.name(), {.number = version.token.number}));
+      if (!reply.seen) return RetryUndone(version);
+    }
+    newest -= count;
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Receipt> Rollback(Table& table, const std::string& version, const std::string& commit_id,
@@ -45,6 +65,11 @@ Result<Receipt> Rollback(Table& table, const std::string& version, const std::st
   LACUNA_ASSIGN(const net::Version seen, table.Resolve(""));
   LACUNA_ASSIGN(const net::Version target, table.Resolve(version));
   const std::string operation = format::RollbackOperation(target.token.number);
+  Receipt receipt;
+  LACUNA_ASSIGN(receipt.pending,
+                PendingCommit::Load(workspace, Sha256("rollback " + target.token.ToString())));
+  LACUNA_ASSIGN(const std::string id,
+                receipt.pending.IdFor(std::array{&table}, workspace, target.token.root, commit_id));
   const auto drafter = [&](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {
     if (!head || head->version.token != seen.token) {
       return Fail(Code::kConflict, Reason::kTableChanged,
@@ -54,8 +79,11 @@ Result<Receipt> Rollback(Table& table, const std::string& version, const std::st
     }
     LACUNA_ASSIGN(const Snapshot earlier, table.Open(target));
     Draft draft = DraftRollback(table, head, earlier.root);
-    if (format::SameTable(head->root, earlier.root))
+    if (format::SameTable(head->root, earlier.root)) {
       KeepSettings(head->root, draft.root, workspace);
+    } else {
+      LACUNA_TRY(CheckNotMadeBefore(table, seen.token.number, target.token.number, id));
+    }
     NoteNamesPassedBack(head->root, draft.root);
     format::TreeEdit edit;
     LACUNA_ASSIGN(edit.notes, RecentNotesOnLists(table, head->root.tree));
@@ -65,11 +93,6 @@ Result<Receipt> Rollback(Table& table, const std::string& version, const std::st
     return draft;
   };
 
-  Receipt receipt;
-  LACUNA_ASSIGN(receipt.pending,
-                PendingCommit::Load(workspace, Sha256("rollback " + target.token.ToString())));
-  LACUNA_ASSIGN(const std::string id,
-                receipt.pending.IdFor(std::array{&table}, workspace, target.token.root, commit_id));
   LACUNA_ASSIGN(receipt.outcome, Commit(table, id, drafter));
   const net::Version& made = receipt.outcome.version;
   if (made.operation != operation) return CommitIdInUse(made);

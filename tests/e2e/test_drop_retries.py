@@ -5,7 +5,7 @@ import os
 import time
 
 import pytest
-from publishing import start, values
+from publishing import refusal, start, values
 from step_relay import StepRelay
 
 from harness.program import wait_until
@@ -144,3 +144,54 @@ def test_a_drop_that_does_not_stand_leaves_an_interrupted_one_known(shared_clust
     cluster.run("drop", fate, "--grace", "2d")
     last = append(cluster, fate, 3)
     assert cluster.run(*command).stdout.strip() == last
+
+
+def test_the_retry_of_an_undo_takes_no_later_drop(shared_cluster, append, tmp_path):
+    cluster, command = shared_cluster, ("drop", "again", "--undo")
+    append(cluster, "again", 1)
+    cluster.run("drop", "again")
+    kill_before_reply(cluster, "drop", *command)
+    cluster.run("drop", "again")
+    for _ in range(2):
+        assert "[retry_undone]" in refusal(cluster, *command)
+    cluster.run(*command, "--state-dir", tmp_path)
+    cluster.run("drop", "again")
+    cluster.run(*command)
+    assert values(cluster, "again") == [1]
+
+
+@pytest.mark.parametrize("is_anew", [False, True])
+def test_the_retry_of_an_undo_advises_a_rollback_only_past_a_new_table(
+    shared_cluster, append, is_anew
+):
+    cluster, table = shared_cluster, f"went_on_{is_anew:d}"
+    append(cluster, table, 1)
+    cluster.run("drop", table)
+    if is_anew:
+        append(cluster, table, 2)
+    kill_before_reply(cluster, "drop", "drop", table, "--undo")
+    append(cluster, table, 3)
+    assert ("lacuna rollback" in cluster.run("drop", table, "--undo").stderr) == is_anew
+
+
+@pytest.mark.parametrize("first_run", ["named", "interrupted", "finished"])
+def test_a_rollback_is_known_again_in_a_table_that_was_brought_back(
+    shared_cluster, append, first_run
+):
+    cluster, table = shared_cluster, f"rolled_{first_run}"
+    command = ("rollback", table, "1", *["--id=fix"] * (first_run == "named"))
+    for value in (1, 2):
+        append(cluster, table, value)
+    if first_run == "finished":
+        cluster.run(*command)
+    else:
+        kill_before_reply(cluster, "commit", *command)
+    cluster.run("drop", table)
+    append(cluster, table, 3)
+    cluster.run("drop", table, "--undo")
+    if first_run != "finished":
+        assert "[retry_undone]" in refusal(cluster, *command)
+        assert values(cluster, table) == [3]
+        command = ("rollback", table, "1", "--id=another")
+    cluster.run(*command)
+    assert values(cluster, table) == [1]

@@ -1,3 +1,4 @@
+#include <array>
 #include <chrono>
 #include <cstdlib>
 #include <sstream>
@@ -6,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/publisher/catalog_commands.h"
 #include "cli/publisher/output.h"
+#include "format/new_table.h"
 #include "publish/head/commit.h"
 #include "publish/input/local_state.h"
 
@@ -60,9 +62,26 @@ Status CommitAgain(publish::Table& table, const net::HeadsReply::Found& found) {
 // Of the run that makes the count of the table's undone drops `undos`. Its id is the last version
 // that it brings back.
 Result<publish::PendingCommit> RecordOfUndo(PublisherSession& session, const net::Version& newest,
-                                            uint64_t undos) {
+                                            uint64_t undos, std::optional<Duration> age_max = {}) {
   const std::string command = std::format("undo {} {} {}", newest.token.table, newest.uuid, undos);
-  return publish::PendingCommit::Load(session.workspace(), Sha256(command));
+  return publish::PendingCommit::Load(session.workspace(), Sha256(command), age_max);
+}
+
+// For an undo that would take another drop than the one that its record names.
+Status CheckIsNoRetry(PublisherSession& session, const net::Version& newest, uint64_t undos) {
+  LACUNA_ASSIGN(const auto recent, RecordOfUndo(session, newest, undos, kRetryWindow));
+  if (!recent.exists()) return {};
+  return Fail(
+      Code::kConflict, Reason::kRetryUndone,
+      "nothing was brought back: an earlier run of this command was interrupted, and {} has "
+      "been dropped again since. If this was a retry, there is nothing left to do. To undo "
+      "that drop too, give a new folder as --state-dir [retry_undone]",
+      newest.token.table);
+}
+
+bool AreOfOneTable(publish::Table& table, const net::Version& one, const net::Version& other) {
+  const auto roots = table.Roots(std::array{one.token, other.token});
+  return roots.ok() && format::SameTable(roots->front(), roots->back());
 }
 
 Status RunUndo(PublisherSession& session, const net::HeadsReply::Found& found,
@@ -74,6 +93,7 @@ Status RunUndo(PublisherSession& session, const net::HeadsReply::Found& found,
   LACUNA_ASSIGN(auto pending, RecordOfUndo(session, newest, found.undos));
   const uint64_t brought_back = std::strtoull(pending.id().c_str(), nullptr, 10);
   const bool is_retry = !found.dropped && brought_back > found.undoable;
+  if (!is_retry) LACUNA_TRY(CheckIsNoRetry(session, newest, found.undos));
   if (is_retry) {
     request.number = brought_back;
   } else if (found.undoable == 0) {
@@ -91,7 +111,7 @@ Status RunUndo(PublisherSession& session, const net::HeadsReply::Found& found,
     pending.SetLocalId(session.workspace(), std::to_string(request.number));
   }
   LACUNA_ASSIGN(const net::DropReply reply, table.tier().Drop(table.name(), request));
-  if (reply.followed && !again) {
+  if (reply.followed && !again && !AreOfOneTable(table, reply.last, newest)) {
     session.Tell(std::format(
         "the versions of the dropped {0} are back, but the name has had commits since; to make "
         "them the latest, run `lacuna rollback {0} {1}`",

@@ -1,0 +1,14 @@
+# A retried undo took a later drop
+
+**Found.** An independent tester (a model). A `drop --undo` landed and was interrupted. If someone then dropped the table on purpose, the
+retry undid that too. If a job appended, the retry advised a `rollback` that only took the new rows out.
+
+**Cause.** The command passed over its record once there was a newer drop. And it took any later commit for a new table.
+
+**Fix.** For 20 hours such a retry fails as `retry_undone`. The advice is given only if the latest version is of another table.
+
+**What failed.** Refusing only once would not stop a job that retries until it succeeds.
+
+**Cost.** To undo the later drop from that machine in that time, you must give another `--state-dir`, as the refusal says.
+
+**Test.** `test_the_retry_of_an_undo_takes_no_later_drop` and the test after it, in tests/e2e/test_drop_retries.py.
