@@ -271,6 +271,7 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT g FROM generate_series(DATE '2024-03-10', TIMESTAMP '2024-03-10 01:00', INTERVAL '1 hour') g
     SELECT generate_series(TIMESTAMP '2024-03-09 23:00', DATE '2024-03-10', INTERVAL '1 hour'), generate_series(DATE '2024-03-09', DATE '2024-03-10', INTERVAL '1 day')
     SELECT make_date(year => 2024, month => 4, day => 3), make_time(1, 2, sec => 3)
+    SELECT ARRAY(SELECT x::text FROM generate_series(8, 11) x ORDER BY x), ARRAY(SELECT x::text FROM generate_series(8, 11) g(x) ORDER BY g.x) AS a, ARRAY(SELECT DISTINCT -x AS x FROM generate_series(8, 11) x ORDER BY x DESC) AS b
 """) + ["SELECT /* a\u3000b */ 'AAPL' ~ '^AA', 1e-1 + 2e-1"]  # fmt: skip
 
 # A parameter that is used twice, as text that has no type.

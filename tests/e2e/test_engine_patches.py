@@ -661,6 +661,20 @@ CASES = {
         ("SELECT quantile_cont(i, 0.25 ORDER BY i DESC) OVER (ORDER BY i ROWS 1 PRECEDING) FROM range(3) t(i) ORDER BY i", ["0.0", "0.75", "1.75"]),
         ("SELECT quantile_cont(i, [0.25, 1] ORDER BY i DESC) OVER (ORDER BY i) FROM range(3) t(i) ORDER BY i", ["[0.0, 0.0]", "[0.75, 0.0]", "[1.5, 0.0]"]),
     ],
+    "wrong-scopes-of-with": [
+        ("WITH t AS (SELECT 3 AS x), r AS (WITH t AS (SELECT x * 2 AS x FROM t) FROM t) FROM r", ["6"]),
+        ("WITH t AS (FROM range(3)), r AS (WITH s AS (WITH t AS (SELECT count(*) FROM t) FROM t) FROM s) FROM r", ["3"]),
+        ("WITH t AS (SELECT 3 AS x) FROM (WITH RECURSIVE r AS (WITH t AS (SELECT x * 2 AS x FROM t) SELECT x FROM t UNION SELECT 1 FROM r) FROM r) ORDER BY x", ["1", "6"]),
+    ],
+    "wrong-sorted-arrays": [
+        (f"SELECT ARRAY(SELECT DISTINCT upper(s) AS s FROM {CASED} ORDER BY s DESC)", ["[MSFT, AAPL]"]),
+        (f"SELECT ARRAY(SELECT -a AS a FROM {ODD_AND_EVEN} ORDER BY a LIMIT 3)", ["[-11, -9, -8]"]),
+        (f"SELECT ARRAY(SELECT -a AS a FROM {ODD_AND_EVEN} ORDER BY t.a LIMIT 3)", ["[-6, -7, -8]"]),
+        (f"SELECT ARRAY(SELECT -a FROM {ODD_AND_EVEN} ORDER BY ALL LIMIT 2)", ["[-11, -9]"]),
+        (f"SELECT ARRAY(SELECT -a FROM {ODD_AND_EVEN} ORDER BY #1 LIMIT 2)", ["[-11, -9]"]),
+        (f"SELECT ARRAY(SELECT DISTINCT a % 2 FROM {ODD_AND_EVEN} WHERE a > k ORDER BY a) FROM range(5, 7) o(k) ORDER BY k", ["[0, 1]", "[1, 0]"]),
+        ("SELECT ARRAY(SELECT s[2] AS s FROM (VALUES ('aB'), ('ba')) t(s) ORDER BY s COLLATE NOCASE)", ["[a, B]"]),
+    ],
     "wrong-query-parts": [
         ("(FROM range(5) ORDER BY 1 LIMIT 2) OFFSET 1", Refused("write FROM")),
         ("(FROM range(5) LIMIT 2) ORDER BY 1 DESC", Refused("write FROM")),
@@ -721,6 +735,7 @@ TESTED_ELSEWHERE = {
     "parquet-decode-speed": "test_join_keys.py",
     "deliminator-null-keys": "test_sql.py",
     "deliminator-keeps-few-keys": "test_late_bounds.py",
+    "wrong-question-marks": "test_question_marks_are_numbered_as_written",
     "scheduler-per-query": "test_small_queries.py",
 }
 
@@ -780,6 +795,22 @@ def test_replace_gives_another_tables_column_a_name_of_its_own(shared_cluster):
     for star in ("* REPLACE (t.px AS px)", "max(COLUMNS(* REPLACE (t.px AS px)))"):
         answer = ask(shared_cluster.host, f"SELECT {star} FROM {rows}")
         assert answer.to_pylist() == [{"k": 1, "px": 10, "px_2": 7, "px_1": 3}]
+
+
+@pytest.mark.parametrize(
+    "sql, params, right",
+    [
+        ("SELECT ? IN (FROM range(?))", [2, 5], [True]),
+        ("SELECT count(*) OVER w FROM range(5) t(i) WHERE i < ? WINDOW w AS (ORDER BY i ROWS ? PRECEDING) ORDER BY i", [3, 1], [1, 2, 2]),
+        ("SELECT count(*) OVER w + count(*) OVER w FROM range(2) t(i) WINDOW w AS (ORDER BY i ROWS ? PRECEDING) ORDER BY i", [1], [2, 4]),
+        ("SELECT trim(LEADING ? FROM ?) || substring('abcdef' FOR ? FROM ?)", ["0", "007", 2, 3], ["7cd"]),
+        ("SELECT [x + ? FOR x IN map_keys(MAP {?: ?, ?: ?}) IF x > ?]", [10, 1, 2, 3, 4, 1], [[13]]),
+        ("SELECT [$2, ?, $1]", [1, 2, 3], [[2, 3, 1]]),
+        ("FROM range(9) OFFSET ? LIMIT ?", [5, 1], [5]),
+    ],
+)  # fmt: skip
+def test_question_marks_are_numbered_as_written(shared_cluster, sql, params, right):
+    assert ask(shared_cluster.host, sql, params=params)[0].to_pylist() == right
 
 
 def test_every_patch_has_a_test():

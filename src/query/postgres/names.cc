@@ -104,11 +104,27 @@ std::string NameOf(duck::ParsedExpression& item, std::string_view sql) {
   return is_written ? NameOfType(cast.cast_type) : kNoName;
 }
 
+// The parser adds the keys of ARRAY(SELECT x::text ... ORDER BY x) to its items, before it is known
+// that the cast is named x too, and so is the key.
+void SortArrayByCast(duck::vector<Parsed>& items) {
+  const duck::ParsedExpression* value = items[0].get();
+  if (value->GetExpressionClass() != ExpressionClass::CAST) return;
+  while (value->GetExpressionClass() == ExpressionClass::CAST)
+    value = value->Cast<duck::CastExpression>().child.get();
+  if (value->GetExpressionClass() != ExpressionClass::COLUMN_REF) return;
+  const duck::ColumnRefExpression name(items[0]->GetAlias());
+  for (Parsed& key : items) {
+    if (key->GetAlias().starts_with("__array_internal_idx_") && key->Equals(name))
+      Replace(key, items[0]->Copy());
+  }
+}
+
 void NameItems(duck::SelectNode& select, std::string_view sql) {
   for (Parsed& item : select.select_list) {
     if (item->GetExpressionClass() != ExpressionClass::COLUMN_REF && !HasStar(*item))
       item->SetAlias(NameOf(*item, sql));
   }
+  SortArrayByCast(select.select_list);
 }
 
 // The engine ignores case, so it would take one of these for the other.

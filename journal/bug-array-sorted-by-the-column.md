@@ -1,0 +1,15 @@
+# `ARRAY(SELECT ... ORDER BY x)` sorted by the table's `x`
+
+**Found.** An independent tester (a model). With `abs(x) AS x`, the array was in the order of the column, and with `DISTINCT` it had
+duplicates. We then found that `ORDER BY ALL` and `#1` took the table's columns too.
+
+**Cause.** The parser copies each key into the select list, where a name means a column before an alias, and counts for `DISTINCT`.
+
+**Fix.** A key that stands for the item is not copied. With other keys, `DISTINCT` is on the item alone. PostgreSQL's port names a
+cast after its column only later, and then mends the copy.
+
+**What failed.** Nothing.
+
+**Cost.** None.
+
+**Test.** The cases of `wrong-sorted-arrays` in tests/e2e/test_engine_patches.py, and a statement in tests/e2e/postgres_statements.py.
