@@ -28,6 +28,18 @@ std::vector<std::string> NamesFromOtherBases(const StagedFile& file) {
   return names;
 }
 
+// The name from which an export would have made the file's, by moving its folders' values into it.
+std::string WithValueFolders(const StagedFile& file) {
+  Path name;
+  for (std::string folder : Path(file.entry.name).parent_path()) {
+    for (const auto& column : file.schema->columns) {
+      if (folder.starts_with(column.name + '-')) folder[column.name.size()] = '=';
+    }
+    name /= folder;
+  }
+  return name / Path(file.entry.name).filename();
+}
+
 }  // namespace
 
 Result<std::map<std::string, format::NamedFile>> Namesakes::Of(const StagedFile& file) {
@@ -38,8 +50,9 @@ Result<std::map<std::string, format::NamedFile>> Namesakes::Of(const StagedFile&
     for (const std::string& folder : folders) names.push_back(folder + name.substr(last));
     return {};
   };
-  // What an earlier release's export wrote from it has only this name to be known by.
+  // A file and what an earlier release's export wrote from it have only their names to be known by.
   names.push_back(WithoutValueFolders(file.entry.name));
+  if (file.parts.empty()) names.push_back(WithValueFolders(file));
   LACUNA_TRY(add_spellings(file.entry.name));
   std::erase(names, file.entry.name);
   const size_t from_own_base = names.size();

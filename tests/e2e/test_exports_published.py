@@ -428,3 +428,21 @@ def test_new_ratings_are_taken_beside_a_merged_file_that_lost_its_parts(cluster,
     cluster.publish(table, write(merged, stars=[1, 5, 5], who=["a", "m", "z"]))
     cluster.publish(table, write(tmp_path / "new.parquet", stars=[1, 5], who=["b", "c"]))
     assert values(cluster, table, "who") == list("abcmz")
+
+
+@pytest.mark.parametrize("merged", [False, True])
+@pytest.mark.parametrize("value", ["NULL", "1.5"])
+def test_an_earlier_export_that_took_in_its_folders_values_stays_out(
+    cluster, table, tmp_path, value, merged
+):
+    """0.2.0 wrote such files, with no provenance."""
+    stored = None if value == "NULL" else 1.5
+    for x in (1, 2):
+        write(tmp_path / f"lake/day=5/k={value}/{x}.parquet", x=[x])
+        write(tmp_path / f"out/day-5/k-{value}/{x}.parquet", x=[x], day=[5], k=[stored])
+    cluster.publish(table, tmp_path / "lake")
+    if merged:
+        cluster.run("compact", table)
+    assert "[name_in_use]" in refusal(cluster, "publish", table, tmp_path / "out")
+    cluster.publish(table, tmp_path / "out", "--replace-all")
+    assert values(cluster, table) == [1, 2]

@@ -54,3 +54,9 @@ def test_an_earlier_releases_nat_is_null_in_a_copy_of_its_rewritten_file(tmp_pat
         cluster.run("export", "nat", tmp_path / "out")
         cluster.publish("copy", tmp_path / "out")
         assert values(cluster, "copy WHERE d = 2", "count(t)") == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`check` does not match these names")
+def test_check_finds_originals_beside_an_export_that_took_in_their_folders(tmp_path):
+    with cluster_of(unpack("4b03eac-doubled-partitions", tmp_path)) as cluster:
+        assert "doubled_rows" in cluster.run("check", "t", check=False).stdout

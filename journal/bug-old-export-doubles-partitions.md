@@ -1,0 +1,16 @@
+# An export by 0.2.0 doubled the partitions whose values it had taken in
+
+**Found.** An independent tester (a model). 0.2.0 exported `k=NULL/f.parquet` as `k-NULL/f.parquet`, with a column `k`. Publishing that
+into the same table doubled its rows, and exited with 0.
+
+**Cause.** Such a file has no provenance. The two names were matched only if the export came first and the original second.
+
+**Fix.** They are matched both ways, for a folder that starts with the name of a column that the file stores. The publish fails as
+`name_in_use`, as it does for an export that kept its names.
+
+**What failed.** `check` does not find rows that 0.2.0 has already doubled in this way. We did not try that. `lacuna files` shows both names,
+and tests/e2e/test_open_exports.py has the expected failure.
+
+**Cost.** One more lookup of a name for each new file in such a folder.
+
+**Test.** `test_an_earlier_export_that_took_in_its_folders_values_stays_out` in tests/e2e/test_exports_published.py.
