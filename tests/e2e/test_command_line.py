@@ -167,6 +167,16 @@ def test_a_remove_list_is_read_however_it_was_saved(shared_cluster, tmp_path, en
     assert names(shared_cluster, table) == ["c.parquet"]
 
 
+def test_a_remove_list_takes_no_other_file_for_a_name_that_ends_in_a_blank(cluster, tmp_path):
+    files = [write(tmp_path / name, x=[name]) for name in ("a.parquet", "a.parquet ")]
+    cluster.publish("t", *files)
+    (tmp_path / "old.txt").write_text("a.parquet \n")
+    done = cluster.run("publish", "t", "--remove-list", tmp_path / "old.txt", check=False)
+    assert done.returncode == 1 and "give the name to --remove" in done.stderr
+    cluster.publish("t", "--remove", "a.parquet ")
+    assert names(cluster, "t") == ["a.parquet"]
+
+
 @pytest.mark.release_only
 def test_the_thin_client_loads_neither_the_engine_nor_arrow():
     libraries = subprocess.check_output(["ldd", LACUNA], text=True)

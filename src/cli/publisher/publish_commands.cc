@@ -10,6 +10,7 @@
 #include "cli/publisher/spread_options.h"
 #include "cli/user_file.h"
 #include "format/token.h"
+#include "format/tree/tree.h"
 #include "publish/columns/partition.h"
 #include "publish/publish.h"
 #include "publish/rollback.h"
@@ -47,15 +48,33 @@ Status Deliver(PublisherSession& session, const publish::Receipt& receipt, bool 
   return {};
 }
 
-Status ReadRemoveList(const Path& path, std::vector<std::string>& names) {
+// Editors leave blanks at a line's end, but a name may end in one too.
+Status CheckBlanksAreStray(publish::Table& table, std::span<const std::string> lines) {
+  if (lines.empty()) return {};
+  LACUNA_ASSIGN(const std::optional<publish::Snapshot> head, table.Head());
+  if (!head) return {};
+  LACUNA_ASSIGN(const auto found, format::FindFiles(head->root.tree, table, lines));
+  for (size_t i = 0; i < lines.size(); ++i) {
+    if (!found[i]) continue;
+    return Fail(Code::kConflict, Reason::kRowsInDoubt,
+                "--remove-list drops the blanks at a line's end, but the table has a file named "
+                "'{}'; take that line out of the list, and give the name to --remove",
+                Printable(lines[i]));
+  }
+  return {};
+}
+
+Status ReadRemoveList(publish::Table& table, const Path& path, std::vector<std::string>& names) {
   LACUNA_ASSIGN(const std::string text, ReadUserFile(path));
   std::istringstream lines(DecodeTextFile(text));
   const size_t before = names.size();
+  std::vector<std::string> with_blanks;
   for (std::string line; std::getline(lines, line);) {
+    if (line.ends_with(' ') || line.ends_with('\t')) with_blanks.push_back(line);
     line.erase(line.find_last_not_of(" \t") + 1);
     if (!line.empty()) names.push_back(line);
   }
-  if (names.size() > before) return {};
+  if (names.size() > before) return CheckBlanksAreStray(table, with_blanks);
   return Fail(Code::kInvalid, Reason::kEmptyRemoveList,
               "{} names no file; leave out --remove-list to only add files", path.string());
 }
@@ -138,7 +157,7 @@ Status RunPublish(PublisherSession& session, PublishArguments& arguments) {
     LACUNA_TRY(publish::DiscardStagedList(arguments.stage));
   }
   if (!arguments.remove_list.empty()) {
-    LACUNA_TRY(ReadRemoveList(arguments.remove_list, request.remove));
+    LACUNA_TRY(ReadRemoveList(session.table(), arguments.remove_list, request.remove));
   }
   if (arguments.no_sort || !arguments.sort.keys.empty()) request.sort_by = arguments.sort.keys;
   request.row_group_rows = arguments.sort.row_group_rows;
