@@ -204,3 +204,25 @@ def test_a_dry_run_lists_every_bad_file_and_stores_nothing(cluster, tmp_path):
     assert listing(cluster, "files", "t")["token"] == token
     cluster.publish("t", lake / "good.parquet")
     assert estimate["bytes"] == listing(cluster, "files", "t")["files"][-1]["bytes"]
+
+
+@pytest.mark.parametrize("verb", ["publish", "sync"])
+@pytest.mark.parametrize("upgraded", [False, True])
+def test_an_import_resumes_only_what_this_release_has_read(cluster, tmp_path, verb, upgraded):
+    file = write(tmp_path / "lake/a.parquet", x=[1])
+    cut = file.with_name("b.parquet")
+    cut.write_bytes(file.read_bytes()[:50])
+    job = (
+        verb,
+        "resumed_" + verb * (1 + upgraded),
+        file.parent,
+        "--jobs=1",
+        "--state-dir",
+        tmp_path / "state",
+    )
+    refusal(cluster, *job)
+    (log,) = (tmp_path / "state").rglob("*.staged")
+    if upgraded:  # to the name that 0.2.0 gave it
+        log.rename(log.with_name(log.name.split(".")[0] + ".staged"))
+    cut.unlink()
+    assert ("resuming: 1 of 1" in cluster.run(*job).stderr) != upgraded

@@ -152,7 +152,7 @@ bool WasQuietList(const Workspace& workspace, const std::string& list_id) {
 }
 
 ResumeLog::ResumeLog(const Workspace& workspace, const std::string& table, const Digest& command)
-    : path_(workspace.state_dir / command.Hex().append(kResumeSuffix)) {
+    : path_(workspace.state_dir / command.Hex().append("." LACUNA_VERSION).append(kResumeSuffix)) {
   Result<std::unique_ptr<File>> file = OpenLocked(path_);
   const Result<std::string> bytes = PosixFileSystem().ReadFile(path_);
   if (!file.ok() || !bytes.ok()) return;

@@ -66,7 +66,8 @@ void RememberQuietList(const Workspace& workspace, const std::string& list_id);
 bool WasQuietList(const Workspace& workspace, const std::string& list_id);
 
 // The files that an import has sealed and uploaded so far. Losing it only costs time, so it is
-// never synced, and a failure to write it is ignored. Thread-safe.
+// never synced, and a failure to write it is ignored. Each release has its own, as another may have
+// read the files otherwise. Thread-safe.
 class ResumeLog {
  public:
   ResumeLog(const Workspace& workspace, const std::string& table, const Digest& command);
