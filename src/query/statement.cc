@@ -175,7 +175,6 @@ Statement SplitPivot(duck::unique_ptr<duck::SQLStatement> parsed) {
   }
   statement.query = std::move(statement.preparations.back());
   statement.preparations.pop_back();
-  statement.query->named_param_map = parsed->named_param_map;
   return statement;
 }
 

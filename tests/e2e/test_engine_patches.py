@@ -404,6 +404,8 @@ CASES = {
         ("SELECT a FROM (VALUES (NULL, 1), (-2000000000, 2000000000)) t(a, b) WHERE TRY(a - b) IS NULL ORDER BY b", [None, "-2000000000"]),
     ],
     "unrounded-steps": [
+        ("WITH RECURSIVE a AS (SELECT DATE '2020-01-01' AS x UNION ALL SELECT TIMESTAMP '2020-01-01 10:00') FROM a", Refused("first value to TIMESTAMP")),
+        ("WITH RECURSIVE a AS (SELECT DATE '2020-01-01' AS x UNION ALL SELECT x + INTERVAL 1 DAY FROM a WHERE day(x) < 2) FROM a", ["2020-01-01", "2020-01-02"]),
         ("WITH RECURSIVE r(x) AS (SELECT 100 UNION ALL SELECT x * 1.05 FROM r WHERE x < 115) FROM r", Refused("would be rounded")),
         ("WITH RECURSIVE r(x) AS (SELECT 4 UNION ALL SELECT x / 2 FROM r WHERE x > 1) FROM r", ["4", "2", "1"]),
         ("SELECT list_reduce([0.01, 0.02], (a, b) -> a * (1 + b))", Refused("would be rounded")),
@@ -666,6 +668,12 @@ CASES = {
         ("WITH t AS (FROM range(3)), r AS (WITH s AS (WITH t AS (SELECT count(*) FROM t) FROM t) FROM s) FROM r", ["3"]),
         ("WITH t AS (SELECT 3 AS x) FROM (WITH RECURSIVE r AS (WITH t AS (SELECT x * 2 AS x FROM t) SELECT x FROM t UNION SELECT 1 FROM r) FROM r) ORDER BY x", ["1", "6"]),
     ],
+    "wrong-twins": [
+        ("SELECT {b: x}, {a: x} FROM range(1) t(x) GROUP BY 2, x", ["{'b': 0}"]),
+        ("SELECT list_append(l := a, e := b), count(*) FROM (SELECT []::INT[] AS a, NULL AS b) GROUP BY list_append(L := a, e := b)", ["[NULL]"]),
+        ("SELECT fdiv(y := a, x := b), fdiv(x := a, y := b) FROM (SELECT 2 AS a, 8 AS b) GROUP BY 2, a, b", ["4.0"]),
+        ("SELECT g, first(x ORDER BY y) FROM (VALUES (1, 1, NULL), (1, 9, 1), (2, 5, NULL), (2, 3, 1)) t(g, x, y) GROUP BY g ORDER BY first(x ORDER BY y NULLS FIRST)", ["1", "2"]),
+    ],
     "wrong-sorted-arrays": [
         (f"SELECT ARRAY(SELECT DISTINCT upper(s) AS s FROM {CASED} ORDER BY s DESC)", ["[MSFT, AAPL]"]),
         (f"SELECT ARRAY(SELECT -a AS a FROM {ODD_AND_EVEN} ORDER BY a LIMIT 3)", ["[-11, -9, -8]"]),
@@ -806,11 +814,25 @@ def test_replace_gives_another_tables_column_a_name_of_its_own(shared_cluster):
         ("SELECT trim(LEADING ? FROM ?) || substring('abcdef' FOR ? FROM ?)", ["0", "007", 2, 3], ["7cd"]),
         ("SELECT [x + ? FOR x IN map_keys(MAP {?: ?, ?: ?}) IF x > ?]", [10, 1, 2, 3, 4, 1], [[13]]),
         ("SELECT [$2, ?, $1]", [1, 2, 3], [[2, 3, 1]]),
+        ("SELECT b + ? FROM (PIVOT (SELECT 'b' AS k) ON k)", [5], [6]),
         ("FROM range(9) OFFSET ? LIMIT ?", [5, 1], [5]),
     ],
 )  # fmt: skip
 def test_question_marks_are_numbered_as_written(shared_cluster, sql, params, right):
     assert ask(shared_cluster.host, sql, params=params)[0].to_pylist() == right
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT * FROM (WITH c AS (SELECT 'a' AS k) SELECT 1 AS n FROM c), (WITH c AS (SELECT 'b' AS k) PIVOT c ON k)",
+        "WITH c AS (SELECT 'a' AS k), n AS (SELECT 1 AS n) FROM n, (WITH c AS (SELECT replace(k, 'a', 'b') AS k FROM c) PIVOT c ON k)",
+        "WITH c AS (SELECT 'b' AS k), p AS (WITH d AS (FROM c) PIVOT d ON k) SELECT 1 AS n, * FROM p",
+        "WITH c AS (SELECT 1 AS n, 'b' AS k) PIVOT c ON k IN (WITH d AS (FROM c) SELECT k FROM d)",
+    ],
+)  # fmt: skip
+def test_a_pivot_finds_its_columns_in_the_ctes_of_its_scope(shared_cluster, sql):
+    assert ask(shared_cluster.host, sql).to_pylist() == [{"n": 1, "b": 1}]
 
 
 def test_every_patch_has_a_test():
