@@ -3,6 +3,7 @@
 import contextlib
 import datetime as dt
 import shutil
+import subprocess
 import time
 
 import pytest
@@ -96,3 +97,20 @@ def test_no_answer_is_cut_for_the_memory_of_another(make_cluster):
             while time.monotonic() < deadline:
                 assert [bool(each["worker"]) for each in running(host)] == [True, True]
                 time.sleep(0.1)
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="SQLite must make its log again")
+def test_a_host_that_was_stopped_starts_where_it_can_make_no_file(cluster, tmp_path):
+    if subprocess.run(["unshare", "-rm", "true"]).returncode != 0:
+        pytest.skip("can't mount a small disk here")
+    host = cluster.host
+    token = publish(cluster, numbers(1))
+    host.run("fetch", SUM, "--pin=p")
+    host.stop()
+    saved = shutil.copytree(host.data, tmp_path / "saved", ignore=shutil.ignore_patterns("*.sock"))
+    script = """mount -t tmpfs -o nr_inodes=100,mode=700 disk "$0" && cp -a "$1/." "$0" || exit
+        for n in $(seq 100); do touch "$0/other-$n" 2>/dev/null; done; shift; exec "$@" """
+    host.argv = ["unshare", "-rm", "sh", "-c", script, str(host.data), str(saved), *host.argv]
+    host.start()
+    assert host.query(SUM, at="p")["versions"] == {"t": token}
