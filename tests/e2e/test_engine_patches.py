@@ -668,6 +668,16 @@ CASES = {
         ("WITH t AS (FROM range(3)), r AS (WITH s AS (WITH t AS (SELECT count(*) FROM t) FROM t) FROM s) FROM r", ["3"]),
         ("WITH t AS (SELECT 3 AS x) FROM (WITH RECURSIVE r AS (WITH t AS (SELECT x * 2 AS x FROM t) SELECT x FROM t UNION SELECT 1 FROM r) FROM r) ORDER BY x", ["1", "6"]),
     ],
+    "wrong-value-names": [
+        ("""SELECT EXISTS (FROM (SELECT 'ann' AS name) WHERE name = "user") FROM (SELECT 'ann' AS "user")""", ["true"]),
+        ("""SELECT u FROM (SELECT ['ann'] AS "user"), unnest("user") t(u)""", ["ann"]),
+        ("""SELECT name AS "user", count(*) FROM (SELECT 'ann' AS name) GROUP BY 1 HAVING "user" = 'ann'""", ["ann"]),
+        ("SELECT count(*) FROM range(2) HAVING user = current_user AND current_date > '2020-01-01'", ["2"]),
+        ("SELECT [price * 2 FOR Price IN [1, 2]] FROM (SELECT 100 AS price)", ["[2, 4]"]),
+        ("SELECT b FROM (SELECT max(COLUMNS(* REPLACE coalesce(b, a) AS a)) FROM (VALUES (10, 1), (20, NULL)) t(a, b))", ["1"]),
+        ("SELECT z FROM (SELECT max(COLUMNS(* RENAME a AS z)) FROM range(2) t(a))", ["1"]),
+        ("SELECT * SIMILAR TO 'ask|bid' FROM (SELECT 1 AS bid_size, 2 AS bid)", ["2"]),
+    ],
     "wrong-twins": [
         ("SELECT {b: x}, {a: x} FROM range(1) t(x) GROUP BY 2, x", ["{'b': 0}"]),
         ("SELECT list_append(l := a, e := b), count(*) FROM (SELECT []::INT[] AS a, NULL AS b) GROUP BY list_append(L := a, e := b)", ["[NULL]"]),

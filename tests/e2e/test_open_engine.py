@@ -34,3 +34,9 @@ def test_having_may_name_a_structs_field_in_another_way(shared_cluster):
     sql = "SELECT s.a, count(*) FROM (SELECT {'a': 1} AS s) GROUP BY ALL HAVING s['a'] = 1"
     done = shared_cluster.host.run("query", sql, "--format=csv", check=False)
     assert done.stdout.splitlines()[1:] == ["1,1"], done.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an alias is pasted as it is written")
+def test_a_lambda_takes_no_name_from_an_alias_that_it_reads(shared_cluster):
+    sql = "SELECT 5 AS x, x * 2 AS y, list_transform([1], lambda x: y)"
+    assert shared_cluster.host.rows(sql) == [[5, 10, [10]]]

@@ -257,3 +257,29 @@ def test_names_of_arguments_in_their_order_are_taken(shared_cluster):
     sql = f"SELECT [{calls}, list_append(e := 5, l := [])[1]]::INT[]"
     found = ask(shared_cluster.host, sql, params={"day": "2027-01-05"})
     assert found[0].to_pylist() == [[4, 13, 3, 5]]
+
+
+@pytest.mark.parametrize(
+    "condition, sizes",
+    [
+        ("price >= '100.004'", [2]),
+        ("price < $price", [1]),
+        ("size = '1.5'", []),
+        ("size <> '15e-1'", [1, 2]),
+        ("size = '2.00' AND price = '100.010'", [2]),
+        ("size BETWEEN '1.4' AND '2.25'", [2]),
+        ("size IN ('1', '1.5', '2.1', '3', '4', '5')", [1]),
+        ("list_contains([size], '1.5')", []),
+        ("size = '1.5'::INT", [2]),
+    ],
+)
+def test_a_quoted_number_is_compared_whole(shared_cluster, tmp_path, request, condition, sizes):
+    table = f"quoted_{request.node.callspec.indices['condition']}"
+    prices = [decimal.Decimal("100.00"), decimal.Decimal("100.01")]
+    rows = pa.table({"size": [1, 2], "price": prices})
+    publish_rows(shared_cluster, tmp_path, table, rows, row_group_size=1)
+    params = {"params": {"price": "100.004"}} if "$" in condition else {}
+    found = ask(
+        shared_cluster.host, f"SELECT size FROM {table} WHERE {condition} ORDER BY 1", **params
+    )
+    assert found[0].to_pylist() == sizes

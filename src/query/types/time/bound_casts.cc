@@ -9,6 +9,7 @@
 
 #include "duckdb/common/exception/conversion_exception.hpp"
 #include "duckdb/common/type_visitor.hpp"
+#include "duckdb/common/types/decimal.hpp"
 #include "duckdb/common/vector_operations/binary_executor.hpp"
 #include "duckdb/function/drawn_once.hpp"
 #include "duckdb/function/lambda_functions.hpp"
@@ -21,6 +22,7 @@
 #include "duckdb/planner/logical_operator_visitor.hpp"
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "query/definition.h"
+#include "query/postgres/numeric.h"
 #include "query/query_state.h"
 #include "query/types/expressions.h"
 #include "query/types/file_types.h"
@@ -63,7 +65,7 @@ bool IsCoarse(const LogicalType& type) {
          type.id() == LogicalTypeId::TIMESTAMP_MS;
 }
 
-// The cast of text to a time that the binder has added for a comparison, if `side` is one. Such a
+// The cast of text that the binder has added for a comparison, if `side` is one. Such a
 // cast has the location of its text, and one that is written in the SQL has its own.
 BoundCastExpression* AsAddedCastOfText(duck::Expression& side) {
   BoundCastExpression* cast = AsCast(side);
@@ -71,6 +73,12 @@ BoundCastExpression* AsAddedCastOfText(duck::Expression& side) {
       !(cast->GetQueryLocation() == cast->child->GetQueryLocation())) {
     return nullptr;
   }
+  return cast;
+}
+
+BoundCastExpression* AsAddedCastToTime(duck::Expression& side) {
+  BoundCastExpression* cast = AsAddedCastOfText(side);
+  if (cast == nullptr) return nullptr;
   const LogicalType& type = cast->return_type;
   return IsCoarse(type) || (NanoType(type) != nullptr && !IsNanos(type)) ? cast : nullptr;
 }
@@ -201,7 +209,7 @@ class Mender : public duck::LogicalOperatorVisitor {
   void KeepTextWhole(const std::vector<ExpressionPtr*>& sides) {
     bool needs_micros = false;
     for (ExpressionPtr* side : sides) {
-      BoundCastExpression* cast = AsAddedCastOfText(**side);
+      BoundCastExpression* cast = AsAddedCastToTime(**side);
       if (cast == nullptr || HasPostgresMeaning(*cast)) continue;
       if (cast->child->GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) {
         if (cast->child->IsVolatile()) cast->child = DrawnOnce(std::move(cast->child));
@@ -213,8 +221,45 @@ class Mender : public duck::LogicalOperatorVisitor {
     }
     if (!needs_micros) return;
     for (ExpressionPtr* side : sides) {
-      BoundCastExpression* cast = AsAddedCastOfText(**side);
+      BoundCastExpression* cast = AsAddedCastToTime(**side);
       *side = CastTo(std::move(cast != nullptr ? cast->child : *side), LogicalType::TIMESTAMP);
+    }
+  }
+
+  // The decimal places of the quoted number in `side`, if its cast would round it, or else 0.
+  uint8_t PlacesIfRounded(duck::Expression& side) {
+    const BoundCastExpression* cast = AsAddedCastOfText(side);
+    if (cast == nullptr || HasPostgresMeaning(*cast) ||
+        cast->child->GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) {
+      return 0;
+    }
+    const duck::Value& value = cast->child->Cast<duck::BoundConstantExpression>().value;
+    if (value.IsNull()) return 0;
+    const auto exact = postgres::ExactType({&duck::StringValue::Get(value), 1});
+    if (!exact || duck::DecimalType::GetScale(*exact) == 0) return 0;
+    const uint8_t places = duck::DecimalType::GetScale(*exact);
+    const LogicalType wide = LogicalType::DECIMAL(duck::Decimal::MAX_WIDTH_DECIMAL, places);
+    const auto written = ConstantValue(context_, *CastTo(cast->child->Copy(), wide));
+    const auto taken = ConstantValue(context_, *CastTo(cast->Copy(), wide));
+    return written && taken && *written != *taken ? places : 0;
+  }
+
+  // A quoted number keeps its places beside an integer or a decimal that has fewer.
+  void KeepPlaces(const std::vector<ExpressionPtr*>& sides) {
+    const LogicalType type = (*sides[0])->return_type;
+    uint8_t width = 0;
+    uint8_t scale = 0;
+    if (!type.IsNumeric() || type.IsFloating() || type.HasAlias() ||
+        !type.GetDecimalProperties(width, scale))
+      return;
+    uint8_t places = scale;
+    for (ExpressionPtr* side : sides) places = std::max(places, PlacesIfRounded(**side));
+    if (places == scale) return;
+    const LogicalType finer = LogicalType::DECIMAL(
+        std::min<int>(width - scale + places, duck::Decimal::MAX_WIDTH_DECIMAL), places);
+    for (ExpressionPtr* side : sides) {
+      BoundCastExpression* cast = AsAddedCastOfText(**side);
+      *side = CastTo(std::move(cast != nullptr ? cast->child : *side), finer);
     }
   }
 
@@ -228,6 +273,7 @@ class Mender : public duck::LogicalOperatorVisitor {
 
   void CompareExactly(const std::vector<ExpressionPtr*>& sides) {
     KeepTextWhole(sides);
+    KeepPlaces(sides);
     if (std::ranges::none_of(sides, [](ExpressionPtr* side) { return IsRoundedConstant(**side); }))
       return;
     const LogicalType& nanos = *NanoType((*sides[0])->return_type);

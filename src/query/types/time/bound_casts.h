@@ -1,4 +1,4 @@
-// Mends the casts of times that DuckDB's binder has put into a plan.
+// Mends the casts of times and of quoted numbers that DuckDB's binder has put into a plan.
 #pragma once
 
 #include "duckdb/main/extension/extension_loader.hpp"
