@@ -7,8 +7,10 @@ retry undid that too. If a job appended, the retry advised a `rollback` that onl
 
 **Fix.** For 20 hours such a retry fails as `retry_undone`. The advice is given only if the latest version is of another table.
 
-**What failed.** Refusing only once would not stop a job that retries until it succeeds.
+**What failed.** Refusing only once would not stop a job that retries until it succeeds. At first an undo that the origin had
+refused left its record too, and so stopped a later one. Another tester (a model) found that, and such a run now removes its record.
 
 **Cost.** To undo the later drop from that machine in that time, you must give another `--state-dir`, as the refusal says.
 
-**Test.** `test_the_retry_of_an_undo_takes_no_later_drop` and the test after it, in tests/e2e/test_drop_retries.py.
+**Test.** `test_the_retry_of_an_undo_takes_no_later_drop` and the test after it, and
+`test_an_undo_that_was_refused_does_not_stop_a_later_one`, in tests/e2e/test_drop_retries.py.

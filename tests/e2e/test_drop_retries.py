@@ -195,3 +195,15 @@ def test_a_rollback_is_known_again_in_a_table_that_was_brought_back(
         command = ("rollback", table, "1", "--id=another")
     cluster.run(*command)
     assert values(cluster, table) == [1]
+
+
+def test_an_undo_that_was_refused_does_not_stop_a_later_one(shared_cluster, append, tmp_path):
+    cluster, command = shared_cluster, ("drop", "too_late", "--undo")
+    append(cluster, "too_late", 1)
+    cluster.run("drop", "too_late", "--grace=0")
+    assert "grace has ended" in refusal(cluster, *command)
+    append(cluster, "too_late", 2)
+    for flags in (["--state-dir", tmp_path], []):
+        cluster.run("drop", "too_late")
+        cluster.run(*command, *flags)
+    assert values(cluster, "too_late") == [2]

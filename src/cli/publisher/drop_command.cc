@@ -106,11 +106,17 @@ Status RunUndo(PublisherSession& session, const net::HeadsReply::Found& found,
     LACUNA_TRY(CommitAgain(table, found));
   }
   LACUNA_ASSIGN(const auto again, publish::FindCommit(table, IdOfReturn(found, request.number)));
+  bool is_first_run = false;
   if (!is_retry) {
     LACUNA_ASSIGN(pending, RecordOfUndo(session, newest, found.undos + 1));
+    is_first_run = !pending.exists();
     pending.SetLocalId(session.workspace(), std::to_string(request.number));
   }
-  LACUNA_ASSIGN(const net::DropReply reply, table.tier().Drop(table.name(), request));
+  const Result<net::DropReply> sent = table.tier().Drop(table.name(), request);
+  // One that changed nothing was not interrupted.
+  if (!sent && sent.error().reason != Reason::kOutcomeUnknown && is_first_run) pending.Forget();
+  LACUNA_TRY(sent);
+  const net::DropReply& reply = *sent;
   if (reply.followed && !again && !AreOfOneTable(table, reply.last, newest)) {
     session.Tell(std::format(
         "the versions of the dropped {0} are back, but the name has had commits since; to make "
