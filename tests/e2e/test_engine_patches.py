@@ -669,6 +669,10 @@ CASES = {
         ("WITH t AS (SELECT 3 AS x) FROM (WITH RECURSIVE r AS (WITH t AS (SELECT x * 2 AS x FROM t) SELECT x FROM t UNION SELECT 1 FROM r) FROM r) ORDER BY x", ["1", "6"]),
     ],
     "wrong-value-names": [
+        *(
+            (f"SELECT size - 100 AS size, count(*) FROM {SIZES} GROUP BY {keys} HAVING size - 100 > 100 AND size < 300", ["200"])
+            for keys in ("1", "ALL", "t.size - 100")
+        ),
         ("""SELECT EXISTS (FROM (SELECT 'ann' AS name) WHERE name = "user") FROM (SELECT 'ann' AS "user")""", ["true"]),
         ("""SELECT u FROM (SELECT ['ann'] AS "user"), unnest("user") t(u)""", ["ann"]),
         ("""SELECT name AS "user", count(*) FROM (SELECT 'ann' AS name) GROUP BY 1 HAVING "user" = 'ann'""", ["ann"]),

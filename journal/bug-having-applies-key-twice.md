@@ -1,0 +1,13 @@
+# `HAVING` applied a key's expression twice
+
+**Found.** An independent tester (a model). `SELECT cents - 100 AS cents ... GROUP BY 1 HAVING cents - 100 > 100` lost groups.
+
+**Cause.** In `HAVING` an alias hid a column unless that column alone was a key. So the expression no longer matched its key.
+
+**Fix.** A part of `HAVING` that is a key when its names are read as columns is that key. Elsewhere the alias still wins.
+
+**What failed.** Nothing.
+
+**Cost.** None.
+
+**Test.** The first cases of `wrong-value-names` in tests/e2e/test_engine_patches.py.
