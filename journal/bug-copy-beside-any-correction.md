@@ -13,8 +13,8 @@ stays refused until it names the closed file.
 **Undone.** We took that job again if any timestamp of the new file lay apart from the old one's. A later tester's correction with a
 new `updated_at` then went in beside its copy. Nothing tells the two apart, and we prefer the refusal.
 
-**Cost.** That job is refused too if its first timestamp is an expiry. A copy still goes in if the name has
-[no number](bug-copy-beside-later-correction.md), and the correction is later at both ends or has no times.
+**Cost.** That job is refused too if its first timestamp is an expiry. A copy still goes in if the correction is
+[later at both ends](bug-copy-beside-later-correction.md), or has no times and no number in its name.
 
 A second tester's jobs, which move a file to `done/` or close one feed's file beside another's, were then refused. So under
 another name a correction is looked for only if the removed file's own name has a number, and the copy has a different one.

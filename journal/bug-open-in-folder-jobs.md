@@ -4,7 +4,7 @@ An independent tester (a model) found these. The tests are in `tests/e2e/test_op
 
 | What happens | Where | Since |
 |---|---|---|
-| A copy of old bytes goes in beside a correction that is later at both ends, if its name has no number | It is [just like](bug-copy-beside-any-correction.md) a closed `open.parquet` | 0.2.0 |
+| A copy of old bytes goes in beside a correction that is later at both ends | It is [just like](bug-copy-beside-any-correction.md) a closed `open.parquet` | 0.2.0 |
 | Without times, `thu/` stays if it is not the table's first folder, as after one commit brought it with `fri/` | It is [just like](bug-window-with-wrapping-numbers.md) a job's `current/` | 0.2.0 |
 | Without times, `store=2/day=1/` stays if another store's later days were published before it | It is just like a job that overwrites `month=2/day=1/` | 0.2.0 |
 | Without times, `day=30/store=2/` stays once the table has `day=1/` | It is just like a job that overwrites `store=30/day=2/` | 0.2.0 |

@@ -18,7 +18,7 @@ the same outer folders, any lower outer number from an earlier commit, and a job
 every overwrite in the first store. A store that is loaded after another's later days, and a weekday that is not first in the
 table, [stay open](bug-open-in-folder-jobs.md).
 
-**Cost.** These overwrites of an unchanged folder need `--allow-duplicates` once: the first folder without a number; one after
+**Cost.** These overwrites of an unchanged folder must name its files once: the first folder without a number; one after
 a gap in the first commit, if no new file lies in its outer folders; and the first in its outer folder, if the inner numbers
 never begin again.
 

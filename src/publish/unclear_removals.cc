@@ -34,18 +34,24 @@ Error WouldStay(const std::string& name, const Files& fresh) {
               name, Beside(fresh), WayOut("it", fresh));
 }
 
+// The flag is not limited to the files in doubt.
+constexpr std::string_view kWayBackIn =
+    "To publish them again, name each of them too, with a --base that keeps their names. Or add "
+    "--allow-duplicates, which also takes every other file that doubles rows or whose rows were "
+    "deleted";
+
 Error RowsWouldStay(const std::string& name, const Files& fresh) {
   return Fail(Code::kConflict, Reason::kRowsInDoubt,
               "the command removes '{}', but the folder still has its rows in files such as this, "
-              "which would go back in{}. {}. To publish them again, add --allow-duplicates",
-              name, Beside(fresh), WayOut("them", fresh));
+              "which would go back in{}. {}. {}",
+              name, Beside(fresh), WayOut("them", fresh), kWayBackIn);
 }
 
 Error FolderWouldStay(const std::string& folder, const Files& fresh) {
   return Fail(Code::kConflict, Reason::kRowsInDoubt,
               "the command removes {}, but the folder still has just those files, which would go "
-              "back in{}. {}. To publish them again, add --allow-duplicates",
-              folder, Beside(fresh), WayOut("them", fresh));
+              "back in{}. {}. {}",
+              folder, Beside(fresh), WayOut("them", fresh), kWayBackIn);
 }
 
 Error CopyWouldStay(const std::string& name) {
@@ -129,9 +135,9 @@ class Judge {
     std::erase_if(fresh, [&](const StagedFile* file) {
       return file->entry.rows == 0 || LeavingAs(file->entry.name) != nullptr;
     });
-    LACUNA_ASSIGN(standing_, Standing::Load(table_, head_.tree));
     CheckCopiesOfCorrected(fresh);
     LACUNA_ASSIGN(const auto disguised, FindUnderOtherNames(fresh));
+    LACUNA_ASSIGN(standing_, Standing::Load(table_, head_.tree));
     if (!arrivals_.files.empty()) {
       LACUNA_ASSIGN(const bool asks, fresh.empty() ? AsksAlways() : false);
       standing_.Note(change_, fresh, asks, arrivals_.index_notes);
@@ -222,15 +228,12 @@ class Judge {
                                         change_.removed_folders.end());
     for (const Published& old : leaving_) {
       const auto heir = by_name.find(old.name);
-      // Times can't tell a closed file from a correction that moves them on.
-      const bool may_be_open = !IsNumbered(LastPartOf(old.name)) || standing_.IsJobs(old.name);
       for (auto [same, end] = copies.equal_range(old.id); same != end; ++same) {
         const StagedFile& copy = *same->second;
         if (!copy.from_folder || copy.allow_duplicates) continue;
         const auto corrects = [&](const StagedFile* file) {
           return file->entry.rows > 0 && file->published_id() != old.id &&
-                 ((file->entry.name == old.name && !may_be_open) ||
-                  MayCorrect(head_, old.name, *file, copy));
+                 MayCorrect(head_, old.name, *file, copy);
         };
         // It may be that file, moved or closed, or a part of what overwrites its folder.
         const bool is_stray = LastPartOf(copy.entry.name) != LastPartOf(old.name) &&

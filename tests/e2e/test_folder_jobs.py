@@ -320,26 +320,50 @@ def test_undoing_a_correction_that_lay_beside_its_original_leaves_no_gap(cluster
     assert values(cluster, "t") == [1, 2, 3]
 
 
-def test_a_copy_stays_out_beside_a_correction_that_moves_the_times_on(cluster, tmp_path):
-    cluster.publish("t", lake := day(tmp_path / "lake/1", 1).parent)
-    copy, _ = day(lake / "latest", 1), day(lake / "1", 2, 10)
-    job = ("publish", "t", lake, "--remove=1.parquet")
-    assert "the old bytes" in refusal(cluster, *job)
-    copy.unlink()
-    cluster.run(*job)
-    assert values(cluster, "t") == [10]
+@pytest.mark.parametrize("removal", ["open/", "open/part-0.parquet"])
+def test_a_job_may_close_an_open_file_that_has_a_number(cluster, tmp_path, removal):
+    lake = tmp_path / "lake"
+    file = day(lake / "open/part-0", 1)
+    cluster.publish("t", lake)
+    for number in (2, 3):
+        file.rename(lake / f"{number - 1}.parquet"), day(file, number)
+        cluster.publish("t", lake, "--remove", removal)
+    assert values(cluster, "t") == [1, 2, 3]
 
 
-def test_a_job_whose_open_file_has_a_number_names_one_closed_file(cluster, tmp_path):
-    cluster.publish("t", file := day(tmp_path / "lake/feed1-open", 1))
-    job = ("publish", "t", file.parent, "--remove", file.name)
-    for number in (2, 3, 4):
-        closed = file.rename(file.with_name(f"feed1-{number - 1}.parquet"))
-        day(file, number)
-        if number == 2:
-            assert "name it too" in refusal(cluster, *job)
-        cluster.run(*job, *[closed] * (number == 2))
-    assert values(cluster, "t") == [1, 2, 3, 4]
+def test_the_parts_of_an_overwritten_folder_may_move_up(cluster, tmp_path):
+    for removals, numbers in (([], (2, 3)), (["--remove=k=1/"], (1, 2, 3))):
+        for place, number in enumerate(numbers):
+            day(tmp_path / f"lake/k=1/part-{place}", number)
+        cluster.publish("t", tmp_path / "lake", *removals)
+    assert values(cluster, "t") == [1, 2, 3]
+
+
+@pytest.mark.parametrize("quiet", [False, True])
+def test_naming_an_unchanged_folders_files_brings_no_other_rows_back(cluster, tmp_path, quiet):
+    lake = tmp_path / "lake"
+    current = [write(lake / f"current/{x}.parquet", x=[x]) for x in (1, 2)]
+    write(lake / "history/1.parquet", x=[100]), write(lake / "history/2.parquet", x=[200])
+    cluster.publish("t", lake)
+    cluster.publish("t", "--delete-where=x = 100")
+    new = [] if quiet else [300]
+    for x in new:
+        write(lake / "history/3.parquet", x=[x])
+    assert "name each of them too" in refusal(cluster, "publish", "t", lake, "--remove=current/")
+    cluster.publish("t", lake, *current, "--base", lake, "--remove=current/")
+    write(lake / "history/4.parquet", x=[400])
+    cluster.publish("t", lake, "--remove=current/")
+    assert values(cluster, "t") == [1, 2, 200, *new, 400]
+
+
+def test_naming_a_merged_files_parts_publishes_them_again(cluster, tmp_path):
+    cluster.publish("t", *(parts := [day(tmp_path / f"lake/{x}", x) for x in (1, 2)]))
+    cluster.run("compact", "t")
+    job = ("publish", "t", day(tmp_path / "lake/3", 3).parent)
+    removal = ("--remove", *names(cluster, "t"))
+    assert "name each of them too" in refusal(cluster, *job, *removal)
+    cluster.run(*job, *parts, *removal)
+    assert values(cluster, "t") == [1, 2, 3]
 
 
 @pytest.mark.parametrize("quiet", [False, True])

@@ -117,10 +117,11 @@ def test_a_window_without_times_keeps_no_old_weekday_after_a_backfill(cluster, t
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is just like `open.parquet`")
-def test_a_copy_stays_out_beside_a_later_correction_without_a_number(cluster, tmp_path):
-    cluster.publish("t", lake := day(tmp_path / "lake/data", 1, 1).parent)
-    day(lake / "latest", 1, 1), day(lake / "data", 2, 10)
-    cluster.run("publish", "t", lake, "--remove=data.parquet", check=False)
+@pytest.mark.parametrize("name", ["1", "data"])
+def test_a_copy_stays_out_beside_a_correction_that_moves_the_times_on(cluster, tmp_path, name):
+    cluster.publish("t", lake := day(tmp_path / "lake" / name, 1, 1).parent)
+    day(lake / "latest", 1, 1), day(lake / name, 2, 10)
+    cluster.run("publish", "t", lake, f"--remove={name}.parquet", check=False)
     assert values(cluster, "t") in ([1], [10])
 
 
