@@ -11,16 +11,16 @@ the same outer folders, any lower outer number from an earlier commit, and a job
 
 - Across a gap, a lower number does not count if a new file falls into the gap. With no new file in those outer folders, it
   does not count within the table's first commit.
-- A lower outer number counts only if the next number then began again, as from `month=1/day=31/` to `month=2/day=1/`.
+- A lower outer number counts only if the next number then began again, as from `month=1/day=31/` to `month=2/day=1/`, or if no
+  other outer folder has that number. Without the second, a tester's nightly overwrite of `day=5/run=17/` was refused at every run.
 - The first folder of a table without times is treated as one with the earliest time is.
 
 **What failed.** We ruled out a return to the earlier rule, which took the first varying folder for the clock: it refuses
 every overwrite in the first store. A store that is loaded after another's later days, and a weekday that is not first in the
 table, [stay open](bug-open-in-folder-jobs.md).
 
-**Cost.** These overwrites of an unchanged folder must name its files once: the first folder without a number; one after
-a gap in the first commit, if no new file lies in its outer folders; and the first in its outer folder, if the inner numbers
-never begin again.
+**Cost.** These overwrites of an unchanged folder must name its files once: the first folder without a number, and one after
+a gap in the first commit, if no new file lies in its outer folders.
 
-**Test.** From `test_a_weekday_without_times_that_was_corrected_beside_a_new_day_leaves` to
-`test_a_job_may_overwrite_the_day_after_a_weekend`, in tests/e2e/test_folder_jobs.py.
+**Test.** From `test_a_weekday_without_times_that_was_corrected_beside_a_new_day_leaves` to the end of
+tests/e2e/test_folder_jobs.py.

@@ -140,8 +140,9 @@ Result<std::optional<Window::Times>> Window::TimesOf(std::span<const Published> 
 }
 
 // A file with lower numbers is older only if it also comes first in the table. An outer number may
-// be a store's, unless the next one began again with a later commit. The last may have wrapped in a
-// gap: new files show whether it has, and without them nothing orders the table's first commit.
+// be a store's, unless with a later commit the next one began again or became one that no other
+// such folder has. The last may have wrapped in a gap: new files show whether it has, and without
+// them nothing orders the table's first commit.
 Result<bool> Window::HaveNoForerunner(std::span<const Published> files, const std::string& folder,
                                       std::span<const StagedFile* const> fresh) const {
   std::vector<std::string> names(files.size());
@@ -173,11 +174,20 @@ Result<bool> Window::HaveNoForerunner(std::span<const Published> files, const st
     const Numbers own = ExtentOf(*file, basis_).columns;
     if (FirstDifference(ours, own) >= last) coming.push_back(own[last]);
   }
+  std::vector<bool> has_twin(last);  // whether a file differs there, and has the next number
+  for (const format::FileEntry& file : all) {
+    const Numbers theirs = ExtentOf(file, basis_).columns;
+    const size_t i = FirstDifference(ours, theirs);
+    if (i < last && ours[i + 1].min == theirs[i + 1].min) has_twin[i] = true;
+  }
   return std::none_of(all.begin(), first, [&](const format::FileEntry& file) {
     const Numbers theirs = ExtentOf(file, basis_).columns;
     const size_t i = FirstDifference(ours, theirs);
     if (i > last || !IsBelow(theirs[i].min, ours[i].min)) return false;
-    if (i < last) return is_earlier(file) && IsBelow(ours[i + 1].min, theirs[i + 1].min);
+    if (i < last) {
+      const bool began_again = IsBelow(ours[i + 1].min, theirs[i + 1].min);
+      return is_earlier(file) && (began_again || !has_twin[i]);
+    }
     if (!HaveGap(theirs[i], ours[i])) return true;
     const auto is_between = [&](const format::Bounds& next) {
       return !IsBelow(next.min, theirs[i].min) && IsBelow(next.min, ours[i].min);

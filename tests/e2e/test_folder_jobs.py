@@ -430,3 +430,18 @@ def test_a_job_may_overwrite_the_day_after_a_weekend(cluster, tmp_path, quiet):
     new = [] if quiet else [9]
     cluster.publish("t", store_days(tmp_path, [1], new), "--remove=store=1/day=8/")
     assert values(cluster, "t", "day") == [4, 5, 8, *new]
+
+
+def test_a_job_may_overwrite_yesterday_if_its_inner_number_only_rises(cluster, tmp_path):
+    for number in (1, 2, 3, 4):
+        write(tmp_path / f"lake/day={number}/run={10 + number}/a.parquet", x=[number])
+        removal = f"--remove=day={number - 1}/run={9 + number}/"
+        cluster.publish("t", tmp_path / "lake", *[removal] * (number > 2))
+    assert values(cluster, "t") == [1, 2, 3, 4]
+
+
+def test_the_window_of_a_store_that_began_a_day_later_keeps_no_old_day(cluster, tmp_path):
+    for stores, number in (([1], 1), ([1, 2], 2), ([1, 2], 3)):
+        cluster.publish("t", store_days(tmp_path, stores, [number]))
+    job = ("publish", "t", store_days(tmp_path, [1, 2], [4]), "--remove=store=2/day=2/")
+    assert "the folder still has" in refusal(cluster, *job)

@@ -60,3 +60,21 @@ def test_an_earlier_releases_nat_is_null_in_a_copy_of_its_rewritten_file(tmp_pat
 def test_check_finds_originals_beside_an_export_that_took_in_their_folders(tmp_path):
     with cluster_of(unpack("4b03eac-doubled-partitions", tmp_path)) as cluster:
         assert "doubled_rows" in cluster.run("check", "t", check=False).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one earlier name is guessed")
+@pytest.mark.parametrize(
+    ("folder", "column"), [("k=1.5", "m"), ("my%20k=1.5", "my k"), ("feed-a/k=1.5", "k")]
+)
+def test_an_earlier_export_stays_out_however_its_folder_names_the_column(
+    cluster, tmp_path, folder, column
+):
+    """0.2.0 wrote such files, with no provenance."""
+    write(tmp_path / "lake" / folder / "a.parquet", x=[1], feed=["a"])
+    cluster.publish("t", tmp_path / "lake")
+    if column == "m":
+        cluster.publish("t", "--rename-column=k=m")
+    stored = {"x": [1], "feed": ["a"], column: [1.5]}
+    write(tmp_path / "out" / folder.replace("=", "-") / "a.parquet", **stored)
+    cluster.run("publish", "t", tmp_path / "out", check=False)
+    assert values(cluster, "t") == [1]
