@@ -8,6 +8,7 @@ An independent tester (a model) found these. The tests are in `tests/e2e/test_op
 | Without times, `thu/` stays if it is not the table's first folder, as after one commit brought it with `fri/` | It is [just like](bug-window-with-wrapping-numbers.md) a job's `current/` | 0.2.0 |
 | Without times, `store=2/day=1/` stays if another store's later days were published before it | It is just like a job that overwrites `month=2/day=1/` | 0.2.0 |
 | Without times, `day=30/store=2/` stays once the table has `day=1/` | It is just like a job that overwrites `store=30/day=2/` | 0.2.0 |
+| Without times, `store=2/day=04/` stays, and so does `day=30/` after one commit brought it with `day=01/` | A column with leading zeros is text, and only integers tell an age. Not tried. | 0.2.0 |
 | A window's step is refused beside an earlier removed file of the old day | The old day is [just like](bug-undone-correction-from-its-folder.md) that file's correction | 0.2.0 takes the removed file again |
 | A list is refused after a second rollback to the same columns | Each rollback marks the name as passed. Not tried; stage it again. | 9cdcfec8 |
 | A quiet hour's list is taken on another machine | [No version](bug-quiet-hours-list.md) notes it | 0.2.0 |

@@ -134,3 +134,14 @@ def test_a_second_stores_old_day_does_not_stay_once_the_outer_days_wrap(cluster,
             cluster.publish("t", tmp_path / "lake")
     done = cluster.run("publish", "t", tmp_path / "lake", "--remove=day=30/store=2/", check=False)
     assert done.returncode or 302 not in values(cluster, "t")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`04` is a text, which tells no age")
+def test_a_window_keeps_no_old_day_that_has_a_leading_zero(cluster, tmp_path):
+    for day in (4, 5, 6):
+        for store in (1, 2):
+            write(tmp_path / f"lake/store={store}/day={day:02}/a.parquet", x=[10 * day + store])
+        if day != 6:
+            cluster.publish("t", tmp_path / "lake")
+    done = cluster.run("publish", "t", tmp_path / "lake", "--remove=store=2/day=04/", check=False)
+    assert done.returncode or 42 not in values(cluster, "t")
