@@ -28,6 +28,36 @@ Each test that was changed or removed up to a72b0f06 was run in its old form on 
 | A job that closes `open.parquet` beside a late row, and one without times that overwrites `current/` | Two open bugs became tests that assert the refusal | The new tests are right for the way on, but the jobs are still refused. Both are back, expected to fail. |
 | `test_a_drop_that_its_own_machine_undid_can_be_made_again` | Now asserts that the drop is refused | Right. After an interrupted drop and an undo, the same command may be a retry, which would drop the rescued table. The README lists the refusal. |
 
+## Tests that changed after a72b0f06
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `quantile(size, 0.1 ORDER BY size % 7 DESC)` | An answer became a refusal | As strict. The old value was one of two readings: 0.2.0 gave 1, and 400 for `quantile_disc`. It also answered `size::DOUBLE` ordered by `size DESC` as meant, which is now refused. |
+| `* REPLACE` over two tables with one column name | Expected to fail for a while | The old case was right. It is back unchanged, beside the overlay that its first fix broke. |
+| `test_a_job_may_close_its_open_file_though_an_expiry_comes_first` | Expected to fail | The old test was right, and 0.2.0 took the job. Its fix put old rows beside a correction, so undoing it was right. It keeps its assertion, though any exception now satisfies it. |
+| Three tests of a window beside another feed's removed file | One test asserts a refusal if that file came first | The old tests were right. The new one is as exact, and the step is still asked for by an expected failure, without upkeep. See below. |
+| `test_logins_that_differ_only_in_case_share_no_pin` | Fetches into `Bob/week`, not `Bob/Week` | Right. The old fetch moved another pin. The next test asserts its refusal, and that the pin stays. |
+| `test_a_sync_spreads_too` | One more sync before the pause | Right. It ends a race in the setup, and keeps its assertions and its hold. |
+| `test_a_window_passes_a_withdrawn_file_after_its_folder_has_moved` | Renamed, with a second case | As strict. The second case is the new refusal. |
+| A second drop's grace, a time before a drop, five folder jobs | Expected failures became tests | Stricter. Each names its error, where any failure used to do. |
+| CI may skip SeaweedFS | Allowed together with those tests, in a41d96d3 | No older test can skip by it. Only `make seaweed-check` runs them. |
+
+**The trade in 39dfd6a0 is right, but it is a step back for some jobs.** Undoing a correction from its folder lost a day, with
+exit 0, on 0.2.0 too. The same history is a sound window's, so one of them must be refused. The refusal changes nothing and
+names the way on. But 0.2.0 gave the right rows for that window, and for three more jobs that the commit refuses once: an
+open file with a number in its name, an unchanged first folder without times, and an unchanged day after a gap.
+
+### Do the new tests fail without their fixes?
+
+The cases that were added after 7467c239 were run on that commit's program and Python package, with each SQL case alone.
+Every test of a fix had a case that failed. These passed:
+
+- Controls, which ask that a right answer stays. So did some variants of a fault: four of `wide-spaces`, the first `PIVOT`,
+  the recursive `WITH`, the overflowing dictionary outside a struct, the first store's quiet night, and `timedelta64(2**62, "10ms")`.
+- Tests of earlier fixes: a removal whose head is freed, a tag's state folder, and a sort on a full disk.
+- `test_an_undo_that_was_refused_does_not_stop_a_later_one`, whose bug came later. It fails on b2e6eb7e.
+- `test_a_view_stands_for_a_freed_table_at_a_time_in_its_grace`, which is now expected to fail. 0.2.0 passes it too, so that refusal is new.
+
 ## Caveats
 
 | The manual now says | 0.2.0 | Is a promise weaker? |
