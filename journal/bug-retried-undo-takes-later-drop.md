@@ -5,7 +5,8 @@ retry undid that too. If a job appended, the retry advised a `rollback` that onl
 
 **Cause.** The command passed over its record once there was a newer drop. And it took any later commit for a new table.
 
-**Fix.** For 20 hours such a retry fails as `retry_undone`. The advice is given only if the latest version is of another table.
+**Fix.** For 20 hours such a retry fails as `retry_undone`. A retry gives no advice if the latest version, read after the
+undo, is of the table that came back. (Reading it before missed a table that was made meanwhile, as a second tester, a model, found.)
 
 **What failed.** Refusing only once would not stop a job that retries until it succeeds. At first an undo that the origin had
 refused left its record too, and so stopped a later one. Another tester (a model) found that, and such a run now removes its record.

@@ -6,7 +6,7 @@ import time
 
 import pytest
 from publishing import refusal, start, values
-from step_relay import StepRelay
+from step_relay import StepRelay, held_at_step
 
 from harness.program import wait_until
 
@@ -207,3 +207,12 @@ def test_an_undo_that_was_refused_does_not_stop_a_later_one(shared_cluster, appe
         cluster.run("drop", "too_late")
         cluster.run(*command, *flags)
     assert values(cluster, "too_late") == [2]
+
+
+@pytest.mark.release_only
+def test_an_undo_advises_a_rollback_past_a_table_that_was_made_meanwhile(shared_cluster, append):
+    append(shared_cluster, "raced", 1)
+    shared_cluster.run("drop", "raced")
+    with held_at_step(shared_cluster, 0, "drop", "raced", "--undo", only="drop") as undo:
+        append(shared_cluster, "raced", 2)
+    assert undo.returncode == 0 and "lacuna rollback raced 1" in undo.errors

@@ -79,8 +79,11 @@ Status CheckIsNoRetry(PublisherSession& session, const net::Version& newest, uin
       newest.token.table);
 }
 
-bool AreOfOneTable(publish::Table& table, const net::Version& one, const net::Version& other) {
-  const auto roots = table.Roots(std::array{one.token, other.token});
+// False if that can't be told.
+bool IsOfLatestTable(publish::Table& table, const net::Version& version) {
+  const Result<net::Version> head = table.Resolve("");
+  if (!head) return false;
+  const auto roots = table.Roots(std::array{version.token, head->token});
   return roots.ok() && format::SameTable(roots->front(), roots->back());
 }
 
@@ -117,7 +120,7 @@ Status RunUndo(PublisherSession& session, const net::HeadsReply::Found& found,
   if (!sent && sent.error().reason != Reason::kOutcomeUnknown && is_first_run) pending.Forget();
   LACUNA_TRY(sent);
   const net::DropReply& reply = *sent;
-  if (reply.followed && !again && !AreOfOneTable(table, reply.last, newest)) {
+  if (reply.followed && !again && !(is_retry && IsOfLatestTable(table, reply.last))) {
     session.Tell(std::format(
         "the versions of the dropped {0} are back, but the name has had commits since; to make "
         "them the latest, run `lacuna rollback {0} {1}`",
