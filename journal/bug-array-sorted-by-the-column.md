@@ -8,7 +8,8 @@ duplicates. We then found that `ORDER BY ALL` and `#1` took the table's columns 
 **Fix.** A key that stands for the item is not copied. With other keys, `DISTINCT` is on the item alone. PostgreSQL's port names a
 cast after its column only later, and then mends the copy.
 
-**What failed.** Nothing.
+**What failed.** A second tester (a model) found that the port then took `x COLLATE "C"` and a name in another case for the item, and
+refused `DISTINCT unnest`. Those keep PostgreSQL's rules.
 
 **Cost.** None.
 

@@ -11,6 +11,8 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 | On the port, `ntile` of a column reads it on each row, and PostgreSQL on the partition's first | Nothing. A window can't hold another, and refusing every column would refuse one that is the same on each row. |
 | On the port, a CTE under `WITH RECURSIVE` that names a later one reads a table or an outer CTE of that name | Nothing. The parsed query does not say that the list was recursive, and in Lacuna's SQL that reading is right. |
 | Polars 1.44.2 drops `maintain_order` below a `head` if a lazy frame is twice joined to its own | Nothing. It does so with any source that it may not share, and [sharing ours lost filters](bug-second-head-replaces-the-first.md). |
+| On the port, a type after a no-break space keeps Lacuna's meaning | Nothing. The port's reader of words takes that space for part of a name. |
+| On the port, `ARRAY(SELECT ... ORDER BY x)` sorts by the table's `x` if the item is named so without an alias | [Only casts are mended](bug-array-sorted-by-the-column.md). |
 | A lone null in CSV looks like empty text | [A blank line made pandas drop rows](bug-csv-null-and-empty.md). |
 | Python's `csv` takes the mark of a cut for a row | [A longer mark stops it](bug-csv-after-kill.md), but is used only after a kill, since programs may look for the present one. |
 | pyarrow gives an export's date folders as text, and readers take its `hour=10` before its `hour=9` | [Moving those values into the files](bug-export-folders-misread.md) mended both, and was undone. |

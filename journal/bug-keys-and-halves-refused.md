@@ -8,7 +8,9 @@
 | `HAVING upper(j->'a') = ...` for the key `j->'a'` of `GROUP BY ALL` | As an argument the arrow passes for a lambda, so `j` got no table and matched no key | It gets its table before it is matched |
 | `round_even` of a decimal whose remainder fills its type, as `DECIMAL(38, 38)` to no places | The test for a half doubled the remainder | It tests that there is one more digit, and that this is 5 |
 
-**What failed.** Nothing. [Other spellings of a key](bug-open-in-macros-and-full-origins.md) are still refused.
+**What failed.** We first copied any arrow to match it, which failed for one that a subquery had half bound, as a second tester (a
+model) found. Only a column with a constant path is copied now.
+[Other spellings of a key](bug-open-in-macros-and-full-origins.md) are still refused.
 
 **Cost.** None.
 

@@ -8,7 +8,8 @@
 **Fix.** A call is refused if a name is one of the function's in another place, or if two names are none of its own. `VARIADIC` is
 refused. The check runs on the parsed statement and definitions, since the binder gives aliases of its own.
 
-**What failed.** Nothing. Text for `query()` is not checked.
+**What failed.** PostgreSQL's own names, such as `min` and `sec`, were refused at first, as a second tester (a model) found. Five
+are now known. [Some places](bug-open-in-macros-and-full-origins.md) are not checked.
 
 **Cost.** Two names that the engine does not know are refused even in the right order.
 

@@ -1,6 +1,7 @@
 #include "query/named_arguments.h"
 
 #include <algorithm>
+#include <map>
 #include <string>
 
 #include "duckdb/catalog/catalog.hpp"
@@ -23,19 +24,32 @@ using postgres::Parsed;
       function);
 }
 
-// Null for what reads the names: a macro, or a function of any arguments, such as struct_pack.
+// Null for what reads the names: a macro, json_serialize_sql, or a function of any arguments, such
+// as struct_pack.
 const duck::FunctionEntry* Positional(duck::ClientContext& context, const std::string& name) {
   const auto transaction = duck::CatalogTransaction::GetSystemTransaction(*context.db);
   auto entry = duck::Catalog::GetSystemCatalog(*context.db)
                    .GetSchema(transaction, DEFAULT_SCHEMA)
                    .GetEntry(transaction, duck::CatalogType::SCALAR_FUNCTION_ENTRY, name);
-  if (!entry) return nullptr;
+  if (!entry || name.starts_with("json_serialize_")) return nullptr;
   if (entry->type == duck::CatalogType::AGGREGATE_FUNCTION_ENTRY)
     return &entry->Cast<duck::AggregateFunctionCatalogEntry>();
   if (entry->type != duck::CatalogType::SCALAR_FUNCTION_ENTRY) return nullptr;
   const auto& scalar = entry->Cast<duck::ScalarFunctionCatalogEntry>();
   const auto takes_any = [](const duck::ScalarFunction& one) { return one.HasVarArgs(); };
   return std::ranges::any_of(scalar.functions.functions, takes_any) ? nullptr : &scalar;
+}
+
+// Whether `given` is that name of a parameter, or PostgreSQL's for it.
+bool Names(const std::string& given, const std::string& parameter) {
+  static const std::map<std::string, std::string> kOfPostgres = {{"mday", "day"},
+                                                                 {"min", "minute"},
+                                                                 {"sec", "seconds"},
+                                                                 {"pattern", "regex"},
+                                                                 {"flags", "options"}};
+  const auto other = kOfPostgres.find(duck::StringUtil::Lower(given));
+  return duck::StringUtil::CIEquals(given, parameter) ||
+         (other != kOfPostgres.end() && other->second == parameter);
 }
 
 // `first` is the position of the first of `arguments`.
@@ -51,8 +65,7 @@ void CheckOrder(duck::ClientContext& context, const duck::ParsedExpression& call
     bool is_in_place = false;
     for (const duck::FunctionDescription& form : function->descriptions) {
       for (size_t place = 0; place < form.parameter_names.size(); ++place) {
-        if (!duck::StringUtil::CIEquals(form.parameter_names[place], arguments[i]->GetAlias()))
-          continue;
+        if (!Names(arguments[i]->GetAlias(), form.parameter_names[place])) continue;
         is_known = true;
         is_in_place = is_in_place || place == first + i;
       }

@@ -270,8 +270,9 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT 'abc' OPERATOR(pg_catalog.!~) 'b', 'abc' OPERATOR(pg_catalog.!~*) 'B', (CHAR 'abc')::text, 'abc'::char::text, 'abc'::NATIONAL CHARACTER VARYING(2) AS a, 'abc'::NCHAR VARYING(2) AS b, 'abc'::NATIONAL CHAR::text
     SELECT g FROM generate_series(DATE '2024-03-10', TIMESTAMP '2024-03-10 01:00', INTERVAL '1 hour') g
     SELECT generate_series(TIMESTAMP '2024-03-09 23:00', DATE '2024-03-10', INTERVAL '1 hour'), generate_series(DATE '2024-03-09', DATE '2024-03-10', INTERVAL '1 day')
-    SELECT make_date(year => 2024, month => 4, day => 3), make_time(1, 2, sec => 3)
+    SELECT make_date(year => 2024, month => 4, day => 3), make_time(hour => 1, min => 2, sec => 3)
     SELECT ARRAY(SELECT x::text FROM generate_series(8, 11) x ORDER BY x), ARRAY(SELECT x::text FROM generate_series(8, 11) g(x) ORDER BY g.x) AS a, ARRAY(SELECT DISTINCT -x AS x FROM generate_series(8, 11) x ORDER BY x DESC) AS b
+    SELECT ARRAY(SELECT DISTINCT unnest(ARRAY[2, 1, 2]) ORDER BY unnest), ARRAY(SELECT -id AS "ID" FROM t ORDER BY id) AS a, ARRAY(SELECT lower(s) AS s FROM (VALUES ('B'), ('a')) v(s) ORDER BY s COLLATE "C") AS b
 """) + ["SELECT /* a\u3000b */ 'AAPL' ~ '^AA', 1e-1 + 2e-1"]  # fmt: skip
 
 # A parameter that is used twice, as text that has no type.

@@ -390,6 +390,7 @@ CASES = {
         ("SELECT round(5000.25, -4)", ["10000"]),
     ],
     "star-replace": [
+        ("SELECT a_1 FROM (SELECT * REPLACE 9 AS a, 7 AS a_1 FROM range(1) l(a), range(1) r(a))", ["7"]),
         ("SELECT len([*COLUMNS(* REPLACE a + 1 AS a)]) FROM range(1) l(a) JOIN range(1) r(a) USING (a)", ["1"]),
         ("SELECT [*COLUMNS(* REPLACE 9 AS a)] FROM range(1) l(a), range(1) r(a)", ["[9, 0]"]),
         ("SELECT [*COLUMNS(* REPLACE 9 AS a)] FROM range(1) l(a) FULL JOIN range(1) r(a) USING (a), range(5, 6) z(a)", ["[9, 5]"]),
@@ -576,6 +577,7 @@ CASES = {
         )
     ],
     "wrong-groups": [
+        ("SELECT (SELECT (j->0)::INT + i FROM range(1) r(i)) FROM (SELECT to_json([4]) AS j) GROUP BY j", ["4"]),
         (f"SELECT count(*) AS n, size >= 100 AS block FROM {SIZES} GROUP BY ALL HAVING block", ["3"]),
         (f"SELECT count(*) AS n, size // 100 AS lot FROM {SIZES} GROUP BY ALL HAVING size // 100 = 0 AND n > 1", ["3"]),
         (f"SELECT (SELECT n FROM (SELECT size // 100, count(*) AS n FROM {SIZES} GROUP BY ALL HAVING size // 100 = k)) FROM range(3) r(k) ORDER BY k", ["3", None, "1"]),
@@ -683,6 +685,8 @@ CASES = {
         ("SELECT * SIMILAR TO 'ask|bid' FROM (SELECT 1 AS bid_size, 2 AS bid)", ["2"]),
     ],
     "wrong-twins": [
+        ("SELECT concat(*COLUMNS('s')) FROM (SELECT 'a' AS s) GROUP BY s, ROLLUP (concat(s)) ORDER BY 1", ["a", None]),
+        ("SELECT round(x, digits := -1) FROM (SELECT 12 AS x) GROUP BY x, ROLLUP (round(x, -1)) ORDER BY 1", ["10", None]),
         ("SELECT {b: x}, {a: x} FROM range(1) t(x) GROUP BY 2, x", ["{'b': 0}"]),
         ("SELECT list_append(l := a, e := b), count(*) FROM (SELECT []::INT[] AS a, NULL AS b) GROUP BY list_append(L := a, e := b)", ["[NULL]"]),
         ("SELECT fdiv(y := a, x := b), fdiv(x := a, y := b) FROM (SELECT 2 AS a, 8 AS b) GROUP BY 2, a, b", ["4.0"]),
@@ -816,7 +820,7 @@ def test_replace_gives_another_tables_column_a_name_of_its_own(shared_cluster):
     rows = "(SELECT 1 AS k, 10 AS px) t JOIN (SELECT 1 AS k, 7 AS px, 3 AS px_1) q USING (k)"
     for star in ("* REPLACE (t.px AS px)", "max(COLUMNS(* REPLACE (t.px AS px)))"):
         answer = ask(shared_cluster.host, f"SELECT {star} FROM {rows}")
-        assert answer.to_pylist() == [{"k": 1, "px": 10, "px_2": 7, "px_1": 3}]
+        assert answer.to_pylist() == [{"k": 1, "px": 10, "q.px": 7, "px_1": 3}]
 
 
 @pytest.mark.parametrize(

@@ -22,6 +22,8 @@ DIFFERENCES = {
     "root": "SELECT sqrt(2.0)",
     "ntile": "SELECT ntile(x) OVER (ORDER BY x) FROM generate_series(1, 4) x ORDER BY x",
     "later": "WITH b AS (SELECT 1 x) SELECT * FROM (WITH RECURSIVE a AS (SELECT x FROM b), b AS (SELECT 2 x) SELECT x FROM a) z",
+    "space": "SELECT CAST(1.23456 AS\xa0numeric)::text",
+    "array": "SELECT ARRAY(SELECT CASE WHEN n > 2 THEN 0 ELSE n END FROM generate_series(1, 3) n ORDER BY n)",
     "branch": "SELECT CASE WHEN n <> 0 THEN (SELECT 1::float8 / n) END FROM generate_series(0, 1) n",
 }  # fmt: skip
 

@@ -1,5 +1,7 @@
 """Known bugs of the SQL engine. Each test asks for what should happen."""
 
+import json
+
 import pyarrow as pa
 import pytest
 from sql_support import publish_rows
@@ -40,3 +42,22 @@ def test_having_may_name_a_structs_field_in_another_way(shared_cluster):
 def test_a_lambda_takes_no_name_from_an_alias_that_it_reads(shared_cluster):
     sql = "SELECT 5 AS x, x * 2 AS y, list_transform([1], lambda x: y)"
     assert shared_cluster.host.rows(sql) == [[5, 10, [10]]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a name is misread, or ignored")
+@pytest.mark.parametrize(
+    "sql, right",
+    [
+        ("SELECT fdiv(8, 2) = fdiv(y := 8, x := 2) FROM range(1) GROUP BY fdiv(8, 2)", False),
+        ("SELECT ARRAY(SELECT * REPLACE -x AS x FROM range(2) t(x) ORDER BY x)", [-1, 0]),
+        ("FROM query('SELECT pow(y := 3, x := 2)')", 8),
+        ("SELECT lag(1, default_value := 0) OVER ()", 0),
+        ("WITH t AS MATERIALIZED (FROM t) SELECT max(x) FROM t", 1),
+    ],
+)
+def test_a_name_means_what_it_says(cluster, tmp_path, sql, right):
+    publish_rows(cluster, tmp_path, "t", pa.table({"x": [1]}))
+    done = cluster.host.run("query", sql, "--format=json", check=False)
+    assert "by position" in done.stderr or (
+        done.returncode == 0 and json.loads(done.stdout)["rows"] == [[right]]
+    )
