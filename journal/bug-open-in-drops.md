@@ -7,3 +7,6 @@ The tests are in `tests/e2e/test_open_drops.py`. The first is as in 0.2.0, and n
   for commits, which changes what they store.
 - **An hourly job's drops fail for 20 hours after one was interrupted.** That is the price of the fix above, and 0.2.0 took them. Only an
   id from the job could tell its next run from a retry, and we prefer the refusal to the loss.
+- **A retried `--undo` takes a further drop if someone else has undone one meanwhile.** An independent tester (a model) found what is
+  left of [a fixed bug](bug-retried-undo-takes-later-drop.md). The record is kept under the count of undone drops, and the command looks
+  only for the present count. One record for each name should mend it; that was not tried. No rows are lost.

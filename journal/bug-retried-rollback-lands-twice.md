@@ -9,7 +9,8 @@ may name a version of the old one.
 **Fix.** A rollback to another table's version looks through the history since that version. It fails as `retry_undone` if the same
 rollback has its id, and that id was given or its token never seen.
 
-**What failed.** Finding every id of an earlier table would make a new table's job skip its days.
+**What failed.** Finding every id of an earlier table would make a new table's job skip its days. At first a rollback with `--id` did
+not end the interrupted one, as another tester (a model) found. It now looks for that again after its commit.
 
 **Cost and limits.** One request for each 1,000 versions since the target, only for such a rollback. Without `--id`, another machine
 knows only the first rollback to that version again.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 
 #include "format/new_table.h"
 #include "format/rollback.h"
@@ -70,6 +71,7 @@ Result<Receipt> Rollback(Table& table, const std::string& version, const std::st
                 PendingCommit::Load(workspace, Sha256("rollback " + target.token.ToString())));
   LACUNA_ASSIGN(const std::string id,
                 receipt.pending.IdFor(std::array{&table}, workspace, target.token.root, commit_id));
+  bool changes_table = false;
   const auto drafter = [&](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {
     if (!head || head->version.token != seen.token) {
       return Fail(Code::kConflict, Reason::kTableChanged,
@@ -82,6 +84,7 @@ Result<Receipt> Rollback(Table& table, const std::string& version, const std::st
     if (format::SameTable(head->root, earlier.root)) {
       KeepSettings(head->root, draft.root, workspace);
     } else {
+      changes_table = true;
       LACUNA_TRY(CheckNotMadeBefore(table, seen.token.number, target.token.number, id));
     }
     NoteNamesPassedBack(head->root, draft.root);
@@ -96,6 +99,11 @@ Result<Receipt> Rollback(Table& table, const std::string& version, const std::st
   LACUNA_ASSIGN(receipt.outcome, Commit(table, id, drafter));
   const net::Version& made = receipt.outcome.version;
   if (made.operation != operation) return CommitIdInUse(made);
+  // Only now can the origins find an interrupted run in that table, which the given id is to end.
+  if (changes_table && !commit_id.empty()) {
+    std::ignore =
+        receipt.pending.IdFor(std::array{&table}, workspace, target.token.root, commit_id);
+  }
   if (receipt.outcome.kind == Outcome::Kind::kRepeated && made.token.number < seen.token.number) {
     LACUNA_ASSIGN(const bool holds, OnlyUpkeepSince(table, made));
     if (!holds) return RetryUndone(made);

@@ -195,6 +195,10 @@ def test_a_rollback_is_known_again_in_a_table_that_was_brought_back(
         command = ("rollback", table, "1", "--id=another")
     cluster.run(*command)
     assert values(cluster, table) == [1]
+    if first_run == "interrupted":  # The id has ended that run.
+        append(cluster, table, 4)
+        cluster.run("rollback", table, "1")
+        assert values(cluster, table) == [1]
 
 
 def test_an_undo_that_was_refused_does_not_stop_a_later_one(shared_cluster, append, tmp_path):

@@ -21,3 +21,16 @@ def test_an_interrupted_drop_does_not_stop_the_next_hours(cluster, append):
     for hour in (2, 3):
         append(cluster, "t", hour)
     assert cluster.run("drop", "t", check=False).returncode == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its record is for one count of undos"
+)
+def test_the_retry_of_an_undo_takes_no_drop_after_another_undo(cluster, append, tmp_path):
+    append(cluster, "t", 1)
+    cluster.run("drop", "t")
+    kill_before_reply(cluster, "drop", "drop", "t", "--undo")
+    for flags in ([], ["--undo"], []):
+        cluster.run("drop", "t", *flags, "--state-dir", tmp_path / "elsewhere")
+    cluster.run("drop", "t", "--undo", check=False)
+    assert "t" not in heads(cluster)
