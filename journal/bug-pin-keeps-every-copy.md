@@ -16,8 +16,9 @@ pin with none. A host that has already filled up frees the copies at its next ev
 table. Spare copies no longer stand in offline for one that is damaged.
 
 **Still open.** Another tester (a model) pinned a small column of every file as well. Each file is then a pin's own, and keeps its
-copy. So does each table, if there is one for each day. A pin records hashes, and not where it read them. Keeping just one copy would
+copy. So does each table, if there is one for each day, and each row group of a compacted file that a pin reads.
+A pin records hashes, and not where it read them. Keeping just one copy would
 evict chunks from the files that the pin reads, which is too wide a change to check before this release.
-`test_a_pin_of_every_file_does_not_keep_another_pins_chunk_in_each` in tests/e2e/test_open_hosts.py is expected to fail.
+`test_a_pins_own_files_do_not_keep_every_copy_of_a_chunk` in tests/e2e/test_open_hosts.py is expected to fail.
 
 **Test.** `test_a_pin_does_not_keep_every_copy_of_a_repeated_chunk` in tests/e2e/test_host_disk.py.

@@ -12,5 +12,9 @@ be fetched into and removed, and the name is refused only for a table of which t
 
 **Cost.** A job that spells one pin in two ways must choose one. A query of a pin lists the pins once more for each table.
 
+**Still open.** Two fetches that run at once can make both pins, as an independent tester (a model) found. The name is then refused
+as for a stored pair. The check would have to move to where the pin is stored; that was not tried. No test shows it, since ours would
+depend on timing.
+
 **Test.** `test_a_pin_does_not_move_another_whose_name_differs_only_in_case` in tests/e2e/test_names_and_pins.py. No test in CI has two
 such pins stored, since this release can't make them.

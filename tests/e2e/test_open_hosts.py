@@ -118,17 +118,21 @@ def test_a_host_that_was_stopped_starts_where_it_can_make_no_file(cluster, tmp_p
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pin names hashes, not places")
-def test_a_pin_of_every_file_does_not_keep_another_pins_chunk_in_each(make_cluster, tmp_path):
+@pytest.mark.parametrize("compacted", [False, True])
+def test_a_pins_own_files_do_not_keep_every_copy_of_a_chunk(make_cluster, tmp_path, compacted):
     cluster = make_cluster(follow=False)
     host, repeated = cluster.host, numbers(1)["a"]
     for day in range(6):
         own = {name: numbers(1, seed=3 * day + n + 1)["a"] for n, name in enumerate("xyz")}
         rows = pa.table({"day": [day] * len(repeated), "a": repeated, **own})
         cluster.publish("t", write(tmp_path / f"{day}.parquet", rows))
+    if compacted:
+        cluster.run("compact", "t")
+    else:
+        host.run("fetch", "SELECT sum(x) FROM t", "--pin=all")
     host.run("fetch", "SELECT sum(a) FROM t WHERE day = 0", "--pin=one")
-    host.run("fetch", "SELECT sum(x) FROM t", "--pin=all")
     pinned_bytes = host.status()["held_bytes"]
     for day in range(6):
         host.rows(f"SELECT sum(a), sum(y) FROM t WHERE day = {day}")
     host.run("evict", "--all")
-    assert host.status()["held_bytes"] < pinned_bytes + 2 * CHUNK_BYTES
+    assert host.status()["held_bytes"] < pinned_bytes + CHUNK_BYTES
