@@ -14,3 +14,5 @@ An independent tester (a model) found these. The tests are in `tests/e2e/test_op
 | A quiet hour's list is taken on another machine | [No version](bug-quiet-hours-list.md) notes it | 0.2.0 |
 | A whole export is refused if a rewrite repeated an earlier output's bytes | It is just like two exports in one command. Not tried. | This release |
 | Without times, overwriting an unchanged `day=3/store=1/` is refused if one commit brought all days | A lower outer number counts only from an earlier commit. Not tried. | 84741689 |
+| Undoing a correction of the oldest day leaves neither state, if 0.2.0 published both before the original was removed | It noted neither's arrival. Refusing would stop every upgraded window that has a withdrawn file. | 0.2.0 takes the original |
+| Without times, overwriting the unchanged first folder is refused again after each plain publish, even with no new file | It is just like a window's `mon/`, which [used to stay](bug-window-after-a-backfill.md) | 39dfd6a0 |

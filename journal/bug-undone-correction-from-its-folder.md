@@ -5,7 +5,8 @@ then removed. `publish t lake --remove fixed.parquet` beside a new day exited wi
 
 **Cause.** A leaving file that came after the removed one counted as its correction only if it came from another folder.
 
-**Fix.** The folder no longer matters. The command is refused, and names both ways on.
+**Fix.** The folder no longer matters. The command is refused, and names both ways on. So it is if 0.2.0 published the
+original, a second tester's find, but [not if it published both](bug-open-in-folder-jobs.md).
 
 **What failed.** The history is the very one of a window with two feeds, whose earlier file was withdrawn. Three tests asked
 for that step to pass, so they and this bug's test could not all hold. We prefer the refusal to lost rows. One test replaces

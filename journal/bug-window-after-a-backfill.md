@@ -9,7 +9,7 @@ the same outer folders, any lower outer number from an earlier commit, and a job
 
 **Fix.** Each proof is narrower, so the change only adds refusals.
 
-- Across a gap, a lower number does not count if a new file falls into the gap. With no new file in those outer folders, it
+- Across a gap, a lower number does not count if a new file falls into the gap. With no new number in those outer folders, it
   does not count within the table's first commit.
 - A lower outer number counts only if the next number then began again, as from `month=1/day=31/` to `month=2/day=1/`, or if no
   other outer folder has that number. Without the second, a tester's nightly overwrite of `day=5/run=17/` was refused at every run.
@@ -20,7 +20,7 @@ every overwrite in the first store. A store that is loaded after another's later
 table, [stay open](bug-open-in-folder-jobs.md).
 
 **Cost.** These overwrites of an unchanged folder must name its files once: the first folder without a number, and one after
-a gap in the first commit, if no new file lies in its outer folders.
+a gap in the first commit, if no new number lies in its outer folders. A plain publish of the folder makes the table ask again.
 
 **Test.** From `test_a_weekday_without_times_that_was_corrected_beside_a_new_day_leaves` to the end of
 tests/e2e/test_folder_jobs.py.

@@ -99,7 +99,7 @@ Result<bool> MayHaveMadeWay(Table& table, const format::Root& head, Contents& co
   const StagedFile& file = *out.file;
   LACUNA_ASSIGN(uint64_t came_at, contents.CameAt(old));
   LACUNA_ASSIGN(const uint64_t own_at, contents.CameAt({file.entry.name, file.published_id()}));
-  if (came_at > own_at && own_at != 0) return true;
+  if (came_at > own_at) return true;  // Each is 0 if an earlier release published the file.
   LACUNA_ASSIGN(const auto found, format::FindFiles(head.tree, table, {&old.name, 1}));
   // A merged file has the date of its newest part.
   if (came_at == 0) came_at = found.front().value_or(format::NamedFile()).entry.written_at;

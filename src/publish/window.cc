@@ -189,10 +189,12 @@ Result<bool> Window::HaveNoForerunner(std::span<const Published> files, const st
       return is_earlier(file) && (began_again || !has_twin[i]);
     }
     if (!HaveGap(theirs[i], ours[i])) return true;
+    const auto is_theirs = [&](const format::Bounds& next) { return next.min == theirs[i].min; };
     const auto is_between = [&](const format::Bounds& next) {
-      return !IsBelow(next.min, theirs[i].min) && IsBelow(next.min, ours[i].min);
+      return IsBelow(theirs[i].min, next.min) && IsBelow(next.min, ours[i].min);
     };
-    return coming.empty() ? !came_first : std::ranges::none_of(coming, is_between);
+    if (std::ranges::all_of(coming, is_theirs)) return !came_first;
+    return std::ranges::none_of(coming, is_between);
   });
 }
 

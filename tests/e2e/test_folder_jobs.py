@@ -445,3 +445,28 @@ def test_the_window_of_a_store_that_began_a_day_later_keeps_no_old_day(cluster, 
         cluster.publish("t", store_days(tmp_path, stores, [number]))
     job = ("publish", "t", store_days(tmp_path, [1, 2], [4]), "--remove=store=2/day=2/")
     assert "the folder still has" in refusal(cluster, *job)
+
+
+@pytest.mark.parametrize("backfill", [False, True])
+def test_a_late_file_does_not_tell_whether_days_wrap(cluster, tmp_path, backfill):
+    for days in [(1, 30)] if backfill else [(1,), (30,)]:
+        cluster.publish("t", lake := store_days(tmp_path, [1], days))
+    write(lake / "store=1/day=1/late.parquet", x=[0])
+    job = ("publish", "t", lake, "--remove=store=1/day=30/")
+    if backfill:
+        assert "the folder still has" in refusal(cluster, *job)
+    else:
+        cluster.run(*job)
+        assert values(cluster, "t") == [0, 11, 301]
+
+
+def test_undoing_the_correction_of_an_earlier_releases_file_leaves_no_gap(tmp_path):
+    lake = unpack("4b03eac-corrections", tmp_path) / "lake"
+    with cluster_of(tmp_path) as cluster:
+        cluster.publish("plain", fixed := day(lake / "fixed", 1, 10))
+        cluster.publish("plain", "--remove=1.parquet")
+        fixed.unlink(), day(lake / "3", 3)
+        job = ("publish", "plain", lake, "--remove=fixed.parquet")
+        assert "name the file itself" in refusal(cluster, *job)
+        cluster.run(*job, lake / "1.parquet")
+        assert values(cluster, "plain") == [1, 2, 3]

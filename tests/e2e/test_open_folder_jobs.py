@@ -3,6 +3,7 @@
 from datetime import datetime
 
 import pytest
+from kept_faults import cluster_of, unpack
 from publishing import values, write
 
 
@@ -145,3 +146,23 @@ def test_a_window_keeps_no_old_day_that_has_a_leading_zero(cluster, tmp_path):
             cluster.publish("t", tmp_path / "lake")
     done = cluster.run("publish", "t", tmp_path / "lake", "--remove=store=2/day=04/", check=False)
     assert done.returncode or 42 not in values(cluster, "t")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 did not note when files came")
+def test_undoing_an_earlier_releases_correction_leaves_no_gap(tmp_path):
+    lake = unpack("4b03eac-corrections", tmp_path) / "lake"
+    with cluster_of(tmp_path) as cluster:
+        cluster.publish("corrected", "--remove=1.parquet")
+        day(lake / "3", 3, 3)
+        cluster.run("publish", "corrected", lake, "--remove=fixed.parquet", check=False)
+        assert values(cluster, "corrected") in ([2, 10], [1, 2, 3])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is just like a window's `mon/`")
+def test_a_job_without_times_may_overwrite_its_first_folder_after_a_plain_publish(
+    cluster, tmp_path
+):
+    cluster.publish("t", lake := write(tmp_path / "lake/current/a.parquet", x=[0]).parents[1])
+    write(lake / "history/1.parquet", x=[1])
+    cluster.publish("t", lake)
+    assert cluster.run("publish", "t", lake, "--remove=current/", check=False).returncode == 0
