@@ -13,6 +13,7 @@ Independent testers (models) found these. Each has a test in `tests/e2e/test_ope
 | Polars 1.44.2 drops `maintain_order` below a `head` if a lazy frame is twice joined to its own | Nothing. It does so with any source that it may not share, and [sharing ours lost filters](bug-second-head-replaces-the-first.md). |
 | On the port, a type after a no-break space keeps Lacuna's meaning | Nothing. The port's reader of words takes that space for part of a name. |
 | On the port, `ARRAY(SELECT ... ORDER BY x)` sorts by the table's `x` if the item is named so without an alias | [Only casts are mended](bug-array-sorted-by-the-column.md). |
+| In `tables`, a column of objects with a `numpy.float16` beside an integer is cut to integers | [Lists are mended](bug-python-rare-values-changed.md), and such a column is not looked through. |
 | A lone null in CSV looks like empty text | [A blank line made pandas drop rows](bug-csv-null-and-empty.md). |
 | Python's `csv` takes the mark of a cut for a row | [A longer mark stops it](bug-csv-after-kill.md), but is used only after a kill, since programs may look for the present one. |
 | pyarrow gives an export's date folders as text, and readers take its `hour=10` before its `hour=9` | [Moving those values into the files](bug-export-folders-misread.md) mended both, and was undone. |

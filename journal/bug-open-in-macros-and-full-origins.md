@@ -1,6 +1,6 @@
 # Bugs of the engine that are still open
 
-Independent testers (models) found these. The first three make a query fail, and the others give a wrong answer. Their tests are in
+Independent testers (models) found these. The first four make a query fail, and the others give a wrong answer. Their tests are in
 `tests/e2e/test_open_engine.py`.
 
 | What happens | Cause | What was tried |
@@ -8,6 +8,7 @@ Independent testers (models) found these. The first three make a query fail, and
 | `FILTER` guards no subquery | A subquery is joined to every row first | Nothing. A guard must change how subqueries are joined, which risks wrong answers. |
 | The `HAVING` of `GROUP BY ALL` refuses a key in another spelling, such as `k` for `u.k` after `USING`, or `s['a']` for `s.a`. 0.2.0 answered. | Keys are matched as expressions, as listed keys always were | Making a key of the column, as 0.2.0 did, splits the groups wherever it is not the same key. Taking `k` for `u.k` would be wrong after an outer join, or where their types differ. |
 | `WITH t AS MATERIALIZED (... FROM t)` is refused | The binder stops at the CTE that it is defining | Nothing. Give the CTE another name. |
+| A `PIVOT` without `IN` is refused if a CTE in its scope has a parameter | The statement that finds its columns gets none | Nothing. List the values with `IN`. |
 | In `5 AS x, x * 2 AS y, list_transform(l, lambda x: y)`, the `x` in `y` is the lambda's, so the answer is wrong | An alias is bound where it is used, from its text | Nothing. Hiding the lambda's parameters meanwhile would misnumber those of a lambda inside the alias. Give the parameter another name. |
 | Beside `GROUP BY`, a macro's call with positional arguments is taken for one that names others | The parser does not know the parameters | [Telling them apart](bug-twins-and-scopes.md) broke calls that are the same |
 | `ARRAY(SELECT * REPLACE (... AS x) ... ORDER BY x)` sorts by the table's `x` | The star is expanded after the keys are copied | Nothing |

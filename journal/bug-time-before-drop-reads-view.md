@@ -9,6 +9,9 @@ every time, even the present.
 the drop raised. Between them the name is the table's, and the query is refused as for any dropped table. Outside them it is the
 view's. Origins of 0.2.0 give both, so nothing that is stored or sent changes.
 
+**What failed.** A second tester (a model) paused the origin for 2 seconds, and the host gave up the question while it still waited
+for the versions. At a time it now waits as long for both. After that it counts as offline, and goes by the tables that it has read.
+
 **Still open.** The end of the grace raises the revision too, as does a restore. A time between the drop and that change is then
 refused, though it is the view's. So is a time between two tables of the name, and any later one if the revision is a count from
 before 0.2.0. A lasting date of the drop would need a field in the catalog, with which an origin of 0.2.0 could never change that

@@ -7,6 +7,7 @@ import os
 import re
 import subprocess
 import tempfile
+import threading
 from pathlib import Path
 
 import psycopg
@@ -324,6 +325,21 @@ def test_a_time_tells_a_dropped_table_from_the_view_in_its_place(own_desk, has_r
     for query in (sql, "FROM alone"):
         assert [desk.value(query, "--at", at) for at in (earlier, now())] == [9999] * 2
         assert "has been dropped" in desk.error(query, "--at", during)
+
+
+@pytest.mark.release_only
+def test_a_slow_origin_lets_no_view_stand_for_a_table_at_a_time(own_desk):
+    desk = own_desk
+    desk.publish("ticks", x=[-1])
+    then = dt.datetime.now(dt.UTC).isoformat(timespec="milliseconds")
+    desk.cluster.run("drop", "ticks")
+    desk.define("CREATE VIEW ticks AS FROM t")
+    desk.cluster.origin.pause()
+    resume = threading.Timer(2, desk.cluster.origin.resume)
+    resume.start()
+    done = desk.host.run("query", "SELECT max(x) FROM ticks", "--at", then, check=False)
+    resume.join()
+    assert done.returncode != 0, done.stdout
 
 
 def test_a_follow_goes_where_its_view_goes(own_desk):

@@ -6,6 +6,7 @@ import io
 import subprocess
 
 import duckdb
+import numpy as np
 import polars as pl
 import psycopg
 import pyarrow.parquet as pq
@@ -111,3 +112,12 @@ def test_polars_keeps_the_order_of_a_frame_that_is_joined_to_its_head(shared_clu
         lazy = lazy.join(lazy.head(n).select("j"), on="j", how="semi", maintain_order="left")
     # The rows then differ from run to run, so the plan is what shows it every time.
     assert "maintain_order: false" not in lazy.explain()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Arrow takes the objects for integers"
+)
+def test_a_half_float_among_objects_keeps_its_fraction(shared_cluster):
+    mine = {"x": np.array([np.float16(1.5), 2], dtype=object)}
+    found = lacuna.connect(shared_cluster.host.config).sql("FROM mine", tables={"mine": mine})
+    assert found.to_arrow()["x"].to_pylist() == [1.5, 2]

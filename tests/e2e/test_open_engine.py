@@ -4,7 +4,7 @@ import json
 
 import pyarrow as pa
 import pytest
-from sql_support import publish_rows
+from sql_support import QueryFailed, ask, publish_rows
 
 
 @pytest.mark.xfail(strict=True, reason="the scan tests the JSON, and the guard runs above it")
@@ -61,3 +61,9 @@ def test_a_name_means_what_it_says(cluster, tmp_path, sql, right):
     assert "by position" in done.stderr or (
         done.returncode == 0 and json.loads(done.stdout)["rows"] == [[right]]
     )
+
+
+@pytest.mark.xfail(strict=True, raises=QueryFailed, reason="its first step gets no parameters")
+def test_a_pivot_finds_its_columns_beside_a_cte_with_a_parameter(shared_cluster):
+    sql = "WITH c AS (SELECT ? AS n, 'b' AS k) PIVOT c ON k"
+    assert ask(shared_cluster.host, sql, params=[5]).to_pylist() == [{"n": 5, "b": 1}]

@@ -29,8 +29,10 @@ TableCheck::TableCheck(Heads& heads, Names names, const std::stop_token& stop,
       time_ms_(time_ms),
       cancel_(stop, [this] { end_.request_stop(); }),
       first_reply_([this] {
-        return heads_.brief_asks().Ask(end_.get_token(),
-                                       [this](const net::Limit& limit) { return Ask(limit); });
+        // At a time, the query waits as long to learn its versions, and asks no second time.
+        const auto stake = time_ms_ ? BriefAsks::Stake::kVersion : BriefAsks::Stake::kDetail;
+        return heads_.brief_asks().Ask(
+            end_.get_token(), [this](const net::Limit& limit) { return Ask(limit); }, stake);
       }) {
   for (const std::string& name : names_) {
     const std::optional<format::Token> known = heads_.NewestKnown(name);
