@@ -11,7 +11,9 @@
 | A series from a date to a timestamp had a zone | Each bound got its type alone | A date looks at the other bound |
 | In a macro, `ALL` of a null list was true | The query that the port puts around a macro's subquery hid the list | The engine looks inside it |
 
-**What failed.** Nothing. [`ntile` of a column](bug-clients-still-open.md) is open.
+**What failed.** A `PIVOT` on such decimals then matched no row, as a second tester (a model) found, and had not on floats before.
+Its columns were found as PostgreSQL's text, and its rows as the engine's. Both are now the engine's.
+[`ntile` of a column](bug-clients-still-open.md) is open.
 
 **Cost.** `array_to_string` and a cast to `TEXT[]` refuse an array of such decimals, as they do floats.
 

@@ -212,6 +212,14 @@ def test_estimates_are_floats_that_are_right_to_their_precision(pair):
         assert ours == pytest.approx(nearest, rel=1e-15, abs=0), sql
 
 
+@pytest.mark.parametrize(
+    "key", ["(id * 0.25)::numeric(2, 2)", "id::float8", "id * INTERVAL '1 month'"]
+)
+def test_a_pivot_finds_the_rows_of_keys_that_postgresql_prints_otherwise(pair, key):
+    sql = f"PIVOT (SELECT {key} AS k, id FROM generate_series(1, 3) id) q ON k USING max(id)"
+    assert pair[0].execute(sql).fetchall() == [(1, 2, 3)]
+
+
 def test_lambdas_are_not_taken_for_json_keys(pair):
     sql = "SELECT list_transform(['$a', ''], x -> x), list_transform(['/'], lambda x: x)"
     assert pair[0].execute(sql).fetchall() == [(["$a", ""], ["/"])]
