@@ -11,7 +11,7 @@ than the original and from another folder. The command is then refused, and name
 
 **What failed.** Exempting deleted files to spare windows without times had caused the second case, and is undone.
 
-**Cost.** A job without times that withdraws a file must leave deleted files out of its folder. The test of the folder
-[was later dropped](bug-undone-correction-from-its-folder.md).
+**Cost.** A job without times that withdraws a file must leave deleted files out of its folder. A correction that lay in the
+folder beside its original, before that was removed, still looks like another feed's file of the oldest day.
 
 **Test.** The first four, in tests/e2e/test_folder_jobs.py.

@@ -16,7 +16,8 @@ corrected. It must now be the latest. And `day=3/` was refused after a backfill 
 tests of the file show that, and the same tester's finds on copies.
 
 **Cost.** Without times, a job that overwrites the table's first folder gives `--allow-duplicates` once, unless that changed
-beside a new file. So does one whose folder has the earliest time. [A later fix](bug-window-after-a-backfill.md) narrows these rules.
+beside a new file. So does one whose folder has the earliest time. A weekday without times that was corrected beside a new
+day still passes for a job's folder. [A later fix](bug-window-after-a-backfill.md) narrows these rules.
 
 **Test.** From `test_a_job_may_overwrite_yesterday_in_any_store` to
 `test_a_job_may_overwrite_a_first_folder_whose_file_keeps_its_name`, in tests/e2e/test_folder_jobs.py.

@@ -361,7 +361,7 @@ class Judge {
       return are_behind ? true : window.AreOldest(old, what.ends_with('/') ? what : "", fresh);
     }
     LACUNA_ASSIGN(const std::optional<Window::Times> times, window.TimesOf(old));
-    return times ? times->are_earliest : what.ends_with('/') && window.StartsWith(old);
+    return times && times->are_earliest;
   }
 
   // For the files of a removed folder. A job may overwrite a partition that has not changed. But a

@@ -93,13 +93,18 @@ Result<bool> MayBeOfItsTime(Table& table, format::Root basis, const Published& o
 }
 
 // Whether `old` may have come in the file's place. A correction may have come by way of others, or
-// in any commit after the file's own, even before that was taken out.
+// in a later commit. One that came first is told only by having come from elsewhere.
 Result<bool> MayHaveMadeWay(Table& table, const format::Root& head, Contents& contents,
                             const TakenOut& out, const Published& old) {
   const StagedFile& file = *out.file;
   LACUNA_ASSIGN(uint64_t came_at, contents.CameAt(old));
   LACUNA_ASSIGN(const uint64_t own_at, contents.CameAt({file.entry.name, file.published_id()}));
-  if (came_at > own_at) return true;  // Each is 0 if an earlier release published the file.
+  if (const std::string& path = file.source.native(); came_at > own_at && own_at != 0) {
+    const std::string base =
+        path.substr(0, path.size() - std::min(path.size(), file.entry.name.size()));
+    LACUNA_ASSIGN(const std::optional<Published> last, contents.LastFrom(base + old.name));
+    if (last != old) return true;
+  }
   LACUNA_ASSIGN(const auto found, format::FindFiles(head.tree, table, {&old.name, 1}));
   // A merged file has the date of its newest part.
   if (came_at == 0) came_at = found.front().value_or(format::NamedFile()).entry.written_at;

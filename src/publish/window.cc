@@ -189,12 +189,10 @@ Result<bool> Window::HaveNoForerunner(std::span<const Published> files, const st
       return is_earlier(file) && (began_again || !has_twin[i]);
     }
     if (!HaveGap(theirs[i], ours[i])) return true;
-    const auto is_theirs = [&](const format::Bounds& next) { return next.min == theirs[i].min; };
     const auto is_between = [&](const format::Bounds& next) {
       return IsBelow(theirs[i].min, next.min) && IsBelow(next.min, ours[i].min);
     };
-    if (std::ranges::all_of(coming, is_theirs)) return !came_first;
-    return std::ranges::none_of(coming, is_between);
+    return coming.empty() ? !came_first : std::ranges::none_of(coming, is_between);
   });
 }
 

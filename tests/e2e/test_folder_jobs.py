@@ -307,19 +307,6 @@ def test_a_copy_of_old_bytes_is_refused_beside_a_correction_that_was_updated_lat
     assert values(cluster, "t") == [1]
 
 
-def test_undoing_a_correction_that_lay_beside_its_original_leaves_no_gap(cluster, tmp_path):
-    lake = tmp_path / "lake"
-    cluster.publish("t", original := day(lake / "1", 1), day(lake / "2", 2))
-    cluster.publish("t", fixed := day(lake / "fixed", 1, 10))
-    cluster.publish("t", "--remove=1.parquet")
-    fixed.unlink(), day(lake / "3", 3)
-    job = ("publish", "t", lake, "--remove=fixed.parquet")
-    assert "name the file itself" in refusal(cluster, *job)
-    assert values(cluster, "t") == [2, 10]
-    cluster.run(*job, original)
-    assert values(cluster, "t") == [1, 2, 3]
-
-
 @pytest.mark.parametrize("removal", ["open/", "open/part-0.parquet"])
 def test_a_job_may_close_an_open_file_that_has_a_number(cluster, tmp_path, removal):
     lake = tmp_path / "lake"
@@ -339,21 +326,18 @@ def test_the_parts_of_an_overwritten_folder_may_move_up(cluster, tmp_path):
     assert values(cluster, "t") == [1, 2, 3]
 
 
-@pytest.mark.parametrize("quiet", [False, True])
-def test_naming_an_unchanged_folders_files_brings_no_other_rows_back(cluster, tmp_path, quiet):
+def test_naming_an_unchanged_folders_files_brings_no_other_rows_back(cluster, tmp_path):
     lake = tmp_path / "lake"
     current = [write(lake / f"current/{x}.parquet", x=[x]) for x in (1, 2)]
     write(lake / "history/1.parquet", x=[100]), write(lake / "history/2.parquet", x=[200])
     cluster.publish("t", lake)
     cluster.publish("t", "--delete-where=x = 100")
-    new = [] if quiet else [300]
-    for x in new:
-        write(lake / "history/3.parquet", x=[x])
+    write(lake / "history/3.parquet", x=[300])
     assert "name each of them too" in refusal(cluster, "publish", "t", lake, "--remove=current/")
     cluster.publish("t", lake, *current, "--base", lake, "--remove=current/")
     write(lake / "history/4.parquet", x=[400])
     cluster.publish("t", lake, "--remove=current/")
-    assert values(cluster, "t") == [1, 2, 200, *new, 400]
+    assert values(cluster, "t") == [1, 2, 200, 300, 400]
 
 
 def test_naming_a_merged_files_parts_publishes_them_again(cluster, tmp_path):
@@ -364,24 +348,6 @@ def test_naming_a_merged_files_parts_publishes_them_again(cluster, tmp_path):
     assert "name each of them too" in refusal(cluster, *job, *removal)
     cluster.run(*job, *parts, *removal)
     assert values(cluster, "t") == [1, 2, 3]
-
-
-@pytest.mark.parametrize("quiet", [False, True])
-def test_a_weekday_without_times_that_was_corrected_beside_a_new_day_leaves(
-    cluster, tmp_path, quiet
-):
-    lake = write(tmp_path / "lake/mon/a.parquet", x=[1]).parents[1]
-    cluster.publish("t", lake)
-    write(lake / "mon/a.parquet", x=[11]), write(lake / "tue/a.parquet", x=[2])
-    job = ("publish", "t", lake, "--remove=mon/")
-    cluster.run(*job)
-    wednesday = write(lake / "wed/a.parquet", x=[3])
-    if quiet:
-        cluster.publish("t", wednesday, "--base", lake)
-    assert "the folder still has" in refusal(cluster, *job)
-    shutil.rmtree(lake / "mon")
-    cluster.run(*job)
-    assert values(cluster, "t") == [2, 3]
 
 
 def store_days(tmp_path, stores, days):
@@ -447,26 +413,10 @@ def test_the_window_of_a_store_that_began_a_day_later_keeps_no_old_day(cluster, 
     assert "the folder still has" in refusal(cluster, *job)
 
 
-@pytest.mark.parametrize("backfill", [False, True])
-def test_a_late_file_does_not_tell_whether_days_wrap(cluster, tmp_path, backfill):
-    for days in [(1, 30)] if backfill else [(1,), (30,)]:
-        cluster.publish("t", lake := store_days(tmp_path, [1], days))
-    write(lake / "store=1/day=1/late.parquet", x=[0])
-    job = ("publish", "t", lake, "--remove=store=1/day=30/")
-    if backfill:
-        assert "the folder still has" in refusal(cluster, *job)
-    else:
-        cluster.run(*job)
-        assert values(cluster, "t") == [0, 11, 301]
-
-
-def test_undoing_the_correction_of_an_earlier_releases_file_leaves_no_gap(tmp_path):
-    lake = unpack("4b03eac-corrections", tmp_path) / "lake"
-    with cluster_of(tmp_path) as cluster:
-        cluster.publish("plain", fixed := day(lake / "fixed", 1, 10))
-        cluster.publish("plain", "--remove=1.parquet")
-        fixed.unlink(), day(lake / "3", 3)
-        job = ("publish", "plain", lake, "--remove=fixed.parquet")
-        assert "name the file itself" in refusal(cluster, *job)
-        cluster.run(*job, lake / "1.parquet")
-        assert values(cluster, "plain") == [1, 2, 3]
+def test_another_stores_new_file_is_no_sign_that_numbers_wrap(cluster, tmp_path):
+    for store in (101, 205, 310):
+        lake = write(tmp_path / f"lake/store={store}/a.parquet", x=[store]).parents[1]
+    cluster.publish("t", lake)
+    write(lake / "store=101/b.parquet", x=[0])
+    cluster.publish("t", lake, "--remove=store=205/")
+    assert values(cluster, "t") == [0, 101, 205, 310]

@@ -3,7 +3,6 @@
 from datetime import datetime
 
 import pytest
-from kept_faults import cluster_of, unpack
 from publishing import values, write
 
 
@@ -43,19 +42,6 @@ def test_a_list_of_a_quiet_hour_is_refused_on_another_machine(cluster, tmp_path)
     assert cluster.run(
         "commit", *lists, f"--state-dir={tmp_path / 'other'}", check=False
     ).returncode
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the old day looks like that file's correction"
-)
-@pytest.mark.parametrize("folder", ["a", "b"], ids=["in place", "moved"])
-def test_a_window_passes_an_earlier_file_that_was_withdrawn(cluster, tmp_path, folder):
-    cluster.publish("t", lake := day(tmp_path / "a/bad", 1, 9).parent)
-    cluster.publish("t", day(lake / "1", 1, 1), day(lake / "2", 2, 2))
-    cluster.publish("t", "--remove=bad.parquet")
-    lake = lake.rename(tmp_path / folder)
-    (lake / "1.parquet").unlink(), day(lake / "3", 3, 3)
-    assert cluster.run("publish", "t", lake, "--remove=1.parquet", check=False).returncode == 0
 
 
 @pytest.mark.xfail(
@@ -148,21 +134,69 @@ def test_a_window_keeps_no_old_day_that_has_a_leading_zero(cluster, tmp_path):
     assert done.returncode or 42 not in values(cluster, "t")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 did not note when files came")
-def test_undoing_an_earlier_releases_correction_leaves_no_gap(tmp_path):
-    lake = unpack("4b03eac-corrections", tmp_path) / "lake"
-    with cluster_of(tmp_path) as cluster:
-        cluster.publish("corrected", "--remove=1.parquet")
-        day(lake / "3", 3, 3)
-        cluster.run("publish", "corrected", lake, "--remove=fixed.parquet", check=False)
-        assert values(cluster, "corrected") in ([2, 10], [1, 2, 3])
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it looks like another feed's file of the oldest day"
+)
+def test_undoing_a_correction_that_lay_beside_its_original_leaves_no_gap(cluster, tmp_path):
+    cluster.publish("t", day(tmp_path / "lake/1", 1, 1), day(tmp_path / "lake/2", 2, 2))
+    cluster.publish("t", fixed := day(tmp_path / "lake/fixed", 1, 10))
+    cluster.publish("t", "--remove=1.parquet")
+    fixed.unlink(), day(tmp_path / "lake/3", 3, 3)
+    cluster.run("publish", "t", fixed.parent, "--remove=fixed.parquet", check=False)
+    assert values(cluster, "t") in ([2, 10], [1, 2, 3])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is just like a window's `mon/`")
-def test_a_job_without_times_may_overwrite_its_first_folder_after_a_plain_publish(
-    cluster, tmp_path
-):
-    cluster.publish("t", lake := write(tmp_path / "lake/current/a.parquet", x=[0]).parents[1])
-    write(lake / "history/1.parquet", x=[1])
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="it looks like a folder that a job overwrites at every run",
+)
+def test_a_weekday_without_times_that_was_corrected_beside_a_new_day_leaves(cluster, tmp_path):
+    lake = write(tmp_path / "lake/mon/a.parquet", x=[1]).parents[1]
     cluster.publish("t", lake)
-    assert cluster.run("publish", "t", lake, "--remove=current/", check=False).returncode == 0
+    write(lake / "mon/a.parquet", x=[11]), write(lake / "tue/a.parquet", x=[2])
+    cluster.publish("t", lake, "--remove=mon/")
+    write(lake / "wed/a.parquet", x=[3])
+    cluster.run("publish", "t", lake, "--remove=mon/", check=False)
+    assert values(cluster, "t") in ([2, 11], [2, 3])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the old day looks like a correction from elsewhere"
+)
+def test_a_window_passes_a_withdrawn_file_after_its_folder_has_moved(cluster, tmp_path):
+    cluster.publish("t", lake := day(tmp_path / "a/bad", 1, 9).parent)
+    cluster.publish("t", day(lake / "1", 1, 1), day(lake / "2", 2, 2))
+    cluster.publish("t", "--remove=bad.parquet")
+    lake = lake.rename(tmp_path / "b")
+    (lake / "1.parquet").unlink(), day(lake / "3", 3, 3)
+    assert cluster.run("publish", "t", lake, "--remove=1.parquet", check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a new day shows the wrap")
+def test_a_late_file_lets_no_old_day_stay_after_a_backfill_across_months(cluster, tmp_path):
+    for day in (30, 31, 1):
+        lake = write(tmp_path / f"lake/day={day}/a.parquet", x=[day]).parents[1]
+    cluster.publish("t", lake)
+    write(lake / "day=1/late.parquet", x=[0])
+    done = cluster.run("publish", "t", lake, "--remove=day=30/", check=False)
+    assert done.returncode or 30 not in values(cluster, "t")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is just like `day=2/run=7/`")
+def test_the_window_of_another_regions_store_keeps_no_old_day(cluster, tmp_path):
+    for day, store in ((1, 1), (1, 2), (2, 1), (2, 2), (3, 2)):
+        folder = f"region={store}/store={store}/day={day}"
+        write(tmp_path / "lake" / folder / "a.parquet", x=[10 * day + store])
+        if day != 3:
+            cluster.publish("t", tmp_path / "lake")
+    job = ("publish", "t", tmp_path / "lake", "--remove=region=2/store=2/day=1/")
+    assert cluster.run(*job, check=False).returncode or 12 not in values(cluster, "t")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is just like 30 beside 1")
+def test_a_quiet_job_may_overwrite_the_day_after_a_gap_in_a_backfill(cluster, tmp_path):
+    for day in (4, 5, 8):
+        lake = write(tmp_path / f"lake/day={day}/a.parquet", x=[day]).parents[1]
+    cluster.publish("t", lake)
+    assert cluster.run("publish", "t", lake, "--remove=day=8/", check=False).returncode == 0

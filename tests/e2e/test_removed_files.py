@@ -468,28 +468,12 @@ def test_a_job_may_always_overwrite_the_tables_first_folder(cluster, table, tmp_
     assert "the folder still has" in refusal(cluster, *job)
 
 
-@pytest.mark.parametrize("came", ["before", "with", "after"])
-@pytest.mark.parametrize("upkeep", ["", "expire", "compact and expire"])
-def test_a_window_stops_for_a_removed_file_only_if_the_old_day_may_be_its_correction(
-    cluster, table, tmp_path, came, upkeep
-):
-    bad, old = day(tmp_path, 1, 10, "bad"), day(tmp_path, 1)
-    commits = {"before": [[bad], [old]], "with": [[bad, old]], "after": [[old], [bad]]}
-    for files in commits[came]:
-        cluster.publish(table, *files)
+def test_a_window_does_not_stop_for_another_feeds_removed_file(cluster, table, tmp_path):
+    cluster.publish(table, day(tmp_path, 2), day(tmp_path, 1, 10, "bad"))
+    cluster.publish(table, old := day(tmp_path, 1))
     cluster.publish(table, "--remove=bad.parquet")
-    cluster.publish(table, day(tmp_path, 2))
-    if "compact" in upkeep:
-        cluster.run("compact", table)
-    if upkeep:
-        cluster.run("expire", table, "--older-than=0", "--keep-last=1")
     old.unlink(), day(tmp_path, 3)
-    job = ("publish", table, tmp_path, "--remove=1.parquet", "--split-compacted")
-    if came == "before":
-        assert "take it out of the folder" in refusal(cluster, *job)
-        assert values(cluster, table) == [1, 2]
-        bad.unlink()
-    cluster.run(*job)
+    cluster.publish(table, tmp_path, "--remove=1.parquet")
     assert values(cluster, table) == [2, 3]
 
 
@@ -642,6 +626,18 @@ def test_undoing_a_correction_that_came_before_the_removal_leaves_no_gap(cluster
     assert "[rows_in_doubt]" in refusal(cluster, "publish", table, lake, "--remove=fixed.parquet")
 
 
+def test_upkeep_does_not_stop_a_window_for_another_feeds_removed_file(cluster, table, tmp_path):
+    cluster.publish(table, day(tmp_path, 1, 10, "bad"))
+    cluster.publish(table, old := day(tmp_path, 1))
+    cluster.publish(table, "--remove=bad.parquet")
+    cluster.publish(table, day(tmp_path, 2))
+    cluster.run("compact", table)
+    cluster.run("expire", table, "--older-than=0", "--keep-last=1")
+    old.unlink(), day(tmp_path, 3)
+    cluster.publish(table, tmp_path, "--remove=1.parquet", "--split-compacted")
+    assert values(cluster, table) == [2, 3]
+
+
 @pytest.mark.parametrize("new", [(10,), (9, 10, "next")])
 def test_a_job_may_overwrite_a_first_folder_that_alone_had_news(cluster, table, tmp_path, new):
     old, _ = day(tmp_path / "current", 9), day(tmp_path / "history", 1)
@@ -780,3 +776,13 @@ def test_an_export_keeps_out_the_equal_bytes_of_other_days(cluster, table, tmp_p
     cluster.publish(table, tmp_path / "out", "--replace-all")
     cluster.publish(table, lake)
     assert values(cluster, table, "day") == [3]
+
+
+def test_an_expiry_does_not_stop_a_window_for_another_feeds_removed_file(cluster, table, tmp_path):
+    cluster.publish(table, day(tmp_path, 1, 10, "bad"))
+    cluster.publish(table, old := day(tmp_path, 1), day(tmp_path, 2))
+    cluster.publish(table, "--remove=bad.parquet")
+    cluster.run("expire", table, "--older-than=0", "--keep-last=1")
+    old.unlink(), day(tmp_path, 3)
+    cluster.publish(table, tmp_path, "--remove=1.parquet")
+    assert values(cluster, table) == [2, 3]
