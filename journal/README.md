@@ -110,6 +110,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 ### Open
 
 - [Bugs of the clients that are still open](bug-clients-still-open.md)
+- [A copy of old bytes goes in beside a correction with later times](bug-copy-beside-later-correction.md)
 - [Open: readers get text for an export's dates, and its folders out of order](bug-export-folders-misread.md)
 - [Open: a forgotten majority can offer an old version](bug-forgotten-majority.md)
 - [Open: a condition that the scan can't test does not guard one that it can](bug-guard-outside-the-scan.md)
@@ -122,13 +123,17 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Bugs that are still open in publishing](bug-open-in-publishing.md)
 - [Bugs that are still open in syncing and on origins](bug-open-in-syncing-and-origins.md)
 - [Open: a full etcd refuses a query of a recent time](bug-refusals-of-the-catalog.md)
+- [Open: a host that was stopped can't start on a disk with no free inode](bug-stopped-host-needs-a-new-file.md)
+- [Undoing a correction that lay beside its original leaves neither](bug-undone-correction-from-its-folder.md)
 
 ### Fixed
 
 - [A retired origin's address, reused by another tier, took publishes and queries](bug-address-reused-by-another-tier.md)
+- [A refusal's advice brought deleted rows back](bug-advised-flag-brings-rows-back.md)
 - [ALL of a null list was true](bug-all-of-a-null-list.md)
 - [A tier whose addresses all changed never recovered](bug-all-origins-moved.md)
 - [A long answer was cut if its own chunks had the room for its spill](bug-answer-cut-by-own-chunks.md)
+- [`ARRAY(SELECT ... ORDER BY x)` sorted by the table's `x`](bug-array-sorted-by-the-column.md)
 - [A time of day from an older pyarrow got a zone](bug-arrow-time-of-day-gets-a-zone.md)
 - [The wrong condition chose the row of an ASOF join](bug-asof-condition.md)
 - [A correlated ASOF join mixed its outer rows](bug-asof-in-lateral.md)
@@ -190,6 +195,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [`..` after a link led to another folder](bug-dots-after-a-link.md)
 - [A macro drew anew from a view, and refused some sound draws](bug-draws-in-views.md)
 - [A drop took a wrong clock's date just after an origin came back](bug-drop-dated-in-a-tie.md)
+- [A second drop erased the record of an interrupted one](bug-drop-erases-record-of-another.md)
 - [A returning version undid a drop for good, and had lost its files](bug-drop-undone-by-lost-undo.md)
 - [A partner that was dropped for good held up a whole restore](bug-dropped-partner-blocks-restore.md)
 - [A dropped table hid the view of its name from pins and tags](bug-dropped-table-hides-view.md)
@@ -200,6 +206,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An empty hour kept a day from being replaced](bug-empty-hour-blocks-replacement.md)
 - [An hour that is always empty stopped a nightly archive](bug-empty-hour-stops-archive.md)
 - [An empty origin was shown as `ok`, with nothing missing](bug-empty-origin-shown-ok.md)
+- [`sync` called a table damaged when a struct had lost its last field](bug-empty-struct-called-damage.md)
 - [An empty value passed for the default](bug-empty-value-taken-for-default.md)
 - [`--flag=` took the next word for its value](bug-empty-value-takes-next-word.md)
 - [An S3 error without an XML element crashed the program](bug-empty-xml-error-crashes.md)
@@ -214,7 +221,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A copy took a corrected hour beside the old one](bug-export-doubles-corrected-hour.md)
 - [An export forgot where its rows came from](bug-export-forgot-ancestors.md)
 - [pyarrow could not read the export of a DuckDB file that was rewritten in part](bug-export-keeps-wide-differences.md)
+- [Polars could not read an export whose files held JSON](bug-export-mixes-json.md)
 - [An export gave a column of no type as integers, and failed on the longest names](bug-export-null-type-and-long-names.md)
+- [Polars could not read its own categories in an export](bug-export-of-polars-categories.md)
 - [An export that was published again lost or doubled rows](bug-export-published-again.md)
 - [A folder replaced by its table's export made a version at every sync](bug-export-synced-again.md)
 - [An export of an Iceberg table's copy was refused as an Iceberg table](bug-export-taken-for-iceberg.md)
@@ -239,15 +248,18 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A guarded correction was refused for another hour's old file](bug-guarded-correction-after-resort.md)
 - [Spark's LZ4 pages of over 256 KiB were refused as corrupt](bug-hadoop-lz4-pieces.md)
 - [A sync took half a copy for its source](bug-half-a-copy-taken-over.md)
+- [`HAVING` applied a key's expression twice](bug-having-applies-key-twice.md)
 - [A host could not start on a full disk](bug-host-cannot-start-on-full-disk.md)
 - [An Iceberg default read as null in a file with none of today's columns](bug-iceberg-default-lost.md)
 - [Iceberg's name mapping was matched without regard to case](bug-iceberg-mapping-case.md)
+- [An origin cut an idle connection after 20 seconds](bug-idle-connection-cut.md)
 - [An index that copied a column of another dtype was refused](bug-index-of-another-dtype-was-refused.md)
 - [Python got a real time for an infinite one](bug-infinite-time-in-python.md)
 - [Parameters and users' tables were changed on their way in](bug-inputs-changed.md)
 - [least and greatest chose the wrong interval](bug-interval-sort-keys.md)
 - [JSON numbers with a fraction lost digits](bug-json-digits.md)
 - [`--keep-last` counted the versions of a table that was gone](bug-keep-last-counted-dropped.md)
+- [Three fixes refused what 0.2.0 answered](bug-keys-and-halves-refused.md)
 - [A large OFFSET ran out of memory](bug-large-offset.md)
 - [A late request of one backup could harm a later one](bug-late-delete-in-bucket.md)
 - [A late or failed request changed newer data](bug-late-requests.md)
@@ -291,8 +303,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A filter on random() changed the rows that it kept](bug-moved-random-filters.md)
 - [A named file lost its folder's value](bug-named-file-loses-folder.md)
 - [Constants, lambdas and REPLACE met the wrong column](bug-names-and-constants-in-keys.md)
+- [Five names and quoted numbers meant something else](bug-names-and-quoted-numbers.md)
+- [The names of a built-in function's arguments were ignored](bug-names-of-arguments-ignored.md)
 - [Local nanoseconds were compared with instants by the wall clock](bug-nanoseconds-by-the-wall-clock.md)
 - [A time inside a struct reached pandas as an integer](bug-nested-time-as-integer.md)
+- [A `WITH` inside a CTE was applied twice](bug-nested-with-applied-twice.md)
 - [A new day with a late row went to the table's start](bug-new-day-goes-first.md)
 - [A new day took the old one's place, with late rows or an expiry column](bug-new-day-with-expiry-or-late-rows.md)
 - [A drop could not be undone through an origin of 0.2.0](bug-new-drop-stalls-old-origins.md)
@@ -303,6 +318,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An old accept-history covered a later loss](bug-old-acceptance.md)
 - [An answer waited for room after its last look at the floor](bug-old-answer-waits-for-room.md)
 - [Undoing an old correction beside a new day left neither file](bug-old-correction-undone-leaves-gap.md)
+- [An export by 0.2.0 doubled the partitions whose values it had taken in](bug-old-export-doubles-partitions.md)
 - [A pin of 0.1.2 could show half of a commit](bug-old-pin-torn.md)
 - [Four more ways for a command's folder to bring old rows back](bug-old-rows-return-from-the-folder.md)
 - [An old snapshot of etcd ruined a restored table](bug-old-snapshot-after-restore.md)
@@ -329,6 +345,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A pinned rows_since gave no rows in place of a refusal](bug-pin-falls-back-on-its-mark.md)
 - [A query that ran out of memory was answered from a pin's older version](bug-pin-falls-back-on-memory.md)
 - [A pin went on reading a discarded history after a new fetch](bug-pin-keeps-discarded-history.md)
+- [A small pin could fill the disk budget for good](bug-pin-keeps-every-copy.md)
 - [A pin that exited 0 did not work offline](bug-pin-loses-metadata.md)
 - [A pin could have a name that reads as a version](bug-pin-named-like-a-version.md)
 - [A pin outlasted its chunks](bug-pin-not-refilled.md)
@@ -336,6 +353,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A join with a pin waited twice, and a pin did not learn of later tags](bug-pin-waits-twice.md)
 - [A pin of a dropped table cost every other table its kept results](bug-pinned-drop-erases-results.md)
 - [A pinned maximum was refused offline](bug-pinned-maximum-refused.md)
+- [A pin named `week` moved the pin `Week`](bug-pins-differ-in-case.md)
 - [PIVOT dropped a FILTER, and mixed up columns of one name](bug-pivot-filter-and-names.md)
 - [A PIVOT searched its list for each row](bug-pivot-searched-its-list.md)
 - [A value that a PIVOT listed twice counted only in its first column](bug-pivot-value-twice.md)
@@ -349,6 +367,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The port gave a merged column the wrong type, a twin another name, and a percentile the wrong row](bug-postgres-merged-columns.md)
 - [On the PostgreSQL port, NaN had no quotes in JSON](bug-postgres-nan-in-json.md)
 - [A RANGE of days or months differed from PostgreSQL's](bug-postgres-range-frames.md)
+- [Six more values differed on PostgreSQL's port](bug-postgres-rare-spellings.md)
 - [Rarer differences from PostgreSQL](bug-postgres-rarer-differences.md)
 - [Names and stars meant other columns on the PostgreSQL port](bug-postgres-scopes.md)
 - [A transaction's first query ignored cancels and timeouts](bug-postgres-snapshot-wait.md)
@@ -360,11 +379,15 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Some lateral queries with CTEs failed as engine_bug](bug-projection-maps.md)
 - [Any publish overruled a `keep` or a drop that was away with a forgotten origin](bug-publish-overrules-lost-keep.md)
 - [Publishing a damaged file again mended nothing](bug-publishing-again-mends-nothing.md)
+- [Some NumPy and pandas values arrived changed](bug-python-rare-values-changed.md)
 - [Work inside a Python snapshot read another version](bug-python-snapshot-scope.md)
+- [A quantile's `DESC` was ignored in three places](bug-quantiles-not-from-the-top.md)
 - [A query could wait for its metadata for ever](bug-query-waits-for-metadata.md)
 - [A query waited for the room that its own spill had](bug-query-waits-for-own-spill.md)
+- [Values went to the wrong `?`](bug-question-marks-out-of-order.md)
 - [The list of an hour that changed nothing was taken beside a fresh one](bug-quiet-hours-list.md)
 - [A range join ignored zero bytes at the end of text](bug-range-join-with-nul.md)
+- [On a full disk, a refused query made a pin unreadable](bug-refusal-breaks-pin-on-full-disk.md)
 - [A refused query evicted what was held](bug-refusal-evicts.md)
 - [Two refusals did not name their cause](bug-refusals-hid-their-cause.md)
 - [A lost commit's files were freed because a rejected version had its number](bug-rejected-by-number.md)
@@ -373,6 +396,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Of two re-sorted doubles, `check` kept the one with the erased rows](bug-remedy-keeps-sorted-double.md)
 - [The remedy that `check` printed could lose a day, or bring deleted rows back](bug-remedy-of-check-loses-a-day.md)
 - [A folder's replacement was left out, and its removal applied](bug-removal-without-its-replacement.md)
+- [A list of removals took another file for a name that ends in a blank](bug-remove-list-trims-a-name.md)
 - [A file that was removed from a copy came back with the next export](bug-removed-file-returns-by-export.md)
 - [A removed file went straight back in from its folder](bug-removed-file-stays.md)
 - [Rows that a command removed came back from its folder under other names](bug-removed-rows-return-from-folder.md)
@@ -380,6 +404,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Renamed folders doubled a table](bug-renamed-folders-double.md)
 - [A busy host went on using its old certificate](bug-renewed-certificate-unused.md)
 - [Erased files came back after a table was replaced by its export](bug-replace-all-forgets-erasures.md)
+- [`* REPLACE` over a join left out another table's column](bug-replace-loses-a-column.md)
 - [A query that started again was refused for twice its size](bug-rerun-counts-fetch-twice.md)
 - [A query that fits alone was refused beside others](bug-rerun-crowded-out-again.md)
 - [A verdict on one table forced lost files on another](bug-resolve-forces-lost-files.md)
@@ -392,12 +417,16 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An origin of 0.1.2 showed a part of a restore](bug-restore-during-upgrade.md)
 - [A restore forgot joint commits, retries and which table an id belonged to](bug-restore-forgot-state.md)
 - [A restore did not put back the files of a tagged version](bug-restore-mends-only-latest.md)
+- [A restore of many tags could never be confirmed](bug-restore-not-confirmed.md)
 - [A restore exited 0 and restored nothing](bug-restore-said-done.md)
 - [Restored files outlasted an expiry or a drop by a week](bug-restored-files-not-freed.md)
 - [Some results lost values in Python and JSON](bug-results-changed-in-clients.md)
+- [An import resumed with 0.2.0's reading of its files](bug-resumes-old-misreading.md)
 - [One of three origins dropped its copies as it retired](bug-retirement-drops-third-copy.md)
 - [A retried drop took the table that a job had made since](bug-retried-drop-takes-next-table.md)
+- [A retried rollback landed twice](bug-retried-rollback-lands-twice.md)
 - [A retried undo advised a rollback that lost an hour](bug-retried-undo-advises-rollback.md)
+- [A retried undo took a later drop](bug-retried-undo-takes-later-drop.md)
 - [A retry misjudged what later commits had done](bug-retry-and-later-commits.md)
 - [The retry of a deletion that also dropped or renamed its column failed](bug-retry-of-deletion-with-column-edit.md)
 - [A retry was refused after a compaction and any deletion](bug-retry-refused-for-other-deletion.md)
@@ -415,6 +444,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [rows_since missed rows that a rollback restored](bug-rows-since-misses-restored-rows.md)
 - [rows_since reported an expiry as a loss](bug-rows-since-not-here.md)
 - [`rows_since` repeated whole files after a rollback past a merge](bug-rows-since-repeats-merged-neighbours.md)
+- [A second drop exited 0 without its longer grace](bug-second-drop-keeps-shorter-grace.md)
 - [The second of two equal exported files was left out](bug-second-equal-export-left-out.md)
 - [A second `head` of a lazy Polars frame replaced the first](bug-second-head-replaces-the-first.md)
 - [A second restore showed half of a commit](bug-second-restore-half-commit.md)
@@ -462,9 +492,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Tests took each other's ports](bug-tests-took-each-others-ports.md)
 - [Text was cut to the date or time that it was compared with](bug-text-cut-in-comparisons.md)
 - [A file with three damaged copies was never mended](bug-three-damaged-copies.md)
+- [A query of a time before a drop read the view that took the table's name](bug-time-before-drop-reads-view.md)
 - [With a short timeout, a pin was never answered while the origins were silent](bug-timeout-hides-silence.md)
 - [A correlated aggregate of no rows lost its row](bug-totals-of-no-rows.md)
 - [Hosts were refused while others held the origins' turns](bug-turns-held-for-long.md)
+- [Calls were taken for their twins, and `PIVOT` read another CTE](bug-twins-and-scopes.md)
 - [An origin on a new etcd offered an old version](bug-two-catalogs.md)
 - [Two lone origins passed for one tier](bug-two-lone-origins.md)
 - [Two tests did not always stage their fault](bug-two-tests-missed-their-fault.md)
@@ -473,6 +505,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Undoing merged corrections, or one by a deletion, emptied the table](bug-undone-merged-corrections.md)
 - [lag and POSITIONAL JOIN went wrong after a short batch](bug-uneven-batches.md)
 - [A filtered pandas frame gained a column](bug-unnamed-index-became-a-column.md)
+- [`UNPIVOT` left out rows that were partly null, and failed over a full join](bug-unpivot-loses-rows.md)
 - [A log that could not be examined was taken for none](bug-unreadable-log-is-no-log.md)
 - [Several of the engine's shortcuts changed answers](bug-unsound-shortcuts.md)
 - [A folder doubled a merged file of 0.2.0's export, in a table without times](bug-untold-merge-without-times.md)
@@ -482,7 +515,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [`sync --watch` sometimes died of SIGTERM in place of exiting 0](bug-watch-dies-of-sigterm.md)
 - [A watch renamed columns at every round](bug-watch-renames-again.md)
 - [`sync --watch` reported a standing fault again and again](bug-watch-repeats-fault.md)
+- [Wide spaces changed a query's text and operators](bug-wide-spaces.md)
 - [A compaction changed a folder's value in a column that 0.2.0 had widened](bug-widened-folder-value-changes.md)
+- [A window without times kept its old day](bug-window-after-a-backfill.md)
 - [A window on two random values had four partitions](bug-window-drawn-keys.md)
 - [OVER () failed now and then](bug-window-empty-input.md)
 - [A window kept a corrected file, and a job stopped after an expiry](bug-window-keeps-corrected-file.md)

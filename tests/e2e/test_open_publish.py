@@ -1,9 +1,10 @@
 """Known bugs of the publisher's commands. Each test asks for what should happen."""
 
+import shutil
 from datetime import datetime
 
 import pytest
-from publishing import lose_token, write
+from publishing import lose_token, values, write
 
 from harness.program import wait_until
 from harness.tier import blob_paths
@@ -159,3 +160,31 @@ def test_a_folder_above_nearer_ones_is_taken_or_refused(cluster, tmp_path):
     folder = write(tmp_path / "sym=A/raw/day=5/a.parquet", x=[1]).parents[1]
     refused = cluster.run("publish", "t", folder, check=False).returncode != 0
     assert refused or "sym" in cluster.host.arrow("FROM t").column_names
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="day 1 passes for an older day")
+def test_a_window_that_removes_two_days_keeps_neither(cluster, tmp_path):
+    lake = tmp_path / "lake"
+    for day in (1, 2, 3, 4):
+        write(lake / f"day={day}/a.parquet", ts=[datetime(2027, 1, day)], x=[day])
+        if day < 4:
+            cluster.publish("t", lake)
+    shutil.rmtree(lake / "day=1")
+    done = cluster.run("publish", "t", lake, "--remove=day=1/", "--remove=day=2/", check=False)
+    assert values(cluster, "t") == ([1, 2, 3] if done.returncode else [3, 4])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both came in the same commit")
+def test_undoing_a_correction_after_replace_all_leaves_no_gap(cluster, tmp_path):
+    lake = tmp_path / "lake"
+
+    def day(name, number, x):
+        return write(lake / f"{name}.parquet", ts=[datetime(2027, 1, number)], x=[x])
+
+    cluster.publish("t", day(1, 1, 1), day(2, 2, 2))
+    cluster.publish("t", fixed := day("fixed", 1, 10))
+    cluster.publish("t", lake, "--replace-all")
+    cluster.publish("t", "--remove=1.parquet")
+    fixed.unlink(), day(3, 3, 3)
+    cluster.run("publish", "t", lake, "--remove=fixed.parquet", check=False)
+    assert values(cluster, "t") in ([2, 10], [1, 2, 3])
