@@ -35,21 +35,21 @@ Each test that was changed or removed up to a72b0f06 was run in its old form on 
 | `quantile(size, 0.1 ORDER BY size % 7 DESC)` | An answer became a refusal | As strict. The old value was one of two readings: 0.2.0 gave 1, and 400 for `quantile_disc`. It also answered `size::DOUBLE` ordered by `size DESC` as meant, which is now refused. |
 | `* REPLACE` over two tables with one column name | Expected to fail for a while | The old case was right. It is back unchanged, beside the overlay that its first fix broke. |
 | `test_a_job_may_close_its_open_file_though_an_expiry_comes_first` | Expected to fail | The old test was right, and 0.2.0 took the job. Its fix put old rows beside a correction, so undoing it was right. It keeps its assertion, though any exception now satisfies it. |
-| Three tests of a window beside another feed's removed file | One test asserts a refusal if that file came first | The old tests were right. The new one is as exact, and the step is still asked for by an expected failure, without upkeep. See below. |
+| Three tests of a window beside another feed's removed file | Replaced in 39dfd6a0 by a test of a refusal | The old tests were right, and 0.2.0 takes that window. They are back unchanged. See below. |
 | `test_logins_that_differ_only_in_case_share_no_pin` | Fetches into `Bob/week`, not `Bob/Week` | Right. The old fetch moved another pin. The next test asserts its refusal, and that the pin stays. |
 | `test_a_sync_spreads_too` | One more sync before the pause | Right. It ends a race in the setup, and keeps its assertions and its hold. |
-| `test_a_window_passes_a_withdrawn_file_after_its_folder_has_moved` | Renamed, with a second case | As strict. The second case is the new refusal. |
-| A second drop's grace, a time before a drop, four folder jobs | Expected failures became tests | Stricter. Each names its error, where any failure used to do. |
+| Undoing a correction beside its original, and a weekday without times | Passed for a while, and are expected to fail again | Their fixes were undone. They have their first assertions, and the tests of those fixes went with them. |
+| A second drop's grace, a time before a drop, two folder jobs | Expected failures became tests | Stricter. Each names its error, where any failure used to do. |
 | `test_a_copy_stays_out_beside_a_correction_that_moves_the_times_on` | Passed for a while, and is expected to fail again | Right. Its fix refused sound jobs at every run, and was undone. It has its first assertion, and the README lists the bug. The test of that fix's refusal went with it. |
 | `test_replace_gives_another_tables_column_a_name_of_its_own` | Expects `q.px`, not `px_2` | As strict. The old name could hide a query's own column, which a new case checks. |
 | `make_time(1, 2, sec => 3)` on the port | Names all three arguments | Another case. It drops the mixed form there, which `date_diff` still covers in Lacuna's SQL. |
 | `test_a_pins_own_files_do_not_keep_every_copy_of_a_chunk` | A second case, and half the allowance | Stricter, and still expected to fail. |
 | CI may skip SeaweedFS | Allowed together with those tests, in a41d96d3 | No older test can skip by it. Only `make seaweed-check` runs them. |
 
-**The trade in 39dfd6a0 is right, but it is a step back for some jobs.** Undoing a correction from its folder lost a day, with
-exit 0, on 0.2.0 too. The same history is a sound window's, so one of them must be refused. The refusal changes nothing and
-names the way on. But 0.2.0 gave the right rows for that window, and for two more jobs that are now refused once: an
-unchanged first folder without times, and an unchanged day after a gap. The commit's refusal of numbered open files was undone.
+**The trade in 39dfd6a0 was right for the history that its tests had.** Undoing a correction from its folder loses a day, with
+exit 0, on 0.2.0 too. A sound window has the same history, and a refusal that changes nothing is the lesser harm. The fix was
+undone in 2e6a77bf, after a tester found that it also stopped plain windows, which this reading did not repeat. So the loss is
+open again. One refusal of a job that 0.2.0 took remains: an unchanged day after a gap.
 
 ### Do the new tests fail without their fixes?
 
@@ -57,9 +57,10 @@ The cases that were added after 7467c239 were run on that commit's program and P
 Each test of a fix has a case that fails without it. These passed there:
 
 - Controls, which ask that a right answer stays. So did some variants of a fault: four of `wide-spaces`, the first `PIVOT`,
-  the recursive `WITH`, the overflowing dictionary outside a struct, the first store's quiet night, and `timedelta64(2**62, "10ms")`.
+  the recursive `WITH`, the overflowing dictionary outside a struct, the first store's quiet night, a `PIVOT` on a `numeric`, and `timedelta64(2**62, "10ms")`.
 - Tests of earlier fixes: a removal whose head is freed, a tag's state folder, and a sort on a full disk.
 - Tests of bugs that the later fixes brought, such as `test_an_undo_that_was_refused_does_not_stop_a_later_one`. They fail on b2e6eb7e.
+  `test_another_stores_new_file_is_no_sign_that_numbers_wrap` is of that kind, but was not run there.
 - `test_a_view_stands_for_a_freed_table_at_a_time_in_its_grace`, which is now expected to fail. 0.2.0 passes it too, so that refusal is new.
 
 ## Caveats
