@@ -1,10 +1,14 @@
 """Known bugs of the SQL engine. Each test asks for what should happen."""
 
+import contextlib
 import json
 
+import psycopg
 import pyarrow as pa
 import pytest
 from sql_support import QueryFailed, ask, publish_rows
+
+from harness.postgres import postgres_for
 
 
 @pytest.mark.xfail(strict=True, reason="the scan tests the JSON, and the guard runs above it")
@@ -67,3 +71,51 @@ def test_a_name_means_what_it_says(cluster, tmp_path, sql, right):
 def test_a_pivot_finds_its_columns_beside_a_cte_with_a_parameter(shared_cluster):
     sql = "WITH c AS (SELECT ? AS n, 'b' AS k) PIVOT c ON k"
     assert ask(shared_cluster.host, sql, params=[5]).to_pylist() == [{"n": 5, "b": 1}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key comes before an alias")
+def test_having_reads_an_aggregates_alias_in_a_part_that_is_spelled_like_a_key(shared_cluster):
+    sql = "SELECT abs(x), sum(x) AS x FROM (VALUES (3), (3)) t(x) GROUP BY 1 HAVING abs(x) > 4"
+    assert shared_cluster.host.rows(sql) == [[3, 6]]
+
+
+@pytest.mark.xfail(strict=True, raises=QueryFailed, reason="both sides must fit 38 digits")
+def test_a_quoted_number_may_have_many_places(shared_cluster):
+    sql = "SELECT x > '1e-37' AS b FROM range(50, 51) t(x)"
+    assert ask(shared_cluster.host, sql).to_pylist() == [{"b": True}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the arrow passes for a lambda")
+def test_having_applies_an_arrow_once_if_its_alias_hides_its_column(shared_cluster):
+    sql = """SELECT j->'a' AS j FROM (SELECT '{"a": 1}' AS j) GROUP BY 1 HAVING (j->'a') = '1'"""
+    assert ask(shared_cluster.host, sql).num_rows == 1
+
+
+@pytest.mark.xfail(strict=True, raises=QueryFailed, reason="the arrow passes for a lambda")
+@pytest.mark.parametrize("item, key", [("upper(j->k)", "j->k"), ("(SELECT upper(j->'a'))", "j")])
+def test_an_arrow_in_an_argument_finds_its_key(shared_cluster, item, key):
+    sql = f"""SELECT {item} AS v FROM (SELECT '{{"a": 1}}' AS j, 'a' AS k) GROUP BY {key}"""
+    assert ask(shared_cluster.host, sql).to_pylist() == [{"v": "1"}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no name matches any name")
+def test_a_struct_keeps_its_field_name_beside_a_key_that_names_none(shared_cluster):
+    sql = "SELECT struct_pack(z := x) FROM range(1) t(x) GROUP BY struct_pack(x), x"
+    assert shared_cluster.host.rows(sql) == [[{"z": 0}]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no column is found to name it")
+def test_a_function_of_columns_keeps_the_name_of_a_replaced_one(shared_cluster):
+    sql = "SELECT max(COLUMNS(* REPLACE (x * 2 AS x))) FROM range(2) t(x)"
+    assert ask(shared_cluster.host, sql).column_names == ["x"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the added key tells rows apart")
+def test_a_distinct_array_on_the_port_is_distinct_or_refused(shared_cluster):
+    sql = "SELECT ARRAY(SELECT DISTINCT unnest(ARRAY[7]) FROM generate_series(1, 2) n ORDER BY n)"
+    with (
+        postgres_for(shared_cluster.host) as port,
+        psycopg.connect(port.address, autocommit=True) as db,
+        contextlib.suppress(psycopg.ProgrammingError, psycopg.NotSupportedError),
+    ):
+        assert db.execute(sql).fetchall() == [([7],)]
