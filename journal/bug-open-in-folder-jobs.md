@@ -19,3 +19,5 @@ An independent tester (a model) found these. The tests are in `tests/e2e/test_op
 | Without times, `day=30/` stays after a backfill with `day=1/`, if the only new files are late ones | Only a new day shows the wrap. [Counting late files](bug-window-after-a-backfill.md) refused sound jobs. | 0.2.0 |
 | Without times, `region=2/store=7/day=1/` stays if the stores publish in commits of their own | It is just like a job that overwrites `day=2/run=7/hour=1/` | 0.2.0 |
 | Without times, overwriting an unchanged `day=8/` is refused if the first commit brought it with `day=5/`, and no new file lies beside it | It is just like `day=30/` beside `day=1/` | 39dfd6a0; 0.2.0 takes it |
+| Without times, overwriting yesterday's unchanged `day=2/region=2/store=2/` is refused every night, and so is `month=3/day=31/` among month ends | The highest region never begins again, so the days pass for stores. Not tried. | This release; 0.2.0 takes it |
+| Without times, overwriting an unchanged `day=3/` is refused as a missed `day=2/` arrives, if only `day=1/` is older | It is just like `day=2/` beside `day=1/` and `day=30/` | This release; 0.2.0 takes it |

@@ -2,6 +2,7 @@
 
 import pytest
 from publishing import heads
+from step_relay import held_at_step
 from test_drop_retries import kill_before_reply
 
 
@@ -34,3 +35,27 @@ def test_the_retry_of_an_undo_takes_no_drop_after_another_undo(cluster, append, 
         cluster.run("drop", "t", *flags, "--state-dir", tmp_path / "elsewhere")
     cluster.run("drop", "t", "--undo", check=False)
     assert "t" not in heads(cluster)
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a retry compares the tables")
+def test_the_slower_of_two_undos_advises_no_rollback_past_an_append(cluster, append, tmp_path):
+    append(cluster, "t", 1)
+    cluster.run("drop", "t")
+    with held_at_step(cluster, 0, "drop", "t", "--undo", only="drop") as undo:
+        cluster.run("drop", "t", "--undo", "--state-dir", tmp_path / "elsewhere")
+        append(cluster, "t", 2)
+    assert "rollback" not in undo.errors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a first run forgets its record")
+def test_an_undo_whose_retry_was_refused_does_not_stop_a_later_one(cluster, append, tmp_path):
+    command = ("drop", "t", "--undo")
+    append(cluster, "t", 1)
+    cluster.run("drop", "t", "--grace=0")
+    kill_before_reply(cluster, "drop", *command)
+    cluster.run(*command, check=False)
+    append(cluster, "t", 2)
+    for flags in ([], ["--undo"], []):
+        cluster.run("drop", "t", *flags, "--state-dir", tmp_path / "elsewhere")
+    assert cluster.run(*command, check=False).returncode == 0

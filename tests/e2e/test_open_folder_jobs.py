@@ -200,3 +200,24 @@ def test_a_quiet_job_may_overwrite_the_day_after_a_gap_in_a_backfill(cluster, tm
         lake = write(tmp_path / f"lake/day={day}/a.parquet", x=[day]).parents[1]
     cluster.publish("t", lake)
     assert cluster.run("publish", "t", lake, "--remove=day=8/", check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the days pass for stores")
+def test_a_job_may_overwrite_yesterday_in_the_last_region(cluster, tmp_path):
+    for day in (1, 2, 3):
+        for store in (1, 2):
+            folder = f"day={day}/region={store}/store={store}"
+            write(tmp_path / "lake" / folder / "a.parquet", x=[10 * day + store])
+        if day != 3:
+            cluster.publish("t", tmp_path / "lake")
+    job = ("publish", "t", tmp_path / "lake", "--remove=day=2/region=2/store=2/")
+    assert cluster.run(*job, check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is just like 2 beside 1 and 30")
+def test_a_job_may_overwrite_its_last_day_as_a_missed_one_arrives(cluster, tmp_path):
+    for day in (1, 3, 2):
+        lake = write(tmp_path / f"lake/day={day}/a.parquet", x=[day]).parents[1]
+        if day != 2:
+            cluster.publish("t", lake)
+    assert cluster.run("publish", "t", lake, "--remove=day=3/", check=False).returncode == 0
