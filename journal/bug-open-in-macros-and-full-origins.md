@@ -14,12 +14,14 @@ Independent testers (models) found these. The first four make a query fail, and 
 | `ARRAY(SELECT * REPLACE (... AS x) ... ORDER BY x)` sorts by the table's `x` | The star is expanded after the keys are copied | Nothing |
 | Names of a built-in function's arguments are still ignored in `query()`, in `UNPIVOT ... ON`, in window functions such as `nth_value`, and where one unknown name skips an optional argument | [The check](bug-names-of-arguments-ignored.md) does not reach them, or has no names to go by | Nothing |
 
-An independent tester (a model) found the following in a reading of the last fixes. The first two are new since 0.2.0.
+An independent tester (a model) found the following in a reading of the last fixes. The first three are new with them.
 
 | What happens | Cause | What was tried |
 |---|---|---|
 | In `SELECT abs(x), sum(x) AS x ... GROUP BY 1 HAVING abs(x) > 4`, `HAVING` tests the key, as standard SQL would. DuckDB and 0.2.0 test the sum. | A part that is spelled like a key comes before any alias, even an aggregate's | Nothing. Undoing it would apply `size - 100 AS size` twice again. Give the aggregate another name. |
 | A comparison with a quoted fraction fails if its places and the other side's digits exceed 38, as in `50 > '1e-37'` | Both sides are cast to one decimal | Nothing. Cast the text to `DOUBLE`. |
+| On the port, `localtimestamp` in a subquery reads an outer column of that name | Only words that start with `current_` come before such a column | Nothing. Give the column another name. |
+| A column of text is rounded to the type that it is compared with, so its `'2.254'` equals the decimal `2.25` | Only a constant keeps its places | Nothing. Cast the text to a decimal with enough places. |
 | In `j->'a' AS j ... GROUP BY 1 HAVING (j->'a') = '1'`, the arrow is applied twice, so groups are lost | The search for keys skips lambdas, and the arrow is parsed as one | Nothing. Give the item another name. |
 | `upper(j->k)` is refused beside `GROUP BY j->k`, and so is `(SELECT upper(j->'a'))` beside `GROUP BY j` | As an argument the arrow passes for a lambda, so its column matches no key | Nothing |
 | Beside `GROUP BY struct_pack(x), x`, the field of `struct_pack(z := x)` is named `x` | An argument without a name matches one with any name | Nothing. Name the key's field. |

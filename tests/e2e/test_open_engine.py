@@ -119,3 +119,16 @@ def test_a_distinct_array_on_the_port_is_distinct_or_refused(shared_cluster):
         contextlib.suppress(psycopg.ProgrammingError, psycopg.NotSupportedError),
     ):
         assert db.execute(sql).fetchall() == [([7],)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an outer column comes first")
+def test_localtimestamp_is_no_column_on_the_port(shared_cluster):
+    sql = 'SELECT (SELECT localtimestamp) FROM (SELECT 1 AS "localtimestamp") x'
+    with postgres_for(shared_cluster.host) as port, psycopg.connect(port.address) as db:
+        assert db.execute(sql).fetchall() != [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a constant keeps its places")
+def test_a_number_in_a_column_of_text_is_compared_whole(shared_cluster):
+    sql = "SELECT 1 FROM (SELECT 2.25 AS px) JOIN (SELECT '2.254' AS p) ON px = p"
+    assert ask(shared_cluster.host, sql).num_rows == 0
