@@ -13,7 +13,7 @@ An independent tester (a model) found these. The tests are in `tests/e2e/test_op
 | A quiet hour's list is taken on another machine | [No version](bug-quiet-hours-list.md) notes it | 0.2.0 |
 | A whole export is refused if a rewrite repeated an earlier output's bytes | It is just like two exports in one command. Not tried. | This release |
 | Without times, overwriting an unchanged `day=3/store=1/` is refused if one commit brought all days | A lower outer number counts only from an earlier commit. Not tried. | 84741689 |
-| Undoing a correction that lay in the folder beside its original leaves neither, if they are of the oldest day | [Nothing recorded](bug-undone-merged-corrections.md) tells it from a window with two feeds | 0.2.0 takes the original |
+| Undoing a correction that lay in the folder beside its original leaves neither, if they are of the oldest day | [Nothing recorded](bug-undone-merged-corrections.md) tells it from a window with two feeds | 0.2.0 |
 | Without times, `mon/` stays if it was corrected beside a new day | It is [just like](bug-window-with-wrapping-numbers.md) a job's `current/` | 0.2.0 |
 | A window's step is refused beside an earlier removed file of the old day, once the folder has another path | The old day is just like a correction from elsewhere | 84741689 |
 | Without times, `day=30/` stays after a backfill with `day=1/`, if the only new files are late ones | Only a new day shows the wrap. [Counting late files](bug-window-after-a-backfill.md) refused sound jobs. | 0.2.0 |

@@ -30,5 +30,5 @@ need not have met that case.
 | `make model` | All 31 tests, in 29 minutes |
 | `make demo` | Ran to its end |
 
-Fixes of publishing, drops, pins, commit times and the engine landed after e4900331. Only the one history check at a72b0f06 ran
-on them, and none ran on a later commit.
+Fixes of publishing, drops, pins, commit times and the engine landed after e4900331. Seed 94001 with five far hosts, the upgrade
+and the demo passed again at 2e6a77bf, which has the last change of code. The other seeds, the power cuts and the model did not run on it.
