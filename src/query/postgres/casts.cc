@@ -13,6 +13,7 @@
 #include "query/postgres/input.h"
 #include "query/postgres/numeric.h"
 #include "query/postgres/text_forms.h"
+#include "query/types/exact_numbers.h"
 #include "query/types/expressions.h"
 #include "query/types/time/digits.h"
 #include "query/types/time/text.h"
@@ -53,7 +54,7 @@ std::vector<std::string> Present(const std::vector<std::optional<std::string>>& 
 }
 
 LogicalType TypeOfNumbers(std::span<const std::string> numbers) {
-  if (const auto type = ExactType(numbers)) return *type;
+  if (const auto type = exact::ExactType(numbers)) return *type;
   throw duck::ConversionException(
       "\"%s\" is not a NUMERIC of at most 38 digits; for NaN or infinity, use DOUBLE PRECISION",
       numbers.back().substr(0, 100));

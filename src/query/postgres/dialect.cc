@@ -31,6 +31,7 @@
 #include "query/postgres/spans.h"
 #include "query/postgres/syntax.h"
 #include "query/query_state.h"
+#include "query/types/exact_numbers.h"
 #include "query/types/time/literals.h"
 
 namespace lacuna::query::postgres {
@@ -206,7 +207,7 @@ class Translation {
       needs_trial_ = needs_trial_ || place;
     } else if (const auto place = PlaceOfUntyped(expression)) {
       const std::string text = UntypedValue(expression)->ToString();
-      const bool has_number = ExactType({&text, 1}) || text.starts_with('{');
+      const bool has_number = exact::ExactType({&text, 1}) || text.starts_with('{');
       needs_trial_ = needs_trial_ || (has_number && !written_types_.contains(*place));
     }
   }

@@ -1,9 +1,7 @@
 #include "query/postgres/numeric.h"
 
 #include <algorithm>
-#include <array>
 #include <boost/multiprecision/cpp_int.hpp>
-#include <charconv>
 #include <cmath>
 #include <format>
 #include <utility>
@@ -14,6 +12,7 @@
 #include "duckdb/function/function_binder.hpp"
 #include "format/bounds.h"
 #include "query/postgres/spans.h"
+#include "query/types/exact_numbers.h"
 #include "query/types/time/parts.h"
 
 namespace lacuna::query::postgres {
@@ -22,36 +21,24 @@ namespace {
 using duck::hugeint_t;
 using duck::LogicalType;
 using duck::LogicalTypeId;
+using exact::Abs;
+using exact::DigitsOf;
+using exact::Exact;
+using exact::kDigitsMax;
+using exact::kPowers;
+using exact::Parse;
 using format::Int128;
 using Wide = boost::multiprecision::int512_t;
 using Arguments = duck::vector<ExpressionPtr>;
 using BindData = duck::unique_ptr<duck::FunctionData>;
 
-constexpr int kDigitsMax = 38;
 // A value that has to be cut keeps at least this many significant digits.
 constexpr int kDigitsKeptMin = 10;
-
-constexpr std::array<Int128, kDigitsMax + 1> kPowers = [] {
-  std::array<Int128, kDigitsMax + 1> powers{1};
-  for (size_t i = 1; i < powers.size(); ++i) powers[i] = powers[i - 1] * 10;
-  return powers;
-}();
-
-struct Exact {
-  Int128 units = 0;
-  int scale = 0;  // of any sign and size
-};
 
 Exact ExactOf(hugeint_t units, int scale) { return {UnitsOf(units), scale}; }
 
 hugeint_t Stored(Int128 units) {
   return {static_cast<int64_t>(units >> 64), static_cast<uint64_t>(units)};
-}
-
-Int128 Abs(Int128 units) { return units < 0 ? -units : units; }
-
-int DigitsOf(Int128 units) {
-  return static_cast<int>(std::ranges::upper_bound(kPowers, Abs(units)) - kPowers.begin());
 }
 
 [[noreturn]] void DoesNotFit(int scale) {
@@ -134,30 +121,6 @@ hugeint_t Quotient(Exact a, Exact b, int scale) {
 
 hugeint_t Product(Exact a, Exact b, int scale) {
   return Significant(Compute(a, b, {1}, scale), scale);
-}
-
-std::optional<Exact> Parse(std::string_view text) {
-  text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
-  text = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
-  const int sign = text.starts_with('-') ? -1 : 1;
-  if (text.starts_with('-') || text.starts_with('+')) text.remove_prefix(1);
-  Exact number;
-  bool has_digit = false;
-  bool has_point = false;
-  for (; !text.empty() && text[0] != 'e' && text[0] != 'E'; text.remove_prefix(1)) {
-    if (text[0] == '.' && !std::exchange(has_point, true)) continue;
-    if (text[0] < '0' || text[0] > '9' || DigitsOf(number.units) == kDigitsMax) return std::nullopt;
-    number = {number.units * 10 + (text[0] - '0'), number.scale + (has_point ? 1 : 0)};
-    has_digit = true;
-  }
-  int16_t exponent = 0;
-  if (!text.empty()) {
-    text.remove_prefix(text.substr(1).starts_with('+') ? 2 : 1);
-    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), exponent);
-    if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
-  }
-  if (!has_digit) return std::nullopt;
-  return Exact{sign * number.units, number.scale - exponent};
 }
 
 Exact MustParse(std::string_view text) {
@@ -363,19 +326,6 @@ bool IsInteger(const LogicalType& type) { return type.IsIntegral() && !IsNumeric
 
 uint8_t ScaleOf(const LogicalType& type) {
   return type.id() == LogicalTypeId::DECIMAL ? duck::DecimalType::GetScale(type) : 0;
-}
-
-std::optional<LogicalType> ExactType(std::span<const std::string> numbers) {
-  int whole = 0;
-  int scale = 0;
-  for (const std::string& text : numbers) {
-    const auto number = Parse(text);
-    if (!number) return std::nullopt;
-    whole = std::max(whole, DigitsOf(number->units) - number->scale);
-    scale = std::max(scale, number->scale);
-  }
-  if (whole + scale > kDigitsMax) return std::nullopt;
-  return LogicalType::DECIMAL(std::max(whole + scale, 1), scale);
 }
 
 void RegisterNumeric(duck::ExtensionLoader& loader) {

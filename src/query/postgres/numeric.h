@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -23,9 +22,6 @@ bool IsNumeric(const duck::LogicalType& type);
 bool IsInteger(const duck::LogicalType& type);
 // Zero for an integer.
 uint8_t ScaleOf(const duck::LogicalType& type);
-
-// The narrowest decimal that holds all of these exactly. Empty if one is no number, or is too long.
-std::optional<duck::LogicalType> ExactType(std::span<const std::string> numbers);
 
 // The DECIMAL of 38 digits with the scale of `type`.
 duck::LogicalType Widest(const duck::LogicalType& type);

@@ -20,6 +20,7 @@
 #include "query/postgres/rules.h"
 #include "query/postgres/series.h"
 #include "query/postgres/syntax.h"
+#include "query/types/exact_numbers.h"
 
 namespace lacuna::query::postgres {
 namespace {
@@ -336,7 +337,7 @@ class Rewriter {
       length = rest.find_first_not_of("0123456789", length + 1);
     const std::string text =
         (constant.value.GetValue<double>() < 0 ? "-" : "") + std::string(rest.substr(0, length));
-    if (ExactType({&text, 1})) return CastTo(BareNumeric(), Literal(Value(text)));
+    if (exact::ExactType({&text, 1})) return CastTo(BareNumeric(), Literal(Value(text)));
     if (text.find_first_of("eE") != std::string::npos &&
         std::isnormal(constant.value.GetValue<double>())) {
       return nullptr;

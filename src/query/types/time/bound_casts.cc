@@ -22,8 +22,8 @@
 #include "duckdb/planner/logical_operator_visitor.hpp"
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "query/definition.h"
-#include "query/postgres/numeric.h"
 #include "query/query_state.h"
+#include "query/types/exact_numbers.h"
 #include "query/types/expressions.h"
 #include "query/types/file_types.h"
 #include "query/types/time/digits.h"
@@ -235,9 +235,9 @@ class Mender : public duck::LogicalOperatorVisitor {
     }
     const duck::Value& value = cast->child->Cast<duck::BoundConstantExpression>().value;
     if (value.IsNull()) return 0;
-    const auto exact = postgres::ExactType({&duck::StringValue::Get(value), 1});
-    if (!exact || duck::DecimalType::GetScale(*exact) == 0) return 0;
-    const uint8_t places = duck::DecimalType::GetScale(*exact);
+    const auto type = exact::ExactType({&duck::StringValue::Get(value), 1});
+    if (!type || duck::DecimalType::GetScale(*type) == 0) return 0;
+    const uint8_t places = duck::DecimalType::GetScale(*type);
     const LogicalType wide = LogicalType::DECIMAL(duck::Decimal::MAX_WIDTH_DECIMAL, places);
     const auto written = ConstantValue(context_, *CastTo(cast->child->Copy(), wide));
     const auto taken = ConstantValue(context_, *CastTo(cast->Copy(), wide));
