@@ -412,6 +412,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [`resolve` chose a history whose files were gone](bug-resolve-to-freed-history.md)
 - [`resolve` could not choose the side without a new table](bug-resolve-without-a-table.md)
 - [A job could not replace an unchanged file that had been re-sorted](bug-resorted-file-stops-job.md)
+- [A member of etcd that had restarted was shown as down](bug-restarted-member-shown-down.md)
 - [A table that a verdict had given up could not be restored](bug-restore-after-verdict.md)
 - [A restore did not mend a tier that had expired versions, and gave advice that failed](bug-restore-does-not-mend.md)
 - [An origin of 0.1.2 showed a part of a restore](bug-restore-during-upgrade.md)

@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -181,3 +182,19 @@ def test_members_step_to_a_newer_etcd_one_at_a_time_on_their_data(cluster, ticks
         ticks.assert_latest()
     assert not before & {each["version"] for each in members(cluster).values()}
     assert not any(metric(origin, "versions_restored_total") for origin in cluster.origins)
+
+
+@pytest.mark.release_only
+def test_a_member_that_has_restarted_is_not_shown_as_down(make_cluster):
+    cluster = make_cluster(origins=3)
+    wait_for_members(cluster, "ok")
+    member = next(node for node in cluster.catalogs if not members(cluster)[node.address]["leads"])
+    for origin in cluster.origins:  # So none of them looks while it is really down.
+        origin.pause()
+    member.kill()
+    member.start()
+    for origin in cluster.origins:
+        origin.resume()
+    end = time.monotonic() + 3
+    while time.monotonic() < end:
+        assert members(cluster)[member.address]["state"] != "down"

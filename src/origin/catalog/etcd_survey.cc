@@ -40,7 +40,14 @@ CatalogStore::Condition Survey::Take(const std::stop_token& stop) {
   return condition;
 }
 
+// A link ends with its process, so a kept one that fails at once may only mean a restart.
 net::Task<> Survey::Visit(Member& member, std::stop_token stop, Punctuality::Round& round) {
+  const bool was_linked = member.link != nullptr;
+  co_await Ask(member, stop, round);
+  if (was_linked && !round.contains(member.address.ToString())) co_await Ask(member, stop, round);
+}
+
+net::Task<> Survey::Ask(Member& member, std::stop_token stop, Punctuality::Round& round) {
   if (!member.link) member.link = std::make_unique<EtcdLink>(tls_, member.address);
   const Deadline began = Clock::now();
   net::CallOptions options{.deadline = began + kTimeout, .stop = std::move(stop)};

@@ -35,6 +35,8 @@ class Survey {
   };
 
   net::Task<> Visit(Member& member, std::stop_token stop, Punctuality::Round& round);
+  // Notes the member in `round` if it answered, or took all its time.
+  net::Task<> Ask(Member& member, std::stop_token stop, Punctuality::Round& round);
   std::optional<int64_t> RevisionOfAll() const;
   net::CatalogMemberStatus StatusOf(const Member& member) const;
 
