@@ -49,7 +49,7 @@ target_link_libraries(power_cuts PRIVATE lacuna_sim_testing)
 # talk to the local host, and hands the others to `lacuna-core`.
 add_executable(lacuna-core src/cli/core_main.cc src/cli/snappy_main.cc)
 target_link_libraries(lacuna-core PRIVATE lacuna_cli)
-# Tests only: the same program, but for a part of its keys. See tests/e2e/test_reuse_twins.py.
+# Tests only: the same program, but for a part of its keys. See tests/e2e/reuse/test_reuse_twins.py.
 add_executable(forgetful src/cli/core_main.cc src/cli/forgetful_main.cc)
 target_link_libraries(forgetful PRIVATE lacuna_cli -s)
 add_executable(print_config_keys src/cli/config_keys_main.cc)

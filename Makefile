@@ -74,10 +74,10 @@ torture: build
 	$(PYTHON) -m torture $(ARGS)
 
 spark-check: program .conda-spark/.ready
-	$(PYTHON) -m pytest tests/e2e/test_exports_in_spark.py
+	$(PYTHON) -m pytest tests/e2e/publish/test_exports_in_spark.py
 
 seaweed-check: program lakes .conda-seaweed/.ready
-	$(PYTHON) -m pytest tests/e2e/test_seaweed.py
+	$(PYTHON) -m pytest tests/e2e/sync/test_seaweedfs.py
 
 upgrade-check: program
 	$(PYTHON) -m torture.upgrade $(ARGS)

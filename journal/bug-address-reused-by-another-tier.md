@@ -10,7 +10,7 @@ addresses that were mostly never in its tier, refuses, and the client asks anoth
 but publishers keep no state and no config has one. Asking several origins first would cost each command a round trip,
 and a timeout for each dead address.
 
-**Test.** `test_an_address_that_has_gone_to_another_tier_takes_no_publish_or_query` in tests/e2e/test_tier_repair.py.
+**Test.** `test_an_address_that_has_gone_to_another_tier_takes_no_publish_or_query` in tests/e2e/origin/test_tier_repair.py.
 
 **Cost.** A header of some 20 bytes for each origin. Clients that already list the tier into which a lone origin is to
 grow are refused by it until it has.
@@ -25,7 +25,7 @@ numbers. Now an origin also turns away a client that names any address which it 
 its origins who they are, and takes the tier that knows most of them, in that tier's own spelling. A tier still knows an
 address that has left it, so one of its origins outvotes the newcomer. Two tiers that don't know each other are refused,
 and a process that has been served does not change tiers lightly. The tests follow the
-first in tests/e2e/test_tier_repair.py.
+first in tests/e2e/origin/test_tier_repair.py.
 
 A config in the tier's spelling pays one more header. Another pays two round trips as each process starts, and up to 2
 seconds if one of its origins is silent.
@@ -44,4 +44,4 @@ as its own.
 
 **Still open.** A new process believes the newcomer if none of its other origins answers, unless the first rule applies.
 It then sees exactly what it sees of a lone origin whose config lists one dead address more, which 0.2.0 serves. Only
-a tier's id in each config could tell them apart. tests/e2e/test_open_origins.py has the test.
+a tier's id in each config could tell them apart. tests/e2e/origin/test_open_origins.py has the test.

@@ -10,4 +10,4 @@ a merged file's parts.
 
 **Cost.** None. The flag does what it did.
 
-**Test.** `test_naming_an_unchanged_folders_files_brings_no_other_rows_back` and the next, in tests/e2e/test_folder_jobs.py.
+**Test.** `test_naming_an_unchanged_folders_files_brings_no_other_rows_back` and the next, in tests/e2e/publish/test_folder_jobs.py.

@@ -12,4 +12,4 @@ model) found those, and now only a list that is written out is spared.
 
 **Cost.** Any other list is sliced once.
 
-**Test.** The cases of the patch `wrong-null-lists` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of the patch `wrong-null-lists` in tests/e2e/query/test_engine_patches.py.

@@ -15,7 +15,7 @@ sent 9 MB. Starting every long answer as a series would leave less held after or
 its own fill's seat failed at the next read, which needed all of that room back.
 
 **Tests.** `test_a_long_answer_is_not_cut_because_its_chunks_have_the_room` and
-`test_a_long_answer_fetches_again_what_its_spill_has_evicted` in tests/e2e/test_spilling.py.
+`test_a_long_answer_fetches_again_what_its_spill_has_evicted` in tests/e2e/host/test_spilling.py.
 
 **Cost.** The answer pauses for a second, or ten beside other queries, before it gives way. What is fetched again counts
 towards the fetch limit.

@@ -10,7 +10,7 @@ copied. `TIME` now also holds Parquet's zoned times, as `TIME_NS` did. So a tabl
 too, with its next file. `lacuna check` lists the old files, before that and after.
 
 **Test.** `test_arrows_times_of_day_have_no_zone` and `test_zoned_and_plain_times_of_day_share_a_column` in
-tests/e2e/test_writers_values.py.
+tests/e2e/mend/test_writers_values.py.
 
 **Cost.** Such a file is written once more as it is published. A query that compares the column with a `TIMETZ` must drop
 the offset.

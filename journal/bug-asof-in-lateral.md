@@ -7,4 +7,4 @@ values. An ASOF join then chose the nearest row among those of all outer values.
 
 **Fix.** The patch `asof-in-lateral` gives both sides the outer values, as keys.
 
-**Test.** Its cases in tests/e2e/test_engine_patches.py.
+**Test.** Its cases in tests/e2e/query/test_engine_patches.py.

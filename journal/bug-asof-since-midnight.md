@@ -7,7 +7,7 @@ left the end itself, and then looked only inside it.
 
 **Fix.** It looks at the start with its casts.
 
-**Test.** `test_a_span_since_midnight_looks_back` in tests/e2e/test_asof_tolerance.py.
+**Test.** `test_a_span_since_midnight_looks_back` in tests/e2e/query/test_asof_tolerance.py.
 
 **What the fix broke.** A second independent tester (a model) saw `q.ts >= t.ts AND q.ts::DATE <= t.ts::DATE` take the day's
 last quote, since its end without the cast was the left row's time. An end that is cut to a day or a whole number is no

@@ -8,4 +8,4 @@ the tagged version.
 **Fix.** A removed tag that names only tables which the tier never had is no removal. We first kept such tables' part of any
 removed tag, and a second tester (a model) showed that the name of one that a user had removed was then free again.
 
-**Test.** `test_a_table_that_a_restore_left_out_keeps_its_tags_in_the_folder` in tests/e2e/test_backup.py. There is no cost.
+**Test.** `test_a_table_that_a_restore_left_out_keeps_its_tags_in_the_folder` in tests/e2e/backup/test_backup.py. There is no cost.

@@ -13,4 +13,4 @@ the name that a restore would give it, such as `eod.restored`.
 
 **Cost.** One call for each such tag and table, in each backup.
 
-**Test.** `test_a_left_out_table_keeps_its_tags_once_its_name_is_used_again` and the next two in tests/e2e/test_restore_obstacles.py.
+**Test.** `test_a_left_out_table_keeps_its_tags_once_its_name_is_used_again` and the next two in tests/e2e/backup/test_restore_obstacles.py.

@@ -7,6 +7,6 @@ It exited 0, and mixed two tiers' tables in one folder.
 
 **Fix.** A backup of all tables is refused for such a table, unless an earlier backup recorded that it was dropped.
 
-**Test.** `test_a_tier_that_has_lost_a_table_is_not_backed_up_over_it` in tests/e2e/test_backup.py.
+**Test.** `test_a_tier_that_has_lost_a_table_is_not_backed_up_over_it` in tests/e2e/backup/test_backup.py.
 
 **Cost.** A tier that has restored only some tables needs a new folder, or must name them.

@@ -9,6 +9,6 @@ commit, and `--verify` passed over damage to the dropped one.
 other tables too. A restore refuses tables that would show half of a commit.
 
 **Test.** `test_a_table_in_its_grace_is_kept_up_with_its_partner` and the tests after it in
-tests/e2e/test_restored_state.py.
+tests/e2e/backup/test_restored_state.py.
 
 **Cost and limits.** Other versions of the dropped table since the last backup count as expired.

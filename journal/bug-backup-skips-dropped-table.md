@@ -11,7 +11,7 @@ The origins list such tables to a backup. One that the folder has only from afte
 that a new folder still brings back no table that was dropped on purpose. Its tags' names stay taken meanwhile.
 
 **Tests.** `test_a_dropped_table_is_copied_though_its_name_is_used_again` and the two after it in
-tests/e2e/test_restore_obstacles.py.
+tests/e2e/backup/test_restore_obstacles.py.
 
 **Cost.** A new folder also holds the tables that are in their grace.
 

@@ -7,6 +7,6 @@ its good index.
 
 **Fix.** Every write must be confirmed by an ETag, whether it is whole or in parts.
 
-**Test.** `test_a_file_that_the_server_did_not_confirm_fails_the_backup` in tests/e2e/test_backup_in_s3.py.
+**Test.** `test_a_file_that_the_server_did_not_confirm_fails_the_backup` in tests/e2e/backup/test_backup_in_s3.py.
 
 **Cost and limits.** A backup lists what the bucket has, so the next one copies a file that an earlier one left out.

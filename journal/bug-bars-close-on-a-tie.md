@@ -6,7 +6,7 @@
 
 **Fix.** It now also orders by each row's place in the table.
 
-**Test.** `test_bars_open_and_close_in_the_tables_order_when_times_tie` in tests/e2e/test_definitions.py.
+**Test.** `test_bars_open_and_close_in_the_tables_order_when_times_tie` in tests/e2e/host/test_definitions.py.
 
 **Cost and limits.** Numbering the rows takes one thread. The bars are no longer reused, and a filter on the symbol
 outside the macro no longer prunes.

@@ -8,6 +8,6 @@ in its error.
 **Fix.** It is checked first, as the files' addresses are.
 
 **Test.** `test_a_base_with_credentials_is_not_repeated` and two cases of `test_a_url_is_refused`, in
-tests/e2e/test_urls_as_paths.py.
+tests/e2e/cli/test_urls_as_paths.py.
 
 **Cost and limits.** None.

@@ -8,6 +8,6 @@ did not know that a sample is random.
 
 **Fix.** The share is now drawn from its true distribution, also when two threads merge. A sampled CTE is not copied.
 
-**Test.** The cases of `samples` and `drawn-once` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of `samples` and `drawn-once` in tests/e2e/query/test_engine_patches.py.
 
 **Cost and limits.** A sample with a seed has other rows than in 0.2.0.

@@ -6,7 +6,7 @@
 
 **Fix.** If no object is named as Parquet, the listing reads first bytes until it finds one that is, and else refuses.
 
-**Test.** `test_a_bucket_folder_with_only_a_readme_empties_no_table` in tests/e2e/test_sync_evidence.py.
+**Test.** `test_a_bucket_folder_with_only_a_readme_empties_no_table` in tests/e2e/sync/test_sync_evidence.py.
 
 **Cost and limits.** One ranged read for each listing of a folder whose files have no extensions. `rollback` mends a
 table that was emptied.

@@ -9,7 +9,7 @@
 a hash of the path that each file came from. Either makes the new file fail as `name_in_use`, and puts it in the
 old one's place once that is removed.
 
-**Test.** `test_a_changed_file_is_known_from_another_base`, in tests/e2e/test_publish_places.py.
+**Test.** `test_a_changed_file_is_known_from_another_base`, in tests/e2e/publish/test_publish_places.py.
 
 **Cost and limits.** One more note for each published file. 0.2.0 noted the folders and not the path, so a plain folder's
 file is known only if this release published it.

@@ -8,7 +8,7 @@
 **Fix.** Lacuna's own files are searched too, where their bounds allow the value. Other writers' are not, since for
 them it may be a real time.
 
-**Test.** `test_check_finds_a_nat_that_an_earlier_release_wrote_again` in tests/e2e/test_writers_values.py, on a store
+**Test.** `test_check_finds_a_nat_that_an_earlier_release_wrote_again` in tests/e2e/mend/test_writers_values.py, on a store
 that 0.2.0 made. It costs nothing for a file whose bounds rule the value out.
 
 **What failed.** [Another writer's lowest time](bug-lowest-time-taken-for-nat.md) then passed for `NaT`.

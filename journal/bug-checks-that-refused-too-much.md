@@ -9,6 +9,6 @@ tab or a line's end as a date may, and it trimmed only spaces.
 
 **Fix.** The first is now a function that gets its value once. The second trims all white space.
 
-**Test.** The cases of `unrounded-steps` in tests/e2e/test_engine_patches.py, and tests/e2e/test_time_literals.py.
+**Test.** The cases of `unrounded-steps` in tests/e2e/query/test_engine_patches.py, and tests/e2e/query/test_time_literals.py.
 
 **Cost.** A random step or default that would be rounded is now an error too.

@@ -9,7 +9,7 @@ an empty frame, made `price` come back as `px`, and `zip=10002` as a number. So 
 forgot a drop, so a dropped column came back under its old name.
 Choices that are already forgotten can't be told from ones that were never made, so give them again.
 
-**Test.** tests/e2e/test_column_choices.py.
+**Test.** tests/e2e/publish/test_column_choices.py.
 
 The same tester found that a sort key was lost in the same way, after which every publish failed as `bad_sql`. It now sorts
 as null until its column is back, as it already did where some file stayed.

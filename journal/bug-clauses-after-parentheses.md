@@ -8,4 +8,4 @@
 **Fix.** That is refused where it changes the meaning, for `ORDER BY` too, with what to write. An answer would have differed
 from the standard or, on that port, from PostgreSQL. The other two now work.
 
-**Test.** The cases of the patch `wrong-query-parts` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of the patch `wrong-query-parts` in tests/e2e/query/test_engine_patches.py.

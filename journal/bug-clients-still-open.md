@@ -1,6 +1,6 @@
 # Bugs of the clients that are still open
 
-Independent testers (models) found these. Each has a test in `tests/e2e/test_open_clients.py` that is expected to fail.
+Independent testers (models) found these. Each has a test in `tests/e2e/python/test_open_clients.py` that is expected to fail.
 
 | Bug | What was tried |
 |---|---|

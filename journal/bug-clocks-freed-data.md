@@ -11,7 +11,7 @@ time, on most members. A drop records its grace for that. Where the clocks split
 and a time is settled by the earlier. Taking the slowest clock was the obvious fix, but it does nothing for a lone
 origin, and one slow clock would fill the disks.
 
-**Test.** tests/e2e/test_wrong_clocks.py, and src/origin/catalog/wall_clock_test.cc with random steps.
+**Test.** tests/e2e/origin/test_wrong_clocks.py, and src/origin/catalog/wall_clock_test.cc with random steps.
 
 **Cost and limits.** Time for which a machine was off does not count. A new origin has no record, so until most records
 are long enough every origin must agree, and one slow clock delays freeing. Each origin writes a small file once a

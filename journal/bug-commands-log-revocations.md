@@ -6,4 +6,4 @@
 
 **Fix.** Only a node, which remembers the list, logs it.
 
-**Test.** `test_a_command_that_hears_of_a_revocation_stays_quiet` in tests/e2e/test_revoked_origins.py.
+**Test.** `test_a_command_that_hears_of_a_revocation_stays_quiet` in tests/e2e/net/test_revoked_origins.py.

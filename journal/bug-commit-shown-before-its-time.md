@@ -13,4 +13,4 @@ queries after each commit.
 
 **Cost.** Queries of the table wait out the lead of such a commit, usually under 50 ms. `tables` and `log` do not wait.
 
-**Test.** `test_no_version_is_shown_before_its_time_while_readers_settle_the_present` in tests/e2e/test_tier_etcd.py.
+**Test.** `test_no_version_is_shown_before_its_time_while_readers_settle_the_present` in tests/e2e/origin/test_tier_etcd.py.

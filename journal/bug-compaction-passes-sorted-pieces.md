@@ -9,7 +9,7 @@ them.
 **Fix.** A plain compaction passes no re-sorted file, and a group with a correction passes nothing.
 
 **Test.** `test_a_compaction_carries_nothing_past_a_sorted_piece` and `test_a_correction_draws_no_later_file_to_itself`,
-in tests/e2e/test_corrections.py.
+in tests/e2e/publish/test_corrections.py.
 
 **Cost and limits.** Where two writers alternate, one's new files may no longer join its merged file of the night
 before. An order that a compaction has already changed stays so until those hours are published again.

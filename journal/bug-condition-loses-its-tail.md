@@ -7,6 +7,6 @@
 
 **Fix.** It is parsed after WHERE, and the rest of that statement must be empty. `--where` shares this.
 
-**Test.** `test_no_part_of_a_condition_is_ignored` in tests/e2e/test_conditions.py.
+**Test.** `test_no_part_of_a_condition_is_ignored` in tests/e2e/publish/test_conditions.py.
 
 **Cost and limits.** `lacuna log` shows each deletion's condition as it was typed, and `rollback` undoes one.

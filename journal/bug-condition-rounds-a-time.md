@@ -7,4 +7,4 @@ not match in a query.
 
 **Fix.** It goes through the same pass.
 
-**Test.** `test_a_time_keeps_all_its_digits` in tests/e2e/test_conditions.py.
+**Test.** `test_a_time_keeps_all_its_digits` in tests/e2e/publish/test_conditions.py.

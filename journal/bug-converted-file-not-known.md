@@ -9,6 +9,6 @@ fastparquet's NaT, and a staged job was refused for those, Spark's variants and 
 reading, or they were taken out, the file stays as it is. Looking only for the unconverted bytes would have missed a
 file that 0.2.0 converted for another cause.
 
-**Test.** `test_a_file_that_an_earlier_release_read_otherwise_goes_in_once` in tests/e2e/test_writers_values.py.
+**Test.** `test_a_file_that_an_earlier_release_read_otherwise_goes_in_once` in tests/e2e/mend/test_writers_values.py.
 
 **Cost and limits.** Such a file is decoded twice.

@@ -20,4 +20,4 @@ A second tester's jobs, which move a file to `done/` or close one feed's file be
 another name a correction is looked for only if the removed file's own name has a number, and the copy has a different one.
 
 **Test.** From `test_a_copy_stays_out_beside_any_correction` to
-`test_a_job_names_its_closed_file_if_the_next_has_a_late_row`, in tests/e2e/test_folder_jobs.py.
+`test_a_job_names_its_closed_file_if_the_next_has_a_late_row`, in tests/e2e/publish/test_folder_jobs.py.

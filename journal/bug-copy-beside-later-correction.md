@@ -9,5 +9,5 @@ This bug is open.
 showed three sound jobs that were then refused, two of them at every run: one that closes `open/part-0.parquet`, an overwritten
 partition whose parts move up by one, and rotated logs. They have the bug's very bytes and times, so we undid the change.
 
-**Test.** `test_a_copy_stays_out_beside_a_correction_that_moves_the_times_on` in tests/e2e/test_open_folder_jobs.py is expected to fail.
-`test_a_job_may_close_an_open_file_that_has_a_number` and the next, in tests/e2e/test_folder_jobs.py, keep the first two jobs going.
+**Test.** `test_a_copy_stays_out_beside_a_correction_that_moves_the_times_on` in tests/e2e/publish/test_open_folder_jobs.py is expected to fail.
+`test_a_job_may_close_an_open_file_that_has_a_number` and the next, in tests/e2e/publish/test_folder_jobs.py, keep the first two jobs going.

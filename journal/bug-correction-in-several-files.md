@@ -7,4 +7,4 @@ with it, and went last, although alone it would have taken the place.
 
 **Fix.** It is open to them. Only a file from before one that is corrected under its own name still counts as a late day.
 
-**Test.** `test_a_correction_in_several_files_stays_in_place`, in tests/e2e/test_corrections.py.
+**Test.** `test_a_correction_in_several_files_stays_in_place`, in tests/e2e/publish/test_corrections.py.

@@ -12,7 +12,7 @@ name below. It also tries the name from each base among its first `column=value`
 escape, but reads the whole index at each hourly publish. We try the escapes of Hive and of URLs.
 
 **Test.** The tests from `test_a_correction_is_known_under_another_spelling_of_its_folder` to
-`test_a_correction_is_known_from_another_base`, in tests/e2e/test_publish_places.py.
+`test_a_correction_is_known_from_another_base`, in tests/e2e/publish/test_publish_places.py.
 
 **Cost and limits.** A descent of the index for each spelling, once for each folder of a command. They nearly all share
 their pages. Rows that have already doubled can't be told from a second file, so `check` does not find them.

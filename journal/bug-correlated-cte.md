@@ -9,4 +9,4 @@ subquery's values.
 **Fix.** With the patch `correlated-cte-nested`, the inner subquery also depends on the CTE's outer columns, and the CTE
 stays materialized. `correlated-counts` gives the counts their zero.
 
-**Test.** `test_subqueries_of_a_correlated_cte_agree_with_sqlite` in tests/e2e/test_ctes.py.
+**Test.** `test_subqueries_of_a_correlated_cte_agree_with_sqlite` in tests/e2e/query/test_ctes.py.

@@ -9,6 +9,6 @@ only if `ORDER BY` stood right beside the `LIMIT`.
 **Fix.** With the patch `correlated-order`, a step before that passes the keys of a sort, or the places in a list, up
 through projections, filters, CTEs and lateral joins. A `LIMIT` there sorts by them, and so do `list`, `string_agg`, `first` and `last`.
 
-**Test.** Its cases in tests/e2e/test_engine_patches.py. 698 generated statements also agreed with PostgreSQL.
+**Test.** Its cases in tests/e2e/query/test_engine_patches.py. 698 generated statements also agreed with PostgreSQL.
 
 **Cost.** Such an aggregate now sorts its rows, which [at first did not spill](bug-sorted-aggregates-do-not-fit.md).

@@ -6,4 +6,4 @@
 
 **Fix.** The patch `correlated-totals` fills in `grouping` too, and repeats the row for each empty grouping set.
 
-**Test.** Its cases in tests/e2e/test_engine_patches.py.
+**Test.** Its cases in tests/e2e/query/test_engine_patches.py.

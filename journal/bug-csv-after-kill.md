@@ -11,4 +11,4 @@ The first mark only closed the field if the command had died inside quotes, so i
 A kill of the whole process group still leaves no mark. And after any other signal, Python's `csv` without `strict=True`
 still gives the mark as a last row. Only a longer mark would stop it, and programs may look for the present one.
 
-Test: `test_the_cut_is_marked_after_kill_9_in_quotes_or_not` in `tests/e2e/test_csv_files.py`.
+Test: `test_the_cut_is_marked_after_kill_9_in_quotes_or_not` in `tests/e2e/host/test_csv_files.py`.

@@ -8,4 +8,4 @@ those rows, which is worse. So a null is a blank line only in a result that also
 that text comes after nulls have gone out as `""`. The two are never written alike in one result. CSV has no third
 spelling, so where a lone column has nulls and no empty text, they still look like empty text.
 
-Test: `test_csv_of_one_column_never_writes_both_alike` in `tests/e2e/test_host_output.py`.
+Test: `test_csv_of_one_column_never_writes_both_alike` in `tests/e2e/host/test_host_output.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** The patch `cte-row-order` gathers them by batch.
 
-**Test.** `test_rows_keep_the_tables_order` in tests/e2e/test_ctes.py.
+**Test.** `test_rows_keep_the_tables_order` in tests/e2e/query/test_ctes.py.
 
 **Cost and limits.** A CTE that streams from another materialized CTE is filled by one thread.

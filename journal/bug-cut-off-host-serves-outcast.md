@@ -12,7 +12,7 @@ A host of 0.2.0 shuns a peer that sends it an unknown type of message, and its g
 begins with a known message for a stream that is never opened, which 0.2.0 ignores.
 
 **Tests.** `test_a_host_with_no_origin_hears_of_a_revocation_from_another` and
-`test_a_host_that_hears_no_origin_for_long_serves_no_peer` in tests/e2e/test_peers.py.
+`test_a_host_that_hears_no_origin_for_long_serves_no_peer` in tests/e2e/fill/test_peers.py.
 
 **Cost and limits.** In an outage of all origins, hosts stop starting transfers to each other after 30 s. A host serves for
 that long after it starts. An idle host's peer thread wakes each second, where it woke every ten.

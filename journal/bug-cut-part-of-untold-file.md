@@ -12,4 +12,4 @@ show both.
 
 **Cost.** New files within those bounds then need `--allow-duplicates`.
 
-**Test.** `test_a_cut_part_of_a_merged_file_that_lost_its_parts_is_not_doubled`, in tests/e2e/test_exports_published.py.
+**Test.** `test_a_cut_part_of_a_merged_file_that_lost_its_parts_is_not_doubled`, in tests/e2e/publish/test_exports_published.py.

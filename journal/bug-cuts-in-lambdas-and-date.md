@@ -10,4 +10,4 @@ call, and did not take `list_contains` for a comparison.
 **Fix.** The patch `places-of-casts` gives `date(x)` its place, and keeps those of a lambda's columns. The pass enters
 lambdas, and widens the list that a finer text is sought in.
 
-**Test.** tests/e2e/test_time_literals.py.
+**Test.** tests/e2e/query/test_time_literals.py.

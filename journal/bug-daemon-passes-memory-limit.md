@@ -8,7 +8,7 @@
 **Fix.** All waiting answers share an eighth of the limit. Past it an answer is spooled, or keeps its worker, and so is
 ended once others wait. Chunks are checked a megabyte at a time.
 
-**Test.** The last two tests in tests/e2e/test_memory_limit.py.
+**Test.** The last two tests in tests/e2e/host/test_memory_limit.py.
 
 **Cost and limits.** A piece that has begun to leave can't be taken back, so new large answers are refused as
 `host_busy` if those fill a quarter.

@@ -7,4 +7,4 @@ was one too few. In Havana a month's `time_bucket` could start after its time.
 
 **Fix.** Days are counted from noon to noon, and a bucket starts at the first midnight.
 
-**Test.** The cases of the patch `zones-without-midnight` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of the patch `zones-without-midnight` in tests/e2e/query/test_engine_patches.py.

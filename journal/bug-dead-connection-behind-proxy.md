@@ -9,6 +9,6 @@ connections.
 a byte moving, the connection counts as closed and the request is sent again. A plain deadline would have cut off large
 syncs and commits. An origin of 0.2.0 never says "no".
 
-**Test.** `test_a_publish_goes_on_when_its_connection_dies_behind_a_proxy` in tests/e2e/test_sick_origins.py.
+**Test.** `test_a_publish_goes_on_when_its_connection_dies_behind_a_proxy` in tests/e2e/origin/test_sick_origins.py.
 
 **Cost and limits.** Two new headers. Such a publish loses about 30 s.

@@ -8,4 +8,4 @@ part of an empty catalog. Its `sed` also took 10.0.0.30 for 10.0.0.3.
 **Fix.** A last step takes the flag out, and the pattern ends at the address's end. Whoever followed the earlier recipe
 must take that step now.
 
-**Test.** tests/e2e/test_operators_recipes.py empties the catalog after the replacement.
+**Test.** tests/e2e/cli/test_operators_recipes.py empties the catalog after the replacement.

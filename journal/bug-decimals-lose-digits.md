@@ -10,7 +10,7 @@ scale or took its storage type, and the cast went back through a float.
 **Fix.** The common type keeps the larger scale, quantiles get more places, and the cast stays in a double or goes
 through text. A step that would be rounded is an error.
 
-**Test.** The cases of `decimal-common-scale` and `decimal-quantiles` in tests/e2e/test_engine_patches.py, and those of
+**Test.** The cases of `decimal-common-scale` and `decimal-quantiles` in tests/e2e/query/test_engine_patches.py, and those of
 `cast-float-to-decimal`, `unrounded-steps` and `cut-fractions`.
 
 **What failed.** With more places, interpolation in a double invented digits, which a second tester found. It is now done

@@ -6,4 +6,4 @@
 
 **Fix.** All of a source's JSON goes through one function, which refuses more than 500 levels.
 
-**Test.** `test_metadata_that_nests_without_end_is_refused` in tests/e2e/test_sync_evidence.py.
+**Test.** `test_metadata_that_nests_without_end_is_refused` in tests/e2e/sync/test_sync_evidence.py.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a file is decoded twice.
 
-**Test.** `test_a_deletion_brings_no_misread_file_back`, in tests/e2e/test_folder_jobs.py.
+**Test.** `test_a_deletion_brings_no_misread_file_back`, in tests/e2e/publish/test_folder_jobs.py.

@@ -7,4 +7,4 @@
 **Fix.** It follows a link that stands just before `..`, and no others, so names and remembered places stay as they
 were.
 
-**Test.** `test_two_dots_after_a_link_lead_where_linux_leads` in tests/e2e/test_sync_evidence.py.
+**Test.** `test_two_dots_after_a_link_lead_where_linux_leads` in tests/e2e/sync/test_sync_evidence.py.

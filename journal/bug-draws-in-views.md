@@ -11,7 +11,7 @@ anew, and its draws got new numbers, so its aggregate no longer matched the firs
 that it is bound. A random subquery that a macro's query uses twice becomes a materialized CTE around it. A CTE that
 draws is never copied, even if it is `NOT MATERIALIZED`, which is PostgreSQL's rule too.
 
-**Test.** tests/e2e/test_draws.py, and the case of `unmaterialized-draws` in tests/e2e/test_engine_patches.py.
+**Test.** tests/e2e/query/test_random_values.py, and the case of `unmaterialized-draws` in tests/e2e/query/test_engine_patches.py.
 
 **Still refused.** A bare `random()` that a macro uses twice, once in a query or a window. One use there is drawn for
 each of its rows, so one value for the call would silently mean something else, and 0.2.0's answer drew twice.

@@ -8,6 +8,6 @@ Until then one wrong clock tied with one right one, and a drop takes the later o
 
 **Fix.** In a tie, a drop or a commit first pings the others.
 
-**Test.** That one, in tests/e2e/test_wrong_clocks.py, unchanged.
+**Test.** That one, in tests/e2e/origin/test_wrong_clocks.py, unchanged.
 
 **Cost.** While the tie is real, each drop and commit waits for a ping, which is 2 seconds if an origin is silent.

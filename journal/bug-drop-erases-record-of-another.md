@@ -13,4 +13,4 @@ again, but only until a drop is undone or another is interrupted. It records the
 **Cost and limits.** Each name that is dropped leaves a small file in the state folder for 30 days. After a drop that stands, the
 interrupted command is a new one, as before.
 
-**Test.** `test_a_drop_that_does_not_stand_leaves_an_interrupted_one_known` in tests/e2e/test_drop_retries.py.
+**Test.** `test_a_drop_that_does_not_stand_leaves_an_interrupted_one_known` in tests/e2e/publish/test_drop_retries.py.

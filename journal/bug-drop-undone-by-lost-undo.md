@@ -11,7 +11,7 @@ ledger that is merely behind from one that has the later word, and the count hid
 **Fix.** The count is not consulted, so the table stops until `cluster resolve`. The rules for joining two retentions are now
 in `origin/catalog/fates.cc`, and `make model` tries every pair of short lives against them.
 
-**Test.** `test_a_version_after_a_lost_undo_does_not_undo_a_drop_for_good` in tests/e2e/test_returning_origins.py.
+**Test.** `test_a_version_after_a_lost_undo_does_not_undo_a_drop_for_good` in tests/e2e/origin/test_returning_origins.py.
 
 **Two leads that held.** Both have tests in that file.
 

@@ -12,4 +12,4 @@ half of a commit, and says so. Naming it restores it. A backup of some tables th
 **What failed.** We first left such a partner out of the check. The restore then brought it back at its old version, and
 a join showed half of the commit.
 
-**Test.** `test_a_partner_that_was_dropped_holds_up_no_restore` in tests/e2e/test_restore_obstacles.py.
+**Test.** `test_a_partner_that_was_dropped_holds_up_no_restore` in tests/e2e/backup/test_restore_obstacles.py.

@@ -13,4 +13,4 @@ that had never read the table always did. Times got [a fix of their own](bug-tim
 
 **Cost.** A flag in the pin's record, and one more call for such a view at a tag.
 
-**Test.** `test_a_view_in_place_of_a_dropped_table_works_at_later_pins_and_tags` and the next in tests/e2e/test_definitions.py.
+**Test.** `test_a_view_in_place_of_a_dropped_table_works_at_later_pins_and_tags` and the next in tests/e2e/host/test_definitions.py.

@@ -10,6 +10,6 @@ table from its own earlier index, even within the grace.
 **Fix.** Within the grace, the marks are those of the state that the origins give with the table's head. The next backup
 within the grace mends a folder that has the wrong ones.
 
-**Test.** `test_a_dropped_table_has_the_marks_that_it_was_dropped_with` in tests/e2e/test_restore_obstacles.py.
+**Test.** `test_a_dropped_table_has_the_marks_that_it_was_dropped_with` in tests/e2e/backup/test_restore_obstacles.py.
 
 **Limits.** If no backup runs within the grace, the folder keeps the table as it last saw it.

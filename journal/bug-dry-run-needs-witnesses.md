@@ -6,4 +6,4 @@
 
 **Fix.** It only reads the catalog.
 
-**Test.** `test_past_times_and_a_dry_run_need_no_witnesses` in tests/e2e/test_wrong_clocks.py.
+**Test.** `test_past_times_and_a_dry_run_need_no_witnesses` in tests/e2e/origin/test_wrong_clocks.py.

@@ -6,4 +6,4 @@
 
 **Fix.** Both now also require a single grouping set.
 
-**Test.** tests/e2e/test_statistics.py.
+**Test.** tests/e2e/query/test_statistics.py.

@@ -8,4 +8,4 @@ second day seemed to share rows with the first, and was refused as `rows_in_doub
 **Fix.** A part with no rows is no ancestor. Comparing times instead was weighed, but a rewrite may change those, and a day
 that the archive has dropped has none.
 
-**Test.** `test_an_hour_that_is_empty_each_day_holds_up_no_archive` in tests/e2e/test_exports_of_corrections.py.
+**Test.** `test_an_hour_that_is_empty_each_day_holds_up_no_archive` in tests/e2e/publish/test_exports_of_corrections.py.

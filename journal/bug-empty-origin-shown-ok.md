@@ -7,4 +7,4 @@
 **Fix.** It is `counting` until it has surveyed for the present members, and the recipe waits for `ok`. We did not use
 `surveyed` itself, which every commit resets: a busy tier would never be `ok`.
 
-**Test.** `test_an_origin_that_has_not_counted_its_copies_is_not_ok` in tests/e2e/test_sick_origins.py.
+**Test.** `test_an_origin_that_has_not_counted_its_copies_is_not_ok` in tests/e2e/origin/test_sick_origins.py.

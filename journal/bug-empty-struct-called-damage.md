@@ -8,4 +8,4 @@
 
 **Cost.** The table is still not synced until the source drops the column or adds a field. Parquet can't store such a struct either.
 
-**Test.** `test_a_struct_that_loses_its_last_field` in tests/e2e/test_sync_iceberg.py, with both ways on.
+**Test.** `test_a_struct_that_loses_its_last_field` in tests/e2e/sync/test_sync_iceberg.py, with both ways on.

@@ -6,4 +6,4 @@
 
 **Fix.** The word is split into the flag and an empty value before CLI11 sees it, for every command.
 
-**Test.** `test_an_empty_value_does_not_take_the_next_word` in tests/e2e/test_bad_input.py.
+**Test.** `test_an_empty_value_does_not_take_the_next_word` in tests/e2e/cli/test_bad_input.py.

@@ -6,4 +6,4 @@
 
 **Fix.** Such a body is given an empty one first.
 
-**Test.** `test_what_fails_twice_is_tried_again` in tests/e2e/test_sync_s3.py.
+**Test.** `test_what_fails_twice_is_tried_again` in tests/e2e/sync/test_sync_s3.py.

@@ -6,4 +6,4 @@
 
 **Fix.** The borrow is added with the rest of the time, last.
 
-**Test.** The cases of `zoned-arithmetic` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of `zoned-arithmetic` in tests/e2e/query/test_engine_patches.py.

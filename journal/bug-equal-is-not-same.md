@@ -11,7 +11,7 @@ in such a subquery was drawn once for equal rows.
 and sort keys. A subquery that does more than compare such a value gets one more correlated column, which tells the rows
 apart.
 
-**Test.** tests/e2e/test_equal_values.py tries six pairs in twelve forms.
+**Test.** tests/e2e/query/test_equal_values.py tries six pairs in twelve forms.
 
 **What failed.** The engine can number the outer rows instead, but that needs a window, which stops filters from
 reaching the outer scan. The extra column comes from an `UNNEST` of one value, which lets them through.

@@ -13,7 +13,7 @@ compares. A value key adds an interval's fields and a zero's sign after the whol
 `arg_min`, `least`, the quantiles, `mode`, `entropy`, `approx_top_k`, the histograms and `list_distinct` keep that one,
 and count by the sort key in it.
 
-**Test.** tests/e2e/test_equal_values.py tries seven pairs in 30 functions that give a value back, and in 28 forms that
+**Test.** tests/e2e/query/test_equal_values.py tries seven pairs in 30 functions that give a value back, and in 28 forms that
 must count the two as one.
 
 **What failed.** The first fix put each interval's fields right behind its length, inside the key. That sorted single

@@ -7,7 +7,7 @@ origins use, does not pass on a certificate's name to its users and roles.
 
 **Fix.** `lacuna-catalog.service` kills etcd within a second of a change to `revoked.pem`, and systemd starts it again.
 
-**Test.** `test_the_catalogs_unit_ends_a_revoked_origins_open_connection` in tests/e2e/test_deploy.py runs the unit's command.
+**Test.** `test_the_catalogs_unit_ends_a_revoked_origins_open_connection` in tests/e2e/project/test_deploy.py runs the unit's command.
 
 **Cost and limits.** Copying a new list to a member restarts it, whoever was revoked. An etcd that is started in another way
-is as before, and tests/e2e/test_open_hosts.py keeps its test.
+is as before, and tests/e2e/host/test_open_hosts.py keeps its test.

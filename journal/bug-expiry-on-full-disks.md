@@ -12,4 +12,4 @@ and tries again. It does not give up all, since whatever filled the disk may sti
 A second independent tester (a model) used it all up with queries of a time, so only a change to a table takes any now. An
 origin that starts on a full disk takes a part too.
 
-**Test.** tests/e2e/test_full_origins.py.
+**Test.** tests/e2e/origin/test_full_origins.py.

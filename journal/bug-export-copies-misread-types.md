@@ -9,4 +9,4 @@ a zone like `+05:30`, and takes JSON for bytes in a file that was written again.
 **Fix.** Such a file is written again. INT96 is copied only if its bounds lie within the range of nanoseconds, so one in a
 nested column never is. A rewritten file with JSON declares Arrow's types.
 
-**Tests.** `test_a_file_that_others_misread_is_not_copied` and the one after it in tests/e2e/test_export.py.
+**Tests.** `test_a_file_that_others_misread_is_not_copied` and the one after it in tests/e2e/publish/test_export.py.

@@ -24,4 +24,4 @@ both written. A table made from that export no longer knew the originals, and to
 Rewriting everything would have been simpler, but would lose the usual layout and the writers' metadata. More files are
 rewritten than before, those with floats can be larger, and each footer is read twice.
 
-Tests: `tests/e2e/test_export.py`, whose seeded test reads with pyarrow, Polars, DuckDB and Lacuna.
+Tests: `tests/e2e/publish/test_export.py`, whose seeded test reads with pyarrow, Polars, DuckDB and Lacuna.

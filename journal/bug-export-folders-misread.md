@@ -26,5 +26,5 @@ they gained.
 While `hour=9` and `hour=10` lie side by side, readers sort them by name, and pyarrow gives any such folder only as a number or
 as text. So the old paths and the right reading exclude each other.
 
-**Tests.** `test_pyarrow_gets_dates_from_an_export` and the one after it in tests/e2e/test_open_clients.py are expected
+**Tests.** `test_pyarrow_gets_dates_from_an_export` and the one after it in tests/e2e/python/test_open_clients.py are expected
 to fail.

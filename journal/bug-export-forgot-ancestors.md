@@ -14,7 +14,7 @@ of exports. An exported file whose rows the table has under other bytes is left 
 agree, and refused otherwise. The files of one rewrite share ancestors, so they carry a mark by which they may be
 published one at a time.
 
-**Tests.** `tests/e2e/test_exports_published.py`.
+**Tests.** `tests/e2e/publish/test_exports_published.py`.
 
 **What we ruled out.** A list in a file of its own would be lost when files are copied singly. Giving a rewritten file
 its source's identity would make a `--replace-all` after a rename look like no change.

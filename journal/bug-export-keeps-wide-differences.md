@@ -13,4 +13,4 @@ missed unsigned values that are high but close together, as an independent teste
 
 **Cost.** An export downloads a file with such a chunk twice.
 
-**Test.** `test_an_export_is_readable_if_a_rewrite_kept_some_chunks` in tests/e2e/test_pages_that_arrow_refuses.py.
+**Test.** `test_an_export_is_readable_if_a_rewrite_kept_some_chunks` in tests/e2e/mend/test_pages_that_arrow_refuses.py.

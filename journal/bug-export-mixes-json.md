@@ -10,4 +10,4 @@ them, which are the same in both, and so copied files of one kind beside files o
 
 **Cost.** In such a mix, the files without the declaration are written again.
 
-**Test.** `test_polars_sees_one_type_in_all_files_with_json` in tests/e2e/test_export.py.
+**Test.** `test_polars_sees_one_type_in_all_files_with_json` in tests/e2e/publish/test_export.py.

@@ -7,4 +7,4 @@ bytes failed once it got its place before it.
 
 **Fix.** The null type is put into the footer afterwards. A name that is too long gets a hash in place of its end.
 
-**Tests.** `test_the_longest_names_get_their_place_too` and the one after it in tests/e2e/test_export.py.
+**Tests.** `test_the_longest_names_get_their_place_too` and the one after it in tests/e2e/publish/test_export.py.

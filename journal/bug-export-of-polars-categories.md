@@ -11,4 +11,4 @@ that Lacuna wrote again kept the note but could have other pages. The export cop
 **Cost.** Such a column is then plain text in all the export's files, which are all written again.
 
 **Test.** `test_polars_reads_its_categories_after_a_deletion` and `test_polars_reads_files_whose_categories_differ`, in
-tests/e2e/test_export.py.
+tests/e2e/publish/test_export.py.

@@ -9,4 +9,4 @@ for Iceberg's five.
 **Fix.** An export puts `x` before a name that only a table format gives, and the pattern has five digits. An earlier
 export still needs `--plain-files`, as the refusal says.
 
-**Test.** The last two in tests/e2e/test_export.py.
+**Test.** The last two in tests/e2e/publish/test_export.py.

@@ -9,4 +9,4 @@ and `status` listed the pin as complete with a version that could not be read of
 
 **Cost.** The pins are written twice for each fetch.
 
-**Test.** `test_a_fetch_that_fails_at_its_end_gives_the_pin_no_version` in tests/e2e/test_pin_fallbacks.py.
+**Test.** `test_a_fetch_that_fails_at_its_end_gives_the_pin_no_version` in tests/e2e/host/test_pin_fallbacks.py.

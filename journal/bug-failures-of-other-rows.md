@@ -12,7 +12,7 @@ ahead of its guard. The distances checked all of a vector's items for nulls, and
 **Fix.** With the patch `failures-of-other-rows`, a function that fails on a dictionary goes back to the rows themselves. The
 distances check each row's own items. If one of a scan's filters fails, it is tried again on the rows that the others keep.
 
-**Test.** tests/e2e/test_skipped_rows.py.
+**Test.** tests/e2e/query/test_skipped_rows.py.
 
 **What failed.** Marking the readers of JSON as able to fail. That kept them out of the scan, so a test of JSON no longer ran
 before the cast that it guarded. A second independent tester (a model) found that.

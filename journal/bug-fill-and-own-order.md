@@ -12,4 +12,4 @@ partition's start.
 
 **Cost.** A rank or row number with its own order always builds a tree.
 
-**Test.** The cases of the patch `wrong-windows` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of the patch `wrong-windows` in tests/e2e/query/test_engine_patches.py.

@@ -7,4 +7,4 @@
 **Fix.** Such a file waits for a second pass, in which the others' columns are null. Until then only one local file of each
 schema is read, so a mistyped key still fails soon.
 
-**Test.** `test_a_first_sort_key_may_be_missing_from_some_files`, in tests/e2e/test_column_choices.py.
+**Test.** `test_a_first_sort_key_may_be_missing_from_some_files`, in tests/e2e/publish/test_column_choices.py.

@@ -8,4 +8,4 @@ first watch took that from the floor as it was before its head check.
 
 **Fix.** It reads the floor under the lock that answers hold to raise it.
 
-**Test.** `test_a_first_watch_beside_a_newer_answer_lets_no_older_one_out` in tests/e2e/test_host_versions.py.
+**Test.** `test_a_first_watch_beside_a_newer_answer_lets_no_older_one_out` in tests/e2e/host/test_host_versions.py.

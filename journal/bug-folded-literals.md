@@ -9,7 +9,7 @@ with `_`.
 **Fix.** With the patch `literal-times`, such a literal stays an expression. A `PIVOT` numbers its list and matches each
 row by SQL's own comparison. `pivot-keys` joins keys in hexadecimal.
 
-**Test.** tests/e2e/test_time_literals.py.
+**Test.** tests/e2e/query/test_time_literals.py.
 
 **Cost and limits.** Text in the list that the column's type can't read is now an error, and not an empty column. A time
 names its column in the query's zone.

@@ -7,6 +7,6 @@
 **Fix.** A column that widens from `FLOAT` gets new bounds, with its folders' values read again. Tables that 0.2.0 widened
 had [a bug of their own](bug-widened-folder-value-changes.md).
 
-**Test.** `test_a_folders_float_is_found_after_its_column_has_widened` in tests/e2e/test_pruning_rules.py.
+**Test.** `test_a_folders_float_is_found_after_its_column_has_widened` in tests/e2e/query/test_pruning_rules.py.
 
 **Cost.** That one publish rewrites every page of the table's list of files.

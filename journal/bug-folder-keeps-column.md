@@ -14,7 +14,7 @@ We first meant to note each file's columns. Tables that exist have no such notes
 anyway, and a merged file has the schema of its parts. The table's record says only which version was last fitted. Any
 later change but a compaction, or a record without it, has the next sync look again, which mends what 0.2.0 left.
 
-**Test.** `tests/e2e/test_sync_folder_columns.py`.
+**Test.** `tests/e2e/sync/test_sync_folder_columns.py`.
 
 **Cost and limits.** Such a sync lists the table's entries, and reads no footer if its new files have every column in
 its type, and otherwise about two. It reads all of them when a column changes, and each time if only files in the middle

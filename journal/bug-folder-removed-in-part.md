@@ -13,4 +13,4 @@ new layout, when its old folder is removed, and that it took the files of a colu
 
 **Cost.** Removing a `column=value` folder reads all the names beside it.
 
-**Tests.** Those on removal in tests/e2e/test_publish_places.py.
+**Tests.** Those on removal in tests/e2e/publish/test_publish_places.py.

@@ -13,5 +13,5 @@ close nothing. Cut the two off instead, together with a new host and an etcd tha
 fail and nothing else, which the tier promises to survive. The operator's side sees two machines that are silent, as dead
 ones are, and `--without` exists for just that. One of the two sides would have to stop for good.
 
-**Test.** `test_a_forgotten_majority_with_the_old_catalog_offers_no_old_head` in tests/e2e/test_open_catalog.py, which
+**Test.** `test_a_forgotten_majority_with_the_old_catalog_offers_no_old_head` in tests/e2e/origin/test_open_catalog.py, which
 is expected to fail.

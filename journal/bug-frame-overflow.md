@@ -6,4 +6,4 @@
 
 **Fix.** It now starts at its end.
 
-**Test.** The cases of `window-frame-overflow` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of `window-frame-overflow` in tests/e2e/query/test_engine_patches.py.

@@ -11,4 +11,4 @@ compaction or the reading of a staged list starts again, up to eight times. A fi
 **Cost and limits.** One request after such an error. A publish with `--remove` does not start again, since it may take only the
 files that it saw when it began. If that version is freed before its files are staged, it fails as `table_changed`.
 
-**Test.** tests/e2e/test_freed_heads.py.
+**Test.** tests/e2e/publish/test_freed_heads.py.

@@ -12,8 +12,8 @@ room once, and not each time. The spare room is doubled, and readers may take ha
 
 **Cost.** 1 MB on each origin. A file system that never writes in place, such as ZFS, still runs out for readers.
 
-**Test.** The last three in tests/e2e/test_full_origins.py.
+**Test.** The last three in tests/e2e/origin/test_full_origins.py.
 
 **Still open.** A new tag takes spare room as a removal does, so on a disk that is kept full, about 16 of them leave none for an expiry.
 A second tester (a model) found that. Refusing the room to any write with a new tag would not do, since a ledger writes a failed change
-again with the next one, which may be the expiry. tests/e2e/test_open_origins.py has the test.
+again with the next one, which may be the expiry. tests/e2e/origin/test_open_origins.py has the test.

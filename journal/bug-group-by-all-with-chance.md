@@ -7,4 +7,4 @@
 **Fix.** Such an item could as well be meant as a value for each group, so it is refused. One that never repeats, such as
 `uuid()` or `1 + random() * 100`, can only be meant so, and stays as it was. At first only a bare call did.
 
-**Test.** The case of `random-key-of-group-by-all` in tests/e2e/test_engine_patches.py, and tests/e2e/test_draws.py.
+**Test.** The case of `random-key-of-group-by-all` in tests/e2e/query/test_engine_patches.py, and tests/e2e/query/test_random_values.py.

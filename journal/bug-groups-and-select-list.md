@@ -12,4 +12,4 @@ constant, and keys went by their position as text. Columns were counted before t
 **What failed.** At first a column in such a `HAVING` that no key covers still became a key, as in DuckDB. A second independent
 tester (a model) showed that this too splits groups, so it is refused, as it is when the keys are listed.
 
-**Test.** The cases of the patch `wrong-groups` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of the patch `wrong-groups` in tests/e2e/query/test_engine_patches.py.

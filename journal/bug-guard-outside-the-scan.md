@@ -9,4 +9,4 @@ the row.
 **What was tried.** [Keeping JSON out of the scan](bug-failures-of-other-rows.md) mended this, but broke queries in which the
 JSON is the guard, and was undone. `CASE` and `try` do guard.
 
-**Test.** tests/e2e/test_open_engine.py, which is expected to fail.
+**Test.** tests/e2e/query/test_open_engine.py, which is expected to fail.

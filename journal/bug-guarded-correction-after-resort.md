@@ -8,4 +8,4 @@ number of rows failed as `rows_in_doubt`, for a file of another hour that had lo
 **Fix.** It has its own, from the version before the re-sort, as it does when a correction is placed. So has any file that is
 compared by time. Once that version has expired, the day's bounds remain.
 
-**Test.** `test_a_guarded_correction_in_a_sorted_day_minds_no_other_hour`, in tests/e2e/test_removed_files.py.
+**Test.** `test_a_guarded_correction_in_a_sorted_day_minds_no_other_hour`, in tests/e2e/publish/test_removed_files.py.

@@ -7,4 +7,4 @@
 **Fix.** For files of parquet-mr, Arrow gives the pages as they are stored and we undo the framing. Arrow has no way to
 replace a codec.
 
-**Test.** `test_hadoops_lz4_blocks_of_several_pieces` in tests/e2e/test_writers_values.py.
+**Test.** `test_hadoops_lz4_blocks_of_several_pieces` in tests/e2e/mend/test_writers_values.py.

@@ -9,6 +9,6 @@ files removed the other half.
 by inode and times, as after a move or under another mount. Requiring all in every case would have refused a second
 machine that mounts a rolling window elsewhere.
 
-**Test.** `test_half_a_copy_is_not_the_source` in tests/e2e/test_sync_evidence.py.
+**Test.** `test_half_a_copy_is_not_the_source` in tests/e2e/sync/test_sync_evidence.py.
 
 **Cost and limits.** A finished copy that has since lost files needs `--take-over` once.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The first cases of `wrong-value-names` in tests/e2e/test_engine_patches.py.
+**Test.** The first cases of `wrong-value-names` in tests/e2e/query/test_engine_patches.py.

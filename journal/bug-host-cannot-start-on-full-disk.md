@@ -13,4 +13,4 @@ crash would leave holes that count as held. Room that we kept in reserve would g
 up. So that limit stays, and the error now says what to do.
 
 **Test.** `test_a_host_starts_where_it_can_make_no_folder` and `test_an_eviction_on_a_full_disk_says_what_to_do` in
-tests/e2e/test_host_disk.py. There is no cost.
+tests/e2e/mirror/test_host_disk.py. There is no cost.

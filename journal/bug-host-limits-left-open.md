@@ -1,6 +1,6 @@
 # What a host still gets wrong
 
-tests/e2e/test_open_hosts.py has tests that are expected to fail, for all but the order of fills.
+tests/e2e/host/test_open_hosts.py has tests that are expected to fail, for all but the order of fills.
 
 - **A host that loses its data folder, while the origins go back,** gives the older version as the latest. The only two
   records of the newer one are then gone, so the host is in the state of a new host of an honest tier, which must answer.

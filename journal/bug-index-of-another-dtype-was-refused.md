@@ -7,6 +7,6 @@
 
 **Fix.** Where the dtypes differ, the places of the nulls are compared, and then the other values as Python's objects.
 
-**Test.** `test_an_index_that_copies_a_column_of_another_dtype_is_left_out` in tests/e2e/test_python_inputs.py.
+**Test.** `test_an_index_that_copies_a_column_of_another_dtype_is_left_out` in tests/e2e/python/test_python_inputs.py.
 
 **Cost.** Such a column is turned into objects once. Not measured.

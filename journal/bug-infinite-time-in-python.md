@@ -10,7 +10,7 @@ DB-API raised a bare `OverflowError`, as it did for any year that Python lacks.
 raises `DataError` for any value that Python can't hold. `to_arrow` still passes the integers on.
 
 **Test.** `test_an_infinite_time_is_not_given_as_a_real_one` and `test_a_year_that_python_lacks_is_an_error_of_the_data` in
-tests/e2e/test_python_inputs.py.
+tests/e2e/python/test_python_inputs.py.
 
 **Cost.** One pass over each column of times. A table that says "still valid" with infinity needs a `CASE` in the query.
 A second tester (a model) found that `scan_polars`, which has no place for one, could then not even filter on that column. We

@@ -13,7 +13,7 @@ names. The first is now computed here, and the second refused.
 
 The first version took `MonthDayNano` for a list, since it is a tuple. The test caught that.
 
-Tests: `tests/e2e/test_python_inputs.py`.
+Tests: `tests/e2e/python/test_python_inputs.py`.
 
 **What the fix broke.** A third independent tester (a model) showed that a column of objects with the year 9999's end
 beside an eastern zone was refused, since we turned Arrow's guess back into Python's times to find its nulls. We now ask

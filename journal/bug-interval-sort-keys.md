@@ -6,4 +6,4 @@
 
 **Fix.** The key is now the interval's length. Its fields [are kept apart](bug-equal-values-in-sort-keys.md).
 
-**Test.** The cases of `value-keys` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of `value-keys` in tests/e2e/query/test_engine_patches.py.

@@ -9,7 +9,7 @@
 **Fix.** With the patch `json-digits`, a number also stays text if its double would be written as another number.
 Casts to decimals, and to integers past 2^53, go by the text.
 
-**Test.** Its cases in tests/e2e/test_engine_patches.py.
+**Test.** Its cases in tests/e2e/query/test_engine_patches.py.
 
 **Cost and limits.** A number of over 16 characters is formatted once as it is read. `json_contains` compares numbers
 that stay text by their spelling, so `0.10000000000000001` no longer matches `0.1`.

@@ -7,6 +7,6 @@ much.
 
 **Fix.** It counts only versions that are not dropped.
 
-**Test.** `test_versions_of_a_table_that_is_gone_do_not_count_among_the_last` in tests/e2e/test_tags_and_drops.py.
+**Test.** `test_versions_of_a_table_that_is_gone_do_not_count_among_the_last` in tests/e2e/origin/test_tags_and_drops.py.
 
 **Cost and limits.** None.

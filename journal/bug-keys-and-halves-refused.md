@@ -14,5 +14,5 @@ model) found. Only a column with a constant path is copied now.
 
 **Cost.** None.
 
-**Test.** The cases of `wrong-groups` and `wrong-numbers` in tests/e2e/test_engine_patches.py. We also compared `round_even` of
+**Test.** The cases of `wrong-groups` and `wrong-numbers` in tests/e2e/query/test_engine_patches.py. We also compared `round_even` of
 26,400 decimals of eleven types with Python's `decimal`, and none differed.

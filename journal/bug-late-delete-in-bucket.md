@@ -11,7 +11,7 @@ the list are written only over what was read. A conditional delete can't help, s
 Waiting for the request's signature to expire would stop backups for 15 minutes.
 
 **Test.** `test_a_delete_that_arrives_late_harms_no_later_backup` and
-`test_an_index_that_arrives_late_replaces_no_later_one` in tests/e2e/test_backup_in_s3.py.
+`test_an_index_that_arrives_late_replaces_no_later_one` in tests/e2e/backup/test_backup_in_s3.py.
 
 **Cost and limits.** A new object, `backup.doomed`, which keeps the names of each interrupted prune for good. 0.2.0
 can't restore a backup that has a blob under a second name.

@@ -11,6 +11,6 @@ revisions, and `accept-history` the time that it saw. Only conflicts that last f
 write is an unknown outcome. Our first fix changed nothing in the proxy's case, because the HTTP client sends a request
 again by itself when a pooled connection dies. It now reports that.
 
-**Test.** tests/e2e/test_late_requests.py.
+**Test.** tests/e2e/origin/test_late_requests.py.
 
 **Cost and limits.** Each of those commands makes one more round trip. Publishers of 0.2.0 send no guards.

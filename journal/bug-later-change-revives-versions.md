@@ -10,7 +10,7 @@ That side knew nothing of the later versions.
 side goes on with a table that the other has dropped.
 
 **Test.** `test_a_later_change_does_not_undo_the_drop_of_versions_that_it_never_had` and
-`test_returning_versions_that_have_expired_stay_expired` in tests/e2e/test_returning_origins.py.
+`test_returning_versions_that_have_expired_stay_expired` in tests/e2e/origin/test_returning_origins.py.
 
 **Cost.** A table that both sides have dropped takes a `cluster resolve` too.
 

@@ -9,4 +9,4 @@ and `json_each` gives only those that are used.
 **Fix.** Such a join is refused, as is a `POSITIONAL` one, and the error names the keys in `ON`. The ordinal goes where its
 column is.
 
-**Test.** The cases of the patch `wrong-laterals` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of the patch `wrong-laterals` in tests/e2e/query/test_engine_patches.py.

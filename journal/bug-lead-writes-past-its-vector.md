@@ -7,4 +7,4 @@ more than the 2,048 that an expression's vectors hold.
 
 **Fix.** It evaluates only the rows that the batch needs (engine/patches/window-wide-lead.patch).
 
-**Test.** `window-wide-lead` in tests/e2e/test_engine_patches.py. The overflow shows only under the sanitizer.
+**Test.** `window-wide-lead` in tests/e2e/query/test_engine_patches.py. The overflow shows only under the sanitizer.

@@ -15,4 +15,4 @@ The test still failed in 3 runs of 128, from a second cause. A worker was killed
 rows that it had already sent, and so began its answer. Beginning and killing now exclude each other. The test of that race,
 `test_rows_that_a_worker_sent_before_it_was_killed_for_memory_begin_no_answer`, holds the daemon's thread with `ptrace`.
 
-**Test.** `test_what_earlier_queries_left_in_a_worker_refuses_no_query_that_fits` in tests/e2e/test_workers.py.
+**Test.** `test_what_earlier_queries_left_in_a_worker_refuses_no_query_that_fits` in tests/e2e/host/test_workers.py.

@@ -9,7 +9,7 @@ if its repeated child was a group.
 **Fix.** Both cases are added.
 
 **Test.** `test_a_legacy_list_of_maps_stays_one` and `test_a_source_may_have_a_list_in_two_levels` in
-tests/e2e/test_writers_values.py.
+tests/e2e/mend/test_writers_values.py.
 
 **Cost and limits.** A column that 0.2.0 converted shows `STRUCT(key_value ...)` in its type, and new files no longer
 suit it. Its files must be published again.

@@ -10,7 +10,7 @@ guard of a restore trusts it.
 an unreadable table only from before it, the backup is refused. Otherwise the hidden partners are kept from the earlier state.
 We did not refuse every folder with an unreadable table, since teams that share no commit may share a folder.
 
-**Tests.** `test_a_certificate_for_one_table_leaves_no_partner_behind` and the next in tests/e2e/test_restore_obstacles.py.
+**Tests.** `test_a_certificate_for_one_table_leaves_no_partner_behind` and the next in tests/e2e/backup/test_restore_obstacles.py.
 
 **Cost.** Such a caller learns when its table last shared a commit with some other. The unreadable table in the folder may not
 be that one, and the backup is refused all the same.

@@ -14,6 +14,6 @@ the folder, as equal files do under DVC or git-annex. Names are now one only if 
 folder's own. That tester also found that `day=latest` still doubled files that store `day`, so such a folder now gives no value.
 
 **Test.** `test_a_link_gives_no_value_for_a_column_that_the_file_stores`, `test_links_that_meet_outside_the_folders_own_files_all_count`, `test_a_link_to_one_of_the_folders_own_files_adds_no_rows` and
-`test_hard_links_and_links_into_other_partitions_count`, in tests/e2e/test_sync_folders.py.
+`test_hard_links_and_links_into_other_partitions_count`, in tests/e2e/sync/test_sync_folders.py.
 
 **Cost and limits.** Only names that share an inode are resolved, and only a linked file's footer is read.

@@ -7,4 +7,4 @@
 **Fix.** The patch `list-after-null` clears it. A second independent tester (a model) then found the same with a
 struct's null field, so each row now gets a vector of its own.
 
-**Test.** Its cases in tests/e2e/test_engine_patches.py.
+**Test.** Its cases in tests/e2e/query/test_engine_patches.py.

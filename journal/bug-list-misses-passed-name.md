@@ -11,4 +11,4 @@ A name that was dropped before the list was staged counts too, unless the list a
 
 **Cost.** One property for each such name.
 
-**Test.** From the third on, in tests/e2e/test_columns_since.py.
+**Test.** From the third on, in tests/e2e/publish/test_columns_since.py.

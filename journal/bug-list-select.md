@@ -9,5 +9,5 @@ The duration's text was read again as an interval.
 **Fix.** The patch `list-select` copies only if there are items, and makes nested values null throughout. The duration
 is cast as a duration.
 
-**Test.** The cases of `list-select` in tests/e2e/test_engine_patches.py, and the last test of
-tests/e2e/test_time_literals.py.
+**Test.** The cases of `list-select` in tests/e2e/query/test_engine_patches.py, and the last test of
+tests/e2e/query/test_time_literals.py.

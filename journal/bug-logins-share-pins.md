@@ -9,4 +9,4 @@ with the newest version of either.
 the name is refused until one is removed. We did not put the user's number in the name, which would rename the pins of every
 login that has a capital.
 
-**Test.** `test_logins_that_differ_only_in_case_share_no_pin` in tests/e2e/test_names_and_pins.py.
+**Test.** `test_logins_that_differ_only_in_case_share_no_pin` in tests/e2e/host/test_names_and_pins.py.

@@ -7,4 +7,4 @@ one was exempt, since nobody can stand in for it.
 
 **Fix.** It too refuses changes, with the cause, but only after 30 seconds, so that a slow disk fails no publish. Reads go on.
 
-**Test.** `test_a_publish_to_a_lone_origin_whose_disk_hangs_ends_and_names_it` in tests/e2e/test_sick_origins.py.
+**Test.** `test_a_publish_to_a_lone_origin_whose_disk_hangs_ends_and_names_it` in tests/e2e/origin/test_sick_origins.py.

@@ -11,5 +11,5 @@ the mark was gone. And a CTE that had such a join was copied wrongly; we did not
 A tester later found two more invalid plans, from statistics on an anti join and from a `LATERAL` with `unnest`. The patch
 `rewrites-that-lose-columns` leaves those shapes as they are.
 
-**Test.** The cases of `long-in-lists` in tests/e2e/test_engine_patches.py. The differential test no longer excuses a
+**Test.** The cases of `long-in-lists` in tests/e2e/query/test_engine_patches.py. The differential test no longer excuses a
 failure.

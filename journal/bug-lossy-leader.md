@@ -22,7 +22,7 @@ With 30% of the leader's packets dropped each way, in rounds of 9 seconds on a b
 | Before | 60 | 9 | 1.1 s to the limit of 5 |
 | After | 48 | 0 | 1.04 to 1.30 s |
 
-**Test.** tests/e2e/test_stalled_catalog.py. Seed 94001 passed in the one run that we made, which gave one etcd member a lossy link.
+**Test.** tests/e2e/origin/test_stalled_catalog.py. Seed 94001 passed in the one run that we made, which gave one etcd member a lossy link.
  `make model` lets an origin answer so in every state that it reaches, and finds
 the fault in a rule that counts restarted origins.
 

@@ -16,7 +16,7 @@ root freed their copies. It also forgot that a lease was from before a restart o
 tester showed that the roots of a longer history which an operator had rejected stopped all freeing, so their numbers are
 now passed over.
 
-**Tests.** The three tests of lost commits in tests/e2e/test_tier_collection.py.
+**Tests.** The three tests of lost commits in tests/e2e/origin/test_tier_collection.py.
 
 **Cost and limits.** A sweep that has something to free makes one more call to each origin, and frees nothing while three
 are silent. A publish that stopped between its root and its commit, before a restart, keeps its files until the table's

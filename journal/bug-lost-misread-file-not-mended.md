@@ -6,4 +6,4 @@
 
 **Fix.** It takes that step, and is refused with the advice of `--remove`, which stores it as this release reads it.
 
-**Test.** `test_a_lost_file_that_was_misread_is_not_taken_for_mended`, in tests/e2e/test_check_remedies.py.
+**Test.** `test_a_lost_file_that_was_misread_is_not_taken_for_mended`, in tests/e2e/publish/test_check_remedies.py.

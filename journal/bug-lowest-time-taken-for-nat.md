@@ -14,9 +14,9 @@ which it is, so the value stays, and both the publish and `check` say what it ma
 converted file had no statistics. Publishing the original again ends the first.
 
 **Test.** `test_the_lowest_time_of_another_writer_is_no_nat` and
-`test_an_export_keeps_what_may_be_such_a_nat_and_check_still_finds_it` in tests/e2e/test_writers_values.py.
+`test_an_export_keeps_what_may_be_such_a_nat_and_check_still_finds_it` in tests/e2e/mend/test_writers_values.py.
 
-**Still open.** Both cases have a test in tests/e2e/test_open_exports.py.
+**Still open.** Both cases have a test in tests/e2e/publish/test_open_exports.py.
 
 - `check` reports a real lowest time that 0.2.0 sorted. The file names no earlier writer, so no fix is possible.
 - A `NaT` that 0.2.0 stored stays a time in a copy by exports, once a deletion or a sort has written its file again. The copy

@@ -11,7 +11,7 @@ it. A table macro may be given the name of its own column on purpose, so a bare 
 While reading that code we found that a macro over a window lost `FILTER`, `DISTINCT` and its own `ORDER BY`, and mended
 those too.
 
-**Test.** tests/e2e/test_macro_arguments.py.
+**Test.** tests/e2e/query/test_macro_arguments.py.
 
 **What failed.** The mark alone missed a subquery in an argument, whose names are not known until it is bound. Such a
 subquery is now bound with the macro's tables hidden. A macro's lambda also renames a parameter that its caller's has.

@@ -19,4 +19,4 @@ and through a caption that had the word.
 
 **Cost.** One more walk over the body for each call. An argument can't name a CTE of the macro.
 
-**Test.** tests/e2e/test_macro_arguments.py.
+**Test.** tests/e2e/query/test_macro_arguments.py.

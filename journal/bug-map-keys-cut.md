@@ -6,4 +6,4 @@
 
 **Fix.** It knows both, and gives the map's keys the finer type.
 
-**Test.** tests/e2e/test_time_literals.py.
+**Test.** tests/e2e/query/test_time_literals.py.

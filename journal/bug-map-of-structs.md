@@ -6,4 +6,4 @@
 
 **Fix.** Each field knows which struct it is in.
 
-**Test.** `test_a_maps_key_and_value_may_share_a_fields_name` in tests/e2e/test_writers_values.py.
+**Test.** `test_a_maps_key_and_value_may_share_a_fields_name` in tests/e2e/mend/test_writers_values.py.

@@ -6,7 +6,7 @@
 
 **Fix.** The patch `mean-of-intervals` divides in 128 bits and rounds to the nearest microsecond.
 
-**Test.** tests/e2e/test_statistics.py compares plain, grouped and windowed means with Python's fractions. Plain DuckDB
+**Test.** tests/e2e/query/test_statistics.py compares plain, grouped and windowed means with Python's fractions. Plain DuckDB
 has the same fault, so the differential tests could not see it.
 
 One tester's script still shows 248 for a mean of 249 µs. The mean is right. The script takes

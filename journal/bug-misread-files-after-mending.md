@@ -11,7 +11,7 @@ that name.
 
 A folder's files are now also looked up by their earlier reading under `--based-on`, which had brought removed ones back.
 
-**Test.** The last three in tests/e2e/test_check_remedies.py.
+**Test.** The last three in tests/e2e/publish/test_check_remedies.py.
 
 **Cost.** A sealed file that needs mending is decoded twice. A folder's file whose name a correction has taken is read at
 every run.

@@ -12,7 +12,7 @@ counts as an empty one, which `make model` tries. An origin with copies of that 
 names no table.
 
 **Test.** `test_tables_are_listed_while_one_has_lost_its_records` and `test_an_origin_joins_while_a_table_has_lost_its_records` in
-tests/e2e/test_tier_changes.py.
+tests/e2e/origin/test_tier_changes.py.
 
 **Cost and limits.** What needs that table still fails: `information_schema.columns`, `SHOW TABLES` at a time, and a backup of all
 tables.

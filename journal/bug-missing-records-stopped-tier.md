@@ -11,7 +11,7 @@ The origin refuses that table, and does not count as having vouched. An origin t
 records to etcd. A restore gives the records to enough members, then writes etcd, and reaches ledgers only from there.
 Putting them all in etcd would pass its quota at a few million versions.
 
-**Test.** tests/e2e/test_tier_changes.py, `test_more_commits_than_etcd_keeps_return` in test_returning_origins.py, and
+**Test.** tests/e2e/origin/test_tier_changes.py, `test_more_commits_than_etcd_keeps_return` in test_returning_origins.py, and
 `test_other_origins_have_a_long_history_before_the_catalog_names_it` in test_restored_state.py.
 
 **Cost and limits.** Listing and joining in that state had [a bug of their own](bug-missing-records-stopped-listing.md). A restore of

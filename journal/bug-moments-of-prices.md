@@ -8,4 +8,4 @@ wrong too, and `sem` too small.
 **Fix.** The patch `moments` keeps central moments, measured from the first value. `sem` uses the sample's deviation, as
 pandas does, and is null for one row.
 
-**Test.** tests/e2e/test_statistics.py, against exact arithmetic at levels up to 10^12.
+**Test.** tests/e2e/query/test_statistics.py, against exact arithmetic at levels up to 10^12.

@@ -13,4 +13,4 @@ second independent tester (a model) found that. We then ignored such an order, a
 
 That tester also found that `min`, `max`, `arg_min` and `arg_max` of a row or list still compared bytes, and they now refuse.
 
-**Test.** The cases of the patch `wrong-collations` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of the patch `wrong-collations` in tests/e2e/query/test_engine_patches.py.

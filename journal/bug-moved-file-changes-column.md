@@ -14,4 +14,4 @@ A second tester found that this missed swapped folders and a swap in the same sy
 All three are mended. A third found that a new value of a dropped and restarted folder column then read as null, so only
 the old value now stays out.
 
-**Test.** tests/e2e/test_sync_moved_files.py.
+**Test.** tests/e2e/sync/test_sync_moved_files.py.

@@ -10,6 +10,6 @@ longer count as the removed file.
 new one, and no longer below the old. We did not pass every command that removes nothing, since a job that removes
 yesterday's list and then publishes today's would again have left the table empty.
 
-**Test.** `test_a_removed_file_stays_out_when_its_folder_is_moved`, in tests/e2e/test_removed_files.py.
+**Test.** `test_a_removed_file_stays_out_when_its_folder_is_moved`, in tests/e2e/publish/test_removed_files.py.
 
 **Limits.** A removed file that moves alone has the name and the bytes of such a list, and is still refused.

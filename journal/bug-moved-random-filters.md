@@ -7,7 +7,7 @@ also drew once for each value.
 
 **Fix.** Such a filter now stays where it is written, and the operand [is drawn once](bug-pasted-draws.md).
 
-**Test.** The cases of `volatile-filters-stay` and `drawn-once` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of `volatile-filters-stay` and `drawn-once` in tests/e2e/query/test_engine_patches.py.
 
 **What the fix missed, and broke.** A condition with `random()` in the `ON` of an inner join that had no key was still
 moved to one side. It now stays above the join. And `FROM a, b WHERE a.k = b.k + floor(random() * 2)` had become a cross

@@ -17,7 +17,7 @@ second then passes for the other table's, so it now keeps its own values.
 **Cost.** Text that is not part of an interval is an error after a time too.
 
 **Test.** The cases of the patches `wrong-groups`, `wrong-lists`, `wrong-query-parts`, `wrong-casts`, `wrong-numbers` and
-`wrong-collations` in tests/e2e/test_engine_patches.py.
+`wrong-collations` in tests/e2e/query/test_engine_patches.py.
 
 **Undone.** We then kept the other table's column beside the replaced one. A third tester's overlay,
 `* REPLACE (coalesce(f.px, a.px) AS px)`, so had two `px`, and a reader by name got the raw one. That is worse than the missing column,

@@ -15,5 +15,5 @@ cast to the type of the number that it is compared with.
 
 **Cost.** Such a quoted number is an error beside a value that has no room for its places in 38 digits.
 
-**Test.** `test_a_quoted_number_is_compared_whole` in tests/e2e/test_sql.py, and the cases of `wrong-value-names` in
-tests/e2e/test_engine_patches.py.
+**Test.** `test_a_quoted_number_is_compared_whole` in tests/e2e/query/test_sql.py, and the cases of `wrong-value-names` in
+tests/e2e/query/test_engine_patches.py.

@@ -13,4 +13,4 @@ are now known. [Some places](bug-open-in-macros-and-full-origins.md) are not che
 
 **Cost.** Two names that the engine does not know are refused even in the right order.
 
-**Test.** `test_names_that_would_reorder_a_built_in_functions_arguments_are_refused` and the next in tests/e2e/test_sql.py.
+**Test.** `test_names_that_would_reorder_a_built_in_functions_arguments_are_refused` and the next in tests/e2e/query/test_sql.py.

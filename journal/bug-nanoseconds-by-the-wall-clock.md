@@ -7,6 +7,6 @@ go back, and got an older quote.
 
 **Fix.** The patch `nanoseconds-meet-zones` makes it `TIMESTAMPTZ_NS` in either order.
 
-**Test.** `test_local_nanoseconds_and_instants_compare_as_instants` in tests/e2e/test_time_literals.py.
+**Test.** `test_local_nanoseconds_and_instants_compare_as_instants` in tests/e2e/query/test_time_literals.py.
 
 **Cost and limits.** A `UNION` or `coalesce` of the two now gives a zoned column.

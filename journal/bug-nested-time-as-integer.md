@@ -6,4 +6,4 @@
 
 **Fix.** Such a column is converted value by value, which gives pandas' `Timestamp`. That is slower, for those columns only.
 
-**Test.** `test_a_time_inside_a_struct_or_a_map_reaches_pandas_as_a_time` in tests/e2e/test_python_libraries.py.
+**Test.** `test_a_time_inside_a_struct_or_a_map_reaches_pandas_as_a_time` in tests/e2e/python/test_python_libraries.py.

@@ -12,4 +12,4 @@ copy, and the second definition read the first.
 
 **Cost.** None.
 
-**Test.** The cases of `wrong-scopes-of-with` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of `wrong-scopes-of-with` in tests/e2e/query/test_engine_patches.py.

@@ -10,7 +10,7 @@ lasted, and another file lies wholly in that time. Our first rule took any other
 in that time. A second tester showed that it sent the whole hour to the end when it replaced one that was cut short.
 
 **Test.** `test_a_new_day_with_a_late_row_goes_last_beside_later_rows` and
-`test_a_correction_that_lasts_longer_stays_in_place`, in tests/e2e/test_corrections.py.
+`test_a_correction_that_lasts_longer_stays_in_place`, in tests/e2e/publish/test_corrections.py.
 
 **Cost and limits.** Such a command lists the table's files. A late row at or before the start of the removed file
 still makes a correction of it, unless the file is the latest: a correction with one stray time has the same bounds.

@@ -13,7 +13,7 @@ starts no later than the old one, most later files must.
 For the expiry we let a second timestamp tell files apart if the first ran over a day ahead of it. A second tester then
 doubled the rows of a corrected forecast, whose time of loading is just such a timestamp, so we undid that. It is open.
 
-**Test.** In tests/e2e/test_corrections.py: `test_a_new_day_goes_last_in_a_feed_that_always_has_late_rows` and
+**Test.** In tests/e2e/publish/test_corrections.py: `test_a_new_day_goes_last_in_a_feed_that_always_has_late_rows` and
 `test_a_new_day_with_a_late_row_goes_last_beside_later_rows`.
 
 **Limits.** Bounds don't say where most rows are. A day whose late rows go back over twice the window's length has the

@@ -9,4 +9,4 @@ before the change.
 **Fix.** The two have hashes of their own. The hash that 0.2.0 noted matches either, since a folder job would otherwise
 bring back what was removed there. Folders are compared in the types that the command gives.
 
-**Tests.** tests/e2e/test_publish_places.py.
+**Tests.** tests/e2e/publish/test_publish_places.py.

@@ -8,4 +8,4 @@ a null one.
 **Fix.** The encoder notes which columns had such a null, at any depth, and the footer declares those as plain lists.
 Declaring all arrays so was the first idea, but would have changed the type of results that read well.
 
-**Test.** `test_parquet_with_a_null_array_can_be_read` in tests/e2e/test_host_output.py.
+**Test.** `test_parquet_with_a_null_array_can_be_read` in tests/e2e/host/test_host_output.py.

@@ -6,6 +6,6 @@
 
 **Fix.** It stores the number again. A failure to forget numbers now fails the query.
 
-**Test.** `test_a_number_that_is_read_again_as_the_latest_is_known_offline_again` in tests/e2e/test_names_and_pins.py.
+**Test.** `test_a_number_that_is_read_again_as_the_latest_is_known_offline_again` in tests/e2e/host/test_names_and_pins.py.
 
 **Cost and limits.** One look in the database for each new head.

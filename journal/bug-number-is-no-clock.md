@@ -8,4 +8,4 @@ We let the first integer column whose values all exceed a billion tell the time.
 in beside its old rows, where that column was the id of a load. The two files have the same bounds, and doubled rows
 are worse than a refusal, so we undid it: `test_a_large_integer_is_not_taken_for_the_time`.
 
-`test_a_rewritten_name_is_free_for_a_later_time_that_is_a_number` in tests/e2e/test_open_publish.py is expected to fail.
+`test_a_rewritten_name_is_free_for_a_later_time_that_is_a_number` in tests/e2e/publish/test_open_publish.py is expected to fail.

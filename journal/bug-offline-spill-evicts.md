@@ -13,7 +13,7 @@ version that it reads is pinned. Otherwise the query is refused with the way on,
 second tester saw silent origins stall each such answer for 10 s. That spool now takes only free room, and the question is
 brief.
 
-**Tests.** Those after `full_host_offline` in tests/e2e/test_spilling.py.
+**Tests.** Those after `full_host_offline` in tests/e2e/host/test_spilling.py.
 
 **Cost and limits.** On a full host that is offline, a large query of unpinned versions is refused where 0.2.0 answered it by
 evicting. A query of a pin still evicts there, even if it is then refused: a pin must work on a full host, and nothing says

@@ -10,4 +10,4 @@ for room, and waits for the rest of a batch.
 The floor is checked just before that, so no wait follows the check. Each run of a query has its own outbox. A worker that is killed
 while its first batch waits is now run again too, where its answer used to be cut.
 
-**Test.** `test_an_answer_that_is_overtaken_while_it_waits_for_room_runs_again` in tests/e2e/test_host_versions.py.
+**Test.** `test_an_answer_that_is_overtaken_while_it_waits_for_room_runs_again` in tests/e2e/host/test_host_versions.py.

@@ -12,7 +12,7 @@ only if it removes the table's oldest rows, and the original left after they cam
 is still read, and the command is refused if that has expired.
 
 **Test.** `test_undoing_an_old_correction_beside_a_new_day_leaves_no_gap` and the two after it, in
-tests/e2e/test_removed_files.py.
+tests/e2e/publish/test_removed_files.py.
 
 A second tester's window was then refused after a compaction, whose output has the date of its newest part. Each published
 file now has its own version noted. And a deleted file counts only in a table with times.

@@ -9,7 +9,7 @@ into the same table doubled its rows, and exited with 0.
 `name_in_use`, as it does for an export that kept its names.
 
 **What failed.** `check` does not find rows that 0.2.0 has already doubled in this way. We did not try that. `lacuna files` shows both names,
-and tests/e2e/test_open_exports.py has the expected failure.
+and tests/e2e/publish/test_open_exports.py has the expected failure.
 
 A second tester showed that the rows are still doubled if the column was renamed before the export, if the folder escapes its name, or if
 a plain folder also starts with a column's name and a dash. The fix guesses one earlier name. Matching the table's own folders instead was
@@ -17,4 +17,4 @@ not tried, and these cases are expected failures in the same file.
 
 **Cost.** One more lookup of a name for each new file in such a folder.
 
-**Test.** `test_an_earlier_export_that_took_in_its_folders_values_stays_out` in tests/e2e/test_exports_published.py.
+**Test.** `test_an_earlier_export_that_took_in_its_folders_values_stays_out` in tests/e2e/publish/test_exports_published.py.

@@ -11,5 +11,5 @@ a table that was made anew after the drop.
 soon as it was upgraded. Where the lost change is the drop, that join erases it, so no later rule can find it. We took the refusal
 out again. Such an origin must be upgraded before it is started.
 
-**Test.** `test_a_forgotten_origin_that_has_run_the_last_release_undoes_no_drop` in tests/e2e/test_open_origins.py, which is expected
+**Test.** `test_a_forgotten_origin_that_has_run_the_last_release_undoes_no_drop` in tests/e2e/origin/test_open_origins.py, which is expected
 to fail. CI has no program of 0.2.0, so the test writes the joined state that we saw the real one store.

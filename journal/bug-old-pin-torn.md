@@ -8,7 +8,7 @@ taken for one fetch.
 **Fix.** A host that is online asks for the partners of such versions, as it starts and when the pin is read, and keeps
 them. They then count for more than a record that was made without them.
 
-**Test.** `test_a_pin_that_knew_no_partners_learns_that_it_has_half_a_commit` in tests/e2e/test_names_and_pins.py. It
+**Test.** `test_a_pin_that_knew_no_partners_learns_that_it_has_half_a_commit` in tests/e2e/host/test_names_and_pins.py. It
 makes the same record with an offline fetch. We did not run 0.1.2 itself.
 
 **Cost and limits.** Half of a commit that was pinned on purpose while offline is refused too, until it is fetched again

@@ -9,7 +9,7 @@
 | A removed file went back in because the rows seemed to add up | A part of a re-sorted file counted all its rows, and a removed folder counted a merged file and its parts | A count that is not known never adds up, and no row is counted twice |
 | A copy such as `latest.parquet` put the old rows beside their correction | It passed for the removed file under a new name | It is refused if the file that takes the name is of the same time and does not go on from it |
 
-**Test.** From `test_rewriting_one_output_does_not_bring_the_inputs_back` on, in tests/e2e/test_removed_files.py. The last
+**Test.** From `test_rewriting_one_output_does_not_bring_the_inputs_back` on, in tests/e2e/publish/test_removed_files.py. The last
 guards the job that closes `open.parquet` under another name.
 
 **Limits.** Without a timestamp, a copy is noticed only if the corrected file's name has a number in it and the two overlap

@@ -9,7 +9,7 @@ that was lost. The head moved to a version whose files were gone.
 a verdict would have been shorter, but would also have overruled ledgers, which may have the files.
 
 **Test.** `test_a_snapshot_of_the_lost_tiers_catalog_does_not_bring_back_lost_heads` in
-tests/e2e/test_restored_state.py.
+tests/e2e/backup/test_restored_state.py.
 
 **An empty disk.** An origin that did not have the table still took the snapshot's versions, and the others then took
 them from it. Now a check that finds a new table in the catalog hears the other ledgers first, and leaves out a table

@@ -7,7 +7,7 @@
 **Fix.** engine/zone_rules.py builds ICU's table from the files of the pinned `pytz`, which has release 2026e.
 `zone_rules_version()` names it.
 
-**Test.** tests/e2e/test_zone_rules.py compares every zone with Python's `zoneinfo`, on both sides of the changes in
+**Test.** tests/e2e/query/test_zone_rules.py compares every zone with Python's `zoneinfo`, on both sides of the changes in
 seven years.
 
 **What failed.** conda-forge's ICU has only 2026a, and its `tzdata` 2026c.

@@ -8,7 +8,7 @@ unreadable.
 **Fix.** A digit that is one bit off is ours, as in the databases, and an unreadable `follows` is damaged. Any failure
 to read a sparse file that is open is damage.
 
-**Test.** `test_a_flipped_bit_in_the_format_of_follows_stops_no_host` in tests/e2e/test_working_files.py, and
+**Test.** `test_a_flipped_bit_in_the_format_of_follows_stops_no_host` in tests/e2e/host/test_working_files.py, and
 src/mirror/bad_sector_test.cc.
 
 **Cost and limits.** A read error that would have passed now costs a second fetch.

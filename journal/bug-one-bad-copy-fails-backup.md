@@ -7,7 +7,7 @@
 **Fix.** If the whole file fails its check, those bytes are read again until two copies agree. That also tells the
 origins to check theirs.
 
-**Test.** `test_damage_between_the_chunks_of_one_copy_fails_no_download` in tests/e2e/test_damaged_copies.py.
+**Test.** `test_damage_between_the_chunks_of_one_copy_fails_no_download` in tests/e2e/origin/test_damaged_copies.py.
 
 **Cost and limits.** In that case a sound copy is checked needlessly too.
 

@@ -12,7 +12,7 @@ further than a second past the time that was asked for. We first had every origi
 past times were then refused with most origins down.
 
 **Test.** `test_one_clock_that_is_ahead_settles_no_future_time` and `test_one_clock_that_is_behind_starts_no_grace` in
-tests/e2e/test_wrong_clocks.py.
+tests/e2e/origin/test_wrong_clocks.py.
 
 **Cost and limits.** On a lone origin, queries that step forward through past times make a write each. An origin whose pings all take over a
 second dates nothing. A time that is already settled stays so, since answers may rest on it.

@@ -12,9 +12,9 @@ otherwise refused.
 Keeping all such files out of a rewrite would lose an output that the tool had written once before. So one is refused if
 it overlaps an input and the rows don't add up without it.
 
-The strict model in `tests/e2e/sequences/lake_job.py` then found that replacing a rewrite's output brought the folder's
+The strict model in `tests/e2e/support/sequences/lake_job.py` then found that replacing a rewrite's output brought the folder's
 original back beside it. On 0.2.0 all 16 of its seeds fail, on used ids, `--based-on`, lists' flags, renamed folders and
 rolling windows.
 
-Tests: `tests/e2e/test_publish_left_out.py`. Cost: some commands that left a file out with a note now fail as
+Tests: `tests/e2e/publish/test_publish_left_out.py`. Cost: some commands that left a file out with a note now fail as
 `rows_in_doubt`.

@@ -1,6 +1,6 @@
 # Bugs of `drop` that are still open
 
-The tests are in `tests/e2e/test_open_drops.py`. The first is as in 0.2.0, and no fix was tried.
+The tests are in `tests/e2e/publish/test_open_drops.py`. The first is as in 0.2.0, and no fix was tried.
 
 - **A retry on another machine takes a table that was made since.** This is what is left of
   [a fixed bug](bug-retried-drop-takes-next-table.md). The origins would have to record whether a drop's outcome was seen, as they do

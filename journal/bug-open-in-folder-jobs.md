@@ -1,6 +1,6 @@
 # Bugs that are still open in jobs that give a folder beside a removal
 
-An independent tester (a model) found these. The tests are in `tests/e2e/test_open_folder_jobs.py`.
+An independent tester (a model) found these. The tests are in `tests/e2e/publish/test_open_folder_jobs.py`.
 
 | What happens | Where | Since |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Bugs of the engine that are still open
 
 Independent testers (models) found these. The first four make a query fail, and the others give a wrong answer. Their tests are in
-`tests/e2e/test_open_engine.py`.
+`tests/e2e/query/test_open_engine.py`.
 
 | What happens | Cause | What was tried |
 |---|---|---|

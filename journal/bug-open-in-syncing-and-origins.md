@@ -1,7 +1,7 @@
 # Bugs that are still open in syncing and on origins
 
 Independent testers (models) found most of these. The tests that are expected to fail
-are in `tests/e2e/test_open_sync.py` and `tests/e2e/test_open_origins.py`.
+are in `tests/e2e/sync/test_open_sync.py` and `tests/e2e/origin/test_open_origins.py`.
 
 | What happens | Why it is open |
 |---|---|

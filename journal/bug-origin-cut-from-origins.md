@@ -9,6 +9,6 @@
 publisher commits through another. With fewer silent, some holder would have answered. Letting the publisher ask every
 origin was rejected: a stage that has really lapsed would cost a round of 20 origins.
 
-**Test.** `test_an_origin_that_reaches_no_other_origin_fails_no_publish` in tests/e2e/test_sick_origins.py.
+**Test.** `test_an_origin_that_reaches_no_other_origin_fails_no_publish` in tests/e2e/origin/test_sick_origins.py.
 
 **Cost and limits.** A round of pings before each `blobs_missing`.

@@ -12,7 +12,7 @@ already handles a dead one. Hosts may still read from it. Errors about an origin
 origin. We began with a deadline on the survey's call, and took it out: a call with a deadline is not cancelled by a
 failed ping, so a paused origin would have cost 20 s in place of 2.
 
-**Test.** `test_the_tier_goes_round_an_origin_whose_disk_takes_no_writes` in tests/e2e/test_sick_origins.py.
+**Test.** `test_the_tier_goes_round_an_origin_whose_disk_takes_no_writes` in tests/e2e/origin/test_sick_origins.py.
 
 **Cost and limits.** One small sync a second on each origin. A publish that had reached a hung disk waits about 11 s. If
 so many disks stall for 10 s that three copies can't be made, publishes now fail where they used to wait. An origin

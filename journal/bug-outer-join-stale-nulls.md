@@ -6,4 +6,4 @@
 
 **Fix.** The patch `outer-join-stale-nulls` clears the place in the reader, for all its callers.
 
-**Test.** Its cases in tests/e2e/test_engine_patches.py.
+**Test.** Its cases in tests/e2e/query/test_engine_patches.py.

@@ -13,4 +13,4 @@ now counts if its bounds have the folder's value.
 
 **Test.** `test_a_folder_does_not_leave_without_files_that_were_named_from_within_it` and
 `test_a_folder_does_not_leave_without_a_file_that_stores_its_value`, in
-tests/e2e/test_publish_places.py.
+tests/e2e/publish/test_publish_places.py.

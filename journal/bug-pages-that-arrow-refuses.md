@@ -10,6 +10,6 @@ bits, so some take 33, which Arrow refuses. And Arrow gives an empty batch for a
 **Fix.** Rewrites pass over empty pages, and decode 32-bit differences in 64 bits. An export writes DuckDB's file again if the
 span of such a chunk may be that wide. This holds for the files that tables already have.
 
-**Test.** tests/e2e/test_pages_that_arrow_refuses.py.
+**Test.** tests/e2e/mend/test_pages_that_arrow_refuses.py.
 
 **What failed.** It missed [files that were rewritten in part](bug-export-keeps-wide-differences.md).

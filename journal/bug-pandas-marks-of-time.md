@@ -9,7 +9,7 @@ ends became infinite.
 Lacuna wrote the file and so meant infinity. Moving them by a nanosecond would have changed values.
 
 **Test.** `test_fastparquets_nat_in_a_column_without_nulls` and
-`test_the_ends_of_pandas_time_are_not_taken_for_infinite` in tests/e2e/test_writers_values.py.
+`test_the_ends_of_pandas_time_are_not_taken_for_infinite` in tests/e2e/mend/test_writers_values.py.
 
 **Cost and limits.** fastparquet's required times, and nanosecond times without statistics, are read once more at a
 publish. A job that marks open ends with `Timestamp.max` must change. `lacuna check` finds stored files of both kinds.

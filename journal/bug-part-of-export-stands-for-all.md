@@ -11,7 +11,7 @@ are shared out among its outputs, so a part of those did not even name them all.
 copy records that for the rewrite, passes it on in its own exports, and refuses those inputs as `rows_in_doubt`. An export
 that brings the rest clears it.
 
-**Tests.** The last two in tests/e2e/test_exports_published.py.
+**Tests.** The last two in tests/e2e/publish/test_exports_published.py.
 
 A third tester showed that a table which took back one of its own files was marked too, and its job then refused for good. A
 table that made the rewrite itself is no longer marked. [A count](bug-some-files-of-an-export.md) has since replaced the flag.

@@ -9,7 +9,7 @@ the same.
 **Fix.** Conditions now only choose row groups, and are cleared in one place before any partial is computed. Results
 that 0.2.0 kept are never read, since their file is tied to the program that wrote it.
 
-**Test.** tests/e2e/test_reuse_history.py draws queries that share an aggregate or top-N, and compares each with a host
+**Test.** tests/e2e/reuse/test_reuse_history.py draws queries that share an aggregate or top-N, and compares each with a host
 that keeps nothing. Both of its seeds fail on 0.2.0.
 
 **Cost and limits.** A joined aggregate no longer drops rows by the join's keys while it decodes them. The recipe's

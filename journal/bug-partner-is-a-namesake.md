@@ -13,4 +13,4 @@ would refuse a new folder whose `b` never shared a commit with `a`.
 
 **Cost.** One call for each such partner.
 
-**Test.** `test_a_commit_with_a_namesake_is_not_restored_beside_the_earlier_table` and the next in tests/e2e/test_restore_obstacles.py.
+**Test.** `test_a_commit_with_a_namesake_is_not_restored_beside_the_earlier_table` and the next in tests/e2e/backup/test_restore_obstacles.py.

@@ -10,7 +10,7 @@ number. While it works on a batch, the executor keeps what such a call gave for 
 copy first needs it. A lambda in the macro captures the value from outside, and a join tests a condition with shared
 draws in one piece. Our own check that text is not cut to a date copied its operand too, and now uses the same call.
 
-**Test.** tests/e2e/test_draws.py.
+**Test.** tests/e2e/query/test_random_values.py.
 
 **What failed.** A lambda can evaluate an operand once, but can't hold a subquery or an outer column. Picking a `CASE`'s
 result from a list evaluated every branch, so that `ELSE error(...)` failed.

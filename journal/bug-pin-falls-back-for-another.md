@@ -9,7 +9,7 @@ down. The run after that wait kept the older choice.
 **Fix.** A run notes the tables of which it lacked something, and only their pins move. Origins that are down while
 others answer are waited for first.
 
-**Tests.** The first two in tests/e2e/test_pin_fallbacks.py.
+**Tests.** The first two in tests/e2e/host/test_pin_fallbacks.py.
 
 **Cost.** While the holders of a pin's newest version stay down, the older one comes after 15 seconds. A query that meets
 damage while offline is refused, and only the next falls back.

@@ -12,6 +12,6 @@ pin's older versions. The new check refused versions in between that had expired
 Our first try missed a run that fails before it has resolved those names, so the next run checks too.
 
 **Test.** `test_a_pinned_rows_since_outlasts_its_versions_and_never_compares_one_with_itself` in
-tests/e2e/test_names_and_pins.py.
+tests/e2e/host/test_names_and_pins.py.
 
 **Cost and limits.** None known. It holds for pins that are already stored.

@@ -8,5 +8,5 @@ newer, and exited 0 with the older one's rows.
 
 **Fix.** A list names the reasons for which chunks can't be fetched. Any other refusal stands.
 
-**Tests.** `test_a_query_that_runs_out_of_memory_does_not_go_back_to_a_pins_older_version` in tests/e2e/test_offline.py,
+**Tests.** `test_a_query_that_runs_out_of_memory_does_not_go_back_to_a_pins_older_version` in tests/e2e/host/test_offline.py,
 and src/host/run/reruns_test.cc.

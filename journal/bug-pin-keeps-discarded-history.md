@@ -9,6 +9,6 @@ exited 0. The pin still read `t@4`.
 and names `unpin`. For a named version, which a second tester tried, the origins are asked. Dropping the old version unasked could lose the last copy of its rows, and ranking it second would
 let a query fall back on it.
 
-**Test.** `test_a_fetch_does_not_hide_behind_a_version_that_the_origins_discarded` in tests/e2e/test_pin_fallbacks.py.
+**Test.** `test_a_fetch_does_not_hide_behind_a_version_that_the_origins_discarded` in tests/e2e/host/test_pin_fallbacks.py.
 
 **Limit.** A pin that has both from an earlier release reads the higher number until its next fetch says so.

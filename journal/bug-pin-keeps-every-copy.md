@@ -19,6 +19,6 @@ table. Spare copies no longer stand in offline for one that is damaged.
 copy. So does each table, if there is one for each day, and each row group of a compacted file that a pin reads.
 A pin records hashes, and not where it read them. Keeping just one copy would
 evict chunks from the files that the pin reads, which is too wide a change to check before this release.
-`test_a_pins_own_files_do_not_keep_every_copy_of_a_chunk` in tests/e2e/test_open_hosts.py is expected to fail.
+`test_a_pins_own_files_do_not_keep_every_copy_of_a_chunk` in tests/e2e/host/test_open_hosts.py is expected to fail.
 
-**Test.** `test_a_pin_does_not_keep_every_copy_of_a_repeated_chunk` in tests/e2e/test_host_disk.py.
+**Test.** `test_a_pin_does_not_keep_every_copy_of_a_repeated_chunk` in tests/e2e/mirror/test_host_disk.py.

@@ -9,6 +9,6 @@ read. `evict --all` did the same to a root.
 syncs them. If they have no room it is refused.
 
 **Test.** `test_a_pin_on_a_full_host_keeps_the_footers_that_ruled_files_out` and
-`test_a_pin_keeps_the_root_that_was_evicted_during_its_fetch` in tests/e2e/test_names_and_pins.py.
+`test_a_pin_keeps_the_root_that_was_evicted_during_its_fetch` in tests/e2e/host/test_names_and_pins.py.
 
 **Cost and limits.** A pin of 0.2.0 is [mended](bug-pin-not-refilled.md) once the host is online.

@@ -9,7 +9,7 @@ size, but was refused offline.
 fetches what it lacks. `status` says that the pin is incomplete meanwhile. This also mends
 [the pins that lost metadata](bug-pin-loses-metadata.md).
 
-**Test.** `test_a_pin_is_fetched_again_after_its_database_is_lost` in tests/e2e/test_names_and_pins.py.
+**Test.** `test_a_pin_is_fetched_again_after_its_database_is_lost` in tests/e2e/host/test_names_and_pins.py.
 
 **Cost and limits.** It fetches the pinned files' footers for every column. Our first version missed what `rows_since`
 read of the name index and of the versions in between, as a second tester showed. Damage that nothing has read yet needs `lacuna verify`.

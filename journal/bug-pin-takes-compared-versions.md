@@ -14,4 +14,4 @@ version by number, and that `fetch` and `status` still listed the other as the p
 
 **Cost.** A flag in a byte that 0.2.0 reads as "partners follow".
 
-**Test.** `test_a_pin_does_not_move_to_a_version_that_a_fetch_compares_with` and the next in tests/e2e/test_pin_fallbacks.py.
+**Test.** `test_a_pin_does_not_move_to_a_version_that_a_fetch_compares_with` and the next in tests/e2e/host/test_pin_fallbacks.py.

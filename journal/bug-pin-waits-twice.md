@@ -8,7 +8,7 @@ unknown offline after a restart.
 
 **Fix.** That silence counts. A host with pins lists the tags as it starts and every five minutes.
 
-**Tests.** The last two in tests/e2e/test_pin_fallbacks.py.
+**Tests.** The last two in tests/e2e/host/test_pin_fallbacks.py.
 
 **What the fix broke.** It first saved all pins once for each pair of pin and tag, and a second tester's idle host wrote
 4 GB. Now one pin keeps each tag, and gets all of its tags in one write.

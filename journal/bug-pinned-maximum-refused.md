@@ -10,4 +10,4 @@ which the fetch had pinned only for the winning row groups.
 
 **Cost.** One more walk of the footers before it does.
 
-**Test.** `test_a_pinned_maximum_with_a_proven_filter_answers_offline` in tests/e2e/test_offline.py.
+**Test.** `test_a_pinned_maximum_with_a_proven_filter_answers_offline` in tests/e2e/host/test_offline.py.

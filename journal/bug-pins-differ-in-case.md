@@ -16,5 +16,5 @@ be fetched into and removed, and the name is refused only for a table of which t
 as for a stored pair. The check would have to move to where the pin is stored; that was not tried. No test shows it, since ours would
 depend on timing.
 
-**Test.** `test_a_pin_does_not_move_another_whose_name_differs_only_in_case` in tests/e2e/test_names_and_pins.py. No test in CI has two
+**Test.** `test_a_pin_does_not_move_another_whose_name_differs_only_in_case` in tests/e2e/host/test_names_and_pins.py. No test in CI has two
 such pins stored, since this release can't make them.

@@ -8,4 +8,4 @@ all rows. A pivot value with the name of a group gave the group's key, and `UNPI
 
 **Fix.** Both filters apply, a value's name is made distinct from the groups', and `UNPIVOT` tests by position.
 
-**Test.** The cases of the patch `wrong-pivots` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of the patch `wrong-pivots` in tests/e2e/query/test_engine_patches.py.

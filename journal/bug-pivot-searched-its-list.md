@@ -7,7 +7,7 @@
 **Fix.** One key of text, integers or dates is first looked up by its text. The tester's query
 then took 0.27 s on a busy machine, and one with 5 symbols 0.24 s.
 
-**Test.** `test_a_pivot_finds_each_key_in_its_list` in tests/e2e/test_time_literals.py checks the answers of both ways.
+**Test.** `test_a_pivot_finds_each_key_in_its_list` in tests/e2e/query/test_time_literals.py checks the answers of both ways.
 
 **What the fix broke.** A second independent tester (a model) saw a key with `COLLATE NOCASE` lose rows. A key that the lookup
 misses is now searched for.

@@ -7,4 +7,4 @@
 **Fix.** The patch `pivot-value-twice` also compares the entries as values of the key's type, and refuses the list as it does
 `IN (1, 1)`. For a key of text, `1` and `1.0` are still two values.
 
-**Test.** Its cases in tests/e2e/test_engine_patches.py.
+**Test.** Its cases in tests/e2e/query/test_engine_patches.py.

@@ -11,7 +11,7 @@ passes the table's latest time goes last, and corrections take the parts in orde
 their order among the inputs of their own partition and time.
 
 **Test.** `test_places_in_a_table_that_was_sorted_together` and `test_each_day_of_a_rewrite_stays_in_place`, in
-tests/e2e/test_corrections.py.
+tests/e2e/publish/test_corrections.py.
 
 **Cost and limits.** Once that version has expired, a command that removes two parts of one re-sorted file and corrects
 only the later under a new name puts it in the earlier's place. Only decoding the rows could tell.

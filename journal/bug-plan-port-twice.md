@@ -7,4 +7,4 @@ found that the manual wrongly let an origin's certificate restore.
 
 **Fix.** It takes the port on all of the machine's addresses. The manual's sentence is mended.
 
-**Test.** `test_plan_refuses_what_a_node_would` in tests/e2e/test_bad_input.py.
+**Test.** `test_plan_refuses_what_a_node_would` in tests/e2e/cli/test_bad_input.py.

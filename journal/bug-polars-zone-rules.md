@@ -6,4 +6,4 @@ its rules for the zone, and Polars filtered again by its own.
 The pushed filter now asks nothing of the host's rules. It keeps a row that passes at the least or the greatest offset
 that Polars ever gives the zone. In New York that fetches one more hour for a day.
 
-Test: `test_a_filter_on_a_day_follows_polars_rules_for_the_zone` in `tests/e2e/test_python_inputs.py`.
+Test: `test_a_filter_on_a_day_follows_polars_rules_for_the_zone` in `tests/e2e/python/test_python_inputs.py`.

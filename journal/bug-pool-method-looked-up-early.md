@@ -9,4 +9,4 @@ inside a block read the latest version. 0.2.0 did not have this: it came with [t
 wrapping what those methods call instead, but `apply_async` calls nothing that has a name, and the rest is private. A method
 that was looked up before the import is still missed.
 
-**Test.** `test_a_pools_method_that_was_looked_up_before_the_first_block_follows_it` in tests/e2e/test_python_snapshots.py.
+**Test.** `test_a_pools_method_that_was_looked_up_before_the_first_block_follows_it` in tests/e2e/python/test_python_snapshots.py.

@@ -7,4 +7,4 @@
 **Fix.** Each draw is marked before the rewriting, so that the engine gives its copies one value a row. One that was not
 copied loses the mark again, or `GROUP BY` could not match it. A team's macro that draws is not marked.
 
-**Test.** `WHOLE` in tests/e2e/postgres_statements.py.
+**Test.** `WHOLE` in tests/e2e/support/postgres_statements.py.

@@ -10,4 +10,4 @@
 PostgreSQL's rule for them. An arrow is a lambda's only if a name, or a list of names, starts an argument that may be one.
 Turning the parsed tree round was the other way, but it has lost its brackets. An error's excerpt of the SQL shows `*>`.
 
-**Test.** `WHOLE` in tests/e2e/postgres_statements.py, and `test_lacunas_additions_keep_working` for lambdas.
+**Test.** `WHOLE` in tests/e2e/support/postgres_statements.py, and `test_lacunas_additions_keep_working` for lambdas.

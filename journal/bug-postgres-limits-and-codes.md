@@ -9,5 +9,5 @@ its messages. `SET TimeZone` asks the host whether it knows the zone, which cost
 A later tester found that `ROLLBACK` and `DISCARD ALL` left a `WITH HOLD` cursor open, which they now close. And a
 transaction that became `READ ONLY` after it had read a table took a later snapshot, which is now refused.
 
-Tests: `tests/e2e/test_postgres_sessions.py`, and
-`test_mistakes_have_the_same_codes` in `tests/e2e/test_postgres_dialect.py`.
+Tests: `tests/e2e/postgres/test_postgres_sessions.py`, and
+`test_mistakes_have_the_same_codes` in `tests/e2e/postgres/test_postgres_dialect.py`.

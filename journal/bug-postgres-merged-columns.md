@@ -24,4 +24,4 @@ The types of a side that reads the query around it are not known beforehand, so 
 
 **Cost.** Each side of a join with `USING` is bound once more.
 
-**Tests.** `WHOLE` in tests/e2e/postgres_statements.py, and two tests of parameters in tests/e2e/test_postgres_dialect.py.
+**Tests.** `WHOLE` in tests/e2e/support/postgres_statements.py, and two tests of parameters in tests/e2e/postgres/test_postgres_dialect.py.

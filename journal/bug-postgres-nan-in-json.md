@@ -8,4 +8,4 @@
 
 **Cost.** That pass.
 
-**Test.** `WHOLE` in tests/e2e/postgres_statements.py.
+**Test.** `WHOLE` in tests/e2e/support/postgres_statements.py.

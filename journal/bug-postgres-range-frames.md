@@ -6,6 +6,6 @@
 
 **Fix.** On the port, a window below works out the furthest that each such end has been in its partition.
 
-**Test.** `test_a_range_frame_never_moves_backwards` in tests/e2e/test_postgres_dialect.py.
+**Test.** `test_a_range_frame_never_moves_backwards` in tests/e2e/postgres/test_postgres_dialect.py.
 
 **Cost.** One more sort, for months, and for days outside UTC.

@@ -17,5 +17,5 @@ Its columns were found as PostgreSQL's text, and its rows as the engine's. Both 
 
 **Cost.** `array_to_string` and a cast to `TEXT[]` refuse an array of such decimals, as they do floats.
 
-**Test.** The last statements of `WHOLE` in tests/e2e/postgres_statements.py, and
-`test_they_keep_lacunas_meaning_on_postgresqls_port` in tests/e2e/test_definitions.py.
+**Test.** The last statements of `WHOLE` in tests/e2e/support/postgres_statements.py, and
+`test_they_keep_lacunas_meaning_on_postgresqls_port` in tests/e2e/host/test_definitions.py.

@@ -23,5 +23,5 @@ engine that prefers the alias.
 `percentile_disc` of a fraction that is no quarter now sorts a list. Roots and variances of `NUMERIC`s are still floats.
 In the hour after a clock change PostgreSQL never moves the end of a `RANGE` backwards, and the engine still does.
 
-Tests: `WHOLE` and `DOUBTFUL` in `tests/e2e/postgres_statements.py`, and `test_days_are_added_alike_where_clocks_change` and
-`test_nanoseconds_and_unsigned_integers_mean_what_their_likes_do` in `tests/e2e/test_postgres_dialect.py`.
+Tests: `WHOLE` and `DOUBTFUL` in `tests/e2e/support/postgres_statements.py`, and `test_days_are_added_alike_where_clocks_change` and
+`test_nanoseconds_and_unsigned_integers_mean_what_their_likes_do` in `tests/e2e/postgres/test_postgres_dialect.py`.

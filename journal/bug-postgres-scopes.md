@@ -9,4 +9,4 @@ PostgreSQL does, and looks up a table's columns only where one of the three coul
 `t` of `count(t.*)`, so both are read from the SQL's tokens. A table whose row may be absent gets a further column that is
 always true. The first version used a column of the join's condition for that, and had to refuse too many ordinary joins.
 
-Test: `test_whole_statements_are_answered_alike` in `tests/e2e/test_postgres_dialect.py`, against a real PostgreSQL.
+Test: `test_whole_statements_are_answered_alike` in `tests/e2e/postgres/test_postgres_dialect.py`, against a real PostgreSQL.

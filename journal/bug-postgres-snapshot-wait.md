@@ -10,4 +10,4 @@ second the query is tried beside the snapshot, and the two waits overlap.
 The same test file shows a second hole, which the tester had read in the code: the word `information_schema` anywhere in a
 query let it read a table that was newer than the snapshot. Now only a table that the query does not name is excused.
 
-Tests: `tests/e2e/test_postgres_sessions.py`.
+Tests: `tests/e2e/postgres/test_postgres_sessions.py`.

@@ -9,4 +9,4 @@
 | A function that reads the query around it was refused | Its columns can't be known beforehand | It keeps a star of its own |
 | `unnest` of a struct was refused | It was counted as one column | The binder is asked |
 
-**Test.** `test_lacunas_additions_keep_working` in tests/e2e/test_postgres_dialect.py.
+**Test.** `test_lacunas_additions_keep_working` in tests/e2e/postgres/test_postgres_dialect.py.

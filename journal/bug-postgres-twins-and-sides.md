@@ -11,7 +11,7 @@ star gave twins PostgreSQL's names even where names must differ. A table functio
 can't be bound alone is bound as a subquery of the tables around it. Under `UNION BY NAME` twins keep the engine's names.
 An untyped bound gets the other one's type.
 
-**Test.** tests/e2e/postgres_statements.py and tests/e2e/test_postgres_dialect.py.
+**Test.** tests/e2e/support/postgres_statements.py and tests/e2e/postgres/test_postgres_dialect.py.
 
 **Refused.** A `NATURAL JOIN` that would join on a twin's new name, and a `USING` side that reads both an aggregate and a
 key of the outer query.

@@ -11,4 +11,4 @@ and not where the value is bound as the tester had suggested, so it also holds f
 Those columns now arrive as `int4`. A statement that repeats an untyped parameter is planned twice.
 
 Tests: `test_whole_statements_are_answered_alike` and `test_a_parameter_has_one_type_in_all_its_uses` in
-`tests/e2e/test_postgres_dialect.py`.
+`tests/e2e/postgres/test_postgres_dialect.py`.

@@ -9,6 +9,6 @@ digits before the point.
 **Fix.** A quantile lies a multiple of its fraction's last place along the gap between two values, so it needs only as many more
 places as the fraction has. The patch `decimal-quantiles` now gives it those, and rounds its last digit.
 
-**Test.** That patch's cases in tests/e2e/test_engine_patches.py.
+**Test.** That patch's cases in tests/e2e/query/test_engine_patches.py.
 
 **Cost.** Fractions of six places, as in `1 / 3`, still take six. A product of those can overflow, with an error that says to cast.

@@ -8,4 +8,4 @@ left it with places that were gone.
 
 **Fix.** With the patch `projection-maps`, a copy keeps the list, and such a join stays.
 
-**Test.** Its cases in tests/e2e/test_engine_patches.py.
+**Test.** Its cases in tests/e2e/query/test_engine_patches.py.

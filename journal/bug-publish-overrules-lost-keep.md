@@ -11,6 +11,6 @@ that was lost, as a decision about what stays must.
 
 **Fix.** Such a mark raises the revision by one only. [Marks are joined](bug-seen-marks-lost-in-merge.md) whichever side wins.
 
-**Test.** The last two in tests/e2e/test_returning_origins.py, and the model in `fates_test.cc`.
+**Test.** The last two in tests/e2e/origin/test_returning_origins.py, and the model in `fates_test.cc`.
 
 **Limit.** A later tag, keep, expiry or drop still decides for every version of its table that it knew.

@@ -11,4 +11,4 @@
 
 **Cost.** One more pass over a list of times.
 
-**Test.** `test_numpys_rarer_types_keep_their_values` and `test_what_would_change_is_refused` in tests/e2e/test_python_inputs.py.
+**Test.** `test_numpys_rarer_types_keep_their_values` and `test_what_would_change_is_refused` in tests/e2e/python/test_python_inputs.py.

@@ -18,4 +18,4 @@ is now kept by the thread.
 
 It costs those wrappers, and `Popen` starts one program at a time. A thread that a block starts now keeps its snapshot.
 
-Tests: `tests/e2e/test_python_snapshots.py`. One assertion there had required the latest version in a thread pool.
+Tests: `tests/e2e/python/test_python_snapshots.py`. One assertion there had required the latest version in a thread pool.

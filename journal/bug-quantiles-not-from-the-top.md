@@ -13,4 +13,4 @@ there as elsewhere.
 
 **Cost.** None.
 
-**Test.** The cases of `wrong-quantile-orders` in tests/e2e/test_engine_patches.py. We also compared 280 such windows with joins.
+**Test.** The cases of `wrong-quantile-orders` in tests/e2e/query/test_engine_patches.py. We also compared 280 such windows with joins.

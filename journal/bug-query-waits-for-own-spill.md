@@ -12,7 +12,7 @@ wave before the next, and starts none ahead. That query is now refused as `out_o
 We did not cap a spill below the unpinned room, which would also refuse queries that spill most after their scan.
 
 **Tests.** `QueryIsRefusedAtOnceIfOnlyItsOwnSpillIsInTheWay`, and
-`test_a_query_does_not_wait_for_the_room_that_its_own_spill_has` in tests/e2e/test_spilling.py.
+`test_a_query_does_not_wait_for_the_room_that_its_own_spill_has` in tests/e2e/host/test_spilling.py.
 
 **Two queries.** A second tester saw a scan wait 30 s beside such a query. The scan waited for the spill to end, and the spill
 waited 10 s at each step for the scan to leave room. A query that is itself waiting for room is no longer waited for.

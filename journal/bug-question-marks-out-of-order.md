@@ -11,4 +11,4 @@ clause, `trim`, `substring`, a map and a list comprehension.
 
 **Cost.** A program that had swapped its values to make up for this must swap them back.
 
-**Test.** `test_question_marks_are_numbered_as_written` in tests/e2e/test_engine_patches.py.
+**Test.** `test_question_marks_are_numbered_as_written` in tests/e2e/query/test_engine_patches.py.

@@ -8,4 +8,4 @@
 
 **Cost.** Another machine does not know of it. The late table's next list then brings its rows.
 
-**Test.** `test_a_list_of_a_quiet_hour_is_refused_beside_a_fresh_one`, in tests/e2e/test_staged_lists.py.
+**Test.** `test_a_list_of_a_quiet_hour_is_refused_beside_a_fresh_one`, in tests/e2e/publish/test_staged_lists.py.

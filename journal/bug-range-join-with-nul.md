@@ -6,6 +6,6 @@
 
 **Fix.** The patch `range-join-with-nul` breaks every tie.
 
-**Test.** Its cases in tests/e2e/test_engine_patches.py.
+**Test.** Its cases in tests/e2e/query/test_engine_patches.py.
 
 **Cost.** Equal short strings are now compared once more in such a join.

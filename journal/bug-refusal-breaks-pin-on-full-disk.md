@@ -14,4 +14,4 @@ so the same query could be refused offline after a restart.
 **Cost and limits.** None in time. If the disk fills between that request for room and the write, the file is still refused until there
 is room or the host restarts.
 
-**Test.** `test_a_refused_query_leaves_a_pin_readable_on_a_full_disk` in tests/e2e/test_host_disk.py.
+**Test.** `test_a_refused_query_leaves_a_pin_readable_on_a_full_disk` in tests/e2e/mirror/test_host_disk.py.

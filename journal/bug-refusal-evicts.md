@@ -8,7 +8,7 @@ origin, and refused.
 **Fix.** A fill that would evict first asks whether an origin answers, and whether a named version has expired. Evicting
 as bytes arrive would be exact, but transfers may not wait for the disk.
 
-**Test.** `test_a_query_that_is_refused_offline_evicts_nothing` in tests/e2e/test_names_and_pins.py.
+**Test.** `test_a_query_that_is_refused_offline_evicts_nothing` in tests/e2e/host/test_names_and_pins.py.
 
 **Cost and limits.** One round trip for each fill that evicts. With no origin, a full host no longer tries its peers. A
 fill that fails later has still evicted.

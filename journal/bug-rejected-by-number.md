@@ -10,7 +10,7 @@ to before it. The origins freed its files, so the commit was gone when the newer
 **Fix.** It goes by digest. Each origin reports the roots that its ledger has set aside, and the sweep passes over only those
 and the two ends that the verdict names.
 
-**Test.** `test_a_lost_commit_with_the_number_of_a_rejected_one_keeps_its_files` in tests/e2e/test_returning_origins.py.
+**Test.** `test_a_lost_commit_with_the_number_of_a_rejected_one_keeps_its_files` in tests/e2e/origin/test_returning_origins.py.
 
 **Cost.** If no member ever held the rejected records, yet one has their roots, nothing of the table is freed until its head
 has passed them. That is as if their origin had never returned.

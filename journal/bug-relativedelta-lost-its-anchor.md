@@ -6,4 +6,4 @@
 
 **Fix.** Both go through it, and one with an anchor or leap days is refused. Fractions of a day become hours.
 
-**Test.** `test_a_relativedelta_arrives_whole_or_is_refused` in tests/e2e/test_python_inputs.py. There is no cost.
+**Test.** `test_a_relativedelta_arrives_whole_or_is_refused` in tests/e2e/python/test_python_inputs.py. There is no cost.

@@ -7,4 +7,4 @@ out whichever name sorted later.
 
 **Fix.** The one with fewer rows stays. Re-sorted files took [a second fix](bug-remedy-keeps-sorted-double.md).
 
-**Test.** `test_of_two_doubles_the_one_that_lost_rows_stays`, in tests/e2e/test_check_remedies.py.
+**Test.** `test_of_two_doubles_the_one_that_lost_rows_stays`, in tests/e2e/publish/test_check_remedies.py.

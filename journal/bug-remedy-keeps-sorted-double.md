@@ -8,4 +8,4 @@
 
 **Cost.** It reads that column for each re-sorted part whose bytes the table has under two names.
 
-**Test.** `test_of_two_sorted_doubles_the_one_that_lost_rows_stays` in tests/e2e/test_kept_values.py.
+**Test.** `test_of_two_sorted_doubles_the_one_that_lost_rows_stays` in tests/e2e/compatibility/test_kept_values.py.

@@ -10,6 +10,6 @@ in as `part.0.parquet`. The second was refused as `name_in_use`, whose advice th
 that may have touched the file. For a synced table it says to sync into a new one. The remedies for a lost folder and a
 rename have `--split-compacted` where they need it. `name_in_use` for a file of another partition advises `--base`.
 
-**Test.** tests/e2e/test_check_remedies.py, on a store that 0.2.0 wrote.
+**Test.** tests/e2e/publish/test_check_remedies.py, on a store that 0.2.0 wrote.
 
 **Limits.** The remedy does not delete those rows again by itself, since the condition may now match others.

@@ -11,7 +11,7 @@ what such a command then came to as a whole.
 `rows_in_doubt`. So is a removed file that stays out while the command removes one of its time and adds nothing.
 
 **Test.** `test_equal_bytes_in_another_folder_are_not_the_removed_file` and
-`test_taking_a_correction_back_never_leaves_only_a_gap`, in tests/e2e/test_removed_files.py.
+`test_taking_a_correction_back_never_leaves_only_a_gap`, in tests/e2e/publish/test_removed_files.py.
 
 **Cost and limits.** A job is refused if a removed file [moves alone](bug-moved-folder-stops-job.md) to another plain
 subfolder. The second check has [since been widened](bug-undone-correction-leaves-gap.md).

@@ -9,4 +9,4 @@ the other one.
 
 **Cost.** Such a name goes in `--remove`. A list with trailing blanks costs one more lookup.
 
-**Test.** `test_a_remove_list_takes_no_other_file_for_a_name_that_ends_in_a_blank` in tests/e2e/test_command_line.py.
+**Test.** `test_a_remove_list_takes_no_other_file_for_a_name_that_ends_in_a_blank` in tests/e2e/cli/test_command_line.py.

@@ -7,4 +7,4 @@ source had gained a column, its export wrote the old files again, and the copy's
 
 **Fix.** A file that is just such an ancestor stays out, as its first bytes would. A merged one is refused.
 
-**Test.** `test_a_file_that_was_removed_from_a_copy_stays_out_when_it_is_written_again` in tests/e2e/test_exports_published.py.
+**Test.** `test_a_file_that_was_removed_from_a_copy_stays_out_when_it_is_written_again` in tests/e2e/publish/test_exports_published.py.

@@ -13,7 +13,7 @@ it another order or encoding, or if [a job replaces it at every run](bug-window-
 first any change to the stored file was cause enough, and a second tester got erased rows back that way.
 
 **Test.** The tests from `test_a_removed_file_that_the_folder_still_has_does_not_stay_unseen` on, in
-tests/e2e/test_removed_files.py.
+tests/e2e/publish/test_removed_files.py.
 
 **Cost and limits.** Undoing a rewrite from a folder that also has a new file takes two commands.
 

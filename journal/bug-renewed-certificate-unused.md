@@ -6,6 +6,6 @@
 
 **Fix.** A connection from before a reload is not used again.
 
-**Test.** `test_a_host_that_is_in_use_gets_the_grants_of_its_new_certificate` in tests/e2e/test_revoked_origins.py.
+**Test.** `test_a_host_that_is_in_use_gets_the_grants_of_its_new_certificate` in tests/e2e/net/test_revoked_origins.py.
 
 **Cost and limits.** New handshakes after each renewal or revocation.

@@ -9,6 +9,6 @@ places, the hourly `publish t lake` added every file that `--remove` or `--delet
 their bytes in that partition. A second tester showed that we had at first gone by the bytes alone. Files that only this command drops are forgotten, as after a rollback. Any other `--replace-all` still starts
 afresh, since a daily reload would gather notes for good, and the manual now says so.
 
-**Test.** `test_a_tables_export_in_its_place_keeps_the_same_files_out`, in tests/e2e/test_removed_files.py.
+**Test.** `test_a_tables_export_in_its_place_keeps_the_same_files_out`, in tests/e2e/publish/test_removed_files.py.
 
 **Cost.** Such a command reads the whole old index.

@@ -15,4 +15,4 @@ the other table's. Keeping the second as `px` gave it to readers who go by name,
 values. A column that only a subquery of the expression names counts as a further one.
 
 **Test.** The cases of `star-replace`, and `test_replace_gives_another_tables_column_a_name_of_its_own`, in
-tests/e2e/test_engine_patches.py.
+tests/e2e/query/test_engine_patches.py.

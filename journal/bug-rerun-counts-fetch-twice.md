@@ -9,6 +9,6 @@ on top of what the first had fetched.
 **Fix.** Written chunks are not missing, and each run of a query has the limit to itself. The second alone did not help,
 since the engine also starts a second fill within one run.
 
-**Test.** `test_a_query_that_starts_again_counts_its_chunks_once` in tests/e2e/test_spilling.py.
+**Test.** `test_a_query_that_starts_again_counts_its_chunks_once` in tests/e2e/host/test_spilling.py.
 
 **Cost.** A query that runs again, and whose chunks were evicted meanwhile, may fetch more than the limit in all.

@@ -19,7 +19,7 @@ showed the last.
 the kernel says its threads waited for a core. The test still failed one time in six. A second tester then saw a small query wait 44
 seconds behind 60 that filled two cores, so we undid it. To admit too many costs only a second run, now that they can't all begin to answer.
 
-**Tests.** `test_a_query_that_is_run_again_is_not_crowded_out_by_later_ones` in tests/e2e/test_workers.py, and the unit tests of
+**Tests.** `test_a_query_that_is_run_again_is_not_crowded_out_by_later_ones` in tests/e2e/host/test_workers.py, and the unit tests of
 `MemoryPlan` and `Reruns`.
 
 **Cost and limits.** A query that is too large may run five times on a busy host, and wait for a long one before it is refused. It may

@@ -8,7 +8,7 @@
 **Fix.** A shared version that any holder has expired stays expired if it has lost files (`ExpireWhatWasFreed`). One that is still
 whole comes back, as before.
 
-**Test.** `test_a_shared_version_that_the_other_history_has_freed_stays_expired` in tests/e2e/test_returning_origins.py.
+**Test.** `test_a_shared_version_that_the_other_history_has_freed_stays_expired` in tests/e2e/origin/test_returning_origins.py.
 
 **Cost and limits.** The verdict asks the members for those versions' blobs. A version that is tagged or kept is left as it is, and
 `cluster status` reports its files. After an earlier verdict, `lacuna expire` clears such versions.

@@ -10,7 +10,7 @@ could be read.
 is, the table must still be able to go on. We first refused this without an expiry too, and a test showed that the files may
 then be on a forgotten origin that will return.
 
-**Test.** `test_a_history_that_has_lost_files_is_not_chosen_over_a_whole_one` in tests/e2e/test_returning_origins.py.
+**Test.** `test_a_history_that_has_lost_files_is_not_chosen_over_a_whole_one` in tests/e2e/origin/test_returning_origins.py.
 
 **Cost and limits.** The origin that takes the verdict confirms no version while it counts the copies. Only the head is
 checked, and only that of the table which is named.

@@ -9,6 +9,6 @@ own later commits.
 **Fix.** `TABLE@0` names that history, in the message and in `resolve`, and the check counts it. A partner that was dropped
 for good no longer binds the choice.
 
-**Test.** `test_the_side_without_a_table_that_a_disputed_commit_made_can_be_chosen` in tests/e2e/test_returning_origins.py.
+**Test.** `test_the_side_without_a_table_that_a_disputed_commit_made_can_be_chosen` in tests/e2e/origin/test_returning_origins.py.
 
 **Limit.** The rejected version's files stay on the origins until a table of that name has expired a version.

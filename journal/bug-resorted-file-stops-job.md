@@ -8,4 +8,4 @@
 
 **Cost.** One read of the history.
 
-**Test.** `test_a_job_may_replace_an_unchanged_file_that_was_resorted`, in tests/e2e/test_folder_jobs.py.
+**Test.** `test_a_job_may_replace_an_unchanged_file_that_was_resorted`, in tests/e2e/publish/test_folder_jobs.py.

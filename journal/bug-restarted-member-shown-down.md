@@ -10,4 +10,4 @@ link and reported the running member as down for a second.
 
 **Cost.** One more refused connection when a member has really gone. Not timed.
 
-**Test.** `test_a_member_that_has_restarted_is_not_shown_as_down`, in tests/e2e/test_sick_machines.py. The test that found it is unchanged.
+**Test.** `test_a_member_that_has_restarted_is_not_shown_as_down`, in tests/e2e/origin/test_sick_machines.py. The test that found it is unchanged.

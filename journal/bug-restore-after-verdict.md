@@ -6,4 +6,4 @@
 
 **Fix.** A restored table takes the tier's count of verdicts.
 
-**Test.** `test_a_table_that_a_verdict_gave_up_can_be_restored` in tests/e2e/test_returning_origins.py.
+**Test.** `test_a_table_that_a_verdict_gave_up_can_be_restored` in tests/e2e/origin/test_returning_origins.py.

@@ -12,6 +12,6 @@
 version unreadable fails, and names two ways on. The advice now has `--replace-all`.
 
 **Tests.** `test_lost_files_are_put_back_though_versions_have_expired` and the one after it in
-tests/e2e/test_restore_obstacles.py.
+tests/e2e/backup/test_restore_obstacles.py.
 
 **Limits.** The first case still exits with 1, since the expired versions were not restored.

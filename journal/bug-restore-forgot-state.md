@@ -10,7 +10,7 @@ their table was dropped.
 For older backups, joint commits are found by their id and time, and the last 1,000 commits count as possibly
 interrupted. An id counts only from the first version of the present table.
 
-**Test.** tests/e2e/test_restored_state.py, which also compares the state after seeded sequences of commands.
+**Test.** tests/e2e/backup/test_restored_state.py, which also compares the state after seeded sequences of commands.
 
 **Cost and limits.** The settled time and the time of `accept-history` belong to the tier, and are not restored. A tier
 that 0.2.0 restored does not get its facts back.

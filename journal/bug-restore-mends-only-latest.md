@@ -6,4 +6,4 @@
 
 **Fix.** It offers those of all its versions to every later one that has not expired.
 
-**Test.** `test_a_restore_puts_back_the_files_of_a_later_version_that_is_tagged` in tests/e2e/test_restored_state.py.
+**Test.** `test_a_restore_puts_back_the_files_of_a_later_version_that_is_tagged` in tests/e2e/backup/test_restored_state.py.

@@ -9,6 +9,6 @@ Another did so after the origins had lost their disks and etcd had not.
 checked and uploaded all the same.
 
 **Test.** `test_a_restore_that_would_bring_nothing_back_is_refused` and
-`test_a_restore_puts_back_files_that_the_origins_have_lost` in tests/e2e/test_restored_state.py.
+`test_a_restore_puts_back_files_that_the_origins_have_lost` in tests/e2e/backup/test_restored_state.py.
 
 **Cost and limits.** A repeated restore sends the table's pages again.

@@ -15,4 +15,4 @@ leaves garbage is now repeated after a second.
 A second independent tester (a model) broke the fix with a restore that failed, a restart, and an older backup. The first
 restore's roots lost their lease and passed for lost commits, which stopped all freeing. They now count as garbage.
 
-**Test.** `test_restored_files_are_freed_by_an_expiry_or_a_drop` in tests/e2e/test_restored_state.py.
+**Test.** `test_restored_files_are_freed_by_an_expiry_or_a_drop` in tests/e2e/backup/test_restored_state.py.

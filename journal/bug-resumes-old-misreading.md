@@ -10,7 +10,7 @@ since it only leaves out files that the table need not take.
 
 **Cost.** An import that an upgrade interrupts reads its files again.
 
-**Test.** `test_an_import_resumes_only_what_this_release_has_read` in tests/e2e/test_publish_files.py.
+**Test.** `test_an_import_resumes_only_what_this_release_has_read` in tests/e2e/publish/test_publish_files.py.
 
 **Still open.** A second tester showed that `commit` takes a list that 0.2.0 staged with its misreading, since a list names no release.
 We did not try a fix. It has no test, since it needs a list that 0.2.0 staged within the last week.

@@ -17,6 +17,6 @@ so the tester's script, whose nights follow at once, still fails.
 
 **Left.** A retry on another machine, or after those hours, is a new command. The request has no id by which an origin could know it.
 
-**Test.** tests/e2e/test_drop_retries.py, and the tester's script.
+**Test.** tests/e2e/publish/test_drop_retries.py, and the tester's script.
 
 **Cost.** One durable write and one removal for each drop, not measured.

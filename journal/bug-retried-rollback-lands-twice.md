@@ -15,4 +15,4 @@ not end the interrupted one, as another tester (a model) found. It now looks for
 **Cost and limits.** One request for each 1,000 versions since the target, only for such a rollback. Without `--id`, another machine
 knows only the first rollback to that version again.
 
-**Test.** `test_a_rollback_is_known_again_in_a_table_that_was_brought_back` in tests/e2e/test_drop_retries.py.
+**Test.** `test_a_rollback_is_known_again_in_a_table_that_was_brought_back` in tests/e2e/publish/test_drop_retries.py.

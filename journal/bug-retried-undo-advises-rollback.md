@@ -7,6 +7,6 @@ The retry said that the old rows were not the latest, and gave a `rollback` that
 
 **Fix.** The commit's id is made of the version that comes back and the last one that is gone for good, and every run looks it up.
 
-**Test.** `test_the_retry_of_an_undo_knows_that_the_rows_are_the_latest` in tests/e2e/test_drop_retries.py, and the tester's script.
+**Test.** `test_the_retry_of_an_undo_knows_that_the_rows_are_the_latest` in tests/e2e/publish/test_drop_retries.py, and the tester's script.
 
 **Cost.** One more call for each undo.

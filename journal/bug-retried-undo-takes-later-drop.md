@@ -14,4 +14,4 @@ refused left its record too, and so stopped a later one. Another tester (a model
 **Cost.** To undo the later drop from that machine in that time, you must give another `--state-dir`, as the refusal says.
 
 **Test.** `test_the_retry_of_an_undo_takes_no_later_drop` and the test after it, and
-`test_an_undo_that_was_refused_does_not_stop_a_later_one`, in tests/e2e/test_drop_retries.py.
+`test_an_undo_that_was_refused_does_not_stop_a_later_one`, in tests/e2e/publish/test_drop_retries.py.

@@ -10,7 +10,7 @@ run of `tag` had a new id, so the origins could not know it.
 **Fix.** A retry fails if a file is taken out now that was not in the commit's own version. With an `--id`, only files
 that the folder had before that commit count. `tag` keeps its id in the state folder until it has printed.
 
-**Test.** The last four in tests/e2e/test_publish_ids.py.
+**Test.** The last four in tests/e2e/publish/test_publish_ids.py.
 
 **Cost and limits.** Without an `--id`, that retry of `--remove DIR/` is still refused. It is the same command as the
 next night's run of a job that lost its token, which must remove the later files. So it is if the version before has

@@ -10,4 +10,4 @@ can't be read, the retry fails as `retry_undone`, which says that the commit was
 
 **Cost.** One more root is read. The retry is refused once that version has expired, or if null matches the condition.
 
-**Test.** `test_a_retry_reads_its_condition_by_the_names_that_it_changed`, in tests/e2e/test_publish_retries.py.
+**Test.** `test_a_retry_reads_its_condition_by_the_names_that_it_changed`, in tests/e2e/publish/test_publish_retries.py.

@@ -10,4 +10,4 @@ rows that were re-sorted with others.
 The same tester saw a retry with `--based-on` fail once that version had expired, as 0.2.0's did. The version is now needed only to
 make a new commit.
 
-**Test.** `test_a_merged_correction_is_undone_only_by_a_deletion_of_its_own_rows` and the next, in tests/e2e/test_publish_retries.py.
+**Test.** `test_a_merged_correction_is_undone_only_by_a_deletion_of_its_own_rows` and the next, in tests/e2e/publish/test_publish_retries.py.

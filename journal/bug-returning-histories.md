@@ -9,7 +9,7 @@ heard or not. A retiring origin hands over nothing of a stopped table, and so lo
 one side has. Where rivals differ only in length, the verdict chooses the length. A verdict records the branches that it
 rejects, and any other history is taken or is a new conflict. An origin with a conflict is never retired.
 
-**Test.** tests/e2e/test_returning_origins.py, and `test_a_verdict_discards_no_commit_that_it_did_not_hear_of` in
+**Test.** tests/e2e/origin/test_returning_origins.py, and `test_a_verdict_discards_no_commit_that_it_did_not_hear_of` in
 test_tier_recovery.py.
 
 **Cost and limits.** The first verdict on the tables of one commit binds the others. Verdicts that 0.2.0 gave

@@ -9,4 +9,4 @@ still sliced.
 
 **Fix.** The patch `reused-vectors` gives the right count, to lateral table functions too, and resets the chunk.
 
-**Test.** tests/e2e/test_skipped_rows.py.
+**Test.** tests/e2e/query/test_skipped_rows.py.

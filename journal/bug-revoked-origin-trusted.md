@@ -9,7 +9,7 @@ and hosts that listened to it trusted it for a minute.
 compares with another origin every 4 s. Our first try still sent two files of eight, on a connection from before the
 news, so those are no longer reused.
 
-**Test.** The first two tests in tests/e2e/test_revoked_origins.py.
+**Test.** The first two tests in tests/e2e/net/test_revoked_origins.py.
 
 **Cost and limits.** Up to seven handshakes for each command on a tier, and one every 4 s for each host. etcd still
 keeps open connections until it is restarted. [Its unit now does that](bug-etcd-keeps-revoked-connections.md).

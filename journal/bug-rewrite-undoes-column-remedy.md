@@ -8,4 +8,4 @@
 
 **Cost.** Such a rewrite starts again.
 
-**Test.** The first two in tests/e2e/test_columns_since.py.
+**Test.** The first two in tests/e2e/publish/test_columns_since.py.

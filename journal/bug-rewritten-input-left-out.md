@@ -23,5 +23,5 @@ Tests: `test_an_input_whose_rows_are_partly_gone_is_refused`,
 `test_a_rewrite_with_a_new_time_and_new_values_is_not_doubled`,
 `test_a_corrected_input_does_not_go_in_beside_its_old_rows`. Cost: a look-up of each heir.
 
-The model in `tests/e2e/sequences/lake_job.py` went on expecting such a day back without the flag. Its three usual seeds
+The model in `tests/e2e/support/sequences/lake_job.py` went on expecting such a day back without the flag. Its three usual seeds
 never took that step, and 9 of 24 failed. It now requires the refusal, and then the exact rows with the flag.

@@ -12,4 +12,4 @@ had merged the cut file; such a part is now known by the table's note of the cut
 
 **Cost.** One note for each input of a rewrite. Rewrites by 0.2.0 have none.
 
-**Test.** `test_a_correction_that_was_rolled_back_does_not_stay_in_a_copy`, in tests/e2e/test_exports_of_corrections.py.
+**Test.** `test_a_correction_that_was_rolled_back_does_not_stay_in_a_copy`, in tests/e2e/publish/test_exports_of_corrections.py.

@@ -11,6 +11,6 @@ an exported file, it is another state of the source, and is refused with the adv
 We at first also checked every other exported ancestor against its heirs' bounds. A second tester's archive of exports was then
 refused for its own deletions, so that is undone, and a table that takes its own export notes none of them.
 
-**Test.** `test_a_deletion_that_was_rolled_back_is_not_missing_in_silence`, in tests/e2e/test_exports_of_corrections.py.
+**Test.** `test_a_deletion_that_was_rolled_back_is_not_missing_in_silence`, in tests/e2e/publish/test_exports_of_corrections.py.
 
 **Cost and limits.** A rolled-back rewrite is still left out, with a note. An export from before a deletion is refused after one from after it.

@@ -8,6 +8,6 @@ abandoned fill had arrived. We first blamed following, and then previews.
 
 **Fix.** A version of an earlier table of the name is not checked, since none of its files is read.
 
-**Test.** `test_rows_since_a_dropped_table_fetches_the_new_ones_rows` in tests/e2e/test_names_and_pins.py.
+**Test.** `test_rows_since_a_dropped_table_fetches_the_new_ones_rows` in tests/e2e/host/test_names_and_pins.py.
 
 **Cost and limits.** None.

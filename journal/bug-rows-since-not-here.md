@@ -6,6 +6,6 @@
 
 **Fix.** It is checked against those in between too, and is then `version_expired`.
 
-**Test.** `test_rows_since_names_an_expired_version_in_between` in tests/e2e/test_names_and_pins.py.
+**Test.** `test_rows_since_names_an_expired_version_in_between` in tests/e2e/host/test_names_and_pins.py.
 
 **Cost and limits.** A real loss is reported after one more question for each version in between.

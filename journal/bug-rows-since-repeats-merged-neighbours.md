@@ -9,6 +9,6 @@ of its parts was taken to have gained.
 **Fix.** The query fails as `rows_mixed`, as the manual said it would. The tree has no count for a part of a merged file,
 so the right rows can't be named. A rollback to the merged file itself still gives that file in full.
 
-**Test.** `test_a_rollback_past_a_merge_repeats_no_file_that_kept_its_rows` in tests/e2e/test_rows_since.py.
+**Test.** `test_a_rollback_past_a_merge_repeats_no_file_that_kept_its_rows` in tests/e2e/query/test_rows_since.py.
 
 **Cost.** The poller must compare those two versions with `EXCEPT ALL`, once.

@@ -13,4 +13,4 @@ recorded with another length. A repeat with the same grace, or with none, still 
 **Cost and limits.** One optional field in the request. 0.2.0 recorded no length, so a repeat of its drop is refused if it gives
 `--grace`. Nothing is refused while an origin runs 0.2.0, or once the grace has ended; the command then says "for good".
 
-**Test.** `test_a_second_drop_gets_its_grace_or_fails` in tests/e2e/test_tags_and_drops.py.
+**Test.** `test_a_second_drop_gets_its_grace_or_fails` in tests/e2e/origin/test_tags_and_drops.py.

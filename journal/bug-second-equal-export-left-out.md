@@ -8,4 +8,4 @@ note. The manual says that such a pair is refused.
 **Fix.** It now also comes if the first is in the table and lies in the same folder as the second. Equal files in two
 folders may be one file in two nights' exports, and are still left out.
 
-**Test.** `test_the_second_of_two_equal_files_is_not_lost_from_a_later_export`, in tests/e2e/test_exports_published.py.
+**Test.** `test_the_second_of_two_equal_files_is_not_lost_from_a_later_export`, in tests/e2e/publish/test_exports_published.py.

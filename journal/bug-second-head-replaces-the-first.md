@@ -11,7 +11,7 @@ Python source already has. The source sees only the 300.
 alone had 18 or more, as it counts `tail(5)` wrongly, and a union with the source first miscounts after `with_row_index`.
 `cache()` had none, but no filter passes it. Blocking limits altogether would make `head(5)` fetch the table.
 
-**Test.** `test_limits_in_any_order_equal_those_of_a_plain_frame` in tests/e2e/test_python_libraries.py.
+**Test.** `test_limits_in_any_order_equal_those_of_a_plain_frame` in tests/e2e/python/test_python_libraries.py.
 
 **Cost.** One Python call for each batch, not measured. A filter above a `head` is applied by Polars, as it was.
 

@@ -7,5 +7,5 @@ commit, the tier's later retention replaced its own. The same command was then r
 
 **Fix.** Those marks are only ever added, so a merge takes both sides', and so does a verdict up to the fork.
 
-**Test.** `test_a_command_whose_version_returns_is_not_taken_for_its_retry` in tests/e2e/test_returning_origins.py, and the
+**Test.** `test_a_command_whose_version_returns_is_not_taken_for_its_retry` in tests/e2e/origin/test_returning_origins.py, and the
 model in `fates_test.cc`.

@@ -9,4 +9,4 @@ times without a zone.
 **Fix.** It mends both, and gives a value to the estimate of rows that a lateral call left unset. For an empty
 series that estimate was negative, which failed a join as `engine_bug`, and is now 0.
 
-**Test.** Its cases in tests/e2e/test_engine_patches.py.
+**Test.** Its cases in tests/e2e/query/test_engine_patches.py.

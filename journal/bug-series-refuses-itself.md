@@ -9,7 +9,7 @@ never took room from its own fills. Fills were also sized for at least a quarter
 **Fix.** A series takes over its own fills that have been idle for five seconds, as it does another query's. They are fetched again when
 they are read. Fills are sized for no more than the largest pin leaves.
 
-**Test.** `test_a_series_of_many_scans_does_not_refuse_itself` in tests/e2e/test_large_scans.py.
+**Test.** `test_a_series_of_many_scans_does_not_refuse_itself` in tests/e2e/mirror/test_large_scans.py.
 
 **Limits.** The waits remain: both of the tester's queries are answered, after about 21 seconds of waiting for room. Ending that needs
 one share of the budget for all of a query's scans.

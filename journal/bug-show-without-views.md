@@ -10,4 +10,4 @@ since the host also asks it of every definition, outside a query.
 
 **Cost.** SQL that has `SHOW`, `DESC` or the like is cut into tokens once more, if there are definitions.
 
-**Test.** `test_every_way_to_list_the_tables_shows_the_views` in tests/e2e/test_definitions.py.
+**Test.** `test_every_way_to_list_the_tables_shows_the_views` in tests/e2e/host/test_definitions.py.

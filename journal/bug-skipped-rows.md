@@ -10,4 +10,4 @@ write that buffer, so the struct took its nulls from the skipped ones. The reade
 **Fix.** The patches `parquet-skipped-rows` and `like-prefix-bound`. Results that another build kept are
 not used.
 
-**Test.** tests/e2e/test_skipped_rows.py, and `test_like_finds_text_whatever_letter_ends_its_prefix`.
+**Test.** tests/e2e/query/test_skipped_rows.py, and `test_like_finds_text_whatever_letter_ends_its_prefix`.

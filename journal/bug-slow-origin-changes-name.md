@@ -13,7 +13,7 @@ Our first version made a fetch wait 5 s for the tag and 5 more for the latest, s
 check's limit. A pin also asked for each tag of its versions in turn, which took minutes for thousands, and now asks once.
 
 **Test.** `test_a_pin_named_like_a_tag_gets_its_version_through_a_short_silence` and
-`test_a_number_means_what_a_slow_origin_says` in tests/e2e/test_names_and_pins.py.
+`test_a_number_means_what_a_slow_origin_says` in tests/e2e/host/test_names_and_pins.py.
 
 **Cost and limits.** Where packets vanish, the first query of a pin or number waits 5 s and not 1. A pin that 0.2.0 got
 wrong fails as `name_conflict` once the host is online.

@@ -12,6 +12,6 @@ had not reached the discarded version yet. A call counts as heeded only if the f
 **What failed on the way.** We first compared only the query's own tables. A second tester undid the call through a table that had been
 committed with one of them. The operator's call now counts for the whole host, and a user's for a table's partners too.
 
-**Test.** `test_a_query_from_before_does_not_bring_the_discarded_history_back` in tests/e2e/test_accepting_history.py.
+**Test.** `test_a_query_from_before_does_not_bring_the_discarded_history_back` in tests/e2e/host/test_accepting_history.py.
 
 **Cost.** An `accept-history` may run each latest query that has not begun to answer once more.

@@ -8,4 +8,4 @@
 | A task, thread or program that such a function hands out | It got the blocks of that thread, which has none | It gets what the open blocks agree on, and raises for a table on which they don't. A first fix missed `asyncio.to_thread`, and a fork, after which the thread no longer looks foreign. |
 | A fork server's `Process` that was made before the first block | It had copied its settings before ours were among them | They are added when it starts |
 
-**Tests.** Four in tests/e2e/test_python_snapshots.py.
+**Tests.** Four in tests/e2e/python/test_python_snapshots.py.

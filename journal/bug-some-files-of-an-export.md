@@ -11,7 +11,7 @@ table notes the places that have come, in any number of commits. A file of a wid
 the rest have come it is compared with other files by bounds, whichever comes first.
 
 **Test.** From `test_a_copy_that_took_both_halves_of_a_rewrite_takes_its_folder` on, in
-tests/e2e/test_exports_of_corrections.py.
+tests/e2e/publish/test_exports_of_corrections.py.
 
 **Cost and limits.** 17 bytes for each such input in a file's provenance. The count starts again if the source merges those
 files between two exports, and the next commit that is given a whole export then completes it.

@@ -8,4 +8,4 @@ gave no row. The check of the sorted copy then refused it, so nothing wrong was 
 
 **Fix.** The publisher's reader sets the total from the row groups when it opens a file.
 
-**Test.** `test_a_file_whose_footer_counts_no_rows_can_be_sorted`, in tests/e2e/test_sorting.py.
+**Test.** `test_a_file_whose_footer_counts_no_rows_can_be_sorted`, in tests/e2e/publish/test_sorting.py.

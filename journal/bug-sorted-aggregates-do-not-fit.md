@@ -13,7 +13,7 @@ That corrupts the heap, and a query that runs out of memory is tried again in th
 **Fix.** With the patch `sorted-groups`, such a query sorts its rows by group, as a window does, and aggregates one chunk's
 groups at a time. With `states-after-no-memory`, the block is loaded before the row counts, and the cleanup can't throw.
 
-**Test.** tests/e2e/test_sorted_groups.py.
+**Test.** tests/e2e/query/test_sorted_groups.py.
 
 **What failed.** The first version freed its arena after each chunk, while the results of `string_agg` still pointed into it.
 The new test found that. It also sorted every row for an aggregate whose `FILTER` keeps a few, which a second independent tester

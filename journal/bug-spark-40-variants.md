@@ -6,6 +6,6 @@
 
 **Fix.** Variants are read from there too.
 
-**Test.** `test_variants_that_only_sparks_own_schema_names` in tests/e2e/test_writers_values.py.
+**Test.** `test_variants_that_only_sparks_own_schema_names` in tests/e2e/mend/test_writers_values.py.
 
 **Cost and limits.** `lacuna check` finds stored files of this kind.

@@ -9,6 +9,6 @@ exit 0.
 DuckDB decompresses anything. The query starts again, twice at most. A publisher's sort is checked too, and fails.
 DuckDB needed no patch.
 
-**Test.** `test_a_query_whose_spilled_rows_are_damaged_runs_again` in tests/e2e/test_spilling.py.
+**Test.** `test_a_query_whose_spilled_rows_are_damaged_runs_again` in tests/e2e/host/test_spilling.py.
 
 **Cost and limits.** A hash of each block, each way. A query that has begun to answer ends as `spool_damaged`.

@@ -8,6 +8,6 @@
 way runs again as a series of small fills. Otherwise it waits 10 s for other queries, runs again alone, or is refused as
 `out_of_memory`.
 
-**Test.** The last two tests in tests/e2e/test_spilling.py.
+**Test.** The last two tests in tests/e2e/host/test_spilling.py.
 
 **Cost and limits.** A query that fitted only by passing the budget is now refused. Its room is kept until it ends.

@@ -8,4 +8,4 @@ commit, another column was renamed to `client`, and the list was applied to that
 **Fix.** So are those in its condition, and in its options that drop, rename or give a type. That also covers a command
 that another commit overtakes.
 
-**Test.** `test_a_lists_options_do_not_meet_another_column`, in tests/e2e/test_publish_places.py.
+**Test.** `test_a_lists_options_do_not_meet_another_column`, in tests/e2e/publish/test_publish_places.py.

@@ -9,4 +9,4 @@ put its old prices into the new column.
 refused if that had a column of the name, or has expired. Our first try refused every list that waited over a
 `--replace-all`, which starts all columns anew.
 
-**Tests.** The first two in tests/e2e/test_publish_places.py.
+**Tests.** The first two in tests/e2e/publish/test_publish_places.py.

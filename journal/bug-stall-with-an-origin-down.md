@@ -19,7 +19,7 @@ With one origin stopped and 30% of the leader's packets dropped each way, in 14 
 
 The survey has to hear the lossy leader too, so a refusal is rarer, and not ruled out.
 
-**Test.** tests/e2e/test_stalled_catalog.py, and the model.
+**Test.** tests/e2e/origin/test_stalled_catalog.py, and the model.
 
 **Cost and limits.** One more small call to each member in each second that had a write. With a member of etcd silent as
 well as an origin, those two may know of a commit that nobody else does, so queries wait.

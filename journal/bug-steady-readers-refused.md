@@ -9,6 +9,6 @@ have drained. And a large batch gave up at once if other answers had the spool's
 **Fix.** A client has stalled only while the socket's count of unread bytes stands still. A large batch waits for room for
 all of itself, for up to a minute while others spool. Waiting block by block would have let each hold a part.
 
-**Tests.** `test_a_client_that_reads_slowly_has_not_stalled` and the one after it, in tests/e2e/test_workers.py.
+**Tests.** `test_a_client_that_reads_slowly_has_not_stalled` and the one after it, in tests/e2e/host/test_workers.py.
 
 **Cost.** A slow reader whose answer does not fit on the disk keeps its worker while others wait.

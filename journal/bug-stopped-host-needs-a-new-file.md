@@ -9,4 +9,4 @@ start after `kill -9`, or with no free block, which is [an earlier fix](bug-host
 beside the database, and so what a deleted or replaced one meets. That was too wide a change to check before this release. Deleting
 other files on that disk is the way on.
 
-**Test.** `test_a_host_that_was_stopped_starts_where_it_can_make_no_file` in tests/e2e/test_open_hosts.py, which is expected to fail.
+**Test.** `test_a_host_that_was_stopped_starts_where_it_can_make_no_file` in tests/e2e/host/test_open_hosts.py, which is expected to fail.

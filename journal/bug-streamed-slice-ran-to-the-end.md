@@ -14,6 +14,6 @@ that were wrong or failed while those of `scan_parquet` were right. The bare sou
 `concat([a, b]).head(5).select(pl.len())` is 10. Making the step above the union unstreamable also mended the slice, but holds
 the whole table in memory, and left the failure under `cache()`.
 
-**Test.** `test_a_frame_that_is_used_twice_equals_a_plain_one` in tests/e2e/test_python_libraries.py.
+**Test.** `test_a_frame_that_is_used_twice_equals_a_plain_one` in tests/e2e/python/test_python_libraries.py.
 
 **Cost.** One more Python call for each query, not measured.

@@ -20,4 +20,4 @@
 | `lead` by the least `BIGINT` crashed | Its absolute value is negative | `window-wide-lead` |
 | A filter on a list of random values kept lists that fail it | A `random()` in a lambda went unseen, so the call was copied | `volatile-filters-stay` |
 
-**Test.** The cases of each patch in tests/e2e/test_engine_patches.py.
+**Test.** The cases of each patch in tests/e2e/query/test_engine_patches.py.

@@ -9,7 +9,7 @@ bytes were the same, so the commit took the replacement for a repeated `publish`
 **Fix.** A sync's change is never taken for a repeat. The first sync of a table that 0.2.0 synced looks for a file that
 stores a column which is newer than itself, and if there is one reads every file again.
 
-**Test.** The last two in tests/e2e/test_sync_columns.py, of which one opens a store that 0.2.0 wrote.
+**Test.** The last two in tests/e2e/sync/test_sync_columns.py, of which one opens a store that 0.2.0 wrote.
 
 **Cost and limits.** A table that has ever gained a column gets one more version, and its older footers are read once.
 One that has dropped a column and added another of that name is downloaded once more.

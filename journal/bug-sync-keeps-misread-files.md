@@ -12,5 +12,5 @@ moved files do, since a first attempt gave old values to a later column of the s
 that sync. Other tables are not read again.
 
 **Test.** `test_the_next_sync_mends_a_folder_that_was_misread` and
-`test_a_mended_file_keeps_its_columns_though_a_name_was_reused` in tests/e2e/test_kept_values.py. They use a bucket, whose
+`test_a_mended_file_keeps_its_columns_though_a_name_was_reused` in tests/e2e/compatibility/test_kept_values.py. They use a bucket, whose
 stamps outlive the unpacking of a kept store.

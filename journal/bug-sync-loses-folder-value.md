@@ -8,7 +8,7 @@ gives.
 **Fix.** A sync applies it to every file. The table's record has those folders, and when they differ every file is
 replaced. That also mends a table that 0.2.0 synced, and keeps `--take-over` from leaving an equal file its old value.
 
-**Test.** `test_folders_above_the_source_give_values_as_they_do_to_a_publish` in tests/e2e/test_sync_evidence.py.
+**Test.** `test_folders_above_the_source_give_values_as_they_do_to_a_publish` in tests/e2e/sync/test_sync_evidence.py.
 
 **Cost and limits.** Such a table is read once more after the upgrade, and gains the column.
 

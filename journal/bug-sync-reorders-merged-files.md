@@ -13,7 +13,7 @@ can't be found again, as only the expired merged file recorded it.
 
 **Cost.** The merged file's footer is read.
 
-**Tests.** `test_merged_files_that_are_read_again_keep_their_order` and the next, in tests/e2e/test_sync_evidence.py.
+**Tests.** `test_merged_files_that_are_read_again_keep_their_order` and the next, in tests/e2e/sync/test_sync_evidence.py.
 
 A second tester found that a lake's new file could still come first, and that a folder whose files were all overwritten kept
 their old order. The two tests beside those show both.

@@ -12,4 +12,4 @@ now flags it as chosen.
 
 **Cost.** A stored pin lacks that flag, so one that was torn on purpose is refused until it is fetched again.
 
-**Test.** `test_a_pin_named_like_a_tag_of_one_table_shows_no_half_of_a_commit` in tests/e2e/test_pin_fallbacks.py.
+**Test.** `test_a_pin_named_like_a_tag_of_one_table_shows_no_half_of_a_commit` in tests/e2e/host/test_pin_fallbacks.py.

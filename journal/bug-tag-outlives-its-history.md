@@ -15,7 +15,7 @@ count as none.
 **What failed on the way.** A reply that one table was dropped made the pins forget the tag for the others too, which a second
 tester found.
 
-**Tests.** Those after `knows_offline` in tests/e2e/test_names_and_pins.py.
+**Tests.** Those after `knows_offline` in tests/e2e/host/test_names_and_pins.py.
 
 **Cost.** The first query of a tag waits 5 s for silent origins, where it waited one. A tag that the host knows to be removed
 no longer works offline.

@@ -12,5 +12,5 @@ an `--id`, unless only compactions have come since. A merged file can't show tha
 Refusing the nightly deletion would have stopped that job for good, since its unconfirmed commit stayed the last of its
 series. A run with an `--id` now settles that commit too.
 
-Tests: `tests/e2e/test_publish_ids.py`. Cost: a retry of a deletion reads the condition's columns again, and a job that
+Tests: `tests/e2e/publish/test_publish_ids.py`. Cost: a retry of a deletion reads the condition's columns again, and a job that
 replays an `--id` after a correction now fails as `retry_undone`, as the manual said.

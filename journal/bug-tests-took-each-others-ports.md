@@ -10,4 +10,4 @@ let it go and give it to a program, so they had the same race.
 Holding each port in the test was weighed, but a port can't be held while a node listens on it, so a gap would remain. Without
 the right to make a namespace, the tests share the machine's ports as before.
 
-**Test.** tests/e2e/test_own_loopback.py.
+**Test.** tests/e2e/project/test_own_loopback.py.

@@ -9,7 +9,7 @@ that a column of nine-digit text matched other times in a join.
 cut, and the error says which cast to write. A written cast still cuts, and PostgreSQL's port keeps PostgreSQL's
 meaning.
 
-**Test.** The last two tests of tests/e2e/test_time_literals.py.
+**Test.** The last two tests of tests/e2e/query/test_time_literals.py.
 
 **What failed.** Comparing a column of text as nanoseconds would make all times after 2262 equal.
 

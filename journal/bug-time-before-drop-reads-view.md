@@ -15,8 +15,8 @@ for the versions. At a time it now waits as long for both. After that it counts 
 **Still open.** The end of the grace raises the revision too, as does a restore. A time between the drop and that change is then
 refused, though it is the view's. So is a time between two tables of the name, and any later one if the revision is a count from
 before 0.2.0. A lasting date of the drop would need a field in the catalog, with which an origin of 0.2.0 could never change that
-name again. We did not add it. tests/e2e/test_open_hosts.py has the test.
+name again. We did not add it. tests/e2e/host/test_open_hosts.py has the test.
 
 **Cost.** One more call for such a view at a time. A host that never read the table used to answer at the times above.
 
-**Test.** `test_a_time_tells_a_dropped_table_from_the_view_in_its_place` in tests/e2e/test_definitions.py.
+**Test.** `test_a_time_tells_a_dropped_table_from_the_view_in_its_place` in tests/e2e/host/test_definitions.py.

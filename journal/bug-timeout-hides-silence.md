@@ -8,6 +8,6 @@ host that it was offline.
 **Fix.** A query that gives up sooner leaves a question running, and 5 seconds of silence to that one count. Adding up
 the queries' own waits would have taken an origin that needs 4 seconds for a silent one.
 
-**Test.** `test_queries_that_time_out_sooner_also_learn_that_the_origins_are_silent` in tests/e2e/test_names_and_pins.py.
+**Test.** `test_queries_that_time_out_sooner_also_learn_that_the_origins_are_silent` in tests/e2e/host/test_names_and_pins.py.
 
 **Cost.** Queries that time out during those first seconds still fail.

@@ -8,6 +8,6 @@ otherwise, and so also below set operations, `DISTINCT`, filters, windows and jo
 **Fix.** With the patch `totals-of-no-rows` it must prove it: only projections stand above the aggregate, and each of their
 columns is null if the aggregate's are.
 
-**Test.** Its cases in tests/e2e/test_engine_patches.py.
+**Test.** Its cases in tests/e2e/query/test_engine_patches.py.
 
 **Cost.** The other shapes keep an outer join with their outer values. A plain `(SELECT max(x) ...)` is planned as before.

@@ -17,4 +17,4 @@ is refused where PostgreSQL would widen it. A macro can read a CTE, so the parse
 **Cost.** None.
 
 **Test.** The cases of `wrong-twins` and `unrounded-steps`, and `test_a_pivot_finds_its_columns_in_the_ctes_of_its_scope`, in
-tests/e2e/test_engine_patches.py.
+tests/e2e/query/test_engine_patches.py.

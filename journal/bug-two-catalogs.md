@@ -9,7 +9,7 @@ for it, while the others committed to the old one.
 origins that go back to the old etcd, which never restarted, could vouch for it without hearing the one that stayed on
 the new. So a ledger notes durably that it has moved, and that origin then needs everyone, or a majority that vouches.
 
-**Test.** `test_an_origin_on_another_etcd_waits_until_all_have_moved` in tests/e2e/test_tier_changes.py.
+**Test.** `test_an_origin_on_another_etcd_waits_until_all_have_moved` in tests/e2e/origin/test_tier_changes.py.
 src/origin/catalog/rule_two_catalogs_test.cc searches every order of restarts for two to five origins, and finds both
 faults in the earlier rules.
 

@@ -8,6 +8,6 @@
 a new disk, a client takes the new id from an address at which it had found the old one. We first used the process's id, and a second
 tester (a model) showed that running hosts then did not follow the origin's folder to another listed machine.
 
-**Test.** `test_lone_origins_without_an_address_of_their_own_are_told_apart` in tests/e2e/test_tier_repair.py.
+**Test.** `test_lone_origins_without_an_address_of_their_own_are_told_apart` in tests/e2e/origin/test_tier_repair.py.
 
 **Limits.** Two origins that run on copies of one folder still pass for one, unless each has its own `advertise`.

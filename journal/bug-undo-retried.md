@@ -7,6 +7,6 @@
 **Fix.** Before it asks, it stores which version it means, under the count of undone drops that it will make. A run that finds
 that record for the present count repeats that request, which changes nothing. The record goes once the token is printed.
 
-**Test.** `test_the_retry_of_an_undo_brings_no_earlier_table_back` in tests/e2e/test_late_requests.py.
+**Test.** `test_the_retry_of_an_undo_brings_no_earlier_table_back` in tests/e2e/origin/test_late_requests.py.
 
 **Limit.** As with `tag`, another machine does not know the first run. It says which versions it has brought back.

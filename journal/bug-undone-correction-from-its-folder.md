@@ -10,4 +10,4 @@ the very one of a window with two feeds, whose earlier file was withdrawn.
 when each day's file has a few rows of the next. It also missed an original that had been published twice, and a table in which 0.2.0 had published both
 files. We undid the change.
 
-**Test.** `test_undoing_a_correction_that_lay_beside_its_original_leaves_no_gap` in tests/e2e/test_open_folder_jobs.py is expected to fail.
+**Test.** `test_undoing_a_correction_that_lay_beside_its_original_leaves_no_gap` in tests/e2e/publish/test_open_folder_jobs.py is expected to fail.

@@ -11,7 +11,7 @@ bytes, needed a column of times, and was skipped if the command added anything.
 if it has that one's bytes or time. Without a column of times, any integer in which the two overlap will do, unless a
 new file overlaps in all of those.
 
-**Test.** `test_undoing_a_correction_from_a_folder_leaves_no_gap`, in tests/e2e/test_removed_files.py.
+**Test.** `test_undoing_a_correction_from_a_folder_leaves_no_gap`, in tests/e2e/publish/test_removed_files.py.
 
 **Cost and limits.** A folder's job that removes a correction is refused while the folder has the original.
 

@@ -14,4 +14,4 @@ than the original and from another folder. The command is then refused, and name
 **Cost.** A job without times that withdraws a file must leave deleted files out of its folder. A correction that lay in the
 folder beside its original, before that was removed, still looks like another feed's file of the oldest day.
 
-**Test.** The first four, in tests/e2e/test_folder_jobs.py.
+**Test.** The first four, in tests/e2e/publish/test_folder_jobs.py.

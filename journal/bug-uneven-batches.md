@@ -8,4 +8,4 @@ batches while full ones passed.
 
 **Fix.** The patch `window-uneven-batches` mends the shift, and says that the join depends on order.
 
-**Test.** The cases of `window-uneven-batches` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of `window-uneven-batches` in tests/e2e/query/test_engine_patches.py.

@@ -7,7 +7,7 @@ fix forced a named index in, and left the rest to Arrow.
 
 **Fix.** Only the levels that have a name, and are not columns already, are sent.
 
-**Test.** `test_only_the_named_levels_of_an_index_become_columns` in tests/e2e/test_python_inputs.py.
+**Test.** `test_only_the_named_levels_of_an_index_become_columns` in tests/e2e/python/test_python_inputs.py.
 
 **Cost.** A query that read `__index_level_0__` must now name the index.
 

@@ -10,4 +10,4 @@ is a `coalesce`, where the code expected a column.
 
 **Cost.** Plain DuckDB 1.4.4 gives fewer rows. `WHERE x IS NOT NULL AND y IS NOT NULL` gives its answer.
 
-**Test.** The cases of `wrong-pivots` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of `wrong-pivots` in tests/e2e/query/test_engine_patches.py.

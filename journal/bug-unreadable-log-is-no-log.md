@@ -7,6 +7,6 @@ files.
 
 **Fix.** Only ENOENT and ENOTDIR are. A named file's own folder may still be one that can be entered and not listed.
 
-**Test.** `test_a_log_that_cannot_be_examined_is_not_an_absent_one` in tests/e2e/test_sync_evidence.py.
+**Test.** `test_a_log_that_cannot_be_examined_is_not_an_absent_one` in tests/e2e/sync/test_sync_evidence.py.
 
 **Cost and limits.** An unreadable folder called `metadata` or `schema` above the files needs `--plain-files`.

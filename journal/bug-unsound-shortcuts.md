@@ -11,7 +11,7 @@ expressions, collations, `EXCLUDE`, `lag`, `LIMIT` by percent and the alias of a
 
 `substring-past-the-ends` makes `substr` of ASCII text agree with that of other text.
 
-**Test.** Their cases in tests/e2e/test_engine_patches.py, and `test_exists_on_the_same_table_matches_null_keys` in
-tests/e2e/test_sql.py.
+**Test.** Their cases in tests/e2e/query/test_engine_patches.py, and `test_exists_on_the_same_table_matches_null_keys` in
+tests/e2e/query/test_sql.py.
 
 **Cost and limits.** A few forms are refused, and docs/sql.md lists them.

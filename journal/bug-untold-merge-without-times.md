@@ -12,7 +12,7 @@ that they came from has, and an hourly job's one new file has not.
 Another tester saw that any merged file passed the check, even with times, as a later export's does once its table has
 split or sorted that file again. Now only one that lists no parts itself does.
 
-**Test.** The three that start with `test_a_merged_file_that_lost_its_parts`, in tests/e2e/test_exports_published.py.
+**Test.** The three that start with `test_a_merged_file_that_lost_its_parts`, in tests/e2e/publish/test_exports_published.py.
 
 Fewer parts still went in. The rows themselves tell: a publish now looks in the merged file for the least and greatest value of
 each of the file's numbers, and takes it at the first that is missing

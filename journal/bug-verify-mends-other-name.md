@@ -7,4 +7,4 @@ leftover. Every `--verify` exited 0, and the restore failed.
 
 **Fix.** Readers load the list of such names too, and first try the name that a writer would use.
 
-**Test.** `test_the_leftover_of_a_prune_that_was_cut_short_is_not_read` in tests/e2e/test_backup_in_s3.py.
+**Test.** `test_the_leftover_of_a_prune_that_was_cut_short_is_not_read` in tests/e2e/backup/test_backup_in_s3.py.

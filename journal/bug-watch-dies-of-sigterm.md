@@ -7,4 +7,4 @@ be given it. That is from reading.
 
 **Fix.** A handler exits, whichever thread runs it.
 
-**Test.** `test_watch_outlasts_a_bad_file` in tests/e2e/test_sync_folders.py, which showed it only now and then.
+**Test.** `test_watch_outlasts_a_bad_file` in tests/e2e/sync/test_sync_folders.py, which showed it only now and then.

@@ -9,4 +9,4 @@ its target's name.
 **Fix.** The edits go with the first sync that succeeds, since the table keeps them, and with one that makes a dropped table anew. A rename also counts as done if a later
 one of the command has taken the column further.
 
-**Test.** The last two in tests/e2e/test_sync_moved_files.py.
+**Test.** The last two in tests/e2e/sync/test_sync_moved_files.py.

@@ -6,4 +6,4 @@
 
 **Fix.** The watch remembers each problem since its last success, and is silent while a round names one of them.
 
-**Test.** `test_watch_tells_of_several_bad_files_once` in tests/e2e/test_sync_evidence.py.
+**Test.** `test_watch_tells_of_several_bad_files_once` in tests/e2e/sync/test_sync_evidence.py.

@@ -13,4 +13,4 @@ at the parser's locations.
 
 **Cost.** None.
 
-**Test.** The cases of `wide-spaces` in tests/e2e/test_engine_patches.py, and a statement in tests/e2e/postgres_statements.py.
+**Test.** The cases of `wide-spaces` in tests/e2e/query/test_engine_patches.py, and a statement in tests/e2e/support/postgres_statements.py.

@@ -10,4 +10,4 @@ can't tell which files are below it, so its ends for any `DOUBLE` are read as on
 
 **Cost.** A filter whose constant is within one part in eight million of a page's end opens that page. Files are pruned as before.
 
-**Test.** `test_a_folders_value_is_as_written_in_a_column_that_was_widened` in tests/e2e/test_kept_values.py, on a store of 0.2.0.
+**Test.** `test_a_folders_value_is_as_written_in_a_column_that_was_widened` in tests/e2e/compatibility/test_kept_values.py, on a store of 0.2.0.

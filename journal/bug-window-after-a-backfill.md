@@ -20,4 +20,4 @@ wrap. The windows that they were meant for [stay open](bug-open-in-folder-jobs.m
 **Cost.** An overwrite of an unchanged folder that follows a gap in the first commit must name its files, if no new file lies in its
 outer folders. 0.2.0 takes that job.
 
-**Test.** From `test_the_second_stores_window_keeps_no_old_day` to the end of tests/e2e/test_folder_jobs.py.
+**Test.** From `test_the_second_stores_window_keeps_no_old_day` to the end of tests/e2e/publish/test_folder_jobs.py.

@@ -7,6 +7,6 @@ started four times. A `RANGE` frame over a random order failed.
 
 **Fix.** The patch `window-drawn-keys` computes such keys as columns before the window.
 
-**Test.** Its cases in tests/e2e/test_engine_patches.py.
+**Test.** Its cases in tests/e2e/query/test_engine_patches.py.
 
 **Cost.** One more column for each such key.

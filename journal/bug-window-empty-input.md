@@ -7,4 +7,4 @@ task of its own, but the stage ended on a count of rows, so its state could be f
 
 **Fix.** With the patch `window-empty-input`, a thread without rows gives nothing.
 
-**Test.** tests/e2e/test_engine_patches.py runs such a query 500 times.
+**Test.** tests/e2e/query/test_engine_patches.py runs such a query 500 times.

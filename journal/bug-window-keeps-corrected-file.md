@@ -11,7 +11,7 @@ is true of any correction, and unknown after an expiry.
 file without `--remove` takes its name off. Only a listed file goes back in unchanged, now even out of a merged file,
 and never if it has lost rows.
 
-**Test.** In tests/e2e/test_removed_files.py: `test_a_corrected_file_leaves_a_window_though_the_folder_has_it` and the
+**Test.** In tests/e2e/publish/test_removed_files.py: `test_a_corrected_file_leaves_a_window_though_the_folder_has_it` and the
 three after it.
 
 **Cost and limits.** A job whose file is unchanged at its first run with a new file must name that file, once. That

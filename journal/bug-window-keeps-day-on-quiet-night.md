@@ -12,7 +12,7 @@ is refused. Two recorded facts let it pass. The note `job` has a hash of the fil
 repeat is known. And it says whether the user once asked for them unchanged.
 
 **Test.** From `test_a_window_loses_its_old_day_on_a_night_with_no_new_one` to
-`test_the_last_part_of_the_first_file_is_no_old_day`, in tests/e2e/test_removed_files.py. Two earlier tests had the very
+`test_the_last_part_of_the_first_file_is_no_old_day`, in tests/e2e/publish/test_removed_files.py. Two earlier tests had the very
 commands of these bugs on the oldest day. They now use a later day, or a name such as `open.parquet`.
 
 A second tester showed that saying so on a quiet run was forgotten, since it made no version. Now it makes one, unless it

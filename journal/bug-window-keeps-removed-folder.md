@@ -11,7 +11,7 @@ rows, or if it has the table's first file and others stay. Refusing every unchan
 overwrites its last few days each night. Whatever is removed and comes straight back gets a note.
 
 **Test.** The tests from `test_a_window_does_not_keep_a_partition_that_the_folder_still_has` on, in
-tests/e2e/test_removed_files.py.
+tests/e2e/publish/test_removed_files.py.
 
 **Cost and limits.** An overwrite of the first partition with the same bytes, beside a new one, needs
 `--allow-duplicates`. A night with no new file was [dealt with later](bug-window-keeps-day-on-quiet-night.md).

@@ -8,4 +8,4 @@ was any aggregate that depends on order.
 
 **Fix.** They are finished 2,048 at a time.
 
-**Test.** The cases of the patch `wrong-partitions` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of the patch `wrong-partitions` in tests/e2e/query/test_engine_patches.py.

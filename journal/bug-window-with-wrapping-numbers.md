@@ -20,4 +20,4 @@ beside a new file. So does one whose folder has the earliest time. A weekday wit
 day still passes for a job's folder. [A later fix](bug-window-after-a-backfill.md) narrows these rules.
 
 **Test.** From `test_a_job_may_overwrite_yesterday_in_any_store` to
-`test_a_job_may_overwrite_a_first_folder_whose_file_keeps_its_name`, in tests/e2e/test_folder_jobs.py.
+`test_a_job_may_overwrite_a_first_folder_whose_file_keeps_its_name`, in tests/e2e/publish/test_folder_jobs.py.

@@ -7,6 +7,6 @@
 **Fix.** The patch `window-without-keys` runs such windows first, and apart. The manual now says that a window with keys
 changes the order of rows.
 
-**Test.** Its cases in tests/e2e/test_engine_patches.py.
+**Test.** Its cases in tests/e2e/query/test_engine_patches.py.
 
 **Cost.** `sum(x) OVER ()` beside a sorted window takes a pass of its own.

@@ -19,7 +19,7 @@ up now goes to no other for 0.3 s.
 A second tester found that the grant, which travels as the limit on file locks, hung every query under a finite
 `ulimit -x`. It now counts in MiB, and one that reaches that ceiling leaves the worker to the daemon's looks alone.
 
-**Test.** `test_workers_stand_still_at_the_limit_while_the_daemon_does` in tests/e2e/test_memory_limit.py, and two cases
+**Test.** `test_workers_stand_still_at_the_limit_while_the_daemon_does` in tests/e2e/host/test_memory_limit.py, and two cases
 of `MemoryPlan`.
 
 **Cost and limits.** A signal each tick, and such pauses near the limit. A worker can pass its grant by what it takes in one tick, for which a twelfth

@@ -8,4 +8,4 @@ error if its writer had renamed it in between.
 **Fix.** An entry that is not named as Parquet, has an extension and is gone, is passed over. A link that leads nowhere is
 still an error, since it may be a folder that is not mounted.
 
-**Test.** `test_a_writers_working_copies_may_come_and_go` in tests/e2e/test_publish_faults.py. There is no cost.
+**Test.** `test_a_writers_working_copies_may_come_and_go` in tests/e2e/publish/test_publish_faults.py. There is no cost.

@@ -12,4 +12,4 @@ attempts of a removal now start from one head.
 
 **Cost.** Notes may be printed twice. A half-written file that is still there is refused, like any of Hive's that was cut.
 
-**Test.** tests/e2e/test_working_copies.py.
+**Test.** tests/e2e/publish/test_working_copies.py.

@@ -10,4 +10,4 @@ a value.
 
 **Cost.** Such a gather copies row by row.
 
-**Test.** The cases of the patch `wrong-arrays` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of the patch `wrong-arrays` in tests/e2e/query/test_engine_patches.py.

@@ -9,4 +9,4 @@ printed as twice its value, and `'1 hour -00:30:00'` was negative. A decimal wit
 
 **Fix.** Each at its place. The cause of the power's text was read in DuckDB's own later fix.
 
-**Test.** The cases of the patches `wrong-casts` and `wrong-json` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of the patches `wrong-casts` and `wrong-json` in tests/e2e/query/test_engine_patches.py.

@@ -9,4 +9,4 @@ too few rows.
 
 **Fix.** Each at its place. The cause of the crash was read in DuckDB's own later fix.
 
-**Test.** The cases of the patch `wrong-lists` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of the patch `wrong-lists` in tests/e2e/query/test_engine_patches.py.

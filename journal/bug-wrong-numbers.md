@@ -15,4 +15,4 @@ only the digits that it drops.
 **Cost.** `bit_count` of a `HUGEINT` is a `SMALLINT`, and `histogram` of integers with fractional bounds has keys of
 `DOUBLE`.
 
-**Test.** The cases of the patch `wrong-numbers` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of the patch `wrong-numbers` in tests/e2e/query/test_engine_patches.py.

@@ -7,4 +7,4 @@ also took 30 February for 2 March.
 
 **Fix.** The patch `zoned-text` resets it for each row, and checks the date.
 
-**Test.** The cases of `zoned-text` in tests/e2e/test_engine_patches.py.
+**Test.** The cases of `zoned-text` in tests/e2e/query/test_engine_patches.py.

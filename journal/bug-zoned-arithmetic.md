@@ -8,7 +8,7 @@ that led into a repeated hour took the earlier time. `date_sub` cut to milliseco
 **Fix.** The patch `zoned-arithmetic` follows PostgreSQL. A difference now rises with its time, so pruning no longer
 widens it.
 
-**Test.** The cases of `zoned-arithmetic` in tests/e2e/test_engine_patches.py.
-tests/e2e/test_zoned_arithmetic.py compares with a real PostgreSQL around six changes of the clocks.
+**Test.** The cases of `zoned-arithmetic` in tests/e2e/query/test_engine_patches.py.
+tests/e2e/query/test_zoned_arithmetic.py compares with a real PostgreSQL around six changes of the clocks.
 
 **Cost and limits.** Across a change of the clocks, `a + (b - a)` is no longer `b`, as in PostgreSQL.

@@ -136,7 +136,7 @@ are the next thing to build. Until then, an hour in more files has more streams.
 
 ## Tests
 
-`test_chain.py` puts a gate before each origin, and kills, pauses, slows, fills or damages each of the three links in
+`test_uploads_are_passed_on.py` puts a gate before each origin, and kills, pauses, slows, fills or damages each of the three links in
 mid-file. The power-cut simulator passes a file through three stores, which finish in any order while their source is
 not durable, gives up or is damaged. The history checker slows a publisher's link, follows its file from origin to origin
 by their sockets' counts, and strikes the first, second or third. In two minutes with `LACUNA_SCALE=8` it made 2, 3

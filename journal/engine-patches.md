@@ -37,7 +37,7 @@ prefixed names.
 
 ## A second oracle
 
-`test_second_oracle.py` draws joins, subqueries, set operations and windows, and compares with SQLite. Within 8,000
+`test_sql_against_sqlite.py` draws joins, subqueries, set operations and windows, and compares with SQLite. Within 8,000
 queries it found a fault that no upstream test showed: the search for a `RANGE` frame's end began from bounds that had never
 been computed, and one query gave a wrong frame in 7 runs of 20. After that fix, 10,000 queries agreed.
 

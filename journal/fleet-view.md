@@ -30,7 +30,7 @@ Summaries are binary. We guessed, and did not measure, that the JSON library wou
 | `cluster hosts --only slow` | 0.21 to 0.28 s | 0.20 to 0.30 s |
 
 A scrape took 30 to 38 ms, and the list takes 33 MB of each origin's memory. The hosts were given to real origins by a
-mock member, as in `tests/e2e/test_fleet_view.py`, so the cost of 2,000 real summaries a second was not measured. A
+mock member, as in `tests/e2e/origin/test_fleet_view.py`, so the cost of 2,000 real summaries a second was not measured. A
 restarted origin first took 10.3 s to get the list back, at one page a round. It now asks until there is no more: 2.3 s.
 
 ## What a publish's wait is

@@ -325,7 +325,7 @@ clients draw what they drew before, and their probes still see a single fill.
 | `--no-spread` and `--keep-encoding` are remembered | Never given | The table's properties are read after each commit. What they then do is left to `make test`. |
 | `lacuna index` changes no answer | It needs 0.1's files | The upgrade runs it while the publisher and half of the hosts are old. |
 | Damage to `partials` and `backlog` is harmless | New files | They are damaged with the floor. |
-| Reuse keeps users apart | One user | A test in `test_access.py`. Faults add nothing to it. |
+| Reuse keeps users apart | One user | A test in `test_who_can_connect.py`. Faults add nothing to it. |
 
 A host remembers only in memory which files it has from a spread. So one that restarts keeps those of a failed publish until they
 are evicted, and the rule judges only hosts that kept running.

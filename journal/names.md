@@ -12,7 +12,7 @@ kept its own idea of what a name meant, and never compared it with anyone's.
 | A number | Remembered the last root that it had stored with that number | After two histories were inspected, it named the discarded one |
 | `watch` | Confirmed the head, but raised no floor | After a restore it went from version 3 to 1 |
 
-The options below were weighed by reasoning, and only the chosen ones were built. `tests/e2e/test_version_names.py`
+The options below were weighed by reasoning, and only the chosen ones were built. `tests/e2e/host/test_version_names.py`
 stages each case.
 
 ## What a pin remembers

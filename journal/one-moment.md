@@ -11,7 +11,7 @@ A host asked for each table's head in a request of its own. With commits across 
    origins lose the commit.
 
 The first needs only one call for several tables. The other two had choices, which were settled by reasoning and then staged
-in `tests/e2e/test_one_moment.py` by holding replies.
+in `tests/e2e/host/test_one_moment.py` by holding replies.
 
 ## Late tables
 

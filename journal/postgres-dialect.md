@@ -53,7 +53,7 @@ was mended, that still found these:
 - `corr` and `regr_slope` of constants were NaN, and not NULL.
 - Two NULL arrays concatenated to an empty one, and an array contained NULL.
 
-`tests/e2e/test_postgres_dialect.py` keeps the statements, and runs six drivers against both servers.
+`tests/e2e/postgres/test_postgres_dialect.py` keeps the statements, and runs six drivers against both servers.
 
 ## Cost
 

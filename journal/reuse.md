@@ -80,7 +80,7 @@ plan to look at.
 
 ## Leaving out a part of the key
 
-`tests/e2e/test_reuse_twins.py` runs its twins against `forgetful` once for each `KeyPart`, and demands a wrong answer or a
+`tests/e2e/reuse/test_reuse_twins.py` runs its twins against `forgetful` once for each `KeyPart`, and demands a wrong answer or a
 failed query each time, which takes 2 to 4 s. That program is the shipped one with another `KeyWriter::Add` linked in, so
 the shipped one has no switch for it. The test reads the parts from `key.h`, so a new part needs a twin that shows it.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Revocation was a file that an operator copied beside each node's `ca.pem`. Three things followed, and
-`tests/e2e/test_grants.py` shows each on the release 9f30f78:
+`tests/e2e/net/test_grants.py` shows each on the release 9f30f78:
 
 - A node knew only what the file said at its start. An origin that was set up again from an old bundle served the outcast.
 - Hosts serve each other, so a host was shut out only once the file had reached all 4,000. Some are always switched off.

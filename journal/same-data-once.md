@@ -55,7 +55,7 @@ changed in the same minute as the table, and its values would otherwise start a 
 ## Sorting back, and a random test
 
 An early run of the history checker lost rows when a re-sort was sorted back. Later runs were clean, but the fault was
-still there for any re-sort with two outputs. `tests/e2e/test_publish_sequences.py` walks 30 random commands on four hours
+still there for any re-sort with two outputs. `tests/e2e/publish/test_publish_sequences.py` walks 30 random commands on four hours
 against a model. Of its first 16 walks, 3 lost rows, 6 doubled rows and 3 stopped at a refusal.
 
 | Fault | Cause | Now |

@@ -73,5 +73,5 @@ Each test of a fix has a case that fails without it. These passed there:
 | `rows_since` fails as `rows_mixed` after a rollback past a merge and a deletion | It repeated files that had not changed | **Yes.** A refusal replaced a wrong answer, but the restored file was promised. |
 | A large answer may wait ten seconds, and a query that was killed for memory may wait over a minute | It cut such answers, and refused such queries | **Yes, in time.** The minute was promised. To keep it would mean refusing a query that fits, and `--timeout` still ends the wait. |
 
-The first two that are weaker have tests that are expected to fail. They are in `tests/e2e/test_open_promises.py`, with those
+The first two that are weaker have tests that are expected to fail. They are in `tests/e2e/publish/test_open_promises.py`, with those
 from the tables above. No fix of these two was tried. A window would need a second sort of its rows, and `rows_since` a count for each part of a merged file.

@@ -8,7 +8,7 @@ server. A DB-API connection has its own `Host`, and read the latest too. Nothing
 
 ## Options
 
-These were reasoned through, and `tests/e2e/test_python_snapshots.py` stages the orders that rule each out.
+These were reasoned through, and `tests/e2e/python/test_python_snapshots.py` stages the orders that rule each out.
 
 | Option | Fails when |
 |---|---|

@@ -48,7 +48,7 @@ with them cut off, so one token had two answers. Such files now get seal format 
 
 ## Alerts
 
-The tests make every example alert but one meet its condition in a real Prometheus, mostly in tests/e2e/test_alerts.py. They do not
+The tests make every example alert but one meet its condition in a real Prometheus, mostly in tests/e2e/origin/test_alerts.py. They do not
 wait out a rule's `for`. Two need a relay: one makes etcd name a faulty version, and one adds 15 minutes to a publisher's report.
 `LacunaSiteFellSilent` takes too long for a test. In one run it fired 202 s after all 14 hosts were killed. All rules were right.
 
@@ -61,7 +61,7 @@ wait out a rule's `for`. Two need a relay: one makes etcd name a faulty version,
 | Two users with a view of one name, and a pin | The host is killed, or its chunks are damaged | Each keeps their own |
 | `sync --watch` of an Iceberg table in S3 | The sync, the store, all origins and the catalog each die during a copy | One version for each snapshot |
 
-They are in tests/e2e/test_clients_under_faults.py and test_sync_under_faults.py. Each has one fault at a time, so this is less than the
+They are in tests/e2e/system/test_clients_under_faults.py and test_sync_under_faults.py. Each has one fault at a time, so this is less than the
 checker does. etcd's clock still never jumps, since libfaketime can't move a Go program's.
 
 ## Other servers

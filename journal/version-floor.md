@@ -8,7 +8,7 @@ starts is not enough: a query can pin version 1, wait on a fill, and finish afte
 
 So an answer is *released* just before its first byte, by one durable compare-and-raise of the floor. That much was
 fixed by the design. The choices below were settled by reasoning about orders of events, and then staged in
-`tests/e2e/test_host_versions.py`. The rejected options were not built.
+`tests/e2e/host/test_host_versions.py`. The rejected options were not built.
 
 ## When to release
 

@@ -5,13 +5,13 @@ import re
 import signal
 
 import pytest
-from publishing import write
-from tier_table import Ticks
 
 from harness.cluster import Cluster
 from harness.network import use_own_loopback
 from harness.program import ROOT
 from harness.proxy import Proxy
+from support.publishing import write
+from support.tier_table import Ticks
 
 # A shell starts a background job with SIGINT ignored, and the tests of Ctrl-C would inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)

@@ -1,5 +1,5 @@
 // Every reason, for reason.h and reason.cc to expand. Programs and other releases match on the
-// names, so a name never changes. tests/e2e/test_host_docs.py checks the first three groups against
+// names, so a name never changes. tests/e2e/project/test_query_examples.py checks the first three groups against
 // the tables of docs/refusals.md.
 
 // The manual's table "Stale".

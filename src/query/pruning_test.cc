@@ -1,4 +1,4 @@
-// What queries fetch. tests/e2e/test_differential.py checks their answers much more widely.
+// What queries fetch. tests/e2e/query/test_sql_against_duckdb.py checks their answers much more widely.
 #include <gmock/gmock.h>
 
 #include <format>

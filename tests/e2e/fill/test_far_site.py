@@ -1,0 +1,79 @@
+"""Hosts 40 ms from the origin, behind one uplink."""
+
+import contextlib
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.deployment import Placement, node_of_bundle, write_bundles
+from harness.host_client import HostConnection
+from harness.network import FarSite, Network
+from harness.program import LACUNA, wait_until
+from support.hosts import CHUNK_BYTES, SUM, numbers, sum_of, write
+
+HOSTS = [f"host-{number}" for number in range(5)]
+DATA = numbers(300)
+
+
+@pytest.fixture
+def hosts(tmp_path):
+    try:
+        network = Network(["origin", *HOSTS], FarSite(HOSTS, 40, 50))
+    except (OSError, AssertionError, subprocess.CalledProcessError):
+        pytest.skip("can't make network namespaces and TUN devices here")
+    with network, contextlib.ExitStack() as running:
+        machines, origin = network.machines, network.machines["origin"]
+        places = [Placement(name, name.split("-")[0], machines[name].address) for name in machines]
+        write_bundles(tmp_path, [*places, Placement("publisher", "publisher", origin.address)])
+        nodes = [
+            node_of_bundle(tmp_path / p.name, p.role, LACUNA, machines[p.name].enter)
+            for p in places
+        ]
+        for node in nodes:
+            node.start(wait=False)
+            running.callback(node.kill)
+        publish = [
+            LACUNA,
+            "publish",
+            "t",
+            write(tmp_path / "t.parquet", DATA),
+            "--config",
+            tmp_path / "publisher/config.toml",
+        ]
+        subprocess.run([*origin.enter, *publish], check=True)
+        for host in nodes[1:]:
+            host.wait_ready()
+        yield nodes[1:]
+
+
+def call(host, path, body=None):
+    with contextlib.closing(HostConnection(host.socket, 300)) as connection:
+        return connection.call(f"/v1/{path}", body)
+
+
+def from_origins(host):
+    return call(host, "status")["chunk_bytes_from_origins"]
+
+
+@pytest.mark.release_only
+def test_hosts_with_no_label_divide_what_crosses(hosts):
+    with ThreadPoolExecutor(len(hosts)) as pool:
+        replies = list(pool.map(lambda host: call(host, "query", {"sql": SUM}), hosts))
+    assert [reply["rows"] for reply in replies] == [sum_of(DATA)] * len(hosts)
+    assert sum(map(from_origins, hosts)) < 2 * 300 * CHUNK_BYTES
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_others_take_over_from_the_first_fetchers(hosts, fault):
+    with ThreadPoolExecutor(len(hosts)) as pool:
+        replies = {host.name: pool.submit(call, host, "query", {"sql": SUM}) for host in hosts}
+        wait_until(lambda: sum(from_origins(host) > 0 for host in hosts) >= 2, "two hosts to fetch")
+        ranked = sorted(hosts, key=from_origins)
+        for host in ranked[-2:]:
+            getattr(host, fault)()
+        for host in ranked[:-2]:
+            assert replies[host.name].result()["rows"] == sum_of(DATA)
+        for host in ranked[-2:] if fault == "pause" else ():
+            host.resume()
+            assert replies[host.name].result()["rows"] == sum_of(DATA)

@@ -1,0 +1,86 @@
+"""Seeded files of every type are re-encoded, and every reader finds the same bits in them."""
+
+import numpy as np
+import polars
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+
+from support.publishing import plain_duckdb
+from support.seeded_files import NESTINGS, TYPES, chunks_of, nestings_of, stored_file, write_seeded
+
+
+def bits_of(array):
+    """Arrays without floats or nesting, which are equal only if every bit that counts is."""
+    if isinstance(array, pa.ChunkedArray):
+        array = array.combine_chunks()
+    kind = array.type
+    if pa.types.is_floating(kind):
+        return [array.view(pa.from_numpy_dtype(f"u{kind.bit_width // 8}"))]
+    if pa.types.is_struct(kind):
+        return [array.is_null(), *(part for field in array.flatten() for part in bits_of(field))]
+    if pa.types.is_map(kind):
+        return bits_of(array.cast(pa.list_(pa.struct([kind.key_field, kind.item_field]))))
+    if pa.types.is_nested(kind):
+        return [pc.list_value_length(array), *bits_of(array.flatten())]
+    return [array]
+
+
+def assert_same_bits(found, expected, reader):
+    assert found.schema == expected.schema, reader
+    for name in expected.column_names:
+        assert bits_of(found[name]) == bits_of(expected[name]), (reader, name)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_every_value_survives_and_a_second_pass_changes_nothing(shared_cluster, tmp_path, seed):
+    cluster, table = shared_cluster, f"seed{seed}"
+    source = write_seeded(tmp_path / "in.parquet", seed)
+    kept = stored_file(cluster, f"{table}_kept", source, tmp_path, "--keep-encoding")
+    stored = stored_file(cluster, table, source, tmp_path)
+
+    shrunk = set()
+    for old, new in zip(chunks_of(kept), chunks_of(stored), strict=True):
+        if new.total_compressed_size != old.total_compressed_size:
+            assert new.total_compressed_size <= old.total_compressed_size * 3 / 4
+            shrunk.add(new.path_in_schema.split(".")[0])
+    assert shrunk
+    if seed < 6:
+        nestings = nestings_of(seed)
+        required = {name for name in TYPES if nestings[name] == "required"}
+        # Two have no bytes to spare, and mending has already compressed durations.
+        assert shrunk >= required - {"bool", "float16", "duration"}
+        assert {nestings[name] for name in shrunk} == set(NESTINGS)
+    assert stored.stat().st_size < kept.stat().st_size
+
+    plain = plain_duckdb()
+    readers = {
+        "pyarrow": pq.read_table,
+        "polars": lambda path: polars.read_parquet(path).to_arrow(),
+        "duckdb": lambda path: plain.read_parquet(str(path)).fetch_arrow_table(),
+    }
+    for name, read in readers.items():
+        assert_same_bits(read(stored), read(kept), name)
+    found, expected = (cluster.host.arrow(f"FROM {name}") for name in (table, f"{table}_kept"))
+    assert_same_bits(found, expected, "a host")
+
+    again = stored_file(cluster, f"{table}_again", stored, tmp_path)
+    assert again.read_bytes() == stored.read_bytes()
+    assert "already as asked" in cluster.run("publish", table, stored).stderr
+
+
+@pytest.mark.parametrize("kind", ["int32", "int64"])
+def test_the_engine_reads_and_skips_differences_of_every_width(shared_cluster, tmp_path, kind):
+    random = np.random.default_rng(1)
+    widths = np.repeat(np.arange(np.iinfo(kind).bits + 1, dtype="u8"), 600)
+    steps = random.integers(0, 2**64, len(widths), "u8") >> (64 - widths)
+    numbers = np.cumsum(steps).astype(kind)
+    rows = pa.table({"n": np.arange(len(numbers)), "x": numbers})
+    path = tmp_path / "widths.parquet"
+    pq.write_table(rows, path, use_dictionary=False, column_encoding="DELTA_BINARY_PACKED")
+    shared_cluster.publish(kind, path)
+    assert shared_cluster.host.arrow(f"FROM {kind}")["x"].to_pylist() == numbers.tolist()
+    for first in (1, 2047, 4100, 19_001, len(numbers) - 3):
+        found = shared_cluster.host.arrow(f"SELECT x FROM {kind} WHERE n >= {first}")
+        assert found["x"].to_pylist() == numbers[first:].tolist()

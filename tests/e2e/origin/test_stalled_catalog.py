@@ -1,0 +1,166 @@
+"""etcd runs and does not answer, as when its leader loses packets."""
+
+import contextlib
+import json
+import subprocess
+import time
+
+import pytest
+
+from harness.deployment import Placement, node_of_bundle, write_bundles
+from harness.network import Network
+from harness.program import LACUNA, command_line, wait_until
+from support.hosts import SUM, numbers, write
+from torture.rig import may_isolate
+
+NAMES = [f"{role}-{number}" for role in ("catalog", "origin") for number in range(3)] + ["host"]
+
+pytestmark = pytest.mark.release_only
+
+
+class Tier:
+    """Each node is on a machine of its own. It has the table `t`."""
+
+    def __init__(self, network, folder, running):
+        self._network, self._folder = network, folder
+        machines = network.machines
+        places = [Placement(name, name.split("-")[0], machines[name].address) for name in NAMES]
+        publisher = Placement("publisher", "publisher", machines["host"].address)
+        write_bundles(folder, [*places, publisher])
+        self.nodes = {}
+        for place in places:
+            node = node_of_bundle(
+                folder / place.name, place.role, LACUNA, machines[place.name].enter
+            )
+            node.start(wait=False)
+            running.callback(node.kill)
+            self.nodes[place.name] = node
+        self.host = self.nodes["host"]
+        file = write(folder / "t.parquet", numbers(1))
+        wait_until(lambda: self.run("publish", "t", file).returncode == 0, "the tier")
+        self.host.wait_ready()
+        wait_until(self.all_know_etcd, "the origins to have met every member of etcd")
+
+    def run(self, *line):
+        command = command_line(*line, config=self._folder / "publisher/config.toml")
+        enter = self._network.machines["host"].enter
+        return subprocess.run([*enter, *command], capture_output=True, text=True)
+
+    def etcdctl(self, *line):
+        member = self.nodes["catalog-0"]
+        files = {"cacert": "ca", "cert": "cert", "key": "key"}
+        flags = [f"--{flag}={member.config.parent / name}.pem" for flag, name in files.items()]
+        program = LACUNA.with_name("etcd").resolve().with_name("etcdctl")
+        command = [program, f"--endpoints=https://{member.address}", *flags, *line]
+        subprocess.run([*self._network.machines["host"].enter, *command], check=True)
+
+    def status(self):
+        return json.loads(self.run("cluster", "status", "--json").stdout or "{}")
+
+    def leaders(self):
+        return [each["address"] for each in self.status().get("catalog", []) if each["leads"]]
+
+    def wait_for_leader(self):
+        found = []
+        wait_until(lambda: found.extend(self.leaders()) or found, "a leader")
+        return found[0]
+
+    def all_know_etcd(self, members=3):
+        origins = self.status().get("origins", [])
+        return [each["state"] for origin in origins for each in origin.get("catalog", [])] == [
+            "ok"
+        ] * (3 * members)
+
+    @contextlib.contextmanager
+    def dropping(self, *packets):
+        def nft(script):
+            command = [*self._network.enter_router, "nft", "-f-"]
+            subprocess.run(command, input=script, text=True, check=True)
+
+        rules = "".join(f"{which} drop\n" for which in packets)
+        nft(
+            f"table ip loss {{\nchain forward {{\ntype filter hook forward priority 0\n{rules}}}\n}}\n"
+        )
+        yield
+        nft("delete table ip loss\n")
+
+
+@pytest.fixture
+def tier(tmp_path):
+    if not may_isolate():
+        pytest.skip("can't make network namespaces here")
+    with Network(NAMES) as network, contextlib.ExitStack() as running:
+        yield Tier(network, tmp_path, running)
+
+
+def test_latest_queries_are_answered_while_the_leader_has_a_lossy_link(tier):
+    for _ in range(4):
+        address = tier.wait_for_leader().split(":")[0]
+        with tier.dropping(*(f"ip {end}addr {address} numgen random mod 100 < 30" for end in "sd")):
+            end = time.monotonic() + 9
+            while time.monotonic() < end:
+                assert "rows" in tier.host.query(SUM)
+
+
+@contextlib.contextmanager
+def stalled(tier):
+    with tier.dropping("tcp dport 2380", "tcp sport 2380"):
+        wait_until(lambda: not tier.leaders(), "the leader to step down")
+        yield
+
+
+def stop(tier, how):
+    tier.nodes["origin-0"].kill()
+    if how == "restarts":
+        tier.nodes["origin-0"].start(wait=False)
+        wait_until(
+            lambda: all(each["reachable"] for each in tier.status().get("origins", [])),
+            "the origin",
+        )
+
+
+@pytest.mark.parametrize("origin", ["stops", "restarts"])
+def test_most_ledgers_stand_in_only_while_all_of_etcd_answers(tier, tmp_path, origin):
+    head = tier.run(
+        "publish", "t", write(tmp_path / "u.parquet", numbers(1, seed=1))
+    ).stdout.strip()
+    with stalled(tier):
+        assert tier.host.query(SUM)["versions"] == {"t": head}
+        stop(tier, origin)
+        wait_until(lambda: tier.host.query(SUM).get("versions") == {"t": head}, "an answer")
+        tier.nodes["catalog-0"].kill()
+        assert tier.host.query(SUM)["reason"] == "latest_unconfirmed"
+
+
+def test_all_ledgers_stand_in_only_while_most_of_etcd_answers(tier):
+    with stalled(tier):
+        tier.nodes["catalog-0"].kill()
+        wait_until(lambda: "rows" in tier.host.query(SUM), "an answer")
+        tier.nodes["catalog-1"].kill()
+        assert tier.host.query(SUM)["reason"] == "latest_unconfirmed"
+
+
+def test_most_ledgers_do_not_stand_in_for_a_write_that_they_have_not_read(tier):
+    unaware = [tier.nodes[f"origin-{number}"] for number in (1, 2)]
+    for origin in unaware:
+        origin.pause()
+    tier.nodes["origin-0"].kill()
+    tier.etcdctl("put", "anything", "new")
+    with tier.dropping("tcp dport 2380", "tcp sport 2380"):
+        for origin in unaware:
+            origin.resume()
+        assert tier.host.query(SUM)["reason"] == "latest_unconfirmed"
+    wait_until(lambda: "rows" in tier.host.query(SUM), "an answer")
+
+
+def test_most_ledgers_do_not_stand_in_if_their_settings_lack_a_member_of_etcd(tier):
+    members = [tier.nodes[f"catalog-{number}"].address for number in (0, 1)]
+    for number in range(3):
+        origin = tier.nodes[f"origin-{number}"]
+        origin.kill()
+        origin.configure(catalog=members)
+        origin.start(wait=False)
+    wait_until(lambda: tier.all_know_etcd(2) and tier.run("tables").returncode == 0, "the origins")
+    with stalled(tier):
+        stop(tier, "stops")
+        assert tier.host.query(SUM)["reason"] == "latest_unconfirmed"

@@ -1,0 +1,203 @@
+"""A tier grows out of a lone origin, takes one in, or moves to other addresses or another etcd."""
+
+import pytest
+
+from harness.commits import Committer
+from harness.config import read_config, write_config
+from harness.node import Node
+from harness.program import wait_until
+from harness.tier import OriginConnection, etcdctl, tier_status, tls_context
+from support.publishing import heads, listing, values
+from support.tiers import (
+    add_origin,
+    ask_head,
+    free_addresses,
+    replace_catalog,
+    start_all,
+    wait_for_head,
+)
+
+UNAVAILABLE = "catalog_unavailable"
+MORE_THAN_ETCD_KEEPS = 70
+
+
+def status_of(cluster, origin):
+    return OriginConnection(origin, tls_context(cluster.origin.config)).post("/v1/tier/status")
+
+
+def run_first_alone(cluster):
+    """Empties the tier. Returns the settings that make its first origin a member again."""
+    as_member = {key: cluster.origin.settings[key] for key in ("catalog", "origins")}
+    for node in cluster.origins + cluster.catalogs:
+        node.destroy()
+    cluster.origin.configure(catalog=None, origins=None)
+    cluster.origin.start()
+    return as_member
+
+
+def test_a_new_tier_waits_for_an_origin_that_still_runs_alone(make_cluster):
+    cluster = make_cluster(origins=3)
+    as_member = run_first_alone(cluster)
+    lone, *others = cluster.origins
+    committer = Committer(cluster)
+    committer.commit("ticks")
+    start_all(cluster.catalogs + others)
+    wait_until(
+        lambda: all(status_of(cluster, each).get("awaited") == [lone.address] for each in others),
+        "the new origins to wait for the old one",
+    )
+    head = committer.commit("ticks")
+    assert ask_head(cluster, others[0]) == UNAVAILABLE
+    lone.restart(**as_member)
+    wait_for_head(cluster, head)
+
+
+def test_a_lone_origin_with_a_damaged_ledger_keeps_its_tables_in_a_tier(make_cluster):
+    cluster = make_cluster(origins=3)
+    as_member = run_first_alone(cluster)
+    head = Committer(cluster).commit("ticks")
+    cluster.origin.stop()
+    cluster.origin.configure(**as_member)
+    catalog = cluster.origin.data / "catalog.db"
+    sound = catalog.read_bytes()
+    for path in (cluster.origin.data / "ledger.db", catalog):
+        path.write_bytes(path.read_bytes().replace(b'"publisher"', b'"publishes"'))
+    with pytest.raises(RuntimeError):
+        cluster.origin.start()
+    cluster.origin.kill()
+    assert "the ledger is lost too" in cluster.origin.log.read_text()
+    catalog.write_bytes(sound)
+    start_all(cluster.catalogs + cluster.origins)
+    wait_for_head(cluster, head)
+
+
+def test_a_lone_origin_with_a_long_history_joins_a_running_tier(make_cluster, append):
+    cluster = make_cluster(origins=3)
+    other = append(cluster, "other", 1)
+    lone = add_origin(cluster, catalog=None, origins=None)
+    committer = Committer(cluster, lone)
+    head = [committer.commit("ticks") for _ in range(MORE_THAN_ETCD_KEEPS)][-1]
+    lone.restart(**{key: cluster.origin.settings[key] for key in ("catalog", "origins")})
+    wait_until(lambda: lone.address in tier_status(cluster), "the join")
+    wait_for_head(cluster, head)
+    assert heads(cluster) == {"other": other, "ticks": head}
+
+
+def test_a_table_whose_records_are_lost_stops_alone_until_it_is_restored(
+    make_cluster, append, tmp_path
+):
+    cluster = make_cluster(origins=3)
+    committer = Committer(cluster)
+    head = [committer.commit("ticks") for _ in range(MORE_THAN_ETCD_KEEPS)][-1]
+    append(cluster, "other", 1)
+    cluster.run("backup", tmp_path / "backup")
+    for origin in cluster.origins:
+        origin.destroy()
+    start_all(cluster.origins)
+    wait_for_head(cluster, append(cluster, "new", 1))
+    assert values(cluster, "new") == [1]
+    link = OriginConnection(cluster.origin, tls_context(cluster.publisher_config))
+    assert "no origin supplies the records" in link.post("/v1/tables/ticks/head")["message"]
+    assert all("table ticks" in origin["problem"] for origin in tier_status(cluster).values())
+
+    cluster.run("restore", tmp_path / "backup", "ticks", "other")
+    wait_for_head(cluster, head)
+    assert values(cluster, "other") == [1]
+
+
+def lose_older_records(cluster, append):
+    """Of the table `ticks`, whose head it returns. The table `new` is whole."""
+    committer = Committer(cluster)
+    head = [committer.commit("ticks") for _ in range(MORE_THAN_ETCD_KEEPS)][-1]
+    for origin in cluster.origins:
+        origin.destroy()
+    start_all(cluster.origins)
+    wait_for_head(cluster, append(cluster, "new", 1))
+    return head
+
+
+def test_tables_are_listed_while_one_has_lost_its_records(make_cluster, append):
+    cluster = make_cluster(origins=3)
+    head = lose_older_records(cluster, append)
+    new, ticks = listing(cluster, "tables")
+    assert (new["rows"], ticks["token"]) == (1, head) and "no origin has" in ticks["problem"]
+    for printed in (cluster.run("tables"), cluster.host.run("tables")):
+        assert "table ticks can't be read" in printed.stderr
+        assert [line.split()[0] for line in printed.stdout.splitlines()[1:]] == ["new", "ticks"]
+    assert cluster.host.rows("SHOW TABLES") == [["new"], ["ticks"]]
+    cluster.run("tag", "eod", "new")
+    assert cluster.host.rows("SHOW TABLES", at="eod") == [["new"]]
+    assert "table ticks" in cluster.run("cluster", "recover", check=False).stderr
+
+
+def test_an_origin_joins_while_a_table_has_lost_its_records(make_cluster, append):
+    cluster = make_cluster(origins=3)
+    lose_older_records(cluster, append)
+    down = cluster.origins[-1]
+    down.stop()
+    joined = add_origin(cluster)
+    wait_until(
+        lambda: down.address in status_of(cluster, joined)["problem"],
+        "it to wait for the origin that may have them",
+    )
+    assert joined.address not in tier_status(cluster)
+    down.start()
+    wait_until(lambda: joined.address in tier_status(cluster), "the join")
+    wait_for_head(cluster, append(cluster, "new", 2))
+    assert values(cluster, "new") == [1, 2]
+
+
+def start_another_etcd(cluster, folder):
+    model = cluster.catalogs[0]
+    client, peer = free_addresses(2)
+    flags = {"name": "new", "data-dir": folder / "data", "initial-cluster": f"new=https://{peer}"}
+    for kind in ("listen-client", "advertise-client", "listen-peer", "initial-advertise-peer"):
+        flags[f"{kind}-urls"] = f"https://{client if 'client' in kind else peer}"
+    argv = [word for word in model.argv if word[2:].split("=")[0] not in flags]
+    argv += [f"--{name}={value}" for name, value in flags.items()]
+    folder.mkdir()
+    member = Node("new", "catalog", argv, model.config, folder / "data", folder / "log", client)
+    cluster.nodes.append(member)
+    member.start()
+    return member
+
+
+def test_an_origin_on_another_etcd_waits_until_all_have_moved(make_cluster, append, tmp_path):
+    cluster = make_cluster(origins=4)
+    wait_for_head(cluster, append(cluster, "ticks", 1))
+    member = start_another_etcd(cluster, tmp_path / "etcd")
+    *others, moved = cluster.origins
+    moved.restart(catalog=[member.address])
+    wait_until(lambda: "another etcd" in status_of(cluster, moved)["problem"], "it to wait")
+    head = append(cluster, "ticks", 2, "--origins", others[0].address)
+    assert ask_head(cluster, moved) == UNAVAILABLE
+    assert "ticks" not in etcdctl(member, "get", "lacuna", "--prefix", "--keys-only")
+    for origin in others:
+        origin.restart(catalog=[member.address])
+    wait_for_head(cluster, head)
+
+
+@pytest.mark.parametrize("lose_catalog", [False, True])
+def test_every_origin_can_get_a_new_address_at_once(make_cluster, append, lose_catalog):
+    cluster = make_cluster(origins=3)
+    head = append(cluster, "ticks", 1)
+    first = [origin.address for origin in cluster.origins]
+    for value, new in ((2, free_addresses(3)), (3, first)):  # And then back.
+        old = ",".join(origin.address for origin in cluster.origins)
+        for origin in cluster.origins:
+            origin.stop()
+        for origin, address in zip(cluster.origins, new, strict=True):
+            origin.address = address
+            origin.configure(listen=address, advertise=address, origins=new)
+        write_config(
+            cluster.publisher_config, read_config(cluster.publisher_config) | {"origins": new}
+        )
+        if lose_catalog:
+            replace_catalog(cluster)
+        start_all(cluster.origins)
+        assert cluster.run("cluster", "recover", "--without", old).stdout.strip() == head
+        wait_for_head(cluster, head)
+        head = append(cluster, "ticks", value)
+        cluster.host.restart(origins=new)
+        assert values(cluster, "ticks") == list(range(1, value + 1))
+        assert sorted(tier_status(cluster)) == sorted(new)

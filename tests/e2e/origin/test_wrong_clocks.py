@@ -1,0 +1,172 @@
+"""A grace or an age must really have passed, whatever the origins' clocks say."""
+
+import os
+import time
+
+import pytest
+
+from harness.faketime import FAKETIME_VARIABLES, HAS_FAKETIME
+from harness.program import wait_until
+from harness.tier import OriginConnection, holders, metric, tls_context
+from support.interruptions import kill_once_committed
+from support.publishing import listing, refusal, values, write
+from support.tiers import SANITIZED, start_all, wait_for_head
+
+pytestmark = pytest.mark.skipif(
+    not HAS_FAKETIME or SANITIZED, reason="needs faketime, which can't be loaded before a sanitizer"
+)
+
+
+def restart_with_clock(origins, offset):
+    for origin in origins:
+        origin.kill()
+    for origin in origins:
+        origin.start(env=os.environ | FAKETIME_VARIABLES | {"FAKETIME": offset})
+
+
+def has_files(cluster, table):
+    return any(name.startswith(f"{table}/") for name in holders(cluster.origins, "*.file"))
+
+
+def pass_a_short_grace(cluster, append):
+    """Every origin has then looked at the other graces too."""
+    append(cluster, "brief", 1)
+    cluster.run("drop", "brief", "--grace=1s")
+    wait_until(lambda: not has_files(cluster, "brief"), "a short grace to end")
+
+
+@pytest.mark.parametrize("origins", [1, 3])
+def test_clocks_that_all_jump_ahead_free_nothing_early(make_cluster, append, origins):
+    cluster = make_cluster(origins=origins)
+    head = [append(cluster, "aged", value) for value in (1, 2)][-1]
+    append(cluster, "dropped", 1)
+    cluster.run("drop", "dropped")
+    restart_with_clock(cluster.origins, "+9d")
+    wait_for_head(cluster, head)
+    pass_a_short_grace(cluster, append)
+    assert listing(cluster, "expire", "aged", "--keep-last=1", "--older-than=1d")["expired"] == []
+    cluster.run("drop", "dropped", "--undo")
+    assert values(cluster, "dropped") == [1]
+    time.sleep(1)
+    assert listing(cluster, "expire", "aged", "--keep-last=1", "--older-than=1s")["expired"] == [1]
+
+
+def test_a_clock_that_was_behind_and_is_put_right_frees_nothing_early(cluster, append):
+    restart_with_clock(cluster.origins, "-20m")
+    append(cluster, "dropped", 1)
+    cluster.run("drop", "dropped", "--grace=10m")
+    restart_with_clock(cluster.origins, "+0d")
+    pass_a_short_grace(cluster, append)
+    cluster.run("drop", "dropped", "--undo")
+    assert values(cluster, "dropped") == [1]
+
+
+def test_a_new_origin_with_a_wrong_clock_is_not_believed_while_another_is_down(
+    make_cluster, append
+):
+    cluster = make_cluster(origins=3)
+    head = append(cluster, "other", 1)
+    append(cluster, "dropped", 1)
+    cluster.run("drop", "dropped")
+    wrong, down, _ = cluster.origins
+    down.stop()
+    wrong.destroy()
+    restart_with_clock([wrong], "+9d")
+    wait_for_head(cluster, head)
+    time.sleep(2)
+    down.start()
+    pass_a_short_grace(cluster, append)
+    cluster.run("drop", "dropped", "--undo")
+    assert values(cluster, "dropped") == [1]
+
+
+def test_new_origins_with_wrong_clocks_do_not_outvote_an_old_one(make_cluster, append):
+    cluster = make_cluster(origins=3)
+    head = [append(cluster, "aged", value) for value in (1, 2)][-1]
+    for origin in cluster.origins[1:]:
+        origin.destroy()
+    restart_with_clock(cluster.origins[1:], "+9d")
+    wait_for_head(cluster, head)
+    rule = {"keep_last": 1, "older_than_s": 86_400, "dry_run": True}
+    for origin in cluster.origins:
+        link = OriginConnection(origin, tls_context(cluster.publisher_config))
+        assert link.post("/v1/tables/aged/expire", **rule)["expired"] == []
+
+
+def test_a_retry_after_a_month_is_still_applied_once(cluster, tmp_path):
+    files = [write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3)]
+    cluster.publish("t", files[0])
+    kill_once_committed(cluster, "publish", "t", files[1], f"--state-dir={tmp_path}/lost")
+    head = cluster.publish("t", "--remove=2.parquet")
+    restart_with_clock(cluster.origins, "+40d")
+    wait_for_head(cluster, head)
+    cluster.publish("t", files[2])
+    assert "[retry_undone]" in refusal(cluster, "publish", "t", files[1])
+    assert values(cluster, "t") == [1, 3]
+
+
+def ask_time(cluster, origin, table):
+    link = OriginConnection(origin, tls_context(cluster.host.config))
+    return link.post("/v1/heads", tables=[{"table": table}], time_ms=int(time.time() * 1000))
+
+
+def assert_a_commit_is_dated_now(cluster, append):
+    append(cluster, "later", 1)
+    assert listing(cluster, "log", "later")[0]["time_ms"] / 1000 < time.time() + 60
+
+
+@pytest.mark.parametrize("origins", [1, 3])
+def test_one_clock_that_is_ahead_settles_no_future_time(make_cluster, append, origins):
+    cluster = make_cluster(origins=origins)
+    head = append(cluster, "t", 1)
+    wrong, *others = cluster.origins
+    restart_with_clock([wrong], "+1d")
+    wait_for_head(cluster, head)
+    stop_until_missed(wrong, others)
+    assert ("tables" in ask_time(cluster, wrong, "t")) == (origins == 1)
+    start_all(others)
+    restart_with_clock([wrong], "+0d")
+    wait_for_head(cluster, head)
+    assert_a_commit_is_dated_now(cluster, append)
+
+
+def stop_until_missed(origin, others):
+    for other in others:
+        other.stop()
+    wait_until(lambda: metric(origin, "origins_down") == len(others), "the others to be missed")
+
+
+def test_one_clock_that_is_behind_starts_no_grace(make_cluster, append):
+    cluster = make_cluster(origins=3)
+    head = append(cluster, "t", 1)
+    wrong, *others = cluster.origins
+    restart_with_clock([wrong], "-20m")
+    wait_for_head(cluster, head)
+    stop_until_missed(wrong, others)
+
+    def drop():
+        link = OriginConnection(wrong, tls_context(cluster.publisher_config))
+        return link.post(
+            "/v1/tables/t/drop", number=1, grace_s=600, force=False, undo=False, undos=0
+        )
+
+    assert drop()["reason"] == "too_few_origins"
+    start_all(others)
+    wait_for_head(cluster, head)
+    wait_until(lambda: "ends_ms" in drop(), "the drop")
+    assert drop()["ends_ms"] / 1000 > time.time()
+
+
+def test_past_times_and_a_dry_run_need_no_witnesses(make_cluster, append):
+    cluster = make_cluster(origins=3)
+    first = append(cluster, "t", 1)
+    began_ms = listing(cluster, "log", "t")[0]["time_ms"]
+    wait_until(lambda: time.time() * 1000 > began_ms + 3000, "the table to age")
+    link = OriginConnection(cluster.origin, tls_context(cluster.publisher_config))
+    for stopped, time_ms in ((cluster.origins[1:], began_ms), ([], began_ms + 2000)):
+        reply = link.post("/v1/heads", tables=[{"table": "t"}], time_ms=time_ms)
+        assert reply["tables"][0]["version"]["token"] == first
+        for origin in stopped:
+            origin.stop()
+    rule = {"keep_last": 1, "older_than_s": 0, "dry_run": True}
+    assert link.post("/v1/tables/t/expire", **rule)["expired"] == []

@@ -1,0 +1,418 @@
+"""SQL on the PostgreSQL port means what it means to a real PostgreSQL, or is refused."""
+
+import datetime as dt
+import math
+import shutil
+import subprocess
+from decimal import Decimal
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness.postgres import postgres_for, real_postgres
+from support.postgres_clients import DRIVERS_PYTHON, JDBC_DRIVER, certificate
+from support.postgres_statements import (
+    ANSWERED,
+    COLUMNS,
+    DOUBTFUL,
+    ESTIMATED,
+    REPEATED,
+    ROWS,
+    UNTYPED,
+    WHOLE,
+)
+from support.sql import publish_rows
+
+REFUSED = "refused"
+
+
+@pytest.fixture(scope="module")
+def servers(shared_cluster, tmp_path_factory):
+    publish_rows(shared_cluster, tmp_path_factory.mktemp("t"), "t", ROWS, row_group_size=3)
+    keys = tmp_path_factory.mktemp("keys")
+    certificate(keys, "server")
+    (keys / "users").write_text("me:secret\n")
+    (keys / "users").chmod(0o600)
+    flags = [f"--tls-cert={keys}/server.pem", f"--tls-key={keys}/server.key", f"--passwords={keys}/users"]  # fmt: skip
+    with (
+        postgres_for(shared_cluster.host, "--tcp=127.0.0.1:0", *flags) as ours,
+        real_postgres() as real,
+    ):
+        with psycopg.connect(real.address) as db:
+            declared = ", ".join(f"{name} {kind}" for name, (kind, _) in COLUMNS.items())
+            db.execute(f"CREATE TABLE t ({declared})")
+            with db.cursor().copy("COPY t FROM STDIN") as copy:
+                for row in ROWS.to_pylist():
+                    copy.write_row(list(row.values()))
+        yield ours, real
+
+
+@pytest.fixture
+def pair(servers):
+    with (
+        psycopg.connect(servers[0].address, autocommit=True, prepare_threshold=None) as ours,
+        psycopg.connect(servers[1].address, autocommit=True, prepare_threshold=None) as real,
+    ):
+        yield ours, real
+
+
+def comparable(value):
+    """A value with its kind, since Python has 1 == 1.0 == Decimal(1)."""
+    if isinstance(value, list | tuple):
+        return [comparable(item) for item in value]
+    if isinstance(value, dt.datetime):
+        return value.isoformat()
+    return "NaN" if isinstance(value, float) and math.isnan(value) else (type(value), value)
+
+
+def answer(db, sql, values=None, **options):
+    try:
+        cursor = db.execute(sql, values, **options)
+    except psycopg.Error as error:
+        assert error.diag.message_detail not in ("engine_bug", "engine_crashed"), sql
+        return REFUSED
+    if cursor.description is None:
+        return cursor.statusmessage
+    return [column.name for column in cursor.description], comparable(cursor.fetchall())
+
+
+def assert_alike(pair, sql, values=None, **options):
+    ours, real = (answer(db, sql, values, **options) for db in pair)
+    assert real != REFUSED, sql
+    assert ours == real, (sql, values)
+
+
+@pytest.mark.parametrize("zone, binary", [("UTC", False), ("America/New_York", True)])
+@pytest.mark.parametrize("part", range(3))
+def test_statements_are_answered_alike(pair, zone, binary, part):
+    for sql in [f"SET TIME ZONE '{zone}'", *ANSWERED[part::3]]:
+        assert_alike(pair, sql, binary=binary)
+
+
+def test_whole_statements_are_answered_alike(pair):
+    pair[0].execute("SET lacuna.integer_division = whole")
+    for sql in WHOLE:
+        assert_alike(pair, sql)
+
+
+@pytest.mark.parametrize("placeholder", ["%t", "%b"])
+def test_a_percentile_that_is_a_parameter_has_the_same_rank(pair, placeholder):
+    sql = "SELECT percentile_disc({}) WITHIN GROUP (ORDER BY g) FROM generate_series(1, 100) g"
+    for fraction in (0.07, 0.29, 0.5, 0.55, [0.07, 0.58], Decimal("0.07")):
+        assert_alike(pair, sql.format(placeholder), [fraction])
+    for fraction in (-0.5, 1.01, math.nan):
+        assert answer(pair[0], sql.format(placeholder), [fraction]) == REFUSED
+
+
+def test_parameters_inside_the_sides_of_a_merging_join_are_described_and_answered(pair):
+    side = "SELECT id, date_trunc(%s, ts) AS hour FROM t WHERE size = ANY(%s) AND px > %s LIMIT %s"
+    sql = f"SELECT id, hour FROM ({side}) s JOIN t USING (id) ORDER BY id"
+    assert_alike(pair, sql, ["hour", "{100,7}", "0.00041", "20"])
+    typed = "$2) AND day >= $5::date AND clock > $6::time AND id = ANY($7::int8[]"
+    numbered = (sql % ("$1", typed, "$3", "$4")).encode()
+    for db in pair:
+        db.pgconn.prepare(b"", numbered)
+        assert db.pgconn.describe_prepared(b"").nparams == 7
+
+
+def test_percentiles_that_are_a_parameter_are_described(pair):
+    for db in pair:
+        db.pgconn.prepare(
+            b"", b"SELECT percentile_disc($1::float8[]) WITHIN GROUP (ORDER BY id) FROM t"
+        )
+    ours, real = (db.pgconn.describe_prepared(b"") for db in pair)
+    assert (ours.error_message, ours.nparams) == (b"", 1)
+    assert (ours.param_type(0), ours.ftype(0)) == (real.param_type(0), real.ftype(0))
+
+
+def test_days_are_added_alike_where_clocks_change(pair):
+    times = "(SELECT start + n * INTERVAL '30 minutes' AS tz, n FROM generate_series(0, 150) n, (VALUES (TIMESTAMPTZ '2027-03-13'), ('2027-11-06'), ('2027-10-06')) v (start)) s"
+    shifts = ["+ INTERVAL '1 day'", "- INTERVAL '1 day'", "+ INTERVAL '1 month'", "+ INTERVAL '1 day 12 hours'", "+ n % 2 * INTERVAL '1 day'", "+ INTERVAL '0 days'", "+ INTERVAL '1 month 1 day'", "- INTERVAL '1 day 12 hours'", "+ INTERVAL '-1 month 30 days 1 hour'"]  # fmt: skip
+    assert_alike(pair, "SET TIME ZONE 'America/New_York'")
+    for shift in shifts:
+        assert_alike(pair, f"SELECT (tz {shift})::text FROM {times} ORDER BY tz")
+    for zone in ("Pacific/Pago_Pago", "Pacific/Kiritimati"):
+        assert_alike(pair, f"SET TIME ZONE '{zone}'")
+        assert_alike(pair, "SELECT age(current_date), age(current_date - INTERVAL '3 hours')")
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        "INTERVAL '1 day' PRECEDING",
+        "BETWEEN INTERVAL '1 day' FOLLOWING AND INTERVAL '2 days' FOLLOWING",
+        "BETWEEN INTERVAL '1 month' PRECEDING AND INTERVAL '1 day' PRECEDING",
+    ],
+)
+def test_a_range_frame_never_moves_backwards(pair, frame):
+    times = "generate_series(TIMESTAMPTZ '2027-02-20', TIMESTAMPTZ '2027-04-02', '30 minutes') g"
+    autumn = "generate_series(TIMESTAMPTZ '2027-11-06', TIMESTAMPTZ '2027-11-09', '30 minutes') g"
+    assert_alike(pair, "SET TIME ZONE 'America/New_York'")
+    assert_alike(pair, f"SELECT count(*) OVER (ORDER BY g RANGE {frame}) FROM {autumn} ORDER BY g")
+    for key in ("g", "g DESC", "g::timestamp", "nullif(g, '2027-03-14')"):
+        window = f"PARTITION BY extract(minute FROM g) ORDER BY {key} RANGE {frame}"
+        assert_alike(pair, f"SELECT count(*) OVER ({window}) FROM {times} ORDER BY g")
+
+
+def test_union_by_name_tells_the_twins_of_a_star_apart(pair):
+    sql = "SELECT * FROM (SELECT 1 AS a, 2 AS a) s UNION ALL BY NAME SELECT 3 AS a ORDER BY 1"
+    assert answer(pair[0], sql) == (["a", "a_1"], comparable([(1, 2), (3, None)]))
+
+
+def test_nanoseconds_and_unsigned_integers_mean_what_their_likes_do(pair):
+    rows = "FROM (SELECT ts::{0} AS a, TIMESTAMP '2027-03-14 01:00'::{0} AS b, id::{1} AS u, id FROM t) s ORDER BY id"
+    fields = [f"extract({field} FROM a - b)" for field in ("year", "day", "hour", "second")]
+    for item in [*fields, "~u", "-u"]:
+        ours = answer(pair[0], f"SELECT {item} {rows.format('TIMESTAMP_NS', 'UINTEGER')}")
+        assert ours == answer(pair[1], f"SELECT {item} {rows.format('timestamp', 'int8')}"), item
+    for item in ("a + (INTERVAL '1 month' + (a - b))", "to_json(a)"):
+        assert answer(pair[0], f"SELECT {item} {rows.format('TIMESTAMP_NS', 'int8')}") == REFUSED
+
+
+def test_a_parameter_has_one_type_in_all_its_uses(pair):
+    for db in pair:
+        db.execute("SET TIME ZONE 'America/New_York'")
+        db.cursor_factory = psycopg.RawCursor
+    for condition, text in REPEATED:
+        assert_alike(pair, f"SELECT id FROM t WHERE {condition} ORDER BY id", [text])
+
+
+def test_an_untyped_parameter_can_be_a_time_and_have_an_interval_added(servers):
+    with psycopg.connect(servers[0].address, cursor_factory=psycopg.RawCursor) as db:
+        sql = "SELECT now() > $1 AND now() < $1 + INTERVAL '1 day'"
+        assert db.execute(sql, ["2000-01-01"]).fetchall() == [(False,)]
+
+
+def test_mistakes_have_the_same_codes(pair):
+    mistakes = ["SELECT nope", "SELECT t.nope FROM t", "SELECT u.id FROM t", "SELECT nope(1)", "SELECT upper(1, 2)", "SELECT id FROM t, t u"]  # fmt: skip
+    mistakes += ["SELECT (SELECT id FROM t)", "SELECT id, count(*) FROM t", "SELECT 1::nope", "SET TimeZone = 'Nowhere'"]  # fmt: skip
+    for sql in mistakes:
+        codes = []
+        for db in pair:
+            with pytest.raises(psycopg.Error) as error:
+                db.execute(sql)
+            codes.append(error.value.sqlstate)
+        assert codes[0] == codes[1], sql
+    assert_alike(pair, "SELECT current_setting('TimeZone')")
+
+
+def test_doubtful_statements_are_refused_or_answered_alike(pair):
+    for sql in DOUBTFUL:
+        assert answer(pair[0], sql) in (REFUSED, answer(pair[1], sql)), sql
+
+
+def test_estimates_are_floats_that_are_right_to_their_precision(pair):
+    for sql in ESTIMATED:
+        ours, real = ([row[0] for row in db.execute(sql)] for db in pair)
+        assert {type(value) for value in ours} <= {float, type(None)}, sql
+        nearest = [value if value is None else float(value) for value in real]
+        assert ours == pytest.approx(nearest, rel=1e-15, abs=0), sql
+
+
+@pytest.mark.parametrize(
+    "key", ["(id * 0.25)::numeric(2, 2)", "id::float8", "id * INTERVAL '1 month'"]
+)
+def test_a_pivot_finds_the_rows_of_keys_that_postgresql_prints_otherwise(pair, key):
+    sql = f"PIVOT (SELECT {key} AS k, id FROM generate_series(1, 3) id) q ON k USING max(id)"
+    assert pair[0].execute(sql).fetchall() == [(1, 2, 3)]
+
+
+def test_lambdas_are_not_taken_for_json_keys(pair):
+    sql = "SELECT list_transform(['$a', ''], x -> x), list_transform(['/'], lambda x: x)"
+    assert pair[0].execute(sql).fetchall() == [(["$a", ""], ["/"])]
+
+
+def test_untyped_parameters_keep_their_value(pair):
+    for condition, text in UNTYPED:
+        assert_alike(pair, f"SELECT id FROM t WHERE {condition} ORDER BY id", [text])
+    assert answer(pair[0], "SELECT size * %s FROM t", ["0.4"]) == REFUSED
+
+
+@pytest.mark.parametrize("placeholder", ["%t", "%b", "pasted"])
+def test_each_value_that_is_read_finds_its_rows(pair, placeholder):
+    for db in pair:
+        db.execute("SET TIME ZONE 'Asia/Tokyo'")
+        if placeholder == "pasted":
+            db.cursor_factory = psycopg.ClientCursor
+    mark = placeholder.replace("pasted", "%s")
+    for name in list(COLUMNS)[:-3]:
+        values = [row[0] for row in pair[0].execute(f"SELECT {name} FROM t WHERE id < 4")]
+        assert_alike(pair, f"SELECT id FROM t WHERE {name} = {mark} ORDER BY id", values[:1])
+        assert_alike(pair, f"SELECT id FROM t WHERE {name} = ANY({mark}) ORDER BY id", [values])
+
+
+def test_values_are_spelled_alike(pair):
+    sql = "SELECT *, ts - '2027-03-14', px / 8, DATE '0044-03-15 BC', 0.00000012 FROM t WHERE px > 1 OR id = 5 ORDER BY id"
+    texts = []
+    for db in pair:
+        db.execute("SET TIME ZONE 'Asia/Kolkata'")
+        result = db.execute(sql).pgresult
+        cells = [(r, c) for r in range(result.ntuples) for c in range(result.nfields)]
+        texts.append([(result.ftype(c), result.get_value(r, c)) for r, c in cells])
+    assert texts[0] == texts[1]
+
+
+def test_parameters_are_described_alike(pair):
+    conditions = [condition.replace("%s", "$1") for condition, _ in UNTYPED]
+    conditions += ["true LIMIT $1", "date_trunc($1, ts) < $2", "big + $1 > $2", "ts + $1 > $2"]
+    conditions += [condition for condition, _ in REPEATED]
+    for condition in conditions:
+        types = []
+        for db in pair:
+            db.pgconn.prepare(b"", f"SELECT px, nums FROM t WHERE {condition}".encode())
+            told = db.pgconn.describe_prepared(b"")
+            types.append([told.param_type(i) for i in range(told.nparams)])
+            types[-1] += [told.ftype(i) for i in range(told.nfields)]
+        assert types[0] == types[1] != [], condition
+
+
+ZONES = ["'UTC+5'", "'GMT-08:00'", "'GMT-05:30'", "-8", "'+09:00'", "5.5", "5.75", "'3'", "'<+03>-03'", "'EST5EDT'"]  # fmt: skip
+ZONES += ["INTERVAL '+00:00' HOUR TO MINUTE", "INTERVAL '-08:00' HOUR TO MINUTE", "DEFAULT"]
+
+
+def test_zones_are_read_alike(pair):
+    for zone in ZONES:
+        assert_alike(pair, f"SET TIME ZONE {zone}")
+        assert_alike(
+            pair,
+            "SELECT tz::text, tz::date, (tz - INTERVAL '84 years')::text, current_setting('TimeZone') FROM t ORDER BY id",
+        )
+
+
+SESSIONS = [
+    ["SET LOCAL TIME ZONE 9"],
+    ["SET TIME ZONE 9; SELECT 1 / 0.0"],
+    ["BEGIN", "SET LOCAL TIME ZONE 9", "COMMIT"],
+    ["BEGIN", "SET TIME ZONE 9", "SET LOCAL TIME ZONE 3", "COMMIT"],
+    ["BEGIN", "SET TIME ZONE 9", "ROLLBACK"],
+    ["BEGIN", "SET TIME ZONE 1", "SAVEPOINT a", "SET TIME ZONE 2", "SAVEPOINT b", "ROLLBACK TO a", "ROLLBACK TO b", "ROLLBACK TO a", "COMMIT"],
+    ["BEGIN", "SAVEPOINT a", "SET TIME ZONE 2", "RELEASE a", "ROLLBACK TO SAVEPOINT a", "COMMIT"],
+    ["SAVEPOINT a", "BEGIN READ ONLY", "SELECT 1", "SET TRANSACTION READ WRITE", "ROLLBACK"],
+    ["BEGIN", "SELECT 1", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "ROLLBACK"],
+    ["SET default_transaction_read_only = true", "BEGIN", "SET LOCAL transaction_isolation = 'REPEATABLE READ'", "COMMIT"],
+    ["SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE", "BEGIN", "RESET ALL", "COMMIT"],
+    ["SET time_zone = 'Asia/Tokyo'", "SET work_mem = '1GB'", "SET search_path = \"$user\", public", "SET NAMES 'utf-8'"],
+]  # fmt: skip
+
+
+@pytest.mark.parametrize("steps", SESSIONS)
+def test_settings_follow_transactions_alike(pair, steps):
+    names = ["TimeZone", "transaction_isolation", "transaction_read_only"]
+    state = "SELECT " + ", ".join(f"current_setting('{name}')" for name in names)
+    for step in steps:
+        assert answer(pair[0], step) == answer(pair[1], step), step
+        for name in names:
+            shown = [answer(db, f"SHOW {name}")[1] for db in pair]
+            assert shown[0] == shown[1], (step, name)
+    assert answer(pair[0], state) == answer(pair[1], state)
+
+
+def test_a_setting_that_would_change_values_is_refused(pair):
+    for setting in ["array_nulls = off", "bytea_output = escape", "DateStyle = German", "extra_float_digits = 0", "IntervalStyle = postgres_verbose", "ROLE other", "search_path = other", "transform_null_equals = on", "TIME ZONE 'UTC+5:45:10'"]:  # fmt: skip
+        assert answer(pair[0], f"SET {setting}") == REFUSED, setting
+
+
+def test_now_is_the_start_of_the_transaction(pair):
+    with pair[0].transaction():
+        first = answer(pair[0], "SELECT now()")
+        assert answer(pair[0], "SELECT now()") == first
+    assert answer(pair[0], "SELECT now()") != first
+
+
+def test_integers_divide_as_a_setting_says(pair, shared_cluster):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="a // b.*lacuna.integer_division"):
+        pair[0].execute("SELECT 7 / 2")
+    assert pair[0].execute("SELECT 7 // 2").fetchone() == (3,)
+    pair[0].execute("SET lacuna.integer_division = whole")
+    assert_alike(
+        pair, "SELECT size / 2, sum(size) OVER () / 3, sum(big) OVER () / 7 FROM t ORDER BY id"
+    )
+    assert answer(pair[0], "SELECT 1 / size FROM t") == REFUSED
+    with (
+        postgres_for(shared_cluster.host, "--integer-division=fractional") as server,
+        psycopg.connect(server.address) as db,
+    ):
+        assert db.execute("RESET ALL").execute("SELECT 7 / 2").fetchone() == (3.5,)
+
+
+def test_other_front_ends_keep_their_dialect(servers, shared_cluster):
+    sql = "SELECT 7 / 2, 'ab' ~ 'a', '1.23456'::NUMERIC::TEXT, (SELECT id FROM t ORDER BY px DESC LIMIT 1)"
+    assert [list(row) for row in shared_cluster.host.rows(sql)] == [[3.5, False, "1.235", 3]]
+
+
+def test_lacunas_additions_keep_working(pair):
+    db = pair[0]
+    db.execute("SET TIME ZONE 'America/New_York'")
+    asof = "SELECT a.id, b.id FROM t a ASOF JOIN t b ON a.tz > b.tz AND a.tz - b.tz < INTERVAL 12 HOUR WHERE a.id < 4 ORDER BY 1"
+    for sql, rows in {
+        asof: [(2, 1), (3, 2)],
+        "SELECT count(*) FROM t AT (VERSION => 1) WHERE regexp_matches(sym, 'H7')": [(2,)],
+        "SELECT ok, arg_max(id, px) FROM t WHERE ok GROUP BY ALL": [(True, 3)],
+        "FROM t SELECT COLUMNS('^(id|size)$') * 2 QUALIFY row_number() OVER (ORDER BY id) = 1": [(2, 14)],
+        "PIVOT (FROM t SELECT ok, size WHERE id < 4) ON ok USING sum(size)": [(100, 108)],
+        "SELECT list_transform([1, 2], x -> x * 1.5), {'a': 1}.a, '[1,2]'::INT[]": [([Decimal("1.5"), 3], 1, [1, 2])],
+        "SELECT q.n FROM (SELECT 1 AS n) p, (SELECT id AS n FROM t WHERE n = 2) q": [(2,)],
+        "SELECT * FROM (SELECT size, id FROM t WHERE id = 2) a ASOF JOIN (SELECT 1 AS id) b USING (id)": [(100, 2)],
+        "WITH s AS (SELECT COLUMNS('^(size|id)$'), 3 AS n FROM t) SELECT * FROM s JOIN (SELECT 7 AS size) u USING (size)": [(7, 1, 3)],
+        "SELECT list_transform(['[1]'::JSON], j -> j->>0), list_reduce([1, 2], (a, b) -> a + b), ([1]).list_apply(x -> -x), [0] <-> [2]": [(["1"], 3, [-1], 2)],
+        "SELECT list_transform([1], (x -> x + 1)), list_reduce([1, 2], ((a, b) -> a + b))": [([2], 3)],
+        "SELECT json_tree.key, * FROM (SELECT 1 AS id) a JOIN json_tree('1') USING (id)": [],
+        "SELECT COLUMNS(c -> c = 'id') FROM t WHERE id = 1": [(1,)],
+        "SELECT list_distinct(list_transform(range(500), x -> substr('ab', floor(random() * 2)::INT, 2))).list_sort()": [(["a", "ab"],)],
+        "SELECT * FROM query_table('t') JOIN query_table('t') USING (id) WHERE id < 0": [],
+        "SELECT * FROM (SELECT 1 AS n) a JOIN (SELECT 1 AS m) b ON true JOIN (SELECT 1 AS n) c USING (n), range(a.n) r": [(1, 1, 0)],
+        "SELECT * FROM (SELECT 1 AS id) a JOIN (SELECT unnest({'x': 5, 'y': 6}), 1 AS id) b USING (id)": [(1, 5, 6)],
+        "SELECT * FROM (SELECT 'A' AS s, 5 AS n) a ASOF RIGHT JOIN (VALUES ('A', 3), ('B', 4)) b (s, n) USING (s, n) JOIN (VALUES ('A'), ('B')) c (s) USING (s) ORDER BY 1": [("A", 3), ("B", 4)],
+        "SELECT * FROM (VALUES ('A', 5), ('C', 1)) a (s, n) ASOF FULL JOIN (VALUES ('A', 3), ('B', 4)) b (s, n) USING (s, n) NATURAL JOIN (SELECT 0 AS z, unnest(['A', 'B', 'C']) AS s) c ORDER BY 1": [("A", 5, 0), ("B", 4, 0), ("C", 1, 0)],
+        "SELECT list_transform([1], t -> t + 1) FROM t LIMIT 1": [([2],)],
+        "SELECT b.id FROM t a ASOF JOIN t b ON b.tz BETWEEN a.tz - INTERVAL '1 day' AND a.tz WHERE a.id = 4": [(4,)],
+        "SELECT count(*) FROM t WHERE tz > (SELECT max(tz) FROM t) - INTERVAL '1 day'": [(3,)],
+        "SELECT unnest(generate_series(1, 2)), ('{\"a\": 2}'::JSON -> 'a')::INT": [(1, 2), (2, 2)],
+        "SELECT TIMESTAMP '2027-01-05 00:00:00.000000001' + INTERVAL '1 ns'": [("2027-01-05 00:00:00.000000002",)],
+    }.items():  # fmt: skip
+        assert db.execute(sql).fetchall() == rows, sql
+    for sql in ("DESCRIBE t", "SUMMARIZE t", "EXPLAIN SELECT px / 2 FROM t", "SHOW TABLES"):
+        assert db.execute(sql).fetchall(), sql
+
+
+COPIES = [
+    "t TO STDOUT", "t TO STDOUT WITH BINARY", "t (sym, id) TO STDOUT WITH CSV HEADER", "(SELECT * FROM t WHERE false) TO STDOUT (FORMAT binary)",
+    "public.t TO STDOUT (FORMAT csv, HEADER true, DELIMITER E'\\t', NULL 'none', FORCE_QUOTE *, QUOTE '''', ESCAPE '\\')",
+    "(SELECT sym, px > '100.255' AS dear FROM t ORDER BY id) TO STDOUT DELIMITER AS '_' NULL AS ''",
+    "(SELECT g FROM generate_series(1, 100000::int8) g) TO STDOUT (FORMAT 'binary')",
+]  # fmt: skip
+
+
+@pytest.mark.parametrize("rest", COPIES)
+def test_copy_sends_the_same_messages(pair, rest):
+    sent = []
+    for db in pair:
+        with db.cursor() as cursor:
+            with cursor.copy(f"COPY {rest}") as copy:
+                sent.append([bytes(message) for message in copy])
+            sent[-1].append(cursor.rowcount)
+    assert sent[0] == sent[1]
+
+
+def printed(*argv):
+    done = subprocess.run(argv, capture_output=True, text=True)
+    assert done.returncode == 0 and done.stdout, done.stderr
+    return done.stdout.splitlines()
+
+
+@pytest.mark.skipif(not DRIVERS_PYTHON.exists(), reason="needs `make lakes`")
+@pytest.mark.parametrize("driver", ["asyncpg", "psycopg2", "sqlalchemy", "sqlalchemy_on_asyncpg", "adbc"])  # fmt: skip
+def test_other_drivers_get_the_same(servers, driver):
+    script = Path(__file__).with_name("postgres_drivers.py")
+    ours, real = (printed(DRIVERS_PYTHON, script, driver, server.folder) for server in servers)
+    assert ours == real
+
+
+@pytest.mark.skipif(not JDBC_DRIVER.exists() or not shutil.which("java"), reason="needs a JDK and libpostgresql-jdbc-java")  # fmt: skip
+@pytest.mark.parametrize("mode", ["extended", "simple"])
+def test_jdbc_gets_the_same(servers, mode):
+    source = Path(__file__).with_name("PostgresAlike.java")
+    url = "jdbc:postgresql://127.0.0.1:{}/lacuna?user=me&password=secret&preferQueryMode=" + mode
+    ours, real = (printed("java", "-cp", JDBC_DRIVER, source, url.format(s.port)) for s in servers)
+    assert ours == real

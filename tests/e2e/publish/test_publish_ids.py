@@ -1,0 +1,229 @@
+"""A retry is known by a record of its request, and succeeds only while its change holds."""
+
+import re
+
+import pytest
+
+from harness.tokens import number_of
+from support.publishing import listing, lose_token, refusal, values, write
+
+EXPIRE_ALL = ("--older-than=0", "--keep-last=1")
+
+
+@pytest.fixture
+def table(request):
+    return "ids_" + "".join(filter(str.isalnum, request.node.name.lower()))[-50:]
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    return shared_cluster
+
+
+@pytest.fixture
+def file(tmp_path):
+    """file("a", 1, 2) makes a.parquet, in a folder of its own."""
+    return lambda name, *xs: write(tmp_path / f"{name}{xs}/{name}.parquet", x=list(xs), y=list(xs))
+
+
+@pytest.mark.parametrize("expired", [False, True])
+def test_a_used_id_is_refused_for_any_other_request(cluster, table, file, tmp_path, expired):
+    a = file("a", 1)
+    token = cluster.publish(table, a, "--id=load")
+    cluster.publish(table, file("b", 2))
+    if expired:
+        cluster.run("expire", table, *EXPIRE_ALL)
+    others = [
+        [file("c", 3)],
+        [file("a", 9)],
+        ["--remove=b.parquet"],
+        ["--delete-where=x = 2"],
+        ["--drop-column=x", "--rename-column=y=Y"],
+        ["--sort-by=x"],
+        ["--no-spread"],
+        [a, "--allow-duplicates"],
+        [a, "--replace-all"],
+    ]
+    for other in others:
+        assert "choose another --id" in refusal(cluster, "publish", table, *other, "--id=load")
+    cluster.run("publish", table, file("c", 3), "--stage", tmp_path / "list")
+    assert "choose another --id" in refusal(cluster, "commit", tmp_path / "list", "--id=load")
+    assert cluster.publish(table, a, "--id=load") == token
+    cluster.run("publish", table, a, "--stage", tmp_path / "list")
+    assert cluster.run("commit", tmp_path / "list", "--id=load").stdout.strip() == token
+    assert "request" not in listing(cluster, "log", table)[0].get("remarks", {})
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        ["--remove=a.parquet"],
+        ["--delete-where=x = 1"],
+        ["--rename-column=x=t", "--rename-column=y=x", "--rename-column=t=y"],
+    ],
+    ids=lambda change: change[0],
+)
+def test_a_named_retry_succeeds_until_its_change_is_undone(cluster, table, file, change):
+    cluster.publish(table, file("a", 1), file("b", 2))
+    token = cluster.publish(table, *change, "--id=job")
+    cluster.publish(table, file("c", 3))
+    assert cluster.publish(table, *change, "--id=job") == token
+    cluster.run("rollback", table, 1)
+    assert "[retry_undone]" in refusal(cluster, "publish", table, *change, "--id=job")
+
+
+@pytest.mark.parametrize("command", ["rollback", "replace-all"])
+def test_a_compaction_undoes_nothing_and_hides_no_append(cluster, table, file, command):
+    files = file("a", 1), file("b", 2)
+    cluster.publish(table, *files)
+    cluster.publish(table, file("c", 3))
+    job = ["rollback", table, 1] if command == "rollback" else ["publish", table, *files]
+    job += ["--id=job"] + ["--replace-all"] * (command != "rollback")
+    token = cluster.run(*job).stdout
+    cluster.run("compact", table)
+    assert cluster.run(*job).stdout == token
+    cluster.publish(table, file("d", 4))
+    assert "[retry_undone]" in refusal(cluster, *job)
+
+
+def test_a_nightly_deletion_that_lost_its_token_skips_no_rows(cluster, table, file):
+    job = ("publish", table, "--delete-where=x < 0")
+    cluster.publish(table, file("a", 1, -1))
+    lose_token(cluster, *job)
+    cluster.publish(table, file("b", 2, -2))
+    message = refusal(cluster, *job)
+    assert "[retry_undone]" in message
+    cluster.run(*job, "--id", re.search(r"`--id (\w+)`", message)[1])
+    cluster.publish(table, file("c", 3, -3))
+    cluster.run(*job)
+    assert values(cluster, table) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("merged", [False, True])
+def test_a_span_that_is_replaced_again_keeps_no_stray_row(cluster, table, file, merged):
+    cluster.publish(table, file("a", 1, 50))
+    job = ("publish", table, file("span", 51), "--delete-where=x >= 50")
+    cluster.run(*job)
+    if merged:
+        cluster.run("compact", table)
+    latest = cluster.publish(table, file("b", 2))
+    assert cluster.run(*job).stdout.strip() == latest
+    cluster.publish(table, file("stray", 99))
+    if merged:
+        cluster.run("compact", table)
+    assert "already_published" in refusal(cluster, *job)
+
+
+@pytest.mark.parametrize("loss", ["--delete-where=x = 2", "--drop-column=y"])
+def test_a_merged_file_that_replaces_itself_is_no_retry(cluster, table, file, loss):
+    a = file("a", 1, 2)
+    cluster.publish(table, a, file("b", 3))
+    cluster.run("compact", table)
+    cluster.publish(table, loss)
+    job = ("publish", table, a, "--remove=a.parquet", "--add-column=y")
+    assert "file_compacted" in refusal(cluster, *job)
+    cluster.run(*job, "--split-compacted")
+    assert cluster.host.rows(f"SELECT y FROM {table} WHERE x < 3") == [[1], [2]]
+
+
+@pytest.mark.parametrize("removal", ["day=5/a.parquet", "day=5/"])
+def test_a_job_that_stages_again_undoes_no_correction(cluster, table, tmp_path, removal):
+    def edition(x, name="a"):
+        name = name if removal.endswith("/") else "a"
+        return write(tmp_path / f"{x}/day=5/{name}.parquet", x=[x]).parent.parent
+
+    cluster.publish(table, edition(1))
+    stage = ("publish", table, edition(2, "b"), f"--remove={removal}", "--stage", tmp_path / "list")
+    cluster.run(*stage)
+    lose_token(cluster, "commit", tmp_path / "list")
+    assert number_of(cluster.publish(table, edition(3, "c"), f"--remove={removal}")) == 3
+    cluster.run(*stage)
+    assert "[retry_undone]" in refusal(cluster, "commit", tmp_path / "list")
+
+
+def test_a_time_from_the_log_names_the_version_beside_it(cluster, table, file):
+    for x in (1, 2, 3):
+        cluster.publish(table, file(str(x), x))
+    for line in cluster.run("log", table).stdout.splitlines()[1:]:
+        time, *_, token = line.split()
+        assert listing(cluster, "files", table, "--at", time)["token"] == token
+
+
+def test_a_capital_m_expires_nothing(cluster, table, file):
+    cluster.publish(table, file("a", 1))
+    assert "30d" in refusal(cluster, "expire", table, "--older-than=1M", code=2)
+
+
+def test_a_command_that_drops_a_folders_column_is_its_own_retry(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "run=1/a.parquet", x=[1]))
+    job = (write(tmp_path / "run=2/b.parquet", x=[2]), "--drop-column=run", "--id=job")
+    assert cluster.publish(table, *job) == cluster.publish(table, *job)
+
+
+@pytest.mark.parametrize("expired", [False, True])
+@pytest.mark.parametrize("undoing", ["--remove=b.parquet", "--delete-where=x = 2"])
+@pytest.mark.parametrize("as_folder", [False, True])
+def test_a_retry_fails_if_its_rows_were_taken_out(
+    cluster, table, file, as_folder, undoing, expired
+):
+    cluster.publish(table, file("a", 1))
+    job = ("publish", table, file("b", 2).parent if as_folder else file("b", 2), "--id=job")
+    cluster.run(*job)
+    cluster.publish(table, undoing)
+    if expired:
+        cluster.run("expire", table, *EXPIRE_ALL)
+    assert "[retry_undone]" in refusal(cluster, *job)
+
+
+@pytest.mark.parametrize("expired", [False, True])
+def test_a_file_that_stayed_out_of_a_commit_stops_no_retry(cluster, table, file, expired):
+    lake = file("a", 1).parent
+    cluster.publish(table, lake)
+    cluster.publish(table, "--remove=a.parquet")
+    write(lake / "b.parquet", x=[2], y=[2])
+    token = cluster.publish(table, lake, "--id=job")
+    cluster.publish(table, file("c", 3))
+    if expired:
+        cluster.run("expire", table, *EXPIRE_ALL)
+    assert cluster.publish(table, lake, "--id=job") == token
+
+
+@pytest.mark.parametrize("overwrites", [False, True])
+def test_an_append_to_a_removed_folder_undoes_no_named_commit(cluster, table, tmp_path, overwrites):
+    def part(x):
+        return write(tmp_path / f"{x}/day=5/{x}.parquet", x=[x]).parent.parent
+
+    cluster.publish(table, part(1))
+    job = ("publish", table, *[part(2)] * overwrites, "--remove=day=5/", "--id=job")
+    token = cluster.run(*job).stdout
+    cluster.publish(table, part(3))
+    assert cluster.run(*job).stdout == token
+    assert values(cluster, table) == [2] * overwrites + [3]
+    cluster.publish(table, tmp_path / "1/day=5/1.parquet", "--base", tmp_path / "1")
+    assert "[retry_undone]" in refusal(cluster, *job)
+
+
+@pytest.mark.parametrize("is_configured", [False, True])
+def test_an_interrupted_tag_is_remembered_in_the_state_dir(
+    cluster, table, file, tmp_path, monkeypatch, is_configured
+):
+    job = ("tag", f"kept-{is_configured:d}", table)
+    if not is_configured:
+        job += ("--state-dir", tmp_path / "state")
+    token = cluster.publish(table, file("a", 1))
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "first"))
+    lose_token(cluster, *job)
+    cluster.publish(table, file("b", 2))
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "second"))
+    assert "never moved" in refusal(cluster, *job[:3], "--state-dir", tmp_path / "another")
+    assert cluster.run(*job).stdout.strip() == token
+
+
+def test_a_tag_can_be_retried_after_another_commit(cluster, table, file, tmp_path):
+    job = ("tag", "eod-retried", table)
+    token = cluster.publish(table, file("a", 1))
+    lose_token(cluster, *job)
+    cluster.publish(table, file("b", 2))
+    assert "never moved" in refusal(cluster, "tag", "eod-retried", f"{table}@2")
+    assert cluster.run(*job).stdout.strip() == token
+    assert "never moved" in refusal(cluster, *job)

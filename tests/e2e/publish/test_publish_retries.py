@@ -1,0 +1,118 @@
+"""A command that is run again from a machine that knows nothing of the first run."""
+
+import itertools
+import re
+
+import pytest
+
+from harness.tokens import number_of
+from support.interruptions import kill_once_committed
+from support.publishing import listing, lose_token, refusal, values, write
+
+
+@pytest.fixture
+def elsewhere(tmp_path):
+    """Gives the flag for a new machine each time."""
+    machines = itertools.count()
+    return lambda: f"--state-dir={tmp_path}/machine-{next(machines)}"
+
+
+def test_a_retry_from_another_machine_brings_no_removed_file_back(cluster, tmp_path, elsewhere):
+    base, new = (write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2))
+    cluster.publish("t", base)
+    kill_once_committed(cluster, "publish", "t", new, elsewhere())
+    assert values(cluster, "t") == [1, 2]
+    cluster.publish("t", "--remove", new.name)
+    for _ in range(2):
+        message = refusal(cluster, "publish", "t", new, elsewhere())
+        assert "[retry_undone]" in message
+    cluster.publish("t", new, "--id", re.search(r"`--id (\w+)`", message)[1])
+    assert values(cluster, "t") == [1, 2]
+
+
+def test_a_retry_from_another_machine_settles_the_first_run(cluster, tmp_path, elsewhere):
+    base, new = (write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2))
+    cluster.publish("t", base)
+    kill_once_committed(cluster, "publish", "t", new, elsewhere())
+    assert number_of(cluster.publish("t", new, elsewhere())) == 2
+    cluster.publish("t", "--remove", new.name)
+    assert number_of(cluster.publish("t", new, elsewhere())) == 4
+
+
+def test_a_rollback_retried_from_another_machine_loses_no_append(cluster, tmp_path, elsewhere):
+    files = [write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3)]
+    for path in files[:2]:
+        cluster.publish("t", path)
+    kill_once_committed(cluster, "rollback", "t", 1, elsewhere())
+    cluster.publish("t", files[2])
+    assert "[retry_undone]" in refusal(cluster, "rollback", "t", 1, elsewhere())
+    assert values(cluster, "t") == [1, 3]
+
+
+def test_a_command_that_printed_its_token_can_be_repeated_anywhere(cluster, tmp_path, elsewhere):
+    base, new = (write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2))
+    cluster.publish("t", base)
+    for _ in range(6):
+        cluster.publish("t", new, elsewhere())
+        assert values(cluster, "t") == [1, 2]
+        cluster.publish("t", "--remove", new.name, elsewhere())
+    assert len(listing(cluster, "log", "t", "--all")) == 13
+
+
+@pytest.mark.parametrize("removal", ["--remove=d=2/a.parquet", "--delete-where=x IN (3, 30)"])
+@pytest.mark.parametrize("deleted", [1, 4, 30])
+def test_a_merged_correction_is_undone_only_by_a_deletion_of_its_own_rows(
+    cluster, tmp_path, removal, deleted
+):
+    for x, name in enumerate(("d=1/a", "d=1/b", "d=2/a", "d=2/b"), 1):
+        write(tmp_path / f"lake/{name}.parquet", x=[x])
+    cluster.publish("t", tmp_path / "lake")
+    job = ("t", write(tmp_path / "fix/d=2/a.parquet", x=[30, 31]).parents[1], removal, "--id=fix")
+    token = cluster.publish(*job)
+    cluster.run("compact", "t")
+    cluster.publish("t", f"--delete-where=x = {deleted}")
+    if deleted == 30:
+        assert "[retry_undone]" in refusal(cluster, "publish", *job)
+    else:
+        assert cluster.publish(*job) == token
+
+
+@pytest.mark.parametrize("named", [False, True])
+def test_a_guarded_correction_can_be_retried_once_its_basis_has_expired(cluster, tmp_path, named):
+    cluster.publish("t", write(tmp_path / "a.parquet", x=[1]))
+    flags = ("--remove=a.parquet", "--based-on=1")
+    job = ("publish", "t", write(tmp_path / "b.parquet", x=[2]), *flags, *["--id=fix"] * named)
+    lose_token(cluster, *job)
+    cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
+    assert number_of(cluster.run(*job).stdout) == 2
+    other = ("publish", "t", write(tmp_path / "b.parquet", x=[3]), "--remove=b.parquet", flags[1])
+    for more in ([], ["--stage", tmp_path / "list"], ["--id=other"]):
+        assert "has expired" in refusal(cluster, *other, *more, code=4)
+    assert values(cluster, "t") == [2]
+
+
+def test_so_can_one_that_kept_its_name_and_printed_its_token(cluster, tmp_path):
+    cluster.publish("t", write(tmp_path / "a.parquet", x=[1]))
+    flags = ("--remove=a.parquet", "--based-on=1", "--id=fix")
+    job = ("t", write(tmp_path / "a.parquet", x=[2]), *flags)
+    token = cluster.publish(*job)
+    cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
+    assert cluster.publish(*job) == token
+    assert values(cluster, "t") == [2]
+
+
+@pytest.mark.parametrize("later", ["append", "match", "expiry"])
+@pytest.mark.parametrize("edit", ["--drop-column=test", "--rename-column=test=trial"])
+def test_a_retry_reads_its_condition_by_the_names_that_it_changed(cluster, tmp_path, edit, later):
+    cluster.publish("t", write(tmp_path / "a.parquet", x=[1, 2], test=[True, False]))
+    job = ("publish", "t", "--delete-where=test OR x = 9", edit)
+    lose_token(cluster, *job)
+    x = 9 if later == "match" and "drop" in edit else 3
+    cluster.publish("t", write(tmp_path / "b.parquet", x=[x], test=[later == "match"]))
+    if later == "expiry":
+        cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
+    if later == "append":
+        assert number_of(cluster.run(*job).stdout.strip()) == 2
+    else:
+        assert "[retry_undone]" in refusal(cluster, *job)
+    assert values(cluster, "t") == [2, x]

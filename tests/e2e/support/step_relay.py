@@ -1,0 +1,59 @@
+"""Holds a publisher's command before one of its requests, or during the reply."""
+
+import contextlib
+import dataclasses
+import itertools
+import threading
+
+from harness.program import wait_until
+from harness.relay import Relay
+from support.publishing import start
+
+
+class StepRelay(Relay):
+    """Steps count from 0. An even one is before a request arrives, an odd one during its reply.
+
+    With `only`, just that call's steps count.
+    """
+
+    def __init__(self, cluster, step=-1, only=None):
+        publisher = dataclasses.replace(
+            cluster.origin, role="publisher", config=cluster.publisher_config
+        )
+        super().__init__(cluster.origin, publisher)
+        self.go_on = threading.Event()
+        self.held_request = None  # Its thread, which ends with the connection.
+        self._steps_left = itertools.count(step, -1)
+        self._only = only
+
+    def wait_if_held(self, call, midway):
+        if self._only in (None, call) and next(self._steps_left) == 0:
+            self.held_request = threading.current_thread()
+            self.holding.set()
+        if self.holding.is_set():
+            self.go_on.wait()
+
+
+@contextlib.contextmanager
+def held_at_step(cluster, step, *arguments, only=None):
+    """Gives a command's process once it is held, or has ended because it needs fewer steps.
+
+    A held request reaches the origin afterwards, even if the process has been killed.
+    The process waits only until its own timeout, so a test that runs commands meanwhile needs the
+    release build.
+    """
+    with contextlib.closing(StepRelay(cluster, step, only)) as relay:
+        process = start(cluster, *arguments, "--origins", relay.address)
+        try:
+            wait_until(lambda: relay.holding.is_set() or process.poll() is not None, "the step")
+            process.held = relay.holding.is_set()
+            yield process
+            relay.go_on.set()
+            process.output, process.errors = process.communicate(timeout=60)
+            if process.held:
+                relay.held_request.join()
+            else:
+                assert process.returncode == 0, process.errors
+        finally:
+            relay.go_on.set()
+            process.kill()

@@ -1,0 +1,167 @@
+"""Servers, proxies and keys that MinIO can't show."""
+
+import hashlib
+import os
+import socket
+import urllib.parse
+import uuid
+from xml.sax.saxutils import escape
+
+import pytest
+
+from support.lakes import parquet
+from support.loopback_server import LoopbackServer
+from support.publishing import heads, values
+
+
+class Bucket(LoopbackServer):
+    """s3://b, with three keys to a page. `change(request, reply)` may give another reply."""
+
+    def __init__(self):
+        super().__init__()
+        self.objects, self.encodes = {}, True
+        self.change = lambda request, reply: None
+        self.env = {k: v for k, v in os.environ.items() if not k.startswith("AWS_")} | {
+            "AWS_ENDPOINT_URL": self.url,
+            "AWS_ACCESS_KEY_ID": "key",
+            "AWS_SECRET_ACCESS_KEY": "secret",
+            "AWS_REGION": "us-east-1",
+            "AWS_EC2_METADATA_DISABLED": "true",
+            "AWS_CONFIG_FILE": os.devnull,
+            "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
+            "no_proxy": "*",
+        }
+
+    def tag(self, key):
+        return f'"{hashlib.sha256(self.objects[key]).hexdigest()}"'
+
+    def page(self, query):
+        prefix, after = query["prefix"], query.get("start-after", "")
+        keys = sorted(key for key in self.objects if key.startswith(prefix) and key > after)
+        keys = [key for key in keys if "delimiter" not in query or "/" not in key[len(prefix) :]]
+        end = int(query.get("continuation-token", 0)) + 3
+        encodes = self.encodes and query.get("encoding-type") == "url"
+        xml = f"<IsTruncated>{str(end < len(keys)).lower()}</IsTruncated>"
+        xml += f"<KeyCount>{len(keys[end - 3 : end])}</KeyCount>"
+        xml += f"<NextContinuationToken>{end}</NextContinuationToken>" * (end < len(keys))
+        xml += "<EncodingType>url</EncodingType>" * encodes
+        for key in keys[end - 3 : end]:
+            xml += f"<Contents><Key>{(urllib.parse.quote_plus if encodes else escape)(key)}</Key>"
+            xml += f"<Size>{len(self.objects[key])}</Size><ETag>{self.tag(key)}</ETag></Contents>"
+        return f"<ListBucketResult>{xml}</ListBucketResult>".encode()
+
+    def answer(self, request):
+        url = urllib.parse.urlsplit(request.path)
+        key = urllib.parse.unquote(url.path).removeprefix("/b/")
+        if "list-type" in url.query:
+            reply = 200, self.page(dict(urllib.parse.parse_qsl(url.query))), {}
+        elif key not in self.objects:
+            reply = 404, b"<Error><Code>NoSuchKey</Code></Error>", {}
+        else:
+            reply = 200, self.objects[key], {"ETag": self.tag(key)}
+        return self.change(request, reply) or reply
+
+
+@pytest.fixture
+def bucket():
+    with Bucket() as server:
+        server.objects = {f"t/{x}.parquet": parquet(x=[x]) for x in range(8)}
+        yield server
+
+
+@pytest.fixture
+def sync(shared_cluster, bucket):
+    """Gives the rows, or the error."""
+    table = f"t{uuid.uuid4().hex}"
+
+    def run(source="s3://b/t", command="sync"):
+        before = heads(shared_cluster)
+        done = shared_cluster.run(command, table, source, env=bucket.env, check=False)
+        if done.returncode == 0:
+            return values(shared_cluster, table)
+        assert heads(shared_cluster) == before
+        return done.stderr
+
+    return run
+
+
+BAD_PAGES = {
+    "cut": lambda page: page[:-30],
+    "empty": lambda page: b"",
+    "html": lambda page: b"<html><body>Please sign in</body></html>",
+    "error": lambda page: b"<Error><Code>Odd</Code></Error>",
+    "other": lambda page: page.replace(b"ListBucketResult", b"ListVersionsResult"),
+    "no end": lambda page: page.replace(b"IsTruncated", b"Unknown"),
+    "no size": lambda page: page.replace(b"Size>", b"Unknown>"),
+    "no key": lambda page: page.replace(b"Key>", b"Unknown>"),
+    "no objects": lambda page: page.replace(b"Contents>", b"Unknown>"),
+    "other keys": lambda page: page.replace(b"<Key>t", b"<Key>u"),
+    "no token": lambda page: page.replace(b"NextContinuationToken", b"Unknown"),
+    "a circle": lambda page: page.replace(b"Token>6<", b"Token>3<"),
+    "twice": lambda page: page.replace(b"3.parquet", b"2.parquet"),
+}
+
+
+@pytest.mark.parametrize("fault", BAD_PAGES)
+def test_a_page_that_is_not_valid_is_not_the_last(bucket, sync, fault):
+    assert sync() == list(range(8))
+    bucket.change = lambda request, reply: (
+        "continuation-token=3" in request.path and (200, BAD_PAGES[fault](reply[1]), {})
+    )
+    for command in ("sync", "publish"):
+        assert "the listing of s3://b/t" in sync(command=command)
+
+
+def test_a_bad_page_does_not_hide_a_log(bucket, sync):
+    bucket.change = lambda request, reply: "_delta_log" in request.path and (200, b"", {})
+    assert "not valid" in sync()
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [(200, b"", {}), (429, b"", {}), (503, b'<?xml version="1.0"?>\n ', {})]
+    + [(status, b"<Error><Code>Odd</Code></Error>", {}) for status in (429, 500, 503)],
+    ids=range(6),
+)
+def test_what_fails_twice_is_tried_again(bucket, sync, fault):
+    seen = []
+
+    def change(request, reply):
+        seen.append(request.path)
+        return seen.count(request.path) < 3 and (fault[0] != 200 or "?" in request.path) and fault
+
+    bucket.change = change
+    assert sync() == list(range(8))
+
+
+@pytest.mark.parametrize("encodes", [True, False])
+def test_odd_keys(bucket, sync, encodes):
+    odd = ["a//b", "/a", "a/b", " a+b c", "a%2Fb", "&amp;<é>?#", "x.parquet/a"]
+    odd += ["a\x01\r\nb"] * encodes
+    bucket.encodes = encodes
+    bucket.objects = {f"/p//t/{name}.parquet": parquet(x=[x]) for x, name in enumerate(odd)}
+    bucket.objects |= dict.fromkeys(["/p//t", "/p//t/", "/p//t/x.parquet", "/p//t/a_$folder$"], b"")
+    assert sync("s3://b//p//t") == list(range(len(odd)))
+
+
+@pytest.mark.parametrize("where", ["listing", "object"])
+def test_tags_without_quotes(bucket, sync, where):
+    def change(request, reply):
+        status, body, headers = reply
+        if where == "listing":
+            return "?" in request.path and (status, body.replace(b'"', b""), headers)
+        return status, body, {name: value.strip('"') for name, value in headers.items()}
+
+    bucket.change = change
+    assert sync() == list(range(8))
+
+
+def test_a_server_that_only_the_proxy_reaches(bucket, sync):
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        direct = dict(bucket.env)
+        bucket.env |= {"http_proxy": bucket.url, "no_proxy": "", "NO_PROXY": ""}
+        bucket.env["AWS_ENDPOINT_URL"] = unreachable = f"http://127.0.0.1:{closed.getsockname()[1]}"
+        assert sync() == list(range(8))
+        bucket.env = direct | {"http_proxy": unreachable, "no_proxy": "127.0.0.1"}
+        assert sync() == list(range(8))
