@@ -49,7 +49,7 @@ Excerpts are in the database, whose free pages count against the budget until it
 alone, so it could have refused a fill for which evicting excerpts makes room. It now counts them as a last resort.
 
 What is lost: offline, a host can't `explain` a column that it has never read of such a file. If a stored excerpt is damaged,
-[the whole footer is fetched](bug-damaged-excerpt-costs-chunks.md).
+[the whole footer is fetched](bugs/hosts/damaged-excerpt-costs-chunks.md).
 
 ## Previews
 

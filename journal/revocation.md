@@ -52,4 +52,4 @@ parts, would otherwise shut machines out for good.
 ## What is left
 
 etcd reads only its own `revoked.pem`, so the file must still be copied to the three members.
-Hosts have since come to [pass the list on too](bug-cut-off-host-serves-outcast.md).
+Hosts have since come to [pass the list on too](bugs/hosts/cut-off-host-serves-outcast.md).

@@ -53,7 +53,7 @@ once, and a full origin gives each host one turn. So one read waited behind anot
 
 Those 60 s now count from the last item that the origin gave to any of the host's reads. In one run on a busy machine, 18 hosts were then
 refused and the median wait was 17.6 floors. The first 11 had got no chunk at all, while earlier hosts held two turns each. The
-baseline answered all 128, which is exactly an origin's number of turns. [A later fix](bug-turns-held-for-long.md) lets such a host take over a turn.
+baseline answered all 128, which is exactly an origin's number of turns. [A later fix](bugs/origins/turns-held-for-long.md) lets such a host take over a turn.
 
 ## A connection is suspect, not an origin
 

@@ -18,6 +18,6 @@ These were reasoned through, and `tests/e2e/python/test_python_snapshots.py` sta
 | One snapshot for the whole process | A server's threads each have their own `Host` and snapshot, and one would resolve "the latest" inside another's |
 
 At first a pool's workers followed whatever their owner had open, which they read from a file of its own. That gave the
-latest version to work that ran after its block, so [each piece of work now carries its snapshots](bug-python-snapshot-scope.md).
+latest version to work that ran after its block, so [each piece of work now carries its snapshots](bugs/clients/python-snapshot-scope.md).
 Schedulers with workers of their
 own, such as Dask's and Ray's, must be passed the snapshot.

@@ -1,4 +1,4 @@
-"""What hosts still get wrong. journal/bug-host-limits-left-open.md says why."""
+"""What hosts still get wrong. journal/bugs/hosts/host-limits-left-open.md says why."""
 
 import contextlib
 import datetime as dt

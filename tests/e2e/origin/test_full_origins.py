@@ -21,9 +21,9 @@ def test_expiry_makes_room(make_cluster, tmp_path, origins):
     mount = ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs -o size=32m disk "$0" && exec "$@"']
     if subprocess.run([*mount, cluster.origin.data, "true"], capture_output=True).returncode != 0:
         pytest.skip("can't mount a small disk here")
-    for origin in cluster.origins:
-        origin.stop()
-        origin.argv = [*mount, str(origin.data), *origin.argv]
+    for node in cluster.origins:
+        node.stop()
+        node.argv = [*mount, str(node.data), *node.argv]
     start_all(cluster.origins)
     ticks = Ticks(cluster, tmp_path / "files")
     for _ in range(4):

@@ -1,4 +1,4 @@
-"""What `drop` still gets wrong. journal/bug-open-in-drops.md says why."""
+"""What `drop` still gets wrong. journal/bugs/origins/open-in-drops.md says why."""
 
 import pytest
 

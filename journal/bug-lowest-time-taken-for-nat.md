@@ -1,24 +1,0 @@
-# Another writer's lowest time passed for pandas' NaT
-
-**Found.** An independent tester (a model). Once Lacuna had sorted, merged, cut or converted such a file, `check` reported it, and
-publishing the export made the value null.
-
-**Cause.** A rewritten file names Lacuna as its writer, and [every such file was searched](bug-check-misses-rewritten-nat.md) for the
-`NaT`s that 0.2.0 had left.
-
-**Fix.** A rewrite that may hold the value gets the footer entry `lacuna.lowest_time`, unless it comes from fastparquet or from a
-rewrite without that entry. A publish makes the value null only in fastparquet's own files. In a rewrite by 0.2.0 nothing tells
-which it is, so the value stays, and both the publish and `check` say what it may be.
-
-**Cost.** The entry, in files whose bounds allow the value. `check` still reports a real lowest time that 0.2.0 rewrote, or whose
-converted file had no statistics. Publishing the original again ends the first.
-
-**Test.** `test_the_lowest_time_of_another_writer_is_no_nat` and
-`test_an_export_keeps_what_may_be_such_a_nat_and_check_still_finds_it` in tests/e2e/mend/test_writers_values.py.
-
-**Still open.** Both cases have a test in tests/e2e/publish/test_open_exports.py.
-
-- `check` reports a real lowest time that 0.2.0 sorted. The file names no earlier writer, so no fix is possible.
-- A `NaT` that 0.2.0 stored stays a time in a copy by exports, once a deletion or a sort has written its file again. The copy
-  then reads as its source does, where `check` still reports it. A second value of the entry could carry the fact through a
-  deletion, but not through an export that writes the file again. We did not try it. Publish the original again first.

@@ -1,16 +1,0 @@
-# The names of a built-in function's arguments were ignored
-
-**Found.** An independent tester (a model). `make_date(year => 2024, day => 3, month => 4)` was 4 March, and
-`lag(x, "default" := 0)` took the 0 as its offset. `VARIADIC` was dropped too.
-
-**Cause.** The parser keeps a name only as the argument's alias, which macros and functions like `struct_pack` read, and no others.
-
-**Fix.** A call is refused if a name is one of the function's in another place, or if two names are none of its own. `VARIADIC` is
-refused. The check runs on the parsed statement and definitions, since the binder gives aliases of its own.
-
-**What failed.** PostgreSQL's own names, such as `min` and `sec`, were refused at first, as a second tester (a model) found. Five
-are now known. [Some places](bug-open-in-macros-and-full-origins.md) are not checked.
-
-**Cost.** Two names that the engine does not know are refused even in the right order.
-
-**Test.** `test_names_that_would_reorder_a_built_in_functions_arguments_are_refused` and the next in tests/e2e/query/test_sql.py.

@@ -1,0 +1,462 @@
+# Bugs
+
+Each file says who found a bug, how it showed, its cause, its fix and its test. It describes the code as it was then: the
+README's [known issues](../../README.md#known-issues) say what is open now. Some fixes
+[cost time](../cost-of-right-answers.md).
+
+## Publishing
+
+- [A refusal's advice brought deleted rows back](publishing/advised-flag-brings-rows-back.md)
+- [`--base` repeated a credential](publishing/base-repeats-credential.md)
+- [A month was taken for a minute](publishing/capital-m.md)
+- [A changed file went in beside its old self from another base](publishing/changed-file-from-another-base.md)
+- [A compaction carried hours past a sorted day's pieces](publishing/compaction-passes-sorted-pieces.md)
+- [`--delete-where` ignored the end of its condition](publishing/condition-loses-its-tail.md)
+- [`--delete-where` cut a time of nine digits](publishing/condition-rounds-a-time.md)
+- [A copy of old bytes went in beside a correction with another name or load time](publishing/copy-beside-any-correction.md)
+- [A copy of old bytes goes in beside a correction with later times](publishing/copy-beside-later-correction.md)
+- [The later files of a correction went to the table's end](publishing/correction-in-several-files.md)
+- [A correction lost its place](publishing/correction-loses-place.md)
+- [A correction went in beside its file under another spelling of the name](publishing/correction-under-another-spelling.md)
+- [A part of a merged file that lists no parts was doubled after a deletion](publishing/cut-part-of-untold-file.md)
+- [`..` after a link led to another folder](publishing/dots-after-a-link.md)
+- [`expire --dry-run` said that it may have changed something](publishing/dry-run-needs-witnesses.md)
+- [An empty hour kept a day from being replaced](publishing/empty-hour-blocks-replacement.md)
+- [An hour that is always empty stopped a nightly archive](publishing/empty-hour-stops-archive.md)
+- [An empty value passed for the default](publishing/empty-value-taken-for-default.md)
+- [`--flag=` took the next word for its value](publishing/empty-value-takes-next-word.md)
+- [`--remove` took out only a part of a partition](publishing/folder-removed-in-part.md)
+- [A publish failed if the head that it had read expired](publishing/freed-head-fails-publish.md)
+- [A guarded correction was refused for another hour's old file](publishing/guarded-correction-after-resort.md)
+- [A waiting list went into other columns after a rollback or `--replace-all`](publishing/list-misses-passed-name.md)
+- [A merged empty hour stopped `--delete-where` from replacing its day](publishing/merged-empty-hour-blocks-replacement.md)
+- [A removed file stopped a job once its folder had moved](publishing/moved-folder-stops-job.md)
+- [A named file lost its folder's value](publishing/named-file-loses-folder.md)
+- [A new day with a late row went to the table's start](publishing/new-day-goes-first.md)
+- [A new day took the old one's place, with late rows or an expiry column](publishing/new-day-with-expiry-or-late-rows.md)
+- [Open: a reused name is refused in a table whose time is a number](publishing/number-is-no-clock.md)
+- [Undoing an old correction beside a new day left neither file](publishing/old-correction-undone-leaves-gap.md)
+- [Four more ways for a command's folder to bring old rows back](publishing/old-rows-return-from-the-folder.md)
+- [One flag decided for every file](publishing/one-flag-for-all-files.md)
+- [Bugs that are still open in jobs that give a folder beside a removal](publishing/open-in-folder-jobs.md)
+- [Bugs that are still open in publishing](publishing/open-in-publishing.md)
+- [An overwritten partition kept files that were named from within it](publishing/overwrite-misses-deeper-names.md)
+- [Files lost their places after a re-sort, or in a rewrite of several days](publishing/places-after-a-re-sort.md)
+- [Publishing a damaged file again mended nothing](publishing/publishing-again-mends-nothing.md)
+- [The list of an hour that changed nothing was taken beside a fresh one](publishing/quiet-hours-list.md)
+- [A lost commit's files were freed because a rejected version had its number](publishing/rejected-by-number.md)
+- [A folder's replacement was left out, and its removal applied](publishing/removal-without-its-replacement.md)
+- [A list of removals took another file for a name that ends in a blank](publishing/remove-list-trims-a-name.md)
+- [A removed file went straight back in from its folder](publishing/removed-file-stays.md)
+- [Rows that a command removed came back from its folder under other names](publishing/removed-rows-return-from-folder.md)
+- [Renamed folders doubled a table](publishing/renamed-folders-double.md)
+- [Erased files came back after a table was replaced by its export](publishing/replace-all-forgets-erasures.md)
+- [A job could not replace an unchanged file that had been re-sorted](publishing/resorted-file-stops-job.md)
+- [A retried rollback landed twice](publishing/retried-rollback-lands-twice.md)
+- [A retry misjudged what later commits had done](publishing/retry-and-later-commits.md)
+- [The retry of a deletion that also dropped or renamed its column failed](publishing/retry-of-deletion-with-column-edit.md)
+- [A retry was refused after a compaction and any deletion](publishing/retry-refused-for-other-deletion.md)
+- [A retry undid a correction](publishing/retry-undoes-correction.md)
+- [A rewritten file was left out, though its rows were gone](publishing/rewritten-input-left-out.md)
+- [A copy by exports kept a correction that its source had rolled back](publishing/rolled-back-correction-in-copy.md)
+- [A deletion that was rolled back stayed in a copy by exports](publishing/rolled-back-deletion-missing-from-copy.md)
+- [Files below `sym=A/raw` and `sym=B/raw` lost their symbols](publishing/second-value-above-is-lost.md)
+- [A staged deletion took other rows once a column's name had passed on](publishing/staged-option-meets-another-column.md)
+- [A staged list lost or outlived its options](publishing/staged-options-lost.md)
+- [A waiting list gave a dropped column's values to its successor](publishing/staged-values-in-new-column.md)
+- [A change was taken for already done](publishing/taken-for-done.md)
+- [Undoing a correction that lay beside its original leaves neither](publishing/undone-correction-from-its-folder.md)
+- [Undoing a correction from a folder left neither file](publishing/undone-correction-leaves-gap.md)
+- [Undoing merged corrections, or one by a deletion, emptied the table](publishing/undone-merged-corrections.md)
+- [A folder doubled a merged file of 0.2.0's export, in a table without times](publishing/untold-merge-without-times.md)
+- [A used id swallowed another change](publishing/used-id-swallows-change.md)
+- [A window without times kept its old day](publishing/window-after-a-backfill.md)
+- [A window kept a corrected file, and a job stopped after an expiry](publishing/window-keeps-corrected-file.md)
+- [A window kept its old day on a quiet night, or after a correction](publishing/window-keeps-day-on-quiet-night.md)
+- [A window kept the partition that it removed](publishing/window-keeps-removed-folder.md)
+- [A window gave rows the sum of another partition](publishing/window-of-another-partition.md)
+- [A window kept its old day when folder numbers wrapped, or its folder had no number](publishing/window-with-wrapping-numbers.md)
+- [A writer's temporary file could fail a folder's publish](publishing/working-copy-fails-a-publish.md)
+- [A working file without an extension failed its folder's publish](publishing/working-file-fails-publish.md)
+
+## Files, columns and types
+
+- [A time of day from an older pyarrow got a zone](files/arrow-time-of-day-gets-a-zone.md)
+- [A first file with both names of a column lost one](files/both-names-in-first-file.md)
+- [A rename or a chosen type was forgotten with its column](files/choices-forgotten-with-the-column.md)
+- [Renames and chosen partition types were lost with a table's last old file](files/choices-lost-with-last-file.md)
+- [A file that 0.2.0 had read otherwise came back, or doubled](files/converted-file-not-known.md)
+- [A deeply nested column hung a publish](files/deep-nesting-hangs-publish.md)
+- [`--delete-where` brought back a removed file that 0.2.0 had misread](files/deletion-returns-misread-file.md)
+- [The folder `p=` stayed null after its column had become text](files/empty-folder-value-stays-null.md)
+- [`sync` called a table damaged when a struct had lost its last field](files/empty-struct-called-damage.md)
+- [Some functions confused equal values with same ones](files/equal-values-in-sort-keys.md)
+- [A first `--sort-by` was refused if one file lacked the key](files/first-sort-key-missing-from-a-file.md)
+- [A folder's value was pruned after its column widened to DOUBLE](files/folder-float-widened.md)
+- [Spark's LZ4 pages of over 256 KiB were refused as corrupt](files/hadoop-lz4-pieces.md)
+- [least and greatest chose the wrong interval](files/interval-sort-keys.md)
+- [Lists in two levels were misread or refused](files/legacy-lists.md)
+- [Long texts among short ones took gigabytes](files/long-texts-among-short.md)
+- [Publishing a lost file again mended nothing if 0.2.0 had read it otherwise](files/lost-misread-file-not-mended.md)
+- [Another writer's lowest time passed for pandas' NaT](files/lowest-time-taken-for-nat.md)
+- [A map's key was looked up with text cut to a date](files/map-keys-cut.md)
+- [A map whose key and value share a field's name was refused](files/map-of-structs.md)
+- [Files that sync read again gave their values to another column](files/merged-files-change-column.md)
+- [A file that 0.2.0 misread was not known once it had been mended](files/misread-files-after-mending.md)
+- [A time inside a struct reached pandas as an integer](files/nested-time-as-integer.md)
+- [Two partitions were taken for one](files/null-and-empty-folders.md)
+- [pyarrow could not read Parquet output that had a null array](files/null-array-in-parquet.md)
+- [Some sound files could not be sorted, thinned or exported](files/pages-that-arrow-refuses.md)
+- [pandas' NaT, Timestamp.min and Timestamp.max were misread](files/pandas-marks-of-time.md)
+- [A rename over two files was not refused](files/rename-over-two-files.md)
+- [An import resumed with 0.2.0's reading of its files](files/resumes-old-misreading.md)
+- [Any local user could read a sort's spilled values](files/sort-spill-readable.md)
+- [`--sort-by` refused a file whose footer counts no rows](files/sort-trusts-row-total.md)
+- [Spark 4.0's variants came as two blobs](files/spark-40-variants.md)
+- [A filtered pandas frame gained a column](files/unnamed-index-became-a-column.md)
+- [Wide spaces changed a query's text and operators](files/wide-spaces.md)
+- [A compaction changed a folder's value in a column that 0.2.0 had widened](files/widened-folder-value-changes.md)
+
+## Exports and `check`
+
+- [`check` missed files that 0.2.0 took beside their merged export](exports/check-misses-exported-parts.md)
+- [`check` missed a NaT in a file that had been written again](exports/check-misses-rewritten-nat.md)
+- [An export copied files that other readers misread](exports/export-copies-misread-types.md)
+- [An export did not read as its version](exports/export-differs.md)
+- [A copy took a corrected hour beside the old one](exports/export-doubles-corrected-hour.md)
+- [Open: readers get text for an export's dates, and its folders out of order](exports/export-folders-misread.md)
+- [An export forgot where its rows came from](exports/export-forgot-ancestors.md)
+- [pyarrow could not read the export of a DuckDB file that was rewritten in part](exports/export-keeps-wide-differences.md)
+- [Polars could not read an export whose files held JSON](exports/export-mixes-json.md)
+- [An export gave a column of no type as integers, and failed on the longest names](exports/export-null-type-and-long-names.md)
+- [Polars could not read its own categories in an export](exports/export-of-polars-categories.md)
+- [An export that was published again lost or doubled rows](exports/export-published-again.md)
+- [An export by 0.2.0 doubled the partitions whose values it had taken in](exports/old-export-doubles-partitions.md)
+- [Some files of a rewrite passed for all the rows of its inputs](exports/part-of-export-stands-for-all.md)
+- [Of two doubles, `check` kept the one with the erased rows](exports/remedy-keeps-erased-double.md)
+- [Of two re-sorted doubles, `check` kept the one with the erased rows](exports/remedy-keeps-sorted-double.md)
+- [The remedy that `check` printed could lose a day, or bring deleted rows back](exports/remedy-of-check-loses-a-day.md)
+- [A file that was removed from a copy came back with the next export](exports/removed-file-returns-by-export.md)
+- [A rewrite undid the rollback of a dropped column, or a folder's new type](exports/rewrite-undoes-column-remedy.md)
+- [The second of two equal exported files was left out](exports/second-equal-export-left-out.md)
+- [Some files of a whole export hid or doubled rows](exports/some-files-of-an-export.md)
+
+## Syncing
+
+- [A bucket folder with only a README emptied the table](sync/bucket-with-only-a-readme.md)
+- [Deeply nested JSON crashed a sync](sync/deep-metadata-json.md)
+- [A deleted row at the source moved its file to the table's end](sync/deletion-vector-moves-file.md)
+- [A Delta log that was left over hid an Iceberg table](sync/delta-log-hides-iceberg.md)
+- [An S3 error without an XML element crashed the program](sync/empty-xml-error-crashes.md)
+- [A folder replaced by its table's export made a version at every sync](sync/export-synced-again.md)
+- [An export of an Iceberg table's copy was refused as an Iceberg table](sync/export-taken-for-iceberg.md)
+- [A synced folder's table kept a column after its last file had gone](sync/folder-keeps-column.md)
+- [A sync took half a copy for its source](sync/half-a-copy-taken-over.md)
+- [An Iceberg default read as null in a file with none of today's columns](sync/iceberg-default-lost.md)
+- [Iceberg's name mapping was matched without regard to case](sync/iceberg-mapping-case.md)
+- [A link in a synced folder doubled rows](sync/link-doubles-synced-rows.md)
+- [A file that moved during a listing was lost or doubled](sync/listing-not-whole.md)
+- [A file that was moved in a synced folder gave its values to another column](sync/moved-file-changes-column.md)
+- [Bugs that are still open in syncing and on origins](sync/open-in-syncing-and-origins.md)
+- [A sort key that the source renamed or dropped broke a sync](sync/sort-key-changed-at-source.md)
+- [An Iceberg hint that was one commit behind was believed](sync/stale-iceberg-hint.md)
+- [Sync stopped for good after 1,000 merges of one file](sync/sync-after-many-merges.md)
+- [A sync turned a column to null when the source narrowed it again](sync/sync-empties-narrowed-column.md)
+- [A synced folder kept the files that 0.2.0 had misread](sync/sync-keeps-misread-files.md)
+- [A sync lost the values of folders at or above its source](sync/sync-loses-folder-value.md)
+- [A sync put merged files back in the source's order](sync/sync-reorders-merged-files.md)
+- [A log that could not be examined was taken for none](sync/unreadable-log-is-no-log.md)
+- [`sync --watch` sometimes died of SIGTERM in place of exiting 0](sync/watch-dies-of-sigterm.md)
+- [A watch renamed columns at every round](sync/watch-renames-again.md)
+- [`sync --watch` reported a standing fault again and again](sync/watch-repeats-fault.md)
+
+## Backups
+
+- [A backup erased the tags of a table that a restore had left out](backup/backup-erases-tag-of-left-out-table.md)
+- [A backup erased a left-out table's tags once its name was used again](backup/backup-judges-tags-by-name.md)
+- [A backup succeeded on a tier that had lost its tables](backup/backup-of-an-emptied-tier.md)
+- [A backup fell behind on a dropped table, and did not verify it](backup/backup-of-dropped-tables.md)
+- [A backup within a drop's grace lacked the dropped table](backup/backup-skips-dropped-table.md)
+- [A backup exited 0 without a file](backup/backup-without-a-file.md)
+- [A partner that was dropped for good held up a whole restore](backup/dropped-partner-blocks-restore.md)
+- [A late request of one backup could harm a later one](backup/late-delete-in-bucket.md)
+- [A backup by a certificate for one table could restore half of a commit](backup/limited-backup-half-a-commit.md)
+- [An old snapshot of etcd ruined a restored table](backup/old-snapshot-after-restore.md)
+- [One bad copy of three failed backups and exports](backup/one-bad-copy-fails-backup.md)
+- [A restore put half of a commit beside an earlier table of its partner's name](backup/partner-is-a-namesake.md)
+- [A table that a verdict had given up could not be restored](backup/restore-after-verdict.md)
+- [A restore did not mend a tier that had expired versions, and gave advice that failed](backup/restore-does-not-mend.md)
+- [An origin of 0.1.2 showed a part of a restore](backup/restore-during-upgrade.md)
+- [A restore forgot joint commits, retries and which table an id belonged to](backup/restore-forgot-state.md)
+- [A restore did not put back the files of a tagged version](backup/restore-mends-only-latest.md)
+- [A restore of many tags could never be confirmed](backup/restore-not-confirmed.md)
+- [A restore exited 0 and restored nothing](backup/restore-said-done.md)
+- [Restored files outlasted an expiry or a drop by a week](backup/restored-files-not-freed.md)
+- [A second restore showed half of a commit](backup/second-restore-half-commit.md)
+- [A tag's name blocked a restore](backup/tag-blocks-restore.md)
+
+## Origins and the catalog
+
+- [A retired origin's address, reused by another tier, took publishes and queries](origins/address-reused-by-another-tier.md)
+- [A tier whose addresses all changed never recovered](origins/all-origins-moved.md)
+- [One bad byte in one ledger failed queries and stopped repair](origins/bad-ledger-record.md)
+- [A recovery parsed the whole catalog again after every lost race](origins/catalog-parsed-again.md)
+- [A lost expiry overruled a later tag](origins/clock-ordered-retention.md)
+- [A wrong clock freed a dropped table](origins/clocks-freed-data.md)
+- [Every command logged a revocation](origins/commands-log-revocations.md)
+- [A commit was shown before its own time](origins/commit-shown-before-its-time.md)
+- [A publish hung if its connection died behind a proxy](origins/dead-connection-behind-proxy.md)
+- [The recipe for a dead machine spoilt that for a lost catalog](origins/dead-machine-recipe.md)
+- [A drop took a wrong clock's date just after an origin came back](origins/drop-dated-in-a-tie.md)
+- [A second drop erased the record of an interrupted one](origins/drop-erases-record-of-another.md)
+- [A returning version undid a drop for good, and had lost its files](origins/drop-undone-by-lost-undo.md)
+- [A backup gave a dropped table the marks of the backup before](origins/dropped-table-loses-its-keep.md)
+- [An empty origin was shown as `ok`, with nothing missing](origins/empty-origin-shown-ok.md)
+- [Long histories outgrew etcd and the reader of a backup](origins/entries-too-large.md)
+- [etcd kept a revoked origin's open connections](origins/etcd-keeps-revoked-connections.md)
+- [`expire` could not make room on a disk with no byte left](origins/expiry-on-full-disks.md)
+- [Open: a forgotten majority can offer an old version](origins/forgotten-majority.md)
+- [A full origin refused queries of a time, and could not remove a tag](origins/full-origin-refuses-times-and-tags.md)
+- [One bad byte lost every table as a lone origin became a tier](origins/growth-ignored-catalog.md)
+- [An origin cut an idle connection after 20 seconds](origins/idle-connection-cut.md)
+- [`--keep-last` counted the versions of a table that was gone](origins/keep-last-counted-dropped.md)
+- [A late or failed request changed newer data](origins/late-requests.md)
+- [A table that both sides had dropped came back](origins/later-change-revives-versions.md)
+- [A time from the log named the version before](origins/log-time-names-earlier-version.md)
+- [A tier counted a running lone origin as a member](origins/lone-origin-as-member.md)
+- [A publish to a lone origin with a hung disk waited for half an hour](origins/lone-origin-hung-disk.md)
+- [Latest queries were refused while etcd's leader had a lossy link](origins/lossy-leader.md)
+- [A lost commit's files were freed as abandoned](origins/lost-commit-swept.md)
+- [One table's missing records stopped listings and joins](origins/missing-records-stopped-listing.md)
+- [One table's missing records stopped the tier](origins/missing-records-stopped-tier.md)
+- [A drop could not be undone through an origin of 0.2.0](origins/new-drop-stalls-old-origins.md)
+- [A number that was read again stayed unknown offline](origins/number-forgotten.md)
+- [Open: a forgotten origin that returns on 0.2.0 can undo a drop](origins/old-forgotten-origin-undoes-drop.md)
+- [One wrong clock settled tomorrow, or ended a grace](origins/one-clock-alone.md)
+- [Bugs of `drop` that are still open](origins/open-in-drops.md)
+- [Bugs of the engine that are still open](origins/open-in-macros-and-full-origins.md)
+- [An origin that reached no other origin failed publishes](origins/origin-cut-from-origins.md)
+- [One origin's dead or hung disk stopped everyone](origins/origin-with-sick-disk.md)
+- [Publishes failed just after origins or etcd had come back](origins/origins-just-back.md)
+- [`cluster plan` let two nodes listen on one port](origins/plan-port-twice.md)
+- [Any publish overruled a `keep` or a drop that was away with a forgotten origin](origins/publish-overrules-lost-keep.md)
+- [Open: a full etcd refuses a query of a recent time](origins/refusals-of-the-catalog.md)
+- [A busy host went on using its old certificate](origins/renewed-certificate-unused.md)
+- [A verdict on one table forced lost files on another](origins/resolve-forces-lost-files.md)
+- [A verdict brought back versions whose files were gone](origins/resolve-revives-freed-version.md)
+- [`resolve` chose a history whose files were gone](origins/resolve-to-freed-history.md)
+- [`resolve` could not choose the side without a new table](origins/resolve-without-a-table.md)
+- [A member of etcd that had restarted was shown as down](origins/restarted-member-shown-down.md)
+- [One of three origins dropped its copies as it retired](origins/retirement-drops-third-copy.md)
+- [A retried drop took the table that a job had made since](origins/retried-drop-takes-next-table.md)
+- [A retried undo advised a rollback that lost an hour](origins/retried-undo-advises-rollback.md)
+- [A retried undo took a later drop](origins/retried-undo-takes-later-drop.md)
+- [A returning origin showed half a commit, undid a drop, or lost its commits](origins/returning-histories.md)
+- [A revoked origin still got new files, and vouched for the latest](origins/revoked-origin-trusted.md)
+- [A second drop exited 0 without its longer grace](origins/second-drop-keeps-shorter-grace.md)
+- [A second `head` of a lazy Polars frame replaced the first](origins/second-head-replaces-the-first.md)
+- [A command whose version had returned was taken for its own retry](origins/seen-marks-lost-in-merge.md)
+- [Sick disks held up backups, sweeps and an upgraded origin](origins/sick-disks-block-reads.md)
+- [A power cut could leave a failed publish's files on a host](origins/spread-list-after-its-files.md)
+- [Latest queries were refused while etcd stalled and an origin was down](origins/stall-with-an-origin-down.md)
+- [`cluster status` still listed an origin that `recover --without` had dropped](origins/status-after-recover.md)
+- [cluster status named tables to any certificate](origins/status-names-tables.md)
+- [A pin kept what a tag had meant in a discarded history](origins/tag-outlives-its-history.md)
+- [A file with three damaged copies was never mended](origins/three-damaged-copies.md)
+- [Hosts were refused while others held the origins' turns](origins/turns-held-for-long.md)
+- [An origin on a new etcd offered an old version](origins/two-catalogs.md)
+- [Two lone origins passed for one tier](origins/two-lone-origins.md)
+- [The retry of an interrupted `drop --undo` undid an earlier drop too](origins/undo-retried.md)
+
+## Hosts
+
+- [A long answer was cut if its own chunks had the room for its spill](hosts/answer-cut-by-own-chunks.md)
+- [CSV passed for whole after kill -9](hosts/csv-after-kill.md)
+- [A null and an empty text were the same in CSV of one column](hosts/csv-null-and-empty.md)
+- [A host with peers and no origin went on serving a revoked host](hosts/cut-off-host-serves-outcast.md)
+- [Stalled clients and verify took the daemon past its memory limit](hosts/daemon-passes-memory-limit.md)
+- [A damaged excerpt cost all the chunks of its file](hosts/damaged-excerpt-costs-chunks.md)
+- [A dropped table hid the view of its name from pins and tags](hosts/dropped-table-hides-view.md)
+- [A fetch that failed left its version in the pin](hosts/failed-fetch-moves-pin.md)
+- [A host's first watch let an older answer out](hosts/first-watch-lets-old-answer-out.md)
+- [A query that fits was refused, and should have waited](hosts/fits-but-refused.md)
+- [A host could not start on a full disk](hosts/host-cannot-start-on-full-disk.md)
+- [What a host still gets wrong](hosts/host-limits-left-open.md)
+- [A failed publish's chunks, and a dropped table's results, stayed on hosts](hosts/leftovers-on-hosts.md)
+- [What earlier queries had left in a worker refused one that fits](hosts/leftovers-refuse-a-query.md)
+- [Logins that differed only in case shared pins](hosts/logins-share-pins.md)
+- [An offline host evicted for a spill](hosts/offline-spill-evicts.md)
+- [An old accept-history covered a later loss](hosts/old-acceptance.md)
+- [An answer waited for room after its last look at the floor](hosts/old-answer-waits-for-room.md)
+- [A pin of 0.1.2 could show half of a commit](hosts/old-pin-torn.md)
+- [One bad bit or sector stopped a host, or a query, for good](hosts/one-bad-bit-stops-host.md)
+- [A query was refused behind its own host's long reads](hosts/overloaded-by-own-reads.md)
+- [An answer started from an old version after a newer one had ended](hosts/overtaken-before-first-byte.md)
+- [Parallel scans passed the fetch limit](hosts/parallel-scans-pass-fetch-limit.md)
+- [One query left partials that lacked groups](hosts/partials-lose-groups.md)
+- [Another table's trouble moved a pin to an older version](hosts/pin-falls-back-for-another.md)
+- [A pinned rows_since gave no rows in place of a refusal](hosts/pin-falls-back-on-its-mark.md)
+- [A query that ran out of memory was answered from a pin's older version](hosts/pin-falls-back-on-memory.md)
+- [A pin went on reading a discarded history after a new fetch](hosts/pin-keeps-discarded-history.md)
+- [A small pin could fill the disk budget for good](hosts/pin-keeps-every-copy.md)
+- [A pin that exited 0 did not work offline](hosts/pin-loses-metadata.md)
+- [A pin could have a name that reads as a version](hosts/pin-named-like-a-version.md)
+- [A pin outlasted its chunks](hosts/pin-not-refilled.md)
+- [A pin's name came to mean a version that a fetch only compared with](hosts/pin-takes-compared-versions.md)
+- [A join with a pin waited twice, and a pin did not learn of later tags](hosts/pin-waits-twice.md)
+- [A pin of a dropped table cost every other table its kept results](hosts/pinned-drop-erases-results.md)
+- [A pinned maximum was refused offline](hosts/pinned-maximum-refused.md)
+- [A pin named `week` moved the pin `Week`](hosts/pins-differ-in-case.md)
+- [A query could wait for its metadata for ever](hosts/query-waits-for-metadata.md)
+- [A query waited for the room that its own spill had](hosts/query-waits-for-own-spill.md)
+- [On a full disk, a refused query made a pin unreadable](hosts/refusal-breaks-pin-on-full-disk.md)
+- [A refused query evicted what was held](hosts/refusal-evicts.md)
+- [Two refusals did not name their cause](hosts/refusals-hid-their-cause.md)
+- [A query that started again was refused for twice its size](hosts/rerun-counts-fetch-twice.md)
+- [A query that fits alone was refused beside others](hosts/rerun-crowded-out-again.md)
+- [`rows_since` missed a row that a Delta RESTORE brought back](hosts/rows-since-after-delta-restore.md)
+- [rows_since a dropped table failed unless the new rows were held](hosts/rows-since-dropped-table.md)
+- [rows_since missed rows that a rollback restored](hosts/rows-since-misses-restored-rows.md)
+- [rows_since reported an expiry as a loss](hosts/rows-since-not-here.md)
+- [`rows_since` repeated whole files after a rollback past a merge](hosts/rows-since-repeats-merged-neighbours.md)
+- [Some forms of SHOW left out views](hosts/show-without-views.md)
+- [A slow origin made a tag or a number give another version](hosts/slow-origin-changes-name.md)
+- [A slow query undid `accept-history`](hosts/slow-query-undoes-acceptance.md)
+- [A spill counted twice against the disk](hosts/spill-counted-twice.md)
+- [One damaged block of a spill changed a sum](hosts/spill-damage.md)
+- [A spill took the host past its disk budget](hosts/spill-passes-budget.md)
+- [Clients that never stopped reading were refused](hosts/steady-readers-refused.md)
+- [Open: a host that was stopped can't start on a disk with no free inode](hosts/stopped-host-needs-a-new-file.md)
+- [A pin that was named like a tag of one table showed half of a commit](hosts/tag-named-pin-torn.md)
+- [A query of a time before a drop read the view that took the table's name](hosts/time-before-drop-reads-view.md)
+- [With a short timeout, a pin was never answered while the origins were silent](hosts/timeout-hides-silence.md)
+- [lag and POSITIONAL JOIN went wrong after a short batch](hosts/uneven-batches.md)
+- [`backup --verify` mended a file under a name that the restore did not read](hosts/verify-mends-other-name.md)
+- [Setting the clock back lengthened timeouts](hosts/waits-on-wall-clock.md)
+- [Workers together passed the memory limit](hosts/workers-pass-memory-limit.md)
+
+## SQL
+
+- [ALL of a null list was true](sql/all-of-a-null-list.md)
+- [`ARRAY(SELECT ... ORDER BY x)` sorted by the table's `x`](sql/array-sorted-by-the-column.md)
+- [The wrong condition chose the row of an ASOF join](sql/asof-condition.md)
+- [A correlated ASOF join mixed its outer rows](sql/asof-in-lateral.md)
+- [An ASOF join since midnight took the day's first quote](sql/asof-since-midnight.md)
+- [The example bars closed on the first of tied trades](sql/bars-close-on-a-tie.md)
+- [Samples came from the first rows](sql/biased-samples.md)
+- [Two checks against rounding refused sound queries](sql/checks-that-refused-too-much.md)
+- [OFFSET after parentheses ran before the LIMIT in them](sql/clauses-after-parentheses.md)
+- [A subquery on a correlated CTE failed, or saw other rows](sql/correlated-cte.md)
+- [A correlated LIMIT lost the order of its input](sql/correlated-order.md)
+- [A correlated ROLLUP lost the total of an outer row without matches](sql/correlated-totals.md)
+- [A materialized CTE lost the table's order](sql/cte-row-order.md)
+- [date(?) did not cut its text, and a lambda did](sql/cuts-in-lambdas-and-date.md)
+- [Days were miscounted where clocks change at midnight](sql/days-without-midnight.md)
+- [Decimals lost digits in silence](sql/decimals-lose-digits.md)
+- [Deeply nested JSON crashed a query](sql/deep-json-crash.md)
+- [A macro drew anew from a view, and refused some sound draws](sql/draws-in-views.md)
+- [count(*) gave one row for two empty grouping sets](sql/empty-grouping-sets.md)
+- [A month less a microsecond ended up to three days early](sql/end-of-month.md)
+- [A month was taken for 30 days, and 0.0 for -0.0](sql/equal-is-not-same.md)
+- [Functions failed on rows that they were kept from, and TRY gave garbage](sql/failures-of-other-rows.md)
+- [fill and a window function's own order were wrong](sql/fill-and-own-order.md)
+- [FILTER did not keep a row from an aggregate's argument](sql/filter-guards-nothing.md)
+- [Times in a macro's default or a PIVOT list lost their zone and digits](sql/folded-literals.md)
+- [A window frame far ahead had every row](sql/frame-overflow.md)
+- [GROUP BY ALL took a random key for a constant](sql/group-by-all-with-chance.md)
+- [Groups and columns were bound to the wrong items](sql/groups-and-select-list.md)
+- [Open: a condition that the scan can't test does not guard one that it can](sql/guard-outside-the-scan.md)
+- [`HAVING` applied a key's expression twice](sql/having-applies-key-twice.md)
+- [JSON numbers with a fraction lost digits](sql/json-digits.md)
+- [Three fixes refused what 0.2.0 answered](sql/keys-and-halves-refused.md)
+- [A large OFFSET ran out of memory](sql/large-offset.md)
+- [A lateral ASOF join gave every earlier row](sql/lateral-asof-join.md)
+- [lead wrote past the end of a vector](sql/lead-writes-past-its-vector.md)
+- [After a null list, ALL and ANY took later lists for null](sql/list-after-null.md)
+- [list_select crashed on empty lists](sql/list-select.md)
+- [Some queries with a long IN list failed as engine_bug](sql/long-in-lists.md)
+- [A macro's argument bound to a column inside the macro](sql/macro-arguments.md)
+- [A macro's CTE and a table of the same name were taken for each other](sql/macro-cte-captures-table.md)
+- [The mean of intervals was too large](sql/mean-of-intervals.md)
+- [The kurtosis of ordinary prices was nonsense](sql/moments-of-prices.md)
+- [More functions ignored a collation](sql/more-collations-ignored.md)
+- [A filter on random() changed the rows that it kept](sql/moved-random-filters.md)
+- [Constants, lambdas and REPLACE met the wrong column](sql/names-and-constants-in-keys.md)
+- [Five names and quoted numbers meant something else](sql/names-and-quoted-numbers.md)
+- [The names of a built-in function's arguments were ignored](sql/names-of-arguments-ignored.md)
+- [Local nanoseconds were compared with instants by the wall clock](sql/nanoseconds-by-the-wall-clock.md)
+- [A `WITH` inside a CTE was applied twice](sql/nested-with-applied-twice.md)
+- [Some zones were an hour off since the autumn of 2026](sql/old-zone-rules.md)
+- [Outer ASOF and range joins turned values into nulls](sql/outer-join-stale-nulls.md)
+- [A macro drew its random argument anew for each use](sql/pasted-draws.md)
+- [PIVOT dropped a FILTER, and mixed up columns of one name](sql/pivot-filter-and-names.md)
+- [A PIVOT searched its list for each row](sql/pivot-searched-its-list.md)
+- [A value that a PIVOT listed twice counted only in its first column](sql/pivot-value-twice.md)
+- [A product of two quantiles of fine decimals overflowed](sql/product-of-quantiles.md)
+- [Some lateral queries with CTEs failed as engine_bug](sql/projection-maps.md)
+- [A quantile's `DESC` was ignored in three places](sql/quantiles-not-from-the-top.md)
+- [A range join ignored zero bytes at the end of text](sql/range-join-with-nul.md)
+- [`* REPLACE` over a join left out another table's column](sql/replace-loses-a-column.md)
+- [Two joins damaged the vectors that they reused](sql/reused-vectors.md)
+- [A frame that ends before it starts had a negative count](sql/reversed-frames.md)
+- [One empty series of zoned times emptied the next ones](sql/series-of-instants.md)
+- [A query of many scans had no room beside its own fills](sql/series-refuses-itself.md)
+- [Rows that a filter skipped changed those that it kept](sql/skipped-rows.md)
+- [Small gaps: ASOF limits, a function's name, eras and percentiles](sql/small-gaps-in-sql.md)
+- [A sorted aggregate of many groups did not fit, and crashed its worker](sql/sorted-aggregates-do-not-fit.md)
+- [Small faults that sweeps of the engine found](sql/sweeps-of-the-engine.md)
+- [Text was cut to the date or time that it was compared with](sql/text-cut-in-comparisons.md)
+- [A correlated aggregate of no rows lost its row](sql/totals-of-no-rows.md)
+- [`UNPIVOT` left out rows that were partly null, and failed over a full join](sql/unpivot-loses-rows.md)
+- [Several of the engine's shortcuts changed answers](sql/unsound-shortcuts.md)
+- [A window on two random values had four partitions](sql/window-drawn-keys.md)
+- [OVER () failed now and then](sql/window-empty-input.md)
+- [A window without keys went by its neighbour's order](sql/window-without-keys.md)
+- [A join gave rows the arrays of other rows](sql/wrong-arrays.md)
+- [Some text became the wrong number or time](sql/wrong-casts.md)
+- [Lambdas and lists read the wrong values](sql/wrong-lists.md)
+- [Quantiles, rounding and sums were wrong at their edges](sql/wrong-numbers.md)
+- [A zone in one row's text applied to the next rows](sql/zone-outlives-its-row.md)
+- [Arithmetic on zoned times was off by an hour or by days](sql/zoned-arithmetic.md)
+
+## The PostgreSQL port
+
+- [On the port, random() was drawn twice](postgres/postgres-draws-twice.md)
+- [On the port, JSON's arrows bound too loosely](postgres/postgres-json-arrows.md)
+- [The PostgreSQL port's limits and codes differed from the manual](postgres/postgres-limits-and-codes.md)
+- [The port gave a merged column the wrong type, a twin another name, and a percentile the wrong row](postgres/postgres-merged-columns.md)
+- [On the PostgreSQL port, NaN had no quotes in JSON](postgres/postgres-nan-in-json.md)
+- [A RANGE of days or months differed from PostgreSQL's](postgres/postgres-range-frames.md)
+- [Six more values differed on PostgreSQL's port](postgres/postgres-rare-spellings.md)
+- [Rarer differences from PostgreSQL](postgres/postgres-rarer-differences.md)
+- [Names and stars meant other columns on the PostgreSQL port](postgres/postgres-scopes.md)
+- [A transaction's first query ignored cancels and timeouts](postgres/postgres-snapshot-wait.md)
+- [On the port, a star went wrong beside macros and ASOF joins](postgres/postgres-stars-beside-additions.md)
+- [The port mistook `a_1`, and the type of a correlated USING](postgres/postgres-twins-and-sides.md)
+- [Some values had other types on the PostgreSQL port](postgres/postgres-types.md)
+- [A prepared statement kept its old column names](postgres/prepared-column-names.md)
+- [Values went to the wrong `?`](postgres/question-marks-out-of-order.md)
+- [Calls were taken for their twins, and `PIVOT` read another CTE](postgres/twins-and-scopes.md)
+
+## Python
+
+- [Bugs of the clients that are still open](clients/clients-still-open.md)
+- [An IntFlag parameter raised RecursionError](clients/flag-parameter.md)
+- [An index that copied a column of another dtype was refused](clients/index-of-another-dtype-was-refused.md)
+- [Python got a real time for an infinite one](clients/infinite-time-in-python.md)
+- [Parameters and users' tables were changed on their way in](clients/inputs-changed.md)
+- [Lists lost their zone in pandas, and a column with a missing text was no parameter](clients/lists-between-pandas-and-the-host.md)
+- [A date filter for Polars lost rows](clients/polars-zone-rules.md)
+- [A pool's method that was kept in a variable left the snapshot](clients/pool-method-looked-up-early.md)
+- [Some NumPy and pandas values arrived changed](clients/python-rare-values-changed.md)
+- [Work inside a Python snapshot read another version](clients/python-snapshot-scope.md)
+- [A relativedelta lost its day of the month](clients/relativedelta-lost-its-anchor.md)
+- [Some results lost values in Python and JSON](clients/results-changed-in-clients.md)
+- [Polars' threads and an early process left the snapshot](clients/snapshot-misses-foreign-threads.md)
+- [A streamed slice of two lazy frames ran to the end](clients/streamed-slice-ran-to-the-end.md)
+
+## The tests themselves
+
+- [A test ran three commands inside the head check's five seconds](testing/test-raced-head-check.md)
+- [Tests took each other's ports](testing/tests-took-each-others-ports.md)
+- [Two tests did not always stage their fault](testing/two-tests-missed-their-fault.md)
