@@ -30,14 +30,14 @@ def test_expiry_makes_room(make_cluster, tmp_path, origins):
         ticks.append(rows=200_000, replace=True)
     wait_for_head(cluster, ticks.head)
     for _ in range(10):  # Readers must not use up the room.
-        for origin in cluster.origins:
-            fill(origin)
+        for node in cluster.origins:
+            fill(node)
         link = OriginConnection(cluster.origin, tls_context(cluster.host.config))
         link.post("/v1/heads", tables=[{"table": "ticks"}], time_ms=int(time.time() * 1000))
         if origins == 1:
             time.sleep(1.1)  # A lone origin settles a second ahead.
-    for origin in cluster.origins:
-        fill(origin)
+    for node in cluster.origins:
+        fill(node)
     cluster.run("expire", "ticks", "--older-than=0", "--keep-last=1")
     wait_until(
         lambda: all(metric(each, "freed_bytes_total") > 3_000_000 for each in cluster.origins),
