@@ -1,0 +1,98 @@
+#include "origin/catalog/wellness.h"
+
+#include <algorithm>
+#include <ranges>
+#include <vector>
+
+namespace lacuna::origin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kWaitMax = 500ms;  // Longer than a lost packet takes to be sent again.
+constexpr Duration kSyncTimeMax = 100ms;
+constexpr int kTimesTheOthers = 4;
+constexpr Duration kReviewInterval = 50ms;
+
+Duration Median(const std::map<std::string, Duration>& times) {
+  if (times.empty()) return {};
+  const auto values = std::views::values(times);
+  std::vector<Duration> sorted(values.begin(), values.end());
+  std::ranges::sort(sorted);
+  return sorted[(sorted.size() - 1) / 2];
+}
+
+// The longest time that is no outlier among these.
+Duration Bound(const std::map<std::string, Duration>& times, Duration least) {
+  return least + (kTimesTheOthers * Median(times));
+}
+
+}  // namespace
+
+void Wellness::NoteAsked(const std::string& origin, Deadline now) {
+  std::optional<Deadline>& asked = pings_[origin].asked;
+  asked = asked.value_or(now);
+}
+
+void Wellness::NoteEnded(const std::string& origin, std::optional<Duration> took) {
+  next_review_ = {};
+  if (!took) {
+    pings_.erase(origin);
+    return;
+  }
+  Pings& pings = pings_[origin];
+  pings.asked.reset();
+  pings.last = *took;
+  pings.quickest = std::min(pings.quickest, *took);
+}
+
+void Wellness::NoteRound(const Punctuality::Round& round) {
+  next_review_ = {};
+  punctuality_.Note(round);
+  const auto is_gone = [&](const auto& of) {
+    return of.first != self_ && !round.contains(of.first);
+  };
+  std::erase_if(pings_, is_gone);
+  std::erase_if(sync_times_, is_gone);
+  for (auto& [origin, pings] : pings_) {
+    if (punctuality_.IsPrompt(origin)) pings.kept_waiting = false;
+  }
+}
+
+void Wellness::NoteSyncTime(const std::string& origin, Duration time) {
+  next_review_ = {};
+  sync_times_[origin] = time;
+}
+
+bool Wellness::HasSlowDisk(const std::string& origin) const {
+  const auto found = sync_times_.find(origin);
+  return found != sync_times_.end() && found->second > Bound(sync_times_, kSyncTimeMax);
+}
+
+const std::set<std::string>& Wellness::Unwell(Deadline now) {
+  if (now >= next_review_) Review(now);
+  return unwell_;
+}
+
+void Wellness::Review(Deadline now) {
+  next_review_ = now + kReviewInterval;
+  std::map<std::string, Duration> waits;
+  for (const auto& [origin, pings] : pings_) {
+    const Duration wait = std::max(pings.last, now - pings.asked.value_or(now));
+    // Distance is no fault, but one that has only ever timed out has shown no distance.
+    waits[origin] = std::max(wait - std::min(pings.quickest, kWaitMax), Duration());
+  }
+  unwell_.clear();
+  if (Median(waits) > kWaitMax) unwell_.insert(self_);
+  const Duration wait_max = Bound(waits, kWaitMax);
+  for (auto& [origin, pings] : pings_) {
+    if (waits[origin] > wait_max) pings.kept_waiting = true;
+    if (pings.kept_waiting || KeepsAnsweringLate(origin)) unwell_.insert(origin);
+  }
+  const Duration sync_time_max = Bound(sync_times_, kSyncTimeMax);
+  for (const auto& [origin, time] : sync_times_) {
+    if (time > sync_time_max) unwell_.insert(origin);
+  }
+}
+
+}  // namespace lacuna::origin
