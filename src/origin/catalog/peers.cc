@@ -15,6 +15,8 @@ namespace lacuna::origin {
 namespace {
 
 constexpr Duration kPingTimeout = std::chrono::seconds(2);
+// One that has only restarted may be back before the next ping, and should get its own copies.
+constexpr Duration kRestartMax = std::chrono::seconds(30);
 constexpr Duration kLinger = std::chrono::milliseconds(100);
 constexpr Duration kSilenceOfAnyWork = std::chrono::seconds(20);
 constexpr Duration kSilencePerBlob = std::chrono::milliseconds(10);  // A hard disk's seek.
@@ -53,14 +55,16 @@ Error NoAnswer(const std::string& address, const Error& cause) {
 struct Extras {
   bool full = false;
   std::optional<ClockReading> clock;
+  int64_t sync_ms = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Extras, full, clock)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Extras, full, clock, sync_ms)
 
 }  // namespace
 
-std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock) {
+std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock,
+                            Duration sync_time) {
   nlohmann::json reply = nlohmann::json::parse(net::Encode(status));
-  reply.update(Extras{full, clock});
+  reply.update(Extras{full, clock, sync_time / std::chrono::milliseconds(1)});
   return net::ToJson(reply);
 }
 
@@ -122,22 +126,29 @@ void Peers::Ping() {
   for (const net::Member& member : membership().members) members.insert(member.address);
   const std::vector<Question> questions = ToOthers(members, kStatusPath);
   const Deadline asked = Clock::now();
+  MutexLock lock(mutex_);
+  for (const Question& question : questions) wellness_.NoteAsked(question.address, asked);
+  lock.unlock();
   Punctuality::Round round;
   Patience patience = ForStatus();
   patience.enough = [&](size_t index, const Result<std::string>& answer) {
     const std::string& address = questions[index].address;
     const Duration took = Clock::now() - asked;
-    if (answer || took >= kPingTimeout) round[address] = took;
+    const bool refused = !answer && took < kPingTimeout;
+    if (!refused) round[address] = took;
     if (answer) {
       NotePingReply(address, *answer, asked);
     } else {
       SetDown(address, asked);
     }
+    const MutexLock noting(mutex_);
+    liveness_[address].refuses = refused;
+    wellness_.NoteEnded(address, refused ? std::nullopt : std::optional(took));
     return false;
   };
   Ask(questions, patience);
-  const MutexLock lock(mutex_);
-  punctuality_.Note(round);
+  lock.lock();
+  wellness_.NoteRound(round);
 }
 
 void Peers::NotePingReply(const std::string& address, std::string_view reply, Deadline asked) {
@@ -148,6 +159,7 @@ void Peers::NotePingReply(const std::string& address, std::string_view reply, De
   const MutexLock lock(mutex_);
   Liveness& liveness = liveness_[address];
   liveness.full = extras->full;
+  wellness_.NoteSyncTime(address, std::chrono::milliseconds(extras->sync_ms));
   liveness.of_earlier_release = !extras->clock;
   liveness.reading = extras->clock.value_or(ClockReading{status->time_ms}).Later(-MonotonicMs());
   liveness.finds_us_late = std::ranges::count(status->late, self_) > 0;
@@ -248,6 +260,37 @@ bool Peers::IsUp(const std::string& address) const {
   return found == liveness_.end() || !found->second.down_since;
 }
 
+bool Peers::IsWell(const std::string& address) const {
+  if (!IsUp(address)) return false;
+  const MutexLock lock(mutex_);
+  return !wellness_.Unwell(Clock::now()).contains(address);
+}
+
+Unwell Peers::unwell() const {
+  const Deadline now = Clock::now();
+  const MutexLock lock(mutex_);
+  Unwell unwell{.slow = wellness_.Unwell(now)};
+  for (const net::Member& member : placement_->members()) {
+    const auto found = liveness_.find(member.address);
+    if (found == liveness_.end()) continue;
+    const std::optional<Deadline>& since = found->second.down_since;
+    if (!since || (found->second.refuses && now - *since < kRestartMax)) continue;
+    unwell.down.insert(member.address);
+    unwell.slow.erase(member.address);
+  }
+  return unwell;
+}
+
+void Peers::NoteSyncTime(Duration time) {
+  const MutexLock lock(mutex_);
+  wellness_.NoteSyncTime(self_, time);
+}
+
+bool Peers::HasSlowDisk() const {
+  const MutexLock lock(mutex_);
+  return wellness_.HasSlowDisk(self_);
+}
+
 std::set<std::string> Peers::DownFor(Duration least) const {
   const MutexLock lock(mutex_);
   std::set<std::string> down;
@@ -288,8 +331,9 @@ std::optional<std::string> Peers::OfEarlierRelease() const {
 std::vector<std::string> Peers::Late() const {
   const MutexLock lock(mutex_);
   std::vector<std::string> late = OthersUpLocked();
-  std::erase_if(late, [this](const std::string& address)
-                          LACUNA_REQUIRES(mutex_) { return !punctuality_.IsSlow(address); });
+  std::erase_if(late, [this](const std::string& address) LACUNA_REQUIRES(mutex_) {
+    return !wellness_.KeepsAnsweringLate(address);
+  });
   return late;
 }
 
@@ -368,7 +412,7 @@ net::Task<> Peers::Gather(const std::vector<Question>& questions, const Patience
   std::vector<net::Race::Voter> voters;
   voters.reserve(questions.size());
   for (size_t i = 0; i < questions.size(); ++i) {
-    voters.push_back({.expected = IsUp(questions[i].address), .ask = std::bind_front(ask, i)});
+    voters.push_back({.expected = IsWell(questions[i].address), .ask = std::bind_front(ask, i)});
   }
   net::Race race(co_await boost::asio::this_coro::executor);
   co_await race.Gather(std::move(voters), kLinger);

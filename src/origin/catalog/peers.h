@@ -14,9 +14,9 @@
 #include "net/http/http.h"
 #include "net/placement.h"
 #include "net/transport/task.h"
-#include "origin/catalog/punctuality.h"
 #include "origin/catalog/records.h"
 #include "origin/catalog/wall_clock.h"
+#include "origin/catalog/wellness.h"
 #include "origin/options.h"
 
 namespace lacuna::net {
@@ -43,8 +43,15 @@ struct TierTime {
   bool of_most = false;  // Enough clocks are known that one can't decide alone.
 };
 
-// What an origin answers a ping with: `status`, whether it is full, and its clock.
-std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock);
+// What an origin answers a ping with: `status`, whether it is full, its clock, and its disk's pace.
+std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock,
+                            Duration sync_time = {});
+
+// The members that a client should try last. This origin may be among the slow.
+struct Unwell {
+  std::set<std::string> down;
+  std::set<std::string> slow;
+};
 
 // Thread-safe. Calls block, and a reply that is not a success becomes its Error.
 class Peers {
@@ -61,7 +68,7 @@ class Peers {
   struct Patience {
     // Absent: until the origin fails a ping, or has sent nothing for `silence`.
     std::optional<Duration> timeout;
-    // Optional. Sees each answer as it comes. Once it returns true, origins that are up get a
+    // Optional. Sees each answer as it comes. Once it returns true, origins that are well get a
     // moment longer and the rest are given up.
     std::function<bool(size_t question, const Result<std::string>& answer)> enough;
     Duration silence = kLongestSilence;
@@ -91,6 +98,12 @@ class Peers {
   // Finds out which members answer.
   void Ping();
   bool IsUp(const std::string& address) const;
+  // It is up, and worth waiting for (wellness.h). Ask the others only when the well are too few.
+  bool IsWell(const std::string& address) const;
+  Unwell unwell() const;
+  // This origin's own, as in Pulse::sync_time().
+  void NoteSyncTime(Duration time);
+  bool HasSlowDisk() const;
   std::set<std::string> DownFor(Duration least) const;
   bool MostAreUp() const;
   bool AllAreUp() const;
@@ -141,6 +154,7 @@ class Peers {
     std::optional<int64_t> clock_ms;      // Its wall clock, less this origin's monotonic one.
     std::optional<ClockReading> reading;  // As of the monotonic clock's zero.
     std::optional<Deadline> short_since;  // Since when it has been down or has lacked copies.
+    bool refuses = false;                 // Its last ping failed at once.
     bool full = false;
     bool of_earlier_release = false;
     bool finds_us_late = false;
@@ -167,7 +181,7 @@ class Peers {
   std::shared_ptr<const net::Placement> placement_ LACUNA_GUARDED_BY(mutex_);
   uint64_t revision_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::map<std::string, Liveness> liveness_ LACUNA_GUARDED_BY(mutex_);
-  Punctuality punctuality_ LACUNA_GUARDED_BY(mutex_);
+  mutable Wellness wellness_ LACUNA_GUARDED_BY(mutex_){self_};
 };
 
 }  // namespace lacuna::origin
