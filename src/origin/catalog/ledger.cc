@@ -208,6 +208,11 @@ std::map<std::string, Tag> Ledger::tags() const {
   return tags_;
 }
 
+std::map<std::string, Tag> Ledger::tags(const std::string& from, const std::string& to) const {
+  const MutexLock lock(mutex_);
+  return {tags_.lower_bound(from), tags_.lower_bound(to)};
+}
+
 Roster Ledger::roster() const {
   const MutexLock lock(mutex_);
   return roster_;

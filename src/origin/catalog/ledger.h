@@ -87,6 +87,8 @@ class Ledger {
   std::vector<History> All() const { return Of({}, /*all=*/true); }
   Tag TagOf(const std::string& name) const;
   std::map<std::string, Tag> tags() const;
+  // Those whose names are at least `from`, and before `to`.
+  std::map<std::string, Tag> tags(const std::string& from, const std::string& to) const;
   Roster roster() const;
   int64_t settled_ms() const;
   int64_t accepted_ms() const;
