@@ -81,7 +81,7 @@ now.
 - [Streaming results](result-streaming.md)
 - [PostgreSQL's protocol, the DB-API and lazy Polars](front-ends.md)
 - [PostgreSQL's meaning on its port](postgres-dialect.md)
-- [Snapshots in other processes](snapshots-in-processes.md)
+- [A snapshot is a value](snapshot-as-value.md), which replaced [blocks that followed the work](snapshots-in-processes.md)
 - Speed: [warm queries](warm-speed.md), [one host's gaps](one-host-speed.md), [public suites](suites.md) and
   [scans against the newest DuckDB and Polars](scan-speed.md)
 

@@ -7,7 +7,6 @@ result = host.sql("SELECT symbol, max(price) FROM ticks WHERE size > ? GROUP BY 
 result.versions, result.to_pandas()
 """
 
-from lacuna._discovery import connect
 from lacuna._errors import (
     Cancelled,
     Confirmed,
@@ -18,7 +17,7 @@ from lacuna._errors import (
     Refused,
     Stale,
 )
-from lacuna._host import Host
+from lacuna._host import Host, connect
 from lacuna._result import Result
 from lacuna._snapshot import Snapshot
 

@@ -5,32 +5,12 @@ import tomllib
 from pathlib import Path
 
 from lacuna._errors import ConnectionLost
-from lacuna._host import Host, Timeout
 
 _DEFAULT_CONFIGS = ("~/.config/lacuna/config.toml", "/etc/lacuna/config.toml")
 
 
-def connect(
-    config: str | os.PathLike[str] | None = None,
-    *,
-    socket: str | os.PathLike[str] | None = None,
-    time_zone: str = "UTC",
-    timeout: Timeout = None,
-) -> Host:
-    """Finds the host, and checks that it answers.
-
-    Args:
-        config: The host's config file. The default is $LACUNA_CONFIG, then
-            ~/.config/lacuna/config.toml, then /etc/lacuna/config.toml.
-        socket: The host's socket, in place of a config file.
-        time_zone: For every query that names none. It is never taken from the machine.
-        timeout: For every query that names none, in place of the host's.
-    """
-    host = Host(
-        socket or _socket_in(Path(config).expanduser() if config else _find()), time_zone, timeout
-    )
-    host.status()
-    return host
+def find_socket(config: str | os.PathLike[str] | None = None) -> Path:
+    return _socket_in(Path(config).expanduser() if config else _find())
 
 
 def _find() -> Path:

@@ -1,35 +1,25 @@
-"""The variables in which a program gets its snapshots. The command line reads them too."""
+"""The variables in which a program gets a snapshot. The command line reads them too."""
 
 import itertools
 import json
-from collections.abc import Mapping, MutableMapping
-from typing import Any
+import os
+from collections.abc import Mapping
+from pathlib import Path
 
-# A token for each table, or None where two snapshots disagree.
-Tokens = dict[str, str | None]
-# By the host's socket.
-BySocket = dict[str, Tokens]
-EVERY_HOST = "*"
-
-_VARIABLE = "LACUNA_SNAPSHOT_{}"
+_PREFIX = "LACUNA_SNAPSHOT_"
+_EVERY_HOST = "*"
 _VARIABLE_BYTES_MAX = 100_000  # Linux starts no program that has one over 128 KB.
 
 
-def for_socket(snapshots: BySocket, socket: str) -> Tokens:
-    return snapshots.get(EVERY_HOST, {}) | snapshots.get(socket, {})
+def inherited(socket: Path) -> dict[str, str]:
+    """The token of each table that this process was started with."""
+    parts = (os.environ.get(f"{_PREFIX}{number}", "") for number in itertools.count())
+    by_socket = json.loads("".join(itertools.takewhile(bool, parts)) or "{}")
+    return {**by_socket.get(_EVERY_HOST, {}), **by_socket.get(str(socket.resolve()), {})}
 
 
-def read(variables: Mapping[Any, Any]) -> BySocket:
-    parts = (variables.get(_VARIABLE.format(number), "") for number in itertools.count())
-    return dict(json.loads("".join(itertools.takewhile(bool, parts)) or "{}"))
-
-
-def write(variables: MutableMapping[Any, Any], snapshots: BySocket) -> None:
-    text = json.dumps(snapshots) if snapshots else ""
-    for number in itertools.count():
-        name = _VARIABLE.format(number)
-        if part := text[number * _VARIABLE_BYTES_MAX :][:_VARIABLE_BYTES_MAX]:
-            if variables.get(name) != part:
-                variables[name] = part
-        elif variables.pop(name, None) is None:
-            return
+def with_snapshot(variables: Mapping[str, str], tokens: Mapping[str, str]) -> dict[str, str]:
+    text = json.dumps({_EVERY_HOST: tokens})
+    starts = enumerate(range(0, len(text), _VARIABLE_BYTES_MAX))
+    parts = {f"{_PREFIX}{n}": text[start : start + _VARIABLE_BYTES_MAX] for n, start in starts}
+    return {key: value for key, value in variables.items() if not key.startswith(_PREFIX)} | parts

@@ -35,6 +35,10 @@ _NANOSECONDS = {
 }
 
 
+def quoted(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
+
+
 def encode_params(params: Params) -> pa.Buffer:
     """One row, with a column for each parameter."""
     with _blaming("the parameters"):
@@ -143,11 +147,25 @@ def _plain(value: Any) -> Any:
 
 
 def _exact(column: pa.ChunkedArray, source: Any) -> Any:
-    """`column` is what Arrow made of `source`. Of Python's objects, it cuts and guesses times."""
-    has_times = any(map(pa.types.is_temporal, _parts(column.type)))
-    if not has_times or str(getattr(source, "dtype", "")) != "object":
+    """`column` is what Arrow made of `source`. Of objects, it cuts times and half floats."""
+    if str(getattr(source, "dtype", "")) != "object":
         return column
-    return _array(list(map(_with_nulls_of, column, source)))
+    parts = list(_parts(column.type))
+    has_numbers = any(pa.types.is_integer(part) or pa.types.is_floating(part) for part in parts)
+    if any(map(pa.types.is_temporal, parts)) or (has_numbers and _has_half_float(source)):
+        return _array(list(map(_with_nulls_of, column, source)))
+    return column
+
+
+def _has_half_float(values: Any) -> bool:
+    if (dtype := str(getattr(values, "dtype", "object"))) != "object":
+        return dtype == "float16"
+    items = list(values.values() if isinstance(values, Mapping) else values)
+    kinds = set(map(type, items))
+    nested = {kind for kind in kinds if issubclass(kind, Mapping) or _is_list(kind)}
+    return any(kind.__name__ == "float16" for kind in kinds) or any(
+        _has_half_float(item) for item in (items if nested else ()) if type(item) in nested
+    )
 
 
 def _with_nulls_of(converted: pa.Scalar, value: Any) -> Any:

@@ -10,6 +10,8 @@ from typing import Any
 import polars as pl
 import pyarrow as pa
 
+from lacuna._inputs import quoted
+
 _COMPARISONS = {
     "Eq": "=",
     "NotEq": "<>",
@@ -38,10 +40,6 @@ _PLAIN_TYPES = {
 
 class _Untranslatable(Exception):
     pass
-
-
-def quoted(name: str) -> str:
-    return '"' + name.replace('"', '""') + '"'
 
 
 class Filter:

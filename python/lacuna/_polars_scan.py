@@ -9,7 +9,8 @@ import pyarrow as pa
 from polars.io.plugins import register_io_source
 
 from lacuna._frames import to_polars
-from lacuna._polars_filter import Filter, quoted
+from lacuna._inputs import quoted
+from lacuna._polars_filter import Filter
 from lacuna._result import Result
 
 # Earlier releases panic when they hand a source the filter that they make of `sort().head()`.

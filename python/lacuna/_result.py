@@ -9,6 +9,7 @@ import pyarrow as pa
 
 from lacuna._errors import Error
 from lacuna._frames import to_pandas, to_polars
+from lacuna._reader import Reader
 from lacuna._transport import Json, Reply
 
 if TYPE_CHECKING:
@@ -65,9 +66,9 @@ class Result:
         self._streamed = True
         return self._drain()
 
-    def reader(self) -> pa.RecordBatchReader:
-        """`batches` as an Arrow stream, for a library that should not hold the whole result."""
-        return pa.RecordBatchReader.from_batches(self.schema, self.batches())
+    def reader(self) -> Reader:
+        """`batches` as an Arrow stream. A second scan of it raises."""
+        return Reader(self.schema, self.batches())
 
     def to_arrow(self) -> pa.Table:
         if self._table is None:

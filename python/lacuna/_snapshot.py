@@ -1,53 +1,83 @@
-"""Versions pinned for a whole study."""
+"""Versions that are fixed for a whole study."""
 
 import json
 import os
 from collections.abc import Mapping
-from contextlib import AbstractContextManager
+from functools import cached_property
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, NoReturn
 
-from lacuna import _handover, _held
+from lacuna import _environment
+from lacuna._discovery import find_socket
+from lacuna._errors import Error
+from lacuna._queries import Queries
 
 _FORMAT_KEY = "lacuna_snapshot"
 _FORMAT_VERSION = 1
 
 
-class Snapshot:
-    """A token for each of some tables. Inside `with`, the host's queries read those versions.
+class Snapshot(Queries):
+    """A token for each of some tables. Its own query methods read those versions.
 
-    So does the work that the block hands out: threads, processes and the tasks of pools, however
-    late they run. Snapshots nest, and the innermost wins.
+    It changes nothing else, so hand it to whatever should read it: a thread, a task of a pool or
+    another machine. A copy asks the same socket, or else the host that `lacuna.connect()` finds.
     """
 
-    def __init__(self, versions: Mapping[str, str], scope: _held.Scope | None) -> None:
+    def __init__(self, versions: Mapping[str, str], host: Queries | None) -> None:
         self.versions = dict(versions)
-        self._scope = scope
-        self._uses: dict[_held.Block, AbstractContextManager[_held.Block]] = {}
+        self.time_zone = host.time_zone if host else "UTC"
+        self.timeout = host.timeout if host else None
+        self._inherited = host._fixed() if host else {}
+        self._first_socket = host.socket if host else None
+        if host:
+            self.socket = host.socket
+
+    @cached_property
+    def socket(self) -> Path:  # type: ignore[override]
+        """Only a copy gets here. Tokens mean the same on every host."""
+        first = self._first_socket
+        return first if first and first.exists() else find_socket()
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes a small JSON file for `Host.load_snapshot`, on this machine or another."""
         document = {_FORMAT_KEY: _FORMAT_VERSION, "versions": self.versions}
         Path(path).write_text(json.dumps(document, indent=2) + "\n", encoding="utf-8")
 
-    def __enter__(self) -> Self:
-        _handover.install()
-        use = _held.opened(self.versions, self._scope)
-        self._uses[use.__enter__()] = use
-        return self
+    def environment(self, variables: Mapping[str, str] | None = None) -> dict[str, str]:
+        """A copy of `variables`, or of this process's, for a program that should read the snapshot.
+
+        It holds for the `lacuna` command, and for each `lacuna.connect()` in Python.
+        """
+        return _environment.with_snapshot(
+            os.environ if variables is None else variables, self._fixed()
+        )
+
+    def __enter__(self) -> NoReturn:
+        raise Error(
+            "a snapshot can't be used in `with`. Ask the snapshot itself: write `snapshot = "
+            "host.snapshot(...)`, and `snapshot.sql(...)` in place of `host.sql(...)`. Pass it to "
+            "tasks as an argument, to DB-API as `at=snapshot`, and to programs as "
+            "`env=snapshot.environment()`.",
+            "snapshot_in_with",
+        )
 
     def __exit__(self, *_: object) -> None:
-        _handover.install()
-        # Several threads may have it open.
-        here = [block for block in _held.held.get().own if block in self._uses]
-        self._uses.pop((here or list(self._uses))[-1]).__exit__(None, None, None)
+        """Without this, `with` would fail before `__enter__` could say what to write."""
 
-    def __reduce__(self) -> tuple[Any, ...]:
-        # Elsewhere the host's socket may have another path, so a copy holds for every host.
-        return Snapshot, (self.versions, None)
+    def __getstate__(self) -> dict[str, Any]:
+        return {name: value for name, value in vars(self).items() if name != "socket"}
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Snapshot) and self._fixed() == other._fixed()
+
+    def __hash__(self) -> int:
+        return hash(frozenset(self._fixed().items()))
 
     def __repr__(self) -> str:
         return f"<lacuna.Snapshot: {', '.join(self.versions.values())}>"
+
+    def _fixed(self) -> dict[str, str]:
+        return self._inherited | {table.lower(): token for table, token in self.versions.items()}
 
 
 def read_versions(path: str | os.PathLike[str]) -> dict[str, str]:

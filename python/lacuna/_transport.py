@@ -5,6 +5,7 @@ import json
 import os
 import socket
 import struct
+import weakref
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
@@ -12,7 +13,7 @@ from typing import Any
 
 import pyarrow as pa
 
-from lacuna._errors import ConnectionLost, error_from_reply
+from lacuna._errors import ConnectionLost, Error, error_from_reply
 from lacuna._progress import ProgressCallback
 
 FRAMES = "application/vnd.lacuna.frames.v1"
@@ -27,9 +28,13 @@ class _UnixConnection(http.client.HTTPConnection):
     def __init__(self, path: Path) -> None:
         super().__init__("host")
         self._path = path
+        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
+        self._socket.settimeout(None)  # The host keeps the time, whatever the process's default is.
+        self.pid = os.getpid()
+        self.hang_up = weakref.finalize(self, _hang_up, self._socket, self.pid)
 
     def connect(self) -> None:
-        self.sock = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
+        self.sock = self._socket
         if len(os.fsencode(self._path)) <= _SOCKET_PATH_BYTES_MAX:
             self.sock.connect(str(self._path))
             return
@@ -39,6 +44,14 @@ class _UnixConnection(http.client.HTTPConnection):
             self.sock.connect(f"/proc/self/fd/{folder}/{self._path.name}")
         finally:
             os.close(folder)
+
+
+def _hang_up(connection: socket.socket, pid: int) -> None:
+    """A forked child shares the socket: it must neither keep the call going nor end it."""
+    if os.getpid() == pid:
+        with suppress(OSError):
+            connection.shutdown(socket.SHUT_RDWR)
+    connection.close()
 
 
 class Reply:
@@ -82,6 +95,7 @@ class Reply:
 
     def close(self) -> None:
         self.closed = True
+        self._connection.hang_up()
         self._connection.close()
 
     def _send(self, call: str, frames: Sequence[Frame]) -> http.client.HTTPResponse:
@@ -122,6 +136,12 @@ class Reply:
         return buffer
 
     def _read_into(self, view: memoryview) -> None:
+        if os.getpid() != self._connection.pid:
+            raise Error(
+                "this result was still arriving when the process forked, and belongs to the "
+                "parent. Run the query here, or call to_arrow() before the fork.",
+                "forked",
+            )
         if self._response.readinto(view) != len(view):
             raise http.client.IncompleteRead(b"")
 

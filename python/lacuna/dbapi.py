@@ -17,8 +17,8 @@ import pyarrow as pa
 
 import lacuna
 from lacuna._frames import check_times, with_durations
-from lacuna._host import At, Timeout
 from lacuna._inputs import Params
+from lacuna._queries import At, Timeout
 from lacuna._tuples import Row, tuples_of
 
 apilevel = "2.0"
@@ -130,12 +130,11 @@ def connect(
     """Finds the host as `lacuna.connect` does. `at` and `timeout` hold for every query."""
     with _standard_errors():
         host = lacuna.connect(config, time_zone=time_zone, timeout=timeout)
-    host._scope.follows_all = True
     return Connection(host, at)
 
 
 class Connection:
-    """Each query reads the latest versions, except under `at` or inside a snapshot."""
+    """Each query reads the latest versions, except under `at`, which may be a snapshot."""
 
     def __init__(self, host: lacuna.Host, at: At = None) -> None:
         self.host = host

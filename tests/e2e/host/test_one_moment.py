@@ -81,9 +81,9 @@ def test_a_snapshot_is_of_one_moment(cluster, pair):
         relay.spoil["heads"] = lambda reply: pair.commit() and reply
         host = lacuna.connect(cluster.host.config)
         for tables in ((), ("trades", "quotes")):
-            with host.snapshot(*tables):
-                [row] = host.sql(BOTH.format("quotes") + " AS q").to_arrow().to_pylist()
-                assert len(set(row.values())) == 1
+            snapshot = host.snapshot(*tables)
+            [row] = snapshot.sql(BOTH.format("quotes") + " AS q").to_arrow().to_pylist()
+            assert len(set(row.values())) == 1
 
 
 def test_a_slow_query_does_not_give_the_half_from_before_a_commit(cluster, pair):

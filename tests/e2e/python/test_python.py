@@ -6,7 +6,6 @@ import signal
 import subprocess
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 import duckdb
@@ -173,24 +172,17 @@ def test_a_notebook_shows_the_version_and_no_markup_from_data(host, token):
     assert result.to_arrow().num_rows == 50
 
 
-def test_a_snapshot_pins_nests_and_travels(shared_cluster, host, tmp_path):
-    def count(**options):
-        return rows(host.sql("SELECT count(*) FROM study", **options))[0][0] // 10_000
+def test_a_snapshot_keeps_its_version_and_can_be_saved(shared_cluster, host, tmp_path):
+    def count(source, **options):
+        return rows(source.sql("SELECT count(*) FROM study", **options))[0][0] // 10_000
 
     first = publish(shared_cluster, numbers(1), table="study")
-    with host.snapshot("Study") as snapshot:
-        publish(shared_cluster, numbers(1, seed=1), table="study")
-        assert snapshot.versions == {"study": first}
-        assert (count(), count(at="study@2")) == (1, 2)
-        with ThreadPoolExecutor() as pool:
-            assert pool.submit(count).result() == 1
-        with host.snapshot("study", at="study@2"):
-            assert count() == 2
-        assert count() == 1
-        snapshot.save(tmp_path / "study.json")
-    assert count() == 2
-    with host.load_snapshot(tmp_path / "study.json"):
-        assert count() == 1
+    snapshot = host.snapshot("Study")
+    publish(shared_cluster, numbers(1, seed=1), table="study")
+    assert snapshot.versions == {"study": first}
+    assert (count(snapshot), count(snapshot, at="study@2"), count(host)) == (1, 2, 2)
+    snapshot.save(tmp_path / "study.json")
+    assert count(host.load_snapshot(tmp_path / "study.json")) == 1
     assert {"study", "t"} <= set(host.snapshot().versions)
 
 
@@ -249,21 +241,21 @@ def test_a_week_pinned_in_a_notebook_survives_the_network(cluster, tmp_path):
     week = "FROM trades WHERE ts >= '2027-01-08'"
     study = f"SELECT symbol, avg(price) AS price {week} GROUP BY 1 ORDER BY 1"
 
-    with host.snapshot("trades") as snapshot:
-        online = host.sql(study).to_pandas()
-        assert online.to_dict("list") == {"symbol": ["A", "B"], "price": [10.5, 10.5]}
-        host.fetch(week, pin="week")
-        assert host.explain(week)["tables"]["trades"]["bytes_to_fetch"] == 0
-        snapshot.save(tmp_path / "week.json")
+    snapshot = host.snapshot("trades")
+    online = snapshot.sql(study).to_pandas()
+    assert online.to_dict("list") == {"symbol": ["A", "B"], "price": [10.5, 10.5]}
+    snapshot.fetch(week, pin="week")
+    assert snapshot.explain(week)["tables"]["trades"]["bytes_to_fetch"] == 0
+    snapshot.save(tmp_path / "week.json")
     cluster.host.run("evict", "--all")
     cluster.origin.stop()
     cluster.host.restart()
 
-    with host.load_snapshot(tmp_path / "week.json"):
-        assert host.sql(study).to_pandas().equals(online)
-        with pytest.raises(lacuna.Missing) as missing:
-            host.sql("SELECT avg(price) FROM trades")
-        assert missing.value.reason == "origins_unreachable"
+    snapshot = host.load_snapshot(tmp_path / "week.json")
+    assert snapshot.sql(study).to_pandas().equals(online)
+    with pytest.raises(lacuna.Missing) as missing:
+        snapshot.sql("SELECT avg(price) FROM trades")
+    assert missing.value.reason == "origins_unreachable"
     with pytest.raises(lacuna.Stale) as stale:
         host.sql(study)
     assert stale.value.reason == "latest_unconfirmed"

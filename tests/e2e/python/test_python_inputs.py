@@ -289,3 +289,20 @@ def test_a_filter_on_a_day_follows_polars_rules_for_the_zone(shared_cluster, tmp
     tests += [ts.day() == 30, ~(ts.month() != 7), ts.year() < 2028, ts.day() > ts.month()]
     for test in tests:
         assert lazy.filter(test).collect().equals(whole.filter(test)), test
+
+
+@pytest.mark.parametrize("holder", [dict, pd.DataFrame])
+@pytest.mark.parametrize(
+    "values, expected",
+    [
+        ([np.float16(1.5), 2], [1.5, 2]),
+        ([2, None, np.float16(1.5)], [2, None, 1.5]),
+        ([[np.float16(1.5), 2], [3]], [[1.5, 2], [3]]),
+        ([{"a": np.float16(1.5)}, {"a": 2}], [{"a": 1.5}, {"a": 2}]),
+        ([np.float16(1.5), np.float16(2)], [1.5, 2]),
+    ],
+)
+def test_a_half_float_among_objects_keeps_its_fraction(shared_cluster, holder, values, expected):
+    mine = holder({"x": pd.Series(values, dtype=object).to_numpy()})
+    found = lacuna.connect(shared_cluster.host.config).sql("FROM mine", tables={"mine": mine})
+    assert found.to_arrow()["x"].to_pylist() == expected

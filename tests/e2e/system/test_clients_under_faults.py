@@ -74,16 +74,17 @@ def suffering(cluster, fault):
 def test_a_python_snapshot_keeps_its_versions(cluster, tmp_path, fault):
     host = lacuna.connect(cluster.host.config)
 
-    def read(sql):
-        return [tuple(row.values()) for row in host.sql(sql).to_arrow().to_pylist()]
+    snapshot = host.snapshot("a", "b")
 
-    with host.snapshot("a", "b"):
-        assert read("FROM a") == [(1,)]  # So the host holds one table and lacks the other.
-        commit_together(cluster, tmp_path, 2)
-        with suffering(cluster, fault), contextlib.suppress(lacuna.Missing, lacuna.ConnectionLost):
-            assert read("FROM sums") == [(1, 1)]
+    def read(sql, source=snapshot):
+        return [tuple(row.values()) for row in source.sql(sql).to_arrow().to_pylist()]
+
+    assert read("FROM a") == [(1,)]  # So the host holds one table and lacks the other.
+    commit_together(cluster, tmp_path, 2)
+    with suffering(cluster, fault), contextlib.suppress(lacuna.Missing, lacuna.ConnectionLost):
         assert read("FROM sums") == [(1, 1)]
-    assert read("FROM sums") == [(3, 3)]
+    assert read("FROM sums") == [(1, 1)]
+    assert read("FROM sums", host) == [(3, 3)]
 
 
 @pytest.mark.release_only

@@ -1,0 +1,60 @@
+"""A stream of rows that raises if it is scanned twice."""
+
+import threading
+from collections.abc import Iterator
+from functools import cached_property
+from typing import Any, Self
+
+import pyarrow as pa
+
+from lacuna._errors import Error
+
+
+class Reader:
+    """Has the methods of `pyarrow.RecordBatchReader`, and is an Arrow stream for other libraries.
+
+    It is not of that class, whose end a second scan takes for an empty table. Here each consumer
+    gets a stream of its own, and all but the first to read from one get an error.
+    """
+
+    def __init__(self, schema: pa.Schema, batches: Iterator[pa.RecordBatch]) -> None:
+        self.schema = schema
+        self._batches = batches
+        self._taken = threading.Lock()
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self._stream().__arrow_c_stream__(requested_schema)
+
+    def __getattr__(self, name: str) -> Any:
+        if not hasattr(pa.RecordBatchReader, name):
+            raise AttributeError(name)
+        return getattr(self._own, name)
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> pa.RecordBatch:
+        return self._own.read_next_batch()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._own.close()
+
+    @cached_property
+    def _own(self) -> pa.RecordBatchReader:
+        return self._stream()
+
+    def _stream(self) -> pa.RecordBatchReader:
+        return pa.RecordBatchReader.from_batches(self.schema, _once(self._batches, self._taken))
+
+
+def _once(batches: Iterator[pa.RecordBatch], taken: "threading.Lock") -> Iterator[pa.RecordBatch]:
+    if not taken.acquire(blocking=False):
+        raise Error(
+            "a reader gives its rows only once. For a query that scans a table twice, use "
+            "host.dataset(TABLE), or the result itself.",
+            "streamed",
+        )
+    yield from batches
