@@ -16,7 +16,7 @@ from support.step_relay import StepRelay
 from support.tiers import lose_tier
 from support.vault import Vault
 
-pytest_plugins = ["lakes"]
+pytest_plugins = ["support.lakes"]
 
 EXPIRE_ALL = ("--older-than=0", "--keep-last=1")
 

@@ -18,7 +18,7 @@ from support.manual import recipe, run_script
 from support.operating import start_unit
 from support.publishing import write
 
-pytest_plugins = ["lakes"]
+pytest_plugins = ["support.lakes"]
 pytestmark = pytest.mark.release_only
 
 # The manual's machines, on loopback addresses that no other test process has.

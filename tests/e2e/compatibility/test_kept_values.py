@@ -8,7 +8,7 @@ from support.kept.faults import cluster_of, unpack
 from support.kept.values import SYNCED, SYNCED_URL
 from support.publishing import columns, names, values, write
 
-pytest_plugins = ["lakes"]
+pytest_plugins = ["support.lakes"]
 
 
 @pytest.fixture(scope="module")

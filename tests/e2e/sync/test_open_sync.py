@@ -5,7 +5,7 @@ import pytest
 from support.lakes import on_disk, parquet, writer_fixture
 from support.publishing import columns, values
 
-pytest_plugins = ["lakes"]
+pytest_plugins = ["support.lakes"]
 
 writer = writer_fixture("iceberg", "")
 

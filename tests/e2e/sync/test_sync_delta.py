@@ -17,7 +17,7 @@ from support.delta_log import Log, field, roaring, z85
 from support.lakes import both, on_disk, writer_fixture
 from support.publishing import columns, values
 
-pytest_plugins = ["lakes"]
+pytest_plugins = ["support.lakes"]
 
 PRELUDE = """
 from deltalake import DeltaTable, QueryBuilder, write_deltalake

@@ -11,7 +11,7 @@ from support.delta_log import Log, field, roaring, z85
 from support.lakes import both, parquet
 from support.publishing import columns, refusal, start, values, write
 
-pytest_plugins = ["lakes"]
+pytest_plugins = ["support.lakes"]
 
 
 @pytest.fixture

@@ -10,7 +10,7 @@ import pytest
 from support.lakes import on_disk, parquet
 from support.publishing import columns, listing, values
 
-pytest_plugins = ["lakes"]
+pytest_plugins = ["support.lakes"]
 pytestmark = on_disk
 
 

@@ -14,7 +14,7 @@ from support.following import rest
 from support.lakes import both, on_disk, parquet
 from support.publishing import columns, heads, listing, names, values, write
 
-pytest_plugins = ["lakes"]
+pytest_plugins = ["support.lakes"]
 
 
 def put(lake, name, data=None, **columns):

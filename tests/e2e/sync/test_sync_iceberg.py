@@ -12,7 +12,7 @@ from support.iceberg_tables import PRELUDE
 from support.lakes import both, on_disk, writer_fixture
 from support.publishing import values
 
-pytest_plugins = ["lakes"]
+pytest_plugins = ["support.lakes"]
 
 
 writer = writer_fixture("iceberg", PRELUDE)

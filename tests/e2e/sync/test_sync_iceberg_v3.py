@@ -4,7 +4,7 @@ import pytest
 
 from support.lakes import both, on_disk, writer_fixture
 
-pytest_plugins = ["lakes"]
+pytest_plugins = ["support.lakes"]
 
 PRELUDE = """
 import json, struct, uuid, zlib

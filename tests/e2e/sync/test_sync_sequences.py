@@ -13,7 +13,7 @@ from support.delta_log import Log, field, roaring, z85
 from support.lakes import on_disk, running_writer
 from support.publishing import columns
 
-pytest_plugins = ["lakes"]
+pytest_plugins = ["support.lakes"]
 
 SEEDS = range(int(os.environ.get("LACUNA_SYNC_SEEDS", "2")))
 STEPS = 24

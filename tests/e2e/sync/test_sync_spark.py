@@ -10,7 +10,7 @@ import pytest
 from support.lakes import both, parquet
 from support.publishing import names, values
 
-pytest_plugins = ["lakes"]
+pytest_plugins = ["support.lakes"]
 
 UUID = "0f8fad5b-d9cb-469f-a165-70867728950e"
 
