@@ -17,6 +17,7 @@
 #include "host/follow/follower.h"
 #include "host/follow/notices.h"
 #include "host/freshness/drop_watch.h"
+#include "host/freshness/newest_versions.h"
 #include "host/heartbeat.h"
 #include "host/memory_trimmer.h"
 #include "host/metrics.h"
@@ -71,7 +72,7 @@ class RunningHost final : public Host {
   RunningHost& operator=(const RunningHost&) = delete;
   ~RunningHost() override {
     // A query may be waiting for an eviction that is waiting for an origin.
-    if (heads_) heads_->Stop();
+    if (newest_versions_) newest_versions_->Stop();
     if (follower_) follower_->Stop();
   }
 
@@ -95,6 +96,7 @@ class RunningHost final : public Host {
     LACUNA_ASSIGN(filler_, fill::Filler::Create(*mirror_, *tier_, options.filler));
     later_fills_.emplace(file_system, options.data / "backlog", *mirror_, *filler_);
     heads_.emplace(*mirror_, *tier_, *filler_);
+    newest_versions_.emplace(*mirror_, *filler_, heads_->heard());
     pin_keeper_.emplace(*mirror_, *filler_, *heads_);
     LACUNA_TRY(OpenFollower(file_system, options));
     LACUNA_TRY(StartWorkers(options, memory));
@@ -130,7 +132,7 @@ class RunningHost final : public Host {
   Status OpenFollower(FileSystem& file_system, const HostOptions& options) {
     const auto heard_of = [this](const format::Token& token, const std::stop_token& stop) {
       const format::VersionName name{token.table, token.number, token.root};
-      static_cast<void>(heads_->PinNamed(name, {After(kConfirmTimeout), stop}));
+      static_cast<void>(heads_->resolver().Pin(name, {After(kConfirmTimeout), stop}));
     };
     const auto fetch = [this](const follow::Statement& statement, const std::stop_token& stop) {
       QueryObserver quiet;
@@ -226,6 +228,7 @@ class RunningHost final : public Host {
   std::unique_ptr<fill::Filler> filler_;
   std::optional<fill::LaterFills> later_fills_;
   std::optional<Heads> heads_;
+  std::optional<NewestVersions> newest_versions_;
   std::optional<PinKeeper> pin_keeper_;
   std::unique_ptr<follow::Follower> follower_;
   ThreadPool helpers_{kQueriesMax * kHelpersPerQuery};

@@ -187,11 +187,11 @@ Status PinKeeper::Mend(const mirror::PinInfo& pin, const std::stop_token& stop) 
   }
   if (lacks) SetIncomplete(pin.name, true);
   // A fill evicts before it fetches.
-  LACUNA_TRY(heads_.CheckOnline(stop));
+  LACUNA_TRY(heads_.inquiries().CheckOnline(stop));
   Status outcome;
   PinWalk fetched(mirror_, pin.name, &filler_, stop);
   for (const format::Token& version : pin.versions) {
-    Status mended = heads_.CheckStillServed(version, stop);
+    Status mended = heads_.inquiries().CheckStillServed(version, stop);
     if (mended.ok()) mended = fetched.Visit(version);
     // With nothing known to be lacking, an expired version is no reason to try again.
     if (!mended.ok() && (lacks || mended.error().code != Code::kStale)) outcome = std::move(mended);

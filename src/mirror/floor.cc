@@ -128,28 +128,35 @@ std::optional<Floor::State> Floor::Decode(const TwinFile::Contents& contents) {
 }
 
 Status Floor::Load(IfAbsent if_absent) {
-  const MutexLock lock(mutex_);
+  const MutexLock saving(save_mutex_);
   LACUNA_ASSIGN(const std::optional<TwinFile::Contents> contents, file_.Load());
   std::optional<State> stored = contents ? Decode(*contents) : std::nullopt;
+  if (!stored && if_absent == IfAbsent::kCreate && !file_.WasSaved()) return Save();
+  MutexLock lock(mutex_);
   if (!stored) {
-    damaged_ = if_absent == IfAbsent::kDamaged || file_.WasSaved();
-    if (!damaged_) return SaveLocked(state_);
+    damaged_ = true;
     spdlog::error("{}", DamagedError(folder_).message);
     return {};
   }
   state_ = *std::move(stored);
   next_sequence_ = state_.sequence_end;
+  lock.unlock();
   // On failure the block stays empty, so the first release tries again.
-  if (const Status saved = SaveLocked(state_); !saved.ok()) {
-    spdlog::warn("{}", saved.error().message);
-  }
+  if (const Status saved = Save(); !saved.ok()) spdlog::warn("{}", saved.error().message);
   return {};
 }
 
-Status Floor::SaveLocked(State state) {
-  state.sequence_end = next_sequence_ + kSequenceLease;
-  LACUNA_TRY(file_.Save(Encode(state)));
-  state_ = std::move(state);
+Status Floor::Save(const std::function<void(State&)>& change) {
+  MutexLock lock(mutex_);
+  State changed = state_;
+  changed.sequence_end = next_sequence_ + kSequenceLease;
+  lock.unlock();
+  change(changed);
+  LACUNA_TRY(file_.Save(Encode(changed)));
+  lock.lock();
+  // Releases that moved no floor may have relabelled it meanwhile.
+  change(state_);
+  state_.sequence_end = changed.sequence_end;
   return {};
 }
 
@@ -183,9 +190,8 @@ bool Floor::damaged() const {
   return damaged_;
 }
 
-Result<uint64_t> Floor::Release(std::span<const Head> heads,
-                                std::span<const format::Token> partners, int64_t accepted_ms) {
-  const MutexLock lock(mutex_);
+Result<bool> Floor::CheckLocked(std::span<const Head> heads,
+                                std::span<const format::Token> partners) const {
   if (damaged_) return DamagedError(folder_);
   bool must_save = next_sequence_ >= state_.sequence_end;
   for (const format::Token& partner : partners) must_save |= state_.AllowsOlderThan(partner);
@@ -207,6 +213,12 @@ Result<uint64_t> Floor::Release(std::span<const Head> heads,
     }
     must_save = true;
   }
+  return must_save;
+}
+
+Result<uint64_t> Floor::Release(std::span<const Head> heads,
+                                std::span<const format::Token> partners,
+                                int64_t accepted_ms) LACUNA_UNCHECKED {
   const auto raise = [&, now = WallMicros()](State& state) {
     for (const Head& head : heads) {
       state.heads.insert_or_assign(head.token.table, head).first->second.released_unix_us = now;
@@ -218,28 +230,36 @@ Result<uint64_t> Floor::Release(std::span<const Head> heads,
       state.heeded[KeyOfLeast(partner.table)] = accepted_ms;
     }
   };
+  // The analysis can't follow a lock that is taken only if there is something to save.
+  std::unique_lock saving(save_mutex_, std::defer_lock);
+  MutexLock lock(mutex_);
+  LACUNA_ASSIGN(bool must_save, CheckLocked(heads, partners));
   if (must_save) {
-    State raised = state_;
-    raise(raised);
-    LACUNA_TRY(SaveLocked(std::move(raised)));
-  } else {
-    raise(state_);
+    lock.unlock();
+    saving.lock();
+    lock.lock();
+    LACUNA_ASSIGN(must_save, CheckLocked(heads, partners));
   }
+  for (; must_save; must_save = next_sequence_ >= state_.sequence_end) {
+    lock.unlock();
+    LACUNA_TRY(Save(raise));
+    lock.lock();
+  }
+  raise(state_);
   return next_sequence_++;
 }
 
 Status Floor::Forget(std::string_view table, int64_t accepted_ms) {
-  const MutexLock lock(mutex_);
-  if (damaged_) return DamagedError(folder_);
-  State lowered = state_;
-  lowered.heads.erase(std::string(table));
-  lowered.least.erase(std::string(table));
-  lowered.heeded.erase(KeyOfLeast(table));
-  if (accepted_ms > 0) {
-    int64_t& heeded_ms = lowered.heeded[std::string(table)];
+  const MutexLock saving(save_mutex_);
+  if (damaged()) return DamagedError(folder_);
+  return Save([&](State& state) {
+    state.heads.erase(std::string(table));
+    state.least.erase(std::string(table));
+    state.heeded.erase(KeyOfLeast(table));
+    if (accepted_ms <= 0) return;
+    int64_t& heeded_ms = state.heeded[std::string(table)];
     heeded_ms = std::max(heeded_ms, accepted_ms);
-  }
-  return SaveLocked(std::move(lowered));
+  });
 }
 
 int64_t Floor::Heeded(std::string_view table) const {
@@ -249,28 +269,31 @@ int64_t Floor::Heeded(std::string_view table) const {
 }
 
 Status Floor::NoteHeeded(std::span<const std::string> tables, int64_t accepted_ms) {
-  const MutexLock lock(mutex_);
-  if (damaged_) return DamagedError(folder_);
-  State noted = state_;
-  for (const std::string& table : tables) {
-    noted.heeded[table] = std::max(noted.heeded[table], accepted_ms);
-  }
-  return SaveLocked(std::move(noted));
+  const MutexLock saving(save_mutex_);
+  if (damaged()) return DamagedError(folder_);
+  return Save([&](State& state) {
+    for (const std::string& table : tables) {
+      state.heeded[table] = std::max(state.heeded[table], accepted_ms);
+    }
+  });
 }
 
 Status Floor::AcceptLoss() {
-  const MutexLock lock(mutex_);
+  const MutexLock saving(save_mutex_);
+  MutexLock lock(mutex_);
   if (!damaged_) return {};
   // The count was lost too. The time in microseconds is far ahead of any that it can have reached.
   next_sequence_ = static_cast<uint64_t>(std::max<int64_t>(WallMicros(), 1));
-  LACUNA_TRY(SaveLocked(state_));
+  lock.unlock();
+  LACUNA_TRY(Save());
+  lock.lock();
   damaged_ = false;
   return {};
 }
 
 Status Floor::Rewrite() {
-  const MutexLock lock(mutex_);
-  return damaged_ ? Status() : SaveLocked(state_);
+  const MutexLock saving(save_mutex_);
+  return damaged() ? Status() : Save();
 }
 
 }  // namespace lacuna::mirror

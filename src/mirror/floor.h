@@ -28,7 +28,8 @@ struct Head {
 };
 
 // Thread-safe. Kept as two checksummed copies, so that the loss of one loses nothing. With both
-// lost the floor is damaged, and refuses with kStale (floor_damaged) until AcceptLoss.
+// lost the floor is damaged, and refuses with kStale (floor_damaged) until AcceptLoss. Only a call
+// that must write waits for the disk.
 class Floor {
  public:
   enum class IfAbsent : uint8_t { kCreate, kDamaged };
@@ -87,11 +88,17 @@ class Floor {
   static TwinFile::Contents Encode(const State& state);
   static std::optional<State> Decode(const TwinFile::Contents& contents);
   Status Load(IfAbsent if_absent);
-  Status SaveLocked(State state) LACUNA_REQUIRES(mutex_);
+  // Whether the release would change what must be durable.
+  Result<bool> CheckLocked(std::span<const Head> heads,
+                           std::span<const format::Token> partners) const LACUNA_REQUIRES(mutex_);
+  // Makes the change durable, and only then lets anyone see it.
+  Status Save(const std::function<void(State&)>& change = [](State&) {})
+      LACUNA_REQUIRES(save_mutex_);
 
   const Path folder_;
+  Mutex save_mutex_;  // Taken before mutex_, which is never held over the disk.
+  TwinFile file_ LACUNA_GUARDED_BY(save_mutex_);
   mutable Mutex mutex_;
-  TwinFile file_ LACUNA_GUARDED_BY(mutex_);
   State state_ LACUNA_GUARDED_BY(mutex_);
   uint64_t next_sequence_ LACUNA_GUARDED_BY(mutex_) = 1;
   bool damaged_ LACUNA_GUARDED_BY(mutex_) = false;

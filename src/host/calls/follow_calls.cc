@@ -40,7 +40,7 @@ Result<format::Token> ConfirmLatest(const Call& call, const std::string& table,
   while (true) {
     LACUNA_ASSIGN(const std::vector<Pinned> latest, heads.PinLatest({&table, 1}, limit));
     LACUNA_TRY(CheckFollows(latest.front().token, after));
-    const Status announced = heads.Announce(latest.front(), call.stop);
+    const Status announced = heads.releases().Announce(latest.front(), call.stop);
     if (announced.ok()) return latest.front().token;
     if (announced.error().reason != Reason::kOvertaken) return announced.error();
   }

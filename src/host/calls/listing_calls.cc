@@ -29,9 +29,9 @@ struct Known {
 
 std::optional<Known> Recollect(const Parts& parts, const std::string& table) {
   std::vector<format::Token> tokens;
-  const std::optional<Heads::Confirmed> confirmed = parts.heads.LastConfirmed(table);
+  const std::optional<Heard::Confirmed> confirmed = parts.heads.heard().LastConfirmed(table);
   if (confirmed) tokens.push_back(confirmed->token);
-  if (const auto newest = parts.heads.NewestKnown(table)) tokens.push_back(*newest);
+  if (const auto newest = parts.heads.heard().NewestKnown(table)) tokens.push_back(*newest);
   for (const auto& [name, token] : Pins(parts.heads, {}).Of(table)) tokens.push_back(token);
   std::ranges::stable_sort(tokens, std::greater(), &format::Token::number);
   for (const format::Token& token : tokens) {
@@ -186,7 +186,8 @@ Status ListFiles(const Call& call) {
   LACUNA_ASSIGN(const Opened opened, Open(call, table, at));
   FilledPages pages(call, table);
   auto files = format::ListFiles(opened.root->tree, pages);
-  if (!files.ok()) return call.parts.heads.Diagnose(opened.root->token(), files.error(), call.stop);
+  if (!files.ok())
+    return call.parts.heads.inquiries().Diagnose(opened.root->token(), files.error(), call.stop);
   std::erase_if(*files, [&](const auto& file) { return !file.name.starts_with(prefix); });
   Json reply = publish::FilesJson(*opened.root, *files);
   reply.update(opened.label);

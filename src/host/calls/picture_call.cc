@@ -137,7 +137,7 @@ class Painter {
 Result<std::shared_ptr<const format::Root>> FindRoot(const Parts& parts, const std::string& text) {
   std::optional<format::Token> token;
   if (text.find('@') == std::string::npos) {
-    token = parts.heads.NewestKnown(format::FoldCase(text));
+    token = parts.heads.heard().NewestKnown(format::FoldCase(text));
   } else {
     LACUNA_ASSIGN(const format::VersionName name, format::VersionName::Parse(text));
     token = name.root ? name.token() : parts.mirror.Recall(name.table, name.number);

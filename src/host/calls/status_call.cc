@@ -23,7 +23,7 @@ Result<Json> DescribeTables(const Parts& parts) {
 
   Json described = Json::array();
   for (const auto& [name, table] : tables) {
-    const std::optional<Heads::Confirmed> confirmed = parts.heads.LastConfirmed(name);
+    const std::optional<Heard::Confirmed> confirmed = parts.heads.heard().LastConfirmed(name);
     described.push_back(
         {{"name", name},
          {"floor", table.floor},

@@ -93,7 +93,7 @@ std::vector<format::Token> DefinitionChoice::DroppedTables(const Used& used) con
   for (const size_t i : used) {
     const query::Definition& one = offered_.at(i);
     if (!IsView(one) || !check_ || !check_->names().contains(one.name)) continue;
-    if (auto known = heads_.NewestKnown(one.name)) dropped.push_back(*std::move(known));
+    if (auto known = heads_.heard().NewestKnown(one.name)) dropped.push_back(*std::move(known));
   }
   return dropped;
 }

@@ -35,7 +35,7 @@ TableCheck::TableCheck(Heads& heads, Names names, const std::stop_token& stop,
             end_.get_token(), [this](const net::Limit& limit) { return Ask(limit); }, stake);
       }) {
   for (const std::string& name : names_) {
-    const std::optional<format::Token> known = heads_.NewestKnown(name);
+    const std::optional<format::Token> known = heads_.heard().NewestKnown(name);
     if (known && std::ranges::count(dropped, *known) == 0) tables_.insert(name);
   }
 }

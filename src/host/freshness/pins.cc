@@ -77,7 +77,7 @@ PinAndTag Pins::Remember(const mirror::PinRecord& tag) const {
   const std::string& name = tag.tag;
   const std::vector<mirror::PinInfo> pins = heads_.mirror().Pins();
   PinAndTag found = Gather(pins, name);
-  if (!tag.versions.empty() || !found.tagged.empty()) heads_.NoteTags({&tag, 1});
+  if (!tag.versions.empty() || !found.tagged.empty()) heads_.resolver().NoteTags({&tag, 1});
   found.tagged.clear();
   found.tag_known = true;
   const std::vector<mirror::PinRecord> learnt = AskLackingPartners(found);
@@ -102,7 +102,7 @@ std::vector<mirror::PinRecord> Pins::AskLackingPartners(const PinAndTag& pin) co
   for (const mirror::PinRecord& record : pin.fetches) {
     for (const mirror::PinnedVersion& lacking : record.versions) {
       if (record.versions.size() < 2 || !known.insert(lacking.token.root).second) continue;
-      const Result<net::Version> version = heads_.AskBriefly(lacking.token, stop_);
+      const Result<net::Version> version = heads_.inquiries().AskBriefly(lacking.token, stop_);
       if (!version.ok() && version.error().code == Code::kUnavailable) return learnt;
       if (!version.ok() || version->token != lacking.token) continue;
       if (auto partners = AskPartners(*version); partners.ok()) {
@@ -120,7 +120,7 @@ std::vector<mirror::PinRecord> Pins::RecordsOf(std::span<const std::vector<Pinne
     mirror::PinRecord& record = records.emplace_back();
     for (const Pinned& pinned : group) {
       auto& partners = record.versions.emplace_back(pinned.token).partners;
-      const Result<net::Version> version = heads_.AskBriefly(pinned.token, stop_);
+      const Result<net::Version> version = heads_.inquiries().AskBriefly(pinned.token, stop_);
       const bool known = version.ok() && version->token == pinned.token;
       if (known) tags.insert(version->tags.begin(), version->tags.end());
       if (pinned.latest) {
@@ -141,7 +141,8 @@ std::vector<mirror::PinRecord> Pins::RecordsOf(std::span<const std::vector<Pinne
 }
 
 std::optional<bool> Pins::IsInHistory(const format::Token& version) const {
-  const Result<net::Version> theirs = heads_.AskBriefly(version, stop_, BriefAsks::Stake::kVersion);
+  const Result<net::Version> theirs =
+      heads_.inquiries().AskBriefly(version, stop_, BriefAsks::Stake::kVersion);
   if (theirs.ok()) return theirs->token == version;
   return theirs.error().reason == Reason::kNoSuchVersion ? std::optional(false) : std::nullopt;
 }
@@ -183,7 +184,7 @@ bool Pins::LearnTags() const {
       if (!record.tag.empty() && listed.insert(record.tag).second) tags->emplace_back(record.tag);
     }
   }
-  heads_.NoteTags(*tags);
+  heads_.resolver().NoteTags(*tags);
   return true;
 }
 

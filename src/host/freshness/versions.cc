@@ -68,7 +68,9 @@ Result<std::vector<std::string>> Versions::ListTables() {
     LACUNA_TRY(CheckCanBeTag(tag));
     remembered = pins_.Recall(tag).Tables();
   }
-  const auto ask = [&](const net::Limit& limit) { return heads_.ListTables(limit, at); };
+  const auto ask = [&](const net::Limit& limit) {
+    return heads_.inquiries().ListTables(limit, at);
+  };
   const Clock::time_point start = Clock::now();
   auto names = remembered.empty() ? ask({start + kConfirmTimeout - waited_, stop_})
                                   : heads_.brief_asks().Ask(stop_, ask);
@@ -123,7 +125,7 @@ Status Versions::PinAllLocked(std::span<const Wanted> named, bool ask_latest,
   // The caller holds the lock on behalf of all that run this.
   const auto pin = [&](size_t i) LACUNA_UNCHECKED -> Status {
     if (i == named.size()) return PinLatestLocked(limit);
-    LACUNA_ASSIGN(found[i], heads_.PinNamed(named[i].name, limit, named[i].remembered));
+    LACUNA_ASSIGN(found[i], heads_.resolver().Pin(named[i].name, limit, named[i].remembered));
     return {};
   };
   const auto task = [&](size_t i) { return outcomes[i] = pin(i); };
@@ -302,7 +304,7 @@ Status Versions::CheckMayFetch(const std::string& table) {
   for (const auto& [key, pinned] : pinned_) {
     if (pinned.token.table != table || moment_.contains(key)) continue;
     if (checked_for_expiry_.insert(key).second) {
-      LACUNA_TRY(heads_.CheckStillServed(pinned.token, stop_));
+      LACUNA_TRY(heads_.inquiries().CheckStillServed(pinned.token, stop_));
     }
   }
   return {};
@@ -337,7 +339,7 @@ void Versions::NoteBetween(format::Token token) {
 Error Versions::Diagnose(Error error) {
   const MutexLock lock(mutex_);
   for (const auto& [table, pinned] : pinned_) {
-    Error cause = heads_.Diagnose(pinned.token, error, stop_);
+    Error cause = heads_.inquiries().Diagnose(pinned.token, error, stop_);
     if (cause.reason == Reason::kVersionExpired) {
       latest_expired_ = latest_expired_ || pinned.latest;
       return cause;
@@ -347,8 +349,7 @@ Error Versions::Diagnose(Error error) {
   // Versions expire oldest first, but for those that are kept.
   std::ranges::sort(between_, {}, &format::Token::number);
   for (const format::Token& token : between_) {
-    if (error.reason != Reason::kNotHere) break;
-    error = heads_.Diagnose(token, error, stop_);
+    error = heads_.inquiries().Diagnose(token, error, stop_);
   }
   return error;
 }
@@ -360,7 +361,7 @@ Result<Json> Versions::Release() {
   Json releases = Json::object();
   if (!latest.empty()) {
     LACUNA_TRY(CheckUnusedNamesLocked());
-    LACUNA_ASSIGN(const uint64_t sequence, heads_.Release(latest, stop_));
+    LACUNA_ASSIGN(const uint64_t sequence, heads_.releases().Release(latest, stop_));
     for (const Pinned& pinned : latest) releases[pinned.token.table] = sequence;
   }
   return releases;
@@ -382,7 +383,7 @@ bool Versions::ReadsLatest() const {
 Status Versions::BeginAnswer() {
   const MutexLock lock(mutex_);
   if (std::vector<Pinned> latest = LatestLocked(); !latest.empty()) {
-    LACUNA_TRY(heads_.Release(std::move(latest), stop_));
+    LACUNA_TRY(heads_.releases().Release(std::move(latest), stop_));
   }
   answering_ = true;
   return {};
@@ -397,7 +398,7 @@ Status Versions::CheckUnusedNamesLocked() {
     LACUNA_TRY(CheckNameLocked(wanted));
     if (hindsight_.pins.contains(name.tag)) continue;
     const Result<Pinned> unused =
-        heads_.PinNamed(name, {After(kConfirmTimeout), stop_}, wanted.remembered);
+        heads_.resolver().Pin(name, {After(kConfirmTimeout), stop_}, wanted.remembered);
     if (unused.ok() || unused.error().code != Code::kNotFound) continue;
     if (unused.error().reason == Reason::kNoSuchTable || !name.tag.empty()) {
       return unused.error();
@@ -472,11 +473,11 @@ Duration Versions::time_waited() const {
   return waited_;
 }
 
-std::map<std::string, Heads::Confirmed> Versions::LastConfirmed() const {
+std::map<std::string, Heard::Confirmed> Versions::LastConfirmed() const {
   const MutexLock lock(mutex_);
-  std::map<std::string, Heads::Confirmed> confirmed;
+  std::map<std::string, Heard::Confirmed> confirmed;
   for (const std::string& table : hindsight_.latest) {
-    if (const auto last = heads_.Fallback(table)) confirmed.emplace(table, *last);
+    if (const auto last = heads_.heard().Fallback(table)) confirmed.emplace(table, *last);
   }
   return confirmed;
 }

@@ -106,7 +106,7 @@ class Versions {
   TokensByTable NamedBy(const std::string& name) const;
   Duration time_waited() const;
   // Of each table that was wanted at its latest.
-  std::map<std::string, Heads::Confirmed> LastConfirmed() const;
+  std::map<std::string, Heard::Confirmed> LastConfirmed() const;
 
  private:
   struct Wanted {

@@ -33,7 +33,8 @@ Result<std::shared_ptr<const format::Root>> AddedRows::Between(const Pinned& ear
   if (!format::SameTable(*earlier.root, *later.root)) return later.root;
   const auto parent_of = [&](const format::Root& child) -> Result<format::Root> {
     const format::VersionName name{child.table, child.number - 1, child.parent};
-    LACUNA_ASSIGN(const Pinned parent, heads_.PinNamed(name, {After(kConfirmTimeout), stop_}));
+    LACUNA_ASSIGN(const Pinned parent,
+                  heads_.resolver().Pin(name, {After(kConfirmTimeout), stop_}));
     roots_used.push_back(parent.token.root);
     return *parent.root;
   };

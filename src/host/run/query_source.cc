@@ -246,14 +246,14 @@ Status QuerySource::CheckMayEvictFor(std::span<const format::FileChunks> needs) 
   if (fits(needed)) return {};
   const mirror::ChunkCount lacking = parts_.mirror.Examine(needs).lacking;
   if (lacking.chunks == 0 || fits(lacking)) return {};
-  LACUNA_TRY(parts_.heads.CheckOnline(options_.stop));
+  LACUNA_TRY(parts_.heads.inquiries().CheckOnline(options_.stop));
   for (const std::string& table : TablesOf(needs)) LACUNA_TRY(versions_.CheckMayFetch(table));
   return {};
 }
 
 Status QuerySource::CheckMayEvictForSpill() {
   if (versions_.ReadsLatest()) return Await(Standing::kVouched).status();
-  if (ReadsOnlyPins() || parts_.heads.SeemsOnline(options_.stop)) return {};
+  if (ReadsOnlyPins() || parts_.heads.inquiries().SeemsOnline(options_.stop)) return {};
   return Fail(Code::kMissing, Reason::kOriginsUnreachable,
               "the disk budget has no more room free, and while no origin can be reached only a "
               "query of pinned versions may evict; run `lacuna evict`, or pin the query first");
@@ -276,7 +276,7 @@ bool QuerySource::YieldRoom(const Error& refusal) {
   // A series keeps what the host holds for other queries, and needs no chunk twice.
   if (had_large_fill_ && !versions_.findings().answering) return false;
   // The query would evict chunks that it has yet to read.
-  if (!parts_.heads.SeemsOnline(options_.stop)) return false;
+  if (!parts_.heads.inquiries().SeemsOnline(options_.stop)) return false;
   return yielding_.Yield().ok();
 }
 

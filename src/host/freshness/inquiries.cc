@@ -1,0 +1,129 @@
+#include "host/freshness/inquiries.h"
+
+#include <utility>
+
+#include "base/text.h"
+#include "host/freshness/verdicts.h"
+
+namespace lacuna::host {
+namespace {
+
+// For questions whose answer only improves a refusal.
+constexpr Duration kBestEffortTimeout = std::chrono::seconds(1);
+constexpr Duration kSettleTimeout = std::chrono::seconds(15);
+
+}  // namespace
+
+net::HeadsRequest Inquiries::RequestAt(const format::VersionName& name) {
+  return {.time_ms = name.time_ms, .tag = name.time_ms ? std::nullopt : std::optional(name.tag)};
+}
+
+// Settling a time takes an origin six steps in the catalog, where a head check takes one. So the
+// limit of a head check ends the wait only if a head check fails too.
+Result<net::HeadsReply> Inquiries::AskAt(const net::HeadsRequest& request,
+                                         const net::Limit& limit) {
+  Result<net::HeadsReply> reply = tier_.Heads(request, limit);
+  const bool only_slow = !reply.ok() && request.time_ms && !IsAnswer(reply.error()) &&
+                         tier_.GetMembership({After(kBestEffortTimeout), limit.stop}).ok() &&
+                         tier_
+                             .Heads({.tables = request.tables, .all = request.all},
+                                    {After(kConfirmTimeout), limit.stop})
+                             .ok();
+  return only_slow ? tier_.Heads(request, {After(kSettleTimeout), limit.stop}) : reply;
+}
+
+Result<std::vector<std::string>> Inquiries::ListTables(
+    const net::Limit& limit, const std::optional<format::VersionName>& at) {
+  const auto failure = [](const Error& error) {
+    return IsAnswer(error) ? error : Unconfirmed("the list of tables", error);
+  };
+  std::vector<std::string> names;
+  if (at) {
+    net::HeadsRequest request = RequestAt(*at);
+    request.all = true;
+    const Result<net::HeadsReply> reply = AskAt(request, limit);
+    if (!reply.ok()) return failure(reply.error());
+    for (const net::HeadsReply::Found& found : reply->tables) names.push_back(found.table);
+  } else {
+    const Result<net::TableList> list = tier_.Tables(limit);
+    if (!list.ok()) return failure(list.error());
+    for (const net::Version& head : list->heads) names.push_back(head.token.table);
+  }
+  return names;
+}
+
+Result<net::Version> Inquiries::AskBriefly(const format::Token& token, const std::stop_token& stop,
+                                           BriefAsks::Stake stake) {
+  const auto ask = [&](const net::Limit& limit) {
+    return tier_.Resolve(token.table, token.number, limit);
+  };
+  return brief_asks_.Ask(stop, ask, stake);
+}
+
+Result<std::shared_ptr<const format::Root>> Inquiries::LoadRoot(const format::Token& token,
+                                                                const std::stop_token& stop) {
+  std::shared_ptr<const format::Root> root = mirror_.GetRoot(token.table, token.root);
+  if (root == nullptr) {
+    Result<format::Root> fetched = filler_.Root(token, stop);
+    if (!fetched.ok()) return Diagnose(token, fetched.error(), stop);
+    root = std::make_shared<const format::Root>(std::move(*fetched));
+  }
+  if (root->number != token.number) {
+    return Fail(Code::kNotFound, Reason::kNoSuchVersion,
+                "{} has the hash of version {}; copy the token again", token.ToString(),
+                root->number);
+  }
+  return root;
+}
+
+Status Inquiries::CheckStillServed(const format::Token& token, const std::stop_token& stop) {
+  return CheckServedIfKnown(token, AskBriefly(token, stop));
+}
+
+Status Inquiries::CheckOnline(const std::stop_token& stop) {
+  const Result<net::Membership> reply = tier_.GetMembership({.stop = stop});
+  if (reply.ok() || reply.error().code == Code::kOverloaded) return {};
+  if (IsAnswer(reply.error())) return reply.error();
+  return Fail(
+      Code::kMissing, Reason::kOriginsUnreachable,
+      "this host does not hold all that the query needs, and no origin can be reached ({}); "
+      "try again when one can",
+      reply.error().message);
+}
+
+bool Inquiries::SeemsOnline(const std::stop_token& stop) {
+  const auto ask = [&](const net::Limit& limit) { return tier_.GetMembership(limit); };
+  const Result<net::Membership> reply = brief_asks_.Ask(stop, ask, BriefAsks::Stake::kVersion);
+  return reply.ok() || reply.error().code == Code::kOverloaded;
+}
+
+Error Inquiries::Diagnose(const format::Token& token, Error error, const std::stop_token& stop) {
+  const bool all_answered = error.reason == Reason::kNotHere;
+  if (!all_answered && error.reason != Reason::kOriginsUnreachable &&
+      error.reason != Reason::kHoldersDown) {
+    return error;
+  }
+  // Reporting a loss is worth waiting out an election. A host that is offline should not wait.
+  const Deadline deadline = After(all_answered ? kConfirmTimeout : kBestEffortTimeout);
+  const Result<net::Version> version = tier_.Resolve(token.table, token.number, {deadline, stop});
+  if (version.ok()) {
+    if (const Status served = CheckServed(token, *version); !served.ok()) return served.error();
+    if (!all_answered && tier_.AnyOriginDown()) error.reason = Reason::kHoldersDown;
+    return error;
+  }
+  if (IsAnswer(version.error())) return version.error();
+  if (!all_answered) return error;
+  return Fail(Code::kMissing, Reason::kOriginsUnreachable,
+              "the origins lack part of {}, and none could say whether it has expired ({}); try "
+              "again when the catalog is back",
+              token.ToString(), version.error().message);
+}
+
+Error Inquiries::NoSuchTable(const std::string& table, const std::stop_token& stop) {
+  const auto names = ListTables({After(kBestEffortTimeout), stop});
+  const std::string hint = names.ok() ? DidYouMean(table, *names) : "";
+  return Fail(Code::kNotFound, Reason::kNoSuchTable, "there is no table '{}'{}", table,
+              hint.empty() ? "; SHOW TABLES lists them" : hint);
+}
+
+}  // namespace lacuna::host
