@@ -132,8 +132,14 @@ SparseFilePtr LookUp(Parts& parts, const FileName& name) {
 Status ExamineFile(Parts& parts, const format::FileChunks& needed, Coverage& coverage) {
   LACUNA_ASSIGN(const SparseFilePtr file,
                 parts.files.Obtain(needed.table, needed.footer, needed.chunks));
-  const auto no_moves = parts.recorder.HoldOffMoves();
-  const std::vector<uint32_t> unheld = file->Unheld(needed.chunks);
+  // A move is recorded under that lock, and a query that holds its chunks must not wait for the
+  // disk.
+  std::shared_lock<std::shared_mutex> no_moves;
+  std::vector<uint32_t> unheld = file->Unheld(needed.chunks);
+  if (!unheld.empty()) {
+    no_moves = parts.recorder.HoldOffMoves();
+    unheld = file->Unheld(needed.chunks);
+  }
   LACUNA_ASSIGN(const std::vector<Donor> sources,
                 FindDonors(parts.presence, parts.files, *file, unheld));
   for (const uint32_t index : needed.chunks) {
@@ -148,6 +154,21 @@ Status ExamineFile(Parts& parts, const format::FileChunks& needed, Coverage& cov
     }
   }
   return {};
+}
+
+// The chunks that `choose` lists, and all those of a file that can't be loaded.
+std::vector<format::FileChunks> Select(
+    Parts& parts, std::span<const format::FileChunks> needed,
+    std::vector<uint32_t> (SparseFile::*choose)(std::span<const uint32_t>) const) {
+  std::vector<format::FileChunks> chosen;
+  for (const auto& [table, footer, chunks] : needed) {
+    const SparseFilePtr file =
+        OrNothing(parts, [&] { return parts.files.Obtain(table, footer, chunks); });
+    chosen.push_back({table, footer, file ? (*file.*choose)(chunks) : chunks});
+    if (chosen.back().chunks.empty()) chosen.pop_back();
+    parts.recorder.TrimCache();
+  }
+  return chosen;
 }
 
 Result<std::optional<std::string>> ReadPlace(Parts& parts, const Place& place,
@@ -333,15 +354,11 @@ Coverage Mirror::Examine(std::span<const format::FileChunks> needed) {
 }
 
 std::vector<format::FileChunks> Mirror::Holes(std::span<const format::FileChunks> needed) {
-  std::vector<format::FileChunks> holes;
-  for (const auto& [table, footer, chunks] : needed) {
-    const SparseFilePtr file =
-        OrNothing(*parts_, [&] { return parts_->files.Obtain(table, footer, chunks); });
-    holes.push_back({table, footer, file ? file->Holes(chunks) : chunks});
-    if (holes.back().chunks.empty()) holes.pop_back();
-    parts_->recorder.TrimCache();
-  }
-  return holes;
+  return Select(*parts_, needed, &SparseFile::Holes);
+}
+
+std::vector<format::FileChunks> Mirror::Unheld(std::span<const format::FileChunks> needed) {
+  return Select(*parts_, needed, &SparseFile::Unheld);
 }
 
 Result<std::string> Mirror::ReadByHash(const std::string& table, const Digest& sha256,

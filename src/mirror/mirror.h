@@ -86,6 +86,8 @@ class Mirror {
   Coverage Examine(std::span<const format::FileChunks> needed);
   // Those of `needed` that are neither held nor written at their own offsets.
   std::vector<format::FileChunks> Holes(std::span<const format::FileChunks> needed);
+  // Those that are not held at their own offsets, though a running fill may have written them.
+  std::vector<format::FileChunks> Unheld(std::span<const format::FileChunks> needed);
 
   // For peers: the checked bytes of chunk `index` of file `id`, held or only written so far, or
   // else of any chunk of the table that is held with this hash. Fails with kNotFound.

@@ -292,9 +292,11 @@ void QuerySource::Observe(std::vector<format::FileChunks> needs, Standing standi
   }
 }
 
-// With nothing lacking it declines, so that the chunks count as used and stay with the others.
+// With all held it declines, so that the chunks count as used and stay with the others. A chunk
+// that a later fill has only written is still deferred: an answer that did without it must go on
+// doing so.
 Result<bool> QuerySource::Defer(std::span<const format::FileChunks> needs) {
-  std::vector<format::FileChunks> lacking = parts_.mirror.Holes(needs);
+  std::vector<format::FileChunks> lacking = parts_.mirror.Unheld(needs);
   if (lacking.empty()) return false;
   const MutexLock lock(mutex_);
   if (!in_series_) std::ranges::move(lacking, std::back_inserter(deferred_));
@@ -303,7 +305,7 @@ Result<bool> QuerySource::Defer(std::span<const format::FileChunks> needs) {
 
 void QuerySource::StartLaterFill() {
   MutexLock lock(mutex_);
-  const std::vector<format::FileChunks> later = parts_.mirror.Holes(std::exchange(deferred_, {}));
+  const std::vector<format::FileChunks> later = parts_.mirror.Unheld(std::exchange(deferred_, {}));
   deferred_observed_ = 0;
   lock.unlock();
   if (later.empty() || in_series_) return;
@@ -323,8 +325,7 @@ Status QuerySource::CheckFill(std::span<const format::FileChunks> needs) {
 
 Result<uint64_t> QuerySource::MissingBytes(std::span<const format::FileChunks> needs) {
   NoteHoles(needs);
-  if (fills_.size() == 0) return parts_.mirror.Examine(needs).lacking.bytes;
-  // What a fill that was given up has written is not fetched again.
+  // What any fill has written is not fetched again, even if it is not held yet.
   return parts_.mirror.Examine(parts_.mirror.Holes(needs)).lacking.bytes;
 }
 

@@ -10,6 +10,7 @@ import pytest
 from harness.host_client import HostConnection
 from harness.program import wait_until
 from harness.relay import Reply
+from harness.sick_machine import SickMachine
 from support.hosts import relay_for
 
 ROWS, GROUP = 200_000, 20_000
@@ -72,6 +73,28 @@ def test_the_later_fill_outlasts_a_crash_and_origins_that_are_down(day):
         day.origin.start()
         await_backlog(host)
         assert host.status()["held_bytes"] == columns(2)
+
+
+@pytest.mark.parametrize(
+    "sql", [DAY, "SELECT size FROM t WHERE ts >= 0 ORDER BY hash(size) LIMIT 5"]
+)
+def test_an_answer_needs_no_more_while_its_later_fill_is_written_but_not_held(day, sql):
+    host = day.host
+    with relay_for(day) as relay:
+        machine = SickMachine(host)
+
+        def hold_the_next(reply):
+            relay.hold("ranges")
+            return Reply(reply.status, reply.body)
+
+        relay.spoil["ranges"] = hold_the_next
+        rows = host.rows(sql)
+        del relay.spoil["ranges"]
+        with machine.disk("hangs"):
+            relay.resume()
+            wait_until(lambda: host.chunk_bytes_fetched() == columns(2), "the later fill's bytes")
+            again = host.query(f"{sql} -- not the same text", "--fetch-limit=0", at=day.token)
+            assert again.get("rows") == rows, again
 
 
 def test_fetch_waits_for_everything_and_explain_tells_the_two_apart(day):
