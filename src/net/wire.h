@@ -228,9 +228,23 @@ struct SeenReply {
   bool seen = false;
 };
 
+// The rules and formats that this release can follow. A tier follows those of 0.3.0, which are
+// number 0, until all its origins can follow later ones. It then records the switch in its catalog.
+inline constexpr uint64_t kRules = 1;
+
+// Where an origin stands, and how much it can hold. Each may be unknown, and is then empty or 0.
+struct Labels {
+  std::string site;
+  std::string rack;
+  uint64_t capacity_bytes = 0;
+
+  auto operator<=>(const Labels&) const = default;
+};
+
 struct Member {
   std::string address;    // "host:port". It is also the member's name for placement.
   bool retiring = false;  // Still read from, and given no new copies.
+  Labels labels;          // Empty before the switch.
 
   bool operator==(const Member&) const = default;
 };
@@ -241,6 +255,9 @@ struct Membership {
   // The origin that answered is the only one: keep the address that reached it, since it may not
   // know its own.
   bool lone = false;
+  uint64_t rules = 0;  // That the tier follows. See kRules.
+
+  bool switched() const { return rules >= kRules; }
 };
 
 // A member of etcd, as origins find it.
@@ -249,6 +266,7 @@ struct CatalogMemberStatus {
   std::string state;    // "ok", "slow", "down", or "refused" for its version.
   std::string version;  // Empty until it has answered.
   bool leads = false;
+  Labels labels;
 
   bool operator==(const CatalogMemberStatus&) const = default;
 };
@@ -276,12 +294,20 @@ struct OriginStatus {
   std::vector<std::string> late;       // The other origins that keep answering its pings late.
   uint64_t scrub_late_s = 0;           // By how much its scrub will miss its interval.
   std::vector<CatalogMemberStatus> catalog;
+  uint64_t rules = 0;  // That its release can follow. See kRules.
+  Labels labels;       // From its settings. In a ClusterStatus, as the tier has recorded them.
+  // From the last survey, counting the copies on origins that answer. The first is absent while
+  // there are no blobs. The second counts those whose copies are all in one failure domain.
+  std::optional<uint64_t> fewest_copies;
+  uint64_t exposed_blobs = 0;
 };
 
 struct ClusterStatus {
   uint64_t copies = 0;  // Wanted of each blob.
   std::vector<OriginStatus> origins;
   std::vector<CatalogMemberStatus> catalog;  // As most origins find each.
+  uint64_t rules = 0;                        // As in Membership.
+  std::string survives;                      // A line on which loss the tier would survive now.
 };
 
 }  // namespace lacuna::net

@@ -69,6 +69,16 @@ void from_json(const nlohmann::json& in, Run& run) {
   if (run.last < run.first) throw std::invalid_argument("a run of versions is backwards");
 }
 
+void to_json(nlohmann::json& out, const Labels& labels) {
+  out = {{"site", labels.site}, {"rack", labels.rack}, {"capacity_bytes", labels.capacity_bytes}};
+}
+
+void from_json(const nlohmann::json& in, Labels& labels) {
+  in.at("site").get_to(labels.site);
+  in.at("rack").get_to(labels.rack);
+  in.at("capacity_bytes").get_to(labels.capacity_bytes);
+}
+
 int HttpStatusOf(const Error& error) { return OnWire(error.code).http_status; }
 
 std::string EncodeError(const Error& error) {
@@ -126,15 +136,18 @@ LACUNA_GROWN_JSON(KeepRequest, (number, keep), revision)
 LACUNA_INSTANTIATE(KeepRequest);
 LACUNA_MESSAGE(SeenRequest, number, mark);
 LACUNA_MESSAGE(SeenReply, seen);
-LACUNA_MESSAGE(Member, address, retiring);
-LACUNA_MESSAGE(Membership, members, revision, lone);
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogMemberStatus, address, state, version, leads)
+LACUNA_GROWN_JSON(Member, (address, retiring), labels)
+LACUNA_INSTANTIATE(Member);
+LACUNA_GROWN_JSON(Membership, (members, revision, lone), rules)
+LACUNA_INSTANTIATE(Membership);
+LACUNA_GROWN_JSON(CatalogMemberStatus, (address, state, version, leads), labels)
 LACUNA_GROWN_JSON(OriginStatus,
                   (address, retiring, reachable, problem, catalog_ok, blobs, bytes, disk_free_bytes,
                    missing_copies, surplus_copies, unreadable_blobs, membership, surveyed),
-                  time_ms, catalog_full, awaited, conflicts, slow, late, scrub_late_s, catalog)
+                  time_ms, catalog_full, awaited, conflicts, slow, late, scrub_late_s, catalog,
+                  rules, labels, fewest_copies, exposed_blobs)
 LACUNA_INSTANTIATE(OriginStatus);
-LACUNA_GROWN_JSON(ClusterStatus, (copies, origins), catalog)
+LACUNA_GROWN_JSON(ClusterStatus, (copies, origins), catalog, rules, survives)
 LACUNA_INSTANTIATE(ClusterStatus);
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadsRequest::Wanted, table, floor, preview_since,

@@ -70,6 +70,9 @@ namespace lacuna::net {
 // NOLINTBEGIN(readability-identifier-naming): the library chooses these names.
 void to_json(nlohmann::json& out, const Run& run);
 void from_json(const nlohmann::json& in, Run& run);
+struct Labels;
+void to_json(nlohmann::json& out, const Labels& labels);
+void from_json(const nlohmann::json& in, Labels& labels);
 // NOLINTEND(readability-identifier-naming)
 
 // Deterministic: equal messages give equal bytes.

@@ -81,7 +81,8 @@ Result<std::unique_ptr<Core>> Core::Open(FileSystem& file_system, const Options&
 
 Status Core::CheckActive() const {
   const auto placement = peers_.placement();
-  if (std::ranges::count(placement->members(), net::Member{peers_.self()}) > 0) return {};
+  const auto own = std::ranges::find(placement->members(), peers_.self(), &net::Member::address);
+  if (own != placement->members().end() && !own->retiring) return {};
   return Fail(Code::kUnavailable, Reason::kOriginRetiring,
               "this origin is leaving the tier, and takes no new copies");
 }

@@ -12,6 +12,7 @@
 #include "base/file.h"
 #include "net/address.h"
 #include "net/tls/tls.h"
+#include "net/wire.h"
 
 namespace lacuna::origin {
 
@@ -26,6 +27,9 @@ struct Options {
   std::vector<net::Address> catalog;
   // The first members of a new tier. Later, only where to look for the others.
   std::vector<std::string> origins;
+  net::Labels labels;  // A capacity of 0 stands for the size of the data's disk.
+  // Where etcd's members stand, in the order of `catalog`. It serves only to tell operators.
+  std::vector<net::Labels> catalog_labels;
 
   size_t threads = 0;             // For TLS. 0: one a core, up to 8.
   size_t transfers_max = 0;       // Reads served at once. 0: 16 a thread.

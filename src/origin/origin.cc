@@ -11,6 +11,7 @@
 #include "net/http/client.h"
 #include "net/http/metrics_server.h"
 #include "net/revocation_feed.h"
+#include "origin/catalog/seating.h"
 #include "origin/fleet/fleet_metrics.h"
 #include "origin/fleet/gossip.h"
 #include "origin/fleet/metric_family.h"
@@ -54,7 +55,7 @@ Status CheckTierSettings(const Options& options) {
   return {};
 }
 
-Result<Options> Complete(Options options) {
+Result<Options> Complete(FileSystem& file_system, Options options) {
   const net::Identity identity = options.tls->identity();
   if (identity.role != net::Role::kOrigin) {
     return BadSetting(std::format("--cert is for {} {}; an origin needs one with the origin role",
@@ -62,6 +63,11 @@ Result<Options> Complete(Options options) {
   }
   LACUNA_TRY(CheckOptions(options));
   if (options.advertise.empty()) options.advertise = options.listen.ToString();
+  if (options.labels.capacity_bytes == 0) {
+    LACUNA_TRY(file_system.MakeDirectories(options.data));
+    LACUNA_ASSIGN(const DiskSpace space, file_system.Space(options.data));
+    options.labels.capacity_bytes = space.total_bytes;
+  }
   if (options.threads == 0) options.threads = std::min(CoreCount(), kDefaultThreadsMax);
   if (options.transfers_max == 0) {
     options.transfers_max = options.threads * kDefaultTransfersPerThread;
@@ -200,6 +206,8 @@ class RunningOrigin final : public Origin {
     keep_files();
     Repeat(kChoreInterval, keep_files);
     if (!options.lone()) Repeat(kPingPause, [this] { Ping(); });
+    if (!options.lone())
+      Repeat(kTickInterval, [this, labels = options.labels] { Register(labels); });
     Repeat(kGossipInterval, [this, gossip = Gossip(core_->peers(), core_->fleet())]() mutable {
       gossip.Round();
       core_->fleet().Forget();
@@ -226,6 +234,14 @@ class RunningOrigin final : public Origin {
   // A steady pace could fall into step with another origin's stalls.
   void Ping() {
     if (SleepFor(Jitter(kPingPause), stop_.get_token())) core_->peers().Ping();
+  }
+
+  // Origins that start together would otherwise keep failing each other's changes.
+  void Register(const net::Labels& labels) {
+    const Status done = KeepSeatCurrent(core_->catalog(), core_->ledger(), core_->peers(), labels);
+    if (done) return;
+    spdlog::debug("{}", done.error().message);
+    SleepFor(Jitter(kChoreInterval), stop_.get_token());
   }
 
   void WatchCertificates(const Options& options) {
@@ -297,11 +313,12 @@ Status CheckOptions(Options options) {
     return BadSetting("--repair-rate and --scrub-rate must be above 0");
   }
   if (options.advertise.empty()) options.advertise = options.listen.ToString();
+  LACUNA_TRY(net::CheckLabels(options.labels));
   return CheckTierSettings(options);
 }
 
 Result<std::unique_ptr<Origin>> Origin::Start(FileSystem& file_system, Options options) {
-  LACUNA_ASSIGN(options, Complete(std::move(options)));
+  LACUNA_ASSIGN(options, Complete(file_system, std::move(options)));
   LACUNA_ASSIGN(auto core, Core::Open(file_system, options));
   LACUNA_TRY(core->peers().clock().Load(file_system, options.data / kClockFile));
   options.tls->RememberRevocationsIn(options.data);

@@ -87,6 +87,11 @@ void AddOriginSettings(CLI::App& command, OriginArguments& arguments) {
   Setting(command, "catalog", arguments.catalog,
           "etcd's members, as HOST:PORT,... (default: a lone origin with its own catalog)")
       ->delimiter(',');
+  Setting(command, "site", options.labels.site, "The name of its data centre");
+  Setting(command, "rack", options.labels.rack, "The name of its rack");
+  Setting(command, "capacity", options.labels.capacity_bytes,
+          "Its share of the tier's copies is in proportion to this (default: its disk's size)")
+      ->transform(AsSize());
   Setting(command, "threads", options.threads, "Threads for TLS (default: one a core, up to 8)")
       ->check(CLI::Range(1, 1024));
   Setting(command, "transfers-max", options.transfers_max,

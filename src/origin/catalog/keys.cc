@@ -138,6 +138,12 @@ bool IsOfTableOrTag(const Entry& entry) {
   return entry.key.starts_with(kTablePrefix) || entry.key.starts_with(kTagPrefix);
 }
 
+bool IsOfSwitchedRoster(const Entry& entry) {
+  if (entry.key != kRosterKey) return false;
+  const Result<Roster> roster = ValueOf<Roster>(entry);
+  return roster && roster->switched();
+}
+
 bool Change::Full() const {
   constexpr size_t kOperationsOfATable = 4;
   constexpr size_t kBytesMax = 128 << 10;  // etcd takes 1.5 MiB, with the conditions and the copy.

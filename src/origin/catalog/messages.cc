@@ -57,6 +57,21 @@ void from_json(const nlohmann::json& in, Retention& retention) {
   if (retention.seen_through > 0) in.at("unseen").get_to(retention.unseen);
 }
 
+// An origin can do nothing without reading the roster. From the switch on the seats go by another
+// name, which so shuts out 0.3.0.
+void to_json(nlohmann::json& out, const Roster& roster) {
+  out = {{roster.switched() ? "origins" : "seats", roster.seats}};
+  if (roster.switched()) out["rules"] = roster.rules;
+}
+
+void from_json(const nlohmann::json& in, Roster& roster) {
+  roster.rules = in.value("rules", uint64_t{0});
+  if (roster.rules > net::kRules) {
+    throw std::invalid_argument("the tier follows the rules of a later release; upgrade to it");
+  }
+  in.at(roster.switched() ? "origins" : "seats").get_to(roster.seats);
+}
+
 std::string NameOfEnd(const format::Token& end) {
   return end.number == 0 ? end.table + "@0" : end.ToString();
 }

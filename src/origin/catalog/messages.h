@@ -140,8 +140,9 @@ void from_json(const nlohmann::json& in, Retention& retention);
 LACUNA_GROWN_JSON(TableState, (head, root, retention, epoch), partners, rivals, verdicts, rejected,
                   restored)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tag, versions, time_ms, publisher, id, revision, removed)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seat, standing, revision)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roster, seats)
+LACUNA_GROWN_JSON(Seat, (standing, revision), labels, votes)
+void to_json(nlohmann::json& out, const Roster& roster);
+void from_json(const nlohmann::json& in, Roster& roster);
 LACUNA_GROWN_JSON(Summary, (roster, tables), tags, settled_ms, accepted_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LedgerRequest, fingerprint, restoring)
 LACUNA_GROWN_JSON(LedgerReply, (instance, whole, summary, vouched), time_ms, catalog)

@@ -1,6 +1,7 @@
 #include "origin/catalog/records.h"
 
 #include <functional>
+#include <tuple>
 #include <utility>
 
 #include "net/revision.h"
@@ -18,7 +19,8 @@ const Value& ValueOrEmpty(const std::map<std::string, Value>& values, const std:
 // Seats of one revision differ only if a catalog was lost between a change and its confirmation.
 // Every origin must then choose the same one.
 bool IsLater(const Seat& seat, const Seat& other) {
-  return std::pair(seat.revision, seat.standing) > std::pair(other.revision, other.standing);
+  return std::tie(seat.revision, seat.standing, seat.labels, seat.votes) >
+         std::tie(other.revision, other.standing, other.labels, other.votes);
 }
 
 }  // namespace
@@ -89,6 +91,7 @@ bool TableState::HasRival(const Tip& end) const {
 }
 
 void Roster::Merge(const Roster& other) {
+  rules = std::max(rules, other.rules);
   for (const auto& [address, seat] : other.seats) {
     Seat& ours = seats.try_emplace(address, seat).first->second;
     if (IsLater(seat, ours)) ours = seat;
@@ -96,10 +99,10 @@ void Roster::Merge(const Roster& other) {
 }
 
 bool Roster::Covers(const Roster& other) const {
-  return std::ranges::all_of(other.seats, [&](const auto& theirs) {
-    const auto ours = seats.find(theirs.first);
-    return ours != seats.end() && !IsLater(theirs.second, ours->second);
-  });
+  return rules >= other.rules && std::ranges::all_of(other.seats, [&](const auto& theirs) {
+           const auto ours = seats.find(theirs.first);
+           return ours != seats.end() && !IsLater(theirs.second, ours->second);
+         });
 }
 
 std::set<std::string> Roster::With(Standing standing) const {

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "net/wire.h"
 
 namespace lacuna::origin {
 
@@ -144,6 +145,8 @@ enum class Standing : uint8_t { kActive, kRetiring, kForgotten };
 struct Seat {
   Standing standing = Standing::kActive;
   uint64_t revision = 0;  // Rises with every change.
+  net::Labels labels;     // Empty before the switch.
+  bool votes = true;      // Whether it counts towards a majority, while it is active.
 
   bool operator==(const Seat&) const = default;
 };
@@ -151,8 +154,10 @@ struct Seat {
 // Every origin that was ever a member, by address.
 struct Roster {
   std::map<std::string, Seat> seats;
+  uint64_t rules = 0;  // That the tier follows. See net::kRules. It never falls.
 
-  // Takes the later seat of each address.
+  bool switched() const { return rules >= net::kRules; }
+  // Takes the later seat of each address, and the later rules.
   void Merge(const Roster& other);
   // Whether a Merge() would change nothing.
   bool Covers(const Roster& other) const;

@@ -103,6 +103,7 @@ Status SqliteStore::WriteLocked(const std::vector<Entry>& entries,
     for (const Entry& entry : entries) {
       LACUNA_TRY(database_->Run("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", entry.key,
                                 entry.value, Checksum(entry)));
+      if (IsOfSwitchedRoster(entry)) LACUNA_TRY(MarkSwitched(*database_));
     }
     for (const Transaction::Range& range : erasures) {
       LACUNA_TRY(

@@ -46,7 +46,8 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
   const auto answers =
       core.peers().Ask(core.peers().ToOthers(addresses, kStatusPath), Peers::ForStatus());
 
-  net::ClusterStatus cluster{.copies = net::Placement(membership.members).copies()};
+  net::ClusterStatus cluster{.copies = net::Placement(membership.members).copies(),
+                             .rules = membership.rules};
   auto answer = answers.begin();  // Members are in order of address too.
   for (const net::Member& member : membership.members) {
     Result<net::OriginStatus> status = steward.status();
@@ -61,6 +62,7 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
     net::OriginStatus& origin = cluster.origins.back();
     origin.address = member.address;
     origin.retiring = member.retiring;
+    origin.labels = member.labels;
     // One that has yet to hear of its retirement has no surplus, and would look retired.
     if (origin.membership != membership.revision) origin.membership = 0;
     origin.surveyed = origin.surveyed && origin.membership != 0;
@@ -93,7 +95,8 @@ Result<std::string> AnswerOfFleet(const Fleet& fleet, std::string_view path,
 
 Roster ReadRoster(Core& core) {
   if (core.catalog().health()) RefreshIfPossible(core);
-  return core.ledger().roster();
+  // Commands need only the standings, and those of 0.3.0 can read no more.
+  return {.seats = core.ledger().roster().seats};
 }
 
 Result<net::Membership> ChangeStanding(Core& core, const Steward& steward,

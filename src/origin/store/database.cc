@@ -7,17 +7,26 @@ namespace {
 
 // Also the version of the whole data folder's layout.
 constexpr int kFormatVersion = 1;
+constexpr int kSwitchedFormatVersion = 2;
 
 }  // namespace
 
 Result<std::unique_ptr<Database>> OpenChecked(FileSystem& file_system, const Path& path,
                                               const std::string& schema) {
-  LACUNA_ASSIGN(auto database, Database::Open(file_system, path, kFormatVersion, schema));
+  auto opened = Database::Open(file_system, path, kFormatVersion, schema);
+  if (!opened && opened.error().reason == Reason::kUnknownFormat) {
+    opened = Database::Open(file_system, path, kSwitchedFormatVersion, schema);
+  }
+  LACUNA_ASSIGN(auto database, std::move(opened));
   std::string verdict;
   LACUNA_TRY(
       database->Query("PRAGMA quick_check(1)", [&](const SqlRow& row) { verdict = row.Bytes(0); }));
   if (verdict == "ok") return database;
   return Fail(Code::kCorrupt, Reason::kDamagedDatabase, "database {}: {}", path.string(), verdict);
+}
+
+Status MarkSwitched(Database& database) {
+  return database.Run(std::format("PRAGMA user_version = {}", kSwitchedFormatVersion));
 }
 
 Status SetAside(FileSystem& file_system, const Path& path, const Error& damage) {

@@ -16,4 +16,8 @@ Result<std::unique_ptr<Database>> OpenChecked(FileSystem& file_system, const Pat
 // Renames a damaged database to `path`.damaged, so that the next open makes an empty one.
 Status SetAside(FileSystem& file_system, const Path& path, const Error& damage);
 
+// Raises its format number, so that 0.3.0 refuses to start on the folder. It would otherwise take
+// what it can't read for damage.
+Status MarkSwitched(Database& database);
+
 }  // namespace lacuna::origin

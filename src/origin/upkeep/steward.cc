@@ -39,6 +39,7 @@ std::string WhyNotSurveyed(const std::string& table, const Error& error) {
 Steward::Steward(Core& core, const Scrubber& scrubber, const Options& options, std::stop_token stop)
     : core_(core),
       scrubber_(scrubber),
+      labels_(options.labels),
       repair_after_(options.repair_after),
       survey_interval_(std::min({kSurveyInterval, options.staging_grace, options.scrub_interval})),
       stop_(std::move(stop)),
@@ -232,7 +233,9 @@ net::OriginStatus Steward::status() const {
           .slow = slow,
           .late = late,
           .scrub_late_s = static_cast<uint64_t>(Seconds(scrubber_.lateness())),
-          .catalog = members};
+          .catalog = members,
+          .rules = net::kRules,
+          .labels = labels_};
 }
 
 }  // namespace lacuna::origin

@@ -74,6 +74,7 @@ class Steward {
 
   Core& core_;
   const Scrubber& scrubber_;
+  const net::Labels labels_;
   const Duration repair_after_;
   const Duration survey_interval_;
   const std::stop_token stop_;

@@ -1,0 +1,112 @@
+#include "origin/catalog/seating.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "origin/catalog/catalog.h"
+#include "origin/catalog/messages.h"
+#include "origin/catalog/rule.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr uint64_t kCapacityWaverPercent = 5;
+
+// Fails unless every other member says that it can follow the new rules.
+Result<Roster> Switched(Roster roster, Peers& peers, const net::Labels& own) {
+  const auto record = [&](const std::string& address, const net::Labels& labels) {
+    const auto found = roster.seats.find(address);
+    if (found == roster.seats.end()) return;
+    found->second = {found->second.standing, found->second.revision + 1, labels};
+  };
+  const auto questions = peers.ToOthers(Members(roster, {}), kStatusPath);
+  const auto answers = peers.Ask(questions, Peers::ForStatus());
+  for (size_t i = 0; i < answers.size(); ++i) {
+    LACUNA_TRY(answers[i]);
+    LACUNA_ASSIGN(const auto status, net::Decode<net::OriginStatus>(*answers[i]));
+    if (status.rules < net::kRules) {
+      return Fail(Code::kUnavailable, Reason::kTooFewOrigins, "origin {} has yet to be upgraded",
+                  questions[i].address);
+    }
+    record(questions[i].address, status.labels);
+  }
+  record(peers.self(), own);
+  roster.rules = net::kRules;
+  return roster;
+}
+
+Roster Relabelled(Roster roster, const std::string& address, const net::Labels& wanted) {
+  const auto found = roster.seats.find(address);
+  if (found == roster.seats.end()) return roster;
+  Seat& seat = found->second;
+  const net::Labels labels = Relabel(seat.labels, wanted);
+  if (labels != seat.labels) seat = {seat.standing, seat.revision + 1, labels, seat.votes};
+  return roster;
+}
+
+}  // namespace
+
+net::Membership MembershipOf(const Roster& roster, const std::set<std::string>& seeds) {
+  net::Membership membership{.rules = roster.rules};
+  for (const auto& [address, seat] : roster.seats) {
+    if (seat.standing == Standing::kForgotten) continue;
+    membership.members.push_back({address, seat.standing == Standing::kRetiring, seat.labels});
+  }
+  if (membership.members.empty()) {
+    for (const std::string& address : seeds) membership.members.push_back({address});
+  }
+  // 52 bits, so that it survives any JSON library.
+  membership.revision = FastHash(net::Encode(membership)) >> 12U;
+  return membership;
+}
+
+net::Domains DomainsOf(const Roster& roster) { return net::Domains(MembershipOf(roster).members); }
+
+net::Labels Relabel(const net::Labels& recorded, const net::Labels& wanted) {
+  const auto [less, more] = std::minmax(recorded.capacity_bytes, wanted.capacity_bytes);
+  const bool wavers = more - less <= more / 100 * kCapacityWaverPercent;
+  return {wanted.site.empty() ? recorded.site : wanted.site,
+          wanted.rack.empty() ? recorded.rack : wanted.rack,
+          wavers ? recorded.capacity_bytes : wanted.capacity_bytes};
+}
+
+Status CheckMayBeActive(const Roster& roster, const std::string& address,
+                        const net::Labels& labels) {
+  const net::Domains domains = DomainsOf(roster);
+  if (domains.CanPlace(labels)) return {};
+  return Fail(Code::kInvalid, Reason::kBadSetting,
+              "the tier spreads its copies over {0}s, and {1} names none; start it with `{0}` set",
+              domains.noun(), address);
+}
+
+Result<Roster> WithNewSeat(Roster roster, const std::string& address, const net::Labels& labels) {
+  LACUNA_TRY(CheckMayBeActive(roster, address, labels));
+  roster.seats[address] = {.labels = roster.switched() ? labels : net::Labels()};
+  return roster;
+}
+
+Roster FirstRoster(Peers& peers, const net::Labels& labels) {
+  Roster first;
+  for (const std::string& address : peers.seeds()) first.seats[address] = {};
+  const Result<Roster> switched = Switched(first, peers, labels);
+  return switched ? *switched : first;
+}
+
+Status KeepSeatCurrent(Catalog& catalog, const Ledger& ledger, Peers& peers,
+                       const net::Labels& labels) {
+  const Roster from = ledger.roster();
+  if (from.seats.empty() || !catalog.health()) return {};
+  LACUNA_ASSIGN(const Roster to, from.switched() ? Relabelled(from, peers.self(), labels)
+                                                 : Switched(from, peers, labels));
+  if (to == from) return {};
+  // As for any change of the roster, the one before it must be safe first.
+  LACUNA_ASSIGN(const StoreSession session, catalog.Begin());
+  LACUNA_TRY(catalog.Confirm({.roster = from}));
+  LACUNA_ASSIGN(const bool swapped, catalog.Swap(session, Change().Set(from, to)));
+  if (!swapped) return catalog.Refresh();
+  if (!from.switched()) spdlog::info("every origin is upgraded; the tier follows the new rules");
+  return catalog.Confirm({.roster = to});
+}
+
+}  // namespace lacuna::origin

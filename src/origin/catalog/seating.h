@@ -1,0 +1,43 @@
+// How origins' labels and the switch to this release's rules get into the roster, and from there
+// to everyone. journal/switch.md gives the reasons.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "base/result.h"
+#include "net/domains.h"
+#include "net/wire.h"
+#include "origin/catalog/records.h"
+
+namespace lacuna::origin {
+
+class Catalog;
+class Ledger;
+class Peers;
+
+// With its revision. `seeds` are the members until the roster has any.
+net::Membership MembershipOf(const Roster& roster, const std::set<std::string>& seeds = {});
+net::Domains DomainsOf(const Roster& roster);
+
+// What to record of an origin whose settings say `wanted`. A site or a rack stays until another is
+// given. So does a capacity that is nearly right, since some file systems' sizes waver.
+net::Labels Relabel(const net::Labels& recorded, const net::Labels& wanted);
+
+// Fails if an origin with these labels, once active, would leave the tier without its domains.
+Status CheckMayBeActive(const Roster& roster, const std::string& address,
+                        const net::Labels& labels);
+// The roster once this origin has joined it. Fails as CheckMayBeActive() does.
+Result<Roster> WithNewSeat(Roster roster, const std::string& address, const net::Labels& labels);
+
+// The roster of a new tier, which is switched if all its origins say that they can be. `labels` are
+// this origin's.
+Roster FirstRoster(Peers& peers, const net::Labels& labels);
+
+// Makes the switch if every member says that it can, and afterwards records this origin's labels.
+// It costs nothing once there is nothing to do. After a failure, call it again.
+Status KeepSeatCurrent(Catalog& catalog, const Ledger& ledger, Peers& peers,
+                       const net::Labels& labels);
+
+}  // namespace lacuna::origin
