@@ -1,4 +1,5 @@
-# The target `tidy` runs clang-tidy on each source file that has changed since it last passed.
+# The target `tidy` runs clang-tidy on each source file that has not passed as it now is.
+# ccache remembers that by the content of the file and its headers, so it holds in any checkout.
 
 # The fuzzers have a build of their own. This gives them compile commands here too.
 file(GLOB fuzz_sources CONFIGURE_DEPENDS fuzz/*.cc)
@@ -12,9 +13,10 @@ foreach(source IN LISTS sources)
   set(stamp tidy/${name}.passed)
   add_custom_command(
     OUTPUT ${stamp}
-    COMMAND ${LACUNA_ENV}/bin/clang-tidy --quiet -p . ${CMAKE_SOURCE_DIR}/${source}
-            --extra-arg=-Wp,-dependency-file,${stamp}.d,-MT,${stamp}
-    COMMAND ${CMAKE_COMMAND} -E touch ${stamp}
+    COMMAND ${CMAKE_CXX_COMPILER_LAUNCHER} namespace=tidy depend_mode=true
+            prefix_command=${CMAKE_SOURCE_DIR}/scripts/tidy-as-compiler
+            extra_files_to_hash=${CMAKE_SOURCE_DIR}/.clang-tidy:${CMAKE_SOURCE_DIR}/environment.yml
+            ${LACUNA_ENV}/bin/clang++ -MD -MF ${stamp}.d -c -o ${stamp} ${CMAKE_SOURCE_DIR}/${source}
     DEPENDS ${source} .clang-tidy environment.yml
     DEPFILE ${stamp}.d
     COMMENT "clang-tidy ${source}"
