@@ -8,6 +8,7 @@
 #include "origin/catalog/merge.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/recovery.h"
+#include "origin/catalog/seating.h"
 
 namespace lacuna::origin {
 namespace {
@@ -63,13 +64,16 @@ Result<bool> Reseat(const StandingRequest& request, const Peers& peers, bool con
                 address);
   }
   const bool is_outside = !Members(roster, {}).contains(peers.self());
-  seat = {standing, seat.revision + (confirmed ? 1 : kRevisionsInDoubt)};
+  if (standing == Standing::kActive) LACUNA_TRY(CheckMayBeActive(roster, address, seat.labels));
+  seat.standing = standing;
+  seat.revision += confirmed ? 1 : kRevisionsInDoubt;
   // Every origin has moved, perhaps back, and there is no member left to let them join.
   if (forgets && is_outside && roster.With(Standing::kActive).empty()) {
     for (const std::string& seed : peers.seeds()) {
       Seat& taken = roster.seats[seed];
       if (seed == address || taken.standing != Standing::kForgotten) continue;
-      taken = {Standing::kActive, taken.revision + kRevisionsInDoubt};
+      taken.standing = Standing::kActive;
+      taken.revision += kRevisionsInDoubt;
     }
   }
   if (!roster.With(Standing::kActive).empty()) return true;
@@ -393,8 +397,7 @@ Status Catalog::Join(StoreSession session) {
                 "are gone for good",
                 known.error().message);
   }
-  Roster to = from;
-  to.seats[peers_.self()] = {};
+  LACUNA_ASSIGN(const Roster to, WithNewSeat(from, peers_.self(), peers_.labels()));
   LACUNA_ASSIGN(const bool joined, Swap(session, Change().Set(from, to)));
   if (!joined) {
     return Fail(Code::kUnavailable, Reason::kCatalogBusy, "the list of origins is changing");

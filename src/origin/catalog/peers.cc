@@ -10,6 +10,7 @@
 #include "net/transport/race.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/rule.h"
+#include "origin/catalog/seating.h"
 
 namespace lacuna::origin {
 namespace {
@@ -72,6 +73,7 @@ Peers::Peers(const Options& options, const Roster& roster)
     : self_(options.advertise),
       instance_(HexEncode(RandomBytes(8))),
       lone_(options.lone()),
+      labels_(options.labels),
       seeds_{self_} {
   if (!lone_) {
     seeds_.insert(options.origins.begin(), options.origins.end());
@@ -92,18 +94,17 @@ Peers::Patience Peers::ForStatus() {
 }
 
 void Peers::SetRoster(const Roster& roster) {
-  net::Membership membership;
-  for (const auto& [address, seat] : roster.seats) {
-    if (seat.standing == Standing::kForgotten) continue;
-    membership.members.push_back({address, seat.standing == Standing::kRetiring});
-  }
-  if (membership.members.empty()) {
-    for (const std::string& address : seeds_) membership.members.push_back({address});
-  }
+  net::Membership membership = MembershipOf(roster, seeds_);
+  auto placement = std::make_shared<const net::Placement>(std::move(membership.members));
   const MutexLock lock(mutex_);
-  // 52 bits, so that it survives any JSON library.
-  revision_ = FastHash(net::Encode(membership)) >> 12U;
-  placement_ = std::make_shared<const net::Placement>(std::move(membership.members));
+  revision_ = membership.revision;
+  rules_ = lone_ ? net::kRules : std::max(rules_, membership.rules);
+  placement_ = std::move(placement);
+}
+
+bool Peers::switched() const {
+  const MutexLock lock(mutex_);
+  return rules_ >= net::kRules;
 }
 
 std::shared_ptr<const net::Placement> Peers::placement() const {
@@ -113,7 +114,7 @@ std::shared_ptr<const net::Placement> Peers::placement() const {
 
 net::Membership Peers::membership() const {
   const MutexLock lock(mutex_);
-  return {placement_->members(), revision_, lone_};
+  return {placement_->members(), revision_, lone_, rules_};
 }
 
 uint64_t Peers::membership_revision() const {

@@ -87,6 +87,9 @@ class Peers {
   // Tells this process from every other.
   const std::string& instance() const { return instance_; }
   bool lone() const { return lone_; }
+  const net::Labels& labels() const { return labels_; }  // From this origin's settings.
+  // Whether the tier follows this release's rules. A lone origin always does.
+  bool switched() const;
   // The origins named in the settings, and this one. They are the tier until it has a roster.
   const std::set<std::string>& seeds() const { return seeds_; }
 
@@ -172,6 +175,7 @@ class Peers {
   const std::string self_;
   const std::string instance_;
   const bool lone_;
+  const net::Labels labels_;
   std::set<std::string> seeds_;
   std::unique_ptr<net::HttpClient> client_;  // Null for a lone origin.
   std::stop_source shutdown_;
@@ -180,6 +184,7 @@ class Peers {
   mutable Mutex mutex_;
   std::shared_ptr<const net::Placement> placement_ LACUNA_GUARDED_BY(mutex_);
   uint64_t revision_ LACUNA_GUARDED_BY(mutex_) = 0;
+  uint64_t rules_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::map<std::string, Liveness> liveness_ LACUNA_GUARDED_BY(mutex_);
   mutable Wellness wellness_ LACUNA_GUARDED_BY(mutex_){self_};
 };

@@ -8,6 +8,7 @@
 #include "origin/catalog/import.h"
 #include "origin/catalog/merge.h"
 #include "origin/catalog/messages.h"
+#include "origin/catalog/seating.h"
 
 namespace lacuna::origin {
 namespace {
@@ -73,9 +74,7 @@ Status Recovery::Run(bool has_moved) {
   }
   LACUNA_TRY(Judge());
   if (!peers_.lone() && ledger_.roster().seats.empty()) {
-    Roster first;
-    for (const std::string& address : peers_.seeds()) first.seats[address] = {};
-    ledger_.Apply({{.roster = first}});
+    ledger_.Apply({{.roster = FirstRoster(peers_, peers_.labels())}});
   }
   return RollForward();
 }
