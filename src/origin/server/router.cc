@@ -18,13 +18,11 @@
 #include "origin/server/operations.h"
 #include "origin/server/own_tier.h"
 #include "origin/server/replies.h"
+#include "origin/server/word.h"
 #include "origin/upkeep/later_roots.h"
 
 namespace lacuna::origin {
 namespace {
-
-// One that has only restarted may be back before the next ping, and should get its own copies.
-constexpr Duration kSilentAfter = std::chrono::seconds(30);
 
 using net::Call;
 using net::Task;
@@ -154,9 +152,9 @@ Task<Status> Router::Membership(net::AsyncExchange& exchange) {
   if (exchange.request().headers.Find(net::kKnownHeader)) {
     headers.Add(std::string(net::kKnownHeader), KnownAddresses(core_));
   }
-  const net::Silence silence{core_.peers().DownFor(kSilentAfter)};
+  const net::Silence silence{core_.peers().unwell().down};
   co_return co_await Send(exchange, net::Encode(core_.peers().membership(), silence),
-                          std::move(headers));
+                          WithWord(core_, std::move(headers)));
 }
 
 Task<> Router::Serve(net::AsyncExchange& exchange) {
@@ -209,7 +207,7 @@ std::optional<uint32_t> Router::CountIn(const net::AsyncExchange& exchange) {
 Task<Status> Router::WhenFresh(net::AsyncExchange& exchange, Answer answer) {
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kQuestionBytesMax));
   LACUNA_CO_TRY(co_await Refresh());
-  co_return co_await Send(exchange, answer(body), CrowdHeader(CountIn(exchange)));
+  co_return co_await Send(exchange, answer(body), WithWord(core_, CrowdHeader(CountIn(exchange))));
 }
 
 Task<Status> Router::Heads(net::AsyncExchange& exchange) {
@@ -240,7 +238,8 @@ Task<Status> Router::Heads(net::AsyncExchange& exchange) {
   const bool far = exchange.request().headers.Find(net::kFarHeader).has_value();
   const uint64_t bytes_max = net::PreviewBytesMax(crowd.value_or(0), far);
   const std::string preview = co_await previews_.For(request, reply, bytes_max);
-  co_return co_await Send(exchange, net::Encode(reply) + preview, CrowdHeader(crowd));
+  co_return co_await Send(exchange, net::Encode(reply) + preview,
+                          WithWord(core_, CrowdHeader(crowd)));
 }
 
 Task<Status> Router::InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Answer answer,
@@ -382,7 +381,8 @@ Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
   }
   if (path == kStatusPath) {
     return AtOnce(exchange, [this](auto) {
-      return EncodePingReply(steward_.status(), steward_.full(), core_.peers().clock().Read());
+      return EncodePingReply(steward_.status(), steward_.full(), core_.peers().clock().Read(),
+                             steward_.pulse().sync_time());
     });
   }
   if (path == kStagePath) {
