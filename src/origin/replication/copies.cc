@@ -1,6 +1,7 @@
 #include "origin/replication/copies.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "origin/catalog/messages.h"
@@ -10,75 +11,113 @@ namespace lacuna::origin {
 // Who is known to hold each blob of one batch.
 class Copies::Tally {
  public:
-  Tally(Copies& copies, const std::string& table, std::span<const BlobId> blobs)
-      : copies_(copies), table_(table), placement_(copies.peers_.placement()) {
-    for (const BlobId& blob : blobs) entries_.push_back({blob, placement_->Rank(blob.digest)});
+  enum class Goal : uint8_t {
+    kConfirm,  // As few holders as suffice.
+    kKeep,     // The holders that rank best, as many as the blob has owners.
+  };
+  using IsFit = bool (Peers::*)(const std::string& address) const;
+
+  Tally(Copies& copies, const std::string& table, std::span<const BlobId> blobs, Goal goal)
+      : copies_(copies), table_(table), goal_(goal), placement_(copies.peers_.placement()) {
+    for (const BlobId& blob : blobs) entries_.push_back({blob});
   }
 
-  // Goes down each blob's ranking of active members until it has enough holders.
-  void Count(const std::string& fetch_for_stage) {
-    for (Entry& entry : entries_) entry.next_rank = 0;
-    for (;;) {
+  // Asks members that are fit, and then others in place of those that lack a blob, until each blob
+  // has the holders of the goal or nobody is left to ask.
+  void Count(IsFit is_fit, const std::string& fetch_for_stage = "") {
+    for (Entry& entry : entries_) entry.lacking.clear();
+    for (std::vector<Entry*> open = AllEntries(); !open.empty();) {
+      std::vector<bool> fit;
+      for (const net::Member& member : placement_->members()) {
+        fit.push_back((copies_.peers_.*is_fit)(member.address));
+      }
       Batches batches;
-      for (Entry& entry : entries_) ChooseNext(entry, batches);
-      if (batches.empty()) return;
+      std::erase_if(open, [&](Entry* entry) {
+        const std::vector<size_t> next = WhomToAsk(*entry, fit);
+        for (const size_t member : next) batches[member].push_back(entry);
+        return next.empty();
+      });
       Ask(batches, fetch_for_stage);
     }
   }
 
   const net::Placement& placement() const { return *placement_; }
 
+  // Those that have all their copies, and would survive what they should.
   std::vector<BlobId> Complete() const {
     std::vector<BlobId> complete;
     for (const Entry& entry : entries_) {
-      if (entry.instances.size() >= placement_->copies()) complete.push_back(entry.blob);
+      if (entry.holders.size() >= placement_->copies(entry.blob.kind) &&
+          placement_->Suffice(entry.holders)) {
+        complete.push_back(entry.blob);
+      }
     }
     return complete;
   }
 
   Status Verdict() const {
-    const auto worst = std::ranges::min_element(
-        entries_, {}, [](const Entry& entry) { return entry.instances.size(); });
-    const size_t holders = worst->instances.size();
-    if (holders >= std::max<size_t>(placement_->copies(), 1)) return {};
+    const Entry* worst = nullptr;
+    for (const Entry& entry : entries_) {
+      if (placement_->Suffice(entry.holders)) continue;
+      if (worst == nullptr || entry.holders.size() < worst->holders.size()) worst = &entry;
+    }
+    if (worst == nullptr) return {};
     if (failure_ && failure_->code == Code::kNoSpace) return *failure_;
     const std::string blob =
         std::format("{} {} of table {}", worst->blob.kind == BlobKind::kFile ? "file" : "page",
                     worst->blob.digest.Hex(), table_);
-    if (holders == 0) {
+    if (worst->holders.empty()) {
       return Fail(Code::kMissing, Reason::kBlobsMissing,
                   "no origin that answers has {}, so nothing was committed; publish it again",
                   blob);
     }
     return Fail(Code::kUnavailable, Reason::kTooFewOrigins,
-                "{} needs {} copies and only {} can be made, so nothing was committed{}; see "
-                "`lacuna cluster status`",
-                blob, placement_->copies(), holders,
-                failure_ ? " (" + failure_->message + ")" : "");
+                "{} needs {}, so nothing was committed{}; see `lacuna cluster status`", blob,
+                Shortfall(worst->holders), failure_ ? " (" + failure_->message + ")" : "");
   }
 
  private:
   struct Entry {
     BlobId blob;
-    std::vector<size_t> ranking;
-    size_t next_rank = 0;
-    std::set<size_t> members;         // That hold it.
-    std::set<std::string> instances;  // The same, with each process once.
+    std::vector<size_t> holders;
+    std::set<std::string> instances;  // Theirs, so that each process counts once.
+    std::set<size_t> lacking;         // Or they failed to say, in this count.
   };
   using Batches = std::map<size_t, std::vector<Entry*>>;  // By member.
+
+  std::vector<Entry*> AllEntries() {
+    std::vector<Entry*> all;
+    all.reserve(entries_.size());
+    for (Entry& entry : entries_) all.push_back(&entry);
+    return all;
+  }
 
   const std::string& AddressOf(size_t member) const {
     return placement_->members()[member].address;
   }
 
-  void ChooseNext(Entry& entry, Batches& batches) const {
-    size_t expected = entry.instances.size();
-    while (expected < placement_->copies() && entry.next_rank < placement_->active()) {
-      const size_t member = entry.ranking[entry.next_rank++];
-      if (entry.members.contains(member) || !copies_.peers_.IsUp(AddressOf(member))) continue;
-      batches[member].push_back(&entry);
-      ++expected;
+  std::string Shortfall(const std::vector<size_t>& holders) const {
+    if (holders.size() < placement_->copies()) {
+      return std::format("{} copies and only {} can be made", placement_->copies(), holders.size());
     }
+    const net::Domains& domains = placement_->domains();
+    return std::format("a copy outside {}, and no origin of another {} can take one",
+                       domains.Name(placement_->DomainOf(holders.front())), domains.noun());
+  }
+
+  std::vector<size_t> WhomToAsk(const Entry& entry, const std::vector<bool>& fit) const {
+    if (goal_ == Goal::kConfirm && placement_->Suffice(entry.holders)) return {};
+    const auto may_hold = [&](size_t member) {
+      return fit[member] && !placement_->members()[member].retiring &&
+             !entry.lacking.contains(member);
+    };
+    std::vector<size_t> ranking = placement_->Rank(entry.blob.digest, may_hold);
+    std::erase_if(ranking, std::not_fn(may_hold));
+    if (goal_ == Goal::kConfirm) return placement_->Complete(entry.holders, ranking);
+    ranking.resize(std::min(ranking.size(), placement_->copies(entry.blob.kind)));
+    std::erase_if(ranking,
+                  [&](size_t member) { return std::ranges::count(entry.holders, member) > 0; });
+    return ranking;
   }
 
   void Ask(const Batches& batches, const std::string& fetch_for_stage) {
@@ -102,19 +141,21 @@ class Copies::Tally {
   }
 
   void Note(size_t member, const std::vector<Entry*>& entries, const Result<HoldReply>& reply) {
-    if (!reply) {
-      if (!failure_ || failure_->code != Code::kNoSpace) failure_ = reply.error();
-      return;
-    }
-    for (size_t i = 0; i < std::min(entries.size(), reply->present.size()); ++i) {
-      if (!reply->present[i]) continue;
-      entries[i]->members.insert(member);
-      entries[i]->instances.insert(reply->instance);
+    if (!reply && (!failure_ || failure_->code != Code::kNoSpace)) failure_ = reply.error();
+    for (size_t i = 0; i < entries.size(); ++i) {
+      Entry& entry = *entries[i];
+      const bool holds = reply && i < reply->present.size() && reply->present[i];
+      if (holds && entry.instances.insert(reply->instance).second) {
+        entry.holders.push_back(member);
+      } else {
+        entry.lacking.insert(member);
+      }
     }
   }
 
   Copies& copies_;
   const std::string& table_;
+  const Goal goal_;
   const std::shared_ptr<const net::Placement> placement_;
   std::vector<Entry> entries_;
   std::optional<Error> failure_;
@@ -123,16 +164,14 @@ class Copies::Tally {
 Status Copies::Ensure(const std::string& table, const std::vector<BlobId>& blobs,
                       const std::string& stage) {
   for (const std::span<const BlobId> batch : Batches(blobs, net::kBatchItemsMax)) {
-    Tally tally(*this, table, batch);
-    tally.Count("");
-    if (tally.Verdict()) continue;
-    // The publisher may have reached an owner that is back since the last ping.
-    if (!peers_.DownFor({}).empty()) peers_.Ping();
-    tally.Count(stage);
+    Tally tally(*this, table, batch, Tally::Goal::kConfirm);
+    tally.Count(&Peers::IsWell);
+    tally.Count(&Peers::IsWell, stage);
+    tally.Count(&Peers::IsUp, stage);
     if (tally.Verdict()) continue;
     // An origin may be back since the last ping, or have been too busy.
     peers_.Ping();
-    tally.Count(stage);
+    tally.Count(&Peers::IsUp, stage);
     const Status verdict = tally.Verdict();
     if (verdict) continue;
     return verdict.error().code == Code::kMissing ? fetcher_.UnlessCutOff(verdict.error())
@@ -145,11 +184,11 @@ std::vector<BlobId> Copies::HeldAbove(const std::string& table, const std::vecto
   std::vector<BlobId> held;
   for (const std::span<const BlobId> batch : Batches(blobs, net::kBatchItemsMax)) {
     // If the count gets as far as this origin, it holds its own copy, which spares it.
-    Tally tally(*this, table, batch);
+    Tally tally(*this, table, batch, Tally::Goal::kKeep);
     // Origins that retire keep their copies until enough others are active to take them.
     const net::Placement& placement = tally.placement();
     if (placement.active() < std::min(net::kCopies, placement.members().size())) break;
-    tally.Count("");
+    tally.Count(&Peers::IsUp);
     std::ranges::copy(tally.Complete(), std::back_inserter(held));
   }
   return held;

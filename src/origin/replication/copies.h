@@ -22,13 +22,14 @@ class Copies {
   Copies(BlobStore& store, Leases& leases, Peers& peers, Fetcher& fetcher)
       : store_(store), leases_(leases), peers_(peers), fetcher_(fetcher) {}
 
-  // Succeeds once each blob is durable on as many active origins as the placement wants. Origins
+  // Succeeds once each blob is durable on origins that suffice (Placement::Suffice). Origins
   // fetch from each other what the publisher could not give them. Fails with kBlobsMissing,
   // kTooFewOrigins or kNoSpace.
   Status Ensure(const std::string& table, const std::vector<BlobId>& blobs,
                 const std::string& stage);
 
-  // Those of `blobs` that have all their copies on active origins that rank above this one.
+  // Those of `blobs` that have all their copies, in domains that suffice, on active origins that
+  // rank above this one.
   std::vector<BlobId> HeldAbove(const std::string& table, const std::vector<BlobId>& blobs);
 
   // Which other origins have each blob, by blob and then by member of `placement`.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "format/tree/page.h"
 #include "origin/replication/vote.h"
@@ -35,13 +36,19 @@ void TakePages(const std::vector<BlobId>& asked, const Result<std::string>& answ
 
 }  // namespace
 
-std::vector<std::string> Fetcher::Sources(const Digest& blob) const {
+std::vector<std::string> Fetcher::Sources(const BlobId& blob) const {
   const auto placement = peers_.placement();
+  std::vector<size_t> ranking = placement->Rank(blob.digest);
+  std::ranges::stable_partition(
+      std::span(ranking).first(placement->copies(blob.kind)), [&](size_t member) {
+        return placement->members()[member].labels.site == peers_.labels().site;
+      });
   std::vector<std::string> sources;
-  for (const size_t member : placement->Rank(blob)) {
+  for (const size_t member : ranking) {
     const std::string& address = placement->members()[member].address;
     if (address != peers_.self() && peers_.IsUp(address)) sources.push_back(address);
   }
+  std::ranges::stable_partition(sources, std::bind_front(&Peers::IsWell, &peers_));
   return sources;
 }
 
@@ -89,7 +96,7 @@ std::map<Digest, std::string> Fetcher::RemoteMetadata(const std::string& table, 
                                                       std::span<const Digest> ids) {
   std::map<Digest, std::string> pages;
   Leads leads;
-  for (const Digest& id : ids) leads[id] = Sources(id);
+  for (const Digest& id : ids) leads[id] = Sources({kind, id});
   for (;;) {
     std::erase_if(leads, [](const auto& lead) { return lead.second.empty(); });
     if (leads.empty()) return pages;
@@ -178,7 +185,7 @@ Result<size_t> Fetcher::Pull(const std::string& table, std::span<const BlobId> b
     }
     Damaged damaged;
     bool pulled = false;
-    for (const std::string& address : Sources(blob.digest)) {
+    for (const std::string& address : Sources(blob)) {
       LACUNA_ASSIGN(pulled, PullFile(address, table, blob.digest, throttle, damaged));
       if (pulled) break;
     }

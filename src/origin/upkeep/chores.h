@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,7 +17,8 @@ struct Chores {
   // Sorted, the most urgent comes first. Pages precede files: each stands for many.
   struct Missing {
     bool hopeless = false;  // No origin that answers has a sound copy. Trying can take long.
-    size_t copies = 0;      // That the tier has, counted no further than it wants.
+    size_t copies = 0;      // That the tier has, counted no further than a file needs.
+    bool spread = false;    // They are not all in one failure domain.
     Duty duty = Duty::kOwner;
     std::string table;
     BlobId blob;
@@ -25,6 +27,9 @@ struct Chores {
   };
 
   std::vector<Missing> missing;
+  // Of the blobs that versions need. See net::OriginStatus.
+  std::optional<uint64_t> fewest_copies;
+  uint64_t exposed_blobs = 0;
   std::map<std::string, std::vector<BlobId>> surplus;  // By table.
 };
 

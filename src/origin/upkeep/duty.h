@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "net/placement.h"
 #include "origin/catalog/peers.h"
@@ -22,7 +23,11 @@ enum class Duty : uint8_t {
 
 // `holdings` is by member. If it is empty, every origin that ails is taken to lack the blob, so
 // kNone and kOwner are certain and the others are worth a census.
-Duty DutyOf(const std::string& self, const net::Placement& placement, const Digest& blob,
+Duty DutyOf(const std::string& self, const net::Placement& placement, const BlobId& blob,
             const Ailments& ailments, std::span<const Holding> holdings = {});
+
+// The members that have the blob once repair has replaced those that are lost.
+std::vector<size_t> KeepersOf(const net::Placement& placement, const BlobId& blob,
+                              const Ailments& ailments);
 
 }  // namespace lacuna::origin

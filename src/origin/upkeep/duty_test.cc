@@ -34,8 +34,8 @@ class DutyTest : public testing::Test {
   }
 
   const net::Placement placement_{Members()};
-  const Digest blob_ = Sha256("blob");
-  const std::vector<size_t> ranking_ = placement_.Rank(blob_);
+  const BlobId blob_{BlobKind::kFile, Sha256("blob")};
+  const std::vector<size_t> ranking_ = placement_.Rank(blob_.digest);
 };
 
 TEST_F(DutyTest, OnlyOwnersHoldABlobInAHealthyTier) { EXPECT_EQ(Duties({}, ""), "OOO----"); }

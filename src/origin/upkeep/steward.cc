@@ -20,6 +20,9 @@ constexpr Duration kFetchSlice = std::chrono::minutes(1);
 // Surveys are spaced this far apart for each blob, so that a large table's take little of a core.
 constexpr Duration kRestPerBlob = std::chrono::microseconds(30);
 
+// Of the room that an origin has for copies, it leaves this much when it covers for others.
+constexpr uint64_t kRoomKeptPercent = 10;
+
 std::string WhySlow(Core& core) {
   if (core.peers().IsLateItself()) {
     return "it keeps answering the other origins late; check its machine's load and memory";
@@ -77,8 +80,9 @@ void Steward::Tick() {
   lock.unlock();
 
   note(DropSurplus(chores));
-  const Result<uint64_t> unsupplied = FetchMissing(chores);
+  const Result<uint64_t> unsupplied = FetchMissing(chores, survey);
   note(unsupplied.status());
+  const bool crowded = IsCrowded(survey.bytes);
 
   if (!survey.problem.empty() && survey.problem != last.problem) spdlog::warn("{}", survey.problem);
   const bool settled = survey.complete && survey.missing == 0 && survey.surplus == 0 &&
@@ -89,6 +93,7 @@ void Steward::Tick() {
   due_ = std::min(due_, survey.grace_ends);
   lock.lock();
   last_.problem = survey.problem;
+  crowded_ = crowded;
   unreadable_ = unsupplied ? *unsupplied : 0;
   cannot_store_ = !unsupplied;
 }
@@ -122,7 +127,14 @@ Result<Chores> Steward::SurveyDisk(Survey& survey) {
     }
     FindChores(core_, table, *inventory, staged.held[table], survey.circumstances.ailments, chores);
   }
+  const bool crowded = IsCrowded(survey.bytes);
+  const size_t wanted = core_.peers().placement()->copies();
+  std::erase_if(chores.missing, [&](const Chores::Missing& missing) {
+    return crowded && missing.duty != Duty::kOwner && missing.copies >= wanted && missing.spread;
+  });
   std::ranges::sort(chores.missing);
+  survey.fewest_copies = chores.fewest_copies;
+  survey.exposed_blobs = chores.exposed_blobs;
   survey.missing = chores.missing.size();
   for (const auto& [table, blobs] : chores.surplus) survey.surplus += blobs.size();
   return chores;
@@ -162,18 +174,36 @@ Status Steward::DropSurplus(const Chores& chores) {
   return {};
 }
 
-Result<uint64_t> Steward::FetchMissing(const Chores& chores) {
+bool Steward::IsCrowded(uint64_t stored_bytes) const {
+  const Result<uint64_t> free_bytes = core_.store().FreeBytes();
+  return free_bytes && *free_bytes < (stored_bytes + *free_bytes) / 100 * kRoomKeptPercent;
+}
+
+Result<uint64_t> Steward::FetchMissing(const Chores& chores, Survey& survey) {
   const Deadline deadline = After(kFetchSlice);
   uint64_t unsupplied = 0;
   for (std::span<const Chores::Missing> rest = chores.missing;
        !rest.empty() && Clock::now() < deadline && !stop_.stop_requested();) {
+    // Another loss changes what is most urgent.
+    if (!std::ranges::includes(survey.circumstances.down, core_.peers().DownFor({}))) break;
+    if (rest[0].blob.kind == BlobKind::kFile && rest[0].duty != Duty::kOwner &&
+        rest[0].copies > 1 && IsCrowded(survey.bytes)) {
+      survey.problem = std::format(
+          "it keeps its last {}% of room for publishes, and so can't replace others' copies; bring "
+          "those origins back, add origins, or run `lacuna expire`",
+          kRoomKeptPercent);
+      rest = rest.subspan(1);
+      continue;
+    }
     const std::string& table = rest[0].table;
     std::vector<BlobId> batch = {rest[0].blob};
     for (const Chores::Missing& next : rest.first(std::min(rest.size(), kPagesAtOnce)).subspan(1)) {
       if (next.table != table || next.blob.kind != BlobKind::kPage) break;
       batch.push_back(next.blob);
     }
+    const uint64_t spent_bytes = throttle_.spent_bytes();
     LACUNA_ASSIGN(const size_t copied, core_.fetcher().Pull(table, batch, &throttle_));
+    if (copied > 0) survey.bytes += throttle_.spent_bytes() - spent_bytes;
     rest = rest.subspan(batch.size());
     unsupplied += batch.size() - copied;
     const MutexLock lock(mutex_);
@@ -193,7 +223,7 @@ void Steward::CheckDisk() {
 
 bool Steward::full() const {
   const MutexLock lock(mutex_);
-  return !disk_ || cannot_store_;
+  return !disk_ || crowded_ || cannot_store_;
 }
 
 net::OriginStatus Steward::status() const {
@@ -235,7 +265,9 @@ net::OriginStatus Steward::status() const {
           .scrub_late_s = static_cast<uint64_t>(Seconds(scrubber_.lateness())),
           .catalog = members,
           .rules = net::kRules,
-          .labels = labels_};
+          .labels = labels_,
+          .fewest_copies = last_.fewest_copies,
+          .exposed_blobs = last_.exposed_blobs};
 }
 
 }  // namespace lacuna::origin

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <stop_token>
 #include <string>
@@ -34,7 +35,8 @@ class Steward {
 
   // Never waits for the disk or the network.
   net::OriginStatus status() const;
-  // Whether it lacks room for an upload, or could not store the last copy that it fetched.
+  // Whether it lacks room for an upload or to stand in for others, or could not store the last copy
+  // that it fetched.
   bool full() const;
   uint64_t freed_bytes() const { return freed_bytes_; }
   uint64_t repaired_bytes() const { return throttle_.spent_bytes(); }
@@ -59,6 +61,8 @@ class Steward {
     uint64_t bytes = 0;
     uint64_t missing = 0;
     uint64_t surplus = 0;
+    std::optional<uint64_t> fewest_copies;
+    uint64_t exposed_blobs = 0;
     bool has_garbage = false;
     std::string problem;
     Deadline grace_ends = Deadline::max();  // The first of any dropped table.
@@ -70,7 +74,9 @@ class Steward {
   Result<Inventory> SweepTable(const std::string& table, Survey& survey);
   Status DropSurplus(const Chores& chores);
   // Returns how many no other origin could supply.
-  Result<uint64_t> FetchMissing(const Chores& chores);
+  Result<uint64_t> FetchMissing(const Chores& chores, Survey& survey);
+  // Whether so little room is left that it is kept for publishes and for last copies.
+  bool IsCrowded(uint64_t stored_bytes) const;
 
   Core& core_;
   const Scrubber& scrubber_;
@@ -89,6 +95,7 @@ class Steward {
   Survey last_ LACUNA_GUARDED_BY(mutex_){.complete = false};
   uint64_t unreadable_ LACUNA_GUARDED_BY(mutex_) = 0;
   uint64_t disk_free_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
+  bool crowded_ LACUNA_GUARDED_BY(mutex_) = false;
   bool cannot_store_ LACUNA_GUARDED_BY(mutex_) = false;
   Status disk_ LACUNA_GUARDED_BY(mutex_);
 };
