@@ -233,7 +233,9 @@ class RunningOrigin final : public Origin {
 
   // A steady pace could fall into step with another origin's stalls.
   void Ping() {
-    if (SleepFor(Jitter(kPingPause), stop_.get_token())) core_->peers().Ping();
+    if (!SleepFor(Jitter(kPingPause), stop_.get_token())) return;
+    core_->peers().NoteSyncTime(steward_.pulse().sync_time());
+    core_->peers().Ping();
   }
 
   // Origins that start together would otherwise keep failing each other's changes.

@@ -24,6 +24,9 @@ constexpr Duration kRestPerBlob = std::chrono::microseconds(30);
 constexpr uint64_t kRoomKeptPercent = 10;
 
 std::string WhySlow(Core& core) {
+  if (core.peers().HasSlowDisk()) {
+    return "its disk takes far longer to sync than those of the other origins; check the disk";
+  }
   if (core.peers().IsLateItself()) {
     return "it keeps answering the other origins late; check its machine's load and memory";
   }
