@@ -242,7 +242,10 @@ class RunningOrigin final : public Origin {
   void Register(const net::Labels& labels) {
     const Status done = KeepSeatCurrent(core_->catalog(), core_->ledger(), core_->peers(), labels);
     if (done) return;
-    spdlog::debug("{}", done.error().message);
+    const bool is_refused = done.error().reason == Reason::kBadSetting;
+    if (is_refused && !std::exchange(told_of_refusal_, true)) {
+      spdlog::error("this origin can't join: {}", done.error().message);
+    }
     SleepFor(Jitter(kChoreInterval), stop_.get_token());
   }
 
@@ -303,6 +306,7 @@ class RunningOrigin final : public Origin {
   Steward steward_;
   Router router_;
   bool flush_failing_ = false;
+  bool told_of_refusal_ = false;
   std::unique_ptr<net::HttpServer> server_;
   std::unique_ptr<net::HttpServer> metrics_server_;
   std::vector<std::jthread> threads_;

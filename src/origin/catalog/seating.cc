@@ -96,7 +96,8 @@ Roster FirstRoster(Peers& peers, const net::Labels& labels) {
 Status KeepSeatCurrent(Catalog& catalog, const Ledger& ledger, Peers& peers,
                        const net::Labels& labels) {
   const Roster from = ledger.roster();
-  if (from.seats.empty() || !catalog.health()) return {};
+  if (!from.seats.contains(peers.self())) return CheckMayBeActive(from, peers.self(), labels);
+  if (!catalog.health()) return {};
   LACUNA_ASSIGN(const Roster to, from.switched() ? Relabelled(from, peers.self(), labels)
                                                  : Switched(from, peers, labels));
   if (to == from) return {};

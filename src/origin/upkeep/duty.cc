@@ -33,6 +33,7 @@ Duty DutyOf(const std::string& self, const net::Placement& placement, const Blob
     return holdings.empty() || holdings[member] == Holding::kLacks;
   };
   const auto is_able = [&](size_t member) {
+    if (address(member) == self) return true;
     return !ailments.lost.contains(address(member)) &&
            !(lacks(member) && ailments.full.contains(address(member)));
   };

@@ -1,0 +1,41 @@
+#include "origin/catalog/seating.h"
+
+#include <gtest/gtest.h>
+
+#include "origin/catalog/messages.h"
+
+namespace lacuna::origin {
+namespace {
+
+TEST(Seating, ARosterBeforeTheSwitchKeepsItsTextAndTakesNoLabels) {
+  const Result<Roster> roster = WithNewSeat({}, "a:1", {"east", "1", 100});
+  EXPECT_EQ(net::ToJson(*roster), R"({"seats":{"a:1":{"revision":0,"standing":"active"}}})");
+  EXPECT_EQ(net::Encode(net::Membership{MembershipOf(*roster).members}),
+            R"({"lone":false,"members":[{"address":"a:1","retiring":false}],"revision":0})");
+}
+
+TEST(Seating, ASwitchedRosterLacksTheKeyThatEarlierReleasesNeed) {
+  const Result<Roster> roster = WithNewSeat({.rules = net::kRules}, "a:1", {"east", "1", 100});
+  EXPECT_FALSE(nlohmann::json(*roster).contains("seats"));
+  EXPECT_EQ(*net::FromJson<Roster>(net::ToJson(*roster)), *roster);
+  EXPECT_EQ(MembershipOf(*roster).members[0].labels.site, "east");
+  EXPECT_FALSE(net::FromJson<Roster>(net::ToJson(Roster{.rules = net::kRules + 1})).ok());
+}
+
+TEST(Seating, TheSwitchIsNeverTakenBack) {
+  Roster switched{.rules = net::kRules};
+  const Roster later = {{{"a:1", {.revision = 9}}}};
+  EXPECT_FALSE(later.Covers(switched));
+  switched.Merge(later);
+  EXPECT_TRUE(switched.switched());
+}
+
+TEST(Seating, LabelsStayUntilOthersAreGiven) {
+  const net::Labels recorded{"east", "1", 1'000'000};
+  EXPECT_EQ(Relabel(recorded, {"", "", 1'020'000}), recorded);
+  EXPECT_EQ(Relabel(recorded, {"", "2", 2'000'000}), (net::Labels{"east", "2", 2'000'000}));
+  EXPECT_EQ(Relabel({}, recorded), recorded);
+}
+
+}  // namespace
+}  // namespace lacuna::origin
