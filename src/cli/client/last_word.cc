@@ -48,6 +48,8 @@ Status LeaveLastWord(std::string_view text) {
     WaitAndWrite(text);
   }
   ::close(ends[0]);
+  // So that it outlasts a kill of the command's whole group.
+  ::setpgid(child, child);
   waiter = child;
   return {};
 }

@@ -10,7 +10,9 @@
 #include <atomic>
 #include <cerrno>
 #include <csignal>
+#include <deque>
 #include <format>
+#include <numeric>
 #include <utility>
 
 #include "base/file.h"
@@ -36,8 +38,16 @@ constexpr unsigned kCutSecondsMax = 3;
 std::atomic<bool> writing_csv = false;
 std::atomic<int> cut_by_signal = 0;
 
+// The mark between two rows. It is set before any signal is caught.
+std::string_view cut_mark = kCsvCutMark;
+
+// A reader that forgives the unclosed quote fails on the field's length.
+std::string MarkForPrograms() {
+  return std::format("{0}{1}\n\"{0}", kCsvCutMark, std::string(kCsvFieldBytesMax, ' '));
+}
+
 void WriteCsvCutMark() {
-  if (::write(STDOUT_FILENO, kCsvCutMark.data(), kCsvCutMark.size()) > 0) DismissLastWord();
+  if (::write(STDOUT_FILENO, cut_mark.data(), cut_mark.size()) > 0) DismissLastWord();
 }
 
 // A killed command may have stopped inside a quoted field. So a line that has too many fields for
@@ -112,7 +122,20 @@ size_t EndOfRow(std::string_view rows, size_t offset) {
   return rows.size();
 }
 
-// A file that can't grow gives back its part of a piece, so that the mark follows a whole row.
+// The sizes of the fewest last pieces that the mark would fit in.
+std::deque<size_t> last_pieces;
+
+size_t LastPiecesBytes() { return std::reduce(last_pieces.begin(), last_pieces.end()); }
+
+void NotePiece(size_t bytes) {
+  last_pieces.push_back(bytes);
+  for (size_t all = LastPiecesBytes(); all - last_pieces.front() >= cut_mark.size();
+       last_pieces.pop_front()) {
+    all -= last_pieces.front();
+  }
+}
+
+// A file that can't grow gives back its last pieces, so that the mark fits, after a whole row.
 void TakeBack(size_t bytes) {
   const off_t end = ::lseek(STDOUT_FILENO, -static_cast<off_t>(bytes), SEEK_CUR);
   [[maybe_unused]] const bool shortened = end >= 0 && ::ftruncate(STDOUT_FILENO, end) == 0;
@@ -129,9 +152,10 @@ Status WriteCsv(std::string_view rows) {
   }
   if (status.ok() && done < rows.size()) {
     status = WriteAll(rows.substr(done, EndOfRow(rows, done) - done));
-  } else if (!status.ok() && done > 0) {
-    TakeBack(done);
+  } else if (!status.ok()) {
+    TakeBack(done + LastPiecesBytes());
   }
+  NotePiece(rows.size());
   writing_csv = false;
   if (cut_by_signal != 0) MarkAndDie();
   return status;
@@ -167,7 +191,11 @@ Status ResultOutput::Write(std::string_view piece) {
   if (!std::exchange(begun_, true)) {
     // Only for speed, and only if it is a pipe. CSV leaves some room for a cut.
     ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, is_csv_ ? kPipeBytes / 2 : kPipeBytes);
-    if (is_csv_ && TerminalWidth() == 0) LACUNA_TRY(LeaveLastWord(MarkAfterAnyByte()));
+    if (is_csv_ && TerminalWidth() == 0) {
+      static const std::string kLongMark = MarkForPrograms();
+      cut_mark = kLongMark;
+      LACUNA_TRY(LeaveLastWord(MarkAfterAnyByte()));
+    }
     if (is_csv_) CatchSignalsForCsv();
   }
   const auto write = is_csv_ ? WriteCsv : WriteAll;
@@ -178,7 +206,7 @@ void ResultOutput::MarkCutShort() const {
   if (!begun_ || !is_csv_) return;
   writing_csv = true;  // For good, since a signal's second mark would close the quote.
   ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);
-  static_cast<void>(WriteAll(kCsvCutMark));
+  static_cast<void>(WriteAll(cut_mark));
 }
 
 }  // namespace lacuna::cli

@@ -1,6 +1,6 @@
 // RFC 4180 with a header line. Null is an empty field, and the empty string is "". Some readers
-// drop a blank line, so alone on its line null is "" too, unless the result also has an empty
-// string.
+// drop a blank line, so alone on its line null is "" too. For text that is an error, since one
+// reader or another would take either spelling for something else.
 
 #include <arrow/array.h>
 #include <arrow/record_batch.h>
@@ -51,17 +51,9 @@ bool HoldsText(const arrow::DataType& type) {
   return !arrow::is_primitive(type.id()) && !arrow::is_decimal(type.id());
 }
 
-Result<bool> HasEmptyText(const arrow::Array& column) {
-  if (!HoldsText(*column.type())) return false;
-  LACUNA_ASSIGN(const CellPrinter print, MakeCellPrinter(column, CellStyle::kBare));
-  std::string text;
-  for (int64_t row = 0; row < column.length(); ++row) {
-    if (column.IsNull(row)) continue;
-    text.clear();
-    print(row, text);
-    if (text.empty()) return true;
-  }
-  return false;
+bool MayPrintEmpty(const arrow::DataType& type) {
+  return HoldsText(type) && type.id() != arrow::Type::NA &&
+         (!arrow::is_nested(type.id()) || arrow::is_union(type.id()));
 }
 
 // Quotes the field that runs from `start` to the end of `line`, if it needs that.
@@ -115,9 +107,14 @@ class CsvEncoder final : public Encoder {
 
   Status Write(const arrow::RecordBatch& batch) override {
     const bool is_alone = batch.num_columns() == 1;
-    if (is_alone && !has_empty_text_) LACUNA_TRY(Survey(*batch.column(0)));
+    if (is_alone && batch.column(0)->null_count() > 0 && MayPrintEmpty(*batch.column(0)->type())) {
+      return Fail(
+          Code::kInvalid, Reason::kOutputFailed,
+          "CSV of one column of text can't have a null, which readers would skip or take for "
+          "empty text; replace it with coalesce(), select a second column, or use another format");
+    }
     const auto print = [&](const arrow::RecordBatch& slice, std::string& out) {
-      return PrintRows(slice, formulas_, is_alone && !has_empty_text_, out);
+      return PrintRows(slice, formulas_, is_alone, out);
     };
     return PrintInSlices(batch, threads_, print, buffer_);
   }
@@ -125,19 +122,6 @@ class CsvEncoder final : public Encoder {
   Status Finish(const Json& /*stats*/) override { return buffer_.Send(); }
 
  private:
-  Status Survey(const arrow::Array& column) {
-    LACUNA_ASSIGN(has_empty_text_, HasEmptyText(column));
-    if (has_empty_text_ && has_quoted_null_) {
-      return Fail(Code::kInvalid, Reason::kOutputFailed,
-                  "in CSV of one column, this result's empty text would look like its earlier "
-                  "nulls; select a second column, or use another format");
-    }
-    has_quoted_null_ = has_quoted_null_ || column.null_count() > 0;
-    return {};
-  }
-
-  bool has_empty_text_ = false;
-  bool has_quoted_null_ = false;
   const Formulas formulas_;
   const size_t threads_;
   PieceBuffer buffer_;

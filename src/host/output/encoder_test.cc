@@ -105,10 +105,10 @@ TEST(Cell, IntervalsKeepTheirThreeParts) {
             "14 months -2 days -25:00:00.000000001");
 }
 
-TEST(Csv, WritesABlankLineOnlyToTellNullFromEmptyText) {
-  EXPECT_EQ(Join(Encode("csv", ArrayOf(arrow::utf8(), R"([null, "a"])"))), "x\n\"\"\na\n");
-  EXPECT_EQ(Join(Encode("csv", ArrayOf(arrow::utf8(), R"([null, "", "a,\"b\"\n", "c"])"))),
-            "x\n\n\"\"\n\"a,\"\"b\"\"\n\"\nc\n");
+TEST(Csv, WritesNoBlankLine) {
+  EXPECT_EQ(Join(Encode("csv", ArrayOf(arrow::int64(), "[null, 1]"))), "x\n\"\"\n1\n");
+  EXPECT_EQ(Join(Encode("csv", ArrayOf(arrow::utf8(), R"(["", "a,\"b\"\n", "c"])"))),
+            "x\n\"\"\n\"a,\"\"b\"\"\n\"\nc\n");
 }
 
 TEST(Arrow, AStreamCutAfterAnyPieceIsAnError) {

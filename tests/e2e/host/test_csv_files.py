@@ -2,6 +2,7 @@
 
 import csv
 import io
+import os
 import resource
 import signal
 import socket
@@ -32,9 +33,10 @@ def test_only_text_that_would_run_is_guarded(shared_cluster, tmp_path):
 
 def assert_whole_rows_and_a_mark(output):
     assert output.endswith(MARK)
-    with pytest.raises(csv.Error):
-        list(csv.reader(io.StringIO(output.decode()), strict=True))
-    rows = list(csv.reader(io.StringIO(output.removesuffix(MARK).decode()), strict=True))[1:]
+    for strict in (False, True):
+        with pytest.raises(csv.Error):
+            list(csv.reader(io.StringIO(output.decode()), strict=strict))
+    rows = list(csv.reader(io.StringIO(output.partition(MARK)[0].decode()), strict=True))[1:]
     assert [int(number) for number, _ in rows] == list(range(len(rows)))
 
 
@@ -84,3 +86,11 @@ def test_the_cut_is_marked_after_kill_9_in_quotes_or_not(shared_cluster, text):
         pandas.read_csv(io.BytesIO(output))
     with pytest.raises(csv.Error):
         list(csv.reader(io.StringIO(output.decode())))
+
+
+def test_the_cut_is_marked_after_kill_9_of_the_commands_group(shared_cluster):
+    options = {"stdout": subprocess.PIPE, "process_group": 0}
+    with started(shared_cluster.host, "query", ENDLESS, "--format=csv", **options) as query:
+        wait_until(lambda: waits_to_write(query, query.stdout), "a full pipe")
+        os.killpg(query.pid, signal.SIGKILL)
+        assert query.stdout.read().endswith(MARK)

@@ -110,10 +110,18 @@ def test_csv_tells_null_from_empty_text(host):
     assert output(host, "SELECT NULL::VARCHAR AS a, '' AS b", "csv").stdout == b'a,b\n,""\n'
 
 
-def test_csv_of_one_column_never_writes_both_alike(host):
-    assert output(host, "SELECT unnest([NULL, '']) AS a", "csv").stdout == b'a\n\n""\n'
-    late = "SELECT CASE WHEN range = 2999999 THEN '' END FROM range(3000000)"
-    done = host.run("query", late, "--format=csv", check=False)
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT NULL::TEXT",
+        "SELECT NULL::BLOB",
+        "SELECT NULL::ENUM('', 'a')",
+        "SELECT unnest(['', NULL])",
+        "SELECT CASE WHEN range < 2999999 THEN '' END FROM range(3000000)",
+    ],
+)
+def test_csv_of_one_column_never_writes_null_like_empty_text(host, sql):
+    done = host.run("query", sql, "--format=csv", check=False)
     assert done.returncode == 1 and "second column" in done.stderr
 
 

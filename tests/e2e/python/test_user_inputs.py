@@ -155,7 +155,7 @@ def test_pandas_gets_exact_integers_and_numeric_sums(host):
     assert kinds == ["Int64", "UInt64", "int32", "int64", "Int64"]
 
 
-@pytest.mark.parametrize("values", ["[1, NULL, 3]", "['a', NULL, ' ', e'\\t', 'b']", "[NULL]"])
+@pytest.mark.parametrize("values", ["[1, NULL, 3]", "['a', '', ' ', e'\\t', 'b']", "[NULL]"])
 def test_a_one_column_csv_has_no_line_that_readers_drop(shared_cluster, values):
     text = shared_cluster.host.run("query", f"SELECT unnest({values})", "--format=csv").stdout
     count = values.count(",") + 1
