@@ -98,14 +98,14 @@ std::optional<std::shared_ptr<SharedFill>> QueryState::StartFillIfItFits(
   return std::nullopt;
 }
 
-Result<std::shared_ptr<SharedFill>> QueryState::TryStartFill(
-    std::vector<format::FileChunks> needs) {
+Result<std::shared_ptr<SharedFill>> QueryState::TryStartFill(std::vector<format::FileChunks> needs,
+                                                             uint64_t series_bytes) {
   if (needs.empty()) return nullptr;
   LACUNA_ASSIGN(auto fill, source_.StartFill(std::move(needs), stop_.get_token()));
   auto shared = std::make_shared<SharedFill>(std::move(fill));
   const MutexLock lock(mutex_);
-  std::erase_if(fills_, [](const auto& fill) { return fill.expired(); });
-  fills_.push_back(shared);
+  std::erase_if(fills_, [](const auto& fill) { return fill.first.expired(); });
+  fills_.emplace_back(shared, series_bytes);
   unfinished_.push_back(shared);
   return shared;
 }
@@ -127,9 +127,16 @@ void QueryState::FinishFills() {
   for (auto& shared : fills) FinishFill(std::exchange(shared, nullptr));
 }
 
+uint64_t QueryState::SeriesBytesOnDisk() const {
+  const MutexLock lock(mutex_);
+  uint64_t total = 0;
+  for (const auto& [fill, bytes] : fills_) total += fill.expired() ? 0 : bytes;
+  return total;
+}
+
 // The engine's threads have left the query, and a fill's end must not come under the lock.
 void QueryState::Close() LACUNA_UNCHECKED {
-  for (const auto& weak : fills_) {
+  for (const auto& [weak, series_bytes] : fills_) {
     if (const auto shared = weak.lock()) shared->fill.reset();
   }
   unfinished_.clear();

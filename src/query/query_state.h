@@ -80,13 +80,16 @@ class QueryState : public duck::ClientContextState {
   Status CheckSize(const ScanSize& size);
 
   // The fill is null if `needs` is empty.
-  Result<std::shared_ptr<SharedFill>> TryStartFill(std::vector<format::FileChunks> needs);
+  Result<std::shared_ptr<SharedFill>> TryStartFill(std::vector<format::FileChunks> needs,
+                                                   uint64_t series_bytes = 0);
   // Empty if the query runs as a series, perhaps from now on. The fetch limit then allows `needs`.
   std::optional<std::shared_ptr<SharedFill>> StartFillIfItFits(
       const std::vector<format::FileChunks>& needs);
   void FinishFill(const std::shared_ptr<SharedFill>& shared);
   // Returns once every fill started so far is durable.
   void FinishFills();
+  // Of the fills of all its scans' series that have not been let go of.
+  uint64_t SeriesBytesOnDisk() const;
   // Gives up all fills. No scan may be running.
   void Close();
 
@@ -115,7 +118,8 @@ class QueryState : public duck::ClientContextState {
   mutable Mutex mutex_;
   std::optional<Error> error_ LACUNA_GUARDED_BY(mutex_);
   std::vector<std::shared_ptr<SharedFill>> unfinished_ LACUNA_GUARDED_BY(mutex_);
-  std::vector<std::weak_ptr<SharedFill>> fills_ LACUNA_GUARDED_BY(mutex_);
+  // With the bytes of each that is one of a series.
+  std::vector<std::pair<std::weak_ptr<SharedFill>, uint64_t>> fills_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::query

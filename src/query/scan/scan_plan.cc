@@ -31,15 +31,17 @@ RowGroupFeed::RowGroupFeed(duck::ClientContext& context, const ScanShape& shape,
   }
   if (plan.wave) {
     threads_ = UsefulThreads(plan.wave->row_groups);
-    Adopt(plan.wave);
   } else if (all) {
     threads_ = UsefulThreads(*all);
     waves_.Add(*std::move(all));
-    Adopt(waves_.Next());
   } else {
     walk_.emplace(context, shape, plan.on_demand ? plan.on_demand->key : std::nullopt);
-    NextWave();
+    Walk();
   }
+  // The engine sets up all its scans at once, and may read this one only when others have ended.
+  // Its room would be idle until then.
+  const bool in_series = query_.series_fill_bytes() > 0;
+  Adopt(plan.wave ? plan.wave : in_series ? std::make_shared<Wave>() : waves_.Next());
   if (plan.on_demand) threads_ = OnDemandThreads(context);
   threads_ = std::min(threads_, waves_.threads_max());
 }
@@ -71,22 +73,23 @@ void RowGroupFeed::Adopt(std::shared_ptr<const Wave> wave) {
   }
 }
 
+void RowGroupFeed::Walk() {
+  waves_.FinishAll();
+  TreeWalk::Amount amount = {.footer_bytes = query_.options().scan_footer_bytes_max / 2};
+  if (plan_.on_demand) {
+    ApplyCutOff();
+    amount.row_groups = std::exchange(wave_size_, std::min(2 * wave_size_, kOnDemandWaveMax));
+  }
+  std::vector<RowGroup> row_groups = walk_->Next(amount).row_groups;
+  if (!std::exchange(has_walked_, true)) threads_ = UsefulThreads(row_groups);
+  waves_.Add(std::move(row_groups));
+}
+
 bool RowGroupFeed::NextWave() {
   if (!walk_ && waves_.empty() && query_.series_fill_bytes() == 0) return false;
   // The last wave's footers and pins go when its fill is finished and its last row group is read.
-  const bool is_first = !wave_;
   wave_.reset();
-  if (walk_ && waves_.empty()) {
-    waves_.FinishAll();
-    TreeWalk::Amount amount = {.footer_bytes = query_.options().scan_footer_bytes_max / 2};
-    if (plan_.on_demand) {
-      ApplyCutOff();
-      amount.row_groups = std::exchange(wave_size_, std::min(2 * wave_size_, kOnDemandWaveMax));
-    }
-    std::vector<RowGroup> row_groups = walk_->Next(amount).row_groups;
-    if (is_first) threads_ = UsefulThreads(row_groups);
-    waves_.Add(std::move(row_groups));
-  }
+  if (walk_ && waves_.empty()) Walk();
   Adopt(waves_.Next());
   if (wave_->row_groups.empty()) waves_.FinishAll();
   return !wave_->row_groups.empty();

@@ -52,7 +52,8 @@ class RowGroupFeed {
     uint64_t sequence = 0;
   };
 
-  // May probe, and starts the first fill. `shape` and `plan` must outlive the feed.
+  // May probe, and starts the first fill unless that is one of a series. `shape` and `plan` must
+  // outlive the feed.
   RowGroupFeed(duck::ClientContext& context, const ScanShape& shape, const ScanPlan& plan);
 
   // May wait for chunks. Empty at the end.
@@ -64,6 +65,7 @@ class RowGroupFeed {
   size_t UsefulThreads(std::span<const RowGroup> row_groups) const;
   size_t OnDemandThreads(duck::ClientContext& context) const;
   void Adopt(std::shared_ptr<const Wave> wave) LACUNA_REQUIRES(mutex_);
+  void Walk() LACUNA_REQUIRES(mutex_);
   bool NextWave() LACUNA_REQUIRES(mutex_);
   void ApplyCutOff() LACUNA_REQUIRES(mutex_);
   size_t NextArrival() LACUNA_REQUIRES(mutex_);
@@ -75,6 +77,7 @@ class RowGroupFeed {
 
   Mutex mutex_;
   std::optional<TreeWalk> walk_ LACUNA_GUARDED_BY(mutex_);  // if there can be further waves
+  bool has_walked_ LACUNA_GUARDED_BY(mutex_) = false;
   uint64_t wave_size_ LACUNA_GUARDED_BY(mutex_) = 1;
   WaveQueue waves_;  // Under mutex_, but for DoChores().
   std::shared_ptr<const Wave> wave_ LACUNA_GUARDED_BY(mutex_);

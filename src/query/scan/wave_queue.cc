@@ -39,7 +39,7 @@ void WaveQueue::Add(std::vector<RowGroup> row_groups) {
   if (auto fill = query_.StartFillIfItFits(ListNeedsToAwait(query_, shape_, row_groups))) {
     const MutexLock starting(starting_);
     ForgetReleased();
-    on_disk_.push_back({*fill});
+    on_disk_.emplace_back(*fill);
     const MutexLock lock(mutex_);
     started_.push_back({std::make_shared<Wave>(std::move(row_groups), *std::move(fill))});
     return;
@@ -101,13 +101,13 @@ bool WaveQueue::FinishOne(size_t waves_left) {
 }
 
 bool WaveQueue::ForgetReleased() {
-  return std::erase_if(on_disk_, [](const OnDisk& wave) { return wave.fill.expired(); }) > 0;
+  return std::erase_if(on_disk_, [](const auto& fill) { return fill.expired(); }) > 0;
 }
 
 bool WaveQueue::HasShareLeft() {
   ForgetReleased();
-  uint64_t bytes = std::max(query_.series_fill_bytes(), BytesOf(waiting_.front()));
-  for (const OnDisk& wave : on_disk_) bytes += wave.bytes;
+  const uint64_t bytes =
+      query_.SeriesBytesOnDisk() + std::max(query_.series_fill_bytes(), BytesOf(waiting_.front()));
   return on_disk_.empty() || bytes <= kWavesOnDiskMax * query_.series_fill_bytes();
 }
 
@@ -154,7 +154,7 @@ Status WaveQueue::StartOne(uint64_t bytes_max) {
     bytes += more;
     row_groups.push_back(row_group);
   }
-  auto outcome = query_.TryStartFill(ListNeeds(shape_, row_groups));
+  auto outcome = query_.TryStartFill(ListNeeds(shape_, row_groups), bytes);
   if (IsOverBudget(outcome.status())) {
     tight_bytes_max_ = bytes_max;
     return outcome.status();
@@ -162,7 +162,7 @@ Status WaveQueue::StartOne(uint64_t bytes_max) {
   query_.Check(outcome.status());
   std::shared_ptr<SharedFill> fill = *std::move(outcome);
   waiting_.erase(waiting_.begin(), waiting_.begin() + std::ssize(row_groups));
-  on_disk_.push_back({fill, bytes});
+  on_disk_.emplace_back(fill);
   const MutexLock lock(mutex_);
   started_.push_back({std::make_shared<Wave>(std::move(row_groups), std::move(fill)), bytes});
   return {};

@@ -44,11 +44,6 @@ class WaveQueue {
     uint64_t bytes = 0;
   };
 
-  struct OnDisk {
-    std::weak_ptr<SharedFill> fill;
-    uint64_t bytes = 0;
-  };
-
   uint64_t BytesOf(const RowGroup& row_group) const;
   bool HasStarted();
   void StartFirst() LACUNA_REQUIRES(starting_);
@@ -57,7 +52,8 @@ class WaveQueue {
   Status StartOne(uint64_t bytes_max) LACUNA_REQUIRES(starting_);
   bool FinishOne(size_t waves_left);
   bool ForgetReleased() LACUNA_REQUIRES(starting_);
-  // Whether one more wave would keep the series within its share of the budget.
+  // Whether one more wave would keep all the query's series within their share of the budget. A
+  // scan may always have one.
   bool HasShareLeft() LACUNA_REQUIRES(starting_);
   bool AwaitRelease(Duration wait_max) LACUNA_REQUIRES(starting_);
 
@@ -68,7 +64,7 @@ class WaveQueue {
   std::atomic<bool> starting_ahead_ = false;
   Mutex starting_;
   std::deque<RowGroup> waiting_ LACUNA_GUARDED_BY(starting_);
-  std::vector<OnDisk> on_disk_ LACUNA_GUARDED_BY(starting_);
+  std::vector<std::weak_ptr<SharedFill>> on_disk_ LACUNA_GUARDED_BY(starting_);
   bool waits_for_laggards_ LACUNA_GUARDED_BY(starting_) = true;
   // Set once a wave has found no room. From then on none is larger, and none is started ahead.
   std::optional<uint64_t> tight_bytes_max_ LACUNA_GUARDED_BY(starting_);

@@ -127,12 +127,15 @@ def test_it_uses_what_pins_leave_and_one_row_group_must_fit(make_cluster):
     assert refusal(cluster.host.query("SELECT sum(a) FROM whole")) == ("missing", "over_budget")
 
 
-def test_a_series_of_many_scans_does_not_refuse_itself(make_cluster):
-    """Each scan holds its first fill from the start, and together those pass the budget."""
-    cluster = make_cluster(disk_budget=20 * CHUNK_BYTES, threads=2, reuse=False, follow=False)
+@pytest.mark.parametrize("threads", [2, 8])
+def test_a_series_of_many_scans_does_not_wait_for_its_own_room(make_cluster, threads):
+    """A first fill for each scan would pass the budget."""
+    cluster = make_cluster(disk_budget=20 * CHUNK_BYTES, threads=threads, reuse=False, follow=False)
     parts = [numbers(groups=4, start=i * 1_000_000, seed=i) for i in range(24)]
     for i, part in enumerate(parts):
         publish(cluster, part, table=f"t{i}")
     scans = (f"SELECT {i} AS part, sum(a) FROM t{i}" for i in range(len(parts)))
     rows = cluster.host.rows(" UNION ALL ".join(scans))
     assert sorted(rows) == [[i, *sum_of(part)[0][:1]] for i, part in enumerate(parts)]
+    # A query takes room from its own fills only once they have been idle for seconds.
+    assert threads > 2 or cluster.host.status()["room_takeovers"] == 0
