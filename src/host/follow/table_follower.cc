@@ -22,6 +22,7 @@ constexpr uint64_t kBudgetShare = 3;
 constexpr size_t kPublishParts = 8;
 constexpr uint64_t kFooterBytesMax = uint64_t{64} << 20U;  // in hand at once
 constexpr size_t kPublishesWaitingMax = 64;
+constexpr size_t kSkippedVersionsReadMax = 256;
 constexpr Duration kRetryPause = std::chrono::seconds(5);
 // After a rewrite, a host rests twice as long as each step of this size took.
 constexpr uint64_t kRewarmStepBytes = uint64_t{64} << 20U;
@@ -96,6 +97,8 @@ void TableFollower::Observe(const RootPtr& root, std::span<const ChunksRead> rea
     if (!advanced.ok()) retry_at_ = After(kRetryPause);
     Log("comparing versions", advanced);
   }
+  // Only a version has files that a query can read.
+  for (const ChunksRead& read : reads) NoteCommitted(read.file);
   if (trust == Predictor::Trust::kStated) {
     if (!stated_) stated_.emplace(StartPredictor(means_.mirror, trust, learned_.root()));
     stated_->Observe(reads, Clock::now());
@@ -161,6 +164,7 @@ Status TableFollower::CatchUp(const format::Token& head) {
 }
 
 Status TableFollower::Advance(const RootPtr& root) {
+  LACUNA_TRY(NoteCommittedBefore(*root));
   FetchedPages pages(means_, table_);
   Result<TreeDiff> diff = DiffTrees(this->root().tree, root->tree, pages);
   if (!diff.ok()) {
@@ -180,9 +184,7 @@ Status TableFollower::Advance(const RootPtr& root) {
   // What was spread is now alive, and what a rewrite has removed is no longer wanted.
   for (const format::FileEntry& file : diff->added) {
     means_.mirror.Revive(table_, file.id);
-    means_.spread_list.Committed(table_, file.id);
-    uncommitted_.erase(file.id);
-    inherited_.erase(file.id);
+    NoteCommitted(file.id);
   }
   std::set<Digest> removed;
   for (const format::FileEntry& file : diff->removed) {
@@ -192,6 +194,31 @@ Status TableFollower::Advance(const RootPtr& root) {
   std::erase_if(to_rewarm_, [&](auto& file) { return removed.contains(file.footer->id()); });
   if (change.rewritten.empty()) return {};
   Log("planning after a rewrite", PlanRewarm(hot, std::move(change.rewritten)));
+  return {};
+}
+
+void TableFollower::NoteCommitted(const Digest& file) {
+  means_.spread_list.Committed(table_, file);
+  uncommitted_.erase(file);
+  inherited_.erase(file);
+}
+
+// A version that it has skipped may have had a spread file, which a compaction has since replaced.
+Status TableFollower::NoteCommittedBefore(format::Root later) {
+  if (later.number <= root().number + 1 || (uncommitted_.empty() && inherited_.empty())) return {};
+  FetchedPages pages(means_, table_);
+  for (size_t steps = 0;
+       steps < kSkippedVersionsReadMax && later.parent && later.number > root().number + 1;
+       ++steps) {
+    Result<format::Root> skipped =
+        means_.filler.Root({table_, later.number - 1, *later.parent}, means_.stop);
+    const Result<TreeDiff> diff =
+        skipped.ok() ? DiffTrees(skipped->tree, later.tree, pages) : skipped.error();
+    // No query can read what has expired and been freed.
+    if (!diff.ok()) return diff.error().reason == Reason::kNotHere ? Status() : diff.status();
+    for (const format::FileEntry& file : diff->removed) NoteCommitted(file.id);
+    later = *std::move(skipped);
+  }
   return {};
 }
 

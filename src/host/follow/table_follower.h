@@ -75,6 +75,8 @@ class TableFollower {
 
   Status CatchUp(const format::Token& head);
   Status Advance(const RootPtr& root);
+  void NoteCommitted(const Digest& file);
+  Status NoteCommittedBefore(format::Root later);
   Status FetchPublish(const Predictor::Publish& publish);
   Status PlanRewarm(HotRows& hot, std::vector<format::FileEntry> files);
   void Rewarm();

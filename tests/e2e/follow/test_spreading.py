@@ -164,3 +164,21 @@ def test_it_keeps_a_spread_that_was_committed_while_it_was_off(cluster):
     host.start()
     wait_until(lambda: list_file.stat().st_size < listed_bytes, "the host to hear of the commit")
     assert fetched_ahead(host) == 0 and set(mirrored_files(host)) == files
+
+
+def test_it_keeps_a_spread_that_was_committed_and_compacted_while_it_was_off(cluster):
+    hours, host = Hours(cluster), cluster.host
+    hours.teach([host])
+    hours.published.append(hours.next_rows())
+    staged = stage(hours, hours.published[-1], "--spread", "--hold=60s")
+    assert fetched_ahead(host) > 0
+    list_file = host.data / "spread"
+    host.kill()
+    listed_bytes = list_file.stat().st_size
+    committed = cluster.run("commit", staged).stdout.strip()
+    cluster.run("compact", "t")
+    host.start()
+    wait_until(lambda: list_file.stat().st_size < listed_bytes, "the host to settle the spread")
+    rest(host)
+    host.rows(hours.sql(), at=committed)
+    assert host.chunk_bytes_fetched() == 0
