@@ -257,6 +257,11 @@ class WorkerSession {
                   "something outside the host killed the process that ran the query, as the kernel "
                   "does when the machine is out of memory; run it again");
     }
+    if (signal == 0 && worker_.jobs_done == 0) {
+      return Fail(Code::kMissing, Reason::kNoWorker,
+                  "the process that was to run the query could not start; see the host's log, and "
+                  "its limits on threads and processes");
+    }
     return Fail(Code::kInvalid, Reason::kEngineCrashed,
                 "the SQL engine crashed on this query ({}), as it does on values or SQL that nest "
                 "very deeply; no other query was affected",

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <fstream>
+#include <system_error>
 #include <thread>
 #include <utility>
 
@@ -34,7 +35,7 @@ void ExitOnError(const Status& status) {
 }
 
 // SQL can loop without ever calling the daemon.
-void EndWithDaemon(int link_fd) {
+Status EndWithDaemon(int link_fd) try {
   std::thread([link_fd] {
     ExemptThreadFromGrant();
     pollfd link{.fd = link_fd, .events = POLLRDHUP};
@@ -42,6 +43,9 @@ void EndWithDaemon(int link_fd) {
     }
     EndWithoutDaemon();
   }).detach();
+  return {};
+} catch (const std::system_error& error) {
+  return Fail(Code::kMissing, Reason::kNoWorker, "the system gave it no thread ({})", error.what());
 }
 
 [[noreturn]] void Work(WorkerLink& link, const WorkerSettings& settings, query::Engine& engine) {
@@ -53,7 +57,7 @@ void EndWithDaemon(int link_fd) {
     KeepWithinGrant();
     ExitOnError(Confine(settings.mirror_folder, settings.FolderOf(::getpid())));
   }
-  EndWithDaemon(link.fd());
+  ExitOnError(EndWithDaemon(link.fd()));
   ExitOnError(engine.Start(settings.SpillFolderOf(::getpid())));
 
   Daemon daemon(link);
