@@ -33,6 +33,10 @@ class SickMachine:
         for fault in self._faults.glob("no-route-*"):
             fault.unlink()
 
+    def has_hung(self) -> bool:
+        """Whether a sync has ever waited for a disk that hangs."""
+        return (self._faults / "has-hung").exists()
+
     @contextlib.contextmanager
     def disk(self, does: str) -> Iterator[None]:
         """Within the block, each sync of its disk "hangs" or "fails".

@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -12,13 +13,16 @@
 
 namespace {
 
-// A fault is on while a file of its name is in the folder that LACUNA_FAULTS names.
-bool Has(const std::string& fault) {
+std::string PathOf(const std::string& name) {
   static const std::string folder = std::getenv("LACUNA_FAULTS");
-  return access((folder + "/" + fault).c_str(), F_OK) == 0;
+  return folder + "/" + name;
 }
 
+// A fault is on while a file of its name is in the folder that LACUNA_FAULTS names.
+bool Has(const std::string& fault) { return access(PathOf(fault).c_str(), F_OK) == 0; }
+
 int Sync(const char* name, int descriptor) {
+  if (Has("disk-hangs")) mkdir(PathOf("has-hung").c_str(), S_IRWXU);
   while (Has("disk-hangs")) usleep(10'000);
   if (!Has("disk-fails")) return reinterpret_cast<int (*)(int)>(dlsym(RTLD_NEXT, name))(descriptor);
   errno = EIO;

@@ -74,20 +74,47 @@ std::string_view SqlRow::Bytes(int column) const {
   return {data, static_cast<size_t>(sqlite3_column_bytes(statement_, column))};
 }
 
-Result<std::unique_ptr<Database>> Database::Open(FileSystem& file_system, const Path& path,
-                                                 int format_version, const std::string& schema) {
-  LACUNA_TRY(PrepareIfEmpty(file_system, path));
-  LACUNA_TRY(MakePrivate(file_system, path));
-  LACUNA_TRY(RewriteLog(file_system, path));
+Result<std::unique_ptr<Database>> Database::Connect(FileSystem& file_system, const Path& path) {
+  // That one keeps the log's index in this process's memory, and makes no file for it.
+  const char* const vfs =
+      file_system.SqliteVfs() != nullptr ? file_system.SqliteVfs() : "unix-excl";
   sqlite3* connection = nullptr;
-  const int code = sqlite3_open_v2(path.c_str(), &connection,
-                                   SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX,
-                                   file_system.SqliteVfs());
+  const int code =
+      sqlite3_open_v2(path.c_str(), &connection,
+                      SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, vfs);
   std::unique_ptr<Database> database(new Database(connection, path));
   LACUNA_TRY(database->Checked(code));
   // A build with STAT4 otherwise parses a statement again whenever its values change.
   sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_QPSG, 1, nullptr);
+  // A close empties the log and keeps its file, which a disk with no free inode could not make
+  // again.
+  int keep_log = 1;
+  sqlite3_file_control(connection, "main", SQLITE_FCNTL_PERSIST_WAL, &keep_log);
+  return database;
+}
+
+Result<std::unique_ptr<Database>> Database::OpenReader(FileSystem& file_system, const Path& path) {
+  LACUNA_ASSIGN(std::unique_ptr<Database> reader, Connect(file_system, path));
+  sqlite3_db_config(reader->connection_, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+  // The query has it open the log now, while there are descriptors to be had.
+  LACUNA_TRY(reader->RunScript(
+      "PRAGMA query_only = ON; PRAGMA temp_store = MEMORY; SELECT count(*) FROM sqlite_schema"));
+  return reader;
+}
+
+Result<std::unique_ptr<Database>> Database::Open(FileSystem& file_system, const Path& path,
+                                                 int format_version, const std::string& schema,
+                                                 Readers readers) {
+  LACUNA_TRY(PrepareIfEmpty(file_system, path));
+  LACUNA_TRY(MakePrivate(file_system, path));
+  LACUNA_TRY(RewriteLog(file_system, path));
+  LACUNA_ASSIGN(std::unique_ptr<Database> database, Connect(file_system, path));
+  if (readers == Readers::kNone) LACUNA_TRY(database->RunScript("PRAGMA locking_mode = EXCLUSIVE"));
   LACUNA_TRY(database->Initialize(format_version, schema));
+  // A checkpoint that empties the log waits for a read to end.
+  constexpr int kReadMillisecondsMax = 60'000;
+  if (readers == Readers::kAllowed)
+    sqlite3_busy_timeout(database->connection_, kReadMillisecondsMax);
   // SQLite ignores a failure to sync the folder of a new file.
   LACUNA_TRY(file_system.SyncDirectory(path.parent_path()));
   return database;
@@ -99,7 +126,6 @@ Database::~Database() {
 }
 
 Status Database::Initialize(int format_version, const std::string& schema) {
-  LACUNA_TRY(RunScript("PRAGMA locking_mode = EXCLUSIVE"));
   // If the mode can't be set, only the row that comes back says so.
   std::string mode;
   LACUNA_TRY(Query("PRAGMA journal_mode = WAL", [&](const SqlRow& row) { mode = row.Bytes(0); }));

@@ -33,19 +33,24 @@ class SqlRow {
   sqlite3_stmt* statement_;
 };
 
-// One connection, in write-ahead mode with an exclusive lock (so the VFS needs no shared memory).
+// One connection, in write-ahead mode, with a lock that keeps other processes out.
 // Not thread-safe. Statements are prepared once and kept. Parameters are integers, or strings and
 // digests, which are bound as blobs. A damaged database gives kCorrupt and a full disk kNoSpace.
 class Database {
  public:
   using RowHandler = std::function<void(const SqlRow&)>;
+  enum class Readers : uint8_t { kNone, kAllowed };
 
   // Opens or creates the file, and runs `schema` (any number of statements) if it is new. A
   // database whose stored format number is not `format_version` is refused as kInvalid. One whose
   // stored schema is not `schema` to the letter is damaged, so that text is part of the format. The
   // caller must have locked the folder against other processes.
   static Result<std::unique_ptr<Database>> Open(FileSystem& file_system, const Path& path,
-                                                int format_version, const std::string& schema);
+                                                int format_version, const std::string& schema,
+                                                Readers readers = Readers::kNone);
+  // A second connection to a database that is open with kAllowed, and must stay so until this one
+  // ends. It reads what has been committed, without waiting for a write or a sync.
+  static Result<std::unique_ptr<Database>> OpenReader(FileSystem& file_system, const Path& path);
   Database(const Database&) = delete;
   Database& operator=(const Database&) = delete;
   ~Database();
@@ -73,6 +78,7 @@ class Database {
  private:
   Database(sqlite3* connection, Path path) : connection_(connection), path_(std::move(path)) {}
 
+  static Result<std::unique_ptr<Database>> Connect(FileSystem& file_system, const Path& path);
   Status Initialize(int format_version, const std::string& schema);
   Status CheckSchema(const std::string& schema);
   Result<std::string> SchemaText();

@@ -19,11 +19,12 @@ struct Route {
   Status (*run)(const Call&);
 };
 
-constexpr std::array<Route, 23> kRoutes = {{
+constexpr std::array<Route, 24> kRoutes = {{
     {"POST", "/v1/query", Query},
     {"POST", "/v1/explain", Explain},
     {"POST", "/v1/fetch", Fetch},
     {"POST", "/v1/resolve", Resolve},
+    {"POST", "/v1/head", FindHead},
     {"POST", "/v1/follow", Follow},
     {"POST", "/v1/unfollow", Unfollow},
     {"POST", "/v1/watch", Watch},
@@ -85,7 +86,7 @@ void Serve(const Parts& parts, net::BlockingExchange& exchange) {
     static_cast<void>(exchange.Respond(path == "/health" ? HealthPage(parts) : MetricsPage(parts)));
     return;
   }
-  Reply reply(exchange);
+  Reply reply(exchange, parts.long_heads);
   const Status status = Dispatch(parts, exchange, reply);
   if (!status.ok()) reply.EndWithError(status.error());
 }

@@ -26,6 +26,7 @@ Status Query(const Call& call);
 Status Explain(const Call& call);
 Status Fetch(const Call& call);
 Status Resolve(const Call& call);
+Status FindHead(const Call& call);
 
 // definition_calls.cc
 Status Define(const Call& call);

@@ -30,6 +30,7 @@
 #include "host/run/queries.h"
 #include "host/spill_account.h"
 #include "host/summary.h"
+#include "host/wire/long_heads.h"
 #include "host/wire/request_memory.h"
 #include "host/worker/confinement.h"
 #include "mirror/disk_check.h"
@@ -105,10 +106,26 @@ class RunningHost final : public Host {
     request_memory_.emplace(std::min(memory / 8, kRequestBytesMax));
     shelf_.emplace(std::min(memory / 32, kShelfBytesMax));
     OpenDefinitions(file_system, options);
-    parts_.emplace(Parts{*mirror_, *filler_, *later_fills_, *workers_, board_, *heads_, notices_,
-                         *follower_, helpers_, metrics_, *spill_, *request_memory_, *trimmer_,
-                         *shelf_, precomputer_, *definitions_, *pin_keeper_,
-                         options.fetch_limit_bytes, options.query_timeout});
+    parts_.emplace(Parts{*mirror_,
+                         *filler_,
+                         *later_fills_,
+                         *workers_,
+                         board_,
+                         *heads_,
+                         notices_,
+                         *follower_,
+                         helpers_,
+                         metrics_,
+                         *spill_,
+                         *request_memory_,
+                         *trimmer_,
+                         *shelf_,
+                         precomputer_,
+                         *definitions_,
+                         *pin_keeper_,
+                         long_heads_,
+                         options.fetch_limit_bytes,
+                         options.query_timeout});
     LACUNA_TRY(StartReuse(options));
     heads_->OnAccepted([this](const std::string& table) { follower_->Forget(table); });
     follower_->Start();
@@ -124,6 +141,7 @@ class RunningHost final : public Host {
   // shelf and 5/8 to the engine. The rest is for requests, transfers and results on their way.
   Status OpenMirror(FileSystem& file_system, const HostOptions& options, uint64_t memory) {
     mirror::Options settings{.folder = options.data, .budget_bytes = options.disk_budget_bytes};
+    settings.frees_whole_extents = mirror::FreesWholeExtents(options.data);
     settings.cache_bytes = std::min<uint64_t>(memory / 8, uint64_t{1} << 30);
     LACUNA_ASSIGN(mirror_, mirror::Mirror::Open(file_system, settings));
     return mirror::CheckCanFreeSpace(file_system, options.data);
@@ -233,6 +251,7 @@ class RunningHost final : public Host {
   std::unique_ptr<follow::Follower> follower_;
   ThreadPool helpers_{kQueriesMax * kHelpersPerQuery};
   QueryBoard board_;
+  LongHeads long_heads_;
   std::optional<WorkerPool> workers_;
   std::optional<SpillAccount> spill_;
   std::optional<RequestMemory> request_memory_;

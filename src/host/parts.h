@@ -22,6 +22,7 @@ class Notices;
 
 class DefinitionStore;
 class HostMetrics;
+class LongHeads;
 class MemoryTrimmer;
 class PinKeeper;
 class Precomputer;
@@ -49,6 +50,7 @@ struct Parts {
   Precomputer& precomputer;
   DefinitionStore& definitions;
   const PinKeeper& pin_keeper;
+  LongHeads& long_heads;
   uint64_t fetch_limit_bytes = 0;
   Duration query_timeout{};  // Zero means none.
 };

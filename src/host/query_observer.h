@@ -23,6 +23,10 @@ class QueryObserver {
   // Before a stale refusal: by table, the version that the user could name instead.
   virtual void OfferLastConfirmed(const Json& /*last_confirmed*/) {}
 
+  // The query was cancelled but can't end yet, as when it waits for a disk that hangs. Its client
+  // should be told now. Any other call may still follow.
+  virtual void GiveUp(const Error& /*why*/) {}
+
   // The answer has been released, and its first bytes or its end follow. It is called once at most,
   // and then the query never runs again. `head` has `versions`, `releases` and any `definitions`.
   virtual void BeginAnswer(std::string_view /*content_type*/, const Json& /*head*/) {}

@@ -1,5 +1,8 @@
 #include "mirror/disk_check.h"
 
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
 namespace lacuna::mirror {
 
 Status CheckCanFreeSpace(FileSystem& file_system, const Path& folder) {
@@ -15,6 +18,15 @@ Status CheckCanFreeSpace(FileSystem& file_system, const Path& folder) {
               "the file system of {} can't punch holes, so nothing could ever be evicted ({}); put "
               "`data` on a local one such as ext4 or XFS",
               folder.string(), punched.error().message);
+}
+
+bool FreesWholeExtents(const Path& folder) {
+  struct statfs system{};
+  Path existing = std::filesystem::absolute(folder);
+  while (::statfs(existing.c_str(), &system) != 0 && existing.has_relative_path()) {
+    existing = existing.parent_path();
+  }
+  return system.f_type == BTRFS_SUPER_MAGIC;
 }
 
 }  // namespace lacuna::mirror

@@ -10,4 +10,8 @@ namespace lacuna::mirror {
 // which must have been opened as a mirror.
 Status CheckCanFreeSpace(FileSystem& file_system, const Path& folder);
 
+// Whether the file system that has the folder, or will have it, keeps an extent's space until all
+// of it has been punched, as btrfs does. A file's count of blocks does not show that space.
+bool FreesWholeExtents(const Path& folder);
+
 }  // namespace lacuna::mirror

@@ -218,7 +218,8 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
       presence(*folder.presence),
       pins(*folder.pins),
       disk{file_system, options.folder / kSparseFolder,
-           DescriptorCache(file_system, options.descriptors_max, options.io_threads_max)},
+           DescriptorCache(file_system, options.descriptors_max, options.io_threads_max,
+                           options.frees_whole_extents)},
       derived(file_system, options.folder / "partials"),
       clock(presence.totals().clock,
             options.half_life_budgets * static_cast<double>(folder.budget_bytes)),
@@ -297,12 +298,14 @@ Status Mirror::PutFooters(const std::string& table, std::span<const format::Foot
   return status;
 }
 
-Status Mirror::Flush(std::span<const Digest> ids) {
+Status Mirror::Flush(std::span<const Digest> ids, const ColumnsByTable& columns) {
   Batch batch;
   std::vector<Claim> claims;
   for (const SparseFilePtr& file : parts_->files.PeekAll(ids)) {
     const SparseFile::Chores chores = file->chores();
     if (!chores.hold_footer && !chores.save_excerpt) continue;
+    const auto used = columns.find(file->name().table);
+    if (!chores.hold_footer && used != columns.end() && file->HasRecorded(used->second)) continue;
     claims.emplace_back(file, std::vector<uint32_t>());
     batch[file].hold_footer = chores.hold_footer;
   }
@@ -433,13 +436,19 @@ Status Mirror::Pin(const std::string& name, std::span<const format::FileChunks> 
   for (const Digest& id : metadata) lengths[id] = 0;
   for (const format::FileChunks& file : chunks) {
     lengths[file.footer->id()] = 0;
+    lengths[MarkOfPlaces(file.footer->id())] = 0;
     for (const uint32_t index : file.chunks) {
       const format::Chunk chunk = file.footer->chunk(index);
       lengths[chunk.sha256] = chunk.length;
+      lengths[MarkOfPlace(file.footer->id(), index)] = 0;
     }
   }
   const Budget::Turn no_eviction = parts_->budget.TakeTurn(0, Budget::Dead::kAsKnown);
   return parts_->pins.Add(name, lengths, records);
+}
+
+Status Mirror::CheckPinName(const std::string& name) const {
+  return CheckOneSpelling(name, *parts_->pins.Current());
 }
 
 Status Mirror::AddToPin(const std::string& name, std::span<const PinRecord> records) {

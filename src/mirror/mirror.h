@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -64,7 +65,9 @@ class Mirror {
 
   // Call it before an answer leaves, with the id of each root, page and footer that the query
   // used. It makes them durable together, and costs next to nothing if they already are.
-  Status Flush(std::span<const Digest> ids);
+  // For a table that `columns` has, only those columns of an excerpt need be saved.
+  using ColumnsByTable = std::map<std::string, std::vector<std::string>>;
+  Status Flush(std::span<const Digest> ids, const ColumnsByTable& columns = {});
 
   // The roots that are held under a number, in no order. Not checked, unlike Recall's.
   Result<std::vector<format::Token>> HeldVersions(const std::string& table);
@@ -127,6 +130,8 @@ class Mirror {
   // forgotten. It writes nothing if that is no news.
   Status NoteTags(std::span<const PinRecord> tags);
   // Fails with kNotFound.
+  // Fails as Pin would now, if only its case tells the name from that of another pin.
+  Status CheckPinName(const std::string& name) const;
   Status Unpin(const std::string& name);
   std::vector<PinInfo> Pins() const;
   // Whether the pin has this chunk, root, page or footer. That may not be held.

@@ -8,7 +8,7 @@
 //   4. Recorder::repair_mutex_, Recorder::moves_mutex_, PinStore::change_mutex_
 //   5. Recorder::reclaim_mutex_, Recorder::transaction_mutex_, then FileSet::load_mutexes_
 //   6. SparseFile::sync_mutex_, then SparseFile::layout_mutex_
-//   7. Presence::mutex_, which is held over the database's calls
+//   7. Presence::mutex_, then Presence::reader_mutex_, which are held over the database's calls
 //   8. [Tenancy::mutex_], [FileSet::mutex_], [SparseFile::mutex_], then all others
 #pragma once
 

@@ -37,6 +37,14 @@ class PinsTest : public MirrorFixture {
   const PinRecord record_ = {.versions = {{{kTable, 3, Sha256("root")}}}};
 };
 
+TEST_F(PinsTest, OfTwoNamesThatDifferInCaseOnlyTheFirstToBeSavedIsAPin) {
+  ASSERT_OK(mirror_->CheckPinName("eod"));
+  ASSERT_OK(mirror_->CheckPinName("EOD"));
+  Pin("eod");
+  EXPECT_EQ(mirror_->Pin("EOD", {}, {}, {}).error().reason, Reason::kNameConflict);
+  EXPECT_EQ(mirror_->Pins().size(), 2);
+}
+
 TEST_F(PinsTest, APinOutlastsTheLossOfTheDatabase) {
   mirror_.reset();
   std::filesystem::remove(options_.folder / "presence.db");

@@ -34,6 +34,7 @@ struct Options {
   // Memory for parsed footers and pages that no query is using.
   uint64_t cache_bytes = uint64_t{96} << 20U;
   size_t descriptors_max = 64;
+  bool frees_whole_extents = false;  // See FreesWholeExtents.
   // The most threads that one call uses to sync, copy or verify. None outlives the call.
   size_t io_threads_max = 16;
   // How long the query that is next in line for room waits for younger or idle ones to release it,

@@ -3,20 +3,36 @@
 #include <sqlite3.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
+#include <deque>
+#include <map>
 #include <memory>
 #include <string>
 #include <tuple>
 #include <utility>
+#include <vector>
+
+#include "base/mutex.h"
 
 namespace lacuna::sim {
 namespace {
+
+// What the connections to one database share in memory: the index of its log, and the locks on it.
+struct LogIndex {
+  Mutex mutex;
+  std::deque<std::vector<char>> regions LACUNA_GUARDED_BY(mutex);
+  // For each lock, its holders, and whether theirs is exclusive.
+  std::array<std::map<const sqlite3_file*, bool>, SQLITE_SHM_NLOCK> locks LACUNA_GUARDED_BY(mutex);
+};
 
 struct OpenFile : sqlite3_file {
   FileSystem* file_system = nullptr;
   std::unique_ptr<File> file;
   Path path;
   bool sync_folder = false;
+  int keeps_log = 0;
+  std::shared_ptr<LogIndex> index;
 };
 
 OpenFile& Self(sqlite3_file* file) { return *static_cast<OpenFile*>(file); }
@@ -69,8 +85,61 @@ int Sync(sqlite3_file* file, int /*flags*/) {
   return SQLITE_OK;
 }
 
+int Control(sqlite3_file* file, int operation, void* argument) {
+  if (operation != SQLITE_FCNTL_PERSIST_WAL) return SQLITE_NOTFOUND;
+  int& keeps_log = *static_cast<int*>(argument);
+  if (keeps_log >= 0) Self(file).keeps_log = keeps_log;
+  keeps_log = Self(file).keeps_log;
+  return SQLITE_OK;
+}
+
+LogIndex& IndexOf(sqlite3_file* file) {
+  static Mutex mutex;
+  static std::map<std::pair<FileSystem*, Path>, std::weak_ptr<LogIndex>> indexes;
+  OpenFile& self = Self(file);
+  if (self.index) return *self.index;
+  const MutexLock lock(mutex);
+  std::erase_if(indexes, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<LogIndex>& shared = indexes[{self.file_system, self.path}];
+  self.index = shared.lock();
+  if (!self.index) shared = self.index = std::make_shared<LogIndex>();
+  return *self.index;
+}
+
+int MapIndex(sqlite3_file* file, int region, int bytes, int extend, void volatile** memory) {
+  LogIndex& index = IndexOf(file);
+  const MutexLock lock(index.mutex);
+  while (extend != 0 && std::ssize(index.regions) <= region) index.regions.emplace_back(bytes);
+  *memory = region < std::ssize(index.regions) ? index.regions[region].data() : nullptr;
+  return SQLITE_OK;
+}
+
+int LockIndex(sqlite3_file* file, int first, int count, int flags) {
+  LogIndex& index = IndexOf(file);
+  const MutexLock lock(index.mutex);
+  const bool takes = (flags & SQLITE_SHM_LOCK) != 0;
+  const bool exclusive = (flags & SQLITE_SHM_EXCLUSIVE) != 0;
+  const auto locks = std::span(index.locks).subspan(first, count);
+  for (const auto& holders : locks) {
+    for (const auto& [holder, holds_alone] : holders) {
+      if (takes && holder != file && (exclusive || holds_alone)) return SQLITE_BUSY;
+    }
+  }
+  for (auto& holders : locks) {
+    holders.erase(file);
+    if (takes) holders.emplace(file, exclusive);
+  }
+  return SQLITE_OK;
+}
+
+int UnmapIndex(sqlite3_file* file, int /*remove*/) {
+  LockIndex(file, 0, SQLITE_SHM_NLOCK, SQLITE_SHM_UNLOCK);
+  Self(file).index.reset();
+  return SQLITE_OK;
+}
+
 constexpr sqlite3_io_methods kMethods = {
-    .iVersion = 1,
+    .iVersion = 2,
     .xClose = Close,
     .xRead = Read,
     .xWrite = Write,
@@ -84,9 +153,13 @@ constexpr sqlite3_io_methods kMethods = {
           *reserved = 0;
           return SQLITE_OK;
         },
-    .xFileControl = [](sqlite3_file*, int, void*) { return SQLITE_NOTFOUND; },
+    .xFileControl = Control,
     .xSectorSize = [](sqlite3_file*) { return 4096; },
     .xDeviceCharacteristics = [](sqlite3_file*) { return SQLITE_IOCAP_POWERSAFE_OVERWRITE; },
+    .xShmMap = MapIndex,
+    .xShmLock = LockIndex,
+    .xShmBarrier = [](sqlite3_file* file) { const MutexLock fence(IndexOf(file).mutex); },
+    .xShmUnmap = UnmapIndex,
 };
 
 int Open(sqlite3_vfs* vfs, const char* name, sqlite3_file* file, int flags, int* out_flags) {

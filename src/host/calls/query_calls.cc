@@ -121,6 +121,12 @@ Status Fetch(const Call& call) {
   return EndWith(call, FetchQuery(call.parts, std::move(spec), pin, AskerOf(call)));
 }
 
+Status FindHead(const Call& call) {
+  const std::string id = call.request.Text("id");
+  LACUNA_TRY(call.request.Check());
+  return EndWith(call, call.parts.long_heads.Find(id));
+}
+
 Status Resolve(const Call& call) {
   std::vector<std::string> tables = call.request.Texts("tables");
   const std::vector<std::string> at = call.request.Texts("at");

@@ -200,19 +200,6 @@ Status Pins::CheckOneOwner(const std::string& pin) const {
   return {};
 }
 
-Status Pins::CheckOneSpelling(const std::string& pin) const {
-  const std::vector<mirror::PinInfo> pins = heads_.mirror().Pins();
-  if (std::ranges::count(pins, pin, &mirror::PinInfo::name) > 0) return {};
-  for (const mirror::PinInfo& other : pins) {
-    if (format::FoldCase(other.name) != format::FoldCase(pin)) continue;
-    return Fail(Code::kInvalid, Reason::kNameConflict,
-                "there is a pin '{}', and --at could not tell '{}' from it; spell it so to add to "
-                "it, or choose another name",
-                Printable(other.name), Printable(pin));
-  }
-  return {};
-}
-
 Status Pins::CheckSpellingsAgree(const std::string& name, const std::string& table) const {
   std::map<std::string, format::Token> pins = Of(table);
   std::erase_if(pins, [&](const auto& pin) { return format::FoldCase(pin.first) != name; });

@@ -43,8 +43,6 @@ class Pins {
   // from `pin`, which is not folded, and if two such pins have the name.
   Status CheckOneOwner(const std::string& pin) const;
   Status CheckNamesOneOwner(const std::string& name) const;
-  // Fails if `pin` would be new, and differ from another only in case.
-  Status CheckOneSpelling(const std::string& pin) const;
   // Release 0.2.0 made such pins. Fails if those of this name end at different versions of `table`.
   Status CheckSpellingsAgree(const std::string& name, const std::string& table) const;
 

@@ -167,7 +167,7 @@ Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& p
   const Pins pins(parts.heads, asker.stop);
   if (!pin.empty()) {
     LACUNA_TRY(pins.CheckOneOwner(name));
-    LACUNA_TRY(pins.CheckOneSpelling(name));
+    LACUNA_TRY(parts.mirror.CheckPinName(name));
   }
   const Clock::time_point start = Clock::now();
   PinAndTag target = pin.empty() ? PinAndTag() : pins.Find(format::FoldCase(name));

@@ -16,6 +16,8 @@ namespace lacuna::host {
 namespace {
 
 constexpr Duration kProgressInterval = std::chrono::milliseconds(100);
+// A cancelled query normally ends at once, and frees what it has before its client hears of it.
+constexpr Duration kEndingTimeMax = std::chrono::seconds(2);
 
 void ReportProgress(const std::stop_token& stop, const FillLog& fills, QueryObserver& observer) {
   FillLog::Totals reported;
@@ -299,6 +301,14 @@ Result<Json> RunUntilCancelled(const Run& run, Activity& activity, const Attempt
 
 Result<Json> RunAttempts(const Run& run, const AttemptTask& task) {
   Activity activity(run.call, run.spec.sql, run.asker.user);
+  // Nothing can interrupt a thread that waits for the disk, so another has to reply in its place.
+  std::optional<BackgroundJob> stand_in;
+  const std::stop_callback on_cancel(activity.stop(), [&] {
+    stand_in.emplace([&](const std::stop_token& ended) {
+      const std::optional<Error> why = activity.why_cancelled();
+      if (why && SleepFor(kEndingTimeMax, ended)) run.asker.observer.GiveUp(*why);
+    });
+  });
   if (!run.spec.ahead) run.parts.metrics.QueryBegan();
   Result<Json> reply = RunUntilCancelled(run, activity, task);
   run.parts.board.Leave(activity, reply.status());

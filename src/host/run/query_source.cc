@@ -153,8 +153,13 @@ Result<query::LoadedFooters> QuerySource::Footers(const query::FooterRequest& re
   if (!loaded.ok()) versions_.NoteLacking(request.table);
   LACUNA_TRY(loaded);
   if (options_.will_pin) metadata_to_pin_.Note(request);
+  const MutexLock lock(mutex_);
+  std::vector<std::string>& columns = columns_[request.table];
+  columns.insert(columns.end(), request.columns.begin(), request.columns.end());
+  std::ranges::sort(columns);
+  columns.erase(std::ranges::unique(columns).begin(), columns.end());
   for (const format::FooterPtr& footer : loaded->footers) {
-    if (footer) NoteMetadata({&footer->id(), 1});
+    if (footer) metadata_.push_back(footer->id());
   }
   return loaded;
 }
@@ -467,7 +472,7 @@ void QuerySource::NoteMetadata(std::span<const Digest> ids) {
 Status QuerySource::FlushMetadata() {
   const MutexLock lock(mutex_);
   if (metadata_flushed_ == metadata_.size()) return {};
-  LACUNA_TRY(parts_.mirror.Flush(std::span(metadata_).subspan(metadata_flushed_)));
+  LACUNA_TRY(parts_.mirror.Flush(std::span(metadata_).subspan(metadata_flushed_), columns_));
   metadata_flushed_ = metadata_.size();
   return {};
 }

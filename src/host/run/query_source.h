@@ -136,6 +136,7 @@ class QuerySource final : public query::Source {
   std::vector<format::FileChunks> deferred_ LACUNA_GUARDED_BY(mutex_);
   size_t deferred_observed_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::vector<Digest> metadata_ LACUNA_GUARDED_BY(mutex_);
+  mirror::Mirror::ColumnsByTable columns_ LACUNA_GUARDED_BY(mutex_);
   size_t metadata_flushed_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::vector<format::FileChunks> chunks_to_pin_ LACUNA_GUARDED_BY(mutex_);
   std::vector<std::shared_ptr<fill::Fill>> fills_to_pin_ LACUNA_GUARDED_BY(mutex_);

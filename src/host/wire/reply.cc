@@ -7,6 +7,8 @@ namespace lacuna::host {
 namespace {
 
 constexpr const char* kJsonType = "application/json";
+// With its name, the longest header that Python's HTTP client reads.
+constexpr size_t kVersionsBytesMax = 65536 - std::string_view("Lacuna-Versions: \r\n").size();
 
 struct Description {
   int status;
@@ -33,16 +35,17 @@ Description Describe(const Error& error) {
   }
 }
 
+Error Cancelled() { return Fail(Code::kCancelled, Reason::kCancelled, "the query was cancelled"); }
+
 // A write fails only if the client has left or has stopped reading.
-Status Sent(const Status& status) {
-  if (status.ok()) return {};
-  return Fail(Code::kCancelled, Reason::kCancelled, "the query was cancelled");
-}
+Status Sent(const Status& status) { return status.ok() ? Status() : Cancelled(); }
 
 }  // namespace
 
-Reply::Reply(net::BlockingExchange& exchange)
-    : exchange_(exchange), framed_(exchange.request().headers.Find("Accept") == kFramesType) {
+Reply::Reply(net::BlockingExchange& exchange, LongHeads& long_heads)
+    : exchange_(exchange),
+      long_heads_(long_heads),
+      framed_(exchange.request().headers.Find("Accept") == kFramesType) {
   if (framed_) unsent_.headers.Add("Content-Type", std::string(kFramesType));
 }
 
@@ -62,9 +65,15 @@ void Reply::BeginAnswer(std::string_view content_type, const Json& head) {
     AddFrameLocked(FrameKind::kHead, head);
     return;
   }
-  unsent_.headers = {{"Content-Type", std::string(content_type)},
-                     {"Lacuna-Versions", Dump(head.at("versions"))},
-                     {"Lacuna-Releases", Dump(head.at("releases"))}};
+  unsent_.headers = {{"Content-Type", std::string(content_type)}};
+  const std::string versions = Dump(head.at("versions"));
+  if (versions.size() > kVersionsBytesMax ||
+      exchange_.request().headers.Find("Prefer") == "return=minimal") {
+    unsent_.headers.Add("Lacuna-Head", long_heads_.Keep(head));
+  } else {
+    unsent_.headers.Add("Lacuna-Versions", versions);
+    unsent_.headers.Add("Lacuna-Releases", Dump(head.at("releases")));
+  }
   if (head.contains("definitions"))
     unsent_.headers.Add("Lacuna-Definitions", head.at("definitions").get<std::string>());
 }
@@ -107,19 +116,31 @@ Status Reply::EndWith(const Json& body) {
 }
 
 void Reply::EndWithError(const Error& error) {
+  const MutexLock lock(mutex_);
+  EndWithErrorLocked(error, {});
+}
+
+void Reply::GiveUp(const Error& why) {
+  const MutexLock lock(mutex_);
+  EndWithErrorLocked(why, {{"Connection", "close"}});
+  ended_ = true;
+  exchange_.HangUp();
+}
+
+void Reply::EndWithErrorLocked(const Error& error, net::Headers headers) {
   const Description description = Describe(error);
   Json body = {{description.key, description.value},
                {"reason", error.reason.name()},
                {"message", error.message}};
   if (error.code == Code::kStale) body["last_confirmed"] = last_confirmed_;
 
-  const MutexLock lock(mutex_);
   if (ended_ || (head_sent_ && (!framed_ || in_piece_))) return;
   if (head_sent_) {
     unsent_.body.clear();
     AddFrameLocked(FrameKind::kFailure, body);
   } else {
-    unsent_ = {description.status, {{"Content-Type", kJsonType}}, Dump(body) + '\n'};
+    headers.Add("Content-Type", kJsonType);
+    unsent_ = {description.status, std::move(headers), Dump(body) + '\n'};
   }
   static_cast<void>(EndLocked());  // There is nobody left to tell.
 }
@@ -130,6 +151,7 @@ void Reply::AddFrameLocked(FrameKind kind, const Json& payload) {
 }
 
 Status Reply::FlushLocked() {
+  if (ended_) return Cancelled();
   if (!std::exchange(head_sent_, true)) {
     LACUNA_TRY(Sent(exchange_.Begin({.headers = unsent_.headers})));
   }
@@ -138,10 +160,11 @@ Status Reply::FlushLocked() {
 }
 
 Status Reply::EndLocked() {
+  if (ended_) return Cancelled();
+  const Status flushed = head_sent_ ? FlushLocked() : Status();
   ended_ = true;
-  if (!head_sent_) return Sent(exchange_.Respond(unsent_));
-  LACUNA_TRY(FlushLocked());
-  return Sent(exchange_.Finish());
+  LACUNA_TRY(flushed);
+  return Sent(head_sent_ ? exchange_.Finish() : exchange_.Respond(unsent_));
 }
 
 }  // namespace lacuna::host

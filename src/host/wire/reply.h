@@ -10,6 +10,7 @@
 #include "host/json.h"
 #include "host/query_observer.h"
 #include "host/wire/frames.h"
+#include "host/wire/long_heads.h"
 #include "net/http/server.h"
 
 namespace lacuna::host {
@@ -18,7 +19,7 @@ namespace lacuna::host {
 // held back, so a short reply is one write, and an early failure still gets its own HTTP status.
 class Reply final : public QueryObserver {
  public:
-  explicit Reply(net::BlockingExchange& exchange);
+  Reply(net::BlockingExchange& exchange, LongHeads& long_heads);
 
   // Does nothing without frames, or once the reply has ended.
   void Progress(uint64_t bytes_done, uint64_t bytes_total) override;
@@ -33,15 +34,19 @@ class Reply final : public QueryObserver {
 
   // Of a stale refusal: see docs/host-api.md.
   void OfferLastConfirmed(const Json& last_confirmed) override { last_confirmed_ = last_confirmed; }
+  // Ends the reply and its connection. Nothing that comes later is sent.
+  void GiveUp(const Error& why) override;
   // Once plain data has been sent, all that this can do is leave the body unfinished.
   void EndWithError(const Error& error);
 
  private:
+  void EndWithErrorLocked(const Error& error, net::Headers headers) LACUNA_REQUIRES(mutex_);
   void AddFrameLocked(FrameKind kind, const Json& payload) LACUNA_REQUIRES(mutex_);
   Status FlushLocked() LACUNA_REQUIRES(mutex_);
   Status EndLocked() LACUNA_REQUIRES(mutex_);
 
   net::BlockingExchange& exchange_;
+  LongHeads& long_heads_;
   const bool framed_;
   Json last_confirmed_ = Json::object();
   Mutex mutex_;

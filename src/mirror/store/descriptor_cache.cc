@@ -39,6 +39,21 @@ class WriteBackBatch {
   Deadline due_;
 };
 
+// Dirty blocks that touch become one extent when they are written back. So the blocks that the
+// bytes have to themselves are started alone, and then the one that they share with the chunk
+// before. The last block waits for the next chunk, or the sync.
+Status WriteInOwnExtents(File& file, uint64_t offset, std::string_view bytes) {
+  const uint64_t head = (kBlockBytes - (offset % kBlockBytes)) % kBlockBytes;
+  if (head > bytes.size()) return file.Write(offset, bytes);
+  const uint64_t body = (bytes.size() - head) / kBlockBytes * kBlockBytes;
+  for (const auto& [start, length] : {std::pair(head, body), std::pair(uint64_t{0}, head)}) {
+    if (length == 0) continue;
+    LACUNA_TRY(file.Write(offset + start, bytes.substr(start, length)));
+    file.StartWriteBack(offset + start, length);
+  }
+  return file.Write(offset + head + body, bytes.substr(head + body));
+}
+
 }  // namespace
 
 struct DescriptorCache::Entry {
@@ -156,11 +171,12 @@ Status CachedFile::Write(uint64_t offset, std::string_view bytes) {
   LACUNA_ASSIGN(const auto file, cache_.Borrow(entry_, OpenMode::kWrite));
   {
     const MutexLock one_writer(entry_->write_mutex);
-    LACUNA_TRY(file->Write(offset, bytes));
+    LACUNA_TRY(cache_.parts_extents_ ? WriteInOwnExtents(*file, offset, bytes)
+                                     : file->Write(offset, bytes));
   }
   MutexLock lock(cache_.mutex_);
   entry_->written = true;
-  if (bytes.size() < kWriteBackBytesMin) return {};
+  if (cache_.parts_extents_ || bytes.size() < kWriteBackBytesMin) return {};
   const format::ByteRange batch = entry_->write_back.Add(offset, bytes.size());
   lock.unlock();
   if (batch.length > 0) file->StartWriteBack(batch.offset, batch.length);

@@ -14,13 +14,18 @@
 
 namespace lacuna::mirror {
 
+inline constexpr uint64_t kBlockBytes = 4096;
+
 // Thread-safe. It holds at most `descriptors_max` open, plus one for each thread inside a call.
 class DescriptorCache {
  public:
-  DescriptorCache(FileSystem& file_system, size_t descriptors_max, size_t sync_threads_max)
+  // With `parts_extents`, no two writes share an extent beyond the block in which they meet.
+  DescriptorCache(FileSystem& file_system, size_t descriptors_max, size_t sync_threads_max,
+                  bool parts_extents)
       : file_system_(file_system),
         descriptors_max_(descriptors_max),
-        sync_threads_max_(sync_threads_max) {}
+        sync_threads_max_(sync_threads_max),
+        parts_extents_(parts_extents) {}
 
  private:
   friend class CachedFile;
@@ -36,6 +41,7 @@ class DescriptorCache {
   FileSystem& file_system_;
   const size_t descriptors_max_;
   const size_t sync_threads_max_;
+  const bool parts_extents_;
   Mutex mutex_;
   std::list<EntryPtr> open_ LACUNA_GUARDED_BY(mutex_);  // least recently used first
 };

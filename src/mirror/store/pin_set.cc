@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/text.h"
 
 namespace lacuna::mirror {
 namespace {
@@ -48,6 +49,20 @@ bool HasFetched(const StoredPin& pin, const format::Token& version) {
 
 }  // namespace
 
+Digest MarkOfPlace(const Digest& file, uint32_t index) {
+  ByteWriter place;
+  place.Hash(file);
+  place.U32(index);
+  return Sha256(place.view());
+}
+
+Digest MarkOfPlaces(const Digest& file) { return Sha256(file.view()); }
+
+bool StoredPin::Read(const Digest& hash, const Digest& file, uint32_t index) const {
+  return Keeps(hash) && Keeps(file) &&
+         (Keeps(MarkOfPlace(file, index)) || !Keeps(MarkOfPlaces(file)));
+}
+
 bool StoredPin::Keeps(const Digest& hash) const {
   return std::ranges::binary_search(hash_prefixes, hash.Prefix());
 }
@@ -63,6 +78,18 @@ void StoredPin::Keep(std::vector<uint64_t> more_prefixes) {
 void StoredPin::Note(const PinRecord& record) {
   std::erase(records, record);
   records.insert(records.begin(), record);
+}
+
+Status CheckOneSpelling(const std::string& name, const PinSet& pins) {
+  if (pins.contains(name)) return {};
+  for (const auto& [other, pin] : pins) {
+    if (format::FoldCase(other) != format::FoldCase(name)) continue;
+    return Fail(Code::kInvalid, Reason::kNameConflict,
+                "there is a pin '{}', and --at could not tell '{}' from it; spell it so to add to "
+                "it, or choose another name",
+                Printable(other), Printable(name));
+  }
+  return {};
 }
 
 bool NoteTag(const PinRecord& tag, PinSet& pins) {

@@ -9,9 +9,15 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "base/result.h"
 #include "mirror/types.h"
 
 namespace lacuna::mirror {
+
+// Beside a chunk's hash, a pin keeps a mark of each place where it read the chunk.
+Digest MarkOfPlace(const Digest& file, uint32_t index);
+// It has this for each file whose places it has marked, as releases up to 0.3.0 did not.
+Digest MarkOfPlaces(const Digest& file);
 
 struct StoredPin {
   ChunkCount counted;
@@ -21,12 +27,17 @@ struct StoredPin {
   std::vector<uint64_t> hash_prefixes;
 
   bool Keeps(const Digest& hash) const;
+  // Whether it read the chunk with that hash at that place, as far as it knows.
+  bool Read(const Digest& hash, const Digest& file, uint32_t index) const;
   void Keep(std::vector<uint64_t> more_prefixes);
   // Makes it the last written, whether or not it is new.
   void Note(const PinRecord& record);
 };
 
 using PinSet = std::map<std::string, StoredPin>;
+
+// Fails if `name` would be a new pin, which only its case tells from another.
+Status CheckOneSpelling(const std::string& name, const PinSet& pins);
 
 // A tag has one meaning on a host, and one record serves all pins. This removes any other, and
 // keeps it with a pin that has one of its versions or its name, if any has. Returns whether that is

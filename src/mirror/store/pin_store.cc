@@ -104,6 +104,7 @@ Status PinStore::Add(const std::string& name, const std::map<Digest, uint64_t>& 
                      std::span<const PinRecord> records) {
   const MutexLock lock(change_mutex_);
   PinSet pins = *Current();
+  LACUNA_TRY(CheckOneSpelling(name, pins));
   StoredPin& pin = pins[name];
   std::vector<uint64_t> prefixes;
   for (const auto& [hash, length] : lengths) {

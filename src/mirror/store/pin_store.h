@@ -30,6 +30,7 @@ class PinStore {
                                                 Presence& presence);
 
   // Adds to the pin. `lengths` has those of chunks, which it counts, and 0 for other hashes.
+  // Fails as CheckOneSpelling does.
   Status Add(const std::string& name, const std::map<Digest, uint64_t>& lengths,
              std::span<const PinRecord> records);
   // Does nothing if there is no such pin.
@@ -40,6 +41,7 @@ class PinStore {
   // Writes both copies again from memory, if there are any.
   Status Rewrite();
 
+  std::shared_ptr<const PinSet> Current() const;
   std::vector<PinInfo> List() const;
   bool Keeps(const Digest& hash) const;
   bool Keeps(const std::string& name, const Digest& hash) const;
@@ -49,7 +51,6 @@ class PinStore {
   PinStore(FileSystem& file_system, const Path& folder, Presence& presence);
 
   Status Load(const Path& folder);
-  std::shared_ptr<const PinSet> Current() const;
   void MakeCurrent(PinSet pins);
   Status SaveLocked(PinSet pins) LACUNA_REQUIRES(change_mutex_);
 

@@ -112,7 +112,9 @@ std::vector<uint32_t> FileRow::HeldChunks(uint32_t chunk_count) const {
 Result<std::unique_ptr<Presence>> Presence::Open(FileSystem& file_system, Path path) {
   std::unique_ptr<Presence> presence(new Presence(file_system, std::move(path)));
   MutexLock lock(presence->mutex_);
+  MutexLock no_reads(presence->reader_mutex_);
   const Status connected = presence->ConnectLocked();
+  no_reads.unlock();
   lock.unlock();
   if (!connected.ok() && connected.error().code != Code::kCorrupt) return connected.error();
   // On a full disk this fails, and what is held can still be read.
@@ -124,8 +126,9 @@ Result<std::unique_ptr<Presence>> Presence::Open(FileSystem& file_system, Path p
 }
 
 Status Presence::ConnectLocked() {
-  LACUNA_ASSIGN(database_,
-                Database::Open(file_system_, path_, kPresenceFormatVersion, kPresenceSchema));
+  LACUNA_ASSIGN(database_, Database::Open(file_system_, path_, kPresenceFormatVersion,
+                                          kPresenceSchema, Database::Readers::kAllowed));
+  LACUNA_ASSIGN(reader_, Database::OpenReader(file_system_, path_));
   return Measure(*database_);
 }
 
@@ -133,7 +136,9 @@ Status Presence::Recreate() {
   spdlog::warn("{} is damaged; starting an empty one, so chunks must be fetched again",
                path_.string());
   MutexLock lock(mutex_);
+  MutexLock no_reads(reader_mutex_);
   damaged_ = true;
+  reader_.reset();
   database_.reset();
   // The old log must be gone for good before there is a new database to replay it into.
   for (const char* suffix : {"-wal", "-journal", ""}) {
@@ -144,16 +149,26 @@ Status Presence::Recreate() {
   damaged_ = false;
   ++rebuilds_;
   const uint64_t log_bytes = log_bytes_max_;
+  no_reads.unlock();
   lock.unlock();
   return LimitLog(log_bytes);
 }
 
 Status Presence::Use(const Body& body) {
   const MutexLock lock(mutex_);
+  return Watch(database_, body);
+}
+
+Status Presence::Read(const Body& body) {
+  const MutexLock lock(reader_mutex_);
+  return Watch(reader_, body);
+}
+
+Status Presence::Watch(const std::unique_ptr<Database>& database, const Body& body) {
   if (damaged_) {
     return Fail(Code::kCorrupt, Reason::kDamagedDatabase, "{} is damaged", path_.string());
   }
-  Status status = body(*database_);
+  Status status = body(*database);
   // We never break a constraint ourselves.
   if (!status.ok() &&
       (status.error().code == Code::kCorrupt || status.error().code == Code::kConflict)) {
@@ -249,7 +264,7 @@ Result<std::optional<FileRow>> Presence::FindFile(const FileName& name) {
     file->excerpt = row.Bytes(15);
   };
   LACUNA_TRY(
-      Use([&](Database& database) { return database.Query(kSql, on_row, name.table, name.id); }));
+      Read([&](Database& database) { return database.Query(kSql, on_row, name.table, name.id); }));
   return file;
 }
 
@@ -273,13 +288,13 @@ Result<std::vector<FileRow>> Presence::ListMaps(const std::string& table) {
   const auto on_row = [&](const SqlRow& row) {
     files.emplace_back(ToFileRow(row)).map = row.Bytes(13);
   };
-  LACUNA_TRY(Use([&](Database& database) { return database.Query(kSql, on_row, table); }));
+  LACUNA_TRY(Read([&](Database& database) { return database.Query(kSql, on_row, table); }));
   return files;
 }
 
 Result<std::vector<TableUsage>> Presence::ListTables() {
   std::vector<TableUsage> tables;
-  LACUNA_TRY(Use([&](Database& database) {
+  LACUNA_TRY(Read([&](Database& database) {
     return database.Query(
         "SELECT table_name, sum(held_chunks), sum(held_bytes), count(*), sum(footer_size) "
         "FROM files GROUP BY table_name",
@@ -293,7 +308,7 @@ Result<std::vector<TableUsage>> Presence::ListTables() {
 
 Result<std::vector<std::string>> Presence::ListTableNames() {
   std::vector<std::string> names;
-  LACUNA_TRY(Use([&](Database& database) {
+  LACUNA_TRY(Read([&](Database& database) {
     return database.Query(
         "SELECT table_name FROM files UNION SELECT table_name FROM pages WHERE number > 0",
         [&](const SqlRow& row) { names.emplace_back(row.Bytes(0)); });
@@ -303,7 +318,7 @@ Result<std::vector<std::string>> Presence::ListTableNames() {
 
 Result<std::optional<std::string>> Presence::FindPage(const FileName& name) {
   std::optional<std::string> bytes;
-  LACUNA_TRY(Use([&](Database& database) {
+  LACUNA_TRY(Read([&](Database& database) {
     return database.Query(
         "SELECT bytes FROM pages WHERE table_name = ? AND id = ?",
         [&](const SqlRow& row) { bytes = row.Bytes(0); }, name.table, name.id);
@@ -313,7 +328,7 @@ Result<std::optional<std::string>> Presence::FindPage(const FileName& name) {
 
 Result<std::vector<format::Token>> Presence::ListRoots(const std::string& table) {
   std::vector<format::Token> roots;
-  LACUNA_TRY(Use([&](Database& database) {
+  LACUNA_TRY(Read([&](Database& database) {
     return database.Query(
         "SELECT number, id FROM pages WHERE table_name = ? AND number > 0",
         [&](const SqlRow& row) { roots.push_back({table, row.Uint(0), row.Hash(1)}); }, table);
@@ -323,7 +338,7 @@ Result<std::vector<format::Token>> Presence::ListRoots(const std::string& table)
 
 Result<std::optional<Digest>> Presence::FindRoot(const std::string& table, uint64_t number) {
   std::optional<Digest> id;
-  LACUNA_TRY(Use([&](Database& database) {
+  LACUNA_TRY(Read([&](Database& database) {
     return database.Query(
         "SELECT id FROM pages WHERE table_name = ? AND number = ? AND number > 0 "
         "ORDER BY rowid DESC LIMIT 1",

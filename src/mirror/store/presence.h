@@ -103,7 +103,7 @@ struct Totals {
 };
 
 // Thread-safe. Every write is durable when it returns. One that fails may still take effect at a
-// crash: see Settle.
+// crash: see Settle. Looking up a file, a page or a table's totals waits for no write.
 class Presence {
  public:
   static Result<std::unique_ptr<Presence>> Open(FileSystem& file_system, Path path);
@@ -169,9 +169,11 @@ class Presence {
 
   using Body = std::function<Status(Database&)>;
   Status Use(const Body& body);
+  Status Read(const Body& body);
+  Status Watch(const std::unique_ptr<Database>& database, const Body& body);
   enum class Effect : uint8_t { kKeeps, kRemoves };
   Status Transact(const Body& body, Effect effect = Effect::kKeeps);
-  Status ConnectLocked() LACUNA_REQUIRES(mutex_);
+  Status ConnectLocked() LACUNA_REQUIRES(mutex_) LACUNA_REQUIRES(reader_mutex_);
   Status LogPlaces(Database& database, std::span<const PlaceChange> changes);
   Status Measure(Database& database);
   uint64_t LogBytes() const;
@@ -181,6 +183,8 @@ class Presence {
   const Path path_;
   Mutex mutex_;
   std::unique_ptr<Database> database_ LACUNA_GUARDED_BY(mutex_);
+  Mutex reader_mutex_;  // Taken after mutex_.
+  std::unique_ptr<Database> reader_ LACUNA_GUARDED_BY(reader_mutex_);
   uint64_t log_bytes_max_ = uint64_t{4} << 20U;
   std::atomic<bool> damaged_ = false;
   // The last process may have been killed between writing a commit and syncing it.

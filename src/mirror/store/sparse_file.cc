@@ -105,6 +105,11 @@ bool SparseFile::marked() const {
   return MarkedLocked();
 }
 
+bool SparseFile::HasRecorded(std::span<const std::string> columns) const {
+  const MutexLock lock(mutex_);
+  return recorded_excerpt_ && format::Covers(*recorded_excerpt_, columns);
+}
+
 std::string SparseFile::Mark() const { return MarkOf(name_.id).substr(0, footer_range_.length); }
 
 uint64_t SparseFile::allocated_bytes() const {

@@ -22,8 +22,6 @@
 
 namespace lacuna::mirror {
 
-inline constexpr uint64_t kBlockBytes = 4096;
-
 // What all sparse files share.
 struct Disk {
   FileSystem& file_system;
@@ -93,6 +91,8 @@ class SparseFile {
   // Null unless it has the whole footer in memory.
   format::FooterPtr WholeFooter() const;
   bool marked() const;
+  // Whether the excerpt in the database has these columns.
+  bool HasRecorded(std::span<const std::string> columns) const;
 
   // Readable: held, or written and not yet held. A chunk of no bytes always is.
   bool Readable(uint32_t index) const;
@@ -241,7 +241,8 @@ class SparseFile {
   bool row_stale_ LACUNA_GUARDED_BY(mutex_) = false;
   bool heat_stale_ LACUNA_GUARDED_BY(mutex_) = false;
   bool excerpt_stale_ LACUNA_GUARDED_BY(mutex_) = true;
-  bool excerpt_staged_ LACUNA_GUARDED_BY(mutex_) = false;
+  format::FooterPtr staged_excerpt_ LACUNA_GUARDED_BY(mutex_);
+  format::FooterPtr recorded_excerpt_ LACUNA_GUARDED_BY(mutex_);
   std::optional<uint64_t> staged_bytes_ LACUNA_GUARDED_BY(mutex_);
   uint64_t recorded_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
   uint64_t allocated_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;

@@ -50,6 +50,7 @@ void SparseFile::Load(const FileRow& row) {
   const MutexLock lock(mutex_);
   for (const uint32_t index : row.HeldChunks(footer_slot_)) slots_[index].state = State::kHeld;
   excerpt_stale_ = row_stale_ = row.excerpt != excerpt_->excerpt_bytes();
+  if (!excerpt_stale_) recorded_excerpt_ = excerpt_;
   footer_.state = State::kHeld;
   marked_ = row.footer_size != footer_range_.length;
   retired_ = row.retired;
@@ -217,10 +218,11 @@ Status SparseFile::Stage(const MapChange& change, Update& update) {
   if (footer_.recorded() && changed) {
     MeasureLocked();
     update.files.push_back(RowLocked());
-    excerpt_staged_ = std::exchange(excerpt_stale_, false);
+    if (std::exchange(excerpt_stale_, false)) staged_excerpt_ = excerpt_;
     staged_bytes_ = allocated_bytes_;
   } else if (!footer_.recorded() && recorded_bytes_ > 0) {
     update.removed_files.push_back(key_);
+    recorded_excerpt_.reset();
     excerpt_stale_ = true;
     staged_bytes_ = 0;
   }
@@ -237,7 +239,8 @@ void SparseFile::Finish(bool committed) {
   ReplaceLocked(State::kLeaving, committed ? State::kDurable : State::kHeld);
   if (committed && left) leftovers_since_ = {};
   const std::optional<uint64_t> staged_bytes = std::exchange(staged_bytes_, std::nullopt);
-  excerpt_staged_ = false;
+  if (committed && staged_excerpt_) recorded_excerpt_ = staged_excerpt_;
+  staged_excerpt_.reset();
   if (footer_.state == State::kHeld) unheld_whole_.reset();
   ChargeMemoryLocked();
   if (!committed) {
@@ -256,6 +259,7 @@ void SparseFile::Unrecord() {
   ReplaceLocked(State::kHeld, State::kDurable);
   leftovers_since_ = Clock::now();
   recorded_bytes_ = 0;
+  recorded_excerpt_.reset();
   excerpt_stale_ = true;
   ChargeLocked();
 }
@@ -267,7 +271,7 @@ SparseFile::Chores SparseFile::chores() const {
   Chores chores;
   chores.hold_footer = footer_lost_ || (footer_unheld && !footer_evicted_);
   chores.save_row = row_stale_ && recorded_bytes_ > 0;
-  chores.save_excerpt = marked_ && footer == State::kHeld && (excerpt_stale_ || excerpt_staged_);
+  chores.save_excerpt = marked_ && footer == State::kHeld && (excerpt_stale_ || staged_excerpt_);
   chores.save_heat = heat_stale_ && recorded_bytes_ > 0;
   if (unheld_chunks_ > 0) chores.leftovers_since = leftovers_since_;
   chores.punch = dirty_holes_;

@@ -1,6 +1,7 @@
 #include "mirror/upkeep/evictor.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "mirror/carry.h"
@@ -25,30 +26,30 @@ void Offer(const EvictionPlan::Victim& victim, uint64_t bytes, EvictionPlan& pla
 
 }  // namespace
 
-// A pin goes by hash, and a chunk may be in any number of files, so one copy outside the pin's own
-// files is enough. If that one has moved since the plan met it, all stay: any may be its new place.
-Result<std::vector<bool>> Evictor::Pinned(const SparseFile& file, std::span<const HeldSlot> held,
-                                          const EvictionPlan& plan, Keepers& keepers) {
-  const std::string& table = file.name().table;
-  const bool is_pins_own = pins_.Keeps(file.name().id);
-  const auto place = static_cast<uint32_t>(plan.files.size() - 1);
-  const auto stays = [&](uint32_t index) -> Result<bool> {
-    if (index == file.footer_slot()) return is_pins_own;
-    const Digest hash = file.footer()->chunk(index).sha256;
-    if (!pins_.Keeps(hash)) return false;
-    const auto [found, is_first] =
-        keepers.try_emplace(FastHash(table, hash.Prefix()), Keeper{place, index});
-    const Place keeper{plan.files[found->second.file], found->second.index};
-    if (is_first || is_pins_own || keeper.file.table != table) return true;
-    LACUNA_ASSIGN(const SparseFilePtr other, ConfirmPlace(files_, keeper, hash));
-    return !other || !other->Held(keeper.index);
+// A chunk stays wherever a pin has read it. It may have moved from there to another file, so
+// failing that, one other copy stays. If that one has moved since the plan met it, all stay: any
+// may be its new place.
+Result<bool> Evictor::Stays(const SparseFile& file, const HeldSlot& slot, const PinSet& pins,
+                            const EvictionPlan& plan, Keepers& keepers) {
+  const auto& [table, id] = file.name();
+  const auto any_pin = [&](const auto& test) {
+    return std::ranges::any_of(std::views::values(pins), test);
   };
-  std::vector<bool> pinned;
-  for (const HeldSlot& slot : held) {
-    LACUNA_ASSIGN(const bool is_pinned, stays(slot.index));
-    pinned.push_back(is_pinned);
-  }
-  return pinned;
+  const Digest hash =
+      slot.index == file.footer_slot() ? id : file.footer()->chunk(slot.index).sha256;
+  if (!any_pin([&](const StoredPin& pin) { return pin.Keeps(hash); })) return false;
+  if (slot.index == file.footer_slot()) return true;
+  const Keeper here{
+      {slot.rank, static_cast<uint32_t>(plan.files.size() - 1), slot.index, slot.length},
+      any_pin([&](const StoredPin& pin) { return pin.Read(hash, file.name().id, slot.index); })};
+  const auto [found, is_first] = keepers.by_chunk.try_emplace(FastHash(table, hash.Prefix()), here);
+  Keeper& keeper = found->second;
+  const Place kept{plan.files[keeper.copy.file], keeper.copy.index};
+  if (is_first || kept.file.table != table || (here.read_by_pin && keeper.read_by_pin)) return true;
+  LACUNA_ASSIGN(const SparseFilePtr other, ConfirmPlace(files_, kept, hash));
+  if (!other || !other->Held(kept.index)) return true;
+  if (here.read_by_pin) keepers.relieved.push_back(std::exchange(keeper, here).copy);
+  return here.read_by_pin;
 }
 
 // The lengths in the result are scaled to add up to the file's allocated bytes.
@@ -83,6 +84,7 @@ Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
   std::ranges::stable_sort(rows, {}, &FileRow::coldest);
   EvictionPlan plan;
   Keepers keepers;
+  const std::shared_ptr<const PinSet> pins = pins_.Current();
   for (const FileRow& row : rows) {
     const bool enough =
         plan.bytes >= bytes && (plan.victims.empty() || plan.victims.front().rank <= row.coldest);
@@ -94,7 +96,14 @@ Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
     const auto place = static_cast<uint32_t>(plan.files.size());
     plan.files.push_back(row.name);
     const std::vector<HeldSlot> held = file->HeldSlots();
-    LACUNA_ASSIGN(const std::vector<bool> pinned, Pinned(*file, held, plan, keepers));
+    std::vector<bool> pinned;
+    for (const HeldSlot& slot : held) {
+      LACUNA_ASSIGN(const bool stays, Stays(*file, slot, *pins, plan, keepers));
+      pinned.push_back(stays);
+    }
+    for (const EvictionPlan::Victim& spare : std::exchange(keepers.relieved, {})) {
+      if (spare.rank < scope.rank_below) Offer(spare, bytes, plan);
+    }
     const std::vector<HeldSlot> candidates = Candidates(*file, held, pinned, scope.used_before);
     for (const HeldSlot& slot : candidates) {
       if (slot.rank >= scope.rank_below) continue;

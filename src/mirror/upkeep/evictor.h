@@ -63,16 +63,19 @@ class Evictor {
   ChunkCount evicted() const;
 
  private:
-  // The first copy that a plan has met of each pinned chunk of each table.
+  // The copy that a plan spares of each pinned chunk of each table.
   struct Keeper {
-    uint32_t file = 0;  // in the plan's `files`
-    uint32_t index = 0;
+    EvictionPlan::Victim copy;
+    bool read_by_pin = false;
   };
-  using Keepers = std::unordered_map<uint64_t, Keeper>;
+  struct Keepers {
+    std::unordered_map<uint64_t, Keeper> by_chunk;
+    std::vector<EvictionPlan::Victim> relieved;  // by a copy that a pin has read
+  };
 
-  // Which of the slots of the plan's last file must stay for a pin.
-  Result<std::vector<bool>> Pinned(const SparseFile& file, std::span<const HeldSlot> held,
-                                   const EvictionPlan& plan, Keepers& keepers);
+  // Whether a slot of the plan's last file must stay for a pin.
+  Result<bool> Stays(const SparseFile& file, const HeldSlot& slot, const PinSet& pins,
+                     const EvictionPlan& plan, Keepers& keepers);
   std::vector<HeldSlot> Candidates(SparseFile& file, std::span<const HeldSlot> held,
                                    const std::vector<bool>& pinned, double used_before);
   Status EvictBatch(const Batch& batch, EvictReport& report, Punch punch);

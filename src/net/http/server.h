@@ -49,6 +49,8 @@ class BlockingExchange {
   // Returns once the kernel has taken the bytes, so a slow client slows the handler.
   virtual Status Write(std::string_view bytes) = 0;
   virtual Status Finish() = 0;
+  // Ends the connection now, for a handler that may not return for long. For any thread.
+  virtual void HangUp() = 0;
   // About how much the kernel has taken and the client has not. For any thread, during a Write too.
   virtual uint64_t UnreadBytes() const = 0;
 };

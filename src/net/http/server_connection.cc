@@ -57,6 +57,7 @@ class HandledExchange final : public BlockingExchange {
   Status Begin(const ResponseHead& head) override { return Await(inner_.Begin(head)); }
   Status Write(std::string_view bytes) override { return Await(inner_.Write(bytes)); }
   Status Finish() override { return Await(inner_.Finish()); }
+  void HangUp() override { ::shutdown(socket_, SHUT_RDWR); }
   uint64_t UnreadBytes() const override {
     int bytes = 0;
     return ::ioctl(socket_, SIOCOUTQ, &bytes) == 0 ? bytes : 0;

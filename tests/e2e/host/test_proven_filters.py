@@ -112,3 +112,10 @@ def test_the_fetch_limit_bounds_both_fills_together(day):
     assert day.host.rows(DAY, "--fetch-limit=2M") == DAY_ROWS
     status = day.host.status()
     assert (status["chunks_to_fetch_later"], status["held_bytes"]) == (0, columns(1))
+
+
+def test_past_the_fetch_limit_a_narrower_query_is_refused_offline_unless_it_was_fetched(day):
+    assert day.host.rows(DAY, "--fetch-limit=2M") == DAY_ROWS
+    assert day.host.run("fetch", DAY, "--fetch-limit=1M", check=False).returncode == 3
+    day.origin.kill()
+    assert day.host.query(HOUR, at=day.token)["reason"] == "origins_unreachable"

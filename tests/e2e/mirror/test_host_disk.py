@@ -375,3 +375,41 @@ def test_a_pin_does_not_keep_every_copy_of_a_repeated_chunk(make_cluster, tmp_pa
         assert pinned_bytes <= host.status()["held_bytes"] < 2 * pinned_bytes
         host.restart()
         assert host.rows(sql(0), at="trip") == pinned
+
+
+@pytest.mark.release_only
+def test_a_host_that_was_stopped_starts_where_it_can_make_no_file(cluster, tmp_path):
+    if subprocess.run(["unshare", "-rm", "true"]).returncode != 0:
+        pytest.skip("can't mount a small disk here")
+    host = cluster.host
+    token = publish(cluster, numbers(1))
+    host.run("fetch", SUM, "--pin=p")
+    host.stop()
+    saved = shutil.copytree(host.data, tmp_path / "saved", ignore=shutil.ignore_patterns("*.sock"))
+    script = """mount -t tmpfs -o nr_inodes=100,mode=700 disk "$0" && cp -a "$1/." "$0" || exit
+        for n in $(seq 100); do touch "$0/other-$n" 2>/dev/null; done; shift; exec "$@" """
+    host.argv = ["unshare", "-rm", "sh", "-c", script, str(host.data), str(saved), *host.argv]
+    host.start()
+    assert host.query(SUM, at="p")["versions"] == {"t": token}
+
+
+@pytest.mark.parametrize("compacted", [False, True])
+def test_a_pins_own_files_do_not_keep_every_copy_of_a_chunk(make_cluster, tmp_path, compacted):
+    cluster = make_cluster(follow=False)
+    host, repeated = cluster.host, numbers(1)["a"]
+    for day in range(6):
+        own = {name: numbers(1, seed=3 * day + n + 1)["a"] for n, name in enumerate("xyz")}
+        rows = pa.table({"day": [day] * len(repeated), "a": repeated, **own})
+        cluster.publish("t", write(tmp_path / f"{day}.parquet", rows))
+    if compacted:
+        cluster.run("compact", "t")
+    else:
+        host.run("fetch", "SELECT sum(x) FROM t", "--pin=all")
+    host.run("fetch", "SELECT sum(a) FROM t WHERE day = 0", "--pin=one")
+    pinned_bytes = host.status()["held_bytes"]
+    for day in range(6):
+        host.rows(f"SELECT sum(a), sum(y) FROM t WHERE day = {day}")
+    host.run("evict", "--all")
+    assert host.status()["held_bytes"] < pinned_bytes + CHUNK_BYTES
+    cluster.origin.stop()
+    assert host.rows("SELECT sum(a) FROM t WHERE day = 0", at="one") == [sum_of(numbers(1))[0][:1]]
