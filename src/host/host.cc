@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <system_error>
+#include <thread>
 #include <utility>
 
 #include "base/control_group.h"
@@ -42,6 +44,8 @@ namespace {
 
 // A person may page through a result, or come back to it in a notebook.
 constexpr auto kClientStallTimeout = std::chrono::hours(1);
+constexpr Duration kThreadsWaitMax = std::chrono::seconds(10);
+constexpr Duration kThreadsPause = std::chrono::milliseconds(250);
 constexpr uint64_t kRequestBytesMax = uint64_t{2} << 30;
 constexpr uint64_t kShelfBytesMax = uint64_t{1} << 30;
 constexpr size_t kThreadsBesideQueries = 32;
@@ -265,6 +269,16 @@ class RunningHost final : public Host {
   std::unique_ptr<net::HttpServer> server_;
 };
 
+Result<std::unique_ptr<Host>> TryToStart(FileSystem& file_system, const HostOptions& options) try {
+  auto host = std::make_unique<RunningHost>();
+  LACUNA_TRY(host->Open(file_system, options));
+  return host;
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::resource_unavailable_try_again) throw;
+  return Fail(Code::kIo, Reason::kNoWorker,
+              "the system gave the host no thread; raise its limits on threads and processes");
+}
+
 }  // namespace
 
 Status CheckOptions(const HostOptions& options) {
@@ -282,11 +296,15 @@ Status CheckOptions(const HostOptions& options) {
   return fill::CheckPeerOptions(options.filler.peers);
 }
 
-Result<std::unique_ptr<Host>> Host::Start(FileSystem& file_system, HostOptions options) {
+Result<std::unique_ptr<Host>> Host::Start(FileSystem& file_system, const HostOptions& options) {
   LACUNA_TRY(CheckOptions(options));
-  auto host = std::make_unique<RunningHost>();
-  LACUNA_TRY(host->Open(file_system, std::move(options)));
-  return host;
+  // The workers of a host that was killed count against the limits on threads until they are gone.
+  for (const Deadline give_up = After(kThreadsWaitMax);;
+       std::this_thread::sleep_for(kThreadsPause)) {
+    auto host = TryToStart(file_system, options);
+    if (host.ok() || host.error().reason != Reason::kNoWorker || Clock::now() >= give_up)
+      return host;
+  }
 }
 
 }  // namespace lacuna::host

@@ -45,7 +45,7 @@ class Host {
  public:
   // Serves from the moment that this returns, and needs no origin to start. Fails with kConflict if
   // another host has the data folder or the socket.
-  static Result<std::unique_ptr<Host>> Start(FileSystem& file_system, HostOptions options);
+  static Result<std::unique_ptr<Host>> Start(FileSystem& file_system, const HostOptions& options);
 
   // Cancels the running queries and waits for them.
   virtual ~Host() = default;

@@ -13,7 +13,8 @@ void AddPeerSettings(CLI::App& command, fill::PeerOptions& options) {
           "ADDRESS:PORT for other hosts (default 0.0.0.0:0, any free port)");
   Setting(command, "peer-advertise", options.advertise,
           "ADDRESS:PORT that other hosts should dial, if it is not where this one listens");
-  Setting(command, "site", options.site, "A rack or site; hosts prefer peers with the same one");
+  Setting(command, "site", options.site,
+          "This machine's site or rack; it prefers origins and peers with the same one");
   Setting(command, "peer-upload-rate", options.upload_bytes_per_second,
           "The most to send to other hosts each second, as in 20M (default: no limit)")
       ->transform(AsSize());

@@ -351,7 +351,9 @@ Error Versions::Diagnose(Error error) {
   for (const format::Token& token : between_) {
     error = heads_.inquiries().Diagnose(token, error, stop_);
   }
-  return error;
+  // Every origin has answered, and no version has expired.
+  return error.reason == Reason::kNotHere ? WithContext("the data is lost", std::move(error))
+                                          : error;
 }
 
 Result<Json> Versions::Release() {
