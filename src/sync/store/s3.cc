@@ -190,6 +190,22 @@ class S3::Client : public S3Link {
     return tag;
   }
 
+  // The reply to a HEAD has no body, and so no code. That of a GET has.
+  Error ExplainHead(const Aws::S3::S3Error& error, const std::string& url) const {
+    const HttpResponseCode status = error.GetResponseCode();
+    if (status != HttpResponseCode::BAD_REQUEST && status != HttpResponseCode::FORBIDDEN &&
+        status != HttpResponseCode::MOVED_PERMANENTLY) {
+      return Explain(error, url);
+    }
+    const Place place(url);
+    const model::GetObjectOutcome again = GetObject(model::GetObjectRequest()
+                                                        .WithBucket(place.bucket)
+                                                        .WithKey(place.key)
+                                                        .WithRange("bytes=0-0"));
+    const bool is_alike = !again.IsSuccess() && again.GetError().GetResponseCode() == status;
+    return Explain(is_alike ? again.GetError() : error, url);
+  }
+
  private:
   Result<Page> ListPage(model::ListObjectsV2Request request, const std::string& folder) const {
     std::stringbuf body;
@@ -248,7 +264,7 @@ Result<Object> S3::Stat(const std::string& url) const {
   const Place place(url);
   const model::HeadObjectOutcome outcome =
       client_->HeadObject(model::HeadObjectRequest().WithBucket(place.bucket).WithKey(place.key));
-  if (!outcome.IsSuccess()) return Explain(outcome.GetError(), url);
+  if (!outcome.IsSuccess()) return client_->ExplainHead(outcome.GetError(), url);
   return Object{url, static_cast<uint64_t>(outcome.GetResult().GetContentLength()),
                 QuotedTag(outcome.GetResult().GetETag())};
 }

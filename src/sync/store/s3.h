@@ -1,4 +1,4 @@
-// Reading from S3, with the AWS SDK's usual sources for credentials, region and endpoint.
+// Reading from S3, with the usual sources for credentials, region and endpoint.
 #pragma once
 
 #include <atomic>
@@ -16,7 +16,8 @@
 namespace lacuna::sync {
 
 // Thread-safe. Errors name the object and never a credential: kNotFound (source_missing), kDenied
-// (source_denied), kConflict (source_changed) or kUnavailable (source_unreachable).
+// (source_denied), kConflict (source_changed), kInvalid (bad_source) or kUnavailable
+// (source_unreachable).
 class S3 {
  public:
   explicit S3(size_t jobs);

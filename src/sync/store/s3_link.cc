@@ -1,6 +1,7 @@
 #include "sync/store/s3_link.h"
 
 #include <aws/core/Aws.h>
+#include <aws/core/auth/AWSCredentialsProviderChain.h>
 #include <aws/core/config/ConfigAndCredentialsCacheManager.h>
 #include <aws/core/utils/xml/XmlSerializer.h>
 
@@ -8,12 +9,11 @@
 #include <mutex>
 
 #include "base/text.h"
+#include "sync/store/assumed_role.h"
 #include "sync/store/authorities.h"
 
 namespace lacuna::sync {
 namespace {
-
-using Aws::Http::HttpResponseCode;
 
 constexpr int kStallMillisMax = 30'000;
 
@@ -43,11 +43,38 @@ Aws::S3::S3ClientConfiguration Configuration(size_t connections_max) {
 
 }  // namespace
 
-S3Link::S3Link(size_t connections_max) : S3Client(Configuration(connections_max)) {}
+struct S3Link::Setup {
+  explicit Setup(size_t connections_max) : configuration(Configuration(connections_max)) {
+    if (AssumedRole::IsChosen(configuration)) {
+      credentials = role = std::make_shared<AssumedRole>(configuration);
+    } else {
+      credentials = std::make_shared<Aws::Auth::DefaultAWSCredentialsProviderChain>(
+          configuration.credentialProviderConfig);
+    }
+    const char* payer = std::getenv("AWS_REQUEST_PAYER");
+    requester_pays = payer != nullptr && ToLower(payer) == "requester";
+  }
 
-// The SDK tries again only after errors whose names it knows, and other servers have their own.
-Aws::Client::AWSError<Aws::Client::CoreErrors> S3Link::BuildAWSError(
-    const std::shared_ptr<Aws::Http::HttpResponse>& response) const {
+  Aws::S3::S3ClientConfiguration configuration;
+  std::shared_ptr<AssumedRole> role;
+  std::shared_ptr<Aws::Auth::AWSCredentialsProvider> credentials;
+  bool requester_pays = false;
+};
+
+S3Link::S3Link(size_t connections_max) : S3Link(Setup(connections_max)) {}
+
+S3Link::S3Link(const Setup& setup)
+    : S3Client(setup.credentials, nullptr, setup.configuration),
+      role_(setup.role),
+      requester_pays_(setup.requester_pays) {}
+
+void S3Link::BuildHttpRequest(const Aws::AmazonWebServiceRequest& request,
+                              const std::shared_ptr<Aws::Http::HttpRequest>& http) const {
+  S3Client::BuildHttpRequest(request, http);
+  if (requester_pays_) http->SetHeaderValue("x-amz-request-payer", "requester");
+}
+
+AwsError S3Link::BuildAWSError(const std::shared_ptr<Aws::Http::HttpResponse>& response) const {
   // The SDK crashes on XML that has no element, as when a proxy ends a reply after its first line.
   Aws::IOStream& body = response->GetResponseBody();
   const auto start = body.tellg();
@@ -56,55 +83,21 @@ Aws::Client::AWSError<Aws::Client::CoreErrors> S3Link::BuildAWSError(
   if (xml.WasParseSuccessful() && xml.GetRootElement().IsNull()) body << "<Error/>";
   body.seekg(start);
   auto error = S3Client::BuildAWSError(response);
-  if (!error.ShouldRetry() && Aws::Http::IsRetryableHttpResponseCode(error.GetResponseCode())) {
-    error.SetRetryableType(Aws::Client::RetryableType::RETRYABLE_THROTTLING);
-  }
+  DecideOnRetry(error);
   return error;
 }
 
-Error Changed(const std::string& url) {
-  return Fail(Code::kConflict, Reason::kSourceChanged,
-              "{} was overwritten while it was being copied", Printable(url));
+// Without the role's keys, the request went unsigned.
+Error S3Link::Explain(const Aws::S3::S3Error& error, const std::string& url, Access access) const {
+  if (const Status assumed = role_ ? role_->status() : Status(); !assumed.ok())
+    return assumed.error();
+  return ExplainError(AwsError(error), url, access);
 }
 
 // Servers and proxies differ in whether they quote a tag, and one may do both.
 std::string QuotedTag(std::string_view tag) {
   if (tag.starts_with("W/")) tag.remove_prefix(2);
   return tag.empty() || tag.starts_with('"') ? std::string(tag) : std::format("\"{}\"", tag);
-}
-
-// Of the server's words only the error's name is passed on, since the rest can quote a request's
-// signature and key.
-Error Explain(const Aws::S3::S3Error& error, const std::string& url, Access access) {
-  const std::string_view verb = access == Access::kRead ? "read" : "write";
-  const std::string name = Printable(error.GetExceptionName().substr(0, 60));
-  const int status = static_cast<int>(error.GetResponseCode());
-  const std::string said = name.empty() ? std::format("HTTP {}", status) : name;
-  switch (error.GetResponseCode()) {
-    case HttpResponseCode::NOT_FOUND:
-      return Fail(Code::kNotFound, Reason::kSourceMissing, "{} does not exist ({})", Printable(url),
-                  said);
-    case HttpResponseCode::PRECONDITION_FAILED:
-    case HttpResponseCode::REQUESTED_RANGE_NOT_SATISFIABLE:
-      return Changed(url);
-    case HttpResponseCode::FORBIDDEN:
-    case HttpResponseCode::UNAUTHORIZED:
-      return Fail(Code::kDenied, Reason::kSourceDenied,
-                  "can't {} {} ({}); check the AWS credentials, and that they may list the bucket "
-                  "and {} its objects",
-                  verb, Printable(url), said, access == Access::kRead ? "get" : "put and delete");
-    case HttpResponseCode::TOO_MANY_REQUESTS:
-    case HttpResponseCode::SERVICE_UNAVAILABLE:
-      return Fail(Code::kUnavailable, Reason::kSourceUnreachable,
-                  "can't {} {} ({}); the server stays busy, so try again later", verb,
-                  Printable(url), said);
-    default:
-      return Fail(
-          Code::kUnavailable, Reason::kSourceUnreachable,
-          "can't {} {} ({}); check AWS_ENDPOINT_URL and AWS_REGION, or try again", verb,
-          Printable(url),
-          error.GetErrorType() == Aws::S3::S3Errors::NETWORK_CONNECTION ? "no answer" : said);
-  }
 }
 
 }  // namespace lacuna::sync

@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "sync/store/object.h"
+#include "sync/store/s3_errors.h"
 
 namespace lacuna::sync {
 
@@ -24,20 +25,29 @@ struct Place {
   std::string key;
 };
 
-// With the AWS SDK's usual sources for credentials, region and endpoint.
+class AssumedRole;
+
+// With the usual sources for credentials, region and endpoint.
 class S3Link : public Aws::S3::S3Client {
  public:
   explicit S3Link(size_t connections_max);
 
+  Error Explain(const Aws::S3::S3Error& error, const std::string& url,
+                Access access = Access::kRead) const;
+
  protected:
-  Aws::Client::AWSError<Aws::Client::CoreErrors> BuildAWSError(
-      const std::shared_ptr<Aws::Http::HttpResponse>& response) const override;
+  AwsError BuildAWSError(const std::shared_ptr<Aws::Http::HttpResponse>& response) const override;
+  void BuildHttpRequest(const Aws::AmazonWebServiceRequest& request,
+                        const std::shared_ptr<Aws::Http::HttpRequest>& http) const override;
+
+ private:
+  struct Setup;
+  explicit S3Link(const Setup& setup);
+
+  const std::shared_ptr<AssumedRole> role_;  // null unless the profile assumes one
+  const bool requester_pays_;
 };
 
-enum class Access : uint8_t { kRead, kWrite };
-
-Error Explain(const Aws::S3::S3Error& error, const std::string& url, Access access = Access::kRead);
-Error Changed(const std::string& url);
 std::string QuotedTag(std::string_view tag);
 
 }  // namespace lacuna::sync

@@ -28,6 +28,7 @@ constexpr uint64_t kPartsMax = 10'000;  // Of one object, by S3's rules.
 constexpr size_t kPartsAtOnce = 16;
 // A few beyond the parts, so that a Put never waits for one.
 constexpr size_t kConnectionsMax = kPartsAtOnce + 8;
+constexpr int kUploadsMax = 3;  // Of one object.
 
 template <typename Request>
 Request RequestFor(const std::string& url) {
@@ -72,7 +73,7 @@ Result<std::string> S3Writer::Put(const std::string& url, std::string_view bytes
     return QuotedTag(outcome.GetResult().GetETag());
   }
   const bool raced = outcome.GetError().GetResponseCode() == Aws::Http::HttpResponseCode::CONFLICT;
-  return over && raced ? Changed(url) : Explain(outcome.GetError(), url, Access::kWrite);
+  return over && raced ? Changed(url) : link_->Explain(outcome.GetError(), url, Access::kWrite);
 }
 
 Status S3Writer::Upload(const std::string& url, const File& file, uint64_t size) const {
@@ -81,16 +82,24 @@ Status S3Writer::Upload(const std::string& url, const File& file, uint64_t size)
     LACUNA_ASSIGN(const std::string bytes, file.ReadString(0, size));
     return Put(url, bytes).status();
   }
-  const auto begun =
-      link_->CreateMultipartUpload(RequestFor<model::CreateMultipartUploadRequest>(url));
-  if (!begun.IsSuccess()) return Explain(begun.GetError(), url, Access::kWrite);
-  const std::string& id = begun.GetResult().GetUploadId();
-  const Status sent = UploadParts(url, id, file, size);
-  if (!sent) {
+  // If the reply to its end is lost, the SDK asks again, and some servers have then forgotten the
+  // upload. So they have one that was aborted, and no tag tells on every server whether the object
+  // is this one. Sending it again is right in both cases.
+  for (int count = 1;; ++count) {
+    const auto begun =
+        link_->CreateMultipartUpload(RequestFor<model::CreateMultipartUploadRequest>(url));
+    if (!begun.IsSuccess()) return link_->Explain(begun.GetError(), url, Access::kWrite);
+    const std::string& id = begun.GetResult().GetUploadId();
+    const Status sent = UploadParts(url, id, file, size);
+    if (sent.ok()) return {};
     std::ignore = link_->AbortMultipartUpload(
         RequestFor<model::AbortMultipartUploadRequest>(url).WithUploadId(id));
+    if (sent.error().code != Code::kNotFound) return sent;
+    if (count == kUploadsMax)
+      return Fail(Code::kUnavailable, Reason::kWriteFailed,
+                  "the server forgot the upload of {} {} times; run the command again",
+                  Printable(url), count);
   }
-  return sent;
 }
 
 Status S3Writer::UploadParts(const std::string& url, const std::string& upload_id, const File& file,
@@ -106,7 +115,7 @@ Status S3Writer::UploadParts(const std::string& url, const std::string& upload_i
     request.WithUploadId(upload_id).SetPartNumber(static_cast<int>(i + 1));
     SetBody(std::move(bytes), request);
     const model::UploadPartOutcome outcome = link_->UploadPart(request);
-    if (!outcome.IsSuccess()) return Explain(outcome.GetError(), url, Access::kWrite);
+    if (!outcome.IsSuccess()) return link_->Explain(outcome.GetError(), url, Access::kWrite);
     parts[i].WithPartNumber(request.GetPartNumber()).SetETag(outcome.GetResult().GetETag());
     return {};
   }));
@@ -114,7 +123,7 @@ Status S3Writer::UploadParts(const std::string& url, const std::string& upload_i
       RequestFor<model::CompleteMultipartUploadRequest>(url)
           .WithUploadId(upload_id)
           .WithMultipartUpload(model::CompletedMultipartUpload().WithParts(std::move(parts))));
-  if (!done.IsSuccess()) return Explain(done.GetError(), url, Access::kWrite);
+  if (!done.IsSuccess()) return link_->Explain(done.GetError(), url, Access::kWrite);
   return CheckConfirmed(done.GetResult().GetETag(), url);
 }
 
@@ -124,7 +133,7 @@ Result<unsigned> S3Writer::Remove(const std::string& url) const {
   auto request = RequestFor<model::DeleteObjectRequest>(url);
   request.SetRequestRetryHandler([&tries](const Aws::AmazonWebServiceRequest&) { ++tries; });
   const auto done = link_->DeleteObject(request);
-  if (!done.IsSuccess()) return Explain(done.GetError(), url, Access::kWrite);
+  if (!done.IsSuccess()) return link_->Explain(done.GetError(), url, Access::kWrite);
   return tries;
 }
 

@@ -231,3 +231,30 @@ def test_an_index_that_arrives_late_replaces_no_later_one(cluster, vault, append
     lose_tier(cluster)
     vault.run("restore")
     assert values(cluster, "t") == [1, 2]
+
+
+class Forgetful(Swallowing):
+    """The server gets each request that `swallows` picks, but its first reply is lost."""
+
+    lost = 0
+
+    def answer(self, request):
+        reply = self.pass_on(request)
+        if not self.swallows(request) or self.lost:
+            return reply
+        self.lost += 1
+        return 502, b"", {}
+
+
+def test_a_lost_reply_to_the_end_of_an_upload_fails_no_backup(cluster, vault, tmp_path):
+    noise = np.random.default_rng(1).integers(2**62, size=2_200_000)
+    token = cluster.publish("t", write(tmp_path / "a.parquet", x=noise))
+
+    def ends_an_upload(request):
+        return request.command == "POST" and "uploadId=" in request.path
+
+    with Forgetful(vault.server.address, ends_an_upload) as proxy:
+        vault.run("backup", AWS_ENDPOINT_URL=proxy.url)
+    assert proxy.lost == 1
+    lose_tier(cluster)
+    assert vault.run("restore").stdout.strip() == token

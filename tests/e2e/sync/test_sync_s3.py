@@ -165,3 +165,127 @@ def test_a_server_that_only_the_proxy_reaches(bucket, sync):
         assert sync() == list(range(8))
         bucket.env = direct | {"http_proxy": unreachable, "no_proxy": "127.0.0.1"}
         assert sync() == list(range(8))
+
+
+def error(status, code):
+    return status, f"<Error><Code>{code}</Code><Message>secret</Message></Error>".encode(), {}
+
+
+@pytest.mark.parametrize(
+    ("status", "code", "advice"),
+    [
+        (400, "ExpiredToken", "have expired"),
+        (400, "InvalidToken", "does not accept the AWS credentials"),
+        (403, "InvalidAccessKeyId", "does not accept the AWS credentials"),
+        (403, "SignatureDoesNotMatch", "does not accept the AWS credentials"),
+        (400, "AuthorizationHeaderMalformed", "AWS_REGION"),
+        (403, "InvalidObjectState", "restore it"),
+        (400, "KMS.DisabledException", "KMS key"),
+    ],
+)
+def test_an_error_that_will_not_pass_is_named_and_not_waited_out(
+    shared_cluster, bucket, status, code, advice
+):
+    bucket.change = lambda request, reply: error(status, code)
+    for command in ("sync t s3://b/t --watch", "publish t s3://b/t/0.parquet", "backup s3://b/v"):
+        done = shared_cluster.run(*command.split(), env=bucket.env, check=False)
+        assert done.returncode == 1 and code in done.stderr and advice in done.stderr, command
+        assert "trying again" not in done.stderr
+
+
+def test_a_bucket_whose_readers_pay_is_read_once_they_agree(bucket, sync):
+    def is_paid(request):
+        is_signed = "x-amz-request-payer" in request.headers["Authorization"]
+        return is_signed and request.headers["x-amz-request-payer"] == "requester"
+
+    bucket.change = lambda request, reply: not is_paid(request) and error(403, "AccessDenied")
+    assert "AWS_REQUEST_PAYER=requester" in sync()
+    bucket.env["AWS_REQUEST_PAYER"] = "requester"
+    assert sync() == list(range(8))
+
+
+class Roles(LoopbackServer):
+    """STS. A role's key is its name, and `trusted` has the key that may assume each."""
+
+    def __init__(self):
+        super().__init__()
+        self.trusted, self.calls = {"reader": "own", "far": "reader"}, []
+
+    def answer(self, request):
+        call = dict(urllib.parse.parse_qsl(request.body.decode()))
+        self.calls.append(call)
+        role = call["RoleArn"].rpartition("/")[2]
+        if self.trusted.get(role) != key_of(request):
+            return 403, b"<ErrorResponse>%s</ErrorResponse>" % error(403, "AccessDenied")[1], {}
+        keys = f"<AccessKeyId>{role}</AccessKeyId><SecretAccessKey>s</SecretAccessKey>"
+        keys += "<SessionToken>t</SessionToken><Expiration>2099-01-01T00:00:00Z</Expiration>"
+        result = f"<AssumeRoleResult><Credentials>{keys}</Credentials></AssumeRoleResult>"
+        return 200, f"<AssumeRoleResponse>{result}</AssumeRoleResponse>".encode(), {}
+
+
+def key_of(request):
+    return request.headers.get("Authorization", "").partition("Credential=")[2].partition("/")[0]
+
+
+PROFILES = {
+    "reader": "role/reader\nsource_profile = own\nexternal_id = desk 7\nduration_seconds = 900",
+    "far": "role/far\nsource_profile = reader",
+    "inherited": "role/reader\ncredential_source = Environment",
+    "stranger": "role/far\nsource_profile = own",
+    "orphan": "role/reader\nsource_profile = absent",
+    "ping": "role/reader\nsource_profile = pong",
+    "pong": "role/reader\nsource_profile = ping",
+    "guarded": "role/reader\nsource_profile = own\nmfa_serial = 1",
+}
+
+
+@pytest.fixture
+def roles(bucket, tmp_path):
+    start = "role_arn = arn:aws:iam::000000000000:"
+    text = "".join(f"[profile {name}]\n{start}{rest}\n" for name, rest in PROFILES.items())
+    (tmp_path / "config").write_text(text)
+    (tmp_path / "keys").write_text("[own]\naws_access_key_id = own\naws_secret_access_key = s\n")
+    del bucket.env["AWS_ACCESS_KEY_ID"], bucket.env["AWS_SECRET_ACCESS_KEY"]
+    with Roles() as server:
+        bucket.env |= {
+            "AWS_ENDPOINT_URL_STS": server.url,
+            "AWS_CONFIG_FILE": str(tmp_path / "config"),
+            "AWS_SHARED_CREDENTIALS_FILE": str(tmp_path / "keys"),
+        }
+        yield server
+
+
+def allow_only(bucket, key):
+    bucket.change = lambda request, reply: key_of(request) != key and error(403, "AccessDenied")
+
+
+@pytest.mark.parametrize(("profile", "calls"), [("reader", 1), ("far", 2)])
+def test_a_profile_assumes_its_role(bucket, sync, roles, profile, calls):
+    allow_only(bucket, profile)
+    bucket.env["AWS_PROFILE"] = profile
+    assert sync() == list(range(8))
+    assert len(roles.calls) == calls
+    assert (roles.calls[0]["ExternalId"], roles.calls[0]["DurationSeconds"]) == ("desk 7", "900")
+
+
+@pytest.mark.parametrize(("profile", "key"), [("inherited", "reader"), ("reader", "own")])
+def test_keys_in_the_environment_come_first_or_lead_to_the_role(bucket, sync, roles, profile, key):
+    allow_only(bucket, key)
+    bucket.env |= {"AWS_PROFILE": profile, "AWS_ACCESS_KEY_ID": "own", "AWS_SECRET_ACCESS_KEY": "s"}
+    assert sync() == list(range(8))
+
+
+@pytest.mark.parametrize(
+    ("profile", "cause"),
+    [
+        ("stranger", "STS gave AccessDenied"),
+        ("orphan", "gives no credentials"),
+        ("ping", "leads back"),
+        ("guarded", "MFA"),
+    ],
+)
+def test_a_role_that_cannot_be_assumed_is_named(bucket, sync, roles, profile, cause):
+    allow_only(bucket, "reader")
+    bucket.env["AWS_PROFILE"] = profile
+    message = sync()
+    assert f"profile '{profile}'" in message and cause in message
