@@ -1,6 +1,7 @@
 #include "publish/refit.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <ranges>
 #include <set>
@@ -9,6 +10,7 @@
 #include "publish/columns/folder_types.h"
 #include "publish/columns/widening.h"
 #include "publish/input/second_reading.h"
+#include "publish/merge/deletion.h"
 
 namespace lacuna::publish {
 namespace {
@@ -18,6 +20,14 @@ using format::Column;
 using format::FileEntry;
 
 constexpr size_t kFootersAtOnce = 64;
+
+bool MayBeWhole(const Bounds& bounds) {
+  const auto is_whole = [](const std::optional<format::Value>& end) {
+    const double* number = end ? std::get_if<double>(&*end) : nullptr;
+    return number != nullptr && *number == std::trunc(*number);
+  };
+  return !bounds.may_have_nan && is_whole(bounds.min) && is_whole(bounds.max);
+}
 
 // The type that some files call for together, as SchemaChange::Admit would find it.
 struct Common {
@@ -43,13 +53,18 @@ struct Survey {
   std::vector<size_t> with_values;          // the first and the last such staying file
   bool from_folders = false;
   bool has_values = false;
-  Common proven;               // by the files that call for their type whatever the others are
-  Common all;                  // in the table's order
-  std::vector<Bounds> bounds;  // of each staying file, in the type at the same place of `types`
+  bool has_seen_values = false;  // in a staying file's footer
+  Common proven;                 // by the files that call for their type whatever the others are
+  Common all;                    // in the table's order
+  std::vector<Bounds> bounds;    // of each staying file, in the type at the same place of `types`
   std::vector<std::string> types;
 
-  void Prove(const ColumnValues& given) {
-    const bool may_be_integers = given.second && IsFloating(given.type);
+  void Prove(const ColumnValues& given, bool is_staying) {
+    // Floats that come first make a column of floats, even whole ones.
+    const bool follows =
+        is_staying && HasValues(given.bounds) && std::exchange(has_seen_values, true);
+    const bool may_be_integers =
+        IsFloating(given.type) && (given.second || (follows && MayBeWhole(given.bounds)));
     // The type of a file with no values is its writer's guess, and whole floats may be integers.
     if (!has_values || (may_be_integers && HasValues(given.bounds) &&
                         (RangeOf(column->type) || column->type.starts_with("DECIMAL")))) {
@@ -97,7 +112,7 @@ void AddEntries(std::span<const FileEntry> staying, Survey& survey) {
     survey.with_values = {*first, *std::ranges::find_if(places | std::views::reverse, has_values)};
     survey.has_values = true;
   }
-  for (const ColumnValues& given : survey.arriving) survey.Prove(given);
+  for (const ColumnValues& given : survey.arriving) survey.Prove(given, false);
 }
 
 // Gives `take` what each file has of each surveyed column, in the files' order.
@@ -115,6 +130,50 @@ Status ReadFooters(Table& table, std::span<const FileEntry> files, std::span<Sur
   return {};
 }
 
+// Whether a floating column has had its last fraction taken out, and begins with a file of
+// integers. No footer says that floats are whole, so it reads that column of those files, up to a
+// fraction.
+Result<bool> HasOnlyWholeFloats(const format::Root& draft, const Survey& survey,
+                                std::span<const FileEntry> staying, const RowRemover& reader) {
+  const Column* column = survey.column;
+  if (!IsFloating(column->type) || survey.with_values.empty()) return false;
+  const auto is_whole = [](const ColumnValues& given) {
+    return !IsFloating(given.type) || !HasValues(given.bounds) || given.second;
+  };
+  const auto may_be_whole = [&](size_t i) {
+    return !IsFloating(survey.types[i]) || !HasValues(survey.bounds[i]) ||
+           MayBeWhole(survey.bounds[i]);
+  };
+  if (!std::ranges::all_of(std::views::iota(size_t{0}, staying.size()), may_be_whole) ||
+      IsFloating(survey.types[survey.with_values.front()]) ||
+      !std::ranges::all_of(survey.arriving, is_whole)) {
+    return false;
+  }
+  std::string name = "\"";
+  for (const char letter : column->name) name.append(letter == '"' ? 2 : 1, letter);
+  const std::string is_fraction =
+      std::format("{0}\" != trunc({0}\") OR NOT abs({0}\") < 9223372036854775808", name);
+  for (size_t i = 0; i < staying.size(); ++i) {
+    if (!IsFloating(survey.types[i]) || !HasValues(survey.bounds[i])) continue;
+    LACUNA_ASSIGN(const bool found, reader.HasRow(draft, staying[i], is_fraction));
+    if (found) return false;
+  }
+  return true;
+}
+
+// Takes the staying files' floats as the whole numbers that they are.
+void CountFloatsAsWhole(Survey& survey) {
+  survey.all = {};
+  for (size_t i = 0; i < survey.types.size(); ++i) {
+    if (!HasValues(survey.bounds[i])) continue;
+    ColumnValues given{survey.types[i], survey.bounds[i]};
+    if (IsFloating(given.type))
+      given.second = format::ConvertBounds(given.bounds, given.type, "BIGINT");
+    survey.all.Add(given);
+  }
+  for (const ColumnValues& given : survey.arriving) survey.all.Add(given);
+}
+
 // Returns the surveys that are still not settled, which have then seen every file.
 Result<std::vector<Survey*>> Complete(Table& table, std::span<Survey> surveys,
                                       std::span<const FileEntry> staying) {
@@ -130,7 +189,7 @@ Result<std::vector<Survey*>> Complete(Table& table, std::span<Survey> surveys,
   some.reserve(likely.size());
   for (const size_t place : likely) some.push_back(staying[place]);
   LACUNA_TRY(ReadFooters(table, some, open, [](Survey& survey, const auto& given) {
-    if (given) survey.Prove(*given);
+    if (given) survey.Prove(*given, true);
   }));
   std::erase_if(open, std::mem_fn(&Survey::IsSettled));
   LACUNA_TRY(ReadFooters(table, staying, open, [](Survey& survey, const auto& given) {
@@ -198,7 +257,10 @@ Result<std::vector<std::string>> RefitColumns(Table& table, format::Root& draft,
                 Complete(table, change.refit_columns ? surveys : std::span<Survey>(), staying));
   std::vector<std::string> notes;
   std::set<uint32_t> gone;
-  for (const Survey* survey : open) {
+  for (Survey* survey : open) {
+    LACUNA_ASSIGN(const bool is_whole,
+                  HasOnlyWholeFloats(draft, *survey, staying, *change.remover));
+    if (is_whole) CountFloatsAsWhole(*survey);
     const Column& column = *survey->column;
     if (const std::optional<ColumnValues>& common = survey->all.values) {
       if (!survey->all.failed && survey->has_values) Retype(draft, *survey, common->type, staying);

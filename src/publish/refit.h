@@ -18,7 +18,8 @@ namespace lacuna::publish {
 // Without Change::refit_columns it only infers the types of the columns from folders again.
 //
 // It reads the footers of the first and last files that have each column, and the rest only if
-// those and the arriving files leave some column unexplained.
+// those and the arriving files leave some column unexplained. Floats that may all be whole are read
+// through Change::remover.
 Result<std::vector<std::string>> RefitColumns(Table& table, format::Root& draft,
                                               const Change& change,
                                               std::span<const StagedFile* const> arriving,

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <iterator>
+#include <ranges>
 
 #include "base/hash.h"
+#include "base/natural_order.h"
 #include "base/parallel.h"
 #include "base/text.h"
 #include "publish/input/table_formats.h"
@@ -63,6 +65,16 @@ publish::InputFile InputOf(Store& store, const Object& object, std::string_view 
   return {object.url, object.url, FileNameOfKey(name), {FastHash(object.tag), object.size}, fetch};
 }
 
+// As a folder on disk is searched: level by level, with numbers compared by value.
+bool IsListedBefore(const publish::InputFile& a, const publish::InputFile& b) {
+  const auto levels = [](std::string_view name) {
+    return std::views::split(name, '/') | std::views::transform([](const auto& level) {
+             return std::string_view(level.begin(), level.end());
+           });
+  };
+  return std::ranges::lexicographical_compare(levels(a.name), levels(b.name), NaturallyBefore);
+}
+
 // Some tools mark a folder with an empty object of its name.
 bool MarksFolder(const Object& object, const std::vector<Object>& listing) {
   if (object.size > 0) return false;
@@ -97,6 +109,7 @@ Status AddFolder(Store& store, const std::string& url, const std::vector<std::st
     LACUNA_ASSIGN(const std::string magic, store.ReadRange(*bare_objects[i], 0, 4));
     has_parquet = publish::IsParquetMagic(magic);
   }
+  std::ranges::sort(found.files, IsListedBefore);
   if (has_parquet) return {};
   return Fail(Code::kInvalid, Reason::kNoFiles, "there is no Parquet file in {}", Printable(url));
 }
@@ -144,19 +157,23 @@ Result<publish::FoundFiles> FindFiles(Store& store, const std::string& url,
   return found;
 }
 
+// They come in the log's order.
 Status KeepCommitted(const std::string& url, SparkFiles committed,
                      std::vector<publish::InputFile>& files) {
-  std::erase_if(files, [&](const publish::InputFile& file) {
-    const auto listed = committed.find(file.name);
-    if (listed == committed.end() || listed->second != file.stamp.size) return true;
-    committed.erase(listed);
-    return false;
-  });
-  if (!committed.empty()) {
+  std::map<uint64_t, publish::InputFile> by_turn;
+  for (publish::InputFile& file : std::exchange(files, {})) {
+    const auto listed = committed.files.find(file.name);
+    if (listed == committed.files.end() || listed->second.size != file.stamp.size) continue;
+    by_turn[listed->second.turn] = std::move(file);
+    committed.files.erase(listed);
+  }
+  std::ranges::move(std::views::values(by_turn), std::back_inserter(files));
+  if (!committed.files.empty()) {
+    const auto& [name, listed] = *committed.files.begin();
     return Fail(Code::kNotFound, Reason::kSourceMissing,
                 "{}/_spark_metadata lists {} of {} bytes, but the folder has no such Parquet file; "
                 "restore it, or take the files as they are with --plain-files",
-                Printable(url), Printable(committed.begin()->first), committed.begin()->second);
+                Printable(url), Printable(name), listed.size);
   }
   if (!files.empty()) return {};
   return Fail(Code::kInvalid, Reason::kNoFiles, "{}/_spark_metadata lists no Parquet file yet",

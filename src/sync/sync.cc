@@ -38,6 +38,21 @@ Stamps StampsOf(const std::vector<publish::InputFile>& files) {
   return stamps;
 }
 
+// A file system's clock moves in steps, and a file that is written again within one keeps its
+// stamp. Once a whole step has passed since the listing, what is read is the last that had that
+// stamp. This compares no two clocks, since a file server's may be far from ours.
+void AwaitNextStamps(std::span<const publish::InputFile> files, Deadline listed) {
+  constexpr auto kFineStep = std::chrono::milliseconds(20);
+  constexpr auto kCoarseStep = std::chrono::seconds(2) + kFineStep;  // FAT's
+  Duration step{};
+  for (const publish::InputFile& file : files) {
+    if (file.fetch) continue;  // An object's tag follows its bytes.
+    step = std::max<Duration>(
+        step, file.stamp.changed_nanos % std::nano::den == 0 ? kCoarseStep : kFineStep);
+  }
+  SleepFor(listed + step - Clock::now(), {});
+}
+
 // The column=value folders above the name of one of a folder's files that give all of them values.
 Result<std::string> FoldersAbove(const publish::InputFile& file) {
   Path top = file.absolute_path;
@@ -69,12 +84,14 @@ class Attempt {
     publish::PublishRequest request = options_.settings;
     if (options_.is_later_round && head_) request.columns.rename.clear();
     LACUNA_ASSIGN(target_, ReadTarget());
+    const Deadline listed = Clock::now();
     const std::optional<Lineage>& lineage = target_.lineage;
     if (lineage) request.declared_columns = lineage->columns;
     if (MayHaveMisreadFolder()) workspace_.note(kReadingAgain);
     request.inputs = difference_.Compare(
         std::move(target_.files),
         lineage ? lineage->files_serve : HasSameFolders() && !MayHaveMisreadFolder());
+    AwaitNextStamps(request.inputs, listed);
     if (!request.inputs.empty() || !difference_.Unwanted().empty()) LACUNA_TRY(CheckListing());
     if (!options_.take_over) takeover_ = JudgeTakeover(root_, difference_, before_, target_.record);
     LACUNA_TRY(takeover_.Check(difference_.CountAmongSources()));
@@ -291,7 +308,9 @@ class Attempt {
     if (!before_ || before_->is_first_format || MayHaveMisreadFolder()) return true;
     const auto is_new = [](const auto& column) { return !column.was && !column.dropped; };
     if (target_.lineage && std::ranges::any_of(target_.lineage->columns, is_new)) return true;
-    if (!options_.take_over) record.places = before_->places;
+    // A copy is accepted only while it has all the files, so it must be recorded before it loses
+    // one.
+    if (!options_.take_over && takeover_.equal_files_min == 0) record.places = before_->places;
     record.position = before_->position;
     record.columns_at = before_->columns_at;
     record.fitted_at = before_->fitted_at;

@@ -139,15 +139,8 @@ Status Describe(Store& store, const std::string& root, const DeltaState& state,
     return ReadDeltaCommits(store, root, after, last);
   };
   LACUNA_ASSIGN(snapshot.columns, ColumnsOf(state.metadata));
-  std::vector<std::tuple<int64_t, std::string_view, const Json*>> in_order;
-  in_order.reserve(state.adds.size());
   for (const Json& add : state.adds) {
-    in_order.emplace_back(add.value("modificationTime", int64_t{0}),
-                          add.at("path").get_ref<const std::string&>(), &add);
-  }
-  std::ranges::sort(in_order);
-  for (const auto& [time, path, add] : in_order) {
-    LACUNA_ASSIGN(SourceFile file, FileOf(store, root, *add, snapshot.columns, times));
+    LACUNA_ASSIGN(SourceFile file, FileOf(store, root, add, snapshot.columns, times));
     snapshot.files.push_back(std::move(file));
   }
   return {};

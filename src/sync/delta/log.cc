@@ -4,8 +4,10 @@
 #include <charconv>
 #include <map>
 #include <ranges>
+#include <tuple>
 #include <unordered_map>
 
+#include "base/natural_order.h"
 #include "base/parallel.h"
 #include "base/text.h"
 #include "sync/delta/deletion_vector.h"
@@ -128,15 +130,37 @@ class Replay {
     return {};
   }
 
-  Status ApplySidecars() { return Apply(std::exchange(sidecars_, {})); }
+  // A checkpoint's rows have no order, so its files go by when they were written.
+  Status FinishCheckpoint() {
+    LACUNA_TRY(Apply(std::exchange(sidecars_, {})));
+    return CatchBadMetadata(root_ + "/_delta_log", [&] {
+      std::vector<std::tuple<int64_t, std::string_view, Live*>> all;
+      all.reserve(live_.size());
+      for (auto& [key, file] : live_)
+        all.emplace_back(file.add.value("modificationTime", int64_t{0}), key, &file);
+      std::ranges::sort(all, [](const auto& a, const auto& b) {
+        return std::get<0>(a) != std::get<0>(b) ? std::get<0>(a) < std::get<0>(b)
+                                                : NaturallyBefore(std::get<1>(a), std::get<1>(b));
+      });
+      for (const auto& [time, key, file] : all) file->turn = turns_++;
+      return Status();
+    });
+  }
 
   DeltaState Finish(uint64_t version) && {
     state_.version = version;
-    for (auto& [key, add] : live_) state_.adds.push_back(std::move(add));
+    std::map<uint64_t, Json*> by_turn;
+    for (auto& [key, file] : live_) by_turn[file.turn] = &file.add;
+    for (const auto& [turn, add] : by_turn) state_.adds.push_back(std::move(*add));
     return std::move(state_);
   }
 
  private:
+  struct Live {
+    Json add;
+    uint64_t turn = 0;
+  };
+
   static Json* Find(Json& action, const char* kind) {
     const auto found = action.find(kind);
     return found == action.end() || found->is_null() ? nullptr : &*found;
@@ -148,12 +172,15 @@ class Replay {
     return url + '\0' + DeletionVectorId(action);
   }
 
-  // A commit's actions have no order, and one that adds and removes a file leaves it in.
+  static std::string UrlIn(const std::string& key) { return key.substr(0, key.find('\0')); }
+
+  // A commit that adds and removes a file leaves it in its place, whichever action comes first.
   Status ApplyFile(std::vector<Json>& actions) {
+    std::unordered_map<std::string, uint64_t> vacated;  // turns, by address
     for (Json& action : actions) {
       if (const Json* remove = Find(action, "remove")) {
         LACUNA_ASSIGN(const std::string key, KeyOf(*remove));
-        live_.erase(key);
+        if (const auto old = live_.extract(key)) vacated[UrlIn(key)] = old.mapped().turn;
       }
     }
     for (Json& action : actions) {
@@ -161,7 +188,10 @@ class Replay {
       if (Json* metadata = Find(action, "metaData")) state_.metadata = std::move(*metadata);
       if (Json* add = Find(action, "add")) {
         LACUNA_ASSIGN(std::string key, KeyOf(*add));
-        live_[std::move(key)] = std::move(*add);
+        const auto place = vacated.extract(UrlIn(key));
+        const auto [file, is_new] = live_.try_emplace(std::move(key));
+        if (is_new) file->second.turn = place ? place.mapped() : turns_++;
+        file->second.add = std::move(*add);
       }
       if (const Json* sidecar = Find(action, "sidecar")) {
         LACUNA_ASSIGN(std::string url,
@@ -175,7 +205,8 @@ class Replay {
   Store& store_;
   const std::string& root_;
   DeltaState state_;
-  std::unordered_map<std::string, Json> live_;
+  std::unordered_map<std::string, Live> live_;
+  uint64_t turns_ = 0;
   std::vector<Object> sidecars_;
 };
 
@@ -270,7 +301,7 @@ Result<std::optional<DeltaState>> ReplayDeltaLog(Store& store, const std::string
   if (!segment) return std::nullopt;
   Replay replay(store, root);
   LACUNA_TRY(replay.Apply(segment->checkpoint));
-  LACUNA_TRY(replay.ApplySidecars());
+  LACUNA_TRY(replay.FinishCheckpoint());
   LACUNA_TRY(replay.Apply(segment->commits));
   return std::move(replay).Finish(segment->version);
 }

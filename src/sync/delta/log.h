@@ -13,7 +13,7 @@
 
 namespace lacuna::sync {
 
-// The actions that are in force. Each `add` lacks its statistics.
+// The actions that are in force. Each `add` lacks its statistics, and they are in the log's order.
 struct DeltaState {
   uint64_t version = 0;
   nlohmann::json protocol;

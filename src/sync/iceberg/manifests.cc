@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <map>
 #include <tuple>
 
 #include "base/parallel.h"
@@ -128,8 +129,13 @@ Result<std::vector<IcebergFile>> ReadLiveFiles(Store& store, const IcebergPlace&
   }));
   std::vector<IcebergFile> files;
   for (std::vector<IcebergFile>& some : found) std::ranges::move(some, std::back_inserter(files));
-  std::ranges::sort(
-      files, {}, [](const IcebergFile& file) { return std::tie(file.sequence, file.object.url); });
+  // A commit's files are in the order of its manifests. Version 1 has no sequence numbers, but
+  // lists the newest commit's manifests first.
+  std::map<int64_t, int64_t> ages;
+  for (const IcebergFile& file : files) ages.try_emplace(file.added_by, std::ssize(ages));
+  std::ranges::stable_sort(files, {}, [&](const IcebergFile& file) {
+    return std::pair(file.sequence, -ages.at(file.added_by));
+  });
   return files;
 }
 

@@ -32,8 +32,8 @@ struct IcebergFile {
   Vector vector;             // of kDeletionVector
 };
 
-// Oldest first. Fails with kInvalid (unsupported_source) if any is not Parquet, is encrypted, or
-// holds equality deletes. Throws if `snapshot` is malformed.
+// Oldest first, and each commit's as it lists them. Fails with kInvalid (unsupported_source) if any
+// is not Parquet, is encrypted, or holds equality deletes. Throws if `snapshot` is malformed.
 Result<std::vector<IcebergFile>> ReadLiveFiles(Store& store, const IcebergPlace& place,
                                                const nlohmann::json& snapshot);
 

@@ -30,7 +30,7 @@ std::string NameBelow(std::string_view root, const std::string& address) {
 
 }  // namespace
 
-void ApplySparkBatch(std::string_view text, std::string_view root, SparkFiles& files) {
+void ApplySparkBatch(std::string_view text, std::string_view root, SparkFiles& sink) {
   const std::string_view version = text.substr(0, text.find_first_of("\r\n"));
   Require(version == "v1", "its first line is not v1");
   for (const auto piece : std::views::split(text.substr(version.size()), '\n')) {
@@ -39,10 +39,10 @@ void ApplySparkBatch(std::string_view text, std::string_view root, SparkFiles& f
     const auto entry = ParseMetadata(line);
     const std::string name = NameBelow(root, entry.at("path"));
     if (entry.at("action") == "delete") {
-      files.erase(name);
+      sink.files.erase(name);
     } else {
       Require(entry["action"] == "add", "it has an unknown action");
-      files[name] = entry.at("size");
+      sink.files[name] = {entry.at("size"), sink.turns++};
     }
   }
 }

@@ -8,9 +8,16 @@
 
 namespace lacuna::sync {
 
-using SparkFiles = std::map<std::string, uint64_t>;  // sizes, by name below the sink's folder
+struct SparkFiles {
+  struct File {
+    uint64_t size = 0;
+    uint64_t turn = 0;  // its place in the log
+  };
+  std::map<std::string, File> files;  // by name below the sink's folder
+  uint64_t turns = 0;
+};
 
 // Applies it to the files of the sink whose folder is `root`. Throws if it is malformed.
-void ApplySparkBatch(std::string_view text, std::string_view root, SparkFiles& files);
+void ApplySparkBatch(std::string_view text, std::string_view root, SparkFiles& sink);
 
 }  // namespace lacuna::sync

@@ -50,7 +50,7 @@ def test_half_a_copy_is_not_the_source(lake):
         lake.put(f"{x}.parquet", parquet(x=[x]))
     assert "--take-over" in lake.refusal()
     lake.put("3.parquet", parquet(x=[3]))
-    assert lake.sync() == first
+    assert lake.sync() != first
 
 
 @pytest.mark.parametrize("order", [["--sort-by=x"], []])

@@ -184,3 +184,18 @@ def test_a_rename_and_a_type_outlast_the_last_values(lake):
     lake.put("3.parquet", parquet(x=[3], px=[6], note=["go"]))
     lake.sync()
     assert values(lake.cluster, lake.name, "price") == [6, None]
+
+
+@pytest.mark.parametrize(
+    ("second", "kind"), [([2.0, None], "BIGINT"), ([2.0, 2.5, 3.0], "DOUBLE"), ([1e30], "DOUBLE")]
+)
+def test_whole_floats_become_integers_as_in_a_new_table(lake, second, kind):
+    for name, x in (("1", [1]), ("2", second), ("3", [2.5])):
+        lake.put(f"{name}.parquet", parquet({'a "b"': x}))
+    lake.sync()
+    lake.delete("3.parquet")
+    lake.sync()
+    assert columns(lake.cluster, lake.name) == [('a "b"', kind)]
+    assert lake.rows().column(0).to_pylist() == [1, *second]
+    above = lake.cluster.host.rows(f'SELECT count(*) FROM {lake.name} WHERE "a ""b""" >= 2')
+    assert above == [[len(second) - second.count(None)]]

@@ -8,6 +8,7 @@ import pytest
 
 from harness.relay import Reply
 from support.delta_log import Log, field
+from support.lakes import parquet
 from support.publishing import heads, listing, refusal, start, values, write
 from support.step_relay import StepRelay
 
@@ -78,7 +79,8 @@ def test_another_path_is_not_another_source(cluster, table, tmp_path, make):
     first = cluster.run("sync", table, tmp_path / "a").stdout
     (tmp_path / "link").symlink_to(tmp_path / "a")
     shutil.copytree(tmp_path / "a", tmp_path / "copy")
-    for path in (tmp_path / "link", f"file://{tmp_path}/a/", tmp_path / "copy"):
+    # A plain folder's copy is recorded, so the table follows that from then on.
+    for path in (tmp_path / "link", f"file://{tmp_path}/a/", *[tmp_path / "copy"] * bool(log)):
         assert cluster.run("sync", table, path).stdout == first
     if log:
         log.commit({"remove": {"path": "part-0.parquet"}})
@@ -207,3 +209,14 @@ def test_watch_takes_a_new_stage_after_a_commit_whose_reply_was_lost(cluster, ta
             write(tmp_path / "b.parquet", x=[2]).rename(tmp_path / "source/b.parquet")
             assert process.stdout.readline().startswith(f"{table}@2-")
     assert stages[0] != stages[-1] and values(cluster, table) == [1, 2]
+
+
+def test_a_path_that_was_accepted_stays_the_source(lake):
+    for path in ("", "-copy"):
+        lake.url += path
+        for x in range(3):
+            lake.put(f"{x}.parquet", parquet(x=[x]))
+        assert lake.sync() == lake.sync()
+    lake.delete("0.parquet")
+    lake.sync()
+    assert values(lake.cluster, lake.name) == [1, 2]
