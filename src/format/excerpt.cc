@@ -10,12 +10,14 @@
 #include "base/bytes.h"
 #include "format/codec.h"
 #include "format/parquet/chunk_record.h"
+#include "format/parts.h"
 #include "format/token.h"
 
 namespace lacuna::format {
 namespace {
 
 constexpr std::string_view kMagic = "LXC2";
+constexpr std::string_view kMagicWithParts = "LXC3";
 
 uint64_t CheckOf(const Digest& id, std::string_view bytes) {
   return FastHash(bytes, FastHash(id.view()));
@@ -40,6 +42,20 @@ class ColumnFinder {
   size_t next_ = 0;
 };
 
+Result<FooterPtr> Assemble(const Digest& id, std::string_view head,
+                           std::span<const std::string_view> parts,
+                           std::optional<std::string_view> parts_list) {
+  ByteWriter out;
+  out.Raw(parts_list ? kMagicWithParts : kMagic);
+  out.String(head);
+  out.Varint(parts.size());
+  for (const std::string_view part : parts) out.String(part);
+  if (parts_list) out.String(*parts_list);
+  std::string bytes = out.Take();
+  AppendExcerptEnd(id, bytes);
+  return ParseExcerpt(std::move(bytes), id);
+}
+
 }  // namespace
 
 class ExcerptCodec {
@@ -51,8 +67,11 @@ class ExcerptCodec {
     return true;
   }
 
+  static bool HasPartsList(const Footer& footer) { return footer.whole() || footer.parts_list_; }
+
   static bool Includes(const Footer& a, const Footer& b) {
     if (a.whole() || b.whole()) return a.whole();
+    if (b.parts_list_ && !a.parts_list_) return false;
     return std::ranges::includes(a.columns_, b.columns_, {}, &FileColumn::first_leaf,
                                  &FileColumn::first_leaf);
   }
@@ -63,13 +82,18 @@ class ExcerptCodec {
     columns_.try_emplace(from.columns_[column].first_leaf, &from, column);
   }
 
+  void AddPartsList(const Footer& from) { parts_list_ = from.parts_list(); }
+
   void AddAll(const Footer& from) {
+    if (HasPartsList(from)) AddPartsList(from);
     for (uint32_t column = 0; column < from.columns_.size(); ++column) AddColumn(from, column);
   }
 
   // Gives `from` itself if that is an excerpt with no other column.
   FooterPtr FinishCut(const FooterPtr& from) const {
-    return !from->whole() && columns_.size() == from->columns().size() ? from : Finish();
+    const bool is_all = !from->whole() && columns_.size() == from->columns().size() &&
+                        parts_list_.has_value() == from->parts_list_.has_value();
+    return is_all ? from : Finish();
   }
 
   FooterPtr Finish() const {
@@ -81,7 +105,7 @@ class ExcerptCodec {
     }
     const std::string_view head =
         any_.whole() ? encoded.emplace_back(EncodeHead(any_)) : any_.head_;
-    return AssembleExcerpt(any_.id_, head, parts).value();
+    return Assemble(any_.id_, head, parts, parts_list_).value();
   }
 
   static std::string EncodeHead(const Footer& whole) {
@@ -107,7 +131,8 @@ class ExcerptCodec {
     const std::string_view all = footer->bytes_;
     const std::string_view body = all.substr(0, all.size() - sizeof(uint64_t));
     ByteReader in(body);
-    if (in.Raw(kMagic.size()) != kMagic ||
+    const std::string_view magic = in.Raw(kMagic.size());
+    if ((magic != kMagic && magic != kMagicWithParts) ||
         ByteReader(all.substr(body.size())).U64() != CheckOf(id, body)) {
       in.Reject();
     }
@@ -117,6 +142,7 @@ class ExcerptCodec {
     for (size_t i = 0; i < count && in.ok(); ++i) {
       if (!ReadPart(in.String(), *footer)) in.Reject();
     }
+    if (magic == kMagicWithParts) footer->parts_list_ = in.String();
     if (in.done()) return footer;
     return Fail(Code::kCorrupt, Reason::kFooterDamaged,
                 "an excerpt of the footer of file {} is damaged", id.Hex());
@@ -193,6 +219,7 @@ class ExcerptCodec {
 
   const Footer& any_;
   std::map<uint32_t, std::pair<const Footer*, uint32_t>> columns_;  // by first leaf
+  std::optional<std::string_view> parts_list_;
 };
 
 bool IsListed(std::string_view name, ColumnNames names) {
@@ -210,6 +237,7 @@ bool IsTimeType(std::string_view type) { return type.starts_with("TIMESTAMP") ||
 bool Covers(const Footer& footer, ColumnNames names) {
   ColumnFinder finder(footer);
   return footer.whole() || std::ranges::all_of(names, [&](std::string_view name) {
+           if (name == kPartsListName) return ExcerptCodec::HasPartsList(footer);
            return finder.Has(name) || ExcerptCodec::FileLacks(footer, name);
          });
 }
@@ -230,6 +258,7 @@ FooterPtr CutExcerpt(const FooterPtr& from, ColumnNames names) {
   ExcerptCodec excerpt(*from);
   std::set<std::string> wanted;
   for (const std::string& name : names) wanted.insert(FoldCase(name));
+  if (wanted.contains(kPartsListName)) excerpt.AddPartsList(*from);
   for (uint32_t column = 0; column < from->columns().size(); ++column) {
     if (wanted.contains(FoldCase(from->columns()[column].name))) excerpt.AddColumn(*from, column);
   }
@@ -264,14 +293,7 @@ std::string EncodePart(const Footer& whole, uint32_t column) {
 
 Result<FooterPtr> AssembleExcerpt(const Digest& id, std::string_view head,
                                   std::span<const std::string_view> parts) {
-  ByteWriter out;
-  out.Raw(kMagic);
-  out.String(head);
-  out.Varint(parts.size());
-  for (const std::string_view part : parts) out.String(part);
-  std::string bytes = out.Take();
-  AppendExcerptEnd(id, bytes);
-  return ParseExcerpt(std::move(bytes), id);
+  return Assemble(id, head, parts, std::nullopt);
 }
 
 Result<FooterPtr> ParseExcerpt(std::string bytes, const Digest& id) {

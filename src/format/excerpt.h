@@ -18,7 +18,7 @@
 
 namespace lacuna::format {
 
-// As files store them. Case is ignored.
+// As files store them, or kPartsListName (parts.h). Case is ignored.
 using ColumnNames = std::span<const std::string>;
 
 bool IsListed(std::string_view name, ColumnNames names);

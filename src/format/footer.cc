@@ -10,10 +10,12 @@
 #include "base/text.h"
 #include "format/codec.h"
 #include "format/parquet/chunk_record.h"
+#include "format/parquet/fields.h"
 #include "format/parquet/layout.h"
 #include "format/parquet/range_hasher.h"
 #include "format/parquet/seal_record.h"
 #include "format/parquet/thrift.h"
+#include "format/parts.h"
 
 namespace lacuna::format {
 namespace {
@@ -324,6 +326,24 @@ Result<VerifiedChunk> VerifiedChunk::As(FooterPtr footer, uint32_t index) const 
     return ChunkMismatch(*claimed.footer_, index);
   }
   return claimed;
+}
+
+std::string_view Footer::parts_list() const {
+  if (whole_) return FindKeyValue(*this, kPartsKey);
+  LACUNA_CHECK(parts_list_.has_value());
+  return *parts_list_;
+}
+
+std::string_view ValueOf(const Footer::KeyValue& pair) {
+  for (const thrift::Field& field : thrift::Fields(pair.thrift)) {
+    if (field.id == key_value::kValue) return thrift::Binary(field);
+  }
+  return {};
+}
+
+std::string_view FindKeyValue(const Footer& footer, std::string_view key) {
+  const auto pair = std::ranges::find(footer.key_values(), key, &Footer::KeyValue::key);
+  return pair == footer.key_values().end() ? std::string_view() : ValueOf(*pair);
 }
 
 Error ChunkMismatch(const Footer& footer, uint32_t index) {

@@ -119,6 +119,9 @@ class Footer {
   using Sketch = std::array<uint32_t, 3>;
   Sketch sketch(uint32_t row_group) const;
 
+  // The value of kPartsKey (parts.h), or empty. An excerpt must cover kPartsListName.
+  std::string_view parts_list() const;
+
   // For an excerpt only.
   const std::string& excerpt_bytes() const;
 
@@ -192,7 +195,12 @@ class Footer {
   std::vector<Part> parts_;  // by column
   std::string_view head_;
   std::string_view names_;  // of all the file's columns
+  std::optional<std::string_view> parts_list_;
 };
+
+// Of a whole footer. Empty if it has no such key, or that has no value.
+std::string_view FindKeyValue(const Footer& footer, std::string_view key);
+std::string_view ValueOf(const Footer::KeyValue& pair);
 
 // The kCorrupt error for bytes that are not this chunk.
 [[nodiscard]] Error ChunkMismatch(const Footer& footer, uint32_t index);

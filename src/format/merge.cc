@@ -120,13 +120,14 @@ std::vector<Footer::KeyValue> SharedKeyValues(std::span<const FooterPtr> inputs)
   return shared;
 }
 
-bool HidesRealLowestTime(std::span<const FooterPtr> inputs) {
+// Nothing, if the merged file names the inputs' writer.
+std::map<std::string, std::string> WhatTheWriterTold(std::span<const FooterPtr> inputs) {
   std::vector<const Footer*> all;
   for (const FooterPtr& input : inputs) all.push_back(input.get());
   const std::string_view writer = all.front()->created_by();
   const bool keeps_writer = !IsOwnWriter(writer) &&
                             std::ranges::count(all, writer, &Footer::created_by) == std::ssize(all);
-  return !keeps_writer && HaveRealLowestTime(all);
+  return keeps_writer ? std::map<std::string, std::string>() : LowestTimeEntries(all);
 }
 
 }  // namespace
@@ -177,7 +178,7 @@ Result<FooterPtr> MergeFooters(std::span<const FooterPtr> inputs, const MergeOpt
 
   std::vector<Footer::KeyValue> key_values = SharedKeyValues(inputs);
   std::map<std::string, std::string> added = options.key_values;
-  if (HidesRealLowestTime(inputs)) added.emplace(kLowestTimeKey, kLowestTimeValue);
+  added.merge(WhatTheWriterTold(inputs));
   std::deque<std::string> encoded;
   for (const auto& [name, value] : added) {
     std::erase_if(key_values, [&](const Footer::KeyValue& pair) { return pair.key == name; });

@@ -19,22 +19,36 @@ bool MayHaveLowestTime(const Footer& footer) {
 }
 
 bool MeansATime(const Footer& footer) {
-  if (!IsOwnWriter(footer.created_by())) return !footer.created_by().starts_with("fastparquet");
+  if (!IsOwnWriter(footer.created_by())) return true;
   return std::ranges::count(footer.key_values(), kLowestTimeKey, &Footer::KeyValue::key) > 0;
+}
+
+bool MeansNotATime(const Footer& footer) {
+  return footer.created_by().starts_with("fastparquet") ||
+         !FindKeyValue(footer, kNotATimeKey).empty();
 }
 
 }  // namespace
 
 bool IsOwnWriter(std::string_view created_by) { return created_by.starts_with("lacuna"); }
 
-bool HaveRealLowestTime(std::span<const Footer* const> inputs) {
-  bool found = false;
+std::map<std::string, std::string> LowestTimeEntries(std::span<const Footer* const> inputs) {
+  size_t may_have_it = 0;
+  size_t times = 0;
+  size_t nulls = 0;
   for (const Footer* input : inputs) {
     if (!MayHaveLowestTime(*input)) continue;
-    if (!MeansATime(*input)) return false;
-    found = true;
+    ++may_have_it;
+    if (MeansNotATime(*input)) {
+      ++nulls;
+    } else if (MeansATime(*input)) {
+      ++times;
+    }
   }
-  return found;
+  if (may_have_it == 0) return {};
+  if (times == may_have_it) return {{std::string(kLowestTimeKey), std::string(kLowestTimeValue)}};
+  if (nulls == may_have_it) return {{std::string(kNotATimeKey), "1"}};
+  return {};
 }
 
 }  // namespace lacuna::format

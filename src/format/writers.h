@@ -1,7 +1,9 @@
 // What a file's writer says about its values, and what a file that Lacuna made keeps of that.
 #pragma once
 
+#include <map>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "format/footer.h"
@@ -16,7 +18,10 @@ bool IsOwnWriter(std::string_view created_by);
 inline constexpr std::string_view kLowestTimeKey = "lacuna.lowest_time";
 inline constexpr std::string_view kLowestTimeValue = "time";
 
-// Whether a file that is made of these files' rows should have that entry.
-bool HaveRealLowestTime(std::span<const Footer* const> inputs);
+// It has this one if the value is known to be NaT. Only 0.2.0 stored such a value.
+inline constexpr std::string_view kNotATimeKey = "lacuna.nat";
+
+// The one of those entries, if any, that a file which is made of these files' rows should have.
+std::map<std::string, std::string> LowestTimeEntries(std::span<const Footer* const> inputs);
 
 }  // namespace lacuna::format

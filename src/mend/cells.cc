@@ -187,7 +187,7 @@ class MarkedCells : public Cells {
   const Cell* Peek() override {
     const Cell* stored = cells_->Peek();
     if (stored == nullptr) return nullptr;
-    cell_ = stored->value == mark_ ? Cell() : Cell{1, 0, true, stored->value};
+    cell_ = !stored->has_value || stored->value == mark_ ? Cell() : Cell{1, 0, true, stored->value};
     return &cell_;
   }
   void Pop() override { cells_->Pop(); }

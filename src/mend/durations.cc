@@ -8,18 +8,12 @@
 #include <algorithm>
 
 #include "base/bytes.h"
-#include "format/parquet/fields.h"
-#include "format/parquet/layout.h"
-#include "format/parquet/relocate.h"
-#include "format/parquet/seal_record.h"
-#include "format/parquet/thrift.h"
 #include "mend/cells.h"
 #include "mend/meaning.h"
+#include "mend/metadata.h"
 
 namespace lacuna::mend {
 namespace {
-
-namespace thrift = format::thrift;
 
 std::shared_ptr<arrow::Field> WithDurations(const std::shared_ptr<arrow::Field>& field,
                                             const std::vector<int>& leaves, int& next_leaf) {
@@ -36,22 +30,6 @@ std::shared_ptr<arrow::Field> WithDurations(const std::shared_ptr<arrow::Field>&
       if (std::ranges::find(leaves, next_leaf++) == leaves.end()) return field;
       return field->WithType(arrow::duration(arrow::TimeUnit::NANO));
   }
-}
-
-// The footer's Thrift with one more pair. Fields need not come in the order of their ids.
-std::string WithKeyValue(std::string_view tail, const format::Layout& layout,
-                         const std::string& pair) {
-  std::string footer;
-  thrift::Writer writer(footer);
-  for (const thrift::Field& field : thrift::Fields(tail)) {
-    if (field.id != format::file_metadata::kKeyValues) writer.Copy(field);
-  }
-  writer.StructList(format::file_metadata::kKeyValues, layout.key_values.size() + 1);
-  for (const auto& kept : layout.key_values) footer += kept.thrift;
-  footer += pair;
-  writer.End();
-  format::AppendFooterEnd(footer);
-  return footer;
 }
 
 }  // namespace
@@ -71,11 +49,8 @@ std::string DurationsKeyValue(const parquet::SchemaDescriptor& schema,
 
 Status DeclareDurations(File& file, const std::vector<int>& leaves) {
   LACUNA_ASSIGN(const format::ByteSource bytes, format::ByteSource::Of(file));
-  LACUNA_ASSIGN(const std::string tail, format::ReadTail(bytes));
-  LACUNA_ASSIGN(const format::Layout layout, format::ParseLayout(tail));
   const std::string value = DurationsKeyValue(*Input(bytes).metadata().schema(), leaves);
-  return file.Write(bytes.size - tail.size(),
-                    WithKeyValue(tail, layout, format::EncodeKeyValue(kArrowKey, value)));
+  return SetEntries(file, {{std::string(kArrowKey), value}});
 }
 
 std::map<std::string, std::vector<size_t>> DeclaredDurations(std::string_view key,

@@ -14,23 +14,6 @@ using Kind = Meaning::Kind;
 
 constexpr int kDepthMax = 200;
 
-// Python writes NaN, which JSON lacks, if a frame's attributes have one. Text is left as it is.
-std::string WithoutNonNumbers(std::string_view text) {
-  std::string json;
-  for (bool quoted = false; !text.empty();) {
-    size_t length = quoted && text.front() == '\\' ? 2 : 1;
-    if (text.front() == '"') quoted = !quoted;
-    if (!quoted && (text.starts_with("NaN") || text.starts_with("Infinity"))) {
-      length = text.front() == 'N' ? 3 : 8;
-      json += '0';
-    } else {
-      json += text.substr(0, length);
-    }
-    text.remove_prefix(std::min(length, text.size()));
-  }
-  return json;
-}
-
 template <typename Read>
 auto Parse(std::string_view writer, std::string_view value, const Read& read) {
   try {
@@ -78,6 +61,22 @@ void AddSparkLeaves(const Json& type, int depth, std::vector<Meaning>& leaves) {
 }
 
 }  // namespace
+
+std::string WithoutNonNumbers(std::string_view text) {
+  std::string json;
+  for (bool quoted = false; !text.empty();) {
+    size_t length = quoted && text.front() == '\\' ? 2 : 1;
+    if (text.front() == '"') quoted = !quoted;
+    if (!quoted && (text.starts_with("NaN") || text.starts_with("Infinity"))) {
+      length = text.front() == 'N' ? 3 : 8;
+      json += '0';
+    } else {
+      json += text.substr(0, length);
+    }
+    text.remove_prefix(std::min(length, text.size()));
+  }
+  return json;
+}
 
 ColumnMeanings PandasMeanings(std::string_view value) {
   return Parse("pandas", value, [](const Json& json) {

@@ -405,10 +405,14 @@ void RefuseEndsOfTime(const Input& input, int leaf, const Meaning& meaning) {
 LowestTime FindLowestTime(const Input& input, int leaf, const Meaning& meaning) {
   const parquet::ColumnDescriptor& stored = input.leaf(leaf);
   const bool is_time = stored.logical_type()->is_timestamp() || meaning.kind == Kind::kDuration;
-  if (!is_time || stored.physical_type() != Physical::INT64 || stored.max_definition_level() > 0)
+  // An export that writes a file again makes its columns optional.
+  const bool is_marked = input.Find(format::kNotATimeKey).has_value();
+  const int levels_max = is_marked && stored.schema_node()->is_optional() ? 1 : 0;
+  if (!is_time || stored.physical_type() != Physical::INT64 ||
+      stored.max_definition_level() > levels_max)
     return LowestTime::kAbsent;
   const std::string& writer = input.metadata().created_by();
-  const bool by_fastparquet = writer.starts_with("fastparquet");
+  const bool by_fastparquet = is_marked || writer.starts_with("fastparquet");
   if (!by_fastparquet && !Judge(input, leaf, meaning).MayHaveEndsOfTime())
     return LowestTime::kAbsent;
   if (!by_fastparquet && !format::IsOwnWriter(writer))

@@ -40,6 +40,9 @@ inline constexpr std::string_view kHiveCalendarKey = "writer.date.proleptic";
 // Arrow's own version is left out, so that an upgrade alone does not make another file.
 inline constexpr std::string_view kOwnWriter = "lacuna publish";
 
+// Python writes NaN, which JSON lacks, if a frame's attributes have one. Text is left as it is.
+std::string WithoutNonNumbers(std::string_view text);
+
 // Each takes the value of its writer's key, and throws Failure if that is malformed.
 ColumnMeanings ArrowMeanings(std::string_view value);
 ColumnMeanings PandasMeanings(std::string_view value);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "format/parquet/chunk_ranges.h"
+#include "format/parquet/layout.h"
 #include "mend/meaning.h"
 #include "mend/plan.h"
 #include "mend/write.h"
@@ -36,6 +37,32 @@ Result<std::vector<format::ByteRange>> CheckPages(const format::ByteSource& file
   return format::FindTrueRanges(file, footer_offset, layout, stated, crc32);
 }
 
+std::vector<ColumnOrigin> OriginsOf(const Plan& plan) {
+  parquet::SchemaDescriptor schema;
+  schema.Init(plan.root);
+  const bool is_whole = std::ranges::all_of(plan.row_groups, &Plan::RowGroup::is_whole);
+  std::vector<ColumnOrigin> columns;
+  for (int leaf = 0; leaf < schema.num_columns(); ++leaf) {
+    const std::string& name = schema.GetColumnRoot(leaf)->name();
+    if (columns.empty() || columns.back().name != name) columns.push_back({name, name, is_whole});
+    if (!plan.leaves[leaf].copy_of) columns.back().is_copied = false;
+  }
+  return columns;
+}
+
+Status KeepMetadata(const format::ByteSource& input, const Plan& plan, Mended& mended) {
+  LACUNA_ASSIGN(const format::ByteSource output, format::ByteSource::Of(*mended.file));
+  LACUNA_ASSIGN(const std::string before, format::ReadTail(input));
+  LACUNA_ASSIGN(const std::string after, format::ReadTail(output));
+  const std::vector<ColumnOrigin> columns = OriginsOf(plan);
+  LACUNA_ASSIGN(const Zones zones, ZonesIn(before, columns));
+  LACUNA_ASSIGN(Carried carried, CarryMetadata(before, after, columns, zones));
+  mended.entries = std::move(carried.entries);
+  for (const std::string& lost : carried.left_out)
+    mended.notes.push_back(std::format("its converted copy lacks {}", lost));
+  return {};
+}
+
 }  // namespace
 
 Result<Mended> Mend(const format::ByteSource& input, size_t threads_max,
@@ -58,7 +85,8 @@ Result<Mended> Mend(const format::ByteSource& input, size_t threads_max,
     if (!rewrite) return {};
     LACUNA_ASSIGN(mended.file, create());
     WriteMended(parquet, plan, chunks, threads_max, *mended.file);
-    return {};
+    // A table format's schema says what its columns mean, whatever a file does.
+    return edits.columns ? Status() : KeepMetadata(input, plan, mended);
   }));
   return mended;
 }

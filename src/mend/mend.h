@@ -13,12 +13,16 @@
 #include "format/byte_source.h"
 #include "format/footer.h"
 #include "mend/edits.h"
+#include "mend/metadata.h"
 
 namespace lacuna::mend {
 
 struct Mended {
-  std::unique_ptr<File> file;       // null if the input is right as it is
-  std::vector<std::string> notes;   // what was done, each to follow the file's name
+  std::unique_ptr<File> file;      // null if the input is right as it is
+  std::vector<std::string> notes;  // what was done, each to follow the file's name
+  // The writer's metadata, to be added to the file's footer once it is sealed. The file's id is
+  // what a table knows its input by, so it must not depend on them.
+  Entries entries;
   bool is_blank = false;            // it has neither columns nor rows
   bool was_read_otherwise = false;  // see Edits::as_earlier_release
 };

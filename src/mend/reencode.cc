@@ -265,11 +265,12 @@ Result<std::optional<Reencoded>> Reencode(
   return result;
 }
 
-Result<std::string> WithEntry(const format::Footer& footer, std::string_view key,
-                              std::string_view value) {
+Result<std::string> WithEntries(const format::Footer& footer, const Entries& entries) {
   LACUNA_ASSIGN(const format::Layout layout, format::ParseLayout(footer.bytes()));
   std::vector<format::Footer::KeyValue> kept = footer.key_values();
-  std::erase_if(kept, [&](const auto& pair) { return pair.key == key || pair.key == kSourceKey; });
+  std::erase_if(kept, [&](const auto& pair) {
+    return entries.contains(std::string(pair.key)) || pair.key == kSourceKey;
+  });
   const std::string contents = ContentsOf(footer, [&](uint32_t i) { return footer.chunk(i).xxh3; });
   std::string out;
   thrift::Writer writer(out);
@@ -278,9 +279,9 @@ Result<std::string> WithEntry(const format::Footer& footer, std::string_view key
       writer.Copy(field);
       continue;
     }
-    writer.StructList(field.id, kept.size() + 3);
+    writer.StructList(field.id, kept.size() + entries.size() + 2);
     for (const auto& pair : kept) out += pair.thrift;
-    out += format::EncodeKeyValue(key, value);
+    for (const auto& [key, value] : entries) out += format::EncodeKeyValue(key, value);
     out += format::EncodeKeyValue(kSourceKey, SourceOf(footer).Hex() + contents);
     out += format::EncodeKeyValue(format::kSealKey, layout.seal.value_or(""));
   }

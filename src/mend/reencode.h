@@ -13,6 +13,7 @@
 #include "format/byte_source.h"
 #include "format/footer.h"
 #include "format/seal.h"
+#include "mend/metadata.h"
 
 namespace lacuna::mend {
 
@@ -35,8 +36,8 @@ Result<std::optional<Reencoded>> Reencode(
 // same data as the file that was published.
 Digest SourceOf(const format::Footer& footer);
 
-// The footer's bytes with this key-value entry. The file is still sealed, and has the same source.
-Result<std::string> WithEntry(const format::Footer& footer, std::string_view key,
-                              std::string_view value);
+// The footer's bytes with these key-value entries. The file is still sealed, and has the same
+// source.
+Result<std::string> WithEntries(const format::Footer& footer, const Entries& entries);
 
 }  // namespace lacuna::mend

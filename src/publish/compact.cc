@@ -8,6 +8,7 @@
 #include "format/new_table.h"
 #include "format/tree/tree.h"
 #include "format/tree/tree_edit.h"
+#include "publish/merge/footer_kinds.h"
 #include "publish/merge/merge_files.h"
 #include "publish/merge/sort_files.h"
 #include "publish/removals.h"
@@ -40,7 +41,8 @@ struct Candidates {
 Result<Candidates> FindCandidates(Table& table, const format::Root& root,
                                   std::span<const FileEntry> files,
                                   const std::set<std::string_view>& chosen,
-                                  const CompactOptions& options, size_t jobs) {
+                                  const CompactOptions& options, const Workspace& workspace) {
+  FooterKinds kinds(options.dropped_keys);
   Candidates found{std::vector<std::optional<Digest>>(files.size()),
                    std::vector<uint8_t>(files.size())};
   std::vector<size_t> places;
@@ -54,7 +56,7 @@ Result<Candidates> FindCandidates(Table& table, const format::Root& root,
     }
   }
   const size_t batches = (places.size() + kFooterBatchMax - 1) / kFooterBatchMax;
-  LACUNA_TRY(ParallelFor(batches, jobs, [&](size_t batch) -> Status {
+  LACUNA_TRY(ParallelFor(batches, workspace.jobs, [&](size_t batch) -> Status {
     const size_t first = batch * kFooterBatchMax;
     std::vector<FileEntry> some;
     for (size_t i = first; i < std::min(first + kFooterBatchMax, places.size()); ++i) {
@@ -64,11 +66,13 @@ Result<Candidates> FindCandidates(Table& table, const format::Root& root,
     for (size_t i = 0; i < some.size(); ++i) {
       // A correction cuts a re-sorted day into pieces, and nothing may pass one of those.
       if (options.order.keys.empty() && IsMixed(*footers[i])) continue;
-      found.keys[places[first + i]] = CompatibilityKey(some[i], *footers[i], root.columns);
+      found.keys[places[first + i]] =
+          kinds.Refine(CompatibilityKey(some[i], *footers[i], root.columns), *footers[i]);
       found.sorted[places[first + i]] = IsSorted(*footers[i], options.order) ? 1 : 0;
     }
     return {};
   }));
+  if (const std::optional<std::string> note = kinds.Note()) workspace.note(*note);
   return found;
 }
 
@@ -98,7 +102,7 @@ Result<std::set<uint64_t>> FindCorrections(Table& table, const format::Root& roo
 
 Result<std::vector<Merge>> PlanMerges(Table& table, const format::Root& root,
                                       std::span<const FileEntry> chosen,
-                                      const CompactOptions& options, size_t jobs) {
+                                      const CompactOptions& options, const Workspace& workspace) {
   const bool sorting = !options.order.keys.empty();
   std::vector<FileEntry> all;
   if (chosen.size() < root.tree.summary.files) {
@@ -107,7 +111,8 @@ Result<std::vector<Merge>> PlanMerges(Table& table, const format::Root& root,
   const std::span<const FileEntry> files = all.empty() ? chosen : all;
   std::set<std::string_view> names;
   for (const FileEntry& file : chosen) names.insert(file.name);
-  LACUNA_ASSIGN(const Candidates found, FindCandidates(table, root, files, names, options, jobs));
+  LACUNA_ASSIGN(const Candidates found,
+                FindCandidates(table, root, files, names, options, workspace));
   CompactionLimits limits = options.limits;
   if (sorting) limits.row_groups_max = kSortedInputRowGroupsMax;
   LACUNA_ASSIGN(const auto corrections, FindCorrections(table, root, files, found));
@@ -152,9 +157,12 @@ Status RunMerges(Table& table, const format::Root& root, std::vector<Merge>& mer
     LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(merge.inputs));
     LACUNA_ASSIGN(const std::vector<FileEntry> parts, AsPublished(table, root.tree, merge.inputs));
     const size_t threads = workspace.jobs / at_once;
-    const auto merged =
-        merge.sorts ? SortFiles(table, root, parts, footers, order, editor, threads, workspace)
-                    : MergeFiles(table, footers, JoinParts(parts, footers), threads, workspace);
+    const auto merged = [&]() -> Result<format::FooterPtr> {
+      if (merge.sorts)
+        return SortFiles(table, root, parts, footers, order, editor, threads, workspace);
+      LACUNA_ASSIGN(const format::MergeOptions options, JoinParts(parts, footers));
+      return MergeFiles(table, footers, options, threads, workspace);
+    }();
     if (!merged.ok()) {
       return WithContext(
           std::format("merging {} to {}", merge.inputs.front().name, merge.inputs.back().name),
@@ -233,7 +241,7 @@ Result<Compacted> Compact(Table& table, const Snapshot& snapshot, std::span<cons
                                           ColumnsOfFile(snapshot.root.columns, {}, nullptr)}));
   }
   LACUNA_ASSIGN(std::vector<Merge> merges,
-                PlanMerges(table, snapshot.root, files, options, workspace.jobs));
+                PlanMerges(table, snapshot.root, files, options, workspace));
   Compacted result{.outcome = {Outcome::Kind::kUnchanged, snapshot.version}};
   for (const Merge& merge : merges) {
     result.inputs += merge.inputs.size();

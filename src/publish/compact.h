@@ -22,7 +22,10 @@ struct Compacted {
 
 struct CompactOptions {
   CompactionLimits limits;
-  SortOrder order;       // if it has keys, the rows of each output are sorted together
+  SortOrder order;  // if it has keys, the rows of each output are sorted together
+  // Files merge only if their writers recorded the same, except under these keys. An output lacks
+  // those on which its inputs differ.
+  std::vector<std::string> dropped_keys;
   bool dry_run = false;  // only count
 };
 

@@ -29,6 +29,7 @@
 #include "publish/head/download.h"
 #include "publish/input/input_files.h"
 #include "publish/input/provenance.h"
+#include "publish/merge/export_metadata.h"
 #include "publish/wide_differences.h"
 
 namespace lacuna::publish {
@@ -40,6 +41,8 @@ using format::FileEntry;
 constexpr std::string_view kUnfinishedFolder = ".lacuna-export";
 // It is there while the files move into place, so that readers fail on a part of them.
 constexpr std::string_view kWarningFile = "0-unfinished-export.parquet";
+// A new volume has it.
+constexpr std::string_view kFileSystemsFolder = "lost+found";
 constexpr std::string_view kEmptyFile = "empty.parquet";
 
 // Polars takes a date64 for a time, and the milliseconds that stand for seconds for seconds. It
@@ -163,19 +166,22 @@ bool TellsAll(const Provenance& provenance, const std::string& name, const forma
 
 class Exporter {
  public:
-  Exporter(Table& table, const format::Root& root, std::span<const FileEntry> files, Path folder,
-           const Rewriter& rewrite, const Workspace& workspace)
+  Exporter(Table& table, const format::Root& root, std::span<const FileEntry> files,
+           const ExportTarget& target, const Rewriter& rewrite, const Workspace& workspace)
       : table_(table),
         root_(root),
         files_(files),
-        folder_(std::move(folder)),
+        folder_(target.folder),
         rewrite_(rewrite),
         workspace_(workspace),
-        keep_folders_(FoldersSuffice(root, files)) {}
+        keep_folders_(!target.values_in_files && FoldersSuffice(root, files)),
+        metadata_(workspace) {}
 
-  Status WriteAll() const {
+  Status WriteAll() {
     if (files_.empty()) return WriteEmpty();
     const std::vector<std::string> paths = ExportPaths(files_, keep_folders_);
+    if (const auto note = keep_folders_ ? NoteOnFolders(root_, files_, paths) : std::nullopt)
+      workspace_.note(*note);
     LACUNA_ASSIGN(const std::vector<bool> copied, ChooseCopies());
     LACUNA_ASSIGN(const Ancestry ancestry, Ancestry::Load(root_, table_, files_));
     uint64_t total_bytes = 0;
@@ -198,21 +204,23 @@ class Exporter {
 
  private:
   // A version with no files still has columns.
-  Status WriteEmpty() const {
+  Status WriteEmpty() {
     const FileEntry none;
-    return rewrite_(nullptr, ColumnsOf(files_.empty() ? none : files_.front(), nullptr),
-                    folder_ / kEmptyFile, "");
+    LACUNA_TRY(rewrite_(nullptr, ColumnsOf(files_.empty() ? none : files_.front(), nullptr),
+                        folder_ / kEmptyFile, ""));
+    return metadata_.Carry(nullptr, {}, folder_ / kEmptyFile);
   }
 
   // Every file must end up with the same types: their own if they all agree, or else the
   // rewriter's.
-  Result<std::vector<bool>> ChooseCopies() const {
+  Result<std::vector<bool>> ChooseCopies() {
     std::vector<std::optional<Digest>> types(files_.size());
     LACUNA_TRY(ParallelFor(files_.size(), workspace_.jobs, [&](size_t i) -> Status {
       LACUNA_ASSIGN(const auto footers, table_.Footers(files_.subspan(i, 1)));
       const format::Footer& footer = *footers.front();
-      if (!AreTheFilesOwn(ColumnsOf(files_[i], &footer), footer) || MayHaveFarInt96(footer))
-        return {};
+      const std::vector<ExportColumn> columns = ColumnsOf(files_[i], &footer);
+      metadata_.Survey(footer, columns);
+      if (!AreTheFilesOwn(columns, footer) || MayHaveFarInt96(footer)) return {};
       LACUNA_ASSIGN(const bool is_wide, HasWideDifferences(footers.front(), i));
       if (is_wide) return {};
       if (const auto seen = TypesForOthers(footer.file_metadata_thrift())) types[i] = Sha256(*seen);
@@ -238,7 +246,7 @@ class Exporter {
     return is_wide;
   }
 
-  Result<Digest> RewrittenTypes() const {
+  Result<Digest> RewrittenTypes() {
     LACUNA_TRY(WriteEmpty());
     LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(folder_ / kEmptyFile, OpenMode::kRead));
     LACUNA_ASSIGN(const FileInfo info, file->Stat());
@@ -250,7 +258,7 @@ class Exporter {
   }
 
   Status Write(const FileEntry& file, const std::string& name, bool as_it_is,
-               const Ancestry& ancestry) const {
+               const Ancestry& ancestry) {
     LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers({&file, 1}));
     const format::Footer& footer = *footers.front();
     const Path path = folder_ / name;
@@ -260,11 +268,13 @@ class Exporter {
     if (!as_it_is) {
       LACUNA_TRY(PosixFileSystem().Remove(path));
       LACUNA_ASSIGN(const format::ByteSource input, format::ByteSource::Of(*copy));
-      return rewrite_(&input, ColumnsOf(file, &footer), path, EncodeProvenance(provenance));
+      const std::vector<ExportColumn> columns = ColumnsOf(file, &footer);
+      LACUNA_TRY(rewrite_(&input, columns, path, EncodeProvenance(provenance)));
+      return metadata_.Carry(&footer, columns, path);
     }
     if (!TellsAll(provenance, name, footer)) {
       LACUNA_ASSIGN(const std::string tail,
-                    mend::WithEntry(footer, kProvenanceKey, EncodeProvenance(provenance)));
+                    mend::WithEntries(footer, {{kProvenanceKey, EncodeProvenance(provenance)}}));
       LACUNA_TRY(copy->Resize(footer.footer_offset()));
       LACUNA_TRY(copy->Write(footer.footer_offset(), tail));
     }
@@ -305,6 +315,7 @@ class Exporter {
   const Rewriter& rewrite_;
   const Workspace& workspace_;
   const bool keep_folders_;
+  ExportMetadata metadata_;
 };
 
 }  // namespace
@@ -323,7 +334,8 @@ std::vector<ExportColumn> ColumnsOfFile(std::span<const Column> columns, const F
 }
 
 Status Export(Table& table, const format::Root& root, std::span<const FileEntry> files,
-              const Path& folder, const Rewriter& rewrite, const Workspace& workspace) {
+              const ExportTarget& target, const Rewriter& rewrite, const Workspace& workspace) {
+  const Path& folder = target.folder;
   FileSystem& disk = PosixFileSystem();
   const Path unfinished = AbsolutePath(folder) / kUnfinishedFolder;
   std::error_code error;
@@ -347,7 +359,9 @@ Status Export(Table& table, const format::Root& root, std::span<const FileEntry>
                   "{} has part of an export that was cut short; delete it, and export again",
                   folder.string());
     }
-    if (std::ranges::any_of(*names, [](const auto& name) { return name != kUnfinishedFolder; })) {
+    if (std::ranges::any_of(*names, [](const auto& name) {
+          return name != kUnfinishedFolder && name != kFileSystemsFolder;
+        })) {
       return Fail(Code::kInvalid, Reason::kFolderNotEmpty,
                   "{} is not empty; export to a new folder, so that no other rows mix with the "
                   "version's",
@@ -358,7 +372,9 @@ Status Export(Table& table, const format::Root& root, std::span<const FileEntry>
   std::filesystem::create_directories(unfinished, error);
   if (error) return SystemError(error.value(), "create", folder);
 
-  Status written = Exporter(table, root, files, unfinished, rewrite, workspace).WriteAll();
+  Status written =
+      Exporter(table, root, files, {unfinished, target.values_in_files}, rewrite, workspace)
+          .WriteAll();
   if (!written.ok()) {
     std::filesystem::remove_all(unfinished, error);
     return written;

@@ -38,11 +38,16 @@ using Rewriter =
     std::function<Status(const format::ByteSource* input, std::span<const ExportColumn> columns,
                          const Path& output, std::string_view provenance)>;
 
+struct ExportTarget {
+  Path folder;
+  bool values_in_files = false;  // even where `column=value` folders would give them
+};
+
 // Writes `files`, which belong to `root`, into a folder that must be absent or empty. A file is
 // copied as it is if it has just the version's columns, in the same Parquet types as the others,
-// and is otherwise rewritten to have them.
+// and is otherwise rewritten to have them. Either way it keeps its writer's metadata.
 // Nothing but a hidden folder appears until every file is checked and durable.
 Status Export(Table& table, const format::Root& root, std::span<const format::FileEntry> files,
-              const Path& folder, const Rewriter& rewrite, const Workspace& workspace);
+              const ExportTarget& target, const Rewriter& rewrite, const Workspace& workspace);
 
 }  // namespace lacuna::publish

@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/hash.h"
+#include "base/natural_order.h"
 #include "base/text.h"
 #include "publish/columns/partition.h"
 #include "publish/input/table_formats.h"
@@ -108,8 +109,9 @@ struct Entry {
   std::vector<std::string*> paths;
 };
 
-// Readers take files by name. So if a folder's names would not sort as the table's rows do, each
-// gets its place before it. The paths agree up to `start`, and a `column=value` can't be changed.
+// Readers take files by name, and Lacuna compares the numbers in those by value. So if a folder's
+// names would not sort both ways as the table's rows do, each gets its place before it. The paths
+// agree up to `start`, and a `column=value` can't be changed.
 void KeepOrder(const std::vector<std::string*>& paths, size_t start) {
   std::vector<Entry> entries;
   std::map<std::string, std::vector<std::string*>> by_value;
@@ -125,7 +127,11 @@ void KeepOrder(const std::vector<std::string*>& paths, size_t start) {
     entries.back().paths.push_back(path);
   }
   for (const auto& [name, below] : by_value) KeepOrder(below, start + name.size());
-  const bool is_sorted = std::ranges::is_sorted(entries, {}, &Entry::name);
+  const auto without_slash = [](const Entry& entry) {
+    return std::string_view(entry.name).substr(0, entry.name.find('/'));
+  };
+  const bool is_sorted = std::ranges::is_sorted(entries, {}, &Entry::name) &&
+                         std::ranges::is_sorted(entries, NaturallyBefore, without_slash);
   for (size_t i = 0; i < entries.size(); ++i) {
     const std::string place =
         is_sorted ? "" : std::format("{:0{}}-", i, std::to_string(entries.size()).size());
@@ -159,6 +165,21 @@ bool FoldersSuffice(const format::Root& root, std::span<const FileEntry> files) 
     if (!has_its_type) return false;
   }
   return true;
+}
+
+std::optional<std::string> NoteOnFolders(const format::Root& root, std::span<const FileEntry> files,
+                                         std::span<const std::string> paths) {
+  std::string effects;
+  for (const format::PartitionValue& value : files.front().partition) {
+    if (format::FindColumn(root.columns, value.column)->type != "DATE") continue;
+    effects = std::format("pyarrow and pandas read the folders of '{}' as text", value.column);
+  }
+  if (const auto late = std::ranges::is_sorted_until(paths); late != paths.end()) {
+    effects += std::format("{}readers that go by name take {} before {}",
+                           effects.empty() ? "" : ", and ", *late, *(late - 1));
+  }
+  if (effects.empty()) return std::nullopt;
+  return effects + "; with --values-in-files they get the version's types and order";
 }
 
 std::string WithoutValueFolders(std::string name) {

@@ -1,6 +1,7 @@
 // Where an export puts its files, so that other readers find every row and invent no value.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -19,6 +20,12 @@ bool FoldersSuffice(const format::Root& root, std::span<const format::FileEntry>
 // ends in `.parquet`, and none is equal to another or to one's folder. They sort in the files'
 // order, except that `column=value` folders stay as they are.
 std::vector<std::string> ExportPaths(std::span<const format::FileEntry> files, bool keep_folders);
+
+// What other readers would get otherwise than the version has it, from folders that suffice and
+// are kept.
+std::optional<std::string> NoteOnFolders(const format::Root& root,
+                                         std::span<const format::FileEntry> files,
+                                         std::span<const std::string> paths);
 
 // A file's name once the values of its folders have gone into it.
 std::string WithoutValueFolders(std::string name);

@@ -1,4 +1,4 @@
-# Open: readers get text for an export's dates, and its folders out of order
+# Readers get text for an export's dates, and its folders out of order
 
 **Found.** Independent testers (models). pyarrow reads `day=2027-01-05` as text, and all readers take `hour=10` before
 `hour=9`.
@@ -26,5 +26,8 @@ they gained.
 While `hour=9` and `hour=10` lie side by side, readers sort them by name, and pyarrow gives any such folder only as a number or
 as text. So the old paths and the right reading exclude each other.
 
-**Tests.** `test_pyarrow_gets_dates_from_an_export` and the one after it in tests/e2e/python/test_open_clients.py are expected
-to fail.
+**Where it ends.** An export can't know which reader will open it, or whether that opens `day=...` by name, and the files are right by
+Hive's convention. Refusing until the user chooses would have stopped every job that exports a lake by day. So the folders stay, a note
+names the column or the two paths that would be misread, and `--values-in-files` gives the layout that all three readers get right.
+
+**Test.** `test_values_in_files_give_every_reader_the_types_and_order` in tests/e2e/publish/test_export.py.

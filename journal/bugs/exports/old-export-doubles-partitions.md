@@ -8,8 +8,8 @@ into the same table doubled its rows, and exited with 0.
 **Fix.** They are matched both ways, for a folder that starts with the name of a column that the file stores. The publish fails as
 `name_in_use`, as it does for an export that kept its names.
 
-**What failed.** `check` does not find rows that 0.2.0 has already doubled in this way. We did not try that. `lacuna files` shows both names,
-and tests/e2e/publish/test_open_exports.py has the expected failure.
+**Rows that 0.2.0 has already doubled.** `check` reports a file that has the export's form of another's name, as many rows and the same
+bounds. Once either was merged or sorted by 0.2.0, nothing ties the two together, and the changelog says to compare counts.
 
 A second tester showed that the rows are still doubled if the column was renamed before the export, if the folder escapes its name, or if
 a plain folder also starts with a column's name and a dash. The fix guesses one earlier name. Matching the table's own folders instead was

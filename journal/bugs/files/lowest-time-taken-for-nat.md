@@ -16,9 +16,10 @@ converted file had no statistics. Publishing the original again ends the first.
 **Test.** `test_the_lowest_time_of_another_writer_is_no_nat` and
 `test_an_export_keeps_what_may_be_such_a_nat_and_check_still_finds_it` in tests/e2e/mend/test_writers_values.py.
 
-**Still open.** Both cases have a test in tests/e2e/publish/test_open_exports.py.
+**The other direction.** A `NaT` that 0.2.0 had stored stayed a time in a copy by exports, once a deletion or a sort had written its file
+again. A rewrite of fastparquet's file now gets the entry `lacuna.nat`, which an export carries too, and a publish makes the value null. It
+is a key of its own because 0.3.0 takes any value of the first for a time. The test is
+`test_an_earlier_releases_nat_is_null_in_a_copy_of_its_rewritten_file`.
 
-- `check` reports a real lowest time that 0.2.0 sorted. The file names no earlier writer, so no fix is possible.
-- A `NaT` that 0.2.0 stored stays a time in a copy by exports, once a deletion or a sort has written its file again. The copy
-  then reads as its source does, where `check` still reports it. A second value of the entry could carry the fact through a
-  deletion, but not through an export that writes the file again. We did not try it. Publish the original again first.
+**What nothing records.** A file that an earlier release has already written again names no earlier writer. `check` reports its lowest time
+as a possible `NaT`, and only the original can tell. The changelog lists that among the things to check.

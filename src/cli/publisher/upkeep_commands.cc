@@ -35,6 +35,7 @@ struct KeepArguments : TableArguments {
 struct ExportArguments : TableArguments {
   FileSelection selection;
   Path folder;
+  bool values_in_files = false;
 };
 
 Status RunCompact(PublisherSession& session, const CompactArguments& arguments) {
@@ -141,8 +142,9 @@ Status RunExport(PublisherSession& session, const ExportArguments& arguments) {
         "--where chooses whole files, so the export may also have rows that don't match; "
         "for just those that do, use `lacuna query --format parquet`");
   }
-  LACUNA_TRY(publish::Export(session.table(), snapshot.root, files, arguments.folder,
-                             query::RewriteFile, session.workspace()));
+  LACUNA_TRY(publish::Export(session.table(), snapshot.root, files,
+                             {arguments.folder, arguments.values_in_files}, query::RewriteFile,
+                             session.workspace()));
   if (!arguments.json) return session.Print(snapshot.version.token.ToString());
   Json result = VersionJson(snapshot.version);
   result["files"] = Json::array();
@@ -171,6 +173,12 @@ void AddCompact(CLI::App& app) {
       AddSortOptions(command, arguments->options.order,
                      "Sort the rows of each merged file together; hosts then fetch them again");
   command.get_option("--row-group-rows")->needs(sort_by);
+  command
+      .add_option(
+          "--drop-metadata", arguments->options.dropped_keys,
+          "Also merge files whose footers differ in this entry, which the result then lacks")
+      ->type_name("KEY")
+      ->allow_extra_args(false);
   command.add_flag("--dry-run", arguments->options.dry_run, "Only say what would be merged");
   AddJobsSetting(command, *arguments);
   AddTempDirSetting(command, *arguments);
@@ -221,6 +229,9 @@ void AddExport(CLI::App& app) {
       *arguments,
       [arguments](PublisherSession& session) { return RunExport(session, *arguments); });
   command.add_option("DIR", arguments->folder, "A new or empty folder")->required();
+  command.add_flag(
+      "--values-in-files", arguments->values_in_files,
+      "Keep no column=value folder, so that every reader gets the version's types and order");
   AddVersionOption(command, arguments->selection.version);
   AddFileFilterOptions(command, arguments->selection);
   AddJobsSetting(command, *arguments);

@@ -10,6 +10,7 @@
 #include "publish/change.h"
 #include "publish/check/advice.h"
 #include "publish/check/doubles.h"
+#include "publish/check/exported_twins.h"
 #include "publish/check/lost_folders.h"
 #include "publish/check/misplaced.h"
 #include "publish/check/renames.h"
@@ -225,6 +226,7 @@ Result<std::vector<Finding>> Check(Table& table, const Snapshot& snapshot,
     if (!column.type_chosen) CheckFolderValues(table, column, files, findings);
   }
   LACUNA_TRY(CheckDoubles(table, snapshot, files, workspace, findings));
+  FindExportedTwins(table, snapshot.root, files, findings);
   LACUNA_TRY(FindLostFolders(table, snapshot.root, files, findings));
   LACUNA_TRY(FindMisplaced(table, snapshot.root, files, findings));
   LACUNA_TRY(CheckFiles(table, snapshot.root, files, workspace, findings));

@@ -57,6 +57,15 @@ void DescribeInstead(const format::Footer& footer, const format::FileFacts& fact
   AddSecondReadings(footer, facts, staged);
 }
 
+Status AddEntries(const mend::Entries& entries, const format::FileFacts& facts, SealedFile& sealed,
+                  StagedFile& staged) {
+  if (entries.empty()) return {};
+  LACUNA_ASSIGN(std::string footer, mend::WithEntries(*sealed.footer, entries));
+  LACUNA_ASSIGN(sealed.footer, format::Footer::Parse(std::move(footer)));
+  DescribeInstead(*sealed.footer, facts, staged);
+  return {};
+}
+
 Result<bool> EndsWith(const format::ByteSource& file, const format::Footer& footer) {
   if (file.size != footer.footer_offset() + footer.bytes().size()) return false;
   std::string tail(footer.bytes().size(), '\0');
@@ -263,6 +272,8 @@ class Stager {
     }
     if (!accepted(keys.status())) return {};
     SealedFile sealed{data, inspected->footer};
+    if (*upload && !accepted(AddEntries(mended->entries, inspected->facts, sealed, staged)))
+      return {};
     const Result<EditedFile> sorted = Sort(sealed, *keys, *upload, staged);
     if (!accepted(sorted.status())) return {};
     if (sorted->file) sealed = sorted->sealed;

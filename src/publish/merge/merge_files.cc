@@ -148,13 +148,6 @@ std::string SortedNamePrefix(std::string_view order) {
   return std::format("sorted-{}-", Sha256(order).Hex().substr(0, 8));
 }
 
-bool IsMergedName(std::string_view name) {
-  name.remove_prefix(name.rfind('/') + 1);
-  if (!name.starts_with("compacted-") && !name.starts_with("sorted-")) return false;
-  name.remove_prefix(name.rfind('-') + 1);
-  return name.size() > 16 && name.substr(16) == ".parquet" && HexDecode(name.substr(0, 16));
-}
-
 Result<EditedFile> MakeMerged(Table& table, std::span<const format::FooterPtr> inputs,
                               const format::MergeOptions& options, size_t threads_max,
                               const Workspace& workspace) {

@@ -10,6 +10,7 @@
 #include "format/merge.h"
 #include "format/root.h"
 #include "publish/head/table.h"
+#include "publish/rows/parts.h"
 #include "publish/rows/row_editor.h"
 #include "publish/workspace.h"
 
@@ -31,8 +32,6 @@ size_t FilesAtOnce(size_t count, uint64_t bytes_each, size_t jobs);
 
 // How the names of files that were merged and sorted start, given SortOrder::Text().
 std::string SortedNamePrefix(std::string_view order);
-// Whether a compaction gives names of this form.
-bool IsMergedName(std::string_view name);
 
 // Fails with kCorrupt (compaction_mismatch) unless `output` has exactly the inputs' columns, and in
 // order their row groups that are not omitted, with the same rows, chunk hashes and decoded bounds.

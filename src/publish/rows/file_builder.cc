@@ -108,8 +108,7 @@ void FileBuilder::WriteRowGroup(size_t index, std::string& out) const {
 }
 
 Status FileBuilder::Finish(std::map<std::string, std::string> key_values) {
-  if (format::HaveRealLowestTime(std::array{&model_}))
-    key_values.emplace(format::kLowestTimeKey, format::kLowestTimeValue);
+  key_values.merge(format::LowestTimeEntries(std::array{&model_}));
   std::vector<std::string> pairs;
   for (const format::Footer::KeyValue& pair : model_.key_values()) {
     if (!key_values.contains(std::string(pair.key))) pairs.emplace_back(pair.thrift);

@@ -3,43 +3,16 @@
 #include <algorithm>
 #include <iterator>
 
-#include "base/bytes.h"
-#include "format/codec.h"
-#include "format/parquet/thrift.h"
+#include "mend/metadata.h"
 
 namespace lacuna::publish {
 namespace {
-
-constexpr uint64_t kMixedRowGroupsMax = uint64_t{1} << 20;
 
 void StoreParts(std::span<const Part> parts, format::MergeOptions& options) {
   options.key_values[kPartsKey] = EncodeParts(parts, PartLayout::kRowGroups);
 }
 
-std::string StoredParts(const format::Footer& footer) {
-  return Base64Decode(FindKeyValue(footer, kPartsKey)).value_or("");
-}
-
 }  // namespace
-
-std::string EncodeParts(std::span<const Part> parts, PartLayout layout) {
-  ByteWriter out;
-  out.U8(static_cast<uint8_t>(layout));
-  out.Varint(parts.size());
-  for (const Part& part : parts) {
-    out.String(part.name);
-    out.Hash(part.id);
-    out.Varint(part.first_row_group);
-    out.Varint(part.row_groups);
-  }
-  return Base64Encode(out.view());
-}
-
-std::string_view FindKeyValue(const format::Footer& footer, std::string_view key) {
-  const auto pair = std::ranges::find(footer.key_values(), key, &format::Footer::KeyValue::key);
-  if (pair == footer.key_values().end()) return {};
-  return format::thrift::Binary(format::thrift::Fields(pair->thrift).back());
-}
 
 bool Contains(const Part& outer, const Part& inner) {
   return inner.row_groups > 0 && inner.first_row_group >= outer.first_row_group &&
@@ -53,28 +26,6 @@ bool WasMerged(std::span<const Part> parts, size_t place) {
   return next != later.end() && Contains(parts[place], *next);
 }
 
-bool IsMixed(const format::Footer& footer) {
-  return !footer.columns().empty() && footer.columns().back().name == kPartColumn &&
-         footer.columns().back().type == "INTEGER" &&
-         StoredParts(footer).starts_with(static_cast<char>(PartLayout::kMixed));
-}
-
-std::vector<Part> PartsOf(const format::Footer& footer) {
-  const bool mixed = IsMixed(footer);
-  const uint64_t end = mixed ? kMixedRowGroupsMax : footer.row_group_count();
-  const std::string bytes = StoredParts(footer);
-  ByteReader in(bytes);
-  if (in.U8() != static_cast<uint8_t>(mixed ? PartLayout::kMixed : PartLayout::kRowGroups))
-    return {};
-  std::vector<Part> parts(in.Count(Digest::kSize));
-  for (Part& part : parts) {
-    part = {std::string(in.String()), in.Hash(), format::ReadVarint32(in),
-            format::ReadVarint32(in)};
-    if (uint64_t{part.first_row_group} + part.row_groups > end) in.Reject();
-  }
-  return in.done() ? parts : std::vector<Part>();
-}
-
 bool HasNoRows(const format::Footer& merged, const Part& part) {
   if (IsMixed(merged)) return part.row_groups == 0;
   for (uint32_t group = 0; group < part.row_groups; ++group) {
@@ -83,8 +34,8 @@ bool HasNoRows(const format::Footer& merged, const Part& part) {
   return true;
 }
 
-format::MergeOptions JoinParts(std::span<const format::FileEntry> files,
-                               std::span<const format::FooterPtr> footers) {
+Result<format::MergeOptions> JoinParts(std::span<const format::FileEntry> files,
+                                       std::span<const format::FooterPtr> footers) {
   std::vector<Part> parts;
   uint32_t first = 0;
   for (size_t i = 0; i < files.size(); ++i) {
@@ -96,6 +47,7 @@ format::MergeOptions JoinParts(std::span<const format::FileEntry> files,
     first += footers[i]->row_group_count();
   }
   format::MergeOptions options;
+  LACUNA_ASSIGN(options.key_values, mend::MergedEntries(footers));
   StoreParts(parts, options);
   return options;
 }

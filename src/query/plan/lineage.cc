@@ -27,7 +27,8 @@ size_t InnerNodes(const duck::Expression& expression) {
 Lineage::Lineage(duck::LogicalGet& scan) : scan_(&scan), plan_(PlanOf(scan)) {
   const auto& columns = scan.GetColumnIds();
   for (size_t slot = 0; slot < columns.size(); ++slot) {
-    if (columns[slot].IsVirtualColumn()) continue;
+    if (columns[slot].IsVirtualColumn() && columns[slot].GetPrimaryIndex() != kFileNameColumn)
+      continue;
     Define({scan.table_index, slot}, Reference(scan.GetColumnType(columns[slot]), slot));
   }
 }

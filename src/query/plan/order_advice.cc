@@ -57,7 +57,9 @@ OrderAdvisor::OrderAdvisor(duck::ClientContext& context, const ScanShape& shape)
 void OrderAdvisor::Consider(duck::ClientContext& context, const duck::Expression& condition) {
   std::set<size_t> slots;
   ForEachReference(condition, [&](size_t slot) { slots.insert(slot); });
-  if (slots.size() != 1 || shape_.slots[*slots.begin()].column == nullptr) return;
+  if (slots.size() != 1) return;
+  const Slot& slot = shape_.slots[*slots.begin()];
+  if (slot.column == nullptr || slot.file_names) return;
   candidates_.push_back(
       {*slots.begin(), CompilePredicate(context, condition), FindListedValues(context, condition)});
 }

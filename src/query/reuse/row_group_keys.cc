@@ -47,14 +47,19 @@ void RowGroupKeys::OpenFile(const ScanFile& file) {
   file_ = &file;
   columns_.clear();
   for (size_t slot = 0; slot < slots_.size(); ++slot) {
+    const Slot& own = shape_->slots[slot];
     KeyWriter key = slots_[slot];
     if (const auto stored = file.columns[slot]) {
       key.Add(KeyPart::kColumn, file.footer->columns()[*stored].type);
       for (const auto element : file.footer->column_schema_thrift(*stored)) {
         key.Add(KeyPart::kColumn, element);
       }
-    } else if (const format::Column* column = shape_->slots[slot].column) {
-      if (const auto text = FolderText(*file.node.file(), *column)) {
+      if (own.file_names) {
+        for (const std::string& name : file.published_names)
+          key.Add(KeyPart::kPartitionValue, name);
+      }
+    } else if (own.column != nullptr && !own.file_names) {
+      if (const auto text = FolderText(*file.node.file(), *own.column)) {
         key.Add(KeyPart::kPartitionValue, *text);
       }
     }
@@ -76,6 +81,8 @@ uint64_t RowGroupKeys::AddData(const RowGroup& row_group, KeyWriter& key) {
   for (size_t slot = 0; slot < slots_.size(); ++slot) {
     if (!shape_->Decodes(row_group, slot)) continue;
     key.Add(KeyPart::kPiece, columns_[slot].view());
+    if (shape_->slots[slot].file_names && !file_->columns[slot])
+      key.Add(KeyPart::kPartitionValue, file_->published_names[row_group.index]);
     shape_->ForEachLeaf(*file_, slot, add_chunk);
   }
   return bytes;

@@ -1,4 +1,5 @@
-// What the rows that a scan gives for a row group depend on. No name, place or version is among it.
+// What the rows that a scan gives for a row group depend on. No place or version is among it, and a
+// file's name only if the scan reads that.
 #pragma once
 
 #include <optional>

@@ -10,6 +10,7 @@
 #include "duckdb/planner/filter/conjunction_filter.hpp"
 #include "duckdb/planner/table_filter_state.hpp"
 #include "query/scan/chunk_decoders.h"
+#include "query/scan/file_names.h"
 #include "query/scan/key_filters.h"
 #include "query/scan/side_tasks.h"
 #include "query/types/stored_values.h"
@@ -79,6 +80,8 @@ class RowGroupReader::Impl {
     for (size_t slot = 0; slot < columns_.size(); ++slot) {
       columns_[slot].decoded = row_group_.file && shape_.Decodes(row_group_, slot);
       columns_[slot].ahead.clear();
+      if (shape_.slots[slot].file_names && columns_[slot].decoded && !columns_[slot].stored)
+        columns_[slot].implied = file_->published_names[row_group_.index];
     }
     std::ranges::stable_sort(filters_, {}, &Filter::SharePassed);
     std::ranges::stable_sort(key_filters_, {}, &Filter::SharePassed);
@@ -114,7 +117,7 @@ class RowGroupReader::Impl {
     // For the present schema.
     bool stored = false;
     std::unique_ptr<duck::DataChunk> narrow;  // for values that must be widened
-    // For the present file.
+    // For the present file, or for file names the present row group.
     duck::Value implied;
     // For the present row group.
     bool decoded = false;
@@ -143,8 +146,9 @@ class RowGroupReader::Impl {
   void OpenFile(std::shared_ptr<const ScanFile> file) {
     file_ = std::move(file);
     for (size_t slot = 0; slot < columns_.size(); ++slot) {
-      if (file_->columns[slot] || shape_.slots[slot].column == nullptr) continue;
-      columns_[slot].implied = ImpliedValue(context_, *file_->node.file(), shape_.slots[slot]);
+      const Slot& own = shape_.slots[slot];
+      if (file_->columns[slot] || own.column == nullptr || own.file_names) continue;
+      columns_[slot].implied = ImpliedValue(context_, *file_->node.file(), own);
     }
     if (!decoders_.OpenFile(file_)) return;
     for (size_t slot = 0; slot < columns_.size(); ++slot) PrepareType(slot);
@@ -335,7 +339,11 @@ class RowGroupReader::Impl {
     } else if (column.narrow) {
       column.narrow->Reset();
       ReadAll(slot, count, levels_, column.narrow->data[0]);
-      ConvertStored(context_, column.narrow->data[0], values, count);
+      if (shape_.slots[slot].file_names) {
+        NameParts(*file_, column.narrow->data[0], values, count);
+      } else {
+        ConvertStored(context_, column.narrow->data[0], values, count);
+      }
     } else if (passed_count == count) {
       ReadAll(slot, count, levels_, values);
     } else {

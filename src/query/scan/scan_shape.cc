@@ -46,6 +46,14 @@ ScanShape::ScanShape(std::shared_ptr<const Table> scanned,
                      const duck::vector<duck::idx_t>& outputs)
     : table(std::move(scanned)) {
   for (const duck::ColumnIndex& index : columns) {
+    if (index.GetPrimaryIndex() == kFileNameColumn) {
+      static const format::Column kFileNames{.name = kFileNameColumnName, .type = "VARCHAR"};
+      slots.push_back({.column = &kFileNames,
+                       .type = LogicalType::VARCHAR,
+                       .output = outputs.empty(),
+                       .file_names = true});
+      continue;
+    }
     if (index.IsVirtualColumn()) {
       const bool numbers = index.GetPrimaryIndex() == kRowNumberColumn;
       slots.push_back(
@@ -65,6 +73,8 @@ void ScanShape::DropOutputs() {
 }
 
 bool ScanShape::HasOutputs() const { return std::ranges::any_of(slots, &Slot::output); }
+
+bool ScanShape::HasFileNames() const { return std::ranges::any_of(slots, &Slot::file_names); }
 
 bool ScanShape::Decodes(const RowGroup& row_group, size_t slot) const {
   if (slots[slot].output) return true;

@@ -17,6 +17,10 @@ namespace lacuna::query {
 // A column that no SQL can name, with each row's number in the table's order.
 inline constexpr duck::column_t kRowNumberColumn = (duck::column_t{1} << 63) + 1000;
 
+// A column that `*` leaves out, with the name of the file that each row was published in.
+inline constexpr duck::column_t kFileNameColumn = kRowNumberColumn + 1;
+inline constexpr const char* kFileNameColumnName = "_file";
+
 // A column that a scan reads. The scan's expressions refer to these by position.
 struct Slot {
   // Null for row numbers, and for DuckDB's placeholder in a scan of no column.
@@ -25,6 +29,7 @@ struct Slot {
   duck::vector<duck::ColumnIndex> fields;  // the parts of a struct that are used; empty for all
   bool output = false;                     // its stored values are used above the scan
   bool row_numbers = false;
+  bool file_names = false;  // its `column` is none of the table's: see file_names.h
 };
 
 struct SlotFilter {
@@ -43,6 +48,8 @@ struct ScanFile {
   format::FooterPtr footer;
   // For each slot, the place in footer->columns() that supplies it, if one does.
   std::vector<std::optional<uint32_t>> columns;
+  // If a slot has file names: format::PublishedNames.
+  std::vector<std::string> published_names;
 };
 
 // The unit of a scan's work.
@@ -71,6 +78,7 @@ struct ScanShape {
   // Leaves no slot as an output, and no chunk to be fetched unless it is decoded.
   void DropOutputs();
   bool HasOutputs() const;
+  bool HasFileNames() const;
 
   bool Decodes(const RowGroup& row_group, size_t slot) const;
   // Calls `visit` with each leaf of `file` that the slot is decoded from, in order.

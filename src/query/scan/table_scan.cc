@@ -187,6 +187,8 @@ void AddPlanning(duck::TableFunction& function) {
   function.get_virtual_columns = [](ClientContext&, duck::optional_ptr<FunctionData>) {
     duck::virtual_column_map_t columns;
     columns.emplace(kRowNumberColumn, duck::TableColumn("", duck::LogicalType::BIGINT));
+    columns.emplace(kFileNameColumn,
+                    duck::TableColumn(kFileNameColumnName, duck::LogicalType::VARCHAR));
     // Without it, a scan that uses no column would read the first.
     columns.emplace(duck::COLUMN_IDENTIFIER_EMPTY,
                     duck::TableColumn("", duck::LogicalType::BOOLEAN));

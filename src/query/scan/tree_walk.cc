@@ -5,7 +5,9 @@
 #include <utility>
 
 #include "format/excerpt.h"
+#include "format/parts.h"
 #include "query/prune/listed_values.h"
+#include "query/scan/file_names.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
@@ -62,7 +64,8 @@ TreeWalk::TreeWalk(duck::ClientContext& context, const ScanShape& shape,
   std::ranges::copy_if(judged, std::back_inserter(judged_slots_),
                        [&](size_t slot) { return shape.slots[slot].column != nullptr; });
   for (const Slot& slot : shape.slots) {
-    if (slot.column != nullptr) format::AddStoredNames(*slot.column, stored_names_);
+    if (slot.column != nullptr && !slot.file_names)
+      format::AddStoredNames(*slot.column, stored_names_);
   }
   const format::Tree& tree = shape.table->root->tree;
   if (tree.files) AddNode(format::TreeNode(tree), 0);
@@ -181,7 +184,10 @@ std::optional<TreeWalk::Place> TreeWalk::Judge(Item& item) {
 
 void TreeWalk::AddNode(const format::TreeNode& node, uint64_t first_row) {
   if (node.rows() == 0) return;
-  for (const size_t slot : judged_slots_) bounds_[slot] = node.BoundsOf(*shape_.slots[slot].column);
+  for (const size_t slot : judged_slots_) {
+    const Slot& judged = shape_.slots[slot];
+    bounds_[slot] = judged.file_names ? FileNameBounds(node) : node.BoundsOf(*judged.column);
+  }
   Item item = {node, {.first_row = first_row, .rows = node.rows()}};
   auto place = Judge(item);
   if (!place) return;
@@ -203,13 +209,20 @@ void TreeWalk::AddRowGroups(const format::TreeNode& node, format::FooterPtr foot
   const format::FileEntry& entry = *node.file();
   auto file = std::make_shared<ScanFile>(node, std::move(footer));
   for (const Slot& slot : shape_.slots) {
+    if (slot.file_names) {
+      file->columns.push_back(FindFileNames(*file));
+      continue;
+    }
     file->columns.push_back(
         slot.column ? format::SupplyingColumn(entry, *file->footer, *slot.column) : std::nullopt);
   }
   std::vector<std::vector<format::Bounds>> bounds;
   bounds.reserve(judged_slots_.size());
   for (const size_t slot : judged_slots_) {
-    bounds.push_back(format::RowGroupBounds(entry, *file->footer, *shape_.slots[slot].column));
+    const Slot& judged = shape_.slots[slot];
+    bounds.push_back(judged.file_names
+                         ? FileNameBounds(*file, file->columns[slot])
+                         : format::RowGroupBounds(entry, *file->footer, *judged.column));
   }
   for (uint32_t index = 0; index < file->footer->row_group_count(); ++index) {
     Item item = {.row_group = {file, index, first_row, file->footer->rows(index)}};
@@ -249,7 +262,7 @@ void TreeWalk::OpenFront(const Amount& amount) {
     items.push_back(std::move(queue_.extract(item).mapped()));
   }
   if (subtrees.empty()) {
-    OpenFiles(items);
+    OpenFiles(std::move(items));
   } else {
     OpenSubtrees(items);
   }
@@ -282,7 +295,18 @@ void TreeWalk::OpenSubtrees(const std::vector<Item>& subtrees) {
   }
 }
 
-void TreeWalk::OpenFiles(const std::vector<Item>& files) {
+void TreeWalk::OpenFiles(std::vector<Item> files) {
+  const auto merged = std::ranges::stable_partition(files, [&](const Item& item) {
+    return !shape_.HasFileNames() || !HasNamesInFooter(*item.node->file());
+  });
+  LoadFooters({files.begin(), merged.begin()}, false);
+  LoadFooters(merged, true);
+}
+
+void TreeWalk::LoadFooters(std::span<const Item> files, bool with_parts) {
+  if (files.empty()) return;
+  std::vector<std::string> names = stored_names_;
+  if (with_parts) names.insert(names.end(), {format::kPartsListName, format::kPartColumn});
   std::vector<format::FileEntry> entries;
   entries.reserve(files.size());
   for (const Item& item : files) {
@@ -291,10 +315,10 @@ void TreeWalk::OpenFiles(const std::vector<Item>& files) {
                        .size = file.size,
                        .footer_size = file.footer_size,
                        .row_groups = file.row_groups,
-                       .outline = file.outline});
+                       .outline = with_parts ? std::nullopt : file.outline});
   }
-  auto [footers, cost_bytes] = query_.Take(
-      query_.source().Footers({shape_.table->root->table, entries, stored_names_, sample_}));
+  auto [footers, cost_bytes] =
+      query_.Take(query_.source().Footers({shape_.table->root->table, entries, names, sample_}));
   footer_bytes_loaded_ += cost_bytes;
   for (size_t i = 0; i < files.size(); ++i) {
     if (!footers[i]) continue;

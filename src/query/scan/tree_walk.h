@@ -88,7 +88,8 @@ class TreeWalk {
   void OpenFront(const Amount& amount);
   void CheckRows(const Item& opened, uint64_t rows_found);
   void OpenSubtrees(const std::vector<Item>& subtrees);
-  void OpenFiles(const std::vector<Item>& files);
+  void OpenFiles(std::vector<Item> files);
+  void LoadFooters(std::span<const Item> files, bool with_parts);
   Queue::iterator Give(Queue::iterator item, Batch& batch);
 
   QueryState& query_;

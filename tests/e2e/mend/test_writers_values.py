@@ -265,3 +265,14 @@ def test_hadoops_lz4_blocks_of_several_pieces(cluster, table, path, version, dic
     odd_files.compress_pages(path, odd_files.HADOOP_LZ4, framed)
     cluster.publish(table, odd_files.rename_writer(path, b"parquet-mr version 1.15.2"))
     assert ask(cluster.host, f"FROM {table}")["s"].to_pylist() == texts
+
+
+@pytest.mark.parametrize(
+    "step", [("publish", "--delete-where=d = 1"), ("compact", "--sort-by=d DESC")]
+)
+def test_an_earlier_releases_nat_is_null_in_a_copy_of_its_rewritten_file(tmp_path, step):
+    with cluster_of(unpack("4b03eac-misreadings", tmp_path)) as cluster:
+        cluster.run(step[0], "nat", step[1])
+        cluster.run("export", "nat", tmp_path / "out")
+        cluster.publish("copy", tmp_path / "out")
+        assert values(cluster, "copy WHERE d = 2", "count(t)") == [0]

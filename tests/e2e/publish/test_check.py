@@ -72,3 +72,11 @@ def test_a_sound_table_passes_and_takes_no_double_of_its_old_files(cluster, kept
     assert findings(cluster, "sound") == []
     cluster.publish("sound", kept / "lake/sound/day=1/a.parquet")
     assert values(cluster, "sound", "day") == [1, 2]
+
+
+def test_originals_are_found_beside_an_export_that_took_in_their_folders(tmp_path):
+    with cluster_of(unpack("4b03eac-doubled-partitions", tmp_path)) as cluster:
+        assert "--remove k-1.5/a.parquet" in cluster.run("check", "t", check=False).stdout
+        cluster.publish("t", "--remove", "k-1.5/a.parquet")
+        cluster.run("check", "t")
+        assert cluster.host.rows("SELECT x FROM t") == [[1]]

@@ -285,3 +285,25 @@ def test_an_export_has_no_name_that_only_a_table_format_gives(cluster, tmp_path,
 def test_a_name_that_starts_with_a_date_is_not_icebergs(cluster, tmp_path):
     cluster.publish("t", write(tmp_path / f"20270105-09-{UUID}.parquet", x=[1]))
     assert cluster.host.rows("FROM t") == [[1]]
+
+
+def test_values_in_files_give_every_reader_the_types_and_order(shared_cluster, tmp_path):
+    for hour in (9, 10):
+        write(tmp_path / f"in/day=2027-01-05/hour={hour}/a.parquet", x=[hour])
+        shared_cluster.publish("hourly", tmp_path / "in")
+    note = shared_cluster.run("export", "hourly", tmp_path / "folders").stderr
+    assert "'day' as text" in note and "hour=10/a.parquet before" in note
+    out = tmp_path / "out"
+    assert "as text" not in shared_cluster.run("export", "hourly", out, "--values-in-files").stderr
+    expected = [{"x": hour, "day": dt.date(2027, 1, 5), "hour": hour} for hour in (9, 10)]
+    assert pq.read_table(out).to_pylist() == pl.read_parquet(out).to_dicts() == expected
+    assert duckdb.sql(f"FROM read_parquet('{out}')").fetch_arrow_table().to_pylist() == expected
+
+
+def test_names_that_sort_only_as_text_get_their_place(shared_cluster, tmp_path):
+    for x, name in enumerate(("part-10", "part-2")):
+        shared_cluster.publish("textual", write(tmp_path / f"{name}.parquet", x=[x]))
+    (tmp_path / "out/lost+found").mkdir(parents=True)
+    shared_cluster.run("export", "textual", tmp_path / "out")
+    shared_cluster.publish("textual_again", tmp_path / "out")
+    assert shared_cluster.host.rows("FROM textual_again") == [[0], [1]]

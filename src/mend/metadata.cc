@@ -1,0 +1,348 @@
+#include "mend/metadata.h"
+
+#include <arrow/extension_type.h>
+#include <arrow/io/memory.h>
+#include <arrow/ipc/dictionary.h>
+#include <arrow/ipc/reader.h>
+#include <arrow/ipc/writer.h>
+#include <arrow/util/key_value_metadata.h>
+#include <parquet/arrow/schema.h>
+#include <parquet/metadata.h>
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/text.h"
+#include "format/parquet/fields.h"
+#include "format/parquet/layout.h"
+#include "format/parquet/relocate.h"
+#include "format/parquet/seal_record.h"
+#include "format/parquet/thrift.h"
+#include "format/token.h"
+#include "mend/cells.h"
+#include "mend/meaning.h"
+#include "mend/pandas_entry.h"
+
+namespace lacuna::mend {
+namespace {
+
+using FieldPtr = std::shared_ptr<arrow::Field>;
+using SchemaPtr = std::shared_ptr<arrow::Schema>;
+using Steps = std::vector<std::string>;
+
+constexpr std::string_view kOwnKeyPrefix = "lacuna.";
+
+SchemaPtr DecodeSchema(std::string_view value) {
+  arrow::io::BufferReader bytes(arrow::Buffer::FromString(Base64Decode(value).value_or("")));
+  arrow::ipc::DictionaryMemo dictionaries;
+  return arrow::ipc::ReadSchema(&bytes, &dictionaries).ValueOr(nullptr);
+}
+
+// Where Arrow's entry is there, its readers show only the entries within it.
+std::string EncodeSchema(const arrow::FieldVector& fields, const Entries& entries) {
+  const auto within = std::make_shared<arrow::KeyValueMetadata>();
+  for (const auto& [key, value] : entries) {
+    if (key != kArrowKey) within->Append(key, value);
+  }
+  PARQUET_ASSIGN_OR_THROW(const auto message,
+                          arrow::ipc::SerializeSchema(arrow::Schema(fields, within)));
+  return Base64Encode(std::string_view(*message));
+}
+
+// A footer as Arrow's readers see it. Throws.
+struct Described {
+  explicit Described(std::string_view tail) {
+    auto length = static_cast<uint32_t>(tail.size());
+    metadata = parquet::FileMetaData::Make(tail.data(), &length);
+    Add(metadata->key_value_metadata().get());
+    if (const auto key = entries.find(std::string(kArrowKey)); key != entries.end())
+      declared = DecodeSchema(key->second);
+    if (declared) Add(declared->metadata().get());
+  }
+
+  void Add(const arrow::KeyValueMetadata* pairs) {
+    for (int64_t i = 0; pairs != nullptr && i < pairs->size(); ++i) {
+      if (!pairs->key(i).starts_with(kOwnKeyPrefix))
+        entries.emplace(pairs->key(i), pairs->value(i));
+    }
+  }
+
+  // Null if Arrow can't read it so.
+  SchemaPtr Schema(bool as_declared) const {
+    SchemaPtr schema;
+    parquet::ArrowReaderProperties properties;
+    properties.set_arrow_extensions_enabled(true);
+    const arrow::Status read = parquet::arrow::FromParquetSchema(
+        metadata->schema(), properties, as_declared ? metadata->key_value_metadata() : nullptr,
+        &schema);
+    return read.ok() ? schema : nullptr;
+  }
+
+  std::shared_ptr<parquet::FileMetaData> metadata;
+  Entries entries;
+  SchemaPtr declared;  // null without Arrow's entry, or if that has a type which Arrow lacks
+};
+
+std::string ComparableTypes(const arrow::Schema& schema) {
+  std::string text;
+  for (const FieldPtr& field : schema.fields()) text += field->ToString(true) + "\n";
+  for (const std::string_view layout : {"large_", "_view", "indices=uint", "indices=int"}) {
+    for (size_t at = 0; (at = text.find(layout, at)) != std::string::npos;) {
+      const size_t end = layout.starts_with("indices") ? text.find(',', at) : at + layout.size();
+      text.erase(at, end - at);
+    }
+  }
+  return text;
+}
+
+Entries Comparable(const Described& file) {
+  Entries entries = file.entries;
+  if (const auto pandas = entries.find(std::string(kPandasKey)); pandas != entries.end())
+    pandas->second = ComparablePandasEntry(pandas->second);
+  const SchemaPtr declared = file.declared ? file.Schema(true) : nullptr;
+  const SchemaPtr plain = declared ? file.Schema(false) : nullptr;
+  if (!plain) return entries;
+  const std::string& types = entries[std::string(kArrowKey)] = ComparableTypes(*declared);
+  if (types == ComparableTypes(*plain)) entries.erase(std::string(kArrowKey));
+  return entries;
+}
+
+// A struct's fields go by name. The others' names differ between writers.
+Steps Into(Steps steps, const arrow::DataType& parent, int child) {
+  steps.push_back(parent.id() == arrow::Type::STRUCT ? format::FoldCase(parent.field(child)->name())
+                                                     : "");
+  return steps;
+}
+
+void AddZones(const arrow::DataType& type, const Steps& steps, Zones& zones) {
+  if (type.id() == arrow::Type::TIMESTAMP) {
+    const std::string& zone = static_cast<const arrow::TimestampType&>(type).timezone();
+    if (!zone.empty()) zones[steps] = zone;
+  }
+  for (int i = 0; i < type.num_fields(); ++i)
+    AddZones(*type.field(i)->type(), Into(steps, type, i), zones);
+}
+
+// What the writer noted on a field, but for the marks of its own types.
+FieldPtr WithNotesOf(const arrow::Field& old, const FieldPtr& field) {
+  if (!old.metadata()) return field;
+  const auto notes = std::make_shared<arrow::KeyValueMetadata>();
+  for (const auto& [key, value] : old.metadata()->sorted_pairs()) {
+    if (!key.starts_with("ARROW:") && !key.starts_with("PARQUET:") && !key.starts_with("_PL_"))
+      notes->Append(key, value);
+  }
+  return notes->size() == 0 ? field : field->WithMergedMetadata(notes);
+}
+
+// `old` is what the field was in the input, or null.
+FieldPtr Redeclare(FieldPtr field, const arrow::Field* old, const Steps& steps,
+                   const Zones& zones) {
+  if (old != nullptr) field = WithNotesOf(*old, field);
+  const arrow::DataType& type = *field->type();
+  arrow::FieldVector children = type.fields();
+  for (int i = 0; i < type.num_fields(); ++i) {
+    const Steps inner = Into(steps, type, i);
+    const arrow::Field* old_child = nullptr;
+    for (int j = 0; old != nullptr && j < old->type()->num_fields(); ++j) {
+      if (Into(steps, *old->type(), j) == inner) old_child = old->type()->field(j).get();
+    }
+    children[i] = Redeclare(children[i], old_child, inner, zones);
+  }
+  switch (type.id()) {
+    case arrow::Type::STRUCT:
+      return field->WithType(arrow::struct_(children));
+    case arrow::Type::LIST:
+      return field->WithType(arrow::list(children.front()));
+    case arrow::Type::MAP:
+      return field->WithType(std::make_shared<arrow::MapType>(children.front()));
+    case arrow::Type::TIMESTAMP: {
+      const auto& time = static_cast<const arrow::TimestampType&>(type);
+      const auto zone = zones.find(steps);
+      if (time.timezone().empty() || zone == zones.end()) return field;
+      return field->WithType(arrow::timestamp(time.unit(), zone->second));
+    }
+    default:
+      return field;
+  }
+}
+
+FieldPtr FieldOf(const SchemaPtr& schema, const std::string& name) {
+  return schema ? schema->GetFieldByName(name) : nullptr;
+}
+
+class Carrier {
+ public:
+  Carrier(std::string_view input, std::string_view output, std::span<const ColumnOrigin> columns)
+      : output_(output), columns_(columns), plain_after_(output_.Schema(false)) {
+    if (input.empty()) return;
+    const Described described(input);
+    carried_.entries = described.entries;
+    declared_before_ = described.declared;
+    plain_before_ = described.Schema(false);
+  }
+
+  Carried Run(const Zones& zones) && {
+    Entries& entries = carried_.entries;
+    std::erase_if(entries, [&](const auto& entry) {
+      const bool is_lost = entry.first == kArrowKey ? !declared_before_
+                                                    : DescribesOwnFile(entry.first) &&
+                                                          !output_.entries.contains(entry.first);
+      if (is_lost)
+        carried_.left_out.push_back(std::format("the entry '{}'", Printable(entry.first)));
+      return is_lost || entry.first == kArrowKey;
+    });
+    const SchemaPtr base = output_.declared ? output_.declared : plain_after_;
+    if (!base) return std::move(carried_);
+    for (const FieldPtr& field : base->fields()) fields_.push_back(Declare(field, zones));
+    if (const auto pandas = entries.find(std::string(kPandasKey)); pandas != entries.end())
+      pandas->second = RewritePandasEntry(pandas->second, std::bind_front(&Carrier::Find, this));
+    const bool says_more = !arrow::Schema(fields_).Equals(arrow::Schema(base->fields()), true);
+    if (says_more || (output_.declared && !entries.empty())) {
+      const std::string schema = EncodeSchema(fields_, entries);
+      entries[std::string(kArrowKey)] = schema;
+    }
+    return std::move(carried_);
+  }
+
+ private:
+  bool HasSameType(const ColumnOrigin& column) const {
+    const FieldPtr before = FieldOf(plain_before_, column.name_in_input);
+    const FieldPtr after = FieldOf(plain_after_, column.name);
+    return before && after && before->type()->Equals(after->type());
+  }
+
+  FieldPtr Declare(const FieldPtr& field, const Zones& zones) {
+    const auto origin = std::ranges::find(columns_, field->name(), &ColumnOrigin::name);
+    const FieldPtr old =
+        origin == columns_.end() ? nullptr : FieldOf(declared_before_, origin->name_in_input);
+    if (old && origin->is_copied && HasSameType(*origin)) return old->WithName(field->name());
+    if (old && old->type()->id() == arrow::Type::DICTIONARY)
+      carried_.left_out.push_back(std::format("the categories of '{}'", Printable(field->name())));
+    return Redeclare(field, old.get(), {format::FoldCase(field->name())}, zones);
+  }
+
+  std::optional<NewColumn> Find(const std::string& name_in_input) const {
+    const auto origin = std::ranges::find(columns_, name_in_input, &ColumnOrigin::name_in_input);
+    if (origin == columns_.end()) return std::nullopt;
+    const auto field = std::ranges::find(fields_, origin->name, &arrow::Field::name);
+    if (field == fields_.end()) return std::nullopt;
+    return NewColumn{field->get(), HasSameType(*origin)};
+  }
+
+  const Described output_;
+  const std::span<const ColumnOrigin> columns_;
+  const SchemaPtr plain_after_;
+  SchemaPtr plain_before_;
+  SchemaPtr declared_before_;
+  arrow::FieldVector fields_;  // the output's, as they are to be declared
+  Carried carried_;
+};
+
+}  // namespace
+
+Entries RecordedIn(const format::Footer& footer) {
+  Entries entries;
+  const Status read = Catch([&] {
+    entries = Comparable(Described(footer.bytes()));
+    return Status();
+  });
+  if (read.ok()) return entries;
+  for (const format::Footer::KeyValue& pair : footer.key_values()) {
+    if (!pair.key.starts_with(kOwnKeyPrefix)) entries.emplace(pair.key, format::ValueOf(pair));
+  }
+  return entries;
+}
+
+std::set<std::string> KeysThatDiffer(const Entries& a, const Entries& b) {
+  std::vector<std::pair<std::string, std::string>> odd;
+  std::ranges::set_symmetric_difference(a, b, std::back_inserter(odd));
+  std::set<std::string> keys;
+  for (auto& [key, value] : odd) keys.insert(std::move(key));
+  return keys;
+}
+
+Result<Entries> MergedEntries(std::span<const format::FooterPtr> inputs) {
+  const format::Footer& first = *inputs.front();
+  const auto is_everywhere = [&](std::string_view key) {
+    return std::ranges::all_of(inputs, [&](const format::FooterPtr& input) {
+      return format::FindKeyValue(*input, key) == format::FindKeyValue(first, key);
+    });
+  };
+  if (is_everywhere(kArrowKey) && is_everywhere(kPandasKey)) return Entries();
+  const Entries recorded = RecordedIn(first);
+  std::set<std::string> differing;
+  for (const format::FooterPtr& input : inputs.subspan(1))
+    differing.merge(KeysThatDiffer(recorded, RecordedIn(*input)));
+  Entries entries;
+  LACUNA_TRY(Catch([&] {
+    const Described described(first.bytes());
+    entries = described.entries;
+    for (const std::string& key : differing) entries.erase(key);
+    // Only Arrow's entry tells a duration from a number, so a file with one can't do without it.
+    const bool has_durations = std::ranges::any_of(first.columns(), [](const auto& column) {
+      return column.type.find("DURATION") != std::string::npos;
+    });
+    if (described.declared && (has_durations || entries.contains(std::string(kArrowKey)))) {
+      const std::string schema = EncodeSchema(described.declared->fields(), entries);
+      entries[std::string(kArrowKey)] = schema;
+    }
+    return Status();
+  }));
+  return entries;
+}
+
+Result<Zones> ZonesIn(std::string_view tail, std::span<const ColumnOrigin> columns) {
+  Zones zones;
+  LACUNA_TRY(Catch([&] {
+    Described file(tail);
+    const auto of_pandas = PandasZones(file.entries[std::string(kPandasKey)]);
+    for (const ColumnOrigin& column : columns) {
+      const Steps steps = {format::FoldCase(column.name)};
+      if (const FieldPtr field = FieldOf(file.declared, column.name_in_input))
+        AddZones(*field->type(), steps, zones);
+      if (const auto zone = of_pandas.find(column.name_in_input); zone != of_pandas.end())
+        zones[steps] = zone->second;
+    }
+    return Status();
+  }));
+  return zones;
+}
+
+Result<Carried> CarryMetadata(std::string_view input, std::string_view output,
+                              std::span<const ColumnOrigin> columns, const Zones& zones) {
+  Carried carried;
+  LACUNA_TRY(Catch([&] {
+    carried = Carrier(input, output, columns).Run(zones);
+    return Status();
+  }));
+  return carried;
+}
+
+bool DescribesOwnFile(std::string_view key) {
+  return key.starts_with(kSparkKeyPrefix) || key.ends_with("avro.schema") ||
+         key == kHiveCalendarKey || key == "iceberg.schema";
+}
+
+Status SetEntries(File& file, const Entries& entries) {
+  namespace thrift = format::thrift;
+  LACUNA_ASSIGN(const format::ByteSource bytes, format::ByteSource::Of(file));
+  LACUNA_ASSIGN(const std::string tail, format::ReadTail(bytes));
+  LACUNA_ASSIGN(format::Layout layout, format::ParseLayout(tail));
+  std::erase_if(layout.key_values,
+                [&](const auto& pair) { return entries.contains(std::string(pair.key)); });
+  // Fields need not come in the order of their ids.
+  std::string footer;
+  thrift::Writer writer(footer);
+  for (const thrift::Field& field : thrift::Fields(tail)) {
+    if (field.id != format::file_metadata::kKeyValues) writer.Copy(field);
+  }
+  writer.StructList(format::file_metadata::kKeyValues, layout.key_values.size() + entries.size());
+  for (const auto& kept : layout.key_values) footer += kept.thrift;
+  for (const auto& [key, value] : entries) footer += format::EncodeKeyValue(key, value);
+  writer.End();
+  format::AppendFooterEnd(footer);
+  LACUNA_TRY(file.Resize(bytes.size - tail.size()));
+  return file.Write(bytes.size - tail.size(), footer);
+}
+
+}  // namespace lacuna::mend
