@@ -5,11 +5,12 @@ PYTHON := $(ENV)/bin/python
 PREFIX ?= /usr/local
 # A compiler needs up to 1.5 GB.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1500000); print n < 1 ? 1 : n < cores ? n : cores }' /proc/meminfo)
-# Each end-to-end test runs a cluster of its own.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
+# An end-to-end test mostly waits for its nodes. Under a sanitizer they need more processor time.
+TEST_JOBS ?= $(shell nproc)
+SANITIZED_JOBS ?= $(shell echo $$(( ($(TEST_JOBS) * 3 + 3) / 4 )))
 CXX_FILES = $(shell find src bench fuzz engine -name '*.cc' -o -name '*.h')
 
-.PHONY: build program env lakes demo test build-asan build-tsan test-asan test-tsan lint format package \
+.PHONY: build program env lakes demo test build-asan build-tsan test-asan test-tsan test-matrix lint format package \
         install torture spark-check seaweed-check upgrade-check build-fuzz fuzz fuzz-pages bench bench-herd bench-origin bench-query bench-suites power-cuts model clean
 
 # `program` leaves out the unit tests and the benchmarks.
@@ -47,7 +48,11 @@ build-asan build-tsan: build-%: env
 	cmake --build $@ --parallel $(JOBS)
 
 test-asan test-tsan: test-%: build-% lakes
-	scripts/test-sanitized $* $(TEST_JOBS)
+	scripts/test-sanitized $* $(SANITIZED_JOBS) $(ARGS)
+
+# Every test on every build, for a release.
+test-matrix: test
+	$(MAKE) test-asan test-tsan ARGS=tests
 
 lint: env
 	clang-format --dry-run --Werror $(CXX_FILES)

@@ -10,6 +10,7 @@ from harness.cluster import Cluster
 from harness.network import use_own_loopback
 from harness.program import ROOT
 from harness.proxy import Proxy
+from support.logs import keep_logs, tail
 from support.publishing import write
 from support.tier_table import Ticks
 
@@ -31,13 +32,15 @@ SKIPS_THAT_CI_ALLOWS = re.compile(
 
 
 @pytest.hookimpl(wrapper=True)
-def pytest_runtest_makereport():
+def pytest_runtest_makereport(item):
     """In CI, a missing tool or right fails a test and does not skip it."""
     report = yield
     if os.environ.get("CI") and report.skipped and not hasattr(report, "wasxfail"):
         reason = report.longrepr[2]
         if not SKIPS_THAT_CI_ALLOWS.search(reason):
             report.outcome, report.longrepr = "failed", f"CI may not skip this test. {reason}"
+    if report.failed:
+        report.sections += keep_logs(item)
     return report
 
 
@@ -45,7 +48,7 @@ def pytest_runtest_makereport():
 def checked_cluster(directory, **options):
     with Cluster(directory, **options) as cluster:
         yield cluster
-    assert not cluster.crashes()
+    assert not cluster.crashes(), "\n".join(f"{n.log}:\n{tail(n.log)}" for n in cluster.nodes)
 
 
 @pytest.fixture

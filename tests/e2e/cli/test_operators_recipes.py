@@ -8,6 +8,7 @@ import re
 import shutil
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -91,7 +92,32 @@ class Site:
             node.kill()
 
 
-def replace_a_dead_machine(site):
+@pytest.fixture
+def site(tmp_path):
+    """The guide's cluster, with a row of 2025."""
+    with contextlib.closing(Site(tmp_path)) as site:
+        site.shell(recipe("docs/operator-guide.md", "Plan the cluster"))
+        for kind, count in (("etcd", 3), ("origin", 3), ("desk", 2)):
+            for number in range(1, count + 1):
+                site.start(f"{kind}-{number}")
+        site.wait_until_ok()
+        site.publish(2025)
+        assert site.years() == [2025]
+        yield site
+
+
+def test_the_planned_cluster_shows_its_hosts_and_publishes(site):
+    def has_waits():
+        return re.search(r"^ticks@1 .* london +1 ", site.shell("lacuna cluster publishes"), re.M)
+
+    wait_until(has_waits, "the host's summary")
+    assert re.search(
+        r"^desk-2 +(ok|slow) +london .* ticks@1", site.shell("lacuna cluster hosts"), re.M
+    )
+
+
+def test_replacing_a_dead_machine(site):
+    time.sleep(5)  # etcd changes its members only once they have been connected for so long.
     for name in ("origin-3", "etcd-3"):
         site.nodes.pop(name).destroy()
     assert site.years() == [2025]
@@ -125,6 +151,12 @@ def replace_a_dead_machine(site):
     site.start("etcd-1")
     site.start("origin-1")
     site.wait_until_ok()
+    lose_the_catalog(site)  # The replacement must leave the bundles fit for that.
+
+
+def test_losing_the_catalog(site):
+    site.publish(2026)
+    lose_the_catalog(site)
 
 
 def lose_the_catalog(site):
@@ -137,22 +169,23 @@ def lose_the_catalog(site):
     wait_until(lambda: site.years() == [2025, 2026], "an answer")
 
 
-def keep_only_recent_rows(site):
+def test_keeping_only_recent_rows(site):
+    site.publish(2026)
     script = recipe("docs/origins.md", "Retention and disk")
     site.shell(script)
     assert site.years() == [2026]
-    blobs = site.nodes["origin-4"].data / "blobs/ticks"
+    blobs = site.nodes["origin-3"].data / "blobs/ticks"
     assert len(list(blobs.glob("*.file"))) == 2
     site.shell(script.replace("30d", "0s --keep-last 1"))  # As if a month had passed.
     wait_until(lambda: len(list(blobs.glob("*.file"))) == 1, "the space to be freed")
 
 
-def restore_from_a_bucket(site, minio):
+def test_restoring_from_a_bucket(site, minio):
     script = recipe("docs/backup.md", "Backup and restore")
     backup, restore = script.replace("/mnt/backup", f"s3://{BUCKET}/nightly").splitlines()
     site.shell(backup, **minio.environment())
     site.publish(2027)
-    assert site.years("desk-1") == site.years("desk-2") == [2026, 2027]
+    assert site.years("desk-1") == site.years("desk-2") == [2025, 2027]
     tier = sorted(name for name in site.nodes if not name.startswith("desk"))
     for name in tier:
         site.nodes[name].destroy()
@@ -163,30 +196,4 @@ def restore_from_a_bucket(site, minio):
     site.shell(restore, **minio.environment())
     assert site.years("desk-1") == site.years("desk-2") == "head_behind"
     site.shell("lacuna cluster accept-history")
-    assert site.years("desk-1") == site.years("desk-2") == [2026]
-
-
-def test_a_cluster_from_the_archive_through_each_recipe(tmp_path, minio):
-    with contextlib.closing(Site(tmp_path)) as site:
-        site.shell(recipe("docs/operator-guide.md", "Plan the cluster"))
-        for kind, count in (("etcd", 3), ("origin", 3), ("desk", 2)):
-            for number in range(1, count + 1):
-                site.start(f"{kind}-{number}")
-        site.wait_until_ok()
-        site.publish(2025)
-        assert site.years() == [2025]
-
-        def has_waits():
-            return re.search(
-                r"^ticks@1 .* london +1 ", site.shell("lacuna cluster publishes"), re.M
-            )
-
-        wait_until(has_waits, "the host's summary")
-        assert re.search(
-            r"^desk-2 +(ok|slow) +london .* ticks@1", site.shell("lacuna cluster hosts"), re.M
-        )
-
-        replace_a_dead_machine(site)
-        lose_the_catalog(site)
-        keep_only_recent_rows(site)
-        restore_from_a_bucket(site, minio)
+    assert site.years("desk-1") == site.years("desk-2") == [2025]

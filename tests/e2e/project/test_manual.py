@@ -32,10 +32,10 @@ def links(page):
         yield (page.parent / name if name else page), anchor
 
 
-@pytest.mark.parametrize("page", PAGES, ids=str)
-def test_every_relative_link_resolves(page):
+def test_every_relative_link_resolves():
     broken = [
-        (target, anchor)
+        (str(page), str(target), anchor)
+        for page in PAGES
         for target, anchor in links(ROOT / page)
         if not target.exists() or (anchor and anchor not in anchors(target))
     ]
