@@ -124,7 +124,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An export copied files that other readers misread](exports/export-copies-misread-types.md)
 - [An export did not read as its version](exports/export-differs.md)
 - [A copy took a corrected hour beside the old one](exports/export-doubles-corrected-hour.md)
-- [Open: readers get text for an export's dates, and its folders out of order](exports/export-folders-misread.md)
+- [Readers get text for an export's dates, and its folders out of order](exports/export-folders-misread.md)
 - [An export forgot where its rows came from](exports/export-forgot-ancestors.md)
 - [pyarrow could not read the export of a DuckDB file that was rewritten in part](exports/export-keeps-wide-differences.md)
 - [Polars could not read an export whose files held JSON](exports/export-mixes-json.md)
@@ -144,6 +144,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 ## Syncing
 
 - [A bucket folder with only a README emptied the table](sync/bucket-with-only-a-readme.md)
+- [`sync` missed a correction of equal size within one second](sync/correction-in-the-same-second.md)
 - [Deeply nested JSON crashed a sync](sync/deep-metadata-json.md)
 - [A deleted row at the source moved its file to the table's end](sync/deletion-vector-moves-file.md)
 - [A Delta log that was left over hid an Iceberg table](sync/delta-log-hides-iceberg.md)
@@ -151,13 +152,15 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A folder replaced by its table's export made a version at every sync](sync/export-synced-again.md)
 - [An export of an Iceberg table's copy was refused as an Iceberg table](sync/export-taken-for-iceberg.md)
 - [A synced folder's table kept a column after its last file had gone](sync/folder-keeps-column.md)
+- [A synced folder's copy needed `--take-over`, and its column stayed `DOUBLE`](sync/folder-state-not-recorded.md)
 - [A sync took half a copy for its source](sync/half-a-copy-taken-over.md)
 - [An Iceberg default read as null in a file with none of today's columns](sync/iceberg-default-lost.md)
 - [Iceberg's name mapping was matched without regard to case](sync/iceberg-mapping-case.md)
 - [A link in a synced folder doubled rows](sync/link-doubles-synced-rows.md)
 - [A file that moved during a listing was lost or doubled](sync/listing-not-whole.md)
 - [A file that was moved in a synced folder gave its values to another column](sync/moved-file-changes-column.md)
-- [Bugs that are still open in syncing and on origins](sync/open-in-syncing-and-origins.md)
+- [`part-10` went before `part-2`, and an ASOF join took the wrong quote](sync/numbered-files-lose-their-order.md)
+- [S3: roles were ignored, errors misjudged, and a lost reply failed a backup](sync/s3-roles-and-errors.md)
 - [A sort key that the source renamed or dropped broke a sync](sync/sort-key-changed-at-source.md)
 - [An Iceberg hint that was one commit behind was believed](sync/stale-iceberg-hint.md)
 - [Sync stopped for good after 1,000 merges of one file](sync/sync-after-many-merges.md)
