@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "format/token.h"
+#include "net/receipt_wire.h"
 #include "net/wire.h"
 
 namespace lacuna::net {
@@ -104,6 +105,7 @@ struct TagRequest {
   std::string id;              // Random. A repeat with this id succeeds though heads have moved.
   // Of the Tag as the command saw it, or 0, so that a late request reverses nothing.
   std::optional<uint64_t> revision;
+  std::optional<Receipt> receipt;  // As in DropRequest. It goes to the table whose name is first.
 };
 
 struct TagList {
@@ -120,8 +122,12 @@ struct DropRequest {
   bool undo = false;   // Take back the last drop, if its grace has not ended.
   uint64_t undos = 0;  // From HeadsReply, so that a late request reverses nothing that followed it.
   bool exact = false;  // Fail with kConflict if the table has a later version than `number`.
-  // Fail with kConflict if the table was dropped with another grace, which ends sooner.
+  // The user gave the grace. If the table is dropped already, it shortens a longer one, and fails
+  // with kConflict beside a shorter one. Otherwise the first drop's grace stands.
   bool insists_on_grace = false;
+  // The origin completes it, and stores it with the change. If there is none to make, it stores
+  // only a receipt whose id the user gave. A request whose id has one changes nothing.
+  std::optional<Receipt> receipt;
 };
 
 struct DropReply {

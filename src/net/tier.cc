@@ -463,11 +463,11 @@ Result<Version> Tier::Keep(std::string_view table, const KeepRequest& request, c
   return state_->Ask<Version>(RequestFor(Call::kKeep, table, body), Mode::kChange, limit);
 }
 
-Result<SeenReply> Tier::Seen(std::string_view table, const SeenRequest& request,
-                             const Limit& limit) {
+Result<ReceiptsReply> Tier::Receipts(std::string_view table, const ReceiptsRequest& request,
+                                     const Limit& limit) {
   LACUNA_TRY(format::CheckTableName(table));
   const std::string body = Encode(request);
-  return state_->Ask<SeenReply>(RequestFor(Call::kSeen, table, body), Mode::kChange, limit);
+  return state_->Ask<ReceiptsReply>(RequestFor(Call::kReceipts, table, body), Mode::kChange, limit);
 }
 
 Result<std::string> Tier::Post(const Digest& key, std::string_view path, std::string_view body,

@@ -178,8 +178,8 @@ class Tier {
   Result<ExpireReply> Expire(std::string_view table, const ExpireRequest& request,
                              const Limit& limit = {});
   Result<Version> Keep(std::string_view table, const KeepRequest& request, const Limit& limit = {});
-  Result<SeenReply> Seen(std::string_view table, const SeenRequest& request,
-                         const Limit& limit = {});
+  Result<ReceiptsReply> Receipts(std::string_view table, const ReceiptsRequest& request,
+                                 const Limit& limit = {});
 
   // Any other small request that is safe to repeat. It goes to an origin that is connected already,
   // the higher in the rank of `key` the better, and to the next if that is silent for 2 s. Returns

@@ -48,6 +48,7 @@ constexpr auto kShapes = std::to_array<CallShape>({
     {Call::kExpire, "POST", Scope::kTable, "expire"},
     {Call::kKeep, "POST", Scope::kTable, "keep"},
     {Call::kSeen, "POST", Scope::kTable, "seen"},
+    {Call::kReceipts, "POST", Scope::kTable, "receipts"},
     {Call::kGetMetadata, "POST", Scope::kTable, "metadata"},
     {Call::kReadRanges, "POST", Scope::kTable, "ranges"},
     {Call::kPutMetadata, "POST", Scope::kTable, "pages"},

@@ -39,7 +39,8 @@ enum class Call : uint8_t {
   kCommit,         // POST CommitRequest: CommitReply
   kExpire,         // POST ExpireRequest: ExpireReply
   kKeep,           // POST KeepRequest: Version
-  kSeen,           // POST SeenRequest: SeenReply
+  kSeen,           // POST SeenRequest: SeenReply. Only publishers of 0.3.0 call it.
+  kReceipts,       // POST ReceiptsRequest: ReceiptsReply. See receipt_wire.h.
   kHeads,          // POST HeadsRequest: HeadsReply. This and the next four are in moment_wire.h.
   kJointCommit,    // POST JointCommitRequest: JointCommitReply
   kTag,            // POST TagRequest: Tag

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "net/moment_wire.h"
+#include "net/receipt_json.h"
 #include "net/restore_wire.h"
 #include "net/wire.h"
 
@@ -136,6 +137,9 @@ LACUNA_GROWN_JSON(KeepRequest, (number, keep), revision)
 LACUNA_INSTANTIATE(KeepRequest);
 LACUNA_MESSAGE(SeenRequest, number, mark);
 LACUNA_MESSAGE(SeenReply, seen);
+LACUNA_GROWN_JSON(ReceiptsRequest, (verb), store, settle, id, open_with)
+LACUNA_INSTANTIATE(ReceiptsRequest);
+LACUNA_MESSAGE(ReceiptsReply, receipt, open);
 LACUNA_GROWN_JSON(Member, (address, retiring), labels)
 LACUNA_INSTANTIATE(Member);
 LACUNA_GROWN_JSON(Membership, (members, revision, lone), rules)
@@ -165,11 +169,12 @@ LACUNA_MESSAGE(JointCommitRequest, parts, commit_id);
 LACUNA_MESSAGE(JointCommitReply, versions, repeated);
 LACUNA_MESSAGE(Tag, name, versions, time_ms, publisher, revision);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TagRequest::Wanted, table, number)
-LACUNA_GROWN_JSON(TagRequest, (name, tables, id), revision)
+LACUNA_GROWN_JSON(TagRequest, (name, tables, id), revision, receipt)
 LACUNA_INSTANTIATE(TagRequest);
 LACUNA_GROWN_JSON(TagList, (tags), removed)
 LACUNA_INSTANTIATE(TagList);
-LACUNA_GROWN_JSON(DropRequest, (number, grace_s, force, undo, undos), exact, insists_on_grace)
+LACUNA_GROWN_JSON(DropRequest, (number, grace_s, force, undo, undos), exact, insists_on_grace,
+                  receipt)
 LACUNA_INSTANTIATE(DropRequest);
 LACUNA_MESSAGE(DropReply, last, ends_ms, followed);
 LACUNA_GROWN_JSON(RestoreRequest::Table, (head, expired_below, spared, kept, dropped_through),

@@ -13,6 +13,8 @@
 namespace lacuna::origin {
 namespace {
 
+using MaybeReceipt = Result<std::optional<StoredReceipt>>;
+
 constexpr std::chrono::seconds kGraceMax = std::chrono::years(100);
 // Of a drop that did not record its grace, so far back are the clocks' steps discounted.
 constexpr std::chrono::milliseconds kUsualGrace = std::chrono::days(7);
@@ -70,22 +72,11 @@ Result<net::ExpireReply> ApplyRule(const net::ExpireRequest& rule, const History
   return reply;
 }
 
-bool AwaitsUser(const Record& record) { return record.commit_id.starts_with(net::kSeriesIdPrefix); }
-
-Status MarkSeen(const History& history, uint64_t number, Retention& retention) {
-  std::set<uint64_t> unseen = retention.unseen;
-  unseen.erase(number);
-  const auto note = [&](const Record& record) {
-    if (record.number != number && AwaitsUser(record)) unseen.insert(record.number);
-  };
-  while (retention.seen_through < number) {
-    const uint64_t last = std::min(number, retention.seen_through + Ledger::kPageRecords);
-    LACUNA_ASSIGN(const auto records, history.Range(retention.seen_through + 1, last));
-    std::ranges::for_each(records, note);
-    retention.seen_through = last;
-  }
-  retention.unseen = std::move(unseen);
-  return {};
+// A run that the user has not named, and that changed nothing, is as if it had never arrived.
+std::optional<StoredReceipt> ToStore(const std::optional<net::Receipt>& receipt, bool changes) {
+  if (!receipt) return std::nullopt;
+  const bool is_named = net::SeriesOf(receipt->id).empty();
+  return is_named || changes ? std::optional<StoredReceipt>({*receipt, !is_named}) : std::nullopt;
 }
 
 Result<net::Version> Unexpired(const History& history, uint64_t number) {
@@ -173,13 +164,20 @@ Result<bool> Curator::Make(StoreSession session, const Change& change, const Mar
 }
 
 Status Curator::ChangeRetention(const std::string& table, const Edit& edit) {
+  return ChangeTable(table, [&](const History& history, Retention& retention) -> MaybeReceipt {
+    LACUNA_TRY(edit(history, retention));
+    return std::nullopt;
+  });
+}
+
+Status Curator::ChangeTable(const std::string& table, const ReceiptEdit& edit) {
   for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
     LACUNA_ASSIGN(const StoreSession session, catalog_.Begin());
     const History history = ledger_.Of(table);
     LACUNA_TRY(CheckOneHistory(history));
     if (history.state().head == 0) return CheckExists(history);
     TableState to = history.state();
-    LACUNA_TRY(edit(history, to.retention));
+    LACUNA_ASSIGN(const std::optional<StoredReceipt> receipt, edit(history, to.retention));
     Change change;
     if (to != history.state()) {
       const Retention& from = history.state().retention;
@@ -187,7 +185,9 @@ Status Curator::ChangeRetention(const std::string& table, const Edit& edit) {
           IsOnlySeen(from, to.retention) ? from.revision + 1 : RevisionAfter(from.revision);
       change.Set(table, history.state(), to);
     }
-    LACUNA_ASSIGN(const bool made, Make(session, change, Mark::Of(table, to), "table " + table));
+    Mark mark = Mark::Of(table, to);
+    if (receipt) LACUNA_TRY(AddReceipt(history, *receipt, change, mark));
+    LACUNA_ASSIGN(const bool made, Make(session, change, mark, "table " + table));
     if (made) return {};
   }
   return Contended("table " + table);
@@ -266,9 +266,8 @@ Result<net::SeenReply> Curator::Seen(const std::string& table, const net::SeenRe
   LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
     LACUNA_TRY(CheckExists(history, number));
     if (request.mark) LACUNA_TRY(MarkSeen(history, number, retention));
-    LACUNA_ASSIGN(const Record record, history.At(number));
-    reply.seen = !AwaitsUser(record) ||
-                 (number <= retention.seen_through && !retention.unseen.contains(number));
+    LACUNA_ASSIGN(const bool is_open, IsOpen(history, retention, number));
+    reply.seen = !is_open;
     return {};
   }));
   return reply;
@@ -336,7 +335,15 @@ Result<net::Tag> Curator::SetTag(const net::TagRequest& request, const net::Iden
       to.revision = RevisionAfter(from.revision);
       change.Set(name, from, to);
     }
-    const Mark mark{.table = to.versions.begin()->first, .tag = name, .tag_revision = to.revision};
+    const auto& [first_table, tagged] = *to.versions.begin();
+    Mark mark{.table = first_table, .tag = name, .tag_revision = to.revision};
+    if (auto stored = ToStore(request.receipt, from.revision == 0 || to.removed != from.removed)) {
+      stored->receipt.number = tagged.number;
+      const History history = ledger_.Of(first_table);
+      // A removed tag may be all that a restore has brought of a table.
+      LACUNA_ASSIGN(const bool is_there, history.Contains(tagged));
+      if (is_there) LACUNA_TRY(AddReceipt(history, *stored, change, mark));
+    }
     LACUNA_ASSIGN(const bool made, Make(session, change, mark, "tag " + name));
     if (made) return Describe(name, to, publisher);
   }
@@ -358,10 +365,8 @@ Result<uint64_t> Curator::DraftDrop(const History& history, const net::DropReque
 
   const auto grace_ms =
       static_cast<int64_t>(std::min<uint64_t>(request.grace_s, kGraceMax.count()) * 1000);
-  origin::Drop asked{.through = head, .ends_ms = now_ms};
+  origin::Drop asked{.through = head, .ends_ms = now_ms, .grace_ms = grace_ms};
   if (grace_ms > 0) asked.ends_ms = now.late_ms + grace_ms;
-  // An origin of 0.2.0 can't change a table that has this. Publishers are upgraded after them.
-  if (request.exact && !peers_.OfEarlierRelease()) asked.grace_ms = grace_ms;
   if (drop == drops.end()) {
     if (request.exact && request.number != head) {
       return Fail(Code::kConflict, Reason::kTableChanged,
@@ -370,10 +375,12 @@ Result<uint64_t> Curator::DraftDrop(const History& history, const net::DropReque
     }
     if (!request.force) LACUNA_TRY(CheckNothingIsKept(history));
     drop = drops.insert(drop, asked);
+  } else if (!request.insists_on_grace) {
+    reply.ends_ms = drop->ends_ms;
+    return drop->through;
   }
   // With the same grace it is a repeat, which comes later and so asks for a later end.
-  if (request.insists_on_grace && asked.ends_ms > drop->ends_ms &&
-      asked.grace_ms != drop->grace_ms) {
+  if (asked.ends_ms > drop->ends_ms && asked.grace_ms != drop->grace_ms) {
     return Fail(Code::kConflict, Reason::kTableDropped,
                 "table {0} has already been dropped, with a grace that ends at {1} and can't be "
                 "made longer; run `lacuna drop {0} --undo`, and then drop it again",
@@ -388,23 +395,44 @@ Result<uint64_t> Curator::DraftDrop(const History& history, const net::DropReque
   return asked.through;
 }
 
+// Gives `reply.last` only its number.
+MaybeReceipt Curator::DraftDropOrUndo(const History& history, const net::DropRequest& request,
+                                      Retention& retention, net::DropReply& reply) const {
+  uint64_t& last = reply.last.token.number;
+  if (request.number == 0 || request.number > history.state().head)
+    return CheckExists(history, request.number).error();
+  if (request.receipt) {
+    LACUNA_ASSIGN(const auto earlier,
+                  FindStoredReceipt(ledger_, history, request.receipt->verb, request.receipt->id));
+    if (earlier) {
+      last = earlier->receipt.number;
+      reply.ends_ms = earlier->receipt.ends_ms;
+      return earlier;
+    }
+  }
+  if (request.undos != retention.undos && (retention.Dropped(request.number) || !request.undo)) {
+    return Fail(Code::kConflict, Reason::kDropUndone,
+                "a drop of {} was undone after this command began, so it changed nothing",
+                history.table());
+  }
+  LACUNA_ASSIGN(last, request.undo ? Undo(history, request.number, retention)
+                                   : DraftDrop(history, request, retention, reply));
+  auto stored = ToStore(request.receipt, retention != history.state().retention);
+  if (!stored) return stored;
+  stored->receipt.number = last;
+  stored->receipt.undos = retention.undos;
+  stored->receipt.ends_ms = reply.ends_ms;
+  return stored;
+}
+
 Result<net::DropReply> Curator::Drop(const std::string& table, const net::DropRequest& request) {
   net::DropReply reply;
-  uint64_t last = 0;
-  LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
-    const uint64_t head = history.state().head;
-    if (request.number == 0 || request.number > head) return CheckExists(history, request.number);
-    const bool is_dropped = retention.Dropped(request.number);
-    if (request.undos != retention.undos && (is_dropped || !request.undo)) {
-      return Fail(Code::kConflict, Reason::kDropUndone,
-                  "a drop of {} was undone after this command began, so it changed nothing", table);
-    }
-    LACUNA_ASSIGN(last, request.undo ? Undo(history, request.number, retention)
-                                     : DraftDrop(history, request, retention, reply));
-    reply.followed = last < head;
-    return {};
+  LACUNA_TRY(ChangeTable(table, [&](const History& history, Retention& retention) {
+    return DraftDropOrUndo(history, request, retention, reply);
   }));
-  LACUNA_ASSIGN(reply.last, Describe(ledger_.Of(table), last));
+  const History history = ledger_.Of(table);
+  LACUNA_ASSIGN(reply.last, Describe(history, reply.last.token.number));
+  reply.followed = reply.last.token.number < history.state().head;
   return reply;
 }
 

@@ -1,5 +1,5 @@
-// Every change to which versions are kept and how they are found: expiry, marks, tags, drops and
-// the settling of times.
+// Every change to which versions are kept and how they are found: expiry, marks, tags, drops,
+// receipts and the settling of times.
 #pragma once
 
 #include <atomic>
@@ -13,6 +13,7 @@
 #include "net/tls/identity.h"
 #include "net/wire.h"
 #include "origin/catalog/catalog.h"
+#include "origin/catalog/receipts.h"
 
 namespace lacuna::origin {
 
@@ -26,6 +27,9 @@ class Curator {
 
   Result<net::ExpireReply> Expire(const std::string& table, const net::ExpireRequest& request);
   Result<net::Version> Keep(const std::string& table, const net::KeepRequest& request);
+  Result<net::ReceiptsReply> Receipts(const std::string& table,
+                                      const net::ReceiptsRequest& request);
+  // What publishers of 0.3.0 call in place of Receipts().
   Result<net::SeenReply> Seen(const std::string& table, const net::SeenRequest& request);
   // Fails with kDenied unless `publisher` may publish to each of the tag's tables.
   Result<net::Tag> SetTag(const net::TagRequest& request, const net::Identity& publisher);
@@ -48,14 +52,26 @@ class Curator {
  private:
   // Edits `retention`, which starts as the history's.
   using Edit = std::function<Status(const History& history, Retention& retention)>;
+  // The same, for an edit that may also give a receipt to store.
+  using ReceiptEdit = std::function<Result<std::optional<StoredReceipt>>(const History& history,
+                                                                         Retention& retention)>;
 
   Status ChangeRetention(const std::string& table, const Edit& edit);
+  Status ChangeTable(const std::string& table, const ReceiptEdit& edit);
+  // Dates it if it is new. The mark then stands for it too.
+  Status AddReceipt(const History& history, StoredReceipt stored, Change& change, Mark& mark) const;
+  Status StoreReceipt(const std::string& table, const net::Receipt& receipt);
+  Status SettleReceipt(const std::string& table, const std::string& verb, const std::string& id);
   Status ConfirmLaterVersions(int64_t time_ms, const std::vector<std::string>& tables);
   uint64_t RevisionAfter(uint64_t revision) const;
   // The latest time that is surely so long ago.
   Result<int64_t> SurelyAgoMs(uint64_t seconds);
   Result<uint64_t> DraftDrop(const History& history, const net::DropRequest& request,
                              Retention& retention, net::DropReply& reply) const;
+  Result<std::optional<StoredReceipt>> DraftDropOrUndo(const History& history,
+                                                       const net::DropRequest& request,
+                                                       Retention& retention,
+                                                       net::DropReply& reply) const;
   Result<Tag> DraftTag(const net::TagRequest& request, const Tag& from, Change& change) const;
   // Whether the change, if there is one, was made and `mark` confirmed. Otherwise try again.
   Result<bool> Make(StoreSession session, const Change& change, const Mark& mark,

@@ -4,6 +4,7 @@
 
 #include "origin/catalog/import.h"
 #include "origin/catalog/messages.h"
+#include "origin/catalog/receipts.h"
 #include "origin/catalog/recovery.h"
 #include "origin/committer.h"
 
@@ -12,6 +13,26 @@ namespace {
 
 // Of a backup that does not say which commits their publishers have seen, so many are in doubt.
 constexpr uint64_t kCommitsInDoubt = 1'000;
+
+// The part of a saved state that is not the catalog's entry.
+struct SavedReceipts {
+  std::map<std::string, Tag> receipts;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedReceipts, receipts)
+
+Status AddReceipts(const net::RestoreRequest::Table& table, uint64_t revision, Summary& summary) {
+  if (table.state.empty()) return {};
+  LACUNA_ASSIGN(SavedReceipts saved, net::FromJson<SavedReceipts>(table.state));
+  for (auto& [name, tag] : saved.receipts) {
+    if (!IsReceiptOf(table.head.table, name, tag)) {
+      return Fail(Code::kInvalid, Reason::kBadMessage, "{:.200} is not a receipt of {}", name,
+                  table.head.table);
+    }
+    tag.revision = revision;
+    summary.tags[name] = std::move(tag);
+  }
+  return {};
+}
 
 Status CheckRetention(const net::RestoreRequest::Table& table) {
   const uint64_t head = table.head.number;
@@ -152,13 +173,6 @@ Status StageHistory(Core& core, const net::HistoryReply& history) {
 
 Status Restore(Core& core, const net::RestoreRequest& request) {
   LACUNA_TRY(core.catalog().Refresh());
-  core.peers().Ping();
-  if (const std::optional<std::string> earlier = core.peers().OfEarlierRelease()) {
-    return Fail(Code::kConflict, Reason::kUnknownFormat,
-                "origin {} is of an earlier release, and could show a part of the restore; upgrade "
-                "it first",
-                *earlier);
-  }
   const int64_t now_ms = core.peers().NowMs();
   const uint64_t revision = NextRevision(0, core.ledger().roster(), now_ms);
   Summary summary;
@@ -166,6 +180,7 @@ Status Restore(Core& core, const net::RestoreRequest& request) {
     const std::string& name = table.head.table;
     LACUNA_ASSIGN(const TableState state, StateOf(table, revision, now_ms));
     summary.tables[name] = state;
+    LACUNA_TRY(AddReceipts(table, revision, summary));
     LACUNA_ASSIGN(const bool is_there, IsRestored(core.ledger().Of(name), state));
     LACUNA_TRY(EnsureCopies(core, name, state));
     if (!is_there) LACUNA_TRY(ShareRecords(core, name, state.head));

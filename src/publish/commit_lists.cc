@@ -5,7 +5,6 @@
 #include <map>
 
 #include "base/bytes.h"
-#include "publish/input/local_state.h"
 #include "publish/publication.h"
 
 namespace lacuna::publish {
@@ -52,42 +51,28 @@ Status CommitLists(net::Tier& tier, const CommitListsRequest& request, const Wor
   LACUNA_ASSIGN(const std::vector<TableLists> groups, GroupByTable(request.lists));
   std::deque<Table> tables;
   std::vector<StagedChange> changes;
-  std::vector<JointPart> parts;
+  std::vector<Ask> asks;
   std::map<std::string, size_t> by_name;
   for (const TableLists& group : groups) {
     by_name[group.table] = tables.size();
     Table& table = tables.emplace_back(tier, group.table, request.publisher);
     Result<StagedChange> change = LoadChange(table, groups, workspace);
     if (!change) return WithContext(group.table, change.error());
-    parts.push_back({table, change->drafter, change->check_head});
+    asks.push_back(change->ask);
     changes.push_back(*std::move(change));
   }
 
   // A retry may give the lists in another order, or under other names.
   ByteWriter contents;
-  std::vector<Table*> all;
   for (const auto& [name, index] : by_name) {
-    all.push_back(&tables[index]);
     contents.String(name);
     contents.Hash(changes[index].digest);
   }
   const Digest digest = Sha256(contents.view());
-  LACUNA_ASSIGN(PendingCommit pending, PendingCommit::Load(workspace, digest));
-  LACUNA_ASSIGN(const std::string id, pending.IdFor(all, workspace, digest, request.commit_id));
-  LACUNA_ASSIGN(const std::vector<Outcome> outcomes, CommitJointly(parts, id));
-  const IdFrom id_from = request.commit_id.empty() ? IdFrom::kSeries : IdFrom::kUser;
-  for (size_t i = 0; i < outcomes.size(); ++i) {
-    if (outcomes[i].kind == Outcome::Kind::kRepeated)
-      LACUNA_TRY(changes[i].check_retry(outcomes[i].version, id_from));
-  }
-  if (std::ranges::count(outcomes, Outcome::Kind::kUnchanged, &Outcome::kind) ==
-      std::ssize(outcomes)) {
-    for (const TableLists& group : groups) {
-      for (const GivenList& list : group.lists) RememberQuietList(workspace, list.id);
-    }
-  }
+  Run run(net::kCommitVerb, request.commit_id, digest, digest);
+  LACUNA_ASSIGN(const std::vector<Outcome> outcomes, CommitOnce(asks, std::move(run), workspace));
   LACUNA_TRY(deliver(outcomes));
-  for (size_t i = 0; i < outcomes.size(); ++i) pending.Settle(tables[i], workspace, outcomes[i]);
+  for (size_t i = 0; i < outcomes.size(); ++i) Settle(tables[i], outcomes[i], workspace);
   return {};
 }
 

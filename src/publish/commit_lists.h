@@ -16,7 +16,7 @@ namespace lacuna::publish {
 
 struct CommitListsRequest {
   std::vector<Path> lists;  // written by Stage(), perhaps on other machines
-  std::string commit_id;    // empty: one is chosen and remembered
+  std::string commit_id;    // the user's, or empty
   std::string publisher;    // the name in this process's certificate
 };
 

@@ -61,7 +61,6 @@ Status Publication::Prepare() {
   if (!change_.options_seen_in) change_.options_seen_in = start_.number - 1;
   change_.lists.insert(change_.lists.end(), request_.other_lists.begin(),
                        request_.other_lists.end());
-  for (GivenList& list : change_.lists) list.was_quiet = WasQuietList(workspace_, list.id);
   if (request_.split_compacted || !request_.delete_where.empty())
     change_.split = std::bind_front(&FileSplitter::Split, &splitter_);
   change_.replace_all = request_.replace_all;
@@ -253,9 +252,19 @@ Result<std::optional<Draft>> Publication::DraftOn(const std::optional<Snapshot>&
   return draft;
 }
 
-Status Publication::CheckRetry(const net::Version& earlier, IdFrom id_from) const {
-  return publish::CheckRetry(table_, change_, change_.remarks.at(format::kRequestRemark), earlier,
-                             id_from, workspace_);
+Ask Publication::AsAsk() const {
+  const auto drafter = [this](const std::optional<Snapshot>& head) {
+    Problems problems;
+    return DraftOn(head, problems);
+  };
+  const auto is_folder = [](const std::string& name) { return name.ends_with('/'); };
+  Ask ask{.part = {table_, drafter},
+          .request = change_.remarks.at(format::kRequestRemark),
+          .lists = change_.lists,
+          .reaches_later_rows = change_.replace_all || !change_.delete_where.empty() ||
+                                std::ranges::any_of(asked_removals_, is_folder)};
+  for (const StagedFile& file : change_.files) ask.files[file.entry.name] = file.published_id();
+  return ask;
 }
 
 Status Publication::CheckFitsOneList() const {

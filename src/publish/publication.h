@@ -54,8 +54,8 @@ class Publication {
 
   // Fails if the command wants another.
   Status CheckHead(const std::optional<Snapshot>& head) const;
-  // See retries.h. Call it after StartWriting.
-  Status CheckRetry(const net::Version& earlier, IdFrom id_from) const;
+  // See retries.h. Call it after StartWriting. Its drafter refers to this publication.
+  Ask AsAsk() const;
   // Fails if its files came with different options, which one list can't say.
   Status CheckFitsOneList() const;
 
@@ -81,7 +81,6 @@ class Publication {
   const Status& basis_status() const { return basis_status_; }
   const std::optional<Snapshot>& head() const { return head_; }
   const std::vector<StagedFile>& files() const { return change_.files; }
-  const std::vector<GivenList>& lists() const { return change_.lists; }
   const std::set<std::string>& asked_removals() const { return asked_removals_; }
 
  private:

@@ -1,7 +1,6 @@
 #include "publish/publish.h"
 
 #include <algorithm>
-#include <array>
 #include <memory>
 #include <utility>
 
@@ -10,25 +9,22 @@
 
 namespace lacuna::publish {
 
-Result<Receipt> Publish(Table& table, const PublishRequest& request, const Workspace& workspace) {
+Result<Outcome> Publish(Table& table, const PublishRequest& request, const Workspace& workspace) {
   Publication publication(table, request, workspace);
   LACUNA_TRY(publication.Prepare());
-  Receipt receipt;
-  std::optional<net::Version> earlier;
   const bool named = !request.commit_id.empty();
-  LACUNA_ASSIGN(receipt.pending, PendingCommit::Load(workspace, publication.CommandDigest()));
-  if (named) {
-    LACUNA_ASSIGN(earlier, FindCommit(table, request.commit_id));
-  }
+  const auto run = [&](const Digest& contents) {
+    return Run(net::kCommitVerb, request.commit_id, publication.CommandDigest(), contents);
+  };
   // What stands in the way of a retry may be its own first attempt, or a later correction of it.
-  const bool retry = named ? earlier.has_value() : receipt.pending.exists();
+  LACUNA_ASSIGN(const bool retry, request.amend ? Result<bool>(false) : run({}).MayBeRetry(table));
   if (!retry) {
     LACUNA_TRY(publication.CheckEarly());
   }
 
   ResumeLog log(workspace, table.name(), publication.PathsDigest());
   const auto should_upload = [&](const StagedFile& file) -> Result<bool> {
-    if (earlier) return publication.UploadsAgain(file);
+    if (retry && named) return publication.UploadsAgain(file);
     if (retry) return true;
     LACUNA_ASSIGN(const bool is_new, publication.CheckEarly(file));
     return is_new ? Result<bool>(true) : publication.UploadsAgain(file);
@@ -42,28 +38,17 @@ Result<Receipt> Publish(Table& table, const PublishRequest& request, const Works
   publication.HoldForFollowers();
 
   publication.StartWriting();
-  std::string id = request.commit_id;
-  if (!named || !request.amend) {
-    LACUNA_ASSIGN(id, receipt.pending.IdFor(std::array{&table}, workspace,
-                                            publication.ContentsDigest(), request.commit_id));
-  }
-  LACUNA_ASSIGN(receipt.outcome, Commit(table, id, [&](const std::optional<Snapshot>& head) {
-                  Problems problems;
-                  return publication.DraftOn(head, problems);
-                }));
-  publication.EndSpread(receipt.outcome.version.token.number);
-  if (receipt.outcome.kind == Outcome::Kind::kRepeated) {
-    LACUNA_TRY(
-        publication.CheckRetry(receipt.outcome.version, named ? IdFrom::kUser : IdFrom::kSeries));
-  }
-  if (receipt.outcome.kind != Outcome::Kind::kCommitted) LACUNA_TRY(publication.CheckMended());
-  if (receipt.outcome.kind == Outcome::Kind::kUnchanged) {
-    for (const GivenList& list : publication.lists()) RememberQuietList(workspace, list.id);
-  }
+  const Ask ask = publication.AsAsk();
+  // A sync finds what is left to do by comparing, so it needs no receipt.
+  LACUNA_ASSIGN(const Outcome outcome,
+                request.amend ? Commit(table, request.commit_id, ask.part.drafter)
+                              : CommitOnce(ask, run(publication.ContentsDigest()), workspace));
+  publication.EndSpread(outcome.version.token.number);
+  if (outcome.kind != Outcome::Kind::kCommitted) LACUNA_TRY(publication.CheckMended());
   // A sync has no other record of the files that it found to be unchanged.
-  if (!request.amend || receipt.outcome.kind != Outcome::Kind::kUnchanged) log.Discard();
+  if (!request.amend || outcome.kind != Outcome::Kind::kUnchanged) log.Discard();
   if (!request.amend) memory.Keep(publication.files());
-  return receipt;
+  return outcome;
 }
 
 Result<Rehearsal> Rehearse(Table& table, const PublishRequest& request,
@@ -137,14 +122,10 @@ Result<StagedChange> LoadStagedChange(Table& table, const std::vector<Path>& lis
     return publication->Prepare();
   }));
   publication->StartWriting();
-  return StagedChange{.drafter =
-                          [publication](const std::optional<Snapshot>& head) {
-                            Problems problems;
-                            return publication->DraftOn(head, problems);
-                          },
-                      .check_head = std::bind_front(&Publication::CheckHead, publication),
-                      .digest = publication->ListsDigest(),
-                      .check_retry = std::bind_front(&Publication::CheckRetry, publication)};
+  StagedChange change{publication->AsAsk(), publication->ListsDigest()};
+  // This also keeps the publication alive for the drafter.
+  change.ask.part.check_unchanged = std::bind_front(&Publication::CheckHead, publication);
+  return change;
 }
 
 }  // namespace lacuna::publish

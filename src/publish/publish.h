@@ -47,7 +47,7 @@ struct PublishRequest {
   bool plain_files = false;       // take files even from a table format's folder
   ColumnEdits columns;
   std::map<std::string, std::string> partition_types;  // by folded name
-  std::string commit_id;                               // empty: one is chosen and remembered
+  std::string commit_id;                               // the user's, or empty
   std::string based_on;                                // a version; see Change
   // Whether followers may fetch the files before the commit, which the table then remembers.
   // Stage() spreads only if this is true, and only for once.
@@ -65,13 +65,9 @@ struct PublishRequest {
   std::function<Status(Change&)> amend;
 };
 
-struct Receipt {
-  Outcome outcome;
-  PendingCommit pending;  // to be settled once the token has been shown
-};
-
 // Makes at most one version. Any error but outcome_unknown means that nothing was committed.
-Result<Receipt> Publish(Table& table, const PublishRequest& request, const Workspace& workspace);
+// Settle the outcome (retries.h) once it has been shown.
+Result<Outcome> Publish(Table& table, const PublishRequest& request, const Workspace& workspace);
 
 struct Rehearsal {
   uint64_t files_read = 0;  // sound ones
@@ -97,10 +93,8 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
 // One table's part in a commit of staged lists, of which `others` are for other tables. `table`
 // must outlive it.
 struct StagedChange {
-  Drafter drafter;
-  std::function<Status(const std::optional<Snapshot>&)> check_head;  // by --if-latest
-  Digest digest;                                                     // equal for equal changes
-  std::function<Status(const net::Version&, IdFrom)> check_retry;    // see retries.h
+  Ask ask;
+  Digest digest;  // equal for equal changes
 };
 Result<StagedChange> LoadStagedChange(Table& table, const std::vector<Path>& lists,
                                       std::vector<GivenList> others, const Workspace& workspace);

@@ -1,67 +1,190 @@
 #include "publish/retries.h"
 
 #include <algorithm>
+#include <cstdlib>
+#include <ranges>
+#include <utility>
 
-#include "format/request.h"
-#include "publish/already_done.h"
-#include "publish/input/local_state.h"
+#include "format/new_table.h"
+#include "format/tree/tree.h"
 
 namespace lacuna::publish {
 namespace {
 
-Error NoRecordOfRequest(const net::Version& earlier) {
-  return Fail(Code::kConflict, Reason::kCommitIdInUse,
-              "the id '{}' belongs to {}, of whose command an earlier release kept no record, and "
-              "the table is not as this one would leave it. If this was a retry, there is nothing "
-              "left to do; otherwise choose another --id",
-              earlier.commit_id, earlier.token.ToString());
+using Head = std::optional<Snapshot>;
+
+// What has become of a table since some version, from the least to the most.
+enum class Since : uint8_t { kUpkeep, kAppends, kOtherCommits };
+
+Since KindOf(const net::Version& version) {
+  if (version.operation == "compact" || version.operation == "index") return Since::kUpkeep;
+  return version.operation == "append" ? Since::kAppends : Since::kOtherCommits;
+}
+
+// It stops looking once it has found `enough`.
+Result<Since> CommitsSince(Table& table, uint64_t number, const net::Version& head, Since enough) {
+  if (head.token.number <= number) return Since::kUpkeep;
+  Since since = KindOf(head);
+  for (uint64_t newest = head.token.number - 1; newest > number && since < enough;) {
+    const uint64_t count = std::min<uint64_t>(newest - number, net::kHistoryPageMax);
+    LACUNA_ASSIGN(const auto page, table.tier().History(table.name(), {newest, count}));
+    for (const net::Version& version : page) since = std::max(since, KindOf(version));
+    newest -= page.size();
+  }
+  return since;
+}
+
+// An earlier table's versions show again after an undo or a restore, but its runs are not this
+// one's.
+uint64_t FirstVersionOf(const Snapshot& head) {
+  const auto first = head.root.properties.find(format::kFirstVersionProperty);
+  return first == head.root.properties.end() ? 0
+                                             : std::strtoull(first->second.c_str(), nullptr, 10);
+}
+
+// As opposed to a failure to find out.
+bool IsRefusal(const Error& error) {
+  return error.code == Code::kConflict || error.code == Code::kInvalid ||
+         error.code == Code::kNotFound || error.code == Code::kStale;
+}
+
+// Whether the command, taken as a new one, would find nothing left to do. It may be refused for
+// that, as when a file that it removes is gone.
+Result<bool> IsDone(const Ask& ask, const Snapshot& head) {
+  const Result<std::optional<Draft>> again = ask.part.drafter(head);
+  if (again.ok()) return !again->has_value();
+  if (!IsRefusal(again.error())) return again.error();
+  const auto keys = std::views::keys(ask.files);
+  const std::vector<std::string> names(keys.begin(), keys.end());
+  LACUNA_ASSIGN(const auto found, format::FindFiles(head.root.tree, ask.part.table, names));
+  return std::ranges::equal(found, ask.files, [](const auto& named, const auto& file) {
+    return named && named->id == file.second;
+  });
+}
+
+// Whether a run without an id can only be the retry of the one that made version `number`.
+Result<bool> IsPlainRetry(const Ask& ask, const Snapshot& head, uint64_t number) {
+  const Since too_much = ask.reaches_later_rows ? Since::kAppends : Since::kOtherCommits;
+  LACUNA_ASSIGN(const Since since, CommitsSince(ask.part.table, number, head.version, too_much));
+  return since < too_much ? Result<bool>(true) : IsDone(ask, head);
+}
+
+// Commits of 0.2.0 have no record of their request.
+Result<bool> IsSameRequest(const Ask& ask, const Snapshot& head, const net::Receipt& earlier) {
+  if (earlier.request.empty() && !ask.crosses_drops) return IsDone(ask, head);
+  return earlier.request == ask.request;
+}
+
+Result<Outcome> Repeat(const Ask& ask, const Run& run, const Snapshot& head,
+                       const net::Receipt& earlier, const Workspace& workspace) {
+  Table& table = ask.part.table;
+  if (run.is_named()) {
+    LACUNA_ASSIGN(const bool is_same, IsSameRequest(ask, head, earlier));
+    if (!is_same) return IdInUse(table, earlier);
+  } else {
+    LACUNA_ASSIGN(const bool is_retry, IsPlainRetry(ask, head, earlier.number));
+    if (!is_retry)
+      return RetryInDoubt(earlier, std::format("made {}@{}", table.name(), earlier.number));
+  }
+  if (head.root.number > earlier.number) {
+    workspace.note(
+        std::format("{} has had later commits, which this retry leaves as they are", table.name()));
+  }
+  LACUNA_ASSIGN(net::Version version, table.tier().Resolve(table.name(), earlier.number));
+  return Outcome{earlier.made_version ? Outcome::Kind::kRepeated : Outcome::Kind::kUnchanged,
+                 std::move(version)};
+}
+
+using Receipts = std::vector<std::optional<net::Receipt>>;
+
+// Looks for those that are still empty.
+Status FindReceipts(std::span<const Ask> asks, std::span<const Head> heads, Run& run,
+                    Receipts& receipts) {
+  for (size_t i = 0; i < asks.size(); ++i) {
+    if (!heads[i] || receipts[i]) continue;
+    const uint64_t since = asks[i].crosses_drops ? 0 : FirstVersionOf(*heads[i]);
+    LACUNA_ASSIGN(receipts[i], run.FindEarlier(asks[i].part.table, since));
+  }
+  return {};
+}
+
+Result<Recalled> RecallRun(std::span<const Ask> asks, std::span<const Head> heads, Run& run,
+                           const Workspace& workspace) {
+  Receipts receipts(asks.size());
+  const auto find_commit = [&] {
+    return std::ranges::find_if(receipts, [](auto& each) { return each && each->made_version; });
+  };
+  LACUNA_TRY(FindReceipts(asks, heads, run, receipts));
+  // The earlier run may have landed between two tables.
+  if (find_commit() != receipts.end()) LACUNA_TRY(FindReceipts(asks, heads, run, receipts));
+
+  Recalled recalled{.outcomes = std::vector<std::optional<Outcome>>(asks.size())};
+  for (size_t i = 0; i < asks.size(); ++i) {
+    if (!receipts[i]) continue;
+    LACUNA_ASSIGN(recalled.outcomes[i], Repeat(asks[i], run, *heads[i], *receipts[i], workspace));
+  }
+  if (const auto commit = find_commit(); commit != receipts.end()) {
+    const Table& table = asks[commit - receipts.begin()].part.table;
+    recalled.if_more =
+        run.is_named()
+            ? IdInUse(table, **commit)
+            : RetryInDoubt(**commit, std::format("made {}@{}", table.name(), (*commit)->number));
+  }
+  return recalled;
+}
+
+// A version records its id and its lists by itself. A table that got none needs receipts.
+Status RecordWhatMadeNoVersion(std::span<const Ask> asks, std::span<const Outcome> outcomes,
+                               const Run& run) {
+  const bool has_version =
+      std::ranges::count(outcomes, Outcome::Kind::kCommitted, &Outcome::kind) > 0;
+  for (size_t i = 0; i < asks.size(); ++i) {
+    Table& table = asks[i].part.table;
+    const uint64_t number = outcomes[i].version.token.number;
+    if (!has_version) LACUNA_TRY(RecordLists(table, asks[i].lists, number));
+    if (!run.is_named() || outcomes[i].kind != Outcome::Kind::kUnchanged) continue;
+    const net::Receipt receipt{net::kCommitVerb, run.id(), asks[i].request, number};
+    LACUNA_TRY(table.tier().Receipts(table.name(), {.store = receipt}));
+  }
+  return {};
 }
 
 }  // namespace
 
-Result<bool> OnlyUpkeepSince(Table& table, const net::Version& earlier) {
-  LACUNA_ASSIGN(const net::Version latest, table.Resolve(""));
-  const uint64_t last = latest.token.number;
-  if (last <= earlier.token.number) return true;
-  const auto is_upkeep = [](const net::Version& version) {
-    return version.operation == "compact" || version.operation == "index";
+Result<std::vector<Outcome>> CommitOnce(std::span<const Ask> asks, Run run,
+                                        const Workspace& workspace) {
+  std::vector<JointPart> parts;
+  parts.reserve(asks.size());
+  for (const Ask& ask : asks) parts.push_back(ask.part);
+  const auto recall = [&](std::span<const Head> heads) {
+    return RecallRun(asks, heads, run, workspace);
   };
-  if (!is_upkeep(latest)) return false;
-  LACUNA_ASSIGN(const auto since,
-                table.tier().History(table.name(), {last, last - earlier.token.number}));
-  return std::ranges::all_of(since, is_upkeep);
+  LACUNA_ASSIGN(std::vector<Outcome> outcomes, CommitJointly(parts, run.id(), recall));
+  if (const Status recorded = RecordWhatMadeNoVersion(asks, outcomes, run); !recorded.ok()) {
+    return Fail(Code::kUnavailable, Reason::kOutcomeUnknown,
+                "the origins could not record this command ({}). Run it again: it will not be "
+                "applied twice",
+                recorded.error().message);
+  }
+  for (size_t i = 0; i < asks.size(); ++i)
+    outcomes[i].open_ids = run.ToSettle(parts[i].table, outcomes[i].version.commit_id == run.id());
+  return outcomes;
 }
 
-Status CheckRetry(Table& table, const Change& change, const std::string& request,
-                  const net::Version& earlier, IdFrom id_from, const Workspace& workspace) {
-  const uint64_t made_at = earlier.token.number;
-  std::string recorded = earlier.request;
-  // An origin of an earlier release leaves it out of its record, and a publisher out of the root.
-  if (recorded.empty() && !earlier.expired) {
-    LACUNA_ASSIGN(const Snapshot made, table.Open(earlier));
-    recorded = format::RequestOf(made.root);
-    if (recorded.empty() && id_from == IdFrom::kUser) {
-      LACUNA_ASSIGN(const bool same, Reflects(table, made.root, change, made_at, workspace));
-      if (!same) return CommitIdInUse(earlier);
-    }
-  }
-  const bool named = id_from == IdFrom::kUser;
-  if (named && !recorded.empty() && recorded != request) return CommitIdInUse(earlier);
-  LACUNA_ASSIGN(const Snapshot latest, table.Open(""));
-  if (recorded == request) {
-    LACUNA_ASSIGN(const bool untouched, OnlyUpkeepSince(table, earlier));
-    if (untouched && HasProperties(latest.root, change)) return {};
-    if (untouched && named) return CommitIdInUse(earlier);
-  }
-  // Without an --id, this may be the job's next run, which is to remove the later files too.
-  LACUNA_ASSIGN(const Change asked, named&& recorded == request
-                                        ? WithoutLaterFiles(table, change, made_at)
-                                        : Result<Change>(change));
-  LACUNA_ASSIGN(const bool holds, Reflects(table, latest.root, asked, made_at, workspace));
-  LACUNA_ASSIGN(const bool lost,
-                holds ? LostFilesSince(table, latest.root, change, earlier) : true);
-  if (!lost) return {};
-  return recorded.empty() && named ? NoRecordOfRequest(earlier) : RetryUndone(earlier);
+Result<Outcome> CommitOnce(const Ask& ask, Run run, const Workspace& workspace) {
+  LACUNA_ASSIGN(std::vector<Outcome> outcomes, CommitOnce({&ask, 1}, std::move(run), workspace));
+  return std::move(outcomes.front());
+}
+
+void Settle(Table& table, const Outcome& outcome, const Workspace& workspace) {
+  Settle(table, net::kCommitVerb, outcome.open_ids, workspace);
+}
+
+Result<bool> OnlyUpkeepSince(Table& table, const net::Version& earlier) {
+  LACUNA_ASSIGN(const net::Version latest, table.Resolve(""));
+  LACUNA_ASSIGN(const Since since,
+                CommitsSince(table, earlier.token.number, latest, Since::kAppends));
+  return since == Since::kUpkeep;
 }
 
 }  // namespace lacuna::publish

@@ -1,23 +1,45 @@
-// What a command does when it finds that its id has already made a version.
+// Commits that users ask for, which are made once however often the command is run. head/run.h
+// finds the earlier run, and this decides what follows from it.
 #pragma once
 
-#include <cstdint>
+#include <map>
+#include <span>
 #include <string>
+#include <vector>
 
+#include "base/hash.h"
 #include "base/result.h"
-#include "publish/change.h"
+#include "publish/head/commit.h"
+#include "publish/head/run.h"
+#include "publish/used_lists.h"
+#include "publish/workspace.h"
 
 namespace lacuna::publish {
 
+// What a command asks of one table.
+struct Ask {
+  JointPart part;
+  // What its id stands for: see format/request.h. For a rollback, the operation.
+  std::string request;
+  std::map<std::string, Digest> files;  // that it gives the table, by name
+  std::vector<GivenList> lists;         // of the whole commit
+  // Whether it would also take out rows that were appended after it, if it were made again.
+  bool reaches_later_rows = false;
+  // Whether its run may have been in an earlier table of this name, whose drop was undone.
+  bool crosses_drops = false;
+};
+
+// As CommitJointly, under the id of `run`, whose verb is net::kCommitVerb. A retry commits nothing,
+// and gives the first run's outcomes. Fails with kConflict as commit_id_in_use if the id was given
+// to another command, and as retry_undone if it has no id and may as well be a new command.
+Result<std::vector<Outcome>> CommitOnce(std::span<const Ask> asks, Run run,
+                                        const Workspace& workspace);
+Result<Outcome> CommitOnce(const Ask& ask, Run run, const Workspace& workspace);
+
+// Call it once the outcome has reached the user.
+void Settle(Table& table, const Outcome& outcome, const Workspace& workspace);
+
 // Whether every version after that one has its rows and columns.
 Result<bool> OnlyUpkeepSince(Table& table, const net::Version& earlier);
-
-enum class IdFrom : uint8_t { kUser, kSeries };
-
-// Succeeds only if `earlier` is this change's commit, and the table is still as it asks. `request`
-// is what the change would record: see format/request.h. Fails with kConflict otherwise, as
-// commit_id_in_use or retry_undone.
-Status CheckRetry(Table& table, const Change& change, const std::string& request,
-                  const net::Version& earlier, IdFrom id_from, const Workspace& workspace);
 
 }  // namespace lacuna::publish

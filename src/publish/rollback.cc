@@ -1,8 +1,6 @@
 #include "publish/rollback.h"
 
 #include <algorithm>
-#include <array>
-#include <tuple>
 
 #include "format/new_table.h"
 #include "format/rollback.h"
@@ -40,39 +38,28 @@ void KeepSettings(const format::Root& head, format::Root& draft, const Workspace
   for (const auto& [key, value] : order.Properties()) keep(key);
 }
 
-// The origins find an id only in the latest table of a name, but a rollback to an earlier one may
-// have landed in that. One whose token was seen is over, unless the user gave its id.
-Status CheckNotMadeBefore(Table& table, uint64_t head, uint64_t target, const std::string& id) {
-  const std::string operation = format::RollbackOperation(target);
-  for (uint64_t newest = head; newest > target;) {
-    const uint64_t count = std::min<uint64_t>(newest - target, net::kHistoryPageMax);
-    LACUNA_ASSIGN(const auto page, table.tier().History(table.name(), {newest, count}));
-    for (const net::Version& version : page) {
-      if (version.commit_id != id || version.operation != operation) continue;
-      if (!id.starts_with(net::kSeriesIdPrefix)) return RetryUndone(version);
-      LACUNA_ASSIGN(const net::SeenReply reply,
-                    table.tier().Seen(table.name(), {.number = version.token.number}));
-      if (!reply.seen) return RetryUndone(version);
-    }
-    newest -= count;
-  }
-  return {};
+// The version that a tag named until it was removed.
+Result<net::Version> ResolveRemovedTag(Table& table, std::string_view version, const Error& gone) {
+  const std::string name = format::FoldCase(version.substr(version.find('@') + 1));
+  LACUNA_ASSIGN(const net::TagList tags, table.tier().Tags());
+  const auto tag = std::ranges::find(tags.removed, name, &net::Tag::name);
+  if (tag == tags.removed.end()) return gone;
+  const auto token = std::ranges::find(tag->versions, table.name(), &format::Token::table);
+  return token == tag->versions.end() ? gone : table.Resolve(token->ToString());
 }
 
 }  // namespace
 
-Result<Receipt> Rollback(Table& table, const std::string& version, const std::string& commit_id,
+Result<Outcome> Rollback(Table& table, const std::string& version, const std::string& commit_id,
                          const Workspace& workspace) {
   LACUNA_ASSIGN(const net::Version seen, table.Resolve(""));
-  LACUNA_ASSIGN(const net::Version target, table.Resolve(version));
-  const std::string operation = format::RollbackOperation(target.token.number);
-  Receipt receipt;
-  LACUNA_ASSIGN(receipt.pending,
-                PendingCommit::Load(workspace, Sha256("rollback " + target.token.ToString())));
-  LACUNA_ASSIGN(const std::string id,
-                receipt.pending.IdFor(std::array{&table}, workspace, target.token.root, commit_id));
-  bool changes_table = false;
+  const Result<net::Version> named = table.Resolve(version);
+  // The command may be the retry of one that was made while the tag was there.
+  const bool lacks_tag = !named.ok() && named.error().reason == Reason::kNoSuchTag;
+  LACUNA_ASSIGN(const net::Version target,
+                lacks_tag ? ResolveRemovedTag(table, version, named.error()) : named);
   const auto drafter = [&](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {
+    LACUNA_TRY(named);
     if (!head || head->version.token != seen.token) {
       return Fail(Code::kConflict, Reason::kTableChanged,
                   "another commit landed meanwhile, so nothing was rolled back; look at `lacuna "
@@ -81,12 +68,8 @@ Result<Receipt> Rollback(Table& table, const std::string& version, const std::st
     }
     LACUNA_ASSIGN(const Snapshot earlier, table.Open(target));
     Draft draft = DraftRollback(table, head, earlier.root);
-    if (format::SameTable(head->root, earlier.root)) {
+    if (format::SameTable(head->root, earlier.root))
       KeepSettings(head->root, draft.root, workspace);
-    } else {
-      changes_table = true;
-      LACUNA_TRY(CheckNotMadeBefore(table, seen.token.number, target.token.number, id));
-    }
     NoteNamesPassedBack(head->root, draft.root);
     format::TreeEdit edit;
     LACUNA_ASSIGN(edit.notes, RecentNotesOnLists(table, head->root.tree));
@@ -96,19 +79,12 @@ Result<Receipt> Rollback(Table& table, const std::string& version, const std::st
     return draft;
   };
 
-  LACUNA_ASSIGN(receipt.outcome, Commit(table, id, drafter));
-  const net::Version& made = receipt.outcome.version;
-  if (made.operation != operation) return CommitIdInUse(made);
-  // Only now can the origins find an interrupted run in that table, which the given id is to end.
-  if (changes_table && !commit_id.empty()) {
-    std::ignore =
-        receipt.pending.IdFor(std::array{&table}, workspace, target.token.root, commit_id);
-  }
-  if (receipt.outcome.kind == Outcome::Kind::kRepeated && made.token.number < seen.token.number) {
-    LACUNA_ASSIGN(const bool holds, OnlyUpkeepSince(table, made));
-    if (!holds) return RetryUndone(made);
-  }
-  return receipt;
+  const Ask ask{.part = {table, drafter},
+                .request = format::RollbackOperation(target.token.number),
+                .reaches_later_rows = true,
+                .crosses_drops = true};
+  const Digest words = Sha256("rollback " + target.token.ToString());
+  return CommitOnce(ask, {net::kCommitVerb, commit_id, words, target.token.root}, workspace);
 }
 
 }  // namespace lacuna::publish

@@ -4,13 +4,14 @@
 #include <string>
 
 #include "base/result.h"
-#include "publish/publish.h"
+#include "publish/head/commit.h"
+#include "publish/workspace.h"
 
 namespace lacuna::publish {
 
 // Fails with kConflict if another commit lands meanwhile, since the user has not seen what that
-// would undo. An empty `commit_id` means that one is chosen and remembered.
-Result<Receipt> Rollback(Table& table, const std::string& version, const std::string& commit_id,
+// would undo. `commit_id` is the user's, or empty.
+Result<Outcome> Rollback(Table& table, const std::string& version, const std::string& commit_id,
                          const Workspace& workspace);
 
 }  // namespace lacuna::publish

@@ -22,6 +22,17 @@ std::string IdAt(int64_t micros, std::string_view rest) {
 
 std::string KeyOf(std::string_view id) { return "u" + std::string(id); }
 
+constexpr const char* kReceiptId = "lists";
+
+// Shorter than the id, since a receipt has many.
+std::string InReceipt(const GivenList& list) { return Sha256(list.id).Hex().substr(0, 16); }
+
+Result<std::vector<std::string>> RecordedLists(Table& table) {
+  const net::ReceiptsRequest request{.verb = net::kListsVerb, .id = kReceiptId};
+  LACUNA_ASSIGN(net::ReceiptsReply reply, table.tier().Receipts(table.name(), request));
+  return reply.receipt ? std::move(reply.receipt->lists) : std::vector<std::string>();
+}
+
 }  // namespace
 
 std::string NewListId() { return IdAt(WallMicros(), RandomBytes(kRandomBytes)); }
@@ -35,10 +46,11 @@ Status CheckListsAgree(Table& table, const format::Tree& tree, std::span<const G
   std::vector<std::string> keys;
   for (const GivenList& list : lists) keys.push_back(KeyOf(list.id));
   LACUNA_ASSIGN(auto users, format::FindNotes(tree, table, keys));
+  LACUNA_ASSIGN(const std::vector<std::string> quiet, RecordedLists(table));
   for (size_t i = 0; i < lists.size(); ++i) {
     if (!users[i].empty()) {
       users[i] = std::format("the commit that made {}@{}", table.name(), users[i]);
-    } else if (lists[i].was_quiet) {
+    } else if (std::ranges::count(quiet, InReceipt(lists[i])) > 0) {
       users[i] = "a commit that changed nothing";
     }
   }
@@ -51,6 +63,13 @@ Status CheckListsAgree(Table& table, const format::Tree& tree, std::span<const G
               "leave it out [list_used]",
               *used, lists[used - users.begin()].path.string(),
               lists[fresh - users.begin()].path.string());
+}
+
+Status RecordLists(Table& table, std::span<const GivenList> lists, uint64_t number) {
+  if (lists.empty()) return {};
+  net::Receipt receipt{.verb = net::kListsVerb, .id = kReceiptId, .number = number};
+  std::ranges::transform(lists, std::back_inserter(receipt.lists), InReceipt);
+  return table.tier().Receipts(table.name(), {.store = std::move(receipt)}).status();
 }
 
 std::map<std::string, std::string> NotesOnLists(std::span<const GivenList> lists, uint64_t number) {

@@ -16,7 +16,6 @@ namespace lacuna::publish {
 struct GivenList {
   Path path;
   std::string id;
-  bool was_quiet = false;  // A commit on this machine that made no version has used it.
 };
 
 // Differs for every list, even of the same files.
@@ -27,6 +26,10 @@ std::string ListIdOf(std::string_view bytes);
 // Fails with kConflict (list_used) if the tree's commits have used some of the lists but not all.
 // If they have used all, the command repeats a commit, which changes nothing by halves.
 Status CheckListsAgree(Table& table, const format::Tree& tree, std::span<const GivenList> lists);
+
+// A version notes its lists in its tree. This is for a commit that made none, and found the table
+// as version `number` has it.
+Status RecordLists(Table& table, std::span<const GivenList> lists, uint64_t number);
 
 // These give values for TreeEdit::notes. The second is for a tree that takes the place of `old`.
 std::map<std::string, std::string> NotesOnLists(std::span<const GivenList> lists, uint64_t number);

@@ -107,8 +107,7 @@ class Attempt {
 
   Result<publish::Outcome> Run() {
     LACUNA_ASSIGN(const publish::PublishRequest request, Plan());
-    LACUNA_ASSIGN(const publish::Receipt receipt, publish::Publish(table_, request, workspace_));
-    const publish::Outcome& outcome = receipt.outcome;
+    LACUNA_ASSIGN(const publish::Outcome outcome, publish::Publish(table_, request, workspace_));
     if (outcome.kind != publish::Outcome::Kind::kUnchanged ||
         outcome.version.token.ToString() == request.if_latest) {
       return outcome;

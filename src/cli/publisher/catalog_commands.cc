@@ -1,12 +1,13 @@
 #include "cli/publisher/catalog_commands.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/publisher/output.h"
 #include "publish/commit_lists.h"
-#include "publish/input/local_state.h"
+#include "publish/head/run.h"
 
 namespace lacuna::cli {
 namespace {
@@ -21,6 +22,7 @@ struct TagArguments : TableArguments {
   std::string name;
   std::vector<std::string> versions;
   bool remove = false;
+  std::string id;
 };
 
 Status PrintOutcomes(PublisherSession& session, std::span<const Outcome> outcomes, bool json) {
@@ -62,38 +64,91 @@ Status PrintTag(PublisherSession& session, const net::Tag& tag, bool json) {
   return {};
 }
 
-Digest DigestOf(const net::TagRequest& request) {
-  std::string text = "tag " + request.name;
-  for (const auto& wanted : request.tables)
-    text += std::format(" {}@{}", wanted.table, wanted.number.value_or(0));
-  return Sha256(text);
+std::string TableOf(const std::string& version) {
+  return format::FoldCase(version.substr(0, version.find('@')));
 }
 
-Status RunTag(PublisherSession& session, const TagArguments& arguments) {
-  if (!arguments.remove && arguments.versions.empty()) throw CLI::RequiredError("TABLE");
-  net::Tier& tier = session.table().tier();
-  net::TagRequest request{.name = format::FoldCase(arguments.name), .id = publish::NewCommitId()};
-  LACUNA_TRY(format::CheckTagName(request.name));
+// It takes versions as they were typed, since a retry may be unable to resolve them.
+publish::Run RunOf(const std::string& name, const TagArguments& arguments) {
+  std::set<std::string> versions;
+  for (const std::string& text : arguments.versions) versions.insert(format::FoldCase(text));
+  std::string words = "tag " + name;
+  for (const std::string& version : versions) words += " " + version;
+  return {net::kTagVerb, arguments.id, Sha256(words)};
+}
+
+struct KnownTag {
+  net::Tag tag;
+  bool removed = false;
+};
+
+Result<std::optional<KnownTag>> FindTag(net::Tier& tier, const std::string& name) {
+  LACUNA_ASSIGN(const net::TagList list, tier.Tags());
+  for (const bool removed : {false, true}) {
+    const std::vector<net::Tag>& tags = removed ? list.removed : list.tags;
+    const auto found = std::ranges::find(tags, name, &net::Tag::name);
+    if (found != tags.end()) return KnownTag{*found, removed};
+  }
+  return std::nullopt;
+}
+
+// The table that has the command's receipt.
+Result<std::string> FirstTable(net::Tier& tier, const std::string& name,
+                               const TagArguments& arguments) {
+  std::set<std::string> tables;
   for (const std::string& text : arguments.versions) {
-    const std::string table = format::FoldCase(text.substr(0, text.find('@')));
-    LACUNA_TRY(format::CheckTableName(table));
+    LACUNA_TRY(format::CheckTableName(TableOf(text)));
+    tables.insert(TableOf(text));
+  }
+  if (!arguments.remove) return *tables.begin();
+  LACUNA_ASSIGN(const std::optional<KnownTag> known, FindTag(tier, name));
+  if (known) return known->tag.versions.front().table;
+  return Fail(Code::kNotFound, Reason::kNoSuchTag, "there is no tag '{}'; `lacuna tags` lists them",
+              name);
+}
+
+Result<net::Tag> SetTag(net::Tier& tier, net::TagRequest request, const TagArguments& arguments) {
+  for (const std::string& text : arguments.versions) {
+    const std::string table = TableOf(text);
     request.tables.push_back({table});
     if (text.size() == table.size()) continue;
     LACUNA_ASSIGN(const net::Version version, publish::Table(tier, table, "").Resolve(text));
     request.tables.back().number = version.token.number;
   }
-  LACUNA_ASSIGN(const net::TagList list, tier.Tags());
-  const std::vector<net::Tag>& before = arguments.remove ? list.tags : list.removed;
-  const auto known = std::ranges::find(before, request.name, &net::Tag::name);
-  request.revision = known == before.end() ? 0 : known->revision;
-  // The origins know a retry by its id, and then give the versions that the first run tagged.
-  LACUNA_ASSIGN(auto pending, publish::PendingCommit::Load(session.workspace(), DigestOf(request)));
-  if (!arguments.remove && known == before.end()) request.id = pending.LocalId(session.workspace());
-  LACUNA_ASSIGN(const net::Tag tag, tier.SetTag(request));
-  if (arguments.remove)
-    session.Tell(std::format("removed the tag {}; these can now expire", tag.name));
+  return tier.SetTag(request);
+}
+
+Status RunTag(PublisherSession& session, const TagArguments& arguments) {
+  if (!arguments.remove && arguments.versions.empty()) throw CLI::RequiredError("TABLE");
+  net::Tier& tier = session.table().tier();
+  const std::string name = format::FoldCase(arguments.name);
+  LACUNA_TRY(format::CheckTagName(name));
+  LACUNA_ASSIGN(const std::string first, FirstTable(tier, name, arguments));
+  publish::Table table(tier, first, "");
+  publish::Run run = RunOf(name, arguments);
+  LACUNA_ASSIGN(const std::optional<net::Receipt> earlier, run.FindRepeated(table));
+  LACUNA_ASSIGN(const std::optional<KnownTag> known, FindTag(tier, name));
+
+  net::Tag tag;
+  const bool is_retry = earlier && known;
+  if (is_retry) {
+    const char* const did = arguments.remove ? "removed the tag" : "made the tag";
+    if (!run.is_named() && known->removed != arguments.remove)
+      return publish::RetryInDoubt(*earlier, did);
+    session.Tell(std::format("an earlier attempt already {} {}", did, name));
+    tag = known->tag;
+  } else {
+    const bool reverses = known && known->removed != arguments.remove;
+    const net::TagRequest request{.name = name,
+                                  .id = publish::NewCommitId(),
+                                  .revision = reverses ? known->tag.revision : 0,
+                                  .receipt = run.receipt()};
+    LACUNA_ASSIGN(tag, SetTag(tier, request, arguments));
+    if (arguments.remove)
+      session.Tell(std::format("removed the tag {}; these can now expire", name));
+  }
   LACUNA_TRY(PrintTag(session, tag, arguments.json));
-  pending.Forget();
+  publish::Settle(table, net::kTagVerb, run.ToSettle(table, !is_retry), session.workspace());
   return {};
 }
 
@@ -148,6 +203,7 @@ void AddTags(CLI::App& app) {
   command
       .add_flag("--remove", arguments->remove, "Let its versions expire. The name is not reused.")
       ->excludes(tables);
+  AddIdOption(command, arguments->id);
   AddStateDirSetting(command, *arguments);
   AddTierCommand(app, "tags", "List the tags", "lacuna tags", *arguments,
                  [arguments](PublisherSession& session) { return RunTags(session, *arguments); });

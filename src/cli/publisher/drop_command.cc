@@ -1,7 +1,5 @@
 #include <array>
 #include <chrono>
-#include <cstdlib>
-#include <sstream>
 
 #include "base/text.h"
 #include "cli/command.h"
@@ -9,74 +7,38 @@
 #include "cli/publisher/output.h"
 #include "format/new_table.h"
 #include "publish/head/commit.h"
-#include "publish/input/local_state.h"
+#include "publish/head/run.h"
 
 namespace lacuna::cli {
 namespace {
 
 constexpr Duration kDefaultGrace = std::chrono::days(7);
 constexpr auto kHeadPatience = std::chrono::seconds(5);
-// Under a day, so that an interrupted drop does not stop the next night's run of its job.
-constexpr auto kRetryWindow = std::chrono::hours(20);
 
 struct DropArguments : TableArguments {
   std::optional<Duration> grace;
   bool force = false;
   bool undo = false;
+  std::string id;
 };
 
-// The last version of the table that was most lately dropped under this name. For when the origin
-// names none that can be brought back, which one of an earlier release never does.
-Result<uint64_t> LastDropped(publish::Table& table, uint64_t head) {
-  uint64_t low = 0;
-  for (uint64_t high = head; low < high;) {
-    const uint64_t middle = high - ((high - low) / 2);
-    LACUNA_ASSIGN(const net::Version version, table.tier().Resolve(table.name(), middle));
-    if (version.dropped) {
-      low = middle;
-    } else {
-      high = middle - 1;
-    }
-  }
-  if (low > 0) return low;
-  return Fail(Code::kInvalid, Reason::kNotDropped, "table {} has not been dropped", table.name());
-}
+using Found = net::HeadsReply::Found;
 
 // The id under which version `number` is committed again. A retry arrives at the same one, until a
 // further table of the name is gone for good.
-std::string IdOfReturn(const net::HeadsReply::Found& found, uint64_t number) {
+std::string IdOfReturn(const Found& found, uint64_t number) {
   return std::format("undo-{}-{}", number, found.freed.empty() ? 0 : found.freed.rbegin()->second);
 }
 
 // The latest version of a table that is gone for good can't be the head again. So the earlier
 // table's contents are committed after it, unless the name is in use once more.
-Status CommitAgain(publish::Table& table, const net::HeadsReply::Found& found) {
+Status CommitAgain(publish::Table& table, const Found& found) {
   LACUNA_ASSIGN(const net::Version last, table.tier().Resolve(table.name(), found.undoable));
   LACUNA_ASSIGN(const std::vector<format::Root> roots, table.Roots({&last.token, 1}));
   const auto drafter = [&](const std::optional<publish::Snapshot>& head) {
     return head ? std::nullopt : std::optional(publish::DraftRollback(table, head, roots.front()));
   };
   return publish::Commit(table, IdOfReturn(found, found.undoable), drafter).status();
-}
-
-// Of the run that makes the count of the table's undone drops `undos`. Its id is the last version
-// that it brings back.
-Result<publish::PendingCommit> RecordOfUndo(PublisherSession& session, const net::Version& newest,
-                                            uint64_t undos, std::optional<Duration> age_max = {}) {
-  const std::string command = std::format("undo {} {} {}", newest.token.table, newest.uuid, undos);
-  return publish::PendingCommit::Load(session.workspace(), Sha256(command), age_max);
-}
-
-// For an undo that would take another drop than the one that its record names.
-Status CheckIsNoRetry(PublisherSession& session, const net::Version& newest, uint64_t undos) {
-  LACUNA_ASSIGN(const auto recent, RecordOfUndo(session, newest, undos, kRetryWindow));
-  if (!recent.exists()) return {};
-  return Fail(
-      Code::kConflict, Reason::kRetryUndone,
-      "nothing was brought back: an earlier run of this command was interrupted, and {} has "
-      "been dropped again since. If this was a retry, there is nothing left to do. To undo "
-      "that drop too, give a new folder as --state-dir [retry_undone]",
-      newest.token.table);
 }
 
 // False if that can't be told.
@@ -87,50 +49,51 @@ bool IsOfLatestTable(publish::Table& table, const net::Version& version) {
   return roots.ok() && format::SameTable(roots->front(), roots->back());
 }
 
-Status RunUndo(PublisherSession& session, const net::HeadsReply::Found& found,
-               const net::Version& newest, bool json) {
-  publish::Table& table = session.table();
-  const uint64_t head = newest.token.number;
-  net::DropRequest request{.number = found.undoable, .undo = true, .undos = found.undos};
-  // A retry must not go on to the drop before.
-  LACUNA_ASSIGN(auto pending, RecordOfUndo(session, newest, found.undos));
-  const uint64_t brought_back = std::strtoull(pending.id().c_str(), nullptr, 10);
-  const bool is_retry = !found.dropped && brought_back > found.undoable;
-  if (!is_retry) LACUNA_TRY(CheckIsNoRetry(session, newest, found.undos));
-  if (is_retry) {
-    request.number = brought_back;
-  } else if (found.undoable == 0) {
-    if (!found.dropped && found.undos > 0) {  // This may be a repeat of the command that undid it.
-      return Fail(Code::kInvalid, Reason::kNotDropped,
-                  "table {} has not been dropped since it was last brought back", table.name());
-    }
-    LACUNA_ASSIGN(request.number, LastDropped(table, head));
-  } else if (found.dropped && found.undoable < head) {
-    LACUNA_TRY(CommitAgain(table, found));
+Error NothingToUndo(const Found& found) {
+  if (!found.dropped && found.undos > 0) {  // This may be a repeat of the command that undid it.
+    return Fail(Code::kInvalid, Reason::kNotDropped,
+                "table {} has not been dropped since it was last brought back", found.table);
   }
-  LACUNA_ASSIGN(const auto again, publish::FindCommit(table, IdOfReturn(found, request.number)));
-  bool is_first_run = false;
-  if (!is_retry) {
-    LACUNA_ASSIGN(pending, RecordOfUndo(session, newest, found.undos + 1));
-    is_first_run = !pending.exists();
-    pending.SetLocalId(session.workspace(), std::to_string(request.number));
+  if (found.dropped || found.freed_through > 0 || !found.freed.empty()) {
+    return Fail(Code::kConflict, Reason::kGraceEnded,
+                "table {} can't be brought back, since its grace has ended", found.table);
   }
-  const Result<net::DropReply> sent = table.tier().Drop(table.name(), request);
-  // One that changed nothing was not interrupted.
-  if (!sent && sent.error().reason != Reason::kOutcomeUnknown && is_first_run) pending.Forget();
-  LACUNA_TRY(sent);
-  const net::DropReply& reply = *sent;
-  if (reply.followed && !again && !(is_retry && IsOfLatestTable(table, reply.last))) {
-    session.Tell(std::format(
-        "the versions of the dropped {0} are back, but the name has had commits since; to make "
-        "them the latest, run `lacuna rollback {0} {1}`",
-        table.name(), reply.last.token.number));
-  } else {
-    session.Tell(std::format("{} is back", table.name()));
+  return Fail(Code::kInvalid, Reason::kNotDropped, "table {} has not been dropped", found.table);
+}
+
+// What a command has found out before it acts.
+struct Survey {
+  uint64_t head = 0;
+  Found found;
+  std::optional<net::Receipt> earlier;
+};
+
+Result<net::Version> Undo(publish::Table& table, const publish::Run& run, const Survey& survey) {
+  const auto& [head, found, earlier] = survey;
+  if (earlier) {
+    // A retry must not go on to the drop before, nor take one that came after it.
+    if (!run.is_named() && (found.dropped || found.undoable >= earlier->number))
+      return publish::RetryInDoubt(*earlier, std::format("brought {} back", table.name()));
+    return table.tier().Resolve(table.name(), earlier->number);
   }
-  LACUNA_TRY(session.Print(json ? JsonText(VersionJson(reply.last)) : reply.last.token.ToString()));
-  pending.Forget();
-  return {};
+  if (found.undoable == 0) return NothingToUndo(found);
+  if (found.dropped && found.undoable < head) LACUNA_TRY(CommitAgain(table, found));
+  const net::DropRequest request{
+      .number = found.undoable, .undo = true, .undos = found.undos, .receipt = run.receipt()};
+  LACUNA_ASSIGN(net::DropReply reply, table.tier().Drop(table.name(), request));
+  return std::move(reply.last);
+}
+
+std::string UndoOutcome(publish::Table& table, const net::Version& last) {
+  if (last.expired) {  // And so is any that is dropped again.
+    return std::format("an earlier attempt already brought {} back, and it has changed since",
+                       table.name());
+  }
+  if (IsOfLatestTable(table, last)) return std::format("{} is back", table.name());
+  return std::format(
+      "the versions of the dropped {0} are back, but the name has had commits since; to make them "
+      "the latest, run `lacuna rollback {0} {1}`",
+      table.name(), last.token.number);
 }
 
 std::string DropOutcome(const net::DropReply& reply) {
@@ -155,97 +118,65 @@ Result<net::DropReply> Drop(publish::Table& table, net::DropRequest request) {
   }
 }
 
-std::string IdOf(const net::DropRequest& request, const format::Token& seen) {
-  const std::string rest = std::format("{} {} {}", seen.ToString(), request.grace_s, request.force);
-  return std::format("{}/{}/{}", request.number, request.undos, Sha256(rest).Hex());
+uint64_t GraceSeconds(const DropArguments& arguments) {
+  return std::chrono::ceil<std::chrono::seconds>(arguments.grace.value_or(kDefaultGrace)).count();
 }
 
-// The request of an interrupted run with the same options, if there was one.
-Result<std::optional<net::DropRequest>> EarlierRequest(publish::Table& table, const std::string& id,
-                                                       net::DropRequest request) {
-  const uint64_t head = request.number;
-  char slash = 0;
-  if (!(std::istringstream(id) >> request.number >> slash >> request.undos) ||
-      request.number > head)
-    return std::optional<net::DropRequest>();
-  LACUNA_ASSIGN(const net::Version seen, table.tier().Resolve(table.name(), request.number));
-  return IdOf(request, seen.token) == id ? std::optional(request) : std::nullopt;
-}
-
-// What this machine remembers of the drops of one name.
-struct DropRecords {
-  // Of the last run with these options, until it has printed its token.
-  publish::PendingCommit run;
-  // Of the last run with any options, if it has. Its id is the table's count of undone drops. While
-  // that count stands, the runs before it are over.
-  publish::PendingCommit finished;
-};
-
-Result<DropRecords> LoadRecords(PublisherSession& session, const net::DropRequest& request) {
-  const auto load = [&](const std::string& key) {
-    return publish::PendingCommit::Load(session.workspace(), Sha256(key), kRetryWindow);
-  };
-  const std::string& table = session.table().name();
-  LACUNA_ASSIGN(auto run,
-                load(std::format("drop {} {} {}", table, request.grace_s, request.force)));
-  LACUNA_ASSIGN(auto finished, load("dropped " + table));
-  return DropRecords{std::move(run), std::move(finished)};
-}
-
-// A retry sends the request of its first run, so it can't take a table that has since been made or
-// brought back. It then fails, as it may be a new command. The record stays for the next retry.
-Result<net::DropReply> DropOnce(PublisherSession& session, const net::DropRequest& request,
-                                const format::Token& head, DropRecords& records) {
+Result<net::DropReply> DropOnce(PublisherSession& session, const DropArguments& arguments,
+                                const publish::Run& run, const Survey& survey) {
   publish::Table& table = session.table();
-  auto& [run, finished] = records;
-  const bool is_over = finished.id() == std::to_string(request.undos);
-  LACUNA_ASSIGN(const auto earlier, EarlierRequest(table, is_over ? "" : run.id(), request));
+  const auto& [head, found, earlier] = survey;
   if (!earlier) {
-    run.SetLocalId(session.workspace(), IdOf(request, head));
-    finished.Forget();
-    Result<net::DropReply> reply = Drop(table, request);
-    if (reply || reply.error().reason == Reason::kOutcomeUnknown) return reply;
-    // It changed nothing, so the other runs are as they were.
-    run.Forget();
-    if (finished.exists()) finished.SetLocalId(session.workspace(), finished.id());
+    LACUNA_ASSIGN(net::DropReply reply,
+                  Drop(table, {.number = head,
+                               .grace_s = GraceSeconds(arguments),
+                               .force = arguments.force,
+                               .undos = found.undos,
+                               .exact = true,
+                               .insists_on_grace = arguments.grace.has_value(),
+                               .receipt = run.receipt()}));
+    session.Tell(DropOutcome(reply));
     return reply;
   }
-  Result<net::DropReply> reply = Drop(table, *earlier);
-  if (reply ? !reply->followed : reply.error().reason != Reason::kDropUndone) return reply;
-  return Fail(Code::kConflict, Reason::kRetryUndone,
-              "{} was not dropped: an earlier run of this command was interrupted, and since then "
-              "a drop has been undone or the name has a new table. If this was a retry, there is "
-              "nothing left to do. To drop this table, give another --grace [retry_undone]",
-              table.name());
+  const bool stands = found.dropped && head == earlier->number && found.undos == earlier->undos;
+  if (!stands && !run.is_named())
+    return publish::RetryInDoubt(*earlier, std::format("dropped {}", table.name()));
+  session.Tell(std::format("an earlier attempt already dropped {}{}", table.name(),
+                           stands ? "" : "; this retry leaves what has come since as it is"));
+  LACUNA_ASSIGN(net::Version last, table.tier().Resolve(table.name(), earlier->number));
+  return net::DropReply{std::move(last), earlier->ends_ms};
+}
+
+// The receipt is looked up last. If an earlier run lands after that, this one names the same table.
+Result<Survey> TakeSurvey(publish::Table& table, publish::Run& run) {
+  const auto newest = table.tier().History(table.name(), {.limit = 1}, {After(kHeadPatience)});
+  if (!newest) {
+    if (newest.error().code == Code::kNotFound) LACUNA_TRY(table.Resolve(""));
+    return newest.error();
+  }
+  LACUNA_ASSIGN(net::HeadsReply heads,
+                table.tier().Heads({.tables = {{table.name()}}}, {After(kHeadPatience)}));
+  LACUNA_ASSIGN(std::optional<net::Receipt> earlier, run.FindRepeated(table));
+  return Survey{newest->front().token.number, std::move(heads.tables.front()), std::move(earlier)};
 }
 
 Status RunDrop(PublisherSession& session, const DropArguments& arguments) {
   publish::Table& table = session.table();
-  const auto newest = table.tier().History(table.name(), {.limit = 1}, {After(kHeadPatience)});
-  if (!newest)
-    return newest.error().code == Code::kNotFound ? table.Resolve("").status() : newest.status();
-  LACUNA_ASSIGN(const net::HeadsReply heads,
-                table.tier().Heads({.tables = {{table.name()}}}, {After(kHeadPatience)}));
-  const uint64_t head = newest->front().token.number;
-  if (arguments.undo)
-    return RunUndo(session, heads.tables.front(), newest->front(), arguments.json);
-  const auto grace =
-      std::chrono::ceil<std::chrono::seconds>(arguments.grace.value_or(kDefaultGrace));
-  const net::DropRequest request{.number = head,
-                                 .grace_s = static_cast<uint64_t>(grace.count()),
-                                 .force = arguments.force,
-                                 .undos = heads.tables.front().undos,
-                                 .exact = true,
-                                 .insists_on_grace = arguments.grace.has_value()};
-  LACUNA_ASSIGN(DropRecords records, LoadRecords(session, request));
-  LACUNA_ASSIGN(const net::DropReply reply,
-                DropOnce(session, request, newest->front().token, records));
-  session.Tell(DropOutcome(reply));
+  const char* const verb = arguments.undo ? net::kUndoVerb : net::kDropVerb;
+  publish::Run run(verb, arguments.id,
+                   Sha256(std::format("{} {}", GraceSeconds(arguments), arguments.force)));
+  LACUNA_ASSIGN(const Survey survey, TakeSurvey(table, run));
+  net::DropReply reply;
+  if (arguments.undo) {
+    LACUNA_ASSIGN(reply.last, Undo(table, run, survey));
+    session.Tell(UndoOutcome(table, reply.last));
+  } else {
+    LACUNA_ASSIGN(reply, DropOnce(session, arguments, run, survey));
+  }
   Json result = VersionJson(reply.last);
-  result["grace_ends"] = FormatWallMicros(reply.ends_ms * 1000);
+  if (!arguments.undo) result["grace_ends"] = FormatWallMicros(reply.ends_ms * 1000);
   LACUNA_TRY(session.Print(arguments.json ? JsonText(result) : reply.last.token.ToString()));
-  records.run.Forget();
-  records.finished.SetLocalId(session.workspace(), std::to_string(request.undos));
+  publish::Settle(table, verb, run.ToSettle(table, !survey.earlier), session.workspace());
   return {};
 }
 
@@ -263,6 +194,7 @@ void AddDropCommand(CLI::App& app) {
   CLI::Option* force = command.add_flag("--force", arguments->force,
                                         "Even if it has versions that are tagged or kept");
   command.add_flag("--undo", arguments->undo, "Bring it back")->excludes(grace, force);
+  AddIdOption(command, arguments->id);
   AddStateDirSetting(command, *arguments);
 }
 

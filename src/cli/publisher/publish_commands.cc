@@ -36,15 +36,15 @@ struct RollbackArguments : TableArguments {
   std::string commit_id;
 };
 
-Status Deliver(PublisherSession& session, const publish::Receipt& receipt, bool json) {
-  if (receipt.outcome.kind == Outcome::Kind::kRepeated) {
+Status Deliver(PublisherSession& session, const Outcome& outcome, bool json) {
+  if (outcome.kind == Outcome::Kind::kRepeated) {
     session.Tell(std::format("an earlier attempt already made this commit, as version {}",
-                             receipt.outcome.version.token.number));
-  } else if (receipt.outcome.kind == Outcome::Kind::kUnchanged) {
+                             outcome.version.token.number));
+  } else if (outcome.kind == Outcome::Kind::kUnchanged) {
     session.Tell("the table is already as asked, so no version was made");
   }
-  LACUNA_TRY(PrintOutcome(session, receipt.outcome, json));
-  receipt.pending.Settle(session.table(), session.workspace(), receipt.outcome);
+  LACUNA_TRY(PrintOutcome(session, outcome, json));
+  publish::Settle(session.table(), outcome, session.workspace());
   return {};
 }
 
@@ -122,9 +122,9 @@ Status RunStage(PublisherSession& session, const PublishArguments& arguments) {
 Status RunOnce(PublisherSession& session, const PublishArguments& arguments) {
   if (arguments.dry_run) return RunDryRun(session, arguments);
   if (!arguments.stage.empty()) return RunStage(session, arguments);
-  LACUNA_ASSIGN(const publish::Receipt receipt,
+  LACUNA_ASSIGN(const Outcome outcome,
                 publish::Publish(session.table(), arguments.request, session.workspace()));
-  return Deliver(session, receipt, arguments.json);
+  return Deliver(session, outcome, arguments.json);
 }
 
 Status RunUntilSettled(PublisherSession& session, PublishArguments& arguments) {
@@ -274,10 +274,10 @@ void AddRollback(CLI::App& app) {
       AddTableCommand(app, "rollback", "Make a new version with the contents of an earlier one",
                       "lacuna rollback ticks 41\nlacuna rollback ticks ticks@41 --id undo-bad-load",
                       *arguments, [arguments](PublisherSession& session) -> Status {
-                        LACUNA_ASSIGN(const publish::Receipt receipt,
+                        LACUNA_ASSIGN(const Outcome outcome,
                                       publish::Rollback(session.table(), arguments->version,
                                                         arguments->commit_id, session.workspace()));
-                        return Deliver(session, receipt, arguments->json);
+                        return Deliver(session, outcome, arguments->json);
                       });
   command.add_option("VERSION", arguments->version, "A token, TABLE@NUMBER or NUMBER")->required();
   AddIdOption(command, arguments->commit_id);

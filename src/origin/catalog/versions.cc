@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "base/text.h"
 #include "origin/catalog/messages.h"
+#include "origin/catalog/receipts.h"
 
 namespace lacuna::origin {
 namespace {
@@ -81,7 +82,8 @@ int64_t LatestPossibleMs(const History& history, uint64_t number) {
   return record.ok() ? record->time_ms : INT64_MAX;
 }
 
-std::string StateFor(const Ledger& ledger, const net::Identity& reader, TableState state) {
+std::string StateFor(const Ledger& ledger, const net::Identity& reader, const History& history) {
+  TableState state = history.state();
   int64_t hidden_commit_ms = 0;
   std::erase_if(state.partners, [&](const auto& each) {
     const History partner = ledger.Of(each.first);
@@ -94,6 +96,8 @@ std::string StateFor(const Ledger& ledger, const net::Identity& reader, TableSta
   state.retention.Shorten();
   nlohmann::json described = state;
   if (hidden_commit_ms > 0) described["hidden_commit_ms"] = hidden_commit_ms;
+  if (const auto receipts = ReceiptsOf(ledger, history.table()); !receipts.empty())
+    described["receipts"] = receipts;
   return net::ToJson(described);
 }
 
@@ -152,7 +156,7 @@ class HeadsReader {
         found.freed[drop.freed_from] = drop.through;
       }
     }
-    if (request_.with_state) found.state = StateFor(ledger_, reader_, state);
+    if (request_.with_state) found.state = StateFor(ledger_, reader_, history);
     if (state.head == 0 || state.dropped()) return found;
     uint64_t number = state.head;
     if (request_.tag) {
@@ -274,7 +278,7 @@ Result<net::TableList> ListTables(const Ledger& ledger, const net::Identity& rea
 
 net::TagList ListTags(const Ledger& ledger, const net::Identity& reader) {
   net::TagList list;
-  for (const auto& [name, tag] : ledger.tags()) {
+  for (const auto& [name, tag] : ledger.tags("", kReceiptsFrom)) {
     net::Tag described = Describe(name, tag, reader);
     if (described.versions.empty()) continue;
     (tag.removed ? list.removed : list.tags).push_back(std::move(described));

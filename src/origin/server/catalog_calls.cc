@@ -133,6 +133,9 @@ Result<std::string> AnswerChange(Core& core, const CatalogCall& call, std::strin
     case Call::kSeen:
       return Handle<net::SeenRequest>(
           body, [&](const auto& request) { return curator.Seen(table, request); });
+    case Call::kReceipts:
+      return Handle<net::ReceiptsRequest>(
+          body, [&](const auto& request) { return curator.Receipts(table, request); });
     case Call::kTag:
       return Handle<net::TagRequest>(
           body, [&](const auto& request) { return curator.SetTag(request, call.client); });

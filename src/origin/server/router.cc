@@ -55,7 +55,8 @@ net::Headers CrowdHeader(std::optional<uint32_t> others) {
 bool IsWrite(Call call) {
   return call == Call::kFindCommit || call == Call::kCommit || call == Call::kExpire ||
          call == Call::kKeep || call == Call::kSeen || call == Call::kPutFile ||
-         call == Call::kPutMetadata || call == Call::kClaim || call == Call::kDrop;
+         call == Call::kPutMetadata || call == Call::kClaim || call == Call::kDrop ||
+         call == Call::kReceipts;
 }
 
 // Any success would tell another origin that this one is up, so an origin's certificate counts as a
@@ -323,6 +324,7 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
     case Call::kExpire:
     case Call::kKeep:
     case Call::kSeen:
+    case Call::kReceipts:
     case Call::kTag:
     case Call::kDrop:
       return InTurn(exchange, commits_,

@@ -28,46 +28,40 @@ Result<std::vector<net::Version>> Send(net::Tier& tier, const net::JointCommitRe
   return std::move(reply.versions);
 }
 
-struct Standing {
-  std::optional<Snapshot> head;
-  std::optional<net::Version> earlier;  // made by this id
-};
-
-// The heads are read before the id is looked up. An earlier attempt that is still in flight then
-// either shows up here, or moves a head and so defeats this one.
-Result<std::vector<Standing>> Look(std::span<const JointPart> parts, const std::string& commit_id) {
-  std::vector<Standing> tables(parts.size());
-  for (size_t i = 0; i < parts.size(); ++i) {
-    LACUNA_ASSIGN(tables[i].head, parts[i].table.Head());
-    if (!tables[i].head) continue;
-    LACUNA_ASSIGN(tables[i].earlier, FindCommit(parts[i].table, commit_id));
-  }
-  return tables;
+// The version that this id made, if it has made one. The origins confirm it first.
+Result<std::optional<net::Version>> FindCommit(Table& table, const std::string& commit_id) {
+  Result<std::optional<net::Version>> found = table.tier().FindCommit(table.name(), commit_id);
+  if (!found.ok() && found.error().reason == Reason::kNoSuchTable) return std::nullopt;
+  return found;
 }
 
-Result<std::vector<Outcome>> Attempt(std::span<const JointPart> parts,
-                                     const std::string& commit_id) {
-  const auto has_id = [](const Standing& table) { return table.earlier.has_value(); };
-  LACUNA_ASSIGN(std::vector<Standing> tables, Look(parts, commit_id));
-  if (std::ranges::any_of(tables, has_id) && !std::ranges::all_of(tables, has_id)) {
-    // The earlier attempt may have landed between two tables.
-    LACUNA_ASSIGN(tables, Look(parts, commit_id));
+Result<std::vector<Outcome>> Attempt(std::span<const JointPart> parts, const std::string& commit_id,
+                                     const Recall& recall) {
+  std::vector<std::optional<Snapshot>> heads(parts.size());
+  for (size_t i = 0; i < parts.size(); ++i) {
+    LACUNA_ASSIGN(heads[i], parts[i].table.Head());
   }
-  const auto used = std::ranges::find_if(tables, has_id);
+  LACUNA_ASSIGN(const Recalled earlier, recall(heads));
+  for (size_t i = 0; i < parts.size() && !earlier.if_more.ok(); ++i) {
+    if (heads[i]) continue;
+    // The earlier attempt may have landed between two tables, and made this one.
+    LACUNA_ASSIGN(const std::optional<Snapshot> head, parts[i].table.Head());
+    if (head) return Fail(Code::kConflict, Reason::kHeadMoved, "the table has just been made");
+  }
 
   std::vector<Outcome> outcomes(parts.size());
   std::vector<std::pair<size_t, Draft>> drafts;
   for (size_t i = 0; i < parts.size(); ++i) {
-    const auto& [head, earlier] = tables[i];
-    if (earlier) {
-      outcomes[i] = {Outcome::Kind::kRepeated, *earlier};
+    const std::optional<Snapshot>& head = heads[i];
+    if (const std::optional<Outcome>& outcome = earlier.outcomes[i]) {
+      outcomes[i] = *outcome;
       continue;
     }
     Result<std::optional<Draft>> draft = parts[i].drafter(head);
     if (!draft)
       return parts.size() > 1 ? WithContext(parts[i].table.name(), draft.error()) : draft.error();
-    if (*draft && used != tables.end()) return CommitIdInUse(*used->earlier);
     if (*draft) {
+      LACUNA_TRY(earlier.if_more);
       drafts.emplace_back(i, **std::move(draft));
       continue;
     }
@@ -79,7 +73,7 @@ Result<std::vector<Outcome>> Attempt(std::span<const JointPart> parts,
   if (drafts.empty()) return outcomes;
   for (size_t i = 0; i < parts.size(); ++i) {
     if (outcomes[i].kind != Outcome::Kind::kUnchanged || !parts[i].check_unchanged) continue;
-    if (const Status status = parts[i].check_unchanged(tables[i].head); !status.ok())
+    if (const Status status = parts[i].check_unchanged(heads[i]); !status.ok())
       return WithContext(parts[i].table.name(), status.error());
   }
 
@@ -147,12 +141,19 @@ std::string NewCommitId() { return HexEncode(RandomBytes(16)); }
 
 Result<Outcome> Commit(Table& table, const std::string& commit_id, const Drafter& drafter) {
   const JointPart part{table, drafter};
-  LACUNA_ASSIGN(const std::vector<Outcome> outcomes, CommitJointly({&part, 1}, commit_id));
+  const auto recall = [&](std::span<const std::optional<Snapshot>> heads) -> Result<Recalled> {
+    Recalled recalled{.outcomes = {std::nullopt}};
+    if (!heads.front()) return recalled;
+    LACUNA_ASSIGN(const std::optional<net::Version> made, FindCommit(table, commit_id));
+    if (made) recalled.outcomes.front() = Outcome{Outcome::Kind::kRepeated, *made};
+    return recalled;
+  };
+  LACUNA_ASSIGN(const std::vector<Outcome> outcomes, CommitJointly({&part, 1}, commit_id, recall));
   return outcomes.front();
 }
 
 Result<std::vector<Outcome>> CommitJointly(std::span<const JointPart> parts,
-                                           const std::string& commit_id) {
+                                           const std::string& commit_id, const Recall& recall) {
   const Deadline deadline = After(kContentionPatience);
   const auto name = [](const JointPart& part) { return part.table.name(); };
   Table& first = std::ranges::min_element(parts, {}, name)->table;
@@ -160,7 +161,7 @@ Result<std::vector<Outcome>> CommitJointly(std::span<const JointPart> parts,
   std::shared_ptr<void> turn;
   for (Duration wait = kBackOffMin; Clock::now() < deadline;
        wait = std::min(wait * 2, kBackOffMax)) {
-    Result<std::vector<Outcome>> outcome = Attempt(parts, commit_id);
+    Result<std::vector<Outcome>> outcome = Attempt(parts, commit_id, recall);
     if (!outcome.ok() && outcome.error().reason == Reason::kOutcomeUnknown) {
       return Fail(Code::kUnavailable, Reason::kOutcomeUnknown,
                   "the commit may or may not have been made ({}). Run the same command again: it "
@@ -182,18 +183,6 @@ Result<std::vector<Outcome>> CommitJointly(std::span<const JointPart> parts,
               "run the command again",
               parts.front().table.name(), parts.size() > 1 ? " or the other tables" : "",
               kContentionPatience);
-}
-
-Result<std::optional<net::Version>> FindCommit(Table& table, const std::string& commit_id) {
-  Result<std::optional<net::Version>> found = table.tier().FindCommit(table.name(), commit_id);
-  if (!found.ok() && found.error().reason == Reason::kNoSuchTable) return std::nullopt;
-  return found;
-}
-
-Error CommitIdInUse(const net::Version& earlier) {
-  return Fail(Code::kConflict, Reason::kCommitIdInUse,
-              "the id '{}' belongs to {}, which made a different change; choose another --id",
-              earlier.commit_id, earlier.token.ToString());
 }
 
 }  // namespace lacuna::publish

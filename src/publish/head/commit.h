@@ -42,6 +42,7 @@ struct Outcome {
   };
   Kind kind = Kind::kCommitted;
   net::Version version;
+  std::vector<std::string> open_ids;  // see Settle in publish/retries.h
 };
 
 std::string NewCommitId();
@@ -57,15 +58,19 @@ struct JointPart {
   std::function<Status(const std::optional<Snapshot>& head)> check_unchanged;
 };
 
+// What an earlier attempt has done already.
+struct Recalled {
+  std::vector<std::optional<Outcome>> outcomes;  // for the parts that it has dealt with
+  // A failure if it has committed, since no other part can then join that commit.
+  Status if_more;
+};
+// It is called after the heads are read, in each attempt. An earlier attempt that is still in
+// flight then either shows up here, or moves a head and so defeats this one.
+using Recall = std::function<Result<Recalled>(std::span<const std::optional<Snapshot>> heads)>;
+
 // The same, for all the tables or none. A table that is already as wanted gets no version. The
 // outcomes are in the order of the parts.
 Result<std::vector<Outcome>> CommitJointly(std::span<const JointPart> parts,
-                                           const std::string& commit_id);
-
-// The version that this id made, if it has made one.
-Result<std::optional<net::Version>> FindCommit(Table& table, const std::string& commit_id);
-
-// For a command whose id turns out to have made some other change.
-Error CommitIdInUse(const net::Version& earlier);
+                                           const std::string& commit_id, const Recall& recall);
 
 }  // namespace lacuna::publish

@@ -2,22 +2,17 @@
 
 #include <algorithm>
 #include <chrono>
-#include <sstream>
 #include <tuple>
 #include <utility>
 
 #include "base/clock.h"
-#include "base/format_tag.h"
-#include "publish/head/commit_series.h"
 
 namespace lacuna::publish {
 namespace {
 
-constexpr std::string_view kPendingMagic = "lacuna-pending-1";
-constexpr std::string_view kPendingSuffix = ".pending";
+constexpr std::string_view kPendingSuffix = ".pending";  // 0.3.0 left these
 constexpr std::string_view kResumeSuffix = ".staged";
 constexpr std::chrono::nanoseconds kRecordLifetime = std::chrono::days(30);
-constexpr auto kMarkPatience = std::chrono::seconds(10);
 
 bool IsOlder(const Path& record, std::chrono::nanoseconds age) {
   const Result<FileInfo> info = PosixFileSystem().Stat(record);
@@ -42,10 +37,6 @@ bool WouldShowAChange(const FileStamp& stamp, int64_t read_nanos) {
   return stamp.changed_nanos + step.count() < read_nanos;
 }
 
-Path PathOfQuietList(const Workspace& workspace, const std::string& list_id) {
-  return workspace.state_dir / Sha256(list_id).Hex().append(".used").append(kResumeSuffix);
-}
-
 Result<std::unique_ptr<File>> OpenLocked(const Path& path) {
   LACUNA_TRY(PosixFileSystem().MakeDirectories(path.parent_path()));
   LACUNA_ASSIGN(auto file, PosixFileSystem().Open(path, OpenMode::kCreate));
@@ -55,104 +46,9 @@ Result<std::unique_ptr<File>> OpenLocked(const Path& path) {
 
 }  // namespace
 
-Result<PendingCommit> PendingCommit::Load(const Workspace& workspace, const Digest& command,
-                                          std::optional<Duration> age_max) {
-  DeleteAbandonedRecords(workspace.state_dir);
-  PendingCommit pending;
-  pending.command_ = command;
-  pending.path_ = workspace.state_dir / command.Hex().append(kPendingSuffix);
-  const Result<std::string> text = PosixFileSystem().ReadFile(pending.path_);
-  if (!text.ok() || (age_max && IsOlder(pending.path_, *age_max))) return pending;
-  LACUNA_TRY(RefuseOtherFormat(Code::kInvalid, pending.path_.native(), *text, kPendingMagic));
-  std::istringstream words(*text);
-  if (std::string magic; words >> magic && magic == kPendingMagic) {
-    words >> pending.contents_ >> pending.id_;
-  }
-  return pending;
-}
-
-Result<std::string> PendingCommit::IdFor(std::span<Table* const> tables, const Workspace& workspace,
-                                         const Digest& contents, const std::string& given) {
-  named_ = !given.empty();
-  if (!named_ && exists() && contents_ == contents.Hex()) return id_;
-  LACUNA_ASSIGN(SeriesId next, NextInSeries(tables, Sha256(command_.Hex() + contents.Hex())));
-  if (named_) {
-    superseded_ = std::move(next.unseen);
-    if (contents_ != contents.Hex()) id_.clear();
-    return given;
-  }
-  contents_ = contents.Hex();
-  id_ = std::move(next.id);
-  if (const Status stored = Store(workspace); !stored.ok()) {
-    workspace.note(std::format(
-        "can't keep a record of this commit ({}); set --state-dir. If this command is interrupted, "
-        "add `--id {}` when you retry it",
-        stored.error().message, id_));
-  }
-  return id_;
-}
-
-std::string PendingCommit::LocalId(const Workspace& workspace) {
-  if (!exists()) SetLocalId(workspace, NewCommitId());
-  return id_;
-}
-
-void PendingCommit::SetLocalId(const Workspace& workspace, std::string id) {
-  contents_ = command_.Hex();
-  id_ = std::move(id);
-  std::ignore = Store(workspace);  // Without it, a retry may be refused.
-}
-
-Status PendingCommit::Store(const Workspace& workspace) const {
-  LACUNA_TRY(PosixFileSystem().MakeDirectories(workspace.state_dir));
-  return PosixFileSystem().WriteFile(path_,
-                                     std::format("{} {} {}\n", kPendingMagic, contents_, id_));
-}
-
-void PendingCommit::Forget() const {
-  if (exists() && PosixFileSystem().Remove(path_).ok()) {
-    std::ignore = PosixFileSystem().SyncDirectory(path_.parent_path());
-  }
-}
-
-void PendingCommit::Settle(Table& table, const Workspace& workspace, const Outcome& outcome) const {
-  Forget();
-  const auto superseded = std::ranges::find(superseded_, table.name(), &format::Token::table);
-  const bool own = !named_ && exists() && outcome.kind != Outcome::Kind::kUnchanged;
-  if (!own && superseded == superseded_.end()) return;
-  const net::SeenRequest seen = {.number = (own ? outcome.version.token : *superseded).number,
-                                 .mark = true};
-  if (const auto marked = table.tier().Seen(table.name(), seen, {After(kMarkPatience)}); !marked) {
-    workspace.note(
-        std::format("the commit is made, but the origins were not told that you saw it ({}); to "
-                    "make this very change again, add --id",
-                    marked.error().message));
-  }
-}
-
-Error RetryUndone(const net::Version& earlier) {
-  return Fail(Code::kConflict, Reason::kRetryUndone,
-              "nothing was committed: an earlier run of this command made version {} at {}, "
-              "and a later commit has changed what it did. If this was a retry, there is nothing "
-              "left to do. To make the change again, add `--id {}` [retry_undone]",
-              earlier.token.number, FormatWallMicros(earlier.time_ms * 1000), NewCommitId());
-}
-
-void RememberQuietList(const Workspace& workspace, const std::string& list_id) {
-  Status stored = PosixFileSystem().MakeDirectories(workspace.state_dir);
-  if (stored.ok()) stored = PosixFileSystem().WriteFile(PathOfQuietList(workspace, list_id), "");
-  if (stored.ok()) return;
-  workspace.note(
-      std::format("can't record that a list was used ({}); delete it, or set --state-dir",
-                  stored.error().message));
-}
-
-bool WasQuietList(const Workspace& workspace, const std::string& list_id) {
-  return PosixFileSystem().Stat(PathOfQuietList(workspace, list_id)).ok();
-}
-
 ResumeLog::ResumeLog(const Workspace& workspace, const std::string& table, const Digest& command)
     : path_(workspace.state_dir / command.Hex().append("." LACUNA_VERSION).append(kResumeSuffix)) {
+  DeleteAbandonedRecords(workspace.state_dir);
   Result<std::unique_ptr<File>> file = OpenLocked(path_);
   const Result<std::string> bytes = PosixFileSystem().ReadFile(path_);
   if (!file.ok() || !bytes.ok()) return;

@@ -68,8 +68,8 @@ def test_a_restored_tier_has_the_same_tokens_for_hosts_with_old_mirrors(
     reply = cluster.host.query("SELECT sum(x) FROM a")
     assert reply["versions"] == {"a": tokens["a"]} and reply["stats"]["bytes_fetched"] == 0
     assert distinct(cluster, "a", at="a@eod") == [2]
-    with pytest.raises(RuntimeError, match=r"made version 1 .*\[retry_undone\]"):
-        append(cluster, "a", 1, "--id=first")
+    assert append(cluster, "a", 1, "--id=first").startswith("a@1-")
+    assert heads(cluster) == tokens
 
     cluster.origin.destroy()
     replace_catalog(cluster)

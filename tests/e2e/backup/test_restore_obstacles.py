@@ -1,13 +1,10 @@
 """A backup that exits 0 can be restored, whatever was dropped, tagged, expired or lost since."""
 
-import contextlib
 import hashlib
-import json
 
 import pytest
 
 from harness.program import run
-from harness.relay import Relay, Reply
 from harness.tier import blob_paths
 from support.joint_commits import EXPIRE_ALL, commit_together
 from support.publishing import heads, listing, refusal, values, write
@@ -212,28 +209,6 @@ def test_a_restore_does_not_pass_over_a_later_version_that_is_lost(
     cluster.run("drop", "t")
     cluster.publish("t", tmp_path / "out")
     assert values(cluster, "t") == [1]
-
-
-def test_no_restore_is_made_while_an_origin_is_of_an_earlier_release(make_cluster, append, folder):
-    def as_before(reply):
-        status = json.loads(reply.body)
-        status.pop("clock", None)
-        return Reply(reply.status, json.dumps(status).encode())
-
-    cluster = make_cluster(origins=3)
-    append(cluster, "t", 1)
-    cluster.run("backup", folder)
-    earlier = cluster.origins[-1]
-    with contextlib.closing(Relay(earlier, earlier)) as relay:
-        relay.spoil["status"] = as_before
-        addresses = [origin.address for origin in cluster.origins[:-1]] + [relay.address]
-        earlier.configure(advertise=relay.address)
-        for origin in cluster.origins:
-            origin.configure(origins=addresses)
-        lose_tier(cluster)
-        first = f"--origins={cluster.origin.address}"
-        assert "upgrade it first" in cluster.run("restore", folder, first, check=False).stderr
-        assert listing(cluster, "tables", first) == []
 
 
 @pytest.mark.release_only

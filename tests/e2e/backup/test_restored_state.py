@@ -96,6 +96,8 @@ def test_any_commands_leave_a_state_that_is_restored_whole(cluster, append, fold
             state.pop("restored", None)
             for field in ("revision", "expired_below", "spared"):
                 del state["retention"][field]
+            for receipt in state.get("receipts", {}).values():
+                del receipt["revision"]
         histories = [link.post(f"/v1/tables/{table}/history") for table in "ab"]
         return states, histories, listing(cluster, "tags")
 

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 import lacuna
-from harness.program import command_line, run
+from harness.program import run
 from harness.tier import OriginConnection, tls_context
 from support.publishing import heads, refusal, values, write
 
@@ -97,19 +97,6 @@ def test_a_staged_list(cluster, rows, tmp_path):
         assert_says_upgrade(refusal(cluster, "publish", "t", "--staged", staged), staged)
     cluster.publish("t", "--staged", staged)
     assert values(cluster, "t") == [1, 2, 3]
-
-
-def test_the_record_of_an_unconfirmed_commit(cluster, rows, tmp_path):
-    publish = ["publish", "t", write(tmp_path / "b.parquet", x=[3]), "--state-dir", tmp_path]
-    # The commit lands, but its token can't be printed, so the record stays.
-    with open("/dev/full", "w") as full:
-        line = command_line(*publish, config=cluster.publisher_config)
-        assert subprocess.run(line, stdout=full).returncode != 0
-    (record,) = tmp_path.rglob("*.pending")
-    with changed(record, replacing(b"lacuna-pending-1", b"lacuna-pending-9")):
-        assert_says_upgrade(refusal(cluster, *publish), record)
-    committed = heads(cluster)["t"]
-    assert cluster.run(*publish).stdout.strip() == committed
 
 
 def test_a_certificate(tmp_path):

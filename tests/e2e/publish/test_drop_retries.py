@@ -1,12 +1,9 @@
 """A `drop` is killed after the origin took its request, and is run again."""
 
-import os
-import time
-
 import pytest
 
-from support.interruptions import kill_before_reply
-from support.publishing import refusal, values
+from support.interruptions import advised_flags, kill_before_reply, repeated
+from support.publishing import heads, listing, lose_token, refusal, values
 from support.step_relay import held_at_step
 
 
@@ -35,16 +32,17 @@ def test_the_retry_of_an_undo_knows_that_the_rows_are_the_latest(shared_cluster,
 
 
 @pytest.mark.parametrize("grace", ["0", "1d"])
-def test_the_retry_of_a_drop_takes_no_new_table(shared_cluster, append, grace):
+def test_the_retry_of_a_drop_takes_no_new_table(shared_cluster, append, tmp_path, grace):
     cluster, table = shared_cluster, f"anew_{grace}"
     append(cluster, table, 1)
     command = ("drop", table, "--grace", grace)
     kill_before_reply(cluster, "drop", *command)
     append(cluster, table, 2)
-    for _ in range(2):
-        assert "[retry_undone]" in cluster.run(*command, check=False).stderr
+    for machine in ("first", "second"):
+        again, _ = advised_flags(cluster, *command, "--state-dir", tmp_path / machine)
         assert values(cluster, table) == [2]
-    cluster.run("drop", table, "--grace", "2d")
+    cluster.run(*command, again)
+    assert table not in heads(cluster)
     last = append(cluster, table, 3)
     assert cluster.run(*command).stdout.strip() == last
 
@@ -80,17 +78,6 @@ def test_the_retry_of_a_drop_takes_no_earlier_table_that_was_brought_back(shared
     assert values(cluster, "earlier") == [1]
 
 
-def test_an_interrupted_drop_does_not_stop_the_next_nights(shared_cluster, append, tmp_path):
-    command = ("drop", "nightly", "--grace", "0", "--state-dir", tmp_path / "state")
-    append(shared_cluster, "nightly", 1)
-    kill_before_reply(shared_cluster, "drop", *command)
-    last = append(shared_cluster, "nightly", 2)
-    (record,) = (tmp_path / "state").glob("*/*")
-    for hours, printed in ((19, ""), (23, last)):
-        os.utime(record, (time.time() - hours * 3600,) * 2)
-        assert shared_cluster.run(*command, check=False).stdout.strip() == printed
-
-
 def test_a_refused_drop_leaves_an_interrupted_one_known(shared_cluster, append):
     cluster, command = shared_cluster, ("drop", "guarded", "--force", "--grace", "0")
     append(cluster, "guarded", 1)
@@ -120,7 +107,7 @@ def test_a_drop_that_does_not_stand_leaves_an_interrupted_one_known(shared_clust
         assert "[retry_undone]" in cluster.run(*other, check=False).stderr
     assert "[retry_undone]" in cluster.run(*command, check=False).stderr
     assert values(cluster, fate) == [2]
-    cluster.run("drop", fate, "--grace", "2d")
+    cluster.run(*command, advised_flags(cluster, *command)[0])
     last = append(cluster, fate, 3)
     assert cluster.run(*command).stdout.strip() == last
 
@@ -131,9 +118,9 @@ def test_the_retry_of_an_undo_takes_no_later_drop(shared_cluster, append, tmp_pa
     cluster.run("drop", "again")
     kill_before_reply(cluster, "drop", *command)
     cluster.run("drop", "again")
-    for _ in range(2):
-        assert "[retry_undone]" in refusal(cluster, *command)
-    cluster.run(*command, "--state-dir", tmp_path)
+    for machine in ("first", "second"):
+        again, _ = advised_flags(cluster, *command, "--state-dir", tmp_path / machine)
+    cluster.run(*command, again)
     cluster.run("drop", "again")
     cluster.run(*command)
     assert values(cluster, "again") == [1]
@@ -168,8 +155,11 @@ def test_a_rollback_is_known_again_in_a_table_that_was_brought_back(
     cluster.run("drop", table)
     append(cluster, table, 3)
     cluster.run("drop", table, "--undo")
-    if first_run != "finished":
+    if first_run == "named":
+        assert repeated(cluster, *command).startswith(f"{table}@3-")
+    if first_run == "interrupted":
         assert "[retry_undone]" in refusal(cluster, *command)
+    if first_run != "finished":
         assert values(cluster, table) == [3]
         command = ("rollback", table, "1", "--id=another")
     cluster.run(*command)
@@ -199,3 +189,54 @@ def test_an_undo_advises_a_rollback_past_a_table_that_was_made_meanwhile(shared_
     with held_at_step(shared_cluster, 0, "drop", "raced", "--undo", only="drop") as undo:
         append(shared_cluster, "raced", 2)
     assert undo.returncode == 0 and "lacuna rollback raced 1" in undo.errors
+
+
+@pytest.mark.release_only
+def test_the_slower_of_two_undos_advises_no_rollback_past_an_append(shared_cluster, append):
+    append(shared_cluster, "both", 1)
+    shared_cluster.run("drop", "both")
+    with held_at_step(shared_cluster, 0, "drop", "both", "--undo", only="drop") as undo:
+        shared_cluster.run("drop", "both", "--undo")
+        append(shared_cluster, "both", 2)
+    assert undo.returncode == 0 and "rollback" not in undo.errors
+
+
+@pytest.mark.parametrize("grace", ["0", "1d"])
+def test_a_job_that_names_its_runs_is_never_in_doubt(shared_cluster, append, grace):
+    cluster, table = shared_cluster, f"job_{grace}"
+    tokens = []
+    for hour in range(3):
+        tokens.append(append(cluster, table, hour, f"--id=hour-{hour}"))
+        for earlier in range(hour):
+            drop = ("drop", table, "--grace", grace, f"--id=hour-{earlier}")
+            assert repeated(cluster, *drop) == tokens[earlier]
+        lose_token(cluster, "drop", table, "--grace", grace, f"--id=hour-{hour}")
+        assert table not in heads(cluster)
+    assert "choose another --id" in refusal(cluster, "drop", table, "--force", "--id=hour-0")
+
+
+def test_a_named_undo_takes_one_drop_whatever_others_undo(shared_cluster, append):
+    cluster, command = shared_cluster, ("drop", "named_undo", "--undo", "--id=oops")
+    token = append(cluster, "named_undo", 1)
+    cluster.run("drop", "named_undo")
+    kill_before_reply(cluster, "drop", *command)
+    for flags in ([], ["--undo"], []):
+        cluster.run("drop", "named_undo", *flags)
+    assert repeated(cluster, *command) == token
+
+
+def test_the_flag_for_a_retry_ends_the_doubt_and_drops_nothing(shared_cluster, append):
+    cluster, command = shared_cluster, ("drop", "doubted")
+    first = append(cluster, "doubted", 1)
+    lose_token(cluster, *command)
+    second = append(cluster, "doubted", 2)
+    _, retry = advised_flags(cluster, *command)
+    assert repeated(cluster, *command, retry) == first
+    assert cluster.run(*command).stdout.strip() == second
+
+
+def test_a_plain_drop_leaves_a_longer_grace_as_it_is(shared_cluster, append):
+    append(shared_cluster, "graceful", 1)
+    ends = listing(shared_cluster, "drop", "graceful", "--grace=30d")["grace_ends"]
+    assert listing(shared_cluster, "drop", "graceful")["grace_ends"] == ends
+    assert listing(shared_cluster, "drop", "graceful", "--grace=7d")["grace_ends"] < ends

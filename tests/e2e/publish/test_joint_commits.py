@@ -98,7 +98,8 @@ def test_an_id_names_one_commit(shared_cluster, tmp_path):
     other = stage(cluster, tmp_path, "id_b", 2)
     assert "choose another --id" in refusal(cluster, "commit", lists[0], other, "--id=hour")
     cluster.publish("id_a", "--remove=1.parquet")
-    assert "[retry_undone]" in refusal(cluster, "commit", *lists[:2], "--id=hour")
+    assert commit(cluster, *lists[:2], "--id=hour") == tokens
+    assert listing(cluster, "log", "id_a")[0]["operation"] == "remove"
 
 
 def test_it_needs_the_right_to_publish_each_table(shared_cluster, tmp_path):

@@ -1,10 +1,11 @@
-"""A retry is known by a record of its request, and succeeds only while its change holds."""
+"""A retry is known by a record of its request, which the tier keeps."""
 
 import re
 
 import pytest
 
 from harness.tokens import number_of
+from support.interruptions import advised_flags, repeated
 from support.publishing import listing, lose_token, refusal, values, write
 
 EXPIRE_ALL = ("--older-than=0", "--keep-last=1")
@@ -63,13 +64,16 @@ def test_a_used_id_is_refused_for_any_other_request(cluster, table, file, tmp_pa
     ],
     ids=lambda change: change[0],
 )
-def test_a_named_retry_succeeds_until_its_change_is_undone(cluster, table, file, change):
+def test_a_named_retry_gives_its_first_outcome_even_once_that_is_undone(
+    cluster, table, file, change
+):
     cluster.publish(table, file("a", 1), file("b", 2))
     token = cluster.publish(table, *change, "--id=job")
     cluster.publish(table, file("c", 3))
     assert cluster.publish(table, *change, "--id=job") == token
     cluster.run("rollback", table, 1)
-    assert "[retry_undone]" in refusal(cluster, "publish", table, *change, "--id=job")
+    assert repeated(cluster, "publish", table, *change, "--id=job") == token
+    assert "later commits" in cluster.run("publish", table, *change, "--id=job").stderr
 
 
 @pytest.mark.parametrize("command", ["rollback", "replace-all"])
@@ -78,12 +82,14 @@ def test_a_compaction_undoes_nothing_and_hides_no_append(cluster, table, file, c
     cluster.publish(table, *files)
     cluster.publish(table, file("c", 3))
     job = ["rollback", table, 1] if command == "rollback" else ["publish", table, *files]
-    job += ["--id=job"] + ["--replace-all"] * (command != "rollback")
-    token = cluster.run(*job).stdout
+    job += ["--replace-all"] * (command != "rollback")
+    lose_token(cluster, *job)
     cluster.run("compact", table)
-    assert cluster.run(*job).stdout == token
+    assert number_of(repeated(cluster, *job)) == 3
+    lose_token(cluster, *job)
     cluster.publish(table, file("d", 4))
-    assert "[retry_undone]" in refusal(cluster, *job)
+    _, retry = advised_flags(cluster, *job)
+    assert number_of(repeated(cluster, *job, retry)) == 5
 
 
 def test_a_nightly_deletion_that_lost_its_token_skips_no_rows(cluster, table, file):
@@ -163,16 +169,14 @@ def test_a_command_that_drops_a_folders_column_is_its_own_retry(cluster, table, 
 @pytest.mark.parametrize("expired", [False, True])
 @pytest.mark.parametrize("undoing", ["--remove=b.parquet", "--delete-where=x = 2"])
 @pytest.mark.parametrize("as_folder", [False, True])
-def test_a_retry_fails_if_its_rows_were_taken_out(
-    cluster, table, file, as_folder, undoing, expired
-):
+def test_a_named_retry_brings_no_rows_back(cluster, table, file, as_folder, undoing, expired):
     cluster.publish(table, file("a", 1))
     job = ("publish", table, file("b", 2).parent if as_folder else file("b", 2), "--id=job")
-    cluster.run(*job)
+    token = cluster.run(*job).stdout.strip()
     cluster.publish(table, undoing)
     if expired:
         cluster.run("expire", table, *EXPIRE_ALL)
-    assert "[retry_undone]" in refusal(cluster, *job)
+    assert repeated(cluster, *job) == token
 
 
 @pytest.mark.parametrize("expired", [False, True])
@@ -200,23 +204,7 @@ def test_an_append_to_a_removed_folder_undoes_no_named_commit(cluster, table, tm
     assert cluster.run(*job).stdout == token
     assert values(cluster, table) == [2] * overwrites + [3]
     cluster.publish(table, tmp_path / "1/day=5/1.parquet", "--base", tmp_path / "1")
-    assert "[retry_undone]" in refusal(cluster, *job)
-
-
-@pytest.mark.parametrize("is_configured", [False, True])
-def test_an_interrupted_tag_is_remembered_in_the_state_dir(
-    cluster, table, file, tmp_path, monkeypatch, is_configured
-):
-    job = ("tag", f"kept-{is_configured:d}", table)
-    if not is_configured:
-        job += ("--state-dir", tmp_path / "state")
-    token = cluster.publish(table, file("a", 1))
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "first"))
-    lose_token(cluster, *job)
-    cluster.publish(table, file("b", 2))
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "second"))
-    assert "never moved" in refusal(cluster, *job[:3], "--state-dir", tmp_path / "another")
-    assert cluster.run(*job).stdout.strip() == token
+    assert repeated(cluster, *job) == token.strip()
 
 
 def test_a_tag_can_be_retried_after_another_commit(cluster, table, file, tmp_path):
@@ -227,3 +215,83 @@ def test_a_tag_can_be_retried_after_another_commit(cluster, table, file, tmp_pat
     assert "never moved" in refusal(cluster, "tag", "eod-retried", f"{table}@2")
     assert cluster.run(*job).stdout.strip() == token
     assert "never moved" in refusal(cluster, *job)
+
+
+def test_an_interrupted_tag_is_known_on_another_machine(cluster, table, file, tmp_path):
+    job = ("tag", "elsewhere", table, "--state-dir")
+    token = cluster.publish(table, file("a", 1))
+    lose_token(cluster, *job, tmp_path / "first")
+    cluster.publish(table, file("b", 2))
+    assert repeated(cluster, *job, tmp_path / "second") == token
+
+
+@pytest.mark.parametrize("named", [False, True])
+@pytest.mark.parametrize("removes", [False, True])
+def test_the_retry_of_a_tag_reverses_nothing(cluster, table, file, removes, named):
+    name = f"turn-{removes:d}{named:d}"
+    token = cluster.publish(table, file("a", 1))
+    job, reverse = ("tag", name, table), ("tag", name, "--remove")
+    if removes:
+        cluster.run(*job)
+        job, reverse = reverse, job
+    job += ("--id=job",) * named
+    lose_token(cluster, *job)
+    cluster.run(*reverse)
+    assert cluster.run(*job, check=False).stdout.strip() == (token if named else "")
+    assert (name in [tag["name"] for tag in listing(cluster, "tags")]) == removes
+
+
+@pytest.mark.parametrize("named", [False, True])
+@pytest.mark.parametrize("command", ["rollback", "tag"])
+def test_a_retry_needs_no_tag_that_its_command_names(cluster, table, file, command, named):
+    name = f"good-{command}-{named:d}"
+    cluster.publish(table, file("a", 1))
+    cluster.run("tag", name, table)
+    cluster.publish(table, file("b", 2))
+    job = (
+        (command, table, name)
+        if command == "rollback"
+        else (command, f"{name}.2", f"{table}@{name}")
+    )
+    lose_token(cluster, *job, *["--id=job"] * named)
+    cluster.run("tag", name, "--remove")
+    assert number_of(repeated(cluster, *job, *["--id=job"] * named)) == {"tag": 1}.get(command, 3)
+    assert "no longer a tag" in refusal(cluster, *job)
+
+
+@pytest.mark.parametrize("staged", [False, True])
+def test_an_id_lasts_though_its_command_changed_nothing(cluster, table, file, tmp_path, staged):
+    token = cluster.publish(table, file("a", 1))
+    job = ("publish", table, "--delete-where=x < 0")
+    if staged:
+        cluster.run(*job, "--stage", tmp_path / "list")
+        job = ("commit", tmp_path / "list")
+    assert repeated(cluster, *job, "--id=monday") == token
+    cluster.publish(table, file("b", -2))
+    cluster.run("expire", table, *EXPIRE_ALL)
+    assert repeated(cluster, *job, "--id=monday") == token
+    assert "choose another --id" in refusal(cluster, "publish", table, file("c", 3), "--id=monday")
+    cluster.run("drop", table)
+    cluster.publish(table, file("c", 3), "--id=monday")
+    assert values(cluster, table) == [3]
+
+
+def test_an_id_lasts_for_a_table_that_a_commit_left_as_it_was(cluster, table, file, tmp_path):
+    other = table[:-1] + "_"
+    token = cluster.publish(table, file("a", 1))
+    cluster.run("publish", table, "--delete-where=x < 0", "--stage", tmp_path / "quiet")
+    cluster.run("publish", other, file("b", 2), "--stage", tmp_path / "busy")
+    job = ("commit", tmp_path / "quiet", tmp_path / "busy", "--id=job")
+    tokens = cluster.run(*job).stdout.strip()
+    cluster.publish(table, file("c", -3))
+    assert repeated(cluster, *job) == tokens and tokens.startswith(token)
+
+
+def test_a_quiet_hours_lists_are_known_on_another_machine(cluster, table, file, tmp_path):
+    other, lists = table[:-1] + "_", (tmp_path / "first", tmp_path / "second")
+    for name, path in zip((table, other), lists, strict=True):
+        cluster.publish(name, file("a", 1))
+        cluster.run("publish", name, "--delete-where=x < 0", "--stage", path)
+    repeated(cluster, "commit", *lists, "--state-dir", tmp_path / "here")
+    cluster.run("publish", other, file("b", 2), "--stage", lists[1])
+    assert "[list_used]" in refusal(cluster, "commit", *lists, "--state-dir", tmp_path / "there")

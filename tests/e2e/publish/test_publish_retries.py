@@ -6,7 +6,7 @@ import re
 import pytest
 
 from harness.tokens import number_of
-from support.interruptions import kill_once_committed
+from support.interruptions import kill_once_committed, repeated
 from support.publishing import listing, lose_token, refusal, values, write
 
 
@@ -60,21 +60,15 @@ def test_a_command_that_printed_its_token_can_be_repeated_anywhere(cluster, tmp_
 
 
 @pytest.mark.parametrize("removal", ["--remove=d=2/a.parquet", "--delete-where=x IN (3, 30)"])
-@pytest.mark.parametrize("deleted", [1, 4, 30])
-def test_a_merged_correction_is_undone_only_by_a_deletion_of_its_own_rows(
-    cluster, tmp_path, removal, deleted
-):
+def test_a_named_retry_of_a_merged_correction_brings_no_row_back(cluster, tmp_path, removal):
     for x, name in enumerate(("d=1/a", "d=1/b", "d=2/a", "d=2/b"), 1):
         write(tmp_path / f"lake/{name}.parquet", x=[x])
     cluster.publish("t", tmp_path / "lake")
     job = ("t", write(tmp_path / "fix/d=2/a.parquet", x=[30, 31]).parents[1], removal, "--id=fix")
     token = cluster.publish(*job)
     cluster.run("compact", "t")
-    cluster.publish("t", f"--delete-where=x = {deleted}")
-    if deleted == 30:
-        assert "[retry_undone]" in refusal(cluster, "publish", *job)
-    else:
-        assert cluster.publish(*job) == token
+    cluster.publish("t", "--delete-where=x = 30")
+    assert repeated(cluster, "publish", *job) == token
 
 
 @pytest.mark.parametrize("named", [False, True])
@@ -103,7 +97,7 @@ def test_so_can_one_that_kept_its_name_and_printed_its_token(cluster, tmp_path):
 
 @pytest.mark.parametrize("later", ["append", "match", "expiry"])
 @pytest.mark.parametrize("edit", ["--drop-column=test", "--rename-column=test=trial"])
-def test_a_retry_reads_its_condition_by_the_names_that_it_changed(cluster, tmp_path, edit, later):
+def test_a_deletion_that_gave_up_its_column_can_only_be_a_retry(cluster, tmp_path, edit, later):
     cluster.publish("t", write(tmp_path / "a.parquet", x=[1, 2], test=[True, False]))
     job = ("publish", "t", "--delete-where=test OR x = 9", edit)
     lose_token(cluster, *job)
@@ -111,8 +105,5 @@ def test_a_retry_reads_its_condition_by_the_names_that_it_changed(cluster, tmp_p
     cluster.publish("t", write(tmp_path / "b.parquet", x=[x], test=[later == "match"]))
     if later == "expiry":
         cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
-    if later == "append":
-        assert number_of(cluster.run(*job).stdout.strip()) == 2
-    else:
-        assert "[retry_undone]" in refusal(cluster, *job)
+    assert number_of(repeated(cluster, *job)) == 2
     assert values(cluster, "t") == [2, x]

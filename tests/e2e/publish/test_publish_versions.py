@@ -107,7 +107,7 @@ def test_an_id_commits_once_whatever_came_between(cluster, table, file):
     again = listing(cluster, "publish", table, a, "--id", "hour 9")
     assert (again["token"], again["outcome"]) == (first, "repeated")
     cluster.publish(table, file("a", 5), "--remove", "a.parquet")
-    assert "[retry_undone]" in refusal(cluster, "publish", table, a, "--id", "hour 9")
+    assert cluster.publish(table, a, "--id", "hour 9") == first
     assert values(cluster, table) == [3, 5]
     assert "hour 9" in refusal(cluster, "publish", table, file("b", 2), "--id", "hour 9")
     assert "hour 9" in refusal(cluster, "rollback", table, 1, "--id", "hour 9")

@@ -1,9 +1,10 @@
 """Commands that are killed after the origin took their request."""
 
 import contextlib
+import re
 
 from harness.program import wait_until
-from support.publishing import start
+from support.publishing import heads, refusal, start
 from support.step_relay import StepRelay
 
 
@@ -41,3 +42,19 @@ def kill_before_reply(cluster, call, *words):
         process.kill()
         assert process.communicate()[0] == ""
         relay.go_on.set()
+
+
+def advised_flags(cluster, *command):
+    """For a command that is refused as in doubt: the flags that make it again, and a retry."""
+    message = refusal(cluster, *command)
+    assert "[retry_undone]" in message
+    again, retry = re.findall(r"`--id ([\w-]+)`", message)
+    return f"--id={again}", f"--id={retry}"
+
+
+def repeated(cluster, *command):
+    """Runs a command that must succeed and change no table. Returns what it prints."""
+    before = heads(cluster)
+    printed = cluster.run(*command).stdout.strip()
+    assert heads(cluster) == before
+    return printed

@@ -1,0 +1,164 @@
+#include "origin/catalog/receipts.h"
+
+#include <algorithm>
+#include <functional>
+#include <set>
+#include <utility>
+
+#include "format/request.h"
+#include "format/rollback.h"
+#include "net/receipt_json.h"
+
+namespace lacuna::origin {
+
+LACUNA_GROWN_JSON(StoredReceipt, (receipt), open)
+
+namespace {
+
+constexpr size_t kNameDigits = 32;
+constexpr size_t kListIdBytesMax = 64;
+
+std::string PrefixOf(const std::string& table) { return kReceiptsFrom + table + "/"; }
+
+bool AwaitsUser(const Record& record, const Retention& retention) {
+  if (net::SeriesOf(record.commit_id).empty() || retention.Freed(record.number)) return false;
+  // The table's own files tell whether it has an append.
+  return record.operation != "append" || !retention.Expired(record.number);
+}
+
+// Visits the open commits up to `last`, in order.
+Status ForEachOpen(const History& history, const Retention& retention, uint64_t last,
+                   const std::function<void(const Record&)>& visit) {
+  const auto visit_if_open = [&](const Record& record) {
+    if (AwaitsUser(record, retention)) visit(record);
+  };
+  for (const uint64_t number : retention.unseen) {
+    if (number > history.state().head) break;
+    LACUNA_ASSIGN(const Record record, history.At(number));
+    visit_if_open(record);
+  }
+  for (uint64_t first = retention.seen_through + 1; first <= last; first += Ledger::kPageRecords) {
+    LACUNA_ASSIGN(const auto records,
+                  history.Range(first, std::min(last, first + Ledger::kPageRecords - 1)));
+    std::ranges::for_each(records, visit_if_open);
+  }
+  return {};
+}
+
+net::Receipt ReceiptOf(const Record& record) {
+  // A rollback's operation says all that was asked.
+  const bool is_rollback = format::RollbackTarget(record.operation).has_value();
+  return {.verb = net::kCommitVerb,
+          .id = record.commit_id,
+          .request = is_rollback ? record.operation : record.request,
+          .number = record.number,
+          .made_version = true,
+          .time_ms = record.time_ms};
+}
+
+// The one under that id's name, which may be of another run.
+Result<std::optional<StoredReceipt>> ReadStored(const Ledger& ledger, const History& history,
+                                                std::string_view verb, std::string_view id) {
+  const Tag tag = ledger.TagOf(NameOfReceipt(history.table(), verb, id));
+  if (tag.revision == 0) return std::nullopt;
+  // An operator may have chosen a history without its version.
+  LACUNA_ASSIGN(const bool in_history, history.Contains(tag.versions.begin()->second));
+  if (!in_history) return std::nullopt;
+  LACUNA_ASSIGN(StoredReceipt stored, net::FromJson<StoredReceipt>(tag.id));
+  if (verb == net::kCommitVerb && history.state().retention.Dropped(stored.receipt.number))
+    return std::nullopt;
+  return std::optional(std::move(stored));
+}
+
+}  // namespace
+
+Status CheckReceipt(const net::Receipt& receipt) {
+  const auto fits = [](const std::string& list) { return list.size() <= kListIdBytesMax; };
+  if (receipt.id.empty() || receipt.id.size() > net::kCommitIdBytesMax) {
+    return Fail(Code::kInvalid, Reason::kBadCommitId, "an id must have 1 to {} bytes, not {}",
+                net::kCommitIdBytesMax, receipt.id.size());
+  }
+  if (receipt.verb.size() <= kNameDigits && receipt.request.size() <= format::kRequestDigits &&
+      std::ranges::all_of(receipt.lists, fits)) {
+    return {};
+  }
+  return Fail(Code::kInvalid, Reason::kBadMessage, "the receipt of '{}' is too large", receipt.id);
+}
+
+std::string NameOfReceipt(const std::string& table, std::string_view verb, std::string_view id) {
+  const bool is_shared = verb != net::kCommitVerb && !net::SeriesOf(id).empty();
+  const std::string key = std::format("{} {}", verb, is_shared ? net::SeriesOf(id) : id);
+  return PrefixOf(table) + Sha256(key).Hex().substr(0, kNameDigits);
+}
+
+Result<Tag> ReceiptAsTag(const History& history, const StoredReceipt& stored) {
+  LACUNA_ASSIGN(const Record record, history.At(stored.receipt.number));
+  return Tag{.versions = {{history.table(), {record.number, record.root}}},
+             .time_ms = stored.receipt.time_ms,
+             .id = net::ToJson(stored),
+             .removed = true};
+}
+
+Result<std::optional<StoredReceipt>> FindStoredReceipt(const Ledger& ledger, const History& history,
+                                                       std::string_view verb, std::string_view id) {
+  LACUNA_ASSIGN(std::optional<StoredReceipt> stored, ReadStored(ledger, history, verb, id));
+  if (stored && stored->receipt.id != id) stored.reset();
+  return stored;
+}
+
+std::map<std::string, Tag> ReceiptsOf(const Ledger& ledger, const std::string& table) {
+  return ledger.tags(PrefixOf(table), PrefixOf(table) + kReceiptsFrom);
+}
+
+bool IsReceiptOf(const std::string& table, const std::string& name, const Tag& tag) {
+  return name.starts_with(PrefixOf(table)) && tag.removed && tag.versions.size() == 1 &&
+         tag.versions.contains(table);
+}
+
+Result<net::ReceiptsReply> FindReceipts(const Ledger& ledger, const History& history,
+                                        const net::ReceiptsRequest& request) {
+  net::ReceiptsReply reply;
+  const TableState& state = history.state();
+  if (state.head == 0) return reply;
+  const bool of_commits = request.verb == net::kCommitVerb;
+  if (of_commits && !request.id.empty()) {
+    LACUNA_ASSIGN(const std::optional<Record> record, history.Find(request.id));
+    if (record) reply.receipt = ReceiptOf(*record);
+  }
+  if (!request.id.empty()) {
+    LACUNA_ASSIGN(auto stored, FindStoredReceipt(ledger, history, request.verb, request.id));
+    // Of two tables of the name that both had the id, the later counts.
+    if (stored && (!reply.receipt || reply.receipt->number < stored->receipt.number))
+      reply.receipt = std::move(stored->receipt);
+  }
+  if (request.open_with.empty()) return reply;
+  if (of_commits) {
+    LACUNA_TRY(ForEachOpen(history, state.retention, state.head, [&](const Record& record) {
+      const bool matches = record.commit_id.find(request.open_with) != std::string::npos;
+      if (matches && !state.retention.Dropped(record.number))
+        reply.open.push_back(ReceiptOf(record));
+    }));
+    return reply;
+  }
+  LACUNA_ASSIGN(auto last, ReadStored(ledger, history, request.verb, request.open_with));
+  if (last && last->open) reply.open.push_back(std::move(last->receipt));
+  return reply;
+}
+
+Result<bool> IsOpen(const History& history, const Retention& retention, uint64_t number) {
+  LACUNA_ASSIGN(const Record record, history.At(number));
+  return AwaitsUser(record, retention) &&
+         (number > retention.seen_through || retention.unseen.contains(number));
+}
+
+Status MarkSeen(const History& history, uint64_t number, Retention& retention) {
+  std::set<uint64_t> unseen;
+  LACUNA_TRY(ForEachOpen(history, retention, number, [&](const Record& record) {
+    if (record.number != number) unseen.insert(record.number);
+  }));
+  retention.unseen = std::move(unseen);
+  retention.seen_through = std::max(retention.seen_through, number);
+  return {};
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,51 @@
+// Where a table's receipts (net/receipt_wire.h) are kept. journal/retries.md says why.
+//
+// That of a commit is its Record, and Retention says whether it is open. Any other is kept as a
+// removed Tag, under a name that no user can give: like one, it names a version, keeps nothing from
+// expiry, and must outlast the catalog. All runs of a command without an id share one such name.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "net/receipt_wire.h"
+#include "origin/catalog/ledger.h"
+
+namespace lacuna::origin {
+
+// Receipts' names start with this, and so sort after those of all users' tags.
+inline constexpr const char* kReceiptsFrom = "~";
+
+// A receipt that is not a Record.
+struct StoredReceipt {
+  net::Receipt receipt;
+  bool open = false;
+};
+
+// Fails with kInvalid if it is too large to keep.
+Status CheckReceipt(const net::Receipt& receipt);
+std::string NameOfReceipt(const std::string& table, std::string_view verb, std::string_view id);
+// With no revision yet.
+Result<Tag> ReceiptAsTag(const History& history, const StoredReceipt& stored);
+// Empty if there is none with just this id.
+Result<std::optional<StoredReceipt>> FindStoredReceipt(const Ledger& ledger, const History& history,
+                                                       std::string_view verb, std::string_view id);
+// Those that backups keep with the table, by name.
+std::map<std::string, Tag> ReceiptsOf(const Ledger& ledger, const std::string& table);
+bool IsReceiptOf(const std::string& table, const std::string& name, const Tag& tag);
+
+// Answers the request's questions. Refresh the catalog first, and confirm what it finds.
+Result<net::ReceiptsReply> FindReceipts(const Ledger& ledger, const History& history,
+                                        const net::ReceiptsRequest& request);
+
+// Whether the version's publisher has yet to say that its token was printed.
+Result<bool> IsOpen(const History& history, const Retention& retention, uint64_t number);
+// Notes that it has. This also lets go of the versions that no retry needs any more.
+Status MarkSeen(const History& history, uint64_t number, Retention& retention);
+
+}  // namespace lacuna::origin

@@ -1,0 +1,95 @@
+// The Curator's part in receipts. origin/catalog/receipts.h says where they are kept.
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "origin/catalog/messages.h"
+#include "origin/catalog/versions.h"
+#include "origin/curator.h"
+
+namespace lacuna::origin {
+namespace {
+
+using MaybeReceipt = Result<std::optional<StoredReceipt>>;
+
+void JoinLists(const std::vector<std::string>& earlier, std::vector<std::string>& lists) {
+  const std::set<std::string> added(lists.begin(), lists.end());
+  std::ranges::copy_if(earlier, std::back_inserter(lists),
+                       [&](const std::string& list) { return !added.contains(list); });
+  lists.resize(std::min(lists.size(), net::kReceiptListsMax));
+}
+
+}  // namespace
+
+Status Curator::AddReceipt(const History& history, StoredReceipt stored, Change& change,
+                           Mark& mark) const {
+  net::Receipt& receipt = stored.receipt;
+  LACUNA_TRY(CheckReceipt(receipt));
+  if (receipt.time_ms == 0) receipt.time_ms = peers_.NowMs();
+  const std::string name = NameOfReceipt(history.table(), receipt.verb, receipt.id);
+  const Tag from = ledger_.TagOf(name);
+  LACUNA_ASSIGN(Tag to, ReceiptAsTag(history, stored));
+  to.revision = from.revision;
+  if (to != from) {
+    to.revision = RevisionAfter(from.revision);
+    change.Set(name, from, to);
+  } else if (!mark.tag.empty()) {
+    return {};  // The mark's own tag may have changed without it.
+  }
+  // A ledger takes a change whole, so this stands for any other tag in it.
+  mark.tag = name;
+  mark.tag_revision = to.revision;
+  return {};
+}
+
+Status Curator::StoreReceipt(const std::string& table, const net::Receipt& receipt) {
+  return ChangeTable(table, [&](const History& history, Retention& /*retention*/) -> MaybeReceipt {
+    if (receipt.number == 0 || receipt.number > history.state().head)
+      return CheckExists(history, receipt.number).error();
+    LACUNA_ASSIGN(const auto earlier,
+                  FindStoredReceipt(ledger_, history, receipt.verb, receipt.id));
+    if (earlier && receipt.verb != net::kListsVerb) return earlier;
+    StoredReceipt stored{receipt};
+    JoinLists(earlier ? earlier->receipt.lists : std::vector<std::string>(), stored.receipt.lists);
+    return stored;
+  });
+}
+
+Status Curator::SettleReceipt(const std::string& table, const std::string& verb,
+                              const std::string& id) {
+  return ChangeTable(table, [&](const History& history, Retention& retention) -> MaybeReceipt {
+    if (verb == net::kCommitVerb) {
+      LACUNA_ASSIGN(const std::optional<Record> record, history.Find(id));
+      if (record) LACUNA_TRY(MarkSeen(history, record->number, retention));
+      return std::nullopt;
+    }
+    LACUNA_ASSIGN(auto stored, FindStoredReceipt(ledger_, history, verb, id));
+    if (stored) stored->open = false;
+    return stored;
+  });
+}
+
+Result<net::ReceiptsReply> Curator::Receipts(const std::string& table,
+                                             const net::ReceiptsRequest& request) {
+  if (request.store) LACUNA_TRY(StoreReceipt(table, *request.store));
+  for (const std::string& id : request.settle) LACUNA_TRY(SettleReceipt(table, request.verb, id));
+  if (request.id.empty() && request.open_with.empty()) return net::ReceiptsReply();
+
+  LACUNA_TRY(catalog_.Refresh());
+  const History history = ledger_.Of(table);
+  LACUNA_TRY(CheckOneHistory(history));
+  LACUNA_ASSIGN(net::ReceiptsReply reply, FindReceipts(ledger_, history, request));
+  if (!reply.receipt && reply.open.empty()) return reply;
+  // The run may have died before its change was confirmed.
+  const net::Receipt& found = reply.receipt ? *reply.receipt : reply.open.back();
+  Mark mark = Mark::Of(table, history.state());
+  if (!found.made_version) {
+    mark.tag = NameOfReceipt(table, found.verb, found.id);
+    mark.tag_revision = ledger_.TagOf(mark.tag).revision;
+  }
+  LACUNA_TRY(Make(StoreSession::kNone, {}, mark, "table " + table));
+  return reply;
+}
+
+}  // namespace lacuna::origin
