@@ -19,6 +19,16 @@ bool EndsDoubt(const Error& error) {
           reason == Reason::kGraceEnded || reason == Reason::kTagInUse);
 }
 
+std::string ListCauses(const std::vector<Error>& failures) {
+  constexpr size_t kShownMax = 3;
+  std::string causes;
+  for (size_t i = 0; i < std::min(failures.size(), kShownMax); ++i) {
+    causes += (i > 0 ? "; " : "") + failures[i].message;
+  }
+  if (failures.size() > kShownMax) causes += std::format("; {} more", failures.size() - kShownMax);
+  return causes;
+}
+
 Error Exhausted(const std::vector<Error>& failures, size_t answered) {
   if (failures.empty()) {
     return Fail(Code::kInvalid, Reason::kNoOrigins,
@@ -39,14 +49,9 @@ Error Exhausted(const std::vector<Error>& failures, size_t answered) {
       return failure;
     }
   }
-  constexpr size_t kShownMax = 3;
-  std::string causes;
-  for (size_t i = 0; i < std::min(failures.size(), kShownMax); ++i) {
-    causes += (i > 0 ? "; " : "") + failures[i].message;
-  }
-  if (failures.size() > kShownMax) causes += std::format("; {} more", failures.size() - kShownMax);
   return Fail(Code::kUnavailable, Reason::kOriginsUnreachable,
-              "can't reach an origin ({}); check the network and `lacuna cluster status`", causes);
+              "can't reach an origin ({}); check the network and `lacuna cluster status`",
+              ListCauses(failures));
 }
 
 }  // namespace lacuna::net

@@ -20,7 +20,7 @@ namespace {
 
 constexpr uint64_t kPagesBytesPerRequest = kRequestBytesMax / 4;
 constexpr Duration kRestartPause = std::chrono::milliseconds(500);
-constexpr Duration kSilenceAgeMax = std::chrono::seconds(10);
+constexpr Duration kWordAgeMax = std::chrono::seconds(10);
 
 bool LacksOrigins(const Error& error) {
   return error.reason == Reason::kOriginsUnreachable || error.reason == Reason::kTooFewOrigins ||
@@ -174,12 +174,13 @@ struct Tier::State {
     return {};
   }
 
-  Status Spread(std::string_view table, std::span<const Digest> blobs, size_t copies_max,
+  Status Spread(std::string_view table, std::span<const Digest> blobs, bool to_one,
                 const Courier& courier, const Limit& limit) {
-    directory.ExpireAfter(kSilenceAgeMax);
+    directory.ExpireAfter(kWordAgeMax);
     return WithRoster(table, limit, [&](const Roster& roster) {
-      const size_t copies = std::min(copies_max, roster.placement.copies());
-      return RunHere(net::Spread(origins, roster, blobs, copies, courier, limit));
+      const size_t copies = to_one ? 1 : roster.placement.copies();
+      const size_t wanted = to_one ? 1 : roster.placement.copies(BlobKind::kPage);
+      return RunHere(net::Spread(origins, roster, blobs, copies, wanted, courier, limit));
     });
   }
 
@@ -342,7 +343,7 @@ Result<std::vector<bool>> Tier::Claim(std::string_view table, std::span<const Bl
     };
     std::vector<Digest> digests;
     for (const BlobId& blob : part) digests.push_back(blob.digest);
-    LACUNA_TRY(state_->Spread(table, digests, 1, courier, limit));
+    LACUNA_TRY(state_->Spread(table, digests, /*to_one=*/true, courier, limit));
   }
   return present;
 }
@@ -390,7 +391,7 @@ Status Tier::PutMetadata(std::string_view table, std::span<const std::string_vie
           origin, state_->Staged(table, RequestFor(Call::kPutMetadata, table, body)), {}, limit,
           has_stand_in);
     };
-    LACUNA_TRY(state_->Spread(table, digests, kCopies, courier, limit));
+    LACUNA_TRY(state_->Spread(table, digests, /*to_one=*/false, courier, limit));
   }
   return {};
 }
@@ -428,7 +429,7 @@ std::shared_ptr<void> Tier::AwaitCommitTurn(std::string_view table) {
   // All publishers meet at the first origin that is up in the rank of the table's name.
   const Digest key = Sha256(table);
   const auto roster = state_->directory.Current({});
-  if (!roster.ok() || !RunHere(Spread(state_->origins, **roster, {&key, 1}, 1, ask, {})).ok()) {
+  if (!roster.ok() || !RunHere(Spread(state_->origins, **roster, {&key, 1}, 1, 1, ask, {})).ok()) {
     return nullptr;
   }
   return {this, [send, keeper, turn](void*) {

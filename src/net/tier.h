@@ -37,6 +37,8 @@ struct TierOptions {
   std::vector<Address> seeds;  // Any one that answers is enough to find the rest.
   // The seeds that a config lists, if the others are only remembered. They say which tier is meant.
   std::vector<Address> configured_seeds;
+  // Where this node stands. It reads from, and uploads through, origins with the same site.
+  std::string site;
 
   // An origin that has been silent this long is joined, not replaced, by the next one.
   std::chrono::milliseconds hedge_delay{200};
@@ -146,9 +148,10 @@ class Tier {
                                       std::string table, std::unique_ptr<const Batch> batch);
 
   // Writing. What is uploaded or claimed is kept from collection until the table's next Commit().
-  // An upload returns once it is durable on three origins (or all, in a smaller tier), the next in
-  // rank taking the place of one that is dead or full. With too few left it fails, with kNoSpace
-  // if a disk was the cause. A file is sent once and passed on, and goes round a slow origin too.
+  // An upload returns once it is durable on three origins (or all, in a smaller tier), another in
+  // its domain taking the place of one that is unwell or full. With too few left it fails, with
+  // kNoSpace if a disk was the cause. A file is sent once and passed on, and goes round a slow
+  // origin too.
 
   // Origins show operators how long each publish took. That counts from the making of the Tier, or
   // from the last call of this.

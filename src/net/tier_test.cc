@@ -475,7 +475,7 @@ TEST_F(TierTest, AnOwnerThatTheTierCannotReachIsAskedOnlyIfNeeded) {
   StartTier(4);
   const std::vector<BlobId> ids = {{BlobKind::kFile, Sha256("file")}};
   const std::vector<MockOrigin*> rank = Rank(ids[0].digest);
-  for (MockOrigin* origin : rank) origin->Set(membership_, {{rank[0]->address().ToString()}});
+  for (MockOrigin* origin : rank) origin->SetWord(rank[0]->address().ToString());
   ASSERT_OK(tier_->Claim("ticks", ids));
   ASSERT_OK(Put("file"));
   EXPECT_TRUE(rank[0]->Calls(Call::kClaim).empty());

@@ -31,6 +31,7 @@ struct Repute {
   Deadline busy_until;
   Deadline delivered_at;
   Rating rating;
+  bool down = false;  // The other origins can't reach it.
 };
 
 // Where the pieces lie. Origins are numbered from zero.
@@ -40,6 +41,7 @@ struct Layout {
   std::vector<std::vector<size_t>> ranks;  // By blob, as in Placement::Rank().
   std::vector<uint32_t> blobs;             // By piece.
   bool tiny = false;                       // A piece takes less time than a handshake.
+  std::vector<bool> far;  // By origin: it is at another site. Empty unless some are at this node's.
 };
 
 class Carrier {

@@ -1,7 +1,7 @@
 #include "net/schedule/copies.h"
 
 #include <algorithm>
-#include <span>
+#include <string>
 #include <utility>
 
 namespace lacuna::net {
@@ -18,7 +18,10 @@ std::vector<Copies::Standing> Copies::Standings() const {
   for (size_t origin = 0; origin < members_.size(); ++origin) {
     const Repute repute = carrier_.ReputeOf(origin);
     const Deadline free_at = std::max(members_[origin].rest_until, repute.busy_until);
-    standings.push_back({.suspect = repute.suspect, .free = free_at <= carrier_.now()});
+    standings.push_back({.suspect = repute.suspect,
+                         .down = repute.down,
+                         .far = !layout_.far.empty() && layout_.far[origin],
+                         .free = free_at <= carrier_.now()});
   }
   return standings;
 }
@@ -35,14 +38,28 @@ std::vector<size_t> Copies::Candidates(uint32_t piece,
   const auto healthy = [](const Standing& of) { return !of.silent && !of.suspect; };
   const auto heard = [](const Standing& of) { return !of.silent; };
   const std::span<const size_t> rank = layout_.ranks[layout_.blobs[piece]];
-  const auto owners = rank.first(std::max<size_t>(layout_.copies, 1));
+  const std::span<const size_t> owners = OwnersOf(piece);
+  const auto near = [&](const Standing& of) { return healthy(of) && !of.far; };
+  if (find(owners, near)) return found;
+  // A writer gives an unwell owner's copy to the next at the same site.
+  if (!layout_.far.empty() && std::ranges::any_of(owners, [&](size_t origin) {
+        return standings[origin].suspect && !standings[origin].far;
+      })) {
+    const auto next =
+        std::ranges::find_if(rank, [&](size_t origin) { return near(standings[origin]); });
+    if (next != rank.end() && MayGive(*next, piece)) return {*next};
+  }
   if (find(owners, healthy) || find(owners, heard)) return found;
   // Owners that are merely silent are no reason to search the rest of the tier.
-  const bool merely_silent =
-      std::ranges::all_of(owners, [&](size_t origin) { return standings[origin].silent; });
+  const bool merely_silent = std::ranges::all_of(
+      owners, [&](size_t origin) { return standings[origin].silent && !standings[origin].down; });
   if (!merely_silent && (find(rank, healthy) || find(rank, heard))) return {found.front()};
   find(rank, std::mem_fn(&Standing::redial));
   return found;
+}
+
+std::span<const size_t> Copies::OwnersOf(uint32_t piece) const {
+  return std::span(layout_.ranks[layout_.blobs[piece]]).first(std::max<size_t>(layout_.copies, 1));
 }
 
 bool Copies::Lacks(size_t origin, uint32_t piece) const {
@@ -51,7 +68,9 @@ bool Copies::Lacks(size_t origin, uint32_t piece) const {
 }
 
 bool Copies::MayGive(size_t origin, uint32_t piece) const {
-  return members_[origin].failures < tuning_.failures_max && !Lacks(origin, piece);
+  if (members_[origin].failures >= tuning_.failures_max || Lacks(origin, piece)) return false;
+  return !lacks_.contains(piece) || std::ranges::count(OwnersOf(piece), origin) > 0 ||
+         !carrier_.ReputeOf(origin).down;
 }
 
 bool Copies::AnyMayGive(uint32_t piece) const {
@@ -94,11 +113,25 @@ void Copies::NoteOutcome(size_t origin, Outcome outcome) {
 
 Error Copies::Unobtainable(uint32_t piece) const {
   std::vector<Error> failures;
+  size_t unheard = 0;
   for (const size_t origin : layout_.ranks[layout_.blobs[piece]]) {
-    const std::optional<Error>& error = members_[origin].error;
-    if (error && !Lacks(origin, piece)) failures.push_back(*error);
+    if (Lacks(origin, piece)) continue;
+    ++unheard;
+    if (const std::optional<Error>& error = members_[origin].error) failures.push_back(*error);
   }
-  if (!failures.empty()) return Exhausted(failures, members_.size() - failures.size());
+  const size_t answered = members_.size() - unheard;
+  if (!failures.empty()) {
+    Error error = Exhausted(failures, members_.size() - failures.size());
+    if (answered == 0 || error.reason != Reason::kOriginsUnreachable) return error;
+  }
+  if (unheard > 0) {
+    return Fail(Code::kUnavailable, Reason::kOriginsUnreachable,
+                "no origin that answers has a good copy of {}, so the data is lost unless one of "
+                "the {} of {} that are down "
+                "comes back with it{}; see `lacuna cluster status`",
+                carrier_.NameOf(piece), unheard, members_.size(),
+                failures.empty() ? "" : " (" + ListCauses(failures) + ")");
+  }
   if (lacks_.at(piece).damaged) {
     return Fail(Code::kCorrupt, Reason::kCopiesDamaged,
                 "every copy of {} that the origins gave is damaged; see `lacuna cluster status`",

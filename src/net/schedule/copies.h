@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "net/schedule/carrier.h"
@@ -17,6 +18,8 @@ class Copies {
     bool silent = false;  // It was asked, and has said nothing for long.
     bool redial = false;  // It is silent, but may be asked again on a new connection.
     bool suspect = false;
+    bool down = false;  // As in Repute.
+    bool far = false;   // As in Layout.
     bool free = false;  // It may be asked now.
   };
 
@@ -25,10 +28,11 @@ class Copies {
   const Layout& layout() const { return layout_; }
   // The caller adds what it knows of the requests in flight.
   std::vector<Standing> Standings() const;
-  // Who to ask for a piece next: its healthy owners, else its suspect ones, else the next in rank,
-  // else silent ones again.
+  // Who to ask for a piece next: a healthy origin that should have it at this site, else its
+  // healthy owners, else its suspect ones, else the next in rank, else silent ones again.
   std::vector<size_t> Candidates(uint32_t piece, const std::vector<Standing>& standings) const;
-  // False if it lacks the piece, or has failed too often since any origin last delivered.
+  // False if it lacks the piece, or has failed too often since any origin last delivered. Nor
+  // does a search for a piece that some lack go to origins that are down and don't own it.
   bool MayGive(size_t origin, uint32_t piece) const;
   // If so, a piece that has no candidate must wait: an origin is silent, perhaps on another lane.
   bool AnyMayGive(uint32_t piece) const;
@@ -54,6 +58,7 @@ class Copies {
     std::optional<Error> error;
   };
 
+  std::span<const size_t> OwnersOf(uint32_t piece) const;
   bool Lacks(size_t origin, uint32_t piece) const;
 
   const Carrier& carrier_;

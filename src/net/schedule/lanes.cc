@@ -93,13 +93,15 @@ std::vector<size_t> Lanes::Preference() {
   std::vector<size_t> order(copies_->layout().origins);
   std::iota(order.begin(), order.end(), 0);
   std::ranges::shuffle(order, random_);
+  const std::vector<bool>& far = copies_->layout().far;
+  if (!far.empty()) std::ranges::stable_partition(order, [&](size_t at) { return !far[at]; });
   if (!copies_->layout().tiny && !IsFar()) return order;
   // One that has just delivered is past its slow start, too.
   const Deadline now = carrier_.now();
   const Deadline long_ago = now - (2 * carrier_.RoundTrip());
   std::vector<Deadline> warmth(order.size(), Deadline::min());
   for (const size_t at : order) {
-    if (!carrier_.IsConnected(at)) continue;
+    if (!carrier_.IsConnected(at) || (!far.empty() && far[at])) continue;
     warmth[at] = std::max(carrier_.ReputeOf(at).delivered_at, long_ago);
   }
   // A lane that has just been started has yet to take its connection.
@@ -342,7 +344,9 @@ void Lanes::TryAnother(const Company& company) {
     if (lane.silent || lane.owed.empty() || BytesLeft(lane) < 2 * PeriodSeconds() * *lane.rate) {
       continue;
     }
-    const std::vector<Copies::Standing> standings = Standings();
+    std::vector<Copies::Standing> standings = Standings();
+    // A far origin is better than one that crawls.
+    for (Copies::Standing& standing : standings) standing.far = false;
     for (const size_t other : copies_->Candidates(lane.owed.back(), standings)) {
       if (other == lane.origin || !standings[other].free || standings[other].silent ||
           ExpectedRate(other) < tuning_.slow_factor * total) {

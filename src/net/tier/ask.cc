@@ -1,6 +1,7 @@
 #include "net/tier/ask.h"
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 #include <optional>
 
@@ -16,6 +17,8 @@ using Kind = Outcome::Kind;
 constexpr Duration kRetryFirst = 100ms;
 constexpr Duration kRetryMax = 500ms;
 constexpr Duration kSilenceOfTheDead = 2s;
+// Then waves that double reach 64 origins within the 5 s of a head check.
+constexpr Duration kWaveGapMax = 700ms;
 constexpr Duration kTailPatience = 1s;
 constexpr Duration kTailEndBeforeDeadline = 100ms;
 constexpr Duration kUnknownOutcomePatience = 15s;
@@ -87,8 +90,11 @@ class Inquiry {
     runner.started = timer_.Now();
     runner.due = Deadline::max();
     race_.Start(std::bind_front(&Inquiry::Ask, this, std::ref(runner)));
-    // Each further silence makes it likelier that the trouble is ours, or everyone's.
-    return hedge_delay_ * (1U << std::min<size_t>(silent, 8));
+    // Each wave doubles the requests that are out. It waits longer too, since each further silence
+    // makes it likelier that the trouble is ours, or everyone's.
+    const size_t out = silent + 1;
+    if (!std::has_single_bit(out)) return {};
+    return std::max(hedge_delay_, std::min(hedge_delay_ * static_cast<int>(out), kWaveGapMax));
   }
 
   ResponseSink SinkFor(Runner& runner, Response& response) {
@@ -147,7 +153,7 @@ class Inquiry {
       race_.Settle();
       origins_.NoteAnswerTime(timer_.Now() - *runner.started);
       for (const Runner& other : runners_) {
-        if (!other.started || other.started >= runner.started) continue;
+        if (!other.started || *other.started + (hedge_delay_ / 2) > runner.started) continue;
         origins_.SuspectConnections(began_);
         if (other.address == runner.address) continue;
         origins_.Suspect(other.address);

@@ -23,8 +23,8 @@ struct Question {
 };
 
 // For reads. Asks in the order given, and when an origin is silent asks the next one as well, on a
-// new connection. Last, it asks the silent ones again on new connections. The first good answer
-// wins, however late.
+// new connection, then two more, four more and so on. Last, it asks the silent ones again on new
+// connections. The first good answer wins, however late.
 Task<Status> AskAny(Origins& origins, std::vector<Address> order, Question question, Limit limit);
 
 // For changes. Asks one origin at a time. Once a request may have arrived without its answer coming

@@ -1,9 +1,9 @@
 #include "net/tier/chain.h"
 
 #include <algorithm>
-#include <deque>
 #include <list>
 #include <map>
+#include <set>
 
 #include "net/tier/spread.h"
 #include "net/transport/race.h"
@@ -39,11 +39,7 @@ class Chain {
         parcel_(parcel),
         copies_(parcel.front_leaves.empty() ? roster.placement.copies() : 1),
         deadline_(limit.deadline),
-        race_(executor, limit.deadline, limit.stop) {
-    const std::vector<size_t> rank = WritingOrder(origins, roster, parcel.file);
-    stand_ins_.assign(rank.begin(), rank.end());
-    std::ranges::stable_partition(stand_ins_, [this](size_t member) { return IsFit(member); });
-  }
+        race_(executor, limit.deadline, limit.stop) {}
 
   Task<Status> Run() {
     co_await race_.Run([this] { return Plan(); },
@@ -93,14 +89,34 @@ class Chain {
 
   const Address& AddressOf(size_t member) const { return roster_.addresses[member]; }
   bool IsFit(size_t member) const {
-    return IsUp(origins_, roster_, member) && !paces_.IsSlow(AddressOf(member));
+    return origins_.IsWell(AddressOf(member)) && !paces_.IsSlow(AddressOf(member)) &&
+           !causes_.contains(member) && !left_.contains(member);
   }
-  bool HasFitStandIn() const { return !stand_ins_.empty() && IsFit(stand_ins_.front()); }
-  size_t TakeStandIn() {
-    const size_t member = stand_ins_.front();
-    stand_ins_.pop_front();
-    return member;
+  bool IsFree(size_t member) const {
+    const auto has_it = [member](const Seat& seat) {
+      return seat.member == member ||
+             (seat.trial.challenger != nullptr && seat.trial.challenger->member == member);
+    };
+    return !causes_.contains(member) && std::ranges::none_of(seats_, has_it);
   }
+  // The best member with no seat, were it not for `instead_of`.
+  std::optional<size_t> Next(std::optional<size_t> instead_of = {}) const {
+    const auto is_untried = [&](size_t m) {
+      return m != instead_of && IsFit(m) && !outrun_.contains(m);
+    };
+    std::vector<size_t> order = WritingOrder(origins_, roster_, parcel_.file, is_untried);
+    std::ranges::stable_partition(order, [this](size_t member) { return IsFit(member); });
+    const auto next = std::ranges::find_if(order, [this](size_t m) { return IsFree(m); });
+    return next == order.end() ? std::nullopt : std::optional(*next);
+  }
+  std::optional<size_t> FitStandIn(size_t instead_of) const {
+    const std::optional<size_t> next = Next(instead_of);
+    return next && IsFit(*next) ? next : std::nullopt;
+  }
+  const std::string& SiteOf(size_t member) const {
+    return roster_.placement.members()[member].labels.site;
+  }
+  bool IsFar(size_t member) const { return !roster_.far.empty() && roster_.far[member]; }
   bool HasSpare() const { return roster_.placement.active() > copies_ + failures_.size(); }
   bool IsWatched() const { return parcel_.size >= kJudgedBytesMin && HasSpare(); }
   uint64_t Left(const ChainLink& link) const {
@@ -117,10 +133,13 @@ class Chain {
     return link != nullptr && link->state == state;
   }
 
-  // The last seat's link that is in this state.
-  const ChainLink* Last(ChainLink::State state) const {
+  // The last seat's link that is in this state, and at this site if one is given.
+  const ChainLink* Last(ChainLink::State state, const std::string* site = nullptr) const {
     const ChainLink* last = nullptr;
-    for (const Seat& seat : seats_) last = Is(seat.link, state) ? seat.link : last;
+    for (const Seat& seat : seats_) {
+      if (Is(seat.link, state) && (site == nullptr || SiteOf(seat.member) == *site))
+        last = seat.link;
+    }
     return last;
   }
 
@@ -128,10 +147,10 @@ class Chain {
     paces_.CountSent(Clock::now(), origins_.counters().uploaded_bytes);
     for (Seat& seat : seats_) Review(seat);
     for (Seat& seat : seats_) Tidy(seat);
-    std::erase_if(seats_, [this](const Seat& seat) { return causes_.contains(seat.member); });
-    while (seats_.size() < copies_ && !stand_ins_.empty()) {
-      seats_.push_back({.member = TakeStandIn()});
-    }
+    std::erase_if(seats_, [this](const Seat& seat) {
+      return causes_.contains(seat.member) || (seat.link == nullptr && !IsFit(seat.member));
+    });
+    FillSeats();
     for (Seat& seat : seats_) {
       if (seat.link == nullptr) seat.link = Supplied(seat.member);
     }
@@ -142,12 +161,31 @@ class Chain {
     return Deadline::max();
   }
 
+  // The chain begins at this node's site. A front has only the first of the file's seats.
+  void FillSeats() {
+    const auto kept = std::ssize(seats_);
+    while (seats_.size() < roster_.placement.copies()) {
+      const std::optional<size_t> next = Next();
+      if (!next) break;
+      seats_.push_back({.member = *next});
+    }
+    std::stable_partition(seats_.begin() + kept, seats_.end(), [this](const Seat& seat) {
+      return IsFit(seat.member) && !IsFar(seat.member);
+    });
+    seats_.resize(std::min(seats_.size(), copies_));
+  }
+
   // Null if the origin has to wait until another holds the file.
   ChainLink* Supplied(size_t member) {
     const Supply supply = parcel_.size < kPassedOnBytesMin ? Supply::kDirect : supplies_[member];
     if (supply == Supply::kDirect) return Start(member, nullptr);
-    if (const ChainLink* holder = Last(ChainLink::State::kDurable)) return Start(member, holder);
-    const ChainLink* running = Last(ChainLink::State::kRunning);
+    // The file crosses to each site once.
+    const std::string* site = &SiteOf(member);
+    if (!Last(ChainLink::State::kDurable, site) && !Last(ChainLink::State::kRunning, site))
+      site = nullptr;
+    if (const ChainLink* holder = Last(ChainLink::State::kDurable, site))
+      return Start(member, holder);
+    const ChainLink* running = Last(ChainLink::State::kRunning, site);
     return running != nullptr && supply == Supply::kFromAHolder ? nullptr : Start(member, running);
   }
 
@@ -194,6 +232,7 @@ class Chain {
   void Blame(const ChainLink& link, Outcome outcome) {
     Supply& supply = supplies_[link.member];
     const bool passed_on = link.source != nullptr;
+    if (outcome.left && left_.insert(link.member).second) return;
     if (passed_on && outcome.error.reason == Reason::kNoSuchCall) {
       supply = Supply::kDirect;
     } else if (passed_on && outcome.error.reason == Reason::kSourceFailed) {
@@ -204,7 +243,7 @@ class Chain {
     } else if (outcome.answered && outcome.error.code == Code::kCorrupt &&
                roster_.placement.active() > 1 && !std::exchange(was_damaged_, true)) {
       // Either the file or the way to this origin is bad, and a second try tells which.
-      if (!HasFitStandIn()) return;
+      if (!FitStandIn(link.member)) return;
       failures_.push_back(WithContext(AddressOf(link.member).ToString(), outcome.error));
       causes_[link.member] = failures_.back().message;
     } else {
@@ -233,8 +272,8 @@ class Chain {
     const Address& origin = AddressOf(seat.member);
     if (seat.trial.challenger != nullptr) {
       Judge(seat);
-    } else if (paces_.IsSlow(origin) && Left(link) >= kJudgedBytesMin && HasFitStandIn()) {
-      Dismiss(seat);
+    } else if (paces_.IsSlow(origin) && Left(link) >= kJudgedBytesMin && FitStandIn(seat.member)) {
+      End(link);  // It may yet be needed, if others fail.
     } else if (Clock::now() >= link.mark.time + kPeriod) {
       const double rate = Rate(link);
       const bool is_low = paces_.IsLow(origin, link.source == nullptr, rate);
@@ -243,9 +282,11 @@ class Chain {
       const bool lags = link.transfer->received_bytes() + slack < link.mark.offered_bytes;
       const bool has_far_to_go = static_cast<double>(Left(link)) > rate * Seconds(kWorthATrial);
       SetMark(link);
-      if (!is_low || !lags || !has_far_to_go || !HasFitStandIn()) return;
+      if (!is_low || !lags || !has_far_to_go) return;
+      const std::optional<size_t> challenger = FitStandIn(seat.member);
+      if (!challenger) return;
       seat.trial.claim = paces_.BeginTrial(origin);
-      if (seat.trial.claim) seat.trial.challenger = Start(TakeStandIn(), link.source);
+      if (seat.trial.claim) seat.trial.challenger = Start(*challenger, link.source);
     }
   }
 
@@ -262,7 +303,7 @@ class Chain {
         Gain(challenger) >= std::max(kJudgedBytesMin, kWinningFactor * Gain(link));
     if (is_faster && ends_sooner()) {
       paces_.Lost(AddressOf(seat.member));
-      Dismiss(seat);
+      End(link);
       seat = {challenger.member, &challenger};
     } else if (time >= kTrialMax) {
       paces_.Passed(AddressOf(seat.member), link.source == nullptr);
@@ -270,20 +311,12 @@ class Chain {
     }
   }
 
-  // It may yet be needed, if others fail.
-  void Dismiss(Seat& seat) {
-    End(*seat.link);
-    stand_ins_.push_back(seat.member);
-    if (seat.trial.challenger == nullptr) seat = {.member = TakeStandIn()};
-  }
-
   void EndTrial(Seat& seat) {
     ChainLink* challenger = std::exchange(seat.trial, {}).challenger;
     if (challenger == nullptr || causes_.contains(challenger->member)) return;
     End(*challenger);
     // It may be slow itself, so the next trial has another.
-    const auto unfit = std::ranges::find_if_not(stand_ins_, [this](size_t m) { return IsFit(m); });
-    stand_ins_.insert(unfit, challenger->member);
+    outrun_.insert(challenger->member);
   }
 
   void NameTheReplaced() {
@@ -292,11 +325,12 @@ class Chain {
     owners.resize(copies_);
     for (const size_t owner : owners) {
       const Address& origin = AddressOf(owner);
-      if (!tell || std::ranges::count(seats_, owner, &Seat::member) > 0 || !paces_.IsNews(origin)) {
+      if (!tell || IsFit(owner) || std::ranges::count(seats_, owner, &Seat::member) > 0 ||
+          !paces_.IsNews(origin)) {
         continue;
       }
       const auto cause = causes_.find(owner);
-      const char* state = paces_.IsSlow(origin) ? "it is slow or paused" : "it does not answer";
+      const char* state = origins_.IsDown(origin) ? "it does not answer" : "it is slow or paused";
       tell(cause != causes_.end() ? cause->second
                                   : std::format("{}: {}", origin.ToString(), state));
     }
@@ -311,7 +345,8 @@ class Chain {
   Race race_;
   std::list<ChainLink> links_;  // All that were ever started.
   std::vector<Seat> seats_;
-  std::deque<size_t> stand_ins_;  // The members with no seat that have not failed, best first.
+  std::set<size_t> left_;    // As in Outcome.
+  std::set<size_t> outrun_;  // Challengers that did not win.
   std::map<size_t, Supply> supplies_;
   std::map<size_t, std::string> causes_;  // Of each member that has failed.
   std::vector<Error> failures_;

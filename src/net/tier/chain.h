@@ -9,7 +9,7 @@
 namespace lacuna::net {
 
 // Returns once each of Placement::copies() origins has itself said that its copy is checked and
-// durable. The next in rank stands in for one that fails or is slow.
+// durable. Another stands in for one that fails or is slow, in the same domain if it can.
 Task<Status> SendAlongChain(Origins& origins, Paces& paces, const Roster& roster,
                             const Parcel& parcel, Limit limit);
 

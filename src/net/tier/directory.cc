@@ -2,12 +2,23 @@
 
 #include <algorithm>
 #include <random>
+#include <set>
 
-#include "net/chain_wire.h"
 #include "net/tier/ask.h"
 #include "net/transport/socket.h"
 
 namespace lacuna::net {
+namespace {
+
+constexpr ptrdiff_t kPreferred = 2;
+
+}  // namespace
+
+Directory::Directory(Origins& origins) : origins_(origins) {
+  origins.SetConsult(std::bind_front(&Directory::Consult, this));
+}
+
+Task<> Directory::Consult(Limit limit) { std::ignore = co_await Fetch(std::move(limit)); }
 
 std::pair<RosterPtr, bool> Directory::Known() const {
   const MutexLock lock(mutex_);
@@ -54,24 +65,25 @@ Task<Result<Membership>> Directory::Fetch(Limit limit) {
   Membership membership;
   const auto accept = [&](const Address& from, std::string_view body) -> Status {
     LACUNA_ASSIGN(membership, Decode<Membership>(body));
-    LACUNA_ASSIGN(Silence silence, FromJson<Silence>(body));
-    return Adopt(from, membership, std::move(silence.silent));
+    return Adopt(from, membership);
   };
   const Question question{RequestFor(Call::kMembership), accept};
   LACUNA_CO_TRY(co_await AskAny(origins_, AnyOrder(), question, limit));
   co_return membership;
 }
 
-Status Directory::Adopt(const Address& from, Membership membership, std::set<std::string> silent) {
+Status Directory::Adopt(const Address& from, Membership membership) {
   if (membership.lone) membership.members = {{.address = from.ToString()}};
   if (membership.members.empty()) return BadReply("lists no origins");
   origins_.meant_tier().NoteMembers(membership);
-  Roster roster{
-      membership.revision, Placement(std::move(membership.members)), {}, std::move(silent)};
+  Roster roster{membership.revision, Placement(std::move(membership.members)), {}};
+  const std::string& site = origins_.options().site;
   for (const Member& member : roster.placement.members()) {
     LACUNA_ASSIGN(Address address, Address::Parse(member.address));
     roster.addresses.push_back(std::move(address));
+    roster.far.push_back(member.labels.site != site);
   }
+  if (site.empty() || std::ranges::count(roster.far, false) == 0) roster.far.clear();
   const MutexLock lock(mutex_);
   roster_ = std::make_shared<const Roster>(std::move(roster));
   adopted_ = Clock::now();
@@ -90,18 +102,29 @@ void Directory::ExpireAfter(Duration age) {
 
 std::vector<Address> Directory::AnyOrder() const {
   std::vector<Address> order = origins_.options().seeds;
-  {
-    const MutexLock lock(mutex_);
-    if (roster_) order.insert(order.end(), roster_->addresses.begin(), roster_->addresses.end());
+  std::set<Address> near;
+  if (const RosterPtr roster = Known().first) {
+    order.insert(order.end(), roster->addresses.begin(), roster->addresses.end());
+    for (size_t member = 0; member < roster->far.size(); ++member) {
+      if (!roster->far[member]) near.insert(roster->addresses[member]);
+    }
   }
   std::ranges::sort(order);
   order.erase(std::ranges::unique(order).begin(), order.end());
   if (order.size() < 2) return order;
-  std::ranges::shuffle(order, std::minstd_rand(std::random_device()()));
+  std::minstd_rand random(std::random_device{}());
+  std::ranges::shuffle(order, random);
   std::ranges::stable_partition(
       order, [&](const Address& origin) { return origins_.IsConnected(origin); });
   std::ranges::stable_partition(order,
-                                [&](const Address& origin) { return !origins_.IsSuspect(origin); });
+                                [&](const Address& origin) { return near.contains(origin); });
+  const auto suspects = std::ranges::stable_partition(
+      order, [&](const Address& origin) { return !origins_.IsSuspect(origin); });
+  // If those that it prefers are silent, they have probably been cut off with all that are like
+  // them.
+  if (suspects.begin() - order.begin() > kPreferred) {
+    std::shuffle(order.begin() + kPreferred, suspects.begin(), random);
+  }
   return order;
 }
 
@@ -114,7 +137,7 @@ std::vector<Address> Directory::RankOrder(const Roster& roster, const Digest& ke
   std::ranges::stable_partition(
       order, [&](const Address& origin) { return origins_.IsConnected(origin); });
   std::ranges::stable_partition(order,
-                                [&](const Address& origin) { return !origins_.IsDown(origin); });
+                                [&](const Address& origin) { return origins_.IsWell(origin); });
   return order;
 }
 

@@ -14,7 +14,7 @@ namespace lacuna::net {
 // shows that it has changed, or a call has failed in a way that a change would explain.
 class Directory {
  public:
-  explicit Directory(Origins& origins) : origins_(origins) {}
+  explicit Directory(Origins& origins);
 
   Task<Result<RosterPtr>> Await(Limit limit);
   // The same, but blocks.
@@ -25,19 +25,21 @@ class Directory {
   // Asks now, and adopts the answer.
   Task<Result<Membership>> Fetch(Limit limit);
   void NoteRevision(uint64_t revision);
-  // For uploads, which go by the roster's word on who is silent.
+  // For uploads, which go by the tier's word on who is well.
   void ExpireAfter(Duration age);
 
-  // Every origin known, for a question that any can answer: connected ones first, suspects last.
+  // Every origin known, for a question that any can answer: one at this site or a connected one
+  // first, and suspects last.
   std::vector<Address> AnyOrder() const;
-  // The members in the rank order of `key`, but connected ones first and those that are down last.
+  // The members in the rank order of `key`, but connected ones first and the unwell last.
   std::vector<Address> RankOrder(const Roster& roster, const Digest& key) const;
 
  private:
   // The roster, or null, and whether it should be fetched.
   std::pair<RosterPtr, bool> Known() const;
   Task<Result<RosterPtr>> Refresh(Limit limit);
-  Status Adopt(const Address& from, Membership membership, std::set<std::string> silent);
+  Task<> Consult(Limit limit);
+  Status Adopt(const Address& from, Membership membership);
 
   Origins& origins_;
   mutable Mutex mutex_;

@@ -5,6 +5,7 @@
 #include "net/moment_wire.h"
 #include "net/net_testing.h"
 #include "net/outcome.h"
+#include "net/wellness_wire.h"
 
 namespace lacuna::net {
 namespace {
@@ -25,10 +26,12 @@ std::string Spoil(std::string body, Reply reply) {
   return body;
 }
 
-void Send(BlockingExchange& exchange, std::string_view body, const Faults& faults) {
+void Send(BlockingExchange& exchange, std::string_view body, const Faults& faults,
+          Headers headers = {}) {
   // As from a real origin, metadata comes without a length.
   const bool chunked = exchange.request().Path().ends_with("/metadata");
-  const ResponseHead head{.content_length = chunked ? std::nullopt : std::optional(body.size())};
+  const ResponseHead head{.headers = std::move(headers),
+                          .content_length = chunked ? std::nullopt : std::optional(body.size())};
   if (!exchange.Begin(head).ok()) return;
   if (faults.reply == Reply::kCut) body.remove_suffix(body.size() / 2);
   for (size_t sent = 0; sent < body.size(); sent += faults.piece_bytes) {
@@ -63,10 +66,15 @@ void MockOrigin::Set(Faults faults) {
   faults_ = std::move(faults);
 }
 
-void MockOrigin::Set(Membership membership, Silence silence) {
+void MockOrigin::Set(Membership membership) {
   const std::scoped_lock lock(mutex_);
   membership_ = std::move(membership);
-  silence_ = std::move(silence);
+}
+
+void MockOrigin::SetWord(std::string down, std::string slow) {
+  const std::scoped_lock lock(mutex_);
+  word_ = {{std::string(kDownHeader), std::move(down)},
+           {std::string(kSlowHeader), std::move(slow)}};
 }
 
 void MockOrigin::Store(const Digest& digest, std::string bytes) {
@@ -94,6 +102,7 @@ void MockOrigin::Serve(BlockingExchange& exchange) {
   std::unique_lock lock(mutex_);
   calls_[route.call].push_back(Clock::now());
   const Faults faults = faults_;
+  const Headers word = word_;
   const bool refuse = faults.refusal && route.call != Call::kMembership && faults_.refusals_max > 0;
   if (refuse) --faults_.refusals_max;
   lock.unlock();
@@ -109,7 +118,7 @@ void MockOrigin::Serve(BlockingExchange& exchange) {
   const Result<std::string> body = exchange.ReadBody(kRequestBytesMax);
   if (!body.ok()) return;
   std::string answer = Answer(route, *body);
-  if (route.call == Call::kMembership) return Send(exchange, answer, {});
+  if (route.call == Call::kMembership) return Send(exchange, answer, {}, word);
   if (route.call == Call::kJointCommit && faults.lose_commit_reply) {
     return Send(exchange, answer, {.reply = Reply::kCut});
   }
@@ -120,7 +129,7 @@ std::string MockOrigin::Answer(const Route& route, const std::string& body) {
   const std::scoped_lock lock(mutex_);
   switch (route.call) {
     case Call::kMembership:
-      return Encode(membership_, silence_);
+      return Encode(membership_);
     case Call::kHead:
       return Encode(HeadReply{VersionOf(route.table, kHeadNumber), true, membership_.revision});
     case Call::kHistory: {

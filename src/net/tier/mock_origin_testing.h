@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "net/chain_wire.h"
 #include "net/http/server.h"
 #include "net/wire.h"
 
@@ -48,7 +47,9 @@ class MockOrigin {
   const Address& address() const { return address_; }
   void Kill() { server_.reset(); }
   void Set(Faults faults);
-  void Set(Membership membership, Silence silence = {});
+  void Set(Membership membership);
+  // What it says of the others from now on, as in net/wellness_wire.h.
+  void SetWord(std::string down, std::string slow = "");
   void Store(const Digest& digest, std::string bytes);
   bool Has(const Digest& digest) const;
   // When each such request arrived.
@@ -66,7 +67,7 @@ class MockOrigin {
   mutable std::recursive_mutex mutex_;
   Faults faults_;
   Membership membership_;
-  Silence silence_;
+  Headers word_;
   std::map<Digest, std::string> blobs_;
   std::map<Call, std::vector<Deadline>> calls_;
   std::unique_ptr<HttpServer> server_;

@@ -5,8 +5,10 @@
 
 #include "base/bytes.h"
 #include "net/rendezvous_wire.h"
+#include "net/seeds_wire.h"
 #include "net/transport/socket.h"
 #include "net/watch_wire.h"
+#include "net/wellness_wire.h"
 
 namespace lacuna::net {
 namespace {
@@ -17,6 +19,9 @@ constexpr uint64_t kErrorBodyBytesMax = 64 << 10;
 constexpr Duration kSuspicionFirst = 5s;
 constexpr unsigned kStrikesMax = 4;  // So 80 s at most.
 constexpr unsigned kRetryAfterSecondsMax = 30;
+
+constexpr Duration kWordLife = 30s;
+constexpr Duration kWordFresh = 1s;
 
 constexpr Duration kPingInterval = 500ms;
 constexpr auto kWatchedSilenceMax = 30min;
@@ -64,6 +69,7 @@ Task<Outcome> Origins::Send(Address origin, Request request, ResponseSink sink,
                           [&](const ResponseHead& head) {
                             if (head.status != 200) chosen = &refusal_sink;
                             NoteCrowd(head.headers);
+                            NoteWords(origin, head.headers);
                             return chosen->on_head ? chosen->on_head(head) : Status();
                           },
                       .on_body =
@@ -171,11 +177,78 @@ Task<Outcome> Origins::SendWatched(Address origin, Request request, ResponseSink
       if (!pinged.answered && !moved) give_up(WithContext(origin.ToString(), TimedOut()));
     }
   };
+  const auto heed = [&]() -> Task<> {
+    const bool unwell =
+        co_await AwaitWord(origin, Word::kSlow, [] { return true; }, ended.get_token());
+    if (!unwell || outcome) co_return;
+    give_up(FoundUnwell(origin));
+    outcome->left = true;
+  };
   std::vector<Task<>> tasks;
   tasks.push_back(send());
+  if (has_stand_in && WordOn(origin) == Word::kWell) tasks.push_back(heed());
   tasks.push_back(watch());
   co_await All(std::move(tasks));
   co_return *outcome;
+}
+
+void Origins::NoteWords(const Address& from, const Headers& headers) {
+  const auto down = headers.Find(kDownHeader);
+  const auto slow = headers.Find(kSlowHeader);
+  if (!down || !slow) return;
+  std::map<Address, Word> words;
+  bool is_unwell_itself = false;
+  for (const auto& [list, word] : {std::pair(*slow, Word::kSlow), std::pair(*down, Word::kDown)}) {
+    for (const std::string& member : SplitAddresses(list)) {
+      is_unwell_itself = is_unwell_itself || member == kSelf;
+      if (const auto address = Address::Parse(member)) words[*address] = word;
+    }
+  }
+  const MutexLock lock(mutex_);
+  if (Clock::now() >= words_heard_ + kWordLife) words_.clear();
+  if (is_unwell_itself) {
+    words_.try_emplace(from, Word::kSlow);
+  } else {
+    words_ = std::move(words);
+    consulted_ = Clock::now();
+  }
+  words_heard_ = Clock::now();
+}
+
+Word Origins::WordOnLocked(const Address& origin) const {
+  const auto found = words_.find(origin);
+  const bool is_known = found != words_.end() && Clock::now() < words_heard_ + kWordLife;
+  return is_known ? found->second : Word::kWell;
+}
+
+Word Origins::WordOn(const Address& origin) const {
+  const MutexLock lock(mutex_);
+  return WordOnLocked(origin);
+}
+
+bool Origins::TakeTurnToConsult() {
+  const MutexLock lock(mutex_);
+  if (!consult_ || Clock::now() < consulted_ + kWordFresh) return false;
+  consulted_ = Clock::now();
+  return true;
+}
+
+Task<bool> Origins::AwaitWord(Address origin, Word least, std::function<bool()> is_waiting,
+                              std::stop_token stop) {
+  while (co_await SleepUntil(After(kPingInterval), stop)) {
+    if (!is_waiting()) continue;
+    if (TakeTurnToConsult()) co_await consult_({After(2 * kWordFresh), stop});
+    if (is_waiting() && WordOn(origin) >= least) co_return !stop.stop_requested();
+  }
+  co_return false;
+}
+
+bool Origins::IsWell(const Address& origin) const {
+  return !IsDown(origin) && WordOn(origin) == Word::kWell;
+}
+
+bool Origins::IsDown(const Address& origin) const {
+  return Clock::now() < HealthOf(origin).down_until || WordOn(origin) == Word::kDown;
 }
 
 void Origins::Suspect(const Address& origin) {
@@ -192,9 +265,7 @@ Origins::Health Origins::HealthOf(const Address& origin) const {
   return found != health_.end() ? found->second : Health();
 }
 
-bool Origins::IsSuspect(const Address& origin) const {
-  return Clock::now() < HealthOf(origin).suspect_until;
-}
+bool Origins::IsSuspect(const Address& origin) const { return ReputeOf(origin).suspect; }
 
 void Origins::MarkDown(const Address& origin) {
   Suspect(origin);
@@ -205,12 +276,11 @@ void Origins::MarkDown(const Address& origin) {
   health.down_until = health.suspect_until;
 }
 
-bool Origins::IsDown(const Address& origin) const {
-  return Clock::now() < HealthOf(origin).down_until;
-}
-
 bool Origins::AnyDown() const {
   const MutexLock lock(mutex_);
+  for (const auto& [origin, word] : words_) {
+    if (WordOnLocked(origin) == Word::kDown) return true;
+  }
   return std::ranges::any_of(health_,
                              [](const auto& of) { return Clock::now() < of.second.down_until; });
 }
@@ -228,8 +298,9 @@ Deadline Origins::BusyUntil(const Address& origin) const { return HealthOf(origi
 
 Repute Origins::ReputeOf(const Address& origin) const {
   const Health health = HealthOf(origin);
-  return {Clock::now() < health.suspect_until, health.busy_until, health.delivered_at,
-          health.rating};
+  const Word word = WordOn(origin);
+  return {Clock::now() < health.suspect_until || word != Word::kWell, health.busy_until,
+          health.delivered_at, health.rating, word == Word::kDown};
 }
 
 void Origins::Rate(const Address& origin, Rating rating) {
@@ -267,6 +338,11 @@ void Origins::NoteAnswerTime(Duration time) {
 
 Request RequestFor(Call call, std::string_view table, std::string_view body, const Digest& file) {
   return {.method = std::string(MethodOf(call)), .target = PathOf(call, table, file), .body = body};
+}
+
+Error FoundUnwell(const Address& origin) {
+  return Fail(Code::kUnavailable, Reason::kTimeout, "{}: the other origins find it slow or silent",
+              origin.ToString());
 }
 
 Error BadReply(std::string_view what) {

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <string>
 #include <utility>
@@ -17,6 +18,9 @@
 #include "net/transport/task.h"
 
 namespace lacuna::net {
+
+// What the tier says of one of its origins (net/wellness_wire.h), from best to worst.
+enum class Word : uint8_t { kWell, kSlow, kDown };
 
 // Thread-safe.
 class Origins {
@@ -44,11 +48,27 @@ class Origins {
   // For a request that must not run on two origins at once, and may rightly be silent for long,
   // as a commit or a large sync is. While it is silent the origin is pinged, and the request fails
   // if a ping does, or if the origin keeps saying that it is not serving it. `has_stand_in`
-  // shortens the wait for a ping.
+  // shortens the wait for a ping, and the request is *left* if the tier comes to find the origin
+  // unwell.
   Task<Outcome> SendWatched(Address origin, Request request, ResponseSink sink, Limit limit,
                             bool has_stand_in);
 
-  // An origin that failed or was overtaken is tried last for a while, longer each time.
+  // The last that was heard, unless that was long ago.
+  Word WordOn(const Address& origin) const;
+  // Returns true once the word on `origin` is as bad as `least`, and false when `stop` fires.
+  // While `is_waiting`, it keeps the word fresh with `consult`.
+  Task<bool> AwaitWord(Address origin, Word least, std::function<bool()> is_waiting,
+                       std::stop_token stop);
+  // How to ask the tier something whose reply brings its word. Set it before any call.
+  void SetConsult(std::function<Task<>(Limit)> consult) { consult_ = std::move(consult); }
+  // As this node or the tier has found.
+  bool IsDown(const Address& origin) const;
+  // Nor does the tier find it slow. That it was once slow to answer this node counts for nothing,
+  // or its copies would have to be moved later.
+  bool IsWell(const Address& origin) const;
+
+  // An origin that failed or was overtaken is tried last for a while, longer each time. So is one
+  // that the tier finds unwell.
   void Suspect(const Address& origin);
   bool IsSuspect(const Address& origin) const;
   // A connection that was silent since `moment` has been overtaken. Whatever cut it off, such as a
@@ -57,7 +77,6 @@ class Origins {
   // Stronger than Suspect(): it could not be reached, or was silent for seconds. It is a suspect
   // too.
   void MarkDown(const Address& origin);
-  bool IsDown(const Address& origin) const;
   bool AnyDown() const;
   bool IsConnected(const Address& origin) const { return client_.HasIdleConnection(origin); }
   // Best effort. A failure is not held against the origin.
@@ -86,6 +105,9 @@ class Origins {
   };
 
   Health HealthOf(const Address& origin) const;
+  Word WordOnLocked(const Address& origin) const LACUNA_REQUIRES(mutex_);
+  void NoteWords(const Address& from, const Headers& headers);
+  bool TakeTurnToConsult();
   void NoteCrowd(const Headers& headers);
   Outcome Judge(const Address& origin, const Status& status, const Response& refusal);
 
@@ -93,7 +115,11 @@ class Origins {
   HttpClient client_;
   Counters counters_;
   MeantTier meant_tier_{*this};
+  std::function<Task<>(Limit)> consult_;
   mutable Mutex mutex_;
+  std::map<Address, Word> words_ LACUNA_GUARDED_BY(mutex_);
+  Deadline words_heard_ LACUNA_GUARDED_BY(mutex_);
+  Deadline consulted_ LACUNA_GUARDED_BY(mutex_);
   std::map<Address, Health> health_ LACUNA_GUARDED_BY(mutex_);
   Address answered_last_ LACUNA_GUARDED_BY(mutex_);
   Duration answer_time_ LACUNA_GUARDED_BY(mutex_){};
@@ -105,6 +131,7 @@ class Origins {
 Request RequestFor(Call call, std::string_view table = {}, std::string_view body = {},
                    const Digest& file = {});
 
+Error FoundUnwell(const Address& origin);
 // A message that breaks the protocol.
 Error BadReply(std::string_view what);
 

@@ -77,12 +77,14 @@ class TierCarrier final : public Carrier, public std::enable_shared_from_this<Ti
     if (!found.ok()) co_return then(found.error());
     roster_ = *std::move(found);
     Layout layout{.origins = roster_->addresses.size(),
-                  .copies = roster_->placement.copies(),
-                  .tiny = batch_->BlobOf(0).kind == BlobKind::kPage};
+                  .copies = roster_->placement.copies(BlobKind::kPage),
+                  .tiny = batch_->BlobOf(0).kind == BlobKind::kPage,
+                  .far = roster_->far};
     std::map<Digest, uint32_t> blobs;
     for (size_t item = 0; item < batch_->size(); ++item) {
       const auto [blob, added] = blobs.try_emplace(batch_->BlobOf(item).digest, blobs.size());
       if (added) layout.ranks.push_back(roster_->placement.Rank(blob->first));
+      layout.copies = std::min(layout.copies, roster_->placement.copies(batch_->BlobOf(item).kind));
       layout.blobs.push_back(blob->second);
     }
     then(std::move(layout));
@@ -100,6 +102,7 @@ class TierCarrier final : public Carrier, public std::enable_shared_from_this<Ti
                            },
                        .absent =
                            [&](size_t position) {
+                             searching_ = true;
                              if (live()) asked.on_absent(asked.pieces[position]);
                            }});
     Origins::Counters& counters = origins_.counters();
@@ -122,12 +125,38 @@ class TierCarrier final : public Carrier, public std::enable_shared_from_this<Ti
     request.headers = batch_->headers();
     if (asked.spare) request.headers.Add(std::string(kSpareHeader), "1");
     if (!live()) co_return;
-    Outcome outcome = co_await origins_.Send(origin, std::move(request), sink, options);
+    Outcome outcome = co_await SendUnlessDown(origin, std::move(request), sink, options, heard);
     if (const Status ended = outcome.kind == Outcome::Kind::kDone ? reader->OnEnd() : Status();
         !ended.ok()) {
       outcome = {Outcome::Kind::kFailed, WithContext(origin.ToString(), ended.error())};
     }
     if (live()) asked.on_end(std::move(outcome));
+  }
+
+  // A silent origin is worth a long wait, unless the others lack what is wanted and can't reach it
+  // either. The caller then needs to hear soon that it is gone.
+  Task<Outcome> SendUnlessDown(Address origin, net::Request request, ResponseSink sink,
+                               CallOptions options, const bool& heard) {
+    std::stop_source ended;
+    const std::stop_callback on_stop(std::exchange(options.stop, ended.get_token()),
+                                     [&] { ended.request_stop(); });
+    Outcome outcome;
+    bool down = false;
+    const auto send = [&]() -> Task<> {
+      outcome = co_await origins_.Send(origin, std::move(request), std::move(sink), options);
+      ended.request_stop();
+    };
+    const auto heed = [&]() -> Task<> {
+      const auto is_waiting = [&] { return searching_ && !heard; };
+      down = co_await origins_.AwaitWord(origin, Word::kDown, is_waiting, ended.get_token());
+      ended.request_stop();
+    };
+    std::vector<Task<>> tasks;
+    tasks.push_back(send());
+    tasks.push_back(heed());
+    co_await All(std::move(tasks));
+    if (down) outcome = {Outcome::Kind::kFailed, FoundUnwell(origin)};
+    co_return outcome;
   }
 
   // Nothing depends on it arriving. What is reported meanwhile goes in the next.
@@ -152,6 +181,7 @@ class TierCarrier final : public Carrier, public std::enable_shared_from_this<Ti
   RosterPtr roster_;
   std::set<std::pair<size_t, BlobId>> reported_;
   std::map<Address, std::vector<BlobId>> unsent_reports_;
+  bool searching_ = false;  // An origin has lacked a piece.
 };
 
 }  // namespace

@@ -2,8 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <set>
-#include <string>
 #include <vector>
 
 #include "net/address.h"
@@ -16,12 +14,7 @@ struct Roster {
   uint64_t revision = 0;
   Placement placement;
   std::vector<Address> addresses;  // Of placement.members(), in the same order. Never empty.
-  // The members that the origin which gave it could not reach. Only advice, for new copies.
-  std::set<std::string> silent;
-
-  bool IsSilent(size_t member) const {
-    return silent.contains(placement.members()[member].address);
-  }
+  std::vector<bool> far;           // As in Layout.
 };
 
 using RosterPtr = std::shared_ptr<const Roster>;

@@ -13,14 +13,16 @@ using Kind = Outcome::Kind;
 class Spreader {
  public:
   Spreader(Origins& origins, const Roster& roster, std::span<const Digest> blobs, size_t copies,
-           const Courier& courier, const Limit& limit)
+           size_t wanted, const Courier& courier, const Limit& limit)
       : origins_(origins),
         roster_(roster),
         copies_(copies),
+        wanted_(wanted),
         courier_(courier),
         limit_(limit),
-        failed_(roster.addresses.size()) {
-    for (const Digest& digest : blobs) blobs_.push_back({WritingOrder(origins, roster, digest)});
+        failed_(roster.addresses.size()),
+        left_(roster.addresses.size()) {
+    for (const Digest& digest : blobs) blobs_.push_back({digest});
   }
 
   Task<Status> Run() {
@@ -38,23 +40,30 @@ class Spreader {
 
  private:
   struct Blob {
-    std::vector<size_t> rank;
-    size_t asked = 0;  // How far down the rank it has gone.
-    size_t copies = 0;
+    Digest digest;
+    std::vector<size_t> holders;
   };
 
   // The blobs to send to each member.
   Result<std::vector<std::vector<size_t>>> NextRound() {
     std::vector<std::vector<size_t>> loads(roster_.addresses.size());
+    std::vector<bool> fit(loads.size());
+    for (size_t member = 0; member < fit.size(); ++member) {
+      fit[member] =
+          !failed_[member] && !left_[member] && origins_.IsWell(roster_.addresses[member]);
+    }
+    const auto is_fit = [&](size_t member) -> bool { return fit[member]; };
     for (size_t index = 0; index < blobs_.size(); ++index) {
-      Blob& blob = blobs_[index];
-      for (size_t planned = blob.copies; planned < copies_;) {
-        if (blob.asked == blob.rank.size()) return TooFew(roster_, copies_, failures_);
-        const size_t member = blob.rank[blob.asked++];
-        if (failed_[member]) continue;
+      const Blob& blob = blobs_[index];
+      size_t planned = blob.holders.size();
+      if (planned >= wanted_) continue;
+      for (const size_t member : WritingOrder(origins_, roster_, blob.digest, is_fit)) {
+        if (planned >= (fit[member] ? wanted_ : copies_)) break;
+        if (failed_[member] || std::ranges::count(blob.holders, member) > 0) continue;
         loads[member].push_back(index);
         ++planned;
       }
+      if (planned < copies_) return TooFew(roster_, copies_, failures_);
     }
     return loads;
   }
@@ -65,9 +74,11 @@ class Spreader {
     const auto attempt = [&] { return courier_(origin, indexes, has_stand_in); };
     Outcome outcome = co_await Insist(origins_, origin, attempt, has_stand_in, limit_);
     if (outcome.kind == Kind::kDone) {
-      for (const size_t index : indexes) ++blobs_[index].copies;
+      for (const size_t index : indexes) blobs_[index].holders.push_back(member);
     } else if (outcome.kind == Kind::kFinal) {
       final_ = std::move(outcome.error);
+    } else if (outcome.left && !left_[member]) {
+      left_[member] = true;
     } else {
       failed_[member] = true;
       failures_.push_back(std::move(outcome.error));
@@ -77,10 +88,12 @@ class Spreader {
   Origins& origins_;
   const Roster& roster_;
   const size_t copies_;
+  const size_t wanted_;
   const Courier& courier_;
   const Limit& limit_;
   std::vector<Blob> blobs_;
   std::vector<bool> failed_;
+  std::vector<bool> left_;  // They may yet be needed, if others fail.
   std::vector<Error> failures_;
   std::optional<Error> final_;
 };
@@ -88,9 +101,9 @@ class Spreader {
 }  // namespace
 
 Task<Status> Spread(Origins& origins, const Roster& roster, std::span<const Digest> blobs,
-                    size_t copies, Courier courier, Limit limit) {
+                    size_t copies, size_t wanted, Courier courier, Limit limit) {
   LACUNA_CO_TRY(CheckSomeActive(roster));
-  Spreader spreader(origins, roster, blobs, copies, courier, limit);
+  Spreader spreader(origins, roster, blobs, copies, wanted, courier, limit);
   co_return co_await spreader.Run();
 }
 
@@ -100,15 +113,12 @@ Status CheckSomeActive(const Roster& roster) {
               "every origin is retiring; add one that takes new copies");
 }
 
-bool IsUp(const Origins& origins, const Roster& roster, size_t member) {
-  return !origins.IsDown(roster.addresses[member]) && !roster.IsSilent(member);
-}
-
-std::vector<size_t> WritingOrder(const Origins& origins, const Roster& roster, const Digest& blob) {
-  std::vector<size_t> rank = roster.placement.Rank(blob);
+std::vector<size_t> WritingOrder(const Origins& origins, const Roster& roster, const Digest& blob,
+                                 const Placement::Usable& fit) {
+  std::vector<size_t> rank = roster.placement.Rank(blob, fit);
   rank.resize(roster.placement.active());
-  // An owner that was slow to answer keeps its place, or its copy would have to be moved later.
-  std::ranges::stable_partition(rank, [&](size_t member) { return IsUp(origins, roster, member); });
+  std::stable_partition(std::ranges::find_if_not(rank, fit), rank.end(),
+                        [&](size_t member) { return !origins.IsDown(roster.addresses[member]); });
   return rank;
 }
 
