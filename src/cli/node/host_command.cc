@@ -33,6 +33,7 @@ Status RunHost(HostArguments& arguments) {
   LACUNA_TRY(RequireSetting(!options.data.empty(), "data"));
   LACUNA_TRY(RequireSetting(!options.socket.empty(), "socket"));
   LACUNA_ASSIGN(options.tier, LoadTierOptions(arguments.connection));
+  options.tier.site = options.filler.peers.site;
   LACUNA_TRY(ParseMetricsAddress(arguments));
   LACUNA_ASSIGN(const auto running, host::Host::Start(PosixFileSystem(), options));
   WaitUntilStopped(stop);

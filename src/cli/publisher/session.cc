@@ -95,6 +95,7 @@ CLI::App& AddTierCommand(CLI::App& app, const std::string& name, const std::stri
         arguments.table = format::FoldCase(arguments.table);
         LACUNA_ASSIGN(net::TierOptions options, LoadTierOptions(arguments.connection));
         WaitOutRestarts(options, arguments.origin_wait);
+        options.site = arguments.site;
         options.idle_connections_max = std::max(options.idle_connections_max, arguments.jobs);
         LACUNA_ASSIGN(arguments.state_dir, StateDirOf(arguments));
         PublisherSession session(arguments, options, name);
@@ -102,6 +103,7 @@ CLI::App& AddTierCommand(CLI::App& app, const std::string& name, const std::stri
       });
   command.add_flag("--json", arguments.json, "Print the result as JSON");
   AddConnectionSettings(command, arguments.connection);
+  Setting(command, "site", arguments.site, "This machine's site; uploads begin at its origins");
   Setting(command, "origin-wait", arguments.origin_wait,
           "How long to wait for origins that are restarting (default: 30s)");
   return command;

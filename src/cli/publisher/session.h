@@ -20,6 +20,7 @@ namespace lacuna::cli {
 struct TableArguments {
   std::string table;
   ConnectionSettings connection;
+  std::string site;
   bool json = false;
   Duration origin_wait = std::chrono::seconds(30);
   size_t jobs = CoreCount();
