@@ -17,6 +17,7 @@
 #include "query/plan/order_advice.h"
 #include "query/plan/plain_ctes.h"
 #include "query/plan/plan_analysis.h"
+#include "query/plan/window_order.h"
 #include "query/reuse/repeatable.h"
 #include "query/scan/table_scan.h"
 #include "query/types/time/bound_casts.h"
@@ -155,6 +156,9 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
     InlinePlainCtes(*plan);
     NoteAsofOrders(input.optimizer.binder, *plan);
     GuardFilteredArguments(*plan);
+    // PostgreSQL, too, gives rows as a window has sorted them.
+    KeepOrderInWindows(input.optimizer.binder, plan,
+                       /*restores=*/!QueryState::Of(input.context).dialect.postgres);
   };
   extension.optimize_function = [](duck::OptimizerExtensionInput& input,
                                    duck::unique_ptr<duck::LogicalOperator>& plan) {

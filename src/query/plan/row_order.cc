@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "duckdb/planner/expression/bound_columnref_expression.hpp"
+#include "duckdb/planner/expression/bound_unnest_expression.hpp"
 #include "duckdb/planner/expression/bound_window_expression.hpp"
 #include "duckdb/planner/operator/list.hpp"
 #include "query/scan/table_scan.h"
@@ -49,8 +50,7 @@ class Orderer {
     LogicalOperator& op = *place;
     switch (op.type) {
       case Type::LOGICAL_GET:
-        if (PlanOf(op) != nullptr) return OfTable(op.Cast<duck::LogicalGet>());
-        return op.children.empty() ? ByArrival(place) : ByValues(op);
+        return PlanOf(op) != nullptr ? OfTable(op.Cast<duck::LogicalGet>()) : ByArrival(place);
       case Type::LOGICAL_EXPRESSION_GET:
       case Type::LOGICAL_CHUNK_GET:
         return ByArrival(place);
@@ -149,9 +149,21 @@ class Orderer {
     return order;
   }
 
+  // A row's items go by their places, which are unnested beside them. A list that depends on chance
+  // can't be computed twice, and goes by its values.
   ExpressionPtr OfUnnest(LogicalOperator& op) {
+    const size_t lists = op.expressions.size();
+    for (size_t i = 0; i < lists; ++i) {
+      ExpressionPtr list = op.expressions[i]->Cast<duck::BoundUnnestExpression>().child->Copy();
+      if (list->IsVolatile() || list->return_type.id() != duck::LogicalTypeId::LIST) continue;
+      auto places = duck::make_uniq<duck::BoundUnnestExpression>(LogicalType::BIGINT);
+      places->child = Call(binder_.context, "range", Call(binder_.context, "len", std::move(list)));
+      op.expressions.push_back(std::move(places));
+    }
     Expressions values = ColumnsOf(op);
-    values.erase(values.begin(), values.end() - std::ssize(op.expressions));
+    const bool has_places = op.expressions.size() == 2 * lists;
+    values.erase(values.begin(),
+                 values.end() - static_cast<ptrdiff_t>(has_places ? lists : op.expressions.size()));
     values.insert(values.begin(), Of(op.children[0]));
     return Key(std::move(values));
   }

@@ -1,8 +1,8 @@
 // Gives the rows of any part of a plan an order that no thread or optimization can change.
 //
 // A table's rows are in the table's order, and so are those of VALUES and of a client's table.
-// Filters, projections, windows and CTEs keep it. ORDER BY comes before it, UNION ALL puts its
-// first part first, and a join goes by its left side and then its right. Rows that stand for
+// Filters, projections, windows, CTEs and unnest keep it. ORDER BY comes before it, UNION ALL puts
+// its first part first, and a join goes by its left side and then its right. Rows that stand for
 // several, such as groups, go by their values.
 #pragma once
 
