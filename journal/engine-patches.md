@@ -69,3 +69,13 @@ These differ from DuckDB's newest tests, and are choices of the language or too 
 - `X'41'` is the text `x41`. `~` matches the whole string. `array_to_string([], ',')` is null.
 - `epoch_ms` and text with more than six digits of a second cut where newer versions round.
 - A null inside a `UNION` value equals another, as in a list or a struct. `TRY_CAST` from `UHUGEINT` to `UUID` is null.
+
+## No more growth
+
+At 151 patches, most of the later ones mended forms that only a search had met, and several had made faults of their own. So
+[the policy](../engine/README.md#what-may-be-patched) is to patch only crashes, unsafe use of memory, wrong answers and measured speed,
+and to refuse a rare form. Moving the patches into folders by kind was rejected, since later ones rest on earlier ones of other
+kinds. The list is in the README instead, and a test keeps it whole.
+
+The last known wrong answers took no new patch. Most were mended or refused in `src/query`, and five needed the binder, for which
+`wrong-twins` and `wrong-value-names` grew by about 80 lines.

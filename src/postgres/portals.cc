@@ -229,6 +229,7 @@ Status Portals::Attach(Portal& portal, std::shared_ptr<Answer> answer) {
   LACUNA_ASSIGN(portal.columns, DescribeColumns(answer->schema(), portal.formats,
                                                 state_.settings().cuts_nanoseconds()));
   portal.answer = std::move(answer);
+  portal.zone = state_.settings().Get("timezone");
   return {};
 }
 
@@ -281,6 +282,7 @@ Result<bool> Portals::RunCursorCommand(Portal& portal, Words words) {
   if (!cursor->answer) return SqlError("55000", "that cursor has no rows to fetch");
   portal.tag = "FETCH";
   LACUNA_TRY(Attach(portal, cursor->answer));
+  portal.zone = cursor->zone;
   return true;
 }
 
@@ -392,6 +394,11 @@ Status Portals::Execute(Portal& portal, int64_t rows_max) {
   }
   if (portal.told && !portal.told->empty() && *portal.told != HeadingOf(portal.columns))
     return ColumnsChanged();
+  // PostgreSQL would compute and print the rest in the new zone.
+  if (portal.zone != state_.settings().Get("timezone")) {
+    return SqlError("0A000", "this cursor began in the time zone {}; set that, or declare it again",
+                    portal.zone);
+  }
   NameSources(*portal.answer, state_, out);
   if (portal.copy) {
     rows_max = INT64_MAX;

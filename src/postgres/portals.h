@@ -33,6 +33,7 @@ struct Portal {
   Status start;
   std::shared_ptr<Answer> answer;
   std::vector<Column> columns;
+  std::string zone;  // in which the answer is computed
   std::string tag;
   std::optional<Copy> copy;
   int64_t rows_left = INT64_MAX;  // of a FETCH

@@ -163,6 +163,9 @@ std::optional<std::string_view> FunctionSql(std::string_view name) {
       {"current_database", "'lacuna'"},
       {"current_schema", "'public'"},
       {"current_schemas", "if({0}, ['pg_catalog', 'public'], ['public'])"},
+      {"current_setting",
+       R"((SELECT coalesce(min(_value), error('current_setting knows only those in pg_settings'))
+        FROM pg_settings _(_name, _value) WHERE lower(_name) = lower({0})))"},
       {"format_type",
        R"((SELECT if(_.oid IN (1700, 1231) AND ({1}) > 0, replace(sql_name, 'numeric',
           'numeric(' || (({1}) - 4) // 65536 || ',' || (({1}) - 4) % 65536 || ')'), sql_name)

@@ -29,12 +29,13 @@ constexpr std::string_view kIsolations =
     "|read uncommitted|read committed|repeatable read|serializable|";
 
 // Those with a choice of one would change values, and are not obeyed.
-constexpr std::array<Known, 30> kKnown = {{
+constexpr std::array<Known, 31> kKnown = {{
     {"application_name", "", true},
     {"array_nulls", "on", false, "|on|"},
     {"bytea_output", "hex", false, "|hex|"},
     {"client_encoding", "UTF8", true, "|UTF8|"},
     {"DateStyle", "ISO, YMD", true},
+    {"default_table_access_method", "heap"},
     {"default_transaction_isolation", "read committed", false, kIsolations},
     {"default_transaction_read_only", "off", false, kSwitch},
     {"extra_float_digits", "1", false, "|1|2|3|"},

@@ -220,7 +220,11 @@ Outcome Attempt(duck::ClientContext& context, const Request& request, Parameters
   query.mode = explaining ? Mode::kExplain : Mode::kRun;
   for (auto& preparation : statement.preparations) {
     Parameters none;
-    if (query.dialect.postgres) postgres::Translate(context, *preparation, request.sql, parameters);
+    if (query.dialect.postgres) {
+      postgres::Translate(context, *preparation, request.sql, parameters);
+    } else {
+      PutInParameters(*preparation, parameters);
+    }
     StatementRun(context, std::move(preparation), none).Run(nullptr);
   }
   // The query itself can't be planned without the values that the preparations would have found.

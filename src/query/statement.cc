@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "duckdb/parser/expression/function_expression.hpp"
+#include "duckdb/parser/expression/parameter_expression.hpp"
 #include "duckdb/parser/expression/subquery_expression.hpp"
 #include "duckdb/parser/parsed_data/create_type_info.hpp"
 #include "duckdb/parser/parsed_expression_iterator.hpp"
@@ -17,7 +18,8 @@
 #include "duckdb/parser/tableref/list.hpp"
 #include "format/token.h"
 #include "query/definition_catalog.h"
-#include "query/named_arguments.h"
+#include "query/misread_names.h"
+#include "query/postgres/syntax.h"
 #include "query/query_state.h"
 #include "query/scan/table_scan.h"
 #include "query/scan/version_syntax.h"
@@ -218,10 +220,11 @@ Statement ParseStatement(duck::ClientContext& context, const std::string& sql) {
     const auto& values =
         step->Cast<duck::CreateStatement>().info->Cast<duck::CreateTypeInfo>().query;
     if (!values) continue;
+    CheckNames(context, *values->Cast<duck::SelectStatement>().node);
     TakeOutAtClauses(context, *values->Cast<duck::SelectStatement>().node);
     KeepDigitsOfLiterals(*values->Cast<duck::SelectStatement>().node);
   }
-  CheckNamedArguments(context, *read->Cast<duck::SelectStatement>().node);
+  CheckNames(context, *read->Cast<duck::SelectStatement>().node);
   TakeOutAtClauses(context, *read->Cast<duck::SelectStatement>().node);
   // That dialect does so later, once it has read the literals in its own way.
   if (!query.dialect.postgres) KeepDigitsOfLiterals(*read->Cast<duck::SelectStatement>().node);
@@ -231,6 +234,21 @@ Statement ParseStatement(duck::ClientContext& context, const std::string& sql) {
     query.PinTables(finder.TakeNames());
   });
   return statement;
+}
+
+void PutInParameters(duck::SQLStatement& preparation,
+                     const duck::case_insensitive_map_t<duck::BoundParameterData>& parameters) {
+  const auto& values =
+      preparation.Cast<duck::CreateStatement>().info->Cast<duck::CreateTypeInfo>().query;
+  if (!values) return;
+  const auto put = [&](postgres::Parsed& place) {
+    if (place->GetExpressionClass() != duck::ExpressionClass::PARAMETER) return;
+    const std::string& name = place->Cast<duck::ParameterExpression>().identifier;
+    postgres::Parsed value = postgres::Literal(parameters.at(name).GetValue());
+    value->SetQueryLocation(place->GetQueryLocation());
+    postgres::Replace(place, std::move(value));
+  };
+  postgres::Visitor{.after = put}.Visit(*values->Cast<duck::SelectStatement>().node);
 }
 
 }  // namespace lacuna::query

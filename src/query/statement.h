@@ -18,4 +18,8 @@ struct Statement {
 // Also pins the tables that the statement names, and answers SHOW TABLES.
 Statement ParseStatement(duck::ClientContext& context, const std::string& sql);
 
+// The engine gives a preparation no parameters, so their values go into it as constants.
+void PutInParameters(duck::SQLStatement& preparation,
+                     const duck::case_insensitive_map_t<duck::BoundParameterData>& parameters);
+
 }  // namespace lacuna::query

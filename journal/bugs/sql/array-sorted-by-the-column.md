@@ -14,3 +14,7 @@ refused `DISTINCT unnest`. Those keep PostgreSQL's rules.
 **Cost.** None.
 
 **Test.** The cases of `wrong-sorted-arrays` in tests/e2e/query/test_engine_patches.py, and a statement in tests/e2e/support/postgres_statements.py.
+
+**Later.** A star can name the item too, by `REPLACE`, `RENAME` or a function of `COLUMNS`, and it is expanded after the keys are
+copied. A bare name as the key is refused there, with no patch. On the port, any item that has the key's name is the key, and
+`DISTINCT unnest` with another key is refused, as in PostgreSQL.

@@ -11,3 +11,8 @@
 **Cost.** None.
 
 **Test.** The first cases of `wrong-value-names` in tests/e2e/query/test_engine_patches.py.
+
+**Later.** That fix skipped `j->'a'`, which is parsed as a lambda, and the bodies of real lambdas. Both are searched now. It also made
+`SELECT abs(x), sum(x) AS x ... HAVING abs(x) > 4` test the key, as the standard does, where DuckDB tests the sum. Going back to
+DuckDB's meaning would have made the PostgreSQL port wrong, so a key that is hidden by any alias but its own is refused. Inside an
+aggregate a name is always the column's, so the search stops at aggregates, and at macros that have one.

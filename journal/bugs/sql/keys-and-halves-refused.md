@@ -10,7 +10,7 @@
 
 **What failed.** We first copied any arrow to match it, which failed for one that a subquery had half bound, as a second tester (a
 model) found. Only a column with a constant path is copied now.
-[Other spellings of a key](../origins/open-in-macros-and-full-origins.md) are still refused.
+[Other spellings of a key](still-refused.md) are still refused.
 
 **Cost.** None.
 

@@ -10,8 +10,9 @@
 | `max(COLUMNS(* REPLACE coalesce(b, a) AS a))` was named `b`, and `RENAME` was ignored there | The name was that of the first column inside | It is the alias |
 | `* SIMILAR TO 'bid'` gave `bid_size` too | It became `COLUMNS('bid')`, which matches a part | It matches the whole name |
 
-**What failed.** Nothing. [A lambda that reads an alias](../origins/open-in-macros-and-full-origins.md) is open. A column of text is still
-cast to the type of the number that it is compared with.
+**What failed.** Nothing. [A column of text](text-cut-in-comparisons.md) was mended later, and so were two more names. `COLUMNS` gave no
+name to a replacement that was not a column. In `5 AS x, x * 2 AS y, [y FOR x IN l]`, the `x` in `y` was the lambda's. Hiding the
+lambda while the alias is bound would misnumber the lambdas inside it, so only its parameters' names are hidden.
 
 **Cost.** Such a quoted number is an error beside a value that has no room for its places in 38 digits.
 

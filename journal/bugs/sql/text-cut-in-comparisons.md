@@ -14,3 +14,8 @@ meaning.
 **What failed.** Comparing a column of text as nanoseconds would make all times after 2262 equal.
 
 **Cost and limits.** A column of text is parsed three times in such a comparison.
+
+**Numbers and intervals.** A column's `'2.254'` equalled the decimal `2.25`, and JSON's `1.5` the integer 2. Such a cast now fails at a
+value that it would round, also inside a list. Comparing in a wider decimal only moves the fault to longer text. Giving inexact text
+an extra digit that matches nothing would answer rightly, but fails between two columns of text and at 38 digits, so it would have
+needed the error too. Intervals had escaped the first fix, because the binder wraps their sides in a function.

@@ -13,7 +13,7 @@
 #include "duckdb/parser/query_node/list.hpp"
 #include "duckdb/parser/statement/create_statement.hpp"
 #include "duckdb/parser/tableref/list.hpp"
-#include "query/named_arguments.h"
+#include "query/misread_names.h"
 #include "query/postgres/fences.h"
 #include "query/postgres/syntax.h"
 #include "query/query_state.h"
@@ -68,7 +68,7 @@ void FixTables(duck::ClientContext& context, duck::QueryNode& body) {
 }
 
 void Prepare(duck::ClientContext& context, duck::QueryNode& body, uint64_t location) {
-  CheckNamedArguments(context, body);
+  CheckNames(context, body);
   FixTables(context, body);
   KeepDigitsOfLiterals(body);
   const auto move = [location](duck::optional_idx& own) {

@@ -10,6 +10,7 @@
 #include "duckdb/optimizer/optimizer_extension.hpp"
 #include "duckdb/parser/expression/list.hpp"
 #include "duckdb/parser/parsed_data/create_type_info.hpp"
+#include "duckdb/parser/parser.hpp"
 #include "duckdb/parser/statement/create_statement.hpp"
 #include "duckdb/parser/statement/explain_statement.hpp"
 #include "duckdb/parser/tableref/table_function_ref.hpp"
@@ -17,6 +18,7 @@
 #include "query/postgres/arithmetic.h"
 #include "query/postgres/casts.h"
 #include "query/postgres/checks.h"
+#include "query/postgres/estimated_results.h"
 #include "query/postgres/estimates.h"
 #include "query/postgres/fences.h"
 #include "query/postgres/frames.h"
@@ -138,6 +140,10 @@ class Translation {
   Translation(duck::ClientContext& context, duck::SQLStatement& statement, const std::string& sql,
               Parameters parameters, Values values)
       : context_(context), statement_(statement), sql_(sql), parameters_(std::move(parameters)) {
+    if (std::string blanked; duck::Parser::StripUnicodeSpaces(sql_, blanked)) {
+      throw duck::ParserException(
+          "a no-break or other wide space is a letter to PostgreSQL; write a plain blank");
+    }
     NameColumns(query(), sql_);
     Visitor{.after = [this](Parsed& place) { PutInParameter(place); }}.Visit(query());
     CastCounts(query());
@@ -411,12 +417,13 @@ void RegisterDialect(duck::DatabaseInstance& database) {
   RegisterEstimates(loader);
   RegisterFences(loader);
   RegisterJsonFields(loader);
+  RegisterMarksOfFloats(loader);
   RegisterNumeric(loader);
   RegisterRules(loader);
   RegisterSpans(loader);
   auto& steps = duck::DBConfig::GetConfig(database).optimizer_extensions;
-  steps.insert(steps.begin(),
-               {FenceStep(), PlanStep<MendCasts>(), PlanStep<GuardEstimates>(), FrameStep()});
+  steps.insert(steps.begin(), {FenceStep(), PlanStep<RefuseEstimatedResults>(),
+                               PlanStep<MendCasts>(), PlanStep<GuardEstimates>(), FrameStep()});
   steps.push_back(PlanStep<MendDifferences>());
   // The optimizer works out constants, and finds the functions of what it copies again by name.
   steps.push_back(PlanStep<CheckResults>());

@@ -201,28 +201,8 @@ class Guard {
   }
 
  private:
-  static std::string NameOf(const duck::Expression& expression) {
-    switch (expression.GetExpressionClass()) {
-      case ExpressionClass::BOUND_FUNCTION:
-        return expression.Cast<duck::BoundFunctionExpression>().function.name;
-      case ExpressionClass::BOUND_AGGREGATE:
-        return expression.Cast<duck::BoundAggregateExpression>().function.name;
-      case ExpressionClass::BOUND_WINDOW: {
-        const auto& aggregate = expression.Cast<duck::BoundWindowExpression>().aggregate;
-        return aggregate ? aggregate->name : "";
-      }
-      default:
-        return "";
-    }
-  }
-
-  static bool MakesEstimate(std::string_view name) {
-    return name.starts_with(kEstimate) ||
-           (name.starts_with(kPrefix) && IsSpread(name.substr(kPrefix.size())));
-  }
-
   bool IsEstimate(const duck::Expression& expression) const {
-    const std::string name = NameOf(expression);
+    const std::string name = FunctionOf(expression);
     if (expression.return_type != LogicalType::DOUBLE) return false;
     if (expression.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF) {
       const duck::ColumnBinding column = expression.Cast<duck::BoundColumnRefExpression>().binding;
@@ -243,7 +223,7 @@ class Guard {
 
   // `kept` is how many decimals a rounding just above it keeps.
   void Visit(ExpressionPtr& place, std::optional<int32_t> kept) {
-    const std::string name = NameOf(*place);
+    const std::string name = FunctionOf(*place);
     const bool is_cast = place->GetExpressionClass() == ExpressionClass::BOUND_CAST;
     std::vector<ExpressionPtr*> parts;
     duck::ExpressionIterator::EnumerateChildren(
@@ -299,6 +279,26 @@ ExpressionPtr Estimate(Use& use) {
 
 bool IsSpread(std::string_view aggregate) {
   return std::ranges::find(kSpreads, aggregate) != kSpreads.end();
+}
+
+std::string FunctionOf(const duck::Expression& expression) {
+  switch (expression.GetExpressionClass()) {
+    case ExpressionClass::BOUND_FUNCTION:
+      return expression.Cast<duck::BoundFunctionExpression>().function.name;
+    case ExpressionClass::BOUND_AGGREGATE:
+      return expression.Cast<duck::BoundAggregateExpression>().function.name;
+    case ExpressionClass::BOUND_WINDOW: {
+      const auto& aggregate = expression.Cast<duck::BoundWindowExpression>().aggregate;
+      return aggregate ? aggregate->name : "";
+    }
+    default:
+      return "";
+  }
+}
+
+bool MakesEstimate(std::string_view name) {
+  return name.starts_with(kEstimate) ||
+         (name.starts_with(kPrefix) && IsSpread(name.substr(kPrefix.size())));
 }
 
 void GuardEstimates(duck::ClientContext& context, duck::LogicalOperator& plan) {

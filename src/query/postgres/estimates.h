@@ -2,6 +2,7 @@
 // is an estimate: a DOUBLE that is right to its own precision.
 #pragma once
 
+#include <string>
 #include <string_view>
 
 #include "query/duck.h"
@@ -13,6 +14,9 @@ namespace lacuna::query::postgres {
 ExpressionPtr Estimate(Use& use);
 // True of the variances and standard deviations, for which `__pg_` and that name is an aggregate.
 bool IsSpread(std::string_view aggregate);
+// The name of the function or the aggregate that `expression` calls, if it is a call.
+std::string FunctionOf(const duck::Expression& expression);
+bool MakesEstimate(std::string_view name);
 
 // Rounds estimates as NUMERICs are rounded, and refuses to cast more of their digits to an exact
 // type than are sure.

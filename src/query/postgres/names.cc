@@ -104,19 +104,50 @@ std::string NameOf(duck::ParsedExpression& item, std::string_view sql) {
   return is_written ? NameOfType(cast.cast_type) : kNoName;
 }
 
-// The parser adds the keys of ARRAY(SELECT x::text ... ORDER BY x) to its items, before it is known
-// that the cast is named x too, and so is the key.
-void SortArrayByCast(duck::vector<Parsed>& items) {
-  const duck::ParsedExpression* value = items[0].get();
-  if (value->GetExpressionClass() != ExpressionClass::CAST) return;
-  while (value->GetExpressionClass() == ExpressionClass::CAST)
-    value = value->Cast<duck::CastExpression>().child.get();
-  if (value->GetExpressionClass() != ExpressionClass::COLUMN_REF) return;
-  const duck::ColumnRefExpression name(items[0]->GetAlias());
-  for (Parsed& key : items) {
-    if (key->GetAlias().starts_with("__array_internal_idx_") && key->Equals(name))
-      Replace(key, items[0]->Copy());
+// The parser makes SELECT array_agg(#1 ORDER BY keys) FROM (SELECT item, keys ...) of
+// ARRAY(SELECT item ... ORDER BY keys), before the item has its name. A key of that name is the
+// item.
+void SortArrayByItem(duck::SelectNode& outer, std::string_view sql) {
+  if (outer.from_table->type != duck::TableReferenceType::SUBQUERY) return;
+  duck::QueryNode& inner = *outer.from_table->Cast<duck::SubqueryRef>().subquery->node;
+  if (inner.type != duck::QueryNodeType::SELECT_NODE) return;
+  auto& items = inner.Cast<duck::SelectNode>().select_list;
+  if (!IsKeyOfArray(*items.back())) return;
+  const std::string name = NameOf(*items[0], sql);
+  std::set<std::string> dropped;
+  std::erase_if(items, [&](const Parsed& key) {
+    return IsKeyOfArray(*key) && key->GetExpressionClass() == ExpressionClass::COLUMN_REF &&
+           key->Cast<duck::ColumnRefExpression>().column_names == duck::vector<std::string>{name} &&
+           dropped.insert(key->GetAlias()).second;
+  });
+  const auto point = [&](Parsed& key) {
+    if (key->GetExpressionClass() == ExpressionClass::COLUMN_REF &&
+        dropped.contains(key->GetName()))
+      key = duck::make_uniq<duck::PositionalReferenceExpression>(1);
+  };
+  Visitor{.after = point}.Visit(outer.select_list[0]);
+  for (const auto& modifier : inner.modifiers) {
+    if (items.size() > 1 && modifier->type == duck::ResultModifierType::DISTINCT_MODIFIER &&
+        modifier->Cast<duck::DistinctModifier>().distinct_on_targets.empty()) {
+      throw duck::BinderException("with DISTINCT, an ARRAY can only be sorted by its item");
+    }
   }
+}
+
+// Without quotes these are never columns, whatever columns there are.
+void CallClock(Parsed& place, std::string_view sql) {
+  static const std::map<std::string, std::string> kFunctions = {
+      {"current_date", "current_date"},
+      {"current_time", "get_current_time"},
+      {"current_timestamp", "get_current_timestamp"},
+      {"localtime", "current_localtime"},
+      {"localtimestamp", "current_localtimestamp"}};
+  if (place->GetExpressionClass() != ExpressionClass::COLUMN_REF) return;
+  const auto function = kFunctions.find(WordAt(sql, *place));
+  if (function == kFunctions.end()) return;
+  Parsed call = duck::make_uniq<duck::FunctionExpression>(function->second, ListOf());
+  call->SetQueryLocation(place->GetQueryLocation());
+  Replace(place, std::move(call));
 }
 
 void NameItems(duck::SelectNode& select, std::string_view sql) {
@@ -124,7 +155,6 @@ void NameItems(duck::SelectNode& select, std::string_view sql) {
     if (item->GetExpressionClass() != ExpressionClass::COLUMN_REF && !HasStar(*item))
       item->SetAlias(NameOf(*item, sql));
   }
-  SortArrayByCast(select.select_list);
 }
 
 // The engine ignores case, so it would take one of these for the other.
@@ -162,14 +192,19 @@ void NameTable(duck::TableRef& table) {
 }  // namespace
 
 void NameColumns(duck::QueryNode& query, std::string_view sql) {
+  Visitor{.after = [&](Parsed& place) { CallClock(place, sql); }}.Visit(query);
   // Their names are never seen, and could hide those of the query around them.
   std::set<const duck::QueryNode*> in_expressions;
   const Visitor visitor{
       .node =
           [&](duck::QueryNode& node) {
             if (&node != &query || !node.modifiers.empty()) RefuseTwins(node);
-            if (node.type == duck::QueryNodeType::SELECT_NODE && !in_expressions.contains(&node))
+            if (node.type != duck::QueryNodeType::SELECT_NODE) return;
+            if (in_expressions.contains(&node)) {
+              SortArrayByItem(node.Cast<duck::SelectNode>(), sql);
+            } else {
               NameItems(node.Cast<duck::SelectNode>(), sql);
+            }
           },
       .table = NameTable,
       .before =

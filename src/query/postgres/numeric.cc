@@ -279,6 +279,10 @@ BindData BindTotal(duck::ClientContext& context, duck::AggregateFunction& functi
   const LogicalType input = arguments[0]->return_type;
   const std::string name = function.name;
   const bool is_sum = name == "__pg_sum";
+  if (is_sum && input == LogicalType::FLOAT) {
+    throw duck::NotImplementedException(
+        "PostgreSQL would round each step of a sum of REALs; write sum(x::float8)");
+  }
   if (is_sum && IsInteger(input) && input != LogicalType::BIGINT &&
       input != LogicalType::UINTEGER) {
     function = Totaller<int32_t, int64_t>(LogicalType::INTEGER, LogicalType::BIGINT);

@@ -13,6 +13,7 @@
 #include "duckdb/parser/query_node/select_node.hpp"
 #include "duckdb/parser/tableref/table_function_ref.hpp"
 #include "query/postgres/draws.h"
+#include "query/postgres/estimated_results.h"
 #include "query/postgres/estimates.h"
 #include "query/postgres/formulas.h"
 #include "query/postgres/numeric.h"
@@ -312,8 +313,9 @@ class Rewriter {
         auto& window = expression.Cast<duck::WindowExpression>();
         PlaceNulls(window.orders);
         PlaceNulls(window.arg_orders);
-        if (window.function_name == "ntile") return RuleCall("as count", ListOf(window.Copy()));
-        return Aggregate(window, window.function_name);
+        if (window.function_name != "ntile") return Aggregate(window, window.function_name);
+        for (Parsed& count : window.children) ApplyRule("as buckets", count);
+        return RuleCall("as count", ListOf(window.Copy()));
       }
       case ExpressionClass::FUNCTION:
         return Function(expression.Cast<duck::FunctionExpression>(), in_unnest);
@@ -340,7 +342,8 @@ class Rewriter {
     if (exact::ExactType({&text, 1})) return CastTo(BareNumeric(), Literal(Value(text)));
     if (text.find_first_of("eE") != std::string::npos &&
         std::isnormal(constant.value.GetValue<double>())) {
-      return nullptr;
+      return duck::make_uniq<duck::FunctionExpression>(kLongLiteral,
+                                                       ListOf(Literal(constant.value)));
     }
     throw duck::NotImplementedException("%s has over 38 digits", text);
   }

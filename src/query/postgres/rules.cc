@@ -9,8 +9,11 @@
 #include "duckdb/common/vector_operations/unary_executor.hpp"
 #include "duckdb/planner/expression/bound_case_expression.hpp"
 #include "duckdb/planner/expression/bound_comparison_expression.hpp"
+#include "duckdb/planner/expression/bound_subquery_expression.hpp"
+#include "duckdb/planner/expression_iterator.hpp"
 #include "query/postgres/arithmetic.h"
 #include "query/postgres/casts.h"
+#include "query/postgres/estimated_results.h"
 #include "query/postgres/estimates.h"
 #include "query/postgres/json_fields.h"
 #include "query/postgres/numeric.h"
@@ -210,6 +213,19 @@ ExpressionPtr Counting(Use& use) {
   return PlainCast(use.context, use.Take(0), LogicalType::INTEGER);
 }
 
+// PostgreSQL reads the argument of ntile on a partition's first row, and the engine on each.
+ExpressionPtr Buckets(Use& use) {
+  bool varies = use.arguments[0]->IsVolatile();
+  duck::ExpressionIterator::EnumerateExpression(use.arguments[0], [&](duck::Expression& part) {
+    varies = varies || part.GetExpressionClass() == duck::ExpressionClass::BOUND_COLUMN_REF ||
+             (part.GetExpressionClass() == duck::ExpressionClass::BOUND_SUBQUERY &&
+              part.Cast<duck::BoundSubqueryExpression>().IsCorrelated());
+  });
+  if (!varies) return use.Take(0);
+  throw duck::NotImplementedException(
+      "the argument of ntile must be the same for all rows; write a number or a subquery");
+}
+
 // The first argument, in as many bits as the widest of the others if they are all integers.
 ExpressionPtr AsWideAsOthers(Use& use) {
   for (size_t i = 1; i < use.arguments.size(); ++i) {
@@ -240,6 +256,13 @@ ExpressionPtr Percentile(Use& use) {
     throw duck::NotImplementedException("percentile_cont of INTERVALs takes one fraction a call");
   use.Cast(2, LogicalType::DOUBLE);
   return Call(use.context, "__pg_percentile", use.Take(1), use.Take(2));
+}
+
+// The second argument is a null of the type.
+ExpressionPtr WrittenCast(Use& use) {
+  ExpressionPtr value = CastAs(use.context, use.Take(0), use.Type(1));
+  if (use.Type(1) != LogicalType::DOUBLE) return value;
+  return Call(use.context, kAskedFloat, std::move(value));
 }
 
 using Rule = ExpressionPtr (*)(Use&);
@@ -306,6 +329,7 @@ const std::map<std::string, Rule>& Rules() {
       {"json #>>", JsonField},
       {"as joiner", Joiner},
       {"as continuous", Continuous},
+      {"as buckets", Buckets},
       {"as count", Counting},
       {"as wide as", AsWideAsOthers},
       {"as compared", Compared},
@@ -315,7 +339,7 @@ const std::map<std::string, Rule>& Rules() {
       {"joined parts", NotBytes},
       {"json parts", Printable},
       {"text parts", Printable},
-      {"as type", [](Use& use) { return CastAs(use.context, use.Take(0), use.Type(1)); }},
+      {"as type", WrittenCast},
       {"as numeric", [](Use& use) { return AsNumeric(use.context, use.Take(0)); }},
       {"as rounded", [](Use& use) { return AsNumeric(use.context, use.Take(0), true); }},
       {"as numerics", [](Use& use) { return AsNumerics(use.context, use.Take(0)); }}};

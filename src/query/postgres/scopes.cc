@@ -123,6 +123,7 @@ class Resolver {
     } else {
       // The binder reads these nodes, and not the copies in `cte_map`.
       const WithItem inner{query.Cast<duck::CTENode>(), with};
+      RefuseLaterItems(inner.item);
       const bool sees_itself = inner.item.query->type == QueryNodeType::RECURSIVE_CTE_NODE;
       Query(*inner.item.query, outer, sees_itself ? &inner : with);
       Query(*inner.item.child, outer, &inner);
@@ -130,6 +131,26 @@ class Resolver {
   }
 
  private:
+  // Under WITH RECURSIVE an item sees those after it, but the engine would look for a table.
+  void RefuseLaterItems(duck::CTENode& item) {
+    const auto check = [&](const duck::TableRef& table) {
+      if (table.type != TableReferenceType::BASE_TABLE) return;
+      const auto& named = table.Cast<duck::BaseTableRef>();
+      for (const duck::QueryNode* later = item.child.get(); later->type == QueryNodeType::CTE_NODE;
+           later = later->Cast<duck::CTENode>().child.get()) {
+        if (!named.schema_name.empty() ||
+            !StringUtil::CIEquals(later->Cast<duck::CTENode>().ctename, named.table_name) ||
+            !tokens_.HasKeyword("recursive")) {
+          continue;
+        }
+        throw duck::NotImplementedException(
+            "a CTE can't read a later one; put \"%s\" before \"%s\"", named.table_name,
+            item.ctename);
+      }
+    };
+    if (item.child->type == QueryNodeType::CTE_NODE) Visitor{.table = check}.Visit(*item.query);
+  }
+
   // UNION BY NAME is Lacuna's own, and needs the names that a star has there.
   void NameTwinsApart(duck::QueryNode& query) {
     if (query.type == QueryNodeType::SET_OPERATION_NODE)

@@ -61,6 +61,9 @@ void Visitor::Visit(duck::TableRef& from) const {
     for (Parsed& aggregate : pivot.aggregates) Visit(aggregate);
     for (duck::PivotColumn& column : pivot.pivots) {
       for (Parsed& key : column.pivot_expressions) Visit(key);
+      for (duck::PivotColumnEntry& entry : column.entries) {
+        if (entry.expr && !pivot.unpivot_names.empty()) Visit(entry.expr);
+      }
     }
   } else if (from.type == TableReferenceType::TABLE_FUNCTION) {
     Walk::EnumerateChildren(*from.Cast<duck::TableFunctionRef>().function,
@@ -113,6 +116,10 @@ void SimplifyUntypedAny(duck::QueryNode& query) {
                        any.comparison_type, std::move(any.child), std::move(*array)));
   };
   Visitor{.after = simplify}.Visit(query);
+}
+
+bool IsKeyOfArray(const duck::ParsedExpression& item) {
+  return item.GetAlias().starts_with("__array_internal_idx_");
 }
 
 bool HasStar(const duck::ParsedExpression& expression) {

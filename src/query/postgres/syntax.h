@@ -38,6 +38,8 @@ Parsed* ArrayOfAny(duck::ParsedExpression& expression);
 duck::Value* UntypedValue(duck::ParsedExpression& expression);
 // Makes `x = '1'` of each `x = ANY(text)`, which can't be bound before its text has a type.
 void SimplifyUntypedAny(duck::QueryNode& query);
+// Whether the parser has added it to a select list for the ORDER BY of ARRAY(SELECT ...).
+bool IsKeyOfArray(const duck::ParsedExpression& item);
 bool HasStar(const duck::ParsedExpression& expression);
 // Null unless it is `*` or `t.*`, with none of Lacuna's additions.
 const duck::StarExpression* AsPlainStar(const duck::ParsedExpression& expression);

@@ -35,6 +35,13 @@ bool Tokens::IsInLateral(duck::optional_idx location) {
   return index < tokens_.size() && tokens_[index].in_lateral;
 }
 
+bool Tokens::HasKeyword(std::string_view keyword) const {
+  return std::ranges::any_of(duck::Parser::Tokenize(sql_), [&](const duck::SimplifiedToken& token) {
+    return token.type == duck::SimplifiedTokenType::SIMPLIFIED_TOKEN_KEYWORD &&
+           ToLower(std::string_view(sql_).substr(token.start, keyword.size())) == keyword;
+  });
+}
+
 std::string Tokens::TableOfStarArgument(duck::optional_idx location) {
   size_t open = IndexAt(location) + 1;
   while (From(open).starts_with('.')) open += 2;  // The function has a schema.

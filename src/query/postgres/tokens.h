@@ -17,6 +17,8 @@ class Tokens {
 
   // Whether that place is inside LATERAL (...).
   bool IsInLateral(duck::optional_idx location);
+  // Whether some keyword starts so. `keyword` is in lower case.
+  bool HasKeyword(std::string_view keyword) const;
   // The t of a call f(t.*) that starts there, or else nothing.
   std::string TableOfStarArgument(duck::optional_idx location);
 

@@ -1,6 +1,6 @@
 """Prints what a driver gets from a server: python postgres_drivers.py DRIVER SOCKET_FOLDER.
 
-It runs in .conda-drivers. See test_postgres_dialect.py.
+It runs in .conda-drivers, or for `reflection` in .conda-sqlalchemy. See test_postgres_dialect.py.
 """
 
 import asyncio
@@ -85,6 +85,19 @@ async def with_sqlalchemy_on_asyncpg():
         t = await db.run_sync(lambda sync: sa.Table("t", sa.MetaData(), autoload_with=sync))
         show(await db.execute(sa.select(t).where(t.c.size.in_([7, 100])).order_by(t.c.id).limit(2)))
     await engine.dispose()
+
+
+def with_reflection():
+    import sqlalchemy as sa
+
+    engine = sa.create_engine(f"postgresql+psycopg://me@/lacuna?host={FOLDER}")
+    t = sa.Table("t", sa.MetaData(), autoload_with=engine)
+    print(repr(t), sa.inspect(engine).get_table_options("t"))
+    everything = sa.MetaData()
+    everything.reflect(engine, views=True)
+    print(repr(everything.tables["t"]))
+    with engine.connect() as db:
+        show(db.execute(sa.select(t).where(t.c.size.in_([7, 100])).order_by(t.c.id)))
 
 
 def with_adbc():

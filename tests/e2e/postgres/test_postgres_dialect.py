@@ -11,7 +11,7 @@ import psycopg
 import pytest
 
 from harness.postgres import postgres_for, real_postgres
-from support.postgres_clients import DRIVERS_PYTHON, JDBC_DRIVER, certificate
+from support.postgres_clients import DRIVERS_PYTHON, JDBC_DRIVER, SQLALCHEMY_PYTHON, certificate
 from support.postgres_statements import (
     ANSWERED,
     COLUMNS,
@@ -203,11 +203,71 @@ def test_doubtful_statements_are_refused_or_answered_alike(pair):
 
 
 def test_estimates_are_floats_that_are_right_to_their_precision(pair):
-    for sql in ESTIMATED:
+    for bare in ESTIMATED:
+        assert answer(pair[0], bare) == REFUSED, bare
+        sql = f"SELECT x::float8 FROM ({bare}) q(x)"
         ours, real = ([row[0] for row in db.execute(sql)] for db in pair)
         assert {type(value) for value in ours} <= {float, type(None)}, sql
         nearest = [value if value is None else float(value) for value in real]
         assert ours == pytest.approx(nearest, rel=1e-15, abs=0), sql
+
+
+@pytest.mark.parametrize(
+    "sql, words",
+    [
+        ("SELECT sqrt(2.0)::text", "Ask for a float"),
+        ("SELECT 1e40", "Ask for a float"),
+        ("WITH s AS (SELECT stddev(id) AS d FROM t) SELECT d FROM s UNION ALL SELECT 1", "Ask for a float"),
+        ("SELECT (SELECT array_agg(2 * ln(id + 0.5)) FROM t)", "Ask for a float"),
+        ("SELECT sum(f4) FROM t", "sum of REALs"),
+        ("SELECT ntile(id) OVER (ORDER BY id) FROM t", "same for all rows"),
+        ("SELECT ntile((SELECT id)) OVER (ORDER BY id) FROM t", "same for all rows"),
+        ("WITH RECURSIVE a AS (SELECT id FROM t), t AS (SELECT 2 AS id) SELECT id FROM a", "a later one"),
+        ("SELECT CAST(1.23456 AS\xa0numeric)::text", "plain blank"),
+        ("SELECT ARRAY(SELECT DISTINCT unnest(ARRAY[7]) FROM t ORDER BY id)", "sorted by its item"),
+        ("SELECT abs(id), sum(id) AS id FROM t GROUP BY 1 HAVING abs(id) > 4", "another name"),
+        ("UNPIVOT (SELECT 7 AS a) ON a / 2", "between integers"),
+    ],
+)  # fmt: skip
+def test_what_would_differ_from_postgresql_is_refused(pair, sql, words):
+    with pytest.raises(psycopg.Error, match=words):
+        pair[0].execute(sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT stddev(id::float8), sqrt(6.25) * max(f8), 1e300::float8, stddev(id) > 1 FROM t WHERE id < 4",
+        "WITH s AS (SELECT stddev(id) AS d, max(f8) AS m FROM t) SELECT m FROM s UNION ALL SELECT 1",
+        "SELECT ntile((SELECT 2)) OVER (ORDER BY id) FROM t ORDER BY id",
+        "WITH a AS (SELECT max(id) FROM t), t AS (SELECT 2 AS id) SELECT * FROM a, t",
+        "SELECT ARRAY(SELECT CASE WHEN n > 2 THEN 0 ELSE n END FROM generate_series(1, 3) n ORDER BY n)",
+        "SELECT ARRAY(SELECT abs(abs) FROM generate_series(-2, 1) abs ORDER BY abs DESC LIMIT 3)",
+        "SELECT ARRAY(SELECT l[2] FROM (VALUES (ARRAY[1, 9]), (ARRAY[2, 3])) v(l) ORDER BY l)",
+        """SELECT (SELECT localtimestamp) > '2020-01-01', "localtimestamp" FROM (SELECT 1 AS "localtimestamp") x""",
+        """SELECT current_date > '2020-01-01' FROM (SELECT 1 AS "current_date") x""",
+        "SELECT current_setting('default_table_' || 'access_method')",
+    ],
+)  # fmt: skip
+def test_the_neighbours_of_what_is_refused_are_answered_alike(pair, sql):
+    assert_alike(pair, sql)
+
+
+def test_a_rounded_estimate_is_postgresqls_number(pair):
+    sql = "SELECT round(stddev(size), 2), floor(sqrt(20.0)) FROM t"
+    ours, real = (db.execute(sql).fetchone() for db in pair)
+    assert list(ours) == [float(value) for value in real]
+
+
+def test_a_cursor_gives_no_rows_in_a_zone_that_the_session_has_left(pair):
+    db = pair[0]
+    db.execute("DECLARE c CURSOR WITH HOLD FOR SELECT tz, tz::date FROM t")
+    assert len(db.execute("FETCH 2 FROM c").fetchall()) == 2
+    db.execute("SET TIME ZONE 'Asia/Tokyo'")
+    with pytest.raises(psycopg.NotSupportedError, match="began in the time zone UTC"):
+        db.execute("FETCH 2 FROM c")
+    db.execute("SET TIME ZONE 'UTC'")
+    assert len(db.execute("FETCH ALL FROM c").fetchall()) == ROWS.num_rows - 2
 
 
 @pytest.mark.parametrize(
@@ -406,6 +466,13 @@ def printed(*argv):
 def test_other_drivers_get_the_same(servers, driver):
     script = Path(__file__).with_name("postgres_drivers.py")
     ours, real = (printed(DRIVERS_PYTHON, script, driver, server.folder) for server in servers)
+    assert ours == real
+
+
+@pytest.mark.skipif(not SQLALCHEMY_PYTHON.exists(), reason="needs `make lakes`")
+def test_sqlalchemy_2_1_reflects_the_same(servers):
+    script = Path(__file__).with_name("postgres_drivers.py")
+    ours, real = (printed(SQLALCHEMY_PYTHON, script, "reflection", one.folder) for one in servers)
     assert ours == real
 
 

@@ -1,6 +1,7 @@
 """Each patch in engine/patches that changes an answer, with the right value or its refusal."""
 
 import itertools
+import re
 
 import pytest
 
@@ -581,7 +582,7 @@ CASES = {
         (f"SELECT count(*) AS n, size >= 100 AS block FROM {SIZES} GROUP BY ALL HAVING block", ["3"]),
         (f"SELECT count(*) AS n, size // 100 AS lot FROM {SIZES} GROUP BY ALL HAVING size // 100 = 0 AND n > 1", ["3"]),
         (f"SELECT (SELECT n FROM (SELECT size // 100, count(*) AS n FROM {SIZES} GROUP BY ALL HAVING size // 100 = k)) FROM range(3) r(k) ORDER BY k", ["3", None, "1"]),
-        (f"SELECT sum(size) AS size, t.size < 9 FROM {SIZES} GROUP BY ALL HAVING size < 9", ["6"]),
+        (f"SELECT sum(size) AS size, t.size < 9 FROM {SIZES} GROUP BY ALL HAVING sum(size) < 9 AND t.size < 9", ["6"]),
         (f"SELECT count(*), s COLLATE NOCASE AS k FROM {CASED} GROUP BY ALL HAVING k <> 'MSFT'", ["2"]),
         (f"SELECT y FROM (SELECT a % 2 AS x, x + 100 AS y FROM {ODD_AND_EVEN} GROUP BY 1, x HAVING x = 1)", ["101"]),
         (f"SELECT DISTINCT y FROM (SELECT a % 2 AS x, a % 3 AS \"0\", x + 100 AS y FROM {ODD_AND_EVEN} GROUP BY 1, \"0\") ORDER BY y", ["100", "101"]),
@@ -682,11 +683,31 @@ CASES = {
         ("SELECT [price * 2 FOR Price IN [1, 2]] FROM (SELECT 100 AS price)", ["[2, 4]"]),
         ("SELECT b FROM (SELECT max(COLUMNS(* REPLACE coalesce(b, a) AS a)) FROM (VALUES (10, 1), (20, NULL)) t(a, b))", ["1"]),
         ("SELECT z FROM (SELECT max(COLUMNS(* RENAME a AS z)) FROM range(2) t(a))", ["1"]),
+        ("SELECT x FROM (SELECT max(COLUMNS(* REPLACE (x * 2 AS x))) FROM range(2) t(x))", ["2"]),
+        ("SELECT l FROM (SELECT 5 AS x, x * 2 AS y, list_transform([1], lambda x: y) AS l)", ["[10]"]),
+        ("SELECT l FROM (SELECT 5 AS x, [z + x FOR z IN [1]] AS y, [[y[1] + x + z FOR z IN [8]] FOR x IN [7]] AS l)", ["[[21]]"]),
+        *(
+            (f"SELECT 5 AS x, x * 2 AS y, {item} FROM range(1) {clause} [y FOR x IN [1]] = [10]", ["5"])
+            for item, clause in [("1", "WHERE"), ("count(*)", "HAVING"), ("rank() OVER ()", "QUALIFY")]
+        ),
+        *(
+            (f"""SELECT {key} AS j FROM (SELECT '{{"a": 1}}' AS j, 'a' AS k) GROUP BY {keys} HAVING ({key}) = '1'""", ["1"])
+            for key in ("j->'a'", "j->k", "upper(j->'a')")
+            for keys in ("1", "ALL")
+        ),
+        ("SELECT x - 1 AS x FROM range(3, 4) t(x) GROUP BY 1 HAVING [z + (x - 1) FOR z IN [1]] = [3]", ["2"]),
+        ("SELECT abs(x), sum(x) AS x FROM (VALUES (3), (3)) t(x) GROUP BY 1 HAVING abs(x) > 4", Refused("both a column and an alias")),
+        (f"SELECT sum(size) AS size, t.size < 9 FROM {SIZES} GROUP BY ALL HAVING size < 9", Refused("both a column and an alias")),
+        ("SELECT abs(x), sum(x) AS x FROM (VALUES (3), (3)) t(x) GROUP BY 1 HAVING sum(abs(x)) > 4 AND geomean(abs(x)) > 1 AND x > 4", ["3"]),
+        ("SELECT sum(x) AS x, sum(x) / count(*) FROM (VALUES (3), (3)) t(x) GROUP BY ALL HAVING sum(x) / count(*) > 1", ["6"]),
         ("SELECT * SIMILAR TO 'ask|bid' FROM (SELECT 1 AS bid_size, 2 AS bid)", ["2"]),
     ],
     "wrong-twins": [
         ("SELECT concat(*COLUMNS('s')) FROM (SELECT 'a' AS s) GROUP BY s, ROLLUP (concat(s)) ORDER BY 1", ["a", None]),
         ("SELECT round(x, digits := -1) FROM (SELECT 12 AS x) GROUP BY x, ROLLUP (round(x, -1)) ORDER BY 1", ["10", None]),
+        ("SELECT struct_pack(z := x) FROM range(1) t(x) GROUP BY struct_pack(x), x", ["{'z': 0}"]),
+        ("SELECT fdiv(8, 2) = fdiv(y := 8, x := 2) FROM range(1) GROUP BY fdiv(8, 2)", ["false"]),
+        ("SELECT fdiv(y := y, x := x) FROM (SELECT 2 AS y, 8 AS x) GROUP BY fdiv(y, x), x, y", ["4.0"]),
         ("SELECT {b: x}, {a: x} FROM range(1) t(x) GROUP BY 2, x", ["{'b': 0}"]),
         ("SELECT list_append(l := a, e := b), count(*) FROM (SELECT []::INT[] AS a, NULL AS b) GROUP BY list_append(L := a, e := b)", ["[NULL]"]),
         ("SELECT fdiv(y := a, x := b), fdiv(x := a, y := b) FROM (SELECT 2 AS a, 8 AS b) GROUP BY 2, a, b", ["4.0"]),
@@ -851,6 +872,20 @@ def test_question_marks_are_numbered_as_written(shared_cluster, sql, params, rig
 )  # fmt: skip
 def test_a_pivot_finds_its_columns_in_the_ctes_of_its_scope(shared_cluster, sql):
     assert ask(shared_cluster.host, sql).to_pylist() == [{"n": 1, "b": 1}]
+
+
+def test_a_pivot_finds_its_columns_beside_a_cte_with_a_parameter(shared_cluster):
+    sql = "WITH c AS (FROM (VALUES (5, 'b'), (6, 'a')) v(n, k) WHERE n = ?) PIVOT c ON k"
+    assert ask(shared_cluster.host, sql, params=[5]).to_pylist() == [{"n": 5, "b": 1}]
+
+
+def test_the_readme_lists_each_patch_once_and_each_kind_in_order():
+    kinds = (ROOT / "engine/README.md").read_text().split("\n### ")[1:]
+    listed = [re.findall(r"^- `([a-z-]+)`", kind, re.MULTILINE) for kind in kinds]
+    patches = sorted(path.name for path in (ROOT / "engine/patches").glob("*.patch"))
+    files = [[f"{name}.patch" for name in kind] for kind in listed]
+    assert sorted(itertools.chain(*files)) == patches
+    assert files == [sorted(kind) for kind in files]
 
 
 def test_every_patch_has_a_test():

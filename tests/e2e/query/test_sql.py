@@ -245,11 +245,70 @@ def test_an_anti_join_that_statistics_rule_out_keeps_its_columns(shared_cluster,
         "date_diff('day', enddate := DATE '2027-01-05', startdate := DATE '2027-01-01')",
         'lag(1, "default" := 0) OVER ()',
         "(SELECT arg_max(val := 1, arg := 2))",
+        "* FROM query('SELECT pow(y := 3, x := 2)')",
+        "* FROM (UNPIVOT (SELECT 2 AS a) ON pow(y := 3, x := a))",
+        "lag(1, default_value := 0) OVER ()",
+        "nth_value(nth := 1, expr := 2) OVER ()",
+        "concat_ws(string := 'a', separator := ',')",
+        "substr('abc', len := 2)",
+        "if(true, otherwise := 1, then_value := 2)",
     ],
 )
 def test_names_that_would_reorder_a_built_in_functions_arguments_are_refused(shared_cluster, call):
     with pytest.raises(QueryFailed, match="by position"):
         ask(shared_cluster.host, f"SELECT {call}")
+
+
+@pytest.mark.parametrize("item", ["* REPLACE -x AS x", "-COLUMNS('x')"])
+def test_a_key_of_an_array_that_a_star_may_name_is_refused(shared_cluster, item):
+    sql = f"SELECT ARRAY(SELECT {item} FROM range(2) t(x) ORDER BY {{}})"
+    with pytest.raises(QueryFailed, match="write ORDER BY 1"):
+        ask(shared_cluster.host, sql.format("x"))
+    assert ask(shared_cluster.host, sql.format("1"))[0].to_pylist() == [[-1, 0]]
+    assert ask(shared_cluster.host, sql.format("t.x"))[0].to_pylist() == [[0, -1]]
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "p = 2",
+        "p = 2.0",
+        "p IN (1, 2)",
+        "CASE p WHEN 2 THEN true END",
+        "(('[' || p || ']')::JSON->0) = 2",
+        "'[' || p || ']' = [2]",
+        "p::ENUM('1.96', '2.00', '20e-1') = 2",
+        "EXISTS (FROM (SELECT p) JOIN (SELECT 2 AS p) USING (p))",
+    ],
+)
+def test_a_column_of_text_is_never_rounded_in_a_comparison(shared_cluster, condition):
+    sql = f"SELECT count(*) FROM unnest(?) t(p) WHERE {condition}"
+    assert ask(shared_cluster.host, sql, params=[["2.00", "20e-1", None]])[0].to_pylist() == [2]
+    with pytest.raises(QueryFailed, match="'1.96' has more places"):
+        ask(shared_cluster.host, sql, params=[["2.00", "1.96"]])
+
+
+def test_a_column_of_text_is_never_cut_to_an_interval_or_a_list_of_dates(shared_cluster):
+    sql = "SELECT p = INTERVAL 1 SECOND FROM unnest(?) t(p)"
+    assert ask(shared_cluster.host, sql, params=[["1 s", "1 month"]])[0].to_pylist() == [
+        True,
+        False,
+    ]
+    with pytest.raises(QueryFailed, match="has more places"):
+        ask(shared_cluster.host, sql, params=[["1.0000001 s"]])
+    sql = "SELECT p = [DATE '2027-01-05'] FROM (VALUES ('[2027-01-05 10:00:00]')) t(p)"
+    with pytest.raises(QueryFailed, match="cast it"):
+        ask(shared_cluster.host, sql)
+
+
+def test_a_written_cast_still_rounds_text(shared_cluster):
+    sql = "SELECT p::INT = 2 FROM (VALUES ('1.96')) t(p)"
+    assert ask(shared_cluster.host, sql)[0].to_pylist() == [True]
+
+
+def test_unpivot_keeps_the_digits_of_a_literal(shared_cluster):
+    sql = "UNPIVOT (SELECT 0 AS n) ON n + epoch_ns(TIMESTAMP '1970-01-01 00:00:00.000000001')"
+    assert ask(shared_cluster.host, sql)["value"].to_pylist() == [1]
 
 
 def test_names_of_arguments_in_their_order_are_taken(shared_cluster):

@@ -6,6 +6,7 @@ from pathlib import Path
 from harness.program import ROOT
 
 DRIVERS_PYTHON = ROOT / ".conda-drivers/bin/python"
+SQLALCHEMY_PYTHON = ROOT / ".conda-sqlalchemy/bin/python"
 JDBC_DRIVER = Path("/usr/share/java/postgresql.jar")
 
 

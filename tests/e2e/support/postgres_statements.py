@@ -95,7 +95,7 @@ ANSWERED = selects(r"""
     SELECT round(avg(px), 2), sum(big) / count(*), sum(px * size) / sum(size), avg(DISTINCT size) FROM t
     SELECT sum(px) / count(px), avg(size), sum(size) FROM t WHERE id > 7
     SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY px)::numeric(12, 8), percentile_disc(0.5) WITHIN GROUP (ORDER BY px) FROM t
-    SELECT stddev(size)::numeric(10, 4), max(f8)::numeric, round(variance(f8)::numeric, 3), stddev(size) FILTER (WHERE id = 1) FROM t
+    SELECT stddev(size)::numeric(10, 4), max(f8)::numeric, round(variance(f8)::numeric, 3), (stddev(size) FILTER (WHERE id = 1))::float8 FROM t
     SELECT id FROM t ORDER BY size DESC, id
     SELECT id FROM t ORDER BY px DESC LIMIT 2
     SELECT id FROM t ORDER BY px DESC NULLS LAST LIMIT '2' OFFSET '1'
@@ -284,7 +284,7 @@ REPEATED = [
     ("ts - ts < $1 AND ts - ts > $1 - INTERVAL '2 hours'", "1 hour"), ("id > $1 AND id < $1 + 3", "1"),
 ]  # fmt: skip
 
-# PostgreSQL gives NUMERICs for these, and Lacuna the nearest floats.
+# PostgreSQL gives NUMERICs for these, and Lacuna the nearest floats if it is asked for floats.
 ESTIMATED = selects("""
     sqrt(px + 3) ¦ ln(1 + id * 0.00000000000000000001) ¦ log(px + 3) ¦ log(2, id) ¦ exp(px) ¦ power(1.00000010000000000, 10000000 * id) ¦ (px - 1) ^ 3
     stddev(big) OVER (ORDER BY id) ¦ variance(size + 1800000000000000000) OVER (ORDER BY id ROWS 2 PRECEDING) ¦ var_pop(px + 10000000000000) OVER () ¦ stddev_pop(px) OVER (PARTITION BY ok)

@@ -26,6 +26,7 @@
 #include "query/types/exact_numbers.h"
 #include "query/types/expressions.h"
 #include "query/types/file_types.h"
+#include "query/types/rounded_text.h"
 #include "query/types/time/digits.h"
 #include "query/types/time/parts.h"
 #include "query/types/time/text.h"
@@ -65,15 +66,18 @@ bool IsCoarse(const LogicalType& type) {
          type.id() == LogicalTypeId::TIMESTAMP_MS;
 }
 
-// The cast of text that the binder has added for a comparison, if `side` is one. Such a
-// cast has the location of its text, and one that is written in the SQL has its own.
-BoundCastExpression* AsAddedCastOfText(duck::Expression& side) {
+// The cast that the binder has added for a comparison, if `side` is one. Such a cast has the
+// location of its operand, and one that is written in the SQL has its own.
+BoundCastExpression* AsAddedCast(duck::Expression& side) {
   BoundCastExpression* cast = AsCast(side);
-  if (cast == nullptr || cast->try_cast || cast->child->return_type != LogicalType::VARCHAR ||
-      !(cast->GetQueryLocation() == cast->child->GetQueryLocation())) {
-    return nullptr;
-  }
-  return cast;
+  const bool is_added = cast != nullptr && !cast->try_cast &&
+                        cast->GetQueryLocation() == cast->child->GetQueryLocation();
+  return is_added ? cast : nullptr;
+}
+
+BoundCastExpression* AsAddedCastOfText(duck::Expression& side) {
+  BoundCastExpression* cast = AsAddedCast(side);
+  return cast != nullptr && cast->child->return_type == LogicalType::VARCHAR ? cast : nullptr;
 }
 
 BoundCastExpression* AsAddedCastToTime(duck::Expression& side) {
@@ -271,9 +275,22 @@ class Mender : public duck::LogicalOperatorVisitor {
     time = BoundCastExpression::AddCastToType(context_, std::move(time), type);
   }
 
+  // Any other text fails where it would be rounded.
+  void GuardPlaces(ExpressionPtr& side) {
+    if (side->GetExpressionClass() == ExpressionClass::BOUND_FUNCTION) {
+      auto& call = side->Cast<duck::BoundFunctionExpression>();
+      // The binder puts this around the sides of a comparison of intervals.
+      if (call.function.name == "normalized_interval") GuardPlaces(call.children[0]);
+    }
+    const BoundCastExpression* cast = AsAddedCast(*side);
+    if (cast != nullptr && !(HasPostgresMeaning(*cast) && cast->child->IsFoldable()))
+      ForbidRounding(context_, side);
+  }
+
   void CompareExactly(const std::vector<ExpressionPtr*>& sides) {
     KeepTextWhole(sides);
     KeepPlaces(sides);
+    for (ExpressionPtr* side : sides) GuardPlaces(*side);
     if (std::ranges::none_of(sides, [](ExpressionPtr* side) { return IsRoundedConstant(**side); }))
       return;
     const LogicalType& nanos = *NanoType((*sides[0])->return_type);
@@ -284,6 +301,7 @@ class Mender : public duck::LogicalOperatorVisitor {
     auto* lambda = dynamic_cast<duck::ListLambdaBindData*>(call.bind_info.get());
     if (lambda != nullptr && lambda->lambda_expr) VisitExpression(&lambda->lambda_expr);
     if (!Searches(call)) return;
+    GuardPlaces(call.children[0]);
     ExpressionPtr& sought = call.children[1];
     const LogicalType before = sought->return_type;
     CompareExactly({&sought});
@@ -319,6 +337,7 @@ void RegisterUncutText(duck::ExtensionLoader& loader) {
                                 LogicalType::VARCHAR, PassUncutText);
   function.errors = duck::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
   loader.RegisterFunction(std::move(function));
+  RegisterUnroundedText(loader);
 }
 
 void MendTimeCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {

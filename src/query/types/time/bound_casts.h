@@ -6,7 +6,7 @@
 
 namespace lacuna::query {
 
-// The function by which MendTimeCasts checks text.
+// The functions by which MendTimeCasts checks text.
 void RegisterUncutText(duck::ExtensionLoader& loader);
 
 // Call it on each plan before it is optimized. Afterwards no comparison rounds a constant or text,

@@ -11,8 +11,10 @@
 #include "duckdb/parser/expression/function_expression.hpp"
 #include "duckdb/parser/expression/subquery_expression.hpp"
 #include "duckdb/parser/parsed_expression_iterator.hpp"
+#include "duckdb/parser/tableref/pivotref.hpp"
 #include "duckdb/parser/tableref/showref.hpp"
 #include "duckdb/parser/tableref/subqueryref.hpp"
+#include "query/misread_names.h"
 #include "query/types/file_types.h"
 #include "query/types/time/digits.h"
 #include "query/types/time/text.h"
@@ -75,6 +77,14 @@ void Mend(ParsedPtr& expression) {
   }
 }
 
+// The engine's walk leaves out the list after UNPIVOT's ON.
+void MendUnpivot(duck::PivotRef& table) {
+  if (table.unpivot_names.empty()) return;
+  for (duck::PivotColumnEntry& entry : table.pivots[0].entries) {
+    if (entry.expr) Mend(entry.expr);
+  }
+}
+
 struct OriginalReplace : duck::TableFunctionInfo {
   explicit OriginalReplace(duck::table_function_bind_replace_t function) : replace(function) {}
   duck::table_function_bind_replace_t replace;
@@ -91,6 +101,8 @@ LogicalType WithOwnNanos(const LogicalType& type) {
 void KeepDigitsOfLiterals(duck::QueryNode& query) {
   duck::ParsedExpressionIterator::EnumerateQueryNodeChildren(
       query, Mend, [](duck::TableRef& table) {
+        if (table.type == duck::TableReferenceType::PIVOT)
+          MendUnpivot(table.Cast<duck::PivotRef>());
         if (table.type != duck::TableReferenceType::SHOW_REF) return;
         if (const auto& described = table.Cast<duck::ShowRef>().query)
           KeepDigitsOfLiterals(*described);
@@ -104,6 +116,7 @@ void KeepDigitsInQueryFunction(duck::ExtensionLoader& loader) {
     function.function_info = duck::make_shared_ptr<OriginalReplace>(function.bind_replace);
     function.bind_replace = [](duck::ClientContext& context, duck::TableFunctionBindInput& input) {
       auto table = input.info->Cast<OriginalReplace>().replace(context, input);
+      CheckNames(context, *table->Cast<duck::SubqueryRef>().subquery->node);
       KeepDigitsOfLiterals(*table->Cast<duck::SubqueryRef>().subquery->node);
       return table;
     };

@@ -14,7 +14,7 @@ duck::LogicalType WithOwnNanos(const duck::LogicalType& type);
 void KeepDigitsOfLiterals(duck::QueryNode& query);
 void KeepDigitsOfLiterals(duck::unique_ptr<duck::ParsedExpression>& expression);
 
-// Does the same for the SQL that the table function `query` is given.
+// Does the same for the SQL that the table function `query` is given, and checks its names.
 void KeepDigitsInQueryFunction(duck::ExtensionLoader& loader);
 
 }  // namespace lacuna::query
