@@ -56,8 +56,9 @@ struct HeadsReply {
     std::vector<Version> partners;
     // Later tables of the name whose grace is over too: their first and last versions.
     std::map<uint64_t, uint64_t> freed;
-    uint64_t undoable = 0;  // The last version of the latest table that can be brought back.
-    std::string state;      // If asked for: the table's entry in the catalog, which is JSON.
+    uint64_t undoable = 0;   // The last version of the latest table that can be brought back.
+    std::string state;       // If asked for: the table's entry in the catalog, which is JSON.
+    int64_t dropped_ms = 0;  // If `dropped`: when, or 0 if that was not recorded.
   };
 
   std::vector<Found> tables;  // In the order asked. Then, for `all`, the rest that have a version.

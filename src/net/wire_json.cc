@@ -161,7 +161,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeadsRequest, tables, all, time_
 LACUNA_INSTANTIATE(HeadsRequest);
 LACUNA_GROWN_JSON(HeadsReply::Found,
                   (table, version, descends, dropped, freed_through, undos, revision, partners),
-                  freed, undoable, state)
+                  freed, undoable, state, dropped_ms)
 LACUNA_GROWN_JSON(HeadsReply, (tables, membership), accepted_ms)
 LACUNA_INSTANTIATE(HeadsReply);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JointCommitRequest::Part, token, stage)

@@ -375,6 +375,10 @@ Result<uint64_t> Curator::DraftDrop(const History& history, const net::DropReque
     }
     if (!request.force) LACUNA_TRY(CheckNothingIsKept(history));
     drop = drops.insert(drop, asked);
+    if (peers_.switched()) {
+      retention.dropped_through = head;
+      retention.dropped_ms = now_ms;
+    }
   } else if (!request.insists_on_grace) {
     reply.ends_ms = drop->ends_ms;
     return drop->through;

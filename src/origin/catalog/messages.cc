@@ -37,6 +37,10 @@ void to_json(nlohmann::json& out, const Retention& retention) {
   if (!retention.drops.empty()) out["drops"] = retention.drops;
   if (retention.freed_through > 0) out["freed_through"] = retention.freed_through;
   if (retention.undos > 0) out["undos"] = retention.undos;
+  if (retention.dropped_through > 0) {
+    out["dropped_through"] = retention.dropped_through;
+    out["dropped_ms"] = retention.dropped_ms;
+  }
   if (retention.seen_through == 0) return;
   out["seen_through"] = retention.seen_through;
   out["unseen"] = retention.unseen;
@@ -53,6 +57,8 @@ void from_json(const nlohmann::json& in, Retention& retention) {
   retention.drops = in.value("drops", std::vector<Drop>());
   retention.freed_through = in.value("freed_through", uint64_t{0});
   retention.undos = in.value("undos", uint64_t{0});
+  retention.dropped_through = in.value("dropped_through", uint64_t{0});
+  retention.dropped_ms = in.value("dropped_ms", int64_t{0});
   retention.seen_through = in.value("seen_through", uint64_t{0});
   if (retention.seen_through > 0) in.at("unseen").get_to(retention.unseen);
 }

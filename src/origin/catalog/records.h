@@ -76,6 +76,9 @@ struct Retention {
   std::vector<Drop> drops;     // Oldest first.
   uint64_t freed_through = 0;  // All versions up to this are of dropped tables past their grace.
   uint64_t undos = 0;          // Drops that were taken back.
+  // The last version of the table that was dropped last, and when. They outlast its grace.
+  uint64_t dropped_through = 0;
+  int64_t dropped_ms = 0;
   // Whether `spared` is written as runs, which 0.2.0 can't read.
   bool in_runs = false;
 

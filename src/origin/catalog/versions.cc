@@ -149,6 +149,9 @@ class HeadsReader {
                 .freed_through = state.retention.freed_through,
                 .undos = state.retention.undos,
                 .revision = state.retention.revision};
+    if (found.dropped && state.retention.dropped_through == state.head) {
+      found.dropped_ms = state.retention.dropped_ms;
+    }
     for (const Drop& drop : state.retention.drops) {
       if (drop.in_grace()) {
         found.undoable = drop.through;
