@@ -5,6 +5,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <thread>
@@ -43,8 +44,8 @@ class Catalog {
 
   // Calls `done`, on a thread of the catalog's, once the ledger has been brought up to date by a
   // read that began after this call. One read serves all who wait. Otherwise it gives the error
-  // kCatalogUnavailable, after about three seconds at most. While etcd runs but is stalled, it is
-  // enough that no other ledger has more, or that neither any member of etcd nor most ledgers do.
+  // kCatalogUnavailable, after about three seconds at most. While etcd runs but is stalled, the
+  // word of most of its members and of most ledgers stands in for the read.
   void WhenFresh(Callback done);
   // The same, but blocks, and only a read of the catalog will do.
   Status Refresh();
@@ -68,7 +69,7 @@ class Catalog {
   // Whether the catalog now has what the change writes first.
   Result<bool> Holds(StoreSession session, const Change& change);
 
-  // Succeeds once `mark`, which the catalog has reached, would survive the catalog's loss.
+  // Succeeds once `mark`, which the catalog has reached, is on enough disks (voters.h).
   Status Confirm(const Mark& mark);
   // This origin's part in any Confirm().
   Status Witness(const Mark& mark);
@@ -89,6 +90,10 @@ class Catalog {
   uint64_t versions_restored() const { return versions_restored_; }
 
  private:
+  static constexpr Duration kRetryPause = std::chrono::milliseconds(100);
+  static constexpr Duration kWatchInterval = std::chrono::milliseconds(250);
+  static constexpr Duration kWitnessTimeout = std::chrono::seconds(10);
+
   struct Waiter {
     Callback done;
     uint64_t reads_before = 0;  // How many had begun when it asked.
@@ -96,12 +101,10 @@ class Catalog {
     Deadline asked = Deadline::max();  // Unless the ledgers can't stand in for the catalog.
   };
 
+  static Error Unavailable(std::string_view cause);
+
   void Serve(const std::stop_token& stop);
   void Watch(const std::stop_token& stop);
-  void Survey(const std::stop_token& stop);
-  Status NoteProcesses(const std::vector<std::string>& processes);
-  void StandIn(const std::stop_token& stop);
-  bool SurveyFoundNoNews() const LACUNA_REQUIRES(mutex_);
   void Enqueue(Waiter waiter);
   Status Await(Deadline gives_up);
   void AwaitCheck();
@@ -113,9 +116,22 @@ class Catalog {
   Roster VouchedRoster() const;
   Recovery NewRecovery(StoreSession session);
   void NoteRead(const Contents& catalog) LACUNA_REQUIRES(changing_);
-  Status Join(StoreSession session);
+
+  // In catalog_members.cc.
+  void Survey(const std::stop_token& stop);
+  bool NoteProcesses(const std::map<std::string, int64_t>& processes,
+                     std::map<std::string, int64_t>& dues);
+  etcd::Footing footing() const;
+  void StandIn(const std::stop_token& stop);
+  bool CatchUp(const std::stop_token& stop);
+  // The catalog may have been lost, so what its members have said so far must not enter the ledger.
+  void Doubt();
+
+  // In catalog_confirm.cc.
   Status Reached(const Mark& mark);
+  Status WitnessIfNeeded(const Mark& mark);
   Status GatherWitnesses(const Mark& mark, const Status& own);
+  Status Join(StoreSession session);
 
   const std::unique_ptr<CatalogStore> store_;
   Ledger& ledger_;
@@ -124,33 +140,33 @@ class Catalog {
   std::atomic<StoreSession> trusted_ = StoreSession::kNone;
   std::atomic<uint64_t> cluster_ = 0;  // That the ledger has noted. See LedgerReply::catalog.
   std::atomic<bool> recovery_wanted_ = false;
-  std::atomic<bool> merging_ = false;  // etcd has answered, and the ledger is catching up.
   std::atomic<bool> full_ = false;
   std::atomic<uint64_t> reads_ = 0;
   std::atomic<uint64_t> versions_restored_ = 0;
 
-  // These three are taken in this order.
-  Mutex changing_;  // Held by whoever changes the ledger.
+  // These four are taken in this order.
+  Mutex changing_;  // Held by whoever changes the ledger, except CatchUp().
   CatalogStore::Position followed_ LACUNA_GUARDED_BY(changing_);
   // While the ledger lacks a table's records: when to look for them again.
   Deadline next_search_ LACUNA_GUARDED_BY(changing_);
   Mutex reading_;  // See Recovery::Parts.
+  Mutex merging_;  // Likewise.
+  uint64_t doubts_ LACUNA_GUARDED_BY(merging_) = 0;
   mutable Mutex mutex_;
   std::condition_variable_any asked_;
   std::vector<Waiter> waiters_ LACUNA_GUARDED_BY(mutex_);
   Status health_ LACUNA_GUARDED_BY(mutex_);
   std::string failure_ LACUNA_GUARDED_BY(mutex_);  // Of the last read, if it failed.
   std::vector<std::string> awaited_ LACUNA_GUARDED_BY(mutex_);
-  CatalogStore::Condition surveyed_ LACUNA_GUARDED_BY(mutex_);
-  Deadline survey_began_ LACUNA_GUARDED_BY(mutex_);
-  int64_t read_through_ LACUNA_GUARDED_BY(mutex_) = 0;  // The revision at which it last vouched.
+  std::vector<net::CatalogMemberStatus> members_ LACUNA_GUARDED_BY(mutex_);
+  int64_t read_through_ LACUNA_GUARDED_BY(mutex_) = 0;  // The ledger has all up to this revision.
   Vouched vouched_ LACUNA_GUARDED_BY(mutex_);
   Roster vouched_roster_ LACUNA_GUARDED_BY(mutex_);  // See Testimony.
 
   std::jthread reader_;
   std::jthread watchdog_;  // Answers those who have waited too long for a read that hangs.
   std::jthread surveyor_;
-  std::jthread stand_in_;  // Asks the other ledgers for those who wait for a stalled read.
+  std::jthread stand_in_;  // Asks members and ledgers for those who wait for a stalled read.
 };
 
 }  // namespace lacuna::origin

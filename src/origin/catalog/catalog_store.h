@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -13,6 +14,7 @@
 #include "net/address.h"
 #include "net/tls/tls.h"
 #include "net/wire.h"
+#include "origin/catalog/etcd_majority.h"
 
 namespace lacuna::origin {
 
@@ -57,12 +59,15 @@ class CatalogStore {
   };
 
   struct Condition {
-    std::vector<std::string> processes;  // Of the members that answer. See Process().
-    bool full = false;                   // It takes no writes until an operator has made room.
+    // Of the members that answer, each with the revision that it has applied. See Process().
+    std::map<std::string, int64_t> processes;
+    bool full = false;  // It takes no writes until an operator has made room.
     std::vector<net::CatalogMemberStatus> members;
-    // The latest that any member has applied, and so could have shown to anyone. Absent unless all
-    // of etcd's members have answered, and `processes` names each.
-    std::optional<int64_t> revision;
+  };
+
+  struct News {
+    std::vector<Entry> writes;  // In the order of writing.
+    int64_t revision = 0;       // After the last of them.
   };
 
   virtual ~CatalogStore() = default;
@@ -77,7 +82,8 @@ class CatalogStore {
   virtual Result<std::optional<std::vector<Entry>>> Changes(StoreSession session, int64_t after,
                                                             int64_t through) = 0;
   // Applies it durably, if `session` has not ended and its conditions hold. Otherwise returns
-  // false. After an error it may have happened, and after kNoSpace the next read tells.
+  // false. After an error it may have happened, and after kNoSpace the next read tells. It holds up
+  // no read.
   virtual Result<bool> Swap(StoreSession session, const Transaction& transaction) = 0;
 
   // Tells the process that serves the session from any other, earlier or later. Empty if unknown.
@@ -92,11 +98,18 @@ class CatalogStore {
   virtual Condition Survey(const std::stop_token& /*stop*/) { return {}; }
   // For the same thread. Takes the lead, and the session, away from members that keep stalling.
   virtual void LeaveSlowMembers(const std::stop_token& /*stop*/) {}
-  // Whether most members answer just now, with or without a leader, and are among `processes`.
-  // Holds up no other call.
-  virtual bool MostStillRun(const std::vector<std::string>& /*processes*/,
-                            const std::stop_token& /*stop*/) {
+  // Whether most members are among `processes`, and the session has all that they have. Members
+  // that came back on old or empty disks have then voted away no write that any origin has read.
+  virtual bool MostStillRun(StoreSession /*session*/,
+                            const std::vector<std::string>& /*processes*/) {
     return false;
+  }
+  // What has been written since `footing`, by the word of most members, which takes no leader. It
+  // has all that any origin had read before the call. Absent if that can't be told. For one thread,
+  // and holds up no other call.
+  virtual std::optional<News> AskMembers(const etcd::Footing& /*footing*/,
+                                         const std::stop_token& /*stop*/) {
+    return std::nullopt;
   }
 };
 

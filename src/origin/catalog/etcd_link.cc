@@ -64,8 +64,9 @@ Result<Reply> Parse(const net::Response& response) {
                 .succeeded = json.value("succeeded", false),
                 .more = json.value("more", false),
                 .full = json.value("errors", Json()).dump().find("NOSPACE") != std::string::npos};
-    reply.leads = json.value("leader", "") == reply.member;
-    reply.applied = json.value("raftAppliedIndex", "");
+    reply.leader = json.value("leader", "");
+    reply.committed = Number(json.value("raftIndex", Json("0")));
+    reply.applied = Number(json.value("raftAppliedIndex", Json("0")));
     for (const Json& member : json.value("members", Json::array())) {
       reply.members.insert(member.at("ID").get<std::string>());
     }
@@ -112,10 +113,17 @@ Call KeyCall(std::string_view key, int64_t after) {
   return Post(kRangePath, {{"key", Base64Encode(key)}, {"min_mod_revision", after + 1}});
 }
 
+Call RevisionCall() {
+  return Post(kRangePath, {{"key", Base64Encode(kProbeKey)}, {"serializable", true}});
+}
+
+Call EmptyWriteCall() { return Post("/v3/kv/deleterange", {{"key", Base64Encode(kProbeKey)}}); }
+
 Call KeyHistoryCall(std::string_view key, int64_t after, int64_t through) {
   Json reads = Json::array();
   for (int64_t revision = after + 1; revision <= through; ++revision) {
-    reads.emplace_back()["request_range"] = {{"key", Base64Encode(key)}, {"revision", revision}};
+    reads.emplace_back()["request_range"] = {
+        {"key", Base64Encode(key)}, {"revision", revision}, {"serializable", true}};
   }
   return Post(kTransactionPath, {{"success", reads}});
 }

@@ -13,6 +13,8 @@
 
 namespace lacuna::origin::etcd {
 
+inline constexpr std::string_view kProbeKey = "lacuna/1/probe";  // Never written.
+
 struct Call {
   std::string target;
   std::string body;
@@ -29,8 +31,14 @@ Call HandoverCall(const std::string& member);
 Call RangeCall(std::string_view from, std::string_view to, size_t limit, int64_t revision);
 // Gives the key only if it was written after revision `after`.
 Call KeyCall(std::string_view key, int64_t after);
-// Gives the key as it was at each revision after `after` and up to `through`.
+// Gives the revision that the member has applied. It needs no leader.
+Call RevisionCall();
+// Gives the key as it was at each revision after `after` and up to `through`, which the member must
+// have applied. It needs no leader.
 Call KeyHistoryCall(std::string_view key, int64_t after, int64_t through);
+// A write that changes nothing, and that a full etcd takes too. Each member that stores it learns
+// from it that all earlier writes are committed.
+Call EmptyWriteCall();
 Call TransactionCall(const Transaction& transaction);
 
 struct Reply {
@@ -44,12 +52,16 @@ struct Reply {
   int64_t revision = 0;
   bool succeeded = false;
   bool more = false;
-  bool full = false;    // For StatusCall().
-  bool leads = false;   // Likewise.
-  std::string applied;  // Likewise. It changes with every write, and with the list of members.
+  bool full = false;   // For StatusCall().
+  std::string leader;  // Likewise. Empty if it knows of none.
+  // Likewise: positions in the log, which grows with every write and with the list of members.
+  int64_t committed = 0;
+  int64_t applied = 0;
   std::set<std::string> members;  // For MembersCall().
   std::vector<Entry> entries;
   std::vector<int64_t> written_at;  // The revision of each entry.
+
+  bool leads() const { return !leader.empty() && leader == member; }
 };
 
 // Fails for the versions that can give a stale read after a pause.

@@ -5,6 +5,8 @@
 // Each transaction also copies its writes into one key. The probe reads that key, so following a
 // commit takes no second call, however many tables there are. A revision at which the key was not
 // written was somebody else's doing.
+//
+// Transactions go over a second connection to the same process, so that no read waits behind one.
 
 #include <algorithm>
 #include <atomic>
@@ -17,6 +19,7 @@
 #include "net/transport/race.h"
 #include "net/wire.h"
 #include "origin/catalog/etcd_link.h"
+#include "origin/catalog/etcd_roll_call.h"
 #include "origin/catalog/etcd_survey.h"
 
 namespace lacuna::origin {
@@ -34,7 +37,6 @@ constexpr Duration kCallSilence = std::chrono::seconds(2);
 constexpr Duration kSilenceMax = std::chrono::seconds(4);
 constexpr Duration kTimeout = std::chrono::seconds(5);
 constexpr size_t kPageEntriesMax = 2'000;  // Fewer, if they pass the gateway's 4 MiB.
-constexpr std::string_view kProbeKey = "lacuna/1/probe";  // Never written.
 constexpr std::string_view kChangeKey = "lacuna/1/change";
 constexpr size_t kChangeBytesMax = 256 << 10;
 
@@ -52,6 +54,18 @@ bool DecodeChange(const std::string& change, std::vector<Entry>& writes) {
     if (!std::getline(lines, entry.value)) return false;
   }
   return !change.empty();
+}
+
+// Absent unless `changes` has one for each revision after `after` and up to `through`.
+std::optional<std::vector<Entry>> WritesIn(const Reply& changes, int64_t after, int64_t through) {
+  std::vector<Entry> writes;
+  for (size_t i = 0; i < changes.entries.size(); ++i) {
+    if (changes.written_at[i] != ++after || !DecodeChange(changes.entries[i].value, writes)) {
+      return std::nullopt;
+    }
+  }
+  if (after != through) return std::nullopt;
+  return writes;
 }
 
 Error Refused(Reply::Refusal refusal) {
@@ -98,7 +112,7 @@ net::Task<Result<Answer>> AskOrProbe(LinkPtr first_link, Call call, Duration sil
       race.Start(std::bind_front(ask, std::exchange(first_link, nullptr), std::move(call)));
       return silence;
     }
-    race.Start(std::bind_front(ask, next_link(), etcd::KeyCall(kProbeKey, 0)));
+    race.Start(std::bind_front(ask, next_link(), etcd::KeyCall(etcd::kProbeKey, 0)));
     return kProbeSilence;
   };
   const net::Race::Hedging hedging{next_due, start_next};
@@ -113,27 +127,33 @@ class EtcdStore final : public CatalogStore {
       : tls_(std::move(tls)),
         members_(std::move(members)),
         survey_(tls_, members_),
+        roll_call_(tls_, members_),
         next_member_(member) {}
 
   Result<Position> Probe() override {
-    const MutexLock lock(mutex_);
+    const MutexLock reading(reading_);
     LACUNA_ASSIGN(newest_change_, CallLocked(etcd::KeyCall(kChangeKey, probed_), kProbeSilence));
     if (newest_change_.refusal != Reply::Refusal::kNone) return Refused(newest_change_.refusal);
-    probed_ = revision_;
-    return Position{StoreSession{session_}, revision_};
+    const Position position{current().id, newest_change_.revision};
+    LACUNA_TRY(SpreadLocked(position.session, position.revision));
+    probed_ = position.revision;
+    return position;
   }
 
   Result<Scanned> Scan(StoreSession session, std::string_view from, std::string_view to) override {
     Scanned scanned;
     std::string next(from);
     for (size_t limit = kPageEntriesMax;;) {
-      LACUNA_ASSIGN(Reply page, Read(session, etcd::RangeCall(next, to, limit, scanned.revision)));
+      const MutexLock reading(reading_);
+      LACUNA_ASSIGN(Reply page,
+                    AskLocked(session, etcd::RangeCall(next, to, limit, scanned.revision)));
       if (page.refusal == Reply::Refusal::kTooLarge && limit > 1) {
         limit = (limit + 3) / 4;
         continue;
       }
       if (page.refusal != Reply::Refusal::kNone) return Refused(page.refusal);
       if (scanned.revision == 0) scanned.revision = page.revision;
+      LACUNA_TRY(SpreadLocked(session, scanned.revision));
       std::ranges::move(page.entries, std::back_inserter(scanned.entries));
       if (!page.more || page.entries.empty()) return scanned;
       next = scanned.entries.back().key + '\0';
@@ -143,114 +163,198 @@ class EtcdStore final : public CatalogStore {
   Result<std::optional<std::vector<Entry>>> Changes(StoreSession session, int64_t after,
                                                     int64_t through) override {
     if (through - after > kChangesMax) return std::nullopt;
-    Reply changes = TakeNewestChange();
+    const MutexLock reading(reading_);
+    Reply changes = std::exchange(newest_change_, {});
     if (through != after + 1 || changes.written_at != std::vector{through}) {
-      LACUNA_ASSIGN(changes, Read(session, etcd::KeyHistoryCall(kChangeKey, after, through)));
+      LACUNA_ASSIGN(changes, AskLocked(session, etcd::KeyHistoryCall(kChangeKey, after, through)));
     }
-    std::vector<Entry> writes;
-    for (size_t i = 0; i < changes.entries.size(); ++i) {
-      if (changes.written_at[i] != ++after || !DecodeChange(changes.entries[i].value, writes)) {
-        return std::nullopt;
-      }
-    }
-    if (after != through) return std::nullopt;
-    return writes;
+    return WritesIn(changes, after, through);
   }
 
-  Result<bool> Swap(StoreSession session, const Transaction& transaction) override {
+  Result<bool> Swap(StoreSession id, const Transaction& transaction) override {
     Transaction copied = transaction;
     copied.writes.push_back({std::string(kChangeKey), EncodeChange(transaction.writes)});
     const Call call = etcd::TransactionCall(copied);
-    const MutexLock lock(mutex_);
-    if (!OpenLocked(session)) return false;
-    const LinkPtr link = link_;
-    LACUNA_ASSIGN(const Reply reply, CallLocked(call, kCallSilence));
-    if (link_ != link) return Ended();
-    if (reply.refusal != Reply::Refusal::kNone) return Refused(reply.refusal);
-    return reply.succeeded;
+    const MutexLock writing(writing_);
+    const Session session = current();
+    if (!session.Is(id)) return false;
+    if (!OpenWriterLocked(session)) {
+      End(id);
+      return false;
+    }
+    const Result<Reply> reply = WriteLocked(session, call);
+    if (!reply) {
+      End(id);
+      return reply.error();
+    }
+    if (reply->refusal != Reply::Refusal::kNone) return Refused(reply->refusal);
+    return reply->succeeded;
   }
 
-  Result<std::string> Process(StoreSession session) override {
-    const MutexLock lock(mutex_);
-    if (OpenLocked(session) && !link_->process()) {
-      LACUNA_TRY(CallLocked(etcd::ProcessCall(), kCallSilence));
+  Result<std::string> Process(StoreSession id) override {
+    const MutexLock reading(reading_);
+    const Session session = current();
+    if (!session.Is(id)) return Ended();
+    if (!session.link->process()) LACUNA_TRY(AskLocked(id, etcd::ProcessCall()));
+    if (const Status sound = etcd::CheckVersion(session.link->version()); !sound) {
+      End(id);
+      return WithContext("etcd at " + session.link->member().ToString(), sound.error());
     }
-    if (!OpenLocked(session)) return Ended();
-    if (const Status sound = etcd::CheckVersion(link_->version()); !sound) {
-      const LinkPtr refused = std::exchange(link_, nullptr);
-      return WithContext("etcd at " + refused->member().ToString(), sound.error());
-    }
-    return link_->process().value_or("");
+    return session.link->process().value_or("");
   }
 
   uint64_t cluster() const override { return cluster_; }
 
   void MoveOn() override {
-    const MutexLock lock(mutex_);
-    link_.reset();
+    const MutexLock reading(reading_);
+    End(current().id);
   }
 
-  Condition Survey(const std::stop_token& stop) override { return survey_.Take(stop); }
+  Condition Survey(const std::stop_token& stop) override {
+    Condition condition = survey_.Take(stop);
+    const MutexLock lock(mutex_);
+    if (etcd::Reign reign = survey_.reign(); !reign.id.empty()) surveyed_reign_ = std::move(reign);
+    return condition;
+  }
 
   void LeaveSlowMembers(const std::stop_token& stop) override {
     const std::optional<size_t> relief = survey_.Relief();
     if (!relief) return;
     survey_.RelieveLeader(*relief, stop);
-    const MutexLock lock(mutex_);
-    if (!link_ || !survey_.IsSlow(link_->member())) return;
-    link_.reset();
+    const MutexLock reading(reading_);
+    const Session session = current();
+    if (!session.link || !survey_.IsSlow(session.link->member())) return;
+    End(session.id);
     next_member_ = *relief;
   }
 
-  bool MostStillRun(const std::vector<std::string>& processes,
-                    const std::stop_token& stop) override {
-    return etcd::MostStillRun(tls_, members_, processes, stop);
+  bool MostStillRun(StoreSession id, const std::vector<std::string>& processes) override {
+    const std::vector<etcd::Sighting> sightings =
+        etcd::RollCall(tls_, members_)
+            .Take([&](auto so_far) { return etcd::Furthest(so_far, processes) != nullptr; },
+                  current().ending.get_token());
+    const etcd::Sighting* const furthest = etcd::Furthest(sightings, processes);
+    if (furthest == nullptr) return false;
+    const MutexLock reading(reading_);
+    const Result<Reply> read = AskLocked(id, etcd::KeyCall(etcd::kProbeKey, 0));
+    return read && read->revision >= furthest->revision;
+  }
+
+  std::optional<News> AskMembers(const etcd::Footing& footing,
+                                 const std::stop_token& stop) override {
+    const etcd::Reign reign = ReignOfLastRead();
+    const std::vector<etcd::Sighting> sightings = roll_call_.Take(
+        [&](auto so_far) { return etcd::Latest(so_far, footing, reign) != nullptr; }, stop);
+    const etcd::Sighting* const latest = etcd::Latest(sightings, footing, reign);
+    if (latest == nullptr || latest->revision - footing.revision > kChangesMax) return std::nullopt;
+    if (latest->revision <= footing.revision) return News{.revision = footing.revision};
+    const Result<Reply> changes = roll_call_.Ask(
+        *latest, etcd::KeyHistoryCall(kChangeKey, footing.revision, latest->revision), stop);
+    auto writes = changes ? WritesIn(*changes, footing.revision, latest->revision) : std::nullopt;
+    if (!writes) return std::nullopt;
+    return News{*std::move(writes), latest->revision};
   }
 
  private:
+  struct Session {
+    StoreSession id = StoreSession::kNone;
+    LinkPtr link;  // Null once it has ended. Only the holder of `reading_` calls through it.
+    std::string member;
+    std::string reign;
+    std::stop_source ending;
+
+    bool Is(StoreSession other) const { return link && id == other; }
+  };
+
   static Error Ended() {
     return Fail(Code::kUnavailable, Reason::kSessionEnded,
                 "the link to etcd or its leader changed");
   }
 
-  bool OpenLocked(StoreSession session) const LACUNA_REQUIRES(mutex_) {
-    return link_ && session == StoreSession{session_};
+  Session current() const {
+    const MutexLock lock(mutex_);
+    return session_;
   }
 
-  Result<Reply> Read(StoreSession session, Call call) {
+  void End(StoreSession id) {
+    MutexLock lock(mutex_);
+    if (!session_.Is(id)) return;
+    session_.link.reset();
+    const std::stop_source ending = session_.ending;
+    lock.unlock();
+    ending.request_stop();
+  }
+
+  etcd::Reign ReignOfLastRead() const {
     const MutexLock lock(mutex_);
-    if (!OpenLocked(session)) return Ended();
+    return surveyed_reign_.id == session_.reign ? surveyed_reign_ : etcd::Reign();
+  }
+
+  // Keeps the rule of etcd::MostKnow() for a revision that the session's member has applied.
+  Status SpreadLocked(StoreSession id, int64_t revision) LACUNA_REQUIRES(reading_) {
+    if (revision <= spread_) return {};
+    if (!etcd::MostKnow({current().member}, ReignOfLastRead())) {
+      LACUNA_TRY(AskLocked(id, etcd::EmptyWriteCall()));
+    }
+    spread_ = revision;
+    return {};
+  }
+
+  // The session's link is older than the new one, and outlives its opening, so both lead to one
+  // process.
+  Status OpenWriterLocked(const Session& session) LACUNA_REQUIRES(writing_) {
+    if (writer_session_ == session.id) return {};
+    writer_ = std::make_unique<EtcdLink>(tls_, session.link->member());
+    LACUNA_ASSIGN(const Reply reply, WriteLocked(session, etcd::RevisionCall()));
+    if (reply.member != session.member) return Ended();
+    const MutexLock reading(reading_);
+    LACUNA_TRY(AskLocked(session.id, etcd::RevisionCall()));
+    writer_session_ = session.id;
+    return {};
+  }
+
+  Result<Reply> WriteLocked(const Session& session, Call call) LACUNA_REQUIRES(writing_) {
+    const net::CallOptions options{.deadline = After(kTimeout), .stop = session.ending.get_token()};
+    Result<Reply> reply = net::RunHere(writer_->Ask(std::move(call), options));
+    if (reply) return reply;
+    if (session.ending.stop_requested()) return Ended();
+    return WithContext("etcd at " + writer_->member().ToString(), reply.error());
+  }
+
+  Result<Reply> AskLocked(StoreSession id, Call call) LACUNA_REQUIRES(reading_) {
+    if (!current().Is(id)) return Ended();
     LACUNA_ASSIGN(Reply reply, CallLocked(std::move(call), kCallSilence));
-    if (!OpenLocked(session)) return Ended();
+    if (!current().Is(id)) return Ended();
     return reply;
   }
 
-  Reply TakeNewestChange() {
-    const MutexLock lock(mutex_);
-    return std::exchange(newest_change_, {});
-  }
-
-  LinkPtr NextLinkLocked() LACUNA_REQUIRES(mutex_) {
+  LinkPtr NextLinkLocked() LACUNA_REQUIRES(reading_) {
     return std::make_shared<EtcdLink>(tls_, members_[next_member_++ % members_.size()]);
   }
 
-  // If the link has changed afterwards, the reply is a probe's.
-  Result<Reply> CallLocked(Call call, Duration silence) LACUNA_REQUIRES(mutex_) {
+  // If the session has changed afterwards, the reply may be a probe's.
+  Result<Reply> CallLocked(Call call, Duration silence) LACUNA_REQUIRES(reading_) {
     silence = std::clamp(2 * last_latency_, silence, kSilenceMax);
-    Result<Answer> answer =
-        net::RunHere(AskOrProbe(link_ ? link_ : NextLinkLocked(), std::move(call), silence,
-                                [this]() LACUNA_REQUIRES(mutex_) { return NextLinkLocked(); }));
+    const Session before = current();
+    Result<Answer> answer = net::RunHere(
+        AskOrProbe(before.link ? before.link : NextLinkLocked(), std::move(call), silence,
+                   [this]() LACUNA_REQUIRES(reading_) { return NextLinkLocked(); }));
     last_latency_ = answer ? answer->latency : Duration();
     if (!answer) {
-      link_.reset();
+      End(before.id);
       return answer.error();
     }
     const Reply& reply = answer->reply;
     if (reply.reign.empty()) return std::move(answer->reply);  // No probe is answered so.
-    if (answer->link != link_ || reply.reign != reign_ || reply.revision < revision_) ++session_;
-    link_ = answer->link;
-    next_member_ = std::ranges::find(members_, link_->member()) - members_.begin() + 1;
-    reign_ = reply.reign;
+    if (answer->link != current().link || reply.reign != before.reign ||
+        reply.revision < revision_) {
+      End(before.id);
+      spread_ = 0;
+      const StoreSession id{static_cast<uint64_t>(before.id) + 1};
+      const MutexLock lock(mutex_);
+      session_ = {id, answer->link, reply.member, reply.reign};
+    }
+    next_member_ = std::ranges::find(members_, answer->link->member()) - members_.begin() + 1;
     cluster_ = reply.cluster;
     revision_ = reply.revision;
     return std::move(answer->reply);
@@ -259,17 +363,25 @@ class EtcdStore final : public CatalogStore {
   const std::shared_ptr<net::TlsContext> tls_;
   const std::vector<net::Address> members_;
   etcd::Survey survey_;
+  etcd::RollCall roll_call_;
   std::atomic<uint64_t> cluster_ = 0;
 
-  Mutex mutex_;
-  size_t next_member_ LACUNA_GUARDED_BY(mutex_);
-  LinkPtr link_ LACUNA_GUARDED_BY(mutex_);
-  uint64_t session_ LACUNA_GUARDED_BY(mutex_) = 0;
-  std::string reign_ LACUNA_GUARDED_BY(mutex_);
-  int64_t revision_ LACUNA_GUARDED_BY(mutex_) = 0;
-  int64_t probed_ LACUNA_GUARDED_BY(mutex_) = 0;   // The revision at the last probe.
-  Reply newest_change_ LACUNA_GUARDED_BY(mutex_);  // What that probe brought.
-  Duration last_latency_ LACUNA_GUARDED_BY(mutex_){};
+  // These three are taken in this order. The first two are each held over a call on their link.
+  Mutex writing_;
+  std::unique_ptr<EtcdLink> writer_ LACUNA_GUARDED_BY(writing_);
+  StoreSession writer_session_ LACUNA_GUARDED_BY(writing_) = StoreSession::kNone;
+
+  Mutex reading_;
+  size_t next_member_ LACUNA_GUARDED_BY(reading_);
+  int64_t revision_ LACUNA_GUARDED_BY(reading_) = 0;
+  int64_t spread_ LACUNA_GUARDED_BY(reading_) = 0;   // Most members know of all up to this.
+  int64_t probed_ LACUNA_GUARDED_BY(reading_) = 0;   // The revision at the last probe.
+  Reply newest_change_ LACUNA_GUARDED_BY(reading_);  // What that probe brought.
+  Duration last_latency_ LACUNA_GUARDED_BY(reading_){};
+
+  mutable Mutex mutex_;
+  Session session_ LACUNA_GUARDED_BY(mutex_);
+  etcd::Reign surveyed_reign_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace

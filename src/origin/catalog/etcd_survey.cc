@@ -3,15 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <functional>
-
-#include "net/transport/race.h"
 
 namespace lacuna::origin::etcd {
 namespace {
 
 constexpr Duration kTimeout = std::chrono::seconds(5);
-constexpr Duration kRollCallTimeout = std::chrono::seconds(2);
 // Origins that disagree on who is slow must not keep etcd electing.
 constexpr Duration kHandoverInterval = std::chrono::seconds(15);
 
@@ -29,13 +25,13 @@ CatalogStore::Condition Survey::Take(const std::stop_token& stop) {
   for (Member& member : members_) visits.push_back(Visit(member, stop, round));
   if (!net::RunHere(net::All(std::move(visits))).ok()) return {};
   punctuality_.Note(round);
-  CatalogStore::Condition condition{.revision = RevisionOfAll()};
+  CatalogStore::Condition condition;
   for (const Member& member : members_) {
     condition.members.push_back(StatusOf(member));
     if (!member.link) continue;
     condition.full = condition.full || member.status.full;
     const std::string process = member.link->process().value_or("");
-    if (!process.empty()) condition.processes.push_back(process);
+    if (!process.empty()) condition.processes[process] = member.status.revision;
   }
   return condition;
 }
@@ -65,23 +61,14 @@ net::Task<> Survey::Ask(Member& member, std::stop_token stop, Punctuality::Round
   if (list) member.fellows = std::move(list->members);
 }
 
-// The settings need not name every member.
-std::optional<int64_t> Survey::RevisionOfAll() const {
-  std::set<std::string> heard;
-  std::set<std::string> known;
-  int64_t revision = 0;
+Reign Survey::reign() const {
+  const Member* furthest = nullptr;
   for (const Member& member : members_) {
-    if (!member.link) continue;
-    if (member.fellows.empty() || member.status.revision == 0 ||
-        member.link->process().value_or("").empty() || !CheckVersion(member.link->version())) {
-      return std::nullopt;
-    }
-    heard.insert(member.status.member);
-    known.insert(member.fellows.begin(), member.fellows.end());
-    revision = std::max(revision, member.status.revision);
+    if (member.status.leader.empty() || member.fellows.empty()) continue;
+    if (furthest == nullptr || member.status.applied > furthest->status.applied) furthest = &member;
   }
-  if (heard.empty() || heard != known) return std::nullopt;
-  return revision;
+  if (furthest == nullptr) return {};
+  return {furthest->status.reign, furthest->status.leader, furthest->fellows.size()};
 }
 
 net::CatalogMemberStatus Survey::StatusOf(const Member& member) const {
@@ -89,7 +76,7 @@ net::CatalogMemberStatus Survey::StatusOf(const Member& member) const {
   if (!member.link) return {address, "down"};
   const std::string& version = member.link->version();
   const char* state = IsSlow(member.address) ? "slow" : "ok";
-  return {address, CheckVersion(version) ? state : "refused", version, member.status.leads};
+  return {address, CheckVersion(version) ? state : "refused", version, member.status.leads()};
 }
 
 std::optional<size_t> Survey::Relief() const {
@@ -104,41 +91,14 @@ std::optional<size_t> Survey::Relief() const {
 void Survey::RelieveLeader(size_t relief, const std::stop_token& stop) {
   const Member& next = members_.at(relief);
   for (const Member& member : members_) {
-    if (!member.status.leads || !IsSlow(member.address) || Clock::now() < next_handover_) continue;
+    if (!member.status.leads() || !IsSlow(member.address) || Clock::now() < next_handover_)
+      continue;
     spdlog::warn("etcd's leader {} keeps stalling, so it is asked to hand over to {}",
                  member.address.ToString(), next.address.ToString());
     const net::CallOptions options{.deadline = After(kTimeout), .stop = stop};
     std::ignore = net::RunHere(member.link->Ask(HandoverCall(next.status.member), options));
     next_handover_ = After(kHandoverInterval);
   }
-}
-
-bool MostStillRun(const std::shared_ptr<net::TlsContext>& tls,
-                  const std::vector<net::Address>& members,
-                  const std::vector<std::string>& processes, const std::stop_token& stop) {
-  size_t running = 0;
-  const auto enough = [&] { return 2 * running > members.size(); };
-  const auto visit = [&](net::Address member, std::stop_token over) -> net::Task<bool> {
-    EtcdLink link(tls, std::move(member));
-    const net::CallOptions options{.stop = std::move(over)};
-    Result<Reply> reply = co_await link.Ask(ProcessCall(), options);
-    if (reply) reply = co_await link.Ask(StatusCall(), options);
-    if (reply && CheckVersion(link.version()) &&
-        std::ranges::count(processes, link.process().value_or("")) > 0) {
-      ++running;
-    }
-    co_return enough();
-  };
-  const auto visit_all = [&]() -> net::Task<> {
-    std::vector<net::Race::Voter> voters;
-    voters.reserve(members.size());
-    for (const net::Address& member : members) {
-      voters.push_back({.expected = false, .ask = std::bind_front(visit, member)});
-    }
-    net::Race race(co_await boost::asio::this_coro::executor, After(kRollCallTimeout), stop);
-    co_await race.Gather(std::move(voters), {});
-  };
-  return net::RunHere(visit_all()).ok() && enough();
 }
 
 }  // namespace lacuna::origin::etcd

@@ -20,6 +20,7 @@ class Survey {
   CatalogStore::Condition Take(const std::stop_token& stop);
 
   // These go by the surveys so far.
+  Reign reign() const;  // Empty if no member has named a leader.
   bool IsSlow(const net::Address& member) const { return punctuality_.IsSlow(member.ToString()); }
   // The index of a member that is fit to stand in for a slow one. Absent if none is slow.
   std::optional<size_t> Relief() const;
@@ -37,7 +38,6 @@ class Survey {
   net::Task<> Visit(Member& member, std::stop_token stop, Punctuality::Round& round);
   // Notes the member in `round` if it answered, or took all its time.
   net::Task<> Ask(Member& member, std::stop_token stop, Punctuality::Round& round);
-  std::optional<int64_t> RevisionOfAll() const;
   net::CatalogMemberStatus StatusOf(const Member& member) const;
 
   const std::shared_ptr<net::TlsContext> tls_;
@@ -45,10 +45,5 @@ class Survey {
   Punctuality punctuality_;
   Deadline next_handover_;
 };
-
-// CatalogStore::MostStillRun(), on new links.
-bool MostStillRun(const std::shared_ptr<net::TlsContext>& tls,
-                  const std::vector<net::Address>& members,
-                  const std::vector<std::string>& processes, const std::stop_token& stop);
 
 }  // namespace lacuna::origin::etcd

@@ -96,7 +96,9 @@ Peers::Patience Peers::ForStatus() {
 void Peers::SetRoster(const Roster& roster) {
   net::Membership membership = MembershipOf(roster, seeds_);
   auto placement = std::make_shared<const net::Placement>(std::move(membership.members));
+  const size_t voters = Quorum(roster).voters().size();
   const MutexLock lock(mutex_);
+  most_ = Majority(voters > 0 ? voters : placement->active());
   revision_ = membership.revision;
   rules_ = lone_ ? net::kRules : std::max(rules_, membership.rules);
   placement_ = std::move(placement);
@@ -192,8 +194,7 @@ TierTime Peers::KnownTime() const {
   };
   const int64_t early_ms = or_own(clocks[(clocks.size() - 1) / 2]);
   const int64_t late_ms = or_own(clocks[clocks.size() / 2]);
-  return {std::clamp(own_ms, early_ms, late_ms), early_ms, late_ms,
-          clocks.size() >= Majority(placement_->active())};
+  return {std::clamp(own_ms, early_ms, late_ms), early_ms, late_ms, clocks.size() >= most_};
 }
 
 Result<TierTime> Peers::AgreedTime() {
@@ -313,7 +314,7 @@ std::vector<std::string> Peers::OthersUpLocked() const {
 
 bool Peers::MostAreUp() const {
   const MutexLock lock(mutex_);
-  return OthersUpLocked().size() + 1 >= Majority(placement_->members().size());
+  return OthersUpLocked().size() + 1 >= most_;
 }
 
 bool Peers::AllAreUp() const {

@@ -108,7 +108,7 @@ class Peers {
   void NoteSyncTime(Duration time);
   bool HasSlowDisk() const;
   std::set<std::string> DownFor(Duration least) const;
-  bool MostAreUp() const;
+  bool MostAreUp() const;  // As many as make a majority of the voters.
   bool AllAreUp() const;
   // A member that is up and runs 0.2.0 or an earlier release, as of the last pings.
   std::optional<std::string> OfEarlierRelease() const;
@@ -121,7 +121,7 @@ class Peers {
   // By the clocks that are known. Never blocks.
   int64_t NowMs() const { return KnownTime().now_ms; }
   // For dating anything for good. It pings if clocks may be missing that would change the answer,
-  // and fails with kTooFewOrigins unless it knows as many as make a majority of the active origins.
+  // and fails with kTooFewOrigins unless it knows as many as make a majority of the voters.
   Result<TierTime> AgreedTime();
   // What was dated then or earlier is at least `span_ms` old, by real time on most members, or on
   // all that were heard if most have not been there so long. Absent while too few have answered a
@@ -184,6 +184,7 @@ class Peers {
   mutable Mutex mutex_;
   std::shared_ptr<const net::Placement> placement_ LACUNA_GUARDED_BY(mutex_);
   uint64_t revision_ LACUNA_GUARDED_BY(mutex_) = 0;
+  size_t most_ LACUNA_GUARDED_BY(mutex_) = 1;  // A majority of the voters.
   uint64_t rules_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::map<std::string, Liveness> liveness_ LACUNA_GUARDED_BY(mutex_);
   mutable Wellness wellness_ LACUNA_GUARDED_BY(mutex_){self_};

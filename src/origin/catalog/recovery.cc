@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "origin/catalog/import.h"
 #include "origin/catalog/merge.h"
@@ -26,8 +27,7 @@ Testimony TestimonyOf(const LedgerReply& reply, uint64_t cluster) {
 
 }  // namespace
 
-bool LedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint64_t cluster,
-                  const std::function<bool(const Evidence&)>& are_enough) {
+bool LedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint64_t cluster) {
   Evidence evidence{.roster = ledger.roster(), .heard = {{peers.self(), own}}};
   const auto questions = peers.ToOthers(Members(evidence.roster, {}), kLedgerPath,
                                         net::ToJson(LedgerRequest{ledger.fingerprint()}));
@@ -37,11 +37,11 @@ bool LedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint
       evidence.heard[questions[i].address] = TestimonyOf(*reply, cluster);
       summaries.push_back(std::move(reply->summary));
     }
-    return are_enough(evidence);
+    return MostHaveVouched(evidence);
   };
   peers.Ask(questions, {LedgerTimeout(ledger), note});
   const Summary ours = ledger.Summarize();
-  return ours.roster == evidence.roster && are_enough(evidence) &&
+  return ours.roster == evidence.roster && MostHaveVouched(evidence) &&
          std::ranges::all_of(summaries, [&](const Summary& theirs) { return ours.Covers(theirs); });
 }
 
@@ -52,6 +52,7 @@ Recovery::Recovery(const Parts& parts, StoreSession session, Roster vouched)
       ledger_(parts.ledger),
       peers_(parts.peers),
       reading_(parts.reading),
+      merging_(parts.merging),
       session_(session),
       vouched_(std::move(vouched)),
       evidence_{.seeds = peers_.seeds()} {}
@@ -64,8 +65,11 @@ Status Recovery::Run(bool has_moved) {
     // A hearing that ended before the loss was known, or under another roster, does not count.
     const Summary ours = ledger_.Summarize();
     if (!evidence_.catalog_behind && !catalog_.summary.Covers(ours)) {
-      evidence_.catalog_behind = true;
+      // The ledger may have caught up with etcd's members since that read.
+      LACUNA_TRY(ReadCatalog());
+      evidence_.catalog_behind = !catalog_.summary.Covers(ours);
       heard_enough = false;
+      continue;
     }
     if (heard_enough && told_ == ours.roster) break;
     Hear();
@@ -92,12 +96,12 @@ Status Recovery::FirstReading() {
     ledger_.Apply({{.roster = catalog_.summary.roster}});
     peers_.SetRoster(ledger_.roster());
   } else {
-    LACUNA_TRY(MergeCatalog(ledger_, peers_, store_, session_, catalog_));
+    LACUNA_TRY(Merge(catalog_));
   }
   lock.unlock();
   LACUNA_ASSIGN(const std::string process, store_.Process(session_));
-  evidence_.catalog_unbroken =
-      catalog_.vouched && std::ranges::count(catalog_.vouched->processes, process) > 0;
+  processes_ = catalog_.vouched.value_or(Vouched()).processes;
+  evidence_.catalog_unbroken = std::ranges::count(processes_, process) > 0;
   if (!has_news) return {};
   Hear();
   LACUNA_TRY(Judge());
@@ -112,13 +116,31 @@ Status Recovery::FirstReading() {
 Status Recovery::ReadCatalog() {
   const MutexLock lock(reading_);
   LACUNA_ASSIGN(catalog_, ReadContents(store_, session_, ledger_.known()));
-  if (outdated_.empty()) return MergeCatalog(ledger_, peers_, store_, session_, catalog_);
+  if (outdated_.empty()) return Merge(catalog_);
   Contents believed = catalog_;
   believed.withheld.insert(outdated_.begin(), outdated_.end());
-  return MergeCatalog(ledger_, peers_, store_, session_, believed);
+  return Merge(believed);
 }
 
+Status Recovery::Merge(const Contents& catalog) {
+  const MutexLock lock(merging_);
+  return MergeCatalog(ledger_, peers_, store_, session_, catalog);
+}
+
+// etcd's other members are asked only if the outcome rests on them, which it seldom does.
 void Recovery::Hear() {
+  AskLedgers();
+  if (processes_.empty() || !Awaited(evidence_).empty()) return;
+  Evidence in_doubt = evidence_;
+  in_doubt.catalog_unbroken = false;
+  if (Awaited(in_doubt).empty() || store_.MostStillRun(session_, std::exchange(processes_, {}))) {
+    return;
+  }
+  evidence_.catalog_unbroken = false;
+  AskLedgers();
+}
+
+void Recovery::AskLedgers() {
   summaries_.clear();
   evidence_.roster = ledger_.roster();
   evidence_.heard = {{peers_.self(), {peers_.instance(), ledger_.whole(), vouched_}}};
@@ -155,6 +177,7 @@ Status Recovery::MergeHeard() {
   if (!std::ranges::all_of(summaries_, [&](const auto& of) { return ours.Covers(of.second); })) {
     LACUNA_TRY(ReadCatalog());
   }
+  const MutexLock lock(merging_);
   for (const auto& [address, summary] : summaries_) {
     LACUNA_TRY(MergeLedger(ledger_, peers_, address, summary));
   }
@@ -320,7 +343,7 @@ Result<format::Token> Recovery::Resolve(const format::Token& keep, const AreWhol
     revision = std::max(revision, holder.state.retention.revision);
   state.retention.revision = NextRevision(revision, ledger_.roster(), peers_.NowMs());
   chosen.summary.tables[keep.table] = state;
-  LACUNA_TRY(MergeCatalog(ledger_, peers_, store_, session_, chosen));
+  LACUNA_TRY(Merge(chosen));
   LACUNA_TRY(ledger_.Of(keep.table).current());
   LACUNA_TRY(RollForward());
   return head;

@@ -2,7 +2,6 @@
 // what it lacks.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -20,7 +19,8 @@
 namespace lacuna::origin {
 
 // One check, in one session. It only adds, by compare-and-set, so any number of origins may run it
-// at once and beside commits. The caller must be the only one who changes this origin's ledger.
+// at once and beside commits. Meanwhile nothing may enter this origin's ledger by another way
+// but what the catalog has.
 class Recovery {
  public:
   struct Parts {
@@ -28,6 +28,7 @@ class Recovery {
     Ledger& ledger;
     Peers& peers;
     Mutex& reading;  // Held from the start of a read of the catalog until the ledger has it.
+    Mutex& merging;  // Held while the ledger's tables change.
   };
 
   // `vouched` is as in Testimony.
@@ -54,7 +55,9 @@ class Recovery {
  private:
   Status FirstReading();
   Status ReadCatalog();
+  Status Merge(const Contents& catalog);
   void Hear();
+  void AskLedgers();
   Status MergeHeard();
   Status FileRivals();
   Status Judge();
@@ -68,11 +71,13 @@ class Recovery {
   Ledger& ledger_;
   Peers& peers_;
   Mutex& reading_;
+  Mutex& merging_;
   const StoreSession session_;
   const Roster vouched_;
 
   Contents catalog_;
   Evidence evidence_;
+  std::vector<std::string> processes_;        // Vouched for, if most members have yet to be asked.
   Roster told_;                               // With which the last hearing began.
   std::map<std::string, Summary> summaries_;  // Of the other origins that were heard.
   std::set<std::string> outdated_;            // Tables that the catalog has from before a restore.
@@ -80,11 +85,10 @@ class Recovery {
   uint64_t restored_ = 0;
 };
 
-// Whether `are_enough`, one of rule.h's, holds of the origins that answer, and `ledger` has all
-// that they had when they were asked. It neither reads the catalog nor changes the ledger. `own` is
-// this origin's testimony.
-bool LedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint64_t cluster,
-                  const std::function<bool(const Evidence&)>& are_enough);
+// Whether MostHaveVouched() holds of the origins that answer, and `ledger` has all that they had
+// when they were asked. It neither reads the catalog nor changes the ledger. `own` is this origin's
+// testimony.
+bool LedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint64_t cluster);
 
 // Whether the catalog may let go of old records: only if the ledgers hold them three times.
 bool MayTrim(const Roster& roster);

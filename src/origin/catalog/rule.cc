@@ -1,14 +1,21 @@
 #include "origin/catalog/rule.h"
 
-#include <algorithm>
-
-#include "net/placement.h"
-
 namespace lacuna::origin {
+namespace {
 
-size_t WitnessesNeeded(size_t origins) {
-  return std::max(std::min(net::kCopies, origins), Majority(origins));
+// Those that were heard, follow this etcd and have a whole ledger: one address of each process.
+template <typename Filter>
+std::set<std::string> Heard(const Evidence& evidence, const Quorum& quorum, const Filter& counts) {
+  std::set<std::string> instances;
+  std::set<std::string> addresses;
+  for (const auto& [address, testimony] : evidence.heard) {
+    if (!quorum.active().contains(address) || !testimony.whole || testimony.elsewhere) continue;
+    if (counts(testimony) && instances.insert(testimony.instance).second) addresses.insert(address);
+  }
+  return addresses;
 }
+
+}  // namespace
 
 std::set<std::string> Members(const Roster& roster, const std::set<std::string>& seeds) {
   std::set<std::string> members = seeds;
@@ -19,23 +26,10 @@ std::set<std::string> Members(const Roster& roster, const std::set<std::string>&
   return members;
 }
 
-bool AllHaveVouched(const Evidence& evidence) {
-  const std::set<std::string> members = Members(evidence.roster, {});
-  return !members.empty() && std::ranges::all_of(members, [&](const std::string& member) {
-    const auto heard = evidence.heard.find(member);
-    return heard != evidence.heard.end() && !heard->second.elsewhere &&
-           heard->second.vouched == evidence.roster;
-  });
-}
-
 bool MostHaveVouched(const Evidence& evidence) {
-  const std::set<std::string> voters = evidence.roster.With(Standing::kActive);
-  std::set<std::string> warm;
-  for (const auto& [address, testimony] : evidence.heard) {
-    if (!voters.contains(address) || !testimony.whole || testimony.elsewhere) continue;
-    if (testimony.vouched == evidence.roster) warm.insert(testimony.instance);
-  }
-  return warm.size() >= Majority(voters.size());
+  const Quorum quorum(evidence.roster);
+  const auto is_warm = [&](const Testimony& each) { return each.vouched == evidence.roster; };
+  return quorum.HasMostVotes(Heard(evidence, quorum, is_warm));
 }
 
 std::vector<std::string> Awaited(const Evidence& evidence) {
@@ -45,19 +39,17 @@ std::vector<std::string> Awaited(const Evidence& evidence) {
     if (heard == evidence.heard.end() || heard->second.elsewhere) silent.push_back(member);
   }
   // Once the catalog is known to have lost something, any one disk may be the last to have more.
-  const std::set<std::string> voters = evidence.roster.With(Standing::kActive);
-  if (evidence.catalog_behind || voters.empty()) return silent;
+  const Quorum quorum(evidence.roster);
+  if (evidence.catalog_behind || quorum.active().empty()) return silent;
 
   if (MostHaveVouched(evidence)) return {};
-  std::set<std::string> whole;
-  for (const auto& [address, testimony] : evidence.heard) {
-    if (!voters.contains(address) || !testimony.whole || testimony.elsewhere) continue;
-    whole.insert(testimony.instance);
+  if (!evidence.catalog_unbroken || evidence.has_moved) return silent;
+  // A restore has to restart etcd. But the others may have gone on with another etcd.
+  std::set<std::string> others = quorum.active();
+  for (const std::string& address : Heard(evidence, quorum, [](auto&) { return true; })) {
+    others.erase(address);
   }
-  // A restore has to restart etcd. The count is for members that went back while this one ran on.
-  const bool meets_every_witnessing = voters.size() - whole.size() < WitnessesNeeded(voters.size());
-  if (evidence.catalog_unbroken && !evidence.has_moved && meets_every_witnessing) return {};
-  return silent;
+  return quorum.Confirms(others, Quorum::Of::kTable) ? silent : std::vector<std::string>();
 }
 
 }  // namespace lacuna::origin

@@ -2,13 +2,13 @@
 // rule_test.cc searches every order of faults for a flaw in them.
 #pragma once
 
-#include <cstddef>
 #include <map>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "origin/catalog/records.h"
+#include "origin/catalog/voters.h"
 
 namespace lacuna::origin {
 
@@ -29,7 +29,8 @@ struct Evidence {
   std::set<std::string> seeds;             // The origins in this one's settings.
   std::map<std::string, Testimony> heard;  // By address, with this origin's own.
   bool catalog_behind = false;             // It lacks something that one of those ledgers has.
-  // The member of etcd that answers has been running since an origin vouched for its contents.
+  // The member of etcd that answers, and most of all, have been running since they had all that an
+  // origin vouched for.
   bool catalog_unbroken = false;
   // This origin has followed another etcd since it last vouched, and so may have helped another
   // origin to vouch for that one.
@@ -43,21 +44,11 @@ std::set<std::string> Members(const Roster& roster, const std::set<std::string>&
 // still has is in the catalog or in a ledger that was heard.
 std::vector<std::string> Awaited(const Evidence& evidence);
 
-// Whether the ledgers can stand in for a catalog that is stalled: every member was heard, and has
-// run since it vouched for this roster and this etcd. Each then has all that it ever stored or
-// answered with, so a ledger that covers theirs is as late as any answer so far.
-bool AllHaveVouched(const Evidence& evidence);
-
-// Whether most active origins were heard, and have run since they vouched for this roster and this
-// etcd. One of any majority stored each confirmed commit, and each roster that another has
-// replaced. A roster that they have not vouched for could be a lost change, or have been cut down
-// in doubt.
+// Whether most voters were heard, and have run since they vouched for this roster and this etcd.
+// One of any such majority stored each confirmed commit, and each roster that another has replaced.
+// A roster that they have not vouched for could be a lost change, or have been cut down in doubt.
 bool MostHaveVouched(const Evidence& evidence);
 
-// How many active origins must store a commit before it is confirmed: a majority, and at least as
-// many as hold a blob.
-size_t WitnessesNeeded(size_t origins);
-// How many must store the roster before it changes again, and a time before it counts as settled.
-inline size_t Majority(size_t origins) { return (origins / 2) + 1; }
+inline size_t WitnessesNeeded(size_t origins) { return std::max<size_t>(3, Majority(origins)); }
 
 }  // namespace lacuna::origin

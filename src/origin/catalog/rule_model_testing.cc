@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <bitset>
 #include <deque>
 #include <format>
 #include <unordered_map>
 
 #include "base/result.h"
+#include "origin/catalog/seating.h"
 
 namespace lacuna::origin {
 namespace {
@@ -48,14 +50,73 @@ struct Move {
 
 bool Has(Origins origins, size_t origin) { return ((origins >> origin) & 1U) != 0; }
 
+std::set<std::string> Addresses(Origins origins) {
+  std::set<std::string> addresses;
+  for (size_t i = 0; (origins >> i) != 0; ++i) {
+    if (Has(origins, i)) addresses.insert(std::to_string(i));
+  }
+  return addresses;
+}
+
+// What one roster makes of each set of origins.
+struct Seating {
+  Roster roster;
+  Origins active = 0;
+  std::bitset<128> confirms_roster;
+  std::bitset<128> confirms_commit;
+  std::bitset<128> outlasts_a_domain;
+};
+
+Roster RosterAfter(const ModelledTier& tier, uint8_t changes) {
+  Roster roster{.rules = net::kRules};
+  for (size_t i = 0; i < tier.origins; ++i) {
+    roster.seats[std::to_string(i)].labels.site = tier.sites.empty() ? "" : tier.sites.substr(i, 1);
+  }
+  for (size_t i = 0; i < tier.changes.size(); ++i) {
+    const std::string address = std::to_string(i);
+    const bool made = Has(changes, i);
+    const Step step = tier.changes[i];
+    Seat& seat = roster.seats[address];
+    if (step == Step::kForget && made) seat.standing = Standing::kForgotten;
+    if (step == Step::kGainVote) seat.votes = made;
+    if (step == Step::kLoseVote || step == Step::kLoseTwoVotes) seat.votes = !made;
+    if (step == Step::kLoseTwoVotes) roster.seats["1"].votes = !made;
+    if (step == Step::kJoin && !made) roster.seats.erase(address);
+    if (step != Step::kLabel || made) continue;
+    for (auto& [name, each] : roster.seats) each.labels = {};
+  }
+  return roster;
+}
+
+Seating SeatingAfter(const ModelledTier& tier, uint8_t changes) {
+  Seating seating{RosterAfter(tier, changes)};
+  const Quorum quorum(seating.roster);
+  const net::Domains domains = DomainsOf(seating.roster);
+  for (const std::string& address : quorum.active()) seating.active |= 1U << std::stoul(address);
+  for (Origins origins = 0; origins < 1U << tier.origins; ++origins) {
+    const std::set<std::string> addresses = Addresses(origins);
+    seating.confirms_roster[origins] = quorum.Confirms(addresses, Quorum::Of::kTier);
+    seating.confirms_commit[origins] = tier.may_confirm
+                                           ? tier.may_confirm(quorum, addresses)
+                                           : quorum.Confirms(addresses, Quorum::Of::kTable);
+    seating.outlasts_a_domain[origins] = domains.count() == 0 || domains.Spanned(addresses) > 1;
+  }
+  return seating;
+}
+
 // The origin at index i is the one that change i concerns.
 class Model {
  public:
   explicit Model(const ModelledTier& tier) : tier_(tier), everyone_((1U << tier.origins) - 1) {
     LACUNA_CHECK(tier.origins <= State().origins.size() && tier.changes.size() <= 2);
-    founders_ = everyone_;
-    for (size_t i = 0; i < tier.changes.size(); ++i) {
-      if (tier.changes[i] == Step::kJoin) founders_ &= ~(1U << i);
+    for (uint8_t changes = 0; changes <= kChanges; ++changes) {
+      seatings_[changes] = SeatingAfter(tier, changes);
+    }
+    founders_ = Active(0);
+    const size_t concerned =
+        tier.changes.size() + std::ranges::count(tier.changes, Step::kLoseTwoVotes);
+    for (size_t i = concerned + 1; i < tier.origins; ++i) {
+      if (tier.sites.empty() || tier.sites[i] == tier.sites[i - 1]) alike_ |= 1U << i;
     }
     seeds_ = tier.seeds_name_joiners ? everyone_ : founders_;
   }
@@ -81,15 +142,9 @@ class Model {
   }
 
  private:
-  Origins Voters(uint8_t facts) const {
-    Origins voters = founders_;
-    for (size_t i = 0; i < tier_.changes.size(); ++i) {
-      if (Has(facts, i)) voters ^= 1U << i;
-    }
-    return voters;
-  }
-
-  Origins Forgotten(uint8_t facts) const { return founders_ & ~Voters(facts); }
+  const Seating& SeatingOf(uint8_t facts) const { return seatings_[facts & kChanges]; }
+  Origins Active(uint8_t facts) const { return SeatingOf(facts).active; }
+  Origins Forgotten(uint8_t facts) const { return founders_ & ~Active(facts); }
 
   Origins Holding(const State& state, uint8_t facts) const {
     Origins holders = 0;
@@ -102,7 +157,7 @@ class Model {
   // Follows the rosters from `facts` through those of `willing` that they name, and adds theirs.
   Origins Ask(const State& state, uint8_t& facts, Origins willing) const {
     for (Origins asked = 0;;) {
-      const Origins next = (Voters(facts) | seeds_) & ~Forgotten(facts) & willing & ~asked;
+      const Origins next = (Active(facts) | seeds_) & ~Forgotten(facts) & willing & ~asked;
       if (next == 0) return asked;
       asked |= next;
       for (size_t i = 0; i < tier_.origins; ++i)
@@ -118,8 +173,11 @@ class Model {
 
   void Reach(State state, const Move& move) {
     if (CommitIsGone(state)) return;
-    // The origins that no change concerns are interchangeable.
-    std::sort(state.origins.begin() + tier_.changes.size(), state.origins.begin() + tier_.origins);
+    for (size_t i = 1; i < tier_.origins; ++i) {
+      for (size_t j = i; Has(alike_, j) && state.origins[j] < state.origins[j - 1]; --j) {
+        std::swap(state.origins[j], state.origins[j - 1]);
+      }
+    }
     if (!seen_.try_emplace(state.Key(), from_.Key(), move).second) return;
     queue_.push_back(state);
     if (state.confirmed && (state.catalog & (kWarm | kCommit)) == kWarm) Report(state);
@@ -161,7 +219,7 @@ class Model {
     // A disk that is lost after the catalog could as well have been lost before it. A plain restart
     // only makes the rule wait for more, so it is left out.
     if ((from_.catalog & kWarm) == 0) return;
-    const Origins cold = Voters(from_.made) & ~Holding(from_, kWarm);
+    const Origins cold = Active(from_.made) & ~Holding(from_, kWarm);
     for (size_t i = 0; i < tier_.origins; ++i) {
       if (static_cast<size_t>(std::popcount(cold | (1U << i))) > tier_.disks_lost_max) continue;
       for (const uint8_t past : pasts)
@@ -187,13 +245,14 @@ class Model {
     } else if ((from_.catalog & kCommit) != 0) {
       // The roster may have changed since the committer counted its voters.
       for (const uint8_t past : Pasts()) {
-        const Origins voters = Voters(from_.catalog & past);
-        const auto witnesses =
-            static_cast<size_t>(std::popcount(Holding(from_, kWarm | kCommit) & voters));
+        const Seating& seating = SeatingOf(from_.catalog & past);
+        const Origins witnesses = Holding(from_, kWarm | kCommit) & seating.active;
+        if ((past & kCommit) == 0 || !seating.confirms_commit[witnesses]) continue;
         to.confirmed = true;
-        if ((past & kCommit) != 0 && witnesses >= WitnessesNeeded(std::popcount(voters))) {
-          Reach(to, {"the commit is confirmed"});
-        }
+        Reach(to, {"the commit is confirmed"});
+        if (seating.outlasts_a_domain[witnesses]) continue;
+        Report(from_);
+        finding_.fault.emplace_back("the commit is confirmed in one domain");
       }
     }
   }
@@ -202,11 +261,9 @@ class Model {
     const size_t next = std::popcount(static_cast<unsigned>(from_.made & kChanges));
     if (next == tier_.changes.size()) return;
     const bool vouched = (from_.catalog & kWarm) != 0;
-    const Origins voters = Voters(from_.catalog);
-    const Origins knowing = Holding(from_, kWarm | (from_.catalog & kChanges)) & voters;
-    const bool confirmed =
-        vouched && (!tier_.rosters_are_confirmed ||
-                    static_cast<size_t>(std::popcount(knowing)) >= Majority(std::popcount(voters)));
+    const Origins knowing = Holding(from_, kWarm | (from_.catalog & kChanges));
+    const bool confirmed = vouched && (!tier_.rosters_are_confirmed ||
+                                       SeatingOf(from_.catalog).confirms_roster[knowing]);
     State to = from_;
     to.made |= 1U << next;
     to.catalog |= kFounding | (1U << next);
@@ -216,6 +273,8 @@ class Model {
       // It lacks a table's records, so it is neither whole nor warm.
       to.origins[next] = 0;
       Reach(to, {"origin {0} joins with a ledger that proves nothing", next});
+    } else if (tier_.changes[next] != Step::kForget) {
+      if (confirmed) Reach(to, {"change {0} of labels or votes is made", next});
     } else {
       // The operator may be wrong that it has stopped, but only about one, and not in doubt.
       if (!confirmed || (next > 0 && tier_.changes[0] == Step::kForget)) to.origins[next] &= kFacts;
@@ -224,12 +283,12 @@ class Model {
   }
 
   void Check(size_t self) {
-    const size_t first_plain = tier_.changes.size();
-    if (self > first_plain && from_.origins[self] == from_.origins[self - 1]) return;
+    if (Has(alike_, self) && from_.origins[self] == from_.origins[self - 1]) return;
     const Origins others = everyone_ & ~(1U << self);
     Origins twins = 0;  // Those that are just like the one before, which is then heard first.
-    for (size_t i = first_plain + 1; i < tier_.origins; ++i) {
-      if (i - 1 != self && from_.origins[i] == from_.origins[i - 1]) twins |= 1U << i;
+    for (size_t i = 1; i < tier_.origins; ++i) {
+      if (Has(alike_, i) && i - 1 != self && from_.origins[i] == from_.origins[i - 1])
+        twins |= 1U << i;
     }
     for (Origins willing = others;; willing = (willing - 1) & others) {
       uint8_t facts = (from_.catalog | from_.origins[self]) & kFacts;
@@ -260,10 +319,7 @@ class Model {
     for (size_t i = 0; i < tier_.origins; ++i) {
       if ((from_.origins[i] & kFacts & ~facts) == 0) heard |= 1U << i;
     }
-    const bool no_news =
-        tier_.may_stand_in_if_no_news && (from_.catalog & ~facts) == kWarm &&
-        Judge(tier_.may_stand_in_if_no_news, stand_ins_if_no_news_, self, facts, heard);
-    if (!no_news && !Judge(tier_.may_stand_in, stand_ins_, self, facts, heard)) return;
+    if (!Judge(tier_.may_stand_in, stand_ins_, self, facts, heard)) return;
     Report(from_);
     finding_.fault.emplace_back("the ledgers stand in for the catalog");
   }
@@ -284,13 +340,8 @@ class Model {
     if (!is_new) return verdict->second;
 
     Evidence evidence{.catalog_behind = behind};
-    for (size_t i = 0; i < tier_.origins; ++i) {
-      const std::string address = std::to_string(i);
-      if (Has(seeds_, i) || i == self) evidence.seeds.insert(address);
-      if ((facts & kFounding) == 0) continue;
-      if (Has(Voters(facts), i)) evidence.roster.seats[address] = {};
-      if (Has(Forgotten(facts), i)) evidence.roster.seats[address] = {Standing::kForgotten, 1};
-    }
+    evidence.seeds = Addresses(seeds_ | (1U << self));
+    if ((facts & kFounding) != 0) evidence.roster = SeatingOf(facts).roster;
     for (size_t i = 0; i < tier_.origins; ++i) {
       if (!Has(heard, i)) continue;
       const Roster earlier = {{{"someone", {}}}};
@@ -303,6 +354,8 @@ class Model {
 
   const ModelledTier& tier_;
   const Origins everyone_;
+  std::array<Seating, kChanges + 1> seatings_;
+  Origins alike_ = 0;  // Those that are interchangeable with the one before them.
   Origins founders_ = 0;
   Origins seeds_ = 0;
   State from_;
@@ -310,7 +363,6 @@ class Model {
   std::unordered_map<uint64_t, std::pair<uint64_t, Move>> seen_;  // With how it was first reached.
   Verdicts verdicts_;
   Verdicts stand_ins_;
-  Verdicts stand_ins_if_no_news_;
   Finding finding_;
 };
 

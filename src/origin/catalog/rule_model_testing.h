@@ -7,6 +7,9 @@
 // back or is emptied; and an origin checks the catalog, hearing any subset of the others, which
 // stands for every crash, pause and partition. The only limit is the promise's own: some member
 // that can be found still has the commit. Forgotten origins come back, too.
+//
+// Origins may stand in domains. The loss, the cut and the return of a domain are among those
+// orders. It is then a fault too if a commit is confirmed that one domain's loss would take.
 #pragma once
 
 #include <cstddef>
@@ -20,7 +23,14 @@
 namespace lacuna::origin {
 
 struct ModelledTier {
-  enum class Step : uint8_t { kJoin, kForget };
+  enum class Step : uint8_t {
+    kJoin,
+    kForget,
+    kLabel,  // The switch from the rules of 0.3.0, or the last origin's label: the domains begin.
+    kLoseVote,
+    kGainVote,
+    kLoseTwoVotes,  // Only as the one change.
+  };
 
   std::function<bool(const Evidence&)> may_vouch;
   size_t origins = 0;         // At most 7, with those that join.
@@ -31,9 +41,10 @@ struct ModelledTier {
   bool seeds_name_joiners = false;
   // If given, an origin may at any time answer from its ledger where this allows it.
   std::function<bool(const Evidence&)> may_stand_in;
-  // The same, but only while the catalog has run on since it was vouched for, and has nothing that
-  // the ledger lacks.
-  std::function<bool(const Evidence&)> may_stand_in_if_no_news;
+  // A letter for each origin's site, or empty for none. Change i concerns origin i.
+  std::string sites;
+  // If given, it confirms commits in place of Quorum::Confirms().
+  std::function<bool(const Quorum&, const std::set<std::string>&)> may_confirm;
 };
 
 struct Finding {

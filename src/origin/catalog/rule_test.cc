@@ -20,6 +20,11 @@ using enum ModelledTier::Step;
 
 bool TheRule(const Evidence& evidence) { return Awaited(evidence).empty(); }
 
+// Of 0.3.0.
+size_t Witnesses(size_t origins) {
+  return std::max(std::min<size_t>(3, origins), Majority(origins));
+}
+
 size_t WholeVoters(const Evidence& evidence, const std::set<std::string>& voters) {
   return std::ranges::count_if(evidence.heard, [&](const auto& heard) {
     return voters.contains(heard.first) && heard.second.whole;
@@ -31,7 +36,7 @@ bool AnyWitnessWillDo(const Evidence& evidence) {
   const auto voters =
       evidence.roster.seats.empty() ? evidence.seeds : evidence.roster.With(Standing::kActive);
   return std::ranges::all_of(voters, [&](auto& voter) { return evidence.heard.contains(voter); }) ||
-         voters.size() - WholeVoters(evidence, voters) < WitnessesNeeded(voters.size());
+         voters.size() - WholeVoters(evidence, voters) < Witnesses(voters.size());
 }
 
 // A majority that has vouched before, for whichever roster.
@@ -94,15 +99,6 @@ TEST(RuleModel, FindsThatALostJoinMustNotComeBackUnannounced) {
   EXPECT_THAT(fault, Contains("the catalog is restored").Times(2));
 }
 
-TEST(RuleModel, FindsThatOnlyLedgersThatHaveVouchedCanStandInForTheCatalog) {
-  const auto all_are_heard = [](Evidence evidence) {
-    for (auto& [address, testimony] : evidence.heard) testimony.vouched = evidence.roster;
-    return AllHaveVouched(evidence);
-  };
-  EXPECT_THAT(FaultIn({.may_vouch = TheRule, .origins = 3, .may_stand_in = all_are_heard}),
-              Contains("the ledgers stand in for the catalog"));
-}
-
 TEST(RuleModel, FindsThatMostLedgersAloneCannotStandInForTheCatalog) {
   EXPECT_THAT(FaultIn({.may_vouch = TheRule,
                        .origins = 5,
@@ -110,6 +106,19 @@ TEST(RuleModel, FindsThatMostLedgersAloneCannotStandInForTheCatalog) {
                        .disks_lost_max = 0,
                        .may_stand_in = MostHaveVouched}),
               Contains("the ledgers stand in for the catalog"));
+}
+
+TEST(RuleModel, FindsThatAPlainMajorityCanLieInOneSite) {
+  const auto plain = [](const Quorum& quorum, const std::set<std::string>& origins) {
+    return origins.size() >= Witnesses(quorum.active().size());
+  };
+  EXPECT_THAT(FaultIn({.may_vouch = TheRule, .origins = 5, .sites = "aaabc", .may_confirm = plain}),
+              Contains("the commit is confirmed in one domain"));
+}
+
+TEST(RuleModel, FindsThatVotesMustChangeOneAtATime) {
+  EXPECT_THAT(FaultIn({TheRule, 7, {kLoseTwoVotes}, /*disks_lost_max=*/0}),
+              Contains("the catalog is restored"));
 }
 
 // Origins, disks that are lost at a time, and changes of the roster.
@@ -133,9 +142,7 @@ TEST_P(EveryOrderOfFaults, LeavesNoOldHeadToVouchFor) {
                                       .origins = origins,
                                       .changes = changes,
                                       .disks_lost_max = disks,
-                                      .seeds_name_joiners = named,
-                                      .may_stand_in = AllHaveVouched,
-                                      .may_stand_in_if_no_news = MostHaveVouched});
+                                      .seeds_name_joiners = named});
       EXPECT_THAT(finding.fault, IsEmpty()) << ::testing::PrintToString(changes) << named;
       EXPECT_GT(finding.recoveries, 0);
       states += finding.states;
@@ -153,6 +160,43 @@ INSTANTIATE_TEST_SUITE_P(Small, EveryOrderOfFaults,
 INSTANTIATE_TEST_SUITE_P(DISABLED_Large, EveryOrderOfFaults,
                          ::testing::Values(tuple(3, 3, 2), tuple(7, 7, 1), tuple(4, 4, 2),
                                            tuple(5, 2, 2), tuple(6, 2, 2), tuple(7, 2, 2)));
+
+// The origins' sites, disks that are lost at a time, and changes of the roster.
+class EveryOrderOfFaultsInSites
+    : public ::testing::TestWithParam<std::tuple<std::string, size_t, size_t>> {};
+
+TEST_P(EveryOrderOfFaultsInSites, LeavesNoOldHeadAndNoCommitInOneSite) {
+  const auto& [sites, disks, changes_max] = GetParam();
+  const std::vector steps = {kJoin, kForget, kLabel, kLoseVote, kGainVote};
+  std::vector<std::vector<ModelledTier::Step>> plans = {{}};
+  for (size_t i = 0; plans[i].size() < changes_max; ++i) {
+    for (const ModelledTier::Step step : steps) {
+      if (step == kLabel && std::ranges::count(plans[i], kLabel) > 0) continue;
+      plans.push_back(plans[i]);
+      plans.back().push_back(step);
+    }
+  }
+  size_t states = 0;
+  for (const auto& changes : plans) {
+    const Finding finding = Search({.may_vouch = TheRule,
+                                    .origins = sites.size(),
+                                    .changes = changes,
+                                    .disks_lost_max = disks,
+                                    .sites = sites});
+    EXPECT_THAT(finding.fault, IsEmpty()) << ::testing::PrintToString(changes);
+    EXPECT_GT(finding.recoveries, 0);
+    states += finding.states;
+  }
+  std::cout << states << " states\n";
+}
+
+INSTANTIATE_TEST_SUITE_P(Small, EveryOrderOfFaultsInSites,
+                         ::testing::Values(tuple("aabb", 2, 1), tuple("aaabc", 0, 1),
+                                           tuple("aabbcc", 2, 0), tuple("abc", 0, 2)));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Large, EveryOrderOfFaultsInSites,
+                         ::testing::Values(tuple("aabc", 2, 2), tuple("aaaabbc", 4, 0), tuple("aaabbc", 3, 1),
+                                           tuple("aaaabbc", 1, 1), tuple("aaabb", 1, 2),
+                                           tuple("abaac", 1, 2), tuple("aaabbc", 0, 2)));
 
 Evidence FiveOriginsOfWhichAnswer(const std::string& who, bool warm) {
   Evidence evidence;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <set>
 
 #include "origin/catalog/rule.h"
@@ -12,6 +13,7 @@ namespace lacuna::origin {
 namespace {
 
 struct Node {
+  char site = 0;
   size_t catalog = 0;
   bool warm = false;  // It vouches for that catalog.
   bool has_commit = false;
@@ -36,6 +38,20 @@ struct World {
   auto operator<=>(const World&) const = default;
 };
 
+// With a bit for each origin.
+struct Hearing {
+  unsigned heard = 0;
+  unsigned warm = 0;
+  unsigned elsewhere = 0;
+  bool behind = false;
+  bool unbroken = false;
+  bool has_moved = false;
+
+  auto operator<=>(const Hearing&) const = default;
+};
+
+bool Has(unsigned origins, size_t origin) { return ((origins >> origin) & 1U) != 0; }
+
 class TwoCatalogs {
  public:
   enum class Rule : uint8_t { kBlind, kCompares, kRemembersMoves };
@@ -43,8 +59,15 @@ class TwoCatalogs {
   explicit TwoCatalogs(Rule rule) : rule_(rule) {}
 
   // Whether an origin can come to vouch for a catalog that lacks the confirmed commit.
-  bool FindsAFault(size_t origins, bool copied) {
-    Reach({std::vector(origins, Node{0, true}), {Etcd{true, true}, Etcd{copied}}});
+  // `sites` has a letter for each origin, in order.
+  bool FindsAFault(const std::string& sites, bool copied) {
+    const size_t origins = sites.size();
+    std::vector<Node> nodes;
+    for (const char site : sites) {
+      roster_.seats[std::to_string(nodes.size())].labels.site = std::string(1, site);
+      nodes.push_back({.site = site, .warm = true});
+    }
+    Reach({nodes, {Etcd{true, true}, Etcd{copied}}});
     while (!unseen_.empty()) {
       const World world = unseen_.back();
       unseen_.pop_back();
@@ -62,7 +85,9 @@ class TwoCatalogs {
  private:
   void Reach(World world) {
     std::ranges::sort(world.origins);
-    moved_ = moved_ || (world.confirmed && world.origins.front() == Node{1, true, true});
+    moved_ = moved_ || (world.confirmed && std::ranges::all_of(world.origins, [](const Node& node) {
+                          return node == Node{node.site, 1, true, true};
+                        }));
     if (seen_.insert(world).second) unseen_.push_back(std::move(world));
   }
 
@@ -70,7 +95,7 @@ class TwoCatalogs {
     const Node& node = world.origins[self];
     for (const size_t catalog : {0, 1}) {
       World restarted = world;
-      restarted.origins[self] = {catalog, false, node.has_commit,
+      restarted.origins[self] = {node.site, catalog, false, node.has_commit,
                                  node.has_moved || catalog != node.catalog};
       Reach(restarted);
     }
@@ -85,52 +110,73 @@ class TwoCatalogs {
       to.catalogs[node.catalog].has_commit = true;
     }
     to.origins[self].has_commit = node.has_commit || to.catalogs[node.catalog].has_commit;
-    const size_t witnesses = std::ranges::count(to.origins, Node{node.catalog, true, true});
-    to.confirmed = to.confirmed || witnesses >= WitnessesNeeded(to.origins.size());
+    std::set<std::string> witnesses;
+    for (size_t i = 0; i < to.origins.size(); ++i) {
+      if (to.origins[i] == Node{to.origins[i].site, node.catalog, true, true})
+        witnesses.insert(std::to_string(i));
+    }
+    to.confirmed = to.confirmed || CanConfirm(roster_, witnesses);
     Reach(to);
   }
 
   void Check(World world, size_t self, unsigned heard) {
     Node& node = world.origins[self];
     Etcd& etcd = world.catalogs[node.catalog];
-    Evidence evidence{.catalog_unbroken = etcd.vouched,
-                      .has_moved = node.has_moved && rule_ == Rule::kRemembersMoves};
-    for (size_t i = 0; i < world.origins.size(); ++i) evidence.roster.seats[std::to_string(i)] = {};
+    Hearing hearing{.heard = heard,
+                    .unbroken = etcd.vouched,
+                    .has_moved = node.has_moved && rule_ == Rule::kRemembersMoves};
     bool has_commit = etcd.has_commit;
     for (size_t i = 0; i < world.origins.size(); ++i) {
-      if (((heard >> i) & 1U) == 0) continue;
+      if (!Has(heard, i)) continue;
       const Node& other = world.origins[i];
       has_commit = has_commit || other.has_commit;
-      evidence.heard[std::to_string(i)] = {std::to_string(i), true,
-                                           other.warm ? evidence.roster : Roster(),
-                                           rule_ != Rule::kBlind && other.catalog != node.catalog};
+      if (other.warm) hearing.warm |= 1U << i;
+      if (rule_ != Rule::kBlind && other.catalog != node.catalog) hearing.elsewhere |= 1U << i;
     }
-    evidence.catalog_behind = !etcd.founded || has_commit != etcd.has_commit;
-    if (!Awaited(evidence).empty()) return;
+    hearing.behind = !etcd.founded || has_commit != etcd.has_commit;
+    if (!MayVouch(hearing)) return;
     etcd = {true, true, has_commit};
-    node = {node.catalog, true, has_commit};
+    node = {node.site, node.catalog, true, has_commit};
     Reach(world);
   }
 
+  bool MayVouch(const Hearing& hearing) {
+    const auto [verdict, is_new] = verdicts_.try_emplace(hearing);
+    if (!is_new) return verdict->second;
+    Evidence evidence{.roster = roster_,
+                      .catalog_behind = hearing.behind,
+                      .catalog_unbroken = hearing.unbroken,
+                      .has_moved = hearing.has_moved};
+    for (size_t i = 0; i < roster_.seats.size(); ++i) {
+      if (!Has(hearing.heard, i)) continue;
+      const std::string address = std::to_string(i);
+      evidence.heard[address] = {address, true, Has(hearing.warm, i) ? roster_ : Roster(),
+                                 Has(hearing.elsewhere, i)};
+    }
+    return verdict->second = Awaited(evidence).empty();
+  }
+
   const Rule rule_;
+  Roster roster_;
+  std::map<Hearing, bool> verdicts_;
   std::set<World> seen_;
   std::vector<World> unseen_;
   bool moved_ = false;
 };
 
 TEST(RuleModelOfTwoCatalogs, FindsThatARollingChangeOfEtcdLeftAnOldHeadToVouchFor) {
-  EXPECT_TRUE(TwoCatalogs(TwoCatalogs::Rule::kBlind).FindsAFault(4, /*copied=*/false));
+  EXPECT_TRUE(TwoCatalogs(TwoCatalogs::Rule::kBlind).FindsAFault("aaaa", /*copied=*/false));
 }
 
 TEST(RuleModelOfTwoCatalogs, FindsThatGoingBackToTheFirstMustWaitForEveryone) {
-  EXPECT_TRUE(TwoCatalogs(TwoCatalogs::Rule::kCompares).FindsAFault(4, /*copied=*/false));
+  EXPECT_TRUE(TwoCatalogs(TwoCatalogs::Rule::kCompares).FindsAFault("aaaa", /*copied=*/false));
 }
 
 TEST(RuleModelOfTwoCatalogs, NoOrderOfRestartsLeavesAnOldHeadToVouchFor) {
-  for (const size_t origins : {2, 3, 4, 5}) {
+  for (const char* sites : {"aa", "aaa", "aaaa", "aaaaa", "aaab", "aabb"}) {
     for (const bool copied : {false, true}) {
       TwoCatalogs model(TwoCatalogs::Rule::kRemembersMoves);
-      EXPECT_FALSE(model.FindsAFault(origins, copied)) << origins << " " << copied;
+      EXPECT_FALSE(model.FindsAFault(sites, copied)) << sites << " " << copied;
       EXPECT_TRUE(model.moved());
     }
   }

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import subprocess
 import time
 
@@ -41,10 +42,12 @@ class Tier:
         self.host.wait_ready()
         wait_until(self.all_know_etcd, "the origins to have met every member of etcd")
 
-    def run(self, *line):
+    def command(self, *line):
         command = command_line(*line, config=self._folder / "publisher/config.toml")
-        enter = self._network.machines["host"].enter
-        return subprocess.run([*enter, *command], capture_output=True, text=True)
+        return [*self._network.machines["host"].enter, *command]
+
+    def run(self, *line):
+        return subprocess.run(self.command(*line), capture_output=True, text=True)
 
     def etcdctl(self, *line):
         member = self.nodes["catalog-0"]
@@ -53,6 +56,12 @@ class Tier:
         program = LACUNA.with_name("etcd").resolve().with_name("etcdctl")
         command = [program, f"--endpoints=https://{member.address}", *flags, *line]
         subprocess.run([*self._network.machines["host"].enter, *command], check=True)
+
+    def drop_connections(self, name):
+        """So that nothing which was sent to it earlier arrives."""
+        for machine in self._network.machines.values():
+            address = self._network.machines[name].address
+            subprocess.run([*machine.enter, "ss", "-K", "dst", address], capture_output=True)
 
     def status(self):
         return json.loads(self.run("cluster", "status", "--json").stdout or "{}")
@@ -120,27 +129,42 @@ def stop(tier, how):
 
 
 @pytest.mark.parametrize("origin", ["stops", "restarts"])
-def test_most_ledgers_stand_in_only_while_all_of_etcd_answers(tier, tmp_path, origin):
+def test_most_ledgers_and_most_members_stand_in_for_a_stalled_etcd(tier, tmp_path, origin):
     head = tier.run(
         "publish", "t", write(tmp_path / "u.parquet", numbers(1, seed=1))
     ).stdout.strip()
     with stalled(tier):
         assert tier.host.query(SUM)["versions"] == {"t": head}
         stop(tier, origin)
+        tier.nodes["catalog-0"].kill()
         wait_until(lambda: tier.host.query(SUM).get("versions") == {"t": head}, "an answer")
-        tier.nodes["catalog-0"].kill()
-        assert tier.host.query(SUM)["reason"] == "latest_unconfirmed"
-
-
-def test_all_ledgers_stand_in_only_while_most_of_etcd_answers(tier):
-    with stalled(tier):
-        tier.nodes["catalog-0"].kill()
-        wait_until(lambda: "rows" in tier.host.query(SUM), "an answer")
         tier.nodes["catalog-1"].kill()
         assert tier.host.query(SUM)["reason"] == "latest_unconfirmed"
 
 
-def test_most_ledgers_do_not_stand_in_for_a_write_that_they_have_not_read(tier):
+def test_a_change_that_only_a_lost_origin_has_shown_is_taken_from_a_stalled_etcd(tier):
+    def tags(origin):
+        done = tier.run("tags", f"--origins={origin.address}", "--origin-wait=0s")
+        return done.stdout if done.returncode == 0 else None
+
+    assert tier.run("tag", "eod", "t").returncode == 0
+    lost, *unaware = (tier.nodes[f"origin-{number}"] for number in range(3))
+    for origin in unaware:
+        origin.pause()
+    removal = tier.command("tag", "eod", "--remove", f"--origins={lost.address}")
+    with subprocess.Popen(removal) as removing:
+        wait_until(lambda: (shown := tags(lost)) is not None and "eod" not in shown, "the change")
+        removing.kill()
+    lost.kill()
+    with tier.dropping("tcp dport 2380", "tcp sport 2380"):
+        for origin in unaware:
+            origin.resume()
+        answers = []
+        wait_until(lambda: answers.append(tags(unaware[0])) or answers[-1] is not None, "an answer")
+        assert "eod" not in answers[-1]
+
+
+def test_ledgers_do_not_stand_in_for_a_write_that_no_origin_made(tier):
     unaware = [tier.nodes[f"origin-{number}"] for number in (1, 2)]
     for origin in unaware:
         origin.pause()
@@ -153,14 +177,41 @@ def test_most_ledgers_do_not_stand_in_for_a_write_that_they_have_not_read(tier):
     wait_until(lambda: "rows" in tier.host.query(SUM), "an answer")
 
 
-def test_most_ledgers_do_not_stand_in_if_their_settings_lack_a_member_of_etcd(tier):
-    members = [tier.nodes[f"catalog-{number}"].address for number in (0, 1)]
+def test_ledgers_do_not_stand_in_if_their_settings_lack_most_members_of_etcd(tier):
     for number in range(3):
         origin = tier.nodes[f"origin-{number}"]
         origin.kill()
-        origin.configure(catalog=members)
+        origin.configure(catalog=[tier.nodes["catalog-0"].address])
         origin.start(wait=False)
-    wait_until(lambda: tier.all_know_etcd(2) and tier.run("tables").returncode == 0, "the origins")
+    wait_until(lambda: tier.all_know_etcd(1) and tier.run("tables").returncode == 0, "the origins")
     with stalled(tier):
-        stop(tier, "stops")
         assert tier.host.query(SUM)["reason"] == "latest_unconfirmed"
+
+
+def test_a_member_that_ran_on_does_not_vouch_beside_one_on_an_old_disk(tier, tmp_path):
+    """The first was cut off during a commit, and the second has forgotten it. They elect a leader."""
+    site = [tier.nodes["origin-0"], tier.nodes["catalog-0"]]
+    witnesses = [tier.nodes[name] for name in ("origin-1", "origin-2", "catalog-2")]
+    for node in site:
+        node.kill()
+        shutil.copytree(node.data, tmp_path / f"old-{node.name}")
+        node.start(wait=False)
+    address = tier.nodes["catalog-1"].address.split(":")[0]
+    file = write(tmp_path / "u.parquet", numbers(1, seed=1))
+    with tier.dropping(f"ip saddr {address}", f"ip daddr {address}"):
+        wait_until(lambda: tier.run("publish", "t", file).returncode == 0, "a commit")
+        head = json.loads(tier.run("log", "t", "--json").stdout)[0]["token"]
+        for node in site + witnesses:
+            node.kill()
+        for node in site:
+            node.destroy()
+            (tmp_path / f"old-{node.name}").rename(node.data)
+            node.start(wait=False)
+        tier.drop_connections("catalog-1")
+    tier.wait_for_leader()
+    for _ in range(2):
+        assert tier.host.query(SUM)["reason"] == "latest_unconfirmed"
+    for node in witnesses[:2]:
+        node.start(wait=False)
+    wait_until(lambda: "rows" in tier.host.query(SUM), "an answer")
+    assert tier.host.query(SUM)["versions"] == {"t": head}

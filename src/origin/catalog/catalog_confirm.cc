@@ -1,0 +1,195 @@
+// Catalog's part that confirms changes, and that changes the roster.
+#include <spdlog/spdlog.h>
+
+#include "origin/catalog/catalog.h"
+#include "origin/catalog/messages.h"
+#include "origin/catalog/rule.h"
+#include "origin/catalog/seating.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr int kRosterAttempts = 20;
+constexpr int kConfirmAttempts = 4;
+// More than the changes of the roster that the origin may have, and the catalog have lost.
+constexpr uint64_t kRevisionsInDoubt = 100;
+
+Quorum::Of KindOf(const Mark& mark) {
+  return mark.table.empty() ? Quorum::Of::kTier : Quorum::Of::kTable;
+}
+
+// Returns false if an earlier copy of the request has done it.
+Result<bool> Reseat(const StandingRequest& request, const Peers& peers, bool confirmed,
+                    Roster& roster) {
+  const auto& [address, standing, seen] = request;
+  const bool forgets = standing == Standing::kForgotten;
+  const bool first = roster.seats.empty();
+  for (const std::string& seed : peers.seeds()) {
+    if (first || (seed == address && forgets)) roster.seats.try_emplace(seed);
+  }
+  const auto found = roster.seats.find(address);
+  if (found == roster.seats.end()) {
+    return Fail(Code::kNotFound, Reason::kNoSuchOrigin,
+                "{} was never in the tier; `lacuna cluster status` lists the addresses", address);
+  }
+  Seat& seat = found->second;
+  if (seen && seat.revision > *seen) {
+    if (seat.standing == standing) return false;
+    return Fail(Code::kConflict, Reason::kTableChanged,
+                "the standing of {} has changed since this command began, so it changed nothing; "
+                "run it again",
+                address);
+  }
+  const bool is_outside = !Members(roster, {}).contains(peers.self());
+  if (standing == Standing::kActive) LACUNA_TRY(CheckMayBeActive(roster, address, seat.labels));
+  seat.standing = standing;
+  seat.revision += confirmed ? 1 : kRevisionsInDoubt;
+  // Every origin has moved, perhaps back, and there is no member left to let them join.
+  if (forgets && is_outside && roster.With(Standing::kActive).empty()) {
+    for (const std::string& seed : peers.seeds()) {
+      Seat& taken = roster.seats[seed];
+      if (seed == address || taken.standing != Standing::kForgotten) continue;
+      taken.standing = Standing::kActive;
+      taken.revision += kRevisionsInDoubt;
+    }
+  }
+  const Quorum quorum(roster);
+  if (quorum.active().empty()) {
+    return Fail(Code::kInvalid, Reason::kLastOrigin,
+                "{} is the last active origin; add another first", address);
+  }
+  if (quorum.voters().empty()) {
+    Seat& heir = roster.seats.at(*quorum.active().begin());
+    heir.votes = true;
+    heir.revision += kRevisionsInDoubt;
+  }
+  return true;
+}
+
+}  // namespace
+
+Status Catalog::Reached(const Mark& mark) {
+  LACUNA_TRY(Refresh());
+  const History history = ledger_.Of(mark.table);
+  LACUNA_TRY(history.current());
+  LACUNA_ASSIGN(const bool contained, history.Contains({mark.number, mark.root}));
+  if (contained && history.state().rivals.empty() &&
+      history.state().retention.revision >= mark.retention_revision &&
+      ledger_.roster().Covers(mark.roster) && ledger_.settled_ms() >= mark.settled_ms &&
+      ledger_.accepted_ms() >= mark.accepted_ms &&
+      ledger_.TagOf(mark.tag).revision >= mark.tag_revision) {
+    return {};
+  }
+  return Unavailable("it lost a change as that was made");
+}
+
+Status Catalog::Witness(const Mark& mark) {
+  LACUNA_TRY(Reached(mark));
+  return ledger_.Flush();
+}
+
+// An origin whose disk is slow spares its caller the sync, if the others can do without it.
+Status Catalog::WitnessIfNeeded(const Mark& mark) {
+  LACUNA_TRY(Reached(mark));
+  if (!peers_.HasSlowDisk()) return ledger_.Flush();
+  const Quorum quorum(ledger_.roster());
+  std::set<std::string> others = quorum.active();
+  std::erase_if(others, [&](auto& each) { return each == peers_.self() || !peers_.IsWell(each); });
+  if (!quorum.Confirms(others, KindOf(mark))) return ledger_.Flush();
+  return Fail(Code::kOverloaded, Reason::kTooFewLedgers, "the disk of {} is slow", peers_.self());
+}
+
+Status Catalog::GatherWitnesses(const Mark& mark, const Status& own) {
+  const Quorum quorum(ledger_.roster());
+  std::set<std::string> instances;
+  std::set<std::string> witnesses;
+  const auto note = [&](const std::string& address, const std::string& instance) {
+    if (quorum.active().contains(address) && instances.insert(instance).second) {
+      witnesses.insert(address);
+    }
+  };
+  std::string cause = own ? "" : own.error().message;
+  if (own) note(peers_.self(), peers_.instance());
+  const auto questions = peers_.ToOthers(quorum.active(), kWitnessPath, net::ToJson(mark));
+  const auto are_enough = [&](size_t question, const Result<std::string>& answer) {
+    if (const auto reply = ParseReply<WitnessReply>(answer)) {
+      note(questions[question].address, reply->instance);
+    } else {
+      cause = reply.error().message;
+    }
+    return quorum.Confirms(witnesses, KindOf(mark));
+  };
+  peers_.Ask(questions, {kWitnessTimeout, are_enough});
+  if (quorum.Confirms(witnesses, KindOf(mark))) return {};
+  const char* const what = mark.table.empty() ? "catalog's latest change" : "commit record";
+  return Fail(Code::kUnavailable, Reason::kTooFewLedgers, "{} ({})",
+              quorum.Shortfall(witnesses, KindOf(mark), what), cause);
+}
+
+Status Catalog::Confirm(const Mark& mark) {
+  if (peers_.lone()) return Witness(mark);
+  for (int attempt = 0; attempt < kConfirmAttempts; ++attempt) {
+    const StoreSession session = trusted_;
+    LACUNA_TRY(GatherWitnesses(mark, WitnessIfNeeded(mark)));
+    // If the catalog was lost meanwhile, it may have been vouched for without what they stored.
+    LACUNA_TRY(Reached(mark));
+    if (session == trusted_) return {};
+  }
+  return Unavailable("the link to it keeps changing");
+}
+
+Status Catalog::SetStanding(const StandingRequest& request) {
+  for (int attempt = 0; attempt < kRosterAttempts; ++attempt) {
+    // As in Join(). But without a majority, the operator's word that an origin is gone must do.
+    Status known = health();
+    if (known) known = Refresh();
+    const Roster confirmed = ledger_.roster();
+    if (known) known = Confirm({.roster = confirmed});
+    if (!known && request.standing != Standing::kForgotten)
+      return Unavailable(known.error().message);
+
+    const MutexLock changing(changing_);  // Or a check could end the session meanwhile.
+    const auto position = store_->Probe();
+    if (!position) return Unavailable(position.error().message);
+    LACUNA_ASSIGN(const Contents catalog, ReadContents(*store_, position->session));
+    Roster to = catalog.summary.roster;
+    to.Merge(ledger_.roster());
+    if (known && to != confirmed) continue;
+    LACUNA_ASSIGN(const bool changes, Reseat(request, peers_, known.ok(), to));
+    if (!changes) return {};
+    LACUNA_ASSIGN(const bool swapped,
+                  Swap(position->session, Change().Set(catalog.summary.roster, to)));
+    if (swapped) return {};
+  }
+  return Unavailable("the list of origins keeps changing; try again");
+}
+
+// Tries once. Majorities of two rosters in a row always meet, so the roster changes one seat at a
+// time, and only once a majority has it as it is.
+Status Catalog::Join(StoreSession session) {
+  // A member counts as a witness, so it must first have on disk all that the others have. If that
+  // leaves a table's records out, its ledger proves no more than an empty one.
+  for (const History& history : ledger_.All()) {
+    if (history.lack() != nullptr && !history.lack()->on_no_member) return history.current();
+  }
+  if (ledger_.current()) ledger_.MarkWhole();
+  LACUNA_TRY(ledger_.Flush());
+  const Roster from = ledger_.roster();
+  if (const Status known = GatherWitnesses({.roster = from}, {}); !known) {
+    return Fail(Code::kUnavailable, known.error().reason,
+                "this origin can't join yet: {}; start them, or `lacuna cluster forget` those that "
+                "are gone for good",
+                known.error().message);
+  }
+  LACUNA_ASSIGN(const Roster to, WithNewSeat(from, peers_.self(), peers_.labels()));
+  LACUNA_ASSIGN(const bool joined, Swap(session, Change().Set(from, to)));
+  if (!joined) {
+    return Fail(Code::kUnavailable, Reason::kCatalogBusy, "the list of origins is changing");
+  }
+  ledger_.Apply({{.roster = to}});
+  peers_.SetRoster(to);
+  spdlog::info("joined the tier as {}", peers_.self());
+  return {};
+}
+
+}  // namespace lacuna::origin
