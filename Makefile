@@ -33,7 +33,7 @@ demo: program
 
 # An S3 server, and the libraries that write Delta and Iceberg tables, for the tests of `sync`.
 # Also PostgreSQL's drivers, for those of `postgres`.
-lakes: $(foreach name,minio delta iceberg drivers,.conda-$(name)/.ready)
+lakes: $(foreach name,minio delta iceberg drivers sqlalchemy,.conda-$(name)/.ready)
 
 .conda-%/.ready: tests/lakes/%-environment.yml
 	@scripts/conda-create "$(CURDIR)/.conda-$*" $<

@@ -237,7 +237,6 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Open: a forgotten origin that returns on 0.2.0 can undo a drop](origins/old-forgotten-origin-undoes-drop.md)
 - [One wrong clock settled tomorrow, or ended a grace](origins/one-clock-alone.md)
 - [Bugs of `drop` that are still open](origins/open-in-drops.md)
-- [Bugs of the engine that are still open](origins/open-in-macros-and-full-origins.md)
 - [An origin that reached no other origin failed publishes](origins/origin-cut-from-origins.md)
 - [One origin's dead or hung disk stopped everyone](origins/origin-with-sick-disk.md)
 - [Publishes failed just after origins or etcd had come back](origins/origins-just-back.md)
@@ -407,6 +406,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Rows that a filter skipped changed those that it kept](sql/skipped-rows.md)
 - [Small gaps: ASOF limits, a function's name, eras and percentiles](sql/small-gaps-in-sql.md)
 - [A sorted aggregate of many groups did not fit, and crashed its worker](sql/sorted-aggregates-do-not-fit.md)
+- [Sound SQL that the engine refuses](sql/still-refused.md)
 - [Small faults that sweeps of the engine found](sql/sweeps-of-the-engine.md)
 - [Text was cut to the date or time that it was compared with](sql/text-cut-in-comparisons.md)
 - [A correlated aggregate of no rows lost its row](sql/totals-of-no-rows.md)
