@@ -134,10 +134,6 @@ Entry AcceptedEntry(int64_t accepted_ms) {
   return {std::string(kAcceptedKey), std::to_string(accepted_ms)};
 }
 
-bool IsOfTableOrTag(const Entry& entry) {
-  return entry.key.starts_with(kTablePrefix) || entry.key.starts_with(kTagPrefix);
-}
-
 bool IsOfSwitchedRoster(const Entry& entry) {
   if (entry.key != kRosterKey) return false;
   const Result<Roster> roster = ValueOf<Roster>(entry);

@@ -62,7 +62,6 @@ Entry EntryOf(const std::string& table, const Record& record);
 Entry EntryOf(const std::string& name, const Tag& tag);
 Entry SettledEntry(int64_t settled_ms);
 Entry AcceptedEntry(int64_t accepted_ms);
-bool IsOfTableOrTag(const Entry& entry);
 bool IsOfSwitchedRoster(const Entry& entry);
 
 // Builds a transaction. Each Set is on the condition that the store still holds `from`.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "origin/catalog/keys.h"
+#include "origin/catalog/spending.h"
 #include "origin/store/database.h"
 #include "origin/store/spare_room.h"
 
@@ -118,11 +119,14 @@ Status SqliteStore::WriteLocked(const std::vector<Entry>& entries,
     return database_->Run("PRAGMA wal_checkpoint").ok();
   };
   if (is_full() && reuse_log()) status = database_->Transaction(write);
-  const bool may_free = is_full() && std::ranges::any_of(entries, IsOfTableOrTag);
-  const Spender spender = may_free ? Spender::kCurator : Spender::kReader;
+  Spender spender = Spender::kAdds;
+  for (size_t i = 0; is_full() && i < entries.size(); ++i) {
+    const Result<std::string> before = GetLocked(entries[i].key);
+    if (before) spender = std::max(spender, SpenderOf(entries[i], *before));
+  }
   while (is_full() && YieldSpareRoom(file_system_, path_.parent_path(), spender)) {
     // Taking in a long log could use up the room that the write itself needs.
-    if (may_free || reuse_log()) status = database_->Transaction(write);
+    if (spender != Spender::kAdds || reuse_log()) status = database_->Transaction(write);
   }
   ++revision_;
   return status;

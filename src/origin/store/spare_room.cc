@@ -12,6 +12,11 @@ constexpr uint64_t kSpareBytes = 2 << 20;
 constexpr uint64_t kPartBytes = 128 << 10;
 constexpr uint64_t kPlentyBytes = 2 * kSpareBytes;
 
+uint64_t BytesKeptFrom(Spender spender) {
+  if (spender == Spender::kFrees) return 0;
+  return spender == Spender::kReleases ? kSpareBytes / 4 : kSpareBytes / 2;
+}
+
 }  // namespace
 
 Status KeepSpareRoom(FileSystem& file_system, const Path& folder) {
@@ -25,7 +30,7 @@ Status KeepSpareRoom(FileSystem& file_system, const Path& folder) {
 
 bool YieldSpareRoom(FileSystem& file_system, const Path& folder, Spender spender) {
   const Result<FileInfo> info = file_system.Stat(folder / kName);
-  if (!info || info->size <= (spender == Spender::kReader ? kSpareBytes / 2 : 0)) return false;
+  if (!info || info->size <= BytesKeptFrom(spender)) return false;
   const auto file = file_system.Open(folder / kName, OpenMode::kCreate);
   return file && (*file)->Resize(info->size - std::min(info->size, kPartBytes)) && (*file)->Sync();
 }
@@ -34,7 +39,7 @@ void YieldRoomToStart(FileSystem& file_system, const Path& folder) {
   for (;;) {
     const Result<DiskSpace> space = file_system.Space(folder);
     if (!space || space->free_bytes >= kPartBytes) return;
-    if (!YieldSpareRoom(file_system, folder, Spender::kCurator)) return;
+    if (!YieldSpareRoom(file_system, folder, Spender::kFrees)) return;
   }
 }
 

@@ -12,8 +12,12 @@ namespace lacuna::origin {
 // Makes the file whole, if the disk has plenty of room for that.
 Status KeepSpareRoom(FileSystem& file_system, const Path& folder);
 
-// Readers settle times. They get only half, and so leave what it takes to remove a tag and expire.
-enum class Spender : uint8_t { kReader, kCurator };
+// What a write does. Each leaves room for those after it.
+enum class Spender : uint8_t {
+  kAdds,      // A commit, a new tag or a settled time. These get half.
+  kReleases,  // It lets a version expire, as by removing a tag. These get another quarter.
+  kFrees,     // An expiry, a drop or a sweep.
+};
 
 // Gives up a part only, since whatever filled the disk may take what is left over. Returns false if
 // there is none for `spender`.

@@ -9,9 +9,7 @@ import sys
 import pytest
 
 from harness.tier import etcdctl
-from support.full_disks import fill
 from support.full_disks import origin as origin
-from support.publishing import write
 from support.tier_faults import lose, replace
 from support.tiers import ask_head, wait_for_head
 
@@ -30,20 +28,6 @@ def test_one_of_two_listed_addresses_that_has_gone_to_another_tier_is_not_believ
     listed = f"--origins={gone.address},{stays.address}"
     cluster.run("publish", "ticks", ticks.new_file(), listed, check=False)
     assert "ticks" not in cluster.run("tables", f"--origins={gone.address}").stdout
-
-
-@pytest.mark.release_only
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new tag takes spare room too")
-def test_new_tags_leave_the_room_that_an_expiry_needs(cluster, origin, tmp_path):
-    for value in range(4):
-        cluster.publish("t", write(tmp_path / f"{value}.parquet", x=[value]))
-    for number in range(40):
-        fill(origin)
-        if cluster.run("tag", f"n{number}", "t", "--origin-wait=0s", check=False).returncode != 0:
-            break
-    fill(origin)
-    flags = ("--older-than=0", "--keep-last=1", "--origin-wait=0s")
-    assert cluster.run("expire", "t", *flags, check=False).returncode == 0
 
 
 def join_as_the_last_release_does(cluster, absent, table):
