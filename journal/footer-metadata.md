@@ -12,7 +12,7 @@ Reading every path that makes a file showed that the loss was wider than the rep
 | Compaction | Any entry that differed. pandas' entry has the frame's length, and Arrow's has a copy of pandas', so frames of two lengths lost their zone and index. |
 | Export, when it writes a file again | Everything. One dropped column or one `date64` was enough. |
 | Conversion at publish | Arrow's and pandas' entries, so one duration column cost the frame its zones and index |
-| Re-encoding, a sort at publish, a deletion | Nothing. They copy the entries. |
+| Re-encoding, a sort, a deletion | No entry. But the order of categories is in the dictionary pages, which they make anew. |
 
 ## Compaction
 
@@ -26,6 +26,9 @@ What means nothing is a short list: the libraries' versions, a range of row numb
 Arrow's layouts of one type. Arrow's entry is unfolded first, since it has its own copy of the others and some writers keep
 them only there. It counts as absent if it says no more than the Parquet schema does, so files of pyarrow, Polars and DuckDB
 still merge.
+
+Our first version gave the merged file its first input's Arrow entry as it was. pandas declares the narrowest codes that a frame's
+categories need, so a merge of 3 and 300 categories could not be read by pandas, and made Polars panic. Codes are now declared with 32 bits.
 
 A writer that stamps each file, as with `written_at`, would now never be compacted. So the command names the keys that kept
 files apart, and `--drop-metadata KEY` gives one up. We did not guess which keys are stamps: a name does not tell.
@@ -42,6 +45,10 @@ Polars can't read `+05:30` at all. That zone is declared as UTC, with a note, an
 
 An export's rewrite drops categories, with a note. Their order is that of the dictionary page, which the engine writes afresh,
 so keeping the type could give an ordered category another order.
+
+We had taken sorts and deletions to be safe, since they copy the entries. A probe showed `lo < mid < hi` coming back as `mid < lo < hi`,
+still marked as ordered. Rows are moved as raw values, and we did not try to carry a dictionary beside them. The mark is now taken off,
+with a note, and re-encoding leaves such a column alone.
 
 **A converted file's id must not change.** A table knows its input by that id, so writing the entries during the conversion
 would have made every such file of a growing folder look changed after an upgrade. The file is converted and sealed as before.

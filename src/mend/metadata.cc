@@ -10,6 +10,7 @@
 #include <parquet/metadata.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/bytes.h"
 #include "base/text.h"
@@ -33,6 +34,7 @@ using Steps = std::vector<std::string>;
 constexpr std::string_view kOwnKeyPrefix = "lacuna.";
 
 SchemaPtr DecodeSchema(std::string_view value) {
+  if (value.empty()) return nullptr;
   arrow::io::BufferReader bytes(arrow::Buffer::FromString(Base64Decode(value).value_or("")));
   arrow::ipc::DictionaryMemo dictionaries;
   return arrow::ipc::ReadSchema(&bytes, &dictionaries).ValueOr(nullptr);
@@ -123,6 +125,47 @@ void AddZones(const arrow::DataType& type, const Steps& steps, Zones& zones) {
     AddZones(*type.field(i)->type(), Into(steps, type, i), zones);
 }
 
+FieldPtr WithChildren(const FieldPtr& field, const arrow::FieldVector& children) {
+  switch (field->type()->id()) {
+    case arrow::Type::STRUCT:
+      return field->WithType(arrow::struct_(children));
+    case arrow::Type::LIST:
+      return field->WithType(arrow::list(children.front()));
+    case arrow::Type::LARGE_LIST:
+      return field->WithType(arrow::large_list(children.front()));
+    case arrow::Type::MAP:
+      return field->WithType(std::make_shared<arrow::MapType>(children.front()));
+    default:
+      return field;
+  }
+}
+
+// pandas gives a frame's categories the narrowest codes, and several frames may have more together.
+arrow::FieldVector WithWideCodes(arrow::FieldVector fields) {
+  for (FieldPtr& field : fields) {
+    field = WithChildren(field, WithWideCodes(field->type()->fields()));
+    const auto coded = std::dynamic_pointer_cast<arrow::DictionaryType>(field->type());
+    const arrow::Type::type codes = coded ? coded->index_type()->id() : arrow::Type::NA;
+    if (codes != arrow::Type::INT8 && codes != arrow::Type::INT16) continue;
+    field =
+        field->WithType(arrow::dictionary(arrow::int32(), coded->value_type(), coded->ordered()));
+  }
+  return fields;
+}
+
+// Polars lists its own categories on their field, in order.
+FieldPtr WithoutOrder(const FieldPtr& field) {
+  arrow::FieldVector children = field->type()->fields();
+  std::ranges::transform(children, children.begin(), WithoutOrder);
+  const auto coded = std::dynamic_pointer_cast<arrow::DictionaryType>(field->type());
+  if (!coded) return children == field->type()->fields() ? field : WithChildren(field, children);
+  const auto is_polars = [](const std::string& key) { return key.starts_with("_PL_"); };
+  if (!coded->ordered() ||
+      (field->metadata() && std::ranges::any_of(field->metadata()->keys(), is_polars)))
+    return field;
+  return field->WithType(arrow::dictionary(coded->index_type(), coded->value_type()));
+}
+
 // What the writer noted on a field, but for the marks of its own types.
 FieldPtr WithNotesOf(const arrow::Field& old, const FieldPtr& field) {
   if (!old.metadata()) return field;
@@ -148,22 +191,11 @@ FieldPtr Redeclare(FieldPtr field, const arrow::Field* old, const Steps& steps,
     }
     children[i] = Redeclare(children[i], old_child, inner, zones);
   }
-  switch (type.id()) {
-    case arrow::Type::STRUCT:
-      return field->WithType(arrow::struct_(children));
-    case arrow::Type::LIST:
-      return field->WithType(arrow::list(children.front()));
-    case arrow::Type::MAP:
-      return field->WithType(std::make_shared<arrow::MapType>(children.front()));
-    case arrow::Type::TIMESTAMP: {
-      const auto& time = static_cast<const arrow::TimestampType&>(type);
-      const auto zone = zones.find(steps);
-      if (time.timezone().empty() || zone == zones.end()) return field;
-      return field->WithType(arrow::timestamp(time.unit(), zone->second));
-    }
-    default:
-      return field;
-  }
+  if (type.id() != arrow::Type::TIMESTAMP) return WithChildren(field, children);
+  const auto& time = static_cast<const arrow::TimestampType&>(type);
+  const auto zone = zones.find(steps);
+  if (time.timezone().empty() || zone == zones.end()) return field;
+  return field->WithType(arrow::timestamp(time.unit(), zone->second));
 }
 
 FieldPtr FieldOf(const SchemaPtr& schema, const std::string& name) {
@@ -261,20 +293,18 @@ std::set<std::string> KeysThatDiffer(const Entries& a, const Entries& b) {
   return keys;
 }
 
-Result<Entries> MergedEntries(std::span<const format::FooterPtr> inputs) {
+Entries MergedEntries(std::span<const format::FooterPtr> inputs) {
   const format::Footer& first = *inputs.front();
-  const auto is_everywhere = [&](std::string_view key) {
-    return std::ranges::all_of(inputs, [&](const format::FooterPtr& input) {
-      return format::FindKeyValue(*input, key) == format::FindKeyValue(first, key);
-    });
-  };
-  if (is_everywhere(kArrowKey) && is_everywhere(kPandasKey)) return Entries();
+  // Without these two, the entries that the inputs share are all that they agree on.
+  if (format::FindKeyValue(first, kArrowKey).empty() &&
+      format::FindKeyValue(first, kPandasKey).empty())
+    return Entries();
   const Entries recorded = RecordedIn(first);
   std::set<std::string> differing;
   for (const format::FooterPtr& input : inputs.subspan(1))
     differing.merge(KeysThatDiffer(recorded, RecordedIn(*input)));
   Entries entries;
-  LACUNA_TRY(Catch([&] {
+  const Status read = Catch([&] {
     const Described described(first.bytes());
     entries = described.entries;
     for (const std::string& key : differing) entries.erase(key);
@@ -283,12 +313,34 @@ Result<Entries> MergedEntries(std::span<const format::FooterPtr> inputs) {
       return column.type.find("DURATION") != std::string::npos;
     });
     if (described.declared && (has_durations || entries.contains(std::string(kArrowKey)))) {
-      const std::string schema = EncodeSchema(described.declared->fields(), entries);
+      const std::string schema = EncodeSchema(WithWideCodes(described.declared->fields()), entries);
       entries[std::string(kArrowKey)] = schema;
     }
     return Status();
-  }));
-  return entries;
+  });
+  // Footers that Arrow can't read are compared byte for byte.
+  return read.ok() ? entries : Entries();
+}
+
+OrderedCategories FindOrderedCategories(const format::Footer& footer) {
+  OrderedCategories found;
+  const SchemaPtr declared = DecodeSchema(format::FindKeyValue(footer, kArrowKey));
+  if (!declared) return found;
+  arrow::FieldVector fields;
+  for (const FieldPtr& field : declared->fields()) {
+    if (fields.emplace_back(WithoutOrder(field)) != field) found.columns.push_back(field->name());
+  }
+  if (found.columns.empty()) return found;
+  std::ignore = Catch([&] {
+    Entries entries = Described(footer.bytes()).entries;
+    if (const auto pandas = entries.find(std::string(kPandasKey)); pandas != entries.end())
+      pandas->second = PandasEntryWithoutOrder(pandas->second);
+    const std::string schema = EncodeSchema(fields, entries);
+    entries[std::string(kArrowKey)] = schema;
+    found.without_order = std::move(entries);
+    return Status();
+  });
+  return found;
 }
 
 Result<Zones> ZonesIn(std::string_view tail, std::span<const ColumnOrigin> columns) {

@@ -27,7 +27,15 @@ std::set<std::string> KeysThatDiffer(const Entries& a, const Entries& b);
 
 // What a merge of these files must add to the entries that they share byte for byte, so that it
 // records all that they agree on.
-Result<Entries> MergedEntries(std::span<const format::FooterPtr> inputs);
+Entries MergedEntries(std::span<const format::FooterPtr> inputs);
+
+// The order of a column's categories is that of its dictionary pages, so it is lost if those are
+// encoded again.
+struct OrderedCategories {
+  std::vector<std::string> columns;
+  Entries without_order;  // to set in a file that has lost it
+};
+OrderedCategories FindOrderedCategories(const format::Footer& footer);
 
 // Time zones, by the folded name of a column and the steps to a value within it.
 using Zones = std::map<std::vector<std::string>, std::string>;

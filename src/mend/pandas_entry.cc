@@ -71,6 +71,16 @@ std::string ComparablePandasEntry(std::string_view entry) {
   return json->dump();
 }
 
+std::string PandasEntryWithoutOrder(std::string_view entry) {
+  std::optional<Json> json = Parse(entry);
+  if (!json) return std::string(entry);
+  for (Json& column : (*json)["columns"]) {
+    if (TextOf(column, "pandas_type") == "categorical" && column["metadata"].is_object())
+      column["metadata"]["ordered"] = false;
+  }
+  return json->dump(-1, ' ', true);
+}
+
 std::map<std::string, std::string> PandasZones(std::string_view entry) {
   std::map<std::string, std::string> zones;
   const std::optional<Json> json = Parse(entry);

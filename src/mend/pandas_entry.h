@@ -18,6 +18,9 @@ namespace lacuna::mend {
 // Without what differs between frames that mean the same.
 std::string ComparablePandasEntry(std::string_view entry);
 
+// With no column's categories marked as ordered.
+std::string PandasEntryWithoutOrder(std::string_view entry);
+
 // By column. fastparquet records them nowhere else.
 std::map<std::string, std::string> PandasZones(std::string_view entry);
 

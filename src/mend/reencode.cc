@@ -224,10 +224,12 @@ Status IgnoreUnreadable(const std::function<Status()>& work) {
   return status.ok() || status.error().reason == Reason::kUnreadable ? Status() : status;
 }
 
-Status ShrinkPiece(const Input& input, const format::Footer& footer, uint32_t index, Spill& spill,
-                   Piece& piece) {
+Status ShrinkPiece(const Input& input, const format::Footer& footer, uint32_t index,
+                   std::span<const std::string> kept_columns, Spill& spill, Piece& piece) {
   const format::Chunk chunk = footer.chunk(index);
   piece = {{chunk.offset, chunk.length}, chunk.sha256, chunk.xxh3};
+  const std::optional<uint32_t> column = footer.ColumnOf(index);
+  if (column && std::ranges::count(kept_columns, footer.columns()[*column].name) > 0) return {};
   return IgnoreUnreadable([&]() -> Status {
     const auto smaller = Shrink(input, static_cast<int>(index / footer.leaf_count()),
                                 static_cast<int>(index % footer.leaf_count()),
@@ -248,10 +250,11 @@ Result<std::optional<Reencoded>> Reencode(
   if (footer.footer_offset() < kShrinkBytesMin) return std::nullopt;
   std::vector<Piece> pieces(footer.chunk_count());
   Spill spill(create);
+  const std::vector<std::string> kept = FindOrderedCategories(footer).columns;
   LACUNA_TRY(IgnoreUnreadable([&] {
     const Input parquet(input);
     return ParallelFor(pieces.size(), threads_max, [&](size_t i) {
-      return ShrinkPiece(parquet, footer, static_cast<uint32_t>(i), spill, pieces[i]);
+      return ShrinkPiece(parquet, footer, static_cast<uint32_t>(i), kept, spill, pieces[i]);
     });
   }));
   std::unique_ptr<File> new_chunks = spill.Take();

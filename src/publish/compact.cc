@@ -157,12 +157,9 @@ Status RunMerges(Table& table, const format::Root& root, std::vector<Merge>& mer
     LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(merge.inputs));
     LACUNA_ASSIGN(const std::vector<FileEntry> parts, AsPublished(table, root.tree, merge.inputs));
     const size_t threads = workspace.jobs / at_once;
-    const auto merged = [&]() -> Result<format::FooterPtr> {
-      if (merge.sorts)
-        return SortFiles(table, root, parts, footers, order, editor, threads, workspace);
-      LACUNA_ASSIGN(const format::MergeOptions options, JoinParts(parts, footers));
-      return MergeFiles(table, footers, options, threads, workspace);
-    }();
+    const auto merged =
+        merge.sorts ? SortFiles(table, root, parts, footers, order, editor, threads, workspace)
+                    : MergeFiles(table, footers, JoinParts(parts, footers), threads, workspace);
     if (!merged.ok()) {
       return WithContext(
           std::format("merging {} to {}", merge.inputs.front().name, merge.inputs.back().name),

@@ -46,8 +46,7 @@ Result<format::FooterPtr> SortFiles(Table& table, const format::Root& root,
     return Fail(Code::kInvalid, Reason::kReservedColumn, "a re-sort needs the name '{}' for itself",
                 kPartColumn);
   }
-  LACUNA_ASSIGN(const format::MergeOptions options,
-                mixed ? format::MergeOptions() : JoinParts(files, footers));
+  const format::MergeOptions options = mixed ? format::MergeOptions() : JoinParts(files, footers);
   LACUNA_ASSIGN(const EditedFile merged,
                 MakeMerged(table, footers, options, threads_max, workspace));
   std::vector<Part> parts = PartsOf(*merged.sealed.footer);

@@ -34,8 +34,8 @@ bool HasNoRows(const format::Footer& merged, const Part& part) {
   return true;
 }
 
-Result<format::MergeOptions> JoinParts(std::span<const format::FileEntry> files,
-                                       std::span<const format::FooterPtr> footers) {
+format::MergeOptions JoinParts(std::span<const format::FileEntry> files,
+                               std::span<const format::FooterPtr> footers) {
   std::vector<Part> parts;
   uint32_t first = 0;
   for (size_t i = 0; i < files.size(); ++i) {
@@ -46,8 +46,7 @@ Result<format::MergeOptions> JoinParts(std::span<const format::FileEntry> files,
     }
     first += footers[i]->row_group_count();
   }
-  format::MergeOptions options;
-  LACUNA_ASSIGN(options.key_values, mend::MergedEntries(footers));
+  format::MergeOptions options{.key_values = mend::MergedEntries(footers)};
   StoreParts(parts, options);
   return options;
 }

@@ -40,8 +40,8 @@ std::vector<Part> PartsWithout(std::span<const Part> parts, const std::set<uint3
 
 // For merging these files whole, with all the metadata that they agree on. Each entry's id is the
 // one that it was published under.
-Result<format::MergeOptions> JoinParts(std::span<const format::FileEntry> files,
-                                       std::span<const format::FooterPtr> footers);
+format::MergeOptions JoinParts(std::span<const format::FileEntry> files,
+                               std::span<const format::FooterPtr> footers);
 
 // For copying one merged file without some of its parts, given by name and id. Fails with
 // kNotFound if it has no such part.

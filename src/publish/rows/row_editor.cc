@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/executor.h"
+#include "base/text.h"
+#include "mend/metadata.h"
 #include "publish/temporary.h"
 
 namespace lacuna::publish {
@@ -42,8 +44,21 @@ Result<EditedFile> RowEditor::LeaveOut(const SealedFile& input, const RowMarks& 
   });
 }
 
+RowEditor::KeyValues RowEditor::GiveUpOrderOfCategories(const format::Footer& input) {
+  mend::OrderedCategories found = mend::FindOrderedCategories(input);
+  const MutexLock lock(mutex_);
+  for (const std::string& column : found.columns) {
+    if (!unordered_.insert(column).second) continue;
+    workspace_.note(
+        std::format("the categories of '{}' lose their order in files that are written again",
+                    Printable(column)));
+  }
+  return std::move(found.without_order);
+}
+
 Result<EditedFile> RowEditor::InTurn(const SealedFile& input, const RowMarks& left_out,
                                      KeyValues key_values, const Writer& write) {
+  key_values.merge(GiveUpOrderOfCategories(*input.footer));
   // The engine's sort takes about as much as eight more columns.
   const uint64_t wanted =
       input.bytes.size + (input.footer->rows() * (input.footer->leaf_count() + 8) * 16);

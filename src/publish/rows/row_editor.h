@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "base/mutex.h"
@@ -40,6 +41,8 @@ class RowEditor {
 
  private:
   using Writer = std::function<Status(const MoveOptions& options, File& out)>;
+  // Notes that, and returns the entries that no longer claim it.
+  KeyValues GiveUpOrderOfCategories(const format::Footer& input);
   Result<EditedFile> InTurn(const SealedFile& input, const RowMarks& left_out, KeyValues key_values,
                             const Writer& write);
   Result<EditedFile> WriteAndCheck(const SealedFile& input, const RowMarks& left_out,
@@ -49,6 +52,7 @@ class RowEditor {
   Mutex mutex_;
   std::condition_variable turn_ended_;
   uint64_t memory_in_use_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::set<std::string> unordered_ LACUNA_GUARDED_BY(mutex_);  // columns that have had their note
 };
 
 }  // namespace lacuna::publish

@@ -132,9 +132,9 @@ Result<AWSCredentials> AssumedRole::SourceKeys(const std::string& profile,
   }
   // Other tools write new keys into these files while a sync runs.
   Aws::Config::ReloadCachedCredentialsFile();
-  const AWSCredentials own(SettingOf(source, "aws_access_key_id"),
-                           SettingOf(source, "aws_secret_access_key"),
-                           SettingOf(source, "aws_session_token"));
+  AWSCredentials own(SettingOf(source, "aws_access_key_id"),
+                     SettingOf(source, "aws_secret_access_key"),
+                     SettingOf(source, "aws_session_token"));
   if (!own.IsEmpty() || source == profile) return own;
   if (AssumesRole(source)) return Assume(source, passed);
   if (!Aws::Config::HasCachedConfigProfile(source)) return AWSCredentials();

@@ -24,8 +24,8 @@ class AssumedRole final : public Aws::Auth::AWSCredentialsProvider {
   // Whether the configuration's profile assumes a role, and no key in the environment overrides it.
   static bool IsChosen(const Aws::Client::ClientConfiguration& configuration);
 
-  explicit AssumedRole(Aws::Client::ClientConfiguration configuration)
-      : configuration_(std::move(configuration)) {}
+  explicit AssumedRole(const Aws::Client::ClientConfiguration& configuration)
+      : configuration_(configuration) {}
 
   // They are renewed before they expire. Empty if there are none, and then status() says why.
   Aws::Auth::AWSCredentials GetAWSCredentials() override;

@@ -94,7 +94,7 @@ Status S3Writer::Upload(const std::string& url, const File& file, uint64_t size)
     if (sent.ok()) return {};
     std::ignore = link_->AbortMultipartUpload(
         RequestFor<model::AbortMultipartUploadRequest>(url).WithUploadId(id));
-    if (sent.error().code != Code::kNotFound) return sent;
+    if (sent.error().code != Code::kNotFound) return sent.error();
     if (count == kUploadsMax)
       return Fail(Code::kUnavailable, Reason::kWriteFailed,
                   "the server forgot the upload of {} {} times; run the command again",

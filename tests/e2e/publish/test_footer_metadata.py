@@ -91,6 +91,19 @@ def test_frames_of_any_length_merge_and_keep_their_zone(shared_cluster, table, t
     pd.testing.assert_frame_equal(pd.read_parquet(tmp_path / "out"), frame(0, 6).reset_index())
 
 
+@pytest.mark.parametrize("counts", [(3, 300), (100, 100)], ids=["widths", "total"])
+def test_merged_categories_outgrow_their_codes(shared_cluster, table, tmp_path, counts):
+    for n, count in enumerate(counts):
+        grades = pd.Categorical([f"{n}-{i}" for i in range(count)])
+        put(tmp_path / f"in/{n}.parquet", pd.DataFrame({"grade": grades}))
+    shared_cluster.publish(table, tmp_path / "in")
+    shared_cluster.run("compact", table)
+    assert len(names(shared_cluster, table)) == 1
+    shared_cluster.run("export", table, tmp_path / "out")
+    assert len(pd.read_parquet(tmp_path / "out")["grade"].cat.categories) == sum(counts)
+    assert pl.read_parquet(tmp_path / "out")["grade"].n_unique() == sum(counts)
+
+
 STEPS = {
     "drop": (("publish", "--drop-column=spare"), lambda rows: rows.drop(columns="spare")),
     "rename": (("publish", "--rename-column=ts=at"), lambda rows: rows.rename_axis("at")),
@@ -126,6 +139,21 @@ def test_a_converted_file_keeps_its_metadata_and_goes_in_once(
     found = pd.read_parquet(tmp_path / "out")
     pd.testing.assert_frame_equal(found, rows, check_categorical=flags != ("--sort-by=x",))
     assert values(shared_cluster, table, "count(*)") == [5000]
+
+
+@pytest.mark.parametrize("flag", ["--sort-by=x DESC", "--delete-where=x = 0"])
+def test_categories_claim_no_order_that_they_have_lost(shared_cluster, table, tmp_path, flag):
+    grades = [f"grade {i:05}" for i in range(20_000)]  # Which re-encoding could store in less.
+    rows = pd.DataFrame({"x": range(20_000), "grade": pd.Categorical(grades, grades[::-1], True)})
+    shared_cluster.publish(table, put(tmp_path / "a.parquet", rows))
+    shared_cluster.run("export", table, tmp_path / "first")
+    pd.testing.assert_frame_equal(pd.read_parquet(tmp_path / "first"), rows)
+    done = shared_cluster.run("compact" if "sort" in flag else "publish", table, flag)
+    assert "categories of 'grade' lose their order" in done.stderr
+    shared_cluster.run("export", table, tmp_path / "out")
+    found = pd.read_parquet(tmp_path / "out")
+    assert not getattr(found["grade"].dtype, "ordered", False)
+    assert list(found["grade"]) == [grades[x] for x in found["x"]]
 
 
 def test_a_file_without_the_column_gets_its_zone(shared_cluster, table, tmp_path):

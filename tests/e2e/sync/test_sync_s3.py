@@ -3,12 +3,15 @@
 import hashlib
 import os
 import socket
+import subprocess
+import time
 import urllib.parse
 import uuid
 from xml.sax.saxutils import escape
 
 import pytest
 
+from harness.program import command_line, wait_until
 from support.lakes import parquet
 from support.loopback_server import LoopbackServer
 from support.publishing import heads, values
@@ -209,6 +212,7 @@ class Roles(LoopbackServer):
 
     def __init__(self):
         super().__init__()
+        self.expiry = "2099-01-01T00:00:00Z"
         self.trusted, self.calls = {"reader": "own", "far": "reader"}, []
 
     def answer(self, request):
@@ -218,7 +222,9 @@ class Roles(LoopbackServer):
         if self.trusted.get(role) != key_of(request):
             return 403, b"<ErrorResponse>%s</ErrorResponse>" % error(403, "AccessDenied")[1], {}
         keys = f"<AccessKeyId>{role}</AccessKeyId><SecretAccessKey>s</SecretAccessKey>"
-        keys += "<SessionToken>t</SessionToken><Expiration>2099-01-01T00:00:00Z</Expiration>"
+        keys += (
+            f"<SessionToken>{len(self.calls)}</SessionToken><Expiration>{self.expiry}</Expiration>"
+        )
         result = f"<AssumeRoleResult><Credentials>{keys}</Credentials></AssumeRoleResult>"
         return 200, f"<AssumeRoleResponse>{result}</AssumeRoleResponse>".encode(), {}
 
@@ -266,6 +272,19 @@ def test_a_profile_assumes_its_role(bucket, sync, roles, profile, calls):
     assert sync() == list(range(8))
     assert len(roles.calls) == calls
     assert (roles.calls[0]["ExternalId"], roles.calls[0]["DurationSeconds"]) == ("desk 7", "900")
+
+
+def test_a_roles_keys_are_renewed_before_they_expire(shared_cluster, bucket, roles):
+    roles.expiry = time.strftime("%FT%TZ", time.gmtime(time.time() + 240))
+    tokens = set()
+    bucket.change = lambda request, reply: tokens.add(request.headers["x-amz-security-token"])
+    watch = ("sync", "renewed", "s3://b/t", "--watch", "--interval=1s")
+    line = command_line(*watch, config=shared_cluster.publisher_config)
+    with subprocess.Popen(line, env=bucket.env | {"AWS_PROFILE": "reader"}) as process:
+        try:
+            wait_until(lambda: len(tokens) > 1, "new keys")
+        finally:
+            process.terminate()
 
 
 @pytest.mark.parametrize(("profile", "key"), [("inherited", "reader"), ("reader", "own")])
