@@ -1,5 +1,6 @@
 // What another release wrote is refused as such, and never read or taken for damage. This is the
-// lowest folder that sees every binary message. tests/e2e/compatibility/test_later_formats_are_refused.py has the files.
+// lowest folder that sees every binary message.
+// tests/e2e/compatibility/test_later_formats_are_refused.py has the files.
 #include <gmock/gmock.h>
 
 #include "fill/peer/message.h"

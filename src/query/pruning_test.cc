@@ -1,4 +1,5 @@
-// What queries fetch. tests/e2e/query/test_sql_against_duckdb.py checks their answers much more widely.
+// What queries fetch. tests/e2e/query/test_sql_against_duckdb.py checks their answers much more
+// widely.
 #include <gmock/gmock.h>
 
 #include <format>
