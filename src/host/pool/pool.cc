@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <utility>
 
 #include "base/parallel.h"
@@ -98,7 +97,7 @@ WorkerPool::WorkerPtr WorkerPool::TakeIdleLocked(uid_t user) {
     idle_.erase(idle_.begin() + static_cast<ptrdiff_t>(i));
     // A worker's right to its folder ends if that is deleted.
     if (!worker->process->HasEnded() &&
-        PosixFileSystem().Stat(settings_.FolderOf(worker->process->pid())).ok()) {
+        PosixFileSystem().Stat(settings_.FolderOf(worker->desk)).ok()) {
       worker->user = user;
       return worker;
     }
@@ -118,12 +117,15 @@ Result<WorkerPool::Loan> WorkerPool::Take(Turn turn, uid_t user, const std::stop
   MutexLock lock(mutex_);
   Result<std::unique_ptr<Child>> process =
       Fail(Code::kCancelled, Reason::kCancelled, "it was cancelled");
+  uint64_t desk = 0;
   if (AwaitTurn(lock, turn, stop)) {
     if (WorkerPtr worker = turn == Turn::kShared ? TakeIdleLocked(user) : nullptr)
       return LendLocked(std::move(worker), turn);
     ++starting_;
     lock.unlock();
-    process = spawner_.StartWorker();
+    desk = desks_->Take();
+    process = spawner_.StartWorker(desk);
+    if (!process.ok()) desks_->Clear(desk);
     lock.lock();
     --starting_;
   }
@@ -135,6 +137,7 @@ Result<WorkerPool::Loan> WorkerPool::Take(Turn turn, uid_t user, const std::stop
   ++usage_.workers_started;
   auto worker = std::make_shared<Worker>();
   worker->process = *std::move(process);
+  worker->desk = desk;
   worker->user = user;
   return LendLocked(std::move(worker), turn);
 }
@@ -162,7 +165,7 @@ void WorkerPool::GiveBack(WorkerPtr worker) {
   // The engine keeps its spill folder, and much memory, until it ends.
   const bool keep = worker->reusable && worker->roots_sent <= kRootsMax &&
                     worker->spill_room.empty() &&
-                    !PosixFileSystem().Stat(settings_.SpillFolderOf(worker->process->pid())).ok();
+                    !PosixFileSystem().Stat(settings_.SpillFolderOf(worker->desk)).ok();
   const MutexLock lock(mutex_);
   std::erase(busy_, worker);
   Hold(*worker, false);
@@ -207,11 +210,9 @@ void WorkerPool::KillLocked(const WorkerPtr& worker) {
 void WorkerPool::RetireLocked(WorkerPtr worker) {
   KillLocked(worker);
   // Freeing gigabytes takes a while.
-  const Path spill = settings_.FolderOf(worker->process->pid());
-  helpers_.Run([ending = std::move(worker), spill] {
+  helpers_.Run([ending = std::move(worker), desks = desks_] {
     ending->process->AwaitEnd();
-    std::error_code ignored;  // The next start empties the folder too.
-    std::filesystem::remove_all(spill, ignored);
+    desks->Clear(ending->desk);
     ending->spill_room.clear();
   });
 }
@@ -379,7 +380,7 @@ void WorkerPool::EnforceSpillLocked() {
   size_t spilling = 0;
   for (const WorkerPtr& worker : busy_) {
     const bool counts = !worker->condemned.stop_requested();
-    worker->spill_bytes = counts ? BytesIn(settings_.SpillFolderOf(worker->process->pid())) : 0;
+    worker->spill_bytes = counts ? BytesIn(settings_.SpillFolderOf(worker->desk)) : 0;
     total_bytes += worker->spill_bytes;
     spilling += worker->spill_bytes > 0 ? 1 : 0;
   }

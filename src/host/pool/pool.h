@@ -19,6 +19,7 @@
 #include "base/thread_pool.h"
 #include "format/root.h"
 #include "host/pool/child.h"
+#include "host/pool/desks.h"
 #include "host/pool/memory_plan.h"
 #include "host/pool/recent_peak.h"
 #include "host/pool/right_of_way.h"
@@ -28,6 +29,7 @@ namespace lacuna::host {
 // Only the holder of its loan touches it, unless a member says otherwise.
 struct Worker {
   std::unique_ptr<Child> process;
+  uint64_t desk = 0;
   const Clock::time_point born = Clock::now();
   std::optional<uid_t> user;  // whose queries it has run. It runs nobody else's.
   uint64_t jobs_done = 0;
@@ -36,7 +38,7 @@ struct Worker {
   bool reusable = false;      // It is between jobs.
   // As in the worker's ParsedMetadata.
   std::map<std::string, std::shared_ptr<const format::Root>> roots;
-  // Reservations in the disk budget, which end once the worker's folder is removed.
+  // Reservations in the disk budget, which end once the worker's folder is emptied.
   std::vector<std::shared_ptr<void>> spill_room;
   Status spill_refusal;  // Why it got no more.
 
@@ -135,6 +137,8 @@ class WorkerPool {
   const size_t cores_;
   ThreadPool& helpers_;
   Spawner spawner_;
+  // Shared with the jobs that clear them, which may outlast the pool.
+  const std::shared_ptr<Desks> desks_ = std::make_shared<Desks>(settings_);
   std::atomic<bool> tight_ = false;
   std::atomic<uint64_t> spill_bytes_ = 0;
 

@@ -25,9 +25,11 @@ namespace {
     ends.first = {};
     // As on a busy machine, the worker is slow to start.
     ::pthread_atfork(nullptr, nullptr, [] { ::usleep(200'000); });
-    ForkWorker(std::move(ends.second), settings, [](WorkerLink& link) { link.Receive(); });
+    ForkWorker(std::move(ends.second), settings,
+               [](WorkerLink& link, uint64_t) { link.Receive(); });
   }
   WorkerLink link(std::move(ends.first));
+  link.Send(Kind::kSettings, 0, "");
   const auto worker = static_cast<pid_t>(link.Receive().value_or(Message()).tag);
   if (worker == 0) std::_Exit(EXIT_FAILURE);
   ::waitpid(forker, nullptr, 0);

@@ -80,10 +80,10 @@ struct WorkerSettings {
 
   std::string Encode() const;
   static WorkerSettings Decode(std::string_view bytes);
-  // All that this worker may write to. No other worker may open it.
-  Path FolderOf(int pid) const { return engine.spill_folder / std::to_string(pid); }
+  // All that the worker with this desk may write to. No other worker may open it.
+  Path FolderOf(uint64_t desk) const { return engine.spill_folder / std::to_string(desk); }
   // The engine makes this when it first spills.
-  Path SpillFolderOf(int pid) const { return FolderOf(pid) / "rows"; }
+  Path SpillFolderOf(uint64_t desk) const { return FolderOf(desk) / "rows"; }
 };
 
 struct Job {

@@ -48,17 +48,18 @@ Status EndWithDaemon(int link_fd) try {
   return Fail(Code::kMissing, Reason::kNoWorker, "the system gave it no thread ({})", error.what());
 }
 
-[[noreturn]] void Work(WorkerLink& link, const WorkerSettings& settings, query::Engine& engine) {
+[[noreturn]] void Work(WorkerLink& link, uint64_t desk, const WorkerSettings& settings,
+                       query::Engine& engine) {
   ::prctl(PR_SET_NAME, "lacuna-worker");
   // If the machine runs out of memory, the kernel should take a worker before the daemon.
   std::ofstream("/proc/self/oom_score_adj") << 1000;
   OwnResidence();     // It opens its file now.
   if (!kSanitized) {  // A sanitizer's report needs the program's files.
     KeepWithinGrant();
-    ExitOnError(Confine(settings.mirror_folder, settings.FolderOf(::getpid())));
+    ExitOnError(Confine(settings.mirror_folder, settings.FolderOf(desk)));
   }
   ExitOnError(EndWithDaemon(link.fd()));
-  ExitOnError(engine.Start(settings.SpillFolderOf(::getpid())));
+  ExitOnError(engine.Start(settings.SpillFolderOf(desk)));
 
   Daemon daemon(link);
   query::SetSpillGate([&daemon](uint64_t bytes) -> Result<uint64_t> {
@@ -108,7 +109,8 @@ int RunTemplate() {
   while (std::optional<net::Socket> socket = link.ReceiveSocket()) {
     if (::fork() != 0) continue;
     ::close(link.fd());
-    ForkWorker(*std::move(socket), settings, [&](WorkerLink& own) { Work(own, settings, engine); });
+    ForkWorker(*std::move(socket), settings,
+               [&](WorkerLink& own, uint64_t desk) { Work(own, desk, settings, engine); });
   }
   EndWithoutDaemon();
 }
