@@ -26,7 +26,6 @@ constexpr auto kSilenceOfSlowLinkMax = 15s;
 constexpr size_t kSilencesOfSlowLink = 3;
 
 constexpr Duration kCompareInterval = 4s;
-// Longer than a beat at an earlier release, which has no pulses.
 constexpr Duration kOutOfTouchAfter = 30s;
 
 constexpr Duration kConnectTimeout = 5s;
@@ -129,33 +128,13 @@ Result<bool> Heartbeat::Beat(const net::Address& origin, const std::stop_token& 
   const auto silence_max = silences_ < kSilencesOfSlowLink ? kSilenceMax : kSilenceOfSlowLinkMax;
   const Result<net::HeartbeatReply> reply =
       link_.Heartbeat(origin, request, silence_max, on_pulse, outdated.get_token());
-  if (!reply.ok()) {
-    Result<bool> idle = reply.error();
-    if (reply.error().reason == Reason::kNoSuchCall) {
-      idle = BeatAtEarlierRelease(origin, request.notices, outdated.get_token());
-    }
-    return outdated.stop_requested() ? Result<bool>(false) : idle;
-  }
+  if (!reply.ok()) return outdated.stop_requested() ? Result<bool>(false) : reply.error();
   notices_.Hear(reply->notices);
   heard_at_ = Clock::now();
   LACUNA_TRY(CatchUp(origin, reply->marks, stop));
   if (!reply->cut_off) return reply->notices.tables.empty();
   return Fail(Code::kUnavailable, Reason::kCatalogUnavailable, "{} can't reach the catalog",
               origin.ToString());
-}
-
-// It has no marks to compare, so each thing has to be asked for.
-Result<bool> Heartbeat::BeatAtEarlierRelease(const net::Address& origin,
-                                             const net::NoticeRequest& request,
-                                             const std::stop_token& stop) {
-  LACUNA_TRY(link_.ExchangeRevocations(origin, stop));
-  heard_at_ = Clock::now();
-  LACUNA_ASSIGN(const net::NoticeReply reply, link_.AwaitNews(origin, request, stop));
-  notices_.Hear(reply);
-  if (!reply.tables.empty()) return false;
-  drops_.Hear(std::nullopt);
-  LACUNA_TRY(LearnMembers(stop));
-  return true;
 }
 
 Status Heartbeat::CatchUp(const net::Address& origin, const net::TierMarks& marks,

@@ -40,10 +40,8 @@ class Heartbeat {
   Status LearnMembers(const std::stop_token& stop);
   // Returns when it is time to move on.
   Status StayAt(const net::Address& origin, const std::stop_token& stop);
-  // Each returns whether it was idle: it ended by itself, and without news of any table.
+  // Returns whether it was idle: it ended by itself, and without news of any table.
   Result<bool> Beat(const net::Address& origin, const std::stop_token& stop);
-  Result<bool> BeatAtEarlierRelease(const net::Address& origin, const net::NoticeRequest& request,
-                                    const std::stop_token& stop);
   // Empty unless one is due.
   std::string TakeSummary();
   Status CatchUp(const net::Address& origin, const net::TierMarks& marks,

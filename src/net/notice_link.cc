@@ -49,13 +49,6 @@ Status NoticeLink::ExchangeRevocations(const Address& origin, const std::stop_to
   return net::ExchangeRevocations(client_, *tier_.options().tls, origin, stop);
 }
 
-Result<NoticeReply> NoticeLink::AwaitNews(const Address& origin, const NoticeRequest& request,
-                                          const std::stop_token& stop) {
-  LACUNA_ASSIGN(const std::string reply,
-                Post(origin, kNoticesPath, ToJson(request), kNoticeWait + kAnswerWait, stop));
-  return FromJson<NoticeReply>(reply);
-}
-
 Result<SpreadReply> NoticeLink::Spread(const Address& origin, const SpreadRequest& request,
                                        const std::stop_token& stop) {
   LACUNA_ASSIGN(const std::string reply,

@@ -32,8 +32,6 @@ class NoticeLink {
                                    const std::stop_token& stop);
   // See net/revocation_feed.h.
   Status ExchangeRevocations(const Address& origin, const std::stop_token& stop);
-  Result<NoticeReply> AwaitNews(const Address& origin, const NoticeRequest& request,
-                                const std::stop_token& stop);
   Result<SpreadReply> Spread(const Address& origin, const SpreadRequest& request,
                              const std::stop_token& stop);
 

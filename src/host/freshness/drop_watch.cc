@@ -44,8 +44,8 @@ bool IsPinned(const mirror::Mirror& mirror, const Digest& id) {
 DropWatch::DropWatch(mirror::Mirror& mirror, net::Tier& tier, std::shared_ptr<net::TlsContext> tls)
     : mirror_(mirror), tier_(tier), tls_(std::move(tls)) {}
 
-void DropWatch::Hear(std::optional<uint64_t> mark) {
-  if (checking_ || (mark && mark == mark_ && settled_)) return;
+void DropWatch::Hear(uint64_t mark) {
+  if (checking_ || (mark == mark_ && settled_)) return;
   mark_ = mark;
   checking_ = true;
   job_.emplace([this](const std::stop_token& stop) {

@@ -23,9 +23,9 @@ class DropWatch {
  public:
   DropWatch(mirror::Mirror& mirror, net::Tier& tier, std::shared_ptr<net::TlsContext> tls);
 
-  // For one thread, to call with each net::TierMarks::drops, or with none if the origin has none.
+  // For one thread, to call with each net::TierMarks::drops.
   // It asks in the background if that has changed, or if the last time left something to free.
-  void Hear(std::optional<uint64_t> mark);
+  void Hear(uint64_t mark);
 
  private:
   using Spans = std::map<uint64_t, uint64_t>;  // The first and last versions of tables.

@@ -1,14 +1,11 @@
 """What a host hears from the origins without a query, and whom it hears it from."""
 
-import contextlib
-import json
 import shutil
 import time
 
 import pytest
 
 from harness.program import run, wait_until
-from harness.relay import Relay, Reply
 from harness.tier import OriginConnection, metric, tls_context, wait_settled
 from support.hosts import SUM, numbers, publish, started, sum_of
 from support.tiers import add_origin
@@ -163,21 +160,3 @@ def test_a_dropped_table_is_freed_once_its_pin_has_gone(cluster):
     wait_until(lambda: host.status()["held_chunks"] == pinned, "all but the pin to be freed")
     host.run("unpin", "mine")
     wait_until(lambda: host.status()["held_chunks"] == 0, "the rest to be freed")
-
-
-def test_a_host_hears_from_an_origin_that_has_no_heartbeat(cluster):
-    data = numbers(1)
-    first = publish(cluster, data)
-    unknown = {"code": "not_found", "reason": "no_such_call", "message": "no such call"}
-    revoke_at(cluster, cluster.origin)
-    wait_for_revocation(cluster.host)
-    with contextlib.closing(Relay(cluster.origin, cluster.host)) as relay:
-        relay.refuse["heartbeat"] = Reply(404, json.dumps(unknown).encode())
-        cluster.host.stop()
-        (cluster.host.data / "revocations.pem").unlink()
-        cluster.host.start()
-        wait_for_revocation(cluster.host)
-        with started(cluster.host, "watch", "t", "--count=2", text=True) as watch:
-            assert watch.stdout.readline() == first + "\n"
-            assert publish(cluster, data.slice(1)) + "\n" == watch.stdout.readline()
-        assert "notices" in relay.calls
