@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "format/excerpt.h"
+#include "format/parts.h"
 #include "host/freshness/pins.h"
 
 namespace lacuna::host {
@@ -52,6 +53,7 @@ class PinWalk {
     columns_.clear();
     if (filler_ != nullptr) {
       for (const format::Column& column : root.columns) format::AddStoredNames(column, columns_);
+      columns_.emplace_back(format::kPartColumn);
     }
     visited_ = &visited_by_columns_[{table_, columns_}];
     metadata_.push_back(id);

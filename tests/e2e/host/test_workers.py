@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import json
 import os
+import resource
 import signal
 import struct
 import time
@@ -349,3 +350,25 @@ def test_extreme_sql_and_damaged_requests_leave_the_host_answering(make_cluster,
     report = fuzz_host.fuzz(cluster, tmp_path, seconds=8, seed=1, clients=2)
     assert not report.faults
     assert report.bystanders and report.outcomes.total() > report.outcomes["answered"]
+
+
+@pytest.mark.release_only
+def test_a_worker_that_gets_no_thread_is_not_blamed_on_the_query(cluster):
+    host = cluster.host
+    assert host.rows("SELECT 1") == [[1]]
+    children = {
+        Path(f"/proc/{pid}/comm").read_text().strip(): int(pid)
+        for listing in Path(f"/proc/{host.pid}/task").glob("*/children")
+        for pid in listing.read_text().split()
+    }
+    # A limit on threads does not bind root, but no thread starts without room for its stack.
+    template = children["lacuna-template"]
+    size = int(Path(f"/proc/{template}/statm").read_text().split()[0]) * resource.getpagesize()
+    limits = resource.prlimit(template, resource.RLIMIT_AS)
+    resource.prlimit(template, resource.RLIMIT_AS, (size + (1 << 20), limits[1]))
+    os.kill(children["lacuna-worker"], signal.SIGKILL)
+    wait_until(lambda: has_ended(children["lacuna-worker"]), "the idle worker's end")
+    reply = host.query("SELECT 2")
+    assert reply["reason"] == "no_worker" and "limits on threads" in reply["message"]
+    resource.prlimit(template, resource.RLIMIT_AS, limits)
+    assert host.rows("SELECT 3") == [[3]]
