@@ -8,7 +8,10 @@ costs one `fork` for each CSV result.
 
 The first mark only closed the field if the command had died inside quotes, so it now has an unreadable line for either case.
 
-A kill of the whole process group still leaves no mark. And after any other signal, Python's `csv` without `strict=True`
-still gives the mark as a last row. Only a longer mark would stop it, and programs may look for the present one.
+A kill of the whole process group left no mark, so that process now has a group of its own. And after any other signal, Python's `csv` without
+`strict=True` gave the mark as a last row. Off a terminal the mark is now a field of 129 KiB, which is past that reader's limit. It begins and
+ends with the old line, for programs that look for it. A file that can't grow gives back enough whole pieces for it to fit.
+
+Nothing can mark the output if both processes are killed at once, and no text fails every reader. The exit status always tells.
 
 Test: `test_the_cut_is_marked_after_kill_9_in_quotes_or_not` in `tests/e2e/host/test_csv_files.py`.

@@ -1,21 +1,31 @@
 # What a host still gets wrong
 
-tests/e2e/host/test_open_hosts.py has tests that are expected to fail, for all but the order of fills.
+## No fix is possible
+
+In each of these, two histories leave the host with the same disk and the same replies, and one of them must be answered.
 
 - **A host that loses its data folder, while the origins go back,** gives the older version as the latest. The only two
   records of the newer one are then gone, so the host is in the state of a new host of an honest tier, which must answer.
-  A third copy of the floor outside the folder would narrow this, but a host has no other place that it may write to.
-- **An offline host answers from a pin whose name a tag has since taken.** It can't know of the tag, and refusing every
-  such name offline would make pins useless. Separate names for pins and tags would end it, and break every `--at NAME`.
-  A host now asks for such tags as it starts and every five minutes, and not only when the pin is read.
+  A third copy of the floor outside the folder only moves the case to a machine that is installed afresh. Asking other hosts helps only
+  if one that saw the newer version is up, and would let one lying peer stop every new host.
+- **An offline host answers from a pin whose name a tag has since taken.** It can't tell that from there being no such tag, which is
+  what pins are for. The answer names the pin's version truly. Separate names for pins and tags would break every `--at NAME`, and
+  refusing a tag that some pin has would let any analyst stop a publisher, and miss pins that were made offline.
+  A host asks for such tags as it starts and every five minutes, and then refuses the name.
+
+## Open
+
+tests/e2e/host/test_open_hosts.py has tests that are expected to fail.
+
 - **If answers that have begun outgrow `memory_limit` together, one is cut,** since [it can't be run again](rerun-crowded-out-again.md).
-- **A view in a dropped table's place is refused at [some times after the drop](time-before-drop-reads-view.md).**
 - **etcd keeps a revoked origin's open connections** if it is run [without our unit](../origins/etcd-keeps-revoked-connections.md).
+
+## Limits that we keep
 
 **A proven filter's column is not fetched past the fetch limit**, so a narrower query may be refused offline. No fix keeps
 both promises. A narrower query may cut the range in any row group, so every chunk of that column must be held, and the
 case is that these pass the limit. The host must then break the limit, or refuse a query that fits it and that 0.2.0
-answers. Fetching as much as the limit leaves would pass the test, whose cut is in the first row group, and few other
+answers. Fetching as much as the limit leaves would serve few
 cuts. `lacuna fetch` counts the column, and so is refused or complete.
 
 A younger fill that fits can take room while an older one waits. We keep that, or small queries would queue behind a large

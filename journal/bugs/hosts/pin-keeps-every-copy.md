@@ -15,10 +15,10 @@ pin with none. A host that has already filled up frees the copies at its next ev
 **Cost and limits.** A plan notes each pinned chunk that it passes, in about 40 bytes. One copy beyond the pin's own can stay in each
 table. Spare copies no longer stand in offline for one that is damaged.
 
-**Still open.** Another tester (a model) pinned a small column of every file as well. Each file is then a pin's own, and keeps its
-copy. So does each table, if there is one for each day, and each row group of a compacted file that a pin reads.
-A pin records hashes, and not where it read them. Keeping just one copy would
-evict chunks from the files that the pin reads, which is too wide a change to check before this release.
-`test_a_pins_own_files_do_not_keep_every_copy_of_a_chunk` in tests/e2e/host/test_open_hosts.py is expected to fail.
+**The pin's own files.** Another tester (a model) pinned a small column of every file as well. Each file was then a pin's own, and kept its
+copy, as did each row group of a compacted file. A pin now records the places that it read, as more hashes in the same list, so its format is
+unchanged and it takes 16 bytes for a chunk in place of 8. Only those places are spared, or one other copy if the plan meets none of them.
+Keeping just one copy would have made the pin's own queries borrow. A pin from before has no places, and keeps what it did until it is fetched again.
+`test_a_pins_own_files_do_not_keep_every_copy_of_a_chunk` shows it.
 
 **Test.** `test_a_pin_does_not_keep_every_copy_of_a_repeated_chunk` in tests/e2e/mirror/test_host_disk.py.

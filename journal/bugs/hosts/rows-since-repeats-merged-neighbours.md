@@ -12,3 +12,6 @@ so the right rows can't be named. A rollback to the merged file itself still giv
 **Test.** `test_a_rollback_past_a_merge_repeats_no_file_that_kept_its_rows` in tests/e2e/query/test_rows_since.py.
 
 **Cost.** The poller must compare those two versions with `EXCEPT ALL`, once.
+
+**Why it stays.** Naming the parts would take a count for each part in every merged file that lost rows, which stored tables lack, or reading both
+versions' rows, which is what `EXCEPT ALL` does. It is a limit of `rows_since`, and the manual lists it there.

@@ -12,10 +12,9 @@ view's. Origins of 0.2.0 give both, so nothing that is stored or sent changes.
 **What failed.** A second tester (a model) paused the origin for 2 seconds, and the host gave up the question while it still waited
 for the versions. At a time it now waits as long for both. After that it counts as offline, and goes by the tables that it has read.
 
-**Still open.** The end of the grace raises the revision too, as does a restore. A time between the drop and that change is then
-refused, though it is the view's. So is a time between two tables of the name, and any later one if the revision is a count from
-before 0.2.0. A lasting date of the drop would need a field in the catalog, with which an origin of 0.2.0 could never change that
-name again. We did not add it. tests/e2e/host/test_open_hosts.py has the test.
+**The date of the drop.** The end of the grace raises the revision too, as does a restore, so a time between the drop and that change was
+refused though it is the view's. Once every origin can read it, the catalog now records when a name was last dropped. A drop from before that
+is still dated by its revision. A time between two tables of one name is refused too, since only the last drop has a date.
 
 **Cost.** One more call for such a view at a time. A host that never read the table used to answer at the times above.
 
