@@ -39,7 +39,7 @@ class SickMachine:
 
     @contextlib.contextmanager
     def disk(self, does: str) -> Iterator[None]:
-        """Within the block, each sync of its disk "hangs" or "fails".
+        """Within the block, each sync of its disk "hangs", "fails" or "is-slow".
 
         With "is-full", writes to its files fail. With "lists-nothing", listing a folder hangs.
         """

@@ -24,6 +24,7 @@ bool Has(const std::string& fault) { return access(PathOf(fault).c_str(), F_OK) 
 int Sync(const char* name, int descriptor) {
   if (Has("disk-hangs")) mkdir(PathOf("has-hung").c_str(), S_IRWXU);
   while (Has("disk-hangs")) usleep(10'000);
+  if (Has("disk-is-slow")) sleep(1);
   if (!Has("disk-fails")) return reinterpret_cast<int (*)(int)>(dlsym(RTLD_NEXT, name))(descriptor);
   errno = EIO;
   return -1;
