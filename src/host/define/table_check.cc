@@ -9,11 +9,12 @@
 namespace lacuna::host {
 namespace {
 
-// A drop raises the revision, and so does the end of its grace.
+// A drop that has no date of its own raised the revision, but so does the end of its grace.
 Result<bool> MayHaveExisted(net::Tier& tier, const net::HeadsReply::Found& dropped, int64_t time_ms,
                             const net::Limit& limit) {
   LACUNA_ASSIGN(const net::Version first, tier.Resolve(dropped.table, 1, limit));
-  const int64_t gone_ms = net::RevisionTimeMs(dropped.revision);
+  const int64_t gone_ms =
+      dropped.dropped_ms != 0 ? dropped.dropped_ms : net::RevisionTimeMs(dropped.revision);
   const bool is_dated = gone_ms >= first.time_ms;
   return time_ms >= first.time_ms && (!is_dated || time_ms <= gone_ms);
 }

@@ -21,6 +21,7 @@ from harness.host_client import HostConnection
 from harness.postgres import postgres_for
 from harness.program import ROOT, run, wait_until
 from support.following import Hours, number_of, rest
+from support.hosts import SUM, numbers, publish
 from support.manual import examples, run_script
 from support.publishing import heads, write
 
@@ -609,3 +610,14 @@ def test_the_examples(desk):
         for path in EXAMPLES.glob("*.sql"):
             (usage,) = re.findall(r"^--   (.*)", path.read_text(), re.M)
             assert len(connection.execute(usage).fetchall()) == len(desk.host.rows(usage))
+
+
+def test_a_view_stands_for_a_freed_table_at_a_time_in_its_grace(cluster, tmp_path):
+    publish(cluster, numbers(1), table="other")
+    publish(cluster, numbers(1, seed=1))
+    cluster.run("drop", "t")
+    (tmp_path / "views.sql").write_text("CREATE VIEW t AS FROM other")
+    cluster.host.run("define", tmp_path / "views.sql")
+    then = dt.datetime.now(dt.UTC).isoformat(timespec="milliseconds")
+    cluster.run("drop", "t", "--grace=0")
+    assert cluster.host.run("query", SUM, "--at", then, check=False).returncode == 0

@@ -1,7 +1,6 @@
 """What hosts still get wrong. journal/bugs/hosts/host-limits-left-open.md says why."""
 
 import contextlib
-import datetime as dt
 import shutil
 import time
 
@@ -10,7 +9,6 @@ import pytest
 from harness import memory
 from harness.program import run, wait_until
 from harness.tier import OriginConnection, tls_context
-from support.hosts import SUM, numbers, publish
 from support.workers import LIMIT_BYTES, running, start, worker_of
 
 
@@ -25,18 +23,6 @@ def test_a_revoked_origin_loses_its_open_connection_to_etcd(make_cluster):
         shutil.copy(authority / "revoked.pem", member.config.parent)
         with pytest.raises(OSError):
             link.call("GET", "/version")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the grace's end redates the drop")
-def test_a_view_stands_for_a_freed_table_at_a_time_in_its_grace(cluster, tmp_path):
-    publish(cluster, numbers(1), table="other")
-    publish(cluster, numbers(1, seed=1))
-    cluster.run("drop", "t")
-    (tmp_path / "views.sql").write_text("CREATE VIEW t AS FROM other")
-    cluster.host.run("define", tmp_path / "views.sql")
-    then = dt.datetime.now(dt.UTC).isoformat(timespec="milliseconds")
-    cluster.run("drop", "t", "--grace=0")
-    assert cluster.host.run("query", SUM, "--at", then, check=False).returncode == 0
 
 
 @pytest.mark.release_only

@@ -1,11 +1,13 @@
 """The mirror over a table's life: carry-over, expiry, the budget, pins and healing (promise 8)."""
 
+import contextlib
 import json
 import os
 import resource
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -78,6 +80,15 @@ def expire_all_but_latest(cluster):
     assert stored() == 2
     cluster.run("expire", "t", "--keep-last=1", "--older-than=0")
     wait_until(lambda: stored() == 1, "the origin's sweep")
+
+    # Until its sweep ends, it can still serve a removed file that it has open.
+    def has_one_open():
+        with contextlib.suppress(FileNotFoundError):  # One was closed meanwhile, so look again.
+            descriptors = Path(f"/proc/{cluster.origin.pid}/fd").iterdir()
+            return any(os.readlink(each).endswith(".file (deleted)") for each in descriptors)
+        return True
+
+    wait_until(lambda: not has_one_open(), "the sweep's end")
 
 
 @pytest.mark.parametrize("named", [True, False])
