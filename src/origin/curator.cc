@@ -147,7 +147,7 @@ Result<bool> Curator::Make(StoreSession session, const Change& change, const Mar
   if (!change.transaction().writes.empty()) {
     Result<bool> swapped = catalog_.Swap(session, change);
     if (swapped && !*swapped) return false;
-    if (!swapped && swapped.error().reason == Reason::kCatalogFull) {
+    if (!swapped && swapped.error().code == Code::kNoSpace) {
       // etcd may say so of a write that it has made.
       const Result<bool> made = catalog_.Holds(session, change);
       if (!made) return OutcomeUnknown(what, swapped.error());
@@ -505,7 +505,13 @@ Status Curator::Settle(int64_t time_ms, const std::vector<std::string>& tables) 
     if (!made) {
       const bool is_full = made.error().reason == Reason::kCatalogFull;
       const Status settled = is_full ? ConfirmLaterVersions(time_ms, tables) : made.status();
-      return settled ? settled : Unsettled(settled.error());
+      if (settled || settled.error().reason != Reason::kCatalogFull) {
+        return settled ? settled : Unsettled(settled.error());
+      }
+      return Fail(Code::kStale, Reason::kTimeNotSettled,
+                  "a commit could still be given that time, and it takes a write to rule that out; "
+                  "ask for the latest version, or name one. {}",
+                  settled.error().message);
     }
     for (int64_t known = settled_ms_; *made && known < to_ms;) {
       if (settled_ms_.compare_exchange_weak(known, to_ms)) break;

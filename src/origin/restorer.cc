@@ -99,8 +99,8 @@ Result<std::vector<Record>> PageOf(const Ledger& ledger, const std::string& tabl
 Status ShareRecords(Core& core, const std::string& table, uint64_t head) {
   const Roster roster = core.ledger().roster();
   if (head <= kRecordsInCatalog || !MayTrim(roster)) return {};
-  std::set<std::string> holders = roster.With(Standing::kActive);
-  const size_t needed = WitnessesNeeded(holders.size());
+  const Quorum quorum(roster);
+  std::set<std::string> holders = quorum.active();
   std::string cause;
   for (uint64_t first = 1; first <= head; first += Ledger::kPageRecords) {
     LACUNA_ASSIGN(const auto records, PageOf(core.ledger(), table, first, head));
@@ -112,11 +112,9 @@ Status ShareRecords(Core& core, const std::string& table, uint64_t head) {
       holders.erase(questions[i].address);
       cause = answers[i].error().message;
     }
-    if (holders.size() >= needed) continue;
-    return Fail(
-        Code::kUnavailable, Reason::kTooFewOrigins,
-        "only {} of the {} origins needed stored the history of {}, so nothing was restored ({})",
-        holders.size(), needed, table, cause);
+    if (quorum.Confirms(holders, Quorum::Of::kTable)) continue;
+    return Fail(Code::kUnavailable, Reason::kTooFewOrigins, "{}, so nothing was restored ({})",
+                quorum.Shortfall(holders, Quorum::Of::kTable, "history of " + table), cause);
   }
   return {};
 }
