@@ -29,7 +29,7 @@ class Informant {
  public:
   explicit Informant(const net::TierOptions& options) : client_({.tls = options.tls}) {}
 
-  // Takes the first member that can answer, which one of 0.1.2 can't.
+  // Takes the first member that can answer.
   net::Task<Status> Choose(std::vector<net::Address> origins, Duration hedge_delay) {
     net::Race race(co_await boost::asio::this_coro::executor);
     std::optional<Error> failure;
@@ -53,9 +53,7 @@ class Informant {
     const net::Race::Hedging hedging{next_due, start_next};
     co_await race.Hedge(hedging);
     if (!publishes_.empty()) co_return Status();
-    if (failure.value().reason != Reason::kNoSuchCall) co_return *failure;
-    co_return Fail(Code::kInvalid, Reason::kNoSuchCall,
-                   "origins of release 0.1.2 know nothing of the fleet; upgrade them first");
+    co_return failure.value();
   }
 
   Result<origin::PublishList> Publishes() const {

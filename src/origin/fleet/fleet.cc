@@ -11,7 +11,7 @@ namespace lacuna::origin {
 namespace {
 
 constexpr Duration kSlowRemembrance = std::chrono::minutes(10);
-// Hosts of 0.1.2 call every few seconds, and each sighting is passed on.
+// Most heartbeats have no summary, and each sighting is passed on.
 constexpr Duration kBareSightingInterval = std::chrono::seconds(20);
 constexpr size_t kSlowOriginsMax = 8;
 

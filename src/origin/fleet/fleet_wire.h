@@ -22,7 +22,7 @@ inline constexpr std::string_view kPublishesPath = "/v1/admin/publishes";  // Pu
 struct Sighting {
   std::string name;  // In its certificate.
   Deadline heard;
-  std::optional<net::HostSummary> summary;  // Release 0.1.2 sends none.
+  std::optional<net::HostSummary> summary;  // Absent until it has sent one.
 };
 using SightingPtr = std::shared_ptr<const Sighting>;
 
@@ -33,7 +33,7 @@ struct PublishNote {
   int64_t time_ms = 0;  // The version's.
   std::string operation;
   std::string publisher;
-  std::optional<uint32_t> took_ms;  // Release 0.1.2 does not say.
+  std::optional<uint32_t> took_ms;  // Absent if the commit had no report.
   std::vector<std::string> slow;    // The origins that it went round.
 };
 

@@ -23,7 +23,7 @@ std::set<std::string> Gossip::Ask(const std::set<std::string>& addresses) {
   std::set<std::string> with_more;
   const auto take = [&](size_t index, const Result<std::string>& answer) {
     const Result<FleetNews> news = answer ? DecodeNews(*answer, Clock::now()) : answer.error();
-    if (!news) return false;  // An origin of 0.1.2 refuses the call, and has nothing to tell.
+    if (!news) return false;
     fleet_.Merge(*news);
     cursors_[questions[index].address] = news->next;
     if (news->more) with_more.insert(questions[index].address);

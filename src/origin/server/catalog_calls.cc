@@ -44,7 +44,7 @@ Result<net::JointCommitReply> CommitAndNote(Core& core, const CatalogCall& call,
   return reply;
 }
 
-// What publishers of 0.1.2 send, which are upgraded after the origins.
+// A commit to one table, for clients of the API that need no more.
 Result<net::CommitReply> Commit(Core& core, const CatalogCall& call,
                                 const net::CommitRequest& request) {
   LACUNA_ASSIGN(const std::string stage, StageOf(call.request));

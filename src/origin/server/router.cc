@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "net/census_wire.h"
 #include "net/chain_wire.h"
 #include "net/outcome.h"
 #include "net/preview.h"
@@ -15,6 +16,8 @@
 #include "origin/replication/stages.h"
 #include "origin/restorer.h"
 #include "origin/server/catalog_calls.h"
+#include "origin/server/census.h"
+#include "origin/server/old_clients.h"
 #include "origin/server/operations.h"
 #include "origin/server/own_tier.h"
 #include "origin/server/replies.h"
@@ -274,7 +277,6 @@ Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
     });
   }
   if (request.Path() == net::kCompareRevocationsPath) {
-    core_.fleet().Hear(*exchange.peer());  // It is all that an idle host of 0.1.2 asks.
     return AtOnce(exchange, [this](auto digest) { return net::CompareRevocations(*tls_, digest); });
   }
   if (request.Path() == net::kAddRevocationsPath) {
@@ -287,6 +289,9 @@ Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
   if (!route) return Refuse(route.error());
   if (const Status granted = CheckGrant(*exchange.peer(), *route); !granted) {
     return Refuse(granted.error());
+  }
+  if (const Status served = CheckClientRelease(route->call, request.headers); !served) {
+    return Refuse(served.error());
   }
   return DispatchCall(exchange, *route);
 }
@@ -430,13 +435,17 @@ Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
 Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
   using Reply = Result<std::string>;
   const net::Identity& client = *exchange.peer();
+  const std::string_view path = exchange.request().Path();
+  if (path.starts_with(net::kCensusPrefix)) {
+    return InTurn(exchange, searches_,
+                  std::bind_front(AnswerCensus, std::ref(core_), client, path));
+  }
   if (client.role != net::Role::kOrigin && !client.MayPublish(net::kAllTables)) {
     return Refuse(Fail(Code::kDenied, Reason::kNoGrant,
                        "running the cluster takes the certificate of an origin, or of a publisher "
                        "of every table, and {} is neither",
                        client.name));
   }
-  const std::string_view path = exchange.request().Path();
   if (path == kFleetPath || path == kPublishesPath) {
     return InTurn(exchange, reports_,
                   std::bind_front(AnswerOfFleet, std::cref(core_.fleet()), path));
