@@ -13,6 +13,18 @@ constexpr std::string_view kPrefix = "passed_name/";
 
 std::string KeyOf(const std::string& name) { return std::string(kPrefix) + format::FoldCase(name); }
 
+// Whether the name is that of one column in both, in SQL and in new files alike.
+bool MeansTheSame(const format::Root& head, const format::Root& draft, const std::string& name) {
+  const auto are_same = [&](const format::Column* before, const format::Column* after) {
+    return before == nullptr
+               ? after == nullptr
+               : after != nullptr && format::FindSameColumn(draft.columns, *before) == after;
+  };
+  return are_same(format::FindColumn(head.columns, name),
+                  format::FindColumn(draft.columns, name)) &&
+         are_same(ColumnTaking(head.columns, name), ColumnTaking(draft.columns, name));
+}
+
 }  // namespace
 
 void NoteNamePassed(format::Root& draft, const std::string& name) {
@@ -22,7 +34,11 @@ void NoteNamePassed(format::Root& draft, const std::string& name) {
 void NoteNamesPassedBack(const format::Root& head, format::Root& draft) {
   const std::map<std::string, uint64_t> earlier = PassedNames(draft);
   for (const auto& [name, number] : PassedNames(head)) {
-    if (!earlier.contains(name) || earlier.at(name) != number) NoteNamePassed(draft, name);
+    if (MeansTheSame(head, draft, name)) {
+      draft.properties[KeyOf(name)] = std::to_string(number);
+    } else if (!earlier.contains(name) || earlier.at(name) != number) {
+      NoteNamePassed(draft, name);
+    }
   }
   // Earlier releases kept no record. Their columns tell, unless all were started anew.
   const auto stays = [&](const format::Column& column) {

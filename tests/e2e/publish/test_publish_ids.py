@@ -295,3 +295,19 @@ def test_a_quiet_hours_lists_are_known_on_another_machine(cluster, table, file, 
     repeated(cluster, "commit", *lists, "--state-dir", tmp_path / "here")
     cluster.run("publish", other, file("b", 2), "--stage", lists[1])
     assert "[list_used]" in refusal(cluster, "commit", *lists, "--state-dir", tmp_path / "there")
+
+
+@pytest.mark.parametrize("second", [1, 3])
+def test_a_list_outlasts_a_second_rollback_only_to_the_same_column(
+    cluster, table, file, tmp_path, second
+):
+    for arguments in ([file("a", 1)], ["--drop-column=y"], [file("b", 2), "--add-column=y"]):
+        cluster.publish(table, *arguments)
+    cluster.run("rollback", table, 1)
+    cluster.run("publish", table, file("c", 3), "--stage", tmp_path / "list")
+    cluster.run("rollback", table, second)
+    if second == 1:
+        cluster.run("commit", tmp_path / "list")
+        assert values(cluster, table, "y") == [1, 3]
+    else:
+        assert "stage it again" in refusal(cluster, "commit", tmp_path / "list")
