@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "origin/catalog/messages.h"
@@ -12,6 +13,14 @@ namespace lacuna::origin {
 namespace {
 
 using MaybeReceipt = Result<std::optional<StoredReceipt>>;
+
+// Commits with ids of the user's settle nothing, so a search would otherwise read ever more of
+// them.
+constexpr uint64_t kUnlistedCommitsMax = 64;
+
+bool IsListingDue(const History& history) {
+  return history.state().head > history.state().retention.seen_through + kUnlistedCommitsMax;
+}
 
 void JoinLists(const std::vector<std::string>& earlier, std::vector<std::string>& lists) {
   const std::set<std::string> added(lists.begin(), lists.end());
@@ -76,6 +85,12 @@ Result<net::ReceiptsReply> Curator::Receipts(const std::string& table,
   for (const std::string& id : request.settle) LACUNA_TRY(SettleReceipt(table, request.verb, id));
   if (request.id.empty() && request.open_with.empty()) return net::ReceiptsReply();
 
+  if (IsListingDue(ledger_.Of(table))) {
+    // The search is only slower without it.
+    std::ignore = ChangeRetention(table, [](const History& now, Retention& retention) {
+      return IsListingDue(now) ? ListOpen(now, now.state().head, retention) : Status();
+    });
+  }
   LACUNA_TRY(catalog_.Refresh());
   const History history = ledger_.Of(table);
   LACUNA_TRY(CheckOneHistory(history));

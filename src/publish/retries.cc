@@ -176,6 +176,17 @@ Result<Outcome> CommitOnce(const Ask& ask, Run run, const Workspace& workspace) 
   return std::move(outcomes.front());
 }
 
+Result<net::Version> ResolveForRetry(Table& table, std::string_view version,
+                                     const Result<net::Version>& resolved) {
+  if (resolved.ok() || resolved.error().reason != Reason::kNoSuchTag) return resolved;
+  const std::string name = format::FoldCase(version.substr(version.find('@') + 1));
+  LACUNA_ASSIGN(const net::TagList tags, table.tier().Tags());
+  const auto tag = std::ranges::find(tags.removed, name, &net::Tag::name);
+  if (tag == tags.removed.end()) return resolved;
+  const auto token = std::ranges::find(tag->versions, table.name(), &format::Token::table);
+  return token == tag->versions.end() ? resolved : table.Resolve(token->ToString());
+}
+
 void Settle(Table& table, const Outcome& outcome, const Workspace& workspace) {
   Settle(table, net::kCommitVerb, outcome.open_ids, workspace);
 }

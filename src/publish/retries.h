@@ -5,6 +5,7 @@
 #include <map>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/hash.h"
@@ -35,6 +36,12 @@ struct Ask {
 Result<std::vector<Outcome>> CommitOnce(std::span<const Ask> asks, Run run,
                                         const Workspace& workspace);
 Result<Outcome> CommitOnce(const Ask& ask, Run run, const Workspace& workspace);
+
+// `resolved` is what Table::Resolve made of `version`. If that is a tag which has been removed,
+// this gives the version that it named. The command can then only be a retry, so its drafter must
+// fail with `resolved`.
+Result<net::Version> ResolveForRetry(Table& table, std::string_view version,
+                                     const Result<net::Version>& resolved);
 
 // Call it once the outcome has reached the user.
 void Settle(Table& table, const Outcome& outcome, const Workspace& workspace);

@@ -1,7 +1,5 @@
 #include "publish/rollback.h"
 
-#include <algorithm>
-
 #include "format/new_table.h"
 #include "format/rollback.h"
 #include "format/tree/tree_edit.h"
@@ -38,26 +36,13 @@ void KeepSettings(const format::Root& head, format::Root& draft, const Workspace
   for (const auto& [key, value] : order.Properties()) keep(key);
 }
 
-// The version that a tag named until it was removed.
-Result<net::Version> ResolveRemovedTag(Table& table, std::string_view version, const Error& gone) {
-  const std::string name = format::FoldCase(version.substr(version.find('@') + 1));
-  LACUNA_ASSIGN(const net::TagList tags, table.tier().Tags());
-  const auto tag = std::ranges::find(tags.removed, name, &net::Tag::name);
-  if (tag == tags.removed.end()) return gone;
-  const auto token = std::ranges::find(tag->versions, table.name(), &format::Token::table);
-  return token == tag->versions.end() ? gone : table.Resolve(token->ToString());
-}
-
 }  // namespace
 
 Result<Outcome> Rollback(Table& table, const std::string& version, const std::string& commit_id,
                          const Workspace& workspace) {
   LACUNA_ASSIGN(const net::Version seen, table.Resolve(""));
   const Result<net::Version> named = table.Resolve(version);
-  // The command may be the retry of one that was made while the tag was there.
-  const bool lacks_tag = !named.ok() && named.error().reason == Reason::kNoSuchTag;
-  LACUNA_ASSIGN(const net::Version target,
-                lacks_tag ? ResolveRemovedTag(table, version, named.error()) : named);
+  LACUNA_ASSIGN(const net::Version target, ResolveForRetry(table, version, named));
   const auto drafter = [&](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {
     LACUNA_TRY(named);
     if (!head || head->version.token != seen.token) {

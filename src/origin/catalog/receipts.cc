@@ -152,12 +152,17 @@ Result<bool> IsOpen(const History& history, const Retention& retention, uint64_t
 }
 
 Status MarkSeen(const History& history, uint64_t number, Retention& retention) {
+  LACUNA_TRY(ListOpen(history, number, retention));
+  retention.unseen.erase(number);
+  return {};
+}
+
+Status ListOpen(const History& history, uint64_t last, Retention& retention) {
   std::set<uint64_t> unseen;
-  LACUNA_TRY(ForEachOpen(history, retention, number, [&](const Record& record) {
-    if (record.number != number) unseen.insert(record.number);
-  }));
+  LACUNA_TRY(ForEachOpen(history, retention, last,
+                         [&](const Record& record) { unseen.insert(record.number); }));
   retention.unseen = std::move(unseen);
-  retention.seen_through = std::max(retention.seen_through, number);
+  retention.seen_through = std::max(retention.seen_through, last);
   return {};
 }
 

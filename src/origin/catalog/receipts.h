@@ -45,7 +45,10 @@ Result<net::ReceiptsReply> FindReceipts(const Ledger& ledger, const History& his
 
 // Whether the version's publisher has yet to say that its token was printed.
 Result<bool> IsOpen(const History& history, const Retention& retention, uint64_t number);
-// Notes that it has. This also lets go of the versions that no retry needs any more.
+// Notes that it has.
 Status MarkSeen(const History& history, uint64_t number, Retention& retention);
+// Lists the open commits up to `last` in `unseen`, so that a search need not read the others. This
+// also lets go of those that no retry needs any more.
+Status ListOpen(const History& history, uint64_t last, Retention& retention);
 
 }  // namespace lacuna::origin

@@ -47,11 +47,16 @@ Result<std::optional<net::Receipt>> Run::FindEarlier(Table& table, uint64_t sinc
   const std::string series = std::string(net::kSeriesIdPrefix) + command_;
   LACUNA_ASSIGN(net::ReceiptsReply reply,
                 Ask(table, {.verb = verb_, .id = id_, .open_with = series}));
-  std::erase_if(reply.open, [&](const net::Receipt& open) { return open.number < since; });
+  if (reply.receipt && reply.receipt->number < since) reply.receipt.reset();
+  // The retry of a named run says nothing of the runs that came after it.
+  const uint64_t last = reply.receipt && is_named_ ? reply.receipt->number : UINT64_MAX;
+  std::erase_if(reply.open, [&](const net::Receipt& open) {
+    return open.number < since || open.number > last;
+  });
   std::vector<std::string>& open = open_[table.name()];
   open.clear();
   for (const net::Receipt& receipt : reply.open) open.push_back(receipt.id);
-  if (reply.receipt && reply.receipt->number >= since) return std::move(reply.receipt);
+  if (reply.receipt) return std::move(reply.receipt);
   if (is_named_ || reply.open.empty()) return std::nullopt;
   return std::optional(std::move(reply.open.back()));
 }
