@@ -20,3 +20,5 @@ so the tester's script, whose nights follow at once, still fails.
 **Test.** tests/e2e/publish/test_drop_retries.py, and the tester's script.
 
 **Cost.** One durable write and one removal for each drop, not measured.
+
+**Since.** [Receipts](../../retries.md) at the tier have taken the place of the record on the publisher's disk.

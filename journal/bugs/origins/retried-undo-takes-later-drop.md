@@ -15,3 +15,5 @@ refused left its record too, and so stopped a later one. Another tester (a model
 
 **Test.** `test_the_retry_of_an_undo_takes_no_later_drop` and the test after it, and
 `test_an_undo_that_was_refused_does_not_stop_a_later_one`, in tests/e2e/publish/test_drop_retries.py.
+
+**Since.** [Receipts](../../retries.md) at the tier have taken the place of the record on the publisher's disk.

@@ -10,3 +10,5 @@ that record for the present count repeats that request, which changes nothing. T
 **Test.** `test_the_retry_of_an_undo_brings_no_earlier_table_back` in tests/e2e/origin/test_late_requests.py.
 
 **Limit.** As with `tag`, another machine does not know the first run. It says which versions it has brought back.
+
+**Since.** [Receipts](../../retries.md) at the tier have taken the place of the record on the publisher's disk.

@@ -4,8 +4,7 @@
 
 **Cause.** Only a version noted the lists that a commit had used.
 
-**Fix.** A commit that makes no version notes them in its state folder.
-
-**Cost.** Another machine does not know of it. The late table's next list then brings its rows.
+**Fix.** At first a commit that made no version noted them in its state folder, of which another machine did not know. It now stores them in
+[a receipt](../../retries.md) of each table.
 
 **Test.** `test_a_list_of_a_quiet_hour_is_refused_beside_a_fresh_one`, in tests/e2e/publish/test_staged_lists.py.
