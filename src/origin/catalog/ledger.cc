@@ -203,11 +203,6 @@ Tag Ledger::TagOf(const std::string& name) const {
   return found == tags_.end() ? Tag() : found->second;
 }
 
-std::map<std::string, Tag> Ledger::tags() const {
-  const MutexLock lock(mutex_);
-  return tags_;
-}
-
 std::map<std::string, Tag> Ledger::tags(const std::string& from, const std::string& to) const {
   const MutexLock lock(mutex_);
   return {tags_.lower_bound(from), tags_.lower_bound(to)};

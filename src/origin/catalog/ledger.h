@@ -86,7 +86,6 @@ class Ledger {
   std::vector<History> Of(const std::vector<std::string>& tables, bool all = false) const;
   std::vector<History> All() const { return Of({}, /*all=*/true); }
   Tag TagOf(const std::string& name) const;
-  std::map<std::string, Tag> tags() const;
   // Those whose names are at least `from`, and before `to`.
   std::map<std::string, Tag> tags(const std::string& from, const std::string& to) const;
   Roster roster() const;

@@ -52,7 +52,7 @@ Error NoAnswer(const std::string& address, const Error& cause) {
               cause.code == Code::kCancelled ? "" : ": " + cause.message);
 }
 
-// Earlier releases do not say.
+// 0.3.0 does not say `sync_ms`.
 struct Extras {
   bool full = false;
   std::optional<ClockReading> clock;
@@ -157,14 +157,13 @@ void Peers::Ping() {
 void Peers::NotePingReply(const std::string& address, std::string_view reply, Deadline asked) {
   const auto status = net::Decode<net::OriginStatus>(reply);
   const auto extras = net::FromJson<Extras>(reply);
-  if (!status || !extras) return;
+  if (!status || !extras || !extras->clock) return;
   NoteClock(address, status->time_ms, asked);
   const MutexLock lock(mutex_);
   Liveness& liveness = liveness_[address];
   liveness.full = extras->full;
   wellness_.NoteSyncTime(address, std::chrono::milliseconds(extras->sync_ms));
-  liveness.of_earlier_release = !extras->clock;
-  liveness.reading = extras->clock.value_or(ClockReading{status->time_ms}).Later(-MonotonicMs());
+  liveness.reading = extras->clock->Later(-MonotonicMs());
   liveness.finds_us_late = std::ranges::count(status->late, self_) > 0;
   if (status->missing_copies > 0) {
     liveness.short_since = liveness.short_since.value_or(asked);
@@ -320,14 +319,6 @@ bool Peers::MostAreUp() const {
 bool Peers::AllAreUp() const {
   return std::ranges::all_of(placement()->members(),
                              [this](const net::Member& member) { return IsUp(member.address); });
-}
-
-std::optional<std::string> Peers::OfEarlierRelease() const {
-  const MutexLock lock(mutex_);
-  for (const std::string& address : OthersUpLocked()) {
-    if (liveness_.at(address).of_earlier_release) return address;
-  }
-  return std::nullopt;
 }
 
 std::vector<std::string> Peers::Late() const {

@@ -110,8 +110,6 @@ class Peers {
   std::set<std::string> DownFor(Duration least) const;
   bool MostAreUp() const;  // As many as make a majority of the voters.
   bool AllAreUp() const;
-  // A member that is up and runs 0.2.0 or an earlier release, as of the last pings.
-  std::optional<std::string> OfEarlierRelease() const;
   // The members that keep answering pings late.
   std::vector<std::string> Late() const;
   // Whether most others say that of this one.
@@ -159,7 +157,6 @@ class Peers {
     std::optional<Deadline> short_since;  // Since when it has been down or has lacked copies.
     bool refuses = false;                 // Its last ping failed at once.
     bool full = false;
-    bool of_earlier_release = false;
     bool finds_us_late = false;
   };
 

@@ -22,7 +22,7 @@ Duration LedgerTimeout(const Ledger& ledger) {
 }
 
 Testimony TestimonyOf(const LedgerReply& reply, uint64_t cluster) {
-  return {reply.instance, reply.whole, reply.vouched, reply.catalog.value_or(cluster) != cluster};
+  return {reply.instance, reply.whole, reply.vouched, reply.catalog != cluster};
 }
 
 }  // namespace

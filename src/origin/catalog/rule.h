@@ -49,6 +49,4 @@ std::vector<std::string> Awaited(const Evidence& evidence);
 // A roster that they have not vouched for could be a lost change, or have been cut down in doubt.
 bool MostHaveVouched(const Evidence& evidence);
 
-inline size_t WitnessesNeeded(size_t origins) { return std::max<size_t>(3, Majority(origins)); }
-
 }  // namespace lacuna::origin
