@@ -11,6 +11,13 @@ from torture import fleet, local
 from torture.rig import may_isolate
 
 
+def sizes(text: str) -> list[int]:
+    counts = [int(count) for count in text.split(",")]
+    if len(counts) < 3 or min(counts) < 1 or sum(counts) - max(counts) < 3:
+        raise argparse.ArgumentTypeError("give three or more, of which any one leaves 3 origins")
+    return counts
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser("torture", description=__doc__)
     add = parser.add_argument
@@ -19,6 +26,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--hosts", type=int, default=32)
     add("--far-hosts", type=int, default=0, help="how many of them are at a far site")
     add("--origins", type=int, default=5)
+    add("--domains", type=sizes, default=[], help="how many origins each has, such as 4,2,2")
+    add("--label", choices=("site", "rack"), default="site", help="what the domains are")
+    add("--timed", action="store_true", help="judge how long a domain's loss holds up the others")
     add("--think", type=float, default=0.015, help="a client's mean pause, in seconds")
     add("--publish-think", type=float, default=0.5, help="a publisher's")
     add("--faults", type=lambda text: text.split(","), default=[], help="only these kinds")

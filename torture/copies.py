@@ -19,8 +19,9 @@ def record_copies(origins: list[Node], publisher: Publisher, intent: Record, tok
         sources = map(Source.parse, intent["add"])
         added = {file_name(source.hour) for source in sources if source.table == table}
         blobs = [f"{file['id']}.file" for file in version["files"] if file["name"] in added]
-        copies = {
-            blob: len(set().union(*(listing.get(f"{table}/{blob}", ()) for listing in listings)))
+        held = {
+            blob: sorted(set().union(*(each.get(f"{table}/{blob}", ()) for each in listings)))
             for blob in [*blobs, f"{token.split('-')[1]}.page"]
         }
-        publisher.notebook.recorder.write("copies", id=intent["id"], copies=copies)
+        copies = {blob: len(names) for blob, names in held.items()}
+        publisher.notebook.recorder.write("copies", id=intent["id"], copies=copies, holders=held)

@@ -60,6 +60,18 @@ def has_peers(host: str) -> bool:
     return host not in (AUDITOR, TWIN_WITHOUT) and index_of(host) % 8 != 4
 
 
+def domains_of(sizes: list[int], nodes: list[str]) -> dict[str, str]:
+    """`sizes` has each domain's number of origins. The other nodes are dealt round, except the
+    hosts that suffer no faults, which stand apart."""
+    of_origins = [domain for domain, size in enumerate(sizes) for _ in range(size)]
+    return {
+        name: f"d{of_origins[index] if role_of(name) == 'origin' else index % len(sizes)}"
+        for name in nodes
+        if sizes and name not in (AUDITOR, *SPECIALISTS)
+        for index in [index_of(name)]
+    }
+
+
 def description(seed: int, machines: dict[str, str], skew_s: float) -> Record:
     """The `run` record. `machines` has each node's machine, and `skew_s` bounds their clocks."""
     budgets = {n: TIGHT_BUDGET_BYTES for n in machines if role_of(n) == "host" and is_tight(n)}

@@ -12,8 +12,18 @@ from torture.clients import Caller
 from torture.copies import record_copies
 from torture.crew import Crew
 from torture.depth import DepthReader, DepthWriter
+from torture.domains import take_pulse
 from torture.gauge import gauging
-from torture.layout import AUDITOR, Users, description, evicts, follows, is_tight
+from torture.layout import (
+    AUDITOR,
+    TWIN_WITH_PEERS,
+    TWIN_WITHOUT,
+    Users,
+    description,
+    evicts,
+    follows,
+    is_tight,
+)
 from torture.nemesis import Nemesis
 from torture.pair import PairReader, PairWriter
 from torture.publishers import Publisher
@@ -43,13 +53,16 @@ def _make_depth(rig: Rig, publisher: Publisher, seed: int) -> DepthWriter:
 
 
 def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
-    counts = {"catalog": 3, "origin": options.origins, "host": options.hosts, "publisher": 3}
+    origins = sum(options.domains) or options.origins
+    counts = {"catalog": 3, "origin": origins, "host": options.hosts, "publisher": 3}
     with Rig(folder, counts, isolated, options.far_hosts) as rig:
+        rig.divide(options.label, options.domains)
         rig.start()
         rig.enter_context(gauging(rig.records, "here", folder))
         recorder = Recorder(rig.records, "run")
         machines = dict.fromkeys(rig.everyone, "here")
-        recorder.write("run", **description(options.seed, machines, 0), far=rig.far)
+        layout = {"far": rig.far, "domains": rig.domains, "timed": options.timed}
+        recorder.write("run", **description(options.seed, machines, 0), **layout)
         users = Users(rig.records, options.seed, options.refill)
         clients = {name: users.client(rig.nodes[name], options.think) for name in rig.names["host"]}
         for name in list(filter(is_tight, clients))[:SCANNING_HOSTS]:
@@ -80,6 +93,8 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         callers = [client.caller for client in clients.values()]
         jobs = [job for client in clients.values() for job in client.jobs()]
         jobs += users.specialists(rig.nodes)
+        for twin in (TWIN_WITH_PEERS, TWIN_WITHOUT) if rig.domains else ():
+            jobs.append(partial(take_pulse, users.caller(rig.nodes[twin])))
         jobs += [steward.run, *map(steward.reader, callers), pair.run, pair.back_up]
         jobs += [PairReader(each, random.Random(draw.random())).run for each in callers]
         jobs.append(depth.run)

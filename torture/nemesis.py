@@ -1,17 +1,18 @@
 """Draws the faults, aims them at fills and commits, and records them.
 
 Faults run in lanes, side by side. The lanes keep within what the promises cover: at most two
-origins, or else the catalog and one origin, have lost data at any time.
+origins, or one domain, or else the catalog and one origin, have lost data at any time.
 """
 
 import contextlib
+import itertools
 import random
 import threading
 import time
 from collections.abc import Callable, Iterator
 
 from harness.program import wait_until
-from torture import chain
+from torture import chain, domains
 from torture.clients import Client
 from torture.faults import ROTTEN_ORIGIN, Faults
 from torture.layout import index_of, role_of
@@ -47,13 +48,15 @@ DISASTERS = [
     ("kill", "catalog", 0),
 ]
 OF_THE_TIER = {kind for kind, role, _ in DISASTERS if role == "tier"}
-NEEDS_NETWORK = {*LINK, "cut_from_origins", "cut_from_catalog"}
+NEEDS_NETWORK = {*LINK, "cut_from_origins", "cut_from_catalog", *domains.OF_LINKS}
 BRIEF = {"damage", "damage_database", "damage_floor", "empty_disk", "kill"}
 REPAIR_TIMEOUT_S = 120
 # Half of the faults of these kinds strike an origin at one link of a chain, in mid-file.
 BREAKS_A_LINK = {"kill", "pause", "full_disk", "cut_from_catalog", *LINK}
 AT_A_LINK_SHARE = 0.5
 CHAIN_WAIT_S = 8
+DOMAIN_OUT_S = 6  # Longer than a host waits for an origin.
+QUIET_S = 3  # Around a domain's fault, so that no other excuses a refusal.
 
 
 def is_spared(name: str) -> bool:
@@ -91,7 +94,8 @@ class Nemesis:
             "catalog": 1,
             "publisher": 2,
         }
-        return [self._disasters, *(lane(role, n) for role in counts for n in range(counts[role]))]
+        disasters = self._domain_disasters if self._rig.domains else self._disasters
+        return [disasters, *(lane(role, n) for role in counts for n in range(counts[role]))]
 
     def note_crashes(self, names: list[str]) -> None:
         """Records and restarts those that have ended by themselves. etcd may, on a full disk."""
@@ -109,7 +113,7 @@ class Nemesis:
             "full_disk": self._rig.has_disk(name),
             "clock_jump": self._rig.has_clock(name),
             "lying_peer": name in self._rig.liars,
-            "damage": role_of(name) == "host" or name == ROTTEN_ORIGIN,
+            "damage": role_of(name) == "host" or (name == ROTTEN_ORIGIN and not self._rig.domains),
         }.get(kind, kind not in NEEDS_NETWORK or self._rig.network is not None)
 
     def _lane(self, role: str, draw: random.Random, stop: threading.Event) -> None:
@@ -155,6 +159,44 @@ class Nemesis:
             self._strike(kind, sorted(targets), random.Random(draw.random()), stop)
             if role == "tier" or kind.endswith(("_disk", "_database")):
                 self._await_repair(targets)
+
+    def _domain_disasters(self, stop: threading.Event) -> None:
+        """While one lasts, the tier has no other fault."""
+        draw = random.Random(f"{self._seed} domains")
+        tier = sorted(self._rig.names["catalog"] + self._rig.names["origin"])
+        for kind in itertools.cycle(each for each in domains.KINDS if self._can(each, tier[0])):
+            with self._claim(tier):
+                self.note_crashes(tier)
+                if stop.wait(QUIET_S):
+                    return
+                self._strike_domain(kind, draw)
+                stop.wait(QUIET_S)
+            if not self._kinds and stop.wait(draw.uniform(8, 16)):
+                return
+
+    def _strike_domain(self, kind: str, draw: random.Random) -> None:
+        """Mostly that of etcd's leader. Its hosts and publishers share only faults of its links."""
+        rig = self._rig
+        status = self._publishers["publisher-0"].command("cluster", "status")[0] or {}
+        leaders = [each["address"] for each in status.get("catalog", []) if each["leads"]]
+        victims = [name for name in rig.names["catalog"] if rig.nodes[name].address in leaders]
+        if not victims or draw.random() < 0.25:
+            victims = rig.names["origin"]
+        domain = rig.domains[draw.choice(victims)]
+        targets = sorted(name for name in rig.domains if rig.domains[name] == domain)
+        if kind not in domains.OF_LINKS:
+            targets = [name for name in targets if role_of(name) in ("catalog", "origin")]
+        self._aim(kind, targets[0], draw)
+        faults = domains.DomainFaults(rig, self._publishers, targets, draw)
+        began = time.time()
+        with getattr(faults, kind)():
+            applied = time.time()
+            faults.outlast(DOMAIN_OUT_S)
+            lifting = time.time()
+        times = {"began": began, "applied": applied, "lifting": lifting}
+        self.recorder.write("fault", fault=kind, targets=targets, domain=domain, **times)
+        if kind in domains.LOSES_DISKS:
+            self._await_repair(targets)
 
     @contextlib.contextmanager
     def _claim(self, targets: list[str]) -> Iterator[None]:

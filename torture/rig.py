@@ -20,7 +20,7 @@ from harness.faketime import FAKETIME_VARIABLES, HAS_FAKETIME
 from harness.network import FarSite, Network
 from harness.node import Node
 from harness.program import ROOT, wait_until
-from torture.layout import AUDITOR, SPECIALISTS, index_of, make_node, names, role_of
+from torture.layout import AUDITOR, SPECIALISTS, domains_of, index_of, make_node, names, role_of
 from torture.sources import SCALE
 
 HOST_LINK_MBIT_S = 20 * SCALE  # Slow enough for a fault to land inside a fill.
@@ -58,11 +58,18 @@ class Rig(contextlib.ExitStack):
         self.names = {role: names(role, count) for role, count in counts.items()}
         self.everyone = [*itertools.chain(*self.names.values()), *SPECIALISTS, AUDITOR]
         self.far = self.names["host"][::-1][:far_hosts]
+        self.domains: dict[str, str] = {}  # By node.
+        self._label = ""
         self.network: Network | None = None
         self.nodes: dict[str, Node] = {}
         self.liars: dict[str, subprocess.Popen[bytes]] = {}
         self._isolated = isolated
         self._rules = itertools.count()
+
+    def divide(self, label: str, sizes: list[int]) -> None:
+        """Before `start`. `label` is `site` or `rack`, and `sizes` as for `domains_of`."""
+        self._label = label
+        self.domains = domains_of(sizes, self.everyone)
 
     def start(self) -> None:
         self.records.mkdir(parents=True)
@@ -81,6 +88,9 @@ class Rig(contextlib.ExitStack):
             if role_of(name) != "publisher":
                 self.nodes[name] = make_node(self.bundle(name), self.prefix(name))
                 self.callback(self.nodes[name].kill)
+            if name in self.domains and role_of(name) in ("origin", "host"):
+                key = self._label if role_of(name) == "origin" else "site"
+                self.nodes[name].configure(**{key: self.domains[name]})
             if role_of(name) == "host" and index_of(name) % 4 == 2:
                 self._put_behind_liar(name, *places[name])
         for role in ("catalog", "origin", "host"):

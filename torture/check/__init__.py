@@ -6,6 +6,7 @@ from torture.check import (
     answers,
     commits,
     depth,
+    domains,
     freshness,
     holding,
     names,
@@ -25,7 +26,7 @@ def check_records(records: list[Record]) -> Verdict:
     history = History(records)
     verdict = Verdict()
     promises = (answers, freshness, holding, commits, together, names, progress, waits, upgrading)
-    for part in (*promises, pair, depth, tally):
+    for part in (*promises, pair, depth, domains, tally):
         part.check(history, verdict)
     return verdict
 

@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from harness.tokens import number_of
 from torture.check.history import HighWater, History, is_answer
 from torture.check.verdict import Verdict
+from torture.domains import LOSES_DISKS
 from torture.model import Contents
 from torture.publishers import NOTHING_COMMITTED
 from torture.records import Record
@@ -13,7 +14,7 @@ from torture.sources import TABLES, Source
 
 COPIES = 3
 WITHOUT_AN_ID = {"compact", "index"}  # They take no `--id`, and change no row.
-LOSES_COPIES = {"empty_disk", "old_disk", "damage"}
+LOSES_COPIES = {"empty_disk", "old_disk", "damage", *LOSES_DISKS}
 
 
 class Expiry:

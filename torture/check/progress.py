@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from harness.tokens import number_of
 from torture.check.commits import Expiry
+from torture.check.domains import is_alone
 from torture.check.history import History, is_answer, latest_tables
 from torture.check.verdict import Verdict
 from torture.records import Record
@@ -72,9 +73,10 @@ class Causes:
             return "table not yet made"
         if any(f["fault"] not in HARMLESS for f in history.faults(host, sent - GRACE_S, done)):
             return "fault on the host"
-        if self._most_impaired("origin", sent, done) > 2:
+        one_domain = is_alone(history, sent - GRACE_S, done)
+        if self._most_impaired("origin", sent, done) > 2 and not one_domain:
             return "three origins impaired"
-        if self._most_impaired("catalog", sent, done) > 1:
+        if self._most_impaired("catalog", sent, done) > 1 and not one_domain:
             return "catalog's majority impaired"
         waits = "the tier waits for" in query["reply"].get("message", "")
         if (waits or reason == "latest_unconfirmed") and self._awaits_origin(sent, done):

@@ -43,7 +43,7 @@ def _tally_faults(history: History, verdict: Verdict) -> None:
             fills[query["host"]].append(query)
     totals = verdict.tallies["faults"]
     for fault in (fault for fault in history["fault"] if fault["fault"] != "backup"):
-        role = role_of(fault["targets"][-1])
+        role = "domain" if "domain" in fault else role_of(fault["targets"][-1])
         verdict.tallies[f"faults of {role}s"][fault["fault"]] += 1
         totals["in all"] += 1
         if (link := fault.get("link")) is not None:
