@@ -43,6 +43,8 @@ next answer, with the two builds in turn at load averages of 20 to 60.
 An earlier run of 12 rounds gave 1.16 against 1.31, 0.43 against 0.56, and 0.19 against 0.20. So an election costs the same, and a
 restart of etcd about a tenth of a second more. The tests of the catalog, of recovery and of etcd's limits pass on etcd 3.5.16 too.
 
+Since then a majority has become one of [voters](voters.md), and the third way needs [most of etcd's members](stalls.md#a-site-that-returns-on-old-disks).
+
 ## The model
 
 `rule_model_testing.cc` searches breadth first over one commit and up to two changes of the roster, with old and empty disks, a catalog

@@ -10,4 +10,5 @@ origins use, does not pass on a certificate's name to its users and roles.
 **Test.** `test_the_catalogs_unit_ends_a_revoked_origins_open_connection` in tests/e2e/project/test_deploy.py runs the unit's command.
 
 **Cost and limits.** Copying a new list to a member restarts it, whoever was revoked. An etcd that is started in another way
-is as before, and tests/e2e/host/test_open_hosts.py keeps its test.
+is as before. That is etcd's to fix, and so a limit: the connection is between etcd and whoever has the key, and etcd has
+no call with which another client could list or close it.

@@ -13,3 +13,7 @@ A second independent tester (a model) used it all up with queries of a time, so 
 origin that starts on a full disk takes a part too.
 
 **Test.** tests/e2e/origin/test_full_origins.py.
+
+A third used it up with 16 new tags, since a tag changes its tables too. The write now says what it may take, by what it
+does to the value before it (`spending.h`): half for whatever adds, a quarter more to remove a tag or release a keep, and
+the rest only for an expiry, a drop or a sweep.

@@ -29,3 +29,5 @@ the fault in a rule that counts restarted origins.
 **Cost and limits.** One more thread. During a stall, each origin with waiting questions asks all others and all of etcd up to
 four times a second. An origin that is down as well is [another bug](stall-with-an-origin-down.md). An origin that lacks the last commit before
 the stall does not fetch it, and leaves the answer to one that has it.
+
+**Since.** [One rule](../../stalls.md) has replaced this fix and that one, and an origin now fetches what it lacks.

@@ -23,3 +23,6 @@ The survey has to hear the lossy leader too, so a refusal is rarer, and not rule
 
 **Cost and limits.** One more small call to each member in each second that had a write. With a member of etcd silent as
 well as an origin, those two may know of a commit that nobody else does, so queries wait.
+
+**Since.** Those two no longer may: an origin shows only what most members know. [Most members and most ledgers](../../stalls.md)
+now stand in, whoever else is silent.

@@ -49,6 +49,7 @@ def test_a_full_etcd_holds_up_no_query_of_a_time_before_the_latest_version(clust
 
     assert ask(times[1] - 1)["tables"][0]["version"]["token"] == tokens[0]
     # A commit could still change these answers.
+    assert ask(times[1] + 1)["reason"] == "time_not_settled"
     assert "NOSPACE" in ask(times[1] + 1)["message"]
     assert "NOSPACE" in ask(times[0], all=True)["message"]
 

@@ -1,0 +1,104 @@
+# Confirming a change across racks and sites
+
+## Problem
+
+A commit was confirmed by any majority of the origins. That has two faults once origins stand in domains of unequal size.
+With 10, 2 and 2 origins at three sites, eight of the first site confirm a commit that burns with it. And when that site
+is lost, the four survivors are no majority, and can neither commit nor vouch for the catalog after an election.
+
+We wanted one rule under which
+
+1. a confirmed change outlasts any one domain, any two origins, or the catalog;
+2. the survivors of any one of three or more domains go on, with no operator;
+3. a tier that survives two origins being down today still does once it is labelled;
+4. origins of 0.3.0 can share a tier with new ones, and a running tier can be labelled; and
+5. a bounded set of ledgers can later confirm for all ([below](#commits-in-batches)).
+
+## Options
+
+| Rule | What is wrong with it |
+|---|---|
+| A majority that spans two domains | Meets 1 and not 2. The four survivors above are still no majority. |
+| A majority of the origins in each of a majority of the domains | Breaks 3. Of 2, 2 and 1, one origin down at each of the larger sites stops commits, with three of five up. Its quorums also miss 0.3.0's: three origins of the small sites, against eight of the large one. So labelling needs a joint phase. |
+| Weights, capped so that no domain has half | Meets 1 to 3. But weights follow from the roster, so one label or one forgotten origin changes many at once, and two rosters in a row then have majorities that don't meet. |
+| A fixed number of voters from each domain, derived from the roster | The same: the last label turns 14 voters into 7 in one step. |
+| **A recorded vote in each seat, changed one seat at a time** | Chosen |
+
+[The rule of recovery](recovery.md) rests on one fact: the majorities of two rosters in a row meet, because a roster
+changes by one seat, and only once a majority has stored it. We kept that fact and added no other. Losing a vote is to
+the proof what retiring is, and labels change no majority at all. They only add a condition, that the witnesses span two
+domains, which can't make any set confirm that did not before.
+
+So without labels the rule is exactly that of 0.3.0, and a test says so for each size. With like sites it is that too,
+since no site has half. Only a lopsided tier ever moves a vote.
+
+`WithNextVote()` gives a domain at most one vote fewer than all the others together. Our first version did so whenever
+there were three domains. But with 3, 1 and 1 that leaves three voters, of which two down stop the tier, and buys
+nothing: the two survivors of the large site can't hold three copies. So votes are capped only where the others have
+three origins. A voter that has been down for a minute hands its vote to an origin of its domain that has none.
+
+### Two domains
+
+No rule lets both sides commit, so neither does. But both can answer. When most of etcd has run on, an origin vouches
+once the origins that it has not heard could not have confirmed a commit. That was a count, and is now the same
+function that confirms. With two sites every commit is at both, so all of either site is enough, however small.
+
+A query of a recent time waits too, because it must first record that no commit will get that time.
+
+## The model
+
+`rule_model_testing.cc` now takes a site for each origin, and three more changes of the roster: the labels take effect,
+which is also the switch from 0.3.0, and a vote is lost or gained. It calls the real `Quorum`. Since a check may hear
+any subset of origins and any disk may go back, the loss, the cut and the return of a site were already among its
+orders. It also reports a commit that is confirmed within one domain.
+
+| Rule | Shortest fault found |
+|---|---|
+| 0.3.0's majority, on sites of 3, 1 and 1 | The first site confirms alone |
+| Two votes taken away in one change, of seven | Three voters confirm, the catalog is restored, and the other four vouch for it |
+| **The rule** | None |
+
+| Origins at each site | Disks lost at a time | Changes of the roster | States |
+|---|---|---|---|
+| 4, 2, 1 | 4 | 0 | 24,124 |
+| 4, 2, 1 | 1 | 1 | 930,762 |
+| 3, 2, 1 | 3 | 1 | 3,641,652 |
+| 3, 2, 1 | 0 | 2 | 12,567,010 |
+| 3, 2 | 1 | 2 | 12,821,846 |
+| 3, 1, 1 | 1 | 2 | 12,821,590 |
+
+These took 9 minutes on one core of a busy machine. The model holds safety only. That the survivors go on is a plain
+test over 320 shapes of three and four sites. The model takes etcd as one thing, so its members have
+[a model of their own](stalls.md#the-model).
+
+## Commits in batches
+
+This part is designed and not built. On 20 origins, 50 publishers get 8 commits a second into one table, and each costs
+614 requests, 122 reads of etcd and 776 syncs. The goal is 200 a second, at 1.5 times the cost on three origins. There
+are two causes. Publishers race for the head, and the losers draft again. And every origin is a witness, which reads
+etcd and syncs for each commit.
+
+| Design | Cost of a batch | Trouble |
+|---|---|---|
+| A. Keep one commit a write, and only queue better | As now, for each commit | A commit is a chain of about eight round trips. At 10 ms between sites that is 12 a second to a table, whatever the queue. |
+| **B. One origin orders a table's appends, and commits those that wait in one write. At most nine voters witness it.** | One write, and up to 9 requests, reads and syncs, at any size of tier | The ordering origin needs the publisher's checks. Its loss costs the batch in flight a retry. |
+| C. The voters are a Raft group, and etcd goes | One round trip, and 5 syncs | The least work and the fewest mechanisms. But we would write our own consensus. It does not survive voters' disks that go back, so the rule of recovery stays beside it. And there is no rolling way there from 0.3.0. |
+| D. Three to five ledgers for each table, placed by its name | As B | A commit across tables needs several sets. Vouching needs a majority of every set, so any few origins down stop some table. |
+| E. etcd alone confirms, and ledgers follow | One write | Breaks promise 6 for a lost catalog |
+
+We choose B. It needs no new rule, only a smaller number in `VotesDue()`: three votes a domain, or five without domains,
+reached one seat at a time as now. The model's steps for votes already cover that, and `Quorum::Confirms()` and
+`Awaited()` stay as they are. Then `GatherWitnesses()` asks voters alone, and the others follow etcd as they do between
+commits. Origins of 0.3.0 assume that most ledgers have each commit, so votes move only after the switch.
+
+- **The order is advice.** The origin that orders a table is the first well one in its rank. Two that both think so only
+  fail each other's compare-and-set.
+- **A batch is one transaction,** with the table's state and a record for each append. So each has its own version, and a
+  ledger takes all or none. etcd allows 124 operations, and so about 120 appends. A mark of the last version confirms all.
+- **Each append is judged against the version before it** in the batch, by the same code that a publisher uses.
+- **Batches need no timer.** The next holds whatever came during the last. At 50 ms a batch and 200 appends a second that
+  is ten appends, and an append waits for at most two batches.
+- **A voter that is down** must hand over its vote, which is built, or nine voters would be less available than 48.
+- **A loss that shows** still waits for every origin, since any may have read an unconfirmed commit.
+
+Head checks already have [a connection of their own](stalls.md#reads-and-writes).
