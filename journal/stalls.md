@@ -1,0 +1,88 @@
+# Answering while etcd has no leader, and trusting its members
+
+## Problem
+
+A site that loses half its packets may hold etcd's leader. Its heartbeats then come late and in bursts, just often
+enough to keep it the leader, and [no choice of member bounds a read](bugs/origins/lossy-leader.md). Latest answers
+should pause for at most 3 s.
+
+0.3.0 had two ways for ledgers to stand in for etcd. One needed every origin, and the other every member. A sick site
+has one of each, so neither worked. And only an origin that had read the last write could answer, which in a large tier
+with steady commits is few of them, or none.
+
+Both needed everyone for one reason. An origin shows a commit as soon as it has read it, before it is confirmed. So the
+silent origin and the silent leader may together have shown a version of which nobody else knows.
+
+## Options
+
+Three things can't all hold: an origin with only etcd may show a new version; most origins without etcd may answer; and no
+host is given an older version than another already has. The first two sets need not meet.
+
+| Option | Trouble |
+|---|---|
+| Most ledgers alone | Keeps promises 3 and 6 to the letter. But a version would be the latest on one host and then not on another, just when a leader is lossy. |
+| Show only what half of the ledgers have | Each origin asks all the others at each commit. And with two of three origins lost, the third can't show the last commit. |
+| Writers tell the ledgers before they write | With steady commits a stalled etcd always has one in doubt |
+| A shorter election timeout | Changes the odds and sets no bound, and brings elections to every busy machine |
+| Show only what most members have applied, by asking them | Needs links to all members on the path of each commit, and fails for an origin that reaches only one |
+| **Show only what most members know to be committed** | Chosen |
+
+The sets now meet in etcd's members. Most of the time the rule costs nothing: what a follower has applied, its leader
+knows too, and those are two of three. An origin that reads from the leader, or from one of five members, sends one empty
+write when it sees a new revision. Each member that stores that entry learns the leader's commit index with it. It is a
+deletion of a key that is never written, so it raises no revision, and a full etcd takes it.
+
+We first thought that the read itself would do, since it makes the leader send heartbeats. But a heartbeat tells a
+follower only of entries that it has acknowledged, and the follower that answers first may be the one that lacks the write.
+
+A stalled origin then asks the members one by one (`etcd_majority.h`). If most answer, are processes that were vouched
+for, and have applied all that they know of, the furthest has all that anyone has shown. The origin reads the missing
+writes from that member, which takes no leader, and merges them. Most voters must still agree, in case the tier has gone
+on with another etcd. This one way replaced both of the old ones.
+
+What the stand-in shows must obey the same rule. With three members it always does. With five, a write that one follower
+alone has applied can be neither shown nor passed over, and the query waits.
+
+Origins of 0.3.0 send no empty write, so until the switch all members must answer.
+
+### What we got wrong on the way
+
+- A member's status gives its revision from before its position in the log, so "has applied all" and the revision may
+  disagree by one write. The revision now comes from a later read.
+- The stalled reader holds the ledger's locks. We meant to interrupt it, but with members 0.6 s away and steady commits
+  every session would have been ended in turn, and no commit made. So the stand-in merges beside the reader, under a
+  lock of its own. A check that finds the ledger ahead reads the catalog once more before it calls that a loss.
+- An origin that is paused between asking and merging could plant a write of a catalog that has since been lost. Any
+  check that begins in between now voids what the members said.
+
+## A site that returns on old disks
+
+Working this out showed a fault in 0.3.0. It vouched for the catalog if the one member that answered had been running all
+along. But let site B be cut off during a commit, A be lost, and C return on old disks. B and C elect a leader without
+the commit. B's member has never restarted, C's ledgers look whole, and the old version is offered as the latest.
+
+Now most members must have run on, and the session must have all that the furthest of them has. A member that restarts
+counts only once it has applied all that a trusted read saw after it started. We first asked only that most be in the
+same term, but a member that knows of the commit adopts the new term like any other.
+
+The cost is that when most origins restart, one stays down, and most members have restarted too, the tier waits for that
+origin. It used to go on if one member had not.
+
+## The model
+
+`rule_members_test.cc` follows one write through members that store it, learn that it is committed, apply it, elect
+leaders and lose their disks, in any order. It calls the real `MostKnow()`, `Furthest()` and `Latest()`.
+
+| Rule | Found |
+|---|---|
+| No empty write | The leader shows the write, and the two others stand in without it |
+| One member that ran on vouches, as in 0.3.0 | The fault above |
+| A member counts as soon as it runs | An old head |
+| **The rule**, with 3, 4 and 5 members | Nothing, in 0.05, 2 and 63 s |
+
+## Reads and writes
+
+One lock and one connection served all calls to etcd, so a head check waited for every write in front of it, each a round
+trip and a sync. Writes now have a second connection. A write may go only to the process that the session read from, and
+etcd has no identifier that a restore would not bring back. So the second connection is opened, and then the first must
+answer once more. The first is older and has outlived the opening, so both lead to one process.
