@@ -406,7 +406,7 @@ MaybeReceipt Curator::DraftDropOrUndo(const History& history, const net::DropReq
   if (request.number == 0 || request.number > history.state().head)
     return CheckExists(history, request.number).error();
   if (request.receipt) {
-    LACUNA_ASSIGN(const auto earlier,
+    LACUNA_ASSIGN(auto earlier,
                   FindStoredReceipt(ledger_, history, request.receipt->verb, request.receipt->id));
     if (earlier) {
       last = earlier->receipt.number;

@@ -56,8 +56,7 @@ Status Curator::StoreReceipt(const std::string& table, const net::Receipt& recei
   return ChangeTable(table, [&](const History& history, Retention& /*retention*/) -> MaybeReceipt {
     if (receipt.number == 0 || receipt.number > history.state().head)
       return CheckExists(history, receipt.number).error();
-    LACUNA_ASSIGN(const auto earlier,
-                  FindStoredReceipt(ledger_, history, receipt.verb, receipt.id));
+    LACUNA_ASSIGN(auto earlier, FindStoredReceipt(ledger_, history, receipt.verb, receipt.id));
     if (earlier && receipt.verb != net::kListsVerb) return earlier;
     StoredReceipt stored{receipt};
     JoinLists(earlier ? earlier->receipt.lists : std::vector<std::string>(), stored.receipt.lists);

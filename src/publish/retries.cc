@@ -7,6 +7,7 @@
 
 #include "format/new_table.h"
 #include "format/tree/tree.h"
+#include "publish/input/reencoding.h"
 
 namespace lacuna::publish {
 namespace {
@@ -69,17 +70,22 @@ Result<bool> IsPlainRetry(const Ask& ask, const Snapshot& head, uint64_t number)
   return since < too_much ? Result<bool>(true) : IsDone(ask, head);
 }
 
-// Commits of 0.2.0 have no record of their request.
-Result<bool> IsSameRequest(const Ask& ask, const Snapshot& head, const net::Receipt& earlier) {
+Result<bool> IsSameRequest(const Ask& ask, const Snapshot& head, const net::Receipt& earlier,
+                           const net::Version& version) {
+  // Commits of 0.2.0 have no record of their request.
   if (earlier.request.empty() && !ask.crosses_drops) return IsDone(ask, head);
-  return earlier.request == ask.request;
+  if (earlier.request != ask.request) return false;
+  if (!ask.keeps_encoding || version.expired) return true;
+  LACUNA_ASSIGN(const Snapshot then, ask.part.table.Open(version));
+  return ask.keeps_encoding == then.root.properties.contains(kKeepEncodingProperty);
 }
 
 Result<Outcome> Repeat(const Ask& ask, const Run& run, const Snapshot& head,
                        const net::Receipt& earlier, const Workspace& workspace) {
   Table& table = ask.part.table;
+  LACUNA_ASSIGN(net::Version version, table.tier().Resolve(table.name(), earlier.number));
   if (run.is_named()) {
-    LACUNA_ASSIGN(const bool is_same, IsSameRequest(ask, head, earlier));
+    LACUNA_ASSIGN(const bool is_same, IsSameRequest(ask, head, earlier, version));
     if (!is_same) return IdInUse(table, earlier);
   } else {
     LACUNA_ASSIGN(const bool is_retry, IsPlainRetry(ask, head, earlier.number));
@@ -90,7 +96,6 @@ Result<Outcome> Repeat(const Ask& ask, const Run& run, const Snapshot& head,
     workspace.note(
         std::format("{} has had later commits, which this retry leaves as they are", table.name()));
   }
-  LACUNA_ASSIGN(net::Version version, table.tier().Resolve(table.name(), earlier.number));
   return Outcome{earlier.made_version ? Outcome::Kind::kRepeated : Outcome::Kind::kUnchanged,
                  std::move(version)};
 }

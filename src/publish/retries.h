@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -22,6 +23,8 @@ struct Ask {
   JointPart part;
   // What its id stands for: see format/request.h. For a rollback, the operation.
   std::string request;
+  // If the command says so. `request` leaves it out, since a retry need not say it again.
+  std::optional<bool> keeps_encoding;
   std::map<std::string, Digest> files;  // that it gives the table, by name
   std::vector<GivenList> lists;         // of the whole commit
   // Whether it would also take out rows that were appended after it, if it were made again.
