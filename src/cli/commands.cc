@@ -7,6 +7,7 @@ namespace lacuna::cli {
 void AddAllCommands(CLI::App& app) {
   AddClientCommands(app);
   AddPublishCommands(app);
+  AddLostCommand(app);
   AddGenerateCommand(app);
   AddHostCommands(app);
   AddPostgresCommand(app);

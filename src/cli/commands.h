@@ -13,6 +13,7 @@ void AddClusterCommands(CLI::App& app);
 void AddGenerateCommand(CLI::App& app);
 void AddHostCommands(CLI::App& app);
 void AddOriginCommands(CLI::App& app);
+void AddLostCommand(CLI::App& app);
 void AddPlanCommand(CLI::App& app);
 void AddPostgresCommand(CLI::App& app);
 void AddPublishCommands(CLI::App& app);

@@ -118,8 +118,16 @@ Result<Snapshot> Table::Open(const net::Version& version) {
                 "{}@{} has expired; `lacuna log {}` shows the versions that remain", name_,
                 version.token.number, name_);
   }
+  if (const MutexLock lock(mutex_); stand_in_ && stand_in_->version.token == version.token) {
+    return *stand_in_;
+  }
   LACUNA_ASSIGN(std::vector<format::Root> roots, Roots({&version.token, 1}));
   return Snapshot{version, std::move(roots.front())};
+}
+
+void Table::StandIn(Snapshot snapshot) {
+  const MutexLock lock(mutex_);
+  stand_in_ = std::move(snapshot);
 }
 
 Result<std::vector<format::Root>> Table::Roots(std::span<const format::Token> tokens) {

@@ -45,6 +45,8 @@ class Table : public format::PageSource {
   // Fails with kStale if the version has expired.
   Result<Snapshot> Open(std::string_view version);
   Result<Snapshot> Open(const net::Version& version);
+  // From now on, opening that version gives this. For one that has lost pages.
+  void StandIn(Snapshot snapshot);
   // Whether the error may be that of reading a version which was the latest when this last asked,
   // and has expired since. The work should then start again from the new head.
   bool IsHeadFreed(const Error& error);
@@ -76,6 +78,7 @@ class Table : public format::PageSource {
   std::atomic<uint64_t> last_head_ = 0;
   mutable Mutex mutex_;
   std::optional<net::Version> dropped_ LACUNA_GUARDED_BY(mutex_);
+  std::optional<Snapshot> stand_in_ LACUNA_GUARDED_BY(mutex_);
   std::unordered_map<Digest, format::PagePtr> pages_ LACUNA_GUARDED_BY(mutex_);
   size_t page_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
 };

@@ -1,0 +1,110 @@
+// `lacuna lost`: the files that no origin can give.
+#include <fmt/ranges.h>
+
+#include <memory>
+
+#include "base/text.h"
+#include "cli/commands.h"
+#include "cli/publisher/output.h"
+#include "format/schema.h"
+#include "publish/loss/damage.h"
+
+namespace lacuna::cli {
+namespace {
+
+struct LostArguments : TableArguments {
+  std::string version;
+};
+
+struct Loss {
+  net::Version version;
+  publish::Damage damage;
+  std::vector<std::string> files;
+
+  bool empty() const { return files.empty() && !damage.has_lost_pages(); }
+};
+
+Result<Loss> LossOf(net::Tier& tier, const net::Version& version) {
+  publish::Table table(tier, version.token.table, "");
+  LACUNA_ASSIGN(publish::Damage damage, publish::SurveyPages(table, version));
+  LACUNA_ASSIGN(std::vector<std::string> files, publish::ListLostFiles(table, damage));
+  return Loss{version, std::move(damage), std::move(files)};
+}
+
+Json JsonOf(const Loss& loss) {
+  return {{"token", loss.version.token.ToString()},
+          {"files", loss.files},
+          {"files_without_names", loss.damage.NamelessFiles()},
+          {"root_lost", !loss.damage.root},
+          {"pages", loss.damage.gaps.size() + loss.damage.lost_name_pages},
+          {"silent_origins", loss.damage.silent}};
+}
+
+std::string AdviceOn(const Loss& loss) {
+  const publish::Damage& damage = loss.damage;
+  const std::string name =
+      std::format("{}@{}", loss.version.token.table, loss.version.token.number);
+  std::string advice;
+  if (!damage.root) {
+    advice = name + " has lost its root, and so all its files";
+  } else {
+    advice = std::format("{} has lost {} and {}", name,
+                         Count(loss.files.size() + damage.NamelessFiles(), "file"),
+                         Count(damage.gaps.size() + damage.lost_name_pages, "page"));
+  }
+  if (damage.NamelessFiles() > 0) {
+    advice += std::format(", and with them the names of {} of those files", damage.NamelessFiles());
+  }
+  if (!damage.silent.empty()) {
+    advice +=
+        fmt::format(", unless they are on {}. Start those origins, or `lacuna cluster forget` them",
+                    fmt::join(damage.silent, ", "));
+  }
+  const bool has_names = damage.root && damage.NamelessFiles() == 0;
+  return advice + ". To mend it, restore a backup or publish " +
+         (has_names ? "the originals again" : "the whole table with --replace-all");
+}
+
+Result<std::vector<net::Version>> VersionsAskedFor(PublisherSession& session,
+                                                   const LostArguments& arguments) {
+  if (arguments.table.empty()) {
+    LACUNA_ASSIGN(net::TableList tables, session.table().tier().Tables());
+    return std::move(tables.heads);
+  }
+  LACUNA_TRY(format::CheckTableName(arguments.table));
+  LACUNA_ASSIGN(net::Version version, session.table().Resolve(arguments.version));
+  return std::vector{std::move(version)};
+}
+
+Status RunLost(PublisherSession& session, const LostArguments& arguments) {
+  LACUNA_ASSIGN(const auto versions, VersionsAskedFor(session, arguments));
+  Json damaged = Json::array();
+  for (const net::Version& version : versions) {
+    LACUNA_ASSIGN(const Loss loss, LossOf(session.table().tier(), version));
+    if (loss.empty()) continue;
+    damaged.push_back(JsonOf(loss));
+    if (arguments.json) continue;
+    const std::string prefix = arguments.table.empty() ? version.token.table + "\t" : "";
+    for (const std::string& file : loss.files) LACUNA_TRY(session.Print(prefix + Printable(file)));
+    session.Tell(AdviceOn(loss));
+  }
+  if (arguments.json) return session.Print(JsonText(damaged));
+  if (damaged.empty()) session.Tell("nothing is lost of " + Count(versions.size(), "table"));
+  return {};
+}
+
+}  // namespace
+
+void AddLostCommand(CLI::App& app) {
+  auto arguments = std::make_shared<LostArguments>();
+  CLI::App& command = AddTierCommand(
+      app, "lost", "List the files that no origin can give",
+      "lacuna lost\nlacuna lost ticks > lost.txt", *arguments,
+      [arguments](PublisherSession& session) { return RunLost(session, *arguments); });
+  CLI::Option* table =
+      command.add_option("TABLE", arguments->table, "Only this table (default: all)");
+  AddVersionOption(command, arguments->version);
+  command.get_option("--at")->needs(table);
+}
+
+}  // namespace lacuna::cli

@@ -1,0 +1,49 @@
+// What is left of a version after more origins were lost than the tier could bear.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "format/root.h"
+#include "format/tree/page.h"
+#include "publish/head/table.h"
+
+namespace lacuna::publish {
+
+// "Lost" here means that no origin that answers has a sound copy.
+struct Damage {
+  // A lost page of the tree of files, with all that was below it.
+  struct Gap {
+    format::Summary summary;
+    // Those of its files that the name index still knows, which may not be all.
+    std::vector<format::Page::Name> files;
+  };
+
+  std::optional<format::Root> root;       // Absent if it is lost. Nothing else is known then.
+  std::vector<format::Page::File> files;  // From the pages that are left.
+  std::vector<format::Page::Name> names;  // Likewise.
+  std::vector<Gap> gaps;
+  size_t lost_name_pages = 0;
+  std::set<std::string> silent;  // The origins that did not answer.
+
+  bool has_lost_pages() const { return !root || !gaps.empty() || lost_name_pages > 0; }
+  // Those in the gaps that the name index no longer knows either.
+  uint64_t NamelessFiles() const;
+};
+
+// Whether a read or a commit may have failed so for want of a lost page.
+bool MayBeLoss(const Error& error);
+
+// Empty if it is lost.
+Result<std::optional<format::Root>> RootIfLeft(Table& table, const net::Version& version);
+
+// Reads every page of the version that is left.
+Result<Damage> SurveyPages(Table& table, const net::Version& version);
+
+// The names of the files that are lost, or are in a gap, in the version's order. It adds to
+// `damage.silent`.
+Result<std::vector<std::string>> ListLostFiles(Table& table, Damage& damage);
+
+}  // namespace lacuna::publish
