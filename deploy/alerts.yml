@@ -10,6 +10,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down. Start it, or run `lacuna cluster forget`."
+      - alert: LacunaProtectionReduced
+        expr: max(lacuna_origin_protection_reduced) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The tier would survive less than it was built to. `lacuna cluster status` says what, and why.
       - alert: LacunaOriginSlow
         expr: lacuna_origin_slow == 1
         for: 5m
@@ -66,7 +72,7 @@ groups:
         for: 10m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} finds no good copy of {{ $value }} blobs. Its log names them."
+          summary: "{{ $labels.instance }} finds no good copy of {{ $value }} blobs. `lacuna lost` lists the files."
       - alert: LacunaRepairStalled
         expr: lacuna_origin_missing_copies > 0 and rate(lacuna_origin_repaired_bytes_total[15m]) == 0
         for: 15m

@@ -51,6 +51,8 @@ std::optional<size_t> Domains::At(const Labels& labels) const {
   return found == names_.end() ? std::nullopt : std::optional<size_t>(found - names_.begin());
 }
 
+std::string Domains::NameFor(const Labels& labels) const { return NameAt(level_, labels); }
+
 bool Domains::CanPlace(const Labels& labels) const {
   return level_ == Level::kNone || !NameAt(level_, labels).empty();
 }
@@ -65,6 +67,14 @@ size_t Domains::Spanned(const std::set<std::string>& addresses) const {
 
 bool Domains::SurvivesAnyOne(const std::set<std::string>& addresses) const {
   return level_ == Level::kNone ? !addresses.empty() : Spanned(addresses) >= 2;
+}
+
+Result<Labels> ParseLabels(std::string_view text) {
+  const size_t slash = text.find('/');
+  Labels labels{.site = std::string(text.substr(0, slash))};
+  if (slash != std::string_view::npos) labels.rack = text.substr(slash + 1);
+  LACUNA_TRY(CheckLabels(labels));
+  return labels;
 }
 
 Status CheckLabels(const Labels& labels) {

@@ -35,7 +35,10 @@ class Domains {
   std::optional<size_t> Of(const std::string& address) const;
   // The same for any machine, such as a member of etcd.
   std::optional<size_t> At(const Labels& labels) const;
-  // Whether a machine with these labels says in which domain it stands, be that a new one.
+  // The Name() of the domain in which such a machine stands, be that a new one. Empty if its labels
+  // do not say, or there are no domains.
+  std::string NameFor(const Labels& labels) const;
+  // Whether they say, or need not.
   bool CanPlace(const Labels& labels) const;
 
   // How many domains have one of these origins.
@@ -48,6 +51,13 @@ class Domains {
   std::vector<std::string> names_;  // Sorted.
   std::map<std::string, size_t> of_;
 };
+
+// "SITE", "SITE/RACK" or "/RACK", and "/" for neither.
+Result<Labels> ParseLabels(std::string_view text);
+inline std::string FormatLabels(const Labels& labels) {
+  return labels.rack.empty() && !labels.site.empty() ? labels.site
+                                                     : labels.site + "/" + labels.rack;
+}
 
 // A site or a rack is named by up to 64 letters, digits and any of "-_.". Empty means unnamed.
 Status CheckLabels(const Labels& labels);

@@ -88,6 +88,8 @@ class Metrics final : public prometheus::Collectable {
     const net::ServerStats server = server_.stats();
     const Downloads& transfers = router_.transfers();
     const TurnQueue::Load load = router_.read_load();
+    const Exposure exposure = steward_.exposure();
+    const Protection protection = ProtectionOf(exposure);
     return {
         Labelled("requests_total", "Requests of any kind", "role", router_.requests()),
         Labelled("failures_total", "Requests refused or failed", "reason", router_.failures()),
@@ -115,6 +117,10 @@ class Metrics final : public prometheus::Collectable {
         One("versions_restored_total", "Versions put back into a catalog that had lost them",
             core_.catalog().versions_restored()),
         One("origins_down", "Other origins that do not answer", core_.peers().DownFor({}).size()),
+        One("survives_origins", "Origins that could be lost now", protection.origins),
+        One("survives_domain", "1 if any one site or rack could be lost now", protection.domain),
+        One("protection_reduced", "1 if the tier would survive less than when all is well",
+            IsReduced(exposure)),
         One("blobs", "Copies stored, at the last survey", status.blobs),
         One("stored_bytes", "Their size", status.bytes),
         One("disk_free_bytes", "Free space on the data disk", status.disk_free_bytes),
@@ -320,6 +326,10 @@ Status CheckOptions(Options options) {
   }
   if (options.advertise.empty()) options.advertise = options.listen.ToString();
   LACUNA_TRY(net::CheckLabels(options.labels));
+  if (!options.catalog_labels.empty() && options.catalog_labels.size() != options.catalog.size()) {
+    return BadSetting(std::format("--catalog-labels needs one item for each of the {} in --catalog",
+                                  options.catalog.size()));
+  }
   return CheckTierSettings(options);
 }
 

@@ -10,6 +10,7 @@
 #include "cli/node/origin_tier_commands.h"
 #include "cli/node/setting_checks.h"
 #include "cli/tier_options.h"
+#include "net/domains.h"
 #include "net/transport/socket.h"
 #include "origin/origin.h"
 
@@ -22,6 +23,7 @@ struct OriginArguments {
   std::string listen = "0.0.0.0:7700";
   std::string metrics_listen;
   std::vector<std::string> catalog;
+  std::vector<std::string> catalog_labels;
 };
 
 Result<origin::Options> ToOptions(const OriginArguments& arguments) {
@@ -31,6 +33,9 @@ Result<origin::Options> ToOptions(const OriginArguments& arguments) {
     LACUNA_ASSIGN(options.metrics_listen, net::Address::Parse(arguments.metrics_listen));
   }
   LACUNA_ASSIGN(options.catalog, ParseAddresses(arguments.catalog));
+  for (const std::string& text : arguments.catalog_labels) {
+    LACUNA_ASSIGN(options.catalog_labels.emplace_back(), net::ParseLabels(text));
+  }
   options.origins = arguments.connection.origins;
   return options;
 }
@@ -86,6 +91,9 @@ void AddOriginSettings(CLI::App& command, OriginArguments& arguments) {
           "HOST:PORT for /metrics and /health");
   Setting(command, "catalog", arguments.catalog,
           "etcd's members, as HOST:PORT,... (default: a lone origin with its own catalog)")
+      ->delimiter(',');
+  Setting(command, "catalog-labels", arguments.catalog_labels,
+          "Where each of those stands, as SITE, SITE/RACK or /RACK, for `cluster status`")
       ->delimiter(',');
   Setting(command, "site", options.labels.site, "The name of its data centre");
   Setting(command, "rack", options.labels.rack, "The name of its rack");

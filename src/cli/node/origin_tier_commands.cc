@@ -45,7 +45,7 @@ std::vector<std::string> ProblemsOf(const net::OriginStatus& origin) {
   if (origin.unreadable_blobs > 0) {
     problems.push_back(std::format(
         "no origin that answers has a good copy of {} of its blobs; start the origins that are "
-        "down, or publish those files again",
+        "down, or publish the files that `lacuna lost` lists again",
         origin.unreadable_blobs));
   }
   if (origin.scrub_late_s > 0) {
@@ -99,23 +99,36 @@ void PrintProblems(const net::ClusterStatus& cluster) {
 void PrintStatus(const net::ClusterStatus& cluster) {
   size_t width = std::string_view("origin").size();
   for (const auto& origin : cluster.origins) width = std::max(width, origin.address.size());
-  const auto row = [&](std::string_view address, std::string_view state, const auto&... figures) {
-    std::cout << std::format("{:<{}}  {:<10}", Printable(address), width, state);
-    ((std::cout << std::format("  {:>9}", figures)), ...) << '\n';
+  const auto where = [](const net::OriginStatus& origin) {
+    const net::Labels& labels = origin.labels;
+    return labels.site.empty() && labels.rack.empty() ? "" : "  " + net::FormatLabels(labels);
   };
-  row("origin", "state", "blobs", "stored", "free", "missing", "surplus");
+  const bool has_labels =
+      std::ranges::any_of(cluster.origins, [&](const auto& of) { return !where(of).empty(); });
+  const auto row = [&](std::string_view address, std::string_view state, std::string_view labels,
+                       const auto&... figures) {
+    std::cout << std::format("{:<{}}  {:<10}", Printable(address), width, state);
+    ((std::cout << std::format("  {:>9}", figures)), ...) << Printable(labels) << '\n';
+  };
+  row("origin", "state", has_labels ? "  site/rack" : "", "blobs", "stored", "free", "missing",
+      "surplus");
   for (const net::OriginStatus& origin : cluster.origins) {
     if (!origin.reachable) {
-      row(origin.address, StateOf(origin), "-", "-", "-", "-", "-");
+      row(origin.address, StateOf(origin), where(origin), "-", "-", "-", "-", "-");
       continue;
     }
-    row(origin.address, StateOf(origin), origin.blobs, FormatSize(origin.bytes),
+    row(origin.address, StateOf(origin), where(origin), origin.blobs, FormatSize(origin.bytes),
         FormatSize(origin.disk_free_bytes), origin.missing_copies, origin.surplus_copies);
   }
   std::cout << std::format("\n{} of {} origins up. Copies wanted of each blob: {}.\n",
                            std::ranges::count(cluster.origins, true, &net::OriginStatus::reachable),
                            cluster.origins.size(), cluster.copies);
   PrintCatalog(cluster.catalog);
+  if (!cluster.survives.empty()) std::cout << Printable(cluster.survives) << '\n';
+  if (cluster.rules < net::kRules) {
+    std::cout << "The tier follows its earlier rules, without sites or racks, until every origin "
+                 "is up and upgraded.\n";
+  }
   PrintProblems(cluster);
 }
 
@@ -139,11 +152,9 @@ Result<std::string> Change(net::Tier& tier, std::string_view path, const std::st
               reply.error().message);
 }
 
-// Absent if the origin is of an earlier release, which does not say.
-Result<std::optional<uint64_t>> RevisionOfSeat(net::Tier& tier, const std::string& address) {
+Result<uint64_t> RevisionOfSeat(net::Tier& tier, const std::string& address) {
   const auto roster = origin::ParseReply<origin::Roster>(
       tier.Post({}, origin::kRosterPath, "{}", {After(kTimeout)}));
-  if (!roster && roster.error().reason == Reason::kNoSuchCall) return std::nullopt;
   LACUNA_TRY(roster);
   const auto seat = roster->seats.find(address);
   return seat == roster->seats.end() ? 0 : seat->second.revision;
@@ -151,7 +162,7 @@ Result<std::optional<uint64_t>> RevisionOfSeat(net::Tier& tier, const std::strin
 
 Status SetStanding(net::Tier& tier, const std::string& address, origin::Standing standing,
                    std::string_view outcome, std::ostream& out = std::cout) {
-  LACUNA_ASSIGN(const std::optional<uint64_t> revision, RevisionOfSeat(tier, address));
+  LACUNA_ASSIGN(const uint64_t revision, RevisionOfSeat(tier, address));
   const std::string request = net::ToJson(origin::StandingRequest{address, standing, revision});
   LACUNA_ASSIGN(const std::string reply,
                 Change(tier, origin::kStandingPath, request, {After(kTimeout)}));

@@ -39,7 +39,10 @@ class Configs {
   explicit Configs(const std::vector<Machine>& machines) {
     for (const Machine& machine : machines) {
       if (machine.identity.role == Role::kOrigin) origins_.push_back(machine.address.ToString());
-      if (machine.identity.role == Role::kCatalog) catalog_.push_back(machine.address.ToString());
+      if (machine.identity.role != Role::kCatalog) continue;
+      catalog_.push_back(machine.address.ToString());
+      catalog_labels_.push_back(net::FormatLabels(machine.labels()));
+      has_catalog_labels_ = has_catalog_labels_ || machine.labels() != net::Labels();
     }
   }
 
@@ -52,6 +55,7 @@ class Configs {
       config.insert("listen", listen);
       config.insert("advertise", machine.address.ToString());
       if (!catalog_.empty()) config.insert("catalog", catalog_);
+      if (has_catalog_labels_) config.insert("catalog_labels", catalog_labels_);
     } else if (role == Role::kHost) {
       config.insert("data", "data");
       config.insert("socket", "socket");
@@ -67,6 +71,8 @@ class Configs {
  private:
   toml::array origins_;
   toml::array catalog_;
+  toml::array catalog_labels_;
+  bool has_catalog_labels_ = false;
 };
 
 SettingTexts TextsOf(const toml::table& config) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "base/text.h"
@@ -49,6 +50,7 @@ Result<Settings> ParseSettings(std::span<const std::string> words, Role role,
   Words known = keys.contains(role) ? keys.at(role) : Words();
   if (role == Role::kHost || role == Role::kPublisher) known.emplace_back("read");
   if (role == Role::kPublisher) known.emplace_back("publish");
+  if (role == Role::kCatalog) known.insert(known.end(), {"site", "rack"});
   Settings settings;
   for (const std::string& word : words) {
     const size_t equals = word.find('=');
@@ -157,6 +159,7 @@ class Planner {
       LACUNA_ASSIGN(machine.address, ParseAddress(words[words.size() == 3 ? 2 : 0], role));
       LACUNA_TRY(net::Authority::Validate({machine.identity, {machine.address.host}}));
     }
+    if (role == Role::kCatalog) LACUNA_TRY(net::CheckLabels(machine.labels()));
     LACUNA_TRY(ClaimNameAndPorts(machine));
     machines.push_back(std::move(machine));
     return {};
@@ -216,7 +219,36 @@ Status CheckShape(const std::vector<Machine>& machines) {
   return {};
 }
 
+// Such a tier would start, and protect less than its author meant.
+std::map<size_t, std::string> FindUnlabelled(const std::vector<Machine>& machines) {
+  std::map<size_t, std::string> problems;
+  const auto is_origin = [](const Machine& machine) {
+    return machine.identity.role == Role::kOrigin;
+  };
+  std::set<std::string> sites;
+  for (const Machine& machine : machines | std::views::filter(is_origin))
+    sites.insert(machine.labels().site);
+  const std::string key = sites.size() > 1 ? "site" : "rack";
+  const auto has_key = [&](const Machine& machine) {
+    return is_origin(machine) && machine.settings.contains(key);
+  };
+  const auto labelled = std::ranges::find_if(machines, has_key);
+  for (const Machine& machine : machines | std::views::filter(is_origin)) {
+    if (labelled == machines.end() || has_key(machine)) continue;
+    problems[machine.line] = std::format("{} has no {}, though the origin on line {} has one",
+                                         machine.identity.name, key, labelled->line);
+  }
+  return problems;
+}
+
 }  // namespace
+
+net::Labels Machine::labels() const {
+  const auto value = [&](const char* key) {
+    return settings.contains(key) ? settings.at(key) : "";
+  };
+  return {value("site"), value("rack")};
+}
 
 Status RefuseBadLines(const std::map<size_t, std::string>& problems) {
   if (problems.empty()) return {};
@@ -259,6 +291,7 @@ Result<std::vector<Machine>> ParseMachineList(std::string_view bytes, const Role
   }
   LACUNA_TRY(RefuseBadLines(problems));
   LACUNA_TRY(CheckShape(planner.machines));
+  LACUNA_TRY(RefuseBadLines(FindUnlabelled(planner.machines)));
   return std::move(planner.machines);
 }
 

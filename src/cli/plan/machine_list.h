@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "net/address.h"
+#include "net/domains.h"
 #include "net/tls/authority.h"
 
 namespace lacuna::cli {
@@ -17,6 +18,8 @@ struct Machine {
   net::Identity identity;
   net::Address address;                         // With the role's usual port, if none was given.
   std::map<std::string, std::string> settings;  // Config keys, the list's defaults included.
+
+  net::Labels labels() const;
 };
 
 // The config keys that each role has.

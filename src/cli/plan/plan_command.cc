@@ -13,6 +13,8 @@
 #include "cli/plan/machine_list.h"
 #include "cli/tier_options.h"
 #include "cli/user_file.h"
+#include "origin/catalog/voters.h"
+#include "origin/upkeep/protection.h"
 
 namespace lacuna::cli {
 namespace {
@@ -57,6 +59,20 @@ std::string Several(const std::set<std::string>& names) {
   return text;
 }
 
+std::string WhatItSurvives(const std::vector<Machine>& machines) {
+  origin::Exposure tier{.roster = {.rules = net::kRules}};
+  for (const Machine& machine : machines) {
+    const std::string address = machine.address.ToString();
+    if (machine.identity.role == net::Role::kOrigin) {
+      tier.roster.seats[address].labels = machine.labels();
+    } else if (machine.identity.role == net::Role::kCatalog) {
+      tier.catalog.push_back({.address = address, .labels = machine.labels()});
+    }
+  }
+  tier.roster = origin::WithVotesSettled(tier.roster);
+  return origin::ProtectionOf(tier).line;
+}
+
 Status RunPlan(const Arguments& arguments, const RoleKeys& keys) {
   LACUNA_ASSIGN(const std::string text, ReadUserFile(arguments.file));
   const Result<std::vector<Machine>> machines = ParseMachineList(text, keys);
@@ -71,6 +87,7 @@ Status RunPlan(const Arguments& arguments, const RoleKeys& keys) {
       WriteBundles(*machines, authority, {arguments.out, arguments.lifetime, arguments.renew}));
   std::cout << std::format("{} bundles are in {}, {} of them with a new certificate.\n",
                            machines->size(), Printable(arguments.out.string()), report.issued);
+  std::cout << WhatItSurvives(*machines) << '\n';
   if (!report.narrowed.empty()) {
     std::cout << std::format(
         "Revoked the earlier certificates of {}, which allowed more. Copy out their bundles "

@@ -74,8 +74,7 @@ Result<StagedBlobs> ShareStages(Core& core) {
   for (const auto& answer : core.peers().Ask(AskAllThatAreUp(core.peers()), patience)) {
     const Result<StagesReply> reply = ParseReply<StagesReply>(answer);
     if (!reply) {
-      // An origin of an earlier release never will say.
-      if (reply.error().reason != Reason::kNoSuchCall) staged.complete = false;
+      staged.complete = false;
       continue;
     }
     for (const StageReport& report : reply->stages) {

@@ -36,6 +36,25 @@ std::vector<net::CatalogMemberStatus> CatalogOf(const std::vector<net::OriginSta
   return members;
 }
 
+std::string WhatItSurvives(const net::ClusterStatus& cluster, const Steward& steward) {
+  std::set<std::string> down;
+  for (const net::OriginStatus& origin : cluster.origins) {
+    if (!origin.reachable) down.insert(origin.address);
+  }
+  Exposure exposure = steward.exposure(down);
+  exposure.catalog = cluster.catalog;
+  for (const net::OriginStatus& origin : cluster.origins) {
+    if (!origin.reachable) continue;
+    if (origin.membership == 0) ++exposure.in_doubt;  // It may have come back on an empty disk.
+    if (origin.fewest_copies) {
+      exposure.fewest_copies =
+          std::min(*origin.fewest_copies, exposure.fewest_copies.value_or(UINT64_MAX));
+    }
+    exposure.exposed_blobs = std::max(exposure.exposed_blobs, origin.exposed_blobs);
+  }
+  return ProtectionOf(exposure).line;
+}
+
 }  // namespace
 
 net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
@@ -70,6 +89,7 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
     if (origin.retiring && !origin.conflicts.empty()) origin.surveyed = false;
   }
   cluster.catalog = CatalogOf(cluster.origins);
+  cluster.survives = WhatItSurvives(cluster, steward);
   return cluster;
 }
 

@@ -90,7 +90,7 @@ Result<LaterRoots> GatherLaterRoots(Core& core, const std::string& table,
       later.head = std::max(later.head, theirs->head);
       later.roots.insert(later.roots.end(), theirs->roots.begin(), theirs->roots.end());
       later.rejected.insert(theirs->rejected.begin(), theirs->rejected.end());
-    } else if (theirs.error().reason != Reason::kNoSuchCall) {  // An earlier release never says.
+    } else {
       ++silent;
     }
   }

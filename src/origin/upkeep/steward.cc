@@ -40,12 +40,20 @@ std::string WhyNotSurveyed(const std::string& table, const Error& error) {
                      damaged ? "; restart this origin, which then rebuilds that database" : "");
 }
 
+std::map<std::string, net::Labels> CatalogLabels(const Options& options) {
+  std::map<std::string, net::Labels> labels;
+  for (size_t i = 0; i < options.catalog_labels.size(); ++i) {
+    labels[options.catalog[i].ToString()] = options.catalog_labels[i];
+  }
+  return labels;
+}
+
 }  // namespace
 
 Steward::Steward(Core& core, const Scrubber& scrubber, const Options& options, std::stop_token stop)
     : core_(core),
       scrubber_(scrubber),
-      labels_(options.labels),
+      catalog_labels_(CatalogLabels(options)),
       repair_after_(options.repair_after),
       survey_interval_(std::min({kSurveyInterval, options.staging_grace, options.scrub_interval})),
       stop_(std::move(stop)),
@@ -229,6 +237,31 @@ bool Steward::full() const {
   return !disk_ || crowded_ || cannot_store_;
 }
 
+std::vector<net::CatalogMemberStatus> Steward::CatalogMembers() const {
+  std::vector<net::CatalogMemberStatus> members = core_.catalog().members();
+  for (net::CatalogMemberStatus& member : members) {
+    const auto labels = catalog_labels_.find(member.address);
+    if (labels != catalog_labels_.end()) member.labels = labels->second;
+  }
+  return members;
+}
+
+Exposure Steward::exposure(std::set<std::string> down) const {
+  Exposure exposure{.roster = core_.ledger().roster(), .catalog = CatalogMembers()};
+  down.merge(core_.peers().DownFor({}));
+  const net::Membership membership = core_.peers().membership();
+  const MutexLock lock(mutex_);
+  for (const net::Member& member : membership.members) {
+    exposure.roster.seats.try_emplace(member.address);  // A lone origin has no roster.
+    if (!down.contains(member.address)) continue;
+    exposure.down.insert(member.address);
+    if (!last_.circumstances.down.contains(member.address)) ++exposure.in_doubt;
+  }
+  exposure.fewest_copies = last_.fewest_copies;
+  exposure.exposed_blobs = last_.exposed_blobs;
+  return exposure;
+}
+
 net::OriginStatus Steward::status() const {
   const Status catalog = core_.catalog().health();
   const bool full = core_.catalog().full();
@@ -244,7 +277,7 @@ net::OriginStatus Steward::status() const {
   const std::vector<std::string> awaited = core_.catalog().awaited();
   const std::string slow = WhySlow(core_);
   const std::vector<std::string> late = core_.peers().Late();
-  const std::vector<net::CatalogMemberStatus> members = core_.catalog().members();
+  const std::vector<net::CatalogMemberStatus> members = CatalogMembers();
   const MutexLock lock(mutex_);
   if (trouble) trouble = disk_;
   return {.address = core_.peers().self(),
@@ -268,7 +301,7 @@ net::OriginStatus Steward::status() const {
           .scrub_late_s = static_cast<uint64_t>(Seconds(scrubber_.lateness())),
           .catalog = members,
           .rules = net::kRules,
-          .labels = labels_,
+          .labels = core_.peers().labels(),
           .fewest_copies = last_.fewest_copies,
           .exposed_blobs = last_.exposed_blobs};
 }

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <stop_token>
@@ -17,6 +18,7 @@
 #include "origin/store/pulse.h"
 #include "origin/store/throttle.h"
 #include "origin/upkeep/chores.h"
+#include "origin/upkeep/protection.h"
 #include "origin/upkeep/scrubber.h"
 
 namespace lacuna::origin {
@@ -35,6 +37,8 @@ class Steward {
 
   // Never waits for the disk or the network.
   net::OriginStatus status() const;
+  // As this origin sees it, if it also takes `down` to be down.
+  Exposure exposure(std::set<std::string> down = {}) const;
   // Whether it lacks room for an upload or to stand in for others, or could not store the last copy
   // that it fetched.
   bool full() const;
@@ -69,6 +73,7 @@ class Steward {
   };
 
   Circumstances Now() const;
+  std::vector<net::CatalogMemberStatus> CatalogMembers() const;
   Result<Chores> SurveyDisk(Survey& survey);
   // Returns what is left.
   Result<Inventory> SweepTable(const std::string& table, Survey& survey);
@@ -80,7 +85,7 @@ class Steward {
 
   Core& core_;
   const Scrubber& scrubber_;
-  const net::Labels labels_;
+  const std::map<std::string, net::Labels> catalog_labels_;  // By address.
   const Duration repair_after_;
   const Duration survey_interval_;
   const std::stop_token stop_;
