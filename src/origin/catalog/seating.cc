@@ -12,6 +12,7 @@ namespace lacuna::origin {
 namespace {
 
 constexpr uint64_t kCapacityWaverPercent = 5;
+constexpr Duration kVoterAbsenceMax = std::chrono::minutes(1);  // Longer than a restart.
 
 // Fails unless every other member says that it can follow the new rules.
 Result<Roster> Switched(Roster roster, Peers& peers, const net::Labels& own) {
@@ -43,6 +44,14 @@ Roster Relabelled(Roster roster, const std::string& address, const net::Labels& 
   const net::Labels labels = Relabel(seat.labels, wanted);
   if (labels != seat.labels) seat = {seat.standing, seat.revision + 1, labels, seat.votes};
   return roster;
+}
+
+// One origin does it, since several that disagree on who is down would undo each other's work.
+bool MovesVotes(const Roster& roster, const Peers& peers) {
+  for (const std::string& address : roster.With(Standing::kActive)) {
+    if (peers.IsUp(address)) return address == peers.self();
+  }
+  return false;
 }
 
 }  // namespace
@@ -98,8 +107,11 @@ Status KeepSeatCurrent(Catalog& catalog, const Ledger& ledger, Peers& peers,
   const Roster from = ledger.roster();
   if (!from.seats.contains(peers.self())) return CheckMayBeActive(from, peers.self(), labels);
   if (!catalog.health()) return {};
-  LACUNA_ASSIGN(const Roster to, from.switched() ? Relabelled(from, peers.self(), labels)
-                                                 : Switched(from, peers, labels));
+  LACUNA_ASSIGN(Roster to, from.switched() ? Relabelled(from, peers.self(), labels)
+                                           : Switched(from, peers, labels));
+  if (to == from && MovesVotes(from, peers)) {
+    to = WithNextVote(from, peers.DownFor(kVoterAbsenceMax)).value_or(from);
+  }
   if (to == from) return {};
   // As for any change of the roster, the one before it must be safe first.
   LACUNA_ASSIGN(const StoreSession session, catalog.Begin());

@@ -35,8 +35,9 @@ Result<Roster> WithNewSeat(Roster roster, const std::string& address, const net:
 // this origin's.
 Roster FirstRoster(Peers& peers, const net::Labels& labels);
 
-// Makes the switch if every member says that it can, and afterwards records this origin's labels.
-// It costs nothing once there is nothing to do. After a failure, call it again.
+// Makes the switch if every member says that it can, and afterwards records this origin's labels
+// and moves votes (voters.h). It costs nothing once there is nothing to do. After a failure, call
+// it again.
 Status KeepSeatCurrent(Catalog& catalog, const Ledger& ledger, Peers& peers,
                        const net::Labels& labels);
 
