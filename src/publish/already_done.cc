@@ -4,11 +4,9 @@
 #include <set>
 #include <utility>
 
-#include "format/token.h"
 #include "publish/contents.h"
 #include "publish/extent.h"
 #include "publish/merge/deletion.h"
-#include "publish/places.h"
 #include "publish/removals.h"
 #include "publish/rows/evaluator.h"
 #include "publish/sift.h"
@@ -55,50 +53,7 @@ Result<bool> HasFiles(Table& table, const format::Root& root, const Change& chan
   for (size_t i = 0; i < removed.size(); ++i) {
     if (removed[i] && !arrivals.present.contains(names[i])) return false;
   }
-  uint64_t rows = 0;
-  for (const StagedFile& file : change.files)
-    rows += arrivals.present.contains(file.entry.name) ? file.entry.rows : 0;
-  if (!change.replace_all) return true;
-  // A deletion could hide an append from the count of rows.
-  LACUNA_ASSIGN(const Lookups own,
-                format::FindFiles(root.tree, table,
-                                  std::vector(arrivals.present.begin(), arrivals.present.end())));
-  std::set<std::string> holders;
-  for (const auto& named : own) holders.insert(named.value_or(NamedFile()).entry.name);
-  return root.tree.summary.rows == rows && root.tree.summary.files == holders.size();
-}
-
-bool HasColumnEdits(const format::Root& root, const Change& change) {
-  const ColumnEdits& edits = change.columns;
-  const auto is = [](const std::string& name) {
-    return std::bind_front(format::SameColumnName, name);
-  };
-  for (const std::string& name : edits.drop) {
-    const bool reused = std::ranges::any_of(edits.rename, is(name), &PlaceComparer::Rename::second);
-    if (!reused && format::FindColumn(root.columns, name) != nullptr) return false;
-  }
-  for (auto rename = edits.rename.begin(); rename != edits.rename.end(); ++rename) {
-    const auto& [from, to] = *rename;
-    if (std::ranges::any_of(rename + 1, edits.rename.end(), is(to), &PlaceComparer::Rename::first))
-      continue;
-    const format::Column* column = format::FindColumn(root.columns, to);
-    if (column == nullptr || column->name != to) return false;
-    if (!is(from)(to) &&
-        std::ranges::none_of(column->stored_names, is(from), &format::StoredColumnName::name))
-      return false;
-  }
-  for (const std::string& name : edits.add) {
-    const auto has_it = [&](const format::Column& column) {
-      return !is(name)(column.name) && column.IsStoredAs(name, format::kVersionNumberMax);
-    };
-    if (std::ranges::any_of(root.dropped_columns, is(name)) ||
-        std::ranges::any_of(root.columns, has_it))
-      return false;
-  }
-  return std::ranges::all_of(change.partition_types, [&](const auto& chosen) {
-    const format::Column* column = format::FindColumn(root.columns, chosen.first);
-    return column == nullptr || column->type == chosen.second;
-  });
+  return true;
 }
 
 // Whether the change's files of those names have all their rows. Only the history can tell that of
@@ -119,39 +74,12 @@ Result<bool> AreWhole(Table& table, const format::Root& root, const Change& chan
          std::ranges::equal(extents, rows, {}, &Extent::rows);
 }
 
-// `root` with the names that its columns had in `before`. One that has been dropped since is null.
-format::Root WithNamesOf(const format::Root& before, format::Root root) {
-  std::vector<format::Column> named;
-  std::set<uint32_t> ids;
-  for (const format::Column& old : before.columns) {
-    if (const format::Column* now = format::FindSameColumn(root.columns, old)) {
-      named.emplace_back(*now).name = old.name;
-      ids.insert(now->id);
-    } else if (format::FindColumn(root.columns, old.name) == nullptr &&
-               std::ranges::any_of(root.dropped_columns,
-                                   std::bind_front(format::SameColumnName, old.name))) {
-      named.push_back({root.next_column_id++, old.name, old.type, root.number + 1});
-    }
-  }
-  std::erase_if(root.columns, [&](const format::Column& column) {
-    return ids.contains(column.id) || format::FindColumn(named, column.name) != nullptr;
-  });
-  root.columns.insert(root.columns.end(), named.begin(), named.end());
-  return root;
-}
-
-// What the condition of the commit that made `made_at` matches in `root`, if that can be told.
+// What the condition matches in `root`, unless its columns have changed too much for that.
 Result<std::optional<Deletion>> MatchAgain(Table& table, const format::Root& root,
-                                           const std::string& condition, uint64_t made_at,
+                                           const std::string& condition,
                                            const Workspace& workspace) {
-  format::Root named = root;
-  if (made_at > 1) {
-    const Result<Snapshot> before = table.Open(std::to_string(made_at - 1));
-    if (!before.ok() && before.error().code != Code::kStale) return before.error();
-    if (before.ok()) named = WithNamesOf(before->root, root);
-  }
-  if (!workspace.evaluator->FilterFiles(condition, named.columns).ok()) return std::nullopt;
-  LACUNA_ASSIGN(Deletion found, RowRemover(table, workspace).DeleteWhere(named, condition));
+  if (!workspace.evaluator->FilterFiles(condition, root.columns).ok()) return std::nullopt;
+  LACUNA_ASSIGN(Deletion found, RowRemover(table, workspace).DeleteWhere(root, condition));
   return std::optional(std::move(found));
 }
 
@@ -162,7 +90,7 @@ Result<bool> MatchesOnlyOwnRows(Table& table, const format::Root& root, const Ch
   names.reserve(change.files.size());
   for (const StagedFile& file : change.files) names.push_back(file.entry.name);
   LACUNA_ASSIGN(const Lookups own, format::FindFiles(root.tree, table, names));
-  LACUNA_ASSIGN(auto found, MatchAgain(table, root, change.delete_where, made_at, workspace));
+  LACUNA_ASSIGN(auto found, MatchAgain(table, root, change.delete_where, workspace));
   if (!found) return false;
   Deletion& now = *found;
   bool merged = false;
@@ -179,95 +107,13 @@ Result<bool> MatchesOnlyOwnRows(Table& table, const format::Root& root, const Ch
   if (!made.ok()) return made.error().code == Code::kStale ? Result<bool>(false) : made.error();
   LACUNA_ASSIGN(const bool whole,
                 AreWhole(table, root, change, {names.begin(), names.end()}, made_at, last));
-  LACUNA_ASSIGN(const auto then,
-                MatchAgain(table, made->root, change.delete_where, made_at, workspace));
+  LACUNA_ASSIGN(const auto then, MatchAgain(table, made->root, change.delete_where, workspace));
   return whole && then && then->rows == now.rows;
-}
-
-// A file that replaces itself brings deleted rows back, and its name and id don't show that.
-Result<bool> HasRowsBack(Table& table, const format::Root& root, const Change& change,
-                         uint64_t made_at) {
-  const std::vector<std::string> names = NamesOf(change.removals);
-  LACUNA_ASSIGN(const Lookups found, format::FindFiles(root.tree, table, names));
-  bool merged = false;
-  for (const std::optional<NamedFile>& named : found) {
-    if (!named) continue;
-    if (named->entry.written_at < made_at && !named->absorbed) return false;
-    merged = merged || named->absorbed;
-  }
-  if (!merged) return true;
-  return AreWhole(table, root, change, {names.begin(), names.end()}, made_at, root.number);
-}
-
-// The files whose rows the version once had, and --remove or --delete-where has taken out.
-Result<std::set<const StagedFile*>> FindTakenOut(Table& table, const format::Root& root,
-                                                 const Change& change) {
-  LACUNA_ASSIGN(Contents contents, Contents::Open(root, table, {}, change.columns.rename));
-  std::vector<Digest> ids;
-  ids.reserve(change.files.size());
-  for (const StagedFile& file : change.files) ids.push_back(file.published_id());
-  LACUNA_TRY(contents.Load(ids));
-  std::set<const StagedFile*> files;
-  for (const StagedFile& file : change.files) {
-    LACUNA_ASSIGN(const std::optional<Twin> twin,
-                  contents.Find({file.entry.name, file.published_id()},
-                                Place::Of(file.entry.partition, file.source)));
-    if (twin && (twin->removed || twin->emptied) && file.entry.rows > 0) files.insert(&file);
-  }
-  return files;
-}
-
-}  // namespace
-
-bool HasProperties(const format::Root& root, const Change& change) {
-  return std::ranges::all_of(change.properties, [&](const auto& wanted) {
-    const auto found = root.properties.find(wanted.first);
-    return (found == root.properties.end() ? "" : found->second) == wanted.second;
-  });
-}
-
-Result<bool> Reflects(Table& table, const format::Root& root, const Change& change,
-                      uint64_t made_at, const Workspace& workspace) {
-  if (!HasColumnEdits(root, change) || !HasProperties(root, change)) return false;
-  LACUNA_ASSIGN(const bool has_files, HasFiles(table, root, change));
-  if (!has_files) return false;
-  if (change.delete_where.empty()) return HasRowsBack(table, root, change, made_at);
-  return MatchesOnlyOwnRows(table, root, change, made_at, root.number, workspace);
-}
-
-Result<bool> LostFilesSince(Table& table, const format::Root& latest, const Change& change,
-                            const net::Version& earlier) {
-  LACUNA_ASSIGN(const auto now, FindTakenOut(table, latest, change));
-  if (now.empty()) return false;
-  // A folder may have had files that stayed out even then.
-  if (earlier.expired)
-    return now.size() == change.files.size() || !std::ranges::all_of(now, &StagedFile::from_folder);
-  LACUNA_ASSIGN(const Snapshot made, table.Open(earlier));
-  LACUNA_ASSIGN(const auto then, FindTakenOut(table, made.root, change));
-  return !std::ranges::includes(then, now);
-}
-
-Result<Change> WithoutLaterFiles(Table& table, Change change, uint64_t made_at) {
-  if (change.removed_folders.empty() || made_at <= 1) return change;
-  const Result<Snapshot> before = table.Open(std::to_string(made_at - 1));
-  if (!before.ok())
-    return before.error().code == Code::kStale ? Result<Change>(change) : before.error();
-  LACUNA_ASSIGN(const Lookups then,
-                format::FindFiles(before->root.tree, table, NamesOf(change.removals)));
-  const std::vector<Removal> all = std::exchange(change.removals, {});
-  for (size_t i = 0; i < all.size(); ++i) {
-    const auto holds_it = [&](const std::string& folder) {
-      return all[i].name.starts_with(folder);
-    };
-    if (then[i] || std::ranges::none_of(change.removed_folders, holds_it))
-      change.removals.push_back(all[i]);
-  }
-  return change;
 }
 
 // The head has the change's files, and what it removes was there just before they came. Without the
 // second test a mistyped name would pass.
-Result<bool> WasApplied(Table& table, const format::Root& head, const Change& change) {
+Result<bool> ReplacementWasApplied(Table& table, const format::Root& head, const Change& change) {
   // A sync has compared each file with the table, and replaces one only for a cause.
   if (change.files.empty() || change.removals.empty() || change.operation == kSyncOperation)
     return false;
@@ -289,6 +135,12 @@ Result<bool> WasApplied(Table& table, const format::Root& head, const Change& ch
       return false;
     }
   }
+  if (others.size() < removed.size()) {
+    // Or the command may not ask for those files back.
+    LACUNA_ASSIGN(const Arrivals again, SiftFiles(table, head, change, change.removals));
+    if (!again.refused.empty() || again.files.size() + others.size() != removed.size())
+      return false;
+  }
   if (others.empty()) return true;
   const std::vector<std::string> gone(others.begin(), others.end());
   uint64_t came_at = 0;
@@ -301,35 +153,28 @@ Result<bool> WasApplied(Table& table, const format::Root& head, const Change& ch
   return std::ranges::all_of(theirs, &Lookups::value_type::has_value);
 }
 
-// A deletion that is repeated beside its files would take their rows out, and then skip them.
+// The last commit to bring the change's files had its condition, and no other rows match that.
 Result<bool> DeletionWasApplied(Table& table, const format::Root& head, const Change& change,
                                 const Workspace& workspace) {
   LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, head, change, {}));
-  std::set<const StagedFile*> not_left_out(arrivals.files.begin(), arrivals.files.end());
-  for (const auto& [file, error] : arrivals.refused) not_left_out.insert(file);
-  const auto is_safe = [&](const StagedFile& file) {
-    return file.entry.rows == 0 || not_left_out.contains(&file);
-  };
-  // With nothing new, this may be a repeat, which must not take later rows.
-  const bool has_news = !not_left_out.empty() || change.files.empty();
-  if (has_news && std::ranges::all_of(change.files, is_safe)) return false;
-  if (arrivals.present.size() == change.files.size()) {
-    LACUNA_ASSIGN(const Lookups found,
-                  format::FindFiles(head.tree, table, {&*arrivals.present.begin(), 1}));
-    const uint64_t came_at = found.front().value_or(NamedFile()).entry.written_at;
-    const Result<Snapshot> came = table.Open(std::to_string(came_at));
-    if (!came.ok() && came.error().code != Code::kStale) return came.error();
-    if (came.ok() && came->root.remarks.contains(kWhereRemark) &&
-        came->root.remarks.at(kWhereRemark) == change.delete_where) {
-      LACUNA_ASSIGN(const bool applied,
-                    MatchesOnlyOwnRows(table, head, change, came_at, head.number - 1, workspace));
-      if (applied) return true;
-    }
-  }
-  return Fail(Code::kConflict, Reason::kAlreadyPublished,
-              "some of these files would be left out as published already, and --delete-where "
-              "might take their rows away; give only new files, or delete first and then publish "
-              "them with --allow-duplicates [already_published]");
+  if (change.files.empty() || arrivals.present.size() != change.files.size()) return false;
+  LACUNA_ASSIGN(const Lookups found,
+                format::FindFiles(head.tree, table, {&*arrivals.present.begin(), 1}));
+  const uint64_t came_at = found.front().value_or(NamedFile()).entry.written_at;
+  const Result<Snapshot> came = table.Open(std::to_string(came_at));
+  if (!came.ok()) return came.error().code == Code::kStale ? Result<bool>(false) : came.error();
+  const auto condition = came->root.remarks.find(kWhereRemark);
+  if (condition == came->root.remarks.end() || condition->second != change.delete_where)
+    return false;
+  return MatchesOnlyOwnRows(table, head, change, came_at, head.number - 1, workspace);
+}
+
+}  // namespace
+
+Result<bool> WasApplied(Table& table, const format::Root& head, const Change& change,
+                        const Workspace& workspace) {
+  return change.delete_where.empty() ? ReplacementWasApplied(table, head, change)
+                                     : DeletionWasApplied(table, head, change, workspace);
 }
 
 }  // namespace lacuna::publish

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "mend/reencode.h"
+#include "publish/merge/merge_files.h"
 #include "publish/rows/parts.h"
 #include "publish/rows/sort_order.h"
 
@@ -38,7 +39,6 @@ void Ancestry::FindFamilies() {
     Family& family = families_[descent.family];
     family.inputs.push_back(file);
     family.in_part = family.in_part || descent.in_part;
-    family.lacks_inputs = family.lacks_inputs || descent.lacks_inputs;
   }
   for (auto& [key, family] : families_) {
     std::set<Published> seen;
@@ -73,8 +73,7 @@ void Ancestry::AddShares(const std::string& name, Provenance& ancestors) const {
     const auto own = family.places.find(name);
     if (own != family.places.end() && !family.in_part)
       ancestor.share = {family.set, own->second, static_cast<uint32_t>(family.places.size())};
-    ancestor.share.lists_all =
-        !family.lacks_inputs && listed[ancestor.family] == family.inputs.size();
+    ancestor.share.lists_all = !family.in_part && listed[ancestor.family] == family.inputs.size();
   }
 }
 
@@ -122,7 +121,7 @@ Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& foo
       const Descent& descent = known->second;
       if (role != Ancestor::Role::kWhole && descent.place) place = *descent.place;
       if (!descent.family.empty()) family = descent.family;
-      is_cut = is_cut || descent.was_changed;
+      is_cut = is_cut || descent.came_cut;
     }
     std::erase_if(place.folders, [](const Place::Folder& folder) { return !folder.gives_value; });
     found.push_back({one.name, one.id, role, std::move(place), std::move(family), {}, is_cut});
@@ -151,7 +150,8 @@ Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& foo
     const auto parents = parents_.find({found[next].name, found[next].id});
     if (parents == parents_.end()) continue;
     for (const Published& parent : parents->second)
-      add(parent, Ancestor::Role::kEarlier, found[next].family, lost_rows || found[next].is_cut);
+      add(parent, Ancestor::Role::kEarlier, found[next].family,
+          found[next].is_cut || !IsMergedName(parent.name));
   }
   // A table must be able to count a file whose only part of a family has no rows.
   if (const auto own = families_of_.find(file.name); own != families_of_.end()) {

@@ -31,8 +31,7 @@ class Ancestry {
     std::vector<Published> inputs;
     std::map<std::string, uint32_t> places;  // by the names of the version's files with its rows
     uint64_t set = 0;                        // see Share
-    bool in_part = false;                    // These are as in Descent.
-    bool lacks_inputs = false;
+    bool in_part = false;                    // as in Descent
   };
 
   Ancestry() = default;

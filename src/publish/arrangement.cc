@@ -5,9 +5,9 @@
 #include <ranges>
 #include <set>
 
-#include "publish/corrections.h"
 #include "publish/merge/layout.h"
 #include "publish/merge/merge_files.h"
+#include "publish/positions.h"
 
 namespace lacuna::publish {
 namespace {
@@ -32,19 +32,19 @@ class Arranger {
         removed_(removed),
         edit_(edit) {}
 
-  Status Run(std::vector<FileEntry> entries) {
+  Status Run(const Arrivals& arrivals, std::vector<FileEntry> entries) {
     LACUNA_ASSIGN(const std::vector<Holder> holders, FindHolders(!entries.empty()));
     const std::vector<Published> leaving = ListLeaving(holders);
-    LACUNA_ASSIGN(const auto corrected, FindCorrected(table_, head_, change_, leaving, entries));
-    std::map<std::string_view, size_t> places;
-    for (size_t i = 0; i < leaving.size(); ++i) places[leaving[i].name] = i;
+    LACUNA_ASSIGN(const auto places,
+                  FindPositions(table_, head_, change_, arrivals, leaving, entries));
+    std::map<std::string, std::vector<FileEntry>> before;
     for (size_t i = 0; i < entries.size(); ++i) {
-      std::optional<size_t> old = corrected[i];
-      const auto known = change_.predecessors.find(entries[i].name);
-      if (known != change_.predecessors.end() && places.contains(known->second)) {
-        old = places.at(known->second);
+      const std::string& next = arrivals.links.at(entries[i].name).file->before;
+      if (const std::optional<size_t> old = places[i]) {
+        arrivals_[leaving[*old].name].push_back(std::move(entries[i]));
+      } else {
+        (next.empty() ? edit_.append : before[next]).push_back(std::move(entries[i]));
       }
-      (old ? arrivals_[leaving[*old].name] : edit_.append).push_back(std::move(entries[i]));
     }
     edit_.forget = removed_.emptied_parts;
     std::ranges::copy(removed_.forgotten, std::back_inserter(edit_.forget));
@@ -52,10 +52,43 @@ class Arranger {
       if (const Status status = Replace(holder); !status.ok())
         return WithContext(holder.record.name, status.error());
     }
+    for (auto& [name, files] : before) {
+      if (const Status status = PutBefore(name, std::move(files)); !status.ok())
+        return WithContext("--before " + name, status.error());
+    }
     return {};
   }
 
  private:
+  Status PutBefore(const std::string& name, std::vector<FileEntry> files) {
+    LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, {&name, 1}));
+    const std::optional<format::NamedFile>& named = found.front();
+    if (!named) {
+      return Fail(Code::kNotFound, Reason::kNoSuchFile,
+                  "the table has no file of that name; `lacuna files` lists them");
+    }
+    if (named->absorbed) {
+      return Fail(Code::kConflict, Reason::kFileCompacted,
+                  "a compaction has merged that file into '{}'; give --before that name, or the "
+                  "next file's",
+                  named->entry.name);
+    }
+    const auto is_its = [&](const auto& replaced) { return replaced.inputs.front() == name; };
+    auto replaced = std::ranges::find_if(edit_.replace, is_its);
+    if (replaced == edit_.replace.end()) {
+      FileEntry next = named->entry;
+      if (const auto update = std::ranges::find(edit_.update, name, &FileEntry::name);
+          update != edit_.update.end()) {
+        next = std::move(*update);
+        edit_.update.erase(update);
+      }
+      edit_.published_ids[name] = named->id;
+      replaced = edit_.replace.insert(replaced, {{name}, {std::move(next)}});
+    }
+    replaced->outputs.insert(replaced->outputs.begin(), files.begin(), files.end());
+    return {};
+  }
+
   // In the table's order.
   Result<std::vector<Holder>> FindHolders(bool adds) {
     std::map<std::string, std::set<std::string>> leaving;
@@ -200,9 +233,9 @@ class Arranger {
 }  // namespace
 
 Status Arrange(Table& table, const format::Root& head, const format::Root& draft,
-               const Change& change, const Removed& removed, std::vector<FileEntry> entries,
-               format::TreeEdit& edit) {
-  return Arranger(table, head, draft, change, removed, edit).Run(std::move(entries));
+               const Change& change, const Removed& removed, const Arrivals& arrivals,
+               std::vector<FileEntry> entries, format::TreeEdit& edit) {
+  return Arranger(table, head, draft, change, removed, edit).Run(arrivals, std::move(entries));
 }
 
 }  // namespace lacuna::publish

@@ -7,13 +7,14 @@
 #include "format/tree/tree_edit.h"
 #include "publish/change.h"
 #include "publish/removals.h"
+#include "publish/sift.h"
 
 namespace lacuna::publish {
 
 // Adds the removals and `entries` to `edit`, which has the updates and the published ids. `head` is
 // the version that is edited, and `draft` has the next one's number and columns.
 Status Arrange(Table& table, const format::Root& head, const format::Root& draft,
-               const Change& change, const Removed& removed, std::vector<format::FileEntry> entries,
-               format::TreeEdit& edit);
+               const Change& change, const Removed& removed, const Arrivals& arrivals,
+               std::vector<format::FileEntry> entries, format::TreeEdit& edit);
 
 }  // namespace lacuna::publish

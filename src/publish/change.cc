@@ -11,15 +11,12 @@
 #include "publish/arrangement.h"
 #include "publish/column_changes.h"
 #include "publish/contents.h"
-#include "publish/exported_files.h"
 #include "publish/folders_above.h"
 #include "publish/input/second_reading.h"
 #include "publish/refit.h"
 #include "publish/removals.h"
 #include "publish/rows/evaluator.h"
 #include "publish/sift.h"
-#include "publish/unclear_removals.h"
-#include "publish/unfilled_removals.h"
 
 namespace lacuna::publish {
 namespace {
@@ -147,14 +144,6 @@ Status CheckBasedOn(Table& table, const format::Root& draft, const Change& chang
   return CheckNoRowsDeleted(table, *change.based_on, draft, removals);
 }
 
-Result<bool> IsApplied(Table& table, const format::Root& draft, const Change& change,
-                       const Workspace& workspace) {
-  if (!change.delete_where.empty()) return DeletionWasApplied(table, draft, change, workspace);
-  LACUNA_ASSIGN(const bool applied, WasApplied(table, draft, change));
-  LACUNA_ASSIGN(const bool is_news, applied ? AsksToReplaceAlways(table, draft, change) : true);
-  return !is_news;
-}
-
 // The notes and ids of the edit.
 Result<format::TreeEdit> BeginEdit(Table& table, const format::Root& head, const Change& change,
                                    uint64_t number, Arrivals& arrivals) {
@@ -171,8 +160,7 @@ Result<format::TreeEdit> BeginEdit(Table& table, const format::Root& head, const
   if (change.replace_all && change.operation != kSyncOperation &&
       std::ranges::any_of(change.files, &StagedFile::exported)) {
     LACUNA_ASSIGN(Contents contents, Contents::Open(head, table));
-    LACUNA_ASSIGN(const auto own, FindOwnExports(table, head, arrivals.files));
-    LACUNA_TRY(contents.PassOnTakenOut(edit.notes, own));
+    LACUNA_TRY(contents.PassOnTakenOut(edit.notes));
   }
   for (const StagedFile* file : arrivals.files)
     edit.published_ids[file->entry.name] = file->published_id();
@@ -195,7 +183,7 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   const format::Root before = head ? head->root : format::Root();
   LACUNA_TRY(CheckListsAgree(table, before.tree, change.lists));
   const bool deletes = !change.delete_where.empty();
-  LACUNA_ASSIGN(const bool applied, IsApplied(table, root, change, workspace));
+  LACUNA_ASSIGN(const bool applied, WasApplied(table, root, change, workspace));
   if (!applied &&
       !problems.Check("the command", CheckOptionsKeepColumns(table, before, change, workspace))) {
     return problems.ToStatus().error();
@@ -208,10 +196,8 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
                                      ? DeleteRows(table, root, change, removals)
                                      : FindRemoved(table, root.tree, change, removals, problems));
   root.files_removed = change.replace_all ? before.tree.summary.files : removals.size();
-  LACUNA_ASSIGN(Arrivals arrivals, SiftFiles(table, root, change, removals));
+  LACUNA_ASSIGN(Arrivals arrivals, applied ? Arrivals() : SiftFiles(table, root, change, removals));
   for (const auto& [file, error] : arrivals.refused) problems.Check(file->source.native(), error);
-  LACUNA_TRY(CheckRemovalsAreClear(table, root, change, removals, arrivals, problems));
-  LACUNA_TRY(CheckRemovalsAreFilled(table, root, change, removals, arrivals, problems));
   const bool same_files =
       arrivals.files.empty() && removals.empty() && removed.rows == 0 && !change.replace_all;
   if (change.based_on && (!same_files || change.files.empty())) {
@@ -251,7 +237,7 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   LACUNA_ASSIGN(format::TreeEdit edit, BeginEdit(table, before, change, root.number, arrivals));
   for (const auto& [name, file] : removed.thinned) edit.notes.insert(NoteOnCut(name));
   staying.Update(root, first_new_id, removed, edit);
-  LACUNA_TRY(Arrange(table, before, root, change, removed, std::move(entries), edit));
+  LACUNA_TRY(Arrange(table, before, root, change, removed, arrivals, std::move(entries), edit));
   LACUNA_ASSIGN(format::EditedTree edited, format::EditTree(root.tree, root.columns, edit, table));
   root.tree = std::move(edited.tree);
   draft.pages = std::move(edited.pages);

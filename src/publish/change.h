@@ -15,6 +15,7 @@
 #include "publish/problems.h"
 #include "publish/rows/parts.h"
 #include "publish/schema_change.h"
+#include "publish/typed_command.h"
 #include "publish/used_lists.h"
 #include "publish/workspace.h"
 
@@ -31,7 +32,7 @@ struct Removal {
   std::optional<Digest> id;
   bool emptied = false;             // by --delete-where
   uint64_t seen_in = 0;             // the number of the version in which it saw that file, if known
-  bool apart_from_rewrite = false;  // see StagedFile
+  bool apart_from_rewrite = false;  // The commit has --based-on, but from another list.
 };
 
 // Gives the footer of a copy of a merged file that lacks some of its parts, or null if no row group
@@ -40,15 +41,16 @@ using Splitter =
     std::function<Result<format::FooterPtr>(const format::FileEntry&, std::span<const Part>)>;
 
 struct Change {
-  std::vector<StagedFile> files;             // with distinct names
-  std::vector<Removal> removals;             // likewise
-  std::vector<std::string> removed_folders;  // that `removals` stand for; each ends in '/'
-  Splitter split;                            // if empty, a file that was merged can't be removed
+  std::vector<StagedFile> files;  // with distinct names
+  std::vector<Removal> removals;  // likewise
+  // What `removals` stand for, as it was typed, and whether --replace gave it. A folder ends in
+  // '/'.
+  std::map<std::string, bool> terms;
+  Splitter split;  // if empty, a file that was merged can't be removed
   // Rows to delete before the files are added. It goes with no removal, and needs `remover`.
   std::string delete_where;
   RowRemover* remover = nullptr;
   bool replace_all = false;
-  bool allow_duplicates = false;  // add a file even if the table has its bytes under another name
   ColumnEdits columns;
   std::map<std::string, std::string> partition_types;  // by folded name
   // The version whose column names those two and `delete_where` go by, if that is known.
@@ -58,6 +60,8 @@ struct Change {
   std::map<std::string, std::string> properties;  // to set in the root; an empty value unsets one
   std::map<std::string, std::string> remarks;
   std::vector<GivenList> lists;  // all that the commit is made of, for this table or others
+
+  TypedCommand typed;  // for advice
 
   // For a sync.
   std::optional<std::vector<DeclaredColumn>> declared_columns;
@@ -69,13 +73,10 @@ struct Change {
 
   bool is_of_one_file = false;  // It comes from Only().
 
-  // The change with only this file, for asking SiftFiles about it. It removes nothing.
+  // The change with only this file, for asking SiftFiles about it. It removes nothing. Where the
+  // other files would decide, this one is then taken.
   Change Only(StagedFile file) const {
-    return {.files = {std::move(file)},
-            .removed_folders = removed_folders,
-            .allow_duplicates = allow_duplicates,
-            .columns = columns,
-            .is_of_one_file = true};
+    return {.files = {std::move(file)}, .terms = terms, .columns = columns, .is_of_one_file = true};
   }
 };
 

@@ -14,19 +14,20 @@
 namespace lacuna::publish {
 namespace {
 
+using rules::Fate;
+
 // Present once every file of the tree has its note.
 const char* const kIndexedKey = "indexed";
 // Its value if the tree then had files, which an earlier release must have added.
 const char* const kIndexedLate = "late";
-const char* const kUntoldKey = "untold";
+// Present once the parts of merged files that 0.2.0 took from exports have their notes.
+const char* const kLinkedKey = "untold";
 // A note can't be taken out, so this stands for the list of a file that is back as itself.
 const char* const kNoSuccessors = "-";
 const char* const kEmptied = "x";
-const char* const kUnlistedKey = "unlisted";
 const char* const kWholly = "-";
-// Where a file's rows were deleted or rewritten: before an export brought them, here, or nowhere.
+// Whether a file's rows were deleted or rewritten before an export brought them.
 const char* const kChangedElsewhere = "1";
-const char* const kChangedHere = "h";
 const char* const kUnchanged = "-";
 // So much of the key of a list of successors names their family.
 constexpr size_t kFamilyBytes = 12;
@@ -56,8 +57,6 @@ std::string CameCutKey(const Published& file) { return "a" + SuccessorsKey(file)
 std::string CameKey(const Published& file) {
   return CopiesKey(file.id) + std::string(Sha256(file.name).view().substr(0, kSourceBytes));
 }
-
-std::string LeftKey(const Published& file) { return "r" + SuccessorsKey(file).substr(1); }
 
 // A block of its own would part the few notes that every publish reads, and so cost it more pages.
 std::string SourceKey(const Path& source) {
@@ -130,76 +129,73 @@ Result<std::vector<Published>> Contents::SuccessorsIn(const std::string& list_ke
 // Rows pass from a file to the one that a compaction merged it into, and to those that replaced it.
 Result<Contents::Trail> Contents::Follow(const Published& start, const Published* ignored) {
   std::set<Published> seen;
-  std::optional<Twin> twin;
-  bool some_leave = false;
+  Trail trail{{Fate::kRemoved, start.name}};
+  Twin& twin = trail.twin;
   bool some_emptied = false;
-  std::string leaving_heir;
   std::vector<std::pair<Published, std::string>> ahead = {{start, ""}};
   while (!ahead.empty()) {
     const auto [file, successor] = std::move(ahead.back());
     ahead.pop_back();
     if (!seen.insert(file).second) continue;
-    const bool arriving = arriving_.contains(file);
     LACUNA_ASSIGN(const auto records,
                   search_.Find<format::Page::Name>(tree_.names, {&file.name, 1}));
     const format::Page::Name* record = records.front();
     const bool listed =
         record != nullptr && record->id == file.id && (ignored == nullptr || file != *ignored);
     const bool stays = listed && !leaving_.contains(file.name);
-    if (arriving || (stays && record->absorber_name.empty())) {
-      if (successor.empty() || leaving_.empty())
-        return Trail{Twin{start.name, successor, arriving}};
-      if (!twin) twin = Twin{start.name, successor, arriving};
+    if (stays && record->absorber_name.empty()) {
+      if (successor.empty()) return Trail{{Fate::kStays, start.name}};
+      twin.successor = successor;
+      if (leaving_.empty()) break;
       continue;
     }
-    some_leave = some_leave || (listed && !stays) || inherited_.contains(file);
-    if (listed && !stays && !successor.empty()) leaving_heir = successor;
+    if ((listed && !stays) || inherited_.contains(file)) {
+      trail.some_leave = true;
+      if (successor.empty()) twin.leaver = file.name;
+    }
+    if (!listed && !successor.empty()) twin.lost_heirs.push_back(file);
     if (stays) ahead.emplace_back(Published{record->absorber_name, record->absorber_id}, successor);
     LACUNA_ASSIGN(const std::string fate, Note(SuccessorsKey(file)));
     some_emptied = some_emptied || fate == kEmptied;
     LACUNA_ASSIGN(const std::vector<Published> outputs, SuccessorsIn(fate));
     for (const Published& output : outputs) ahead.emplace_back(output, output.name);
   }
-  if (twin) twin->in_doubt = some_leave;
-  if (!twin && some_emptied && !some_leave) twin = Twin{.name = start.name, .emptied = true};
-  return Trail{std::move(twin), some_leave, std::move(leaving_heir)};
+  if (!twin.successor.empty()) {
+    twin.fate = trail.some_leave ? Fate::kScattered : Fate::kRewritten;
+  } else if (!twin.leaver.empty()) {
+    twin.fate = Fate::kLeaves;
+  } else if (some_emptied && !trail.some_leave) {
+    twin.fate = Fate::kDeleted;
+  }
+  return trail;
 }
 
-Result<std::optional<Twin>> Contents::Find(const Published& file, const Place& place) {
+Result<Twin> Contents::Find(const Published& file, const Place& place) {
   std::vector<Copy>& copies = copies_.at(file.id);
   std::ranges::stable_partition(copies, [&](const Copy& copy) { return copy.name == file.name; });
-  std::optional<Twin> emptied;
-  Copy* removed = nullptr;
-  bool some_leave = false;
-  // A file from no partition stands for its equal in one partition, and not in all of them.
-  const auto narrow = [&](Copy& copy) {
-    if (places_.IsWithin(place, copy.place)) return;
-    copy.place = place;
-    changed_.insert(file.id);
-  };
+  Twin best;
+  Copy* found = nullptr;
   for (Copy& copy : copies) {
-    if (!places_.Overlap(place, copy.place)) continue;
+    if (best.fate == Fate::kStays || !places_.Overlap(place, copy.place)) continue;
     LACUNA_ASSIGN(Trail trail, Follow({copy.name, file.id}, nullptr));
-    some_leave = some_leave || trail.some_leave;
-    if (!trail.twin) {
-      if (removed == nullptr) removed = &copy;
-      continue;
-    }
-    narrow(copy);
-    if (!trail.twin->emptied) return std::move(trail.twin);
-    emptied = std::move(trail.twin);
+    if (trail.twin.fate >= best.fate) continue;
+    best = std::move(trail.twin);
+    found = &copy;
   }
-  if (emptied || some_leave || removed == nullptr) return emptied;
-  narrow(*removed);
-  return Twin{.name = removed->name, .removed = true};
+  // A file from no partition stands for its equal in one partition, and not in all of them.
+  if (found != nullptr && best.fate != Fate::kLeaves && !places_.IsWithin(place, found->place)) {
+    found->place = place;
+    changed_.insert(file.id);
+  }
+  return best;
 }
 
-Result<bool> Contents::WasRemoved(const Published& file, const Place& place) {
+Result<Fate> Contents::OwnFate(const Published& file, const Place& place) {
   const std::vector<Copy>& copies = copies_.at(file.id);
   const auto own = std::ranges::find(copies, file.name, &Copy::name);
-  if (own == copies.end() || !places_.Overlap(place, own->place)) return false;
+  if (own == copies.end() || !places_.Overlap(place, own->place)) return Fate::kNew;
   LACUNA_ASSIGN(const Trail trail, Follow(file, nullptr));
-  return !trail.twin && !trail.some_leave;
+  return trail.twin.fate;
 }
 
 Result<Heirs> Contents::HeirsOf(const Published& file) {
@@ -263,39 +259,6 @@ Result<uint64_t> Contents::CameAt(const Published& file) {
   return came.empty() ? 0 : ByteReader(came).Varint();
 }
 
-Result<uint64_t> Contents::LeftAt(const Published& file) {
-  uint64_t last = 0;
-  std::set<Published> seen;
-  for (std::vector<Published> ahead = {file}; !ahead.empty();) {
-    const auto [one, is_new] = seen.insert(std::move(ahead.back()));
-    ahead.pop_back();
-    if (!is_new) continue;
-    LACUNA_ASSIGN(const std::string left, Note(LeftKey(*one)));
-    if (!left.empty()) last = std::max(last, ByteReader(left).Varint());
-    LACUNA_ASSIGN(const std::string fate, Note(SuccessorsKey(*one)));
-    LACUNA_ASSIGN(const std::vector<Published> heirs, SuccessorsIn(fate));
-    ahead.insert(ahead.end(), heirs.begin(), heirs.end());
-    LACUNA_ASSIGN(const auto records,
-                  search_.Find<format::Page::Name>(tree_.names, {&one->name, 1}));
-    const format::Page::Name* record = records.front();
-    if (record != nullptr && record->id == one->id && !record->absorber_name.empty())
-      ahead.push_back({record->absorber_name, record->absorber_id});
-  }
-  return last;
-}
-
-void Contents::NoteLeaving(const Published& file, uint64_t version) {
-  ByteWriter out;
-  out.Varint(version);
-  notes_[LeftKey(file)] = out.Take();
-}
-
-std::vector<std::string> Contents::NamesOf(const Digest& id) const {
-  std::vector<std::string> names;
-  for (const Copy& copy : copies_.at(id)) names.push_back(copy.name);
-  return names;
-}
-
 Place Contents::PlaceOf(const Published& file) const {
   const std::vector<Copy>& copies = copies_.at(file.id);
   const auto own = std::ranges::find(copies, file.name, &Copy::name);
@@ -309,18 +272,6 @@ Result<bool> Contents::IsLeaving(const Published& file, const Place& place) {
     if (trail.some_leave) return true;
   }
   return false;
-}
-
-Result<std::optional<Twin>> Contents::FindWithLeavingHeir(const Published& file,
-                                                          const Place& place) {
-  std::optional<Twin> found;
-  for (const Copy& copy : copies_.at(file.id)) {
-    if (!places_.Overlap(place, copy.place)) continue;
-    LACUNA_ASSIGN(const Trail trail, Follow({copy.name, file.id}, nullptr));
-    if (trail.some_leave && trail.leaving_heir.empty()) return std::nullopt;
-    if (trail.some_leave && !found) found = Twin{copy.name, trail.leaving_heir};
-  }
-  return found;
 }
 
 Result<std::optional<Twin>> Contents::FindOther(const Published& file,
@@ -337,10 +288,10 @@ Result<std::optional<Twin>> Contents::FindOther(const Published& file,
   for (const Copy& copy : copies) {
     if (copy.intent == Intent::kDuplicate || !places_.Overlap(own->place, copy.place)) continue;
     LACUNA_ASSIGN(const Trail trail, Follow({copy.name, file.id}, &file));
-    const std::optional<Twin>& twin = trail.twin;
+    const Twin& twin = trail.twin;
     // Of two equal files only one is too many: the one that still has deleted rows, or else
     // that with fewer values from its folders.
-    if (twin && !twin->emptied && (!twin->successor.empty() || rank(copy) < rank(*own)))
+    if (!twin.successor.empty() || (twin.fate == Fate::kStays && rank(copy) < rank(*own)))
       return twin;
   }
   return std::nullopt;
@@ -356,7 +307,6 @@ Status Contents::Add(const Published& file, Place place, Intent intent) {
   std::erase_if(copies, [&](const Copy& copy) { return copy.name == file.name; });
   copies.push_back({file.name, std::move(place), intent});
   changed_.insert(file.id);
-  arriving_.insert(file);
   return {};
 }
 
@@ -417,15 +367,10 @@ void Contents::Replace(std::span<const Published> inputs, std::span<const Publis
   }
 }
 
-Result<std::optional<std::vector<Published>>> Contents::Untold() {
-  LACUNA_ASSIGN(const std::string list_key, Note(kUntoldKey));
-  if (list_key.empty()) return std::nullopt;
-  LACUNA_ASSIGN(std::vector<Published> files, SuccessorsIn(list_key));
-  return std::optional(std::move(files));
-}
-
-void Contents::SetUntold(std::span<const Published> files) {
-  notes_[kUntoldKey] = files.empty() ? kNoSuccessors : NoteList(files);
+Result<bool> Contents::BeginLinkingExports() {
+  LACUNA_ASSIGN(const std::string linked, Note(kLinkedKey));
+  if (linked.empty()) notes_[kLinkedKey] = kNoSuccessors;
+  return linked.empty();
 }
 
 Result<std::string> Contents::FamilyOf(const Published& file) { return Note(FamilyKey(file)); }
@@ -447,52 +392,21 @@ void Contents::NoteCameCut(const Published& file) {
     notes_[CameCutKey(file)] = kChangedElsewhere;
 }
 
-Status Contents::NoteRewritten(const Published& file) {
-  LACUNA_ASSIGN(const bool came_cut, CameCut(file));
-  if (!came_cut) notes_[CameCutKey(file)] = kChangedHere;
-  return {};
-}
-
-Result<Gathering> Contents::GatheringOf(const std::string& family) {
+Result<bool> Contents::NoteShare(const std::string& family, uint64_t set, uint32_t place,
+                                 uint32_t count) {
   LACUNA_ASSIGN(const std::string note, Note(PartKey(family)));
-  if (note.empty() || note == kWholly) return Gathering{.is_whole = !note.empty()};
+  if (note == kWholly) return true;
   ByteReader in(note);
-  Gathering gathering{.knows_inputs = in.U8() != 0, .set = in.U64()};
-  while (in.ok() && !in.rest().empty()) gathering.places.insert(in.U32());
-  if (!in.ok()) return format::BadTree("a note on the files of an export is malformed");
-  return gathering;
-}
-
-void Contents::SetGathering(const std::string& family, const Gathering& gathering) {
+  in.U8();
+  std::set<uint32_t> places = {place};
+  for (const bool is_same = in.U64() == set; is_same && in.ok() && !in.rest().empty();)
+    places.insert(in.U32());
   ByteWriter out;
-  out.U8(gathering.knows_inputs ? 1 : 0);
-  out.U64(gathering.set);
-  for (const uint32_t place : gathering.places) out.U32(place);
-  notes_[PartKey(family)] = gathering.is_whole ? kWholly : out.Take();
-}
-
-Result<Unlisted> Contents::GetUnlisted() {
-  LACUNA_ASSIGN(const std::string note, Note(kUnlistedKey));
-  Unlisted unlisted;
-  if (note.empty()) return unlisted;
-  ByteReader in(note);
-  for (size_t left = in.Count(2); left > 0; --left) {
-    const std::string family(in.String());
-    LACUNA_ASSIGN(const std::vector<Published> files, SuccessorsIn(std::string(in.String())));
-    unlisted[family].insert(files.begin(), files.end());
-  }
-  if (!in.done()) return format::BadTree("the note on unlisted inputs is malformed");
-  return unlisted;
-}
-
-void Contents::SetUnlisted(const Unlisted& unlisted) {
-  ByteWriter out;
-  out.Varint(unlisted.size());
-  for (const auto& [family, files] : unlisted) {
-    out.String(family);
-    out.String(NoteList(std::vector(files.begin(), files.end())));
-  }
-  notes_[kUnlistedKey] = out.Take();
+  out.U8(0);
+  out.U64(set);
+  for (const uint32_t each : places) out.U32(each);
+  notes_[PartKey(family)] = places.size() == count ? kWholly : out.Take();
+  return places.size() == count;
 }
 
 Status Contents::Adopt(const Published& file, std::vector<Published> heirs,
@@ -559,11 +473,9 @@ Result<std::map<Published, Descent>> Contents::Descents() {
       descent.heirs.push_back(outputs[i]);
     descent.family = note(FamilyKey(file));
     if (descent.family == kNoSuccessors) descent.family.clear();
-    const std::string changed = note(CameCutKey(file));
-    descent.was_changed = !changed.empty() && changed != kUnchanged;
+    descent.came_cut = note(CameCutKey(file)) == kChangedElsewhere;
     const std::string gathered = note(PartKey(descent.family));
     descent.in_part = !gathered.empty() && gathered != kWholly;
-    descent.lacks_inputs = descent.in_part && gathered.front() == 0;
     if (descent.family.empty() && (descent.heirs.size() > 1 || outputs.size() > 1))
       descent.family = fate.substr(0, kFamilyBytes);
     for (const Published& heir : descent.heirs) {
@@ -625,18 +537,7 @@ std::map<std::string, std::string> Contents::Notes() const {
   return notes;
 }
 
-Status Contents::PassOnOwn(const Published& file, Contents& next) {
-  LACUNA_ASSIGN(const bool came_cut, CameCut(file));
-  if (const auto changed = next.notes_.find(CameCutKey(file));
-      !came_cut && changed != next.notes_.end() && changed->second == kChangedElsewhere)
-    changed->second = kChangedHere;
-  LACUNA_ASSIGN(std::string came, Note(CameKey(file)));
-  if (!came.empty()) next.notes_[CameKey(file)] = std::move(came);
-  return {};
-}
-
-Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes,
-                                const std::set<Published>& own) {
+Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes) {
   LACUNA_TRY(Descents());  // It loads every file.
   const format::Root none;
   Contents kept(none, pages_, {}, {});
@@ -646,8 +547,7 @@ Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes,
     for (const Copy& copy : copies) {
       const Published file{copy.name, id};
       LACUNA_ASSIGN(const Trail trail, Follow(file, nullptr));
-      if (own.contains(file)) LACUNA_TRY(PassOnOwn(file, kept));
-      if (trail.twin && !trail.twin->emptied) continue;
+      if (trail.twin.fate < Fate::kDeleted) continue;
       if (!brought) {
         LACUNA_TRY(kept.Load({&id, 1}));
         brought = kept.copies_.at(id);
@@ -657,10 +557,7 @@ Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes,
       };
       if (std::ranges::any_of(*brought, is_it)) continue;
       kept.Recall(file, copy.place);
-      if (trail.twin) kept.MarkEmptied(file);
-      LACUNA_ASSIGN(const uint64_t left_at, LeftAt(file));
-      if (left_at != 0) kept.NoteLeaving(file, left_at);
-      LACUNA_TRY(PassOnOwn(file, kept));
+      if (trail.twin.fate == Fate::kDeleted) kept.MarkEmptied(file);
     }
   }
   notes = kept.Notes();

@@ -18,6 +18,7 @@
 #include "format/tree/page_search.h"
 #include "format/tree/tree.h"
 #include "publish/places.h"
+#include "rules/command.h"
 
 namespace lacuna::publish {
 
@@ -29,16 +30,14 @@ struct Published {
   auto operator<=>(const Published&) const = default;
 };
 
-// Where a version has the rows of some bytes.
+// What a version has recorded of some bytes.
 struct Twin {
-  std::string name;  // that the bytes were published under
-  // If a commit with --based-on replaced that file: one of the files that took its rows.
+  rules::Fate fate = rules::Fate::kNew;
+  std::string name;  // that they were published under
+  // If that file was rewritten or exported: one of the files that took its rows, and stays.
   std::string successor;
-  bool arriving = false;  // it was given to Add()
-  // Another of the files that took its rows is leaving, so some or all of the rows may be too.
-  bool in_doubt = false;
-  bool emptied = false;  // No file has the rows, because --delete-where took the last of them.
-  bool removed = false;  // No file has the rows, because they were taken out with their file.
+  std::string leaver;                 // for kLeaves, the name by which the rows are taken out
+  std::vector<Published> lost_heirs;  // files that took its rows, and have left
 };
 
 // The files that have what is left of a file's rows.
@@ -55,20 +54,9 @@ struct Descent {
   std::vector<Published> heirs;
   std::optional<Place> place;  // if it was published, and not made by a compaction
   std::string family;          // see Ancestor
-  bool was_changed = false;    // by a rewrite, or as Contents::CameCut
+  bool came_cut = false;       // as Contents::CameCut
   bool in_part = false;        // as Contents::HasOnlyPartOf
-  bool lacks_inputs = false;   // If so, the table does not know all of the family's.
 };
-
-// How much of a family exports have brought. See shares.h.
-struct Gathering {
-  bool is_whole = false;  // for good
-  bool knows_inputs = false;
-  uint64_t set = 0;  // see Share
-  std::set<uint32_t> places;
-};
-// By family: the files that came without its other files, and listed only some of its inputs.
-using Unlisted = std::map<std::string, std::set<Published>>;
 
 // Not thread-safe. Changes stay in memory until Notes() is put into an edit of the tree.
 class Contents {
@@ -81,17 +69,15 @@ class Contents {
 
   // Reads what is known of these ids in one go. Each must be loaded before it is used.
   Status Load(std::span<const Digest> ids);
-  // The file that has the same rows as `file` would bring, or else one that had them, if any.
-  Result<std::optional<Twin>> Find(const Published& file, const Place& place);
-  // Whether the file was removed under its own name, whatever other files have its bytes.
-  Result<bool> WasRemoved(const Published& file, const Place& place);
+  // Of all the records of the file's bytes with its folder values, the one that counts.
+  Result<Twin> Find(const Published& file, const Place& place);
+  // Of the record under its own name alone.
+  Result<rules::Fate> OwnFate(const Published& file, const Place& place);
   Result<Heirs> HeirsOf(const Published& file);
   // The last file of this name that was merged or rewritten, if the name is no longer in use.
   Result<std::optional<Published>> FormerFile(const std::string& name);
   // Whether a file that is leaving may have the rows of those bytes.
   Result<bool> IsLeaving(const Published& file, const Place& place);
-  // The file of those bytes that was rewritten, if one of those that replaced it is leaving.
-  Result<std::optional<Twin>> FindWithLeavingHeir(const Published& file, const Place& place);
   // Like Find(), for a file that the version has: another that doubles it, unless that was asked
   // for. `rows_left` has those that are known to have lost rows.
   Result<std::optional<Twin>> FindOther(const Published& file,
@@ -99,21 +85,15 @@ class Contents {
 
   // The last file that was published from that path, on any machine.
   Result<std::optional<Published>> LastFrom(const Path& source);
-  // The number of the version that took the last of a file's rows out, or 0 if none has noted it.
-  Result<uint64_t> LeftAt(const Published& file);
-  // Likewise, of the one that last published it.
+  // The number of the version that last published the file, or 0 if none has noted it.
   Result<uint64_t> CameAt(const Published& file);
-
-  // All that bytes which have been loaded were published under.
-  std::vector<std::string> NamesOf(const Digest& id) const;
   // Where a file that has been loaded came from, as far as is known.
   Place PlaceOf(const Published& file) const;
 
   // Of every file that the version has or remembers. Reads the whole name index.
   Result<std::map<Published, Descent>> Descents();
-  // See earlier_exports.h. Nothing until it has been set.
-  Result<std::optional<std::vector<Published>>> Untold();
-  void SetUntold(std::span<const Published> files);
+  // True only once for a table: see earlier_exports.h.
+  Result<bool> BeginLinkingExports();
   // What Adopt() was last given for the file.
   Result<std::string> FamilyOf(const Published& file);
 
@@ -124,12 +104,8 @@ class Contents {
   Result<bool> CameCut(const Published& file);
   // Before Recall(). It does nothing if the table knows the file already.
   void NoteCameCut(const Published& file);
-  // Another tool has rewritten the file's rows, and may have changed them.
-  Status NoteRewritten(const Published& file);
-  Result<Gathering> GatheringOf(const std::string& family);
-  void SetGathering(const std::string& family, const Gathering& gathering);
-  Result<Unlisted> GetUnlisted();
-  void SetUnlisted(const Unlisted& unlisted);
+  // An export brings one of the `count` files of a family: see Share. True if all have come.
+  Result<bool> NoteShare(const std::string& family, uint64_t set, uint32_t place, uint32_t count);
 
   enum class Intent : uint8_t { kOnce, kDuplicate };
   // A file of the version being drafted.
@@ -141,8 +117,6 @@ class Contents {
   void MarkEmptied(const Published& file);
   // The version being drafted publishes the file.
   void NoteComing(const Published& file, const Path& source, uint64_t version);
-  // The version being drafted takes the file out.
-  void NoteLeaving(const Published& file, uint64_t version);
   // A file that some earlier version had.
   void Recall(const Published& file, Place place);
   // The rows of `inputs` live on for as long as any of `outputs` does. Those in `returning`
@@ -158,9 +132,8 @@ class Contents {
 
   std::map<std::string, std::string> Notes() const;
   // For a tree that starts afresh with `notes`: adds what keeps out the files that were taken out
-  // of this one, unless it has them again. `own` are the files whose rows it gets back just as this
-  // one has them. Reads the whole name index.
-  Status PassOnTakenOut(std::map<std::string, std::string>& notes, const std::set<Published>& own);
+  // of this one, unless it has them again. Reads the whole name index.
+  Status PassOnTakenOut(std::map<std::string, std::string>& notes);
 
  private:
   struct Copy {
@@ -171,9 +144,8 @@ class Contents {
 
   // Where a file's rows went.
   struct Trail {
-    std::optional<Twin> twin;
+    Twin twin;
     bool some_leave = false;
-    std::string leaving_heir;
   };
 
   Contents(const format::Root& root, format::PageSource& pages, std::set<std::string> leaving,
@@ -187,8 +159,6 @@ class Contents {
   Status IndexAll();
   // Gives the key of the list.
   std::string NoteList(std::span<const Published> files);
-  // Tells `next` when the file came, and that what became of it since was the table's own doing.
-  Status PassOnOwn(const Published& file, Contents& next);
   Status KeepLink(const format::Page::Name& record);
   Result<std::string> Note(const std::string& key);
   Result<std::vector<Published>> SuccessorsIn(const std::string& list_key);
@@ -199,7 +169,6 @@ class Contents {
   format::PageSearch search_;
   PlaceComparer places_;
   std::set<std::string> leaving_;
-  std::set<Published> arriving_;
   std::set<Published> inherited_;  // These are leaving too, though the tree lacks them.
   std::unordered_map<Digest, std::vector<Copy>> copies_;
   std::set<Digest> changed_;

@@ -1,17 +1,12 @@
-// Merged files that a table has taken from an export without learning their parts. 0.2.0 did not
-// look for those, and its export left them out of a file that it wrote again.
+// Merged files that 0.2.0 took from an export without noting their parts.
 #pragma once
 
-#include <map>
-#include <span>
-#include <string>
 #include <vector>
 
 #include "base/result.h"
 #include "publish/contents.h"
 #include "publish/head/table.h"
-#include "publish/input/staged_file.h"
-#include "publish/merge/deletion.h"
+#include "publish/rows/parts.h"
 
 namespace lacuna::publish {
 
@@ -22,18 +17,8 @@ Result<std::vector<Published>> ListMergedElsewhere(Table& table, const format::T
 std::vector<Part> PartsWithin(const Published& file, const format::NamedFile& holder,
                               const format::Footer& footer);
 
-// Links the parts that such files list, and notes as *untold* those that list none. It reads the
-// whole name index, unless an earlier commit has done this.
+// Links the parts that such files list. It reads the whole name index, unless an earlier commit has
+// done this.
 Status LinkEarlierExports(Table& table, const format::Root& root, Contents& contents);
-
-// Notes those of a commit's new files that are untold.
-Status NoteUntold(std::span<const StagedFile* const> files, Contents& contents);
-
-// Those of a commit's new files whose rows may all be in an untold file, with its name. Without
-// times most files lie within its bounds, so they count only if together they could fill it, or if
-// `rows` finds their least and greatest numbers there. That may be null.
-Result<std::map<const StagedFile*, std::string>> FindUntoldHolders(
-    Table& table, const format::Root& root, Contents& contents,
-    std::span<const StagedFile* const> files, const RowRemover* rows);
 
 }  // namespace lacuna::publish

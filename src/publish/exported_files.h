@@ -1,12 +1,10 @@
-// How a table takes the files of an export, which may have rows that it knows by other bytes.
+// How a table takes the files of an export, which may have rows that it knows by other bytes. Each
+// lists the files that its rows came from: see input/provenance.h.
 #pragma once
 
-#include <map>
-#include <optional>
 #include <set>
 #include <span>
 #include <string>
-#include <vector>
 
 #include "base/result.h"
 #include "publish/contents.h"
@@ -15,51 +13,18 @@
 
 namespace lacuna::publish {
 
-// Those of `files` that are exports of what `root` now stores, with their ancestors.
-Result<std::set<Published>> FindOwnExports(Table& table, const format::Root& root,
-                                           std::span<const StagedFile* const> files);
+// The file's ancestors, with their names and places as this table would have them.
+Provenance AncestorsOf(const StagedFile& file);
 
-// For one change. What it is given must outlive it. Not thread-safe.
-class ExportedFiles {
- public:
-  ExportedFiles(Table& table, const format::Root& root, Contents& contents)
-      : table_(table), root_(root), contents_(contents) {}
+// What the table has recorded of the ancestors of a file whose own bytes it does not know.
+// `leaving` are the names that the command takes out.
+Result<Twin> FindAncestors(Table& table, const format::Tree& tree, Contents& contents,
+                           const std::set<std::string>& leaving, const StagedFile& file);
 
-  struct Held {
-    std::string name;       // of an ancestor of the file's, whose rows the table may have
-    bool is_whole = false;  // The table has just the rows of the file, in that one and others.
-  };
-  // Nothing if the table has no row of the file, as far as its provenance tells.
-  Result<std::optional<Held>> Find(const StagedFile& file, const Place& place);
+// Notes which outputs of another table's rewrites have come. Gives the families that are whole.
+Result<std::set<std::string>> CountFamilies(Contents& contents, std::span<const StagedFile> files);
 
-  struct Removed {
-    Twin twin;
-    bool is_whole = false;  // The file has no other rows than that one's.
-  };
-  // An ancestor of the file's that was removed from the table, if there is one.
-  Result<std::optional<Removed>> FindRemoved(const StagedFile& file, const Place& place);
-
-  // The table takes the file, and so has the rows of its ancestors.
-  Status Link(const StagedFile& file, const Place& place);
-  // Call it after the last Link().
-  Status Finish();
-
- private:
-  struct Links {
-    std::string family;
-    std::vector<Published> heirs;
-  };
-
-  // With their names and places as this table would have them.
-  Result<Provenance> AncestorsOf(const StagedFile& file, const Place& place);
-  Result<bool> MayHaveRowsOf(const Twin& twin, const Ancestor& ancestor, const StagedFile& file);
-  Result<bool> HasOtherFileNamed(const Ancestor& ancestor, const StagedFile& file);
-  Result<bool> HasJustTheRows(const std::vector<Published>& sources, const StagedFile& file);
-
-  Table& table_;
-  const format::Root& root_;
-  Contents& contents_;
-  std::map<Published, Links> links_;  // by ancestor
-};
+// The table takes the files, and so has the rows of their ancestors.
+Status AdoptAncestors(Contents& contents, std::span<const StagedFile* const> taken);
 
 }  // namespace lacuna::publish

@@ -16,6 +16,13 @@ namespace {
 
 using format::Bounds;
 
+// False unless both are integers or times, since other bounds may have been rounded.
+bool IsBelow(const std::optional<format::Value>& a, const std::optional<format::Value>& b) {
+  const auto* low = a ? std::get_if<format::Int128>(&*a) : nullptr;
+  const auto* high = b ? std::get_if<format::Int128>(&*b) : nullptr;
+  return low != nullptr && high != nullptr && *low < *high;
+}
+
 // Of the `wanted` parts of one merged file, in their order.
 Result<std::vector<Extent>> ExtentsOfParts(Table& table, const format::Root& basis,
                                            const format::FileEntry& merged,
@@ -26,11 +33,6 @@ Result<std::vector<Extent>> ExtentsOfParts(Table& table, const format::Root& bas
   if (!parts.ok() || IsMixed(footer)) {
     std::vector<Extent> alike(wanted.size(), {0, ExtentOf(merged, basis).columns, true});
     alike.front().rows = merged.rows;
-    const std::vector<Part> all = PartsOf(footer);
-    for (size_t i = 0; i < all.size(); ++i) {
-      alike.front().counts_others |= all[i].row_groups > 0 && !WasMerged(all, i) &&
-                                     std::ranges::count(wanted, all[i].name, &Part::name) == 0;
-    }
     return alike;
   }
   std::vector<Extent> extents(wanted.size(), {0, {basis.columns.size(), Bounds::NoRows()}});
@@ -47,19 +49,6 @@ Result<std::vector<Extent>> ExtentsOfParts(Table& table, const format::Root& bas
     }
   }
   return extents;
-}
-
-// A tool may read the text of `hour=09` as a number, and write `hour=9`.
-bool MayBeOneNumber(const Bounds& a, const Bounds& b) {
-  const auto number = [](const Bounds& bounds) -> std::optional<double> {
-    const auto* text = bounds.min ? std::get_if<std::string>(&*bounds.min) : nullptr;
-    if (text == nullptr) return std::nullopt;
-    const auto read = ReadPartitionValue({"", *text}, "DOUBLE");
-    const std::optional<format::Value> value = read.ok() ? read->bounds.min : std::nullopt;
-    return value ? std::optional(std::get<double>(*value)) : std::nullopt;
-  };
-  const std::optional<double> ours = number(a);
-  return ours && ours == number(b);
 }
 
 // That version with just the columns of `basis`, unless it has expired or has other bounds for one.
@@ -82,92 +71,6 @@ Result<std::optional<format::Root>> WithColumnsOf(Table& table, uint64_t number,
 bool MayShareValue(const Bounds& a, const Bounds& b) {
   return (a.may_have_null && b.may_have_null) || (a.may_have_nan && b.may_have_nan) ||
          (a.may_have_value && b.may_have_value && format::MayOverlap(a, b));
-}
-
-bool MayShareRow(const Extent& a, const Extent& b) {
-  return std::ranges::equal(a.columns, b.columns, MayShareValue);
-}
-
-bool IsBelow(const std::optional<format::Value>& a, const std::optional<format::Value>& b) {
-  const auto* low = a ? std::get_if<format::Int128>(&*a) : nullptr;
-  const auto* high = b ? std::get_if<format::Int128>(&*b) : nullptr;
-  return low != nullptr && high != nullptr && *low < *high;
-}
-
-std::optional<size_t> ClockOf(const format::Root& root) {
-  auto clock = std::ranges::find_if(
-      root.columns, [](const auto& column) { return column.type.starts_with("TIMESTAMP"); });
-  if (clock == root.columns.end())
-    clock = std::ranges::find(root.columns, "DATE", &format::Column::type);
-  if (clock == root.columns.end()) return std::nullopt;
-  return clock - root.columns.begin();
-}
-
-format::Root WithPlacingColumns(format::Root root) {
-  const std::optional<size_t> clock = ClockOf(root);
-  const uint32_t clock_id = clock ? root.columns[*clock].id : root.next_column_id;
-  std::erase_if(root.columns,
-                [&](const auto& column) { return !column.partition && column.id != clock_id; });
-  return root;
-}
-
-bool AreApart(const Extent& a, const Extent& b) {
-  return !std::ranges::equal(a.columns, b.columns, [](const Bounds& ours, const Bounds& theirs) {
-    return !ours.may_have_value || !theirs.may_have_value || MayShareValue(ours, theirs) ||
-           MayBeOneNumber(ours, theirs);
-  });
-}
-
-Result<std::vector<Published>> FilesNear(Table& table, const format::Root& root,
-                                         std::span<const Published> files,
-                                         std::span<const StagedFile* const> others) {
-  std::vector<Published> near;
-  if (files.empty() || others.empty()) return near;
-  const format::Root basis = WithPlacingColumns(root);
-  LACUNA_ASSIGN(const std::vector<Extent> ours, OwnExtentsOf(table, basis, files));
-  std::vector<Extent> theirs;
-  theirs.reserve(others.size());
-  for (const StagedFile* other : others) theirs.push_back(ExtentOf(*other, basis));
-  for (size_t i = 0; i < files.size(); ++i) {
-    if (!std::ranges::all_of(theirs, std::bind_front(AreApart, std::cref(ours[i]))))
-      near.push_back(files[i]);
-  }
-  return near;
-}
-
-Result<std::vector<Published>> WithoutOverlap(Table& table, const format::Root& basis,
-                                              std::span<const Published> files) {
-  std::vector<std::string> names(files.size());
-  std::ranges::transform(files, names.begin(), &Published::name);
-  const std::set<std::string> all(names.begin(), names.end());
-  LACUNA_ASSIGN(const auto found, format::FindFiles(basis.tree, table, names));
-  std::set<std::string> with_parts;
-  for (size_t i = 0; i < names.size(); ++i) {
-    const std::optional<format::NamedFile>& named = found[i];
-    if (named && named->absorbed && !IsMergedName(names[i])) with_parts.insert(named->entry.name);
-  }
-  std::vector<Published> distinct;
-  for (size_t i = 0; i < names.size(); ++i) {
-    const std::optional<format::NamedFile>& named = found[i];
-    if (!named) continue;
-    // A removed folder lists a part that was itself merged beside its own parts.
-    const bool is_listed = all.contains(named->entry.name) ||
-                           (IsMergedName(names[i]) && with_parts.contains(named->entry.name));
-    if (!named->absorbed || !is_listed) distinct.push_back(files[i]);
-  }
-  return distinct;
-}
-
-Result<bool> RowsAddUp(Table& table, const format::Root& basis, std::span<const Published> inputs,
-                       std::span<const StagedFile* const> outputs) {
-  LACUNA_ASSIGN(const std::vector<Published> distinct, WithoutOverlap(table, basis, inputs));
-  LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, basis, distinct));
-  if (std::ranges::any_of(extents, &Extent::counts_others)) return false;
-  uint64_t rows_in = 0;
-  uint64_t rows_out = 0;
-  for (const Extent& input : extents) rows_in += input.rows;
-  for (const StagedFile* file : outputs) rows_out += file->entry.rows;
-  return rows_in == rows_out;
 }
 
 bool MayHoldAll(std::span<const Extent> holders, const Extent& file) {

@@ -157,16 +157,4 @@ Result<std::set<std::string>> ExpandRemovals(const format::Tree& tree, format::P
   return removed;
 }
 
-std::vector<std::string> RemovedFolders(PlaceComparer& places, std::span<const std::string> asked,
-                                        const std::set<std::string>& removed) {
-  std::set<std::string> folders;
-  for (const std::string& folder : asked) {
-    if (!folder.ends_with('/')) continue;
-    folders.insert(folder);
-    for (const std::string& name : removed)
-      folders.insert(places.SpellingOf(folder, name).value_or(folder));
-  }
-  return {folders.begin(), folders.end()};
-}
-
 }  // namespace lacuna::publish

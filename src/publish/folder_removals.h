@@ -20,8 +20,4 @@ Result<std::set<std::string>> ExpandRemovals(const format::Tree& tree, format::P
                                              const format::Root& draft, PlaceComparer& places,
                                              std::span<const std::string> asked);
 
-// The folders among `asked`, and their other spellings among `removed`.
-std::vector<std::string> RemovedFolders(PlaceComparer& places, std::span<const std::string> asked,
-                                        const std::set<std::string>& removed);
-
 }  // namespace lacuna::publish

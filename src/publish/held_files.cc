@@ -41,7 +41,7 @@ Result<StagedByName> FindHeldFiles(Table& table, const format::Root& root, const
     LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, root, alone, change.removals));
     if (!arrivals.files.empty() || !arrivals.refused.empty()) continue;
     // What has its name now may be this very file, as a later release reads it.
-    if (!arrivals.taken_out.empty()) {
+    if (!arrivals.present.contains(known[i].entry.name)) {
       LACUNA_ASSIGN(const auto heir,
                     format::FindFiles(root.tree, table, {&known[i].entry.name, 1}));
       if (heir.front()) continue;

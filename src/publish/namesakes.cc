@@ -40,6 +40,25 @@ std::string WithValueFolders(const StagedFile& file) {
   return name / Path(file.entry.name).filename();
 }
 
+// Whether a new file and `old`, whose rows are in `holder`, have the same values, and each lay in
+// the `column=value` folders of the other's name. A folder gives no value if the file stores that
+// column.
+Result<bool> HaveOnePlace(PlaceComparer& places, Contents& contents, const StagedFile& file,
+                          const Published& old, const format::FileEntry& holder) {
+  const Place values = Place::Of(file.entry.partition);
+  const auto ours = PartitionOf(file.entry.name);
+  const auto theirs = PartitionOf(old.name);
+  if (!ours.ok() || !theirs.ok() || !places.Equal(values, Place::Of(holder.partition)))
+    return false;
+  if (places.Equal(Place::Of(*ours), Place::Of(*theirs))) return true;
+  if (!places.IsWithin(Place::Of(*theirs), Place::Of(file.entry.partition, file.source)))
+    return false;
+  LACUNA_TRY(contents.Load({&old.id, 1}));
+  Place old_place = contents.PlaceOf(old);
+  std::ranges::copy(values.folders, std::back_inserter(old_place.folders));
+  return places.IsWithin(Place::Of(*ours), old_place);
+}
+
 }  // namespace
 
 Result<std::map<std::string, format::NamedFile>> Namesakes::Of(const StagedFile& file) {
@@ -88,52 +107,6 @@ Result<std::vector<std::string>> Namesakes::SpellingsInUse(const std::string& fo
   }
   LACUNA_ASSIGN(prefixes, format::PrefixesInUse(tree_, pages_, std::move(prefixes)));
   return in_use_[folder] = std::move(prefixes);
-}
-
-Result<bool> HaveOnePlace(PlaceComparer& places, Contents& contents, const StagedFile& file,
-                          const Published& old, const format::FileEntry& holder) {
-  const Place values = Place::Of(file.entry.partition);
-  const auto ours = PartitionOf(file.entry.name);
-  const auto theirs = PartitionOf(old.name);
-  if (!ours.ok() || !theirs.ok() || !places.Equal(values, Place::Of(holder.partition)))
-    return false;
-  if (places.Equal(Place::Of(*ours), Place::Of(*theirs))) return true;
-  if (!places.IsWithin(Place::Of(*theirs), Place::Of(file.entry.partition, file.source)))
-    return false;
-  LACUNA_TRY(contents.Load({&old.id, 1}));
-  Place old_place = contents.PlaceOf(old);
-  std::ranges::copy(values.folders, std::back_inserter(old_place.folders));
-  return places.IsWithin(Place::Of(*ours), old_place);
-}
-
-std::string PlainNameOf(const std::string& name) {
-  Path plain;
-  for (const Path& folder : Path(name).parent_path()) {
-    if (!IsValueFolder(folder)) plain /= folder;
-  }
-  return plain / Path(name).filename();
-}
-
-std::optional<std::pair<std::string, std::string>> FoldersApart(const std::string& a,
-                                                                const std::string& b) {
-  std::vector<Path> ours;
-  std::vector<Path> theirs;
-  std::ranges::copy(Path(a), std::back_inserter(ours));
-  std::ranges::copy(Path(b), std::back_inserter(theirs));
-  if (ours.back() != theirs.back()) return std::nullopt;
-  while (!ours.empty() && !theirs.empty() && ours.back() == theirs.back()) {
-    ours.pop_back();
-    theirs.pop_back();
-  }
-  std::pair<std::string, std::string> folders;
-  for (const Path& part : ours) folders.first += part.native() + '/';
-  for (const Path& part : theirs) folders.second += part.native() + '/';
-  return folders;
-}
-
-bool MayNameOneFile(const std::string& a, const std::string& b) {
-  const auto folders = FoldersApart(PlainNameOf(a), PlainNameOf(b));
-  return folders && (folders->first.empty() || folders->second.empty());
 }
 
 }  // namespace lacuna::publish

@@ -38,18 +38,4 @@ class Namesakes {
   std::map<std::string, std::vector<std::string>> in_use_ = {{"", {""}}};
 };
 
-// Whether a new file and `old`, whose rows are in `holder`, have the same values, and each lay in
-// the `column=value` folders of the other's name. A folder gives no value if the file stores that
-// column.
-Result<bool> HaveOnePlace(PlaceComparer& places, Contents& contents, const StagedFile& file,
-                          const Published& old, const format::FileEntry& holder);
-// The name without its `column=value` folders.
-std::string PlainNameOf(const std::string& name);
-// The folders in which two names differ, each empty or ending in '/'. Nothing if their last parts
-// do.
-std::optional<std::pair<std::string, std::string>> FoldersApart(const std::string& a,
-                                                                const std::string& b);
-// Whether one name ends as the other is. Folders that give values are left to PlaceComparer.
-bool MayNameOneFile(const std::string& a, const std::string& b);
-
 }  // namespace lacuna::publish

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "format/request.h"
 #include "format/tree/tree.h"
+#include "publish/facts.h"
 #include "publish/folder_removals.h"
 #include "publish/held_files.h"
 #include "publish/input/local_state.h"
@@ -47,11 +48,17 @@ Publication::Publication(Table& table, PublishRequest request, const Workspace& 
     : table_(table), request_(std::move(request)), workspace_(WithoutRepeatedNotes(workspace)) {}
 
 Publication::Scoped Publication::Scoped::Of(const PublishRequest& request) {
-  return {request.allow_duplicates, request.columns.allow_changes, !request.based_on.empty()};
+  return {{.appends = request.append || !request.before.empty(),
+           .replaces = !request.replace.empty(),
+           .rewrites = !request.based_on.empty(),
+           .doubles = request.allow_duplicates},
+          request.before,
+          request.columns.allow_changes};
 }
 
 Status Publication::Prepare() {
   LACUNA_TRY(FindInputs());
+  std::ranges::copy(request_.replace, std::back_inserter(request_.remove));
   asked_removals_.insert(request_.remove.begin(), request_.remove.end());
   for (const Path& list : request_.staged_lists) LACUNA_TRY(ReadList(list));
   LACUNA_ASSIGN(head_, request_.start ? request_.start : table_.Head());
@@ -64,7 +71,11 @@ Status Publication::Prepare() {
   if (request_.split_compacted || !request_.delete_where.empty())
     change_.split = std::bind_front(&FileSplitter::Split, &splitter_);
   change_.replace_all = request_.replace_all;
-  change_.allow_duplicates = own_.allow_duplicates;
+  if (request_.staged_lists.empty()) {
+    change_.typed = request_.typed;
+  } else if (!request_.delete_where.empty()) {
+    change_.typed.words = {{"--delete-where", request_.delete_where}};
+  }
   change_.columns = request_.columns;
   change_.declared_columns = request_.declared_columns;
   if (!inputs_.empty() || !change_.files.empty())
@@ -228,7 +239,7 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
   options.makes_table = !head_ && !options.has_base;
   options.spreader = spreader_ ? &*spreader_ : nullptr;
   // Other commands take the place of rows, or ask for them twice.
-  if (!change_.replace_all && !change_.allow_duplicates && !inputs_.empty()) {
+  if (!change_.replace_all && !own_.intent.doubles && !inputs_.empty()) {
     LACUNA_ASSIGN(options.predates_mending, PredatesContentNotes(start_.tree, table_));
     options.has_unmended = std::bind_front(&Publication::HasRowsOf, this);
   }
@@ -270,14 +281,13 @@ Ask Publication::AsAsk() const {
 Status Publication::CheckFitsOneList() const {
   const Scoped all = Scoped::Of(request_);
   const auto has_all = [&](const StagedFile& file) {
-    return file.allow_duplicates == all.allow_duplicates &&
-           file.allow_column_changes == all.allow_column_changes &&
-           !(all.based_on && file.apart_from_rewrite);
+    return file.intent == all.intent && file.before == all.before &&
+           file.allow_column_changes == all.allow_column_changes;
   };
   if (std::ranges::all_of(change_.files, has_all)) return {};
   return Fail(Code::kInvalid, Reason::kBadStagedList,
-              "only some of the files were given --allow-duplicates, --allow-column-changes or "
-              "--based-on, which one list can't say; give `lacuna commit` the lists as they are");
+              "the files were given different options, such as --append or --based-on, which one "
+              "list can't say; give `lacuna commit` the lists as they are");
 }
 
 Digest Publication::CommandDigest() const {
@@ -287,6 +297,8 @@ Digest Publication::CommandDigest() const {
   for (const Path& list : request_.staged_lists) out.String(list.filename().native());
   for (const std::string& name : request_.remove) out.String("--remove=" + name);
   for (const auto& [name, id] : request_.resolved_removals) out.String("--remove=" + name);
+  for (const std::string& name : request_.replace) out.String("--replace=" + name);
+  if (request_.append || !request_.before.empty()) out.String("--before=" + request_.before);
   for (const std::string& name : request_.columns.drop) out.String("--drop-column=" + name);
   for (const std::string& name : request_.columns.add) out.String("--add-column=" + name);
   for (const auto& [from, to] : request_.columns.rename) {
@@ -356,8 +368,7 @@ std::string Publication::RequestDigest() const {
       if (std::ranges::none_of(change_.columns.drop, is_it))
         out.String(value.text ? "=" + *value.text : "");
     }
-    for (const bool given :
-         {file.allow_duplicates, file.allow_column_changes, file.apart_from_rewrite})
+    for (const bool given : {file.intent.doubles, file.allow_column_changes, !file.intent.rewrites})
       out.U8(given ? 1 : 0);
     items.insert(out.Take());
   }
@@ -476,14 +487,12 @@ Result<bool> Publication::HasRowsOf(const StagedFile& file) {
     contents_.emplace(std::move(contents));
   }
   LACUNA_TRY(contents_->Load({&file.entry.id, 1}));
-  LACUNA_ASSIGN(const std::optional<Twin> twin,
-                contents_->Find({file.entry.name, file.entry.id},
-                                Place::Of(file.entry.partition, file.source)));
-  if (!twin) return false;
+  LACUNA_ASSIGN(const Twin twin, contents_->Find({file.entry.name, file.entry.id},
+                                                 Place::Of(file.entry.partition, file.source)));
   // A deletion frees the name of a file whose rows it takes, and otherwise that is in the way.
-  const bool has_name =
-      !twin->removed && !twin->emptied && twin->successor.empty() && twin->name == file.entry.name;
-  return (!twin->removed || file.from_folder) && !(deletes && has_name);
+  if (twin.fate == rules::Fate::kStays) return !deletes || twin.name != file.entry.name;
+  if (twin.fate == rules::Fate::kRemoved) return file.from_folder;
+  return twin.fate != rules::Fate::kNew && twin.fate != rules::Fate::kLeaves;
 }
 
 Status Publication::FindInputs() {
@@ -516,7 +525,7 @@ Status Publication::ReadList(const Path& path) {
         std::min(list.staged_at, change_.options_seen_in.value_or(UINT64_MAX));
   for (const auto& [name, id] : alone.resolved_removals) {
     staged_at_.emplace(name, list.staged_at);
-    if (given.based_on) rewritten_.insert(name);
+    if (given.intent.rewrites) rewritten_.insert(name);
     if (!list.asked_removals) asked_removals_.insert(name);
   }
   if (list.asked_removals) asked_removals_.merge(*list.asked_removals);
@@ -531,9 +540,9 @@ Status Publication::ReadList(const Path& path) {
 }
 
 Status Publication::Include(StagedFile file, const Scoped& given) {
-  file.allow_duplicates = own_.allow_duplicates || given.allow_duplicates;
+  file.intent = own_.intent | given.intent;
+  file.before = given.before.empty() ? own_.before : given.before;
   file.allow_column_changes = own_.allow_column_changes || given.allow_column_changes;
-  file.apart_from_rewrite = !own_.based_on && !given.based_on;
   const auto [place, first] = included_.emplace(file.entry.name, change_.files.size());
   if (first) {
     change_.files.push_back(std::move(file));
@@ -548,38 +557,51 @@ Status Publication::Include(StagedFile file, const Scoped& given) {
                 file.entry.name);
   }
   earlier.from_folder = earlier.from_folder && file.from_folder;
-  earlier.allow_duplicates = earlier.allow_duplicates || file.allow_duplicates;
+  earlier.intent = earlier.intent | file.intent;
   earlier.allow_column_changes = earlier.allow_column_changes || file.allow_column_changes;
-  earlier.apart_from_rewrite = earlier.apart_from_rewrite && file.apart_from_rewrite;
   return {};
 }
 
 Status Publication::ResolveRemovals() {
   const uint64_t basis = change_.based_on ? change_.based_on->number : 0;
   const format::Tree& tree =
-      own_.based_on && change_.based_on ? change_.based_on->tree : start_.tree;
+      own_.intent.rewrites && change_.based_on ? change_.based_on->tree : start_.tree;
   PlaceComparer places(start_.columns, change_.columns.rename);
   LACUNA_ASSIGN(auto expanded, ExpandRemovals(tree, table_, start_, places, request_.remove));
   removed_.merge(expanded);
+  for (const std::string& term : asked_removals_) change_.terms[term] = false;
+  for (const std::string& term : request_.replace) change_.terms[term] = true;
+  for (const auto& [term, replaces] : change_.terms) {
+    if (!request_.staged_lists.empty())
+      change_.typed.words.push_back({replaces ? "--replace" : "--remove", term});
+  }
+  const Terms terms(change_.terms, places);
+  std::set<std::optional<size_t>> filled;
+  for (const InputFile& input : inputs_) filled.insert(terms.Of(input.name));
+  for (const StagedFile& file : change_.files) filled.insert(terms.Of(file.entry.name));
   const std::vector<std::string> names(removed_.begin(), removed_.end());
   LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table_, names));
   for (size_t i = 0; i < names.size(); ++i) {
     const auto& named = found[i];
+    // A job's first run has nothing to replace yet. A name that no file fills may be mistyped.
+    const std::optional<size_t> term = terms.Of(names[i]);
+    if (!named && term && terms.all()[*term].replaces && filled.contains(term)) {
+      removed_.erase(names[i]);
+      continue;
+    }
     change_.removals.push_back({.name = names[i],
                                 .id = named ? std::optional(named->id) : std::nullopt,
-                                .seen_in = own_.based_on ? basis : start_.number - 1,
-                                .apart_from_rewrite = !own_.based_on});
+                                .seen_in = own_.intent.rewrites ? basis : start_.number - 1,
+                                .apart_from_rewrite = !own_.intent.rewrites});
   }
   for (const auto& [name, id] : request_.resolved_removals) {
     if (!removed_.insert(name).second) continue;
-    const bool rewritten = own_.based_on || rewritten_.contains(name);
+    const bool rewritten = own_.intent.rewrites || rewritten_.contains(name);
     change_.removals.push_back({.name = name,
                                 .id = id,
                                 .seen_in = rewritten ? basis : staged_at_[name],
                                 .apart_from_rewrite = !rewritten});
   }
-  const std::vector<std::string> asked(asked_removals_.begin(), asked_removals_.end());
-  change_.removed_folders = RemovedFolders(places, asked, removed_);
   return {};
 }
 

@@ -86,9 +86,9 @@ class Publication {
  private:
   // The options that speak only of the files and removals that they were given with.
   struct Scoped {
-    bool allow_duplicates = false;
+    rules::Intent intent;
+    std::string before;
     bool allow_column_changes = false;
-    bool based_on = false;
 
     static Scoped Of(const PublishRequest& request);
   };

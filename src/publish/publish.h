@@ -30,7 +30,12 @@ struct PublishRequest {
   std::vector<Path> staged_lists;      // written by Stage(), perhaps on other machines
   std::vector<GivenList> other_lists;  // of the other tables in the same commit
   std::vector<std::string> remove;     // a name that ends in '/' stands for every file below it
-  // More, each with the id of the file that a list's author saw under that name. See Removal.
+  std::vector<std::string> replace;    // likewise, and the files take the place of these
+  bool append = false;                 // The files go last, and only new ones beside a removal.
+  std::string before;                  // The same, but they go before the file of this name.
+  TypedCommand typed;
+  // More removals, each with the id of the file that a list's author saw under that name. See
+  // Removal.
   std::map<std::string, std::optional<Digest>> resolved_removals;
   bool split_compacted = false;  // remove a merged file's rows by copying the rest
   std::string delete_where;      // see Change
@@ -43,7 +48,7 @@ struct PublishRequest {
   // journal/re-encoding.md.
   std::optional<bool> keep_encoding;
   bool replace_all = false;
-  bool allow_duplicates = false;  // see Change
+  bool allow_duplicates = false;  // add a file even if the table has its bytes under another name
   bool plain_files = false;       // take files even from a table format's folder
   ColumnEdits columns;
   std::map<std::string, std::string> partition_types;  // by folded name

@@ -1,7 +1,8 @@
-// Which of a change's files a version lacks.
+// Which of a change's files a version takes, and what it then records.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -13,25 +14,23 @@
 
 namespace lacuna::publish {
 
-// A file that is found in a folder, and left out since --remove or --delete-where took its rows.
-struct TakenOut {
-  const StagedFile* file = nullptr;
-  bool was_deleted = false;
-  uint64_t left_at = 0;  // As Contents::LeftAt, if the change removes anything.
-};
-
 struct Arrivals {
-  std::vector<const StagedFile*> files;  // the new ones, in the change's order
-  std::set<std::string> present;         // names under which the version has those very files
-  std::vector<TakenOut> taken_out;
+  // How a file that is taken belongs with those that leave. See rules::Comer.
+  struct Link {
+    const StagedFile* file = nullptr;
+    std::optional<size_t> term;
+    std::vector<std::string> namesakes;  // the likeliest first
+    size_t run = 0;
+  };
+  std::vector<const StagedFile*> files;  // those that are taken, in the change's order
+  std::map<std::string, Link> links;     // by their names
+  std::set<std::string> present;         // names under which the version keeps those very files
   std::vector<std::pair<const StagedFile*, Error>> refused;
-  std::vector<std::string> notes;                  // for the user, on files that are doubles
+  std::vector<std::string> notes;                  // for the user, on files that are left out
   std::map<std::string, std::string> index_notes;  // for TreeEdit::notes
 };
 
-// Judges the files as if `removals` had been applied. A file is left out if the version has it
-// under its own name or has its rows under any other, as contents.h tells, or if the user took that
-// very file out. Where that is in doubt, it is refused. Fails only if metadata can't be read.
+// Has rules/judge.h judge the files beside `removals`. Fails only if metadata can't be read.
 Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change& change,
                            std::span<const Removal> removals);
 

@@ -13,11 +13,13 @@ template <typename Field>
 using Named = std::pair<std::string_view, Field PublishRequest::*>;
 
 constexpr auto kFlags = std::to_array<Named<bool>>({
+    {"append", &PublishRequest::append},
     {"replace-all", &PublishRequest::replace_all},
     {"split-compacted", &PublishRequest::split_compacted},
     {"allow-duplicates", &PublishRequest::allow_duplicates},
 });
 constexpr auto kTexts = std::to_array<Named<std::string>>({
+    {"before", &PublishRequest::before},
     {"based-on", &PublishRequest::based_on},
     {"if-latest", &PublishRequest::if_latest},
     {"delete-where", &PublishRequest::delete_where},
@@ -67,6 +69,8 @@ Status AddOption(const StagedOption& option, PublishRequest& request) {
   if (option.name == kSortBy || option.name == kRowGroupRows) return AddOrder(option, request);
   if (option.name == "remove") {
     request.resolved_removals.emplace(option.value, Digest::FromHex(option.detail));
+  } else if (option.name == "replace") {
+    AddOnce(request.replace, option.value);
   } else if (option.name == "drop-column") {
     AddOnce(request.columns.drop, option.value);
   } else if (option.name == "add-column") {
@@ -101,6 +105,7 @@ StagedOptions OptionsOf(const PublishRequest& request) {
   for (const auto& [name, id] : request.resolved_removals) {
     options.push_back({"remove", name, id ? id->Hex() : ""});
   }
+  for (const std::string& name : request.replace) options.push_back({"replace", name});
   for (const std::string& name : request.columns.drop) options.push_back({"drop-column", name});
   for (const std::string& name : request.columns.add) options.push_back({"add-column", name});
   for (const auto& [from, to] : request.columns.rename)
@@ -120,14 +125,16 @@ StagedOptions OptionsOf(const PublishRequest& request) {
 
 Status AddOptions(const StagedOptions& options, PublishRequest& request) {
   for (const StagedOption& option : options) LACUNA_TRY(AddOption(option, request));
-  const bool removes = !request.remove.empty() || !request.resolved_removals.empty();
+  const bool removes =
+      !request.remove.empty() || !request.replace.empty() || !request.resolved_removals.empty();
   const bool deletes = !request.delete_where.empty();
   if (options.empty() ||
       ((removes ? 1 : 0) + (deletes ? 1 : 0) + (request.replace_all ? 1 : 0) <= 1)) {
     return {};
   }
   return Fail(Code::kInvalid, Reason::kBadStagedList,
-              "one table's change can have only one of --remove, --delete-where and --replace-all");
+              "one table's change can have only one of --remove or --replace, --delete-where and "
+              "--replace-all");
 }
 
 }  // namespace lacuna::publish

@@ -24,6 +24,7 @@ using publish::Outcome;
 struct PublishArguments : TableArguments {
   publish::PublishRequest request;
   Path remove_list;
+  Path replace_list;
   std::vector<std::string> partition_types;
   Path stage;
   publish::SortOrder sort;
@@ -57,8 +58,8 @@ Status CheckBlanksAreStray(publish::Table& table, std::span<const std::string> l
   for (size_t i = 0; i < lines.size(); ++i) {
     if (!found[i]) continue;
     return Fail(Code::kConflict, Reason::kRowsInDoubt,
-                "--remove-list drops the blanks at a line's end, but the table has a file named "
-                "'{}'; take that line out of the list, and give the name to --remove",
+                "a list drops the blanks at a line's end, but the table has a file named "
+                "'{}'; take that line out of the list, and give the name to --remove or --replace",
                 Printable(lines[i]));
   }
   return {};
@@ -76,7 +77,7 @@ Status ReadRemoveList(publish::Table& table, const Path& path, std::vector<std::
   }
   if (names.size() > before) return CheckBlanksAreStray(table, with_blanks);
   return Fail(Code::kInvalid, Reason::kEmptyRemoveList,
-              "{} names no file; leave out --remove-list to only add files", path.string());
+              "{} names no file; leave out the list to only add files", path.string());
 }
 
 Status ReadPartitionType(const std::string& choice, std::map<std::string, std::string>& types) {
@@ -159,13 +160,17 @@ Status RunPublish(PublisherSession& session, PublishArguments& arguments) {
   if (!arguments.remove_list.empty()) {
     LACUNA_TRY(ReadRemoveList(session.table(), arguments.remove_list, request.remove));
   }
+  if (!arguments.replace_list.empty()) {
+    LACUNA_TRY(ReadRemoveList(session.table(), arguments.replace_list, request.replace));
+  }
   if (arguments.no_sort || !arguments.sort.keys.empty()) request.sort_by = arguments.sort.keys;
   request.row_group_rows = arguments.sort.row_group_rows;
   const bool needs_no_file =
-      !request.replace_all &&
-      !(request.remove.empty() && request.columns.empty() && arguments.partition_types.empty() &&
-        request.delete_where.empty() && !request.sort_by && request.row_group_rows == 0 &&
-        (!request.spread || !arguments.stage.empty()) && !request.keep_encoding);
+      !request.replace_all && (request.replace.empty() || !arguments.stage.empty()) &&
+      !(request.remove.empty() && request.replace.empty() && request.columns.empty() &&
+        arguments.partition_types.empty() && request.delete_where.empty() && !request.sort_by &&
+        request.row_group_rows == 0 && (!request.spread || !arguments.stage.empty()) &&
+        !request.keep_encoding);
   if (request.paths.empty() && request.staged_lists.empty() && !needs_no_file) {
     throw CLI::RequiredError("PATH");  // CLI11 turns this into a usage error.
   }
@@ -183,6 +188,50 @@ CLI::Option* AddValue(CLI::App& command, const std::string& flag, const std::str
   return command.add_option(flag, value, help)->type_name(type_name)->allow_extra_args(false);
 }
 
+void AddOperations(CLI::App& command, PublishArguments& arguments) {
+  publish::PublishRequest& request = arguments.request;
+  const std::array scopes = {
+      AddValue(command, "--remove", "NAME", request.remove,
+               "Take a file out; NAME/ takes out a whole folder"),
+      AddValue(command, "--remove-list", "FILE", arguments.remove_list,
+               "Take out the files that FILE names, one a line; trailing spaces are ignored"),
+      AddValue(command, "--replace", "NAME", request.replace,
+               "Put the files in the place of this one, or of the folder NAME/"),
+      AddValue(command, "--replace-list", "FILE", arguments.replace_list,
+               "Put the files in the place of those that FILE names")};
+  CLI::Option* append = command.add_flag("--append", request.append,
+                                         "Put the files last; beside a removal, add only new ones");
+  CLI::Option* before = AddValue(command, "--before", "NAME", request.before,
+                                 "Like --append, but put the files before this one")
+                            ->excludes(append);
+  CLI::Option* replace_all =
+      command
+          .add_flag("--replace-all", request.replace_all,
+                    "Take out every file first, and start the columns afresh")
+          ->excludes(append, before);
+  CLI::Option* delete_where =
+      AddValue(command, "--delete-where", "SQL", request.delete_where,
+               "Delete the rows for which this condition holds, before adding any file")
+          ->excludes(replace_all);
+  for (CLI::Option* scope : scopes) scope->excludes(replace_all, delete_where);
+  AddValue(command, "--based-on", "VERSION", request.based_on,
+           "Fail if what is being replaced has changed since this version")
+      ->excludes(delete_where);
+}
+
+publish::TypedCommand AsTyped(const CLI::App& command, const std::string& table) {
+  publish::TypedCommand typed{table};
+  std::map<const CLI::Option*, size_t> counts;
+  for (const CLI::Option* option : command.parse_order()) {
+    const std::string flag = option->get_name();
+    const size_t turn = counts[option]++;
+    if (flag == "TABLE" || turn >= option->results().size()) continue;
+    typed.words.push_back({flag == "PATH" ? "" : flag,
+                           option->get_expected_max() == 0 ? "" : option->results()[turn]});
+  }
+  return typed;
+}
+
 void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
   publish::PublishRequest& request = arguments.request;
   // Taken as text, since an option that is a Path refuses a URL.
@@ -190,16 +239,7 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
       "PATH", request.paths, "Parquet files, or folders of them, on disk or at s3://");
   AddValue(command, "--staged", "LIST", request.staged_lists,
            "Also add the files of a list that --stage wrote");
-  CLI::Option* remove = AddValue(command, "--remove", "NAME", request.remove,
-                                 "Take a file out first; NAME/ takes out a whole folder");
-  CLI::Option* remove_list =
-      AddValue(command, "--remove-list", "FILE", arguments.remove_list,
-               "Take out the files that FILE names, one a line; trailing spaces are ignored");
-  CLI::Option* replace_all =
-      command
-          .add_flag("--replace-all", request.replace_all,
-                    "Take out every file first, and start the columns afresh")
-          ->excludes(remove, remove_list);
+  AddOperations(command, arguments);
   command.add_flag("--split-compacted", request.split_compacted,
                    "Remove even a file that was merged, by writing the merged one again");
   AddValue(command, "--drop-column", "NAME", request.columns.drop,
@@ -218,14 +258,7 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
       .add_flag("--no-sort", arguments.no_sort,
                 "Stop sorting files, in this publish and later ones")
       ->excludes(sort_by);
-  CLI::Option* delete_where =
-      AddValue(command, "--delete-where", "SQL", request.delete_where,
-               "Delete the rows for which this condition holds, before adding any file")
-          ->excludes(remove, remove_list, replace_all);
   CLI::Option* id = AddIdOption(command, request.commit_id);
-  AddValue(command, "--based-on", "VERSION", request.based_on,
-           "Fail if what is being replaced has changed since this version")
-      ->excludes(delete_where);
   AddValue(command, "--if-latest", "VERSION", request.if_latest,
            "Fail if anything at all was committed after this version");
   command
@@ -253,13 +286,16 @@ void AddPublish(CLI::App& app) {
       app, "publish", "Make a new version of a table from Parquet files, and print its token",
       "lacuna publish ticks 2027-01-05T09.parquet\n"
       "lacuna publish ticks lake/ --dry-run\n"
-      "lacuna publish ticks fixed/09.parquet --remove 09.parquet\n"
+      "lacuna publish ticks fixed/09.parquet --replace 09.parquet\n"
+      "lacuna publish ticks lake/ --append --remove day=1/\n"
       "lacuna publish ticks 2027-01-05T10.parquet --sort-by sym,ts\n"
       "lacuna publish ticks --delete-where \"sym = 'TEST'\"\n"
-      "lacuna publish ticks sorted/ --remove-list old.txt --based-on ticks@41\n"
+      "lacuna publish ticks sorted/ --replace-list old.txt --based-on ticks@41\n"
       "lacuna publish ticks lake/2026 --base lake --stage 2026.staged",
-      *arguments,
-      [arguments](PublisherSession& session) { return RunPublish(session, *arguments); });
+      *arguments, [arguments, &app](PublisherSession& session) {
+        arguments->request.typed = AsTyped(*app.get_subcommand("publish"), arguments->table);
+        return RunPublish(session, *arguments);
+      });
   AddPublishOptions(command, *arguments);
   AddEncodingOptions(command, arguments->request.keep_encoding);
   AddJobsSetting(command, *arguments);

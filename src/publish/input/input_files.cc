@@ -9,6 +9,7 @@
 #include <unordered_map>
 #include <utility>
 
+#include "base/natural_order.h"
 #include "base/text.h"
 #include "publish/columns/partition.h"
 
@@ -89,7 +90,7 @@ Result<std::vector<Entry>> ListEntries(const Path& folder) {
   bool is_whole = false;
   for (int count = 0; count < kListingsMax && !is_whole; ++count) {
     LACUNA_ASSIGN(std::vector<std::string> names, PosixFileSystem().List(folder));
-    std::ranges::sort(names);
+    std::ranges::sort(names, NaturallyBefore);
     entries.clear();
     is_whole = true;
     for (const std::string& name : names) {
@@ -229,16 +230,18 @@ std::vector<std::string> NotesOn(const FoundFiles& found) {
   std::vector<Path> hidden = found.hidden;
   std::erase_if(hidden, [&](const Path& path) { return taken.contains(AbsolutePath(path)); });
   if (!hidden.empty()) {
-    notes.push_back(std::format(
-        "leaving out {} Parquet files under names that start with '.' or '_', such as {}; name a "
-        "file itself to publish it",
-        hidden.size(), hidden.front().string()));
+    notes.push_back(
+        std::format("leaving out {} Parquet files under lost+found or names that start with '.' or "
+                    "'_', such as {}; name a "
+                    "file itself to publish it",
+                    hidden.size(), hidden.front().string()));
   }
   return notes;
 }
 
 bool IsHidden(std::string_view name, bool is_folder) {
-  return name.starts_with('.') ||
+  // The top of a volume has this folder for its repair, which only root may read.
+  return name.starts_with('.') || name == "lost+found" ||
          (name.starts_with('_') && !(is_folder && ParsePartitionFolder(name)));
 }
 

@@ -55,10 +55,11 @@ struct FoundFiles {
 // Names the same file as `path`, without `.` or `..`. Only a link just before `..` is followed.
 Path AbsolutePath(const Path& path);
 
-// A file is taken whatever it is called. A folder is searched in order of name, passing over names
-// that start with '.' or '_' unless they are `column=value` folders. A file's name is its path
-// below `base` if that is not empty, else below the folder given, else its base name. Fails if a
-// path is absent, a folder has no Parquet file, or two different files would share a name.
+// A file is taken whatever it is called. A folder is searched in order of name, with numbers by
+// value, passing over lost+found and names that start with '.' or '_' unless they are
+// `column=value` folders. A file's name is its path below `base` if that is not empty, else below
+// the folder given, else its base name. Fails if a path is absent, a folder has no Parquet file, or
+// two different files would share a name.
 Result<FoundFiles> FindInputFiles(std::span<const Path> paths, const Path& base);
 
 // What the user should know of the files that were passed over.

@@ -19,6 +19,7 @@
 #include "publish/input/input_files.h"
 #include "publish/input/provenance.h"
 #include "publish/rows/sort_order.h"
+#include "rules/command.h"
 
 namespace lacuna::publish {
 
@@ -55,9 +56,9 @@ struct StagedFile {
   Provenance parts;  // if so
 
   // The rest is not stored with the file. A commit takes it from the list that the file is in.
-  bool allow_duplicates = false;
+  rules::Intent intent;
+  std::string before;  // the name that --before gave
   bool allow_column_changes = false;
-  bool apart_from_rewrite = false;  // The commit has --based-on, but from another list.
   std::optional<uint64_t> seen_in;  // the version whose column names it goes by
 
   // Names, retries and duplicates go by this.

@@ -38,14 +38,6 @@ def test_a_correction_is_known_whatever_became_of_its_file(cluster, tmp_path, st
     assert values(cluster, "copy") == rows_of(1)
 
 
-def test_a_name_that_another_hour_had_is_no_correction(cluster, tmp_path):
-    cluster.publish("copy", hour(tmp_path / "1.parquet", 5))
-    for number in (1, 2):
-        cluster.publish("a", hour(tmp_path / f"{number}.parquet", number))
-    cluster.publish("copy", exported(cluster, cut(cluster, tmp_path), tmp_path / "later"))
-    assert values(cluster, "copy") == [10, 11, 20, 50, 51]
-
-
 @pytest.mark.parametrize("flags", [[], ["--sort-by=x"]])
 def test_an_hour_that_is_empty_each_day_holds_up_no_archive(cluster, tmp_path, flags):
     for day in (1, 2, 3):
@@ -59,7 +51,10 @@ def test_an_hour_that_is_empty_each_day_holds_up_no_archive(cluster, tmp_path, f
             cluster.publish("today", "--delete-where=x = 51")
         if day == 3:
             cluster.publish("archive", "--remove", names(cluster, "archive")[0])
-        cluster.publish("archive", exported(cluster, "today", tmp_path / f"out{day}"))
+        out = exported(cluster, "today", tmp_path / f"out{day}")
+        if day > 1:  # Its parts have the names of earlier ones, which they may correct.
+            assert "--allow-duplicates`" in refusal(cluster, "publish", "archive", out)
+        cluster.publish("archive", out, "--allow-duplicates")
     assert values(cluster, "archive") == [40, 41, 50, *rows_of(6, 7)]
 
 
@@ -90,11 +85,8 @@ def test_a_copy_that_took_both_halves_of_a_rewrite_takes_its_folder(cluster, tmp
 
 
 @pytest.mark.parametrize("hops", [1, 2])
-@pytest.mark.parametrize("symbols", [3, 20])
-def test_one_file_of_an_export_stands_for_none_of_its_rewrites_inputs(
-    cluster, tmp_path, symbols, hops
-):
-    lake = rewritten_by_symbol(cluster, "t", tmp_path, symbols)
+def test_one_file_of_an_export_stands_for_none_of_its_rewrites_inputs(cluster, tmp_path, hops):
+    lake = rewritten_by_symbol(cluster, "t", tmp_path, 3)
     first, *rest = sorted(exported(cluster, "t", tmp_path / "export").iterdir())
     cluster.publish("copy1", first)
     cluster.publish("copy2", exported(cluster, "copy1", tmp_path / "hop"))
@@ -164,22 +156,6 @@ def test_a_wide_rewrite_that_lost_an_output_lists_every_input(cluster, tmp_path,
     assert values(cluster, "copy") == values(cluster, "t")
 
 
-@pytest.mark.parametrize("deletes_first", [False, True])
-def test_an_archive_of_exports_goes_on_after_its_own_deletion(cluster, tmp_path, deletes_first):
-    for number in (1, 2):
-        cluster.publish("today", hour(tmp_path / f"{number}.parquet", number), "--replace-all")
-        lake = exported(cluster, "today", tmp_path / f"lake/d{number}").parent
-        cluster.publish("t", lake)
-    cluster.run("compact", "t")
-    if deletes_first:
-        cluster.publish("t", "--delete-where=x = 11")
-    cluster.publish("t", exported(cluster, "t", tmp_path / "out"), "--replace-all")
-    cluster.publish("t", "--delete-where=x = 11")
-    hour(lake / "d3/3.parquet", 3)
-    cluster.publish("t", lake)
-    assert values(cluster, "t") == [10, *rows_of(2, 3)]
-
-
 @pytest.mark.parametrize("step", ["deletion", "rewrite", "rewrite under its name"])
 @pytest.mark.parametrize("began", [False, True])
 @pytest.mark.parametrize("sort", [[], ["--sort-by=x"]])
@@ -202,46 +178,3 @@ def test_a_correction_that_was_rolled_back_does_not_stay_in_a_copy(
     cluster.run(*job, "--replace-all")
     cluster.run(*job)
     assert values(cluster, "copy") == [1, 2, 3]
-
-
-def test_an_archive_of_exports_goes_on_after_its_own_rewrite(cluster, tmp_path):
-    cluster.publish("today", hour(tmp_path / "1.parquet", 1))
-    lake = exported(cluster, "today", tmp_path / "lake/d1").parent
-    basis = cluster.publish("t", lake)
-    fix = hour(tmp_path / "fix.parquet", 1, 12)
-    cluster.publish("t", fix, "--replace-all", "--based-on", basis)
-    for number in (2, 3):
-        hour(lake / f"d{number}/{number}.parquet", number)
-        cluster.publish("t", lake)
-        cluster.publish("t", exported(cluster, "t", tmp_path / f"out{number}"), "--replace-all")
-    cluster.publish("t", lake)
-    assert values(cluster, "t") == [10, 12, *rows_of(2, 3)]
-
-
-def test_a_folder_of_exports_goes_on_after_the_table_took_an_older_export_of_its_own(
-    cluster, tmp_path
-):
-    cluster.publish("source", write(tmp_path / "a.parquet", x=[1, 2]))
-    cluster.run("export", "source", tmp_path / "lake")
-    for arguments in (tmp_path / "lake", "--delete-where=x = 1"):
-        cluster.publish("t", arguments)
-    cluster.run("export", "t", tmp_path / "own")
-    cluster.publish("t", write(tmp_path / "lake/b.parquet", x=[3]))
-    cluster.publish("t", tmp_path / "own", "--replace-all")
-    cluster.publish("t", tmp_path / "lake")
-    assert values(cluster, "t") == [2, 3]
-
-
-@pytest.mark.parametrize("sort", [[], ["--sort-by=x"]])
-def test_an_archive_knows_its_own_export_from_before_a_compaction(cluster, tmp_path, sort):
-    for number in (1, 2):
-        cluster.publish("today", hour(tmp_path / f"{number}.parquet", number), "--replace-all")
-        lake = exported(cluster, "today", tmp_path / f"lake/d{number}").parent
-    cluster.publish("t", lake)
-    cluster.publish("t", "--delete-where=x = 11")
-    out = exported(cluster, "t", tmp_path / "out")
-    cluster.run("compact", "t", *sort)
-    cluster.publish("t", out, "--replace-all")
-    hour(lake / "d3/3.parquet", 3)
-    cluster.publish("t", lake)
-    assert values(cluster, "t") == [10, *rows_of(2, 3)]

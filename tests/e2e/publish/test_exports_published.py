@@ -97,7 +97,7 @@ def test_a_merged_export_is_left_out_only_where_all_its_parts_are(cluster, table
     out = exported(cluster, table, tmp_path / "out")
     cluster.publish(f"{table}all", out)
     assert values(cluster, f"{table}all") == rows_of(1, 2, 3, 4)
-    assert "an export wrote it from" in refusal(cluster, "publish", f"{table}some", out)
+    assert "may have some of its rows" in refusal(cluster, "publish", f"{table}some", out)
 
 
 @pytest.mark.parametrize("change", ["deletion", "correction"])
@@ -196,7 +196,6 @@ def test_tables_that_an_earlier_release_made_from_exports_know_the_merged_files(
         cluster.publish("anew", lake / "untold_export")
         later = write_hour(lake, "untold", 3)
         for table in ("untold", "anew"):
-            assert "rows_in_doubt" in refusal(cluster, "publish", table, lake / "untold")
             cluster.publish(table, later, "--base", lake / "untold")
             assert values(cluster, table)[::2] == [1, 2, 3]
 
@@ -279,25 +278,10 @@ def test_a_file_that_was_removed_from_a_copy_stays_out_when_it_is_written_again(
     cluster.publish(table, write(tmp_path / "3.parquet", x=[3], added=[0]))
     cluster.run("export", table, tmp_path / "second")
     if merges:
-        assert "--remove took out" in refusal(cluster, "publish", copy, tmp_path / "second")
+        assert "[rows_in_doubt]" in refusal(cluster, "publish", copy, tmp_path / "second")
     else:
         cluster.publish(copy, tmp_path / "second")
     assert values(cluster, copy) == ([] if merges else [2, 3])
-
-
-def test_a_merged_file_that_lost_its_parts_is_not_doubled(cluster, table, tmp_path):
-    for x in (1, 2):
-        write(tmp_path / f"lake/{x}.parquet", x=[x])
-    cluster.publish(table, write(tmp_path / "out/compacted-0123456789abcdef.parquet", x=[1, 2]))
-    assert "[rows_in_doubt]" in refusal(cluster, "publish", table, tmp_path / "lake")
-    assert cluster.host.rows(f"SELECT count(*) FROM {table}") == [[2]]
-
-
-def test_a_merged_file_that_lost_its_parts_stops_no_smaller_file(cluster, table, tmp_path):
-    cluster.publish(table, write(tmp_path / "compacted-0123456789abcdef.parquet", x=[1, 4, 9]))
-    for x in (2, 3, 5):
-        cluster.publish(table, write(tmp_path / f"lake/{x}.parquet", x=[x]).parent)
-    assert values(cluster, table) == [1, 2, 3, 4, 5, 9]
 
 
 def test_the_second_of_two_equal_files_is_not_lost_from_a_later_export(cluster, table, tmp_path):
@@ -317,25 +301,13 @@ def test_the_second_of_two_equal_files_is_not_lost_from_a_later_export(cluster, 
     assert values(cluster, f"{table}3") == values(cluster, copy) == [1]
 
 
-def test_a_merged_file_that_lost_its_parts_is_not_doubled_by_a_later_export(
-    cluster, table, tmp_path
-):
-    copy = f"{table}2"
-    files = [hour(tmp_path / f"{number}.parquet", number) for number in (1, 2, 3)]
-    untold = tmp_path / "compacted-0123456789abcdef.parquet"
-    cluster.publish(copy, write(untold, pq.read_table(files).to_pydict()))
-    cluster.publish(table, *files[:2])
-    cluster.run("compact", table)
-    out = exported(cluster, table, tmp_path / "out")
-    assert "does not list its parts" in refusal(cluster, "publish", copy, out)
-
-
 @pytest.mark.parametrize("hops", [1, 2])
 @pytest.mark.parametrize("symbols", [3, 20])
 def test_a_part_of_a_rewrite_stands_for_none_of_its_inputs(cluster, table, tmp_path, symbols, hops):
     lake = rewritten_by_symbol(cluster, table, tmp_path, symbols)
     copy = f"{table}1"
-    cluster.publish(copy, exported(cluster, table, tmp_path / "e", "--where=sym = 1"))
+    part = exported(cluster, table, tmp_path / "e", "--where=sym = 1")
+    cluster.publish(copy, part)
     if hops == 2:
         first, copy = copy, f"{table}2"
         cluster.publish(copy, exported(cluster, first, tmp_path / "f"))
@@ -350,58 +322,13 @@ def test_a_part_of_a_rewrite_stands_for_none_of_its_inputs(cluster, table, tmp_p
 def test_the_rest_of_a_rewrite_makes_its_part_whole(cluster, table, tmp_path, symbols):
     lake, copy = rewritten_by_symbol(cluster, table, tmp_path, symbols), f"{table}1"
     for number, flags in enumerate((["--where=sym = 1"], ["--where=sym <= 1"], [])):
-        cluster.publish(copy, exported(cluster, table, tmp_path / f"e{number}", *flags))
+        out = exported(cluster, table, tmp_path / f"e{number}", *flags)
+        if (symbols, number) == (20, 1):  # Neither file lists all the inputs.
+            assert "[rows_in_doubt]" in refusal(cluster, "publish", copy, out)
+        else:
+            cluster.publish(copy, out)
     cluster.publish(copy, lake)
     assert values(cluster, copy) == values(cluster, table)
-
-
-@pytest.mark.parametrize("kind", [int, float])
-def test_one_part_of_a_merged_file_that_lost_its_parts_is_not_doubled(
-    cluster, table, tmp_path, kind
-):
-    def file(name, *xs):
-        return write(
-            tmp_path / f"{name}.parquet", {'a "b"': [0] * len(xs), "x": [kind(x) for x in xs]}
-        )
-
-    cluster.publish(table, file("compacted-0123456789abcdef", 1, 2, 5, 9))
-    assert "does not list its parts" in refusal(cluster, "publish", table, file("1", 1, 2))
-    cluster.publish(table, file("new", 2, 4))
-    assert values(cluster, table) == [1, 2, 2, 4, 5, 9]
-
-
-@pytest.mark.parametrize("expired", [False, True])
-@pytest.mark.parametrize("cut", [1, 2])
-def test_a_cut_part_of_a_merged_file_that_lost_its_parts_is_not_doubled(
-    cluster, table, tmp_path, cut, expired
-):
-    cluster.publish(table, write(tmp_path / "compacted-0123456789abcdef.parquet", x=[1, 2, 5, 9]))
-    cluster.publish(table, f"--delete-where=x = {cut}")
-    if expired:
-        cluster.run("expire", table, "--older-than=0", "--keep-last=1")
-    part = write(tmp_path / "1.parquet", x=[1, 2])
-    assert "does not list its parts" in refusal(cluster, "publish", table, part)
-    cluster.publish(table, write(tmp_path / "new.parquet", x=[10 if expired else 4]))
-    assert values(cluster, table) == sorted([3 - cut, 5, 9, 10 if expired else 4])
-
-
-@pytest.mark.parametrize("least", ["a", "it's", "é" * 99, "a" * 999], ids=range(4))
-def test_fractions_and_texts_tell_a_part_of_a_merged_file_that_lost_its_parts(
-    cluster, tmp_path, table, least
-):
-    merged = tmp_path / "compacted-0123456789abcdef.parquet"
-    cluster.publish(table, write(merged, x=[0.1, 1.1, 2.7, 9.3], who=["", least, "ü", "üü"]))
-    part = write(tmp_path / "part.parquet", x=[1.1, 2.7], who=[least, "ü"])
-    assert "does not list its parts" in refusal(cluster, "publish", table, part)
-    cluster.publish(table, write(tmp_path / "new.parquet", x=[1.1, 2.7], who=["b", "c"]))
-    assert values(cluster, table) == [0.1, 1.1, 1.1, 2.7, 2.7, 9.3]
-
-
-def test_new_ratings_are_taken_beside_a_merged_file_that_lost_its_parts(cluster, table, tmp_path):
-    merged = tmp_path / "compacted-0123456789abcdef.parquet"
-    cluster.publish(table, write(merged, stars=[1, 5, 5], who=["a", "m", "z"]))
-    cluster.publish(table, write(tmp_path / "new.parquet", stars=[1, 5], who=["b", "c"]))
-    assert values(cluster, table, "who") == list("abcmz")
 
 
 @pytest.mark.parametrize("merged", [False, True])

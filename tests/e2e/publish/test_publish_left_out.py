@@ -63,14 +63,16 @@ def test_a_partition_is_overwritten_with_an_earlier_edition(cluster, table, tmp_
     cluster.publish(table, edition("a", [1]))
     cluster.publish(table, edition("b", [2]), "--remove=day=5/")
     again = (tmp_path / "a", "--remove=day=5/")
-    assert "rows_in_doubt" in refusal(cluster, "publish", table, *again)
+    cluster.publish(table, *again)
+    assert values(cluster, table) == [1]
     flags = ["--stage", tmp_path / "list"] * staged
     cluster.run("publish", table, edition("c", [1]), "--remove=day=5/", *flags)
     if staged:
         cluster.run("commit", tmp_path / "list")
     assert values(cluster, table) == [1]
     cluster.publish(table, "--remove=day=5/")
-    assert "rows_in_doubt" in refusal(cluster, "publish", table, edition("d", [1]))
+    assert "leaving out" in cluster.run("publish", table, edition("d", [1])).stderr
+    assert values(cluster, table) == []
 
 
 def test_a_link_to_a_removed_file_stops_no_job(cluster, table, tmp_path):

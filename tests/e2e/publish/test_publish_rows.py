@@ -210,7 +210,7 @@ def test_resorts_there_and_back_lose_nothing(cluster, table, tmp_path, names_of)
         resort_into(cluster, table, tmp_path, outputs, *removals)
         assert values(cluster, table) == [1, 2, 3, 4]
     cluster.publish(table, "--remove=a.parquet")
-    cluster.publish(table, *files)
+    cluster.publish(table, files[0])
     assert values(cluster, table) == [1, 2, 3, 4]
 
 
@@ -221,14 +221,6 @@ def test_one_output_of_a_resort_is_sorted_back(cluster, table, tmp_path):
     resort_into(cluster, table, tmp_path, outputs, "--remove=a.parquet", "--remove=b.parquet")
     assert "rows_in_doubt" in refusal(cluster, "publish", table, first, "--remove=s.parquet")
     resort_into(cluster, table, tmp_path, {"a": [3, 1]}, "--remove=s.parquet")
-    assert values(cluster, table) == [1, 2, 3, 4]
-
-
-def test_an_output_is_replaced_with_the_only_file_that_it_came_from(cluster, table, tmp_path):
-    first = write(tmp_path / "a.parquet", x=[2, 1])
-    cluster.publish(table, first, write(tmp_path / "b.parquet", x=[4, 3]))
-    resort_into(cluster, table, tmp_path, {"s": [1, 2], "t": [3, 4]}, "--replace-all")
-    cluster.publish(table, first, "--remove=s.parquet")
     assert values(cluster, table) == [1, 2, 3, 4]
 
 
@@ -260,41 +252,6 @@ def test_a_first_sync_brings_back_deleted_rows(cluster, table, tmp_path, merged)
     cluster.publish(table, "--delete-where", "x = 11")
     cluster.run("sync", table, tmp_path, "--take-over")
     assert values(cluster, table) == [1, 2, 11, 12]
-
-
-@pytest.mark.parametrize("how", ["all", "by name", "merged"])
-@pytest.mark.parametrize(
-    ("outputs", "returns"),
-    [
-        ({"p": [1, 2], "q": [11, 12, 21, 22]}, True),
-        ({"p": [1, 2], "q": [11, 12, 21]}, True),
-        ({"p": [1], "q": [2, 11, 12, 21, 22]}, False),  # Half of the hour stays.
-        ({"p": [1], "q": [11, 12, 21, 22, 2000]}, False),  # So it does here, corrected.
-        ({"p": [111, 112, 121, 122], "q": [101, 102]}, False),
-    ],
-)
-def test_an_hour_returns_once_the_outputs_with_its_rows_are_removed(
-    cluster, tmp_path, how, outputs, returns
-):
-    table = f"rows_return_{abs(hash((how, str(outputs))))}"
-    hours = [write(tmp_path / f"{x}.parquet", x=[x + 2, x + 1]) for x in (0, 10, 20)]
-    cluster.publish(table, *hours)
-    if how == "merged":
-        cluster.run("compact", table)
-    by_name = [*(f"--remove={hour.name}" for hour in hours), "--split-compacted"]
-    resort_into(
-        cluster, table, tmp_path, outputs, *(["--replace-all"] if how == "all" else by_name)
-    )
-    cluster.publish(table, "--remove=p.parquet")
-    if returns:
-        cluster.publish(table, hours[0])
-    else:
-        assert "rows_in_doubt" in refusal(cluster, "publish", table, hours[0])
-    if outputs["q"] == [11, 12, 21, 22]:
-        cluster.publish(table, *hours)
-    else:
-        assert "rows_in_doubt" in refusal(cluster, "publish", table, *hours)
-    assert values(cluster, table) == [1, 2] * returns + outputs["q"]
 
 
 def test_a_sync_ends_what_a_resort_stood_for(cluster, table, tmp_path):
@@ -345,11 +302,26 @@ def test_a_merged_file_that_lost_rows_is_replaced_with_itself(cluster, table, tm
     assert values(cluster, table) == [1, 2, 11, 12]
 
 
+@pytest.mark.parametrize("how", ["all", "by name", "merged"])
+def test_an_hour_returns_once_all_outputs_of_its_rewrite_are_removed(cluster, table, tmp_path, how):
+    hours = [write(tmp_path / f"{x}.parquet", x=[x + 2, x + 1]) for x in (0, 10)]
+    cluster.publish(table, *hours)
+    if how == "merged":
+        cluster.run("compact", table)
+    by_name = [*(f"--remove={hour.name}" for hour in hours), "--split-compacted"]
+    flags = ["--replace-all"] if how == "all" else by_name
+    resort_into(cluster, table, tmp_path, {"p": [1, 2], "q": [11, 12]}, *flags)
+    cluster.publish(table, "--remove=p.parquet")
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, hours[0])
+    cluster.publish(table, *hours, "--replace=q.parquet")
+    assert values(cluster, table) == [1, 2, 11, 12]
+
+
 def test_a_file_that_a_resort_left_alone_stands_for_no_other(cluster, table, tmp_path):
     hours = [write(tmp_path / f"{name}.parquet", x=x) for name, x in (("a", [1]), ("b", [3, 2]))]
     cluster.publish(table, *hours)
     cluster.run("compact", table)
     resort_into(cluster, table, tmp_path, {"a": [1], "s": [2, 3]}, "--replace-all")
     cluster.publish(table, "--remove=s.parquet")
-    cluster.publish(table, *hours)
+    cluster.publish(table, hours[1])
     assert values(cluster, table) == [1, 2, 3]

@@ -98,20 +98,22 @@ class LakeJob:
         self.become(self.state.having(self.serial, Day(0, self.state.name_of(self.serial))))
         return self.serial
 
-    def removal(self, number):
-        return f"--remove={self.state.days[number].name}", "--split-compacted"
+    def removal(self, number, flag="remove"):
+        return f"--{flag}={self.state.days[number].name}", "--split-compacted"
 
     def grow(self):
         self.new_day()
         self.publish(self.lake)
 
     def correct(self, number):
-        removal = self.removal(number)
+        removal = self.removal(number, self.draw.choice(["remove", "replace"]))
         revision = self.revisions = self.revisions + 1
         self.become(self.state.having(number, Day(revision, self.state.name_of(number))))
         self.log.append(f"(day {number} changes in the folder)")
         assert "name_in_use" in refusal(self.cluster, "publish", self.table, self.lake)
         files = self.draw.choice([[self.lake], self.named(number)])
+        if self.state.held == [number]:  # Nothing shows the folder to be a job's.
+            files = self.named(number)
         self.publish(*files, *removal, *self.basis())
 
     def returned(self, number):
@@ -128,14 +130,17 @@ class LakeJob:
     def roll_window(self, number):
         """The day that leaves is sometimes wanted back."""
         basis = self.basis()
-        self.publish(*self.named(self.new_day()), *self.removal(number), *basis)
+        new = self.named(self.new_day())
+        stated = self.draw.choice([[*new], [self.lake, "--append"], [*new, "--append"]])
+        self.publish(*stated, *self.removal(number), *basis)
         self.take_out(number)
         if self.draw.random() < 0.5:
             self.check()
-            if basis:  # A rewrite that sets times and values anew looks the same.
+            is_rewrite = bool(basis) and "--append" not in stated
+            if is_rewrite:  # One that sets times and values anew looks the same.
                 command = ("publish", self.table, *self.named(number))
                 assert "rows_in_doubt" in refusal(self.cluster, *command)
-            self.publish(*self.named(number), *["--allow-duplicates"] * bool(basis))
+            self.publish(*self.named(number), *["--allow-duplicates"] * is_rewrite)
             whole = self.returned(number)
             self.state = self.state.having(number, whole)
 

@@ -1,0 +1,71 @@
+# A publish does what its command says
+
+## Problem
+
+`publish lake --remove day=04/` has two meanings. A rolling window wants the day gone, though its folder still has it. A
+job that overwrites the day wants the folder's files back in. 0.3.0 told the two apart by the numbers in names, the
+bounds of times, which files came first, and a note of what the job had done before. Each find added a case. `src/publish`
+grew from 12,818 lines to 20,725, the manual needed 13 rows to say when it gave up, and nine of the README's entries on
+wrong rows were still windows and corrections that it misread with exit code 0.
+
+Most of the open tests came in pairs with equal inputs and opposite wishes, so no further case could close them. The
+missing fact is what the user means, and only the command can carry it.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| More cases | Five rounds of that added 7,900 lines and left the wrong rows |
+| Refuse every `--remove` beside files, unless the names are the same | Simplest. But it stops the manual's rewrite, and every window that names its new day, whose rows are in no doubt. |
+| Give a bare `--remove` one fixed meaning | Either choice silently changes the rows of one of the two jobs |
+| **`--append` and `--replace` state it, and a bare `--remove` runs only where both agree** | Chosen. The refusal prints both commands, and the tests run what it prints. |
+
+`rules/judge.cc` is the whole rule. Its input has no name, time or bound in it, only enumerations: what the table has under
+the file's name, what became of its bytes, and which term of the command covers it. 0.3.0's notes already held those
+facts, so nothing is migrated, and a publisher of 0.3.0 can go on beside a new one. The notes `job`, `r` and `unlisted`
+are no longer read or written.
+
+The model test runs 300 seeded months of growing folders, windows, corrections, undos, overwrites and closed files against
+books. Each command runs with its flag, where it must succeed, and without, where it must do the same or nothing.
+
+## Where the first design was wrong
+
+- **`--replace` took every given file, even gone ones, and refused those that stay.** A job that gives its whole folder
+  beside `--replace open.parquet` would then be refused, or bring back each file that was ever withdrawn. Two recorded facts
+  now decide for a gone file outside the scope: whether some given file stays, and whether the scope is filled by name. If
+  they point different ways, the command is refused.
+- **A named file is meant.** A shell's `lake/*` names files that nobody chose, and a window with it kept its old day. A name
+  counts as a choice only if no named file stays as it is.
+- **A new file in a removed folder proves an overwrite.** A late file of a window's old day looks the same, so that is asked.
+- **With `--based-on`, all files are outputs.** The random walk of a folder's job found a guarded correction in a folder
+  whose other files were all gone. They came back. The exception was deleted, and not narrowed.
+- **A correction, and the name of its rewritten file.** 0.3.0 let a new file take such a name if its times differed. That
+  is a bound deciding rows, so the name now stays in use while an output remains. A job that reuses `09.parquet` each day
+  beside a nightly rewrite pays with `--allow-duplicates`.
+
+## What bounds still do
+
+They place a file whose command states no place, in `rules/placing.cc`. 0.3.0 trusted the first timestamp, which put a new
+day first when that was an expiry. A correction with a later load time has exactly those bounds with the columns swapped, so
+now every timestamp must agree, and otherwise the command asks. `sync` uses the same rule, and puts an unproved file last.
+It replaces 483 lines of clocks and gaps with about 200.
+
+Bounds also make two refusals, and neither changes a row. A named input of a rewrite is refused, and not left out with a
+note, if the outputs don't cover it, since a bare `--remove --based-on` may have been a window. And `--remove FOLDER/` is
+refused if a file without that folder in its name may have its values.
+
+## What was given up
+
+- Which output of a rewrite has which input's rows was found from bounds. Each input now stands for all outputs, so one
+  comes back by name only when all are gone, or with `--replace` for those that stay.
+- A merged file that 0.2.0's export wrote again lists no parts. 0.3.0 searched it for a new file's least and greatest
+  values. Nothing recorded ties the two, so they now count as different data.
+- A table that replaced itself with its own export, after a deletion or a rewrite, refuses the exported files of its first
+  folder. They look like a source that has rolled back.
+- `sym=A/raw/day=5` and `env=prod/lake/day=5` are the same path to a program. The folder above gives no column, with a note,
+  and a second value is refused, so no row is ever mistaken for another.
+
+## Numbers in names
+
+A folder was listed in the order of bytes, so `part-10` came before `part-2` and an ASOF join took the wrong one of tied
+quotes. Runs of digits now compare by value, at each level of a folder. Stored versions keep their order.

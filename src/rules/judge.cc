@@ -1,0 +1,177 @@
+#include "rules/judge.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "base/result.h"
+
+namespace lacuna::rules {
+namespace {
+
+using enum Verdict;
+
+bool IsHeld(Fate fate) { return fate == Fate::kStays || fate == Fate::kRewritten; }
+
+bool Stands(const File& file) { return file.name == Name::kSame || IsHeld(file.own); }
+
+class Judging {
+ public:
+  explicit Judging(const Command& command)
+      : command_(command),
+        filled_(command.terms.size()),
+        has_recorded_(command.terms.size()),
+        standing_(HasStandingFiles(command)) {
+    std::vector<bool> renamed(command.terms.size());
+    for (const File& file : command.files) {
+      is_listing_ = is_listing_ || (file.named && file.name == Name::kSame);
+      has_news_ = has_news_ || (file.fate == Fate::kNew && file.name != Name::kSame);
+      if (file.leaves_by) renamed.at(*file.leaves_by) = true;
+      if (!file.term) continue;
+      filled_.at(*file.term) = true;
+      if (file.fate != Fate::kNew) has_recorded_[*file.term] = true;
+    }
+    const auto all = [](const auto& items, auto test) { return std::ranges::all_of(items, test); };
+    const auto is_in_term = [](const File& file) { return file.term.has_value(); };
+    const auto is_renamed = [](const File& file) { return file.leaves_by.has_value(); };
+    is_exact_ = (all(command.files, is_in_term) && all(filled_, std::identity())) ||
+                (all(command.files, is_renamed) && all(renamed, std::identity()));
+    for (size_t i = 0; i < filled_.size(); ++i) {
+      gap_ = gap_ || !filled_[i];
+      replaced_gap_ = replaced_gap_ || (!filled_[i] && command.terms[i].replaces);
+    }
+  }
+
+  std::vector<Verdict> Run() && {
+    for (const File& file : command_.files) verdicts_.push_back(BesideDeletion(file, Of(file)));
+    return std::move(verdicts_);
+  }
+
+ private:
+  // A shell's `*` names files that nobody has chosen, and some of those the table has.
+  bool IsMeant(const File& file) const { return file.named && !is_listing_; }
+
+  bool Replaces(std::optional<size_t> term) const { return term && command_.terms[*term].replaces; }
+
+  bool OnlyRemoves(const File& file, std::optional<size_t> term) const {
+    return term && !Replaces(term) && file.intent.is_stated();
+  }
+
+  // Whether the file is given in the place of others.
+  bool Supplants(const File& file) const {
+    return file.intent.replaces || (file.intent.rewrites && !file.intent.appends &&
+                                    (!command_.terms.empty() || command_.replaces_all));
+  }
+
+  Verdict Of(const File& file) const {
+    if (file.name == Name::kSame) return kPresent;
+    if (const std::optional<Verdict> verdict = AsRepeat(file)) return *verdict;
+    if (file.name == Name::kOther) {
+      if (file.fate == Fate::kUnsure) return kPartlyThere;
+      const bool is_old = file.fate != Fate::kNew && file.fate != Fate::kStays && !file.named;
+      return is_old || file.own == Fate::kRewritten ? kRecorded : kNameInUse;
+    }
+    if (file.fate == Fate::kNew) return AsNew(file);
+    if (command_.replaces_all || Replaces(file.term)) return kTake;
+    if (file.fate == Fate::kUnsure) return file.intent.doubles ? kTake : kPartlyThere;
+    if (IsHeld(file.fate) && file.own != Fate::kLeaves) return AsHeld(file);
+    if (file.intent.replaces) return AsReplacement(file);
+    return file.intent.appends || command_.terms.empty() ? AsAddition(file) : AsUnstated(file);
+  }
+
+  std::optional<Verdict> AsRepeat(const File& file) const {
+    if (!file.equal || file.empty || file.intent.doubles) return std::nullopt;
+    LACUNA_CHECK(file.equal->file < verdicts_.size());
+    const Verdict first = verdicts_[file.equal->file];
+    if (file.equal->is_link)
+      return first == kTake || first == kRepeated ? std::optional(kRepeated) : std::nullopt;
+    if (first == kPresent && file.exported && file.equal->is_beside && file.own == Fate::kNew)
+      return kExportedTwice;
+    if (first != kTake || file.name == Name::kLeaving) return std::nullopt;
+    if (file.intent.rewrites && Supplants(file)) return std::nullopt;
+    return file.exported ? kExportedTwice : kRepeated;
+  }
+
+  Verdict AsNew(const File& file) const {
+    const bool is_vouched = file.intent.doubles || command_.deletes || file.empty ||
+                            (file.intent.rewrites && Supplants(file));
+    if (file.name == Name::kReserved && !is_vouched) return kNameReserved;
+    const size_t term = file.term.value_or(0);
+    if (OnlyRemoves(file, file.term) && command_.terms[term].is_folder && has_recorded_[term])
+      return kNewInRemovedFolder;
+    return kTake;
+  }
+
+  // The table keeps its rows.
+  Verdict AsHeld(const File& file) const {
+    if (file.name == Name::kLeaving && !OnlyRemoves(file, file.term)) return kTake;
+    if (file.intent.doubles) {
+      const bool was_taken_out = file.own != Fate::kNew && file.own != Fate::kStays;
+      return was_taken_out && !IsMeant(file) ? kRecorded : kTake;
+    }
+    return Supplants(file) && !standing_ ? kWouldDouble : kRecorded;
+  }
+
+  // The rest are of rows that are gone or leaving, wholly or in part.
+  Verdict AsAddition(const File& file) const {
+    if (file.fate == Fate::kLeaves || file.own == Fate::kLeaves)
+      return command_.deletes && file.empty && has_news_ ? kTake : kRecorded;
+    if (file.intent.doubles && (IsMeant(file) || file.own == Fate::kNew)) return kTake;
+    if (file.fate == Fate::kDeleted) return file.intent.doubles ? kTake : kRecorded;
+    const bool may_be_meant = IsMeant(file) || (file.named && !file.intent.is_stated());
+    if (file.fate == Fate::kScattered) return may_be_meant ? kPartlyThere : kRecorded;
+    if (IsMeant(file)) return kTake;
+    return may_be_meant ? kMayComeBack : kRecorded;
+  }
+
+  Verdict AsReplacement(const File& file) const {
+    if (OnlyRemoves(file, file.term) || OnlyRemoves(file, file.leaves_by)) return kRecorded;
+    if (file.fate == Fate::kLeaves) return kTake;
+    if (IsMeant(file)) return TakeBack(file);
+    // A job's folder has such files lying in it, and one that was made for the command has none.
+    if (standing_) return replaced_gap_ ? kMayComeBack : kRecorded;
+    return replaced_gap_ ? TakeBack(file) : kMayComeBack;
+  }
+
+  // --remove beside files, with no flag that says how they belong together.
+  Verdict AsUnstated(const File& file) const {
+    const bool is_in_scope = file.term || file.fate == Fate::kLeaves;
+    if (file.empty && is_in_scope) return kTake;
+    if (is_exact_) return TakeBack(file);
+    if (IsMeant(file) && (is_in_scope || file.fate != Fate::kDeleted)) return TakeBack(file);
+    const bool may_fill = gap_ || (file.intent.rewrites && !standing_);
+    return is_in_scope || (may_fill && !file.empty) ? kTwoReadings : AsAddition(file);
+  }
+
+  // The outputs of a rewrite have the rows that it read, whatever bytes they come to have.
+  Verdict TakeBack(const File& file) const {
+    const bool is_output = file.intent.rewrites && !standing_;
+    const bool may_double = file.fate == Fate::kScattered && file.name != Name::kLeaving;
+    return may_double && !is_output && !file.intent.doubles ? kPartlyThere : kTake;
+  }
+
+  // A file that is left out does not bring back the rows that the deletion takes.
+  Verdict BesideDeletion(const File& file, Verdict verdict) const {
+    const bool is_left_out = verdict == kPresent || verdict == kRecorded;
+    if (!command_.deletes || !is_left_out || (file.empty && has_news_)) return verdict;
+    return file.intent.appends && !IsMeant(file) ? verdict : kTwoReadings;
+  }
+
+  const Command& command_;
+  std::vector<bool> filled_;        // By term: some file lies in it.
+  std::vector<bool> has_recorded_;  // One with recorded bytes does.
+  const bool standing_;
+  bool is_listing_ = false;
+  bool has_news_ = false;
+  bool is_exact_ = false;  // The files and the terms are one for the other, with none left over.
+  bool gap_ = false;       // Some term is not filled.
+  bool replaced_gap_ = false;  // One of --replace is not.
+  std::vector<Verdict> verdicts_;
+};
+
+}  // namespace
+
+bool HasStandingFiles(const Command& command) { return std::ranges::any_of(command.files, Stands); }
+
+std::vector<Verdict> Judge(const Command& command) { return Judging(command).Run(); }
+
+}  // namespace lacuna::rules

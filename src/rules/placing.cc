@@ -1,0 +1,189 @@
+#include "rules/placing.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <tuple>
+
+namespace lacuna::rules {
+namespace {
+
+using Kind = Position::Kind;
+
+Position InPlaceOf(size_t leaver) { return {Kind::kInPlace, leaver}; }
+
+bool Overlap(const Span& a, const Span& b) { return a.min <= b.max && b.min <= a.max; }
+
+Span Hull(const Span& a, const Span& b) { return {std::min(a.min, b.min), std::max(a.max, b.max)}; }
+
+class Placing {
+ public:
+  explicit Placing(const Arrangement& arrangement)
+      : given_(arrangement), leaving_(arrangement.table.size()) {
+    for (size_t i = 0; i < given_.leavers.size(); ++i) {
+      const Leaver& leaver = given_.leavers[i];
+      if (leaver.term) starts_.try_emplace(*leaver.term, i);
+      for (size_t clock = 0; clock < leaver.spans.size(); ++clock) {
+        if (const std::optional<Span>& span = leaver.spans[clock])
+          leaving_[clock] = Hull(*span, leaving_[clock].value_or(*span));
+      }
+    }
+    for (const Comer& comer : given_.comers) {
+      if (comer.term) filled_.insert(*comer.term);
+      if (comer.namesake) filled_.insert(given_.leavers[*comer.namesake].term);
+    }
+  }
+
+  std::vector<Position> Run() {
+    std::vector<Position> positions;
+    for (const Comer& comer : given_.comers) {
+      const size_t i = positions.size();
+      const bool follows = i > 0 && given_.comers[i - 1].run == comer.run;
+      const auto previous = follows ? std::optional(positions.back()) : std::nullopt;
+      if (comer.intent.appends || given_.leavers.empty()) {
+        positions.emplace_back();
+      } else if (comer.namesake) {
+        positions.push_back(InPlaceOf(*comer.namesake));
+      } else if (comer.intent.replaces) {
+        positions.push_back(previous ? *previous : StartOfRun(i));
+      } else {
+        positions.push_back(Unstated(comer, previous));
+      }
+    }
+    return positions;
+  }
+
+ private:
+  Position StartOfRun(size_t first) {
+    const std::vector<Comer>& comers = given_.comers;
+    for (size_t i = first; i < comers.size() && comers[i].run == comers[first].run; ++i) {
+      const Comer& comer = comers[i];
+      const auto term = comer.namesake ? given_.leavers[*comer.namesake].term : comer.term;
+      if (!term || !starts_.contains(*term)) continue;
+      const bool is_alone = comers.front().run == comers.back().run;
+      return InPlaceOf(
+          std::min(starts_.at(*term), is_alone ? FirstGap().value_or(SIZE_MAX) : SIZE_MAX));
+    }
+    const std::optional<size_t> gap = FirstGap();
+    if (!gap) return {};
+    filled_.insert(given_.leavers[*gap].term);
+    return InPlaceOf(*gap);
+  }
+
+  // The first leaver of --replace whose term no file fills.
+  std::optional<size_t> FirstGap() const {
+    for (size_t i = 0; i < given_.leavers.size(); ++i) {
+      const std::optional<size_t> term = given_.leavers[i].term;
+      if (term && given_.terms[*term].replaces && !filled_.contains(term)) return i;
+    }
+    return std::nullopt;
+  }
+
+  Position Unstated(const Comer& comer, std::optional<Position> previous) const {
+    const std::set<Kind> said = AskClocks(comer);
+    if (said == std::set{Kind::kEnd}) return {};
+    const bool is_proved = said == std::set{Kind::kInPlace};
+    const auto is_filled = [&](const Leaver& leaver) {
+      return leaver.term && filled_.contains(leaver.term);
+    };
+    const bool has_term = comer.term && starts_.contains(*comer.term);
+    const bool is_open = said.empty() || !given_.has_times;
+    if (is_proved || (has_term && is_open) ||
+        (comer.intent.rewrites && said.empty() &&
+         !std::ranges::all_of(given_.leavers, is_filled))) {
+      const size_t leaver = Nearest(comer);
+      // Another tool's outputs keep its order.
+      const bool waits = comer.intent.rewrites && previous && previous->kind == Kind::kInPlace &&
+                         given_.leavers[previous->leaver].partition == comer.partition;
+      return InPlaceOf(waits ? std::max(leaver, previous->leaver) : leaver);
+    }
+    if (said.empty() && !given_.has_times) return {};
+    if (!given_.staying) return {Kind::kUnproved};
+    const bool is_spare = !has_term && std::ranges::all_of(given_.leavers, is_filled);
+    return is_spare || given_.leavers_are_last ? Position() : Position{Kind::kUnproved};
+  }
+
+  std::set<Kind> AskClocks(const Comer& comer) const {
+    std::set<Kind> said;
+    std::set<Kind> said_weakly;
+    for (size_t clock = 0; clock < comer.spans.size(); ++clock) {
+      const std::optional<Span>& own = comer.spans[clock];
+      const std::optional<Span>& old = leaving_[clock];
+      const std::optional<Span>& all = given_.table[clock];
+      if (!own || !old || !all) continue;
+      const std::optional<Kind> kind =
+          given_.has_times ? ByTime(clock, *own, *old, *all) : ByNumber(clock, *own, *all);
+      // To overlap rows that span the whole table says little.
+      const bool is_weak = kind == Kind::kInPlace && old->min <= all->min && old->max >= all->max;
+      if (kind) (is_weak ? said_weakly : said).insert(*kind);
+    }
+    return said.empty() ? said_weakly : said;
+  }
+
+  std::optional<Kind> ByTime(size_t clock, Span own, Span leaving, Span all) const {
+    // Feeds end the same hour a little apart.
+    const bool is_latest = all.max - own.max <= (own.max - own.min) / 2;
+    const std::optional<Span> old = Overlapped(clock, own);
+    if (!old) {
+      if (is_latest) return own.min > leaving.min ? std::optional(Kind::kEnd) : std::nullopt;
+      const auto lies_between = [&](const Spans& other) {
+        return other[clock] && Overlap(Hull(own, leaving), *other[clock]);
+      };
+      const bool fills_gap = given_.staying && std::ranges::none_of(*given_.staying, lies_between);
+      return fills_gap ? std::optional(Kind::kInPlace) : std::nullopt;
+    }
+    // The latest file has grown.
+    if (old->max >= all.max && own.min <= old->min) return Kind::kInPlace;
+    const bool is_mostly_after = own.max - old->max > old->max - own.min;
+    if (own.max > all.max) return is_mostly_after ? Kind::kEnd : Kind::kUnproved;
+    if (!is_mostly_after || !is_latest) return Kind::kInPlace;
+    return own.min > old->min ? Kind::kEnd : Kind::kUnproved;
+  }
+
+  // Sizes and prices overlap everywhere, so a file must have at most half the table's range.
+  std::optional<Kind> ByNumber(size_t clock, Span own, Span all) const {
+    if (own.min > all.max) return Kind::kEnd;
+    const bool is_narrow = own.max - own.min <= (all.max - all.min) / 2 && all.min < all.max;
+    return is_narrow && Overlapped(clock, own) ? std::optional(Kind::kInPlace) : std::nullopt;
+  }
+
+  // The span of the leavers that share values with `own`.
+  std::optional<Span> Overlapped(size_t clock, Span own) const {
+    std::optional<Span> all;
+    for (const Leaver& leaver : given_.leavers) {
+      const std::optional<Span>& span = leaver.spans[clock];
+      if (span && Overlap(own, *span)) all = Hull(*span, all.value_or(*span));
+    }
+    return all;
+  }
+
+  // The first leaver of its term and its partition that it starts in, or else overlaps most nearly.
+  size_t Nearest(const Comer& comer) const {
+    const auto rank = [&](const Leaver& leaver) {
+      int apart = 0;
+      int starts_outside = 0;
+      for (size_t clock = 0; clock < comer.spans.size(); ++clock) {
+        const std::optional<Span>& own = comer.spans[clock];
+        const std::optional<Span>& old = leaver.spans[clock];
+        apart += own && old && Overlap(*own, *old) ? 0 : 1;
+        starts_outside += own && old && Overlap({own->min, own->min}, *old) ? 0 : 1;
+      }
+      return std::tuple(comer.term && comer.term != leaver.term,
+                        comer.partition != leaver.partition, apart, starts_outside);
+    };
+    return std::ranges::min_element(given_.leavers, {}, rank) - given_.leavers.begin();
+  }
+
+  const Arrangement& given_;
+  Spans leaving_;                    // of all the leavers
+  std::map<size_t, size_t> starts_;  // by term, its first leaver
+  std::set<std::optional<size_t>> filled_;
+};
+
+}  // namespace
+
+std::vector<Position> PlaceFiles(const Arrangement& arrangement) {
+  return Placing(arrangement).Run();
+}
+
+}  // namespace lacuna::rules
