@@ -47,6 +47,10 @@ it and fails at the second scan. It does call `scanner` anew on a subclass of py
 columns. Arrow's C++ doesn't call that method, and would crash on a subclass with nothing behind it, or find no rows in
 an empty one. So behind ours lies a file that can't be opened, whose name says what to do.
 
+The first `scanner` returned pyarrow's own, over a generator of batches. A tester (a model) found that its threads read
+ahead without a limit, 940 MB of a table of 1.2 GB, and aborted the interpreter if they still ran at exit. Ours now
+filters one batch at a time in the thread that asks.
+
 ## Forks
 
 A result over 32 MiB is still a socket. A forked child that read it took bytes from its parent, and both got garbled

@@ -14,6 +14,33 @@ from lacuna._result import Result
 _NO_FILE = "/dev/null/a Lacuna dataset has no files; use its scanner() or to_table()"
 
 
+class Scan:
+    """In place of pyarrow's `Scanner`, whose threads read ahead without a limit, even at exit."""
+
+    def __init__(self, schema: pa.Schema, batches: Callable[[], Iterator[pa.RecordBatch]]) -> None:
+        self.projected_schema = schema
+        self.to_batches = batches
+
+    def to_reader(self) -> pa.RecordBatchReader:
+        return pa.RecordBatchReader.from_batches(self.projected_schema, self.to_batches())
+
+    def to_table(self) -> pa.Table:
+        return self.to_reader().read_all()
+
+    def count_rows(self) -> int:
+        return sum(map(len, self.to_batches()))
+
+    def head(self, num_rows: int) -> pa.Table:
+        taken, batches = [], self.to_batches()
+        while num_rows > 0 and (batch := next(batches, None)) is not None:
+            taken.append(batch[:num_rows])
+            num_rows -= len(batch)
+        return pa.Table.from_batches(taken, self.projected_schema)
+
+    def take(self, indices: Any) -> pa.Table:
+        return self.to_table().take(indices)
+
+
 class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
     """One version of a table. Each scan is a query of the columns that it needs, and streams.
 
@@ -33,28 +60,34 @@ class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
         self,
         columns: Sequence[str] | Mapping[str, ds.Expression] | None = None,
         filter: ds.Expression | None = None,
-        **options: Any,
-    ) -> ds.Scanner:
-        """Nothing is fetched until its rows are asked for, which they can be once."""
+        **_: Any,
+    ) -> "Scan":
+        """Takes pyarrow's other options, and ignores them."""
 
-        def scan(fields: list[pa.Field]) -> ds.Scanner:
-            batches, schema = self._batches(fields), pa.schema(fields)
-            return ds.Scanner.from_batches(
-                batches, schema=schema, columns=columns, filter=filter, **options
-            )
+        def pick(rows: pa.Table) -> pa.Table:
+            return ds.dataset(rows).to_table(columns=columns, filter=filter, use_threads=False)
+
+        empty = self.schema.empty_table()
 
         # An expression does not say which columns it reads, but fails to bind without one.
-        def needed_among(some: list[pa.Field]) -> list[pa.Field]:
-            names = {field.name for field in some}
+        def needed_among(names: list[str]) -> list[str]:
             try:
-                scan([field for field in self.schema if field.name not in names])
+                pick(empty.drop_columns(names))
             except pa.ArrowInvalid:
-                half = len(some) // 2
-                return needed_among(some[:half]) + needed_among(some[half:]) if half else some
+                half = len(names) // 2
+                return needed_among(names[:half]) + needed_among(names[half:]) if half else names
             return []
 
-        needed = list(self.schema) if columns is None else needed_among(list(self.schema))
-        return scan(needed or [self.schema[0]])  # One column keeps the count of rows.
+        schema, names = pick(empty).schema, self.schema.names
+        # One column keeps the count of rows.
+        needed = names if columns is None else needed_among(names) or names[:1]
+        sql = f"SELECT {', '.join(map(quoted, needed))} FROM {quoted(self._table)}"
+
+        def batches() -> Iterator[pa.RecordBatch]:
+            for batch in self._ask(sql).batches():
+                yield from pick(pa.Table.from_batches([batch])).to_batches()
+
+        return Scan(schema, batches)
 
     def filter(self, expression: ds.Expression) -> NoReturn:
         raise NotImplementedError("give the filter to scanner() or to_table()")
@@ -64,7 +97,3 @@ class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
 
     def __repr__(self) -> str:
         return f"<lacuna.Dataset: {', '.join(self.versions.values())}>"
-
-    def _batches(self, fields: list[pa.Field]) -> Iterator[pa.RecordBatch]:
-        names = ", ".join(quoted(field.name) for field in fields)
-        yield from self._ask(f"SELECT {names} FROM {quoted(self._table)}").batches()

@@ -2,6 +2,8 @@
 
 import os
 import socket
+import subprocess
+import sys
 
 import duckdb
 import polars as pl
@@ -12,7 +14,7 @@ import pytest
 
 import lacuna
 import lacuna.dbapi
-from harness.program import wait_until
+from harness.program import ROOT, wait_until
 from support.publishing import write
 
 TWICE = [
@@ -89,6 +91,20 @@ def test_a_dataset_fetches_the_columns_that_a_scan_shows_or_tests(host, shared_c
     assert dataset.to_table(columns={"d": pc.field("b") * 2})["d"].to_pylist() == [6, 8]
     with pytest.raises(OSError, match="use its scanner"):
         ds.dataset([dataset]).to_table()
+
+
+@pytest.mark.parametrize("scan", ["t.head(3)", "duckdb.sql('FROM t LIMIT 3').fetchall()"])
+def test_a_scan_that_stops_early_reads_little_and_lets_python_exit(shared_cluster, tmp_path, scan):
+    shared_cluster.publish("long", write(tmp_path / "1.parquet", a=pa.repeat(7, 30_000_000)))
+    program = f"""
+import duckdb, lacuna, pyarrow, time
+t = lacuna.connect({str(shared_cluster.host.config)!r}).dataset("long")
+batches = t.to_batches()
+next(batches), time.sleep(1)
+print(pyarrow.total_allocated_bytes() < 100e6, len({scan}))
+"""
+    printed = subprocess.check_output([sys.executable, "-c", program], cwd=ROOT / "python")
+    assert printed == b"True 3\n"
 
 
 def test_a_reader_that_was_read_is_no_empty_stream(host):
