@@ -25,9 +25,9 @@ def pytest_configure():
         use_own_loopback()
 
 
-# What `.ci/run` does not install, and what a sanitizer or an absent ../shared rules out.
+# What `.ci/run` does not install, and what a sanitizer, the kernel or an absent ../shared rules out.
 SKIPS_THAT_CI_ALLOWS = re.compile(
-    r"\.\./shared|Spark|SeaweedFS|NEWER_ETCD|sanitizer|any one build|socket buffers"
+    r"\.\./shared|Spark|SeaweedFS|NEWER_ETCD|sanitizer|any one build|socket buffers|btrfs"
 )
 
 

@@ -23,6 +23,15 @@ using duck::idx_t;
 using duck::LogicalTypeId;
 using Type = duck::LogicalOperatorType;
 
+// PostgreSQL has these for floats alone, and converts a NUMERIC first.
+bool IsOfFloatsOnly(const std::string& name) {
+  static const std::set<std::string> kNames = {
+      kAskedFloat, "acos", "asin", "atan",      "atan2",      "cbrt",    "corr",
+      "cos",       "cosh", "cot",  "covar_pop", "covar_samp", "degrees", "quantile_cont",
+      "radians",   "sin",  "sinh", "tan",       "tanh"};
+  return kNames.contains(name) || name.starts_with("regr_");
+}
+
 class Tracer {
  public:
   // Says of each of the step's columns whether it is an estimate.
@@ -101,9 +110,10 @@ class Tracer {
     };
     const std::string name = FunctionOf(expression);
     // What is left of an estimate that is rounded is the number that PostgreSQL gives.
-    static const std::set<std::string> kEnds = {kAskedFloat, "__pg_round", "ceil", "ceiling",
-                                                "floor",     "round",      "trunc"};
-    if (kEnds.contains(name) || !duck::TypeVisitor::Contains(expression.return_type, keeps_digits))
+    static const std::set<std::string> kEnds = {"__pg_round", "ceil",  "ceiling",
+                                                "floor",      "round", "trunc"};
+    if (kEnds.contains(name) || IsOfFloatsOnly(name) ||
+        !duck::TypeVisitor::Contains(expression.return_type, keeps_digits))
       return false;
     if (name == kLongLiteral || MakesEstimate(name)) return true;
     if (expression.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF)
@@ -120,12 +130,23 @@ class Tracer {
   }
 
   // The binder also casts integers and NUMERICs to meet an estimate.
-  static bool IsFloat(const duck::Expression& value) {
-    if (value.GetExpressionClass() == ExpressionClass::BOUND_CAST)
-      return IsFloat(*value.Cast<duck::BoundCastExpression>().child);
-    return value.return_type.IsFloating() &&
-           (value.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF ||
-            FunctionOf(value) == kAskedFloat);
+  static const duck::Expression& Uncast(const duck::Expression& value) {
+    if (value.GetExpressionClass() != ExpressionClass::BOUND_CAST) return value;
+    return Uncast(*value.Cast<duck::BoundCastExpression>().child);
+  }
+
+  // Whether it is a float to PostgreSQL too: one that was given, or is made without an estimate.
+  bool IsFloat(const duck::Expression& expression) const {
+    const duck::Expression& value = Uncast(expression);
+    if (!value.return_type.IsFloating() || IsEstimate(value)) return false;
+    if (value.GetExpressionClass() == ExpressionClass::BOUND_CONSTANT) return false;
+    if (IsOfFloatsOnly(FunctionOf(value))) return true;
+    bool has_floats = false;
+    for (const duck::Expression* part : SourcesOf(value)) {
+      if (IsFloat(*part)) return true;
+      has_floats = has_floats || Uncast(*part).return_type.IsFloating();
+    }
+    return !has_floats;
   }
 
   duck::column_binding_set_t estimates_;

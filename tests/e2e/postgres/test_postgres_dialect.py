@@ -217,6 +217,7 @@ def test_estimates_are_floats_that_are_right_to_their_precision(pair):
     [
         ("SELECT sqrt(2.0)::text", "Ask for a float"),
         ("SELECT 1e40", "Ask for a float"),
+        ("SELECT round(stddev(id), 2) * sqrt(2.0) FROM t", "Ask for a float"),
         ("WITH s AS (SELECT stddev(id) AS d FROM t) SELECT d FROM s UNION ALL SELECT 1", "Ask for a float"),
         ("SELECT (SELECT array_agg(2 * ln(id + 0.5)) FROM t)", "Ask for a float"),
         ("SELECT sum(f4) FROM t", "sum of REALs"),
@@ -251,6 +252,24 @@ def test_what_would_differ_from_postgresql_is_refused(pair, sql, words):
 )  # fmt: skip
 def test_the_neighbours_of_what_is_refused_are_answered_alike(pair, sql):
     assert_alike(pair, sql)
+
+
+@pytest.mark.parametrize(
+    "item",
+    [
+        "stddev(id) * sqrt(252)",
+        "stddev(id) / sqrt(count(*))",
+        "max(ln(id::float8 + 1) / ln(2.0))",
+        "max((id::float8 + 1) * power(1.05, 2))",
+        "max(coalesce(id::float8, 0) * sqrt(2.0))",
+        "regr_slope(ln(id + 0.5), id)",
+        "max(sin(sqrt(2.0)))",
+        "percentile_cont(0.5) WITHIN GROUP (ORDER BY sqrt(id + 0.5))",
+    ],
+)
+def test_an_estimate_that_becomes_a_float_in_postgresql_is_answered(pair, item):
+    ours, real = (db.execute(f"SELECT {item} FROM t").fetchone()[0] for db in pair)
+    assert type(ours) is type(real) is float and ours == pytest.approx(real, rel=1e-13)
 
 
 def test_a_rounded_estimate_is_postgresqls_number(pair):
