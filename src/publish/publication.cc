@@ -89,17 +89,27 @@ Status Publication::Prepare() {
   if (request_.keep_encoding)
     change_.properties[kKeepEncodingProperty] = *request_.keep_encoding ? "true" : "";
   change_.partition_types = request_.partition_types;
+  LACUNA_TRY(ResolveVersions());
+  return ResolveRemovals();
+}
+
+Status Publication::ResolveVersions() {
+  const auto resolve = [&](const std::string& version) {
+    const Result<net::Version> named = table_.Resolve(version);
+    if (!named.ok()) basis_status_ = named.status();
+    return ResolveForRetry(table_, version, named);
+  };
   if (!request_.if_latest.empty()) {
-    LACUNA_ASSIGN(required_head_, table_.Resolve(request_.if_latest));
+    LACUNA_ASSIGN(required_head_, resolve(request_.if_latest));
   }
   if (!request_.based_on.empty()) {
-    LACUNA_ASSIGN(basis_, table_.Resolve(request_.based_on));
+    LACUNA_ASSIGN(basis_, resolve(request_.based_on));
     Result<Snapshot> basis = table_.Open(basis_.value());
     if (basis.ok()) change_.based_on = std::move(basis->root);
-    basis_status_ = basis.status();
+    if (basis_status_.ok()) basis_status_ = basis.status();
     if (!basis.ok() && basis.error().code != Code::kStale) return basis.error();
   }
-  return ResolveRemovals();
+  return {};
 }
 
 Status Publication::CheckEarly() {
@@ -271,6 +281,7 @@ Ask Publication::AsAsk() const {
   const auto is_folder = [](const std::string& name) { return name.ends_with('/'); };
   Ask ask{.part = {table_, drafter},
           .request = change_.remarks.at(format::kRequestRemark),
+          .keeps_encoding = request_.keep_encoding,
           .lists = change_.lists,
           .reaches_later_rows = change_.replace_all || !change_.delete_where.empty() ||
                                 std::ranges::any_of(asked_removals_, is_folder)};

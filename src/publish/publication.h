@@ -97,6 +97,7 @@ class Publication {
   StagedOptions AskedOptions() const;
   std::string RequestDigest() const;
   Status ChooseOrder();
+  Status ResolveVersions();
   Status CheckSchema(const StagedFile& file) const;
   Result<bool> IsToBeSpread(const StagedFile& file) const;
   bool KeepsEncoding() const;

@@ -12,6 +12,7 @@
 #include "format/token.h"
 #include "format/tree/tree.h"
 #include "publish/columns/partition.h"
+#include "publish/loss/mending.h"
 #include "publish/publish.h"
 #include "publish/rollback.h"
 #include "sync/folder.h"
@@ -124,7 +125,7 @@ Status RunOnce(PublisherSession& session, const PublishArguments& arguments) {
   if (arguments.dry_run) return RunDryRun(session, arguments);
   if (!arguments.stage.empty()) return RunStage(session, arguments);
   LACUNA_ASSIGN(const Outcome outcome,
-                publish::Publish(session.table(), arguments.request, session.workspace()));
+                publish::PublishOrMend(session.table(), arguments.request, session.workspace()));
   return Deliver(session, outcome, arguments.json);
 }
 

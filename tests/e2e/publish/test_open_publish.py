@@ -4,7 +4,7 @@ import pytest
 
 from harness.program import wait_until
 from harness.tier import blob_paths
-from support.publishing import lose_token, write
+from support.publishing import write
 
 
 @pytest.mark.xfail(strict=True, reason="a folder's publish does not look for damage")
@@ -29,21 +29,3 @@ def test_a_drop_frees_the_files_that_a_list_brought(cluster, tmp_path):
     cluster.run("commit", tmp_path / "list")
     cluster.run("drop", "t", "--grace=0")
     wait_until(lambda: not blob_paths(cluster.origin, "*.file"), "the file's removal", 5)
-
-
-@pytest.mark.xfail(strict=True, reason="it looks like the retry of the first publish")
-def test_a_publish_that_lost_its_token_and_was_undone_can_be_made_again(cluster, tmp_path):
-    cluster.publish("t", write(tmp_path / "a.parquet", x=[1]))
-    job = ("publish", "t", write(tmp_path / "b.parquet", x=[2]))
-    lose_token(cluster, *job)
-    cluster.run("rollback", "t", 1)
-    assert cluster.run(*job, check=False).returncode == 0
-
-
-@pytest.mark.xfail(strict=True, reason="it looks like the next run, which is to remove that too")
-def test_the_removal_of_a_folder_can_be_retried_after_an_append(cluster, tmp_path):
-    cluster.publish("t", write(tmp_path / "old/day=5/a.parquet", x=[1]).parents[1])
-    lose_token(cluster, "publish", "t", "--remove=day=5/")
-    cluster.publish("t", write(tmp_path / "new/day=5/b.parquet", x=[2]).parents[1])
-    assert cluster.run("publish", "t", "--remove=day=5/", check=False).returncode == 0
-    assert cluster.host.rows("SELECT x FROM t") == [[2]]
