@@ -17,6 +17,7 @@ def in_order(lake):
     return lake.rows()["x"].to_pylist()
 
 
+@both
 def test_numbers_in_names_count_by_value(lake):
     names = ["9/part-2", "9/part-10", "9-late/part-1", "10/part-1"]
     for x, name in enumerate(names):
