@@ -42,6 +42,18 @@ That stopped running hosts after a restore onto a new tier, if their configs sti
 before. The test of the operator's recipes showed it. A tier that has just the members which a process last knew now counts
 as its own.
 
-**Still open.** A new process believes the newcomer if none of its other origins answers, unless the first rule applies.
-It then sees exactly what it sees of a lone origin whose config lists one dead address more, which 0.2.0 serves. Only
-a tier's id in each config could tell them apart. tests/e2e/origin/test_open_origins.py has the test.
+**When none of the others answers.** A new process then believed the newcomer. It sees exactly what it sees of a lone
+origin whose config lists one dead address more, which 0.3.0 served. We weighed three ways out:
+
+| Way | Fault |
+|---|---|
+| A tier's id in each config | No config that exists has one, and a machine that keeps its config would carry it along |
+| A majority of the list | It still believes two addresses of three that have gone to one tier |
+| **The tier must know every listed origin that is silent** | Chosen. It also refuses the lone origin's client, with a message that names both addresses. |
+
+That alone would stop a client which lists origins by name whenever one is down, so names are compared by what they
+resolve to. This also ends the vote at the first answer, and such a client no longer waits 2 seconds for a silent origin.
+A silent address behind a proxy is still a stranger, and a new process is refused until it answers.
+`test_an_address_that_has_gone_to_another_tier_is_not_believed_while_the_others_are_down` shows both spellings.
+
+A config that lists only the address that has gone can't be told from one that means the new tier.

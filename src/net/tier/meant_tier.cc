@@ -6,12 +6,13 @@
 
 #include "net/seeds_wire.h"
 #include "net/tier/origins.h"
+#include "net/transport/dial.h"
 #include "net/transport/socket.h"
 
 namespace lacuna::net {
 namespace {
 
-// It leaves time for a head check. A seed that takes longer has no say.
+// It leaves time for a head check. A seed that takes longer is silent.
 constexpr auto kChoiceWaitMax = std::chrono::seconds(2);
 constexpr Duration kChoicePause = std::chrono::seconds(1);
 
@@ -23,6 +24,7 @@ struct Account {
   std::set<std::string> known;
 
   bool is_nameless() const { return self.starts_with(kLedgerPrefix); }
+  bool Lists(const Address& address) const { return known.contains(address.ToString()); }
   bool Knows(const Account& other) const { return known.contains(other.self); }
 };
 
@@ -31,7 +33,6 @@ Result<Account> AccountOf(const Address& seed, const Response& response) {
   if (membership.members.empty()) return BadReply("lists no origins");
   Account account{.seed = seed};
   for (const Member& member : membership.members) account.members.push_back(member.address);
-  // An earlier release names only its members, one of which then stands for it.
   std::vector<std::string> known = SplitAddresses(response.headers.Find(kKnownHeader).value_or(""));
   known.insert(known.end(), account.members.begin(), account.members.end());
   account.self = known.front();
@@ -40,14 +41,41 @@ Result<Account> AccountOf(const Address& seed, const Response& response) {
   return account;
 }
 
+// Adds the seeds that are only other names for addresses which it knows.
+Task<> AddSpellings(Account& account, const std::vector<Address>& seeds, CallOptions options) {
+  const std::set<std::string> known = account.known;
+  for (const Address& seed : seeds) {
+    for (const std::string& text : known) {
+      if (account.Lists(seed)) break;
+      const Result<Address> address = Address::Parse(text);
+      if (!address.ok() || (IsIpAddress(seed.host) && IsIpAddress(address->host))) continue;
+      const bool same = co_await AreTheSame(seed, *address, options.deadline, options.stop);
+      if (same) account.known.insert(seed.ToString());
+    }
+  }
+}
+
 // How many of the seeds were ever in its tier. A tier still knows an address that has left it, so
 // it outvotes the one that has that address now.
 size_t Votes(const Account& account, const std::vector<Address>& seeds,
              const std::vector<Account>& all) {
   return std::ranges::count_if(seeds, [&](const Address& seed) {
     const auto other = std::ranges::find(all, seed, &Account::seed);
-    return other == all.end() ? account.known.contains(seed.ToString()) : account.Knows(*other);
+    return other == all.end() ? account.Lists(seed) : account.Knows(*other);
   });
+}
+
+// A silent seed that it does not know may be all that is left of the tier that the client means.
+Status CheckKnowsTheSilent(const Account& account, const std::vector<Address>& seeds,
+                           const std::vector<Account>& all) {
+  for (const Address& seed : seeds) {
+    if (account.Lists(seed) || std::ranges::count(all, seed, &Account::seed) > 0) continue;
+    return Fail(Code::kUnavailable, Reason::kClusterDiffers,
+                "{0} was never in one tier with {1}, which does not answer, so either may be the "
+                "one that is meant; start {1}, or take the wrong address out of `origins`",
+                account.seed.ToString(), seed.ToString());
+  }
+  return {};
 }
 
 Task<std::vector<Account>> Canvass(Origins& origins, std::vector<Address> seeds, Request request,
@@ -62,7 +90,10 @@ Task<std::vector<Account>> Canvass(Origins& origins, std::vector<Address> seeds,
     const Outcome outcome =
         co_await origins.Send(seed, request, CollectInto(response, kRequestBytesMax), brief);
     if (outcome.kind != Outcome::Kind::kDone) co_return;
-    if (auto account = AccountOf(seed, response)) accounts.push_back(*std::move(account));
+    Result<Account> heard = AccountOf(seed, response);
+    if (!heard.ok()) co_return;
+    co_await AddSpellings(*heard, origins.options().seeds, brief);
+    accounts.push_back(*std::move(heard));
     for (const Account& account : accounts) {
       if (Votes(account, seeds, accounts) == seeds.size()) decided.request_stop();
     }
@@ -168,6 +199,10 @@ Task<Status> MeantTier::Choose(CallOptions options) {
                    "need be, and start it again",
                    best.seed.ToString());
   }
+  if (!is_made_anew) LACUNA_CO_TRY(CheckKnowsTheSilent(best, asked, accounts));
+  // One remembered origin has nobody but those in the config to speak for it.
+  if (!is_made_anew && asked.size() == 1)
+    LACUNA_CO_TRY(CheckKnowsTheSilent(best, seeds_, accounts));
   addresses_ = JoinAddresses(best.members);
   nameless_seeds_.clear();
   for (const Account& account : accounts) {

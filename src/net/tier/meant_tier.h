@@ -18,7 +18,8 @@ class Origins;
 
 // An origin serves only a client whose addresses it knows. Those are at first the config's. If they
 // are refused, as they are when the tier spells them otherwise, the client asks all of its seeds
-// who they are, and goes on with the members of the tier that knows most of them. Thread-safe.
+// who they are, and goes on with the members of the tier that knows most of them, and all that are
+// silent. Thread-safe.
 class MeantTier {
  public:
   using Sender = std::function<Task<Outcome>(Request)>;

@@ -1,5 +1,7 @@
 #include "net/transport/dial.h"
 
+#include <algorithm>
+#include <cstring>
 #include <future>
 #include <map>
 #include <system_error>
@@ -61,6 +63,17 @@ Task<Result<Socket>> Connect(Endpoint endpoint, Deadline deadline, std::stop_tok
 }
 
 }  // namespace
+
+Task<bool> AreTheSame(Address one, Address other, Deadline deadline, std::stop_token stop) {
+  if (one.port != other.port) co_return false;
+  const Endpoints ones = co_await LookUp(one, deadline, stop);
+  if (!ones.ok()) co_return false;
+  const Endpoints others = co_await LookUp(other, deadline, stop);
+  const auto same = [](const Endpoint& a, const Endpoint& b) {
+    return a.size == b.size && std::memcmp(&a.storage, &b.storage, a.size) == 0;
+  };
+  co_return others.ok() && std::ranges::find_first_of(*ones, *others, same) != ones->end();
+}
 
 Task<Result<Socket>> Dial(Address address, Deadline deadline, std::stop_token stop) {
   LACUNA_CO_ASSIGN(const std::vector<Endpoint> endpoints, co_await LookUp(address, deadline, stop));

@@ -11,6 +11,9 @@
 
 namespace lacuna::net {
 
+// Whether they have the same port, and resolve to a common IP address.
+Task<bool> AreTheSame(Address one, Address other, Deadline deadline, std::stop_token stop);
+
 // Tries each address that the name has. The deadline holds even if the name service hangs.
 Task<Result<Socket>> Dial(Address address, Deadline deadline, std::stop_token stop);
 

@@ -215,20 +215,33 @@ def test_a_member_that_a_host_with_one_listed_origin_has_learnt_of_may_change_ti
     assert cluster.host.query("SELECT count(*) FROM new").get("reason") == "latest_unconfirmed"
 
 
-@pytest.mark.parametrize("stranger", ["alias", "dead", "silent"])
-def test_a_lone_origin_serves_clients_that_list_one_more_address(make_tier, stranger):
+def test_a_lone_origin_serves_clients_that_list_it_under_two_names(make_tier):
     cluster, ticks = make_tier(1)
-    with socket.socket() as unused:
-        unused.bind(("127.0.0.1", 0))
-        if stranger == "silent":
-            unused.listen()
-        (alias,) = by_name(cluster.origin)
-        other = alias if stranger == "alias" else f"127.0.0.1:{unused.getsockname()[1]}"
-        seeds = [cluster.origin.address, other]
-        ticks.append(flags=[f"--origins={','.join(seeds)}"])
-        cluster.host.restart(origins=seeds)
-        wait_until(lambda: "rows" in cluster.host.query("SELECT count(*) FROM ticks"), "an answer")
-        ticks.assert_latest()
+    seeds = [cluster.origin.address, *by_name(cluster.origin)]
+    ticks.append(flags=[f"--origins={','.join(seeds)}"])
+    cluster.host.restart(origins=seeds)
+    wait_until(lambda: "rows" in cluster.host.query("SELECT count(*) FROM ticks"), "an answer")
+    ticks.assert_latest()
+
+
+def test_an_address_that_has_gone_to_another_tier_is_not_believed_while_the_others_are_down(
+    make_tier,
+):
+    cluster, ticks = make_tier(4)
+    ticks.append()
+    gone, stays, third, _ = cluster.origins
+    gone.destroy()
+    cluster.run("cluster", "forget", gone.address)
+    gone.restart(catalog=None, origins=None)
+    stays.kill()
+    for seeds in ([gone.address, stays.address], by_name(gone, stays)):
+        flags = [f"--origins={','.join(seeds)}", "--origin-wait=0s"]
+        done = cluster.run("publish", "ticks", ticks.new_file(), *flags, check=False)
+        assert done.returncode == 1 and f"was never in one tier with {seeds[1]}" in done.stderr
+    assert ask_head(cluster, gone) == "no_such_table"
+    # A silent origin that the tier knows, though by its number, stops nobody.
+    listed = f"--origins={','.join(by_name(stays, third))}"
+    assert "ticks" in cluster.run("tables", listed).stdout
 
 
 def test_lone_origins_without_an_address_of_their_own_are_told_apart(make_tier):
@@ -244,18 +257,17 @@ def test_lone_origins_without_an_address_of_their_own_are_told_apart(make_tier):
     def latest():
         return cluster.host.query("SELECT count(*) FROM ticks")
 
-    spare.stop()
-    cluster.host.restart(origins=[cluster.origin.address, spare.address])
-    for _ in range(2):
-        wait_until(lambda: "rows" in latest(), "an answer")
-        cluster.origin.restart()
-    cluster.origin.stop()
-    spare.start()
-    assert latest()["reason"] == "latest_unconfirmed"
-
     spare.destroy()
+    cluster.host.restart(origins=[cluster.origin.address, spare.address])
+    assert "was never in one tier with" in latest()["message"]
+
+    cluster.origin.stop()
     shutil.copytree(cluster.origin.data, spare.data)
     spare.start()
+    for _ in range(2):
+        cluster.origin.restart()
+        wait_until(lambda: "rows" in latest(), "an answer")
+    cluster.origin.stop()
     wait_until(lambda: "rows" in latest(), "the host to follow the origin to the other machine")
 
 
