@@ -49,6 +49,11 @@ Error Exhausted(const std::vector<Error>& failures, size_t answered) {
       return failure;
     }
   }
+  if (std::ranges::all_of(failures, IsAboutItsDisk)) {
+    return Fail(Code::kUnavailable, Reason::kOriginsUnreachable,
+                "no origin is fit to serve ({}); see `lacuna cluster status`",
+                ListCauses(failures));
+  }
   return Fail(Code::kUnavailable, Reason::kOriginsUnreachable,
               "can't reach an origin ({}); check the network and `lacuna cluster status`",
               ListCauses(failures));

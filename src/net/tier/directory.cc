@@ -56,8 +56,7 @@ Task<Result<RosterPtr>> Directory::AfterFailure(RosterPtr tried, Error failure, 
     co_return failure;
   }
   LACUNA_CO_ASSIGN(const RosterPtr fresh, co_await Refresh(std::move(limit)));
-  const bool may_have_moved = code == Code::kMissing && fresh->addresses.size() > kCopies;
-  if (fresh->revision != tried->revision || may_have_moved) co_return fresh;
+  if (fresh->revision != tried->revision || code == Code::kMissing) co_return fresh;
   co_return failure;
 }
 

@@ -20,7 +20,8 @@ class Directory {
   // The same, but blocks.
   Result<RosterPtr> Current(const Limit& limit);
   // For a call that has failed with `tried`. Gives `failure` back, unless the tier has changed
-  // since, or may have moved a blob up the ranking while the call walked down it.
+  // since, or a blob was absent. That may have moved up the ranking while the call walked down it,
+  // and an origin that is asked for it first says whether its disk is the cause.
   Task<Result<RosterPtr>> AfterFailure(RosterPtr tried, Error failure, Limit limit);
   // Asks now, and adopts the answer.
   Task<Result<Membership>> Fetch(Limit limit);

@@ -116,7 +116,25 @@ net::Task<Status> Downloads::GetMetadata(net::AsyncExchange& exchange, const net
   LACUNA_CO_ASSIGN(const std::vector<BlobId> blobs, net::DecodeBlobs(body));
   const auto header = exchange.request().headers.Find(net::kColumnsHeader);
   const Columns columns = header ? net::DecodeColumnNames(*header) : std::nullopt;
-  co_return co_await SendStream(exchange, {}, WriteMetadata(exchange, route.table, blobs, columns));
+  MetadataCache::Item first;
+  if (!blobs.empty()) {
+    first = co_await Find(exchange, route.table, blobs.front(), columns);
+    if (!first) LACUNA_CO_TRY(co_await CheckDiskAt(exchange, route.table, blobs.front()));
+  }
+  co_return co_await SendStream(
+      exchange, {}, WriteMetadata(exchange, route.table, blobs, columns, std::move(first)));
+}
+
+net::Task<Status> Downloads::CheckDiskAt(net::AsyncExchange& exchange, const std::string& table,
+                                         BlobId blob) {
+  co_return co_await Blocking(exchange, [&] { return core_.store().CheckDiskAt(table, blob); });
+}
+
+net::Task<MetadataCache::Item> Downloads::Find(net::AsyncExchange& exchange,
+                                               const std::string& table, BlobId blob,
+                                               const Columns& columns) {
+  if (columns && blob.kind == BlobKind::kFile) return FindProof(exchange, table, blob, *columns);
+  return FindWhole(exchange, table, blob);
 }
 
 net::Task<MetadataCache::Item> Downloads::FindWhole(net::AsyncExchange& exchange,
@@ -146,8 +164,8 @@ net::Task<MetadataCache::Item> Downloads::FindProof(net::AsyncExchange& exchange
 }
 
 net::Task<Status> Downloads::WriteMetadata(net::AsyncExchange& exchange, const std::string& table,
-                                           const std::vector<BlobId>& blobs,
-                                           const Columns& columns) {
+                                           const std::vector<BlobId>& blobs, const Columns& columns,
+                                           MetadataCache::Item first) {
   std::string small_items;  // Gathered, so that a page does not cost a packet.
   uint64_t reply_bytes = 0;
   for (const BlobId& blob : blobs) {
@@ -155,12 +173,8 @@ net::Task<Status> Downloads::WriteMetadata(net::AsyncExchange& exchange, const s
       net::AppendMetadataItem(small_items, {net::ItemState::kAskAgain, {}});
       continue;
     }
-    MetadataCache::Item item;
-    if (columns && blob.kind == BlobKind::kFile) {
-      item = co_await FindProof(exchange, table, blob, *columns);
-    } else {
-      item = co_await FindWhole(exchange, table, blob);
-    }
+    MetadataCache::Item item = std::exchange(first, nullptr);
+    if (&blob != blobs.data()) item = co_await Find(exchange, table, blob, columns);
     if (!item) {
       net::AppendMetadataItem(small_items, {net::ItemState::kNotHere, {}});
       continue;
@@ -243,6 +257,10 @@ net::Task<Status> Downloads::ReadRanges(net::AsyncExchange& exchange, const net:
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kBatchBytesMax));
   LACUNA_CO_ASSIGN(const std::vector<net::FileRange> asked, net::DecodeRanges(body));
   const auto found = co_await FindRanges(exchange, route.table, asked);
+  if (!found.empty() && !found.front()) {
+    const BlobId first{BlobKind::kFile, asked.front().file};
+    LACUNA_CO_TRY(co_await CheckDiskAt(exchange, route.table, first));
+  }
   std::vector<bool> present;
   std::vector<Located> ranges;
   uint64_t reply_bytes = 0;

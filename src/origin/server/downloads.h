@@ -69,8 +69,14 @@ class Downloads {
   net::Task<Status> Write(net::AsyncExchange& exchange, std::string_view bytes);
   net::Task<Status> WritePaced(net::AsyncExchange& exchange, std::string_view bytes);
   net::Task<Status> WriteMetadata(net::AsyncExchange& exchange, const std::string& table,
-                                  const std::vector<BlobId>& blobs, const Columns& columns);
+                                  const std::vector<BlobId>& blobs, const Columns& columns,
+                                  MetadataCache::Item first);
+  // A client asks again for what was absent, so it is enough to check a request's first blob.
+  net::Task<Status> CheckDiskAt(net::AsyncExchange& exchange, const std::string& table,
+                                BlobId blob);
   // Null if this origin has no good copy.
+  net::Task<MetadataCache::Item> Find(net::AsyncExchange& exchange, const std::string& table,
+                                      BlobId blob, const Columns& columns);
   net::Task<MetadataCache::Item> FindWhole(net::AsyncExchange& exchange, const std::string& table,
                                            BlobId blob);
   net::Task<MetadataCache::Item> FindProof(net::AsyncExchange& exchange, const std::string& table,

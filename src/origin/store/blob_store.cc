@@ -256,6 +256,20 @@ Result<std::string> BlobStore::ReadMetadata(const std::string& table, const Blob
   return bytes;
 }
 
+Status BlobStore::CheckDiskAt(const std::string& table, const BlobId& blob) {
+  const auto open = OpenBlob(table, blob);
+  Status read = open.status();
+  if (open) {
+    const auto bytes = ReadChecked(**open, blob);
+    if (!bytes && bytes.error().code == Code::kIo) read = bytes.error();
+  } else if (open.error().reason == Reason::kNotHere) {
+    read = file_system_.Stat(folder_ / kBlobsFolder).status();
+  }
+  if (read) return {};
+  return Fail(Code::kUnavailable, Reason::kDiskError, "its disk can't be read ({})",
+              read.error().message);
+}
+
 std::shared_ptr<const BlobStore::OpenFile> BlobStore::FindOpen(const std::string& table,
                                                                const BlobId& blob) {
   const MutexLock lock(open_mutex_);

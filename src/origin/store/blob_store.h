@@ -94,6 +94,10 @@ class BlobStore {
   // Which of `blobs` are durably here, and not known to be damaged.
   std::vector<bool> Hold(const std::string& table, std::span<const BlobId> blobs);
 
+  // For a blob that could not be served. Fails if that is the disk's fault, so that a client does
+  // not take the blob for lost. The error is as that of Pulse::health().
+  Status CheckDiskAt(const std::string& table, const BlobId& blob);
+
   // A page, a root or a file's footer, checked against its digest.
   Result<std::string> ReadMetadata(const std::string& table, const BlobId& blob);
   Result<std::shared_ptr<const OpenFile>> OpenBlob(const std::string& table, const BlobId& blob);
