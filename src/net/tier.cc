@@ -519,6 +519,8 @@ uint32_t Tier::Crowd() const { return state_->origins.Crowd(); }
 
 Duration Tier::RoundTrip() const { return state_->origins.RoundTrip(); }
 
+bool Tier::IsWell(const Address& origin) const { return state_->origins.IsWell(origin); }
+
 bool Tier::AnyOriginDown() const { return state_->origins.AnyDown(); }
 
 TierStats Tier::stats() const {

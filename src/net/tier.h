@@ -202,6 +202,8 @@ class Tier {
   uint32_t Crowd() const;
   // To the nearest origin, with no queue on the way. Zero until one has answered.
   Duration RoundTrip() const;
+  // Whether it is worth waiting for, as far as this node and the tier know.
+  bool IsWell(const Address& origin) const;
   // Whether some origin has lately failed to answer, and has not answered since.
   bool AnyOriginDown() const;
   TierStats stats() const;

@@ -9,8 +9,10 @@
 #include "base/result_testing.h"
 #include "net/net_testing.h"
 #include "net/placement.h"
+#include "net/seeds_wire.h"
 #include "net/tier/mock_origin_testing.h"
 #include "net/transport/race.h"
+#include "net/wellness_wire.h"
 
 namespace lacuna::net {
 namespace {
@@ -186,6 +188,25 @@ TEST_F(TierTest, PausedOriginIsAskedOnlyOnce) {
   EXPECT_EQ(origins_[0]->Calls(Call::kHead).size(), 1);
 }
 
+TEST_F(TierTest, LatestFindsTheOneOriginOf48ThatAnswers) {
+  StartTier(48);
+  ASSERT_OK(tier_->GetMembership());
+  for (size_t i = 0; i + 1 < origins_.size(); ++i) origins_[i]->Set(Paused());
+  EXPECT_OK(tier_->Latest("ticks", {}, {After(60s)}));
+}
+
+TEST_F(TierTest, OriginThatTheTierFindsSlowIsNotAsked) {
+  options_.hedge_delay = 1h;
+  StartTier(3);
+  AddFile(40, 200'000);
+  origins_[0]->SetWord("", origins_[1]->address().ToString());
+  origins_[1]->Set(Paused());
+  ASSERT_OK(ReadAll());
+  ASSERT_OK(tier_->Latest("ticks", {}));
+  EXPECT_TRUE(origins_[1]->Calls(Call::kReadRanges).empty());
+  EXPECT_TRUE(origins_[1]->Calls(Call::kHead).empty());
+}
+
 TEST_F(TierTest, LateHeadIsUsedAndSilenceEndsAtTheDeadline) {
   options_.stall_timeout = 100ms;
   StartTier(1);
@@ -263,6 +284,44 @@ TEST_F(TierTest, ReadWalksTheWholeRankingBeforeItGivesUp) {
   ranges_ = {ranges_.back()};
   Rank(lost)[6]->Kill();
   EXPECT_EQ(ReadAll().error().code, Code::kUnavailable);
+}
+
+TEST_F(TierTest, ReadKeepsToItsOwnSiteWhileThatHasTheBytes) {
+  options_.hedge_delay = 1h;
+  options_.site = "site-1";
+  StartTier(6);
+  for (size_t i = 0; i < origins_.size(); ++i) {
+    membership_.members[i].labels.site = std::format("site-{}", i % 3);
+  }
+  Grow(6);
+  const auto far_reads = [&] {
+    return CountCalls(Call::kReadRanges) - origins_[1]->Calls(Call::kReadRanges).size() -
+           origins_[4]->Calls(Call::kReadRanges).size();
+  };
+  for (int i = 0; i < 10; ++i) AddFile(4, 200'000);
+  ASSERT_OK(ReadAll());
+  EXPECT_EQ(far_reads(), 0);
+  origins_[1]->Kill();
+  origins_[4]->Kill();
+  ASSERT_OK(ReadAll());
+  EXPECT_GT(far_reads(), 0);
+}
+
+TEST_F(TierTest, DataIsCalledLostWithoutWaitingOutTheOriginsThatAreDown) {
+  StartTier(8);
+  const std::vector<MockOrigin*> rank = Rank(AddFile(1, 1000));
+  Prefer(*rank.back());
+  std::vector<std::string> down;
+  for (MockOrigin* origin : std::span(rank).first(4)) {
+    origin->Set(Paused());
+    down.push_back(origin->address().ToString());
+  }
+  for (MockOrigin* origin : rank) origin->SetWord(JoinAddresses(down));
+  ASSERT_OK(tier_->GetMembership());
+  const Error error = ReadAll().error();
+  EXPECT_EQ(error.reason, Reason::kOriginsUnreachable);
+  EXPECT_NE(error.message.find("the data is lost unless one of the 4 of 8"), std::string::npos)
+      << error.message;
 }
 
 TEST_F(TierTest, ReadFindsOriginsThatJoinedLater) {
@@ -483,6 +542,29 @@ TEST_F(TierTest, AnOwnerThatTheTierCannotReachIsAskedOnlyIfNeeded) {
   rank[3]->Set(Refusing(Code::kNoSpace, Reason::kDiskFull));
   ASSERT_OK(Put("file"));
   EXPECT_TRUE(rank[0]->Has(ids[0].digest));
+}
+
+TEST_F(TierTest, UploadLeavesAnOriginThatTheTierComesToFindSlow) {
+  options_.ping_timeout = 1h;
+  StartTier(4);
+  const Digest id = Sha256("file");
+  const std::vector<MockOrigin*> rank = Rank(id);
+  Prefer(*rank[3]);
+  rank[0]->Set(Paused());
+  for (MockOrigin* origin : rank) origin->SetWord("", rank[0]->address().ToString());
+  ASSERT_OK(Put("file"));
+  EXPECT_EQ(PlacesOf(id), (std::vector<size_t>{1, 2, 3}));
+}
+
+TEST_F(TierTest, OriginThatIsUnwellItselfIsNotBelievedAboutOthers) {
+  options_.ping_timeout = 1h;
+  StartTier(4);
+  const Digest id = Sha256("file");
+  const std::vector<MockOrigin*> rank = Rank(id);
+  rank[2]->SetWord(rank[0]->address().ToString(), std::string(kSelf));
+  Prefer(*rank[2]);
+  ASSERT_OK(Put("file"));
+  EXPECT_EQ(PlacesOf(id), (std::vector<size_t>{0, 1, 3}));
 }
 
 TEST_F(TierTest, UnreadableFileIsTheCallersError) {

@@ -123,7 +123,8 @@ CLI::App& AddTableCommand(CLI::App& app, const std::string& name, const std::str
 
 CLI::Option* AddIdOption(CLI::App& command, std::string& id) {
   return command
-      .add_option("--id", id, "Name the commit, so that no retry from any machine applies it twice")
+      .add_option("--id", id,
+                  "Name this run, so that a retry prints its outcome and changes nothing")
       ->type_name("ID");
 }
 
@@ -133,8 +134,9 @@ void AddJobsSetting(CLI::App& command, TableArguments& arguments) {
 }
 
 void AddStateDirSetting(CLI::App& command, TableArguments& arguments) {
-  Setting(command, "state-dir", arguments.state_dir,
-          "Where an interrupted command is remembered (default: ~/.local/state/lacuna)");
+  Setting(
+      command, "state-dir", arguments.state_dir,
+      "Where files that were read are remembered, to save time (default: ~/.local/state/lacuna)");
 }
 
 void AddTempDirSetting(CLI::App& command, TableArguments& arguments) {

@@ -102,7 +102,7 @@ void Copies::NoteOutcome(size_t origin, Outcome outcome) {
     return;
   }
   // A busy origin gives a certificate one turn at a time, and to wait for our own is no overload.
-  // Origins up to 0.2.0 don't say so, and then only their deliveries to this node show it.
+  // Its word shows that, and so do its deliveries to this node.
   if (outcome.behind_own) served_at_ = carrier_.now();
   const Repute repute = carrier_.ReputeOf(origin);
   const Deadline served_at = std::max(served_at_, repute.delivered_at);
@@ -127,8 +127,8 @@ Error Copies::Unobtainable(uint32_t piece) const {
   if (unheard > 0) {
     return Fail(Code::kUnavailable, Reason::kOriginsUnreachable,
                 "no origin that answers has a good copy of {}, so the data is lost unless one of "
-                "the {} of {} that are down "
-                "comes back with it{}; see `lacuna cluster status`",
+                "the {} of {} that are down comes back with it{}; see `lacuna cluster status` and "
+                "`lacuna lost`",
                 carrier_.NameOf(piece), unheard, members_.size(),
                 failures.empty() ? "" : " (" + ListCauses(failures) + ")");
   }
@@ -137,7 +137,8 @@ Error Copies::Unobtainable(uint32_t piece) const {
                 "every copy of {} that the origins gave is damaged; see `lacuna cluster status`",
                 carrier_.NameOf(piece));
   }
-  return Fail(Code::kMissing, Reason::kNotHere, "no origin has {}; see `lacuna cluster status`",
+  return Fail(Code::kMissing, Reason::kNotHere,
+              "no origin has {}; see `lacuna cluster status` and `lacuna lost`",
               carrier_.NameOf(piece));
 }
 

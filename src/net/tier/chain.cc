@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <set>
+#include <tuple>
 
 #include "net/tier/spread.h"
 #include "net/transport/race.h"
@@ -133,14 +134,19 @@ class Chain {
     return link != nullptr && link->state == state;
   }
 
-  // The last seat's link that is in this state, and at this site if one is given.
-  const ChainLink* Last(ChainLink::State state, const std::string* site = nullptr) const {
-    const ChainLink* last = nullptr;
+  // The link from which `member` is best supplied, or null. The file then crosses to each site
+  // once, and from this node's site, so that no third site's trouble holds it up.
+  const ChainLink* SourceFor(size_t member) const {
+    const auto merit = [&](const ChainLink* link) {
+      return std::tuple(SiteOf(link->member) == SiteOf(member), !IsFar(link->member),
+                        link->state == ChainLink::State::kDurable);
+    };
+    const ChainLink* best = nullptr;
     for (const Seat& seat : seats_) {
-      if (Is(seat.link, state) && (site == nullptr || SiteOf(seat.member) == *site))
-        last = seat.link;
+      if (seat.link == nullptr || !origins_.IsWell(AddressOf(seat.member))) continue;
+      if (best == nullptr || merit(seat.link) >= merit(best)) best = seat.link;
     }
-    return last;
+    return best;
   }
 
   Deadline Plan() {
@@ -154,8 +160,8 @@ class Chain {
     for (Seat& seat : seats_) {
       if (seat.link == nullptr) seat.link = Supplied(seat.member);
     }
-    if (Last(ChainLink::State::kRunning) != nullptr)
-      return IsWatched() ? After(kTick) : Deadline::max();
+    const auto runs = [](const Seat& seat) { return Is(seat.link, ChainLink::State::kRunning); };
+    if (std::ranges::any_of(seats_, runs)) return After(IsWatched() ? kTick : kPeriod);
     if (seats_.size() == copies_) verdict_ = Status();
     race_.Settle();
     return Deadline::max();
@@ -179,14 +185,9 @@ class Chain {
   ChainLink* Supplied(size_t member) {
     const Supply supply = parcel_.size < kPassedOnBytesMin ? Supply::kDirect : supplies_[member];
     if (supply == Supply::kDirect) return Start(member, nullptr);
-    // The file crosses to each site once.
-    const std::string* site = &SiteOf(member);
-    if (!Last(ChainLink::State::kDurable, site) && !Last(ChainLink::State::kRunning, site))
-      site = nullptr;
-    if (const ChainLink* holder = Last(ChainLink::State::kDurable, site))
-      return Start(member, holder);
-    const ChainLink* running = Last(ChainLink::State::kRunning, site);
-    return running != nullptr && supply == Supply::kFromAHolder ? nullptr : Start(member, running);
+    const ChainLink* source = SourceFor(member);
+    const bool waits = supply == Supply::kFromAHolder && Is(source, ChainLink::State::kRunning);
+    return waits ? nullptr : Start(member, source);
   }
 
   ChainLink* Start(size_t member, const ChainLink* source) {
@@ -233,9 +234,7 @@ class Chain {
     Supply& supply = supplies_[link.member];
     const bool passed_on = link.source != nullptr;
     if (outcome.left && left_.insert(link.member).second) return;
-    if (passed_on && outcome.error.reason == Reason::kNoSuchCall) {
-      supply = Supply::kDirect;
-    } else if (passed_on && outcome.error.reason == Reason::kSourceFailed) {
+    if (passed_on && outcome.error.reason == Reason::kSourceFailed) {
       supply = supply == Supply::kAsItArrives ? Supply::kFromAHolder : Supply::kDirect;
     } else if (outcome.kind != Kind::kFinal) {
       causes_[link.member] = outcome.error.message;
@@ -267,8 +266,11 @@ class Chain {
   }
 
   void Review(Seat& seat) {
-    if (!Is(seat.link, ChainLink::State::kRunning) || parcel_.size < kJudgedBytesMin) return;
+    if (!Is(seat.link, ChainLink::State::kRunning)) return;
     ChainLink& link = *seat.link;
+    const bool needs_source = link.source != nullptr && Left(link) > 0;
+    if (needs_source && !origins_.IsWell(AddressOf(link.source->member))) return End(link);
+    if (parcel_.size < kJudgedBytesMin) return;
     const Address& origin = AddressOf(seat.member);
     if (seat.trial.challenger != nullptr) {
       Judge(seat);

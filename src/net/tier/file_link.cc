@@ -95,13 +95,11 @@ Task<> FileLink::Watch() {
   const std::string body = ToJson(ProgressRequest{parcel_.table, name_});
   const Request request{.method = "POST", .target = std::string(kProgressPath), .body = body};
   const CallOptions options{.stop = ended_.get_token()};
-  while (!origin_is_mute_ && received_bytes_ < parcel_.size) {
+  while (received_bytes_ < parcel_.size) {
     const bool wanted = co_await SleepUntil(After(kWatchInterval), options.stop);
     if (!wanted) break;
     Response response;
-    const Outcome outcome =
-        co_await origins_.Send(origin_, request, CollectInto(response, kProgressBytesMax), options);
-    origin_is_mute_ = outcome.error.reason == Reason::kNoSuchCall;
+    co_await origins_.Send(origin_, request, CollectInto(response, kProgressBytesMax), options);
     if (const auto reply = FromJson<ProgressReply>(response.body); reply.ok()) {
       received_bytes_ = std::clamp(reply->received_bytes, received_bytes_, parcel_.size);
     }

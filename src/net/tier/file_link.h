@@ -42,7 +42,7 @@ class FileLink {
 
   const std::string& name() const { return name_; }
   // As the origin last said. What was sent would count the sockets' buffers, which hold megabytes.
-  uint64_t received_bytes() const { return origin_is_mute_ ? sent_bytes_ : received_bytes_; }
+  uint64_t received_bytes() const { return received_bytes_; }
 
  private:
   Task<Outcome> Put(Limit limit, bool has_stand_in);
@@ -58,7 +58,6 @@ class FileLink {
   std::stop_source ended_;
   uint64_t sent_bytes_ = 0;
   uint64_t received_bytes_ = 0;
-  bool origin_is_mute_ = false;  // Its release has no call for progress.
 };
 
 }  // namespace lacuna::net

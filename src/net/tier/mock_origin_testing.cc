@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "net/chain_wire.h"
 #include "net/moment_wire.h"
 #include "net/net_testing.h"
 #include "net/outcome.h"
@@ -95,7 +96,10 @@ std::vector<Deadline> MockOrigin::Calls(Call call) const {
 void MockOrigin::Serve(BlockingExchange& exchange) {
   const Result<Route> parsed = ParseRoute(exchange.request().method, exchange.request().Path());
   if (!parsed.ok()) {
-    const Error& error = parsed.error();
+    const Error error =
+        exchange.request().Path() == kCopyPath
+            ? Fail(Code::kUnavailable, Reason::kSourceFailed, "mocks do not reach each other")
+            : parsed.error();
     return static_cast<void>(exchange.Respond({HttpStatusOf(error), {}, EncodeError(error)}));
   }
   const Route& route = *parsed;

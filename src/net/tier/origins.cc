@@ -1,5 +1,7 @@
 #include "net/tier/origins.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -79,8 +81,13 @@ Task<Outcome> Origins::Send(Address origin, Request request, ResponseSink sink,
   ++counters_.requests;
   bool repeated = false;
   options.on_repeat = [&repeated] { repeated = true; };
+  const std::string target = request.target;
+  const Deadline began = Clock::now();
   const Status status =
       co_await client_.AsyncCall(origin, std::move(request), std::move(router), options);
+  spdlog::debug("{}:{}{} took {:.3f} s: {}", origin.host, origin.port, target,
+                Seconds(Clock::now() - began),
+                status.ok() ? std::to_string(refusal.status) : status.error().message);
   if (!status.ok() && options.stop.stop_requested()) {
     co_return Outcome{Outcome::Kind::kFinal, Cancelled()};
   }

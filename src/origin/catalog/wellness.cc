@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration kWaitMax = 500ms;  // Longer than a lost packet takes to be sent again.
 constexpr Duration kSyncTimeMax = 100ms;
 constexpr int kTimesTheOthers = 4;
+// Where half of the packets are lost, about half of the pings are late.
+constexpr int kShareOfAPlace = 3;
 constexpr Duration kReviewInterval = 50ms;
 
 Duration Median(const std::map<std::string, Duration>& times) {
@@ -28,6 +30,21 @@ Duration Bound(const std::map<std::string, Duration>& times, Duration least) {
 }
 
 }  // namespace
+
+void Wellness::SetMembers(std::span<const net::Member> members) {
+  std::map<std::pair<std::string, std::string>, std::vector<std::string>> places;
+  for (const net::Member& member : members) {
+    const net::Labels& labels = member.labels;
+    if (!labels.site.empty()) places[{labels.site, ""}].push_back(member.address);
+    if (!labels.rack.empty()) places[{labels.site, labels.rack}].push_back(member.address);
+  }
+  places_.clear();
+  for (auto& [name, origins] : places) {
+    // Those at this origin's own place share the way to it.
+    if (std::ranges::count(origins, self_) == 0) places_.push_back(std::move(origins));
+  }
+  next_review_ = {};
+}
 
 void Wellness::NoteAsked(const std::string& origin, Deadline now) {
   std::optional<Deadline>& asked = pings_[origin].asked;
@@ -89,6 +106,13 @@ void Wellness::Review(Deadline now) {
     if (waits[origin] > wait_max) pings.kept_waiting = true;
     if (pings.kept_waiting || KeepsAnsweringLate(origin)) unwell_.insert(origin);
   }
+  std::set<std::string> cut_off;
+  for (const std::vector<std::string>& place : places_) {
+    const auto late = std::ranges::count_if(place, [&](auto& of) { return unwell_.contains(of); });
+    if (late >= 2 && kShareOfAPlace * late >= std::ssize(place))
+      cut_off.insert(place.begin(), place.end());
+  }
+  unwell_.merge(cut_off);
   const Duration sync_time_max = Bound(sync_times_, kSyncTimeMax);
   for (const auto& [origin, time] : sync_times_) {
     if (time > sync_time_max) unwell_.insert(origin);

@@ -4,10 +4,13 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/clock.h"
+#include "net/wire.h"
 #include "origin/catalog/punctuality.h"
 
 namespace lacuna::origin {
@@ -15,11 +18,13 @@ namespace lacuna::origin {
 // An origin is unwell from the moment that it keeps a ping waiting, until it has answered a few in
 // time, and for as long as its disk is slow. Each is compared with the others, so nobody is blamed
 // for a stall of the one who asks, or of a disk that all share. One that refuses connections costs
-// nobody a wait, and is no concern here. Not thread-safe.
+// nobody a wait, and is no concern here. If several at one site or rack keep pings waiting, the way
+// there is taken to be the cause, and all of them are unwell. Not thread-safe.
 class Wellness {
  public:
   explicit Wellness(std::string self) : self_(std::move(self)) {}
 
+  void SetMembers(std::span<const net::Member> members);
   void NoteAsked(const std::string& origin, Deadline now);
   // Its ping was answered, or has timed out, after this long. Absent: it was refused.
   void NoteEnded(const std::string& origin, std::optional<Duration> took);
@@ -45,6 +50,7 @@ class Wellness {
   void Review(Deadline now);
 
   const std::string self_;
+  std::vector<std::vector<std::string>> places_;  // The members of each site and of each rack.
   Punctuality punctuality_;
   std::map<std::string, Pings> pings_;
   std::map<std::string, Duration> sync_times_;

@@ -63,6 +63,17 @@ TEST_F(WellnessTest, OriginThatRestartsStartsAfresh) {
   EXPECT_EQ(Unwell(), Names());
 }
 
+TEST_F(WellnessTest, TwoThatAreLateInOneRackSpeakForIt) {
+  std::vector<net::Member> members;
+  for (const char* origin : {"a", "b", "quiet"}) members.push_back({origin, false, {.rack = "1"}});
+  for (const char* origin : {"c", "far", "self"}) members.push_back({origin, false, {.rack = "2"}});
+  wellness_.SetMembers(members);
+  Round({{"a", 2s}, {"quiet", 1ms}});
+  EXPECT_EQ(Unwell(), Names{"a"});
+  Round({{"b", 2s}, {"quiet", 1ms}});
+  EXPECT_EQ(Unwell(), (Names{"a", "b", "quiet"}));
+}
+
 TEST_F(WellnessTest, DiskIsSlowOnlyBesideTheOthers) {
   for (const char* origin : {"a", "b", "c"}) wellness_.NoteSyncTime(origin, 1s);
   EXPECT_EQ(Unwell(), Names());

@@ -10,7 +10,9 @@ namespace lacuna::origin {
 net::Headers WithWord(Core& core, net::Headers headers) {
   const Peers& peers = core.peers();
   auto [down, slow] = peers.unwell();
-  if (slow.erase(peers.self()) > 0 || peers.IsLateItself()) {
+  // If most seem unwell from here, the trouble is probably here.
+  const bool is_outnumbered = 2 * (down.size() + slow.size()) > peers.placement()->members().size();
+  if (slow.erase(peers.self()) > 0 || is_outnumbered || peers.IsLateItself()) {
     slow.emplace(net::kSelf);
   }
   headers.Add(std::string(net::kDownHeader), net::JoinAddresses({down.begin(), down.end()}));

@@ -64,6 +64,7 @@ std::set<std::string> FirstOfEachSchema(std::span<const InputFile> inputs, size_
 struct Spreader::State {
   // What one origin last said.
   struct Origin {
+    net::Address address;
     uint64_t revision = 0;
     uint64_t hosts_fetching = 0;
     net::ColumnCounts followed;
@@ -71,13 +72,14 @@ struct Spreader::State {
 
   explicit State(net::Tier& to) : tier(to), link(to) {}
 
-  bool AllTold() const {
-    return origins &&
-           std::ranges::all_of(*origins, [&](auto& of) { return of.revision == revision; });
+  // Those that are unwell are told too, but not waited for.
+  bool AllHave(uint64_t least) const {
+    return origins && std::ranges::all_of(*origins, [&](const Origin& origin) {
+             return origin.revision >= least || !tier.IsWell(origin.address);
+           });
   }
-  bool AllHeard() const {
-    return origins && std::ranges::all_of(*origins, [](auto& of) { return of.revision > 0; });
-  }
+  bool AllTold() const { return AllHave(revision); }
+  bool AllHeard() const { return AllHave(1); }
   net::ColumnCounts Followed() const {
     net::ColumnCounts followed;
     for (const Origin& origin : origins.value_or(std::vector<Origin>())) {
@@ -258,7 +260,8 @@ void Spreader::Run(const std::stop_token& stop) {
       found.ok() ? *std::move(found) : std::vector<net::Address>();
   {
     const MutexLock lock(mutex_);
-    state_->origins.emplace(origins.size());
+    auto& all = state_->origins.emplace();
+    for (const net::Address& address : origins) all.push_back({.address = address});
     changed_.notify_all();
   }
   // A thread for each, so that a silent origin delays only its own hosts.
