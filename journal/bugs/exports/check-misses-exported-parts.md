@@ -13,5 +13,5 @@ showed that a later compaction hid them, so it now looks inside that too.
 **Test.** `test_the_parts_of_an_exported_file_are_found_beside_it` and `test_their_bytes_in_another_folder_are_no_doubles` in
 tests/e2e/compatibility/test_kept_values.py.
 
-**Still open.** If 0.2.0 sorted a file as it published it, the export has other bytes and names no original, so only the rows could
-tell. `test_check_finds_originals_beside_their_sorted_exports` in tests/e2e/publish/test_open_exports.py is expected to fail.
+**What nothing records.** If 0.2.0 sorted a file as it published it, the export has other bytes and names no original, so only the rows could
+tell. The changelog lists that among the things to check.

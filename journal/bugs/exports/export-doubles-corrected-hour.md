@@ -11,6 +11,6 @@ keeps them: publish the export with `--replace-all`.
 
 **Cost.** Times tell a reused name from a correction only in a table that has them, and without late rows. In any other, a
 nightly archive whose days reuse their names is refused until it gives `--allow-duplicates`. That was so before if the day had
-lost no row. We keep it, since the bug doubled rows in silence. tests/e2e/publish/test_open_exports.py shows it.
+lost no row. We keep it, since the bug doubled rows in silence. tests/e2e/publish/test_exports_in_doubt.py shows it.
 
 **Test.** tests/e2e/publish/test_exports_of_corrections.py.

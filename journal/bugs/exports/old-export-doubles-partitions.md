@@ -13,7 +13,7 @@ bounds. Once either was merged or sorted by 0.2.0, nothing ties the two together
 
 A second tester showed that the rows are still doubled if the column was renamed before the export, if the folder escapes its name, or if
 a plain folder also starts with a column's name and a dash. The fix guesses one earlier name. Matching the table's own folders instead was
-not tried, and these cases are expected failures in the same file.
+not tried, and the changelog lists these cases among the things to check.
 
 **Cost.** One more lookup of a name for each new file in such a folder.
 

@@ -7,7 +7,7 @@ the hour was empty again, it counted as a file that was published already, whose
 
 **Fix.** With `--delete-where`, a file with no rows gives way to a new one of its name, and a new file with no rows has
 none to lose. A second tester showed that a used list of only empty files then deleted again, so some file must be new. An empty
-file that was merged with another day's still keeps its name (tests/e2e/publish/test_open_exports.py), as only a new merged file can
+file that was merged with another day's still keeps its name, as only a new merged file can
 lose a part.
 
 **Test.** tests/e2e/publish/test_replacing_empty_hours.py.

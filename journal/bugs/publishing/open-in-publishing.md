@@ -18,6 +18,6 @@ Independent testers (models) found these. Each has a test in `tests/e2e/publish/
 | A new day takes the old one's place if its late rows go back over twice the window's length, and another feed closes later | [Bounds don't say](new-day-with-expiry-or-late-rows.md) where most rows are. Reading the times themselves was not tried. |
 | If the first timestamp is an expiry, a new day that lacks the latest one takes the old day's place, and one under a name that `--based-on` freed is refused | It has the bounds of a corrected forecast that was loaded later. [An attempt](new-day-with-expiry-or-late-rows.md) doubled rows. |
 | Without times, undoing a guarded correction from its folder is refused if some column has left its range | Any column may be the time. A window's step from `x = 1` to `x = 3` has the same commands and bounds, and undoing that must not bring the old day back. |
-| A folder of exports is refused once the table has been replaced by an export of its own from between two deletions | The table no longer has that state of the file, so it is just like another table's export, [whose deletion may have been rolled back](rolled-back-deletion-missing-from-copy.md). Its test is in `tests/e2e/publish/test_open_exports.py`. |
+| A folder of exports is refused once the table has been replaced by an export of its own from between two deletions | The table no longer has that state of the file, so it is just like another table's export, [whose deletion may have been rolled back](rolled-back-deletion-missing-from-copy.md). Its test is in `tests/e2e/publish/test_exports_in_doubt.py`. |
 | A window that removes two days keeps the second, if only the first has left its folder | The first counts as an older day, though the same command takes it out. Files that leave for good should not count. Not tried. |
 | Undoing a correction from its folder leaves neither state after a `--replace-all` | Only a file's last arrival is noted. [A wider refusal](undone-correction-from-its-folder.md) stopped sound jobs, and was undone. |
