@@ -311,3 +311,29 @@ def test_a_list_outlasts_a_second_rollback_only_to_the_same_column(
         assert values(cluster, table, "y") == [1, 3]
     else:
         assert "stage it again" in refusal(cluster, "commit", tmp_path / "list")
+
+
+@pytest.mark.parametrize("guard", ["--based-on", "--if-latest"])
+def test_a_retry_needs_no_tag_that_guards_its_command(cluster, table, file, guard):
+    name = f"guard{guard}"
+    cluster.publish(table, file("a", 1))
+    cluster.run("tag", name, table)
+    job = ("publish", table, file("a", 2), "--replace=a.parquet", guard, name)
+    lose_token(cluster, *job)
+    cluster.run("tag", name, "--remove")
+    assert number_of(repeated(cluster, *job)) == 2
+    assert "no longer a tag" in refusal(cluster, *job)
+
+
+def test_the_retry_of_a_replaced_folder_takes_no_later_file(cluster, table, tmp_path):
+    def part(x):
+        return write(tmp_path / f"{x}/day=5/{x}.parquet", x=[x]).parent.parent
+
+    cluster.publish(table, part(1))
+    job = ("publish", table, part(2), "--replace=day=5/")
+    lose_token(cluster, *job)
+    cluster.publish(table, part(3))
+    again, _ = advised_flags(cluster, *job)
+    assert values(cluster, table) == [2, 3]
+    cluster.run(*job, again)
+    assert values(cluster, table) == [2]
