@@ -33,6 +33,9 @@ using LinkPtr = std::shared_ptr<EtcdLink>;
 // How long a call may be silent before other members are tried as well. Short, so that a paused
 // member and the election after it fit in a host's five seconds.
 constexpr Duration kProbeSilence = std::chrono::seconds(1);
+// The same for a new link, until each member has been tried. One that loses packets then seldom
+// wins.
+constexpr Duration kDialSilence = std::chrono::milliseconds(200);
 constexpr Duration kCallSilence = std::chrono::seconds(2);
 constexpr Duration kSilenceMax = std::chrono::seconds(4);
 constexpr Duration kTimeout = std::chrono::seconds(5);
@@ -87,7 +90,7 @@ struct Answer {
 // call is never given up for a probe that has not answered: if all of etcd is slow, a new link
 // would only add a handshake and a check of the ledgers.
 net::Task<Result<Answer>> AskOrProbe(LinkPtr first_link, Call call, Duration silence,
-                                     std::function<LinkPtr()> next_link) {
+                                     size_t members, std::function<LinkPtr()> next_link) {
   const Deadline deadline = After(kTimeout);
   net::Race race(co_await boost::asio::this_coro::executor);
   std::optional<Answer> winner;
@@ -113,7 +116,7 @@ net::Task<Result<Answer>> AskOrProbe(LinkPtr first_link, Call call, Duration sil
       return silence;
     }
     race.Start(std::bind_front(ask, next_link(), etcd::KeyCall(etcd::kProbeKey, 0)));
-    return kProbeSilence;
+    return race.running() < members ? kDialSilence : kProbeSilence;
   };
   const net::Race::Hedging hedging{next_due, start_next};
   co_await race.Hedge(hedging);
@@ -334,11 +337,11 @@ class EtcdStore final : public CatalogStore {
 
   // If the session has changed afterwards, the reply may be a probe's.
   Result<Reply> CallLocked(Call call, Duration silence) LACUNA_REQUIRES(reading_) {
-    silence = std::clamp(2 * last_latency_, silence, kSilenceMax);
     const Session before = current();
-    Result<Answer> answer = net::RunHere(
-        AskOrProbe(before.link ? before.link : NextLinkLocked(), std::move(call), silence,
-                   [this]() LACUNA_REQUIRES(reading_) { return NextLinkLocked(); }));
+    silence = before.link ? std::clamp(2 * last_latency_, silence, kSilenceMax) : kDialSilence;
+    Result<Answer> answer = net::RunHere(AskOrProbe(
+        before.link ? before.link : NextLinkLocked(), std::move(call), silence, members_.size(),
+        [this]() LACUNA_REQUIRES(reading_) { return NextLinkLocked(); }));
     last_latency_ = answer ? answer->latency : Duration();
     if (!answer) {
       End(before.id);

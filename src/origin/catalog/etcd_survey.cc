@@ -85,6 +85,7 @@ std::optional<size_t> Survey::Relief() const {
     return StatusOf(member).state == "ok" && punctuality_.IsPrompt(member.address.ToString());
   });
   if (relief == members_.end() || std::ranges::none_of(members_, is_slow)) return std::nullopt;
+  if (!punctuality_.MostAreSteady()) return std::nullopt;
   return relief - members_.begin();
 }
 

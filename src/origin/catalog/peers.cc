@@ -102,6 +102,7 @@ void Peers::SetRoster(const Roster& roster) {
   revision_ = membership.revision;
   rules_ = lone_ ? net::kRules : std::max(rules_, membership.rules);
   placement_ = std::move(placement);
+  wellness_.SetMembers(placement_->members());
 }
 
 bool Peers::switched() const {

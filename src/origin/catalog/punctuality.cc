@@ -11,6 +11,7 @@ constexpr int kTimesTheOthers = 4;
 constexpr size_t kLateRoundsOfSlow = 4;
 constexpr size_t kLateRoundsOfCured = 1;
 constexpr size_t kRoundsOfPrompt = 3;
+constexpr size_t kDelayedRoundsOfSteady = 2;
 
 }  // namespace
 
@@ -28,6 +29,8 @@ void Punctuality::Note(const Round& round) {
     const Duration usual = excesses[(excesses.size() - 1) / 2];
     conduct.late <<= 1;
     conduct.late[0] = took - conduct.quickest > kLatenessMin + (kTimesTheOthers * usual);
+    conduct.delayed <<= 1;
+    conduct.delayed[0] = took - conduct.quickest > kLatenessMin;
     ++conduct.rounds;
     conduct.slow =
         conduct.late.count() >= (conduct.slow ? kLateRoundsOfCured + 1 : kLateRoundsOfSlow);
@@ -45,6 +48,13 @@ bool Punctuality::IsPrompt(const std::string& server) const {
   const Conduct& conduct = found->second;
   return !conduct.slow && conduct.rounds >= kRoundsOfPrompt &&
          (conduct.late << (kRounds - kRoundsOfPrompt)).none();
+}
+
+bool Punctuality::MostAreSteady() const {
+  const size_t steady = std::ranges::count_if(servers_, [](const auto& server) {
+    return server.second.delayed.count() <= kDelayedRoundsOfSteady;
+  });
+  return 2 * steady > servers_.size();
 }
 
 }  // namespace lacuna::origin

@@ -23,6 +23,9 @@ class Punctuality {
   bool IsSlow(const std::string& server) const;
   // It has answered in each of the last few rounds, and in time.
   bool IsPrompt(const std::string& server) const;
+  // Most servers have mostly answered about as fast as they can. An asker whose own link loses
+  // packets finds that they don't, and should blame nobody.
+  bool MostAreSteady() const;
 
  private:
   static constexpr size_t kRounds = 8;
@@ -30,6 +33,7 @@ class Punctuality {
   struct Conduct {
     Duration quickest = Duration::max();
     std::bitset<kRounds> late;
+    std::bitset<kRounds> delayed;  // Whatever the others took.
     size_t rounds = 0;
     bool slow = false;
   };

@@ -43,6 +43,16 @@ TEST(Punctuality, NobodyIsBlamedForDistanceOrForTheAskersOwnStalls) {
   for (const char* server : {"a", "b", "c"}) EXPECT_FALSE(punctuality.IsSlow(server)) << server;
 }
 
+TEST(Punctuality, AnAskerThatLosesPacketsToMostServersFindsThemUnsteady) {
+  Punctuality punctuality;
+  Repeat(punctuality, 1, 1ms, 1ms, 1ms);
+  Repeat(punctuality, 4, 1500ms, 1ms, 1ms);
+  EXPECT_TRUE(punctuality.MostAreSteady());
+  Repeat(punctuality, 4, 1500ms, 200ms, 1ms);
+  EXPECT_TRUE(punctuality.IsSlow("a"));
+  EXPECT_FALSE(punctuality.MostAreSteady());
+}
+
 TEST(Punctuality, AServerThatWasGoneStartsAfresh) {
   Punctuality punctuality;
   Repeat(punctuality, 1, 1ms, 1ms, 1ms);
