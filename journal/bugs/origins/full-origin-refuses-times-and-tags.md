@@ -16,4 +16,4 @@ room once, and not each time. The spare room is doubled, and readers may take ha
 
 **Still open.** A new tag takes spare room as a removal does, so on a disk that is kept full, about 16 of them leave none for an expiry.
 A second tester (a model) found that. Refusing the room to any write with a new tag would not do, since a ledger writes a failed change
-again with the next one, which may be the expiry. tests/e2e/origin/test_open_origins.py has the test.
+again with the next one, which may be the expiry. That has [since been fixed](expiry-on-full-disks.md).

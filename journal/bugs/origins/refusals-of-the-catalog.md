@@ -1,11 +1,11 @@
-# Open: a full etcd refuses a query of a recent time
+# A full etcd refuses a query of a recent time
 
 **Found.** Independent testers (models) noted it. It neither loses data nor answers wrongly.
 
 **What is fixed.** Settling a time is a write. But a table's times always rise, so a time before its latest version needs none,
 and is now answered once that version is confirmed. The test is in tests/e2e/origin/test_tier_etcd.py.
 
-**Why the rest is open.** A commit that is on its way to etcd, or one under a slow clock, may land once there is room and change
+**Why the rest is refused.** A commit that is on its way to etcd, or one under a slow clock, may land once there is room and change
 the answer for a later time. Only a write to etcd can fail such a commit. A full etcd still takes deletions, so commits could
 depend on a key that a reader deletes, with the time kept in the ledgers. We worked that through, and did not build it:
 
@@ -19,4 +19,7 @@ depend on a key that a reader deletes, with the time kept in the ledgers. We wor
 Each trades a refusal for a rare wrong answer or a stop. `SHOW TABLES` at a time that is not yet settled is refused for the same
 reason, since such a commit may create a table.
 
-**Test.** It is in tests/e2e/origin/test_open_catalog.py, and is expected to fail.
+The origin called that an unavailable catalog, so the host tried the others for 5 s and then blamed the origins. It is now
+refused at once as `time_not_settled`, with the cause and the steps that clear the alarm.
+
+**Test.** `test_a_full_etcd_holds_up_no_query_of_a_time_before_the_latest_version` in tests/e2e/origin/test_tier_etcd.py.
