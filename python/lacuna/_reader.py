@@ -9,6 +9,11 @@ import pyarrow as pa
 
 from lacuna._errors import Error
 
+_ONLY_ONCE = (
+    "a reader gives its rows only once. For a query that scans a table twice, use "
+    "host.dataset(TABLE), or the result itself."
+)
+
 
 class Reader:
     """Has the methods of `pyarrow.RecordBatchReader`, and is an Arrow stream for other libraries.
@@ -21,6 +26,7 @@ class Reader:
         self.schema = schema
         self._batches = batches
         self._taken = threading.Lock()
+        self._ended = False
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         return self._stream().__arrow_c_stream__(requested_schema)
@@ -31,16 +37,34 @@ class Reader:
         return getattr(self._own, name)
 
     def __iter__(self) -> Self:
+        self._check_not_ended()
         return self
 
     def __next__(self) -> pa.RecordBatch:
-        return self._own.read_next_batch()
+        return self.read_next_batch()
+
+    def read_next_batch(self) -> pa.RecordBatch:
+        try:
+            return self._own.read_next_batch()
+        except StopIteration:
+            self._ended = True
+            raise
+
+    def read_all(self) -> pa.Table:
+        return pa.Table.from_batches(list(self), self.schema)
+
+    def read_pandas(self, **options: Any) -> Any:
+        return self.read_all().to_pandas(**options)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self._own.close()
+
+    def _check_not_ended(self) -> None:
+        if self._ended:
+            raise Error(_ONLY_ONCE, "streamed")
 
     @cached_property
     def _own(self) -> pa.RecordBatchReader:
@@ -52,9 +76,5 @@ class Reader:
 
 def _once(batches: Iterator[pa.RecordBatch], taken: "threading.Lock") -> Iterator[pa.RecordBatch]:
     if not taken.acquire(blocking=False):
-        raise Error(
-            "a reader gives its rows only once. For a query that scans a table twice, use "
-            "host.dataset(TABLE), or the result itself.",
-            "streamed",
-        )
+        raise Error(_ONLY_ONCE, "streamed")
     yield from batches

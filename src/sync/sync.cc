@@ -107,7 +107,7 @@ class Attempt {
 
   Result<publish::Outcome> Run() {
     LACUNA_ASSIGN(const publish::PublishRequest request, Plan());
-    LACUNA_ASSIGN(const publish::Outcome outcome, publish::Publish(table_, request, workspace_));
+    LACUNA_ASSIGN(publish::Outcome outcome, publish::Publish(table_, request, workspace_));
     if (outcome.kind != publish::Outcome::Kind::kUnchanged ||
         outcome.version.token.ToString() == request.if_latest) {
       return outcome;

@@ -176,6 +176,7 @@ class Resolver {
     for (Parsed* clause : {&select.where_clause, &select.having, &select.qualify}) {
       if (*clause) Expression(*clause, scope);
     }
+    if (select.having) PassOverAliases(select.having, scope);
     // A key that is just a name may be an alias to PostgreSQL too.
     const auto key = [&](Parsed& place) {
       if (AsBareName(*place) == nullptr || !HasAlias(scope, place->GetName()))
@@ -193,6 +194,17 @@ class Resolver {
                             [&](duck::TableRef* table) { return marks_.contains(table); });
     SpellOutStars(select, scope, has_marks);
     if (has_marks) AddMarks(select.from_table);
+  }
+
+  // In HAVING the engine would try an alias before the column of its name.
+  void PassOverAliases(Parsed& place, const Scope& scope) {
+    if (AsBareName(*place) != nullptr && HasAlias(scope, place->GetName())) {
+      const auto& columns = relations_.ColumnsOf(scope.from, scope.with);
+      if (const OfferedColumn* column = columns ? FindColumn(*columns, place->GetName()) : nullptr)
+        Replace(place, relations_.ReferenceTo(*column));
+    } else if (place->GetExpressionClass() != ExpressionClass::LAMBDA) {
+      Walk::EnumerateChildren(*place, [&](Parsed& part) { PassOverAliases(part, scope); });
+    }
   }
 
   void From(duck::TableRef& from, const Scope* outer, const WithItem* with) {

@@ -226,7 +226,6 @@ def test_estimates_are_floats_that_are_right_to_their_precision(pair):
         ("WITH RECURSIVE a AS (SELECT id FROM t), t AS (SELECT 2 AS id) SELECT id FROM a", "a later one"),
         ("SELECT CAST(1.23456 AS\xa0numeric)::text", "plain blank"),
         ("SELECT ARRAY(SELECT DISTINCT unnest(ARRAY[7]) FROM t ORDER BY id)", "sorted by its item"),
-        ("SELECT abs(id), sum(id) AS id FROM t GROUP BY 1 HAVING abs(id) > 4", "another name"),
         ("UNPIVOT (SELECT 7 AS a) ON a / 2", "between integers"),
     ],
 )  # fmt: skip
@@ -270,6 +269,18 @@ def test_the_neighbours_of_what_is_refused_are_answered_alike(pair, sql):
 def test_an_estimate_that_becomes_a_float_in_postgresql_is_answered(pair, item):
     ours, real = (db.execute(f"SELECT {item} FROM t").fetchone()[0] for db in pair)
     assert type(ours) is type(real) is float and ours == pytest.approx(real, rel=1e-13)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT abs(id), max(size) AS id FROM t GROUP BY 1 HAVING abs(id) > 4 ORDER BY 1",
+        "SELECT tz::date::text, count(*) FROM t GROUP BY tz::date HAVING tz::date > '2000-01-01' ORDER BY 1",
+        "SELECT id::int2, id::text, count(*) FROM t GROUP BY 1, 2 HAVING id::int2 > 2 ORDER BY 1",
+    ],
+)
+def test_having_sees_columns_and_not_the_names_of_items(pair, sql):
+    assert answer(pair[0], sql) == answer(pair[1], sql) != REFUSED
 
 
 def test_a_rounded_estimate_is_postgresqls_number(pair):

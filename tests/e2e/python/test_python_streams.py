@@ -112,6 +112,9 @@ def test_a_reader_that_was_read_is_no_empty_stream(host):
     assert sum(map(len, reader)) == 100_000
     with pytest.raises(pa.ArrowException, match="only once"):
         pa.table(reader)
+    for again in (list, lambda reader: reader.read_all()):
+        with pytest.raises(lacuna.Error, match="only once"):
+            again(reader)
 
 
 def test_a_forked_child_cannot_take_or_end_its_parents_rows(host):
