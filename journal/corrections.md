@@ -1,5 +1,7 @@
 # Corrections
 
+The notes that this chose are still in use. What it inferred from names and bounds has been [replaced](publish-rules.md).
+
 ## Problem
 
 A correction is a removal and an addition in one commit, and three things treated it as no more than that. A script showed

@@ -1,5 +1,7 @@
 # The same data goes in once
 
+The notes that this chose are still in use. What it inferred from names and bounds has been [replaced](publish-rules.md).
+
 ## Problem
 
 A file was known only by its name. `sym=A/10.parquet`, published alone and then with its folder, gave its rows twice. So

@@ -40,7 +40,7 @@ Result<Outcome> Publish(Table& table, const PublishRequest& request, const Works
   publication.StartWriting();
   const Ask ask = publication.AsAsk();
   // A sync finds what is left to do by comparing, so it needs no receipt.
-  LACUNA_ASSIGN(const Outcome outcome,
+  LACUNA_ASSIGN(Outcome outcome,
                 request.amend ? Commit(table, request.commit_id, ask.part.drafter)
                               : CommitOnce(ask, run(publication.ContentsDigest()), workspace));
   publication.EndSpread(outcome.version.token.number);
