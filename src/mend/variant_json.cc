@@ -8,9 +8,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/bytes.h"
+#include "format/columns/uuid.h"
 #include "mend/calendar.h"
 #include "mend/cells.h"
-#include "mend/uuid.h"
 
 namespace lacuna::mend {
 namespace {
@@ -65,7 +65,9 @@ std::string TimeJson(int64_t micros) {
   return Quoted(TimeText(micros * 1000));
 }
 
-std::string UuidJson(std::string_view bytes) { return Quoted(UuidText(Slice(bytes, 0, 16))); }
+std::string UuidJson(std::string_view bytes) {
+  return Quoted(format::UuidText(Slice(bytes, 0, 16)));
+}
 
 std::string PrimitiveJson(size_t id, std::string_view bytes) {
   const auto counted = [&] { return Slice(bytes, 4, Unsigned(bytes, 0, 4)); };

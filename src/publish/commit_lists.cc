@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/bytes.h"
-#include "publish/publication.h"
+#include "publish/command/publication.h"
 
 namespace lacuna::publish {
 namespace {

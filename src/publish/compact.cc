@@ -8,10 +8,10 @@
 #include "format/new_table.h"
 #include "format/tree/tree.h"
 #include "format/tree/tree_edit.h"
+#include "publish/change/removals.h"
 #include "publish/merge/footer_kinds.h"
 #include "publish/merge/merge_files.h"
 #include "publish/merge/sort_files.h"
-#include "publish/removals.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
@@ -233,9 +233,9 @@ Result<std::optional<Draft>> DraftMerges(Table& table, const Snapshot& read,
 Result<Compacted> Compact(Table& table, const Snapshot& snapshot, std::span<const FileEntry> files,
                           const CompactOptions& options, const Workspace& workspace) {
   if (!options.order.keys.empty()) {
-    LACUNA_TRY(
-        workspace.evaluator->ColumnsUsed({Clause::Kind::kOrder, options.order.keys,
-                                          ColumnsOfFile(snapshot.root.columns, {}, nullptr)}));
+    LACUNA_TRY(workspace.evaluator->ColumnsUsed(
+        {format::Clause::Kind::kOrder, options.order.keys,
+         format::ColumnsOfFile(snapshot.root.columns, {}, nullptr)}));
   }
   LACUNA_ASSIGN(std::vector<Merge> merges,
                 PlanMerges(table, snapshot.root, files, options, workspace));

@@ -24,13 +24,13 @@
 #include "format/parquet/fields.h"
 #include "format/parquet/thrift.h"
 #include "mend/reencode.h"
-#include "publish/ancestry.h"
-#include "publish/export_paths.h"
+#include "publish/export/ancestry.h"
+#include "publish/export/export_paths.h"
+#include "publish/export/wide_differences.h"
 #include "publish/head/download.h"
 #include "publish/input/input_files.h"
 #include "publish/input/provenance.h"
 #include "publish/merge/export_metadata.h"
-#include "publish/wide_differences.h"
 
 namespace lacuna::publish {
 namespace {
@@ -154,10 +154,10 @@ std::optional<std::string> TypesForOthers(std::string_view file_metadata) {
 // Whether a publish would learn just these ancestors from the file as it is, under this name.
 bool TellsAll(const Provenance& provenance, const std::string& name, const format::Footer& footer) {
   const auto with_itself = [&](const Provenance& ancestors) {
-    std::map<Published, std::pair<Ancestor::Role, Share>> files = {
+    std::map<rules::Published, std::pair<Ancestor::Role, Share>> files = {
         {{name, mend::SourceOf(footer)}, {Ancestor::Role::kWhole, {}}}};
     for (const Ancestor& ancestor : ancestors)
-      files.emplace(Published{ancestor.name, ancestor.id},
+      files.emplace(rules::Published{ancestor.name, ancestor.id},
                     std::pair(ancestor.role, ancestor.share));
     return files;
   };
@@ -218,7 +218,7 @@ class Exporter {
     LACUNA_TRY(ParallelFor(files_.size(), workspace_.jobs, [&](size_t i) -> Status {
       LACUNA_ASSIGN(const auto footers, table_.Footers(files_.subspan(i, 1)));
       const format::Footer& footer = *footers.front();
-      const std::vector<ExportColumn> columns = ColumnsOf(files_[i], &footer);
+      const std::vector<format::ExportColumn> columns = ColumnsOf(files_[i], &footer);
       metadata_.Survey(footer, columns);
       if (!AreTheFilesOwn(columns, footer) || MayHaveFarInt96(footer)) return {};
       LACUNA_ASSIGN(const bool is_wide, HasWideDifferences(footers.front(), i));
@@ -268,13 +268,14 @@ class Exporter {
     if (!as_it_is) {
       LACUNA_TRY(PosixFileSystem().Remove(path));
       LACUNA_ASSIGN(const format::ByteSource input, format::ByteSource::Of(*copy));
-      const std::vector<ExportColumn> columns = ColumnsOf(file, &footer);
+      const std::vector<format::ExportColumn> columns = ColumnsOf(file, &footer);
       LACUNA_TRY(rewrite_(&input, columns, path, EncodeProvenance(provenance)));
       return metadata_.Carry(&footer, columns, path);
     }
     if (!TellsAll(provenance, name, footer)) {
-      LACUNA_ASSIGN(const std::string tail,
-                    mend::WithEntries(footer, {{kProvenanceKey, EncodeProvenance(provenance)}}));
+      LACUNA_ASSIGN(
+          const std::string tail,
+          mend::WithEntries(footer, {{format::kProvenanceKey, EncodeProvenance(provenance)}}));
       LACUNA_TRY(copy->Resize(footer.footer_offset()));
       LACUNA_TRY(copy->Write(footer.footer_offset(), tail));
     }
@@ -290,15 +291,17 @@ class Exporter {
     return PosixFileSystem().Open(path, OpenMode::kWrite);
   }
 
-  std::vector<ExportColumn> ColumnsOf(const FileEntry& file, const format::Footer* footer) const {
-    std::vector<ExportColumn> columns = ColumnsOfFile(root_.columns, file, footer);
+  std::vector<format::ExportColumn> ColumnsOf(const FileEntry& file,
+                                              const format::Footer* footer) const {
+    std::vector<format::ExportColumn> columns = format::ColumnsOfFile(root_.columns, file, footer);
     // Folders are kept only if none is null.
     if (keep_folders_)
       std::erase_if(columns, [](const auto& column) { return column.constant.has_value(); });
     return columns;
   }
 
-  static bool AreTheFilesOwn(std::span<const ExportColumn> columns, const format::Footer& footer) {
+  static bool AreTheFilesOwn(std::span<const format::ExportColumn> columns,
+                             const format::Footer& footer) {
     if (columns.size() != footer.columns().size()) return false;
     for (uint32_t i = 0; i < columns.size(); ++i) {
       const format::FileColumn& own = footer.columns()[i];
@@ -319,19 +322,6 @@ class Exporter {
 };
 
 }  // namespace
-
-std::vector<ExportColumn> ColumnsOfFile(std::span<const Column> columns, const FileEntry& file,
-                                        const format::Footer* footer) {
-  std::vector<ExportColumn> found;
-  for (const Column& column : columns) {
-    ExportColumn& own = found.emplace_back(column.name, column.type);
-    if (const format::PartitionValue* value = file.PartitionValueOf(column))
-      own.constant = value->text;
-    if (footer != nullptr) own.source = format::SupplyingColumn(file, *footer, column);
-    if (own.source) own.source_type = footer->columns()[*own.source].type;
-  }
-  return found;
-}
 
 Status Export(Table& table, const format::Root& root, std::span<const FileEntry> files,
               const ExportTarget& target, const Rewriter& rewrite, const Workspace& workspace) {

@@ -13,30 +13,17 @@
 #include "format/byte_source.h"
 #include "format/file_entry.h"
 #include "format/root.h"
+#include "format/rows/file_columns.h"
 #include "publish/head/table.h"
 #include "publish/workspace.h"
 
 namespace lacuna::publish {
 
-// A column of an exported file. It is null if it has neither a source nor a constant.
-struct ExportColumn {
-  std::string name;
-  std::string type;
-  std::optional<uint32_t> source;       // a top-level column of the input
-  std::optional<std::string> constant;  // a folder's value
-  std::string source_type;              // as the input's seal has it
-};
-
-// Where a file has each of a version's columns. With no footer, none has a source.
-std::vector<ExportColumn> ColumnsOfFile(std::span<const format::Column> columns,
-                                        const format::FileEntry& file,
-                                        const format::Footer* footer);
-
 // Writes the rows of `input` as these columns: see query/inspect/rewrite.h. No input means no rows.
 // `provenance` is for input/provenance.h's key.
-using Rewriter =
-    std::function<Status(const format::ByteSource* input, std::span<const ExportColumn> columns,
-                         const Path& output, std::string_view provenance)>;
+using Rewriter = std::function<Status(const format::ByteSource* input,
+                                      std::span<const format::ExportColumn> columns,
+                                      const Path& output, std::string_view provenance)>;
 
 struct ExportTarget {
   Path folder;

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "net/placement.h"
-#include "publish/publication.h"
+#include "publish/command/publication.h"
 
 namespace lacuna::publish {
 

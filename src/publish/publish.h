@@ -11,12 +11,12 @@
 #include "base/clock.h"
 #include "base/file.h"
 #include "base/result.h"
-#include "publish/change.h"
+#include "publish/change/change.h"
 #include "publish/head/commit.h"
 #include "publish/head/table.h"
 #include "publish/input/local_state.h"
+#include "publish/input/schema_change.h"
 #include "publish/retries.h"
-#include "publish/schema_change.h"
 #include "publish/workspace.h"
 
 namespace lacuna::publish {

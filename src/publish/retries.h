@@ -13,7 +13,7 @@
 #include "base/result.h"
 #include "publish/head/commit.h"
 #include "publish/head/run.h"
-#include "publish/used_lists.h"
+#include "publish/head/used_lists.h"
 #include "publish/workspace.h"
 
 namespace lacuna::publish {

@@ -2,13 +2,13 @@
 
 #include "format/new_table.h"
 #include "format/rollback.h"
+#include "format/rows/evaluator.h"
 #include "format/tree/tree_edit.h"
 #include "publish/columns/passed_names.h"
+#include "publish/head/used_lists.h"
 #include "publish/input/reencoding.h"
 #include "publish/retries.h"
-#include "publish/rows/evaluator.h"
 #include "publish/rows/sort_order.h"
-#include "publish/used_lists.h"
 
 namespace lacuna::publish {
 
@@ -25,7 +25,7 @@ void KeepSettings(const format::Root& head, format::Root& draft, const Workspace
   if (order == SortOrder::Of(draft.properties)) return;
   if (!order.keys.empty() &&
       !workspace.evaluator
-           ->ColumnsUsed({Clause::Kind::kOrder, order.keys, KeyColumns(draft, {}, {})})
+           ->ColumnsUsed({format::Clause::Kind::kOrder, order.keys, KeyColumns(draft, {}, {})})
            .ok()) {
     workspace.note(
         std::format("the order '{}' does not suit that version's columns, so the table has that "

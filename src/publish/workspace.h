@@ -10,11 +10,10 @@
 #include "base/file.h"
 #include "base/result.h"
 #include "format/byte_source.h"
+#include "format/rows/evaluator.h"
 #include "format/seal.h"
 
 namespace lacuna::publish {
-
-class Evaluator;
 
 // The functions may be called from several threads at once.
 struct Workspace {
@@ -24,7 +23,7 @@ struct Workspace {
       inspect;
   // Fails unless hosts can query a table with these columns: see query/inspect/bind.h.
   std::function<Status(std::span<const format::Column>)> bind;
-  std::shared_ptr<Evaluator> evaluator;  // see rows/evaluator.h
+  std::shared_ptr<format::Evaluator> evaluator;
   std::function<void(uint64_t done_bytes, uint64_t total_bytes)> progress = [](uint64_t, uint64_t) {
   };
   // Something that the user should know, though nothing has failed.

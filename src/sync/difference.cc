@@ -37,7 +37,7 @@ Result<Difference> Difference::Load(format::PageSource& table, const format::Tre
   for (const Record& record : records) by_name[record.name] = &record;
   const auto note_on = [&](const Record& record) {
     const auto note =
-        by_name.find(format::NoteName(std::string(publish::kSyncNotePrefix) + record.name));
+        by_name.find(format::NoteName(std::string(rules::kSyncNotePrefix) + record.name));
     return note == by_name.end() ? std::string() : note->second->absorber_name;
   };
   // A merged file that the source itself has come to hold stands for no parts any more.
@@ -176,7 +176,7 @@ Result<bool> Difference::Complete(publish::Table& table, publish::Change& change
   for (publish::StagedFile& file : change.files) {
     const std::string& name = file.entry.name;
     const Digest& id = file.published_id();
-    change.index_notes[std::string(publish::kSyncNotePrefix) + name] = NoteOn(file.stamp, id);
+    change.index_notes[std::string(rules::kSyncNotePrefix) + name] = NoteOn(file.stamp, id);
     const auto known = files_.find(name);
     if (known == files_.end()) continue;
     source_rows[known->second.holder] += file.entry.rows;

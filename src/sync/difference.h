@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "publish/change.h"
+#include "publish/change/change.h"
 
 namespace lacuna::sync {
 

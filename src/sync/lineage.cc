@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "publish/columns/widening.h"
+#include "format/columns/widening.h"
 
 namespace lacuna::sync {
 namespace {
@@ -32,7 +32,7 @@ bool IsSameColumn(const Field& then, const Field& now) {
 // A FLOAT's partition value is text, which as a DOUBLE is another number.
 bool CanBecome(const format::Column& column, const SourceColumn& now) {
   if (column.type == "FLOAT" && now.type != "FLOAT" && column.partition) return false;
-  return publish::HoldsWithoutLoss(now.type, column.type, {});
+  return format::HoldsWithoutLoss(now.type, column.type, {});
 }
 
 // The table's files have their structs' fields under the names of the time when they were copied.

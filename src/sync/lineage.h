@@ -8,8 +8,8 @@
 #include "base/result.h"
 #include "format/tree/tree.h"
 #include "publish/head/table.h"
+#include "publish/input/schema_change.h"
 #include "publish/input/staged_file.h"
-#include "publish/schema_change.h"
 #include "sync/record.h"
 #include "sync/snapshot.h"
 

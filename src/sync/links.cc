@@ -7,8 +7,8 @@
 #include <tuple>
 
 #include "base/file.h"
+#include "format/columns/partition.h"
 #include "format/token.h"
-#include "publish/columns/partition.h"
 #include "sync/stored_fields.h"
 
 namespace lacuna::sync {
@@ -47,7 +47,7 @@ Result<Path> LastAmong(const std::set<Path>& entries, Path entry) {
 Result<Name> NameOf(const publish::InputFile& file) {
   Name name{.file = &file};
   LACUNA_ASSIGN(name.entry, EntryOf(file.absolute_path));
-  LACUNA_ASSIGN(name.values, publish::PartitionOf(file.name));
+  LACUNA_ASSIGN(name.values, format::PartitionOf(file.name));
   std::error_code no_link;
   for (Path part = file.absolute_path; part.has_filename(); part = part.parent_path())
     name.links += std::filesystem::is_symlink(part, no_link) ? 1 : 0;

@@ -1,8 +1,8 @@
+#include "backup/backup.h"
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/publisher/catalog_commands.h"
 #include "cli/publisher/output.h"
-#include "publish/backup/backup.h"
 #include "sync/store/backup_bucket.h"
 #include "sync/store/store.h"
 
@@ -11,12 +11,12 @@ namespace {
 
 struct BackupArguments : TableArguments {
   std::string folder;
-  publish::BackupRequest request;
+  backup::BackupRequest request;
 };
 
-Result<std::unique_ptr<publish::BackupPlace>> PlaceOf(const std::string& folder,
-                                                      const publish::Workspace& workspace) {
-  if (!folder.starts_with(sync::kS3Scheme)) return publish::PlaceOnDisk(LocalPath(folder));
+Result<std::unique_ptr<backup::BackupPlace>> PlaceOf(const std::string& folder,
+                                                     const publish::Workspace& workspace) {
+  if (!folder.starts_with(sync::kS3Scheme)) return backup::PlaceOnDisk(LocalPath(folder));
   LACUNA_ASSIGN(std::string url, sync::NormalUrl(folder));
   if (!sync::IsS3(url)) throw CLI::ValidationError("an address is s3://BUCKET/FOLDER");
   return sync::PlaceInBucket(std::move(url), workspace);
@@ -30,10 +30,10 @@ Status FoldTables(std::vector<std::string>& tables) {
   return {};
 }
 
-Status Report(PublisherSession& session, const std::vector<publish::BackupTally>& tallies,
+Status Report(PublisherSession& session, const std::vector<backup::BackupTally>& tallies,
               bool json) {
   Json list = Json::array();
-  for (const publish::BackupTally& tally : tallies) {
+  for (const backup::BackupTally& tally : tallies) {
     list.push_back({{"table", tally.head.table},
                     {"token", tally.head.ToString()},
                     {"versions", tally.versions},
@@ -52,8 +52,8 @@ Status Report(PublisherSession& session, const std::vector<publish::BackupTally>
 Status RunBackup(PublisherSession& session, BackupArguments& arguments) {
   LACUNA_TRY(FoldTables(arguments.request.tables));
   LACUNA_ASSIGN(const auto place, PlaceOf(arguments.folder, session.workspace()));
-  LACUNA_ASSIGN(const auto tallies, publish::Backup(session.table().tier(), *place,
-                                                    arguments.request, session.workspace()));
+  LACUNA_ASSIGN(const auto tallies, backup::Backup(session.table().tier(), *place,
+                                                   arguments.request, session.workspace()));
   const net::Identity identity = session.table().tier().options().tls->identity();
   if (arguments.request.tables.empty() && !identity.MayRead(net::kAllTables)) {
     session.Tell(std::format("the backup has only the tables that {} may read", identity.name));
@@ -62,14 +62,14 @@ Status RunBackup(PublisherSession& session, BackupArguments& arguments) {
 }
 
 Status RunRestore(PublisherSession& session, BackupArguments& arguments) {
-  publish::BackupRequest& request = arguments.request;
+  backup::BackupRequest& request = arguments.request;
   LACUNA_TRY(FoldTables(request.tables));
   LACUNA_ASSIGN(const auto place, PlaceOf(arguments.folder, session.workspace()));
-  LACUNA_ASSIGN(const auto tallies, publish::Restore(session.table().tier(), *place, request.tables,
-                                                     session.workspace()));
+  LACUNA_ASSIGN(const auto tallies, backup::Restore(session.table().tier(), *place, request.tables,
+                                                    session.workspace()));
   session.Tell(
       "hosts that have seen later versions refuse these until `lacuna cluster accept-history`");
-  for (const publish::BackupTally& tally : tallies) {
+  for (const backup::BackupTally& tally : tallies) {
     if (!tally.followed) continue;
     session.Tell(std::format(
         "the tier had {0} already, with later versions; to go back, run `lacuna rollback {0} {1}`",
@@ -82,7 +82,7 @@ Status RunRestore(PublisherSession& session, BackupArguments& arguments) {
 
 void AddBackupCommands(CLI::App& app) {
   auto arguments = std::make_shared<BackupArguments>();
-  publish::BackupRequest& request = arguments->request;
+  backup::BackupRequest& request = arguments->request;
   CLI::App& backup = AddTierCommand(
       app, "backup", "Copy tables, with their history, to a folder; print their tokens",
       "lacuna backup /mnt/backup\nlacuna backup s3://vault/lacuna trades quotes --prune",

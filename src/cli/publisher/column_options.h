@@ -3,7 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "publish/schema_change.h"
+#include "publish/input/schema_change.h"
 
 namespace lacuna::cli {
 

@@ -2,9 +2,10 @@
 
 #include "base/bytes.h"
 #include "cli/tier_options.h"
+#include "net/listing.h"
 #include "net/revocation_watch.h"
 #include "net/tls/authority.h"
-#include "publish/listing.h"
+#include "publish/head/table.h"
 
 namespace lacuna::cli {
 namespace {
@@ -70,7 +71,7 @@ Result<Json> ListingSource::AskAbout(
 Result<Json> ListingSource::Tables() const {
   return Ask([&] { return link_.Call("tables", Json::object()); },
              [](net::Tier& tier) -> Result<Json> {
-               LACUNA_ASSIGN(Json tables, publish::TablesJson(tier));
+               LACUNA_ASSIGN(Json tables, net::TablesJson(tier));
                return Json{{"tables", std::move(tables)}};
              });
 }
@@ -80,7 +81,7 @@ Result<Json> ListingSource::Log(const std::string& table, uint64_t limit) const 
       table, [&] { return link_.Call("log", {{"table", table}, {"limit", limit}}); },
       [&](publish::Table& opened) -> Result<Json> {
         LACUNA_ASSIGN(const net::Version latest, opened.Resolve(""));
-        LACUNA_ASSIGN(Json versions, publish::LogJson(opened, latest, limit));
+        LACUNA_ASSIGN(Json versions, net::LogJson(opened.tier(), latest, limit));
         return Json{{"versions", std::move(versions)}};
       });
 }
@@ -90,7 +91,7 @@ Result<Json> ListingSource::Schema(const std::string& table, const std::string& 
       table, [&] { return link_.Call("schema", {{"table", table}, {"at", version}}); },
       [&](publish::Table& opened) -> Result<Json> {
         LACUNA_ASSIGN(const publish::Snapshot snapshot, opened.Open(version));
-        return publish::SchemaJson(snapshot.root);
+        return net::SchemaJson(snapshot.root);
       });
 }
 
@@ -103,7 +104,7 @@ Result<Json> ListingSource::Files(const std::string& table, const FileSelection&
   return AskAbout(table, from_host, [&](publish::Table& opened) -> Result<Json> {
     LACUNA_ASSIGN(const publish::Snapshot snapshot, opened.Open(selection.version));
     LACUNA_ASSIGN(const auto files, SelectFiles(snapshot.root, opened, selection));
-    return publish::FilesJson(snapshot.root, files);
+    return net::FilesJson(snapshot.root, files);
   });
 }
 
@@ -114,7 +115,7 @@ Result<Json> ListingSource::PruneHostsFiles(const std::string& table,
   LACUNA_ASSIGN(const format::Root root, format::Root::Parse(Decoded(label.at("root"))));
   HostsPages pages(link_, root.table);
   LACUNA_ASSIGN(const auto files, SelectFiles(root, pages, selection));
-  Json reply = publish::FilesJson(root, files);
+  Json reply = net::FilesJson(root, files);
   label.erase("root");
   reply.update(label);
   return reply;

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "cli/publisher/session.h"
+#include "net/listing.h"
 #include "publish/head/commit.h"
-#include "publish/listing.h"
 
 namespace lacuna::cli {
 
@@ -17,7 +17,7 @@ using Json = nlohmann::ordered_json;
 
 // Names in files are not always UTF-8; such bytes become U+FFFD.
 std::string JsonText(const Json& value);
-using publish::VersionJson;
+using net::VersionJson;
 
 // Aligns cells under the first row. `alignment` has 'l' or 'r' for each column.
 std::string LayOut(std::vector<std::vector<std::string>> rows, std::string_view alignment);

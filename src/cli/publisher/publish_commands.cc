@@ -9,9 +9,9 @@
 #include "cli/publisher/output.h"
 #include "cli/publisher/spread_options.h"
 #include "cli/user_file.h"
+#include "format/columns/partition.h"
 #include "format/token.h"
 #include "format/tree/tree.h"
-#include "publish/columns/partition.h"
 #include "publish/loss/mending.h"
 #include "publish/publish.h"
 #include "publish/rollback.h"
@@ -86,7 +86,7 @@ Status ReadPartitionType(const std::string& choice, std::map<std::string, std::s
   std::string type = choice.substr(equals + 1);
   std::erase(type, ' ');
   for (char& letter : type) letter = std::toupper(letter, std::locale::classic());
-  if (equals == std::string::npos || !publish::IsPartitionType(type)) {
+  if (equals == std::string::npos || !format::IsPartitionType(type)) {
     return Fail(Code::kInvalid, Reason::kBadPartitionType,
                 "'{}' is not COLUMN=TYPE, where TYPE is VARCHAR, DATE, TIMESTAMP, BOOLEAN, "
                 "DOUBLE, DECIMAL(WIDTH,SCALE) or an integer type",

@@ -7,7 +7,7 @@
 #include "base/text.h"
 #include "format/tree/tree.h"
 #include "host/freshness/versions.h"
-#include "publish/listing.h"
+#include "net/listing.h"
 
 namespace lacuna::host {
 namespace {
@@ -66,7 +66,7 @@ Json HeldVersionJson(const format::Root& root, const Known& known) {
                              .operation = root.operation,
                              .publisher = root.publisher,
                              .commit_id = root.commit_id};
-  Json json = publish::SnapshotJson(version, root);
+  Json json = net::SnapshotJson(version, root);
   for (const char* key : {"expired", "kept", "dropped", "tags"}) json[key] = nullptr;
   json.update(known.Label());
   return json;
@@ -141,7 +141,7 @@ Status ListTables(const Call& call) {
   for (const mirror::Head& floor : call.parts.mirror.floor().List())
     names.insert(floor.token.table);
 
-  const auto tables = publish::TablesJson(call.parts.heads.tier(), LimitFor(call, !names.empty()));
+  const auto tables = net::TablesJson(call.parts.heads.tier(), LimitFor(call, !names.empty()));
   if (tables.ok()) return call.reply.EndWith({{"offline", false}, {"tables", *tables}});
   Json known_tables = Json::array();
   for (const std::string& name : names) {
@@ -158,11 +158,13 @@ Status ListLog(const Call& call) {
   LACUNA_ASSIGN(const std::string name, TableOf(call));
   const std::optional<Known> known = Recollect(call.parts, name);
   // The floor is not asked, since the log is how a user finds out why it refuses.
-  publish::Table table(call.parts.heads.tier(), name, "");
-  const auto latest = table.tier().Latest(name, std::nullopt, LimitFor(call, known.has_value()));
-  if (!latest.ok() && latest.error().code == Code::kNotFound) LACUNA_TRY(table.Resolve(""));
+  const auto latest =
+      call.parts.heads.tier().Latest(name, std::nullopt, LimitFor(call, known.has_value()));
+  if (!latest.ok() && latest.error().reason == Reason::kNoSuchTable)
+    return net::NoSuchTable(call.parts.heads.tier(), name);
+  if (!latest.ok() && latest.error().code == Code::kNotFound) return latest.error();
   const Result<Json> log =
-      latest.ok() ? publish::LogJson(table, latest->head, count) : latest.error();
+      latest.ok() ? net::LogJson(call.parts.heads.tier(), latest->head, count) : latest.error();
   if (log.ok()) return call.reply.EndWith({{"offline", false}, {"versions", *log}});
   if (!known || !IsSilence(log.error())) return AsRefusal(log.error());
   Json reply = known->Label();
@@ -174,7 +176,7 @@ Status ListSchema(const Call& call) {
   const std::string at = call.request.Text("at");
   LACUNA_ASSIGN(const std::string table, TableOf(call));
   LACUNA_ASSIGN(const Opened opened, Open(call, table, at));
-  Json reply = publish::SchemaJson(*opened.root);
+  Json reply = net::SchemaJson(*opened.root);
   reply.update(opened.label);
   return call.reply.EndWith(reply);
 }
@@ -189,7 +191,7 @@ Status ListFiles(const Call& call) {
   if (!files.ok())
     return call.parts.heads.inquiries().Diagnose(opened.root->token(), files.error(), call.stop);
   std::erase_if(*files, [&](const auto& file) { return !file.name.starts_with(prefix); });
-  Json reply = publish::FilesJson(*opened.root, *files);
+  Json reply = net::FilesJson(*opened.root, *files);
   reply.update(opened.label);
   return call.reply.EndWith(reply);
 }

@@ -5,17 +5,17 @@
 #include <set>
 
 #include "base/parallel.h"
+#include "format/columns/partition.h"
 #include "format/tree/added_files.h"
 #include "mend/mend.h"
-#include "publish/change.h"
-#include "publish/check/advice.h"
+#include "publish/change/advice.h"
+#include "publish/change/change.h"
 #include "publish/check/doubles.h"
 #include "publish/check/exported_twins.h"
 #include "publish/check/lost_folders.h"
 #include "publish/check/misplaced.h"
 #include "publish/check/renames.h"
 #include "publish/columns/case_twins.h"
-#include "publish/columns/partition.h"
 #include "publish/merge/merge_files.h"
 #include "publish/rows/parts.h"
 
@@ -169,7 +169,7 @@ void CheckFolderValues(const Table& table, const Column& column, std::span<const
     const format::PartitionValue* value = file.PartitionValueOf(column);
     if (value == nullptr || !value->text) continue;
     texts.emplace_back(*value->text);
-    if (column.type != "BIGINT" || KeepsPartitionText(column.type, *value->text)) continue;
+    if (column.type != "BIGINT" || format::KeepsPartitionText(column.type, *value->text)) continue;
     findings.push_back(
         {file.name,
          {"partition_zeros", column.name,
@@ -177,7 +177,7 @@ void CheckFolderValues(const Table& table, const Column& column, std::span<const
           std::format("make the column text with {}, or confirm the numbers with {}",
                       retype("VARCHAR"), retype("BIGINT"))}});
   }
-  const std::string type = InferPartitionType(texts);
+  const std::string type = format::InferPartitionType(texts);
   if (column.type == "VARCHAR" && column.partition &&
       (type == "DOUBLE" || type.starts_with("DECIMAL"))) {
     findings.push_back({"",

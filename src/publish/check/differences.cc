@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "publish/contents.h"
+#include "rules/record/contents.h"
 
 namespace lacuna::publish {
 
@@ -28,7 +28,7 @@ Result<std::array<std::vector<FileEntry>, 2>> Differences(Table& table, const fo
     }
     levels = std::move(below);
   }
-  std::array<std::set<Published>, 2> seen;
+  std::array<std::set<rules::Published>, 2> seen;
   for (size_t side = 0; side < 2; ++side) {
     for (const FileEntry& file : files[side]) seen[side].insert({file.name, file.id});
   }

@@ -4,10 +4,10 @@
 #include <array>
 #include <map>
 
-#include "publish/change.h"
+#include "publish/change/change.h"
 #include "publish/check/differences.h"
-#include "publish/earlier_exports.h"
 #include "publish/merge/deletion.h"
+#include "publish/record/earlier_exports.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
@@ -16,26 +16,26 @@ namespace {
 using format::FileEntry;
 
 Status RecallResort(Table& table, const format::Root& before, const format::Root& after,
-                    Contents& contents) {
+                    rules::Contents& contents) {
   LACUNA_ASSIGN(const auto changed, Differences(table, before.tree, after.tree));
-  std::vector<Published> inputs;
+  std::vector<rules::Published> inputs;
   for (const FileEntry& file : changed[0]) {
     LACUNA_ASSIGN(const auto footers, table.Footers({&file, 1}));
-    std::vector<Published> parts = {{file.name, file.id}};
+    std::vector<rules::Published> parts = {{file.name, file.id}};
     for (const Part& part : PartsOf(*footers.front())) parts.push_back({part.name, part.id});
-    for (const Published& part : parts) {
+    for (const rules::Published& part : parts) {
       LACUNA_TRY(contents.Load({&part.id, 1}));
-      contents.Recall(part, Place::Of(file.partition));
+      contents.Recall(part, rules::Place::Of(file.partition));
       inputs.push_back(part);
     }
   }
-  std::vector<Published> outputs;
+  std::vector<rules::Published> outputs;
   for (const FileEntry& file : changed[1]) outputs.push_back({file.name, file.id});
   contents.Replace(inputs, outputs);
   return {};
 }
 
-Status RecallResorts(Table& table, uint64_t number, Contents& contents) {
+Status RecallResorts(Table& table, uint64_t number, rules::Contents& contents) {
   LACUNA_ASSIGN(const auto newest_first, table.tier().History(table.name(), {number, number}));
   for (size_t i = newest_first.size(); i-- > 1;) {
     const net::Version& before = newest_first[i];
@@ -44,7 +44,7 @@ Status RecallResorts(Table& table, uint64_t number, Contents& contents) {
     LACUNA_ASSIGN(const auto roots, table.Roots(std::array{before.token, after.token}));
     if (roots[0].tree.summary.rows != roots[1].tree.summary.rows) continue;
     // Where commits kept notes, those tell a re-sort from a correction.
-    LACUNA_ASSIGN(const bool noted, HasContentNotes(roots[1].tree, table));
+    LACUNA_ASSIGN(const bool noted, rules::HasContentNotes(roots[1].tree, table));
     if (noted) break;
     LACUNA_TRY(RecallResort(table, roots[0], roots[1], contents));
   }
@@ -52,9 +52,9 @@ Status RecallResorts(Table& table, uint64_t number, Contents& contents) {
 }
 
 // 0.2.0 took an export's merged file without learning its parts, and so took those again.
-Status RecallExportedParts(Table& table, const format::Tree& tree, Contents& contents) {
-  LACUNA_ASSIGN(const std::vector<Published> merged, ListMergedElsewhere(table, tree));
-  for (const Published& whole : merged) {
+Status RecallExportedParts(Table& table, const format::Tree& tree, rules::Contents& contents) {
+  LACUNA_ASSIGN(const std::vector<rules::Published> merged, ListMergedElsewhere(table, tree));
+  for (const rules::Published& whole : merged) {
     LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table, {&whole.name, 1}));
     const std::optional<format::NamedFile>& holder = found.front();
     if (!holder) continue;
@@ -62,11 +62,12 @@ Status RecallExportedParts(Table& table, const format::Tree& tree, Contents& con
     LACUNA_ASSIGN(const uint64_t came_at, contents.CameAt(whole));
     if (came_at != 0) continue;
     LACUNA_ASSIGN(const auto footers, table.Footers({&named.entry, 1}));
-    std::vector<Published> parts;
+    std::vector<rules::Published> parts;
     for (const Part& part : PartsWithin(whole, named, *footers.front())) {
       if (part.row_groups == 0) continue;
       LACUNA_TRY(contents.Load({&part.id, 1}));
-      contents.Recall(parts.emplace_back(part.name, part.id), Place::Of(named.entry.partition));
+      contents.Recall(parts.emplace_back(part.name, part.id),
+                      rules::Place::Of(named.entry.partition));
     }
     contents.Replace(parts, {&whole, 1});
   }
@@ -92,15 +93,15 @@ Result<std::optional<uint64_t>> RowsOf(Table& table, const std::string& name,
 }
 
 // The rows of each file that has fewer than another that was published with the same bytes.
-Result<std::map<Published, uint64_t>> FindCut(
+Result<std::map<rules::Published, uint64_t>> FindCut(
     Table& table, std::span<const std::pair<std::string, format::NamedFile>> all,
     const Workspace& workspace) {
   std::map<Digest, std::vector<size_t>> by_id;
   for (size_t i = 0; i < all.size(); ++i) by_id[all[i].second.id].push_back(i);
-  std::map<Published, uint64_t> cut;
+  std::map<rules::Published, uint64_t> cut;
   for (const auto& [id, places] : by_id) {
     if (places.size() < 2) continue;
-    std::map<Published, uint64_t> known;
+    std::map<rules::Published, uint64_t> known;
     uint64_t most = 0;
     for (const size_t place : places) {
       const auto& [name, named] = all[place];
@@ -117,15 +118,15 @@ Result<std::map<Published, uint64_t>> FindCut(
 
 Result<std::vector<Double>> FindDoubles(Table& table, const Snapshot& snapshot,
                                         const Workspace& workspace) {
-  LACUNA_ASSIGN(const auto all, ListPublished(snapshot.root.tree, table));
-  LACUNA_ASSIGN(Contents contents, Contents::Open(snapshot.root, table));
+  LACUNA_ASSIGN(const auto all, rules::ListPublished(snapshot.root.tree, table));
+  LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(snapshot.root, table));
   std::vector<Digest> ids;
   ids.reserve(all.size());
   for (const auto& [name, named] : all) ids.push_back(named.id);
   LACUNA_TRY(contents.Load(ids));
   // An earlier release may have added files since the notes were begun.
   for (const auto& [name, named] : all) {
-    contents.Recall({name, named.id}, Place::Of(named.entry.partition));
+    contents.Recall({name, named.id}, rules::Place::Of(named.entry.partition));
   }
   LACUNA_TRY(RecallResorts(table, snapshot.root.number, contents));
   LACUNA_ASSIGN(const bool synced, IsSynced(table, snapshot.root.tree));
@@ -133,7 +134,7 @@ Result<std::vector<Double>> FindDoubles(Table& table, const Snapshot& snapshot,
   LACUNA_ASSIGN(const auto cut, FindCut(table, all, workspace));
   std::vector<Double> doubles;
   for (const auto& [name, named] : all) {
-    LACUNA_ASSIGN(const std::optional<Twin> twin, contents.FindOther({name, named.id}, cut));
+    LACUNA_ASSIGN(const std::optional<rules::Twin> twin, contents.FindOther({name, named.id}, cut));
     if (!twin) continue;
     LACUNA_ASSIGN(const std::optional<uint64_t> rows, RowsOf(table, name, named, workspace));
     if (rows != 0) doubles.push_back({name, named.entry.name, *twin});

@@ -5,16 +5,16 @@
 #include <vector>
 
 #include "base/result.h"
-#include "publish/contents.h"
 #include "publish/head/table.h"
 #include "publish/workspace.h"
+#include "rules/record/contents.h"
 
 namespace lacuna::publish {
 
 struct Double {
   std::string name;    // the one to remove
   std::string holder;  // the file that has its rows: itself, or one that it was merged into
-  Twin twin;
+  rules::Twin twin;
 };
 
 // Leaves out those that were added with --allow-duplicates. Earlier releases kept no record of a

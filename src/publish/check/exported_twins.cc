@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <map>
 
-#include "publish/check/advice.h"
-#include "publish/export_paths.h"
+#include "publish/change/advice.h"
+#include "publish/export/export_paths.h"
 
 namespace lacuna::publish {
 

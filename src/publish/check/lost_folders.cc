@@ -5,10 +5,10 @@
 #include <map>
 #include <set>
 
-#include "publish/change.h"
-#include "publish/check/advice.h"
+#include "publish/change/advice.h"
+#include "publish/change/change.h"
 #include "publish/columns/drift.h"
-#include "publish/contents.h"
+#include "rules/record/contents.h"
 
 namespace lacuna::publish {
 namespace {
@@ -30,18 +30,19 @@ struct Unused {
 // By the hash of every name that the table knows. A dropped name has no column.
 std::map<uint64_t, const Column*> ColumnsByHash(const format::Root& root) {
   std::map<uint64_t, const Column*> columns;
-  for (const std::string& name : root.dropped_columns) columns[Place::HashOf(name)] = nullptr;
+  for (const std::string& name : root.dropped_columns)
+    columns[rules::Place::HashOf(name)] = nullptr;
   for (const Column& column : root.columns) {
     for (const auto& stored : column.stored_names)
-      columns.emplace(Place::HashOf(stored.name), &column);
+      columns.emplace(rules::Place::HashOf(stored.name), &column);
   }
-  for (const Column& column : root.columns) columns[Place::HashOf(column.name)] = &column;
+  for (const Column& column : root.columns) columns[rules::Place::HashOf(column.name)] = &column;
   return columns;
 }
 
 bool Lacks(const format::FileEntry& file, const Column& column, uint64_t hash) {
   const format::Bounds bounds = file.BoundsOf(column);
-  const auto had = [&](const auto& value) { return Place::HashOf(value.column) == hash; };
+  const auto had = [&](const auto& value) { return rules::Place::HashOf(value.column) == hash; };
   return column.partition && file.rows > 0 && !bounds.may_have_value && !bounds.may_have_nan &&
          file.PartitionValueOf(column) == nullptr && std::ranges::none_of(file.partition, had);
 }
@@ -55,7 +56,7 @@ std::string PublishWithFolder(const Table& table, const std::string& name, bool 
 void ReportUnused(const Table& table, const std::map<uint64_t, Unused>& unused,
                   std::vector<Finding>& findings) {
   for (const auto& [hash, folders] : unused) {
-    const auto* name = std::ranges::find(kTimeFolders, hash, Place::HashOf);
+    const auto* name = std::ranges::find(kTimeFolders, hash, rules::Place::HashOf);
     const bool named = name != kTimeFolders.end();
     if (folders.accepted || (!named && folders.values.size() < 2)) continue;
     findings.push_back(
@@ -76,8 +77,8 @@ Status FindLostFolders(Table& table, const format::Root& root,
   if (synced) return {};
   std::map<std::string_view, const format::FileEntry*> chosen;
   for (const format::FileEntry& file : files) chosen[file.name] = &file;
-  LACUNA_ASSIGN(const auto all, ListPublished(root.tree, table));
-  LACUNA_ASSIGN(Contents contents, Contents::Open(root, table));
+  LACUNA_ASSIGN(const auto all, rules::ListPublished(root.tree, table));
+  LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(root, table));
   std::vector<Digest> ids;
   ids.reserve(all.size());
   for (const auto& [name, named] : all) ids.push_back(named.id);
@@ -88,8 +89,8 @@ Status FindLostFolders(Table& table, const format::Root& root,
   for (const auto& [name, named] : all) {
     const auto holder = chosen.find(named.entry.name);
     if (holder == chosen.end()) continue;
-    const Place place = contents.PlaceOf({name, named.id});
-    for (const Place::Folder& folder : place.folders) {
+    const rules::Place place = contents.PlaceOf({name, named.id});
+    for (const rules::Place::Folder& folder : place.folders) {
       const auto column = columns.find(folder.column);
       if (column == columns.end()) {
         if (folder.gives_value) continue;

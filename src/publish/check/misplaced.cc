@@ -4,11 +4,11 @@
 #include <array>
 #include <set>
 
-#include "publish/check/advice.h"
+#include "publish/change/advice.h"
 #include "publish/check/differences.h"
-#include "publish/contents.h"
 #include "publish/rows/parts.h"
 #include "publish/rows/sort_order.h"
+#include "rules/record/contents.h"
 
 namespace lacuna::publish {
 namespace {

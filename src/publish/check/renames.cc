@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "publish/check/advice.h"
+#include "publish/change/advice.h"
 #include "publish/merge/merge_files.h"
 
 namespace lacuna::publish {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <sstream>
 
+#include "format/columns/widening.h"
 #include "format/token.h"
-#include "publish/columns/widening.h"
 
 namespace lacuna::publish {
 namespace {
@@ -46,7 +46,7 @@ Supply SupplyOf(std::span<const format::Column> columns, const format::FileEntry
     for (const std::string_view name : names) {
       const auto type = types.find(format::FoldCase(name));
       if (type == types.end() || !column.IsStoredAs(name, file.written_at)) continue;
-      for (const std::string& path : PathsIn(column.name, type->second))
+      for (const std::string& path : format::PathsIn(column.name, type->second))
         supply[format::FoldCase(path)] = path;
     }
   }

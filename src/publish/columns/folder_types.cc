@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "publish/columns/partition.h"
+#include "format/columns/partition.h"
 
 namespace lacuna::publish {
 namespace {
@@ -32,7 +32,7 @@ bool SomeFileStores(std::span<const FileEntry> files, const Column& column) {
 format::PartitionValue AsWritten(const FileEntry& file, const Column& column,
                                  format::PartitionValue value) {
   if (value.text || column.type == "VARCHAR") return value;
-  const auto named = PartitionOf(file.name);
+  const auto named = format::PartitionOf(file.name);
   const auto is_empty = [&](const format::PartitionValue& folder) {
     return folder.text == "" && column.IsStoredAs(folder.column, file.written_at);
   };
@@ -48,7 +48,7 @@ Status Retype(format::Root& root, Column& column, const std::string& type,
     std::erase_if(bounds, [&](const auto& known) { return known.first == column.id; });
     bounds.emplace_back(id, format::Bounds::AllNull());
     if (const format::PartitionValue* value = file.PartitionValueOf(column)) {
-      auto typed = ReadPartitionValue(AsWritten(file, column, *value), type);
+      auto typed = format::ReadPartitionValue(AsWritten(file, column, *value), type);
       if (!typed.ok()) return WithContext(file.name, typed.error());
       bounds.back().second = std::move(typed->bounds);
       file.partition[static_cast<size_t>(value - file.partition.data())] = std::move(typed->value);
@@ -90,7 +90,7 @@ Error Undecided(const Column& column, const std::string& text, bool can_be_text)
     advice +=
         std::format(", or add `--partition-type {}=VARCHAR` to make the column text", column.name);
   }
-  if (ReadPartitionValue({column.name, text}, column.type).ok()) {
+  if (format::ReadPartitionValue({column.name, text}, column.type).ok()) {
     advice += std::format(", or `--partition-type '{}={}'` to read such values as numbers",
                           column.name, column.type);
   }
@@ -109,20 +109,24 @@ Result<std::string> FitFolderType(format::Root& root, Column& column, const Fold
   const format::Bounds known = root.tree.summary.BoundsOf(column);
   const bool guessed = column.partition && column.type == "VARCHAR" && known.may_have_null &&
                        !known.may_have_value && column.added_at < root.number;
-  const auto misfit = std::ranges::find_if_not(
-      values.texts, [&](const std::string& text) { return KeepsPartitionText(column.type, text); });
-  if (misfit == values.texts.end() && (!guessed || InferPartitionType(texts) == column.type)) {
+  const auto misfit = std::ranges::find_if_not(values.texts, [&](const std::string& text) {
+    return format::KeepsPartitionText(column.type, text);
+  });
+  if (misfit == values.texts.end() &&
+      (!guessed || format::InferPartitionType(texts) == column.type)) {
     return "";
   }
 
   LACUNA_ASSIGN(const std::span<FileEntry> files, staying());
   const std::vector<std::string_view> old = TextsOf(files, column);
-  const auto kept = [&](std::string_view text) { return KeepsPartitionText(column.type, text); };
+  const auto kept = [&](std::string_view text) {
+    return format::KeepsPartitionText(column.type, text);
+  };
   const bool inferable = column.type == "BIGINT" || column.type == "DOUBLE" || guessed ||
                          column.type == "DATE" || column.type.starts_with("DECIMAL(38,");
   // Earlier releases did not record a choice, but only a choice can have led to these.
   if (column.partition && (!inferable || !std::ranges::all_of(old, kept))) {
-    if (!ReadPartitionValue({column.name, *misfit}, column.type).ok()) {
+    if (!format::ReadPartitionValue({column.name, *misfit}, column.type).ok()) {
       return Undecided(column, *misfit, !SomeFileStores(files, column));
     }
     if (!inferable) return "";
@@ -133,7 +137,7 @@ Result<std::string> FitFolderType(format::Root& root, Column& column, const Fold
   }
   const bool free = column.partition && !SomeFileStores(files, column);
   texts.insert(texts.end(), old.begin(), old.end());
-  const std::string type = InferPartitionType(texts);
+  const std::string type = format::InferPartitionType(texts);
   if (!free || (type == "VARCHAR" && !AreCodes(texts))) {
     return guessed ? Result<std::string>("") : Undecided(column, *misfit, free);
   }
@@ -148,9 +152,10 @@ Status InferFolderType(format::Root& root, Column& column, std::span<const std::
   if (!column.partition || column.type_chosen || SomeFileStores(staying, column)) return {};
   std::vector<std::string_view> texts = TextsOf(staying, column);
   // An earlier release may have read them as a type that does not keep their spelling.
-  if (!std::ranges::all_of(texts, std::bind_front(KeepsPartitionText, column.type))) return {};
+  if (!std::ranges::all_of(texts, std::bind_front(format::KeepsPartitionText, column.type)))
+    return {};
   texts.insert(texts.end(), arriving.begin(), arriving.end());
-  const std::string type = InferPartitionType(texts);
+  const std::string type = format::InferPartitionType(texts);
   return type == column.type ? Status() : Retype(root, column, type, staying);
 }
 

@@ -4,9 +4,10 @@
 #include <chrono>
 #include <utility>
 
-#include "base/text.h"
 #include "format/token.h"
+#include "net/listing.h"
 #include "net/moment_wire.h"
+#include "net/roots.h"
 
 namespace lacuna::publish {
 namespace {
@@ -14,16 +15,6 @@ namespace {
 // Long enough to ride out the election of a new catalog leader.
 constexpr auto kHeadPatience = std::chrono::seconds(5);
 constexpr size_t kPageCacheBytesMax = size_t{256} << 20;
-
-Error NoSuchTable(net::Tier& tier, const std::string& name) {
-  std::vector<std::string> names;
-  if (const Result<net::TableList> tables = tier.Tables(); tables.ok()) {
-    for (const net::Version& head : tables->heads) names.push_back(head.token.table);
-  }
-  const std::string guess = DidYouMean(name, names);
-  return Fail(Code::kNotFound, Reason::kNoSuchTable, "there is no table '{}'{}", name,
-              guess.empty() ? "; `lacuna tables` lists them" : guess);
-}
 
 bool IsNoSuchTable(const Status& status) {
   return !status.ok() && status.error().reason == Reason::kNoSuchTable;
@@ -37,7 +28,7 @@ Result<net::Version> ResolveTagOrTime(net::Tier& tier, const format::VersionName
   if (reply.tables.front().dropped) {
     return Fail(Code::kNotFound, Reason::kTableDropped, "table {} has been dropped", name.table);
   }
-  if (name.time_ms) return NoSuchTable(tier, name.table);
+  if (name.time_ms) return net::NoSuchTable(tier, name.table);
   return Fail(Code::kNotFound, Reason::kNoSuchVersion, "the tag '{}' names no version of '{}'",
               name.tag, name.table);
 }
@@ -83,7 +74,7 @@ std::optional<net::Version> Table::dropped() const {
 Result<net::Version> Table::Resolve(std::string_view version) {
   if (version.empty()) {
     const Result<net::HeadReply> reply = Latest();
-    if (IsNoSuchTable(reply.status())) return NoSuchTable(tier_, name_);
+    if (IsNoSuchTable(reply.status())) return net::NoSuchTable(tier_, name_);
     LACUNA_TRY(reply);
     return reply->head;
   }
@@ -131,15 +122,7 @@ void Table::StandIn(Snapshot snapshot) {
 }
 
 Result<std::vector<format::Root>> Table::Roots(std::span<const format::Token> tokens) {
-  std::vector<net::BlobId> blobs;
-  blobs.reserve(tokens.size());
-  for (const format::Token& token : tokens) blobs.push_back({net::BlobKind::kPage, token.root});
-  std::vector<format::Root> roots(tokens.size());
-  LACUNA_TRY(tier_.GetMetadata(name_, blobs, [&](size_t i, const std::string& bytes) -> Status {
-    LACUNA_ASSIGN(roots[i], format::Root::Parse(bytes, tokens[i]));
-    return {};
-  }));
-  return roots;
+  return net::ReadRoots(tier_, name_, tokens);
 }
 
 Result<std::vector<format::PagePtr>> Table::Load(std::span<const Digest> ids) {

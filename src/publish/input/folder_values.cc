@@ -2,15 +2,15 @@
 
 #include <algorithm>
 
+#include "format/columns/partition.h"
 #include "format/token.h"
-#include "publish/columns/partition.h"
-#include "publish/schema_change.h"
+#include "publish/input/schema_change.h"
 
 namespace lacuna::publish {
 namespace {
 
 bool IsDate(const format::PartitionValue& value) {
-  return value.text && !value.text->empty() && KeepsPartitionText("DATE", *value.text);
+  return value.text && !value.text->empty() && format::KeepsPartitionText("DATE", *value.text);
 }
 
 }  // namespace
@@ -20,7 +20,7 @@ Result<InputFolders> FolderValuesOf(const InputFile& input, const FileSchema& sc
                                     const format::Root& root, bool first_files, bool makes_table) {
   InputFolders found;
   std::vector<format::PartitionValue>& values = found.values;
-  LACUNA_ASSIGN(values, input.partition ? *input.partition : PartitionOf(input.name));
+  LACUNA_ASSIGN(values, input.partition ? *input.partition : format::PartitionOf(input.name));
   const auto is_own = [&](const format::PartitionValue& value) {
     return std::ranges::any_of(schema.columns, [&](const auto& own) {
       return format::SameColumnName(own.name, value.column);
@@ -31,7 +31,7 @@ Result<InputFolders> FolderValuesOf(const InputFile& input, const FileSchema& sc
   bool adjacent = first_files;
   for (Path folder = top; !input.partition && folder.has_filename();
        folder = folder.parent_path()) {
-    const auto value = ParsePartitionFolder(folder.filename().native());
+    const auto value = format::ParsePartitionFolder(folder.filename().native());
     adjacent = adjacent && value;
     if (!value || is_own(*value)) continue;
     const auto is_named = std::bind_front(format::SameColumnName, value->column);
@@ -54,7 +54,7 @@ Result<InputFolders> FolderValuesOf(const InputFile& input, const FileSchema& sc
         found.unused = folder;
       continue;
     }
-    LACUNA_ASSIGN(const auto checked, PartitionOf(folder.filename().native() + "/"));
+    LACUNA_ASSIGN(const auto checked, format::PartitionOf(folder.filename().native() + "/"));
     // Outermost first, as if the folder above them all had been given.
     values.insert(values.begin(), checked.front());
   }

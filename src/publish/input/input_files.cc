@@ -11,7 +11,7 @@
 
 #include "base/natural_order.h"
 #include "base/text.h"
-#include "publish/columns/partition.h"
+#include "format/columns/partition.h"
 
 namespace lacuna::publish {
 namespace {
@@ -242,7 +242,7 @@ std::vector<std::string> NotesOn(const FoundFiles& found) {
 bool IsHidden(std::string_view name, bool is_folder) {
   // The top of a volume has this folder for its repair, which only root may read.
   return name.starts_with('.') || name == "lost+found" ||
-         (name.starts_with('_') && !(is_folder && ParsePartitionFolder(name)));
+         (name.starts_with('_') && !(is_folder && format::ParsePartitionFolder(name)));
 }
 
 bool IsNamedAsParquet(const Path& path) {

@@ -39,7 +39,7 @@ class ResumeLog {
 };
 
 // What the last run of a command that succeeded made of the files in its folders. It says nothing
-// of the table: see publish/held_files.h. Losing it only costs time.
+// of the table: see publish/change/held_files.h. Losing it only costs time.
 class FolderMemory {
  public:
   // Make it before any file is read.

@@ -16,12 +16,12 @@ constexpr std::string_view kEngineWriter = "DuckDB";
 
 // The engine copies no entry, and a source is believed only of the very chunks that it speaks of.
 bool ListsItsProvenance(const format::Footer& footer) {
-  return !FindKeyValue(footer, kProvenanceKey).empty() &&
+  return !FindKeyValue(footer, format::kProvenanceKey).empty() &&
          (footer.created_by().starts_with(kEngineWriter) || mend::SourceOf(footer) != footer.id());
 }
 
 Provenance ProvenanceOf(const format::Footer& footer) {
-  return ListsItsProvenance(footer) ? DecodeProvenance(FindKeyValue(footer, kProvenanceKey))
+  return ListsItsProvenance(footer) ? DecodeProvenance(FindKeyValue(footer, format::kProvenanceKey))
                                     : MergedInto(footer);
 }
 
@@ -29,7 +29,7 @@ Result<Provenance> ProvenanceOfRewritten(const format::ByteSource& file) {
   LACUNA_ASSIGN(const std::string tail, format::ReadTail(file));
   LACUNA_ASSIGN(const format::Layout layout, format::ParseLayout(tail));
   const auto pair =
-      std::ranges::find(layout.key_values, kProvenanceKey, &format::Footer::KeyValue::key);
+      std::ranges::find(layout.key_values, format::kProvenanceKey, &format::Footer::KeyValue::key);
   if (!layout.created_by.starts_with(kEngineWriter) || pair == layout.key_values.end())
     return Provenance();
   return DecodeProvenance(format::thrift::Binary(format::thrift::Fields(pair->thrift).back()));

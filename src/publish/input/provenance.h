@@ -11,7 +11,8 @@
 #include "base/result.h"
 #include "format/byte_source.h"
 #include "format/footer.h"
-#include "publish/places.h"
+#include "format/rows/file_columns.h"
+#include "rules/record/places.h"
 
 namespace lacuna::publish {
 
@@ -36,16 +37,13 @@ struct Ancestor {
   std::string name;
   Digest id;
   Role role = Role::kWhole;
-  Place place;  // only the folders that gave it values
+  rules::Place place;  // only the folders that gave it values
   // Empty unless its rows went into other files too, which then all give the same text.
   std::string family;
   Share share;          // if it has one
   bool is_cut = false;  // A deletion or a rewrite may have changed its rows on the way.
 };
 using Provenance = std::vector<Ancestor>;
-
-// The key under which an export lists them, unless the file tells them as it is.
-inline constexpr const char* kProvenanceKey = "lacuna.provenance";
 
 // As base64.
 std::string EncodeProvenance(const Provenance& files);

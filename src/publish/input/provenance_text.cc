@@ -24,7 +24,7 @@ std::string EncodeProvenance(const Provenance& files) {
       out.U8(file.share.lists_all ? 1 : 0);
     }
     out.Varint(file.place.folders.size());
-    for (const Place::Folder& folder : file.place.folders) {
+    for (const rules::Place::Folder& folder : file.place.folders) {
       out.U64(folder.column);
       out.U64(folder.value);
     }
@@ -47,7 +47,7 @@ Provenance DecodeProvenance(std::string_view text) {
     file.family = in.String();
     if (!file.family.empty()) file.share = {in.U64(), in.U32(), in.U32(), in.U8() != 0};
     file.place.folders.resize(in.Count(2 * sizeof(uint64_t)));
-    for (Place::Folder& folder : file.place.folders) folder = {in.U64(), in.U64(), true};
+    for (rules::Place::Folder& folder : file.place.folders) folder = {in.U64(), in.U64(), true};
   }
   return in.ok() ? files : Provenance();
 }

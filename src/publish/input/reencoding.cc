@@ -2,14 +2,15 @@
 
 #include <utility>
 
+#include "base/temporary.h"
 #include "mend/reencode.h"
-#include "publish/temporary.h"
 
 namespace lacuna::publish {
 
-Result<std::optional<SealedFile>> ReencodeAndProve(const SealedFile& input,
-                                                   const format::FileFacts& facts,
-                                                   size_t threads_max, const Workspace& workspace) {
+Result<std::optional<format::SealedFile>> ReencodeAndProve(const format::SealedFile& input,
+                                                           const format::FileFacts& facts,
+                                                           size_t threads_max,
+                                                           const Workspace& workspace) {
   const auto create = [&] { return OpenTemporary(workspace.temp_dir); };
   LACUNA_ASSIGN(std::optional<mend::Reencoded> smaller,
                 mend::Reencode(input.bytes, *input.footer, facts, threads_max, create));
@@ -20,7 +21,7 @@ Result<std::optional<SealedFile>> ReencodeAndProve(const SealedFile& input,
     return Fail(Code::kCorrupt, Reason::kRewriteMismatch,
                 "the file that was made of it does not read as the same values");
   }
-  return SealedFile{std::move(smaller->bytes), std::move(smaller->footer)};
+  return format::SealedFile{std::move(smaller->bytes), std::move(smaller->footer)};
 }
 
 }  // namespace lacuna::publish

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "base/result.h"
+#include "format/rows/evaluator.h"
 #include "format/seal.h"
-#include "publish/rows/evaluator.h"
 #include "publish/workspace.h"
 
 namespace lacuna::publish {
@@ -16,8 +16,9 @@ inline constexpr const char* kKeepEncodingProperty = "keep_encoding";
 
 // Gives nothing if no chunk shrinks. The result reads `input`'s bytes, and `facts`, which are the
 // input's, hold for it too. Fails with kCorrupt (rewrite_mismatch) if the proof does.
-Result<std::optional<SealedFile>> ReencodeAndProve(const SealedFile& input,
-                                                   const format::FileFacts& facts,
-                                                   size_t threads_max, const Workspace& workspace);
+Result<std::optional<format::SealedFile>> ReencodeAndProve(const format::SealedFile& input,
+                                                           const format::FileFacts& facts,
+                                                           size_t threads_max,
+                                                           const Workspace& workspace);
 
 }  // namespace lacuna::publish

@@ -40,8 +40,8 @@ void AddSecondReadings(const format::Footer& footer, const format::FileFacts& fa
   file.entry.bounds = format::BoundsSet(std::move(all));
 }
 
-std::vector<ColumnValues> ValuesOf(const StagedFile& file) {
-  std::vector<ColumnValues> values;
+std::vector<format::ColumnValues> ValuesOf(const StagedFile& file) {
+  std::vector<format::ColumnValues> values;
   values.reserve(file.schema->columns.size());
   for (const auto& column : file.schema->columns) values.push_back({column.type});
   for (auto& [index, bounds] : file.entry.bounds.All()) {
@@ -54,15 +54,16 @@ std::vector<ColumnValues> ValuesOf(const StagedFile& file) {
   return values;
 }
 
-std::optional<ColumnValues> ValuesOf(const format::FileEntry& file, const format::Footer& footer,
-                                     const format::Column& column) {
+std::optional<format::ColumnValues> ValuesOf(const format::FileEntry& file,
+                                             const format::Footer& footer,
+                                             const format::Column& column) {
   const std::optional<uint32_t> place = format::SupplyingColumn(file, footer, column);
   if (!place) return std::nullopt;
-  ColumnValues values{footer.columns()[*place].type, format::Bounds::NoRows()};
+  format::ColumnValues values{footer.columns()[*place].type, format::Bounds::NoRows()};
   for (const format::Bounds& row_group : footer.bounds(*place))
     values.bounds = format::Union(values.bounds, row_group);
   if (HasInt96(footer, *place)) values.second = values.bounds;
-  if (IsFloating(values.type) && !IsFloating(column.type))
+  if (format::IsFloating(values.type) && !format::IsFloating(column.type))
     values.second = format::ConvertBounds(values.bounds, values.type, "BIGINT");
   return values;
 }

@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "base/result.h"
+#include "format/columns/widening.h"
 #include "format/footer.h"
 #include "format/seal.h"
-#include "publish/columns/widening.h"
 #include "publish/head/table.h"
 #include "publish/input/staged_file.h"
 
@@ -21,11 +21,12 @@ void AddSecondReadings(const format::Footer& footer, const format::FileFacts& fa
                        StagedFile& file);
 
 // For each of the file's own columns.
-std::vector<ColumnValues> ValuesOf(const StagedFile& file);
+std::vector<format::ColumnValues> ValuesOf(const StagedFile& file);
 // What one of the table's files stores of that column, if anything. A footer does not say whether
 // floats are whole, so they count as that only if the column's type proves it.
-std::optional<ColumnValues> ValuesOf(const format::FileEntry& file, const format::Footer& footer,
-                                     const format::Column& column);
+std::optional<format::ColumnValues> ValuesOf(const format::FileEntry& file,
+                                             const format::Footer& footer,
+                                             const format::Column& column);
 
 // Whether every value that the files have in the column is stored as INT96. It reads footers until
 // it finds one that says otherwise.

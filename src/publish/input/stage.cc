@@ -8,6 +8,8 @@
 
 #include "base/mutex.h"
 #include "base/parallel.h"
+#include "base/temporary.h"
+#include "format/columns/partition.h"
 #include "format/parquet/layout.h"
 #include "format/seal.h"
 #include "format/token.h"
@@ -15,14 +17,12 @@
 #include "mend/mend.h"
 #include "mend/reencode.h"
 #include "publish/columns/case_twins.h"
-#include "publish/columns/partition.h"
 #include "publish/input/folder_values.h"
 #include "publish/input/reencoding.h"
 #include "publish/input/second_reading.h"
 #include "publish/input/thread_budget.h"
 #include "publish/rows/parts.h"
 #include "publish/rows/row_editor.h"
-#include "publish/temporary.h"
 
 namespace lacuna::publish {
 namespace {
@@ -57,8 +57,8 @@ void DescribeInstead(const format::Footer& footer, const format::FileFacts& fact
   AddSecondReadings(footer, facts, staged);
 }
 
-Status AddEntries(const mend::Entries& entries, const format::FileFacts& facts, SealedFile& sealed,
-                  StagedFile& staged) {
+Status AddEntries(const mend::Entries& entries, const format::FileFacts& facts,
+                  format::SealedFile& sealed, StagedFile& staged) {
   if (entries.empty()) return {};
   LACUNA_ASSIGN(std::string footer, mend::WithEntries(*sealed.footer, entries));
   LACUNA_ASSIGN(sealed.footer, format::Footer::Parse(std::move(footer)));
@@ -158,7 +158,7 @@ class Stager {
   Status StageKeyless() {
     std::vector<size_t> waiting;
     std::set<const FileSchema*> seen;
-    std::vector<ExportColumn>& columns = others_columns_.emplace();
+    std::vector<format::ExportColumn>& columns = others_columns_.emplace();
     for (size_t i = 0; i < inputs_.size(); ++i) {
       if (waits_[i] != 0) waiting.push_back(i);
       const std::optional<StagedFile>& file = keyless_[i] ? keyless_[i] : staged_[i];
@@ -263,7 +263,7 @@ class Stager {
       return {};
     }
     if (!accepted(upload.status())) return {};
-    const Result<std::vector<ExportColumn>> keys = BindKeys(*inspected->footer, staged);
+    const Result<std::vector<format::ExportColumn>> keys = BindKeys(*inspected->footer, staged);
     if (!keys.ok() && !others_columns_) {
       const MutexLock lock(notes_mutex_);
       rewritten_ -= static_cast<size_t>(rewritten);
@@ -271,7 +271,7 @@ class Stager {
       return {};
     }
     if (!accepted(keys.status())) return {};
-    SealedFile sealed{data, inspected->footer};
+    format::SealedFile sealed{data, inspected->footer};
     if (*upload && !accepted(AddEntries(mended->entries, inspected->facts, sealed, staged)))
       return {};
     const Result<EditedFile> sorted = Sort(sealed, *keys, *upload, staged);
@@ -396,21 +396,25 @@ class Stager {
   }
 
   // The columns that the keys may name, if the file is to be sorted.
-  Result<std::vector<ExportColumn>> BindKeys(const format::Footer& footer,
-                                             const StagedFile& staged) const {
-    if (options_.order.keys.empty() || footer.rows() == 0) return std::vector<ExportColumn>();
+  Result<std::vector<format::ExportColumn>> BindKeys(const format::Footer& footer,
+                                                     const StagedFile& staged) const {
+    if (options_.order.keys.empty() || footer.rows() == 0)
+      return std::vector<format::ExportColumn>();
     auto columns = KeyColumns(*options_.root, footer.columns(), staged.entry.partition);
-    for (const ExportColumn& other : others_columns_.value_or(std::vector<ExportColumn>())) {
+    for (const format::ExportColumn& other :
+         others_columns_.value_or(std::vector<format::ExportColumn>())) {
       const auto is_it = std::bind_front(format::SameColumnName, other.name);
-      if (std::ranges::none_of(columns, is_it, &ExportColumn::name)) columns.push_back(other);
+      if (std::ranges::none_of(columns, is_it, &format::ExportColumn::name))
+        columns.push_back(other);
     }
-    LACUNA_TRY(
-        workspace_.evaluator->ColumnsUsed({Clause::Kind::kOrder, options_.order.keys, columns}));
+    LACUNA_TRY(workspace_.evaluator->ColumnsUsed(
+        {format::Clause::Kind::kOrder, options_.order.keys, columns}));
     return columns;
   }
 
   // Has no file if there is nothing to do. Otherwise `staged` comes to describe the sorted one.
-  Result<EditedFile> Sort(const SealedFile& input, std::vector<ExportColumn> columns, bool wanted,
+  Result<EditedFile> Sort(const format::SealedFile& input,
+                          std::vector<format::ExportColumn> columns, bool wanted,
                           StagedFile& staged) {
     if (columns.empty() || !wanted) return EditedFile();
     LACUNA_ASSIGN(EditedFile sorted,
@@ -421,8 +425,8 @@ class Stager {
   }
 
   // Fails only if the origins do: a file that can't be made smaller is as good as it is.
-  Status Reencode(const InputFile& input, const format::FileFacts& facts, SealedFile& sealed,
-                  StagedFile& staged) {
+  Status Reencode(const InputFile& input, const format::FileFacts& facts,
+                  format::SealedFile& sealed, StagedFile& staged) {
     LACUNA_ASSIGN(const bool wanted, options_.should_reencode(staged));
     if (!wanted) return {};
     const auto smaller =
@@ -432,7 +436,7 @@ class Stager {
       if (!noted_.insert("not re-encoded").second) return {};
       workspace_.note(std::format("{}: it keeps its encoding, since re-encoding failed: {}",
                                   input.path.string(), smaller.error().message));
-    } else if (const std::optional<SealedFile>& file = *smaller) {
+    } else if (const std::optional<format::SealedFile>& file = *smaller) {
       sealed = *file;
       DescribeInstead(*sealed.footer, facts, staged);
     }
@@ -519,7 +523,7 @@ class Stager {
   std::vector<uint8_t> waits_;                      // for the second pass
   Mutex samples_mutex_;
   std::optional<std::set<std::string>> samples_ LACUNA_GUARDED_BY(samples_mutex_);
-  std::optional<std::vector<ExportColumn>> others_columns_;  // Set for that pass.
+  std::optional<std::vector<format::ExportColumn>> others_columns_;  // Set for that pass.
   ThreadBudget threads_{std::max<size_t>(workspace_.jobs, 1)};
   SchemaPool schemas_;
   RowEditor editor_{workspace_};

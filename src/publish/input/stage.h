@@ -9,13 +9,13 @@
 
 #include "base/result.h"
 #include "format/schema.h"
+#include "publish/head/problems.h"
 #include "publish/head/table.h"
 #include "publish/input/input_files.h"
 #include "publish/input/local_state.h"
 #include "publish/input/spreader.h"
 #include "publish/input/staged_file.h"
 #include "publish/input/upload.h"
-#include "publish/problems.h"
 #include "publish/workspace.h"
 
 namespace lacuna::publish {

@@ -65,7 +65,7 @@ struct StagedFile {
   const Digest& published_id() const { return source_id ? *source_id : entry.id; }
 };
 
-// See publish/staged_options.h.
+// See publish/command/staged_options.h.
 struct StagedOption {
   std::string name;
   std::string value;
@@ -92,7 +92,7 @@ struct StagedList {
   std::string table;
   std::vector<StagedFile> files;
   StagedOptions options;
-  std::string id;          // see publish/used_lists.h; empty if an earlier release wrote the list
+  std::string id;  // see publish/head/used_lists.h; empty if an earlier release wrote the list
   uint64_t staged_at = 0;  // the number of the version that its removals refer to, if known
   // What --remove was given, with folders as they were typed. Earlier releases did not say.
   std::optional<std::set<std::string>> asked_removals;

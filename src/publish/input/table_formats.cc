@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/text.h"
-#include "mend/uuid.h"
+#include "format/columns/uuid.h"
 
 namespace lacuna::publish {
 namespace {
@@ -54,7 +54,7 @@ constexpr auto kDataFolders = std::to_array<Sign>({{kHive, "base_0######"},
 bool IsDigit(char letter) { return letter >= '0' && letter <= '9'; }
 
 bool Matches(std::string_view name, std::string_view pattern) {
-  constexpr size_t kUuidBytes = mend::kUuidShape.size();
+  constexpr size_t kUuidBytes = format::kUuidShape.size();
   for (; !pattern.empty(); pattern.remove_prefix(1)) {
     const char want = pattern.front();
     if (want == '*') {
@@ -63,7 +63,7 @@ bool Matches(std::string_view name, std::string_view pattern) {
     }
     if (want == '+') {
       while (!name.empty() && IsDigit(name.front())) name.remove_prefix(1);
-    } else if (want == '@' && mend::IsUuidText(name.substr(0, kUuidBytes))) {
+    } else if (want == '@' && format::IsUuidText(name.substr(0, kUuidBytes))) {
       name.remove_prefix(kUuidBytes);
     } else if (!name.empty() && (want == '#' ? IsDigit(name[0]) : want == '^' || want == name[0])) {
       name.remove_prefix(1);

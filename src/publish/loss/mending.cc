@@ -6,8 +6,8 @@
 
 #include "base/text.h"
 #include "format/tree/page_rewrite.h"
+#include "publish/command/publication.h"
 #include "publish/loss/damage.h"
-#include "publish/publication.h"
 
 namespace lacuna::publish {
 namespace {

@@ -5,9 +5,9 @@
 #include <set>
 
 #include "base/parallel.h"
+#include "base/temporary.h"
 #include "publish/input/stage.h"
 #include "publish/merge/merge_files.h"
-#include "publish/temporary.h"
 
 namespace lacuna::publish {
 namespace {
@@ -33,7 +33,7 @@ Status Fetch(Table& table, const FooterPtr& footer, const std::vector<bool>& lea
 }
 
 // The row groups that lose all their rows.
-std::set<uint32_t> EmptiedGroups(const RowMarks& marks) {
+std::set<uint32_t> EmptiedGroups(const format::RowMarks& marks) {
   std::set<uint32_t> emptied;
   for (uint32_t group = 0; group < marks.size(); ++group) {
     if (!marks[group].empty() && std::ranges::count(marks[group], false) == 0)
@@ -42,7 +42,7 @@ std::set<uint32_t> EmptiedGroups(const RowMarks& marks) {
   return emptied;
 }
 
-Clause RowsOfParts(const format::Footer& mixed, std::span<const Part> parts) {
+format::Clause RowsOfParts(const format::Footer& mixed, std::span<const Part> parts) {
   std::set<uint32_t> numbers;
   for (const Part& part : parts) {
     for (uint32_t i = 0; i < part.row_groups; ++i) numbers.insert(part.first_row_group + i);
@@ -50,13 +50,15 @@ Clause RowsOfParts(const format::Footer& mixed, std::span<const Part> parts) {
   std::string list = "-1";
   for (const uint32_t number : numbers) list += std::format(", {}", number);
   const auto last = static_cast<uint32_t>(mixed.columns().size() - 1);
-  return {Clause::Kind::kCondition, std::format("part IN ({})", list), {{"part", "INTEGER", last}}};
+  return {format::Clause::Kind::kCondition,
+          std::format("part IN ({})", list),
+          {{"part", "INTEGER", last}}};
 }
 
 }  // namespace
 
-Result<RowRemover::Thinned> RowRemover::Thin(const FooterPtr& footer, const Clause& condition,
-                                             size_t threads_max) {
+Result<RowRemover::Thinned> RowRemover::Thin(const FooterPtr& footer,
+                                             const format::Clause& condition, size_t threads_max) {
   LACUNA_ASSIGN(const std::vector<size_t> used, workspace_.evaluator->ColumnsUsed(condition));
   std::vector<bool> leaves(footer->leaf_count());
   for (const size_t place : used) {
@@ -69,9 +71,10 @@ Result<RowRemover::Thinned> RowRemover::Thin(const FooterPtr& footer, const Clau
   LACUNA_TRY(copy->Write(0, format::kParquetMagic));
   LACUNA_TRY(copy->Write(footer->footer_offset(), footer->bytes()));
   LACUNA_TRY(Fetch(table_, footer, leaves, *copy));
-  SealedFile input{.footer = footer};
+  format::SealedFile input{.footer = footer};
   LACUNA_ASSIGN(input.bytes, format::ByteSource::Of(*copy));
-  LACUNA_ASSIGN(const RowMarks marks, workspace_.evaluator->Match(input, condition, threads_max));
+  LACUNA_ASSIGN(const format::RowMarks marks,
+                workspace_.evaluator->Match(input, condition, threads_max));
 
   Thinned thinned{.footer = footer};
   for (const auto& group : marks)
@@ -113,8 +116,8 @@ Result<RowRemover::Thinned> RowRemover::Thin(const FooterPtr& footer, const Clau
 Result<Deletion> RowRemover::DeleteFrom(const FileEntry& file, const format::Root& root,
                                         const std::string& condition, size_t threads_max) {
   LACUNA_ASSIGN(const std::vector<FooterPtr> footers, table_.Footers({&file, 1}));
-  const Clause clause{Clause::Kind::kCondition, condition,
-                      ColumnsOfFile(root.columns, file, footers.front().get())};
+  const format::Clause clause{format::Clause::Kind::kCondition, condition,
+                              format::ColumnsOfFile(root.columns, file, footers.front().get())};
   LACUNA_ASSIGN(const Thinned thinned, Thin(footers.front(), clause, threads_max));
   Deletion deletion{.rows = thinned.rows_deleted};
   if (!thinned.footer) {

@@ -50,7 +50,7 @@ class RowRemover {
     format::FooterPtr footer;  // null if no row is left; the input's, if nothing was written
     std::vector<std::string> emptied_parts;
   };
-  Result<Thinned> Thin(const format::FooterPtr& footer, const Clause& condition,
+  Result<Thinned> Thin(const format::FooterPtr& footer, const format::Clause& condition,
                        size_t threads_max);
   Result<Deletion> DeleteFrom(const format::FileEntry& file, const format::Root& root,
                               const std::string& condition, size_t threads_max);

@@ -10,9 +10,9 @@ namespace lacuna::publish {
 namespace {
 
 std::vector<mend::ColumnOrigin> OriginsOf(const format::Footer& footer,
-                                          std::span<const ExportColumn> columns) {
+                                          std::span<const format::ExportColumn> columns) {
   std::vector<mend::ColumnOrigin> origins;
-  for (const ExportColumn& column : columns) {
+  for (const format::ExportColumn& column : columns) {
     if (column.source) origins.push_back({column.name, footer.columns()[*column.source].name});
   }
   return origins;
@@ -24,7 +24,8 @@ bool PolarsLacksZone(std::string_view zone) {
 
 }  // namespace
 
-void ExportMetadata::Survey(const format::Footer& footer, std::span<const ExportColumn> columns) {
+void ExportMetadata::Survey(const format::Footer& footer,
+                            std::span<const format::ExportColumn> columns) {
   // Carry tells of a footer that Arrow can't read.
   const Result<mend::Zones> zones = mend::ZonesIn(footer.bytes(), OriginsOf(footer, columns));
   if (!zones.ok()) return;
@@ -55,8 +56,8 @@ void ExportMetadata::NoteLocked(const std::string& note) {
   if (noted_.insert(note).second) workspace_.note(note);
 }
 
-Status ExportMetadata::Carry(const format::Footer* input, std::span<const ExportColumn> columns,
-                             const Path& output) {
+Status ExportMetadata::Carry(const format::Footer* input,
+                             std::span<const format::ExportColumn> columns, const Path& output) {
   LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(output, OpenMode::kWrite));
   LACUNA_ASSIGN(const format::ByteSource bytes, format::ByteSource::Of(*file));
   LACUNA_ASSIGN(const std::string tail, format::ReadTail(bytes));

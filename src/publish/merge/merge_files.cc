@@ -5,11 +5,11 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/temporary.h"
 #include "format/seal.h"
 #include "format/value_set.h"
 #include "publish/input/stage.h"
 #include "publish/rows/parts.h"
-#include "publish/temporary.h"
 
 namespace lacuna::publish {
 namespace {

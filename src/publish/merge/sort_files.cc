@@ -60,7 +60,7 @@ Result<format::FooterPtr> SortFiles(Table& table, const format::Root& root,
   }
   LACUNA_ASSIGN(
       const EditedFile sorted,
-      editor.Sort(merged.sealed, order, ColumnsOfFile(root.columns, files.front(), &first),
+      editor.Sort(merged.sealed, order, format::ColumnsOfFile(root.columns, files.front(), &first),
                   {{kPartsKey, EncodeParts(parts, PartLayout::kMixed)}}, added));
   LACUNA_TRY(Upload(table, sorted.sealed.bytes, *sorted.sealed.footer));
   return sorted.sealed.footer;

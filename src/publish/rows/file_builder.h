@@ -8,7 +8,7 @@
 
 #include "base/file.h"
 #include "base/result.h"
-#include "publish/rows/evaluator.h"
+#include "format/rows/evaluator.h"
 #include "publish/rows/leaf_rows.h"
 
 namespace lacuna::publish {

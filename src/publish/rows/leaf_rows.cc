@@ -54,11 +54,11 @@ void Assign(std::vector<T>& items, std::string_view bytes) {
 
 // A width that is known here makes each copy one instruction.
 template <size_t kWidth>
-void GatherSlots(std::span<const char* const> groups, std::span<const RowRef> refs, size_t width,
-                 char* out) {
+void GatherSlots(std::span<const char* const> groups, std::span<const format::RowRef> refs,
+                 size_t width, char* out) {
   if (kWidth != 0) width = kWidth;
-  for (const RowRef ref : refs) {
-    std::memcpy(out, groups[GroupOf(ref)] + (RowOf(ref) * width), width);
+  for (const format::RowRef ref : refs) {
+    std::memcpy(out, groups[format::GroupOf(ref)] + (format::RowOf(ref) * width), width);
     out += width;
   }
 }
@@ -213,11 +213,12 @@ LeafRows LeafRows::Repeat(const parquet::ColumnDescriptor& leaf, int32_t value, 
   return repeated;
 }
 
-void LeafRows::GatherRepeated(std::span<const LeafRows> groups, std::span<const RowRef> refs) {
-  for (const RowRef ref : refs) {
-    const LeafRows& group = groups[GroupOf(ref)];
-    const size_t end = group.row_starts_.at(RowOf(ref) + 1);
-    for (size_t cell = group.row_starts_[RowOf(ref)]; cell < end; ++cell) {
+void LeafRows::GatherRepeated(std::span<const LeafRows> groups,
+                              std::span<const format::RowRef> refs) {
+  for (const format::RowRef ref : refs) {
+    const LeafRows& group = groups[format::GroupOf(ref)];
+    const size_t end = group.row_starts_.at(format::RowOf(ref) + 1);
+    for (size_t cell = group.row_starts_[format::RowOf(ref)]; cell < end; ++cell) {
       const char* slot = group.slots_.data() + (cell * width_);
       slots_.insert(slots_.end(), slot, slot + width_);
       repetitions_.push_back(group.repetitions_[cell]);
@@ -227,7 +228,7 @@ void LeafRows::GatherRepeated(std::span<const LeafRows> groups, std::span<const 
   }
 }
 
-LeafRows LeafRows::Gather(std::span<const LeafRows> groups, std::span<const RowRef> refs) {
+LeafRows LeafRows::Gather(std::span<const LeafRows> groups, std::span<const format::RowRef> refs) {
   LeafRows rows(*groups.front().leaf_);
   if (rows.leaf_->max_repetition_level() > 0) {
     rows.GatherRepeated(groups, refs);
@@ -247,8 +248,8 @@ LeafRows LeafRows::Gather(std::span<const LeafRows> groups, std::span<const RowR
   }
   rows.definitions_.resize(refs.size(), rows.leaf_->max_definition_level());
   for (size_t i = 0; i < refs.size(); ++i) {
-    const std::vector<int16_t>& levels = groups[GroupOf(refs[i])].definitions_;
-    if (!levels.empty()) rows.definitions_[i] = levels[RowOf(refs[i])];
+    const std::vector<int16_t>& levels = groups[format::GroupOf(refs[i])].definitions_;
+    if (!levels.empty()) rows.definitions_[i] = levels[format::RowOf(refs[i])];
   }
   return rows;
 }

@@ -11,8 +11,8 @@
 #include <string_view>
 #include <vector>
 
+#include "format/rows/evaluator.h"
 #include "mend/chunk_writer.h"
-#include "publish/rows/evaluator.h"
 
 namespace lacuna::publish {
 
@@ -28,7 +28,7 @@ class LeafRows {
   // For a column of 32-bit integers that can't be null.
   static LeafRows Repeat(const parquet::ColumnDescriptor& leaf, int32_t value, size_t rows);
   // The rows that `refs` name, with `groups` as the row groups. It may point into those.
-  static LeafRows Gather(std::span<const LeafRows> groups, std::span<const RowRef> refs);
+  static LeafRows Gather(std::span<const LeafRows> groups, std::span<const format::RowRef> refs);
   // About what Read() takes in memory for a chunk of that size before compression.
   static uint64_t MemoryFor(const parquet::ColumnDescriptor& leaf, uint64_t cells, uint64_t bytes);
 
@@ -47,7 +47,7 @@ class LeafRows {
   void FindRows();
   template <typename Type>
   void ReadAll(parquet::TypedColumnReader<Type>& reader);
-  void GatherRepeated(std::span<const LeafRows> groups, std::span<const RowRef> refs);
+  void GatherRepeated(std::span<const LeafRows> groups, std::span<const format::RowRef> refs);
 
   const parquet::ColumnDescriptor* leaf_ = nullptr;
   size_t width_ = 1;

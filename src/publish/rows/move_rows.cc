@@ -7,11 +7,11 @@
 #include <atomic>
 
 #include "base/parallel.h"
+#include "base/temporary.h"
 #include "base/text.h"
 #include "mend/cells.h"
 #include "publish/rows/file_builder.h"
 #include "publish/rows/leaf_rows.h"
-#include "publish/temporary.h"
 
 namespace lacuna::publish {
 namespace {
@@ -36,7 +36,7 @@ Status Guarded(const std::function<Status()>& work) {
 // The leaves of the input, and the added one.
 class Leaves {
  public:
-  Leaves(const SealedFile& input, const AddedColumn& added)
+  Leaves(const format::SealedFile& input, const AddedColumn& added)
       : footer_(*input.footer),
         input_(input.bytes),
         added_(added),
@@ -108,7 +108,7 @@ struct Deal {
   size_t groups = 0;
   uint64_t rows = 0;  // in all the groups
   std::function<Result<LeafRows>(size_t leaf, size_t group)> load;
-  std::vector<std::span<const RowRef>> hands;
+  std::vector<std::span<const format::RowRef>> hands;
   // Called from several threads.
   std::function<Status(size_t leaf, size_t hand, LeafRows rows)> take;
   // Called when all hands have been taken for those leaves.
@@ -173,8 +173,8 @@ class Spool {
     format::ByteRange range;
 
     Result<std::string> Get() const { return file->ReadString(range.offset, range.length); }
-    Result<std::vector<RowRef>> GetRefs() const {
-      std::vector<RowRef> refs(range.length / sizeof(RowRef));
+    Result<std::vector<format::RowRef>> GetRefs() const {
+      std::vector<format::RowRef> refs(range.length / sizeof(format::RowRef));
       LACUNA_TRY(file->Read(range.offset, {reinterpret_cast<char*>(refs.data()), range.length}));
       return refs;
     }
@@ -212,7 +212,7 @@ class Spool {
   std::atomic<size_t> puts_ = 0;
 };
 
-std::string_view BytesOf(std::span<const RowRef> refs) {
+std::string_view BytesOf(std::span<const format::RowRef> refs) {
   return {reinterpret_cast<const char*>(refs.data()), refs.size_bytes()};
 }
 
@@ -221,14 +221,14 @@ std::string_view BytesOf(std::span<const RowRef> refs) {
 // one piece for each batch, on disk, and each batch is then gathered from its pieces.
 class Reorderer {
  public:
-  Reorderer(const SealedFile& input, uint64_t row_group_rows, const AddedColumn& added,
+  Reorderer(const format::SealedFile& input, uint64_t row_group_rows, const AddedColumn& added,
             const MoveOptions& options, File& out)
       : footer_(*input.footer),
         leaves_(input, added),
         options_(options),
         group_rows_(row_group_rows),
         builder_(footer_, GroupSizes(), added.name, out) {
-    const uint64_t row_bytes = std::ranges::max(leaves_.row_bytes()) + sizeof(RowRef);
+    const uint64_t row_bytes = std::ranges::max(leaves_.row_bytes()) + sizeof(format::RowRef);
     uint64_t rows_max = std::min<uint64_t>(options.memory_bytes_max / row_bytes, UINT32_MAX);
     if (footer_.rows() > rows_max) rows_max /= kRunsInMemory;
     for (uint32_t group = 0; group < footer_.row_group_count(); ++group) {
@@ -249,9 +249,9 @@ class Reorderer {
     LACUNA_TRY(leaves_.CheckFit(chunk_rows, options_));
     const bool spills = runs_.size() > 1;
     if (spills) LACUNA_TRY(spool_.Open(options_.temp_dir));
-    std::vector<RowRef> refs;
+    std::vector<format::RowRef> refs;
     refs.reserve(std::min(batch_rows_, footer_.rows()));
-    LACUNA_TRY(order([&](std::span<const RowRef> next) -> Status {
+    LACUNA_TRY(order([&](std::span<const format::RowRef> next) -> Status {
       while (!next.empty()) {
         if (refs.size() == batch_rows_) LACUNA_TRY(AddBatch(refs));
         const auto part = next.first(std::min(next.size(), batch_rows_ - refs.size()));
@@ -267,7 +267,8 @@ class Reorderer {
     LACUNA_TRY(AddBatch(refs));
     refs.shrink_to_fit();
     // A row that is being planned is in two lists, which may have grown to twice their need.
-    const uint64_t planners = options_.memory_bytes_max / (4 * sizeof(RowRef) * batch_rows_);
+    const uint64_t planners =
+        options_.memory_bytes_max / (4 * sizeof(format::RowRef) * batch_rows_);
     LACUNA_TRY(ParallelFor(batches_.size(), std::clamp<size_t>(planners, 1, options_.threads_max),
                            [&](size_t batch) { return Plan(batches_[batch]); }));
     for (size_t run = 0; run < runs_.size(); ++run) LACUNA_TRY(SpillRun(run));
@@ -301,22 +302,22 @@ class Reorderer {
   }
 
   // Leaves `refs` empty.
-  Status AddBatch(std::vector<RowRef>& refs) {
+  Status AddBatch(std::vector<format::RowRef>& refs) {
     LACUNA_ASSIGN(batches_.emplace_back().order, spool_.Put(BytesOf(refs)));
     refs.clear();
     return {};
   }
 
   Status Plan(Batch& batch) {
-    LACUNA_ASSIGN(std::vector<RowRef> refs, batch.order.GetRefs());
-    std::vector<std::vector<RowRef>> picks(runs_.size());
-    for (RowRef& ref : refs) {
-      const uint32_t run = run_of_[GroupOf(ref)];
-      picks[run].push_back(ref - RefTo(runs_[run].first_group, 0));
-      ref = RefTo(run, picks[run].size() - 1);
+    LACUNA_ASSIGN(std::vector<format::RowRef> refs, batch.order.GetRefs());
+    std::vector<std::vector<format::RowRef>> picks(runs_.size());
+    for (format::RowRef& ref : refs) {
+      const uint32_t run = run_of_[format::GroupOf(ref)];
+      picks[run].push_back(ref - format::RefTo(runs_[run].first_group, 0));
+      ref = format::RefTo(run, picks[run].size() - 1);
     }
     LACUNA_TRY(batch.order.file->Write(batch.order.range.offset, BytesOf(refs)));
-    for (const std::vector<RowRef>& pick : picks) {
+    for (const std::vector<format::RowRef>& pick : picks) {
       LACUNA_ASSIGN(batch.picks.emplace_back(), spool_.Put(BytesOf(pick)));
     }
     batch.pieces.resize(runs_.size() * leaves_.count());
@@ -324,7 +325,7 @@ class Reorderer {
   }
 
   Status SpillRun(size_t run) {
-    std::vector<std::vector<RowRef>> picks;
+    std::vector<std::vector<format::RowRef>> picks;
     for (const Batch& batch : batches_) {
       LACUNA_ASSIGN(picks.emplace_back(), batch.picks[run].GetRefs());
     }
@@ -339,7 +340,7 @@ class Reorderer {
   }
 
   Status GatherBatch(size_t batch) {
-    LACUNA_ASSIGN(const std::vector<RowRef> refs, batches_[batch].order.GetRefs());
+    LACUNA_ASSIGN(const std::vector<format::RowRef> refs, batches_[batch].order.GetRefs());
     const auto load = [&](size_t leaf, size_t run) -> Result<LeafRows> {
       LACUNA_ASSIGN(const std::string bytes,
                     batches_[batch].pieces[(run * leaves_.count()) + leaf].Get());
@@ -349,7 +350,7 @@ class Reorderer {
                        batch * (batch_rows_ / group_rows_));
   }
 
-  Status EncodeBatch(Deal deal, std::span<const RowRef> refs, size_t first_row_group) {
+  Status EncodeBatch(Deal deal, std::span<const format::RowRef> refs, size_t first_row_group) {
     for (; !refs.empty(); refs = refs.subspan(deal.hands.back().size())) {
       deal.hands.push_back(refs.first(std::min<size_t>(refs.size(), group_rows_)));
     }
@@ -370,14 +371,14 @@ class Reorderer {
 
 }  // namespace
 
-Status WriteInOrder(const SealedFile& input, const RowOrder& order, uint64_t row_group_rows,
+Status WriteInOrder(const format::SealedFile& input, const RowOrder& order, uint64_t row_group_rows,
                     const AddedColumn& added, const MoveOptions& options, File& out) {
   return Guarded(
       [&] { return Reorderer(input, row_group_rows, added, options, out).Write(order); });
 }
 
-Status WriteWithout(const SealedFile& input, const RowMarks& left_out, const MoveOptions& options,
-                    File& out) {
+Status WriteWithout(const format::SealedFile& input, const format::RowMarks& left_out,
+                    const MoveOptions& options, File& out) {
   return Guarded([&]() -> Status {
     const AddedColumn none;
     const Leaves leaves(input, none);
@@ -398,9 +399,9 @@ Status WriteWithout(const SealedFile& input, const RowMarks& left_out, const Mov
         continue;
       }
       LACUNA_TRY(leaves.CheckFit(marks.size(), options));
-      std::vector<RowRef> kept;
+      std::vector<format::RowRef> kept;
       for (size_t row = 0; row < marks.size(); ++row) {
-        if (!marks[row]) kept.push_back(RefTo(0, row));
+        if (!marks[row]) kept.push_back(format::RefTo(0, row));
       }
       const auto load = [&](size_t leaf, size_t) { return leaves.Read(leaf, sources[place]); };
       LACUNA_TRY(Encode({1, marks.size(), load, {kept}}, leaves, options, place, builder));
@@ -409,8 +410,8 @@ Status WriteWithout(const SealedFile& input, const RowMarks& left_out, const Mov
   });
 }
 
-Result<std::set<int32_t>> ValuesLeft(const SealedFile& input, uint32_t leaf,
-                                     const RowMarks& left_out) {
+Result<std::set<int32_t>> ValuesLeft(const format::SealedFile& input, uint32_t leaf,
+                                     const format::RowMarks& left_out) {
   std::set<int32_t> values;
   LACUNA_TRY(Guarded([&] {
     const mend::Input file(input.bytes);

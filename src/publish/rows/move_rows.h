@@ -11,7 +11,7 @@
 
 #include "base/file.h"
 #include "base/result.h"
-#include "publish/rows/evaluator.h"
+#include "format/rows/evaluator.h"
 
 namespace lacuna::publish {
 
@@ -30,18 +30,19 @@ struct AddedColumn {
 };
 
 // Gives its sink every row once.
-using RowOrder = std::function<Status(const std::function<Status(std::span<const RowRef>)>& sink)>;
+using RowOrder =
+    std::function<Status(const std::function<Status(std::span<const format::RowRef>)>& sink)>;
 
 // The same input and options give the same bytes.
-Status WriteInOrder(const SealedFile& input, const RowOrder& order, uint64_t row_group_rows,
+Status WriteInOrder(const format::SealedFile& input, const RowOrder& order, uint64_t row_group_rows,
                     const AddedColumn& added, const MoveOptions& options, File& out);
 
 // A row group with no marked row is copied verbatim, and one with no other is left out.
-Status WriteWithout(const SealedFile& input, const RowMarks& left_out, const MoveOptions& options,
-                    File& out);
+Status WriteWithout(const format::SealedFile& input, const format::RowMarks& left_out,
+                    const MoveOptions& options, File& out);
 
 // The distinct values that the rows which are not marked have in a leaf that AddedColumn made.
-Result<std::set<int32_t>> ValuesLeft(const SealedFile& input, uint32_t leaf,
-                                     const RowMarks& left_out);
+Result<std::set<int32_t>> ValuesLeft(const format::SealedFile& input, uint32_t leaf,
+                                     const format::RowMarks& left_out);
 
 }  // namespace lacuna::publish

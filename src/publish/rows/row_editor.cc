@@ -3,9 +3,10 @@
 #include <algorithm>
 
 #include "base/executor.h"
+#include "base/temporary.h"
 #include "base/text.h"
+#include "format/rows/row_group_size.h"
 #include "mend/metadata.h"
-#include "publish/temporary.h"
 
 namespace lacuna::publish {
 namespace {
@@ -15,19 +16,19 @@ constexpr uint64_t kBytesPerThread = uint64_t{1} << 20;
 
 }  // namespace
 
-Result<EditedFile> RowEditor::Sort(const SealedFile& input, const SortOrder& order,
-                                   std::vector<ExportColumn> columns, KeyValues key_values,
+Result<EditedFile> RowEditor::Sort(const format::SealedFile& input, const SortOrder& order,
+                                   std::vector<format::ExportColumn> columns, KeyValues key_values,
                                    const AddedColumn& added) {
   const uint64_t rows = input.footer->rows();
   const uint64_t group_rows = order.row_group_rows != 0
                                   ? order.row_group_rows
-                                  : DefaultRowGroupRows(rows, input.footer->leaf_count());
+                                  : format::DefaultRowGroupRows(rows, input.footer->leaf_count());
   if (rows / group_rows >= kFileRowGroupsMax) {
     return Fail(Code::kInvalid, Reason::kTooManyRowGroups,
                 "its {} rows would make over {} row groups; raise --row-group-rows", rows,
                 kFileRowGroupsMax);
   }
-  const Clause clause{Clause::Kind::kOrder, order.keys, std::move(columns)};
+  const format::Clause clause{format::Clause::Kind::kOrder, order.keys, std::move(columns)};
   key_values[kOrderKey] = order.Text();
   return InTurn(input, {}, std::move(key_values), [&](const MoveOptions& options, File& out) {
     const auto in_order = [&](const auto& sink) {
@@ -37,8 +38,8 @@ Result<EditedFile> RowEditor::Sort(const SealedFile& input, const SortOrder& ord
   });
 }
 
-Result<EditedFile> RowEditor::LeaveOut(const SealedFile& input, const RowMarks& marks,
-                                       KeyValues key_values) {
+Result<EditedFile> RowEditor::LeaveOut(const format::SealedFile& input,
+                                       const format::RowMarks& marks, KeyValues key_values) {
   return InTurn(input, marks, std::move(key_values), [&](const MoveOptions& options, File& out) {
     return WriteWithout(input, marks, options, out);
   });
@@ -56,8 +57,9 @@ RowEditor::KeyValues RowEditor::GiveUpOrderOfCategories(const format::Footer& in
   return std::move(found.without_order);
 }
 
-Result<EditedFile> RowEditor::InTurn(const SealedFile& input, const RowMarks& left_out,
-                                     KeyValues key_values, const Writer& write) {
+Result<EditedFile> RowEditor::InTurn(const format::SealedFile& input,
+                                     const format::RowMarks& left_out, KeyValues key_values,
+                                     const Writer& write) {
   key_values.merge(GiveUpOrderOfCategories(*input.footer));
   // The engine's sort takes about as much as eight more columns.
   const uint64_t wanted =
@@ -80,15 +82,16 @@ Result<EditedFile> RowEditor::InTurn(const SealedFile& input, const RowMarks& le
   return edited;
 }
 
-Result<EditedFile> RowEditor::WriteAndCheck(const SealedFile& input, const RowMarks& left_out,
+Result<EditedFile> RowEditor::WriteAndCheck(const format::SealedFile& input,
+                                            const format::RowMarks& left_out,
                                             const MoveOptions& options, const Writer& write) const {
-  const auto fingerprint = [&](const format::ByteSource& file, const RowMarks& marks) {
+  const auto fingerprint = [&](const format::ByteSource& file, const format::RowMarks& marks) {
     return BackgroundValue<Result<uint64_t>>([&] {
       return workspace_.evaluator->Fingerprint(file, input.footer->columns(), marks,
                                                options.threads_max);
     });
   };
-  const RowMarks none;
+  const format::RowMarks none;
   auto before = fingerprint(input.bytes, left_out);
   EditedFile edited;
   LACUNA_ASSIGN(edited.file, OpenTemporary(workspace_.temp_dir));

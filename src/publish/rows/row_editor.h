@@ -11,8 +11,8 @@
 
 #include "base/mutex.h"
 #include "base/result.h"
+#include "format/rows/evaluator.h"
 #include "format/seal.h"
-#include "publish/rows/evaluator.h"
 #include "publish/rows/move_rows.h"
 #include "publish/rows/sort_order.h"
 #include "publish/workspace.h"
@@ -21,7 +21,7 @@ namespace lacuna::publish {
 
 struct EditedFile {
   std::unique_ptr<File> file;  // temporary
-  SealedFile sealed;           // reads `file`
+  format::SealedFile sealed;   // reads `file`
   format::FileFacts facts;
 };
 
@@ -34,19 +34,21 @@ class RowEditor {
 
   using KeyValues = std::map<std::string, std::string>;  // see FileBuilder::Finish
   // The input has at least one row. `columns` are those that the keys may name.
-  Result<EditedFile> Sort(const SealedFile& input, const SortOrder& order,
-                          std::vector<ExportColumn> columns, KeyValues key_values,
+  Result<EditedFile> Sort(const format::SealedFile& input, const SortOrder& order,
+                          std::vector<format::ExportColumn> columns, KeyValues key_values,
                           const AddedColumn& added = {});
-  Result<EditedFile> LeaveOut(const SealedFile& input, const RowMarks& marks, KeyValues key_values);
+  Result<EditedFile> LeaveOut(const format::SealedFile& input, const format::RowMarks& marks,
+                              KeyValues key_values);
 
  private:
   using Writer = std::function<Status(const MoveOptions& options, File& out)>;
   // Notes that, and returns the entries that no longer claim it.
   KeyValues GiveUpOrderOfCategories(const format::Footer& input);
-  Result<EditedFile> InTurn(const SealedFile& input, const RowMarks& left_out, KeyValues key_values,
-                            const Writer& write);
-  Result<EditedFile> WriteAndCheck(const SealedFile& input, const RowMarks& left_out,
-                                   const MoveOptions& options, const Writer& write) const;
+  Result<EditedFile> InTurn(const format::SealedFile& input, const format::RowMarks& left_out,
+                            KeyValues key_values, const Writer& write);
+  Result<EditedFile> WriteAndCheck(const format::SealedFile& input,
+                                   const format::RowMarks& left_out, const MoveOptions& options,
+                                   const Writer& write) const;
 
   const Workspace& workspace_;
   Mutex mutex_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <charconv>
-#include <cmath>
 #include <format>
 #include <set>
 
@@ -14,10 +13,6 @@ namespace {
 const char* const kKeysProperty = "sort_by";
 const char* const kRowsProperty = "row_group_rows";
 const char* const kNullKeyPrefix = "null_key/";
-constexpr uint64_t kRowGroupRowsMin = 2048;
-constexpr uint64_t kRowGroupRowsMax = uint64_t{1} << 18;
-// Compaction merges files of up to this many row groups, unless it is told otherwise.
-constexpr double kRowGroupsMax = 64;
 
 }  // namespace
 
@@ -57,26 +52,26 @@ void ForgetNullKey(const format::Column& column, format::Root& root) {
     root.properties.erase(kNullKeyPrefix + format::FoldCase(stored.name));
 }
 
-std::vector<ExportColumn> KeyColumns(const format::Root& root,
-                                     std::span<const format::FileColumn> own,
-                                     std::span<const format::PartitionValue> folders) {
-  std::vector<ExportColumn> columns;
+std::vector<format::ExportColumn> KeyColumns(const format::Root& root,
+                                             std::span<const format::FileColumn> own,
+                                             std::span<const format::PartitionValue> folders) {
+  std::vector<format::ExportColumn> columns;
   std::set<std::string> names;
-  const auto add = [&](const std::string& name, ExportColumn column) {
+  const auto add = [&](const std::string& name, format::ExportColumn column) {
     column.name = name;
     if (names.insert(format::FoldCase(name)).second) columns.push_back(std::move(column));
   };
   for (uint32_t i = 0; i < own.size(); ++i) add(own[i].name, {.type = own[i].type, .source = i});
   for (const format::Column& column : root.columns) {
     // A folder's value is the same in every row, so null sorts them just as well.
-    ExportColumn given{.type = column.type};
+    format::ExportColumn given{.type = column.type};
     for (uint32_t i = 0; i < own.size() && !column.stored_names.empty(); ++i) {
       if (column.IsStoredAs(own[i].name, root.number)) given = {.type = own[i].type, .source = i};
     }
     add(column.name, given);
     for (const format::StoredColumnName& stored : column.stored_names) add(stored.name, given);
   }
-  const ExportColumn null{.type = "\"NULL\""};
+  const format::ExportColumn null{.type = "\"NULL\""};
   for (const format::PartitionValue& value : folders) add(value.column, null);
   for (const std::string& name : root.dropped_columns) add(name, null);
   for (const auto& [key, name] : root.properties) {
@@ -87,10 +82,5 @@ std::vector<ExportColumn> KeyColumns(const format::Root& root,
 
 // A query for one key fetches the footer, which is about 80 bytes a chunk, and some 16 bytes a row
 // of one row group. This many row groups make the sum least.
-uint64_t DefaultRowGroupRows(uint64_t rows, uint32_t leaves) {
-  const double groups = std::sqrt(16.0 * static_cast<double>(rows) / (80.0 * leaves));
-  const auto count = static_cast<uint64_t>(std::clamp(groups, 1.0, kRowGroupsMax));
-  return std::clamp((rows + count - 1) / count, kRowGroupRowsMin, kRowGroupRowsMax);
-}
 
 }  // namespace lacuna::publish

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "format/root.h"
-#include "publish/export.h"
+#include "format/rows/file_columns.h"
 
 namespace lacuna::publish {
 
@@ -33,11 +33,8 @@ void ForgetNullKey(const format::Column& column, format::Root& root);
 
 // What keys may name in a file that is not in the table yet: its own columns, and the table's under
 // any name that they have had. One that the file lacks is null.
-std::vector<ExportColumn> KeyColumns(const format::Root& root,
-                                     std::span<const format::FileColumn> own,
-                                     std::span<const format::PartitionValue> folders);
-
-// Small row groups prune better, but each adds to a footer that hosts fetch whole.
-uint64_t DefaultRowGroupRows(uint64_t rows, uint32_t leaves);
+std::vector<format::ExportColumn> KeyColumns(const format::Root& root,
+                                             std::span<const format::FileColumn> own,
+                                             std::span<const format::PartitionValue> folders);
 
 }  // namespace lacuna::publish

@@ -54,10 +54,10 @@ duck::unique_ptr<duck::ParsedExpression> ParseCondition(const std::string& text)
 
 }  // namespace
 
-BoundClause::BoundClause(const publish::Clause& clause)
+BoundClause::BoundClause(const format::Clause& clause)
     : clause_(clause), connection_(*InputParquet::Context().db) {
   connection_.BeginTransaction();
-  const bool is_order = clause.kind == publish::Clause::Kind::kOrder;
+  const bool is_order = clause.kind == format::Clause::Kind::kOrder;
   duck::vector<duck::unique_ptr<duck::ParsedExpression>> parsed;
   if (is_order) {
     for (duck::OrderByNode& key : duck::Parser::ParseOrderList(clause.text)) {
@@ -71,7 +71,7 @@ BoundClause::BoundClause(const publish::Clause& clause)
   }
   duck::vector<std::string> names;
   duck::vector<duck::LogicalType> types;
-  for (const publish::ExportColumn& column : clause.columns) {
+  for (const format::ExportColumn& column : clause.columns) {
     names.push_back(column.name);
     types.push_back(ParseType(column.type));
   }
@@ -121,7 +121,7 @@ ClauseScan::ClauseScan(const BoundClause& bound, const InputParquet& file, size_
       batch_rows_(file.BatchRows(row_group)) {
   duck::vector<duck::LogicalType> types;
   for (const size_t place : bound.used()) {
-    const publish::ExportColumn& column = bound.clause().columns[place];
+    const format::ExportColumn& column = bound.clause().columns[place];
     types.push_back(ParseType(column.type));
     scans_.push_back(column.source ? std::make_unique<InputScan>(
                                          file, ScanArea{row_group, row_group + 1, *column.source,

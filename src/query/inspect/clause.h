@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "duckdb/execution/expression_executor.hpp"
-#include "publish/rows/evaluator.h"
+#include "format/rows/evaluator.h"
 #include "query/duck.h"
 #include "query/inspect/reader.h"
 
@@ -16,10 +16,10 @@ namespace lacuna::query {
 // The clause must outlive it.
 class BoundClause {
  public:
-  explicit BoundClause(const publish::Clause& clause);
+  explicit BoundClause(const format::Clause& clause);
 
   duck::ClientContext& context() const { return *connection_.context; }
-  const publish::Clause& clause() const { return clause_; }
+  const format::Clause& clause() const { return clause_; }
   // One condition, or the keys. Their references are to places in used().
   const duck::vector<ExpressionPtr>& expressions() const { return expressions_; }
   // For each key, as in " DESC NULLS LAST".
@@ -30,7 +30,7 @@ class BoundClause {
  private:
   void ReferToUsed(ExpressionPtr& expression);
 
-  const publish::Clause& clause_;
+  const format::Clause& clause_;
   duck::Connection connection_;
   duck::vector<ExpressionPtr> expressions_;
   std::vector<std::string> directions_;

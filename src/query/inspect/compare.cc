@@ -57,7 +57,7 @@ void AddChangedAreas(const format::Footer& footer, const std::vector<bool>& chan
 
 }  // namespace
 
-Result<bool> CompareFiles(const publish::SealedFile& file, const format::FileFacts& facts,
+Result<bool> CompareFiles(const format::SealedFile& file, const format::FileFacts& facts,
                           const format::ByteSource& other, const std::vector<bool>& changed,
                           size_t threads_max) {
   std::atomic<bool> same = true;

@@ -6,12 +6,12 @@
 
 #include "base/result.h"
 #include "format/byte_source.h"
-#include "publish/rows/evaluator.h"
+#include "format/rows/evaluator.h"
 
 namespace lacuna::query {
 
 // As Evaluator::ReadAlike. Fails with kInvalid (unreadable) if the engine can't read one of them.
-Result<bool> CompareFiles(const publish::SealedFile& file, const format::FileFacts& facts,
+Result<bool> CompareFiles(const format::SealedFile& file, const format::FileFacts& facts,
                           const format::ByteSource& other, const std::vector<bool>& changed,
                           size_t threads_max);
 

@@ -11,7 +11,7 @@
 namespace lacuna::query {
 namespace {
 
-using publish::RowRef;
+using format::RowRef;
 
 // About what a bucket of one row group takes, beside its key.
 constexpr uint64_t kBucketBytes = 160;
@@ -73,7 +73,7 @@ class Counter {
         for (size_t row = 0; row < group.bucket_of.size(); ++row) {
           const uint64_t place = next[group.bucket_of[row]]++;
           if (place >= first && place - first < window.size())
-            window[place - first] = publish::RefTo(index, row);
+            window[place - first] = format::RefTo(index, row);
         }
         return Status();
       }));

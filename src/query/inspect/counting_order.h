@@ -16,6 +16,6 @@ namespace lacuna::query {
 // throws.
 Result<bool> OrderByCounting(const BoundClause& keys, const InputParquet& file, size_t threads_max,
                              uint64_t memory_bytes_max,
-                             const std::function<Status(std::span<const publish::RowRef>)>& sink);
+                             const std::function<Status(std::span<const format::RowRef>)>& sink);
 
 }  // namespace lacuna::query

@@ -4,9 +4,9 @@
 #include <cmath>
 
 #include "base/parallel.h"
+#include "base/temporary.h"
 #include "duckdb/common/type_visitor.hpp"
 #include "duckdb/main/extension/extension_loader.hpp"
-#include "publish/temporary.h"
 #include "query/inspect/clause.h"
 #include "query/inspect/compare.h"
 #include "query/inspect/counting_order.h"
@@ -16,10 +16,10 @@
 namespace lacuna::query {
 namespace {
 
-using publish::Clause;
-using publish::RowMarks;
-using publish::RowRef;
-using publish::SealedFile;
+using format::Clause;
+using format::RowMarks;
+using format::RowRef;
+using format::SealedFile;
 
 constexpr const char* kKeysFunction = "lacuna_sort_keys";
 // What each thread of the engine's sort needs before it can spill.
@@ -122,7 +122,7 @@ struct Keys {
       const size_t group = keys.next_group++;
       if (group >= keys.file.metadata().row_groups.size()) return;
       local.scan.emplace(keys.bound, keys.file, group);
-      local.next = publish::RefTo(group, 0);
+      local.next = format::RefTo(group, 0);
     }
     for (size_t i = 0; i + 1 < out.ColumnCount(); ++i)
       out.data[i].Reinterpret(local.scan->values().data[i]);
@@ -173,7 +173,7 @@ uint64_t FingerprintGroup(const InputParquet& file, size_t group, size_t columns
   return sum;
 }
 
-class EngineEvaluator : public publish::Evaluator {
+class EngineEvaluator : public format::Evaluator {
  public:
   EngineEvaluator(uint64_t memory_bytes_max, Path temp_dir)
       : memory_bytes_max_(memory_bytes_max), temp_dir_(std::move(temp_dir)) {}
@@ -272,7 +272,7 @@ class EngineEvaluator : public publish::Evaluator {
     config.options.autoinstall_known_extensions = false;
     duck::DuckDB database(nullptr, &config);
     RegisterSpillFiles(*database.instance, temp_dir_,
-                       [folder = temp_dir_] { return publish::OpenTemporary(folder); });
+                       [folder = temp_dir_] { return OpenTemporary(folder); });
     duck::ExtensionLoader(*database.instance, "lacuna")
         .RegisterFunction(duck::TableFunction(kKeysFunction, {duck::LogicalType::UBIGINT},
                                               Keys::Scan, Keys::Bind, Keys::Start,
@@ -286,7 +286,7 @@ class EngineEvaluator : public publish::Evaluator {
 
 }  // namespace
 
-std::shared_ptr<publish::Evaluator> MakeEvaluator(uint64_t memory_bytes_max, const Path& temp_dir) {
+std::shared_ptr<format::Evaluator> MakeEvaluator(uint64_t memory_bytes_max, const Path& temp_dir) {
   return std::make_shared<EngineEvaluator>(memory_bytes_max, temp_dir);
 }
 

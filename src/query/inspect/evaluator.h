@@ -5,11 +5,11 @@
 #include <memory>
 
 #include "base/file.h"
-#include "publish/rows/evaluator.h"
+#include "format/rows/evaluator.h"
 
 namespace lacuna::query {
 
 // What does not fit in a sort's memory spills to a nameless file in `temp_dir`.
-std::shared_ptr<publish::Evaluator> MakeEvaluator(uint64_t memory_bytes_max, const Path& temp_dir);
+std::shared_ptr<format::Evaluator> MakeEvaluator(uint64_t memory_bytes_max, const Path& temp_dir);
 
 }  // namespace lacuna::query

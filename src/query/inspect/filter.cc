@@ -12,8 +12,8 @@ namespace {
 class FileFilter {
  public:
   FileFilter(const std::string& condition, std::span<const format::Column> columns)
-      : clause_{publish::Clause::Kind::kCondition, condition,
-                publish::ColumnsOfFile(columns, {}, nullptr)},
+      : clause_{format::Clause::Kind::kCondition, condition,
+                format::ColumnsOfFile(columns, {}, nullptr)},
         bound_(clause_),
         bounds_(bound_.used().size()),
         predicate_(CompileFilePredicate(bound_.context(), *bound_.expressions().front())) {
@@ -26,7 +26,7 @@ class FileFilter {
   }
 
  private:
-  const publish::Clause clause_;
+  const format::Clause clause_;
   const BoundClause bound_;
   std::vector<format::Column> used_;
   std::vector<format::Bounds> bounds_;

@@ -92,7 +92,7 @@ TEST_F(InspectTest, ComparisonSeesOneBitAnywhere) {
     const std::string bytes = file(usual, "");
     const format::ByteSource source = format::ByteSource::Of(bytes);
     const format::FileFacts facts = Facts(bytes);
-    const publish::SealedFile sealed{source, *format::Seal(source, facts)};
+    const format::SealedFile sealed{source, *format::Seal(source, facts)};
     std::vector<bool> changed(sealed.footer->chunk_count());
     changed.back() = true;
     const auto alike = [&](const std::string& other) {
@@ -138,7 +138,7 @@ TEST_F(InspectTest, DamageInAnyPageMakesTheFileUnreadable) {
 TEST_F(InspectTest, ARewrittenFileHasTheColumnsAskedFor) {
   const std::string bytes = Write("SELECT 7::INT, TIMESTAMPTZ '1970-01-01 00:00:01Z', 'secret'");
   const format::ByteSource input = format::ByteSource::Of(bytes);
-  const std::vector<publish::ExportColumn> columns = {
+  const std::vector<format::ExportColumn> columns = {
       {"when", "TIMESTAMPTZ_NS", 1},
       {"it's", "BIGINT", 0},
       {"day", "DATE", std::nullopt, "1970-01-05"},

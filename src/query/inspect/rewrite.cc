@@ -15,7 +15,6 @@
 #include "format/parquet/relocate.h"
 #include "format/parquet/thrift.h"
 #include "mend/durations.h"
-#include "publish/input/provenance.h"
 #include "query/inspect/reader.h"
 #include "query/types/file_types.h"
 #include "query/types/parquet_columns.h"
@@ -43,10 +42,10 @@ LogicalType Disguised(const LogicalType& type) {
 // The rows of the input, as the output's columns.
 class Rows {
  public:
-  Rows(const format::ByteSource* input, std::span<const publish::ExportColumn> columns)
+  Rows(const format::ByteSource* input, std::span<const format::ExportColumn> columns)
       : columns_(columns) {
     int leaves = 0;
-    for (const publish::ExportColumn& column : columns) {
+    for (const format::ExportColumn& column : columns) {
       const LogicalType type = ParseType(column.type);
       types_.push_back(duckdb::TypeVisitor::VisitReplace(type, Writable));
       for (const LogicalType& leaf : LeavesOf(type)) {
@@ -60,7 +59,7 @@ class Rows {
     }
     if (input == nullptr) return;
     InputParquet file(*input);
-    for (const publish::ExportColumn& column : columns) {
+    for (const format::ExportColumn& column : columns) {
       if (!column.source || column.source_type.empty()) continue;
       file.ReadAs(*column.source, ParseType(column.source_type));
     }
@@ -71,14 +70,14 @@ class Rows {
     for (const LogicalType& type : types_) {
       types.push_back(duckdb::TypeVisitor::VisitReplace(type, Disguised));
     }
-    for (const publish::ExportColumn& column : columns_) names.push_back(column.name);
+    for (const format::ExportColumn& column : columns_) names.push_back(column.name);
   }
 
   void Next(duckdb::DataChunk& out) {
     if (!scan_ || !scan_->Next()) return;
     duckdb::DataChunk& in = scan_->batch();
     for (size_t i = 0; i < columns_.size(); ++i) {
-      const publish::ExportColumn& column = columns_[i];
+      const format::ExportColumn& column = columns_[i];
       duckdb::Vector values(types_[i]);
       if (column.source) {
         ConvertStored(InputParquet::Context(), in.data[*column.source], values, in.size());
@@ -103,7 +102,7 @@ class Rows {
     return type.id() == LogicalTypeId::SQLNULL ? LogicalType::INTEGER : type;
   }
 
-  const std::span<const publish::ExportColumn> columns_;
+  const std::span<const format::ExportColumn> columns_;
   duckdb::vector<LogicalType> types_;
   std::vector<LogicalType> nano_types_;
   std::vector<int> duration_leaves_;
@@ -147,7 +146,7 @@ void Copy(Rows& rows, const Path& output, std::string_view provenance) {
                   "KV_METADATA {{'{}': {}}})",
                   kRowsFunction, duckdb::cast_pointer_to_uint64(&rows),
                   duckdb::KeywordHelper::WriteQuoted(output.string()),
-                  rows.has_floats() ? ", DICTIONARY_SIZE_LIMIT 0" : "", publish::kProvenanceKey,
+                  rows.has_floats() ? ", DICTIONARY_SIZE_LIMIT 0" : "", format::kProvenanceKey,
                   duckdb::KeywordHelper::WriteQuoted(std::string(provenance))));
   if (result->HasError()) result->ThrowError();
 }
@@ -233,7 +232,7 @@ Status MarkNulls(File& file, const std::vector<int>& leaves) {
 
 }  // namespace
 
-Status RewriteFile(const format::ByteSource* input, std::span<const publish::ExportColumn> columns,
+Status RewriteFile(const format::ByteSource* input, std::span<const format::ExportColumn> columns,
                    const Path& output, std::string_view provenance) {
   try {
     Rows rows(input, columns);

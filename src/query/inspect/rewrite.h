@@ -6,13 +6,13 @@
 #include "base/file.h"
 #include "base/result.h"
 #include "format/byte_source.h"
-#include "publish/export.h"
+#include "format/rows/file_columns.h"
 
 namespace lacuna::query {
 
 // A publish::Rewriter. It keeps the order of rows and every digit of nanoseconds, holds one row
 // group at a time, and syncs the output, whose path must be absolute. Thread-safe.
-Status RewriteFile(const format::ByteSource* input, std::span<const publish::ExportColumn> columns,
+Status RewriteFile(const format::ByteSource* input, std::span<const format::ExportColumn> columns,
                    const Path& output, std::string_view provenance);
 
 }  // namespace lacuna::query

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "duckdb/parser/keyword_helper.hpp"
+#include "format/rows/row_group_size.h"
 #include "format/value_set.h"
-#include "publish/rows/sort_order.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
@@ -83,7 +83,7 @@ double OrderAdvisor::RowsIfSorted(const Candidate& candidate, const ScanFile& fi
 
   const format::Bounds whole = file.node.BoundsOf(column);
   const auto group_rows = static_cast<double>(
-      publish::DefaultRowGroupRows(file.footer->rows(), file.footer->leaf_count()));
+      format::DefaultRowGroupRows(file.footer->rows(), file.footer->leaf_count()));
   if (candidate.listed) {
     const auto values = static_cast<double>(candidate.listed->hashes.size());
     return values * (group_rows + (rows / DistinctTexts(file, *stored, whole)));

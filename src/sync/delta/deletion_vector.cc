@@ -5,7 +5,7 @@
 #include <stdexcept>
 
 #include "base/bytes.h"
-#include "mend/uuid.h"
+#include "format/columns/uuid.h"
 #include "net/percent.h"
 #include "sync/delta/roaring.h"
 #include "sync/require.h"
@@ -34,7 +34,7 @@ std::string DecodeZ85(std::string_view text) {
 std::string UrlOfRelative(const std::string& root, std::string_view text) {
   Require(text.size() >= kUuidLetters, "it names no file");
   const std::string_view folder = text.substr(0, text.size() - kUuidLetters);
-  const std::string uuid = mend::UuidText(DecodeZ85(text.substr(folder.size())));
+  const std::string uuid = format::UuidText(DecodeZ85(text.substr(folder.size())));
   return std::format("{}/{}{}deletion_vector_{}.bin", root, folder, folder.empty() ? "" : "/",
                      uuid);
 }

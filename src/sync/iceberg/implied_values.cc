@@ -8,9 +8,9 @@
 
 #include "base/bytes.h"
 #include "base/text.h"
+#include "format/columns/partition.h"
+#include "format/columns/uuid.h"
 #include "mend/calendar.h"
-#include "mend/uuid.h"
-#include "publish/columns/partition.h"
 #include "sync/require.h"
 
 namespace lacuna::sync {
@@ -44,7 +44,7 @@ std::optional<std::string> PartitionText(const Json& value, const std::string& t
   const Json::binary_t& bytes = value.get_binary();
   if (!type.starts_with("DECIMAL")) {
     const std::string raw(bytes.begin(), bytes.end());
-    return type == "UUID" ? mend::UuidText(raw) : raw;
+    return type == "UUID" ? format::UuidText(raw) : raw;
   }
   PARQUET_ASSIGN_OR_THROW(const auto number, arrow::Decimal128::FromBigEndian(
                                                  bytes.data(), static_cast<int32_t>(bytes.size())));
@@ -87,7 +87,7 @@ Result<ImpliedValues> ImpliedValues::Of(const Json& metadata,
     const SourceColumn& column = columns[i];
     if (value.is_structured()) return UnsupportedDefault(column.field.name);
     implied.defaults_.push_back(PartitionValueOf(column, DefaultText(value, column.type)));
-    if (!publish::ReadPartitionValue(implied.defaults_.back(), column.type).ok()) {
+    if (!format::ReadPartitionValue(implied.defaults_.back(), column.type).ok()) {
       return UnsupportedDefault(column.field.name);
     }
   }

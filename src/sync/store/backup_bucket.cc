@@ -4,7 +4,7 @@
 #include <utility>
 #include <vector>
 
-#include "publish/temporary.h"
+#include "base/temporary.h"
 #include "sync/store/bucket_lock.h"
 #include "sync/store/s3_writer.h"
 #include "sync/store/store.h"
@@ -12,7 +12,7 @@
 namespace lacuna::sync {
 namespace {
 
-class BucketPlace final : public publish::BackupPlace {
+class BucketPlace final : public backup::BackupPlace {
  public:
   BucketPlace(std::string url, const publish::Workspace& workspace)
       : url_(std::move(url)),
@@ -22,7 +22,7 @@ class BucketPlace final : public publish::BackupPlace {
   std::string where() const override { return url_; }
 
   Result<std::vector<std::string>> Glance() override {
-    for (const char* name : {publish::kBackupIndexName, publish::kBackupLockName}) {
+    for (const char* name : {backup::kBackupIndexName, backup::kBackupLockName}) {
       const Result<Object> found = store_.Stat(UrlOf(name));
       if (found) return std::vector<std::string>{name};
       if (found.error().code != Code::kNotFound) return found.error();
@@ -31,7 +31,7 @@ class BucketPlace final : public publish::BackupPlace {
   }
 
   Status Lock() override {
-    LACUNA_ASSIGN(lock_, BucketLock::Take(store_, writer_, UrlOf(publish::kBackupLockName)));
+    LACUNA_ASSIGN(lock_, BucketLock::Take(store_, writer_, UrlOf(backup::kBackupLockName)));
     return {};
   }
 
@@ -51,16 +51,16 @@ class BucketPlace final : public publish::BackupPlace {
 
   Status Write(const std::string& name, uint64_t size, const Writer& write) override {
     const std::shared_ptr<void> room = store_.Reserve(size);
-    LACUNA_ASSIGN(const auto file, publish::OpenTemporary(temp_dir_));
+    LACUNA_ASSIGN(const auto file, OpenTemporary(temp_dir_));
     LACUNA_TRY(write(*file));
     return writer_.Upload(UrlOf(name), *file, size);
   }
 
   Status WriteIndex(std::string_view bytes) override {
-    return Replace(publish::kBackupIndexName, bytes);
+    return Replace(backup::kBackupIndexName, bytes);
   }
   Status WriteDoomed(std::string_view bytes) override {
-    return Replace(publish::kBackupDoomedName, bytes);
+    return Replace(backup::kBackupDoomedName, bytes);
   }
 
   // Another holder may be counting on it.
@@ -104,14 +104,14 @@ class BucketPlace final : public publish::BackupPlace {
   const S3Writer writer_;
   std::unique_ptr<BucketLock> lock_;
   // Of the objects that are replaced, as they were last seen. One thread at a time uses those.
-  std::map<std::string, std::string> tags_ = {{publish::kBackupIndexName, ""},
-                                              {publish::kBackupDoomedName, ""}};
+  std::map<std::string, std::string> tags_ = {{backup::kBackupIndexName, ""},
+                                              {backup::kBackupDoomedName, ""}};
 };
 
 }  // namespace
 
-std::unique_ptr<publish::BackupPlace> PlaceInBucket(std::string url,
-                                                    const publish::Workspace& workspace) {
+std::unique_ptr<backup::BackupPlace> PlaceInBucket(std::string url,
+                                                   const publish::Workspace& workspace) {
   return std::make_unique<BucketPlace>(std::move(url), workspace);
 }
 

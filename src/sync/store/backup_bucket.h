@@ -4,13 +4,13 @@
 #include <memory>
 #include <string>
 
-#include "publish/backup/place.h"
+#include "backup/place.h"
 #include "publish/workspace.h"
 
 namespace lacuna::sync {
 
 // `url` is as in Object. Files pass through the workspace's temporary folder, as Store::Fetch says.
-std::unique_ptr<publish::BackupPlace> PlaceInBucket(std::string url,
-                                                    const publish::Workspace& workspace);
+std::unique_ptr<backup::BackupPlace> PlaceInBucket(std::string url,
+                                                   const publish::Workspace& workspace);
 
 }  // namespace lacuna::sync

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/temporary.h"
 #include "base/text.h"
-#include "publish/temporary.h"
 
 namespace lacuna::sync {
 namespace {
@@ -123,7 +123,7 @@ Result<publish::FetchedFile> Store::Fetch(const Object& object) {
   if (!IsS3(object.url)) return OpenLocal(object);
   publish::FetchedFile copy;
   copy.room = Reserve(object.size);
-  LACUNA_ASSIGN(copy.file, publish::OpenTemporary(temp_dir_));
+  LACUNA_ASSIGN(copy.file, OpenTemporary(temp_dir_));
   LACUNA_TRY(s3().Download(object, *copy.file));
   return copy;
 }
@@ -162,7 +162,7 @@ Result<std::string> Store::ReadRange(const Object& object, uint64_t offset, uint
     LACUNA_ASSIGN(const publish::FetchedFile opened, OpenLocal(object));
     return opened.file->ReadString(offset, length);
   }
-  LACUNA_ASSIGN(const auto part, publish::OpenTemporary(temp_dir_));
+  LACUNA_ASSIGN(const auto part, OpenTemporary(temp_dir_));
   LACUNA_TRY(s3().DownloadRange(object, offset, length, *part));
   return part->ReadString(0, length);
 }

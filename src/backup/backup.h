@@ -1,0 +1,34 @@
+// `lacuna backup` and `lacuna restore`. Both can be interrupted and run again, and then copy only
+// what is left.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "backup/folder.h"
+#include "base/result.h"
+#include "net/tier.h"
+#include "publish/workspace.h"
+
+namespace lacuna::backup {
+
+struct BackupRequest {
+  std::vector<std::string> tables;  // Empty: all.
+  bool prune = false;               // Let go of the versions that have expired on the tier.
+  // Reread the files that the folder has, and replace bad ones. Off, since it reads the whole
+  // backup. Turn it on now and then, to find rot. See journal/backup-in-a-bucket.md.
+  bool verify = false;
+};
+
+// Adds the tables as they are at one moment, with their histories and tags. Without `prune`, the
+// folder loses nothing that it has. Fails with kConflict if it has another history of a table.
+Result<std::vector<BackupTally>> Backup(net::Tier& tier, BackupPlace& place,
+                                        const BackupRequest& request,
+                                        const publish::Workspace& workspace);
+
+// Puts the tables, or with none named all, onto a tier that lacks them, under the same tokens.
+Result<std::vector<BackupTally>> Restore(net::Tier& tier, BackupPlace& place,
+                                         const std::vector<std::string>& tables,
+                                         const publish::Workspace& workspace);
+
+}  // namespace lacuna::backup

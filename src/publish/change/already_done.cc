@@ -1,0 +1,180 @@
+#include "publish/change/already_done.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "format/rows/evaluator.h"
+#include "publish/change/removals.h"
+#include "publish/change/sift.h"
+#include "publish/merge/deletion.h"
+#include "publish/record/extent.h"
+#include "rules/record/contents.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::NamedFile;
+using Lookups = std::vector<std::optional<NamedFile>>;
+
+// Whether publishing the file again would give the table values that its entry does not.
+bool GivesMore(const format::Root& head, const ColumnEdits& edits, const StagedFile& file,
+               const format::FileEntry& entry) {
+  const auto is_new = [&](const auto& rename) {
+    return format::FindColumn(head.columns, rename.second) == nullptr;
+  };
+  const auto is_dropped = [&](const std::string& name) {
+    return std::ranges::any_of(head.dropped_columns, std::bind_front(format::SameColumnName, name));
+  };
+  const auto is_lost = [&](const format::PartitionValue& value) {
+    return !is_dropped(value.column) && std::ranges::none_of(head.columns, [&](const auto& column) {
+      return column.IsStoredAs(value.column, head.number) &&
+             entry.PartitionValueOf(column) != nullptr;
+    });
+  };
+  const auto is_unread = [&](const format::FileFacts::Column& own) {
+    return !is_dropped(own.name) && std::ranges::none_of(head.columns, [&](const auto& column) {
+      return column.IsStoredAs(own.name, head.number) &&
+             column.IsStoredAs(own.name, entry.written_at);
+    });
+  };
+  return (!edits.rename.empty() && is_new(edits.rename.back())) ||
+         std::ranges::any_of(edits.add, is_dropped) ||
+         std::ranges::any_of(file.entry.partition, is_lost) ||
+         std::ranges::any_of(file.schema->columns, is_unread);
+}
+
+// Whether a version has the rows of all the change's files, and none of the files that it removes.
+Result<bool> HasFiles(Table& table, const format::Root& root, const Change& change) {
+  LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, root, change, {}));
+  if (!arrivals.files.empty() || !arrivals.refused.empty()) return false;
+  const std::vector<std::string> names = NamesOf(change.removals);
+  LACUNA_ASSIGN(const Lookups removed, format::FindFiles(root.tree, table, names));
+  for (size_t i = 0; i < removed.size(); ++i) {
+    if (removed[i] && !arrivals.present.contains(names[i])) return false;
+  }
+  return true;
+}
+
+// Whether the change's files of those names have all their rows. Only the history can tell that of
+// one whose rows were sorted together with others.
+Result<bool> AreWhole(Table& table, const format::Root& root, const Change& change,
+                      const std::set<std::string>& names, uint64_t made_at, uint64_t last) {
+  LACUNA_ASSIGN(const bool may_have_lost, MayHaveLostRows(table, made_at, last));
+  if (!may_have_lost) return true;
+  std::vector<rules::Published> files;
+  std::vector<uint64_t> rows;
+  for (const StagedFile& file : change.files) {
+    if (!names.contains(file.entry.name)) continue;
+    files.push_back({file.entry.name, file.published_id()});
+    rows.push_back(file.entry.rows);
+  }
+  LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, root, files));
+  return std::ranges::none_of(extents, &Extent::is_shared) &&
+         std::ranges::equal(extents, rows, {}, &Extent::rows);
+}
+
+// What the condition matches in `root`, unless its columns have changed too much for that.
+Result<std::optional<Deletion>> MatchAgain(Table& table, const format::Root& root,
+                                           const std::string& condition,
+                                           const Workspace& workspace) {
+  if (!workspace.evaluator->FilterFiles(condition, root.columns).ok()) return std::nullopt;
+  LACUNA_ASSIGN(Deletion found, RowRemover(table, workspace).DeleteWhere(root, condition));
+  return std::optional(std::move(found));
+}
+
+// Whether the rows that match the change's condition are just those of its own files.
+Result<bool> MatchesOnlyOwnRows(Table& table, const format::Root& root, const Change& change,
+                                uint64_t made_at, uint64_t last, const Workspace& workspace) {
+  std::vector<std::string> names;
+  names.reserve(change.files.size());
+  for (const StagedFile& file : change.files) names.push_back(file.entry.name);
+  LACUNA_ASSIGN(const Lookups own, format::FindFiles(root.tree, table, names));
+  LACUNA_ASSIGN(auto found, MatchAgain(table, root, change.delete_where, workspace));
+  if (!found) return false;
+  Deletion& now = *found;
+  bool merged = false;
+  for (size_t i = 0; i < names.size(); ++i) {
+    const std::optional<NamedFile>& named = own[i];
+    if (!named) continue;
+    if (!named->absorbed && named->entry.rows != change.files[i].entry.rows) return false;
+    merged = merged || named->absorbed;
+    now.matching_files.erase(named->entry.name);
+  }
+  if (!merged || !now.matching_files.empty()) return now.matching_files.empty();
+  // Rows that came since may be in the same merged file.
+  const Result<Snapshot> made = table.Open(std::to_string(made_at));
+  if (!made.ok()) return made.error().code == Code::kStale ? Result<bool>(false) : made.error();
+  LACUNA_ASSIGN(const bool whole,
+                AreWhole(table, root, change, {names.begin(), names.end()}, made_at, last));
+  LACUNA_ASSIGN(const auto then, MatchAgain(table, made->root, change.delete_where, workspace));
+  return whole && then && then->rows == now.rows;
+}
+
+// The head has the change's files, and what it removes was there just before they came. Without the
+// second test a mistyped name would pass.
+Result<bool> ReplacementWasApplied(Table& table, const format::Root& head, const Change& change) {
+  // A sync has compared each file with the table, and replaces one only for a cause.
+  if (change.files.empty() || change.removals.empty() || change.operation == kSyncOperation)
+    return false;
+  LACUNA_ASSIGN(const bool has_files, HasFiles(table, head, change));
+  if (!has_files) return false;
+  std::vector<std::string> names;
+  names.reserve(change.files.size());
+  for (const StagedFile& file : change.files) names.push_back(file.entry.name);
+  LACUNA_ASSIGN(const Lookups ours, format::FindFiles(head.tree, table, names));
+  const std::vector<std::string> removed = NamesOf(change.removals);
+  std::set<std::string> others(removed.begin(), removed.end());
+  for (size_t i = 0; i < names.size(); ++i) {
+    const auto& named = ours[i];
+    // Replacing a file with itself is no retry if that sorts it, or brings rows or values back.
+    // Of a merged file the entry can't tell.
+    if (others.erase(names[i]) == 0 || !named) continue;
+    if (named->absorbed || named->entry.id != change.files[i].entry.id ||
+        GivesMore(head, change.columns, change.files[i], named->entry)) {
+      return false;
+    }
+  }
+  if (others.size() < removed.size()) {
+    // Or the command may not ask for those files back.
+    LACUNA_ASSIGN(const Arrivals again, SiftFiles(table, head, change, change.removals));
+    if (!again.refused.empty() || again.files.size() + others.size() != removed.size())
+      return false;
+  }
+  if (others.empty()) return true;
+  const std::vector<std::string> gone(others.begin(), others.end());
+  uint64_t came_at = 0;
+  for (const auto& named : ours) came_at = std::max(came_at, named ? named->entry.written_at : 0);
+  if (came_at <= 1) return false;
+  const Result<Snapshot> before = table.Open(std::to_string(came_at - 1));
+  if (!before.ok())
+    return before.error().code == Code::kStale ? Result<bool>(false) : before.error();
+  LACUNA_ASSIGN(const Lookups theirs, format::FindFiles(before->root.tree, table, gone));
+  return std::ranges::all_of(theirs, &Lookups::value_type::has_value);
+}
+
+// The last commit to bring the change's files had its condition, and no other rows match that.
+Result<bool> DeletionWasApplied(Table& table, const format::Root& head, const Change& change,
+                                const Workspace& workspace) {
+  LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, head, change, {}));
+  if (change.files.empty() || arrivals.present.size() != change.files.size()) return false;
+  LACUNA_ASSIGN(const Lookups found,
+                format::FindFiles(head.tree, table, {&*arrivals.present.begin(), 1}));
+  const uint64_t came_at = found.front().value_or(NamedFile()).entry.written_at;
+  const Result<Snapshot> came = table.Open(std::to_string(came_at));
+  if (!came.ok()) return came.error().code == Code::kStale ? Result<bool>(false) : came.error();
+  const auto condition = came->root.remarks.find(kWhereRemark);
+  if (condition == came->root.remarks.end() || condition->second != change.delete_where)
+    return false;
+  return MatchesOnlyOwnRows(table, head, change, came_at, head.number - 1, workspace);
+}
+
+}  // namespace
+
+Result<bool> WasApplied(Table& table, const format::Root& head, const Change& change,
+                        const Workspace& workspace) {
+  return change.delete_where.empty() ? ReplacementWasApplied(table, head, change)
+                                     : DeletionWasApplied(table, head, change, workspace);
+}
+
+}  // namespace lacuna::publish

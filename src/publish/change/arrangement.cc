@@ -1,0 +1,241 @@
+#include "publish/change/arrangement.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "publish/change/positions.h"
+#include "publish/merge/layout.h"
+#include "publish/merge/merge_files.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::FileEntry;
+
+// A file that loses some or all of its rows.
+struct Holder {
+  format::Page::Name record;
+  std::set<std::string> leaving;  // files that were merged into it
+  MergedLayout layout;
+};
+
+class Arranger {
+ public:
+  Arranger(Table& table, const format::Root& head, const format::Root& draft, const Change& change,
+           const Removed& removed, format::TreeEdit& edit)
+      : table_(table),
+        head_(head),
+        draft_(draft),
+        change_(change),
+        removed_(removed),
+        edit_(edit) {}
+
+  Status Run(const Arrivals& arrivals, std::vector<FileEntry> entries) {
+    LACUNA_ASSIGN(const std::vector<Holder> holders, FindHolders(!entries.empty()));
+    const std::vector<rules::Published> leaving = ListLeaving(holders);
+    LACUNA_ASSIGN(const auto places,
+                  FindPositions(table_, head_, change_, arrivals, leaving, entries));
+    std::map<std::string, std::vector<FileEntry>> before;
+    for (size_t i = 0; i < entries.size(); ++i) {
+      const std::string& next = arrivals.links.at(entries[i].name).file->before;
+      if (const std::optional<size_t> old = places[i]) {
+        arrivals_[leaving[*old].name].push_back(std::move(entries[i]));
+      } else {
+        (next.empty() ? edit_.append : before[next]).push_back(std::move(entries[i]));
+      }
+    }
+    edit_.forget = removed_.emptied_parts;
+    std::ranges::copy(removed_.forgotten, std::back_inserter(edit_.forget));
+    for (const Holder& holder : holders) {
+      if (const Status status = Replace(holder); !status.ok())
+        return WithContext(holder.record.name, status.error());
+    }
+    for (auto& [name, files] : before) {
+      if (const Status status = PutBefore(name, std::move(files)); !status.ok())
+        return WithContext("--before " + name, status.error());
+    }
+    return {};
+  }
+
+ private:
+  Status PutBefore(const std::string& name, std::vector<FileEntry> files) {
+    LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, {&name, 1}));
+    const std::optional<format::NamedFile>& named = found.front();
+    if (!named) {
+      return Fail(Code::kNotFound, Reason::kNoSuchFile,
+                  "the table has no file of that name; `lacuna files` lists them");
+    }
+    if (named->absorbed) {
+      return Fail(Code::kConflict, Reason::kFileCompacted,
+                  "a compaction has merged that file into '{}'; give --before that name, or the "
+                  "next file's",
+                  named->entry.name);
+    }
+    const auto is_its = [&](const auto& replaced) { return replaced.inputs.front() == name; };
+    auto replaced = std::ranges::find_if(edit_.replace, is_its);
+    if (replaced == edit_.replace.end()) {
+      FileEntry next = named->entry;
+      if (const auto update = std::ranges::find(edit_.update, name, &FileEntry::name);
+          update != edit_.update.end()) {
+        next = std::move(*update);
+        edit_.update.erase(update);
+      }
+      edit_.published_ids[name] = named->id;
+      replaced = edit_.replace.insert(replaced, {{name}, {std::move(next)}});
+    }
+    replaced->outputs.insert(replaced->outputs.begin(), files.begin(), files.end());
+    return {};
+  }
+
+  // In the table's order.
+  Result<std::vector<Holder>> FindHolders(bool adds) {
+    std::map<std::string, std::set<std::string>> leaving;
+    for (const std::string& name : removed_.whole) leaving[name];
+    for (const auto& [name, split] : removed_.splits) {
+      for (const Part& part : split.parts) leaving[name].insert(part.name);
+    }
+    if (adds) {
+      for (const auto& [name, file] : removed_.thinned) leaving[name];
+      LACUNA_ASSIGN(const auto found,
+                    format::FindFiles(head_.tree, table_, removed_.emptied_parts));
+      for (size_t i = 0; i < found.size(); ++i) {
+        if (const auto& named = found[i])
+          leaving[named->entry.name].insert(removed_.emptied_parts[i]);
+      }
+    }
+    const auto keys = std::views::keys(leaving);
+    const std::vector<std::string> names(keys.begin(), keys.end());
+    format::PageSearch search(table_);
+    LACUNA_ASSIGN(const auto records, search.Find<format::Page::Name>(head_.tree.names, names));
+    std::vector<Holder> holders;
+    for (const format::Page::Name* record : records) {
+      LACUNA_CHECK(record != nullptr);
+      Holder& holder = holders.emplace_back(*record, leaving.at(record->name));
+      if (holder.leaving.empty()) continue;
+      LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, {&record->name, 1}));
+      const FileEntry merged = found.front().value_or(format::NamedFile()).entry;
+      LACUNA_ASSIGN(holder.layout, LayOutMerged(table_, head_.tree, merged, holder.leaving));
+    }
+    std::ranges::stable_sort(holders, {}, [](const Holder& each) { return each.record.position; });
+    return holders;
+  }
+
+  // The files whose places others may take.
+  std::vector<rules::Published> ListLeaving(std::span<const Holder> holders) const {
+    std::vector<rules::Published> files;
+    for (const Holder& holder : holders) {
+      for (const Part& part : holder.layout.parts) {
+        if (holder.leaving.contains(part.name)) files.push_back({part.name, part.id});
+      }
+      if (!removed_.splits.contains(holder.record.name)) {
+        files.push_back({holder.record.name, holder.record.id});
+      } else if (holder.layout.parts.empty()) {
+        for (const Part& part : removed_.splits.at(holder.record.name).parts)
+          files.push_back({part.name, part.id});
+      }
+    }
+    return files;
+  }
+
+  Status Replace(const Holder& holder) {
+    const std::string& name = holder.record.name;
+    std::vector<FileEntry> outputs;
+    if (const auto split = removed_.splits.find(name); split != removed_.splits.end()) {
+      LACUNA_TRY(Cut(holder, split->second.merged, split->second.parts, outputs));
+      edit_.forget.insert(edit_.forget.end(), holder.leaving.begin(), holder.leaving.end());
+    } else if (removed_.thinned.contains(name)) {
+      const auto is_corrected = [&](const std::string& old) { return arrivals_.contains(old); };
+      if (!is_corrected(name) && std::ranges::none_of(holder.leaving, is_corrected)) return {};
+      const auto update = std::ranges::find(edit_.update, name, &FileEntry::name);
+      const FileEntry thinned = std::move(*update);
+      edit_.update.erase(update);
+      edit_.published_ids[name] = holder.record.id;
+      LACUNA_TRY(Cut(holder, thinned, {}, outputs));
+    }
+    TakeArrivals(name, outputs);
+    edit_.replace.push_back({{name}, std::move(outputs)});
+    return {};
+  }
+
+  // Gives the runs of parts that stay, each as one file, with the corrections between them.
+  Status Cut(const Holder& holder, const FileEntry& merged, std::span<const Part> unwanted,
+             std::vector<FileEntry>& outputs) {
+    if (holder.layout.parts.empty()) {
+      LACUNA_TRY(AddPiece(merged, unwanted, {merged.name}, outputs));
+      for (const std::string& name : holder.leaving) TakeArrivals(name, outputs);
+      return {};
+    }
+    std::vector<Part> staying = holder.layout.parts;
+    std::erase_if(staying, [&](const Part& part) { return holder.leaving.contains(part.name); });
+    std::vector<std::string> run;
+    const auto end_run = [&]() -> Status {
+      std::vector<Part> others(unwanted.begin(), unwanted.end());
+      bool has_rows = false;
+      for (const Part& part : staying) {
+        if (part.row_groups == 0) continue;
+        const bool inside = std::ranges::count(run, part.name) > 0;
+        if (!inside) others.push_back(part);
+        has_rows = has_rows || inside;
+      }
+      if (!has_rows) return {};
+      if (!others.empty())
+        std::ranges::copy(holder.layout.broken, std::back_inserter(edit_.forget));
+      return AddPiece(merged, others, std::exchange(run, {}), outputs);
+    };
+    // Parts with no rows go with the first run, so that they have a file wherever they lie.
+    for (const Part& part : staying) {
+      if (part.row_groups == 0) run.push_back(part.name);
+    }
+    for (const Part& part : holder.layout.parts) {
+      if (!holder.leaving.contains(part.name)) {
+        run.push_back(part.name);
+      } else if (arrivals_.contains(part.name)) {
+        LACUNA_TRY(end_run());
+        TakeArrivals(part.name, outputs);
+      }
+    }
+    return end_run();
+  }
+
+  // Adds what is left of `merged` without those parts, which then has the rows of `absorbed`.
+  Status AddPiece(const FileEntry& merged, std::span<const Part> without,
+                  const std::vector<std::string>& absorbed, std::vector<FileEntry>& outputs) {
+    if (without.empty()) {
+      outputs.push_back(merged);
+      return {};
+    }
+    LACUNA_ASSIGN(const format::FooterPtr footer, change_.split(merged, without));
+    if (!footer) return {};
+    FileEntry piece = DescribeMerged({&merged, 1}, *footer, draft_);
+    if (!outputs.empty())
+      piece.name.insert(piece.name.rfind('.'), std::format("-{}", outputs.size()));
+    for (const std::string& name : absorbed) edit_.absorb.emplace(name, piece.name);
+    outputs.push_back(std::move(piece));
+    return {};
+  }
+
+  void TakeArrivals(const std::string& old, std::vector<FileEntry>& outputs) {
+    if (auto node = arrivals_.extract(old))
+      std::ranges::move(node.mapped(), std::back_inserter(outputs));
+  }
+
+  Table& table_;
+  const format::Root& head_;
+  const format::Root& draft_;
+  const Change& change_;
+  const Removed& removed_;
+  format::TreeEdit& edit_;
+  std::map<std::string, std::vector<FileEntry>> arrivals_;  // by the file that they correct
+};
+
+}  // namespace
+
+Status Arrange(Table& table, const format::Root& head, const format::Root& draft,
+               const Change& change, const Removed& removed, const Arrivals& arrivals,
+               std::vector<FileEntry> entries, format::TreeEdit& edit) {
+  return Arranger(table, head, draft, change, removed, edit).Run(arrivals, std::move(entries));
+}
+
+}  // namespace lacuna::publish

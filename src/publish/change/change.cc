@@ -1,0 +1,247 @@
+#include "publish/change/change.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "format/rows/evaluator.h"
+#include "format/tree/name_prefix.h"
+#include "format/tree/notes.h"
+#include "format/tree/tree_edit.h"
+#include "publish/change/already_done.h"
+#include "publish/change/arrangement.h"
+#include "publish/change/column_changes.h"
+#include "publish/change/folders_above.h"
+#include "publish/change/refit.h"
+#include "publish/change/removals.h"
+#include "publish/change/sift.h"
+#include "publish/input/second_reading.h"
+#include "rules/record/contents.h"
+
+namespace lacuna::publish {
+namespace {
+
+// The entries of the files that a change leaves alone, listed only if they are asked for.
+class Staying {
+ public:
+  Staying(Table& table, format::Tree tree, const Removed& removed)
+      : table_(table), tree_(std::move(tree)), removed_(removed) {}
+
+  Result<std::span<format::FileEntry>> List() {
+    if (!files_) {
+      LACUNA_ASSIGN(files_, format::ListFiles(tree_, table_));
+      const std::set<std::string> gone(removed_.whole.begin(), removed_.whole.end());
+      std::erase_if(*files_, [&](const auto& file) { return gone.contains(file.name); });
+      for (format::FileEntry& file : *files_) {
+        if (removed_.thinned.contains(file.name)) file = removed_.thinned.at(file.name);
+      }
+    }
+    return std::span(*files_);
+  }
+
+  // Hands the edit the entries that have lost rows, or all if a column's id has changed, and so
+  // their bounds have.
+  void Update(const format::Root& root, uint32_t first_new_id, Removed& removed,
+              format::TreeEdit& edit) {
+    if (!files_ || root.next_column_id == first_new_id) {
+      for (const auto& [name, file] : removed.thinned) edit.update.push_back(file);
+      return;
+    }
+    for (format::FileEntry& file : *files_) {
+      const auto split = removed.splits.find(file.name);
+      (split == removed.splits.end() ? edit.update.emplace_back() : split->second.merged) =
+          std::move(file);
+    }
+  }
+
+ private:
+  Table& table_;
+  const format::Tree tree_;
+  const Removed& removed_;
+  std::optional<std::vector<format::FileEntry>> files_;
+};
+
+Result<std::vector<format::FileEntry>> AdmitFiles(Table& table, format::Root& root,
+                                                  SchemaChange& schema, const Change& change,
+                                                  std::vector<const StagedFile*> files,
+                                                  Staying& staying, Problems& problems) {
+  schema.Edit(change.columns, change.files, problems);
+  if (change.declared_columns) {
+    if (!change.columns.rename.empty()) {
+      problems.Check("--rename-column",
+                     Fail(Code::kInvalid, Reason::kBadRename,
+                          "the source's schema names the columns; rename it there"));
+    }
+    schema.Declare(*change.declared_columns);
+  } else if (change.replace_all && !files.empty()) {
+    schema.Clear(change.columns);
+  } else if (change.refit_columns || (change.operation == kSyncOperation && !files.empty())) {
+    LACUNA_ASSIGN(const std::span<format::FileEntry> others, staying.List());
+    LACUNA_TRY(schema.Refit([&] { return RefitColumns(table, root, change, files, others); }));
+  }
+  std::erase_if(files, [&](const StagedFile* file) {
+    return !problems.Check(file->source.native(), schema.Admit(*file));
+  });
+  problems.Check("the table's files", schema.CarryBounds([&] { return staying.List(); }));
+  Problems folders;
+  if (!change.declared_columns) {
+    schema.FitPartitionColumns(
+        files, change.partition_types, [&] { return staying.List(); }, folders);
+  }
+  std::vector<format::FileEntry> entries;
+  if (problems.Take(folders)) return entries;
+  for (const StagedFile* file : files) {
+    Result<format::FileEntry> entry = schema.Describe(*file);
+    if (problems.Check(file->source.native(), entry.status())) entries.push_back(*std::move(entry));
+  }
+  return entries;
+}
+
+std::string OperationOf(const Change& change, bool adds) {
+  if (!change.operation.empty()) return change.operation;
+  if (!change.delete_where.empty()) return kDeleteOperation;
+  if (change.replace_all) return "replace-all";
+  if (!change.removals.empty()) return adds ? "replace" : "remove";
+  if (adds) return "append";
+  if (!change.columns.drop.empty()) return "drop-column";
+  return change.columns.rename.empty() ? "alter" : "rename-column";
+}
+
+void SetProperties(const Change& change, format::Root& root) {
+  for (const auto& [key, value] : change.properties) {
+    root.properties[key] = value;
+    if (value.empty()) root.properties.erase(key);
+  }
+  root.remarks.insert(change.remarks.begin(), change.remarks.end());
+  if (!change.delete_where.empty()) root.remarks[kWhereRemark] = change.delete_where;
+}
+
+bool SameSettings(const format::Root& a, const format::Root& b) {
+  return a.columns == b.columns && a.dropped_columns == b.dropped_columns &&
+         a.properties == b.properties;
+}
+
+Status CheckColumns(const format::Root& root, const std::optional<Snapshot>& head,
+                    const Workspace& workspace) {
+  if (root.columns.empty()) {
+    return Fail(Code::kInvalid, Reason::kNoColumns,
+                "that would leave '{}' with no column; publish a file, or drop fewer", root.table);
+  }
+  if (!head || head->root.columns != root.columns) LACUNA_TRY(workspace.bind(root.columns));
+  const SortOrder order = SortOrder::Of(root.properties);
+  if (order.keys.empty() || (head && order == SortOrder::Of(head->root.properties))) return {};
+  return workspace.evaluator
+      ->ColumnsUsed({format::Clause::Kind::kOrder, order.keys, KeyColumns(root, {}, {})})
+      .status();
+}
+
+// Whether a change that was made from an earlier version may still be applied to `draft`.
+Status CheckBasedOn(Table& table, const format::Root& draft, const Change& change) {
+  if (!change.based_on) return {};
+  LACUNA_TRY(CheckBasis(*change.based_on, draft, change.replace_all));
+  std::vector<Removal> removals = change.removals;
+  std::erase_if(removals, std::mem_fn(&Removal::apart_from_rewrite));
+  return CheckNoRowsDeleted(table, *change.based_on, draft, removals);
+}
+
+// The notes and ids of the edit.
+Result<format::TreeEdit> BeginEdit(Table& table, const format::Root& head, const Change& change,
+                                   uint64_t number, Arrivals& arrivals) {
+  format::TreeEdit edit;
+  edit.notes = std::move(arrivals.index_notes);
+  edit.notes.insert(change.index_notes.begin(), change.index_notes.end());
+  edit.notes.merge(NotesOnLists(change.lists, number));
+  if (change.replace_all) {
+    LACUNA_ASSIGN(auto carried, RecentNotesOnLists(table, head.tree));
+    edit.notes.merge(carried);
+  }
+  // An export stands for the table's rows, and its folder's job must still leave the same files
+  // out.
+  if (change.replace_all && change.operation != kSyncOperation &&
+      std::ranges::any_of(change.files, &StagedFile::exported)) {
+    LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(head, table));
+    LACUNA_TRY(contents.PassOnTakenOut(edit.notes));
+  }
+  for (const StagedFile* file : arrivals.files)
+    edit.published_ids[file->entry.name] = file->published_id();
+  return edit;
+}
+
+}  // namespace
+
+Result<bool> IsSynced(Table& table, const format::Tree& tree) {
+  LACUNA_ASSIGN(const auto notes,
+                format::NamesWithPrefix(tree, table, format::NoteName(rules::kSyncNotePrefix)));
+  return !notes.empty();
+}
+
+Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snapshot>& head,
+                                         const Change& change, const Workspace& workspace,
+                                         Problems& problems) {
+  Draft draft = DraftAfter(table, head);
+  format::Root& root = draft.root;
+  const format::Root before = head ? head->root : format::Root();
+  LACUNA_TRY(CheckListsAgree(table, before.tree, change.lists));
+  const bool deletes = !change.delete_where.empty();
+  LACUNA_ASSIGN(const bool applied, WasApplied(table, root, change, workspace));
+  if (!applied &&
+      !problems.Check("the command", CheckOptionsKeepColumns(table, before, change, workspace))) {
+    return problems.ToStatus().error();
+  }
+  std::vector<Removal> removals = applied ? std::vector<Removal>() : change.removals;
+  const Status basis = applied ? Status() : CheckBasedOn(table, root, change);
+  if (basis.ok()) LACUNA_TRY(CheckNotPublishedAgain(table, before, removals, problems));
+  if (change.replace_all) root.tree = {};
+  LACUNA_ASSIGN(Removed removed, deletes && !applied
+                                     ? DeleteRows(table, root, change, removals)
+                                     : FindRemoved(table, root.tree, change, removals, problems));
+  root.files_removed = change.replace_all ? before.tree.summary.files : removals.size();
+  LACUNA_ASSIGN(Arrivals arrivals, applied ? Arrivals() : SiftFiles(table, root, change, removals));
+  for (const auto& [file, error] : arrivals.refused) problems.Check(file->source.native(), error);
+  const bool same_files =
+      arrivals.files.empty() && removals.empty() && removed.rows == 0 && !change.replace_all;
+  if (change.based_on && (!same_files || change.files.empty())) {
+    problems.Check(std::format("--based-on {}", change.based_on->number), basis);
+  }
+
+  // Types are judged by the values that stay, so that replacing files can also mend a type.
+  LACUNA_ASSIGN(auto rest,
+                format::EditTree(root.tree, root.columns, {.remove = removed.whole}, table));
+  Staying staying(table, root.tree, removed);
+  root.tree.summary = std::move(rest.tree.summary);
+  SchemaChange schema(root, [&](const format::Column& column) -> Result<bool> {
+    LACUNA_ASSIGN(const std::span<format::FileEntry> files, staying.List());
+    return IsAllInt96(table, files, column);
+  });
+  const uint32_t first_new_id = root.next_column_id;
+  LACUNA_ASSIGN(auto entries,
+                AdmitFiles(table, root, schema, change, arrivals.files, staying, problems));
+  SetProperties(change, root);
+  if (problems.empty() && change.operation != kSyncOperation) {
+    const format::Tree edited = change.replace_all ? format::Tree() : before.tree;
+    LACUNA_TRY(CheckFoldersAbove(table, edited, root, arrivals, problems));
+  }
+  LACUNA_ASSIGN(const auto changes,
+                JudgeColumnChanges(table, before, root, change, removed, arrivals.files, problems));
+  LACUNA_TRY(problems.ToStatus());
+  LACUNA_TRY(CheckColumns(root, head, workspace));
+  for (const auto& notes : {arrivals.notes, schema.Notes(), changes})
+    std::ranges::for_each(notes, workspace.note);
+  if (deletes && !applied) {
+    workspace.note(std::format("rows that match --delete-where: {}", removed.rows));
+  }
+  if (head && same_files && SameSettings(root, head->root)) return std::nullopt;
+
+  root.files_added = entries.size();
+  root.operation = OperationOf(change, !entries.empty());
+  LACUNA_ASSIGN(format::TreeEdit edit, BeginEdit(table, before, change, root.number, arrivals));
+  for (const auto& [name, file] : removed.thinned) edit.notes.insert(rules::NoteOnCut(name));
+  staying.Update(root, first_new_id, removed, edit);
+  LACUNA_TRY(Arrange(table, before, root, change, removed, arrivals, std::move(entries), edit));
+  LACUNA_ASSIGN(format::EditedTree edited, format::EditTree(root.tree, root.columns, edit, table));
+  root.tree = std::move(edited.tree);
+  draft.pages = std::move(edited.pages);
+  return draft;
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,95 @@
+// One publish, as a change that can be drafted on top of any head.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "format/tree/tree.h"
+#include "publish/change/typed_command.h"
+#include "publish/head/commit.h"
+#include "publish/head/problems.h"
+#include "publish/head/table.h"
+#include "publish/head/used_lists.h"
+#include "publish/input/schema_change.h"
+#include "publish/input/staged_file.h"
+#include "publish/rows/parts.h"
+#include "publish/workspace.h"
+#include "rules/record/contents.h"
+
+namespace lacuna::publish {
+
+class RowRemover;
+
+// The key in a root's remarks for the condition of a deletion.
+inline constexpr const char* kWhereRemark = "where";
+
+struct Removal {
+  std::string name;
+  // Of the file that the publisher saw under that name, if it saw one. No other is removed.
+  std::optional<Digest> id;
+  bool emptied = false;             // by --delete-where
+  uint64_t seen_in = 0;             // the number of the version in which it saw that file, if known
+  bool apart_from_rewrite = false;  // The commit has --based-on, but from another list.
+};
+
+// Gives the footer of a copy of a merged file that lacks some of its parts, or null if no row group
+// would be left.
+using Splitter =
+    std::function<Result<format::FooterPtr>(const format::FileEntry&, std::span<const Part>)>;
+
+struct Change {
+  std::vector<StagedFile> files;  // with distinct names
+  std::vector<Removal> removals;  // likewise
+  // What `removals` stand for, as it was typed, and whether --replace gave it. A folder ends in
+  // '/'.
+  std::map<std::string, bool> terms;
+  Splitter split;  // if empty, a file that was merged can't be removed
+  // Rows to delete before the files are added. It goes with no removal, and needs `remover`.
+  std::string delete_where;
+  RowRemover* remover = nullptr;
+  bool replace_all = false;
+  ColumnEdits columns;
+  std::map<std::string, std::string> partition_types;  // by folded name
+  // The version whose column names those two and `delete_where` go by, if that is known.
+  std::optional<uint64_t> options_seen_in;
+  // The version from which the new files were made. What they replace must not have changed since.
+  std::optional<format::Root> based_on;
+  std::map<std::string, std::string> properties;  // to set in the root; an empty value unsets one
+  std::map<std::string, std::string> remarks;
+  std::vector<GivenList> lists;  // all that the commit is made of, for this table or others
+
+  TypedCommand typed;  // for advice
+
+  // For a sync.
+  std::optional<std::vector<DeclaredColumn>> declared_columns;
+  bool refit_columns = false;                      // not only those from folders: see refit.h
+  std::map<std::string, std::string> index_notes;  // written only if a version is made
+  // By the name of a new file: the leaving one that it is known to be another state of.
+  std::map<std::string, std::string> predecessors;
+  std::string operation;  // in place of the usual name
+
+  bool is_of_one_file = false;  // It comes from Only().
+
+  // The change with only this file, for asking SiftFiles about it. It removes nothing. Where the
+  // other files would decide, this one is then taken.
+  Change Only(StagedFile file) const {
+    return {.files = {std::move(file)}, .terms = terms, .columns = columns, .is_of_one_file = true};
+  }
+};
+
+// A Drafter for `change`. Whatever stands in its way is added to `problems`, which then make up
+// the error. Files that the head already has are left out. The workspace gets the notes.
+Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snapshot>& head,
+                                         const Change& change, const Workspace& workspace,
+                                         Problems& problems);
+
+inline constexpr const char* kSyncOperation = "sync";
+
+// Whether `lacuna sync` has copied files into the tree.
+Result<bool> IsSynced(Table& table, const format::Tree& tree);
+
+}  // namespace lacuna::publish

@@ -1,0 +1,290 @@
+#include "publish/change/facts.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <numeric>
+#include <tuple>
+#include <unordered_map>
+
+#include "publish/record/exported_files.h"
+#include "publish/record/extent.h"
+#include "publish/record/namesakes.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::NamedFile;
+using rules::Fate;
+using rules::Name;
+
+// `root` has an empty value as null in a column that is no text.
+rules::Place PlaceAsStored(const StagedFile& file, const format::Root& root) {
+  std::vector<format::PartitionValue> values = file.entry.partition;
+  for (format::PartitionValue& value : values) {
+    const auto is_no_text = [&](const format::Column& column) {
+      return column.IsStoredAs(value.column, root.number) && column.type != "VARCHAR" &&
+             column.type != "BLOB";
+    };
+    if (value.text == "" && std::ranges::any_of(root.columns, is_no_text)) value.text.reset();
+  }
+  return rules::Place::Of(values);
+}
+
+bool IsOneFile(const StagedFile& a, const StagedFile& b) {
+  std::error_code ignored;
+  return a.source == b.source || std::filesystem::equivalent(a.source, b.source, ignored);
+}
+
+class Gatherer {
+ public:
+  Gatherer(Table& table, const format::Root& root, const std::set<std::string>& leaving,
+           const Terms& terms, rules::PlaceComparer& places, rules::Contents& contents)
+      : table_(table),
+        root_(root),
+        leaving_(leaving),
+        terms_(terms),
+        places_(places),
+        contents_(contents) {}
+
+  Result<Facts> Run(const Change& change) {
+    std::vector<std::string> names;
+    for (const StagedFile& file : change.files) names.push_back(file.entry.name);
+    LACUNA_ASSIGN(auto found, format::FindFiles(root_.tree, table_, names));
+    std::vector<std::pair<rules::File, FileFacts>> all;
+    std::vector<Digest> ids;
+    for (size_t i = 0; i < names.size(); ++i) {
+      all.push_back(ByName(change.files[i], std::move(found[i])));
+      if (!change.files[i].from_folder) given_.insert({names[i], change.files[i].published_id()});
+      if (all.back().first.name != Name::kSame) ids.push_back(change.files[i].published_id());
+    }
+    LACUNA_TRY(contents_.Load(ids));
+    LACUNA_ASSIGN(whole_, CountFamilies(contents_, change.files));
+    facts_.command = {terms_.all(), !change.delete_where.empty(), change.replace_all};
+    for (const size_t i : ByPreference(change.files, all)) {
+      auto& [file, more] = all[i];
+      // A sync has compared each file with the table.
+      if (file.name != Name::kSame && change.operation != kSyncOperation) {
+        LACUNA_TRY(AddBytes(file, more));
+        LACUNA_TRY(AddNamesakes(file, more));
+      }
+      AddEqual(file, more);
+      facts_.command.files.push_back(file);
+      facts_.files.push_back(std::move(more));
+    }
+    return std::move(facts_);
+  }
+
+ private:
+  // Of equal files, the first is the one to take: that which has a name of the table's, then that
+  // with most values from its folders, and then one that is not reached through a link.
+  static std::vector<size_t> ByPreference(std::span<const StagedFile> files,
+                                          std::span<const std::pair<rules::File, FileFacts>> all) {
+    std::unordered_map<Digest, size_t> counts;
+    for (const StagedFile& file : files) ++counts[file.published_id()];
+    std::vector<std::tuple<bool, bool, bool, int64_t, bool>> ranks;
+    for (const auto& [file, more] : all) {
+      std::error_code ignored;
+      const Path& source = more.file->source;
+      const bool linked = counts[more.file->published_id()] > 1 &&
+                          std::filesystem::canonical(source, ignored) != source;
+      ranks.emplace_back(file.name != Name::kSame, !more.file->parts.empty(),
+                         file.name != Name::kLeaving, -std::ssize(more.file->entry.partition),
+                         linked);
+    }
+    std::vector<size_t> order(files.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, {}, [&](size_t i) { return ranks[i]; });
+    return order;
+  }
+
+  bool Leaves(const std::string& name, const NamedFile& named) const {
+    return leaving_.contains(name) || leaving_.contains(named.entry.name);
+  }
+
+  std::optional<size_t> TermOf(const std::string& name, const NamedFile& named) const {
+    const std::optional<size_t> own = terms_.Of(name);
+    return own ? own : terms_.Of(named.entry.name);
+  }
+
+  std::pair<rules::File, FileFacts> ByName(const StagedFile& given,
+                                           std::optional<NamedFile> named) {
+    const std::string& name = given.entry.name;
+    rules::File file{.intent = given.intent,
+                     .named = !given.from_folder,
+                     .exported = given.exported,
+                     .empty = given.entry.rows == 0,
+                     .term = terms_.Of(name)};
+    FileFacts more{&given, rules::Place::Of(given.entry.partition, given.source)};
+    if (!named) return {file, std::move(more)};
+    more.has_other_values =
+        places_.Contradicts(PlaceAsStored(given, root_), rules::Place::Of(named->entry.partition));
+    // An earlier release knows an export of a re-encoded file by its own id.
+    const bool is_same = named->id == given.published_id() || named->id == given.entry.id;
+    file.name = is_same && !more.has_other_values ? Name::kSame : Name::kOther;
+    if (Leaves(name, *named)) {
+      file.name = Name::kLeaving;
+      file.term = TermOf(name, *named);
+    }
+    named->entry.bounds = {};  // They are most of an entry, and of no use here.
+    more.namesake.emplace(name, *std::move(named));
+    return {file, std::move(more)};
+  }
+
+  Status AddBytes(rules::File& file, FileFacts& more) {
+    const StagedFile& given = *more.file;
+    const Digest& id = given.published_id();
+    rules::Twin& twin = more.twin;
+    LACUNA_ASSIGN(twin, contents_.Find({given.entry.name, id}, more.place));
+    LACUNA_ASSIGN(file.own, contents_.OwnFate({given.entry.name, id}, more.place));
+    if (twin.fate != Fate::kNew && file.own == Fate::kNew && !file.empty) {
+      LACUNA_ASSIGN(const std::optional<rules::Published> last, contents_.LastFrom(given.source));
+      LACUNA_ASSIGN(file.own, last && last->id == id ? contents_.OwnFate(*last, more.place)
+                                                     : Result<Fate>(Fate::kNew));
+    }
+    // Two hours with no rows have the same bytes, and double nothing.
+    if (file.empty) twin = {file.own, given.entry.name, "", given.entry.name};
+    // What it was rewritten into may be coming back beside it.
+    const auto is_given = [&](const rules::Published& heir) { return given_.contains(heir); };
+    if (!given.intent.rewrites && std::ranges::any_of(twin.lost_heirs, is_given))
+      twin.fate = std::min(twin.fate, Fate::kScattered);
+    if (!twin.successor.empty()) LACUNA_TRY(CheckHeirs(given, twin));
+    if (twin.fate == Fate::kNew && !given.parts.empty() && !file.empty) {
+      LACUNA_ASSIGN(twin, FindAncestors(table_, root_.tree, contents_, leaving_, given));
+      if (twin.fate <= Fate::kRewritten && file.name == Name::kOther) file.name = Name::kSame;
+      if (twin.fate == Fate::kUnsure && file.name == Name::kLeaving) twin = {};
+    }
+    // Alone, a file of a wide rewrite does not tell all the inputs whose rows it has.
+    if (twin.fate == Fate::kNew && file.name != Name::kLeaving) {
+      for (const Ancestor& input : given.parts) {
+        if (input.share.count > 0 && !input.share.lists_all && !whole_.contains(input.family))
+          twin = {Fate::kUnsure, input.name};
+      }
+    }
+    if (twin.fate == Fate::kScattered && file.own == Fate::kRewritten) file.own = twin.fate;
+    file.fate = twin.fate;
+    if (twin.fate == Fate::kLeaves) file.leaves_by = terms_.Of(twin.leaver);
+    return {};
+  }
+
+  // --based-on says what replaced these bytes, but not that the same rows did, nor that they
+  // stayed. Bounds can only turn the note that a named file is left out into a refusal.
+  Status CheckHeirs(const StagedFile& given, rules::Twin& twin) {
+    const rules::Published known{twin.name, given.published_id()};
+    // If both come from exports, their table may have gone back to this file.
+    LACUNA_ASSIGN(const bool came_cut, given.exported ? contents_.CameCut(known) : false);
+    LACUNA_ASSIGN(const bool in_part, contents_.HasOnlyPartOf(known));
+    if ((came_cut || in_part) && (twin.fate == Fate::kRewritten || !given.intent.rewrites))
+      twin.fate = Fate::kUnsure;
+    if (twin.fate != Fate::kRewritten || given.from_folder) return {};
+    LACUNA_ASSIGN(const rules::Heirs heirs, contents_.HeirsOf(known));
+    LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table_, root_, heirs.files));
+    if (!heirs.all || !MayHoldAll(extents, ExtentOf(given, root_))) twin.fate = Fate::kScattered;
+    return {};
+  }
+
+  // A correction must not go in beside the old rows because its folder is spelt otherwise, or a
+  // rewrite has freed its name.
+  Status AddNamesakes(rules::File& file, FileFacts& more) {
+    if (file.name != Name::kFree || (file.fate != Fate::kNew && leaving_.empty())) return {};
+    const StagedFile& given = *more.file;
+    LACUNA_ASSIGN(auto others, namesakes_.Of(given));
+    for (auto& [name, named] : others) {
+      if (Leaves(name, named)) {
+        if (!file.term) file.term = TermOf(name, named);
+        file.name = Name::kLeaving;
+      } else if (file.empty && named.id == given.published_id()) {
+        file.name = Name::kSame;
+      } else if (file.fate == Fate::kNew && !file.intent.doubles) {
+        file.name = Name::kOther;
+      } else {
+        continue;
+      }
+      more.namesake.emplace(name, std::move(named));
+      if (file.name != Name::kLeaving) break;
+    }
+    if (file.name != Name::kFree || file.fate != Fate::kNew) return {};
+    LACUNA_ASSIGN(const std::optional<rules::Published> former,
+                  contents_.FormerFile(given.entry.name));
+    if (!former || former->id == given.published_id()) return {};
+    LACUNA_ASSIGN(const rules::Heirs heirs, contents_.HeirsOf(*former));
+    if (heirs.files.empty()) return {};
+    file.name = Name::kReserved;
+    more.twin.successor = heirs.files.front().name;
+    return {};
+  }
+
+  // Files of one command are compared as the table's are, by their bytes and by their ancestors.
+  void AddEqual(rules::File& file, FileFacts& more) {
+    const StagedFile& given = *more.file;
+    if (file.empty) return;
+    const size_t index = facts_.files.size();
+    Provenance sources = file.name == Name::kSame ? Provenance() : AncestorsOf(given);
+    sources.insert(sources.begin(),
+                   {given.entry.name, given.published_id(), Ancestor::Role::kWhole, more.place});
+    for (const Ancestor& source : sources) {
+      for (const auto& [other, theirs] : sources_[source.id]) {
+        if (other == index || !places_.Overlap(source.place, theirs.place)) continue;
+        const StagedFile& first = *facts_.files[other].file;
+        const bool has_bytes = first.published_id() == given.published_id();
+        const bool has_name = Path(source.name).filename() == Path(theirs.name).filename();
+        if (has_bytes ||
+            (has_name && std::max(source.role, theirs.role) == Ancestor::Role::kWhole)) {
+          const bool is_link = !has_bytes || IsOneFile(first, given);
+          if (file.equal && (file.equal->is_link || !is_link)) continue;
+          file.equal = {other, is_link, first.source.parent_path() == given.source.parent_path()};
+          if (file.fate == Fate::kNew) more.twin.name = first.entry.name;
+        } else if (has_name && !file.equal && file.fate == Fate::kNew &&
+                   facts_.command.files[other].fate == Fate::kNew &&
+                   (source.family.empty() || source.family != theirs.family)) {
+          more.twin = {file.fate = Fate::kUnsure, theirs.name};
+        }
+      }
+      sources_[source.id].emplace_back(index, source);
+    }
+  }
+
+  Table& table_;
+  const format::Root& root_;
+  const std::set<std::string>& leaving_;
+  const Terms& terms_;
+  rules::PlaceComparer& places_;
+  rules::Contents& contents_;
+  Namesakes namesakes_{root_.tree, table_, places_, contents_};
+  std::unordered_map<Digest, std::vector<std::pair<size_t, Ancestor>>> sources_;
+  std::set<rules::Published> given_;  // by name
+  std::set<std::string> whole_;       // families
+  Facts facts_;
+};
+
+}  // namespace
+
+Terms::Terms(const std::map<std::string, bool>& terms, rules::PlaceComparer& places)
+    : places_(places) {
+  for (const auto& [text, replaces] : terms) {
+    // A folder sorts before all that lies in it.
+    if (const std::optional<size_t> outer = Of(text); outer && all_[*outer].replaces == replaces)
+      continue;
+    if (text.ends_with('/')) {
+      folders_.emplace(folders_.begin(), text, all_.size());
+    } else {
+      names_.emplace(text, all_.size());
+    }
+    all_.push_back({replaces, text.ends_with('/')});
+  }
+}
+
+std::optional<size_t> Terms::Of(const std::string& name) const {
+  if (const auto found = names_.find(name); found != names_.end()) return found->second;
+  for (const auto& [folder, term] : folders_) {
+    if (places_.SpellingOf(folder, name)) return term;
+  }
+  return std::nullopt;
+}
+
+Result<Facts> GatherFacts(Table& table, const format::Root& root, const Change& change,
+                          const std::set<std::string>& leaving, const Terms& terms,
+                          rules::PlaceComparer& places, rules::Contents& contents) {
+  return Gatherer(table, root, leaving, terms, places, contents).Run(change);
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,137 @@
+#include "publish/change/positions.h"
+
+#include <algorithm>
+#include <map>
+
+#include "format/columns/widening.h"
+#include "publish/change/facts.h"
+#include "publish/record/extent.h"
+#include "rules/placing.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::FileEntry;
+using Kind = rules::Position::Kind;
+
+// `head` with only its timestamps, or else its dates, or else its integers.
+format::Root WithClocks(format::Root head) {
+  const auto rank = [](const format::Column& column) {
+    const std::string& type = column.type;
+    if (type.ends_with("[]")) return 3;
+    if (type.starts_with("TIMESTAMP")) return 0;
+    return type == "DATE" ? 1 : format::RangeOf(type) || type.starts_with("TIME") ? 2 : 3;
+  };
+  int best = 2;
+  for (const format::Column& column : head.columns) best = std::min(best, rank(column));
+  std::erase_if(head.columns, [&](const format::Column& column) { return rank(column) != best; });
+  return head;
+}
+
+rules::Spans SpansOf(std::span<const format::Bounds> columns) {
+  rules::Spans spans;
+  for (const format::Bounds& bounds : columns) {
+    const auto* min = bounds.min ? std::get_if<format::Int128>(&*bounds.min) : nullptr;
+    const auto* max = bounds.max ? std::get_if<format::Int128>(&*bounds.max) : nullptr;
+    spans.emplace_back();
+    if (min != nullptr && max != nullptr) spans.back() = {*min, *max};
+  }
+  return spans;
+}
+
+uint64_t PartitionKeyOf(const FileEntry& file) {
+  std::string values;
+  for (const auto& value : file.partition) values += value.text.value_or("") + '/';
+  return FastHash(values);
+}
+
+Status AddLeavers(Table& table, const format::Root& clocks, const Terms& terms,
+                  std::span<const rules::Published> leaving, rules::Arrangement& arrangement) {
+  std::vector<std::string> names(leaving.size());
+  std::ranges::transform(leaving, names.begin(), &rules::Published::name);
+  LACUNA_ASSIGN(const auto found, format::FindFiles(clocks.tree, table, names));
+  LACUNA_ASSIGN(const std::vector<Extent> extents, OwnExtentsOf(table, clocks, leaving));
+  for (size_t i = 0; i < names.size(); ++i) {
+    arrangement.leavers.push_back(
+        {terms.Of(names[i]), PartitionKeyOf(found[i].value_or(format::NamedFile()).entry),
+         extents[i].is_shared ? rules::Spans(clocks.columns.size()) : SpansOf(extents[i].columns)});
+  }
+  return {};
+}
+
+Status AddStaying(Table& table, const format::Root& clocks,
+                  std::span<const rules::Published> leaving, rules::Arrangement& arrangement) {
+  std::set<std::string> names;
+  for (const rules::Published& file : leaving) names.insert(file.name);
+  LACUNA_ASSIGN(const std::vector<FileEntry> files, format::ListFiles(clocks.tree, table));
+  std::vector<rules::Spans>& staying = arrangement.staying.emplace();
+  size_t last_leavers = 0;
+  for (const FileEntry& file : files) {
+    last_leavers = names.contains(file.name) ? last_leavers + 1 : 0;
+    if (last_leavers == 0) staying.push_back(SpansOf(ExtentOf(file, clocks).columns));
+  }
+  arrangement.leavers_are_last = last_leavers == leaving.size();
+  return {};
+}
+
+Error PlaceInDoubt(const Change& change, const StagedFile& file, const std::string& leaver) {
+  const TypedCommand& typed = change.typed;
+  return Fail(Code::kConflict, Reason::Named("place_in_doubt"),
+              "nothing was committed: the bounds of {} don't tell where it goes in the table's "
+              "order. To add the new files at the end: `{}`. To put them where the old rows were: "
+              "`{}` [place_in_doubt]",
+              file.source.string(), typed.With("--append").Text(),
+              (change.terms.empty() ? typed.With("--before", leaver) : typed.Replacing()).Text());
+}
+
+}  // namespace
+
+Result<std::vector<std::optional<size_t>>> FindPositions(Table& table, const format::Root& head,
+                                                         const Change& change,
+                                                         const Arrivals& arrivals,
+                                                         std::span<const rules::Published> leaving,
+                                                         std::span<const FileEntry> entries) {
+  std::vector<std::optional<size_t>> places(entries.size());
+  if (leaving.empty() || entries.empty()) return places;
+  const format::Root clocks = WithClocks(head);
+  rules::PlaceComparer comparer(head.columns, change.columns.rename);
+  const Terms terms(change.terms, comparer);
+  rules::Arrangement arrangement{.terms = terms.all()};
+  for (const format::Column& column : clocks.columns) {
+    const format::Bounds all = format::TreeNode(head.tree).BoundsOf(column);
+    arrangement.table.push_back(SpansOf({&all, 1}).front());
+    arrangement.has_times = column.type == "DATE" || column.type.starts_with("TIMESTAMP");
+  }
+  LACUNA_TRY(AddLeavers(table, clocks, terms, leaving, arrangement));
+
+  std::map<std::string_view, size_t> by_name;
+  for (const rules::Published& file : leaving) by_name.emplace(file.name, by_name.size());
+  for (const FileEntry& entry : entries) {
+    Arrivals::Link link = arrivals.links.at(entry.name);
+    if (const auto known = change.predecessors.find(entry.name); known != change.predecessors.end())
+      link.namesakes.insert(link.namesakes.begin(), known->second);
+    const auto namesake = std::ranges::find_if(
+        link.namesakes, [&](const std::string& name) { return by_name.contains(name); });
+    arrangement.comers.push_back(
+        {link.file->intent, link.term,
+         namesake == link.namesakes.end() ? std::nullopt : std::optional(by_name.at(*namesake)),
+         link.run, PartitionKeyOf(entry), SpansOf(ExtentOf(entry, clocks).columns)});
+  }
+
+  std::vector<rules::Position> positions = rules::PlaceFiles(arrangement);
+  if (std::ranges::count(positions, Kind::kUnproved, &rules::Position::kind) > 0) {
+    LACUNA_TRY(AddStaying(table, clocks, leaving, arrangement));
+    positions = rules::PlaceFiles(arrangement);
+  }
+  for (size_t i = 0; i < entries.size(); ++i) {
+    if (positions[i].kind == Kind::kInPlace) places[i] = positions[i].leaver;
+    // Nobody is there to be asked by a sync, and a list without --based-on is no part of a rewrite.
+    const StagedFile& file = *arrivals.links.at(entries[i].name).file;
+    if (change.operation == kSyncOperation || (change.based_on && !file.intent.rewrites)) continue;
+    if (positions[i].kind == Kind::kUnproved)
+      return PlaceInDoubt(change, file, leaving.back().name);
+  }
+  return places;
+}
+
+}  // namespace lacuna::publish

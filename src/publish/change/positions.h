@@ -1,0 +1,21 @@
+// Has rules/placing.h say which of a change's files take the places of which that it takes out.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "publish/change/sift.h"
+#include "rules/record/contents.h"
+
+namespace lacuna::publish {
+
+// For each of `entries`, the one of `leaving` whose place it takes, if any. `leaving` are files of
+// `head`, merged or not, in its order. Fails with kConflict (place_in_doubt) where neither the
+// command nor the bounds tell.
+Result<std::vector<std::optional<size_t>>> FindPositions(
+    Table& table, const format::Root& head, const Change& change, const Arrivals& arrivals,
+    std::span<const rules::Published> leaving, std::span<const format::FileEntry> entries);
+
+}  // namespace lacuna::publish

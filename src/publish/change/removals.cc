@@ -1,0 +1,203 @@
+#include "publish/change/removals.h"
+
+#include <algorithm>
+#include <set>
+
+#include "format/rollback.h"
+#include "format/tree/added_files.h"
+#include "publish/merge/deletion.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::NamedFile;
+using Lookups = std::vector<std::optional<NamedFile>>;
+
+Error Changed(std::string_view how) {
+  return Fail(Code::kConflict, Reason::kFileReplaced,
+              "another commit has {} that file; start again from the latest version", how);
+}
+
+Error ColumnChanged(const format::Column& column, std::string_view how) {
+  return Fail(Code::kConflict, Reason::kTableChanged,
+              "the column '{}' has been {} since; start again from the latest version", column.name,
+              how);
+}
+
+Status CheckRemovable(const Removal& removal, const std::optional<NamedFile>& named) {
+  if (!removal.id) {
+    return Fail(Code::kNotFound, Reason::kNoSuchFile,
+                "the table has no file of that name; `lacuna files` lists them");
+  }
+  if (named && named->id == *removal.id) return {};
+  return Changed(named ? "replaced" : "removed");
+}
+
+Result<bool> IsEmpty(Table& table, const std::string& name, const NamedFile& named) {
+  if (!named.absorbed) return named.entry.rows == 0;
+  LACUNA_ASSIGN(const auto footers, table.Footers({&named.entry, 1}));
+  const Part wanted{name, named.id};
+  const auto parts = FindParts(*footers.front(), {&wanted, 1});
+  return parts.ok() && HasNoRows(*footers.front(), parts->front());
+}
+
+}  // namespace
+
+std::vector<std::string> NamesOf(std::span<const Removal> removals) {
+  std::vector<std::string> names;
+  names.reserve(removals.size());
+  for (const Removal& removal : removals) names.push_back(removal.name);
+  return names;
+}
+
+Result<bool> MayHaveLostRows(Table& table, uint64_t after, uint64_t last) {
+  if (last <= after) return false;
+  LACUNA_ASSIGN(const auto since, table.tier().History(table.name(), {last, last - after}));
+  return std::ranges::any_of(since, [](const net::Version& version) {
+    return version.operation == kDeleteOperation || format::RollbackTarget(version.operation);
+  });
+}
+
+Result<Removed> FindRemoved(Table& table, const format::Tree& tree, const Change& change,
+                            std::span<const Removal> removals, Problems& problems) {
+  const std::vector<std::string> names = NamesOf(removals);
+  LACUNA_ASSIGN(const Lookups found, format::FindFiles(tree, table, names));
+  Removed removed;
+  for (size_t i = 0; i < names.size(); ++i) {
+    const auto& named = found[i];
+    const std::string subject = "--remove " + names[i];
+    if (!problems.Check(subject, CheckRemovable(removals[i], named)) || !named) continue;
+    if (named->absorbed) {
+      removed.splits[named->entry.name].merged = named->entry;
+      removed.splits[named->entry.name].parts.push_back({names[i], named->id});
+    } else {
+      removed.whole.push_back(names[i]);
+    }
+  }
+  for (const std::string& name : removed.whole) removed.splits.erase(name);
+  if (change.split) return removed;
+  for (const auto& [name, split] : removed.splits) {
+    problems.Check("--remove " + split.parts.front().name,
+                   Fail(Code::kConflict, Reason::kFileCompacted,
+                        "a compaction has merged that file into '{}'; add --split-compacted to "
+                        "write that one again without it",
+                        name));
+  }
+  return removed;
+}
+
+Status CheckNotPublishedAgain(Table& table, const format::Root& head,
+                              std::span<const Removal> removals, Problems& problems) {
+  LACUNA_ASSIGN(const Lookups found, format::FindFiles(head.tree, table, NamesOf(removals)));
+  std::map<uint64_t, std::vector<std::string>> by_version;
+  for (size_t i = 0; i < removals.size(); ++i) {
+    const Removal& removal = removals[i];
+    if (removal.seen_in != 0 && CheckRemovable(removal, found[i]).ok())
+      by_version[removal.seen_in].push_back(removal.name);
+  }
+  const auto parent_of = [&](const format::Root& child) -> Result<format::Root> {
+    Result<Snapshot> parent = table.Open(std::to_string(child.number - 1));
+    if (parent.ok()) return std::move(parent->root);
+    if (parent.error().code != Code::kStale) return parent.error();
+    return Fail(Code::kConflict, Reason::kFileReplaced,
+                "version {} has expired, so nothing tells whether the files to remove have "
+                "changed; start again from the latest version",
+                child.number - 1);
+  };
+  for (const auto& [number, names] : by_version) {
+    LACUNA_ASSIGN(const auto again, format::PublishedAfter(number, head, names, table, parent_of));
+    for (const std::string& name : again) problems.Check("--remove " + name, Changed("replaced"));
+  }
+  return {};
+}
+
+Result<Removed> DeleteRows(Table& table, const format::Root& root, const Change& change,
+                           std::vector<Removal>& removals) {
+  // A sync goes by names and ids, which stay, so it would call the table equal to its source.
+  LACUNA_ASSIGN(const bool synced, IsSynced(table, root.tree));
+  if (synced) {
+    return Fail(Code::kInvalid, Reason::kSyncedTable,
+                "'{}' is a copy that `lacuna sync` keeps; delete the rows at its source",
+                root.table);
+  }
+  LACUNA_ASSIGN(Deletion deletion, change.remover->DeleteWhere(root, change.delete_where));
+  // No condition matches a file with no rows, which must not keep its name from a new one.
+  std::vector<std::string> arriving;
+  arriving.reserve(change.files.size());
+  for (const StagedFile& file : change.files) arriving.push_back(file.entry.name);
+  LACUNA_ASSIGN(const Lookups namesakes, format::FindFiles(root.tree, table, arriving));
+  std::vector<std::string> untouched_parts;
+  for (size_t i = 0; i < arriving.size(); ++i) {
+    const std::optional<NamedFile>& named = namesakes[i];
+    if (!named || std::ranges::count(deletion.emptied, named->entry.name) > 0) continue;
+    LACUNA_ASSIGN(const bool is_empty, IsEmpty(table, arriving[i], *named));
+    if (!is_empty || std::ranges::count(deletion.emptied_parts, arriving[i]) > 0) continue;
+    const bool is_thinned =
+        std::ranges::count(deletion.updated, named->entry.name, &format::FileEntry::name) > 0;
+    if (!named->absorbed) {
+      deletion.emptied.push_back(arriving[i]);
+    } else {
+      (is_thinned ? deletion.emptied_parts : untouched_parts).push_back(arriving[i]);
+    }
+  }
+  Removed removed{.whole = std::move(deletion.emptied),
+                  .emptied_parts = std::move(deletion.emptied_parts),
+                  .forgotten = std::move(untouched_parts),
+                  .rows = deletion.rows};
+  for (format::FileEntry& file : deletion.updated) removed.thinned[file.name] = std::move(file);
+  for (const std::vector<std::string>* names :
+       {&removed.whole, &removed.emptied_parts, &removed.forgotten}) {
+    LACUNA_ASSIGN(const Lookups found, format::FindFiles(root.tree, table, *names));
+    for (size_t i = 0; i < found.size(); ++i) {
+      if (const auto& named = found[i]) removals.push_back({(*names)[i], named->id, true});
+    }
+  }
+  return removed;
+}
+
+Status CheckBasis(const format::Root& basis, const format::Root& head, bool replace_all) {
+  if (replace_all && basis.tree.files != head.tree.files) {
+    return Fail(Code::kConflict, Reason::kTableChanged,
+                "the table's files have changed since, and --replace-all would lose that; start "
+                "again from the latest version");
+  }
+  for (const format::Column& column : basis.columns) {
+    const format::Column* now = format::FindSameColumn(head.columns, column);
+    if (now == nullptr) return ColumnChanged(column, "dropped");
+    if (!now->IsStoredAs(column.name, head.number)) return ColumnChanged(column, "renamed");
+    // A folder's text is read anew under another type, and the new files have only the old reading.
+    if ((column.partition || now->partition || now->type_chosen) &&
+        !format::HoldBoundsAlike(column.type, now->type))
+      return ColumnChanged(column, "given another type");
+  }
+  // The files may have values of a column that a rollback has brought back.
+  for (const format::Column& column : head.columns) {
+    if (column.added_at <= basis.number && format::FindSameColumn(basis.columns, column) == nullptr)
+      return ColumnChanged(column, "brought back");
+  }
+  return {};
+}
+
+// A file keeps its name and id when it loses rows, so only the history tells that it has.
+Status CheckNoRowsDeleted(Table& table, const format::Root& basis, const format::Root& head,
+                          std::span<const Removal> removals) {
+  if (removals.empty()) return {};
+  LACUNA_ASSIGN(const bool may_have, MayHaveLostRows(table, basis.number, head.number - 1));
+  if (!may_have) return {};
+  const std::vector<std::string> names = NamesOf(removals);
+  LACUNA_ASSIGN(const Lookups then, format::FindFiles(basis.tree, table, names));
+  LACUNA_ASSIGN(const Lookups now, format::FindFiles(head.tree, table, names));
+  for (size_t i = 0; i < names.size(); ++i) {
+    const auto& before = then[i];
+    const auto& after = now[i];
+    if (!before || !after || before->id != after->id) continue;
+    if (before->entry.id == after->entry.id && before->entry.written_at == after->entry.written_at)
+      continue;
+    return Fail(Code::kConflict, Reason::kFileReplaced,
+                "the rows of '{}' may have changed since; start again from the latest version",
+                names[i]);
+  }
+  return {};
+}
+
+}  // namespace lacuna::publish

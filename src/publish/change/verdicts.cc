@@ -1,0 +1,250 @@
+#include "publish/change/verdicts.h"
+
+#include <algorithm>
+#include <format>
+
+#include "base/text.h"
+
+namespace lacuna::publish {
+namespace {
+
+using rules::Fate;
+using rules::Verdict;
+
+constexpr size_t kDoublesNamedMax = 5;
+
+template <typename... Values>
+Error InDoubt(std::format_string<Values...> text, Values&&... values) {
+  return Fail(Code::kConflict, Reason::kRowsInDoubt, "{}",
+              std::format(text, std::forward<Values>(values)...));
+}
+
+Error NameInUse(const FileFacts& more) {
+  LACUNA_CHECK(more.namesake.has_value());
+  const auto& [name, named] = *more.namesake;
+  if (more.has_other_values) {
+    return Fail(Code::kConflict, Reason::kNameInUse,
+                "the table already has a different file named '{0}', with other values from its "
+                "folders. To keep both, give the folder above those as --base. Only if that one is "
+                "to leave, give --replace {0}",
+                name);
+  }
+  return Fail(
+      Code::kConflict, Reason::kNameInUse,
+      "the table already has a different file named '{0}'{1}; add `--replace {0}` to "
+      "replace it, or `--remove {0} --append` to put this one last, or give it another name",
+      name, named.absorbed ? ", merged into " + named.entry.name : "");
+}
+
+class Teller {
+ public:
+  Teller(const Change& change, const Terms& terms, const Facts& facts,
+         std::span<const Verdict> verdicts)
+      : typed_(change.typed), terms_(terms), facts_(facts), verdicts_(verdicts) {}
+
+  void Refuse(Arrivals& arrivals) const {
+    std::set<Verdict> told;
+    for (size_t i = 0; i < verdicts_.size(); ++i) {
+      const bool is_of_command = verdicts_[i] >= Verdict::kNewInRemovedFolder;
+      if (!rules::Refuses(verdicts_[i]) || (is_of_command && !told.insert(verdicts_[i]).second))
+        continue;
+      arrivals.refused.emplace_back(facts_.files[i].file, RefusalOf(i));
+    }
+  }
+
+  void Note(std::vector<std::string>& notes) const {
+    std::vector<const FileFacts*> removed;
+    size_t doubles = 0;
+    for (size_t i = 0; i < verdicts_.size(); ++i) {
+      if (verdicts_[i] != Verdict::kRecorded && verdicts_[i] != Verdict::kRepeated) continue;
+      const FileFacts& more = facts_.files[i];
+      const rules::Twin& twin = more.twin;
+      const bool is_gone = twin.fate == Fate::kRemoved || twin.fate == Fate::kLeaves;
+      if (verdicts_[i] == Verdict::kRecorded && is_gone) {
+        removed.push_back(&more);
+      } else if (++doubles <= kDoublesNamedMax) {
+        std::string& note = notes.emplace_back(
+            std::format("leaving out {}, which has the same {} as '{}'", more.file->source.string(),
+                        more.file->parts.empty() ? "bytes" : "rows", twin.name));
+        if (twin.fate == Fate::kDeleted) note += ", whose rows --delete-where has deleted";
+        if (!twin.successor.empty())
+          note += std::format(", whose rows are now in '{}'", twin.successor);
+      }
+    }
+    if (doubles > kDoublesNamedMax)
+      notes.push_back(std::format("leaving out {} more such files", doubles - kDoublesNamedMax));
+    if (doubles > 0)
+      notes.emplace_back("to add its rows again, name a file itself with --allow-duplicates");
+    if (removed.empty()) return;
+    notes.push_back(std::format(
+        "leaving out {}{}, which --remove took out of the table; name a file itself to publish it "
+        "again",
+        removed.front()->file->source.string(),
+        removed.size() == 1 ? "" : " and " + Count(removed.size() - 1, "other file")));
+  }
+
+ private:
+  // In the order in which they were given.
+  std::vector<const StagedFile*> FilesWith(std::initializer_list<Verdict> verdicts) const {
+    std::vector<const StagedFile*> files;
+    for (size_t i = 0; i < verdicts_.size(); ++i) {
+      if (std::ranges::count(verdicts, verdicts_[i]) > 0) files.push_back(facts_.files[i].file);
+    }
+    std::ranges::sort(files);
+    return files;
+  }
+
+  template <typename Test>
+  bool AnyFile(Test test) const {
+    for (size_t i = 0; i < verdicts_.size(); ++i) {
+      if (test(facts_.command.files[i], verdicts_[i])) return true;
+    }
+    return false;
+  }
+
+  Error RefusalOf(size_t i) const {
+    const FileFacts& more = facts_.files[i];
+    const rules::Twin& twin = more.twin;
+    switch (verdicts_[i]) {
+      case Verdict::kNameInUse:
+        return NameInUse(more);
+      case Verdict::kNameReserved:
+        return InDoubt(
+            "the table had another file of this name, whose rows a rewrite or an export put into "
+            "files such as '{}'. If this one corrects it, take those rows out: `{}`. If it is new: "
+            "`{}`",
+            twin.successor, Alone(more).With("--delete-where", "CONDITION").Text(),
+            Alone(more).With("--allow-duplicates").Text());
+      case Verdict::kPartlyThere:
+        return InDoubt(
+            "the table may have some of its rows, or another state of them, from '{}'{}. Leave it "
+            "out, {}, or add all its rows: `{}`",
+            twin.name, twin.successor.empty() ? "" : ", as in '" + twin.successor + "'",
+            more.file->exported ? "publish the whole export with --replace-all"
+                                : "give --replace for each file that has them",
+            Alone(more).With("--allow-duplicates").Text());
+      case Verdict::kWouldDouble:
+        return InDoubt(
+            "it has the same bytes as '{}', whose rows stay, so it would double those or leave "
+            "nothing in the place of what is replaced; leave it out, or add --allow-duplicates",
+            twin.name);
+      case Verdict::kExportedTwice:
+        return InDoubt(
+            "it has the same bytes as '{}', and both come from a table, which may have had those "
+            "rows twice; add --allow-duplicates to take both, or leave one out",
+            twin.name);
+      case Verdict::kMayComeBack:
+        return MayComeBack(twin);
+      default:
+        return facts_.command.deletes ? BesideDeletion() : BesideRemoval(i);
+    }
+  }
+
+  TypedCommand Alone(const FileFacts& more) const {
+    return WithoutScope(typed_).Naming({&more.file, 1});
+  }
+
+  static TypedCommand WithoutScope(const TypedCommand& typed) {
+    return typed.Without({"--remove", "--remove-list", "--replace", "--replace-list", "--based-on",
+                          "--replace-all", "--delete-where", "--id", "--if-latest"});
+  }
+
+  Error MayComeBack(const rules::Twin& twin) const {
+    const auto taken = FilesWith({Verdict::kTake});
+    TypedCommand without = typed_.Naming(taken);
+    if (taken.empty() || terms_.all().empty()) {
+      without = typed_.With("--append");
+      for (TypedCommand::Word& word : without.words) {
+        if (word.flag == "--replace") word.flag = "--remove";
+        if (word.flag == "--replace-list") word.flag = "--remove-list";
+      }
+    }
+    return InDoubt(
+        "it has the same bytes as '{}', whose rows were taken out of the table. To keep such files "
+        "out: `{}`. To bring them back: `{}`",
+        twin.name, without.Text(),
+        typed_.Naming(FilesWith({Verdict::kTake, Verdict::kMayComeBack})).Text());
+  }
+
+  Error BesideRemoval(size_t i) const {
+    const auto is_refused_in = [&](std::optional<size_t> term) {
+      return AnyFile([&](const rules::File& file, Verdict verdict) {
+        return file.term == term && rules::Refuses(verdict);
+      });
+    };
+    const auto is_new_in = [&](std::optional<size_t> term) {
+      return term && AnyFile([&](const rules::File& file, Verdict /*verdict*/) {
+               return file.term == term && file.fate == Fate::kNew;
+             });
+    };
+    const TypedCommand plain = typed_.Without({"--append", "--before"});
+    // A file that has changed under a removed name is a correction on either reading.
+    bool corrects = false;
+    TypedCommand removal = WithoutScope(plain).Without({"", "--base"});
+    TypedCommand adding = plain.Replacing([&](const TypedCommand::Word& word) {
+      const auto term = word.flag == "--remove" ? terms_.Of(word.value) : std::nullopt;
+      if (!is_new_in(term)) return true;
+      if (is_refused_in(term)) removal.words.push_back(word);
+      corrects = true;
+      return false;
+    });
+    if (!corrects) {
+      adding = adding.With("--append");
+    } else if (AnyFile([](const auto& file, Verdict verdict) {
+                 return !file.term && rules::Refuses(verdict);
+               })) {
+      adding = adding.Naming(FilesWith({Verdict::kTake, Verdict::kNewInRemovedFolder}));
+    }
+    std::string leave = adding.Text();
+    if (std::ranges::count(removal.words, "--remove", &TypedCommand::Word::flag) > 0)
+      leave += " && " + removal.Text();
+
+    const bool is_gone_elsewhere = AnyFile([](const rules::File& file, Verdict verdict) {
+      return verdict == Verdict::kTwoReadings && !file.term && file.fate != Fate::kLeaves;
+    });
+    TypedCommand replacing = plain.Replacing();
+    if (is_gone_elsewhere)
+      replacing = replacing.Naming(FilesWith({Verdict::kTake, Verdict::kTwoReadings}));
+    const rules::Twin& twin = facts_.files[i].twin;
+    const std::string why =
+        verdicts_[i] == Verdict::kNewInRemovedFolder ? "it is new in a folder that --remove names"
+        : twin.fate == Fate::kLeaves || facts_.command.files[i].own == Fate::kLeaves
+            ? "it has the same bytes as a file that --remove names"
+            : std::format("it has the same bytes as '{}', which was taken out", twin.name);
+    return InDoubt(
+        "{}, so the command can be read in two ways. To take the old rows out and add only what "
+        "is new: `{}`. To put the given files in their place: `{}`",
+        why, leave, replacing.Text());
+  }
+
+  Error BesideDeletion() const {
+    const auto known = FilesWith({Verdict::kTwoReadings});
+    const bool is_named = std::ranges::none_of(known, &StagedFile::from_folder);
+    const TypedCommand deletion = typed_.Without({"", "--base", "--append", "--before"});
+    const TypedCommand adding =
+        is_named ? typed_.Naming(FilesWith({Verdict::kTake})) : typed_.With("--append");
+    TypedCommand again = WithoutScope(typed_);
+    for (const StagedFile* file : known) again.words.push_back({"--replace", file->entry.name});
+    return Fail(
+        Code::kConflict, Reason::kAlreadyPublished,
+        "it was published already, and --delete-where might take its rows away. To "
+        "delete, and add only what is new: `{}`. To have all its rows afterwards: `{} && {}`",
+        adding.Text(), deletion.Text(), again.Text());
+  }
+
+  const TypedCommand& typed_;
+  const Terms& terms_;
+  const Facts& facts_;
+  const std::span<const Verdict> verdicts_;
+};
+
+}  // namespace
+
+void TellVerdicts(const Change& change, const Terms& terms, const Facts& facts,
+                  std::span<const Verdict> verdicts, Arrivals& arrivals) {
+  const Teller teller(change, terms, facts, verdicts);
+  teller.Refuse(arrivals);
+  teller.Note(arrivals.notes);
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,140 @@
+#include "publish/command/staged_options.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "base/text.h"
+
+namespace lacuna::publish {
+namespace {
+
+template <typename Field>
+using Named = std::pair<std::string_view, Field PublishRequest::*>;
+
+constexpr auto kFlags = std::to_array<Named<bool>>({
+    {"append", &PublishRequest::append},
+    {"replace-all", &PublishRequest::replace_all},
+    {"split-compacted", &PublishRequest::split_compacted},
+    {"allow-duplicates", &PublishRequest::allow_duplicates},
+});
+constexpr auto kTexts = std::to_array<Named<std::string>>({
+    {"before", &PublishRequest::before},
+    {"based-on", &PublishRequest::based_on},
+    {"if-latest", &PublishRequest::if_latest},
+    {"delete-where", &PublishRequest::delete_where},
+});
+
+constexpr const char* kAllowColumnChanges = "allow-column-changes";
+constexpr const char* kNoSpread = "no-spread";
+constexpr const char* kKeepEncoding = "keep-encoding";
+constexpr const char* kReencode = "re-encode";
+constexpr const char* kSortBy = "sort-by";
+constexpr const char* kRowGroupRows = "row-group-rows";
+
+Status Agree(const StagedOption& option, const std::string& given, std::string& value) {
+  if (value.empty()) value = given;
+  if (value == given) return {};
+  return Fail(Code::kInvalid, Reason::kBadStagedList, "it has --{} {}, and another has {}",
+              option.name, Printable(given), Printable(value));
+}
+
+Status AddOrder(const StagedOption& option, PublishRequest& request) {
+  if (option.name == kSortBy) {
+    if (!request.sort_by) request.sort_by = option.value;
+    if (request.sort_by == option.value) return {};
+    return Fail(Code::kInvalid, Reason::kBadStagedList,
+                "it and another give different orders, with --sort-by or --no-sort");
+  }
+  std::string rows = request.row_group_rows == 0 ? "" : std::to_string(request.row_group_rows);
+  LACUNA_TRY(Agree(option, option.value, rows));
+  std::from_chars(rows.data(), rows.data() + rows.size(), request.row_group_rows);
+  return {};
+}
+
+template <typename Item>
+void AddOnce(std::vector<Item>& items, const Item& item) {
+  if (std::ranges::count(items, item) == 0) items.push_back(item);
+}
+
+Status AddOption(const StagedOption& option, PublishRequest& request) {
+  for (const auto& [name, field] : kFlags) {
+    if (option.name != name) continue;
+    request.*field = true;
+    return {};
+  }
+  for (const auto& [name, field] : kTexts) {
+    if (option.name == name) return Agree(option, option.value, request.*field);
+  }
+  if (option.name == kSortBy || option.name == kRowGroupRows) return AddOrder(option, request);
+  if (option.name == "remove") {
+    request.resolved_removals.emplace(option.value, Digest::FromHex(option.detail));
+  } else if (option.name == "replace") {
+    AddOnce(request.replace, option.value);
+  } else if (option.name == "drop-column") {
+    AddOnce(request.columns.drop, option.value);
+  } else if (option.name == "add-column") {
+    AddOnce(request.columns.add, option.value);
+  } else if (option.name == kAllowColumnChanges) {
+    request.columns.allow_changes = true;
+  } else if (option.name == kNoSpread) {
+    request.spread = false;
+  } else if (option.name == kKeepEncoding || option.name == kReencode) {
+    request.keep_encoding = request.keep_encoding.value_or(false) || option.name == kKeepEncoding;
+  } else if (option.name == "rename-column") {
+    AddOnce(request.columns.rename, {option.value, option.detail});
+  } else if (option.name == "partition-type") {
+    return Agree(option, option.detail, request.partition_types[option.value]);
+  } else {
+    return Fail(Code::kInvalid, Reason::kUnknownFormat,
+                "it has --{}, which this release lacks; upgrade it", Printable(option.name));
+  }
+  return {};
+}
+
+}  // namespace
+
+StagedOptions OptionsOf(const PublishRequest& request) {
+  StagedOptions options;
+  for (const auto& [name, field] : kFlags) {
+    if (request.*field) options.push_back({std::string(name)});
+  }
+  for (const auto& [name, field] : kTexts) {
+    if (!(request.*field).empty()) options.push_back({std::string(name), request.*field});
+  }
+  for (const auto& [name, id] : request.resolved_removals) {
+    options.push_back({"remove", name, id ? id->Hex() : ""});
+  }
+  for (const std::string& name : request.replace) options.push_back({"replace", name});
+  for (const std::string& name : request.columns.drop) options.push_back({"drop-column", name});
+  for (const std::string& name : request.columns.add) options.push_back({"add-column", name});
+  for (const auto& [from, to] : request.columns.rename)
+    options.push_back({"rename-column", from, to});
+  if (request.columns.allow_changes) options.push_back({kAllowColumnChanges});
+  if (request.spread == false) options.push_back({kNoSpread});
+  if (request.keep_encoding)
+    options.push_back({*request.keep_encoding ? kKeepEncoding : kReencode});
+  if (request.sort_by) options.push_back({kSortBy, *request.sort_by});
+  if (request.row_group_rows != 0)
+    options.push_back({kRowGroupRows, std::to_string(request.row_group_rows)});
+  for (const auto& [name, type] : request.partition_types) {
+    options.push_back({"partition-type", name, type});
+  }
+  return options;
+}
+
+Status AddOptions(const StagedOptions& options, PublishRequest& request) {
+  for (const StagedOption& option : options) LACUNA_TRY(AddOption(option, request));
+  const bool removes =
+      !request.remove.empty() || !request.replace.empty() || !request.resolved_removals.empty();
+  const bool deletes = !request.delete_where.empty();
+  if (options.empty() ||
+      ((removes ? 1 : 0) + (deletes ? 1 : 0) + (request.replace_all ? 1 : 0) <= 1)) {
+    return {};
+  }
+  return Fail(Code::kInvalid, Reason::kBadStagedList,
+              "one table's change can have only one of --remove or --replace, --delete-where and "
+              "--replace-all");
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,174 @@
+#include "publish/record/extent.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "format/columns/partition.h"
+#include "format/token.h"
+#include "publish/columns/bounds_index.h"
+#include "publish/merge/merge_files.h"
+#include "publish/rows/parts.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::Bounds;
+
+// False unless both are integers or times, since other bounds may have been rounded.
+bool IsBelow(const std::optional<format::Value>& a, const std::optional<format::Value>& b) {
+  const auto* low = a ? std::get_if<format::Int128>(&*a) : nullptr;
+  const auto* high = b ? std::get_if<format::Int128>(&*b) : nullptr;
+  return low != nullptr && high != nullptr && *low < *high;
+}
+
+// Of the `wanted` parts of one merged file, in their order.
+Result<std::vector<Extent>> ExtentsOfParts(Table& table, const format::Root& basis,
+                                           const format::FileEntry& merged,
+                                           std::span<const Part> wanted) {
+  LACUNA_ASSIGN(const auto footers, table.Footers({&merged, 1}));
+  const format::Footer& footer = *footers.front();
+  const Result<std::vector<Part>> parts = FindParts(footer, wanted);
+  if (!parts.ok() || IsMixed(footer)) {
+    std::vector<Extent> alike(wanted.size(), {0, ExtentOf(merged, basis).columns, true});
+    alike.front().rows = merged.rows;
+    return alike;
+  }
+  std::vector<Extent> extents(wanted.size(), {0, {basis.columns.size(), Bounds::NoRows()}});
+  for (size_t column = 0; column < basis.columns.size(); ++column) {
+    const std::vector<Bounds> groups =
+        format::RowGroupBounds(merged, footer, basis.columns[column]);
+    for (size_t i = 0; i < extents.size(); ++i) {
+      const Part& part = (*parts)[i];
+      for (uint32_t group = part.first_row_group; group < part.first_row_group + part.row_groups;
+           ++group) {
+        extents[i].columns[column] = format::Union(extents[i].columns[column], groups[group]);
+        if (column == 0) extents[i].rows += footer.rows(group);
+      }
+    }
+  }
+  return extents;
+}
+
+// That version with just the columns of `basis`, unless it has expired or has other bounds for one.
+Result<std::optional<format::Root>> WithColumnsOf(Table& table, uint64_t number,
+                                                  const format::Root& basis) {
+  Result<Snapshot> then = table.Open(std::to_string(number));
+  if (!then.ok() && then.error().code == Code::kStale) return std::nullopt;
+  LACUNA_TRY(then.status());
+  const std::vector<format::Column> all = std::exchange(then->root.columns, {});
+  for (const format::Column& column : basis.columns) {
+    const format::Column* same = format::FindSameColumn(all, column);
+    if (same == nullptr || !format::HoldBoundsAlike(same->type, column.type)) return std::nullopt;
+    then->root.columns.push_back(*same);
+  }
+  return std::move(then->root);
+}
+
+}  // namespace
+
+bool MayShareValue(const Bounds& a, const Bounds& b) {
+  return (a.may_have_null && b.may_have_null) || (a.may_have_nan && b.may_have_nan) ||
+         (a.may_have_value && b.may_have_value && format::MayOverlap(a, b));
+}
+
+bool MayHoldAll(std::span<const Extent> holders, const Extent& file) {
+  uint64_t rows = 0;
+  for (const Extent& holder : holders) rows += holder.rows;
+  for (size_t i = 0; i < file.columns.size(); ++i) {
+    Bounds all = Bounds::NoRows();
+    for (const Extent& holder : holders) all = format::Union(all, holder.columns[i]);
+    const Bounds& own = file.columns[i];
+    if (!MayShareValue(own, all) || IsBelow(own.min, all.min) || IsBelow(all.max, own.max))
+      return false;
+  }
+  return rows >= file.rows;
+}
+
+Extent ExtentOf(const StagedFile& file, const format::Root& basis) {
+  Extent extent{file.entry.rows, std::vector<Bounds>(basis.columns.size())};
+  const auto find = [&](const std::string& name) {
+    return std::ranges::find_if(basis.columns, [&](const format::Column& column) {
+      return column.IsStoredAs(name, format::kVersionNumberMax);
+    });
+  };
+  const auto& given = file.schema->columns;
+  for (auto& [index, bounds] : file.entry.bounds.All()) {
+    if (index >= given.size()) continue;
+    const auto column = find(given[index].name);
+    if (column != basis.columns.end() && format::HoldBoundsAlike(column->type, given[index].type))
+      extent.columns[column - basis.columns.begin()] = std::move(bounds);
+  }
+  for (const format::PartitionValue& value : file.entry.partition) {
+    const auto column = find(value.column);
+    if (column == basis.columns.end()) continue;
+    if (const auto typed = format::ReadPartitionValue(value, column->type); typed.ok())
+      extent.columns[column - basis.columns.begin()] = typed->bounds;
+  }
+  return extent;
+}
+
+Extent ExtentOf(const format::FileEntry& file, const format::Root& basis) {
+  Extent extent{file.rows};
+  const BoundsIndex bounds(file);
+  for (const format::Column& column : basis.columns) extent.columns.push_back(bounds.Of(column));
+  return extent;
+}
+
+Result<std::vector<Extent>> ExtentsOf(Table& table, const format::Root& basis,
+                                      std::span<const rules::Published> inputs) {
+  std::vector<std::string> names;
+  names.reserve(inputs.size());
+  for (const rules::Published& input : inputs) names.push_back(input.name);
+  LACUNA_ASSIGN(const auto found, format::FindFiles(basis.tree, table, names));
+  struct Merged {
+    const format::FileEntry* file = nullptr;
+    std::vector<Part> parts;
+    std::vector<size_t> places;
+  };
+  std::map<std::string, Merged> merged;
+  std::vector<Extent> extents(inputs.size(), {0, std::vector<Bounds>(basis.columns.size())});
+  for (size_t i = 0; i < inputs.size(); ++i) {
+    const std::optional<format::NamedFile>& named = found[i];
+    if (!named) continue;
+    if (!named->absorbed) {
+      extents[i] = ExtentOf(named->entry, basis);
+      continue;
+    }
+    Merged& absorber = merged[named->entry.name];
+    absorber.file = &named->entry;
+    absorber.parts.push_back({inputs[i].name, named->id});
+    absorber.places.push_back(i);
+  }
+  for (const auto& [name, absorber] : merged) {
+    LACUNA_ASSIGN(auto parts, ExtentsOfParts(table, basis, *absorber.file, absorber.parts));
+    for (size_t i = 0; i < parts.size(); ++i) extents[absorber.places[i]] = std::move(parts[i]);
+  }
+  return extents;
+}
+
+Result<std::vector<Extent>> OwnExtentsOf(Table& table, const format::Root& basis,
+                                         std::span<const rules::Published> inputs) {
+  LACUNA_ASSIGN(std::vector<Extent> extents, ExtentsOf(table, basis, inputs));
+  // A merged file has the date of its newest input, and that version had all of them.
+  std::map<uint64_t, std::vector<size_t>> by_version;
+  for (size_t i = 0; i < inputs.size(); ++i) {
+    if (!extents[i].is_shared) continue;
+    LACUNA_ASSIGN(const auto found, format::FindFiles(basis.tree, table, {&inputs[i].name, 1}));
+    if (const auto& named = found.front()) by_version[named->entry.written_at].push_back(i);
+  }
+  for (const auto& [number, places] : by_version) {
+    LACUNA_ASSIGN(const std::optional<format::Root> then, WithColumnsOf(table, number, basis));
+    if (!then) continue;
+    std::vector<rules::Published> parts;
+    for (const size_t place : places) parts.push_back(inputs[place]);
+    LACUNA_ASSIGN(std::vector<Extent> own, ExtentsOf(table, *then, parts));
+    for (size_t i = 0; i < places.size(); ++i) {
+      if (own[i].rows > 0 && !own[i].is_shared) extents[places[i]] = std::move(own[i]);
+    }
+  }
+  return extents;
+}
+
+}  // namespace lacuna::publish

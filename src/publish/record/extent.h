@@ -1,0 +1,37 @@
+// What bounds tell of the rows of a published file, even one that was merged.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "publish/head/table.h"
+#include "publish/input/staged_file.h"
+#include "rules/record/contents.h"
+
+namespace lacuna::publish {
+
+struct Extent {
+  uint64_t rows = 0;
+  std::vector<format::Bounds> columns;  // in the order of the basis
+  bool is_shared = false;  // with the other parts of a merged file, whose rows it also counts
+};
+
+bool MayShareValue(const format::Bounds& a, const format::Bounds& b);
+
+// Whether `holders` together have enough rows, and the values, to have all those of `file`.
+bool MayHoldAll(std::span<const Extent> holders, const Extent& file);
+
+Extent ExtentOf(const format::FileEntry& file, const format::Root& basis);
+Extent ExtentOf(const StagedFile& file, const format::Root& basis);
+// Of files of `basis`. Those whose rows were sorted together each get the bounds of them all.
+Result<std::vector<Extent>> ExtentsOf(Table& table, const format::Root& basis,
+                                      std::span<const rules::Published> inputs);
+
+// Like ExtentsOf, but takes the bounds of such a file from before the re-sort, unless that version
+// has expired.
+Result<std::vector<Extent>> OwnExtentsOf(Table& table, const format::Root& basis,
+                                         std::span<const rules::Published> inputs);
+
+}  // namespace lacuna::publish

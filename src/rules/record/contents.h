@@ -1,0 +1,194 @@
+// Which files' bytes a version has the rows of, under whatever name, so that the same data goes in
+// once. The answers come from notes in the name index: docs/formats.md has their layout.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/file.h"
+#include "base/result.h"
+#include "format/root.h"
+#include "format/tree/page_search.h"
+#include "format/tree/tree.h"
+#include "rules/command.h"
+#include "rules/record/places.h"
+
+namespace lacuna::rules {
+
+// `lacuna sync` leaves a note on each file that it copies, under this prefix.
+inline constexpr std::string_view kSyncNotePrefix = "sync/";
+
+// A user's file, as it was published.
+struct Published {
+  std::string name;
+  Digest id;
+
+  auto operator<=>(const Published&) const = default;
+};
+
+// What a version has recorded of some bytes.
+struct Twin {
+  Fate fate = Fate::kNew;
+  std::string name;  // that they were published under
+  // If that file was rewritten or exported: one of the files that took its rows, and stays.
+  std::string successor;
+  std::string leaver;                 // for kLeaves, the name by which the rows are taken out
+  std::vector<Published> lost_heirs;  // files that took its rows, and have left
+};
+
+// The files that have what is left of a file's rows.
+struct Heirs {
+  std::vector<Published> files;
+  bool all = true;  // No file that took some of the rows has been removed, or is leaving.
+};
+
+// Where the rows of a file went next.
+struct Descent {
+  bool is_present = false;  // They went nowhere: it is one of the version's own files.
+  bool is_cut = false;      // A deletion took some rows of a file of this name.
+  // After a rewrite of many files into many, only some: each of those is then some file's heir.
+  std::vector<Published> heirs;
+  std::optional<Place> place;  // if it was published, and not made by a compaction
+  std::string family;          // see Ancestor
+  bool came_cut = false;       // as Contents::CameCut
+  bool in_part = false;        // as Contents::HasOnlyPartOf
+};
+
+// Not thread-safe. Changes stay in memory until Notes() is put into an edit of the tree.
+class Contents {
+ public:
+  // Files named in `leaving` count as gone. A tree that an earlier release wrote has no notes, and
+  // is indexed here. `root`, `pages` and `renames` must outlive the result.
+  static Result<Contents> Open(const format::Root& root, format::PageSource& pages,
+                               std::set<std::string> leaving = {},
+                               std::span<const PlaceComparer::Rename> renames = {});
+
+  // Reads what is known of these ids in one go. Each must be loaded before it is used.
+  Status Load(std::span<const Digest> ids);
+  // Of all the records of the file's bytes with its folder values, the one that counts.
+  Result<Twin> Find(const Published& file, const Place& place);
+  // Of the record under its own name alone.
+  Result<Fate> OwnFate(const Published& file, const Place& place);
+  Result<Heirs> HeirsOf(const Published& file);
+  // The last file of this name that was merged or rewritten, if the name is no longer in use.
+  Result<std::optional<Published>> FormerFile(const std::string& name);
+  // Whether a file that is leaving may have the rows of those bytes.
+  Result<bool> IsLeaving(const Published& file, const Place& place);
+  // Like Find(), for a file that the version has: another that doubles it, unless that was asked
+  // for. `rows_left` has those that are known to have lost rows.
+  Result<std::optional<Twin>> FindOther(const Published& file,
+                                        const std::map<Published, uint64_t>& rows_left);
+
+  // The last file that was published from that path, on any machine.
+  Result<std::optional<Published>> LastFrom(const Path& source);
+  // The number of the version that last published the file, or 0 if none has noted it.
+  Result<uint64_t> CameAt(const Published& file);
+  // Where a file that has been loaded came from, as far as is known.
+  Place PlaceOf(const Published& file) const;
+
+  // Of every file that the version has or remembers. Reads the whole name index.
+  Result<std::map<Published, Descent>> Descents();
+  // True only once for a table: see earlier_exports.h.
+  Result<bool> BeginLinkingExports();
+  // What Adopt() was last given for the file.
+  Result<std::string> FamilyOf(const Published& file);
+
+  // Whether the file's rows came only by exports that lacked some of its family's heirs.
+  Result<bool> HasOnlyPartOf(const Published& file);
+  // Whether the table has the file only from an export, in which its rows had been cut or
+  // rewritten.
+  Result<bool> CameCut(const Published& file);
+  // Before Recall(). It does nothing if the table knows the file already.
+  void NoteCameCut(const Published& file);
+  // An export brings one of the `count` files of a family: see Share. True if all have come.
+  Result<bool> NoteShare(const std::string& family, uint64_t set, uint32_t place, uint32_t count);
+
+  enum class Intent : uint8_t { kOnce, kDuplicate };
+  // A file of the version being drafted.
+  Status Add(const Published& file, Place place, Intent intent);
+  // The rows of these bytes are in this file again, whatever once replaced them. Unless a re-sort
+  // `carried` them here they had left the table, and what led to them must not lead to this file.
+  Status Reclaim(const Published& file, const Place& place, bool carried);
+  // --delete-where took the file's last rows, and the same bytes must not bring them back.
+  void MarkEmptied(const Published& file);
+  // The version being drafted publishes the file.
+  void NoteComing(const Published& file, const Path& source, uint64_t version);
+  // A file that some earlier version had.
+  void Recall(const Published& file, Place place);
+  // The rows of `inputs` live on for as long as any of `outputs` does. Those in `returning`
+  // are bytes from before that have their own rows back, so they count only if all are.
+  void Replace(std::span<const Published> inputs, std::span<const Published> outputs,
+               const std::set<Published>& returning = {});
+  // The rows of another table's file come in `heirs`, which were exported. They join the earlier
+  // heirs of the same `family`, unless that is empty.
+  Status Adopt(const Published& file, std::vector<Published> heirs, const std::string& family);
+  // For a tree that is to take the place of `old` and of all its files, but keep their rows. Call
+  // it before Load(). Gives the files to Replace().
+  Result<std::vector<Published>> Inherit(const format::Root& old);
+
+  std::map<std::string, std::string> Notes() const;
+  // For a tree that starts afresh with `notes`: adds what keeps out the files that were taken out
+  // of this one, unless it has them again. Reads the whole name index.
+  Status PassOnTakenOut(std::map<std::string, std::string>& notes);
+
+ private:
+  struct Copy {
+    std::string name;
+    Place place;
+    Intent intent = Intent::kOnce;
+  };
+
+  // Where a file's rows went.
+  struct Trail {
+    Twin twin;
+    bool some_leave = false;
+  };
+
+  Contents(const format::Root& root, format::PageSource& pages, std::set<std::string> leaving,
+           std::span<const PlaceComparer::Rename> renames)
+      : tree_(root.tree),
+        pages_(pages),
+        search_(pages),
+        places_(root.columns, renames),
+        leaving_(std::move(leaving)) {}
+
+  Status IndexAll();
+  // Gives the key of the list.
+  std::string NoteList(std::span<const Published> files);
+  Status KeepLink(const format::Page::Name& record);
+  Result<std::string> Note(const std::string& key);
+  Result<std::vector<Published>> SuccessorsIn(const std::string& list_key);
+  Result<Trail> Follow(const Published& start, const Published* ignored);
+
+  format::Tree tree_;
+  format::PageSource& pages_;
+  format::PageSearch search_;
+  PlaceComparer places_;
+  std::set<std::string> leaving_;
+  std::set<Published> inherited_;  // These are leaving too, though the tree lacks them.
+  std::unordered_map<Digest, std::vector<Copy>> copies_;
+  std::set<Digest> changed_;
+  std::map<std::string, std::string> notes_;
+};
+
+// The note that a deletion has taken some rows of the file of this name.
+std::pair<std::string, std::string> NoteOnCut(const std::string& name);
+
+// False for a tree to which only earlier releases have added files.
+Result<bool> HasContentNotes(const format::Tree& tree, format::PageSource& pages);
+
+// Whether the tree may have files that an earlier release added.
+Result<bool> PredatesContentNotes(const format::Tree& tree, format::PageSource& pages);
+
+// Every name whose rows the version has, merged or not, in order of name.
+Result<std::vector<std::pair<std::string, format::NamedFile>>> ListPublished(
+    const format::Tree& tree, format::PageSource& pages);
+
+}  // namespace lacuna::rules
