@@ -1,6 +1,6 @@
 // Every reason, for reason.h and reason.cc to expand. Programs and other releases match on the
-// names, so a name never changes. tests/e2e/project/test_query_examples.py checks the first three groups against
-// the tables of docs/refusals.md.
+// names, so a name never changes. A test checks the first three groups against the tables of
+// docs/refusals.md.
 
 // The manual's table "Stale".
 LACUNA_REASON(kFloorDamaged, "floor_damaged")
@@ -229,6 +229,7 @@ LACUNA_REASON(kOutputFailed, "output_failed")
 LACUNA_REASON(kOutsideBase, "outside_base")
 LACUNA_REASON(kOverlappingChunks, "overlapping_chunks")
 LACUNA_REASON(kPermissionDenied, "permission_denied")
+LACUNA_REASON(kPlaceInDoubt, "place_in_doubt")
 LACUNA_REASON(kReservedColumn, "reserved_column")
 LACUNA_REASON(kRetryUndone, "retry_undone")
 LACUNA_REASON(kRevoked, "revoked")

@@ -76,7 +76,7 @@ Status AddStaying(Table& table, const format::Root& clocks,
 
 Error PlaceInDoubt(const Change& change, const StagedFile& file, const std::string& leaver) {
   const TypedCommand& typed = change.typed;
-  return Fail(Code::kConflict, Reason::Named("place_in_doubt"),
+  return Fail(Code::kConflict, Reason::kPlaceInDoubt,
               "nothing was committed: the bounds of {} don't tell where it goes in the table's "
               "order. To add the new files at the end: `{}`. To put them where the old rows were: "
               "`{}` [place_in_doubt]",

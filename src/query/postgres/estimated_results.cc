@@ -105,48 +105,49 @@ class Tracer {
   }
 
   bool IsEstimate(const duck::Expression& expression) const {
-    const auto keeps_digits = [](const duck::LogicalType& type) {
-      return type.id() == LogicalTypeId::DOUBLE || type.id() == LogicalTypeId::VARCHAR;
-    };
-    const std::string name = FunctionOf(expression);
-    // What is left of an estimate that is rounded is the number that PostgreSQL gives.
-    static const std::set<std::string> kEnds = {"__pg_round", "ceil",  "ceiling",
-                                                "floor",      "round", "trunc"};
-    if (kEnds.contains(name) || IsOfFloatsOnly(name) ||
-        !duck::TypeVisitor::Contains(expression.return_type, keeps_digits))
-      return false;
-    if (name == kLongLiteral || MakesEstimate(name)) return true;
-    if (expression.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF)
-      return estimates_.contains(expression.Cast<duck::BoundColumnRefExpression>().binding);
-    bool any = false;
-    for (const duck::Expression* part : SourcesOf(expression)) {
-      if (IsEstimate(*part)) {
-        any = true;
-      } else if (expression.return_type == duck::LogicalType::DOUBLE && IsFloat(*part)) {
-        return false;  // To PostgreSQL too, a NUMERIC that meets a float is one.
-      }
-    }
-    return any;
+    return KindOf(expression) == Kind::kEstimate;
   }
 
-  // The binder also casts integers and NUMERICs to meet an estimate.
   static const duck::Expression& Uncast(const duck::Expression& value) {
     if (value.GetExpressionClass() != ExpressionClass::BOUND_CAST) return value;
     return Uncast(*value.Cast<duck::BoundCastExpression>().child);
   }
 
-  // Whether it is a float to PostgreSQL too: one that was given, or is made without an estimate.
-  bool IsFloat(const duck::Expression& expression) const {
-    const duck::Expression& value = Uncast(expression);
-    if (!value.return_type.IsFloating() || IsEstimate(value)) return false;
-    if (value.GetExpressionClass() == ExpressionClass::BOUND_CONSTANT) return false;
-    if (IsOfFloatsOnly(FunctionOf(value))) return true;
-    bool has_floats = false;
-    for (const duck::Expression* part : SourcesOf(value)) {
-      if (IsFloat(*part)) return true;
-      has_floats = has_floats || Uncast(*part).return_type.IsFloating();
+  // kFloat is a float to PostgreSQL too: one that was given, or is made without an estimate.
+  enum class Kind : uint8_t { kEstimate, kFloat, kOther };
+
+  // It visits each part once.
+  Kind KindOf(const duck::Expression& expression) const {
+    const auto keeps_digits = [](const duck::LogicalType& type) {
+      return type.id() == LogicalTypeId::DOUBLE || type.id() == LogicalTypeId::VARCHAR;
+    };
+    const duck::LogicalType& type = expression.return_type;
+    const ExpressionClass form = expression.GetExpressionClass();
+    const std::string name = FunctionOf(expression);
+    // What is left of an estimate that is rounded is the number that PostgreSQL gives.
+    static const std::set<std::string> kEnds = {"__pg_round", "ceil",  "ceiling",
+                                                "floor",      "round", "trunc"};
+    const bool passes_on = !kEnds.contains(name) && duck::TypeVisitor::Contains(type, keeps_digits);
+    const Kind plain = type.IsFloating() ? Kind::kFloat : Kind::kOther;
+    if (IsOfFloatsOnly(name)) return plain;
+    if (passes_on && (name == kLongLiteral || MakesEstimate(name))) return Kind::kEstimate;
+    if (form == ExpressionClass::BOUND_COLUMN_REF) {
+      const auto& column = expression.Cast<duck::BoundColumnRefExpression>();
+      return estimates_.contains(column.binding) ? Kind::kEstimate : plain;
     }
-    return !has_floats;
+    std::set<Kind> parts;
+    bool has_doubles = false;
+    for (const duck::Expression* part : SourcesOf(expression)) {
+      parts.insert(KindOf(*part));
+      has_doubles = has_doubles || Uncast(*part).return_type.IsFloating();
+    }
+    // To PostgreSQL too, a NUMERIC that meets a float is one.
+    if (type.IsFloating() && parts.contains(Kind::kFloat)) return Kind::kFloat;
+    if (passes_on && parts.contains(Kind::kEstimate)) return Kind::kEstimate;
+    // The binder also casts integers and NUMERICs to meet an estimate.
+    const bool is_numeric = has_doubles || form == ExpressionClass::BOUND_CAST ||
+                            form == ExpressionClass::BOUND_CONSTANT;
+    return is_numeric ? Kind::kOther : plain;
   }
 
   duck::column_binding_set_t estimates_;
