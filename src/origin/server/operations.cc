@@ -72,6 +72,10 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
     Result<net::OriginStatus> status = steward.status();
     if (member.address != core.peers().self()) {
       status = *answer ? net::Decode<net::OriginStatus>(**answer) : answer->error();
+      // Its ping has no clock, so it counts for nothing in a check of the catalog.
+      if (status && !net::ParseMessage(**answer).contains("clock")) {
+        status->problem = "it is of a release before 0.3.0, and takes no part; upgrade it";
+      }
       ++answer;
     } else if (const Status pulse = steward.pulse().health(); !pulse && !core.peers().lone()) {
       status = WithContext("origin " + member.address, pulse.error());  // As the others show it.
