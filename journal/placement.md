@@ -39,6 +39,8 @@ origin walks every table's tree, so it remembers each page's links.
 **An origin's name is its address,** so that a replacement on an empty disk inherits its place. Replies
 carry a random id of the process, so that two spellings of one address count as one copy.
 
+Sites, racks and disks' sizes came later, in [failure domains](failure-domains.md).
+
 ## Wrong guesses
 
 - To bound its CPU, an origin rested ten times as long as its last survey took. A survey that had

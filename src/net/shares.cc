@@ -49,10 +49,11 @@ std::vector<size_t> Quotas(const std::vector<Values>& domains) {
 // By disk, the share of all files that it should hold.
 Values Targets(std::span<const Disk> disks, const std::vector<Values>& domains,
                const std::vector<size_t>& quotas) {
-  Values sizes;
-  for (const Values& domain : domains) sizes.push_back(Sum(domain));
+  Values sizes(domains.size());
+  std::ranges::transform(domains, sizes.begin(), Sum);
   const Values of_domains = Divide(kCopies, sizes, {quotas.begin(), quotas.end()});
   std::vector<Values> within;
+  within.reserve(domains.size());
   for (size_t i = 0; i < domains.size(); ++i) {
     within.push_back(Divide(of_domains[i], domains[i], Values(domains[i].size(), 1)));
   }

@@ -1,10 +1,12 @@
 """Copies in a tier whose origins name their sites or racks."""
 
+import shutil
 from collections import Counter
 
 from harness.domains import give_labels
 from harness.program import wait_until
 from harness.tier import blob_paths, holders, tier_status, wait_settled
+from support.full_disks import give_small_disk
 from support.tier_table import Repeating
 from support.tiers import add_origin, start_all
 
@@ -122,3 +124,18 @@ def test_an_origin_with_a_tiny_capacity_hands_its_copies_to_the_others(make_tier
     wait_until(lambda: len(blob_paths(cluster.origin, "*.file")) <= 1, "the copies to move")
     wait_settled(cluster)
     assert Counter(map(len, holders(cluster.origins, "*.file").values())) == {3: 40}
+
+
+def test_repair_leaves_a_survivor_room_for_publishes(make_tier):
+    cluster, ticks = make_tier(4, repair_after="1s", capacity="1T")
+    small, lost, *_ = cluster.origins
+    disk = give_small_disk(small)
+    ticks.append(files=100, rows=25_000)
+    wait_settled(cluster)
+    (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - 2_500_000))
+    lost.destroy()
+    wait_until(
+        lambda: "room for publishes" in tier_status(cluster)[small.address]["problem"],
+        "repair to stop",
+    )
+    ticks.append(rows=25_000, flags=["--origin-wait=0s"])

@@ -80,6 +80,13 @@ def test_the_originals_of_the_listed_files_mend_the_table_in_its_order(lake):
     assert lake.values() == list(range(FILES))
 
 
+def test_a_table_without_its_root_can_be_dropped_and_made_anew(lake):
+    lake.lose(lake.blobs("*"))
+    lake.cluster.run("drop", lake.name)
+    lake.publish(lake.folder)
+    assert lake.values() == list(range(FILES))
+
+
 def test_other_bytes_under_a_lost_name_do_not_pass_for_the_original(lake):
     lake.lose_page(OF_FILES)
     write(lake.folder / "070.parquet", x=[-1, -2])

@@ -19,14 +19,19 @@ def fill(origin):
             filler.write(bytes(1 << 20))
 
 
-@pytest.fixture
-def origin(cluster):
-    """The lone origin, on a small disk of its own."""
-    origin = cluster.origin
+def give_small_disk(origin):
+    """Restarts it on an empty one, and returns the path at which the test can reach that."""
     mount = ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs -o size=32m disk "$0" && exec "$@"']
     if subprocess.run([*mount, origin.data, "true"], capture_output=True).returncode != 0:
         pytest.skip("can't mount a small disk here")
     origin.stop()
     origin.argv = [*mount, str(origin.data), *origin.argv]
     start_all([origin])
-    return origin
+    return Path(f"/proc/{origin.pid}/root{origin.data}")
+
+
+@pytest.fixture
+def origin(cluster):
+    """The lone origin, on a small disk of its own."""
+    give_small_disk(cluster.origin)
+    return cluster.origin
