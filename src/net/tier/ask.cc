@@ -231,7 +231,10 @@ Task<Status> AskInTurn(Origins& origins, std::vector<Address> order, Question qu
   while (true) {
     std::vector<Error> failures;
     Deadline again = Deadline::max();
-    for (const Address& origin : order) {
+    for (auto next = order.begin(); next != order.end(); ++next) {
+      // Each wait may have brought news of the rest.
+      std::stable_partition(next, order.end(), std::bind_front(&Origins::IsWell, &origins));
+      const Address& origin = *next;
       Response response;
       const auto send = [&](Request request) {
         return origins.SendWatched(origin, std::move(request),

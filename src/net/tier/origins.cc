@@ -212,11 +212,12 @@ void Origins::NoteWords(const Address& from, const Headers& headers) {
     }
   }
   const MutexLock lock(mutex_);
-  if (Clock::now() >= words_heard_ + kWordLife) words_.clear();
+  if (Clock::now() >= words_heard_ + kWordLife || from == words_from_) words_.clear();
   if (is_unwell_itself) {
     words_.try_emplace(from, Word::kSlow);
   } else {
     words_ = std::move(words);
+    words_from_ = from;
     consulted_ = Clock::now();
   }
   words_heard_ = Clock::now();
@@ -281,6 +282,8 @@ void Origins::MarkDown(const Address& origin) {
   // An earlier suspicion may be about to end.
   health.suspect_until = std::max(health.suspect_until, After(kSuspicionFirst / 2));
   health.down_until = health.suspect_until;
+  // What it said of the others may have been the first sign of its own trouble.
+  if (origin == words_from_) words_.clear();
 }
 
 bool Origins::AnyDown() const {

@@ -118,6 +118,7 @@ class Origins {
   std::function<Task<>(Limit)> consult_;
   mutable Mutex mutex_;
   std::map<Address, Word> words_ LACUNA_GUARDED_BY(mutex_);
+  Address words_from_ LACUNA_GUARDED_BY(mutex_);
   Deadline words_heard_ LACUNA_GUARDED_BY(mutex_);
   Deadline consulted_ LACUNA_GUARDED_BY(mutex_);
   std::map<Address, Health> health_ LACUNA_GUARDED_BY(mutex_);

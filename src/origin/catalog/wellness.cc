@@ -9,7 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kWaitMax = 500ms;  // Longer than a lost packet takes to be sent again.
+constexpr Duration kWaitMax = 500ms;    // Longer than a lost packet takes to be sent again.
+constexpr Duration kResendMin = 150ms;  // A little less than that.
 constexpr Duration kSyncTimeMax = 100ms;
 constexpr int kTimesTheOthers = 4;
 // Where half of the packets are lost, about half of the pings are late.
@@ -32,16 +33,18 @@ Duration Bound(const std::map<std::string, Duration>& times, Duration least) {
 }  // namespace
 
 void Wellness::SetMembers(std::span<const net::Member> members) {
-  std::map<std::pair<std::string, std::string>, std::vector<std::string>> places;
+  std::map<std::pair<std::string, std::string>, Place> places;
   for (const net::Member& member : members) {
     const net::Labels& labels = member.labels;
     if (!labels.site.empty()) places[{labels.site, ""}].push_back(member.address);
     if (!labels.rack.empty()) places[{labels.site, labels.rack}].push_back(member.address);
   }
-  places_.clear();
+  sites_.clear();
+  racks_.clear();
   for (auto& [name, origins] : places) {
     // Those at this origin's own place share the way to it.
-    if (std::ranges::count(origins, self_) == 0) places_.push_back(std::move(origins));
+    if (std::ranges::count(origins, self_) > 0) continue;
+    (name.second.empty() ? sites_ : racks_).push_back(std::move(origins));
   }
   next_review_ = {};
 }
@@ -106,17 +109,34 @@ void Wellness::Review(Deadline now) {
     if (waits[origin] > wait_max) pings.kept_waiting = true;
     if (pings.kept_waiting || KeepsAnsweringLate(origin)) unwell_.insert(origin);
   }
-  std::set<std::string> cut_off;
-  for (const std::vector<std::string>& place : places_) {
-    const auto late = std::ranges::count_if(place, [&](auto& of) { return unwell_.contains(of); });
-    if (late >= 2 && kShareOfAPlace * late >= std::ssize(place))
-      cut_off.insert(place.begin(), place.end());
-  }
-  unwell_.merge(cut_off);
+  if (!unwell_.empty()) ReviewPlaces(waits);
   const Duration sync_time_max = Bound(sync_times_, kSyncTimeMax);
   for (const auto& [origin, time] : sync_times_) {
     if (time > sync_time_max) unwell_.insert(origin);
   }
+}
+
+void Wellness::ReviewPlaces(const std::map<std::string, Duration>& waits) {
+  const auto is_unwell = [&](const std::string& origin) { return unwell_.contains(origin); };
+  const auto lost_a_packet = [&](const std::string& origin) {
+    const auto wait = waits.find(origin);
+    return is_unwell(origin) || (wait != waits.end() && wait->second > kResendMin);
+  };
+  const auto is_hard_to_reach = [&](const Place& place) {
+    return 2 * std::ranges::count_if(place, lost_a_packet) >= std::ssize(place);
+  };
+  const std::vector<Place>& widest = sites_.empty() ? racks_ : sites_;
+  const auto hard_to_reach = std::ranges::count_if(widest, is_hard_to_reach);
+  std::set<std::string> cut_off;
+  if (hard_to_reach >= 2 && 2 * hard_to_reach > std::ssize(widest)) cut_off.insert(self_);
+  for (const std::vector<Place>* places : {&sites_, &racks_}) {
+    for (const Place& place : *places) {
+      const auto late = std::ranges::count_if(place, is_unwell);
+      if (late < 2 || kShareOfAPlace * late < std::ssize(place)) continue;
+      cut_off.insert(place.begin(), place.end());
+    }
+  }
+  unwell_.merge(cut_off);
 }
 
 }  // namespace lacuna::origin

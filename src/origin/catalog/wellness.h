@@ -33,7 +33,7 @@ class Wellness {
   // As in Pulse::sync_time(). The one who asks gives its own too.
   void NoteSyncTime(const std::string& origin, Duration time);
 
-  // The one who asks is among them while most of its pings wait.
+  // The one who asks is among them while most of its pings wait, or those to most other places.
   const std::set<std::string>& Unwell(Deadline now);
   // The two causes that last long enough to tell an operator.
   bool KeepsAnsweringLate(const std::string& origin) const { return punctuality_.IsSlow(origin); }
@@ -47,10 +47,14 @@ class Wellness {
     bool kept_waiting = false;
   };
 
+  using Place = std::vector<std::string>;  // Its members.
+
   void Review(Deadline now);
+  void ReviewPlaces(const std::map<std::string, Duration>& waits);
 
   const std::string self_;
-  std::vector<std::vector<std::string>> places_;  // The members of each site and of each rack.
+  std::vector<Place> sites_;  // Both leave out this origin's own.
+  std::vector<Place> racks_;
   Punctuality punctuality_;
   std::map<std::string, Pings> pings_;
   std::map<std::string, Duration> sync_times_;

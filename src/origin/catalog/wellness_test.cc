@@ -74,6 +74,18 @@ TEST_F(WellnessTest, TwoThatAreLateInOneRackSpeakForIt) {
   EXPECT_EQ(Unwell(), (Names{"a", "b", "quiet"}));
 }
 
+TEST_F(WellnessTest, OneThatFindsBothOtherSitesHardToReachBlamesItself) {
+  wellness_.SetMembers(std::vector<net::Member>{{"a", false, {.site = "1"}},
+                                                {"b", false, {.site = "2"}},
+                                                {"c", false, {.site = "3"}},
+                                                {"self", false, {.site = "3"}}});
+  Round();
+  Round({{"a", 2s}});
+  EXPECT_EQ(Unwell(), Names{"a"});
+  Round({{"a", 2s}, {"b", 210ms}});
+  EXPECT_EQ(Unwell(), (Names{"a", "self"}));
+}
+
 TEST_F(WellnessTest, DiskIsSlowOnlyBesideTheOthers) {
   for (const char* origin : {"a", "b", "c"}) wellness_.NoteSyncTime(origin, 1s);
   EXPECT_EQ(Unwell(), Names());

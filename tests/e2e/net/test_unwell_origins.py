@@ -50,12 +50,16 @@ def test_clients_hear_of_a_paused_origin_and_it_hides_no_expiry(make_tier):
 def test_an_origin_whose_syncs_are_slow_is_named(make_tier):
     cluster, ticks = make_tier(4)
     sick = cluster.origin
+
+    def is_named():
+        return "far longer to sync" in tier_status(cluster)[sick.address].get("slow", "")
+
     with SickMachine(sick).disk("is-slow"):
         wait_for_word(cluster, "Lacuna-Slow", sick)
-        wait_until(lambda: "its disk" in tier_status(cluster)[sick.address]["slow"], "the status")
+        wait_until(is_named, "the status")
         ticks.append()
         ticks.assert_latest()
-    wait_until(lambda: "its disk" not in tier_status(cluster)[sick.address]["slow"], "its recovery")
+    wait_until(lambda: not is_named(), "its recovery")
 
 
 def test_a_query_says_that_data_is_lost(make_tier):

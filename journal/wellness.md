@@ -1,0 +1,102 @@
+# Which origins are well
+
+## The problem
+
+Each fault had its own detector, and each process had to find each fault for itself.
+
+| Fault | In 0.3.0 | Why |
+|---|---|---|
+| 9 of 20 origins cut off | A latest query was refused | A host doubled its pause after each silent origin, so it asked five in its 5 s. It began with those that it had connections to, which were the ones that were cut off. |
+| One origin's syncs take 1 s | Publishes took 5 to 13 s, and it showed as `ok` | Its pings were prompt |
+| One origin is paused | The median publish took 3.9 s | A publisher is a new process, and the tier told it of a silent origin only after 30 s. It waited 2 s, and then the origin that committed waited 2 s more. |
+| The same, and a version has expired | 20 s and more, and then the wrong reason | The read waited twice for the one origin that had not said "not here" |
+
+## One judge, and everyone hears it
+
+Origins already ping each other each second, and write a pulse to their disks. `Wellness` turns both into one set of
+unwell origins. An origin uses it to choose whom to ask and whom to wait for, and sends it to clients in two headers.
+
+| Where to learn it | Fault |
+|---|---|
+| Each client for itself | A publisher starts afresh each time, and a slow disk shows only after a sync has been paid for |
+| In the catalog | It needs a commit just when commits are in trouble, and one verdict is wrong for somebody when a link fails one way |
+| In the membership alone, as before | Hosts ask for that only when it changes |
+| **With every answer from the catalog too** | Chosen. A command's first request brings it, and a host's every head check. The others were not built. |
+
+Being wrong costs little, since an unwell origin is only asked last, and repair moves a stand-in's copies later. So the
+verdict is quick: one ping that is half a second late, while it is still out. It ends after three prompt ones. `cluster
+status` keeps to [the slower rule](sick-machines.md), and now also names a slow disk. A disk's time is the least of three
+pulses, and is compared with the other origins', because a busy machine stalls all of its disks now and then.
+
+An origin on the wrong side of a cut finds all the others unwell, and would send publishers to its own side. So one that
+finds most of them unwell, or that most find late, names itself, and is then believed about nobody else.
+
+## What clients do with it
+
+- **Questions** widen in waves of 1, 1, 2, 4 and so on, and reach 64 origins in 3.4 s. Only the first two are chosen for
+  being near or connected. We meant to deal the rest out by site, but chance does as well: with a third silent, the next
+  six all miss once in 700 times. The price is paid when all origins are slow, as while etcd stalls for 1.3 s. A host then
+  has 8 requests out where it had 3.
+- **Uploads and commits** that have waited half a second ask the tier each second, and leave an origin that it names. That
+  origin has not failed, and is asked again if no other will do.
+- **Reads** ask the tier only once some origin has lacked a piece, since a herd's reads are often silent for good reasons.
+  The search then skips origins that are down, and ends in seconds with the words that the data is lost unless one returns.
+
+## Three sites
+
+    python -m bench.site_loss --folder /dev/shm
+
+It has four origins, a member of etcd and two hosts at each of three sites that are 20 ms apart. The machine was very
+busy, with a load of 60 to 100 on 32 cores, so trust the bytes and not the tenths of a second.
+
+| Copies of a file that crossed to sites 0, 1 and 2 | 0.3.0, which has no labels | Now |
+|---|---|---|
+| A publish at site 0 | 0.44, 0.64, 0.63 | 0.03, 1.03, 1.03 |
+| Two hosts at each site read it, without peers | 1.60, 1.24, 1.25 | 0.00, 0.00, 0.00 |
+
+Site 2 was lost while a file was crossing to it, and while the other sites' hosts asked without a rest. No query was
+refused and no publish failed, in any run. A publish took about 3 s before the fault.
+
+| Seconds, at worst | Runs | A latest answer | The publishes of the first 10 s | Later ones |
+|---|---|---|---|---|
+| Cut off, 0.3.0 | 1 | 1.6 | 9.9 | 7.8 |
+| Cut off, now | 3 | 1.0, 0.9, 1.1 | 5.4, 7.5, 5.5 | 3.0, 7.0, 3.3 |
+| Half of its packets lost, 0.3.0 | 1 | 1.4 | 37 | None began |
+| Half of its packets lost, now | 7 | 0.3 to 1.1 | 5.0 to 7.7 | 2.2 to 3.2 |
+
+The runs of 0.3.0 and the cuts had files of 8 MB, and etcd's leader at the lost site. Six of the lossy runs had files of
+1.6 MB, and the leader at each site in turn. We did not find the cause of the 7.0, and a traced run did not repeat it.
+
+With one of five origins paused for 4 s or more, the median of 15 small publishes was 0.67 and 0.38 s, against 0.60 and
+0.40 just before. With syncs of 1 s, six publishes took 5.7, 0.2, 0.2, 0.2, 0.2 and 0.2 s. The expired version was refused
+as such in 2.1 s, and the query beside the cut-off minority was answered in 0.6 s.
+
+## What failed
+
+With half of a site's packets lost, the first version took 8 to 17 s for the publish that was under way. A log of each
+request (`LACUNA_LOG=debug`) showed two causes.
+
+- About half of the pings get through in time, and a round of pings lasts as long as its slowest. So the site's origins
+  were noticed one by one, over 7 s. Each stand-in is chosen at the site that needs it, and so was just as sick. Now a third
+  of a site or rack, and at least two origins, speak for all of it.
+- The chain led through the sick site to a healthy one, and the healthy origin looked slow for 4 s. Now the other sites
+  copy from the publisher's own, and a copy whose source becomes unwell starts again from another. That origin sends the
+  file twice, where a chain had each send it once.
+
+That first rule then made things worse for a publisher at no site, which asks any origin. An origin inside the lossy site
+found two late at a healthy site, condemned all of it, and was believed. The publisher then asked only the lossy site for
+advice, and walked through its origins at 2 s each. Now an origin that loses packets to most other sites blames itself, a
+client forgets the advice of an origin that fails, and a change chooses its next origin after each wait. `bench.lost_site`
+has such a publisher, with etcd's leader at the lossy site. Its longest gaps between commits were 1.0 to 13.8 s in five
+rounds before, with two over 10 s. Afterwards eight of nine were 3.8 to 8.3 s, and one was 15.2.
+
+We first thought that the origin which commits was the whole cost of a slow disk. But the script passed before that was
+changed: the time had gone into the publisher's uploads, and into committing at the sick origin.
+
+## Not solved
+
+- The publish that meets a slow disk first still waits for it, since three pulses take about 5 s.
+- A command's first question may go to a silent origin, which costs 0.2 s. With a third silent, one in nine pays 0.6 s.
+- In that round of 15.2 s, one commit spent 14 s inside a healthy origin, and we don't know on what. One thing that can
+  hold it is a question about copies to a lossy origin, which is given up only when that fails a ping.
+- Pages, and files under 16 KiB, go straight to each owner, so a page can cross to a site twice.
