@@ -43,6 +43,15 @@ books. Each command runs with its flag, where it must succeed, and without, wher
   is a bound deciding rows, so the name now stays in use while an output remains. A job that reuses `09.parquet` each day
   beside a nightly rewrite pays with `--allow-duplicates`.
 
+An independent tester (a model) then made 20 finds in a quarter of an hour. Most were a rule applied too early:
+
+- A file in the scope was taken before anyone asked whether its rows stay outside it.
+- A scope that matched no name passed for a job's first run, though its rows were there under other names, or another
+  commit had filled it since.
+- A new file followed the one given before it, even out of its own partition, or into another feed's.
+- A store's number "proved" that a new day corrected the old one. Integers now count only if no file that stays has them.
+- A window's `--delete-where` has the same text at every run, and was taken for a repeat.
+
 ## What bounds still do
 
 They place a file whose command states no place, in `rules/placing.cc`. 0.3.0 trusted the first timestamp, which put a new
@@ -68,4 +77,8 @@ refused if a file without that folder in its name may have its values.
 ## Numbers in names
 
 A folder was listed in the order of bytes, so `part-10` came before `part-2` and an ASOF join took the wrong one of tied
-quotes. Runs of digits now compare by value, at each level of a folder. Stored versions keep their order.
+quotes. Numbers now compare by value, at each level of a folder. Stored versions keep their order.
+
+The first attempt did so for every run of digits, and shuffled ULIDs and hexadecimal names, which were made to sort by
+their bytes. No comparison of two names can tell `0a` before `10` from `h9` before `h10`, but a whole folder can: a word
+that has one width in all its names goes by bytes. For plain decimals the two orders then agree.

@@ -71,9 +71,10 @@ class Judging {
       return is_old || file.own == Fate::kRewritten ? kRecorded : kNameInUse;
     }
     if (file.fate == Fate::kNew) return AsNew(file);
-    if (command_.replaces_all || Replaces(file.term)) return kTake;
+    if (command_.replaces_all || (Replaces(file.term) && file.name == Name::kLeaving)) return kTake;
     if (file.fate == Fate::kUnsure) return file.intent.doubles ? kTake : kPartlyThere;
     if (IsHeld(file.fate) && file.own != Fate::kLeaves) return AsHeld(file);
+    if (Replaces(file.term)) return TakeBack(file);
     if (file.intent.replaces) return AsReplacement(file);
     return file.intent.appends || command_.terms.empty() ? AsAddition(file) : AsUnstated(file);
   }
@@ -113,10 +114,15 @@ class Judging {
 
   // The rest are of rows that are gone or leaving, wholly or in part.
   Verdict AsAddition(const File& file) const {
-    if (file.fate == Fate::kLeaves || file.own == Fate::kLeaves)
-      return command_.deletes && file.empty && has_news_ ? kTake : kRecorded;
+    if (file.fate == Fate::kLeaves || file.own == Fate::kLeaves) {
+      const bool moves = is_exact_ && IsMeant(file) && !command_.terms.empty();
+      return moves || (command_.deletes && file.empty && has_news_) ? kTake : kRecorded;
+    }
+    const bool removes = command_.deletes || !command_.terms.empty();
+    if (file.intent.appends && removes && !file.intent.doubles) return kRecorded;
     if (file.intent.doubles && (IsMeant(file) || file.own == Fate::kNew)) return kTake;
-    if (file.fate == Fate::kDeleted) return file.intent.doubles ? kTake : kRecorded;
+    if (file.fate == Fate::kDeleted)
+      return file.intent.doubles && !file.intent.is_stated() ? kMayComeBack : kRecorded;
     const bool may_be_meant = IsMeant(file) || (file.named && !file.intent.is_stated());
     if (file.fate == Fate::kScattered) return may_be_meant ? kPartlyThere : kRecorded;
     if (IsMeant(file)) return kTake;
@@ -126,10 +132,10 @@ class Judging {
   Verdict AsReplacement(const File& file) const {
     if (OnlyRemoves(file, file.term) || OnlyRemoves(file, file.leaves_by)) return kRecorded;
     if (file.fate == Fate::kLeaves) return kTake;
-    if (IsMeant(file)) return TakeBack(file);
+    if (IsMeant(file) && (replaced_gap_ || file.intent.rewrites)) return TakeBack(file);
     // A job's folder has such files lying in it, and one that was made for the command has none.
-    if (standing_) return replaced_gap_ ? kMayComeBack : kRecorded;
-    return replaced_gap_ ? TakeBack(file) : kMayComeBack;
+    if (standing_) return replaced_gap_ || IsMeant(file) ? kMayComeBack : kRecorded;
+    return replaced_gap_ && !has_news_ ? TakeBack(file) : kMayComeBack;
   }
 
   // --remove beside files, with no flag that says how they belong together.
@@ -137,8 +143,9 @@ class Judging {
     const bool is_in_scope = file.term || file.fate == Fate::kLeaves;
     if (file.empty && is_in_scope) return kTake;
     if (is_exact_) return TakeBack(file);
-    if (IsMeant(file) && (is_in_scope || file.fate != Fate::kDeleted)) return TakeBack(file);
-    const bool may_fill = gap_ || (file.intent.rewrites && !standing_);
+    const bool has_room = (gap_ || file.intent.rewrites) && file.fate != Fate::kDeleted;
+    if (IsMeant(file) && (is_in_scope || has_room)) return TakeBack(file);
+    const bool may_fill = gap_ || file.named || (file.intent.rewrites && !standing_);
     return is_in_scope || (may_fill && !file.empty) ? kTwoReadings : AsAddition(file);
   }
 

@@ -45,7 +45,7 @@ class Placing {
       } else if (comer.namesake) {
         positions.push_back(InPlaceOf(*comer.namesake));
       } else if (comer.intent.replaces) {
-        positions.push_back(previous ? *previous : StartOfRun(i));
+        positions.push_back(Replacing(i, previous));
       } else {
         positions.push_back(Unstated(comer, previous));
       }
@@ -54,6 +54,30 @@ class Placing {
   }
 
  private:
+  Position Replacing(size_t i, std::optional<Position> previous) {
+    const Comer& comer = given_.comers[i];
+    const Comer* last = previous ? &given_.comers[i - 1] : nullptr;
+    if (last != nullptr && !last->intent.replaces) last = nullptr;
+    if (const std::optional<size_t> term = comer.term; term && starts_.contains(*term))
+      return last != nullptr && last->term == term ? previous.value()
+                                                   : InPlaceOf(starts_.at(*term));
+    // Each partition of a scope keeps its place.
+    const std::vector<Leaver>& leavers = given_.leavers;
+    const auto own = std::ranges::find_if(leavers, [&](const Leaver& leaver) {
+      return leaver.partition == comer.partition && IsGap(leaver);
+    });
+    const bool is_of_several =
+        std::ranges::count(leavers, comer.partition, &Leaver::partition) < std::ssize(leavers);
+    if (is_of_several && own != leavers.end() &&
+        (last == nullptr || last->partition != comer.partition))
+      return InPlaceOf(own - leavers.begin());
+    return last != nullptr ? previous.value() : StartOfRun(i);
+  }
+
+  bool IsGap(const Leaver& leaver) const {
+    return leaver.term && given_.terms[*leaver.term].replaces && !filled_.contains(leaver.term);
+  }
+
   Position StartOfRun(size_t first) {
     const std::vector<Comer>& comers = given_.comers;
     for (size_t i = first; i < comers.size() && comers[i].run == comers[first].run; ++i) {
@@ -73,14 +97,17 @@ class Placing {
   // The first leaver of --replace whose term no file fills.
   std::optional<size_t> FirstGap() const {
     for (size_t i = 0; i < given_.leavers.size(); ++i) {
-      const std::optional<size_t> term = given_.leavers[i].term;
-      if (term && given_.terms[*term].replaces && !filled_.contains(term)) return i;
+      if (IsGap(given_.leavers[i])) return i;
     }
     return std::nullopt;
   }
 
   Position Unstated(const Comer& comer, std::optional<Position> previous) const {
-    const std::set<Kind> said = AskClocks(comer);
+    std::set<Kind> said = AskClocks(comer);
+    if (!given_.has_times && said.contains(Kind::kInPlace) && !HasOwnNumbers(comer)) {
+      said.erase(Kind::kInPlace);
+      if (said.empty()) said = {Kind::kUnproved};
+    }
     if (said == std::set{Kind::kEnd}) return {};
     const bool is_proved = said == std::set{Kind::kInPlace};
     const auto is_filled = [&](const Leaver& leaver) {
@@ -89,8 +116,7 @@ class Placing {
     const bool has_term = comer.term && starts_.contains(*comer.term);
     const bool is_open = said.empty() || !given_.has_times;
     if (is_proved || (has_term && is_open) ||
-        (comer.intent.rewrites && said.empty() &&
-         !std::ranges::all_of(given_.leavers, is_filled))) {
+        (comer.intent.rewrites && is_open && !std::ranges::all_of(given_.leavers, is_filled))) {
       const size_t leaver = Nearest(comer);
       // Another tool's outputs keep its order.
       const bool waits = comer.intent.rewrites && previous && previous->kind == Kind::kInPlace &&
@@ -129,7 +155,8 @@ class Placing {
       const auto lies_between = [&](const Spans& other) {
         return other[clock] && Overlap(Hull(own, leaving), *other[clock]);
       };
-      const bool fills_gap = given_.staying && std::ranges::none_of(*given_.staying, lies_between);
+      const bool fills_gap = given_.staying && !given_.cuts_merged &&
+                             std::ranges::none_of(*given_.staying, lies_between);
       return fills_gap ? std::optional(Kind::kInPlace) : std::nullopt;
     }
     // The latest file has grown.
@@ -145,6 +172,20 @@ class Placing {
     if (own.min > all.max) return Kind::kEnd;
     const bool is_narrow = own.max - own.min <= (all.max - all.min) / 2 && all.min < all.max;
     return is_narrow && Overlapped(clock, own) ? std::optional(Kind::kInPlace) : std::nullopt;
+  }
+
+  // Whether no file that stays has all the numbers that it shares with the leavers. Each day's file
+  // has those of its store.
+  bool HasOwnNumbers(const Comer& comer) const {
+    const auto has_them = [&](const Spans& other) {
+      for (size_t clock = 0; clock < comer.spans.size(); ++clock) {
+        const std::optional<Span>& own = comer.spans[clock];
+        const std::optional<Span>& theirs = other[clock];
+        if (own && Overlapped(clock, *own) && !(theirs && Overlap(*own, *theirs))) return false;
+      }
+      return true;
+    };
+    return given_.staying && std::ranges::none_of(*given_.staying, has_them);
   }
 
   // The span of the leavers that share values with `own`.

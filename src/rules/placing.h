@@ -40,8 +40,9 @@ struct Arrangement {
   std::vector<Comer> comers;    // as given
   Spans table;
   bool has_times = false;  // The clocks are no mere integers.
-  // These two take a listing of the table, so they are left out until a place is unproved.
+  // These three take a listing of the table, so they are left out until a place is unproved.
   std::optional<std::vector<Spans>> staying;
+  bool cuts_merged = false;  // Some rows that stay are in a merged file that `staying` lacks.
   bool leavers_are_last = false;
 };
 

@@ -130,7 +130,8 @@ Result<bool> ReplacementWasApplied(Table& table, const format::Root& head, const
     // Replacing a file with itself is no retry if that sorts it, or brings rows or values back.
     // Of a merged file the entry can't tell.
     if (others.erase(names[i]) == 0 || !named) continue;
-    if (named->absorbed || named->entry.id != change.files[i].entry.id ||
+    if (change.files[i].intent.appends || named->absorbed ||
+        named->entry.id != change.files[i].entry.id ||
         GivesMore(head, change.columns, change.files[i], named->entry)) {
       return false;
     }
@@ -156,6 +157,11 @@ Result<bool> ReplacementWasApplied(Table& table, const format::Root& head, const
 // The last commit to bring the change's files had its condition, and no other rows match that.
 Result<bool> DeletionWasApplied(Table& table, const format::Root& head, const Change& change,
                                 const Workspace& workspace) {
+  // With --append the table's own files lose rows too.
+  const auto is_appended = [](const StagedFile& file) {
+    return file.intent.appends && file.from_folder;
+  };
+  if (std::ranges::any_of(change.files, is_appended)) return false;
   LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, head, change, {}));
   if (change.files.empty() || arrivals.present.size() != change.files.size()) return false;
   LACUNA_ASSIGN(const Lookups found,

@@ -67,26 +67,49 @@ class Arranger {
       return Fail(Code::kNotFound, Reason::kNoSuchFile,
                   "the table has no file of that name; `lacuna files` lists them");
     }
-    if (named->absorbed) {
-      return Fail(Code::kConflict, Reason::kFileCompacted,
-                  "a compaction has merged that file into '{}'; give --before that name, or the "
-                  "next file's",
-                  named->entry.name);
-    }
+    if (named->absorbed) return PutInto(named->entry, name, std::move(files));
     const auto is_its = [&](const auto& replaced) { return replaced.inputs.front() == name; };
     auto replaced = std::ranges::find_if(edit_.replace, is_its);
     if (replaced == edit_.replace.end()) {
-      FileEntry next = named->entry;
-      if (const auto update = std::ranges::find(edit_.update, name, &FileEntry::name);
-          update != edit_.update.end()) {
-        next = std::move(*update);
-        edit_.update.erase(update);
-      }
       edit_.published_ids[name] = named->id;
-      replaced = edit_.replace.insert(replaced, {{name}, {std::move(next)}});
+      replaced = edit_.replace.insert(replaced, {{name}, {TakeUpdated(named->entry)}});
     }
     replaced->outputs.insert(replaced->outputs.begin(), files.begin(), files.end());
     return {};
+  }
+
+  // Cuts a merged file before one of its parts.
+  Status PutInto(const FileEntry& merged, const std::string& part, std::vector<FileEntry> files) {
+    const auto is_its = [&](const auto& replaced) {
+      return replaced.inputs.front() == merged.name;
+    };
+    Holder holder;
+    if (change_.split && std::ranges::none_of(edit_.replace, is_its) &&
+        !removed_.thinned.contains(merged.name)) {
+      LACUNA_ASSIGN(holder.layout, LayOutMerged(table_, head_.tree, merged, {part}));
+    }
+    if (holder.layout.parts.empty()) {
+      return Fail(Code::kConflict, Reason::kFileCompacted,
+                  "a compaction has merged that file into '{}'; give --before that name, or cut "
+                  "that file with --split-compacted, in a command that takes nothing out of it",
+                  merged.name);
+    }
+    arrivals_[part] = std::move(files);
+    std::vector<FileEntry> outputs;
+    LACUNA_TRY(Cut(holder, TakeUpdated(merged), {}, outputs));
+    LACUNA_ASSIGN(const auto whole, format::FindFiles(head_.tree, table_, {&merged.name, 1}));
+    edit_.published_ids[merged.name] = whole.front().value_or(format::NamedFile()).id;
+    edit_.replace.push_back({{merged.name}, std::move(outputs)});
+    return {};
+  }
+
+  // The file's entry in the next version, which the edit then no longer updates.
+  FileEntry TakeUpdated(FileEntry file) {
+    const auto update = std::ranges::find(edit_.update, file.name, &FileEntry::name);
+    if (update == edit_.update.end()) return file;
+    file = std::move(*update);
+    edit_.update.erase(update);
+    return file;
   }
 
   // In the table's order.
@@ -148,9 +171,7 @@ class Arranger {
     } else if (removed_.thinned.contains(name)) {
       const auto is_corrected = [&](const std::string& old) { return arrivals_.contains(old); };
       if (!is_corrected(name) && std::ranges::none_of(holder.leaving, is_corrected)) return {};
-      const auto update = std::ranges::find(edit_.update, name, &FileEntry::name);
-      const FileEntry thinned = std::move(*update);
-      edit_.update.erase(update);
+      const FileEntry thinned = TakeUpdated(removed_.thinned.at(name));
       edit_.published_ids[name] = holder.record.id;
       LACUNA_TRY(Cut(holder, thinned, {}, outputs));
     }
@@ -189,12 +210,11 @@ class Arranger {
       if (part.row_groups == 0) run.push_back(part.name);
     }
     for (const Part& part : holder.layout.parts) {
-      if (!holder.leaving.contains(part.name)) {
-        run.push_back(part.name);
-      } else if (arrivals_.contains(part.name)) {
+      if (arrivals_.contains(part.name)) {
         LACUNA_TRY(end_run());
         TakeArrivals(part.name, outputs);
       }
+      if (!holder.leaving.contains(part.name)) run.push_back(part.name);
     }
     return end_run();
   }

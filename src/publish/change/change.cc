@@ -101,6 +101,11 @@ std::string OperationOf(const Change& change, bool adds) {
   if (!change.operation.empty()) return change.operation;
   if (!change.delete_where.empty()) return kDeleteOperation;
   if (change.replace_all) return "replace-all";
+  const auto is_inserted = [](const StagedFile& file) { return !file.before.empty(); };
+  const auto is_appended = [](const StagedFile& file) { return file.intent.appends; };
+  if (adds && std::ranges::any_of(change.files, is_inserted)) return "insert";
+  if (adds && !change.removals.empty() && std::ranges::all_of(change.files, is_appended))
+    return "remove-append";
   if (!change.removals.empty()) return adds ? "replace" : "remove";
   if (adds) return "append";
   if (!change.columns.drop.empty()) return "drop-column";
@@ -182,7 +187,7 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   format::Root& root = draft.root;
   const format::Root before = head ? head->root : format::Root();
   LACUNA_TRY(CheckListsAgree(table, before.tree, change.lists));
-  const bool deletes = !change.delete_where.empty();
+  const bool deletes = head && !change.delete_where.empty();
   LACUNA_ASSIGN(const bool applied, WasApplied(table, root, change, workspace));
   if (!applied &&
       !problems.Check("the command", CheckOptionsKeepColumns(table, before, change, workspace))) {
@@ -191,6 +196,7 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   std::vector<Removal> removals = applied ? std::vector<Removal>() : change.removals;
   const Status basis = applied ? Status() : CheckBasedOn(table, root, change);
   if (basis.ok()) LACUNA_TRY(CheckNotPublishedAgain(table, before, removals, problems));
+  LACUNA_TRY(CheckScopesAreStillEmpty(table, root, change, problems));
   if (change.replace_all) root.tree = {};
   LACUNA_ASSIGN(Removed removed, deletes && !applied
                                      ? DeleteRows(table, root, change, removals)

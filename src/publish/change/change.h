@@ -34,6 +34,9 @@ struct Removal {
   bool emptied = false;             // by --delete-where
   uint64_t seen_in = 0;             // the number of the version in which it saw that file, if known
   bool apart_from_rewrite = false;  // The commit has --based-on, but from another list.
+  bool is_replaced = false;
+
+  std::string AsTyped() const { return (is_replaced ? "--replace " : "--remove ") + name; }
 };
 
 // Gives the footer of a copy of a merged file that lacks some of its parts, or null if no row group

@@ -118,7 +118,8 @@ Status CheckNoneStays(const format::Tree& tree, format::PageSource& pages,
 Result<std::set<std::string>> ExpandRemovals(const format::Tree& tree, format::PageSource& pages,
                                              const format::Root& draft,
                                              rules::PlaceComparer& places,
-                                             std::span<const std::string> asked) {
+                                             std::span<const std::string> asked,
+                                             std::span<const std::string> replaced) {
   std::set<std::string> removed;
   std::set<std::string> holders;
   std::vector<std::string> matched;
@@ -139,11 +140,9 @@ Result<std::set<std::string>> ExpandRemovals(const format::Tree& tree, format::P
         in_doubt.emplace(name, folder);
       }
     }
-    if (files.empty()) {
-      removed.insert(folder);
-    } else {
+    if (files.empty()) removed.insert(folder);
+    if (!files.empty() || (folder.ends_with('/') && std::ranges::count(replaced, folder) > 0))
       matched.push_back(folder);
-    }
   }
   for (const auto& [name, folder] : in_doubt) {
     if (removed.contains(name)) continue;

@@ -64,11 +64,19 @@ Status AddStaying(Table& table, const format::Root& clocks,
   std::set<std::string> names;
   for (const rules::Published& file : leaving) names.insert(file.name);
   LACUNA_ASSIGN(const std::vector<FileEntry> files, format::ListFiles(clocks.tree, table));
+  LACUNA_ASSIGN(const auto found,
+                format::FindFiles(clocks.tree, table, std::vector(names.begin(), names.end())));
+  std::set<std::string> merged;
+  for (const std::optional<format::NamedFile>& named : found) {
+    if (named && named->absorbed) merged.insert(named->entry.name);
+  }
+  arrangement.cuts_merged = !merged.empty();
   std::vector<rules::Spans>& staying = arrangement.staying.emplace();
   size_t last_leavers = 0;
   for (const FileEntry& file : files) {
     last_leavers = names.contains(file.name) ? last_leavers + 1 : 0;
-    if (last_leavers == 0) staying.push_back(SpansOf(ExtentOf(file, clocks).columns));
+    if (last_leavers == 0 && !merged.contains(file.name))
+      staying.push_back(SpansOf(ExtentOf(file, clocks).columns));
   }
   arrangement.leavers_are_last = last_leavers == leaving.size();
   return {};

@@ -65,7 +65,7 @@ Result<Removed> FindRemoved(Table& table, const format::Tree& tree, const Change
   Removed removed;
   for (size_t i = 0; i < names.size(); ++i) {
     const auto& named = found[i];
-    const std::string subject = "--remove " + names[i];
+    const std::string subject = removals[i].AsTyped();
     if (!problems.Check(subject, CheckRemovable(removals[i], named)) || !named) continue;
     if (named->absorbed) {
       removed.splits[named->entry.name].merged = named->entry;
@@ -77,7 +77,7 @@ Result<Removed> FindRemoved(Table& table, const format::Tree& tree, const Change
   for (const std::string& name : removed.whole) removed.splits.erase(name);
   if (change.split) return removed;
   for (const auto& [name, split] : removed.splits) {
-    problems.Check("--remove " + split.parts.front().name,
+    problems.Check(std::ranges::find(removals, split.parts.front().name, &Removal::name)->AsTyped(),
                    Fail(Code::kConflict, Reason::kFileCompacted,
                         "a compaction has merged that file into '{}'; add --split-compacted to "
                         "write that one again without it",
@@ -106,7 +106,39 @@ Status CheckNotPublishedAgain(Table& table, const format::Root& head,
   };
   for (const auto& [number, names] : by_version) {
     LACUNA_ASSIGN(const auto again, format::PublishedAfter(number, head, names, table, parent_of));
-    for (const std::string& name : again) problems.Check("--remove " + name, Changed("replaced"));
+    for (const std::string& name : again)
+      problems.Check(std::ranges::find(removals, name, &Removal::name)->AsTyped(),
+                     Changed("replaced"));
+  }
+  return {};
+}
+
+Status CheckScopesAreStillEmpty(Table& table, const format::Root& head, const Change& change,
+                                Problems& problems) {
+  std::set<rules::Published> given;
+  for (const StagedFile& file : change.files) given.insert({file.entry.name, file.published_id()});
+  const std::vector<std::string> leaving = NamesOf(change.removals);
+  for (const auto& [folder, replaces] : change.terms) {
+    const auto is_inside = [&](const std::string& name) { return name.starts_with(folder); };
+    if (!replaces || !folder.ends_with('/') || std::ranges::any_of(leaving, is_inside)) continue;
+    LACUNA_ASSIGN(auto contents,
+                  rules::Contents::Open(head, table, {leaving.begin(), leaving.end()}));
+    LACUNA_ASSIGN(const std::vector<rules::Published> files, contents.FilesBelow(folder));
+    for (const rules::Published& file : files) {
+      if (given.contains(file)) continue;
+      LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(file));
+      if (heirs.files.empty()) continue;
+      problems.Check(
+          "--replace " + folder,
+          heirs.files.front() == file
+              ? Fail(Code::kConflict, Reason::kFileReplaced,
+                     "another commit has put files there; start again from the latest version")
+              : Fail(Code::kConflict, Reason::kRowsInDoubt,
+                     "its rows were rewritten or exported into files such as '{}'; "
+                     "replace those, or take the rows out with --delete-where",
+                     heirs.files.front().name));
+      break;
+    }
   }
   return {};
 }

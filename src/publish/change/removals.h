@@ -41,6 +41,11 @@ Result<Removed> FindRemoved(Table& table, const format::Tree& tree, const Change
 // publisher saw them.
 Status CheckNotPublishedAgain(Table& table, const format::Root& head,
                               std::span<const Removal> removals, Problems& problems);
+// Adds to `problems` a folder of --replace that had no file when the publisher looked, if it has
+// one by now, or had one that was rewritten into files that stay.
+Status CheckScopesAreStillEmpty(Table& table, const format::Root& head, const Change& change,
+                                Problems& problems);
+
 // Adds to `removals` the names that no row is left under.
 Result<Removed> DeleteRows(Table& table, const format::Root& root, const Change& change,
                            std::vector<Removal>& removals);

@@ -39,6 +39,10 @@ Arrivals ListArrivals(const Facts& facts, std::span<const Verdict> verdicts) {
   std::ranges::sort(as_given, {}, [&](size_t i) { return facts.files[i].file; });
   Arrivals arrivals;
   size_t run = 0;
+  // In a job's folder, files belong together only in one term or one subfolder.
+  const bool is_jobs = rules::HasStandingFiles(facts.command);
+  std::optional<size_t> last_term;
+  Path last_folder;
   for (const size_t i : as_given) {
     const rules::File& file = facts.command.files[i];
     const FileFacts& more = facts.files[i];
@@ -48,6 +52,10 @@ Arrivals ListArrivals(const Facts& facts, std::span<const Verdict> verdicts) {
       run += file.name == rules::Name::kSame || file.own <= Fate::kRewritten ? 1 : 0;
       continue;
     }
+    const Path folder = Path(name).parent_path();
+    if (is_jobs && folder != last_folder && (!file.term || file.term != last_term)) ++run;
+    last_term = file.term;
+    last_folder = folder;
     arrivals.files.push_back(more.file);
     Arrivals::Link& link = arrivals.links[name] = {more.file, file.term, {}, run};
     if (more.namesake) link.namesakes = {more.namesake->first, more.namesake->second.entry.name};
@@ -60,7 +68,7 @@ Arrivals ListArrivals(const Facts& facts, std::span<const Verdict> verdicts) {
 // only removed.
 Result<std::vector<rules::Published>> InputsOf(const format::Root& root, const Change& change,
                                                std::span<const Removal> removals,
-                                               const Terms& terms, rules::Contents& contents) {
+                                               rules::Contents& contents) {
   if (!change.based_on) return std::vector<rules::Published>();
   if (change.replace_all && root.tree.summary.files == 0) return contents.Inherit(*change.based_on);
   const bool is_stated = std::ranges::any_of(change.files, [](const StagedFile& file) {
@@ -68,9 +76,7 @@ Result<std::vector<rules::Published>> InputsOf(const format::Root& root, const C
   });
   std::vector<rules::Published> inputs;
   for (const Removal& removal : removals) {
-    const std::optional<size_t> term = terms.Of(removal.name);
-    const bool is_replaced = !is_stated || (term && terms.all()[*term].replaces);
-    if (removal.id && !removal.apart_from_rewrite && is_replaced)
+    if (removal.id && !removal.apart_from_rewrite && (!is_stated || removal.is_replaced))
       inputs.push_back({removal.name, *removal.id});
   }
   return inputs;
@@ -131,7 +137,7 @@ Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change&
 
   LACUNA_ASSIGN(rules::Contents contents,
                 rules::Contents::Open(typed, table, leaving, change.columns.rename));
-  LACUNA_ASSIGN(const auto inputs, InputsOf(root, change, removals, terms, contents));
+  LACUNA_ASSIGN(const auto inputs, InputsOf(root, change, removals, contents));
   // It may read the whole index, which is too much for a question about each file.
   if (!change.is_of_one_file) LACUNA_TRY(LinkEarlierExports(table, root, contents));
   LACUNA_ASSIGN(const Facts facts,

@@ -56,6 +56,13 @@ class Teller {
     std::vector<const FileFacts*> removed;
     size_t doubles = 0;
     for (size_t i = 0; i < verdicts_.size(); ++i) {
+      const rules::File& file = facts_.command.files[i];
+      if (verdicts_[i] == Verdict::kTake && file.leaves_by && !file.term && !file.empty &&
+          !file.named && notes.size() < kDoublesNamedMax) {
+        notes.push_back(std::format("taking {}, which has the bytes of the replaced '{}'",
+                                    facts_.files[i].file->source.string(),
+                                    facts_.files[i].twin.name));
+      }
       if (verdicts_[i] != Verdict::kRecorded && verdicts_[i] != Verdict::kRepeated) continue;
       const FileFacts& more = facts_.files[i];
       const rules::Twin& twin = more.twin;
@@ -149,6 +156,16 @@ class Teller {
                           "--replace-all", "--delete-where", "--id", "--if-latest"});
   }
 
+  // A file comes back if its own name is in the scope.
+  TypedCommand BringingBack(TypedCommand typed, Verdict verdict) const {
+    for (size_t i = 0; i < verdicts_.size(); ++i) {
+      const rules::File& file = facts_.command.files[i];
+      if (verdicts_[i] == verdict && !file.term && file.fate != Fate::kLeaves)
+        typed.words.push_back({"--replace", facts_.files[i].file->entry.name});
+    }
+    return typed;
+  }
+
   Error MayComeBack(const rules::Twin& twin) const {
     const auto taken = FilesWith({Verdict::kTake});
     TypedCommand without = typed_.Naming(taken);
@@ -162,8 +179,7 @@ class Teller {
     return InDoubt(
         "it has the same bytes as '{}', whose rows were taken out of the table. To keep such files "
         "out: `{}`. To bring them back: `{}`",
-        twin.name, without.Text(),
-        typed_.Naming(FilesWith({Verdict::kTake, Verdict::kMayComeBack})).Text());
+        twin.name, without.Text(), BringingBack(typed_, Verdict::kMayComeBack).Text());
   }
 
   Error BesideRemoval(size_t i) const {
@@ -199,12 +215,7 @@ class Teller {
     if (std::ranges::count(removal.words, "--remove", &TypedCommand::Word::flag) > 0)
       leave += " && " + removal.Text();
 
-    const bool is_gone_elsewhere = AnyFile([](const rules::File& file, Verdict verdict) {
-      return verdict == Verdict::kTwoReadings && !file.term && file.fate != Fate::kLeaves;
-    });
-    TypedCommand replacing = plain.Replacing();
-    if (is_gone_elsewhere)
-      replacing = replacing.Naming(FilesWith({Verdict::kTake, Verdict::kTwoReadings}));
+    const TypedCommand replacing = BringingBack(plain.Replacing(), Verdict::kTwoReadings);
     const rules::Twin& twin = facts_.files[i].twin;
     const std::string why =
         verdicts_[i] == Verdict::kNewInRemovedFolder ? "it is new in a folder that --remove names"
@@ -223,7 +234,8 @@ class Teller {
     const TypedCommand deletion = typed_.Without({"", "--base", "--append", "--before"});
     const TypedCommand adding =
         is_named ? typed_.Naming(FilesWith({Verdict::kTake})) : typed_.With("--append");
-    TypedCommand again = WithoutScope(typed_);
+    TypedCommand again =
+        WithoutScope(typed_).Without({"--split-compacted"}).With("--split-compacted");
     for (const StagedFile* file : known) again.words.push_back({"--replace", file->entry.name});
     return Fail(
         Code::kConflict, Reason::kAlreadyPublished,

@@ -579,7 +579,8 @@ Status Publication::ResolveRemovals() {
   const format::Tree& tree =
       own_.intent.rewrites && change_.based_on ? change_.based_on->tree : start_.tree;
   rules::PlaceComparer places(start_.columns, change_.columns.rename);
-  LACUNA_ASSIGN(auto expanded, ExpandRemovals(tree, table_, start_, places, request_.remove));
+  LACUNA_ASSIGN(auto expanded,
+                ExpandRemovals(tree, table_, start_, places, request_.remove, request_.replace));
   removed_.merge(expanded);
   for (const std::string& term : asked_removals_) change_.terms[term] = false;
   for (const std::string& term : request_.replace) change_.terms[term] = true;
@@ -613,6 +614,10 @@ Status Publication::ResolveRemovals() {
                                 .id = id,
                                 .seen_in = rewritten ? basis : staged_at_[name],
                                 .apart_from_rewrite = !rewritten});
+  }
+  for (Removal& removal : change_.removals) {
+    const std::optional<size_t> term = terms.Of(removal.name);
+    removal.is_replaced = term && terms.all()[*term].replaces;
   }
   return {};
 }

@@ -9,7 +9,7 @@
 #include <unordered_map>
 #include <utility>
 
-#include "base/natural_order.h"
+#include "base/name_order.h"
 #include "base/text.h"
 #include "format/columns/partition.h"
 
@@ -90,7 +90,7 @@ Result<std::vector<Entry>> ListEntries(const Path& folder) {
   bool is_whole = false;
   for (int count = 0; count < kListingsMax && !is_whole; ++count) {
     LACUNA_ASSIGN(std::vector<std::string> names, PosixFileSystem().List(folder));
-    std::ranges::sort(names, NaturallyBefore);
+    std::ranges::sort(names);
     entries.clear();
     is_whole = true;
     for (const std::string& name : names) {
@@ -101,6 +101,11 @@ Result<std::vector<Entry>> ListEntries(const Path& folder) {
       if (entry.ok()) entries.push_back(*std::move(entry));
     }
   }
+  // What is passed over has no say in the order of the rest.
+  SortByName(entries, [](const Entry& entry) {
+    const bool counts = entry.kind == Entry::Kind::kFolder || entry.kind == Entry::Kind::kParquet;
+    return counts ? entry.path.filename().string() : "";
+  });
   return entries;
 }
 

@@ -232,6 +232,20 @@ Result<std::optional<Published>> Contents::FormerFile(const std::string& name) {
   return id ? std::optional(Published{name, *id}) : std::nullopt;
 }
 
+Result<std::vector<Published>> Contents::FilesBelow(const std::string& folder) {
+  LACUNA_ASSIGN(std::vector<std::string> names, format::NamesWithPrefix(tree_, pages_, folder));
+  LACUNA_ASSIGN(const auto former,
+                format::NamesWithPrefix(tree_, pages_, format::NoteName(FormerKey(folder))));
+  for (const std::string& key : former)
+    names.push_back(key.substr(format::NoteName(FormerKey("")).size()));
+  std::vector<Published> files;
+  for (const std::string& name : names) {
+    LACUNA_ASSIGN(std::optional<Published> file, FormerFile(name));
+    if (file) files.push_back(*std::move(file));
+  }
+  return files;
+}
+
 Result<std::optional<Published>> Contents::LastFrom(const Path& source) {
   LACUNA_ASSIGN(const std::string note, Note(SourceKey(source)));
   if (note.empty()) return std::nullopt;

@@ -79,6 +79,8 @@ class Contents {
   Result<Heirs> HeirsOf(const Published& file);
   // The last file of this name that was merged or rewritten, if the name is no longer in use.
   Result<std::optional<Published>> FormerFile(const std::string& name);
+  // The last file of each name below the folder, if it is there, or was merged or rewritten.
+  Result<std::vector<Published>> FilesBelow(const std::string& folder);
   // Whether a file that is leaving may have the rows of those bytes.
   Result<bool> IsLeaving(const Published& file, const Place& place);
   // Like Find(), for a file that the version has: another that doubles it, unless that was asked

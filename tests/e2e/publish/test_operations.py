@@ -102,6 +102,19 @@ def test_a_window_may_go_by_a_condition(cluster, table, lake):
     assert readings(cluster, table, lake, "--delete-where=x < 2") == [[2, 3, 4], [1, 2, 3, 4]]
 
 
+def test_such_a_window_deletes_at_every_run_from_its_first(cluster, table, tmp_path):
+    write(tmp_path / "a.parquet", x=[-1, 1])
+    for expected in ([-1, 1], [1]):
+        cluster.publish(table, tmp_path, "--append", "--delete-where=x < 0")
+        assert values(cluster, table) == expected
+
+
+def test_a_job_that_allows_duplicates_is_asked_about_erased_rows(cluster, table, lake):
+    cluster.publish(table, "--delete-where=x = 1")
+    found = readings(cluster, table, lake, "--allow-duplicates")
+    assert [sorted(rows) for rows in found] == [[2, 3, 4], [1, 2, 3, 4]]
+
+
 def test_a_window_may_reuse_its_names(cluster, table, lake):
     write(lake / "day=01/a.parquet", x=[5])
     cluster.publish(table, lake / "day=01", "--base", lake, "--append", "--remove=day=01/")
@@ -193,15 +206,125 @@ def test_an_expiry_does_not_place_a_new_day(cluster, table, tmp_path):
     assert readings(cluster, table, file(3, 3), "--remove=1.parquet") == [[2, 3], [3, 2]]
 
 
-def test_a_file_goes_before_a_merged_one_and_not_into_it(cluster, table, tmp_path):
-    cluster.publish(table, *(write(tmp_path / f"lake/{x}.parquet", x=[x]) for x in (1, 2)))
-    cluster.run("compact", table)
-    early = write(tmp_path / "0.parquet", x=[0])
-    assert "has merged that file" in refusal(cluster, "publish", table, early, "--before=2.parquet")
-    cluster.publish(table, early, "--before", *names(cluster, table))
+@pytest.mark.parametrize("sort", [[], ["--sort-by=x"]])
+def test_a_late_file_goes_before_a_merged_one_or_its_part(cluster, table, tmp_path, sort):
+    cluster.publish(table, *(write(tmp_path / f"lake/{x}.parquet", x=[x]) for x in (2, 4, 6)))
+    cluster.run("compact", table, *sort)
+    late = {x: write(tmp_path / f"{x}.parquet", x=[x]) for x in (0, 1, 5)}
+    cluster.publish(table, late[0], "--before", *names(cluster, table))
+    assert "--split-compacted" in refusal(cluster, "publish", table, late[5], "--before=6.parquet")
+    for x in (1, 5):
+        cluster.publish(table, late[x], f"--before={x + 1}.parquet", "--split-compacted")
     cluster.publish(table, tmp_path / "lake")
-    assert in_order(cluster, table) == [0, 1, 2]
-    assert cluster.host.rows(f"FROM rows_since('{table}', 2)") == [[0]]
+    assert in_order(cluster, table) == [0, 1, 2, 4, 5, 6]
+    assert values(cluster, f"rows_since('{table}', 2)") == [0, 1, 5]
+    cluster.publish(table, "--remove=4.parquet", "--split-compacted")
+    assert in_order(cluster, table) == [0, 1, 2, 5, 6]
+
+
+def test_a_scope_doubles_no_rows_that_stay_outside_it(cluster, table, tmp_path):
+    folder = write(tmp_path / "lake/mon/a.parquet", x=[2, 1]).parent
+    job = (table, folder, "--base", folder.parent, "--replace=mon/")
+    cluster.publish(*job)
+    rewritten = write(tmp_path / "sorted.parquet", x=[1, 2])
+    cluster.publish(table, rewritten, "--replace=mon/", "--based-on=1")
+    cluster.publish(*job)
+    assert values(cluster, table) == [1, 2]
+    (folder / "a.parquet").unlink()
+    shutil.copy(rewritten, folder / "moved.parquet")
+    assert "rows_in_doubt" in refusal(cluster, "publish", *job)
+
+
+def test_a_new_file_in_another_subfolder_takes_no_corrections_place(cluster, table, tmp_path):
+    for name, x in (("a/1", 1), ("b/1", 10), ("a/2", 2), ("b/2", 20)):
+        cluster.publish(table, write(tmp_path / f"{name}.parquet", x=[x]), "--base", tmp_path)
+    write(tmp_path / "a/3.parquet", x=[3]), write(tmp_path / "b/1.parquet", x=[11])
+    cluster.publish(table, tmp_path, "--replace=b/1.parquet")
+    assert in_order(cluster, table) == [1, 11, 2, 20, 3]
+
+
+def test_a_shells_list_brings_nothing_back_though_no_file_stays(cluster, table, tmp_path):
+    files = [write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3)]
+    cluster.publish(table, files[0])
+    for old in (1, 2):
+        cluster.publish(table, *files[: old + 1], "--append", f"--remove={old}.parquet")
+    assert values(cluster, table) == [3]
+    write(files[2], x=[33])
+    for flag in ("--replace", "--remove"):
+        found = readings(cluster, table, *files[1:], flag, "3.parquet")
+        assert [sorted(rows) for rows in found] == [[33], [2, 33]]
+
+
+@pytest.mark.parametrize("flag", ["--remove", "--replace"])
+def test_a_named_file_is_moved(cluster, table, tmp_path, flag):
+    files = [write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3)]
+    cluster.publish(table, *files)
+    cluster.publish(table, files[2], flag, "3.parquet", "--before=2.parquet")
+    cluster.publish(table, files[0], flag, "1.parquet", "--append")
+    assert in_order(cluster, table) == [3, 2, 1]
+
+
+@pytest.mark.parametrize("by_name", [False, True])
+def test_each_partition_of_a_scope_keeps_its_place(cluster, table, lake, by_name):
+    for number in (1, 3):
+        write(lake.parent / f"new/day=0{number}/b.parquet", x=[10 * number])
+    scope = [f"--replace=day=0{number}/{'a.parquet' * by_name}" for number in (1, 3)]
+    cluster.publish(table, lake.parent / "new", *scope)
+    assert in_order(cluster, table) == [10, 2, 30]
+
+
+def test_a_scope_is_not_empty_if_its_rows_are_under_other_names(cluster, table, tmp_path):
+    cluster.publish(table, write(tmp_path / "old/day=5/a.parquet", x=[1]).parent)
+    basis = cluster.publish(
+        table,
+        write(tmp_path / "old/mon/a.parquet", x=[2]),
+        "--base",
+        tmp_path / "old",
+        "--allow-column-changes",
+    )
+    cluster.publish(
+        table, write(tmp_path / "b.parquet", x=[3]), "--replace=mon/", "--based-on", basis
+    )
+    for folder, why in (("day=5", "has the values of"), ("mon", "were rewritten")):
+        again = write(tmp_path / f"{folder}-again/{folder}/c.parquet", x=[4]).parents[1]
+        assert why in refusal(cluster, "publish", table, again, f"--replace={folder}/")
+
+
+def test_two_first_runs_do_not_both_fill_a_scope(cluster, table, lake):
+    for x in (5, 6):
+        folder = write(lake.parent / f"{x}/day=09/{x}.parquet", x=[x]).parents[1]
+        cluster.run("publish", table, folder, "--replace=day=09/", "--stage", folder / "list")
+    cluster.run("commit", lake.parent / "5/list")
+    assert "[file_replaced]" in refusal(cluster, "commit", lake.parent / "6/list")
+
+
+def test_the_number_of_a_store_does_not_place_its_new_day(cluster, table, tmp_path):
+    for x, name in enumerate(("mon", "tue", "wed")):
+        for store in (1, 2):
+            write(tmp_path / f"{name}/store={store}/a.parquet", x=[float(x)])
+        if name == "tue":
+            cluster.publish(table, tmp_path)
+    shutil.rmtree(tmp_path / "mon")
+    found = readings(cluster, table, tmp_path, "--remove=mon/")
+    assert found[0] == [1, 1, 2, 2]
+
+
+def test_closing_the_only_file_brings_no_withdrawn_one_back(cluster, table, tmp_path):
+    write(tmp_path / "bad.parquet", x=[-1])
+    cluster.publish(table, write(tmp_path / "open.parquet", x=[1]).parent)
+    cluster.publish(table, "--remove=bad.parquet")
+    (tmp_path / "open.parquet").unlink()
+    write(tmp_path / "1.parquet", x=[1, 2])
+    found = readings(cluster, table, tmp_path, "--replace=open.parquet")
+    assert [sorted(rows) for rows in found] == [[1, 2], [-1, 1, 2]]
+
+
+def test_ids_of_one_width_keep_the_order_of_their_bytes(cluster, table, tmp_path):
+    for x in range(20):
+        write(tmp_path / f"seg-{x:04x}.parquet", x=[x])
+    (tmp_path / "run-1.log").touch()
+    cluster.publish(table, tmp_path)
+    assert in_order(cluster, table) == list(range(20))
 
 
 def test_a_removed_file_stays_out_wherever_it_moves(cluster, table, tmp_path):
