@@ -28,7 +28,8 @@ my id, or an open one of my command? `publish/head/run.h` is all of that, for ev
 - **Without one, the command's own drafter decides.** If the command, taken as new, finds nothing to do, both readings agree. If it would change the
   table, they differ, and it is refused with a flag for each. If it would be refused, only the retry is left, and that counts while the table has the
   command's files. One shortcut rests on the log: after nothing but appends and compactions, a command that names what it changes is a retry. Without
-  it, a swap of two columns' names would be in doubt, since it can always be made again.
+  it, a swap of two columns' names would be in doubt, since it can always be made again. Both rules first missed that an append can bring
+  a removed name back: the next `--remove` then printed the old token and left the rows. Neither holds now while the table has such a file.
 - **A run without an id that changed nothing leaves no receipt.** It can't be told from one that was killed before it arrived, so its retry is simply its
   first run.
 
@@ -55,8 +56,9 @@ never erased, as removed tags are not. If jobs do that every second, receipts mu
 
 We meant to give an append no record at all, since the table's files show it. That is not enough after a `rollback` or a `--replace-all`, which
 forget the file: the retry would bring it back, and the manual promises that it does not. So an append is open like any other commit until its token is printed, which
-costs the write that it cost before. It needs nothing lasting. The search reads only the open commits, so ids need no series without gaps, and an
-interrupted append is let go of when its version expires. A ledger may therefore forget any expired version whose id starts with `series-` and that
+costs the write that it cost before. It needs nothing lasting. The search reads only the open commits, so ids need no series without gaps. At first an
+interrupted append was let go of when its version expired. A tester (a model) then corrected its file, let the version expire and ran the retry, which
+put the old file back beside its correction. So an open append now stays listed, as in 0.3.0. A ledger may therefore forget any expired version whose id starts with `series-` and that
 is not in `unseen`. A publisher that stays connected can use other ids, and then writes no mark.
 
 ## Requests

@@ -55,6 +55,8 @@ Result<bool> IsDone(const Ask& ask, const Snapshot& head) {
   const Result<std::optional<Draft>> again = ask.part.drafter(head);
   if (again.ok()) return !again->has_value();
   if (!IsRefusal(again.error())) return again.error();
+  LACUNA_ASSIGN(const bool would_remove, ask.has_removed_name(head.root));
+  if (would_remove) return false;
   const auto keys = std::views::keys(ask.files);
   const std::vector<std::string> names(keys.begin(), keys.end());
   LACUNA_ASSIGN(const auto found, format::FindFiles(head.root.tree, ask.part.table, names));
@@ -67,7 +69,10 @@ Result<bool> IsDone(const Ask& ask, const Snapshot& head) {
 Result<bool> IsPlainRetry(const Ask& ask, const Snapshot& head, uint64_t number) {
   const Since too_much = ask.reaches_later_rows ? Since::kAppends : Since::kOtherCommits;
   LACUNA_ASSIGN(const Since since, CommitsSince(ask.part.table, number, head.version, too_much));
-  return since < too_much ? Result<bool>(true) : IsDone(ask, head);
+  if (since == Since::kUpkeep) return true;
+  if (since >= too_much) return IsDone(ask, head);
+  LACUNA_ASSIGN(const bool was_appended_again, ask.has_removed_name(head.root));
+  return was_appended_again ? IsDone(ask, head) : true;
 }
 
 Result<bool> IsSameRequest(const Ask& ask, const Snapshot& head, const net::Receipt& earlier,

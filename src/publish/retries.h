@@ -2,6 +2,7 @@
 // finds the earlier run, and this decides what follows from it.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -29,6 +30,8 @@ struct Ask {
   std::vector<GivenList> lists;         // of the whole commit
   // Whether it would also take out rows that were appended after it, if it were made again.
   bool reaches_later_rows = false;
+  // Whether that version has a file, other than its own, under a name or folder that it removes.
+  std::function<Result<bool>(const format::Root&)> has_removed_name = [](auto&) { return false; };
   // Whether its run may have been in an earlier table of this name, whose drop was undone.
   bool crosses_drops = false;
 };

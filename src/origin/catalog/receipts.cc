@@ -21,9 +21,7 @@ constexpr size_t kListIdBytesMax = 64;
 std::string PrefixOf(const std::string& table) { return kReceiptsFrom + table + "/"; }
 
 bool AwaitsUser(const Record& record, const Retention& retention) {
-  if (net::SeriesOf(record.commit_id).empty() || retention.Freed(record.number)) return false;
-  // The table's own files tell whether it has an append.
-  return record.operation != "append" || !retention.Expired(record.number);
+  return !net::SeriesOf(record.commit_id).empty() && !retention.Freed(record.number);
 }
 
 // Visits the open commits up to `last`, in order.

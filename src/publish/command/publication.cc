@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <ranges>
 #include <utility>
 
 #include "base/bytes.h"
@@ -286,6 +287,18 @@ Ask Publication::AsAsk() const {
           .reaches_later_rows = change_.replace_all || !change_.delete_where.empty() ||
                                 std::ranges::any_of(asked_removals_, is_folder)};
   for (const StagedFile& file : change_.files) ask.files[file.entry.name] = file.published_id();
+  // The outputs of a rewrite keep its inputs' names.
+  if (change_.based_on) return ask;
+  ask.has_removed_name = [this, own = ask.files](const format::Root& root) -> Result<bool> {
+    const auto keys = std::views::keys(change_.terms);
+    const std::vector<std::string> terms(keys.begin(), keys.end());
+    rules::PlaceComparer places(root.columns, change_.columns.rename);
+    LACUNA_ASSIGN(auto expanded, ExpandRemovals(root.tree, table_, root, places, terms));
+    std::erase_if(expanded, [&](const std::string& name) { return own.contains(name); });
+    const std::vector<std::string> names(expanded.begin(), expanded.end());
+    LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, table_, names));
+    return std::ranges::any_of(found, [](const auto& file) { return file.has_value(); });
+  };
   return ask;
 }
 

@@ -107,3 +107,31 @@ def test_a_deletion_that_gave_up_its_column_can_only_be_a_retry(cluster, tmp_pat
         cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
     assert number_of(repeated(cluster, *job)) == 2
     assert values(cluster, "t") == [2, x]
+
+
+@pytest.mark.parametrize(
+    "removal, merges", [("d/a.parquet", False), ("d/a.parquet", True), ("d/", True)]
+)
+def test_a_removal_of_what_came_since_is_not_taken_for_a_retry(
+    shared_cluster, tmp_path, removal, merges
+):
+    cluster, table = shared_cluster, f"again{len(removal)}{merges}".lower()
+    write(tmp_path / "d/a.parquet", x=[1]), write(tmp_path / "b.parquet", x=[2])
+    cluster.publish(table, tmp_path)
+    lose_token(cluster, "publish", table, "--remove", removal)
+    write(tmp_path / "d/a.parquet", x=[3])
+    cluster.publish(table, tmp_path)
+    if merges:
+        cluster.run("compact", table)
+    assert "[retry_undone]" in refusal(cluster, "publish", table, "--remove", removal)
+    assert values(cluster, table) == [2, 3]
+
+
+def test_a_late_retry_does_not_put_a_file_back_beside_its_correction(shared_cluster, tmp_path):
+    first, wrong, right = (write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3))
+    shared_cluster.publish("late", first)
+    lose_token(shared_cluster, "publish", "late", wrong)
+    shared_cluster.publish("late", right, "--replace", wrong.name)
+    shared_cluster.run("expire", "late", "--older-than=0", "--keep-last=1")
+    assert "[retry_undone]" in refusal(shared_cluster, "publish", "late", wrong)
+    assert values(shared_cluster, "late") == [1, 3]
