@@ -33,8 +33,13 @@ std::string EncodeParts(std::span<const Part> parts, PartLayout layout) {
 bool IsMergedName(std::string_view name) {
   name.remove_prefix(name.rfind('/') + 1);
   if (!name.starts_with("compacted-") && !name.starts_with("sorted-")) return false;
-  name.remove_prefix(name.rfind('-') + 1);
-  return name.size() > 16 && name.substr(16) == ".parquet" && HexDecode(name.substr(0, 16));
+  if (!name.ends_with(".parquet")) return false;
+  name = name.substr(0, name.rfind('.'));
+  const auto last_word = [&] { return name.substr(name.rfind('-') + 1); };
+  // A correction cuts a merged file into pieces, and numbers all but the first.
+  if (last_word().size() < 16 && last_word().find_first_not_of("0123456789") == name.npos)
+    name = name.substr(0, name.rfind('-'));
+  return last_word().size() == 16 && HexDecode(last_word());
 }
 
 bool IsMixed(const Footer& footer) {

@@ -81,8 +81,21 @@ class PinWalk {
     return files.empty() ? Status() : VisitFiles(files);
   }
 
+  // The pin's queries may read `_file`. Only a whole footer has its names.
+  Status FetchListsOfParts(std::span<const format::FileEntry> files) {
+    std::vector<format::FileEntry> merged;
+    for (const format::FileEntry& file : files) {
+      if (format::IsMergedName(file.name)) merged.emplace_back(file).outline.reset();
+    }
+    std::vector<std::string> names = columns_;
+    names.emplace_back(format::kPartsListName);
+    if (!merged.empty()) LACUNA_TRY(filler_->Footers(table_, merged, names, stop_));
+    return {};
+  }
+
   Status VisitFiles(std::span<const format::FileEntry> files) {
     if (filler_ != nullptr) LACUNA_TRY(filler_->Footers(table_, files, columns_, stop_));
+    if (filler_ != nullptr) LACUNA_TRY(FetchListsOfParts(files));
     std::vector<format::FileChunks> needs;
     for (const format::FileEntry& file : files) {
       format::FileChunks kept{table_, mirror_.GetExcerpt(table_, file.id, columns_), {}};

@@ -6,6 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from harness.program import wait_until
 from support.publishing import names, write
 
 SYMBOLS = ["AAA", "BBB", "CCC", "DDD"]
@@ -60,6 +61,29 @@ def test_it_lasts_through_compactions_and_corrections(shared_cluster, tmp_path, 
     assert dict(cluster.host.rows(f"SELECT x, _file FROM {table} AT (VERSION => 4)")) == ALL
 
 
+@pytest.mark.parametrize("flags", [(), ("--sort-by=x",)], ids=["merged", "sorted"])
+def test_it_lasts_when_a_correction_cuts_a_merged_file(shared_cluster, tmp_path, flags):
+    cluster, table = shared_cluster, f"cut{len(flags)}"
+    fill(cluster, table, tmp_path)
+    cluster.run("compact", table, *flags)
+    correction = write(tmp_path / "BBB/day.parquet", x=[10], lot=[1])
+    replace = ["--base", tmp_path, "--replace=BBB/day.parquet", "--split-compacted"]
+    cluster.publish(table, correction, *replace, "--allow-column-changes")
+    left = {x: name for x, name in ALL.items() if x not in (11, 12, 13)}
+    check(cluster.host, table, left)
+    cluster.run("compact", table)
+    check(cluster.host, table, left)
+
+
+def test_a_natural_join_does_not_join_on_it(shared_cluster, tmp_path):
+    shared_cluster.publish("plain", write(tmp_path / "a.parquet", x=[1, 2]))
+    for left in (
+        "(VALUES (1, 'b'), (2, 'c')) v(x, _file)",
+        "(SELECT x, _file || 'x' AS _file FROM plain)",
+    ):
+        assert shared_cluster.host.rows(f"SELECT count(*) FROM {left} NATURAL JOIN plain") == [[2]]
+
+
 def test_it_is_not_among_the_columns_and_yields_to_a_real_one(shared_cluster, tmp_path):
     host = shared_cluster.host
     shared_cluster.publish("hidden", write(tmp_path / "a.parquet", x=[1]))
@@ -102,3 +126,18 @@ def test_a_filter_fetches_only_its_file_and_a_pin_answers_offline(cluster, tmp_p
         "query", "SELECT x, _file FROM t WHERE x > 0", "--at=kept", "--format=json"
     )
     assert dict(json.loads(done.stdout)["rows"]) == {x: name for x, name in ALL.items() if x > 0}
+
+
+def test_a_pin_that_reads_it_is_refilled_after_the_database_is_lost(make_cluster, tmp_path):
+    cluster = make_cluster(reuse=False, follow=False)
+    host, sql = cluster.host, "SELECT x, _file FROM t"
+    fill(cluster, "t", tmp_path)
+    cluster.run("compact", "t")
+    host.run("fetch", sql, "--pin=kept")
+    host.stop()
+    for path in host.data.glob("presence.db*"):
+        path.unlink()
+    host.start()
+    wait_until(lambda: not host.status()["pins"][0]["incomplete"], "the refill")
+    cluster.origin.stop()
+    assert dict(host.rows(sql, at="kept")) == ALL

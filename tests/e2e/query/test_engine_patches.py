@@ -774,6 +774,7 @@ TESTED_ELSEWHERE = {
     "window-range-hints": "test_sql_against_sqlite.py",
     "information-schema": "test_postgres.py",
     "parquet-zstd-speed": "test_publish_files.py",
+    "wrong-natural-join": "test_file_column.py",
     "grouping-by-buckets-speed": "test_scan_shortcuts.py",
     "vectors-of-dictionaries-speed": "test_scan_shortcuts.py",
     "grouping-speed": "test_sql_against_duckdb.py",
