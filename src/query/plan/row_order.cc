@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "duckdb/planner/expression/bound_columnref_expression.hpp"
+#include "duckdb/planner/expression/bound_operator_expression.hpp"
 #include "duckdb/planner/expression/bound_unnest_expression.hpp"
 #include "duckdb/planner/expression/bound_window_expression.hpp"
 #include "duckdb/planner/operator/list.hpp"
@@ -95,11 +96,20 @@ class Orderer {
     return AscendingKey(binder_.context, std::move(values));
   }
 
-  ExpressionPtr Key(ExpressionPtr first, ExpressionPtr second) const {
-    Expressions both;
-    both.push_back(std::move(first));
-    both.push_back(std::move(second));
-    return Key(std::move(both));
+  // Each of the two is a number or a key. A key shows where it ends, so it is not encoded again,
+  // which would double its size at each join. It is null on the absent side of an outer join.
+  ExpressionPtr Joined(ExpressionPtr first, ExpressionPtr second) const {
+    const auto bytes = [&](ExpressionPtr order) -> ExpressionPtr {
+      Expressions parts;
+      parts.push_back(std::move(order));
+      if (parts[0]->return_type != LogicalType::BLOB) return Key(std::move(parts));
+      auto present = duck::make_uniq<duck::BoundOperatorExpression>(
+          duck::ExpressionType::OPERATOR_COALESCE, LogicalType::BLOB);
+      present->children = std::move(parts);
+      present->children.push_back(Constant(duck::Value::BLOB_RAW("\xFF")));
+      return present;
+    };
+    return Call(binder_.context, "||", bytes(std::move(first)), bytes(std::move(second)));
   }
 
   ExpressionPtr ByValues(LogicalOperator& op) const { return Key(ColumnsOf(op)); }
@@ -132,9 +142,8 @@ class Orderer {
       arguments.push_back(key.expression->Copy());
       arguments.push_back(Constant(duck::Value(key.GetOrderModifier())));
     }
-    arguments.push_back(Of(op.children[0]));
-    arguments.push_back(Constant(duck::Value(kAscending)));
-    return Call(binder_.context, "create_sort_key", std::move(arguments));
+    return Joined(Call(binder_.context, "create_sort_key", std::move(arguments)),
+                  Of(op.children[0]));
   }
 
   // Equal rows take the place of the last of them. DISTINCT ON keeps the first that it may.
@@ -164,8 +173,7 @@ class Orderer {
     const bool has_places = op.expressions.size() == 2 * lists;
     values.erase(values.begin(),
                  values.end() - static_cast<ptrdiff_t>(has_places ? lists : op.expressions.size()));
-    values.insert(values.begin(), Of(op.children[0]));
-    return Key(std::move(values));
+    return Joined(Of(op.children[0]), Key(std::move(values)));
   }
 
   // For an input whose columns count by position. Returns the type of the one that it adds.
@@ -184,7 +192,7 @@ class Orderer {
     if (!op.setop_all) return ByValues(op);
     for (int part = 0; std::cmp_less(part, op.children.size()); ++part) {
       AppendOrder(op.children[part], [&](ExpressionPtr order) {
-        return Key(Constant(duck::Value::INTEGER(part)), std::move(order));
+        return Joined(Constant(duck::Value::INTEGER(part)), std::move(order));
       });
     }
     return Column(LogicalType::BLOB, op.table_index, op.column_count++);
@@ -219,7 +227,7 @@ class Orderer {
 
   ExpressionPtr OfPairs(LogicalOperator& op) {
     ExpressionPtr left = Of(op.children[0]);
-    return Key(std::move(left), Of(op.children[1]));
+    return Joined(std::move(left), Of(op.children[1]));
   }
 
   ExpressionPtr OfJoin(duck::LogicalJoin& join) {

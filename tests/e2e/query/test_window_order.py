@@ -88,6 +88,21 @@ def test_ties_keep_the_order_of_a_list(shared_cluster):
         assert ask(shared_cluster.host, sql)[0].to_pylist() == [3, 1, 2]
 
 
+@pytest.mark.parametrize("kind", ["JOIN", "LEFT JOIN", "UNION ALL"])
+def test_the_key_of_the_order_does_not_double_with_each_part(shared_cluster, trades, kind):
+    """If it did, these would need gigabytes for each row."""
+    first, marks = "(FROM windowed LIMIT 50)", trades["mark"].head(50).to_list()
+    if kind == "UNION ALL":
+        rows, marks = f"({' UNION ALL '.join([first] * 40)})", marks * 40
+    else:
+        keys = (
+            "(VALUES ('A'), ('B'), ('C'))" if kind == "JOIN" else "(FROM (VALUES ('A')) ORDER BY 1)"
+        )
+        rows = first + "".join(f" {kind} {keys} k{n}(s) ON k{n}.s = sym" for n in range(32))
+    sql = f"SELECT mark, lag(mark) OVER (ORDER BY mark * 0) FROM {rows}"
+    assert ask(shared_cluster.host, sql).to_pydict().popitem()[1] == [None, *marks[:-1]]
+
+
 def test_the_order_lasts_through_qualify_a_cte_and_a_limit(shared_cluster, trades):
     firsts = "FROM windowed QUALIFY row_number() OVER (PARTITION BY sym, ts) = 1"
     sql = f"WITH firsts AS ({firsts}) SELECT mark FROM firsts LIMIT 900"
