@@ -153,16 +153,13 @@ arrow::FieldVector WithWideCodes(arrow::FieldVector fields) {
   return fields;
 }
 
-// Polars lists its own categories on their field, in order.
+// Polars still finds its own categories, which it lists on their field. No other reader does.
 FieldPtr WithoutOrder(const FieldPtr& field) {
   arrow::FieldVector children = field->type()->fields();
   std::ranges::transform(children, children.begin(), WithoutOrder);
   const auto coded = std::dynamic_pointer_cast<arrow::DictionaryType>(field->type());
   if (!coded) return children == field->type()->fields() ? field : WithChildren(field, children);
-  const auto is_polars = [](const std::string& key) { return key.starts_with("_PL_"); };
-  if (!coded->ordered() ||
-      (field->metadata() && std::ranges::any_of(field->metadata()->keys(), is_polars)))
-    return field;
+  if (!coded->ordered()) return field;
   return field->WithType(arrow::dictionary(coded->index_type(), coded->value_type()));
 }
 

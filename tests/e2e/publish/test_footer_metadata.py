@@ -156,6 +156,19 @@ def test_categories_claim_no_order_that_they_have_lost(shared_cluster, table, tm
     assert list(found["grade"]) == [grades[x] for x in found["x"]]
 
 
+def test_a_polars_enum_keeps_its_order_in_polars_and_claims_none_elsewhere(
+    shared_cluster, table, tmp_path
+):
+    kind = pl.Enum(["lo", "mid", "hi"])
+    rows = pl.DataFrame({"x": range(600), "e": pl.Series(["lo", "hi", "mid"] * 200, dtype=kind)})
+    rows.write_parquet(tmp_path / "a.parquet")
+    shared_cluster.publish(table, tmp_path / "a.parquet")
+    shared_cluster.publish(table, "--delete-where=x = 0")
+    shared_cluster.run("export", table, tmp_path / "out")
+    assert pl.read_parquet(tmp_path / "out").schema["e"] == kind
+    assert not pd.read_parquet(tmp_path / "out")["e"].cat.ordered
+
+
 def test_a_file_without_the_column_gets_its_zone(shared_cluster, table, tmp_path):
     put(tmp_path / "in/0.parquet", {"x": [0]})
     nested = pa.array([[{"at": 1}]], pa.list_(pa.struct({"at": pa.timestamp("us", "Asia/Tokyo")})))
