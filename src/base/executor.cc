@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <chrono>
 #include <condition_variable>
 #include <csignal>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/executor_reserve.h"
 #include "base/mutex.h"
 
 namespace lacuna {
@@ -41,6 +43,15 @@ class Executor {
     jobs_.push_back(std::move(job));
     if (!minded_) minded_ = StartThread(Call<&Executor::Mind>, this);
     if (!StaffLocked()) short_of_threads_.notify_one();
+  }
+
+  bool Reserve(size_t count) {
+    const MutexLock lock(mutex_);
+    reserved_ = count;
+    for (; threads_ < count; ++threads_, ++coming_) {
+      if (!StartThread(Call<&Executor::Work>, this)) return false;
+    }
+    return true;
   }
 
  private:
@@ -90,7 +101,9 @@ class Executor {
         lock.lock();
       }
       idle_.push_back(&wake);
-      wake.wait_for(lock, kIdleTimeMax);
+      do {
+        wake.wait_for(lock, kIdleTimeMax);
+      } while (threads_ <= reserved_ && std::ranges::find(idle_, &wake) != idle_.end());
     } while (std::erase(idle_, &wake) == 0);
     --threads_;
   }
@@ -101,16 +114,21 @@ class Executor {
   // The latest last, whose caches are still warm.
   std::vector<std::condition_variable_any*> idle_ LACUNA_GUARDED_BY(mutex_);
   size_t threads_ LACUNA_GUARDED_BY(mutex_) = 0;
+  size_t reserved_ LACUNA_GUARDED_BY(mutex_) = 0;
   size_t coming_ LACUNA_GUARDED_BY(mutex_) = 0;  // woken or started, and yet to look for a job
   bool minded_ LACUNA_GUARDED_BY(mutex_) = false;
 };
 
+Executor& TheExecutor() {
+  static auto* const executor = new Executor;  // NOLINT(*-owning-memory): its threads never end
+  return *executor;
+}
+
 }  // namespace
 
-void RunInBackground(std::function<void()> job) {
-  static auto* const executor = new Executor;  // NOLINT(*-owning-memory): its threads never end
-  executor->Run(std::move(job));
-}
+void RunInBackground(std::function<void()> job) { TheExecutor().Run(std::move(job)); }
+
+bool ReserveThreads(size_t count) { return TheExecutor().Reserve(count); }
 
 struct BackgroundJob::State {
   std::stop_source stop;

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/control_group.h"
+#include "base/executor_reserve.h"
 #include "base/parallel.h"
 #include "base/text.h"
 #include "fill/later_fills.h"
@@ -70,6 +71,14 @@ Status CheckSocketIsFree(const Path& socket) {
               socket.string());
 }
 
+// Enough for a cold query and a `status`, whose jobs wait for each other.
+constexpr size_t kThreadsReserved = 12;
+
+Error NoThreads() {
+  return Fail(Code::kIo, Reason::kNoWorker,
+              "the system gave the host no thread; raise its limits on threads and processes");
+}
+
 class RunningHost final : public Host {
  public:
   RunningHost() = default;
@@ -105,6 +114,7 @@ class RunningHost final : public Host {
     pin_keeper_.emplace(*mirror_, *filler_, *heads_);
     LACUNA_TRY(OpenFollower(file_system, options));
     LACUNA_TRY(StartWorkers(options, memory));
+    if (!ReserveThreads(kThreadsReserved)) return NoThreads();
     spill_.emplace(*mirror_, SpillAccount::Workers{[this] { return workers_->busy(); },
                                                    [this] { return workers_->spill_bytes(); }});
     request_memory_.emplace(std::min(memory / 8, kRequestBytesMax));
@@ -275,8 +285,7 @@ Result<std::unique_ptr<Host>> TryToStart(FileSystem& file_system, const HostOpti
   return host;
 } catch (const std::system_error& error) {
   if (error.code() != std::errc::resource_unavailable_try_again) throw;
-  return Fail(Code::kIo, Reason::kNoWorker,
-              "the system gave the host no thread; raise its limits on threads and processes");
+  return NoThreads();
 }
 
 }  // namespace

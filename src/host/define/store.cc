@@ -151,11 +151,27 @@ Path DefinitionStore::KeptFile(const User& user, bool own, const std::string& ha
 Result<std::string> DefinitionStore::Keep(const User& user, std::string_view text, bool own) {
   std::string hash = Sha256(text).Hex();
   const Path path = KeptFile(user, own, hash);
+  const auto is_there = [&] {
+    const Result<std::string> kept = file_system_.ReadFile(path);
+    return kept.ok() && *kept == text;
+  };
   // A file that another query is writing has its name before that name is durable.
+  const auto is_being_written = [&] {
+    const MutexLock lock(mutex_);
+    return keeping_ == path;
+  };
+  if (is_there() && !is_being_written()) return hash;
   const MutexLock lock(write_mutex_);
-  if (const auto kept = file_system_.ReadFile(path); kept.ok() && *kept == text) return hash;
+  if (is_there()) return hash;
+  const auto set_keeping = [&](const Path& file) {
+    const MutexLock inner(mutex_);
+    keeping_ = file;
+  };
   LACUNA_TRY(file_system_.MakeDirectories(path.parent_path()));
-  LACUNA_TRY(file_system_.WriteFile(path, text));
+  set_keeping(path);
+  const Status written = file_system_.WriteFile(path, text);
+  set_keeping({});
+  LACUNA_TRY(written);
   return hash;
 }
 

@@ -58,7 +58,8 @@ class DefinitionStore {
   FileSystem& file_system_;
   const Options options_;
   Mutex write_mutex_;
-  Mutex mutex_;  // Never held over a file.
+  Mutex mutex_;                             // Never held over a file.
+  Path keeping_ LACUNA_GUARDED_BY(mutex_);  // The file that Keep is writing.
   std::vector<SqlFile> team_ LACUNA_GUARDED_BY(mutex_);
   std::map<uid_t, std::shared_ptr<const Library>> known_ LACUNA_GUARDED_BY(mutex_);
 };

@@ -67,3 +67,15 @@ def test_a_query_that_waits_for_the_disk_can_be_ended(cluster, ending):
             assert json.load(connection.getresponse())["reason"] == ending
             assert connection.query("SELECT 1")["rows"] == [[1]]
         assert connection.query(SUM)["rows"] == sum_of(rows)
+
+
+def test_a_view_is_answered_beside_a_definition_that_waits_for_the_disk(cluster):
+    host, view = cluster.host, {"sql": "FROM one", "timeout": 30}
+    ask(host, "/v1/define", {"name": "a.sql", "sql": "CREATE VIEW one AS SELECT 1"})
+    ask(host, "/v1/query", view)
+    machine = SickMachine(host)
+    with contextlib.closing(HostConnection(host.socket)) as stuck, machine.disk("hangs"):
+        other = {"name": "b.sql", "sql": "CREATE VIEW two AS SELECT 2"}
+        stuck.request("POST", "/v1/define", json.dumps(other))
+        wait_until(machine.has_hung, "a sync")
+        assert ask(host, "/v1/query", view)["rows"] == [[1]]

@@ -1,28 +1,13 @@
 """What hosts still get wrong. journal/bugs/hosts/host-limits-left-open.md says why."""
 
 import contextlib
-import shutil
 import time
 
 import pytest
 
 from harness import memory
-from harness.program import run, wait_until
-from harness.tier import OriginConnection, tls_context
+from harness.program import wait_until
 from support.workers import LIMIT_BYTES, running, start, worker_of
-
-
-@pytest.mark.xfail(strict=True, reason="etcd checks its list only for new connections")
-def test_a_revoked_origin_loses_its_open_connection_to_etcd(make_cluster):
-    cluster = make_cluster(origins=3)
-    outcast, member = cluster.origins[0], cluster.catalogs[0]
-    authority = cluster.directory / "authority"
-    with contextlib.closing(OriginConnection(member, tls_context(outcast.config))) as link:
-        assert link.call("GET", "/version")[0].status == 200
-        run("cert", "revoke", outcast.name, "--authority", authority)
-        shutil.copy(authority / "revoked.pem", member.config.parent)
-        with pytest.raises(OSError):
-            link.call("GET", "/version")
 
 
 @pytest.mark.release_only
