@@ -79,8 +79,10 @@ class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
             return []
 
         schema, names = pick(empty).schema, self.schema.names
+        shown = set() if isinstance(columns, Mapping) else set(schema.names)
+        tested = needed_among([name for name in names if name not in shown])
         # One column keeps the count of rows.
-        needed = names if columns is None else needed_among(names) or names[:1]
+        needed = [name for name in names if name in shown or name in tested] or names[:1]
         sql = f"SELECT {', '.join(map(quoted, needed))} FROM {quoted(self._table)}"
 
         def batches() -> Iterator[pa.RecordBatch]:
