@@ -14,8 +14,10 @@ now.
 - [Sealing files with hashes](sealing.md)
 - [The version tree](version-tree.md)
 - [Taking bounds from decoded data](decoded-bounds.md)
-- [Commits and their retries](commit-retries.md)
-- [The same data goes in once](same-data-once.md)
+- [A publish does what its command says](publish-rules.md), which replaced the inference in
+  [the same data goes in once](same-data-once.md)
+- [One way to know a retry](retries.md), which replaced [the first](commit-retries.md)
+- [What writers record in a footer](footer-metadata.md), and [the name of a row's file](file-column.md)
 - [Files that the engine misreads](mending.md)
 - [Storing fewer bytes](re-encoding.md)
 - [Sending each byte once](chain.md)
@@ -32,6 +34,11 @@ now.
 - [The catalog](catalog.md), [when to trust it](recovery.md) and [keeping it small](catalog-growth.md)
 - [Telling a table from an earlier one of its name](table-identity.md)
 - [Placement and repair](placement.md), and [repair beside full and emptied origins](repair.md)
+- [Placing copies by site, rack and size of disk](failure-domains.md), and [copysets](copysets.md)
+- [Confirming a change across racks and sites](voters.md), and [answering while etcd has no leader](stalls.md)
+- [The switch to a release's rules](switch.md)
+- [Which origins are well](wellness.md)
+- [Mending a table that has lost pages](lost-pages.md)
 - [Backups in a bucket](backup-in-a-bucket.md)
 - [Freeing space](collection.md)
 - [The transport](transport.md)
@@ -49,7 +56,8 @@ now.
 - [Columns whose filters are proven](proven-filters.md)
 - [Eviction](eviction.md)
 - [Scans larger than the budget](large-scans.md)
-- [The version floor](version-floor.md)
+- [The disk budget on btrfs](btrfs-extents.md), and [a disk that hangs](hung-disk.md)
+- [The version floor](version-floor.md), and [what a host knows of versions, in parts](heads-in-parts.md)
 - [One name, one version](names.md)
 - [One moment for all of a query's tables](one-moment.md)
 
@@ -72,7 +80,7 @@ now.
 - [Keeping the engine off holes](engine-and-holes.md)
 - [Pruning](pruning.md)
 - [Nanoseconds](nanoseconds.md)
-- [Ties in an ASOF join](asof-ties.md)
+- [Ties in an ASOF join](asof-ties.md), and [the order of rows in a window](window-order.md)
 - [Malformed pages, and a worker's limits](untrusted-pages.md)
 - [Building DuckDB with patches](engine-patches.md)
 - [Workers](workers.md), which replaced [the first memory cap](memory-cap.md)
@@ -80,7 +88,7 @@ now.
 - [Views and macros](definitions.md)
 - [Streaming results](result-streaming.md)
 - [PostgreSQL's protocol, the DB-API and lazy Polars](front-ends.md)
-- [PostgreSQL's meaning on its port](postgres-dialect.md)
+- [PostgreSQL's meaning on its port](postgres-dialect.md), and [what it refuses](postgres-refuses.md)
 - [A snapshot is a value](snapshot-as-value.md), which replaced [blocks that followed the work](snapshots-in-processes.md)
 - Speed: [warm queries](warm-speed.md), [one host's gaps](one-host-speed.md), [public suites](suites.md) and
   [scans against the newest DuckDB and Polars](scan-speed.md)

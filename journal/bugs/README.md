@@ -29,6 +29,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A publish failed if the head that it had read expired](publishing/freed-head-fails-publish.md)
 - [A guarded correction was refused for another hour's old file](publishing/guarded-correction-after-resort.md)
 - [A waiting list went into other columns after a rollback or `--replace-all`](publishing/list-misses-passed-name.md)
+- [A staged list was refused after a second rollback](publishing/list-refused-after-second-rollback.md)
 - [A merged empty hour stopped `--delete-where` from replacing its day](publishing/merged-empty-hour-blocks-replacement.md)
 - [A removed file stopped a job once its folder had moved](publishing/moved-folder-stops-job.md)
 - [A named file lost its folder's value](publishing/named-file-loses-folder.md)
@@ -38,7 +39,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Undoing an old correction beside a new day left neither file](publishing/old-correction-undone-leaves-gap.md)
 - [Four more ways for a command's folder to bring old rows back](publishing/old-rows-return-from-the-folder.md)
 - [One flag decided for every file](publishing/one-flag-for-all-files.md)
-- [Bugs that are still open in jobs that give a folder beside a removal](publishing/open-in-folder-jobs.md)
+- [Jobs that gave a folder beside a removal got wrong rows or needless refusals](publishing/open-in-folder-jobs.md)
 - [Bugs that are still open in publishing](publishing/open-in-publishing.md)
 - [An overwritten partition kept files that were named from within it](publishing/overwrite-misses-deeper-names.md)
 - [Files lost their places after a re-sort, or in a rewrite of several days](publishing/places-after-a-re-sort.md)
@@ -218,7 +219,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Long histories outgrew etcd and the reader of a backup](origins/entries-too-large.md)
 - [etcd kept a revoked origin's open connections](origins/etcd-keeps-revoked-connections.md)
 - [`expire` could not make room on a disk with no byte left](origins/expiry-on-full-disks.md)
-- [Open: a forgotten majority can offer an old version](origins/forgotten-majority.md)
+- [A forgotten majority can offer an old version](origins/forgotten-majority.md)
 - [A full origin refused queries of a time, and could not remove a tag](origins/full-origin-refuses-times-and-tags.md)
 - [One bad byte lost every table as a lone origin became a tier](origins/growth-ignored-catalog.md)
 - [An origin cut an idle connection after 20 seconds](origins/idle-connection-cut.md)
@@ -234,15 +235,16 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [One table's missing records stopped the tier](origins/missing-records-stopped-tier.md)
 - [A drop could not be undone through an origin of 0.2.0](origins/new-drop-stalls-old-origins.md)
 - [A number that was read again stayed unknown offline](origins/number-forgotten.md)
-- [Open: a forgotten origin that returns on 0.2.0 can undo a drop](origins/old-forgotten-origin-undoes-drop.md)
+- [A forgotten origin that returned on 0.2.0 could undo a drop](origins/old-forgotten-origin-undoes-drop.md)
 - [One wrong clock settled tomorrow, or ended a grace](origins/one-clock-alone.md)
-- [Bugs of `drop` that are still open](origins/open-in-drops.md)
+- [Drops and undos were known again only on their own machine](origins/open-in-drops.md)
 - [An origin that reached no other origin failed publishes](origins/origin-cut-from-origins.md)
 - [One origin's dead or hung disk stopped everyone](origins/origin-with-sick-disk.md)
 - [Publishes failed just after origins or etcd had come back](origins/origins-just-back.md)
+- [A plain drop shortened a longer grace](origins/plain-drop-shortens-grace.md)
 - [`cluster plan` let two nodes listen on one port](origins/plan-port-twice.md)
 - [Any publish overruled a `keep` or a drop that was away with a forgotten origin](origins/publish-overrules-lost-keep.md)
-- [Open: a full etcd refuses a query of a recent time](origins/refusals-of-the-catalog.md)
+- [A full etcd refuses a query of a recent time](origins/refusals-of-the-catalog.md)
 - [A busy host went on using its old certificate](origins/renewed-certificate-unused.md)
 - [A verdict on one table forced lost files on another](origins/resolve-forces-lost-files.md)
 - [A verdict brought back versions whose files were gone](origins/resolve-revives-freed-version.md)
@@ -269,6 +271,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An origin on a new etcd offered an old version](origins/two-catalogs.md)
 - [Two lone origins passed for one tier](origins/two-lone-origins.md)
 - [The retry of an interrupted `drop --undo` undid an earlier drop too](origins/undo-retried.md)
+- [A lone origin whose disk could not be read said that it had no such blob](origins/unreadable-disk-called-absent.md)
 
 ## Hosts
 
@@ -309,6 +312,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A pin of a dropped table cost every other table its kept results](hosts/pinned-drop-erases-results.md)
 - [A pinned maximum was refused offline](hosts/pinned-maximum-refused.md)
 - [A pin named `week` moved the pin `Week`](hosts/pins-differ-in-case.md)
+- [Two fetches at once made pins whose names differed only in case](hosts/pins-race-for-a-spelling.md)
 - [A query could wait for its metadata for ever](hosts/query-waits-for-metadata.md)
 - [A query waited for the room that its own spill had](hosts/query-waits-for-own-spill.md)
 - [On a full disk, a refused query made a pin unreadable](hosts/refusal-breaks-pin-on-full-disk.md)
@@ -322,20 +326,24 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [rows_since reported an expiry as a loss](hosts/rows-since-not-here.md)
 - [`rows_since` repeated whole files after a rollback past a merge](hosts/rows-since-repeats-merged-neighbours.md)
 - [Some forms of SHOW left out views](hosts/show-without-views.md)
+- [A follower erased committed chunks](hosts/skipped-version-erases-spread.md)
 - [A slow origin made a tag or a number give another version](hosts/slow-origin-changes-name.md)
 - [A slow query undid `accept-history`](hosts/slow-query-undoes-acceptance.md)
 - [A spill counted twice against the disk](hosts/spill-counted-twice.md)
 - [One damaged block of a spill changed a sum](hosts/spill-damage.md)
 - [A spill took the host past its disk budget](hosts/spill-passes-budget.md)
 - [Clients that never stopped reading were refused](hosts/steady-readers-refused.md)
-- [Open: a host that was stopped can't start on a disk with no free inode](hosts/stopped-host-needs-a-new-file.md)
+- [A host that was stopped could not start on a disk with no free inode](hosts/stopped-host-needs-a-new-file.md)
 - [A pin that was named like a tag of one table showed half of a commit](hosts/tag-named-pin-torn.md)
+- [A limit on threads was blamed on the query](hosts/thread-limit-blamed-on-query.md)
 - [A query of a time before a drop read the view that took the table's name](hosts/time-before-drop-reads-view.md)
 - [With a short timeout, a pin was never answered while the origins were silent](hosts/timeout-hides-silence.md)
+- [A reply that named 1,000 tables could not be read](hosts/too-many-versions-for-a-header.md)
 - [lag and POSITIONAL JOIN went wrong after a short batch](hosts/uneven-batches.md)
 - [`backup --verify` mended a file under a name that the restore did not read](hosts/verify-mends-other-name.md)
 - [Setting the clock back lengthened timeouts](hosts/waits-on-wall-clock.md)
 - [Workers together passed the memory limit](hosts/workers-pass-memory-limit.md)
+- [A query that had just been answered needed more](hosts/written-chunks-counted-as-missing.md)
 
 ## SQL
 

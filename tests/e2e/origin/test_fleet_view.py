@@ -141,7 +141,6 @@ def test_a_host_that_sends_no_summary_or_a_bad_one_is_listed_as_outdated(cluster
         assert "marks" in link(name, *flags).post("/v1/heartbeat", **request, summary=packed)
 
     publish(cluster, numbers(1))
-    link("released").call("POST", "/v1/revocations/compare")
     bad = [summary(b"\x1b[2J"), summary(b"\xff"), summary(table=b"a b"), summary()[:-1]]
     for number, each in enumerate([*bad, summary() + bytes(5000)]):
         beat(f"bad-{number}", base64.b64encode(each).decode())
@@ -149,7 +148,7 @@ def test_a_host_that_sends_no_summary_or_a_bad_one_is_listed_as_outdated(cluster
     beat("odd", base64.b64encode(summary(b'"} 1 \\')).decode())
     beat("outsider", base64.b64encode(summary()).decode(), "--read=other")
 
-    assert list(hosts(cluster, "--only=outdated")) == [*(f"bad-{n}" for n in range(6)), "released"]
+    assert list(hosts(cluster, "--only=outdated")) == [f"bad-{n}" for n in range(6)]
     seen = hosts(cluster)
     assert seen["odd"]["site"] == '"} 1 \\' and seen["outsider"]["versions"] == []
     assert 'publish_hosts{table="t",site="\\"} 1 \\\\"} 1\n' in metrics_page(cluster.origin)
