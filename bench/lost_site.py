@@ -107,14 +107,15 @@ def keep_publishing(tier: Tier, stop: threading.Event) -> list[float]:
 
 
 def run_round(tier: Tier, percent: int, seconds: float) -> tuple[float, float]:
-    wait_until(lambda: len(tier.leaders()) == 1, "a leader")
-    (leader,) = tier.leaders()
     stop = threading.Event()
     with ThreadPoolExecutor() as pool:
         asking = [pool.submit(keep_asking, tier.nodes[name].socket, stop) for name in HOSTS]
         publishing = pool.submit(keep_publishing, tier, stop)
         time.sleep(REST_S)
-        with tier.losing(leader, percent):
+        leaders: list[str] = []
+        while not leaders:
+            leaders = tier.leaders()
+        with tier.losing(leaders[0], percent):
             began = time.monotonic()
             time.sleep(seconds)
             stop.set()

@@ -86,3 +86,35 @@ One lock and one connection served all calls to etcd, so a head check waited for
 trip and a sync. Writes now have a second connection. A write may go only to the process that the session read from, and
 etcd has no identifier that a restore would not bring back. So the second connection is opened, and then the first must
 answer once more. The first is older and has outlived the opening, so both lead to one process.
+
+## Getting to the next leader
+
+The stand-in does nothing for commits. With half of its site's packets lost, etcd's leader was replaced after 2 to 6 s, and a
+change of the catalog then took up to 7 s more. Two things were ours.
+
+- A failed call moved on to the next member in turn, which was often the lossy one, and a check of the catalog then crawled
+  over that link. A new link now tries each member within 200 ms, and the quickest wins.
+- Origins at the lossy site see the sound members as the slow ones, and may ask the leader to hand over to theirs. An origin now
+  asks only if it finds most members steady.
+
+With both, `lacuna keep` through a sound origin took 2.9 to 5.2 s from the start of the loss in 8 rounds, against 3.3 to 9.9 s in 5.
+
+## Figures
+
+`python -m bench.lost_site` has 12 origins at three sites, with steady commits, and strikes the site of etcd's leader for 12 s a
+round. It also checks that no host is given an older version than another has been. The machine's load was 50 to 80 on 32
+cores, and there was no delay between the sites.
+
+| | Rounds | Slowest query of a round: median, worst | Longest gap between commits: median, worst |
+|---|---|---|---|
+| 0.3.0, half lost | 8 | 2.9 s, 4.7 s | 21 s, 35 s |
+| Now, half lost | 12 | 0.9 s, 2.0 s | 7.5 s, 31 s |
+| Now, cut off | 6 | 1.4 s, 1.6 s | 6.3 s, 7.4 s |
+
+Commits miss their 10 s in the second row, in 4 rounds of 12. In the two such publishes that we sampled, the publisher was still
+uploading through a lossy origin. Once such origins no longer advised clients, 8 rounds of 9 took 3.8 to 8.3 s. The ninth
+took 15 s, of which 14 were within one commit at a sound origin, and we have not found why. Nothing bounds the election itself.
+
+We suspected that a large tier of 0.3.0 would refuse while etcd stalls, since only origins that have read the last write could
+answer. It refused nothing in those 8 rounds, though one query came within 0.3 s of that. It does refuse when the one origin
+that has read the write is lost, which tests/e2e/origin/test_stalled_catalog.py now stages.

@@ -11,11 +11,25 @@ namespace {
 
 constexpr int kRosterAttempts = 20;
 constexpr int kConfirmAttempts = 4;
+constexpr Duration kRecallTimeout = std::chrono::seconds(1);
 // More than the changes of the roster that the origin may have, and the catalog have lost.
 constexpr uint64_t kRevisionsInDoubt = 100;
 
 Quorum::Of KindOf(const Mark& mark) {
   return mark.table.empty() ? Quorum::Of::kTier : Quorum::Of::kTable;
+}
+
+// Whether the origins that are up could confirm the roster. The others are asked once more first.
+bool EnoughAreUp(const Roster& roster, Peers& peers) {
+  const Quorum quorum(roster);
+  const auto are_enough = [&] {
+    std::set<std::string> up = quorum.active();
+    std::erase_if(up, [&](const std::string& address) { return !peers.IsUp(address); });
+    return quorum.Confirms(up, Quorum::Of::kTier);
+  };
+  if (are_enough()) return true;
+  peers.Ask(peers.ToOthers(quorum.active(), kStatusPath), {kRecallTimeout});
+  return are_enough();
 }
 
 // Returns false if an earlier copy of the request has done it.
@@ -144,6 +158,10 @@ Status Catalog::SetStanding(const StandingRequest& request) {
     Status known = health();
     if (known) known = Refresh();
     const Roster confirmed = ledger_.roster();
+    // Waiting for silent witnesses would outlast the operator's command.
+    if (known && request.standing == Standing::kForgotten && !EnoughAreUp(confirmed, peers_)) {
+      known = Unavailable("too few origins are up");
+    }
     if (known) known = Confirm({.roster = confirmed});
     if (!known && request.standing != Standing::kForgotten)
       return Unavailable(known.error().message);

@@ -70,3 +70,21 @@ def test_the_smaller_of_two_sites_vouches_alone(make_tier):
     (survivor,) = sites["b"]
     survivor.restart()
     wait_for_head(cluster, head)
+
+
+def test_a_site_that_has_fallen_silent_can_be_forgotten(make_tier):
+    cluster, ticks = make_tier(5)
+    sites = label(cluster, "aaabb")
+    ticks.append()
+    seen = {origin.log: len(origin.log.read_text()) for origin in sites["a"]}
+    for lost in sites["b"]:
+        lost.pause()
+
+    def is_noticed():
+        news = [path.read_text()[length:] for path, length in seen.items()]
+        return all(f"{lost.address} does not answer" in log for lost in sites["b"] for log in news)
+
+    wait_until(is_noticed, "the others to notice")
+    for lost in sites["b"]:
+        cluster.run("cluster", "forget", lost.address)
+    ticks.append()
