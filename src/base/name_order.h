@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
 #include <span>
 #include <string>
 #include <vector>
@@ -20,8 +21,8 @@ void SortByName(std::vector<Item>& items, PathOf path_of = {}) {
   paths.reserve(items.size());
   for (const Item& item : items) paths.emplace_back(std::invoke(path_of, item));
   const std::vector<std::string> keys = NameOrderKeys(paths);
-  std::vector<size_t> order;
-  for (size_t i = 0; i < items.size(); ++i) order.push_back(i);
+  std::vector<size_t> order(items.size());
+  std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](size_t i) -> const std::string& { return keys[i]; });
   std::vector<Item> sorted;
   sorted.reserve(items.size());

@@ -29,7 +29,7 @@ class Placing {
       }
     }
     for (const Comer& comer : given_.comers) {
-      if (comer.term) filled_.insert(*comer.term);
+      if (comer.term) filled_.insert(comer.term);
       if (comer.namesake) filled_.insert(given_.leavers[*comer.namesake].term);
     }
   }

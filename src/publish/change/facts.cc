@@ -48,6 +48,7 @@ class Gatherer {
 
   Result<Facts> Run(const Change& change) {
     std::vector<std::string> names;
+    names.reserve(change.files.size());
     for (const StagedFile& file : change.files) names.push_back(file.entry.name);
     LACUNA_ASSIGN(auto found, format::FindFiles(root_.tree, table_, names));
     std::vector<std::pair<rules::File, FileFacts>> all;
