@@ -293,7 +293,7 @@ Ask Publication::AsAsk() const {
     const auto keys = std::views::keys(change_.terms);
     const std::vector<std::string> terms(keys.begin(), keys.end());
     rules::PlaceComparer places(root.columns, change_.columns.rename);
-    LACUNA_ASSIGN(auto expanded, ExpandRemovals(root.tree, table_, root, places, terms));
+    LACUNA_ASSIGN(auto expanded, ExpandRemovals(root.tree, table_, root, places, terms, {}));
     std::erase_if(expanded, [&](const std::string& name) { return own.contains(name); });
     const std::vector<std::string> names(expanded.begin(), expanded.end());
     LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, table_, names));
