@@ -94,7 +94,8 @@ Result<std::set<uint64_t>> FindCorrections(Table& table, const format::Root& roo
   LACUNA_ASSIGN(const auto versions,
                 table.tier().History(table.name(), {root.number, root.number - first + 1}));
   for (const net::Version& version : versions) {
-    if (version.operation == "replace" || version.operation == kDeleteOperation)
+    if (version.operation == "replace" || version.operation == "insert" ||
+        version.operation == kDeleteOperation)
       corrections.insert(version.token.number);
   }
   return corrections;

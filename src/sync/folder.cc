@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "base/hash.h"
-#include "base/natural_order.h"
+#include "base/name_order.h"
 #include "base/parallel.h"
 #include "base/text.h"
 #include "publish/input/table_formats.h"
@@ -65,16 +65,6 @@ publish::InputFile InputOf(Store& store, const Object& object, std::string_view 
   return {object.url, object.url, FileNameOfKey(name), {FastHash(object.tag), object.size}, fetch};
 }
 
-// As a folder on disk is searched: level by level, with numbers compared by value.
-bool IsListedBefore(const publish::InputFile& a, const publish::InputFile& b) {
-  const auto levels = [](std::string_view name) {
-    return std::views::split(name, '/') | std::views::transform([](const auto& level) {
-             return std::string_view(level.begin(), level.end());
-           });
-  };
-  return std::ranges::lexicographical_compare(levels(a.name), levels(b.name), NaturallyBefore);
-}
-
 // Some tools mark a folder with an empty object of its name.
 bool MarksFolder(const Object& object, const std::vector<Object>& listing) {
   if (object.size > 0) return false;
@@ -109,7 +99,7 @@ Status AddFolder(Store& store, const std::string& url, const std::vector<std::st
     LACUNA_ASSIGN(const std::string magic, store.ReadRange(*bare_objects[i], 0, 4));
     has_parquet = publish::IsParquetMagic(magic);
   }
-  std::ranges::sort(found.files, IsListedBefore);
+  SortByName(found.files, &publish::InputFile::name);
   if (has_parquet) return {};
   return Fail(Code::kInvalid, Reason::kNoFiles, "there is no Parquet file in {}", Printable(url));
 }

@@ -104,7 +104,7 @@ Suspicion Suspect(const Table& table, const format::Root& root, uint64_t number,
                       "keep to that day; or export those files, and publish their rows in order "
                       "with {}",
                       table.name(), keys.empty() ? "KEYS" : Quoted(keys),
-                      Command(table, "SORTED --remove-list NAMES --based-on VERSION"))};
+                      Command(table, "SORTED --replace-list NAMES --based-on VERSION"))};
 }
 
 }  // namespace

@@ -10,7 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/hash.h"
-#include "base/natural_order.h"
+#include "base/name_order.h"
 #include "base/text.h"
 #include "format/columns/partition.h"
 #include "publish/input/table_formats.h"
@@ -127,11 +127,11 @@ void KeepOrder(const std::vector<std::string*>& paths, size_t start) {
     entries.back().paths.push_back(path);
   }
   for (const auto& [name, below] : by_value) KeepOrder(below, start + name.size());
-  const auto without_slash = [](const Entry& entry) {
-    return std::string_view(entry.name).substr(0, entry.name.find('/'));
-  };
+  std::vector<std::string> names;
+  names.reserve(entries.size());
+  for (const Entry& entry : entries) names.push_back(entry.name.substr(0, entry.name.find('/')));
   const bool is_sorted = std::ranges::is_sorted(entries, {}, &Entry::name) &&
-                         std::ranges::is_sorted(entries, NaturallyBefore, without_slash);
+                         std::ranges::is_sorted(NameOrderKeys(names));
   for (size_t i = 0; i < entries.size(); ++i) {
     const std::string place =
         is_sorted ? "" : std::format("{:0{}}-", i, std::to_string(entries.size()).size());

@@ -7,7 +7,7 @@
 #include <tuple>
 #include <unordered_map>
 
-#include "base/natural_order.h"
+#include "base/name_order.h"
 #include "base/parallel.h"
 #include "base/text.h"
 #include "sync/delta/deletion_vector.h"
@@ -138,10 +138,8 @@ class Replay {
       all.reserve(live_.size());
       for (auto& [key, file] : live_)
         all.emplace_back(file.add.value("modificationTime", int64_t{0}), key, &file);
-      std::ranges::sort(all, [](const auto& a, const auto& b) {
-        return std::get<0>(a) != std::get<0>(b) ? std::get<0>(a) < std::get<0>(b)
-                                                : NaturallyBefore(std::get<1>(a), std::get<1>(b));
-      });
+      SortByName(all, [](const auto& each) { return std::string(std::get<1>(each)); });
+      std::ranges::stable_sort(all, {}, [](const auto& each) { return std::get<0>(each); });
       for (const auto& [time, key, file] : all) file->turn = turns_++;
       return Status();
     });
