@@ -97,6 +97,7 @@ now.
 
 - [Daemons whose memory levels off](growth.md)
 - [Reasons, races and locks](structure.md)
+- [A newcomer reads the manual](reading-the-manual.md)
 
 ## Testing
 
