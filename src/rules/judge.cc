@@ -115,8 +115,9 @@ class Judging {
   // The rest are of rows that are gone or leaving, wholly or in part.
   Verdict AsAddition(const File& file) const {
     if (file.fate == Fate::kLeaves || file.own == Fate::kLeaves) {
-      const bool moves = is_exact_ && IsMeant(file) && !command_.terms.empty();
-      return moves || (command_.deletes && file.empty && has_news_) ? kTake : kRecorded;
+      // With no other file, it may be meant to move.
+      if (is_exact_ && IsMeant(file) && !command_.terms.empty()) return kTwoReadings;
+      return command_.deletes && file.empty && has_news_ ? kTake : kRecorded;
     }
     const bool removes = command_.deletes || !command_.terms.empty();
     if (file.intent.appends && removes && !file.intent.doubles) return kRecorded;

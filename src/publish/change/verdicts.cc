@@ -143,6 +143,12 @@ class Teller {
       case Verdict::kMayComeBack:
         return MayComeBack(twin);
       default:
+        if (verdicts_[i] == Verdict::kTwoReadings && more.file->intent.appends &&
+            !facts_.command.deletes) {
+          return InDoubt("it is both named and removed. To take it out: `{}`. To move it: `{}`",
+                         typed_.Without({"", "--base", "--append", "--before"}).Text(),
+                         typed_.Replacing().Text());
+        }
         return facts_.command.deletes ? BesideDeletion() : BesideRemoval(i);
     }
   }

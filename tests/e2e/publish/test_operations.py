@@ -255,12 +255,13 @@ def test_a_shells_list_brings_nothing_back_though_no_file_stays(cluster, table, 
         assert [sorted(rows) for rows in found] == [[33], [2, 33]]
 
 
-@pytest.mark.parametrize("flag", ["--remove", "--replace"])
-def test_a_named_file_is_moved(cluster, table, tmp_path, flag):
+def test_a_named_file_is_moved(cluster, table, tmp_path):
     files = [write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3)]
     cluster.publish(table, *files)
-    cluster.publish(table, files[2], flag, "3.parquet", "--before=2.parquet")
-    cluster.publish(table, files[0], flag, "1.parquet", "--append")
+    found = readings(cluster, table, files[0], "--remove=1.parquet", "--append")
+    assert found == [[2, 3], [2, 3, 1]]
+    cluster.publish(table, files[2], "--replace=3.parquet", "--before=2.parquet")
+    cluster.publish(table, files[0], "--replace=1.parquet", "--append")
     assert in_order(cluster, table) == [3, 2, 1]
 
 
