@@ -73,6 +73,10 @@ as such in 2.1 s, and the query beside the cut-off minority was answered in 0.6 
 
 ## What failed
 
+"If most origins seem unwell, the trouble is here" counted origins. A tester (a model) silenced the site with five of nine: every survivor
+then called itself unwell, clients believed none of their advice, and a small publish took 14 to 33 s. Both that rule and the usual wait now
+count each failure domain once.
+
 With half of a site's packets lost, the first version took 8 to 17 s for the publish that was under way. A log of each
 request (`LACUNA_LOG=debug`) showed two causes.
 

@@ -39,6 +39,7 @@ void Wellness::SetMembers(std::span<const net::Member> members) {
     if (!labels.site.empty()) places[{labels.site, ""}].push_back(member.address);
     if (!labels.rack.empty()) places[{labels.site, labels.rack}].push_back(member.address);
   }
+  domains_ = net::Domains(members);
   sites_.clear();
   racks_.clear();
   for (auto& [name, origins] : places) {
@@ -103,8 +104,9 @@ void Wellness::Review(Deadline now) {
     waits[origin] = std::max(wait - std::min(pings.quickest, kWaitMax), Duration());
   }
   unwell_.clear();
-  if (Median(waits) > kWaitMax) unwell_.insert(self_);
-  const Duration wait_max = Bound(waits, kWaitMax);
+  const Duration usual = UsualWait(waits);
+  if (usual > kWaitMax) unwell_.insert(self_);
+  const Duration wait_max = kWaitMax + (kTimesTheOthers * usual);
   for (auto& [origin, pings] : pings_) {
     if (waits[origin] > wait_max) pings.kept_waiting = true;
     if (pings.kept_waiting || KeepsAnsweringLate(origin)) unwell_.insert(origin);
@@ -114,6 +116,18 @@ void Wellness::Review(Deadline now) {
   for (const auto& [origin, time] : sync_times_) {
     if (time > sync_time_max) unwell_.insert(origin);
   }
+}
+
+// Each failure domain counts once, since one of them may have most of the origins.
+Duration Wellness::UsualWait(const std::map<std::string, Duration>& waits) const {
+  std::map<std::string, std::map<std::string, Duration>> by_domain;
+  for (const auto& [origin, wait] : waits) {
+    const std::optional<size_t> domain = domains_.Of(origin);
+    by_domain[domain ? domains_.Name(*domain) : origin][origin] = wait;
+  }
+  std::map<std::string, Duration> usual;
+  for (const auto& [name, of_domain] : by_domain) usual[name] = Median(of_domain);
+  return Median(usual);
 }
 
 void Wellness::ReviewPlaces(const std::map<std::string, Duration>& waits) {

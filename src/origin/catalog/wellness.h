@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "net/domains.h"
 #include "net/wire.h"
 #include "origin/catalog/punctuality.h"
 
@@ -50,9 +51,11 @@ class Wellness {
   using Place = std::vector<std::string>;  // Its members.
 
   void Review(Deadline now);
+  Duration UsualWait(const std::map<std::string, Duration>& waits) const;
   void ReviewPlaces(const std::map<std::string, Duration>& waits);
 
   const std::string self_;
+  net::Domains domains_{{}};
   std::vector<Place> sites_;  // Both leave out this origin's own.
   std::vector<Place> racks_;
   Punctuality punctuality_;

@@ -86,6 +86,19 @@ TEST_F(WellnessTest, OneThatFindsBothOtherSitesHardToReachBlamesItself) {
   EXPECT_EQ(Unwell(), (Names{"a", "self"}));
 }
 
+TEST_F(WellnessTest, SilentSiteWithMostOfTheOriginsIsUnwellAndTheOneWhoAsksIsNot) {
+  wellness_.SetMembers(std::vector<net::Member>{{"a", false, {.site = "1"}},
+                                                {"b", false, {.site = "1"}},
+                                                {"c", false, {.site = "1"}},
+                                                {"far", false, {.site = "2"}},
+                                                {"self", false, {.site = "3"}}});
+  Round();
+  for (int round = 0; round < 10; ++round) {
+    Round({{"a", 2s}, {"b", 2s}, {"c", 2s}});
+    EXPECT_EQ(Unwell(), (Names{"a", "b", "c"}));
+  }
+}
+
 TEST_F(WellnessTest, DiskIsSlowOnlyBesideTheOthers) {
   for (const char* origin : {"a", "b", "c"}) wellness_.NoteSyncTime(origin, 1s);
   EXPECT_EQ(Unwell(), Names());
