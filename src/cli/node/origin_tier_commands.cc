@@ -45,7 +45,8 @@ std::vector<std::string> ProblemsOf(const net::OriginStatus& origin) {
   if (origin.unreadable_blobs > 0) {
     problems.push_back(std::format(
         "no origin that answers has a good copy of {} of its blobs; start the origins that are "
-        "down, or publish the files that `lacuna lost` lists again",
+        "down, or publish the files that `lacuna lost` lists again. If it lists none, expire the "
+        "earlier versions",
         origin.unreadable_blobs));
   }
   if (origin.scrub_late_s > 0) {

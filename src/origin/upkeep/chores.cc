@@ -1,6 +1,7 @@
 #include "origin/upkeep/chores.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lacuna::origin {
 namespace {
@@ -83,7 +84,11 @@ class Finder {
       const bool is_self = placement_->members()[member].address == self_;
       if (is_self ? HasSound(blob) : holdings[member] == Holding::kHolds) holders.push_back(member);
     }
-    NoteProtection(blob, holders);
+    // What is lost already is reported as that, and must not hide a fall in the rest's protection.
+    const bool is_lost =
+        holders.empty() &&
+        std::cmp_equal(std::ranges::count(holdings, Holding::kLacks) + 1, holdings.size());
+    if (!is_lost) NoteProtection(blob, holders);
     const Duty duty = DutyOf(self_, *placement_, blob, ailments_, holdings);
     const size_t copies = std::min(holders.size(), placement_->copies());
     const bool spread = AreSpread(holders);

@@ -5,7 +5,7 @@ import pytest
 from harness.config import read_config
 from harness.domains import give_labels
 from harness.program import run, wait_until
-from harness.tier import metric
+from harness.tier import blob_paths, metric
 from support.operating import prometheus, wait_for_alert
 from support.tiers import start_all
 
@@ -70,3 +70,21 @@ def test_status_and_an_alert_follow_a_site_that_is_lost_and_returns_empty(make_t
         origin.restart(repair_rate=None)
     wait_until(lambda: WHOLE in status(), "the site to catch up")
     wait_until(lambda: metric(lost[0], "protection_reduced") == 0, "the alert to end")
+
+
+def test_a_file_that_is_lost_already_does_not_hide_the_protection_of_the_rest(make_tier):
+    cluster, ticks = make_tier(3, catalog_labels=["site-0", "site-1", "site-2"])
+    give_labels(cluster, "site", 3)
+    ticks.append(files=3)
+    name = next(iter(blob_paths(cluster.origin, "*.file"))).name
+    for origin in cluster.origins:
+        origin.stop()
+        for path in blob_paths(origin, name):
+            path.unlink()
+    start_all(cluster.origins)
+
+    def tells_both():
+        status = cluster.run("cluster", "status", check=False).stdout
+        return "`lacuna lost` lists" in status and "the loss of any one site" in status
+
+    wait_until(tells_both, "the loss, and the protection of the rest")
