@@ -75,3 +75,56 @@ Each test of a fix has a case that fails without it. These passed there:
 
 The first two that are weaker have tests that are expected to fail. They are in `tests/e2e/publish/test_open_promises.py`, with those
 from the tables above. No fix of these two was tried. A window would need a second sort of its rows, and `rows_since` a count for each part of a merged file.
+
+## Racks and sites, stated publishes, and snapshots as values
+
+The reader is a model that wrote none of this work. It read the changes to tests, checker rules and promises from `0e5dcde` to
+`9752e260`, and built and ran nothing. Of the deleted tests of folder jobs and of `with` blocks it read mostly the names. It read
+the new tests of faults, and not every other new test. The findings are as of that commit.
+
+### As strict as before, or stricter
+
+- Grouping the tests into folders lost none.
+- The history checker gained rules for domains. Its one changed excuse is narrower: the loss of a domain excuses no refusal. Runs
+  without domains have the same seeds, limits and workloads. The limits of 3 s and 10 s are judged only with `--timed`, so not in CI.
+- The promises only grew.
+- The chain of operators' recipes was split, and kept its assertions. One test now checks all the manual's links.
+
+### Changed with a behaviour that was to change
+
+- Snapshots in `with`, a repeated `--id`, the record of a run on the publisher's disk, and programs older than 0.3.0.
+- The tests of what `--remove` was inferred to mean. The new ones run each command that a refusal prints, and check its rows.
+- Latest queries go on with one member of a stalled etcd silent. The refusal is now asserted with two.
+- A silent address that was never in the tier stops a client. Two cases that asserted the opposite were the bug.
+- A lone null text in CSV, ambiguous keys in `HAVING`, and estimates on the PostgreSQL port are errors, and are tested so.
+- Each sanitizer runs a part of the end-to-end tests. The release build runs all, and `make test-matrix` runs all on each.
+
+### Loosened or dropped without enough cause
+
+| What | Why it matters |
+|---|---|
+| Seven tests, and one assertion, on a merged file that 0.2.0's export wrote again | Publishing its originals was refused, and now doubles the rows with exit code 0. The search by bounds was to go, but neither the changelog nor a page named the change. |
+| The model of recovery no longer lets most ledgers stand in while the catalog has no news | Origins still use that rule, now with votes and sites. The new model of etcd's members has no origins, so no model shows it safe. |
+| A file in a folder that has a removed file's bytes under another name | It was refused, and is now left out with a note. The manual has the rule, but the changelog lacked the change. |
+| Seven tests of a correction's place accept either a proof by bounds or a question | They no longer pin which of the two happens. One more accepts a refusal after an expiry, and checks no order. |
+| The random walk of a folder's job names its file when the table holds one day | It avoids a refusal and does not assert it |
+
+### The known issues of 0.3.0
+
+Each is fixed or refused with a test, in the changelog's list of what to check, on a page as a limit, or still in the README, with
+one exception. A copy by exports kept a rewrite that 0.2.0 made and its source had rolled back. That is said to be refused now, but
+the reader found no test with such a rewrite, and no line in the changelog or the limits.
+
+One new limit was on no page: with one of two sites silent, a publish fails only after about 80 s.
+
+### New tests that may fail now and then
+
+- The test of a file system with whole seconds needs a loop device, and CI does not allow it to skip.
+- The expected failure of an old version on a hung disk is strict, and needs a background copy to begin within about 5 s.
+- The series of many scans asserts that no room was taken over, which depends on no fill being idle for seconds.
+- The test that repair leaves room needs a publish to succeed with no wait for origins.
+- The test of a member on an old disk ignores whether `ss -K` closed its connections.
+- The short run with a lossy site allows no refusal, however loaded the machine is.
+- The tests of unwell origins had run 6 times, and not 20. One removes files that a running origin may have open.
+
+After that reading, the model has the stand-in by most ledgers again, now with sites and votes, and the changelog has the three missing rows.

@@ -135,7 +135,8 @@ class Model {
         if (!vouched || (from_.origins[i] & ~from_.catalog) != 0) Check(i);
       }
       ChangeRoster();
-      for (size_t i = 0; i < tier_.origins && tier_.may_stand_in; ++i) StandIn(i);
+      if (!tier_.may_stand_in && !tier_.may_stand_in_if_no_news) continue;
+      for (size_t i = 0; i < tier_.origins; ++i) StandIn(i);
     }
     finding_.states = seen_.size();
     return finding_;
@@ -319,7 +320,12 @@ class Model {
     for (size_t i = 0; i < tier_.origins; ++i) {
       if ((from_.origins[i] & kFacts & ~facts) == 0) heard |= 1U << i;
     }
-    if (!Judge(tier_.may_stand_in, stand_ins_, self, facts, heard)) return;
+    const bool no_news =
+        tier_.may_stand_in_if_no_news && (from_.catalog & ~facts) == kWarm &&
+        Judge(tier_.may_stand_in_if_no_news, stand_ins_if_no_news_, self, facts, heard);
+    if (!no_news &&
+        !(tier_.may_stand_in && Judge(tier_.may_stand_in, stand_ins_, self, facts, heard)))
+      return;
     Report(from_);
     finding_.fault.emplace_back("the ledgers stand in for the catalog");
   }
@@ -363,6 +369,7 @@ class Model {
   std::unordered_map<uint64_t, std::pair<uint64_t, Move>> seen_;  // With how it was first reached.
   Verdicts verdicts_;
   Verdicts stand_ins_;
+  Verdicts stand_ins_if_no_news_;
   Finding finding_;
 };
 

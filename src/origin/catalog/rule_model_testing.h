@@ -45,6 +45,9 @@ struct ModelledTier {
   std::string sites;
   // If given, it confirms commits in place of Quorum::Confirms().
   std::function<bool(const Quorum&, const std::set<std::string>&)> may_confirm;
+  // As `may_stand_in`, but only while the catalog has run on since it was vouched for, and has
+  // nothing that the ledger lacks.
+  std::function<bool(const Evidence&)> may_stand_in_if_no_news;
 };
 
 struct Finding {

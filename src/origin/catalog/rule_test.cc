@@ -142,7 +142,8 @@ TEST_P(EveryOrderOfFaults, LeavesNoOldHeadToVouchFor) {
                                       .origins = origins,
                                       .changes = changes,
                                       .disks_lost_max = disks,
-                                      .seeds_name_joiners = named});
+                                      .seeds_name_joiners = named,
+                                      .may_stand_in_if_no_news = MostHaveVouched});
       EXPECT_THAT(finding.fault, IsEmpty()) << ::testing::PrintToString(changes) << named;
       EXPECT_GT(finding.recoveries, 0);
       states += finding.states;
@@ -182,7 +183,8 @@ TEST_P(EveryOrderOfFaultsInSites, LeavesNoOldHeadAndNoCommitInOneSite) {
                                     .origins = sites.size(),
                                     .changes = changes,
                                     .disks_lost_max = disks,
-                                    .sites = sites});
+                                    .sites = sites,
+                                    .may_stand_in_if_no_news = MostHaveVouched});
     EXPECT_THAT(finding.fault, IsEmpty()) << ::testing::PrintToString(changes);
     EXPECT_GT(finding.recoveries, 0);
     states += finding.states;
@@ -194,9 +196,10 @@ INSTANTIATE_TEST_SUITE_P(Small, EveryOrderOfFaultsInSites,
                          ::testing::Values(tuple("aabb", 2, 1), tuple("aaabc", 0, 1),
                                            tuple("aabbcc", 2, 0), tuple("abc", 0, 2)));
 INSTANTIATE_TEST_SUITE_P(DISABLED_Large, EveryOrderOfFaultsInSites,
-                         ::testing::Values(tuple("aabc", 2, 2), tuple("aaaabbc", 4, 0), tuple("aaabbc", 3, 1),
-                                           tuple("aaaabbc", 1, 1), tuple("aaabb", 1, 2),
-                                           tuple("abaac", 1, 2), tuple("aaabbc", 0, 2)));
+                         ::testing::Values(tuple("aabc", 2, 2), tuple("aaaabbc", 4, 0),
+                                           tuple("aaabbc", 3, 1), tuple("aaaabbc", 1, 1),
+                                           tuple("aaabb", 1, 2), tuple("abaac", 1, 2),
+                                           tuple("aaabbc", 0, 2)));
 
 Evidence FiveOriginsOfWhichAnswer(const std::string& who, bool warm) {
   Evidence evidence;

@@ -39,9 +39,8 @@ def test_a_version_from_before_a_compaction_is_answered_on_a_hung_disk(make_clus
     host.rows(SUM)
     cluster.run("compact", "t")
     host.rows(SUM)
-    with SickMachine(host).disk("hangs"):
-        for _ in range(10):  # The copying begins in the background, after the first.
-            time.sleep(0.5)
-            assert (
-                host.run("query", SUM, "--at", token, "--timeout=1s", check=False).returncode == 0
-            )
+    machine, flags = SickMachine(host), ["--at", token, "--timeout=1s"]
+    with machine.disk("hangs"):
+        host.run("query", SUM, *flags, check=False)
+        wait_until(machine.has_hung, "the copying")
+        assert host.run("query", SUM, *flags, check=False).returncode == 0
