@@ -99,6 +99,9 @@ change of the catalog then took up to 7 s more. Two things were ours.
 
 With both, `lacuna keep` through a sound origin took 2.9 to 5.2 s from the start of the loss in 8 rounds, against 3.3 to 9.9 s in 5.
 
+A tester (a model) then had 39 rounds with a lossy leader, and in three no commit for 10.9 to 13.6 s. Origins asked for a handover only
+while they could read the catalog, so a leader that stalled all reads for 3 s was never relieved. That condition is gone.
+
 ## Figures
 
 `python -m bench.lost_site` has 12 origins at three sites, with steady commits, and strikes the site of etcd's leader for 12 s a

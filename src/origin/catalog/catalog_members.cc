@@ -36,8 +36,9 @@ void Catalog::Survey(const std::stop_token& stop) {
       members_ = condition.members;
     }
     noted = full_ || NoteProcesses(condition.processes, dues);
-    // A new session has to be checked against the ledgers. Slow is better than stopped.
-    if (noted && health() && peers_.MostAreUp()) store_->LeaveSlowMembers(stop);
+    // A new session has to be checked against the ledgers. Slow is better than stopped. That this
+    // origin can't read the catalog is no reason to wait, since a slow leader may be the cause.
+    if (noted && peers_.MostAreUp()) store_->LeaveSlowMembers(stop);
   }
 }
 

@@ -86,12 +86,18 @@ class Assessor {
     protection_.goes_on = AssessEtcd() && commits_go_on && protection_.domain;
   }
 
+  bool HaveRoom(std::set<std::string> origins) const {
+    for (const std::string& address : tier_.full) origins.erase(address);
+    return origins.size() >= placement_.copies() && domains_.SurvivesAnyOne(origins);
+  }
+
   bool AssessCommits() {
     const std::set<std::string> up = Survivors("");
     std::vector<std::string> needed;
     for (size_t domain = 0; domain < domains_.count(); ++domain) {
       const std::set<std::string> left = Survivors(domains_.Name(domain));
-      if (left != up && !CanConfirm(tier_.roster, left)) needed.push_back(domains_.Name(domain));
+      if (left != up && !(CanConfirm(tier_.roster, left) && HaveRoom(left)))
+        needed.push_back(domains_.Name(domain));
     }
     if (!CanConfirm(tier_.roster, up)) {
       remarks_.emplace_back("Commits wait until the origins that are down return or are forgotten");
@@ -100,8 +106,8 @@ class Assessor {
     if (needed.empty()) return true;
     remarks_.push_back(std::format(
         "Without {}, commits would wait until it returns or is given up; they go on only if three "
-        "origins are left, in two {}s",
-        Either(needed), domains_.noun()));
+        "origins{} are left, in two {}s",
+        Either(needed), tier_.full.empty() ? "" : " with room", domains_.noun()));
     return false;
   }
 

@@ -53,6 +53,15 @@ TEST(Protection, CountsEtcdsMembers) {
   EXPECT_TRUE(IsReduced(tier));
 }
 
+TEST(Protection, CommitsNeedRoomInTwoSites) {
+  Exposure tier = Tier("aaabbbccc", "abc");
+  tier.full = {"o6:1", "o7:1"};
+  EXPECT_FALSE(IsReduced(tier));
+  tier.full.insert("o8:1");
+  EXPECT_THAT(LineOf(tier), HasSubstr("Without site a or site b, commits would wait"));
+  EXPECT_TRUE(IsReduced(tier));
+}
+
 TEST(Protection, TwoSitesNeedAThirdVoter) {
   EXPECT_THAT(LineOf(Tier("aaabbb", "aab")), HasSubstr("Two sites need a third voter"));
   const std::string line = LineOf(Tier("aaabbb", "abc"));

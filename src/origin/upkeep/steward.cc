@@ -54,6 +54,7 @@ Steward::Steward(Core& core, const Scrubber& scrubber, const Options& options, s
     : core_(core),
       scrubber_(scrubber),
       catalog_labels_(CatalogLabels(options)),
+      capacity_bytes_(options.labels.capacity_bytes),
       repair_after_(options.repair_after),
       survey_interval_(std::min({kSurveyInterval, options.staging_grace, options.scrub_interval})),
       stop_(std::move(stop)),
@@ -187,7 +188,10 @@ Status Steward::DropSurplus(const Chores& chores) {
 
 bool Steward::IsCrowded(uint64_t stored_bytes) const {
   const Result<uint64_t> free_bytes = core_.store().FreeBytes();
-  return free_bytes && *free_bytes < (stored_bytes + *free_bytes) / 100 * kRoomKeptPercent;
+  if (!free_bytes) return false;
+  const uint64_t room =
+      std::min(stored_bytes + *free_bytes, capacity_bytes_ > 0 ? capacity_bytes_ : UINT64_MAX);
+  return stored_bytes > room - (room / 100 * kRoomKeptPercent);
 }
 
 Result<uint64_t> Steward::FetchMissing(const Chores& chores, Survey& survey) {
@@ -249,6 +253,8 @@ std::vector<net::CatalogMemberStatus> Steward::CatalogMembers() const {
 Exposure Steward::exposure(std::set<std::string> down) const {
   Exposure exposure{.roster = core_.ledger().roster(), .catalog = CatalogMembers()};
   down.merge(core_.peers().DownFor({}));
+  exposure.full = core_.peers().Ailing({}).full;
+  if (full()) exposure.full.insert(core_.peers().self());
   const net::Membership membership = core_.peers().membership();
   const MutexLock lock(mutex_);
   for (const net::Member& member : membership.members) {

@@ -86,6 +86,7 @@ class Steward {
   Core& core_;
   const Scrubber& scrubber_;
   const std::map<std::string, net::Labels> catalog_labels_;  // By address.
+  const uint64_t capacity_bytes_;                            // Or 0, if it is not known.
   const Duration repair_after_;
   const Duration survey_interval_;
   const std::stop_token stop_;

@@ -139,3 +139,19 @@ def test_repair_leaves_a_survivor_room_for_publishes(make_tier):
         "repair to stop",
     )
     ticks.append(rows=25_000, flags=["--origin-wait=0s"])
+
+
+def test_repair_takes_an_origins_capacity_for_its_room(make_tier):
+    cluster, ticks = make_tier(4, repair_after="1s", capacity="1T")
+    ticks.append(files=40, rows=25_000)
+    wait_settled(cluster)
+    stored = max(status["bytes"] for status in tier_status(cluster).values())
+    for origin in cluster.origins:
+        origin.restart(capacity=stored // 2)
+    cluster.origins[-1].destroy()
+    wait_until(
+        lambda: any(
+            "room for publishes" in each["problem"] for each in tier_status(cluster).values()
+        ),
+        "repair to stop",
+    )
