@@ -28,7 +28,8 @@ struct Ask {
   std::optional<bool> keeps_encoding;
   std::map<std::string, Digest> files;  // that it gives the table, by name
   std::vector<GivenList> lists;         // of the whole commit
-  // Whether it would also take out rows that were appended after it, if it were made again.
+  // Whether it would also take out rows that were appended after it, if it were made again,
+  // other than by the names below.
   bool reaches_later_rows = false;
   // Whether that version has a file, other than its own, under a name or folder that it removes.
   std::function<Result<bool>(const format::Root&)> has_removed_name = [](auto&) { return false; };

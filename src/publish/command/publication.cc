@@ -280,12 +280,13 @@ Ask Publication::AsAsk() const {
     return DraftOn(head, problems);
   };
   const auto is_folder = [](const std::string& name) { return name.ends_with('/'); };
-  Ask ask{.part = {table_, drafter},
-          .request = change_.remarks.at(format::kRequestRemark),
-          .keeps_encoding = request_.keep_encoding,
-          .lists = change_.lists,
-          .reaches_later_rows = change_.replace_all || !change_.delete_where.empty() ||
-                                std::ranges::any_of(asked_removals_, is_folder)};
+  Ask ask{
+      .part = {table_, drafter},
+      .request = change_.remarks.at(format::kRequestRemark),
+      .keeps_encoding = request_.keep_encoding,
+      .lists = change_.lists,
+      .reaches_later_rows = change_.replace_all || !change_.delete_where.empty() ||
+                            (change_.based_on && std::ranges::any_of(asked_removals_, is_folder))};
   for (const StagedFile& file : change_.files) ask.files[file.entry.name] = file.published_id();
   // The outputs of a rewrite keep its inputs' names.
   if (change_.based_on) return ask;
@@ -293,11 +294,14 @@ Ask Publication::AsAsk() const {
     const auto keys = std::views::keys(change_.terms);
     const std::vector<std::string> terms(keys.begin(), keys.end());
     rules::PlaceComparer places(root.columns, change_.columns.rename);
-    LACUNA_ASSIGN(auto expanded, ExpandRemovals(root.tree, table_, root, places, terms, {}));
-    std::erase_if(expanded, [&](const std::string& name) { return own.contains(name); });
+    LACUNA_ASSIGN(const auto expanded, ExpandRemovals(root.tree, table_, root, places, terms, {}));
     const std::vector<std::string> names(expanded.begin(), expanded.end());
     LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, table_, names));
-    return std::ranges::any_of(found, [](const auto& file) { return file.has_value(); });
+    for (size_t i = 0; i < names.size(); ++i) {
+      const auto ours = own.find(names[i]);
+      if (found[i] && (ours == own.end() || ours->second != found[i]->id)) return true;
+    }
+    return false;
   };
   return ask;
 }

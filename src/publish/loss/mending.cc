@@ -235,6 +235,8 @@ Status Mend(Table& table, const net::Version& version, const Damage& damage,
 Result<Outcome> PublishOrMend(Table& table, PublishRequest request, const Workspace& workspace) {
   Result<Outcome> published = Publish(table, request, workspace);
   if (published || !MayBeLoss(published.error())) return published;
+  // The caller starts again then, and could not tell once a later head has been looked up.
+  if (table.IsHeadFreed(published.error())) return published;
   const Result<net::Version> head = table.Resolve("");
   const Result<Damage> damage = head ? SurveyPages(table, *head) : head.error();
   if (!damage || !damage->has_lost_pages()) return published;

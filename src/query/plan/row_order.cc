@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "duckdb/planner/expression/bound_case_expression.hpp"
 #include "duckdb/planner/expression/bound_columnref_expression.hpp"
 #include "duckdb/planner/expression/bound_operator_expression.hpp"
 #include "duckdb/planner/expression/bound_unnest_expression.hpp"
@@ -97,7 +98,8 @@ class Orderer {
   }
 
   // Each of the two is a number or a key. A key shows where it ends, so it is not encoded again,
-  // which would double its size at each join. It is null on the absent side of an outer join.
+  // which would double its size at each join. It is null on the absent side of an outer join, so a
+  // byte says whether it is there.
   ExpressionPtr Joined(ExpressionPtr first, ExpressionPtr second) const {
     const auto bytes = [&](ExpressionPtr order) -> ExpressionPtr {
       Expressions parts;
@@ -105,7 +107,8 @@ class Orderer {
       if (parts[0]->return_type != LogicalType::BLOB) return Key(std::move(parts));
       auto present = duck::make_uniq<duck::BoundOperatorExpression>(
           duck::ExpressionType::OPERATOR_COALESCE, LogicalType::BLOB);
-      present->children = std::move(parts);
+      present->children.push_back(Call(
+          binder_.context, "||", Constant(duck::Value::BLOB_RAW("\x01")), std::move(parts[0])));
       present->children.push_back(Constant(duck::Value::BLOB_RAW("\xFF")));
       return present;
     };
@@ -142,8 +145,13 @@ class Orderer {
       arguments.push_back(key.expression->Copy());
       arguments.push_back(Constant(duck::Value(key.GetOrderModifier())));
     }
-    return Joined(Call(binder_.context, "create_sort_key", std::move(arguments)),
-                  Of(op.children[0]));
+    // This may be computed above an outer join, where NULLS FIRST must not meet an absent row.
+    ExpressionPtr earlier = Of(op.children[0]);
+    ExpressionPtr is_present = IsNotNull(earlier->Copy());
+    return duck::make_uniq<duck::BoundCaseExpression>(
+        std::move(is_present),
+        Joined(Call(binder_.context, "create_sort_key", std::move(arguments)), std::move(earlier)),
+        Constant(duck::Value(LogicalType::BLOB)));
   }
 
   // Equal rows take the place of the last of them. DISTINCT ON keeps the first that it may.

@@ -135,3 +135,22 @@ def test_a_late_retry_does_not_put_a_file_back_beside_its_correction(shared_clus
     shared_cluster.run("expire", "late", "--older-than=0", "--keep-last=1")
     assert "[retry_undone]" in refusal(shared_cluster, "publish", "late", wrong)
     assert values(shared_cluster, "late") == [1, 3]
+
+
+@pytest.mark.parametrize("removal", ["d=1/", "d=1/a.parquet"])
+@pytest.mark.parametrize("since", ["d=9", "d=1"])
+def test_a_windows_retry_counts_unless_its_old_day_has_come_back(
+    shared_cluster, tmp_path, removal, since
+):
+    cluster, table, lake = shared_cluster, f"window{len(removal)}{since[-1]}", tmp_path / "lake"
+    write(lake / "d=1/a.parquet", x=[1]), write(lake / "d=2/a.parquet", x=[2])
+    cluster.publish(table, lake)
+    write(lake / "d=3/a.parquet", x=[3])
+    step = ["publish", table, lake, "--append", "--remove", removal]
+    lose_token(cluster, *step)
+    cluster.publish(table, write(tmp_path / "other" / since / "a.parquet", x=[9]).parents[1])
+    if since == "d=9":
+        assert number_of(repeated(cluster, *step)) == 2
+    else:
+        assert "[retry_undone]" in refusal(cluster, *step)
+    assert values(cluster, table) == [2, 3, 9]

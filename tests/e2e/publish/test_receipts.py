@@ -17,16 +17,17 @@ def state_of(cluster, table):
     return json.loads(reply["tables"][0]["state"])
 
 
-def test_an_interrupted_append_is_forgotten_with_its_version(shared_cluster, append, tmp_path):
+def test_only_an_interrupted_append_stays_listed_past_its_version(shared_cluster, append, tmp_path):
     cluster, job = shared_cluster, ("publish", "grown", write(tmp_path / "a.parquet", x=[1]))
     lose_token(cluster, *job)
     append(cluster, "grown", 2)
     assert state_of(cluster, "grown")["retention"]["unseen"] == [1]
     cluster.run("expire", "grown", "--older-than=0", "--keep-last=1")
-    latest = append(cluster, "grown", 3)
+    append(cluster, "grown", 3)
+    assert state_of(cluster, "grown")["retention"]["unseen"] == [1]
+    assert repeated(cluster, *job).startswith("grown@1-")
     state = state_of(cluster, "grown")
     assert state["retention"]["unseen"] == [] and "receipts" not in state
-    assert repeated(cluster, *job) == latest
 
 
 def test_a_search_does_not_read_a_long_run_of_named_commits_again(shared_cluster, append):

@@ -103,6 +103,16 @@ def test_the_key_of_the_order_does_not_double_with_each_part(shared_cluster, tra
     assert ask(shared_cluster.host, sql).to_pydict().popitem()[1] == [None, *marks[:-1]]
 
 
+@pytest.mark.parametrize(
+    "left",
+    ["(FROM (SELECT k FROM range(1) a(k) GROUP BY k) FULL JOIN range(1, 4) b(k) USING (k))", "(FROM range(4) b(k) ORDER BY k NULLS FIRST)"],
+)  # fmt: skip
+def test_the_rows_that_a_full_join_adds_go_after_its_left_side(shared_cluster, left):
+    rows = f"{left} FULL JOIN range(4, 7) c(k) USING (k)"
+    sql = f"SELECT k, row_number() OVER (ORDER BY k // 10) AS n FROM {rows} ORDER BY n"
+    assert ask(shared_cluster.host, sql)[0].to_pylist() == list(range(7))
+
+
 def test_the_order_lasts_through_qualify_a_cte_and_a_limit(shared_cluster, trades):
     firsts = "FROM windowed QUALIFY row_number() OVER (PARTITION BY sym, ts) = 1"
     sql = f"WITH firsts AS ({firsts}) SELECT mark FROM firsts LIMIT 900"
