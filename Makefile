@@ -40,8 +40,10 @@ lakes: $(foreach name,minio delta iceberg drivers sqlalchemy,.conda-$(name)/.rea
 	@touch "$@"
 
 test: build lakes
-	ctest --test-dir build --parallel $(TEST_JOBS) --output-on-failure
-	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal
+	@# The last unit tests are a few long ones, so they all run beside the others.
+	ctest --test-dir build --parallel $$(( ($(TEST_JOBS) + 3) / 4 )) --output-on-failure >build/unit-tests.log & \
+	  $(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal; status=$$?; \
+	  wait $$! || status=1; cat build/unit-tests.log; exit $$status
 
 build-asan build-tsan: build-%: env
 	cmake --preset $* --log-level=WARNING

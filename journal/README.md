@@ -107,6 +107,7 @@ now.
 - [Testing on separate machines](fleet.md), and [with real chunks and real power loss](fleet-real-chunks.md)
 - [A day in the life of 4,000 hosts, on 1,000 machines](fleet-day.md)
 - [A market's day at three sites, and 4,000 hosts again](market-day.md)
+- [An independent record of losing a site](losing-a-site.md)
 - [Promises that had no test](untested-promises.md)
 - [A second reading of loosened tests and caveats](second-reading.md)
 - [ThreadSanitizer beside the engine](sanitizers.md)

@@ -103,4 +103,8 @@ changed: the time had gone into the publisher's uploads, and into committing at 
 - A command's first question may go to a silent origin, which costs 0.2 s. With a third silent, one in nine pays 0.6 s.
 - In that round of 15.2 s, one commit spent 14 s inside a healthy origin, and we don't know on what. One thing that can
   hold it is a question about copies to a lossy origin, which is given up only when that fails a ping.
+- A tester (a model) had 39 rounds of 16 s with the leader's site lossy. In 14, some publish at a sound site took 10 to 23 s, against a
+  median of 1.3. `/v1/commit` at a sound origin took 7 to 16 s and lost its race, while other origins committed. The publisher also sent
+  pages to the lossy site after it had been noticed, since its origins flap between up and down.
+- While a site with most of the origins is silent, the check of revocations at a command's start waits 5 s for half of them.
 - Pages, and files under 16 KiB, go straight to each owner, so a page can cross to a site twice.
