@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <utility>
 
 #include "duckdb/planner/expression/bound_case_expression.hpp"
@@ -206,7 +207,10 @@ class Orderer {
     return Column(LogicalType::BLOB, op.table_index, op.column_count++);
   }
 
+  // All references to a CTE share one column, or a chain of CTEs would double the work at each.
   ExpressionPtr OfReference(duck::LogicalCTERef& reference) {
+    if (const auto known = order_columns_.find(reference.cte_index); known != order_columns_.end())
+      return std::move(ColumnsOf(reference)[known->second]);
     duck::LogicalCTE* cte = nullptr;
     ForEachOperator(root_, [&](LogicalOperator& op) {
       if (op.type != Type::LOGICAL_MATERIALIZED_CTE) return;
@@ -215,6 +219,7 @@ class Orderer {
     });
     if (cte == nullptr) return ByValues(reference);  // It is recursive.
     const LogicalType type = AppendOrder(cte->children[0], std::identity());
+    order_columns_[reference.cte_index] = reference.chunk_types.size();
     ++cte->column_count;
     ForEachOperator(root_, [&](LogicalOperator& op) {
       if (op.type != Type::LOGICAL_CTE_REF) return;
@@ -258,6 +263,7 @@ class Orderer {
 
   duck::Binder& binder_;
   LogicalOperator& root_;
+  std::map<idx_t, size_t> order_columns_;  // By CTE.
 };
 
 }  // namespace

@@ -13,6 +13,7 @@ from harness.tier import (
     wait_settled,
 )
 from support.tier_table import SQL
+from support.tiers import start_all, wait_for_head
 
 
 def wait_for_word(cluster, header, sick):
@@ -67,15 +68,18 @@ def test_a_query_says_that_data_is_lost(make_tier):
     cluster.host.restart(follow=False)
     ticks.append()
     wait_settled(cluster)
-    last, *others = cluster.origins
-    last.kill()
-    for origin in others:
+    for origin in cluster.origins:
+        origin.stop()  # It would go on serving a file that it has open.
+    for origin in cluster.origins:
         blob_paths(origin, "*.file")[0].unlink()
+    start_all(cluster.origins)
+    wait_for_head(cluster, ticks.head)
+    last = cluster.origins[0]
+    last.kill()
     message = cluster.host.query(SQL)["message"]
     assert "the data is lost unless one of the 1 of 3" in message and last.address in message
     assert "network" not in message
 
-    blob_paths(last, "*.file")[0].unlink()
     last.start()
     wait_until(lambda: cluster.host.query(SQL)["reason"] == "not_here", "all to answer")
     assert "the data is lost: no origin has" in cluster.host.query(SQL)["message"]

@@ -113,6 +113,15 @@ def test_the_rows_that_a_full_join_adds_go_after_its_left_side(shared_cluster, l
     assert ask(shared_cluster.host, sql)[0].to_pylist() == list(range(7))
 
 
+def test_a_chain_of_ctes_that_are_each_read_twice_is_walked_once(shared_cluster):
+    steps = (
+        f"c{n + 1} AS MATERIALIZED (FROM c{n} WHERE k % 2 = 0 UNION ALL FROM c{n} WHERE k % 2 = 1)"
+        for n in range(12)
+    )
+    sql = f"WITH c0 AS MATERIALIZED (FROM range(6) r(k)), {', '.join(steps)} SELECT k FROM c12 ORDER BY row_number() OVER (ORDER BY k // 10)"
+    assert shared_cluster.host.rows(sql, "--timeout=120s") == [[0], [2], [4], [1], [3], [5]]
+
+
 def test_the_order_lasts_through_qualify_a_cte_and_a_limit(shared_cluster, trades):
     firsts = "FROM windowed QUALIFY row_number() OVER (PARTITION BY sym, ts) = 1"
     sql = f"WITH firsts AS ({firsts}) SELECT mark FROM firsts LIMIT 900"
