@@ -19,7 +19,9 @@ inline std::string UuidText(std::string_view bytes) {
 }
 
 inline bool IsUuidText(std::string_view text) {
-  return std::ranges::equal(text, kUuidShape, [](char have, char want) {
+  // A copy, or GCC may take its start from one file's literal and its end from another's.
+  constexpr std::string_view kShape = kUuidShape;
+  return std::ranges::equal(text, kShape, [](char have, char want) {
     return want == '-' ? have == want
                        : (have >= '0' && have <= '9') || (have >= 'a' && have <= 'f');
   });

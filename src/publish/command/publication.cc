@@ -290,7 +290,12 @@ Ask Publication::AsAsk() const {
   for (const StagedFile& file : change_.files) ask.files[file.entry.name] = file.published_id();
   // The outputs of a rewrite keep its inputs' names.
   if (change_.based_on) return ask;
-  ask.has_removed_name = [this, own = ask.files](const format::Root& root) -> Result<bool> {
+  auto own = ask.files;
+  for (const StagedFile& file : change_.files) {
+    // What is appended beside a removal takes no name that it removes.
+    if (file.intent.appends && !file.intent.replaces) own.erase(file.entry.name);
+  }
+  ask.has_removed_name = [this, own](const format::Root& root) -> Result<bool> {
     const auto keys = std::views::keys(change_.terms);
     const std::vector<std::string> terms(keys.begin(), keys.end());
     rules::PlaceComparer places(root.columns, change_.columns.rename);

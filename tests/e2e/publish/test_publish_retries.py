@@ -138,7 +138,7 @@ def test_a_late_retry_does_not_put_a_file_back_beside_its_correction(shared_clus
 
 
 @pytest.mark.parametrize("removal", ["d=1/", "d=1/a.parquet"])
-@pytest.mark.parametrize("since", ["d=9", "d=1"])
+@pytest.mark.parametrize("since", ["d=9", "d=1", "back"])
 def test_a_windows_retry_counts_unless_its_old_day_has_come_back(
     shared_cluster, tmp_path, removal, since
 ):
@@ -148,9 +148,12 @@ def test_a_windows_retry_counts_unless_its_old_day_has_come_back(
     write(lake / "d=3/a.parquet", x=[3])
     step = ["publish", table, lake, "--append", "--remove", removal]
     lose_token(cluster, *step)
-    cluster.publish(table, write(tmp_path / "other" / since / "a.parquet", x=[9]).parents[1])
+    if since == "back":  # The very file comes back.
+        cluster.publish(table, lake / "d=1/a.parquet", "--base", lake)
+    else:
+        cluster.publish(table, write(tmp_path / "other" / since / "a.parquet", x=[9]).parents[1])
     if since == "d=9":
         assert number_of(repeated(cluster, *step)) == 2
     else:
         assert "[retry_undone]" in refusal(cluster, *step)
-    assert values(cluster, table) == [2, 3, 9]
+    assert values(cluster, table) == ([1, 2, 3] if since == "back" else [2, 3, 9])
