@@ -30,7 +30,8 @@ my id, or an open one of my command? `publish/head/run.h` is all of that, for ev
   command's files. One shortcut rests on the log: after nothing but appends and compactions, a command that names what it changes is a retry. Without
   it, a swap of two columns' names would be in doubt, since it can always be made again. Both rules first missed that an append can bring
   a removed name back: the next `--remove` then printed the old token and left the rows. Neither holds now while the table has such a file
-  with other bytes than the command's own. That test also lets a folder's removal use the shortcut.
+  that the interrupted run's version lacked. We first compared with the command's own files instead, and needed a further case for each of three
+  finds, since a folder's job gives files that it leaves out. That test also lets a folder's removal use the shortcut.
 - **A run without an id that changed nothing leaves no receipt.** It can't be told from one that was killed before it arrived, so its retry is simply its
   first run.
 

@@ -49,13 +49,34 @@ bool IsRefusal(const Error& error) {
          error.code == Code::kNotFound || error.code == Code::kStale;
 }
 
+// Whether a name or folder that the command removes has a file which the `earlier` run did not
+// leave there. If its version has expired, any that was written since may be one.
+Result<bool> HasRemovedNameAgain(const Ask& ask, const Snapshot& head,
+                                 const net::Version& earlier) {
+  if (!ask.removed_names) return false;
+  Table& table = ask.part.table;
+  LACUNA_ASSIGN(const std::set<std::string> removed, ask.removed_names(head.root));
+  const std::vector<std::string> names(removed.begin(), removed.end());
+  LACUNA_ASSIGN(const auto now, format::FindFiles(head.root.tree, table, names));
+  std::vector<std::optional<format::NamedFile>> then(names.size());
+  if (!earlier.expired) {
+    LACUNA_ASSIGN(const Snapshot left, table.Open(earlier));
+    LACUNA_ASSIGN(then, format::FindFiles(left.root.tree, table, names));
+  }
+  for (size_t i = 0; i < names.size(); ++i) {
+    if (!now[i] || (then[i] && then[i]->id == now[i]->id)) continue;
+    if (!earlier.expired || now[i]->entry.written_at > earlier.token.number) return true;
+  }
+  return false;
+}
+
 // Whether the command, taken as a new one, would find nothing left to do. It may be refused for
 // that, as when a file that it removes is gone.
-Result<bool> IsDone(const Ask& ask, const Snapshot& head) {
+Result<bool> IsDone(const Ask& ask, const Snapshot& head, const net::Version& earlier) {
   const Result<std::optional<Draft>> again = ask.part.drafter(head);
   if (again.ok()) return !again->has_value();
   if (!IsRefusal(again.error())) return again.error();
-  LACUNA_ASSIGN(const bool would_remove, ask.has_removed_name(head.root));
+  LACUNA_ASSIGN(const bool would_remove, HasRemovedNameAgain(ask, head, earlier));
   if (would_remove) return false;
   const auto keys = std::views::keys(ask.files);
   const std::vector<std::string> names(keys.begin(), keys.end());
@@ -65,20 +86,21 @@ Result<bool> IsDone(const Ask& ask, const Snapshot& head) {
   });
 }
 
-// Whether a run without an id can only be the retry of the one that made version `number`.
-Result<bool> IsPlainRetry(const Ask& ask, const Snapshot& head, uint64_t number) {
+// Whether a run without an id can only be the retry of the one that made that version.
+Result<bool> IsPlainRetry(const Ask& ask, const Snapshot& head, const net::Version& earlier) {
+  const uint64_t number = earlier.token.number;
   const Since too_much = ask.reaches_later_rows ? Since::kAppends : Since::kOtherCommits;
   LACUNA_ASSIGN(const Since since, CommitsSince(ask.part.table, number, head.version, too_much));
   if (since == Since::kUpkeep) return true;
-  if (since >= too_much) return IsDone(ask, head);
-  LACUNA_ASSIGN(const bool was_appended_again, ask.has_removed_name(head.root));
-  return was_appended_again ? IsDone(ask, head) : true;
+  if (since >= too_much) return IsDone(ask, head, earlier);
+  LACUNA_ASSIGN(const bool was_appended_again, HasRemovedNameAgain(ask, head, earlier));
+  return was_appended_again ? IsDone(ask, head, earlier) : true;
 }
 
 Result<bool> IsSameRequest(const Ask& ask, const Snapshot& head, const net::Receipt& earlier,
                            const net::Version& version) {
   // Commits of 0.2.0 have no record of their request.
-  if (earlier.request.empty() && !ask.crosses_drops) return IsDone(ask, head);
+  if (earlier.request.empty() && !ask.crosses_drops) return IsDone(ask, head, version);
   if (earlier.request != ask.request) return false;
   if (!ask.keeps_encoding || version.expired) return true;
   LACUNA_ASSIGN(const Snapshot then, ask.part.table.Open(version));
@@ -93,7 +115,7 @@ Result<Outcome> Repeat(const Ask& ask, const Run& run, const Snapshot& head,
     LACUNA_ASSIGN(const bool is_same, IsSameRequest(ask, head, earlier, version));
     if (!is_same) return IdInUse(table, earlier);
   } else {
-    LACUNA_ASSIGN(const bool is_retry, IsPlainRetry(ask, head, earlier.number));
+    LACUNA_ASSIGN(const bool is_retry, IsPlainRetry(ask, head, version));
     if (!is_retry)
       return RetryInDoubt(earlier, std::format("made {}@{}", table.name(), earlier.number));
   }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -31,8 +32,8 @@ struct Ask {
   // Whether it would also take out rows that were appended after it, if it were made again,
   // other than by the names below.
   bool reaches_later_rows = false;
-  // Whether that version has a file, other than its own, under a name or folder that it removes.
-  std::function<Result<bool>(const format::Root&)> has_removed_name = [](auto&) { return false; };
+  // The names that its removals stand for in that version. Optional.
+  std::function<Result<std::set<std::string>>(const format::Root&)> removed_names;
   // Whether its run may have been in an earlier table of this name, whose drop was undone.
   bool crosses_drops = false;
 };

@@ -290,23 +290,11 @@ Ask Publication::AsAsk() const {
   for (const StagedFile& file : change_.files) ask.files[file.entry.name] = file.published_id();
   // The outputs of a rewrite keep its inputs' names.
   if (change_.based_on) return ask;
-  auto own = ask.files;
-  for (const StagedFile& file : change_.files) {
-    // What is appended beside a removal takes no name that it removes.
-    if (file.intent.appends && !file.intent.replaces) own.erase(file.entry.name);
-  }
-  ask.has_removed_name = [this, own](const format::Root& root) -> Result<bool> {
+  ask.removed_names = [this](const format::Root& root) {
     const auto keys = std::views::keys(change_.terms);
     const std::vector<std::string> terms(keys.begin(), keys.end());
     rules::PlaceComparer places(root.columns, change_.columns.rename);
-    LACUNA_ASSIGN(const auto expanded, ExpandRemovals(root.tree, table_, root, places, terms, {}));
-    const std::vector<std::string> names(expanded.begin(), expanded.end());
-    LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, table_, names));
-    for (size_t i = 0; i < names.size(); ++i) {
-      const auto ours = own.find(names[i]);
-      if (found[i] && (ours == own.end() || ours->second != found[i]->id)) return true;
-    }
-    return false;
+    return ExpandRemovals(root.tree, table_, root, places, terms, {});
   };
   return ask;
 }

@@ -139,14 +139,19 @@ def test_a_late_retry_does_not_put_a_file_back_beside_its_correction(shared_clus
 
 @pytest.mark.parametrize("removal", ["d=1/", "d=1/a.parquet"])
 @pytest.mark.parametrize("since", ["d=9", "d=1", "back"])
+@pytest.mark.parametrize("flag", ["--append", "--replace=d=2/a.parquet"])
 def test_a_windows_retry_counts_unless_its_old_day_has_come_back(
-    shared_cluster, tmp_path, removal, since
+    shared_cluster, tmp_path, removal, since, flag
 ):
-    cluster, table, lake = shared_cluster, f"window{len(removal)}{since[-1]}", tmp_path / "lake"
+    cluster, table, lake = (
+        shared_cluster,
+        f"window{len(flag)}_{len(removal)}{since[-1]}",
+        tmp_path / "lake",
+    )
     write(lake / "d=1/a.parquet", x=[1]), write(lake / "d=2/a.parquet", x=[2])
     cluster.publish(table, lake)
     write(lake / "d=3/a.parquet", x=[3])
-    step = ["publish", table, lake, "--append", "--remove", removal]
+    step = ["publish", table, lake, flag, "--remove", removal]
     lose_token(cluster, *step)
     if since == "back":  # The very file comes back.
         cluster.publish(table, lake / "d=1/a.parquet", "--base", lake)
