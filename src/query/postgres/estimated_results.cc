@@ -129,7 +129,8 @@ class Tracer {
                                                 "floor",      "round", "trunc"};
     const bool passes_on = !kEnds.contains(name) && duck::TypeVisitor::Contains(type, keeps_digits);
     const Kind plain = type.IsFloating() ? Kind::kFloat : Kind::kOther;
-    if (IsOfFloatsOnly(name)) return plain;
+    // The binder makes no REAL of a NUMERIC.
+    if (IsOfFloatsOnly(name) || type == duck::LogicalType::FLOAT) return plain;
     if (passes_on && (name == kLongLiteral || MakesEstimate(name))) return Kind::kEstimate;
     if (form == ExpressionClass::BOUND_COLUMN_REF) {
       const auto& column = expression.Cast<duck::BoundColumnRefExpression>();

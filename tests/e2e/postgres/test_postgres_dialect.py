@@ -263,6 +263,7 @@ def test_the_neighbours_of_what_is_refused_are_answered_alike(pair, sql):
         "max(coalesce(id::float8, 0) * sqrt(2.0))",
         "regr_slope(ln(id + 0.5), id)",
         "max(sin(sqrt(2.0)))",
+        "max(sqrt(2.0) * id::real)",
         pytest.param(f"max({' + '.join(['0.5 * id::float8'] * 60)} + sqrt(2.0))", id="60 terms"),
         "percentile_cont(0.5) WITHIN GROUP (ORDER BY sqrt(id + 0.5))",
     ],
