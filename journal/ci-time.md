@@ -98,3 +98,30 @@ doubled a count of bytes or let a sync slip past its relay. One saw partials bei
 when a younger fill had a try under way before an older one was queued.
 
 The fixes for 0.3.0 brought many tests. At 3c4d17b8 the whole script took 53 minutes in a new clone with an empty cache.
+
+## At 4,600 end-to-end tests
+
+CI took 60 minutes, and two of five runs failed for one test that fails only now and then. The aim is now 25 minutes with a warm
+compiler cache, and 45 with an empty one. A profile of each test's wall and processor time, taken beside other work, showed that tests
+wait for about 60% of their time, and that no few are the cost: the 32 longest were an eighth of the sum.
+
+| Option | Result |
+|---|---|
+| **Each sanitizer takes the tests that suit it** | ASan runs 1,650 tests of parsers, formats and buffers, for 4,500 processor seconds. TSan runs 970 of concurrency and faults. Each had run 4,443. `make test-matrix` still does that. |
+| **ccache keeps clang-tidy's results** | A stand-in compiler runs clang-tidy and writes the list of headers, so the key is the content of the file and of all that it includes. One small file went from 0.9 s to 0.07, and a fault in a header was still found. A fresh clone had paid 5,000 processor seconds. Flags are not in the key, as they were not in the stamps. |
+| **As many tests at once as cores**, in place of half as many | The release tests are 7,000 processor seconds, so 220 s is their floor on 32 cores |
+| **The unit tests run beside the others** | They ended with 45 s of a few long ones |
+| **One test for all links**, in place of 563 | Little time, but the count of tests now says something |
+| Keeping the built engine by a hash of its patches | Not taken. ccache has its objects by content already, and a warm `make build lakes` takes 104 s in all. |
+| Sharing clusters in the 1,162 tests that start their own | Not done yet. The simplest of those tests cost about 0.9 processor seconds each, so we expect under a tenth of the release run. Most name their table `t`, and many inject faults. |
+
+With an empty cache, the engine and the release build took 343 s and 8,000 processor seconds, and the ASan build 9,750.
+
+A change to `base/reason_list.h` compiles everything again in all three builds, and lints it again. Add reasons in batches.
+
+Running only some tests under ASan still found a real fault. `IsUuidText` compared with an `inline constexpr string_view`, and GCC took
+its start from one file's copy of the literal and its end from another's. The linker merges equal literals in a release build, and under
+ASan it does not. It showed only after a move of files had changed the order of linking.
+
+One host of 4,000 tests died within a second of its start, with nothing in its log or the kernel's. Other work shared that machine, where
+process ids come round within seconds, so we suspect a signal to a stale id. It has not been seen again, and is not explained.
