@@ -35,7 +35,6 @@
 namespace lacuna::publish {
 namespace {
 
-using format::Column;
 using format::FileEntry;
 
 constexpr std::string_view kUnfinishedFolder = ".lacuna-export";

@@ -108,9 +108,10 @@ class Tracer {
     return KindOf(expression) == Kind::kEstimate;
   }
 
-  static const duck::Expression& Uncast(const duck::Expression& value) {
-    if (value.GetExpressionClass() != ExpressionClass::BOUND_CAST) return value;
-    return Uncast(*value.Cast<duck::BoundCastExpression>().child);
+  static bool IsFloatingBeforeCasts(const duck::Expression& value) {
+    if (value.GetExpressionClass() != ExpressionClass::BOUND_CAST)
+      return value.return_type.IsFloating();
+    return IsFloatingBeforeCasts(*value.Cast<duck::BoundCastExpression>().child);
   }
 
   // kFloat is a float to PostgreSQL too: one that was given, or is made without an estimate.
@@ -140,7 +141,7 @@ class Tracer {
     bool has_doubles = false;
     for (const duck::Expression* part : SourcesOf(expression)) {
       parts.insert(KindOf(*part));
-      has_doubles = has_doubles || Uncast(*part).return_type.IsFloating();
+      has_doubles = has_doubles || IsFloatingBeforeCasts(*part);
     }
     // To PostgreSQL too, a NUMERIC that meets a float is one.
     if (type.IsFloating() && parts.contains(Kind::kFloat)) return Kind::kFloat;
