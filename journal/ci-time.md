@@ -125,3 +125,18 @@ ASan it does not. It showed only after a move of files had changed the order of 
 
 One host of 4,000 tests died within a second of its start, with nothing in its log or the kernel's. Other work shared that machine, where
 process ids come round within seconds, so we suspect a signal to a stale id. It has not been seen again, and is not explained.
+
+A run from a new clone of `0c2be576`, with a warm cache and nothing beside it, took 21 minutes 26 seconds. The whole script has not been
+timed with an empty cache.
+
+| Step | Seconds | Processor-seconds |
+|---|--:|--:|
+| The tool environment and the release build | 81 | 150 |
+| The release tests | 408 | 7,400 |
+| Beside them: the other builds and the linters | 346 | 2,100 |
+| The ASan tests | 301 | 5,000 |
+| The TSan tests | 461 | 8,500 |
+| Fuzzing | 32 | 700 |
+
+In that run a fuzzer found a floor's file whose sequence wrapped round, which the new loop in `Floor::Release` saved again for ever. Such a
+file now counts as damaged.

@@ -131,6 +131,8 @@ Status Floor::Load(IfAbsent if_absent) {
   const MutexLock saving(save_mutex_);
   LACUNA_ASSIGN(const std::optional<TwinFile::Contents> contents, file_.Load());
   std::optional<State> stored = contents ? Decode(*contents) : std::nullopt;
+  // No host gets so far, and a lease that wrapped round would be saved again for ever.
+  if (stored && stored->sequence_end > UINT64_MAX / 2) stored.reset();
   if (!stored && if_absent == IfAbsent::kCreate && !file_.WasSaved()) return Save();
   MutexLock lock(mutex_);
   if (!stored) {

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "base/bytes.h"
 #include "base/result_testing.h"
 #include "base/scratch_testing.h"
 
@@ -41,6 +42,23 @@ TEST_F(FloorTest, FloorAndSequenceOnlyRise) {
   Restart();
   EXPECT_EQ(Release({At("a", 4)}).error().reason, Reason::kOvertaken);
   EXPECT_GT(Release({At("a", 5)}).value(), second);
+}
+
+TEST_F(FloorTest, SequenceThatWouldWrapRoundIsDamage) {
+  ByteWriter body;
+  body.U64(1);  // The generation.
+  body.U64(UINT64_MAX - 1);
+  body.Varint(0);
+  ByteWriter file;
+  file.Raw("LCNFLOOR");
+  file.U32(1);
+  file.String(body.view());
+  file.Hash(Sha256(file.view()));
+  for (const char* copy : {"floor.a", "floor.b"}) {
+    ASSERT_OK(PosixFileSystem().WriteFile(scratch_.path() / copy, file.view()));
+  }
+  Restart();
+  EXPECT_EQ(Release({At("a", 1)}).error().reason, Reason::kFloorDamaged);
 }
 
 TEST_F(FloorTest, SequenceRisesPastItsBlock) {
