@@ -3,6 +3,7 @@
 import re
 
 import duckdb
+import numpy as np
 import pyarrow as pa
 
 from bench.ticks import same_rows
@@ -10,8 +11,10 @@ from bench.ticks import same_rows
 LIMITED = re.compile(
     r"(?P<body>.*?)(?: ORDER BY (?P<order>.*))? LIMIT (?P<limit>\d+)(?: OFFSET (?P<offset>\d+))?;?"
 )
+# Such rows have just one right order.
+REPLAY = re.compile(r"ORDER BY (sym, )?ts$")
 # A larger answer is first compared without making Python objects of it.
-LISTED_ROWS_MAX = 100_000
+LISTED_ROWS_MAX = 10_000
 Row = tuple[object, ...]
 
 
@@ -39,15 +42,25 @@ def _rows(table: pa.Table) -> list[Row]:
     return list(zip(*(column.to_pylist() for column in _sorted(table).columns), strict=True))
 
 
-def _same_numbers(got: pa.Table, expected: pa.Table) -> bool:
-    pairs = zip(_sorted(got).columns, _sorted(expected).columns, strict=True)
-    return all(one.cast(other.type).equals(other) for one, other in pairs)
+def _same_column(got: pa.ChunkedArray, expected: pa.ChunkedArray) -> bool:
+    if not pa.types.is_floating(expected.type):
+        return bool(got.cast(expected.type).equals(expected))
+    close = np.allclose(got.to_numpy(), expected.to_numpy(), 1e-9, 1e-6, equal_nan=True)
+    return close and got.is_null().equals(expected.is_null())
+
+
+def _same_columns(got: pa.Table, expected: pa.Table) -> bool:
+    pairs = zip(got.columns, expected.columns, strict=True)
+    return len(got) == len(expected) and all(_same_column(*pair) for pair in pairs)
 
 
 def check(sql: str, got: pa.Table, expected: pa.Table, rival: duckdb.DuckDBPyConnection) -> None:
     """Where a LIMIT cuts through a tie, any of the rows that tie will do."""
+    if REPLAY.search(sql):
+        assert _same_columns(_plain(got), _plain(expected)), f"wrong rows or order for {sql}"
+        return
     if len(expected) > LISTED_ROWS_MAX and (
-        _plain(got).equals(_plain(expected)) or _same_numbers(got, expected)
+        _plain(got).equals(_plain(expected)) or _same_columns(_sorted(got), _sorted(expected))
     ):
         return
     rows = _rows(got)

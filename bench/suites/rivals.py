@@ -1,4 +1,4 @@
-"""The newest DuckDB and Polars' streaming engine, each in a process of its own."""
+"""The newest DuckDB and Polars, each in a process of its own."""
 
 import json
 import subprocess
@@ -18,19 +18,19 @@ class Rival:
         self.name = self._replies.readline().strip()
 
     def seconds(self, name: str, batch: list[str], keep: Path | None = None) -> float:
-        """Polars goes by the name, and DuckDB by the SQL."""
+        """Infinite if it has no way to answer. Give `keep` the first time that a job is asked."""
         request = {"name": name, "batch": batch, "keep": keep and str(keep)}
         print(json.dumps(request), file=self._requests, flush=True)
         return float(self._replies.readline())
 
 
 @contextmanager
-def open_rival(engine: str, threads: int, tables: Path) -> Iterator[Rival]:
+def open_rival(engine: str, threads: int, tables: Path, suite: str) -> Iterator[Rival]:
     python = Path(sys.executable)
     if engine == "duckdb":
         description = Path(__file__).with_name("duckdb-environment.yml")
         python = environment(ROOT / ".conda-duckdb", description) / "bin/python"
     argv = [str(python), "-m", "bench.suites.rival_process", engine, str(threads), str(tables)]
     pipe = subprocess.PIPE
-    with subprocess.Popen(argv, stdin=pipe, stdout=pipe, text=True, cwd=ROOT) as process:
+    with subprocess.Popen([*argv, suite], stdin=pipe, stdout=pipe, text=True, cwd=ROOT) as process:
         yield Rival(process)
