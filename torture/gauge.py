@@ -34,15 +34,17 @@ def main(records: str, machine: str, disk: str) -> None:
     recorder = Recorder(Path(records), "gauge")
     parent = os.getppid()
     descriptor = os.open(Path(disk, "gauge"), os.O_WRONLY | os.O_CREAT)
+    now = time.time()
     while os.getppid() == parent:
-        due = time.time() + PERIOD_S
+        due = now + PERIOD_S
         time.sleep(PERIOD_S)
         until = time.process_time() + WORK_S
         while time.process_time() < until:
             pass
         os.pwrite(descriptor, b"x", 0)
         os.fsync(descriptor)
-        if time.time() - due > STALL_S:
+        now = time.time()  # It also starts the next round, so no stall falls between two.
+        if now - due > STALL_S:
             recorder.write("stall", machine=machine, began=due)
 
 
