@@ -71,7 +71,23 @@ class Placing {
     if (is_of_several && own != leavers.end() &&
         (last == nullptr || last->partition != comer.partition))
       return InPlaceOf(own - leavers.begin());
-    return last != nullptr ? previous.value() : StartOfRun(i);
+    if (last == nullptr) return StartOfRun(i);
+    return previous.value().kind == Kind::kEnd ? AsGrown(comer) : previous.value();
+  }
+
+  // A file that has grown from a replaced one spans all of that, on every clock.
+  Position AsGrown(const Comer& comer) const {
+    const auto is_spanned = [&](const Leaver& leaver) {
+      const auto spans = [](const std::optional<Span>& own, const std::optional<Span>& old) {
+        return !old || (own && own->min <= old->min && old->max <= own->max);
+      };
+      return leaver.term && given_.terms[*leaver.term].replaces &&
+             leaver.partition == comer.partition &&
+             std::ranges::any_of(leaver.spans, [](const auto& span) { return span.has_value(); }) &&
+             std::ranges::equal(comer.spans, leaver.spans, spans);
+    };
+    const auto found = std::ranges::find_if(given_.leavers, is_spanned);
+    return found == given_.leavers.end() ? Position() : InPlaceOf(found - given_.leavers.begin());
   }
 
   bool IsGap(const Leaver& leaver) const {
@@ -89,7 +105,7 @@ class Placing {
           std::min(starts_.at(*term), is_alone ? FirstGap().value_or(SIZE_MAX) : SIZE_MAX));
     }
     const std::optional<size_t> gap = FirstGap();
-    if (!gap) return {};
+    if (!gap) return AsGrown(comers[first]);
     filled_.insert(given_.leavers[*gap].term);
     return InPlaceOf(*gap);
   }

@@ -149,6 +149,16 @@ def test_a_job_replaces_its_open_file_at_every_run(cluster, table, tmp_path, com
     run(-1, 1, 2, 3)
 
 
+def test_a_grown_and_closed_file_keeps_its_place_wherever_it_is_listed(cluster, table, tmp_path):
+    for name, x in {"h1": [1], "late": [2], "open": [3, 4]}.items():
+        write(tmp_path / f"{name}.parquet", x=x)
+    cluster.publish(table, tmp_path)
+    for name, x in {"h0": [0], "h2": [3, 4, 5], "open": [6]}.items():
+        write(tmp_path / f"{name}.parquet", x=x)
+    cluster.publish(table, tmp_path, "--replace=open.parquet")
+    assert in_order(cluster, table) == [1, 2, 3, 4, 5, 6, 0]
+
+
 def test_a_copy_of_corrected_bytes_is_asked_about(cluster, table, lake):
     shutil.copy(lake / "day=03/a.parquet", lake / "day=03/a.old.parquet")
     write(lake / "day=03/a.parquet", x=[33])
