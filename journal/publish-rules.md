@@ -63,12 +63,19 @@ Bounds also make two refusals, and neither changes a row. A named input of a rew
 note, if the outputs don't cover it, since a bare `--remove --based-on` may have been a window. And `--remove FOLDER/` is
 refused if a file without that folder in its name may have its values.
 
+A third was dropped, and that was a mistake. A merged file that 0.2.0's export wrote again lists no parts, and 0.3.0 searched it
+for a new file's least and greatest values. Without the search, its originals went in a second time with exit code 0. Refusing
+every file within its bounds would have been 100 lines shorter, but in a table without times that is nearly every file, for
+good. So the search is back, in `publish/record/untold.cc`, as one more source of the fact `kUnsure`. The rules did not change.
+
+With `--replace`, a file that had grown and been closed under another name kept its place only if it was listed next to the open
+one. A late file between the two sent it to the end, after newer rows. Ignoring the files between would have put half of all new
+files with random names into the middle of the table. Such a file spans the replaced one on every clock, and that now places it.
+
 ## What was given up
 
 - Which output of a rewrite has which input's rows was found from bounds. Each input now stands for all outputs, so one
   comes back by name only when all are gone, or with `--replace` for those that stay.
-- A merged file that 0.2.0's export wrote again lists no parts. 0.3.0 searched it for a new file's least and greatest
-  values. Nothing recorded ties the two, so they now count as different data.
 - A table that replaced itself with its own export, after a deletion or a rewrite, refuses the exported files of its first
   folder. They look like a source that has rolled back.
 - `sym=A/raw/day=5` and `env=prod/lake/day=5` are the same path to a program. The folder above gives no column, with a note,

@@ -6,9 +6,11 @@
 #include <tuple>
 #include <unordered_map>
 
+#include "publish/merge/deletion.h"
 #include "publish/record/exported_files.h"
 #include "publish/record/extent.h"
 #include "publish/record/namesakes.h"
+#include "publish/record/untold.h"
 
 namespace lacuna::publish {
 namespace {
@@ -72,6 +74,8 @@ class Gatherer {
       facts_.command.files.push_back(file);
       facts_.files.push_back(std::move(more));
     }
+    if (change.operation != kSyncOperation && !change.is_of_one_file && !facts_.command.deletes)
+      LACUNA_TRY(AddUntoldHolders(change.remover));
     return std::move(facts_);
   }
 
@@ -211,6 +215,26 @@ class Gatherer {
     if (heirs.files.empty()) return {};
     file.name = Name::kReserved;
     more.twin.successor = heirs.files.front().name;
+    return {};
+  }
+
+  Status AddUntoldHolders(const RowRemover* rows) {
+    std::vector<const StagedFile*> news;
+    for (size_t i = 0; i < facts_.files.size(); ++i) {
+      const rules::File& file = facts_.command.files[i];
+      if (file.fate == Fate::kNew && file.name == Name::kFree && !file.intent.rewrites &&
+          !file.intent.doubles)
+        news.push_back(facts_.files[i].file);
+    }
+    const RowFinder has_row =
+        rows == nullptr ? RowFinder() : std::bind_front(&RowRemover::HasRow, rows);
+    LACUNA_ASSIGN(const auto holders, FindUntoldHolders(table_, root_, contents_, news, has_row));
+    for (size_t i = 0; i < facts_.files.size(); ++i) {
+      const auto holder = holders.find(facts_.files[i].file);
+      if (holder == holders.end()) continue;
+      facts_.command.files[i].fate = Fate::kUnsure;
+      facts_.files[i].twin = {Fate::kUnsure, holder->second};
+    }
     return {};
   }
 

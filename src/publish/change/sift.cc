@@ -7,6 +7,7 @@
 #include "publish/change/verdicts.h"
 #include "publish/record/earlier_exports.h"
 #include "publish/record/exported_files.h"
+#include "publish/record/untold.h"
 #include "rules/judge.h"
 #include "rules/record/contents.h"
 
@@ -151,6 +152,7 @@ Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change&
     if (removal.id && removal.emptied) contents.MarkEmptied({removal.name, *removal.id});
   }
   LACUNA_TRY(Record(change, root.number, facts, verdicts, inputs, contents));
+  LACUNA_TRY(NoteUntold(arrivals.files, contents));
   arrivals.index_notes = contents.Notes();
   return arrivals;
 }

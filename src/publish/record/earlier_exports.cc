@@ -41,8 +41,9 @@ std::vector<Part> PartsWithin(const rules::Published& file, const format::NamedF
 }
 
 Status LinkEarlierExports(Table& table, const format::Root& root, rules::Contents& contents) {
-  LACUNA_ASSIGN(const bool begins, contents.BeginLinkingExports());
-  if (!begins) return {};
+  LACUNA_ASSIGN(const auto noted, contents.Untold());
+  if (noted) return {};
+  std::vector<rules::Published> untold;
   LACUNA_ASSIGN(const std::vector<rules::Published> merged, ListMergedElsewhere(table, root.tree));
   for (const rules::Published& file : merged) {
     LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, table, {&file.name, 1}));
@@ -54,6 +55,7 @@ Status LinkEarlierExports(Table& table, const format::Root& root, rules::Content
     if (published.fate == rules::Fate::kNew) continue;
     LACUNA_ASSIGN(const auto footers, table.Footers({&holder->entry, 1}));
     const std::vector<Part> parts = PartsWithin(file, *holder, *footers.front());
+    if (parts.empty()) untold.push_back(file);
     Provenance ancestors;
     for (const Part& part : parts) ancestors.push_back({part.name, part.id, Ancestor::Role::kPart});
     const std::string above = FoldersAboveExport(file.name, ancestors);
@@ -66,6 +68,7 @@ Status LinkEarlierExports(Table& table, const format::Root& root, rules::Content
       LACUNA_TRY(contents.Adopt(own, {file}, ""));
     }
   }
+  contents.SetUntold(untold);
   return {};
 }
 

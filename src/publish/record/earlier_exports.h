@@ -17,8 +17,8 @@ Result<std::vector<rules::Published>> ListMergedElsewhere(Table& table, const fo
 std::vector<Part> PartsWithin(const rules::Published& file, const format::NamedFile& holder,
                               const format::Footer& footer);
 
-// Links the parts that such files list. It reads the whole name index, unless an earlier commit has
-// done this.
+// Links the parts that such files list, and notes those that list none (untold.h). It reads the
+// whole name index, unless an earlier commit has done this.
 Status LinkEarlierExports(Table& table, const format::Root& root, rules::Contents& contents);
 
 }  // namespace lacuna::publish

@@ -17,8 +17,9 @@ namespace {
 const char* const kIndexedKey = "indexed";
 // Its value if the tree then had files, which an earlier release must have added.
 const char* const kIndexedLate = "late";
-// Present once the parts of merged files that 0.2.0 took from exports have their notes.
-const char* const kLinkedKey = "untold";
+// Present once the parts of merged files that 0.2.0 took from exports have their notes. It lists
+// those that have no parts.
+const char* const kUntoldKey = "untold";
 // A note can't be taken out, so this stands for the list of a file that is back as itself.
 const char* const kNoSuccessors = "-";
 const char* const kEmptied = "x";
@@ -378,10 +379,15 @@ void Contents::Replace(std::span<const Published> inputs, std::span<const Publis
   }
 }
 
-Result<bool> Contents::BeginLinkingExports() {
-  LACUNA_ASSIGN(const std::string linked, Note(kLinkedKey));
-  if (linked.empty()) notes_[kLinkedKey] = kNoSuccessors;
-  return linked.empty();
+Result<std::optional<std::vector<Published>>> Contents::Untold() {
+  LACUNA_ASSIGN(const std::string list_key, Note(kUntoldKey));
+  if (list_key.empty()) return std::nullopt;
+  LACUNA_ASSIGN(std::vector<Published> files, SuccessorsIn(list_key));
+  return std::optional(std::move(files));
+}
+
+void Contents::SetUntold(std::span<const Published> files) {
+  notes_[kUntoldKey] = files.empty() ? kNoSuccessors : NoteList(files);
 }
 
 Result<std::string> Contents::FamilyOf(const Published& file) { return Note(FamilyKey(file)); }

@@ -97,8 +97,9 @@ class Contents {
 
   // Of every file that the version has or remembers. Reads the whole name index.
   Result<std::map<Published, Descent>> Descents();
-  // True only once for a table: see earlier_exports.h.
-  Result<bool> BeginLinkingExports();
+  // The merged files that list no parts. Absent until they have been looked for.
+  Result<std::optional<std::vector<Published>>> Untold();
+  void SetUntold(std::span<const Published> files);
   // What Adopt() was last given for the file.
   Result<std::string> FamilyOf(const Published& file);
 

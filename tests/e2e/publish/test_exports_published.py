@@ -196,6 +196,7 @@ def test_tables_that_an_earlier_release_made_from_exports_know_the_merged_files(
         cluster.publish("anew", lake / "untold_export")
         later = write_hour(lake, "untold", 3)
         for table in ("untold", "anew"):
+            assert "rows_in_doubt" in refusal(cluster, "publish", table, lake / "untold")
             cluster.publish(table, later, "--base", lake / "untold")
             assert values(cluster, table)[::2] == [1, 2, 3]
 
