@@ -27,6 +27,7 @@ add_library(duckdb SHARED IMPORTED)
 set_target_properties(duckdb PROPERTIES IMPORTED_LOCATION ${LACUNA_ENV}/lib/libduckdb.so)
 target_include_directories(duckdb INTERFACE
   ${duckdb_source}/src/include
+  ${duckdb_source}/extension/core_functions/include
   ${duckdb_source}/extension/icu/include
   ${duckdb_source}/extension/parquet/include
   ${duckdb_source}/third_party/concurrentqueue
