@@ -288,11 +288,26 @@ Result<std::vector<Record>> Ledger::Staged(const std::string& table, uint64_t fi
   return records;
 }
 
+void Ledger::NoteChangeLocked(const std::string& name) {
+  const uint64_t change = ++changes_;
+  last_changes_.erase(std::exchange(tables_[name].last_change, change));
+  last_changes_.emplace(change, name);
+}
+
+std::vector<std::string> Ledger::ChangedSince(uint64_t changes) const {
+  std::vector<std::string> tables;
+  const MutexLock lock(mutex_);
+  for (auto each = last_changes_.upper_bound(changes); each != last_changes_.end(); ++each) {
+    tables.push_back(each->second);
+  }
+  return tables;
+}
+
 void Ledger::SetStateLocked(const std::string& name, TableState state) {
   Table& table = tables_[name];
   const TableState& old = *table.state;
   if (state.root != old.root || state.retention != old.retention || state.rivals != old.rivals) {
-    ++changes_;
+    NoteChangeLocked(name);
   }
   conflicts_.erase(name);
   if (!state.rivals.empty()) conflicts_.insert(name);
@@ -334,10 +349,9 @@ void Ledger::Apply(Update update) {
   for (auto& [name, state] : summary.tables) SetStateLocked(name, std::move(state));
   for (auto& [name, tag] : summary.tags) SetTagLocked(name, std::move(tag));
   for (const auto& [name, lack] : update.lacks) {
-    lacking_.erase(name);
-    if (!lack) continue;
-    tables_.try_emplace(name);
-    lacking_.emplace(name, lack);
+    const bool lacked = lacking_.erase(name) > 0;
+    if (lacked != (lack != nullptr)) NoteChangeLocked(name);
+    if (lack) lacking_.emplace(name, lack);
   }
   if (!roster_.Covers(summary.roster)) {
     roster_.Merge(summary.roster);

@@ -101,8 +101,10 @@ class Ledger {
   uint64_t fingerprint() const;
   // Whether it has ever copied the whole catalog. An empty ledger that has not proves nothing.
   bool whole() const { return whole_; }
-  // Rises with each change to a head, a retention or the roster.
+  // Rises with each change to the roster, or to a table's head, retention, rivals or lack.
   uint64_t changes() const { return changes_; }
+  // The tables that have had such a change since changes() was `changes`.
+  std::vector<std::string> ChangedSince(uint64_t changes) const;
 
   // Writes records beyond the head to disk, where they mean nothing until a head reaches them.
   Status Stage(const std::string& table, const std::vector<Record>& records);
@@ -138,6 +140,7 @@ class Ledger {
     std::deque<Record> recent;  // They end at the head. All earlier ones are on disk.
     uint64_t flushed_through = 0;
     uint64_t hash = 0;
+    uint64_t last_change = 0;  // Its key in `last_changes_`.
     std::multimap<Tip, std::string> tags;
   };
 
@@ -150,12 +153,14 @@ class Ledger {
   const Table& TableLocked(const std::string& table) const LACUNA_REQUIRES(mutex_);
   History OfLocked(const std::string& table) const LACUNA_REQUIRES(mutex_);
   void SetStateLocked(const std::string& name, TableState state) LACUNA_REQUIRES(mutex_);
+  void NoteChangeLocked(const std::string& name) LACUNA_REQUIRES(mutex_);
   void SetTagLocked(const std::string& name, Tag tag) LACUNA_REQUIRES(mutex_);
   Status FlushLocked() LACUNA_REQUIRES(flush_mutex_);
 
   mutable Mutex mutex_;
   const Table empty_;
   std::map<std::string, Table> tables_ LACUNA_GUARDED_BY(mutex_);
+  std::map<uint64_t, std::string> last_changes_ LACUNA_GUARDED_BY(mutex_);
   std::map<std::string, Tag> tags_ LACUNA_GUARDED_BY(mutex_);
   std::map<std::string, uint64_t> tag_hashes_ LACUNA_GUARDED_BY(mutex_);
   Roster roster_ LACUNA_GUARDED_BY(mutex_);

@@ -387,6 +387,28 @@ net::Task<Result<std::string>> Peers::Call(const Question& question,
                         net::DecodeError(response->status, response->body));
 }
 
+net::Task<Result<std::string>> Peers::CallWhileWell(const Question& question,
+                                                    const Patience& patience,
+                                                    std::stop_token give_up) {
+  const std::stop_source over;
+  const AnyStop stop(over.get_token(), give_up);
+  Result<std::string> answer = Error{};
+  const auto call = [&]() -> net::Task<> {
+    answer = co_await Call(question, patience.timeout, stop.token(), patience.silence);
+    over.request_stop();
+  };
+  const auto watch = [&]() -> net::Task<> {
+    while (co_await net::SleepUntil(After(kLinger), over.get_token())) {
+      if (!IsWell(question.address)) over.request_stop();
+    }
+  };
+  std::vector<net::Task<>> both;
+  both.push_back(call());
+  both.push_back(watch());
+  co_await net::All(std::move(both));
+  co_return answer;
+}
+
 std::vector<Result<std::string>> Peers::Ask(const std::vector<Question>& questions,
                                             const Patience& patience) {
   if (questions.empty()) return {};
@@ -399,8 +421,13 @@ std::vector<Result<std::string>> Peers::Ask(const std::vector<Question>& questio
 net::Task<> Peers::Gather(const std::vector<Question>& questions, const Patience& patience,
                           std::vector<Result<std::string>>& answers) {
   const auto ask = [&](size_t index, std::stop_token give_up) -> net::Task<bool> {
-    answers[index] =
-        co_await Call(questions[index], patience.timeout, std::move(give_up), patience.silence);
+    const Question& question = questions[index];
+    if (patience.while_well && IsWell(question.address)) {
+      answers[index] = co_await CallWhileWell(question, patience, std::move(give_up));
+    } else {
+      answers[index] =
+          co_await Call(question, patience.timeout, std::move(give_up), patience.silence);
+    }
     co_return patience.enough&& patience.enough(index, answers[index]);
   };
   std::vector<net::Race::Voter> voters;

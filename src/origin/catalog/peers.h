@@ -72,6 +72,8 @@ class Peers {
     // moment longer and the rest are given up.
     std::function<bool(size_t question, const Result<std::string>& answer)> enough;
     Duration silence = kLongestSilence;
+    // The caller has others to ask, so an origin that was well is given up once it no longer is.
+    bool while_well = false;
   };
 
   // For work that reads the disk once for each blob. An origin whose reads hang still answers
@@ -162,6 +164,8 @@ class Peers {
 
   net::Task<> Gather(const std::vector<Question>& questions, const Patience& patience,
                      std::vector<Result<std::string>>& answers);
+  net::Task<Result<std::string>> CallWhileWell(const Question& question, const Patience& patience,
+                                               std::stop_token give_up);
   TierTime KnownTime() const;
   void NotePingReply(const std::string& address, std::string_view reply, Deadline asked);
   void SetUp(const std::string& address);
