@@ -1,37 +1,64 @@
 """A table that other libraries can scan any number of times."""
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Any, NoReturn
+from dataclasses import dataclass
+from typing import Any
 
 import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.fs
 
+from lacuna._arrow_filter import Filter
 from lacuna._inputs import quoted
 from lacuna._result import Result
 
 # Arrow's C++ never calls `scanner`. What it finds instead must fail, and not pass for no rows.
 _NO_FILE = "/dev/null/a Lacuna dataset has no files; use its scanner() or to_table()"
 
+Columns = Sequence[str] | Mapping[str, ds.Expression] | None
+
+
+@dataclass(frozen=True)
+class Source:
+    """One version of a table. `ask` takes SQL and its parameters, and reads that version."""
+
+    table: str
+    versions: dict[str, str]
+    schema: pa.Schema
+    sql_types: Mapping[str, str]
+    ask: Callable[[str, list[Any]], Result]
+
 
 class Scan:
     """In place of pyarrow's `Scanner`, whose threads read ahead without a limit, even at exit."""
 
-    def __init__(self, schema: pa.Schema, batches: Callable[[], Iterator[pa.RecordBatch]]) -> None:
-        self.projected_schema = schema
-        self.to_batches = batches
+    def __init__(self, source: Source, columns: Columns, keep: ds.Expression) -> None:
+        self._source = source
+        self._columns = columns
+        self._keep: ds.Expression | None = keep
+        self.dataset_schema = source.schema
+        self.projected_schema = self._pick(source.schema.empty_table()).schema
+        self._pushed = Filter(keep, source.schema, source.sql_types)
+        if self._pushed.is_exact:
+            self._keep = None
+        self._needed = self._needed_columns()
+
+    def to_batches(self) -> Iterator[pa.RecordBatch]:
+        return self._batches("")
 
     def to_reader(self) -> pa.RecordBatchReader:
         return pa.RecordBatchReader.from_batches(self.projected_schema, self.to_batches())
 
     def to_table(self) -> pa.Table:
-        return self.to_reader().read_all()
+        return pa.Table.from_batches(self.to_batches(), self.projected_schema)
 
     def count_rows(self) -> int:
+        if self._pushed.is_exact:
+            return int(self._ask("count(*)").to_arrow()[0][0].as_py())
         return sum(map(len, self.to_batches()))
 
     def head(self, num_rows: int) -> pa.Table:
-        taken, batches = [], self.to_batches()
+        taken, batches = [], self._batches(f"LIMIT {num_rows:d}" if self._pushed.is_exact else "")
         while num_rows > 0 and (batch := next(batches, None)) is not None:
             taken.append(batch[:num_rows])
             num_rows -= len(batch)
@@ -40,62 +67,69 @@ class Scan:
     def take(self, indices: Any) -> pa.Table:
         return self.to_table().take(indices)
 
+    def _ask(self, values: str, limit: str = "") -> Result:
+        sql = f"SELECT {values} FROM {quoted(self._source.table)} WHERE {self._pushed.sql} {limit}"
+        return self._source.ask(sql, self._pushed.params)
 
-class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
-    """One version of a table. Each scan is a query of the columns that it needs, and streams.
+    def _batches(self, limit: str) -> Iterator[pa.RecordBatch]:
+        batches = self._ask(", ".join(map(quoted, self._needed)), limit).batches()
+        is_plain = self._keep is None and not isinstance(self._columns, Mapping)
+        if is_plain and self._needed == self.projected_schema.names:
+            yield from batches
+            return
+        for batch in batches:
+            yield from self._pick(pa.Table.from_batches([batch])).to_batches()
 
-    Attributes:
-        versions: The table's token.
-    """
+    def _pick(self, rows: pa.Table) -> pa.Table:
+        return ds.dataset(rows).to_table(self._columns, self._keep, use_threads=False)
 
-    def __init__(self, table: str, versions: dict[str, str], ask: Callable[[str], Result]) -> None:
-        self._table = table
-        self._ask = ask
-        self.versions = versions
-        form, files = ds.IpcFileFormat(), pyarrow.fs.LocalFileSystem()
-        schema = ask(f"FROM {quoted(self._table)} LIMIT 0").schema
-        super().__init__([form.make_fragment(_NO_FILE, files)], schema, form, files)
-
-    def scanner(
-        self,
-        columns: Sequence[str] | Mapping[str, ds.Expression] | None = None,
-        filter: ds.Expression | None = None,
-        **_: Any,
-    ) -> "Scan":
-        """Takes pyarrow's other options, and ignores them."""
-
-        def pick(rows: pa.Table) -> pa.Table:
-            return ds.dataset(rows).to_table(columns=columns, filter=filter, use_threads=False)
-
-        empty = self.schema.empty_table()
+    def _needed_columns(self) -> list[str]:
+        empty, names = self.dataset_schema.empty_table(), self.dataset_schema.names
 
         # An expression does not say which columns it reads, but fails to bind without one.
         def needed_among(names: list[str]) -> list[str]:
             try:
-                pick(empty.drop_columns(names))
+                self._pick(empty.drop_columns(names))
             except pa.ArrowInvalid:
                 half = len(names) // 2
                 return needed_among(names[:half]) + needed_among(names[half:]) if half else names
             return []
 
-        schema, names = pick(empty).schema, self.schema.names
-        shown = set() if isinstance(columns, Mapping) else set(schema.names)
-        tested = needed_among([name for name in names if name not in shown])
+        computed = list(self._columns.values()) if isinstance(self._columns, Mapping) else []
+        # A field that is named by its position would be another among fewer columns.
+        if any("FieldPath(" in str(expression) for expression in (self._keep, *computed)):
+            return list(names)
+        shown = [] if computed else list(dict.fromkeys(self.projected_schema.names))
         # One column keeps the count of rows.
-        needed = [name for name in names if name in shown or name in tested] or names[:1]
-        sql = f"SELECT {', '.join(map(quoted, needed))} FROM {quoted(self._table)}"
+        return shown + needed_among([name for name in names if name not in shown]) or names[:1]
 
-        def batches() -> Iterator[pa.RecordBatch]:
-            for batch in self._ask(sql).batches():
-                yield from pick(pa.Table.from_batches([batch])).to_batches()
 
-        return Scan(schema, batches)
+class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
+    """One version of a table. Each scan is a query of the columns and rows that it needs.
 
-    def filter(self, expression: ds.Expression) -> NoReturn:
-        raise NotImplementedError("give the filter to scanner() or to_table()")
+    Attributes:
+        versions: The table's token.
+    """
+
+    def __init__(self, source: Source, keep: ds.Expression | None = None) -> None:
+        self._source = source
+        self._keep = ds.scalar(True) if keep is None else keep
+        self.versions = source.versions
+        form, files = ds.IpcFileFormat(), pyarrow.fs.LocalFileSystem()
+        super().__init__([form.make_fragment(_NO_FILE, files)], source.schema, form, files)
+
+    def scanner(
+        self, columns: Columns = None, filter: ds.Expression | None = None, **_: Any
+    ) -> Scan:
+        """Takes pyarrow's other options, and ignores them."""
+        return Scan(self._source, columns, self._keep if filter is None else self._keep & filter)
+
+    def filter(self, expression: ds.Expression) -> "Dataset":
+        """The rows that pass, as another dataset."""
+        return Dataset(self._source, self._keep & expression)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Dataset, (self._table, self.versions, self._ask)
+        return Dataset, (self._source, self._keep)
 
     def __repr__(self) -> str:
         return f"<lacuna.Dataset: {', '.join(self.versions.values())}>"

@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Protocol, runtime_checkable
 
-from lacuna._inputs import Params, encode_params, encode_table
+from lacuna._inputs import Params, encode_params, encode_table, quoted
 from lacuna._progress import Progress, ProgressCallback, showing
 from lacuna._result import Result
 from lacuna._transport import Frame, Json, Reply, call_json
@@ -91,18 +91,19 @@ class Queries(ABC):
         from lacuna._polars_scan import scan  # noqa: PLC0415 (only those who call this need Polars)
 
         version = self._resolve([table], at)
-        columns = self.schema(table, at=version)["columns"]
-        types = {column["name"]: column["type"] for column in columns}
-        return scan(table, types, partial(self.sql, at=version, fetch_limit=fetch_limit))
+        ask = partial(self.sql, at=version, fetch_limit=fetch_limit)
+        return scan(table, self._sql_types(table, version), ask)
 
     def dataset(
         self, table: str, *, at: At = None, fetch_limit: int | str | None = None
     ) -> "Dataset":
         """The version that a query would read now, as a dataset of pyarrow, which DuckDB takes."""
-        from lacuna._dataset import Dataset  # noqa: PLC0415 (it would slow every import)
+        from lacuna._dataset import Dataset, Source  # noqa: PLC0415 (it would slow every import)
 
         version = self._resolve([table], at)
-        return Dataset(table, version, partial(self.sql, at=version, fetch_limit=fetch_limit))
+        ask = partial(self.sql, at=version, fetch_limit=fetch_limit, time_zone=self.time_zone)
+        schema = ask(f"FROM {quoted(table)} LIMIT 0").schema
+        return Dataset(Source(table, version, schema, self._sql_types(table, version), ask))
 
     def explain(
         self,
@@ -171,6 +172,9 @@ class Queries(ABC):
     def _resolve(self, tables: Sequence[str], at: At) -> dict[str, str]:
         request = {"tables": tables, "at": self._versions(at)}
         return dict(call_json(self.socket, "resolve", request)["versions"])
+
+    def _sql_types(self, table: str, at: At) -> dict[str, str]:
+        return {column["name"]: column["type"] for column in self.schema(table, at=at)["columns"]}
 
     def _versions(self, at: At) -> list[str]:
         named = _version_names(at)
