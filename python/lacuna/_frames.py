@@ -24,13 +24,10 @@ def to_pandas(table: pa.Table, options: dict[str, Any]) -> "pandas.DataFrame":
     """Arrow alone would make floats of integers that have nulls among them, and so round them."""
     import pandas  # noqa: PLC0415 (only those who call this need it)
 
-    table = with_durations(table)
+    table = with_plain_sums(with_durations(table))
     check_times(table)
     replaced: dict[int, Any] = {}
     for index, field in enumerate(table.schema):
-        if field.type == _HUGE_INTEGER:
-            with suppress(pa.ArrowInvalid):
-                table = table.set_column(index, field.name, table[index].cast(pa.int64()))
         column = table[index]
         if field.type == pa.time64("ns") and _has_nanoseconds(column):
             table = table.set_column(index, field.name, column.cast(pa.string()))
@@ -127,6 +124,15 @@ def _has_inner_time_to_lose(kind: pa.DataType) -> bool:
     else:
         is_here = any(getattr(part, "tz", None) for part in parts)
     return is_here or any(map(_has_inner_time_to_lose, parts))
+
+
+def with_plain_sums(table: pa.Table) -> pa.Table:
+    """Turns 128-bit integers into those of 64 bits, if all of a column's fit."""
+    for index, field in enumerate(table.schema):
+        if field.type == _HUGE_INTEGER:
+            with suppress(pa.ArrowInvalid):
+                table = table.set_column(index, field.name, table[index].cast(pa.int64()))
+    return table
 
 
 def with_durations(table: pa.Table) -> pa.Table:

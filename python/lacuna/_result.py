@@ -16,6 +16,8 @@ if TYPE_CHECKING:
     import pandas
     import polars
 
+    from lacuna._numpy import Array
+
 # A result up to this size is read at once, so that keeping it in a variable ties up no host.
 _READ_AHEAD_BYTES = 32 << 20
 _PREVIEW_ROWS = 10
@@ -89,6 +91,16 @@ class Result:
 
     def to_polars(self) -> "polars.DataFrame":
         return to_polars(self.to_arrow())
+
+    def to_numpy(self, *, writable: bool = False) -> "dict[str, Array]":
+        """An array for each column, by name. One that has nulls is a masked array.
+
+        Args:
+            writable: Gives copies. Otherwise they are read-only, and share the result's memory.
+        """
+        from lacuna._numpy import to_numpy  # noqa: PLC0415 (only those who call this need numpy)
+
+        return to_numpy(self.to_arrow(), writable)
 
     def close(self) -> None:
         """Cancels the query if it is still running."""
