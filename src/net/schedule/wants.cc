@@ -80,6 +80,11 @@ void Wants::Mark(PieceBits& bits, uint32_t piece, bool present) const {
   word = present ? word | bit : word & ~bit;
 }
 
+bool Wants::Has(const PieceBits& bits, uint32_t piece) const {
+  const uint32_t rank = states_[piece].rank;
+  return ((bits.words_[rank / kWordBits] >> (rank % kWordBits)) & 1U) != 0;
+}
+
 std::optional<uint32_t> Wants::Pick(const PieceBits& offered) const {
   for (size_t word = 0; word < wanted_.words_.size(); ++word) {
     if (const uint64_t both = wanted_.words_[word] & offered.words_[word]; both != 0) {

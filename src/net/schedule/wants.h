@@ -48,6 +48,7 @@ class Wants {
 
   PieceBits NoPieces() const;
   void Mark(PieceBits& bits, uint32_t piece, bool present) const;
+  bool Has(const PieceBits& bits, uint32_t piece) const;
   // The first wanted piece among `offered`.
   std::optional<uint32_t> Pick(const PieceBits& offered) const;
   PieceSet WantedExcept(const PieceBits& offered) const;
