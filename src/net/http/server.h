@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <stop_token>
 #include <string>
 #include <string_view>
@@ -48,6 +49,9 @@ class BlockingExchange {
   virtual Status Begin(const ResponseHead& head) = 0;
   // Returns once the kernel has taken the bytes, so a slow client slows the handler.
   virtual Status Write(std::string_view bytes) = 0;
+  // The same for a few bytes of a body of no declared length, on a Unix socket. The client also
+  // gets copies of the descriptors. It never waits, and returns false if it has sent nothing.
+  virtual bool WriteWithDescriptors(std::string_view bytes, std::span<const int> descriptors) = 0;
   virtual Status Finish() = 0;
   // Ends the connection now, for a handler that may not return for long. For any thread.
   virtual void HangUp() = 0;

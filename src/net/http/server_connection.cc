@@ -10,6 +10,7 @@
 #include <future>
 #include <optional>
 
+#include "base/descriptors.h"
 #include "base/text.h"
 #include "net/http/codec.h"
 
@@ -56,6 +57,10 @@ class HandledExchange final : public BlockingExchange {
   Status Respond(const Response& response) override { return Await(inner_.Respond(response)); }
   Status Begin(const ResponseHead& head) override { return Await(inner_.Begin(head)); }
   Status Write(std::string_view bytes) override { return Await(inner_.Write(bytes)); }
+  bool WriteWithDescriptors(std::string_view bytes, std::span<const int> descriptors) override {
+    return SendDescriptors(socket_, std::format("{:x}\r\n{}\r\n", bytes.size(), bytes),
+                           descriptors);
+  }
   Status Finish() override { return Await(inner_.Finish()); }
   void HangUp() override { ::shutdown(socket_, SHUT_RDWR); }
   uint64_t UnreadBytes() const override {
