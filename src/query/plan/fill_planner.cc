@@ -17,6 +17,7 @@
 #include "query/plan/order_advice.h"
 #include "query/plan/plain_ctes.h"
 #include "query/plan/plan_analysis.h"
+#include "query/plan/sort_ties.h"
 #include "query/plan/window_order.h"
 #include "query/reuse/repeatable.h"
 #include "query/scan/table_scan.h"
@@ -162,7 +163,9 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
   };
   extension.optimize_function = [](duck::OptimizerExtensionInput& input,
                                    duck::unique_ptr<duck::LogicalOperator>& plan) {
+    SettleTies(input.optimizer.binder, plan, TieStage::kBeforePartials);
     PlanFills(input, plan);
+    SettleTies(input.optimizer.binder, plan, TieStage::kAfterPartials);
     PlanLargeTops(input.context, plan);
   };
   duck::DBConfig::GetConfig(database).optimizer_extensions.push_back(std::move(extension));

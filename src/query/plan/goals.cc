@@ -9,6 +9,7 @@
 #include "duckdb/function/function_binder.hpp"
 #include "duckdb/planner/expression/bound_aggregate_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
+#include "query/order/extremes.h"
 #include "query/plan/plain_ctes.h"
 #include "query/reuse/stored_ranks.h"
 #include "query/scan/table_scan.h"
@@ -91,15 +92,14 @@ SortKey ExtremeKey(duck::ClientContext& context, const duck::Expression& key, bo
 std::optional<Goal> ExtremeGoal(duck::ClientContext& context,
                                 const duck::BoundAggregateExpression& aggregate,
                                 const Lineage& lineage) {
-  static const std::set<std::string> kWithValue = {"arg_min", "argmin", "min_by", "arg_min_null",
-                                                   "arg_max", "argmax", "max_by", "arg_max_null"};
   const std::string& name = aggregate.function.name;
-  const size_t arguments = kWithValue.contains(name) ? 2 : name == "min" || name == "max" ? 1 : 0;
+  const size_t arguments = IsExtreme(aggregate) ? 2 : name == "min" || name == "max" ? 1 : 0;
   if (arguments == 0 || aggregate.children.size() != arguments || aggregate.filter) return {};
   Goal goal = {1, ExtremeKey(context, *aggregate.children.back(),
                              name.find("max") != std::string::npos, lineage)};
   if (!goal.key->value) return {};
   goal.recall = StoredRanksFor;
+  goal.keep_ties = TakesLastTie(aggregate);
   if (arguments == 1 || name.ends_with("_null")) return goal;
   ExpressionPtr value = lineage.Translate(*aggregate.children[0]);
   if (!value) return {};

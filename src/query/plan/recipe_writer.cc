@@ -6,6 +6,7 @@
 #include "duckdb/planner/expression/bound_columnref_expression.hpp"
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "duckdb/planner/operator/logical_projection.hpp"
+#include "query/order/extremes.h"
 #include "query/plan/joins.h"
 #include "query/plan/lineage.h"
 #include "query/plan/small_side.h"
@@ -186,6 +187,7 @@ class RecipeWriter {
         duck::unique_ptr_cast<duck::Expression, duck::BoundAggregateExpression>(
             std::move(translated)));
     if (!IsMergeable(*aggregate)) return false;
+    SettleTiesByArrival(context_, *aggregate);
     key_.Add(KeyPart::kAggregate, Fingerprint(*aggregate));
     for (const ExpressionPtr& child : aggregate->children) recipe_.inputs.push_back(child->Copy());
     return true;

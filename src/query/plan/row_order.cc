@@ -31,15 +31,6 @@ ExpressionPtr Column(const LogicalType& type, idx_t table, idx_t index) {
   return duck::make_uniq<duck::BoundColumnRefExpression>(type, duck::ColumnBinding(table, index));
 }
 
-Expressions ColumnsOf(LogicalOperator& op) {
-  op.ResolveOperatorTypes();
-  Expressions columns;
-  for (const duck::ColumnBinding& binding : op.GetColumnBindings()) {
-    columns.push_back(Column(op.types[columns.size()], binding.table_index, binding.column_index));
-  }
-  return columns;
-}
-
 void ForEachOperator(LogicalOperator& op, const std::function<void(LogicalOperator&)>& visit) {
   visit(op);
   for (Plan& child : op.children) ForEachOperator(*child, visit);
@@ -53,7 +44,7 @@ class Orderer {
     LogicalOperator& op = *place;
     switch (op.type) {
       case Type::LOGICAL_GET:
-        return PlanOf(op) != nullptr ? OfTable(op.Cast<duck::LogicalGet>()) : ByArrival(place);
+        return PlanOf(op) != nullptr ? RowNumbersOf(op.Cast<duck::LogicalGet>()) : ByArrival(place);
       case Type::LOGICAL_EXPRESSION_GET:
       case Type::LOGICAL_CHUNK_GET:
         return ByArrival(place);
@@ -129,15 +120,6 @@ class Orderer {
     window->AddChild(std::move(place));
     place = std::move(window);
     return std::move(ColumnsOf(*place).back());
-  }
-
-  static ExpressionPtr OfTable(duck::LogicalGet& scan) {
-    const auto& columns = scan.GetColumnIds();
-    const idx_t index =
-        std::ranges::find(columns, kRowNumberColumn, &duck::ColumnIndex::GetPrimaryIndex) -
-        columns.begin();
-    if (index == columns.size()) scan.AddColumnId(kRowNumberColumn);
-    return Column(LogicalType::BIGINT, scan.table_index, index);
   }
 
   ExpressionPtr OfSorted(duck::LogicalOrder& op) {
@@ -267,6 +249,28 @@ class Orderer {
 };
 
 }  // namespace
+
+Expressions ColumnsOf(LogicalOperator& op) {
+  op.ResolveOperatorTypes();
+  Expressions columns;
+  for (const duck::ColumnBinding& binding : op.GetColumnBindings()) {
+    columns.push_back(Column(op.types[columns.size()], binding.table_index, binding.column_index));
+  }
+  return columns;
+}
+
+ExpressionPtr RowNumbersOf(duck::LogicalGet& scan) {
+  const auto& columns = scan.GetColumnIds();
+  const idx_t index =
+      std::ranges::find(columns, kRowNumberColumn, &duck::ColumnIndex::GetPrimaryIndex) -
+      columns.begin();
+  if (index == columns.size()) scan.AddColumnId(kRowNumberColumn);
+  return Column(LogicalType::BIGINT, scan.table_index, index);
+}
+
+duck::BoundOrderByNode Ascending(ExpressionPtr key) {
+  return {duck::OrderType::ASCENDING, duck::OrderByNullType::NULLS_LAST, std::move(key)};
+}
 
 ExpressionPtr OrderOfRows(duck::Binder& binder, LogicalOperator& root, Plan& place) {
   return Orderer(binder, root).Of(place);

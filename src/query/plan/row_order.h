@@ -7,6 +7,8 @@
 #pragma once
 
 #include "duckdb/planner/binder.hpp"
+#include "duckdb/planner/bound_result_modifier.hpp"
+#include "duckdb/planner/operator/logical_get.hpp"
 #include "query/duck.h"
 
 namespace lacuna::query {
@@ -16,6 +18,11 @@ namespace lacuna::query {
 // reads.
 ExpressionPtr OrderOfRows(duck::Binder& binder, duck::LogicalOperator& root,
                           duck::unique_ptr<duck::LogicalOperator>& place);
+
+// The column of a published table's scan that has its row numbers. It is added if need be.
+ExpressionPtr RowNumbersOf(duck::LogicalGet& scan);
+duck::vector<ExpressionPtr> ColumnsOf(duck::LogicalOperator& op);
+duck::BoundOrderByNode Ascending(ExpressionPtr key);
 
 // A BLOB that sorts by the first of the values, then by the second, and so on, with nulls last.
 ExpressionPtr AscendingKey(duck::ClientContext& context, duck::vector<ExpressionPtr> values);

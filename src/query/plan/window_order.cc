@@ -10,6 +10,7 @@
 #include "duckdb/planner/expression/bound_window_expression.hpp"
 #include "duckdb/planner/operator/list.hpp"
 #include "query/plan/row_order.h"
+#include "query/plan/sort_ties.h"
 
 namespace lacuna::query {
 namespace {
@@ -42,8 +43,8 @@ bool TellsTiesApart(const BoundWindowExpression& call) {
   static const std::set<duck::ExpressionType> kByPeers = {WINDOW_RANK, WINDOW_RANK_DENSE,
                                                           WINDOW_PERCENT_RANK, WINDOW_CUME_DIST};
   static const std::vector<std::string_view> kStarts = {
-      "any_value", "arbitrary", "arg",    "array_agg", "first", "group_concat",
-      "last",      "list",      "max_by", "min_by",    "mode",  "string_agg"};
+      "any_value", "arbitrary", "arg",  "array_agg",  "first", "group_concat", "last", "list",
+      "max_by",    "min_by",    "mode", "string_agg", "ema",   "time_weighted"};
   if (kOfRows.contains(call.start) || kOfRows.contains(call.end)) return true;
   if (!call.aggregate) return !kByPeers.contains(call.GetExpressionType());
   return std::ranges::any_of(
@@ -85,8 +86,8 @@ ExpressionPtr TieBreaker(const BoundWindowExpression& like, const duck::Expressi
   call->end = duck::WindowBoundary::CURRENT_ROW_ROWS;
   for (const ExpressionPtr& key : like.partitions) call->partitions.push_back(key->Copy());
   for (const duck::BoundOrderByNode& key : like.orders) call->orders.push_back(key.Copy());
-  call->orders.emplace_back(duck::OrderType::ASCENDING, duck::OrderByNullType::NULLS_LAST,
-                            order.Copy());
+  call->orders.push_back(Ascending(order.Copy()));
+  call->SetAlias(kTieAlias);
   return call;
 }
 
@@ -150,8 +151,8 @@ class Keeper {
     if (breaks_ties) Split(place, *order);
     if (!sorts_back) return;
     duck::vector<duck::BoundOrderByNode> keys;
-    keys.emplace_back(duck::OrderType::ASCENDING, duck::OrderByNullType::NULLS_LAST,
-                      std::move(order));
+    order->SetAlias(kTieAlias);
+    keys.push_back(Ascending(std::move(order)));
     auto sort = duck::make_uniq<duck::LogicalOrder>(std::move(keys));
     sort->AddChild(std::move(place));
     place = std::move(sort);

@@ -46,7 +46,8 @@ using Condition = std::shared_ptr<const duck::Expression>;
 struct ScanFile {
   format::TreeNode node;
   format::FooterPtr footer;
-  // For each slot, the place in footer->columns() that supplies it, if one does.
+  // For each slot, the place in footer->columns() that supplies it, if one does. There is one more,
+  // for row numbers, which a scan may gain after its row groups are listed.
   std::vector<std::optional<uint32_t>> columns;
   // If a slot has file names: format::PublishedNames.
   std::vector<std::string> published_names;

@@ -216,6 +216,7 @@ void TreeWalk::AddRowGroups(const format::TreeNode& node, format::FooterPtr foot
     file->columns.push_back(
         slot.column ? format::SupplyingColumn(entry, *file->footer, *slot.column) : std::nullopt);
   }
+  file->columns.emplace_back();
   std::vector<std::vector<format::Bounds>> bounds;
   bounds.reserve(judged_slots_.size());
   for (const size_t slot : judged_slots_) {

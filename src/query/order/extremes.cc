@@ -1,0 +1,270 @@
+#include "query/order/extremes.h"
+
+#include <array>
+#include <bit>
+#include <cstring>
+#include <format>
+#include <set>
+#include <string_view>
+#include <utility>
+
+#include "duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp"
+#include "duckdb/function/create_sort_key.hpp"
+#include "duckdb/function/function_binder.hpp"
+#include "duckdb/planner/expression/bound_case_expression.hpp"
+#include "duckdb/planner/expression/bound_function_expression.hpp"
+#include "query/order/ordinals.h"
+#include "query/types/expressions.h"
+
+namespace lacuna::query {
+namespace {
+
+using duck::BoundAggregateExpression;
+using duck::idx_t;
+using duck::LogicalType;
+
+constexpr size_t kValueBytesMax = 16;
+
+// The row with the highest tier wins, then that with the highest ordinal, then the highest place.
+enum Tier : uint8_t { kNoRow, kLosingNull, kValue, kWinningNull };
+
+struct Rule : duck::FunctionData {
+  std::string Name() const {
+    return std::format("extreme_{:d}{:d}{:d}{}", least, last_tie, skips_null_values, +null_tier);
+  }
+  duck::unique_ptr<FunctionData> Copy() const override { return duck::make_uniq<Rule>(*this); }
+  bool Equals(const FunctionData& other) const override {
+    return Name() == other.Cast<Rule>().Name();
+  }
+
+  bool least = false;
+  bool last_tie = false;
+  bool skips_null_values = false;
+  bool is_text = false;
+  Tier null_tier = kNoRow;
+};
+
+struct Best {
+  int64_t ordinal;
+  int64_t place;
+  std::array<uint8_t, kValueBytesMax> value;
+  Tier tier;
+  bool is_null;
+};
+
+bool Beats(Tier tier, int64_t ordinal, int64_t place, const Best& best, bool last_tie) {
+  if (tier != best.tier) return tier > best.tier;
+  if (ordinal != best.ordinal) return ordinal > best.ordinal;
+  return last_tie ? place >= best.place : place < best.place;
+}
+
+int64_t PlaceOf(const duck::UnifiedVectorFormat& places, idx_t row) {
+  const idx_t index = places.sel->get_index(row);
+  return places.validity.RowIsValid(index) ? reinterpret_cast<const int64_t*>(places.data)[index]
+                                           : INT64_MAX;
+}
+
+// Uses the state's earlier copy again if that is long enough.
+void KeepText(duck::string_t text, duck::ArenaAllocator& arena, Best& best) {
+  if (!text.IsInlined()) {
+    const auto old = std::bit_cast<duck::string_t>(best.value);
+    char* room = old.GetSize() >= text.GetSize()
+                     ? old.GetPointer()
+                     : duck::char_ptr_cast(arena.Allocate(text.GetSize()));
+    std::memcpy(room, text.GetData(), text.GetSize());
+    text.SetPointer(room);
+  }
+  best.value = std::bit_cast<decltype(best.value)>(text);
+}
+
+// The arguments are the value, the key, and perhaps the row's place.
+template <size_t kWidth>
+void Update(duck::Vector arguments[], duck::AggregateInputData& input, idx_t argument_count,
+            duck::Vector& state_vector, idx_t count) {
+  const Rule rule = input.bind_data->Cast<Rule>();
+  std::array<duck::UnifiedVectorFormat, 4> formats;
+  auto& [values, keys, places, states] = formats;
+  for (idx_t i = 0; i < argument_count; ++i) arguments[i].ToUnifiedFormat(count, formats[i]);
+  state_vector.ToUnifiedFormat(count, states);
+  std::array<int64_t, STANDARD_VECTOR_SIZE> ordinals;  // NOLINT(*-member-init): filled next
+  ToOrdinals(keys, arguments[1].GetType(), count, rule.least, ordinals.data());
+  for (idx_t row = 0; row < count; ++row) {
+    Best& best = *reinterpret_cast<Best* const*>(states.data)[states.sel->get_index(row)];
+    const bool has_key = keys.validity.RowIsValid(keys.sel->get_index(row));
+    const Tier tier = has_key ? kValue : rule.null_tier;
+    const int64_t ordinal = has_key ? ordinals[row] : 0;
+    const int64_t place = argument_count > 2 ? PlaceOf(places, row) : 0;
+    if (tier == kNoRow || !Beats(tier, ordinal, place, best, rule.last_tie)) continue;
+    const idx_t index = values.sel->get_index(row);
+    const bool is_null = !values.validity.RowIsValid(index);
+    if (is_null && rule.skips_null_values) continue;
+    best.ordinal = ordinal;
+    best.place = place;
+    best.tier = tier;
+    best.is_null = is_null;
+    if (is_null) continue;
+    if (rule.is_text) {
+      KeepText(reinterpret_cast<const duck::string_t*>(values.data)[index], input.allocator, best);
+    } else {
+      std::memcpy(best.value.data(), values.data + (index * kWidth), kWidth);
+    }
+  }
+}
+
+void Combine(duck::Vector& sources, duck::Vector& targets, duck::AggregateInputData& input,
+             idx_t count) {
+  const auto& rule = input.bind_data->Cast<Rule>();
+  for (idx_t i = 0; i < count; ++i) {
+    const Best& later = *duck::FlatVector::GetData<Best*>(sources)[i];
+    Best& best = *duck::FlatVector::GetData<Best*>(targets)[i];
+    if (!Beats(later.tier, later.ordinal, later.place, best, rule.last_tie)) continue;
+    const Best old = std::exchange(best, later);
+    if (!rule.is_text) continue;
+    best.value = old.value;
+    KeepText(std::bit_cast<duck::string_t>(later.value), input.allocator, best);
+  }
+}
+
+void Finalize(duck::Vector& state_vector, duck::AggregateInputData& /*input*/, duck::Vector& out,
+              idx_t count, idx_t offset) {
+  duck::UnifiedVectorFormat states;
+  state_vector.ToUnifiedFormat(count, states);
+  const size_t width = duck::GetTypeIdSize(out.GetType().InternalType());
+  for (idx_t i = 0; i < count; ++i) {
+    const Best& best = *reinterpret_cast<Best* const*>(states.data)[states.sel->get_index(i)];
+    std::memcpy(out.GetData() + ((offset + i) * width), best.value.data(), width);
+    duck::FlatVector::SetNull(out, offset + i, best.tier == kNoRow || best.is_null);
+  }
+}
+
+duck::aggregate_update_t UpdateOf(const LogicalType& value) {
+  switch (duck::GetTypeIdSize(value.InternalType())) {
+    case 1:
+      return Update<1>;
+    case 2:
+      return Update<2>;
+    case 4:
+      return Update<4>;
+    case 8:
+      return Update<8>;
+    default:
+      return Update<kValueBytesMax>;
+  }
+}
+
+// Keys and their directions in turn, if the call had an ORDER BY.
+const duck::vector<ExpressionPtr>* OrderOf(const BoundAggregateExpression& call) {
+  if (call.children[1]->GetExpressionClass() != duck::ExpressionClass::BOUND_FUNCTION) return {};
+  const auto& key = call.children[1]->Cast<duck::BoundFunctionExpression>();
+  return key.function.name == "create_sort_key" ? &key.children : nullptr;
+}
+
+bool SeeksLeast(const BoundAggregateExpression& call) {
+  return call.function.name.find("min") != std::string::npos;
+}
+
+// `place` may be null. Returns false, and changes nothing, unless the types suit.
+bool UseOwnFunction(duck::ClientContext& context, BoundAggregateExpression& call,
+                    const duck::Expression* place) {
+  auto rule = duck::make_uniq<Rule>();
+  rule->least = SeeksLeast(call);
+  rule->last_tie = TakesLastTie(call);
+  rule->skips_null_values = !call.function.name.ends_with("_null");
+  const duck::Expression* key = call.children[1].get();
+  if (const auto* order = OrderOf(call)) {
+    const auto text = order->size() == 2 ? ConstantValue(context, *order->back()) : std::nullopt;
+    if (!text) return false;
+    const auto way = duck::OrderModifiers::Parse(text->ToString());
+    const bool nulls_first = way.null_type == duck::OrderByNullType::NULLS_FIRST;
+    rule->null_tier = nulls_first == rule->least ? kWinningNull : kLosingNull;
+    rule->least ^= way.order_type == duck::OrderType::DESCENDING;
+    key = order->front().get();
+  }
+  const LogicalType& type = call.return_type;
+  rule->is_text = type.InternalType() == duck::PhysicalType::VARCHAR;
+  if (call.children.size() != 2 || !HasOrdinals(key->return_type) ||
+      type != call.children[0]->return_type ||
+      !(rule->is_text || duck::TypeIsConstantSize(type.InternalType()))) {
+    return false;
+  }
+  call.children[1] = key->Copy();
+  if (place != nullptr) call.children.push_back(place->Copy());
+  duck::vector<LogicalType> types;
+  for (const ExpressionPtr& child : call.children) types.push_back(child->return_type);
+  call.function = duck::AggregateFunction(
+      rule->Name(), types, type, duck::AggregateFunction::StateSize<Best>,
+      [](const duck::AggregateFunction&, duck::data_ptr_t state) {
+        std::memset(state, 0, sizeof(Best));
+      },
+      UpdateOf(type), Combine, Finalize, duck::FunctionNullHandling::SPECIAL_HANDLING);
+  call.bind_info = std::move(rule);
+  if (place != nullptr)
+    call.function.order_dependent = duck::AggregateOrderDependent::NOT_ORDER_DEPENDENT;
+  return true;
+}
+
+// A BLOB in which no two rows tie.
+ExpressionPtr LongerKey(duck::ClientContext& context, const BoundAggregateExpression& call,
+                        std::span<const duck::BoundOrderByNode> ties) {
+  duck::vector<ExpressionPtr> parts;
+  const auto add = [&](const duck::Expression& key, bool descending, bool nulls_first) {
+    parts.push_back(key.Copy());
+    parts.push_back(Constant(duck::Value(
+        std::format("{} NULLS {}", descending ? "DESC" : "ASC", nulls_first ? "FIRST" : "LAST"))));
+  };
+  const auto* order = OrderOf(call);
+  if (order == nullptr) {
+    add(*call.children[1], false, false);
+  } else {
+    for (const ExpressionPtr& part : *order) parts.push_back(part->Copy());
+  }
+  const bool turned = !SeeksLeast(call) && !TakesLastTie(call);
+  for (const duck::BoundOrderByNode& tie : ties) {
+    add(*tie.expression, turned != (tie.type == duck::OrderType::DESCENDING),
+        turned != (tie.null_order == duck::OrderByNullType::NULLS_FIRST));
+  }
+  add(*Constant(duck::Value("")), false, false);  // Or a short key would be a BIGINT.
+  ExpressionPtr key = Call(context, "create_sort_key", std::move(parts));
+  if (order != nullptr) return key;
+  return duck::make_uniq<duck::BoundCaseExpression>(IsNotNull(call.children[1]->Copy()),
+                                                    std::move(key),
+                                                    Constant(duck::Value(LogicalType::BLOB)));
+}
+
+}  // namespace
+
+bool IsExtreme(const BoundAggregateExpression& call) {
+  static const std::set<std::string_view> kNames = {"arg_min", "argmin", "min_by", "arg_min_null",
+                                                    "arg_max", "argmax", "max_by", "arg_max_null"};
+  return kNames.contains(call.function.name) && !call.order_bys && !call.IsDistinct();
+}
+
+bool TakesLastTie(const BoundAggregateExpression& call) {
+  return call.function.name == "arg_max_null";
+}
+
+void SettleTiesByArrival(duck::ClientContext& context, BoundAggregateExpression& call) {
+  if (IsExtreme(call)) UseOwnFunction(context, call, nullptr);
+}
+
+void SettleTiesByKeys(duck::ClientContext& context, ExpressionPtr& extreme,
+                      std::span<const duck::BoundOrderByNode> ties) {
+  auto& call = extreme->Cast<BoundAggregateExpression>();
+  if (call.children[1]->IsVolatile()) return;
+  const bool by_place = ties.size() == 1 &&
+                        ties[0].expression->return_type == LogicalType::BIGINT &&
+                        ties[0].type == duck::OrderType::ASCENDING &&
+                        ties[0].null_order == duck::OrderByNullType::NULLS_LAST;
+  if (by_place && UseOwnFunction(context, call, ties[0].expression.get())) return;
+  call.children[1] = LongerKey(context, call, ties);
+  auto& entry = duck::Catalog::GetEntry<duck::AggregateFunctionCatalogEntry>(
+      context, SYSTEM_CATALOG, DEFAULT_SCHEMA, call.function.name);
+  duck::FunctionBinder binder(context);
+  duck::ErrorData error;
+  const auto found = binder.BindFunction(entry.name, entry.functions, call.children, error);
+  if (!found.IsValid()) error.Throw();
+  extreme = binder.BindAggregateFunction(entry.functions.GetFunctionByOffset(found.GetIndex()),
+                                         std::move(call.children), std::move(call.filter));
+}
+
+}  // namespace lacuna::query

@@ -1,0 +1,144 @@
+#include "query/plan/sort_ties.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "duckdb/planner/expression/bound_columnref_expression.hpp"
+#include "duckdb/planner/expression/bound_function_expression.hpp"
+#include "duckdb/planner/expression_iterator.hpp"
+#include "duckdb/planner/filter/constant_filter.hpp"
+#include "duckdb/planner/operator/list.hpp"
+#include "query/order/extremes.h"
+#include "query/plan/row_order.h"
+#include "query/plan/tie_keys.h"
+#include "query/scan/table_scan.h"
+#include "query/types/expressions.h"
+
+namespace lacuna::query {
+namespace {
+
+using duck::BoundAggregateExpression;
+using duck::BoundColumnRefExpression;
+using duck::BoundOrderByNode;
+using duck::ExpressionClass;
+using duck::LogicalOperator;
+using Orders = duck::vector<BoundOrderByNode>;
+using Plan = duck::unique_ptr<LogicalOperator>;
+using Type = duck::LogicalOperatorType;
+
+bool StreamsFromTable(LogicalOperator& op) {
+  const bool streams = op.type == Type::LOGICAL_PROJECTION || op.type == Type::LOGICAL_FILTER ||
+                       op.type == Type::LOGICAL_COMPARISON_JOIN || PassesRowsOn(op);
+  return streams ? StreamsFromTable(*op.children[0]) : PlanOf(op) != nullptr;
+}
+
+void AddKey(Orders& orders, BoundOrderByNode key) {
+  const auto is_same = [&](const auto& one) { return one.expression->Equals(*key.expression); };
+  if (std::ranges::any_of(orders, is_same)) return;
+  key.expression->SetAlias(kTieAlias);
+  orders.push_back(std::move(key));
+}
+
+void AddKeys(Orders& orders, const TieKeys& ties, const duck::vector<ExpressionPtr>& values) {
+  for (const BoundOrderByNode& key : ties.keys) AddKey(orders, key.Copy());
+  if (ties.complete) return;
+  for (const ExpressionPtr& value : values) {
+    if (!value->IsVolatile() && !value->IsFoldable()) AddKey(orders, Ascending(value->Copy()));
+  }
+}
+
+void SettleSort(duck::Binder& binder, Plan& place, Orders& orders) {
+  if (orders.empty() || orders.back().expression->GetAlias() == kTieAlias) return;
+  KeepingColumns(place, [&] {
+    if (place->type == Type::LOGICAL_ORDER_BY)
+      place->Cast<duck::LogicalOrder>().projection_map.clear();
+    const duck::vector<ExpressionPtr> values = ColumnsOf(*place->children[0]);
+    AddKeys(orders, TieKeysOf(binder, place->children[0]), values);
+  });
+}
+
+// With one key, the engine keeps rows that tie with its last from the top-N.
+void AdmitTies(duck::LogicalTopN& top) {
+  if (!top.dynamic_filter || top.orders.size() == 1) return;
+  using enum duck::ExpressionType;
+  top.dynamic_filter->filter->Cast<duck::ConstantFilter>().comparison_type =
+      top.orders[0].type == duck::OrderType::DESCENDING ? COMPARE_GREATERTHANOREQUALTO
+                                                        : COMPARE_LESSTHANOREQUALTO;
+}
+
+// The optimizer moves a sort key that several calls share into the projection below.
+void TakeBackSortKeys(duck::LogicalAggregate& op) {
+  if (op.children[0]->type != Type::LOGICAL_PROJECTION) return;
+  auto& below = op.children[0]->Cast<duck::LogicalProjection>();
+  for (size_t column = 0, count = below.expressions.size(); column < count; ++column) {
+    const duck::Expression& shared = *below.expressions[column];
+    if (shared.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION || shared.IsVolatile() ||
+        shared.Cast<duck::BoundFunctionExpression>().function.name != "create_sort_key") {
+      continue;
+    }
+    const ExpressionPtr key =
+        std::exchange(below.expressions[column], Constant(duck::Value(shared.return_type)));
+    for (ExpressionPtr& part : key->Cast<duck::BoundFunctionExpression>().children) {
+      if (part->IsFoldable()) continue;
+      const duck::ColumnBinding place(below.table_index, below.expressions.size());
+      below.expressions.push_back(
+          std::exchange(part, duck::make_uniq<BoundColumnRefExpression>(part->return_type, place)));
+    }
+    duck::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* root) {
+      duck::ExpressionIterator::VisitExpressionMutable<BoundColumnRefExpression>(
+          *root, [&](BoundColumnRefExpression& use, ExpressionPtr& place) {
+            if (use.binding == duck::ColumnBinding(below.table_index, column)) place = key->Copy();
+          });
+    });
+  }
+}
+
+bool TellsTiesApart(const ExpressionPtr& expression) {
+  const auto& call = expression->Cast<BoundAggregateExpression>();
+  if (!call.order_bys || call.IsDistinct()) return IsExtreme(call);
+  return !std::ranges::all_of(call.children, [&](const ExpressionPtr& argument) {
+    return argument->IsFoldable() ||
+           std::ranges::any_of(call.order_bys->orders,
+                               [&](const auto& key) { return key.expression->Equals(*argument); });
+  });
+}
+
+void SettleAggregate(duck::Binder& binder, duck::LogicalAggregate& op) {
+  if (std::ranges::none_of(op.expressions, TellsTiesApart)) return;
+  TakeBackSortKeys(op);
+  const TieKeys ties = TieKeysOf(binder, op.children[0]);
+  for (ExpressionPtr& expression : op.expressions) {
+    auto& call = expression->Cast<BoundAggregateExpression>();
+    // Calls share a sort only if their keys are the same, so all get the longer ones.
+    if (call.order_bys && !call.IsDistinct()) AddKeys(call.order_bys->orders, ties, call.children);
+    if (!IsExtreme(call)) continue;
+    Orders keys;
+    AddKeys(keys, ties, call.children);
+    SettleTiesByKeys(binder.context, expression, keys);
+  }
+}
+
+}  // namespace
+
+void SettleTies(duck::Binder& binder, Plan& plan, TieStage stage) {
+  for (Plan& child : plan->children) SettleTies(binder, child, stage);
+  const bool may_have_partials =
+      (plan->type == Type::LOGICAL_TOP_N || plan->type == Type::LOGICAL_AGGREGATE_AND_GROUP_BY) &&
+      StreamsFromTable(*plan->children[0]);
+  if (may_have_partials != (stage == TieStage::kAfterPartials)) return;
+  if (plan->type == Type::LOGICAL_ORDER_BY) {
+    SettleSort(binder, plan, plan->Cast<duck::LogicalOrder>().orders);
+  } else if (plan->type == Type::LOGICAL_TOP_N) {
+    auto& top = plan->Cast<duck::LogicalTopN>();
+    SettleSort(binder, plan, top.orders);
+    AdmitTies(top);
+  } else if (plan->type == Type::LOGICAL_DISTINCT) {
+    auto& distinct = plan->Cast<duck::LogicalDistinct>();
+    if (distinct.distinct_type == duck::DistinctType::DISTINCT_ON && distinct.order_by)
+      SettleSort(binder, plan, distinct.order_by->orders);
+  } else if (plan->type == Type::LOGICAL_AGGREGATE_AND_GROUP_BY) {
+    SettleAggregate(binder, plan->Cast<duck::LogicalAggregate>());
+  }
+}
+
+}  // namespace lacuna::query

@@ -1,0 +1,79 @@
+"""Rows that tie in an ORDER BY, of a query or of an aggregate, stand in the table's order."""
+
+import numpy as np
+import polars as pl
+import pyarrow as pa
+import pytest
+
+from support.sql import ask, publish_rows
+
+FILES, ROWS = 3, 20_000
+mark, ts = pl.col("mark"), pl.col("ts")
+
+
+@pytest.fixture(scope="module")
+def trades(shared_cluster, tmp_path_factory):
+    """Ties span row groups and files. `mark` has no order, so no tie-break by value can pass."""
+    folder, draw = tmp_path_factory.mktemp("ties"), np.random.default_rng(1)
+    parts = []
+    for marks in draw.permutation(FILES * ROWS).reshape(FILES, -1):
+        times = pa.array(draw.integers(0, 50, ROWS), mask=draw.random(ROWS) < 0.01)
+        parts.append(pa.table({"sym": draw.choice(list("ABC"), ROWS), "ts": times, "mark": marks}))
+        publish_rows(shared_cluster, folder, "tied", parts[-1], row_group_size=3001)
+    return pl.from_arrow(pa.concat_tables(parts))
+
+
+def by_time(rows, descending=False):
+    return rows.sort("ts", descending=descending, nulls_last=True, maintain_order=True)
+
+
+SORTS = {
+    "FROM tied ORDER BY ts": by_time,
+    "FROM tied ORDER BY ts::HUGEINT DESC": lambda rows: by_time(rows, True),
+    "FROM tied ORDER BY ts LIMIT 5": lambda rows: by_time(rows)[:5],
+    "FROM tied ORDER BY ts DESC LIMIT 900 OFFSET 700": lambda rows: by_time(rows, True)[700:1600],
+    "FROM tied WHERE sym IN ('A', 'B', 'X', 'Y', 'Z', 'W') ORDER BY ts LIMIT 500": lambda rows: (
+        by_time(rows.filter(pl.col("sym") != "C"))[:500]
+    ),
+    "FROM tied JOIN (SELECT DISTINCT sym FROM tied) USING (sym) ORDER BY ts": by_time,
+    "FROM (FROM tied WHERE sym = 'B' UNION ALL FROM tied WHERE sym = 'A') ORDER BY ts": lambda rows: (
+        by_time(pl.concat([rows.filter(sym="B"), rows.filter(sym="A")]))
+    ),
+    "FROM (FROM tied ORDER BY sym) ORDER BY ts": lambda rows: by_time(
+        rows.sort("sym", maintain_order=True)
+    ),
+    "SELECT DISTINCT ON (sym) * FROM tied ORDER BY sym, ts DESC": lambda rows: (
+        by_time(rows, True).unique("sym", keep="first").sort("sym")
+    ),
+    "SELECT mark FROM tied GROUP BY mark ORDER BY count(*)": lambda rows: rows.sort("mark"),
+}
+
+
+@pytest.mark.parametrize("sql", SORTS)
+def test_a_sort_is_stable(shared_cluster, trades, sql):
+    assert ask(shared_cluster.host, sql)["mark"].to_pylist() == SORTS[sql](trades)["mark"].to_list()
+
+
+AGGREGATES = {
+    "first(mark ORDER BY ts)": mark.first(),
+    "last(mark ORDER BY ts)": mark.last(),
+    "first(mark ORDER BY ts) - last(mark ORDER BY ts)": mark.first() - mark.last(),
+    "first(mark ORDER BY ts DESC)": mark.filter(ts == 49).first(),
+    "last(mark ORDER BY ts DESC NULLS FIRST)": mark.filter(ts == 0).last(),
+    "last(mark ORDER BY ts // 10, ts % 10)": mark.last(),
+    "last(lpad(mark::VARCHAR, 20 + mark::INT % 9, '0') ORDER BY ts)::BIGINT": mark.last(),
+    "arg_max(mark, ts)": mark.filter(ts == 49).first(),
+    "arg_max([mark], ts)[1]": mark.filter(ts == 49).first(),
+    "arg_min(mark, ts, 3)[3]": mark.get(2),
+    "list(mark ORDER BY ts)[100]": mark.get(99),
+}
+
+
+# A median keeps a query from being computed from partials.
+@pytest.mark.parametrize("beside", ["", ", median(ts)"])
+@pytest.mark.parametrize("call", AGGREGATES)
+def test_an_aggregate_sees_ties_in_the_tables_order(shared_cluster, trades, call, beside):
+    sql, rows, value = f"SELECT {call}{beside} FROM tied", by_time(trades), AGGREGATES[call]
+    assert ask(shared_cluster.host, sql)[0].to_pylist() == [rows.select(value).item()]
+    found = ask(shared_cluster.host, f"{sql} GROUP BY sym ORDER BY sym")[0].to_pylist()
+    assert found == rows.group_by("sym").agg(value).sort("sym")["mark"].to_list()
