@@ -27,6 +27,18 @@ and another thread replies for a query that can't end.
 A commit shows to the reader only after its sync, so nothing counts as held sooner than it did. The cost is a second page cache of up
 to 2 MB, which each commit empties. We did not time that.
 
+## Versions on both sides of a compaction
+
+A query of the version before a compaction held all its chunks, in the newer file, and still waited. We had put that down to the
+copy back. It was one of four waits.
+
+| It waited because | Now |
+|---|---|
+| A small copy was made before the answer | Only a fill that must write anyway copies first |
+| A search by hash first applied the log of places to the index, on the writer's connection | The log's changes are also in memory, and the search uses the reader. So do peers' searches, and a full disk needs no path of its own. |
+| A move held the lock against searches over its whole transaction | It takes that lock once it is durable, to change memory |
+| A chunk that was leaving for another file did not count as held, so a query of the *latest* version set out to hold it again | It counts as held until the move is durable. It is held in one file or the other whichever way that ends. |
+
 ## Ending a query
 
 A cancelled query gets two seconds to end by itself, so that a client which hears of the end normally finds its room and
@@ -44,7 +56,7 @@ ready, each took under 0.1 s.
 ## Limits
 
 A stuck query keeps its folder and its place among the running. After eight of them, a frozen file system stops new workers again, and
-those queries time out. A read that the page cache can't serve waits for the disk in any case. So does a query that must first carry chunks over,
+those queries time out. A read that the page cache can't serve waits for the disk in any case. So does a query that must first
 save a definition, or put files out of a full cache.
 
 Tests: tests/e2e/host/test_hung_disk.py, `ReleasesTest` and `DesksTest`.

@@ -393,6 +393,12 @@ std::vector<bool> Mirror::HasByHash(const std::string& table, std::span<const Di
   return held;
 }
 
+void Mirror::ListHeld(uint64_t first, uint64_t last, size_t count_max,
+                      const HeldPrefixesTaker& take) {
+  const Status listed = parts_->presence.ListHeld(first, last, count_max, take);
+  if (!listed.ok()) spdlog::warn("{}", listed.error().message);
+}
+
 FileUses Mirror::Uses(const std::string& table, const Digest& id) {
   const SparseFilePtr file = OrNothing(*parts_, [&] { return parts_->files.Find({table, id}); });
   parts_->recorder.TrimCache();

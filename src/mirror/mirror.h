@@ -101,6 +101,11 @@ class Mirror {
   // occasions ReadByHash then finds nothing.
   std::vector<bool> HasByHash(const std::string& table, std::span<const Digest> hashes);
 
+  // Hands over the held chunks, roots, pages and whole footers whose prefixes lie from `first` to
+  // `last`, about `count_max` at a time, in no order and with no lock held. It is only a hint: some
+  // may come twice, and after a failure some are left out.
+  void ListHeld(uint64_t first, uint64_t last, size_t count_max, const HeldPrefixesTaker& take);
+
   // Empty if the file is not held.
   FileUses Uses(const std::string& table, const Digest& id);
   // The newest version has this file, so none of it is dead. Eviction would find that out later.

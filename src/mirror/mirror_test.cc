@@ -318,5 +318,39 @@ TEST_F(CarryTest, DamagedOldCopyIsFetched) {
   EXPECT_EQ(Fetches(format::MergeTestFiles(inputs)), 1);
 }
 
+TEST_F(MirrorTest, ListsWhatIsHeldByTheRangeOfItsHash) {
+  const TestFile file = format::MakeTestFile({.row_groups = 100, .columns = 6});
+  Fetches(file);
+  ASSERT_OK(mirror_->Tidy());
+  constexpr uint64_t kThird = UINT64_MAX / 3;
+  for (const uint64_t first : {uint64_t{0}, kThird, 2 * kThird}) {
+    std::set<uint64_t> expected = {file.footer->id().Prefix()};
+    for (uint32_t i = 0; i < 600; ++i) expected.insert(file.footer->chunk(i).sha256.Prefix());
+    std::erase_if(expected, [&](uint64_t prefix) { return prefix - first > kThird; });
+    std::set<uint64_t> listed;
+    mirror_->ListHeld(first, first + kThird, 10, [&](const HeldPrefixes& some) {
+      listed.insert(some.at(kTable).begin(), some.at(kTable).end());
+      return true;
+    });
+    EXPECT_EQ(listed, expected);
+  }
+}
+
+TEST_F(MirrorTest, HashesFollowCommitsAndEvictionsBeforeTheyAreIndexed) {
+  const std::vector<TestFile> files = {File(0), File(1)};
+  const Digest hash = files[0].footer->chunk(0).sha256;
+  const auto has = [&]() -> bool { return mirror_->HasByHash(kTable, {&hash, 1}).front(); };
+  SetBudget(4 * kFileBytes);
+  for (const TestFile& file : files) Fetches(file);
+  EXPECT_TRUE(has());
+  Restart();
+  EXPECT_TRUE(has());
+  ASSERT_OK(mirror_->Tidy());
+  EXPECT_TRUE(has());
+  const auto rest = mirror_->Begin({{kTable, files[0].footer, {1}}}).value();
+  for (int i = 2; i < 6; ++i) Fetches(File(i));
+  EXPECT_FALSE(has());
+}
+
 }  // namespace
 }  // namespace lacuna::mirror

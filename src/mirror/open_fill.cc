@@ -290,7 +290,7 @@ class FillAdmission final : public Admission {
   }
 
   // Chooses the borrowed chunks that should get a copy of their own, and copies them if a query
-  // would hardly notice.
+  // would hardly notice: they are few, and it must wait for the disk anyway.
   void PlanCarries() {
     if (purpose_ == Purpose::kStaged) return;
     uint64_t bytes = 0;
@@ -306,7 +306,14 @@ class FillAdmission final : public Admission {
         bytes += Length(need.file(), index);
       }
     }
-    if (purpose_ == Purpose::kAhead || bytes <= parts_.options.carry_first_bytes_max) CarryOver();
+    const bool unnoticed = bytes <= parts_.options.carry_first_bytes_max && MustWrite();
+    if (purpose_ == Purpose::kAhead || unnoticed) CarryOver();
+  }
+
+  bool MustWrite() const {
+    return coverage_.lacking.chunks > 0 || std::ranges::any_of(needs_, [](const Need& need) {
+      return !need.file()->Held(need.file()->footer_slot());
+    });
   }
 
   // Nothing is evicted to make room for a copy: the chunk goes on being read where it is.

@@ -5,10 +5,12 @@
 //   1. Tenancy::Seat::take_mutex_, Errands::running_mutex_, FillAdmission::commit_mutex_
 //   2. Janitor::scan_mutex_, then Survey::mutex_, which is held over the network
 //   3. Budget::turn_mutex_
-//   4. Recorder::repair_mutex_, Recorder::moves_mutex_, PinStore::change_mutex_
-//   5. Recorder::reclaim_mutex_, Recorder::transaction_mutex_, then FileSet::load_mutexes_
+//   4. Recorder::repair_mutex_, PinStore::change_mutex_
+//   5. Recorder::reclaim_mutex_, Recorder::transaction_mutex_, Recorder::moves_mutex_, then
+//      FileSet::load_mutexes_
 //   6. SparseFile::sync_mutex_, then SparseFile::layout_mutex_
-//   7. Presence::mutex_, then Presence::reader_mutex_, which are held over the database's calls
+//   7. Presence::index_mutex_, Presence::mutex_, then Presence::reader_mutex_, which are held over
+//      the database's calls
 //   8. [Tenancy::mutex_], [FileSet::mutex_], [SparseFile::mutex_], then all others
 #pragma once
 

@@ -44,7 +44,7 @@ struct Options {
   // that they evict by what is known, and the survey goes on.
   Duration survey_wait = std::chrono::seconds(1);
   // A query that would copy more than this from other files reads it there, and the copying is left
-  // for after its answer.
+  // for after its answer. So does one that has nothing else to write.
   uint64_t carry_first_bytes_max = uint64_t{2} << 20U;
   // How long the verified bytes of a fill that failed wait for a retry.
   Duration leftover_wait = std::chrono::seconds(30);
@@ -151,6 +151,11 @@ struct FilePresence {
   ChunkCount held;
   std::vector<bool> map;  // by chunk index
 };
+
+// The Digest::Prefix() of some things that are held, by table.
+using HeldPrefixes = std::map<std::string, std::vector<uint64_t>>;
+// Returns whether to go on.
+using HeldPrefixesTaker = std::function<bool(const HeldPrefixes&)>;
 
 // How much the held chunks of one file have been used.
 struct FileUses {

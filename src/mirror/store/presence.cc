@@ -12,6 +12,8 @@ namespace lacuna::mirror {
 namespace {
 
 constexpr uint64_t kDatabasePageBytes = 4096;
+// Past this, writers index them, since the background has not kept up.
+constexpr size_t kRecentPlacesMax = size_t{1} << 17U;
 constexpr double kClockStepsPerHalfLife = 1e9;
 constexpr std::string_view kFileColumns =
     "key, table_name, id, file_size, footer_size, row_groups, leaves, held_chunks, held_bytes, "
@@ -129,6 +131,7 @@ Status Presence::ConnectLocked() {
   LACUNA_ASSIGN(database_, Database::Open(file_system_, path_, kPresenceFormatVersion,
                                           kPresenceSchema, Database::Readers::kAllowed));
   LACUNA_ASSIGN(reader_, Database::OpenReader(file_system_, path_));
+  LACUNA_TRY(LoadPlaceLog(*database_));
   return Measure(*database_);
 }
 
@@ -235,6 +238,10 @@ Status Presence::LimitLog(uint64_t bytes) {
 }
 
 Status Presence::Write(const Update& update) {
+  // On a full disk this fails, and an eviction must still be recorded.
+  if (!update.places.empty() && recent_places_.size() > kRecentPlacesMax) {
+    std::ignore = IndexPlaces();
+  }
   const auto write = [&](Database& database) -> Status {
     for (const int64_t key : update.removed_files) LACUNA_TRY(RemoveWithExcerpt(database, key));
     for (const FileRow& file : update.files) LACUNA_TRY(WriteFile(database, file));

@@ -18,6 +18,7 @@
 #include "base/sqlite.h"
 #include "mirror/store/heat.h"
 #include "mirror/store/pin_set.h"
+#include "mirror/store/recent_places.h"
 #include "mirror/types.h"
 
 namespace lacuna::mirror {
@@ -58,18 +59,12 @@ struct FileRow {
   std::vector<uint32_t> HeldChunks(uint32_t chunk_count) const;
 };
 
-// One change to the index from hash to place.
-struct PlaceChange {
-  uint64_t hash_prefix = 0;
-  int64_t file_key = 0;
-  uint32_t index = 0;
-  bool held = false;
-};
-
 // Where a chunk is likely held. Only the file's footer and map can confirm it.
 struct Place {
   FileName file;
   uint32_t index = 0;
+
+  bool operator==(const Place&) const = default;
 };
 
 struct PageRow {
@@ -103,7 +98,7 @@ struct Totals {
 };
 
 // Thread-safe. Every write is durable when it returns. One that fails may still take effect at a
-// crash: see Settle. Looking up a file, a page or a table's totals waits for no write.
+// crash: see Settle. Looking up a file, a page, a hash or a table's totals waits for no write.
 class Presence {
  public:
   static Result<std::unique_ptr<Presence>> Open(FileSystem& file_system, Path path);
@@ -133,8 +128,12 @@ class Presence {
   // The tables that have a file or a root.
   Result<std::vector<std::string>> ListTableNames();
 
+  // Lets FindPlaces see the places of the last Write, which must have succeeded.
+  void ShowPlaces(const Update& update);
   // A few places for each hash.
   Result<std::vector<std::vector<Place>>> FindPlaces(std::span<const Digest> hashes);
+  // As Mirror::ListHeld.
+  Status ListHeld(uint64_t first, uint64_t last, size_t count_max, const HeldPrefixesTaker& take);
   // Applies logged place changes to the index, which Write leaves for later to keep commits short.
   // It stops early if `pause`, which it calls between transactions, returns false.
   Status IndexPlaces(const std::function<bool(Duration last_transaction)>& pause = {});
@@ -175,6 +174,8 @@ class Presence {
   Status Transact(const Body& body, Effect effect = Effect::kKeeps);
   Status ConnectLocked() LACUNA_REQUIRES(mutex_) LACUNA_REQUIRES(reader_mutex_);
   Status LogPlaces(Database& database, std::span<const PlaceChange> changes);
+  Status LoadPlaceLog(Database& database);
+  Status IndexSomePlaces();
   Status Measure(Database& database);
   uint64_t LogBytes() const;
   Status EmptyLog(Database& database);
@@ -190,7 +191,12 @@ class Presence {
   // The last process may have been killed between writing a commit and syncing it.
   std::atomic<bool> in_doubt_ = true;
   std::atomic<bool> removal_in_doubt_ = false;
-  std::atomic<bool> places_logged_ = true;
+  Mutex index_mutex_;  // Taken before mutex_.
+  RecentPlaces recent_places_;
+  // Rows of the log of places: the last that was written, and the last in recent_places_.
+  std::atomic<int64_t> last_logged_ = 0;
+  std::atomic<int64_t> last_shown_ = 0;
+  std::atomic<int64_t> last_indexed_ = 0;
   std::atomic<uint64_t> rebuilds_ = 0;
   mutable Mutex totals_mutex_;
   Totals totals_ LACUNA_GUARDED_BY(totals_mutex_);

@@ -1,7 +1,6 @@
 // The presence database's index from a chunk's hash to its places.
 #include <algorithm>
-#include <ranges>
-#include <unordered_map>
+#include <utility>
 
 #include "base/bytes.h"
 #include "mirror/store/presence.h"
@@ -11,8 +10,8 @@ namespace {
 
 // These bound how long other callers wait for the database.
 constexpr size_t kPlacesPerLogRow = 4096;
-constexpr int kLogRowsPerTransaction = 16;
-constexpr size_t kLookupsPerTurn = 1024;
+constexpr size_t kPlacesPerTransaction = 65'536;
+constexpr size_t kLookupsPerTurn = 256;
 // A constant column has the same hash in every row group.
 constexpr size_t kPlacesPerHashMax = 4;
 
@@ -25,39 +24,39 @@ void DecodePlaces(std::string_view bytes, std::vector<PlaceChange>& changes) {
   }
 }
 
-Status SearchLog(Database& database, std::span<const Digest> hashes,
-                 std::vector<std::vector<Place>>& places) {
-  std::unordered_multimap<uint64_t, size_t> sought;
-  for (size_t i = 0; i < hashes.size(); ++i) sought.emplace(hashes[i].Prefix(), i);
-  std::vector<PlaceChange> changes;
-  LACUNA_TRY(database.Query("SELECT changes FROM place_log",
-                            [&](const SqlRow& row) { DecodePlaces(row.Bytes(0), changes); }));
-  for (const PlaceChange& change : std::views::reverse(changes)) {
-    for (auto [match, end] = sought.equal_range(change.hash_prefix); match != end; ++match) {
-      std::vector<Place>& found = places[match->second];
-      if (!change.held || found.size() >= kPlacesPerHashMax) continue;
-      const auto on_row = [&](const SqlRow& row) {
-        found.push_back({{std::string(row.Bytes(0)), row.Hash(1)}, change.index});
-      };
-      LACUNA_TRY(database.Query("SELECT table_name, id FROM files WHERE key = ?", on_row,
-                                change.file_key));
+// The recent ones are looked at first, since they may pass into the index meanwhile.
+Status FindPlacesOf(Database& database, const RecentPlaces& recent, uint64_t hash_prefix,
+                    std::vector<Place>& found) {
+  const auto add = [&](const SqlRow& row) {
+    Place place{{std::string(row.Bytes(0)), row.Hash(1)}, static_cast<uint32_t>(row.Int(2))};
+    if (found.size() < kPlacesPerHashMax && std::ranges::count(found, place) == 0 &&
+        !recent.HasLost(hash_prefix, row.Int(3), place.index)) {
+      found.push_back(std::move(place));
     }
+  };
+  const RecentPlaces::OfHash changed = recent.Find(hash_prefix, kPlacesPerHashMax);
+  for (const PlaceChange& gained : changed.gained) {
+    LACUNA_TRY(database.Query("SELECT table_name, id, ?, key FROM files WHERE key = ?", add,
+                              gained.index, gained.file_key));
   }
-  return {};
+  return database.Query(
+      "SELECT table_name, id, chunk, key FROM places CROSS JOIN files ON key = file "
+      "WHERE hash_prefix = ? ORDER BY file DESC LIMIT ?",
+      add, hash_prefix, kPlacesPerHashMax + changed.lost);
 }
 
-Status IndexSomePlaces(Database& database) {
-  std::vector<PlaceChange> changes;
-  int64_t last = 0;
+// Applies the oldest rows up to `last`, which it lowers if it leaves any of them.
+Status ApplyLog(Database& database, int64_t& last, std::vector<PlaceChange>& changes) {
   int64_t rows = 0;
   LACUNA_TRY(database.Query(
-      "SELECT sequence, changes FROM place_log ORDER BY sequence LIMIT ?",
+      "SELECT sequence, changes FROM place_log WHERE sequence <= ? ORDER BY sequence",
       [&](const SqlRow& row) {
-        last = row.Int(0);
+        if (changes.size() >= kPlacesPerTransaction) return;
         ++rows;
         DecodePlaces(row.Bytes(1), changes);
+        if (changes.size() >= kPlacesPerTransaction) last = row.Int(0);
       },
-      kLogRowsPerTransaction));
+      last));
   // In the index's order, so that each of its pages is visited once.
   std::ranges::stable_sort(changes, {}, &PlaceChange::hash_prefix);
   for (const PlaceChange& change : changes) {
@@ -72,6 +71,31 @@ Status IndexSomePlaces(Database& database) {
   return Fail(Code::kCorrupt, Reason::kDamagedDatabase, "the log of chunks' places is damaged");
 }
 
+constexpr std::string_view kChunksSql =
+    "SELECT hash_prefix, table_name FROM places CROSS JOIN files ON key = file "
+    "WHERE hash_prefix BETWEEN ? AND ? ORDER BY 1 LIMIT ?";
+constexpr std::string_view kPagesSql =
+    "SELECT rowid, table_name, id FROM pages WHERE rowid BETWEEN ? AND ? ORDER BY 1 LIMIT ?";
+// See FileRow::footer_size.
+constexpr std::string_view kFootersSql =
+    "SELECT key, table_name, id FROM files WHERE key BETWEEN ? AND ? AND footer_size IS NOT "
+    "(SELECT length(map) FROM maps WHERE maps.key = -files.key) ORDER BY 1 LIMIT ?";
+
+// One of those, with the range of its first column.
+struct Listing {
+  std::string_view sql;
+  int64_t from = 0;
+  int64_t to = INT64_MAX;
+};
+
+std::vector<Listing> ListingsOf(uint64_t first, uint64_t last) {
+  const auto from = static_cast<int64_t>(first);
+  const auto to = static_cast<int64_t>(last);
+  if (from <= to) return {{kPagesSql}, {kFootersSql}, {kChunksSql, from, to}};
+  // SQLite's integers are signed, so the upper half of the prefixes comes first.
+  return {{kPagesSql}, {kFootersSql}, {kChunksSql, from}, {kChunksSql, INT64_MIN, to}};
+}
+
 }  // namespace
 
 Status Presence::LogPlaces(Database& database, std::span<const PlaceChange> changes) {
@@ -84,22 +108,47 @@ Status Presence::LogPlaces(Database& database, std::span<const PlaceChange> chan
       writer.Varint(change.index);
       writer.U8(change.held ? 1 : 0);
     }
-    LACUNA_TRY(database.Run("INSERT INTO place_log (changes) VALUES (?)", writer.view()));
+    LACUNA_TRY(database.Run("INSERT INTO place_log VALUES (?, ?)", ++last_logged_, writer.view()));
     changes = changes.subspan(count);
-    places_logged_ = true;
   }
   return {};
 }
 
+Status Presence::LoadPlaceLog(Database& database) {
+  std::vector<PlaceChange> changes;
+  int64_t last = 0;
+  LACUNA_TRY(database.Query("SELECT sequence, changes FROM place_log", [&](const SqlRow& row) {
+    last = std::max(last, row.Int(0));
+    DecodePlaces(row.Bytes(1), changes);
+  }));
+  recent_places_.Clear();
+  recent_places_.Add(changes);
+  last_shown_ = last_logged_ = std::max(last, last_logged_.load());
+  return {};
+}
+
+void Presence::ShowPlaces(const Update& update) {
+  if (update.places.empty()) return;
+  recent_places_.Add(update.places);
+  last_shown_ = last_logged_.load();
+}
+
+Status Presence::IndexSomePlaces() {
+  const MutexLock one_indexer(index_mutex_);
+  std::vector<PlaceChange> changes;
+  int64_t last = last_shown_;
+  LACUNA_TRY(Transact([&](Database& database) { return ApplyLog(database, last, changes); }));
+  recent_places_.Remove(changes);
+  last_indexed_ = last;
+  return {};
+}
+
 Status Presence::IndexPlaces(const std::function<bool(Duration)>& pause) {
-  for (std::optional<Duration> last; places_logged_;) {
-    LACUNA_TRY(Use([&](Database& database) -> Status {
-      return database.Query("SELECT EXISTS (SELECT 1 FROM place_log)",
-                            [&](const SqlRow& row) { places_logged_ = row.Int(0) != 0; });
-    }));
-    if (!places_logged_ || (last && pause && !pause(*last))) break;
+  const int64_t goal = last_shown_;
+  for (std::optional<Duration> last; last_indexed_ < goal;) {
+    if (last && pause && !pause(*last)) break;
     const Deadline start = Clock::now();
-    LACUNA_TRY(Transact(IndexSomePlaces));
+    LACUNA_TRY(IndexSomePlaces());
     last = Clock::now() - start;
   }
   return {};
@@ -108,30 +157,45 @@ Status Presence::IndexPlaces(const std::function<bool(Duration)>& pause) {
 Result<std::vector<std::vector<Place>>> Presence::FindPlaces(std::span<const Digest> hashes) {
   std::vector<std::vector<Place>> places(hashes.size());
   if (totals().held.chunks == 0) return places;
-  // On a full disk the log can't be applied, and what it lists must still be found.
-  if (!IndexPlaces().ok()) {
-    LACUNA_TRY(Use([&](Database& database) { return SearchLog(database, hashes, places); }));
-  }
   for (size_t next = 0; next < hashes.size();) {
-    // One transaction for many lookups, since starting one costs more than a lookup.
-    LACUNA_TRY(Use([&](Database& database) {
-      return database.Transaction([&]() -> Status {
-        for (const size_t end = std::min(hashes.size(), next + kLookupsPerTurn); next < end;
-             ++next) {
-          LACUNA_TRY(database.Query(
-              "SELECT table_name, id, chunk FROM places CROSS JOIN files ON key = file "
-              "WHERE hash_prefix = ? ORDER BY file DESC LIMIT ?",
-              [&](const SqlRow& row) {
-                places[next].push_back(
-                    {{std::string(row.Bytes(0)), row.Hash(1)}, static_cast<uint32_t>(row.Int(2))});
-              },
-              hashes[next].Prefix(), kPlacesPerHashMax));
-        }
-        return {};
-      });
+    LACUNA_TRY(Read([&](Database& database) -> Status {
+      for (const size_t end = std::min(hashes.size(), next + kLookupsPerTurn); next < end; ++next) {
+        LACUNA_TRY(FindPlacesOf(database, recent_places_, hashes[next].Prefix(), places[next]));
+      }
+      return {};
     }));
   }
   return places;
+}
+
+Status Presence::ListHeld(uint64_t first, uint64_t last, size_t count_max,
+                          const HeldPrefixesTaker& take) {
+  HeldPrefixes batch;
+  size_t count = 0;
+  for (Listing listing : ListingsOf(first, last)) {
+    for (bool more = true; more;) {
+      size_t rows = 0;
+      int64_t reached = listing.from;
+      const auto on_row = [&](const SqlRow& row) {
+        ++rows;
+        reached = std::max(reached, row.Int(0));
+        const uint64_t prefix = listing.sql == kChunksSql ? row.Uint(0) : row.Hash(2).Prefix();
+        if (prefix < first || prefix > last) return;
+        batch[std::string(row.Bytes(1))].push_back(prefix);
+        ++count;
+      };
+      LACUNA_TRY(Read([&](Database& database) {
+        return database.Query(listing.sql, on_row, listing.from, listing.to, kLookupsPerTurn);
+      }));
+      more = rows == kLookupsPerTurn && reached < listing.to;
+      if (more) listing.from = reached + 1;
+      if (count == 0 || count < count_max) continue;
+      if (!take(std::exchange(batch, {}))) return {};
+      count = 0;
+    }
+  }
+  if (count > 0) take(batch);
+  return {};
 }
 
 }  // namespace lacuna::mirror

@@ -53,9 +53,6 @@ Status Recorder::Commit(const Batch& batch) {
 Status Recorder::SyncAndRecord(const Batch& batch) {
   // The bytes were verified and written already. A crash here leaves some of them, unheld.
   LACUNA_TRY(SyncData(batch));
-  const auto moves = [](const auto& entry) { return !entry.second.change.release.empty(); };
-  std::unique_lock no_searches(moves_mutex_, std::defer_lock);
-  if (std::ranges::any_of(batch.items(), moves)) no_searches.lock();
   const MutexLock lock(transaction_mutex_);
   return RecordLocked(batch);
 }
@@ -88,10 +85,15 @@ Status Recorder::RecordLocked(const Batch& batch) {
   if (status.ok() && update.new_names) status = disk_.file_system.SyncDirectory(disk_.folder);
   // A crash here leaves all of the bits or none, and every one has its bytes behind it.
   if (status.ok() && !update.empty()) status = presence_.Write(update);
+  const auto moves = [](const auto& entry) { return !entry.second.change.release.empty(); };
+  std::unique_lock no_searches(moves_mutex_, std::defer_lock);
+  if (std::ranges::any_of(batch.items(), moves)) no_searches.lock();
   // Only now may what left the map be punched.
   for (const auto& [key, item] : batch.items()) item.file->Finish(status.ok());
-  if (status.ok()) pages_.Committed(update);
-  return status;
+  LACUNA_TRY(status);
+  presence_.ShowPlaces(update);
+  pages_.Committed(update);
+  return {};
 }
 
 Status Recorder::Save(std::span<const SparseFilePtr> files, Heat heat) {

@@ -112,8 +112,8 @@ class Recorder {
   PageStore& pages_;
   const HeatClock& clock_;
   const size_t threads_max_;
-  std::shared_mutex moves_mutex_;  // taken before transaction_mutex_
   Mutex transaction_mutex_;
+  std::shared_mutex moves_mutex_;  // A move takes it only once it is durable, to change memory.
   Mutex reclaim_mutex_;
   Mutex repair_mutex_;
 };

@@ -179,8 +179,11 @@ class SparseFile {
     kDurable,
     kEntering,  // in a transaction that sets its bit
     kHeld,
-    kLeaving,  // in a transaction that clears its bit
+    kLeaving,  // in a transaction that evicts it
+    // In a transaction that releases it. Queries need not wait for that, which ignores their claims.
+    kMoving,
   };
+  static bool IsHeld(State state) { return state == State::kHeld || state == State::kMoving; }
   struct Slot {
     float heat = 0;
     float used_at = 0;

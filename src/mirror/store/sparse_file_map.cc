@@ -101,7 +101,7 @@ void SparseFile::SetLocked(uint32_t index, State state) {
   const State from = StateLocked(index);
   if (from == state) return;
   // A slot is held only by way of a write, a sync and a transaction, in that order.
-  const bool in_transaction = from == State::kEntering || from == State::kLeaving;
+  const bool in_transaction = from == State::kEntering || from > State::kHeld;
   LACUNA_CHECK(state != State::kWritten || from == State::kHole);
   LACUNA_CHECK(state != State::kSyncing || from == State::kWritten);
   LACUNA_CHECK(state != State::kDurable || from >= State::kSyncing);
@@ -130,7 +130,7 @@ bool SparseFile::Readable(uint32_t index) const {
 
 bool SparseFile::Held(uint32_t index) const {
   const MutexLock lock(mutex_);
-  return StateLocked(index) == State::kHeld;
+  return IsHeld(StateLocked(index));
 }
 
 std::vector<uint32_t> SparseFile::Holes(std::span<const uint32_t> indexes) const {
@@ -148,7 +148,7 @@ std::vector<uint32_t> SparseFile::Unheld(std::span<const uint32_t> indexes) cons
   std::vector<uint32_t> unheld;
   std::ranges::copy_if(indexes, std::back_inserter(unheld),
                        [&](uint32_t index) LACUNA_REQUIRES(mutex_) {
-                         return StateLocked(index) != State::kHeld && RangeLocked(index).length > 0;
+                         return !IsHeld(StateLocked(index)) && RangeLocked(index).length > 0;
                        });
   return unheld;
 }
@@ -210,7 +210,7 @@ Status SparseFile::Stage(const MapChange& change, Update& update) {
     MoveLocked(index, State::kEntering, update);
   }
   if (!hold.empty()) footer_evicted_ = false;
-  for (const uint32_t index : change.release) MoveLocked(index, State::kLeaving, update);
+  for (const uint32_t index : change.release) MoveLocked(index, State::kMoving, update);
   if (change.spared == nullptr || !change.spared->Has(name_.id)) EvictLocked(change.evict, update);
 
   const bool changed = std::exchange(row_stale_, false) || heat_stale_;
@@ -234,6 +234,7 @@ void SparseFile::Finish(bool committed) {
   const MutexLock lock(mutex_);
   const uint32_t unheld_before = unheld_chunks_;
   ReplaceLocked(State::kEntering, committed ? State::kHeld : State::kDurable);
+  ReplaceLocked(State::kMoving, State::kLeaving);
   const bool left =
       std::ranges::count(std::views::values(slots_), State::kLeaving, &Slot::state) > 0;
   ReplaceLocked(State::kLeaving, committed ? State::kDurable : State::kHeld);

@@ -79,3 +79,20 @@ def test_a_view_is_answered_beside_a_definition_that_waits_for_the_disk(cluster)
         stuck.request("POST", "/v1/define", json.dumps(other))
         wait_until(machine.has_hung, "a sync")
         assert ask(host, "/v1/query", view)["rows"] == [[1]]
+
+
+def test_versions_on_both_sides_of_a_compaction_are_answered_on_a_hung_disk(make_cluster):
+    cluster = make_cluster(follow=False, reuse=False)
+    host = cluster.host
+    token = [publish(cluster, numbers(1, seed=seed)) for seed in range(3)][-1]
+    expected = host.rows(SUM)
+    cluster.run("compact", "t")
+    host.rows(SUM)
+    host.run("verify")  # It waits for the chunks to have moved.
+    machine = SickMachine(host)
+    with machine.disk("hangs"):
+        assert ask(host, "/v1/query", {"sql": SUM, "at": [token]})["rows"] == expected
+        assert ask(host, "/v1/query", {"sql": SUM, "at": [token]})["rows"] == expected
+        wait_until(machine.has_hung, "the copying")
+        for at in ([token], [], [token]):
+            assert ask(host, "/v1/query", {"sql": SUM, "at": at})["rows"] == expected

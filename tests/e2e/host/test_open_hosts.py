@@ -7,8 +7,6 @@ import pytest
 
 from harness import memory
 from harness.program import wait_until
-from harness.sick_machine import SickMachine
-from support.hosts import SUM, numbers, publish
 from support.workers import LIMIT_BYTES, running, start, worker_of
 
 
@@ -29,18 +27,3 @@ def test_no_answer_is_cut_for_the_memory_of_another(make_cluster):
             while time.monotonic() < deadline:
                 assert [bool(each["worker"]) for each in running(host)] == [True, True]
                 time.sleep(0.1)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its chunks are carried back first")
-def test_a_version_from_before_a_compaction_is_answered_on_a_hung_disk(make_cluster):
-    cluster = make_cluster(follow=False, reuse=False)
-    host = cluster.host
-    token = [publish(cluster, numbers(1, seed=seed)) for seed in range(3)][-1]
-    host.rows(SUM)
-    cluster.run("compact", "t")
-    host.rows(SUM)
-    machine, flags = SickMachine(host), ["--at", token, "--timeout=1s"]
-    with machine.disk("hangs"):
-        host.run("query", SUM, *flags, check=False)
-        wait_until(machine.has_hung, "the copying")
-        assert host.run("query", SUM, *flags, check=False).returncode == 0
