@@ -1,7 +1,9 @@
 // The file seam over Linux system calls.
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -27,6 +29,11 @@ FileInfo ToFileInfo(const struct stat& info) {
 
 off_t Offset(uint64_t value) { return static_cast<off_t>(value); }
 
+bool IsOnTmpfs(int descriptor) {
+  struct statfs info{};
+  return ::fstatfs(descriptor, &info) == 0 && info.f_type == TMPFS_MAGIC;
+}
+
 class PosixFile final : public File {
  public:
   PosixFile(int descriptor, Path path) : descriptor_(descriptor), path_(std::move(path)) {}
@@ -51,7 +58,12 @@ class PosixFile final : public File {
 
   bool ReadIfCached(uint64_t offset, std::span<char> buffer) const override {
     const iovec target{.iov_base = buffer.data(), .iov_len = buffer.size()};
-    return ::preadv2(descriptor_, &target, 1, Offset(offset), RWF_NOWAIT) == std::ssize(buffer);
+    ssize_t count = ::preadv2(descriptor_, &target, 1, Offset(offset), RWF_NOWAIT);
+    // tmpfs refuses the flag, and has no disk to wait for.
+    if (count < 0 && errno == EOPNOTSUPP && IsOnTmpfs(descriptor_)) {
+      count = ::preadv(descriptor_, &target, 1, Offset(offset));
+    }
+    return count == std::ssize(buffer);
   }
 
   Status Write(uint64_t offset, std::string_view bytes) override {
