@@ -285,6 +285,7 @@ TEST_F(CarryTest, AnyCopySuppliesAnyVersionWithoutMovingToAndFro) {
   EXPECT_EQ(mirror_->usage().carried.chunks, 2 * kChunks);
   // As after a rollback.
   EXPECT_EQ(Fetches(inputs[0]), 0);
+  ASSERT_OK(mirror_->Tidy());
   EXPECT_EQ(mirror_->usage().carried.chunks, 3 * kChunks);
   EXPECT_EQ(HeldChunks(), 2 * kChunks);
 }
@@ -318,7 +319,7 @@ TEST_F(CarryTest, DamagedOldCopyIsFetched) {
   EXPECT_EQ(Fetches(format::MergeTestFiles(inputs)), 1);
 }
 
-TEST_F(MirrorTest, ListsWhatIsHeldByTheRangeOfItsHash) {
+TEST_F(CarryTest, ListsWhatIsHeldByTheRangeOfItsHash) {
   const TestFile file = format::MakeTestFile({.row_groups = 100, .columns = 6});
   Fetches(file);
   ASSERT_OK(mirror_->Tidy());
@@ -336,7 +337,7 @@ TEST_F(MirrorTest, ListsWhatIsHeldByTheRangeOfItsHash) {
   }
 }
 
-TEST_F(MirrorTest, HashesFollowCommitsAndEvictionsBeforeTheyAreIndexed) {
+TEST_F(CarryTest, HashesFollowCommitsAndEvictionsBeforeTheyAreIndexed) {
   const std::vector<TestFile> files = {File(0), File(1)};
   const Digest hash = files[0].footer->chunk(0).sha256;
   const auto has = [&]() -> bool { return mirror_->HasByHash(kTable, {&hash, 1}).front(); };

@@ -84,9 +84,11 @@ TEST_F(StoredExcerptTest, ACompactionMovesChunksThatOnlyExcerptsName) {
   Restart();
   const std::vector<std::string> columns = {"c1"};
   const auto excerpt = mirror_->GetExcerpt(kTable, merged.footer->id(), columns);
-  const auto admission = mirror_->Begin({{kTable, excerpt, {1, 5}}}).value();
+  auto admission = mirror_->Begin({{kTable, excerpt, {1, 5}}}).value();
   EXPECT_TRUE(admission->Wanted().empty());
   ASSERT_OK(admission->Commit());
+  admission.reset();
+  ASSERT_OK(mirror_->Tidy());
   EXPECT_EQ(mirror_->usage().carried.chunks, 2);
   EXPECT_EQ(HeldChunks(), 2);
 }
