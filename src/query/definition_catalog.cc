@@ -23,6 +23,7 @@
 #include "query/define/body.h"
 #include "query/query_state.h"
 #include "query/scan/table_scan.h"
+#include "query/series/functions.h"
 
 namespace lacuna::query {
 namespace {
@@ -35,7 +36,9 @@ constexpr const char* kStateKey = "lacuna definitions";
 constexpr std::string_view kViewSuffix = " (view)";
 constexpr uint64_t kLocationsEach = 2 * kDefinitionBytesMax;
 
+// Users had macros with the names of the time-series functions before those came, and keep them.
 bool IsBuiltIn(duck::ClientContext& context, CatalogType type, const std::string& name) {
+  if (IsSeriesFunction(name)) return false;
   duck::Catalog& system = duck::Catalog::GetSystemCatalog(context);
   const auto transaction = duck::CatalogTransaction(system, context);
   return std::ranges::any_of(std::array{DEFAULT_SCHEMA, "pg_catalog"}, [&](const char* schema) {

@@ -20,6 +20,7 @@
 #include "query/scan/chunk_decoders.h"
 #include "query/scan/table_scan.h"
 #include "query/schedulers.h"
+#include "query/series/functions.h"
 #include "query/spill_files.h"
 #include "query/types/nanoseconds.h"
 
@@ -79,6 +80,7 @@ std::unique_ptr<duck::DuckDB> OpenDatabase(const EngineOptions& options) {
   duck::DBConfig::GetConfig(instance).SetOption("Calendar", duck::Value("gregorian"));
   RegisterChunkFileSystem(instance);
   RegisterNanoseconds(instance);
+  RegisterSeriesFunctions(instance);
   RegisterTableScan(instance);
   RegisterViewLookup(instance);
   RegisterFillPlanner(instance);
