@@ -19,7 +19,7 @@ struct Route {
   Status (*run)(const Call&);
 };
 
-constexpr std::array<Route, 24> kRoutes = {{
+constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/query", Query},
     {"POST", "/v1/explain", Explain},
     {"POST", "/v1/fetch", Fetch},
@@ -44,7 +44,10 @@ constexpr std::array<Route, 24> kRoutes = {{
     {"POST", "/v1/define", Define},
     {"POST", "/v1/undefine", Undefine},
     {"POST", "/v1/definitions", ListDefinitions},
-}};
+    {"POST", "/v1/connect", Connect},
+    {"POST", "/v1/keep", Keep},
+    {"POST", "/v1/forget", Forget},
+});
 
 Status Dispatch(const Parts& parts, net::BlockingExchange& exchange, Reply& reply) {
   const net::RequestHead& head = exchange.request();

@@ -13,6 +13,8 @@
 
 namespace lacuna::host {
 
+struct QuerySpec;
+
 struct Call {
   const Parts& parts;
   Request& request;
@@ -27,6 +29,14 @@ Status Explain(const Call& call);
 Status Fetch(const Call& call);
 Status Resolve(const Call& call);
 Status FindHead(const Call& call);
+// The keys that all calls with SQL share. It checks the whole request, so take the call's own
+// first.
+Result<QuerySpec> ReadQuerySpec(const Call& call);
+
+// kept_calls.cc
+Status Connect(const Call& call);
+Status Keep(const Call& call);
+Status Forget(const Call& call);
 
 // definition_calls.cc
 Status Define(const Call& call);

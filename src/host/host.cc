@@ -22,6 +22,7 @@
 #include "host/freshness/drop_watch.h"
 #include "host/freshness/newest_versions.h"
 #include "host/heartbeat.h"
+#include "host/kept/kept_results.h"
 #include "host/memory_trimmer.h"
 #include "host/metrics.h"
 #include "host/pin_keeper.h"
@@ -118,6 +119,7 @@ class RunningHost final : public Host {
     spill_.emplace(*mirror_, SpillAccount::Workers{[this] { return workers_->busy(); },
                                                    [this] { return workers_->spill_bytes(); }});
     request_memory_.emplace(std::min(memory / 8, kRequestBytesMax));
+    kept_.emplace(std::min(memory / 8, kRequestBytesMax));
     shelf_.emplace(std::min(memory / 32, kShelfBytesMax));
     OpenDefinitions(file_system, options);
     parts_.emplace(Parts{*mirror_,
@@ -138,6 +140,7 @@ class RunningHost final : public Host {
                          *definitions_,
                          *pin_keeper_,
                          long_heads_,
+                         *kept_,
                          options.fetch_limit_bytes,
                          options.query_timeout});
     LACUNA_TRY(StartReuse(options));
@@ -234,10 +237,10 @@ class RunningHost final : public Host {
     }
     LACUNA_TRY(
         file_system.MakeDirectories(std::filesystem::absolute(options.socket).parent_path()));
-    net::ServerOptions settings{
-        .socket_path = options.socket,
-        .blocking_threads_max = kQueriesMax + kWatchersMax + kThreadsBesideQueries,
-        .stall_timeout = kClientStallTimeout};
+    net::ServerOptions settings{.socket_path = options.socket,
+                                .blocking_threads_max = kQueriesMax + kWatchersMax +
+                                                        kConnectionsMax + kThreadsBesideQueries,
+                                .stall_timeout = kClientStallTimeout};
     if (options.socket_for_group) {
       using std::filesystem::perms;
       settings.socket_mode |= perms::group_read | perms::group_write;
@@ -269,6 +272,7 @@ class RunningHost final : public Host {
   std::optional<WorkerPool> workers_;
   std::optional<SpillAccount> spill_;
   std::optional<RequestMemory> request_memory_;
+  std::optional<KeptResults> kept_;
   std::optional<MemoryTrimmer> trimmer_;
   std::optional<Shelf> shelf_;
   std::optional<ShelfSaver> shelf_saver_;

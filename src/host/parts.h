@@ -22,6 +22,7 @@ class Notices;
 
 class DefinitionStore;
 class HostMetrics;
+class KeptResults;
 class LongHeads;
 class MemoryTrimmer;
 class PinKeeper;
@@ -51,6 +52,7 @@ struct Parts {
   DefinitionStore& definitions;
   const PinKeeper& pin_keeper;
   LongHeads& long_heads;
+  KeptResults& kept;
   uint64_t fetch_limit_bytes = 0;
   Duration query_timeout{};  // Zero means none.
 };

@@ -65,8 +65,15 @@ Result<NamedVersions> ParseNamed(const Call& call, const std::vector<std::string
       at, at.empty() ? std::vector<mirror::PinInfo>() : call.parts.mirror.Pins(), call.user);
 }
 
-// The keys that query, explain and fetch share. It checks the whole request, so take the call's own
-// keys first.
+Asker AskerOf(const Call& call) { return {call.reply, call.stop, call.user}; }
+
+Status EndWith(const Call& call, const Result<Json>& body) {
+  LACUNA_TRY(body);
+  return call.reply.EndWith(*body);
+}
+
+}  // namespace
+
 Result<QuerySpec> ReadQuerySpec(const Call& call) {
   Request& request = call.request;
   QuerySpec spec{.sql = request.Text("sql"),
@@ -74,6 +81,7 @@ Result<QuerySpec> ReadQuerySpec(const Call& call) {
                  .fetch_limit_bytes = request.Size("fetch_limit", call.parts.fetch_limit_bytes),
                  .progress = request.Flag("progress")};
   spec.definitions = request.Text("definitions");
+  spec.connection = request.Text("connection");
   LACUNA_ASSIGN(spec.dialect, ReadDialect(request));
   const std::vector<std::string> at = request.Texts("at");
   const std::vector<std::string> table_names = request.Texts("tables");
@@ -84,17 +92,11 @@ Result<QuerySpec> ReadQuerySpec(const Call& call) {
   LACUNA_ASSIGN(spec.timeout, ReadTimeout(timeout));
   LACUNA_ASSIGN(spec.named, ParseNamed(call, at));
   LACUNA_TRY(TakeUserData(request, table_names, std::move(params), spec));
+  if (spec.connection.empty()) return spec;
+  LACUNA_ASSIGN(spec.kept, call.parts.kept.Of({call.user.id, spec.connection}));
+  for (const std::string& name : table_names) spec.kept.erase(ToLower(name));
   return spec;
 }
-
-Asker AskerOf(const Call& call) { return {call.reply, call.stop, call.user}; }
-
-Status EndWith(const Call& call, const Result<Json>& body) {
-  LACUNA_TRY(body);
-  return call.reply.EndWith(*body);
-}
-
-}  // namespace
 
 Status Query(const Call& call) {
   const AnswerFormat format{call.request.Text("format", "json"), call.request.Count("max_rows"),

@@ -13,15 +13,14 @@ namespace {
 
 bool IsNameCharacter(unsigned char c) { return std::isalnum(c) != 0 || c == '_'; }
 
-// In lower case, wherever it stands: a name in a string may reach query_table.
+}  // namespace
+
 std::string TakeWord(std::string_view& text) {
   const auto* const begin = std::ranges::find_if(text, IsNameCharacter);
   const auto* const end = std::find_if_not(begin, text.end(), IsNameCharacter);
   text = {end, text.end()};
   return ToLower({begin, end});
 }
-
-}  // namespace
 
 bool MayListViews(std::string_view sql) {
   bool may_show = false;  // Most SQL is spared the tokenizer.

@@ -47,6 +47,9 @@ class Library {
   std::unordered_map<std::string, std::vector<size_t>> by_name_;
 };
 
+// The next word in lower case, wherever it stands: a name in a string may reach query_table.
+std::string TakeWord(std::string_view& text);
+
 // Whether it may be SHOW TABLES, or a query of information_schema.
 bool MayListViews(std::string_view sql);
 

@@ -92,6 +92,7 @@ Result<std::vector<mirror::PinRecord>> RecordsOfFetch(const Pins& pins, const Pi
 Result<Json> HeadOf(Attempt& attempt) {
   LACUNA_ASSIGN(const std::string definitions, attempt.ConfirmDefinitions());
   Json head = {{"versions", attempt.versions().Tokens()}};
+  LACUNA_TRY(NameVersionsOf(attempt.kept(), head["versions"]));
   if (!definitions.empty()) head["definitions"] = definitions;
   return head;
 }
@@ -139,7 +140,7 @@ Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const Answer
     LACUNA_TRY(ran);
     LACUNA_TRY(sent);
     const bool latest = spec.named.by_table.empty() && !spec.named.for_others;
-    if (latest && attempt.activity().reused.row_groups > 0) {
+    if (latest && spec.kept.empty() && attempt.activity().reused.row_groups > 0) {
       parts.precomputer.NoteRecurring(spec, asker.user, TablesOf(attempt.versions().Tokens()));
     }
     return stats;

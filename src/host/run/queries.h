@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "host/freshness/versions.h"
 #include "host/json.h"
+#include "host/kept/kept_results.h"
 #include "host/parts.h"
 #include "host/query_observer.h"
 #include "host/user.h"
@@ -35,6 +36,8 @@ struct QuerySpec {
   std::string params_json;
   std::string params_stream;
   std::vector<NamedStream> tables;
+  std::string connection;
+  KeptByName kept;                            // by that connection
   std::optional<uint64_t> fetch_limit_bytes;  // The default is the host's.
   std::optional<Duration> timeout;            // Likewise. Zero means none.
   bool progress = false;

@@ -69,9 +69,10 @@ Job JobOf(const QuerySpec& spec, query::Mode mode, const AnswerFormat& format) {
   return job;
 }
 
-std::vector<std::string_view> InputsOf(const QuerySpec& spec) {
+std::vector<std::string_view> InputsOf(const QuerySpec& spec, const KeptByName& kept) {
   std::vector<std::string_view> inputs = {spec.params_json, spec.params_stream};
   for (const NamedStream& table : spec.tables) inputs.emplace_back(table.stream);
+  for (const auto& [name, result] : kept) inputs.emplace_back(result->stream);
   return inputs;
 }
 
@@ -106,6 +107,10 @@ Result<query::Outcome> Attempt::Execute(query::Mode mode, const AnswerFormat& fo
   if (!may_use_series_) source_.NeedWholeFills();
   Job job = JobOf(run_.spec, mode, format);
   job.definitions = definitions_.offered();
+  std::vector<std::string_view> texts = {job.sql};
+  for (const query::Definition& definition : job.definitions) texts.emplace_back(definition.text);
+  kept_ = MentionedIn(texts, run_.spec.kept);
+  for (const auto& [name, result] : kept_) job.table_names.push_back(name);
   return RunJob(std::move(job), answer);
 }
 
@@ -128,7 +133,7 @@ Result<query::Outcome> Attempt::RunJob(Job job, const AnswerPath* answer) {
   activity_.worker = worker->process->pid();
   const SessionParts session{run_.parts,         activity_,         source_,
                              versions_.futile(), definitions_used_, answer};
-  Result<query::Outcome> outcome = RunSession(session, *worker, job, InputsOf(run_.spec));
+  Result<query::Outcome> outcome = RunSession(session, *worker, job, InputsOf(run_.spec, kept_));
   activity_.worker = 0;
   worker_crowded_ = worker->crowded;
   spill_refused_ = !worker->spill_refusal.ok();

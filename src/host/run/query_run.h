@@ -55,6 +55,7 @@ class Attempt {
   Failure Diagnose(Error error);
 
   Versions& versions() { return versions_; }
+  const KeptByName& kept() const { return kept_; }  // that Execute was given
   Activity& activity() { return activity_; }
   QuerySource& source() { return source_; }
 
@@ -67,6 +68,7 @@ class Attempt {
   const Hindsight& hindsight_;
   DefinitionChoice& definitions_;
   DefinitionChoice::Used definitions_used_;
+  KeptByName kept_;
   const int number_;
   const WorkerPool::Turn turn_;
   const size_t fills_before_;

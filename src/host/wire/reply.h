@@ -21,6 +21,8 @@ class Reply final : public QueryObserver {
  public:
   Reply(net::BlockingExchange& exchange, LongHeads& long_heads);
 
+  bool framed() const { return framed_; }
+
   // Does nothing without frames, or once the reply has ended.
   void Progress(uint64_t bytes_done, uint64_t bytes_total) override;
 
