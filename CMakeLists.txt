@@ -38,7 +38,8 @@ find_package(CURL REQUIRED)
 lacuna_folder(sync lacuna_query lacuna_backup aws-cpp-sdk-s3 aws-cpp-sdk-sts aws-cpp-sdk-core CURL::libcurl)
 lacuna_folder(postgres lacuna_host)
 lacuna_folder(generate lacuna_base Parquet::parquet_shared)
-lacuna_folder(cli lacuna_sync lacuna_postgres lacuna_origin lacuna_generate tomlplusplus::tomlplusplus)
+lacuna_folder(cli lacuna_sync lacuna_postgres lacuna_origin lacuna_generate tomlplusplus::tomlplusplus
+                  PkgConfig::libedit)
 target_compile_definitions(lacuna_cli PUBLIC CLI11_COMPILE) # See src/cli/cli11.cc.
 # Tests only: the simulators of power cuts and of the herd.
 lacuna_folder(sim lacuna_fill lacuna_origin)

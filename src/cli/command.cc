@@ -73,12 +73,7 @@ int ExitCode(Code code) {
 void ExitOnError(const Status& status) {
   if (status.ok()) return;
   const Error& error = status.error();
-  std::string label = "error";
-  if (error.code == Code::kMissing) {
-    label = std::format("refused as missing ({})", error.reason.name());
-  }
-  if (error.code == Code::kStale) label = std::format("refused as stale ({})", error.reason.name());
-  std::cerr << std::format("lacuna: {}: {}\n", label, PrintableLines(error.message));
+  PrintError(error);
   throw CLI::RuntimeError(ExitCode(error.code));
 }
 
@@ -236,6 +231,15 @@ void WaitUntilStopped(const std::stop_token& stop, Duration trim_interval) {
   // Each of malloc's arenas keeps the most that its threads ever needed at once. Threads take turns
   // at all kinds of work, so a daemon would creep up to that peak in every arena.
   while (SleepFor(trim_interval, stop)) ::malloc_trim(0);
+}
+
+void PrintError(const Error& error) {
+  std::string label = "error";
+  if (error.code == Code::kMissing) {
+    label = std::format("refused as missing ({})", error.reason.name());
+  }
+  if (error.code == Code::kStale) label = std::format("refused as stale ({})", error.reason.name());
+  std::cerr << std::format("lacuna: {}: {}\n", label, PrintableLines(error.message));
 }
 
 int RunProgram(CLI::App& app, int argc, char** argv) {

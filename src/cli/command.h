@@ -80,6 +80,9 @@ std::stop_token StopOnSignal();
 void WaitUntilStopped(const std::stop_token& stop,
                       Duration trim_interval = std::chrono::minutes(1));
 
+// To standard error.
+void PrintError(const Error& error);
+
 // Parses the command line, runs the command and returns the exit code.
 int RunProgram(CLI::App& app, int argc, char** argv);
 

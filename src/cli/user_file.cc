@@ -32,8 +32,13 @@ Result<std::string> ReadUserFile(const Path& path) {
 }
 
 Result<std::string> ReadSqlArgument(const std::string& argument) {
+  if (argument != "-") return argument;
   // As much as a request may have. The host has a better message for a little too much.
-  return argument == "-" ? ReadToEnd(std::cin, "standard input", size_t{32} << 20U) : argument;
+  LACUNA_ASSIGN(std::string text, ReadToEnd(std::cin, "standard input", size_t{32} << 20U));
+  // Text without a byte order mark keeps every byte, since a quoted line break may be meant.
+  const bool is_marked = text.starts_with("\xEF\xBB\xBF") || text.starts_with("\xFF\xFE") ||
+                         text.starts_with("\xFE\xFF");
+  return is_marked ? DecodeTextFile(text) : text;
 }
 
 }  // namespace lacuna::cli
