@@ -32,8 +32,8 @@ demo: program
 	$(PYTHON) -m demo
 
 # An S3 server, and the libraries that write Delta and Iceberg tables, for the tests of `sync`.
-# Also PostgreSQL's drivers, for those of `postgres`.
-lakes: $(foreach name,minio delta iceberg drivers sqlalchemy,.conda-$(name)/.ready)
+# Also PostgreSQL's drivers, for those of `postgres`, and Dask, for those of splits.
+lakes: $(foreach name,minio delta iceberg drivers sqlalchemy dask,.conda-$(name)/.ready)
 
 .conda-%/.ready: tests/lakes/%-environment.yml
 	@scripts/conda-create "$(CURDIR)/.conda-$*" $<

@@ -92,6 +92,7 @@ now.
 - [A snapshot is a value](snapshot-as-value.md), which replaced [blocks that followed the work](snapshots-in-processes.md)
 - Speed: [warm queries](warm-speed.md), [one host's gaps](one-host-speed.md), [public suites](suites.md) and
   [scans against the newest DuckDB and Polars](scan-speed.md)
+- [Kept results, splits and the shell](analyst-tools.md)
 
 ## The code
 

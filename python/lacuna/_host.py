@@ -8,6 +8,7 @@ from pathlib import Path
 from lacuna import _environment
 from lacuna._discovery import find_socket
 from lacuna._errors import QueryError
+from lacuna._kept import Kept
 from lacuna._queries import At, Queries, Timeout
 from lacuna._snapshot import Snapshot, read_versions
 from lacuna._transport import Json, call_json
@@ -23,6 +24,7 @@ class Host(Queries):
         self.socket = Path(socket).absolute()
         self.time_zone = time_zone
         self.timeout = timeout
+        self._kept = Kept()
         self._inherited = _environment.inherited(self.socket)
 
     def unpin(self, pin: str) -> None:

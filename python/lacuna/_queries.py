@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Protocol, runtime_checkable
 
 from lacuna._inputs import Params, encode_params, encode_table, quoted
+from lacuna._kept import Kept
 from lacuna._progress import Progress, ProgressCallback, showing
 from lacuna._result import Result
 from lacuna._transport import Frame, Json, Reply, call_json
@@ -35,6 +36,7 @@ class Queries(ABC):
     socket: Path
     time_zone: str
     timeout: Timeout
+    _kept: Kept
 
     def sql(
         self,
@@ -144,6 +146,34 @@ class Queries(ABC):
         with showing(progress) as callback:
             return self._start("fetch", request, params, tables, callback).finish()
 
+    def keep(
+        self,
+        name: str,
+        query: str,
+        params: Params | None = None,
+        *,
+        at: At = None,
+        tables: Tables = None,
+        time_zone: str | None = None,
+        fetch_limit: int | str | None = None,
+        progress: Progress = None,
+        timeout: Timeout = None,
+    ) -> Json:
+        """Leaves what `sql` would give on the host, as a table for this client's later queries."""
+
+        def run() -> Json:
+            request = self._request(
+                query, at, time_zone, timeout, name=name, fetch_limit=fetch_limit
+            )
+            with showing(progress) as callback:
+                return self._start("keep", request, params, tables, callback).finish()
+
+        return self._kept.keep(self.socket, run)
+
+    def forget(self, name: str | None = None) -> None:
+        """Lets a kept result go, or all of them."""
+        self._kept.forget(self.socket, name)
+
     def schema(self, table: str, *, at: At = None) -> Json:
         """The "columns" of the version that a query would read, and its "token"."""
         return call_json(self.socket, "schema", {"table": table, "at": self._version(table, at)})
@@ -162,6 +192,7 @@ class Queries(ABC):
     ) -> Json:
         timeout = self.timeout if timeout is None else timeout
         options["timeout"] = timeout.total_seconds() if isinstance(timeout, timedelta) else timeout
+        options["connection"] = self._kept.connection
         return {
             "sql": query,
             "at": self._versions(at),

@@ -2,15 +2,19 @@
 
 import json
 import os
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from functools import cached_property
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import TYPE_CHECKING, Any, NoReturn
 
 from lacuna import _environment
 from lacuna._discovery import find_socket
 from lacuna._errors import Error
+from lacuna._kept import Kept
 from lacuna._queries import Queries
+
+if TYPE_CHECKING:
+    from lacuna._split import Part
 
 _FORMAT_KEY = "lacuna_snapshot"
 _FORMAT_VERSION = 1
@@ -28,6 +32,7 @@ class Snapshot(Queries):
         self.time_zone = host.time_zone if host else "UTC"
         self.timeout = host.timeout if host else None
         self._inherited = host._fixed() if host else {}
+        self._kept = host._kept if host else Kept()
         self._first_socket = host.socket if host else None
         if host:
             self.socket = host.socket
@@ -37,6 +42,21 @@ class Snapshot(Queries):
         """Only a copy gets here. Tokens mean the same on every host."""
         first = self._first_socket
         return first if first and first.exists() else find_socket()
+
+    def split(
+        self,
+        table: str,
+        parts: int,
+        *,
+        by: str,
+        columns: Sequence[str] | None = None,
+        where: str = "true",
+        params: Mapping[str, Any] | None = None,
+    ) -> list["Part"]:
+        """Divides a scan into at most so many even parts, by ranges of the column `by`."""
+        from lacuna._split import split  # noqa: PLC0415 (it would slow every import)
+
+        return split(self, table, parts, by, columns, where, params)
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes a small JSON file for `Host.load_snapshot`, on this machine or another."""

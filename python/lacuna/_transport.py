@@ -85,6 +85,12 @@ class Reply:
                 self._data_left -= count
         return buffer.slice(0, filled)
 
+    def await_head(self) -> None:
+        """For a call that sends its head first, and then stays open."""
+        with self._closing_on_failure():
+            kind, size = _FRAME_HEAD.unpack(self._read_bytes(_FRAME_HEAD.size))
+            self._take_note(kind, json.loads(self._read_bytes(size)))
+
     def finish(self) -> Json:
         """Waits for the last frame and returns its payload."""
         with self._closing_on_failure():

@@ -38,6 +38,13 @@ def test_python(variables, shared_cluster, tmp_path):
     assert re.search(r"^gains \[(-?[\d.e-]+(, )?){3}\] \{'ticks': 'ticks@1-", output, re.MULTILINE)
 
 
+@pytest.mark.parametrize("page", ["shell.md", "splits.md"])
+def test_an_analysts_tools(variables, shared_cluster, tmp_path, page):
+    before = shared_cluster.host.status()["queries"]["answered"]
+    run_examples(page, "python", variables, tmp_path)
+    assert shared_cluster.host.status()["queries"]["answered"] > before
+
+
 @pytest.mark.skipif(not shutil.which("curl"), reason="curl is not installed")
 def test_host_api(variables, shared_cluster):
     folder = shared_cluster.host.socket.parent

@@ -1,0 +1,166 @@
+"""Even parts of one version of a table, for other processes and hosts."""
+
+import hashlib
+import itertools
+import random
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from functools import lru_cache
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from lacuna._inputs import quoted
+from lacuna._queries import Queries
+from lacuna._result import Result
+from lacuna._snapshot import Snapshot
+
+_KEYS_SAMPLED = 200_000
+_SHUFFLE_ROWS = 1 << 20
+
+
+@dataclass(frozen=True)
+class Part:
+    """The rows of a table whose key lies in one range. Get it from `Snapshot.split`. It pickles."""
+
+    snapshot: Snapshot
+    table: str
+    index: int
+    count: int
+    _select: str = field(repr=False)
+    _params: dict[str, Any] = field(repr=False, hash=False)
+    # Of one value each. A scalar would pickle through Python's types, which lack nanoseconds.
+    _bounds: dict[str, pa.Array] = field(repr=False, hash=False)
+
+    def sql(
+        self, query: str = "FROM part", params: Mapping[str, Any] | None = None, **options: Any
+    ) -> Result:
+        """As `Host.sql`, where the table `part` has these rows. Parameters must have names."""
+        text = (
+            f"WITH part AS NOT MATERIALIZED ({self._select}) FROM ({query.rstrip().rstrip(';')}\n)"
+        )
+        if shared := self._params.keys() & _named(params).keys():
+            raise ValueError(f"the split has a parameter {min(shared)!r} too; rename this one")
+        bounds = {name: bound[0] for name, bound in self._bounds.items()}
+        return self.snapshot.sql(text, self._params | _named(params) | bounds, **options)
+
+    def batches(self, rows: int, *, seed: int | None = None) -> Iterator[pa.RecordBatch]:
+        """Batches of so many rows, but for the last. A seed shuffles each million rows."""
+        if rows < 1:
+            raise ValueError(f"a batch can't have {rows} rows")
+        draws = random.Random(f"{seed}/{self.index}")
+        block_rows = rows if seed is None else max(1, _SHUFFLE_ROWS // rows) * rows
+        for block in _blocks(self.sql().batches(), block_rows):
+            arranged = block if seed is None else _shuffled(block, draws)
+            yield from arranged.combine_chunks().to_batches(rows)
+
+    def place(self, places: Iterable[str]) -> str:
+        """Which of these machines should read it. Each gets its share, and the same next time."""
+        return _places_of(self.table, self.count, frozenset(places))[self.index]
+
+    def on(self, host: Queries) -> "Part":
+        """The same rows, from another host of this machine."""
+        snapshot = Snapshot(self.snapshot.versions, host)
+        snapshot.time_zone = self.snapshot.time_zone
+        return replace(self, snapshot=snapshot)
+
+
+def split(
+    snapshot: Snapshot,
+    table: str,
+    parts: int,
+    by: str,
+    columns: Sequence[str] | None,
+    where: str,
+    params: Mapping[str, Any] | None,
+) -> list[Part]:
+    if parts < 1:
+        raise ValueError(f"a table can't have {parts} parts")
+    if isinstance(columns, str):
+        raise TypeError(f"columns must be a list; try [{columns!r}]")
+    if table.lower() not in snapshot._fixed():
+        raise ValueError(f"the snapshot has no version of {table!r}; name it in host.snapshot()")
+    key, given = quoted(by), _named(params)
+    source = f"FROM {quoted(table)} WHERE ({where}\n)"
+    select = f"SELECT {'*' if columns is None else ', '.join(map(quoted, columns))} {source}"
+    ends = [None, *_cuts(snapshot, source, key, given, parts), None]
+    found = []
+    for index, (low, high) in enumerate(itertools.pairwise(ends)):
+        condition, bounds = _between(key, low, high)
+        own = f"{select} AND ({condition})"
+        found.append(Part(snapshot, table.lower(), index, len(ends) - 1, own, given, bounds))
+    return found
+
+
+def _named(params: Mapping[str, Any] | None) -> dict[str, Any]:
+    if params is not None and not isinstance(params, Mapping):
+        raise TypeError("a split's parameters must have names: write $name, and give a dict")
+    return dict(params or {})
+
+
+def _cuts(
+    snapshot: Snapshot, source: str, key: str, params: dict[str, Any], parts: int
+) -> list[pa.Array]:
+    """The least key of each part but the first. Keys are sampled by hash, so it repeats."""
+    distinct = snapshot.sql(f"SELECT approx_count_distinct({key}) {source}", params).to_arrow()
+    step = distinct[0][0].as_py() // _KEYS_SAMPLED + 1
+    sample = f"{source} AND {key} IS NOT NULL AND hash({key}) % {step} = 0 GROUP BY 1 ORDER BY 1"
+    keys, counts = snapshot.sql(f"SELECT {key}, count(*) {sample}", params).to_arrow().columns
+    total, before, cuts = pc.sum(counts).as_py(), 0, list[pa.Array]()
+    rows = 0
+    for place, count in enumerate(counts.to_pylist()):
+        # A key with more than its share leaves less for the other parts.
+        parts_left = parts - len(cuts)
+        if rows > 0 and parts_left > 1 and rows + count / 2 > (total - before) / parts_left:
+            cuts.append(keys.take([place]).combine_chunks())
+            before, rows = before + rows, 0
+        rows += count
+    return cuts
+
+
+def _between(key: str, low: pa.Array | None, high: pa.Array | None) -> tuple[str, dict[str, Any]]:
+    if low is None:
+        return ("true", {}) if high is None else (f"{key} < $split_high", {"split_high": high})
+    if high is None:
+        return f"{key} >= $split_low OR {key} IS NULL", {"split_low": low}
+    return f"{key} >= $split_low AND {key} < $split_high", {"split_low": low, "split_high": high}
+
+
+def _blocks(batches: Iterable[pa.RecordBatch], rows: int) -> Iterator[pa.Table]:
+    """The same blocks, however the host has cut the batches."""
+    waiting, count = [], 0
+    for batch in batches:
+        waiting.append(batch)
+        count += len(batch)
+        while count >= rows:
+            table = pa.Table.from_batches(waiting)
+            yield table.slice(0, rows)
+            waiting, count = table.slice(rows).to_batches(), count - rows
+    if count:
+        yield pa.Table.from_batches(waiting)
+
+
+def _shuffled(table: pa.Table, draws: random.Random) -> pa.Table:
+    data = pa.py_buffer(draws.randbytes(8 * len(table)))
+    return table.take(pc.sort_indices(pa.Array.from_buffers(pa.uint64(), len(table), [None, data])))
+
+
+@lru_cache(maxsize=16)
+def _places_of(table: str, count: int, places: frozenset[str]) -> dict[int, str]:
+    """Pairs are matched in the order of their hashes, so few parts move when a place does."""
+    if not places:
+        raise ValueError("name at least one place")
+    pairs = sorted(
+        itertools.product(range(count), places),
+        key=lambda pair: hashlib.sha256(repr((table, pair)).encode()).digest(),
+    )
+    chosen: dict[int, str] = {}
+    loads = Counter[str]()
+    for share in (count // len(places), count // len(places) + 1):
+        for index, place in pairs:
+            if index not in chosen and loads[place] < share:
+                chosen[index] = place
+                loads[place] += 1
+    return chosen
