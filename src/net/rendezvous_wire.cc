@@ -9,19 +9,6 @@ namespace {
 constexpr std::string_view kAnnouncementMagic = "LRA2";
 constexpr std::string_view kIntroductionMagic = "LRI2";
 
-void WriteAddress(ByteWriter& writer, const Address& address) {
-  writer.String(address.host);
-  writer.U16(address.port);
-}
-
-Address ReadAddress(ByteReader& reader) {
-  Address address{.host = std::string(reader.String()), .port = reader.U16()};
-  if (!address.host.empty() && !IsIpAddress(address.host) && !IsDnsName(address.host)) {
-    reader.Reject();
-  }
-  return address;
-}
-
 Error Malformed(std::string_view what) {
   return Fail(Code::kInvalid, Reason::kBadMessage,
               "the rendezvous {} is malformed; check that hosts and origins run the same release",
@@ -30,11 +17,23 @@ Error Malformed(std::string_view what) {
 
 }  // namespace
 
+void WriteContact(ByteWriter& writer, const Contact& contact) {
+  writer.U64(contact.host);
+  writer.String(contact.address.host);
+  writer.U16(contact.address.port);
+}
+
+Contact ReadContact(ByteReader& reader) {
+  Contact contact{reader.U64(), {.host = std::string(reader.String()), .port = reader.U16()}};
+  const std::string& name = contact.address.host;
+  if (!name.empty() && !IsIpAddress(name) && !IsDnsName(name)) reader.Reject();
+  return contact;
+}
+
 std::string EncodeAnnouncement(const Announcement& announcement) {
   ByteWriter writer;
   writer.Raw(kAnnouncementMagic);
-  writer.U64(announcement.self.host);
-  WriteAddress(writer, announcement.self.address);
+  WriteContact(writer, announcement.self);
   writer.String(announcement.site);
   writer.String(announcement.client);
   writer.Varint(announcement.keys.size());
@@ -49,7 +48,7 @@ Result<Announcement> DecodeAnnouncement(std::string_view bytes) {
   LACUNA_TRY(RefuseOtherFormat(Code::kInvalid, "the announcement", bytes, kAnnouncementMagic));
   ByteReader reader(bytes);
   if (reader.Raw(kAnnouncementMagic.size()) != kAnnouncementMagic) reader.Reject();
-  Announcement announcement{.self = {.host = reader.U64(), .address = ReadAddress(reader)},
+  Announcement announcement{.self = ReadContact(reader),
                             .site = std::string(reader.String()),
                             .client = std::string(reader.String()),
                             .keys = std::vector<uint64_t>(reader.Count(sizeof(uint64_t)))};
@@ -70,10 +69,7 @@ std::string EncodeIntroduction(const Introduction& introduction) {
   writer.Raw(kIntroductionMagic);
   writer.U32(introduction.rank);
   writer.Varint(introduction.contacts.size());
-  for (const Contact& contact : introduction.contacts) {
-    writer.U64(contact.host);
-    WriteAddress(writer, contact.address);
-  }
+  for (const Contact& contact : introduction.contacts) WriteContact(writer, contact);
   return writer.Take();
 }
 
@@ -85,7 +81,7 @@ Result<Introduction> DecodeIntroduction(std::string_view bytes) {
   const size_t contacts = reader.Count();
   if (contacts > kContactsMax) reader.Reject();
   for (size_t i = 0; reader.ok() && i < contacts; ++i) {
-    introduction.contacts.push_back({.host = reader.U64(), .address = ReadAddress(reader)});
+    introduction.contacts.push_back(ReadContact(reader));
   }
   if (!reader.done()) return Malformed("reply");
   return introduction;

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/clock.h"
 #include "base/result.h"
 #include "net/address.h"
@@ -56,6 +57,9 @@ struct Introduction {
 
   bool operator==(const Introduction&) const = default;
 };
+
+void WriteContact(ByteWriter& writer, const Contact& contact);
+Contact ReadContact(ByteReader& reader);
 
 std::string EncodeAnnouncement(const Announcement& announcement);
 Result<Announcement> DecodeAnnouncement(std::string_view bytes);

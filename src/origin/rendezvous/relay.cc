@@ -1,8 +1,10 @@
 #include "origin/rendezvous/relay.h"
 
+#include <set>
 #include <utility>
 
 #include "net/wire.h"
+#include "origin/server/replies.h"
 
 namespace lacuna::origin {
 namespace {
@@ -38,10 +40,46 @@ net::Introduction Relay::IntroduceInCommon(const std::string& table,
   return rendezvous_.AnnounceInCommon(table, announcement, Clock::now());
 }
 
-std::vector<std::string> Relay::OriginsAhead(const std::string& table) const {
+net::Task<Status> Relay::Seat(net::AsyncExchange& exchange) {
+  const net::Role role = exchange.peer()->role;
+  if (role != net::Role::kHost && role != net::Role::kOrigin) {
+    co_return Fail(Code::kDenied, Reason::kNoGrant, "only a host may call {}", net::kSitePath);
+  }
+  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(net::kSiteCallBytesMax));
+  LACUNA_CO_ASSIGN(net::SiteCall call, net::DecodeSiteCall(body));
+  if (call.self.address.host.empty()) call.self.address.host = exchange.remote_address().host;
+  if (HasEveryFile(call.label)) {
+    co_return co_await Send(exchange, net::EncodeSeating(Rolls::NoSeating(call)));
+  }
+  if (role == net::Role::kHost && !peers_.lone()) {
+    for (const std::string& address : OriginsAhead(call.label)) {
+      // An answer from here would split the site.
+      if (forwarding_ >= kForwardingMax) {
+        co_return Fail(Code::kUnavailable, Reason::kTimeout, "too many hosts are joining sites");
+      }
+      ++forwarding_;
+      const Peers::Question question{address, std::string(net::kSitePath),
+                                     net::EncodeSiteCall(call)};
+      Result<std::string> reply = co_await peers_.Call(question, kForwardTimeout);
+      --forwarding_;
+      if (reply.ok()) co_return co_await Send(exchange, std::move(reply));
+    }
+  }
+  co_return co_await Send(exchange, net::EncodeSeating(rolls_.Hear(call, Clock::now())));
+}
+
+// Hosts that stand beside such origins have no uplink to spare.
+bool Relay::HasEveryFile(const std::string& site) const {
+  std::set<std::string> sites;
+  const auto placement = peers_.placement();
+  for (const net::Member& member : placement->members()) sites.insert(member.labels.site);
+  return !sites.contains("") && sites.contains(site) && sites.size() <= net::kCopies;
+}
+
+std::vector<std::string> Relay::OriginsAhead(const std::string& name) const {
   std::vector<std::string> ahead;
   const auto placement = peers_.placement();
-  for (const size_t member : placement->Rank(Sha256(table))) {
+  for (const size_t member : placement->Rank(Sha256(name))) {
     const std::string& address = placement->members()[member].address;
     if (address == peers_.self()) break;
     if (peers_.IsUp(address)) ahead.push_back(address);

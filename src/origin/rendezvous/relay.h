@@ -1,4 +1,5 @@
-// Gives an origin's Rendezvous the clock, and the way to each table's common origin.
+// Gives an origin's Rendezvous and Rolls the clock, and the way to the common origin of each table
+// and of each site.
 #pragma once
 
 #include <atomic>
@@ -7,9 +8,11 @@
 #include <string>
 #include <vector>
 
+#include "net/http/async_exchange.h"
 #include "net/transport/task.h"
 #include "origin/catalog/peers.h"
 #include "origin/rendezvous/rendezvous.h"
+#include "origin/rendezvous/rolls.h"
 
 namespace lacuna::origin {
 
@@ -23,16 +26,20 @@ class Relay {
   // For an announcement that another origin has forwarded.
   net::Introduction IntroduceInCommon(const std::string& table,
                                       const net::Announcement& announcement);
+  // Answers a request for net::kSitePath.
+  net::Task<Status> Seat(net::AsyncExchange& exchange);
 
   uint64_t announcements() const { return announcements_; }
   uint64_t forwarded() const { return forwarded_; }
 
  private:
-  // Those that answer pings and come before this one in the table's ranking.
-  std::vector<std::string> OriginsAhead(const std::string& table) const;
+  // Those that answer pings and come before this one in the ranking of a table or a site.
+  std::vector<std::string> OriginsAhead(const std::string& name) const;
+  bool HasEveryFile(const std::string& site) const;
 
   Peers& peers_;
   Rendezvous rendezvous_{std::random_device()()};
+  Rolls rolls_{std::random_device()()};
   std::atomic<uint64_t> announcements_ = 0;
   std::atomic<uint64_t> forwarded_ = 0;
   std::atomic<uint32_t> forwarding_ = 0;

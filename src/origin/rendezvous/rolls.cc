@@ -1,0 +1,69 @@
+#include "origin/rendezvous/rolls.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace lacuna::origin {
+namespace {
+
+// Hosts with no label may be at one site if their distances differ by at most this part.
+constexpr int kDistanceParts = 4;
+constexpr Duration kSweepInterval = std::chrono::seconds(1);
+constexpr Duration kPeriodWithoutIndex = std::chrono::minutes(5);
+
+}  // namespace
+
+net::Seating Rolls::Hear(const net::SiteCall& call, Deadline now) {
+  const MutexLock lock(mutex_);
+  SweepLocked(now);
+  Name name{call.label, 0};
+  std::vector<uint64_t> alike;
+  if (call.label.empty()) {
+    alike = AlikeLocked(call.distance);
+    name.second = call.number;
+    if (name.second == 0) name.second = alike.empty() ? random_() | 1U : alike.front();
+    for (const uint64_t other : alike) {
+      if (other != name.second) sites_.at({"", other}).roll.Remove(call.self.host);
+    }
+  }
+  if (sites_.size() >= kSitesMax && !sites_.contains(name)) return NoSeating(call);
+  Site& site = sites_.try_emplace(name, call.distance, Roll(now)).first->second;
+  net::Seating seating = site.roll.Hear(call, now);
+  seating.number = name.second;
+
+  // Hosts move only to a site that comes before their own, so two halves of one end up together.
+  alike.erase(std::ranges::find(alike, name.second), alike.end());
+  if (alike.empty()) return seating;
+  const uint64_t rival = alike[random_() % alike.size()];
+  if (const auto keeper = sites_.at({"", rival}).roll.FirstKeeper()) {
+    seating.rival_number = rival;
+    seating.rival = *keeper;
+  }
+  return seating;
+}
+
+net::Seating Rolls::NoSeating(const net::SiteCall& call) {
+  return {.self = call.self, .period = kPeriodWithoutIndex};
+}
+
+std::vector<uint64_t> Rolls::AlikeLocked(Duration distance) const {
+  std::vector<std::pair<size_t, uint64_t>> found;
+  for (const auto& [name, site] : sites_) {
+    if (!name.first.empty()) break;
+    if (std::chrono::abs(site.distance - distance) <= distance / kDistanceParts) {
+      found.emplace_back(site.roll.hosts(), name.second);
+    }
+  }
+  std::ranges::sort(found, std::greater());
+  const auto numbers = found | std::views::values;
+  return {numbers.begin(), numbers.end()};
+}
+
+void Rolls::SweepLocked(Deadline now) {
+  if (now < sweep_at_) return;
+  sweep_at_ = now + kSweepInterval;
+  for (Site& site : sites_ | std::views::values) site.roll.RemoveSilent(now);
+  std::erase_if(sites_, [](const auto& named) { return named.second.roll.hosts() == 0; });
+}
+
+}  // namespace lacuna::origin
