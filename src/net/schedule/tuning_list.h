@@ -36,7 +36,7 @@ LACUNA_KNOB(Duration, overload_patience, seconds(60))
 // How often it looks again for an origin that is free.
 LACUNA_KNOB(Duration, dispatch_period, milliseconds(50))
 // Replies are left unread while this much waits for the disk.
-LACUNA_KNOB(uint64_t, checking_bytes_max, uint64_t{16} << 20U)
+LACUNA_KNOB(uint64_t, checking_bytes_max, uint64_t{48} << 20U)
 
 // ---- Leaving an origin
 // A *patience* is the longer of these two. A new connection answers after three round trips.
@@ -67,6 +67,18 @@ LACUNA_KNOB(size_t, reads_max, 2)
 LACUNA_KNOB(double, judged_after_seconds, 0.06)
 LACUNA_KNOB(uint64_t, first_batch_bytes, uint64_t{256} << 10U)
 LACUNA_KNOB(double, batch_growth_max, 8)
+// Hosts near the origins don't know what the others are reading. So that few read the same, a batch
+// is also at most the larger of these bytes and this part of the list, however fast the link is.
+LACUNA_KNOB(uint64_t, near_batch_bytes, uint64_t{4} << 20U)
+LACUNA_KNOB(uint64_t, near_batch_parts, 256)
+// Of a list that is longer than the first, a host that is alone asks at first only for the second.
+// Meanwhile it finds whether it has company, and how fast its link is.
+LACUNA_KNOB(uint64_t, long_list_bytes, uint64_t{128} << 20U)
+LACUNA_KNOB(uint64_t, long_list_head_bytes, uint64_t{16} << 20U)
+// A connection is one core's work at each end, and a file takes one write at a time. So a host reads
+// a batch from another place in the list for each so many bytes that origins bring it in a second.
+LACUNA_KNOB(double, bytes_per_second_per_read, 200e6)
+LACUNA_KNOB(size_t, fast_reads_max, 8)
 
 // Before its first read, a host waits for a tenth of the time that a 10 Gbit/s origin would spend
 // on the hosts ahead of it, and a little for each one's handshake.
