@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/format_tag.h"
+#include "base/hash_many.h"
 #include "base/spare_buffers.h"
 #include "base/text.h"
 #include "format/codec.h"
@@ -312,9 +313,13 @@ VerifiedChunk::VerifiedChunk(FooterPtr footer, uint32_t index,
       bytes_(std::move(bytes)) {}
 
 Result<VerifiedChunk> VerifiedChunk::Verify(FooterPtr footer, uint32_t index, std::string bytes) {
-  VerifiedChunk claimed(std::move(footer), index, ShareBuffer(std::move(bytes)));
-  if (claimed.bytes().size() != claimed.chunk_.length ||
-      Sha256(claimed.bytes()) != claimed.chunk_.sha256) {
+  return Verify(std::move(footer), index, HashedBytes(std::move(bytes)));
+}
+
+Result<VerifiedChunk> VerifiedChunk::Verify(FooterPtr footer, uint32_t index, HashedBytes bytes) {
+  const Digest sha256 = bytes.sha256();
+  VerifiedChunk claimed(std::move(footer), index, ShareBuffer(std::move(bytes).Take()));
+  if (claimed.bytes().size() != claimed.chunk_.length || sha256 != claimed.chunk_.sha256) {
     return ChunkMismatch(*claimed.footer_, index);
   }
   return claimed;

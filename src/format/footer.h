@@ -16,6 +16,10 @@
 #include "format/bounds.h"
 #include "format/schema.h"
 
+namespace lacuna {
+class HashedBytes;
+}
+
 namespace lacuna::format {
 
 inline constexpr std::string_view kParquetMagic = "PAR1";
@@ -217,6 +221,7 @@ class VerifiedChunk {
  public:
   // Checks the length and the SHA-256. Fails with kCorrupt.
   static Result<VerifiedChunk> Verify(FooterPtr footer, uint32_t index, std::string bytes);
+  static Result<VerifiedChunk> Verify(FooterPtr footer, uint32_t index, HashedBytes bytes);
   // The same bytes as a chunk of another file, without hashing them again. Fails with kCorrupt
   // unless that footer names the same SHA-256.
   Result<VerifiedChunk> As(FooterPtr footer, uint32_t index) const;
@@ -225,6 +230,7 @@ class VerifiedChunk {
   uint32_t index() const { return index_; }
   const Chunk& chunk() const { return chunk_; }
   std::string_view bytes() const { return *bytes_; }
+  const std::shared_ptr<const std::string>& shared_bytes() const { return bytes_; }
 
  private:
   VerifiedChunk(FooterPtr footer, uint32_t index, std::shared_ptr<const std::string> bytes);
