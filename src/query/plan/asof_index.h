@@ -60,6 +60,9 @@ class AsofIndex {
   AsofIndex(duck::ClientContext& context, std::vector<std::unique_ptr<AsofRows>> shares, Ties ties);
 
   const KeyNumbers& keys() const { return keys_; }
+  // By key, and then by time.
+  std::span<const Entry> entries() const { return {entries_, starts_.back()}; }
+  std::span<Entry> EntriesOf(size_t key) const;
   // The key's last row whose time is at most `time`, or null. The search starts from `hint` and
   // leaves it for the next, which is quick if that is for the same key and a little later.
   const Entry* Latest(uint32_t key, int64_t time, size_t& hint) const;
@@ -72,7 +75,6 @@ class AsofIndex {
   void Renumber(duck::DatabaseInstance& database);
   void Deal(duck::ClientContext& context);
   void Sort(duck::DatabaseInstance& database);
-  std::span<Entry> EntriesOf(size_t key) const;
 
   std::vector<std::unique_ptr<AsofRows>> shares_;
   Ties ties_;

@@ -84,8 +84,11 @@ void RunLeftSideFirst(duck::Binder& binder, duck::unique_ptr<LogicalOperator>& p
   }
   bool watched = false;
   for (const Lineage& right : right_scans) watched |= WatchLeftSide(binder.context, join, right);
-  if (!watched) return;
+  if (watched) PutLeftSideInCte(binder, place);
+}
 
+void PutLeftSideInCte(duck::Binder& binder, duck::unique_ptr<LogicalOperator>& place) {
+  LogicalOperator& join = *place;
   duck::unique_ptr<LogicalOperator> left = std::move(join.children[0]);
   left->ResolveOperatorTypes();
   const duck::idx_t cte = binder.GenerateTableIndex();

@@ -13,5 +13,7 @@ namespace lacuna::query {
 // them.
 void RunLeftSideFirst(duck::Binder& binder, duck::unique_ptr<duck::LogicalOperator>& place,
                       std::span<const Lineage> right_scans);
+// The same for any join, whose caller has had its left side watched.
+void PutLeftSideInCte(duck::Binder& binder, duck::unique_ptr<duck::LogicalOperator>& place);
 
 }  // namespace lacuna::query
