@@ -25,6 +25,8 @@ class Judging {
     for (const File& file : command.files) {
       is_listing_ = is_listing_ || (file.named && file.name == Name::kSame);
       has_news_ = has_news_ || (file.fate == Fate::kNew && file.name != Name::kSame);
+      lists_leavers_ =
+          lists_leavers_ || (file.name == Name::kLeaving && OnlyRemoves(file, file.term));
       if (file.leaves_by) renamed.at(*file.leaves_by) = true;
       if (!file.term) continue;
       filled_.at(*file.term) = true;
@@ -135,7 +137,8 @@ class Judging {
     if (file.fate == Fate::kLeaves) return kTake;
     if (IsMeant(file) && (replaced_gap_ || file.intent.rewrites)) return TakeBack(file);
     // A job's folder has such files lying in it, and one that was made for the command has none.
-    if (standing_) return replaced_gap_ || IsMeant(file) ? kMayComeBack : kRecorded;
+    if (standing_ || lists_leavers_)
+      return replaced_gap_ || IsMeant(file) ? kMayComeBack : kRecorded;
     return replaced_gap_ && !has_news_ ? TakeBack(file) : kMayComeBack;
   }
 
@@ -170,6 +173,7 @@ class Judging {
   const bool standing_;
   bool is_listing_ = false;
   bool has_news_ = false;
+  bool lists_leavers_ = false;  // Some of its files are only to be removed.
   bool is_exact_ = false;  // The files and the terms are one for the other, with none left over.
   bool gap_ = false;       // Some term is not filled.
   bool replaced_gap_ = false;  // One of --replace is not.

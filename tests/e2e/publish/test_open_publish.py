@@ -40,16 +40,3 @@ def test_a_compaction_does_not_put_a_corrections_retry_in_doubt(shared_cluster, 
     shared_cluster.publish("t", "--remove=3.parquet")
     shared_cluster.run("compact", "t")
     assert shared_cluster.run(*correction, check=False).returncode == 0
-
-
-@pytest.mark.xfail(
-    strict=True, reason="no file that stays shows that the job gives its whole folder"
-)
-def test_a_short_window_with_a_growing_file_passes_over_a_gone_day(shared_cluster, tmp_path):
-    for day in (1, 2, 3):
-        write(tmp_path / f"d={day}/a.parquet", x=[day])
-    shared_cluster.publish("short", tmp_path)
-    shared_cluster.publish("short", "--remove=d=1/")
-    write(tmp_path / "d=3/a.parquet", x=[3, 4])
-    step = ["publish", "short", tmp_path, "--replace=d=3/a.parquet", "--remove=d=2/"]
-    assert shared_cluster.run(*step, check=False).returncode == 0

@@ -159,6 +159,16 @@ def test_a_grown_and_closed_file_keeps_its_place_wherever_it_is_listed(cluster, 
     assert in_order(cluster, table) == [1, 2, 3, 4, 5, 6, 0]
 
 
+def test_a_short_window_with_a_growing_file_passes_over_a_gone_day(cluster, table, tmp_path):
+    for day in (1, 2, 3):
+        write(tmp_path / f"d={day}/a.parquet", x=[day])
+    cluster.publish(table, tmp_path)
+    cluster.publish(table, "--remove=d=1/")
+    write(tmp_path / "d=3/a.parquet", x=[3, 4])
+    cluster.publish(table, tmp_path, "--replace=d=3/a.parquet", "--remove=d=2/")
+    assert in_order(cluster, table) == [3, 4]
+
+
 def test_a_copy_of_corrected_bytes_is_asked_about(cluster, table, lake):
     shutil.copy(lake / "day=03/a.parquet", lake / "day=03/a.old.parquet")
     write(lake / "day=03/a.parquet", x=[33])
