@@ -13,6 +13,9 @@
 #include "origin/catalog/seating.h"
 
 namespace lacuna::origin {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Backlog, owes, counted, offers)
+
 namespace {
 
 constexpr Duration kPingTimeout = std::chrono::seconds(2);
@@ -24,6 +27,11 @@ constexpr Duration kSilencePerBlob = std::chrono::milliseconds(10);  // A hard d
 constexpr uint64_t kErrorBytesMax = 64 << 10;
 constexpr int64_t kClockToleranceMs = 2'000;
 constexpr Duration kClockReplyMax = std::chrono::seconds(1);  // A later one tells too little.
+// A member is in doubt, and so in every round of pings, until it has answered this many promptly.
+constexpr size_t kPromptPingsOfSound = 4;
+constexpr Duration kPromptDelayMax = std::chrono::milliseconds(100);
+constexpr Duration kCallWaitOfDoubt = std::chrono::milliseconds(300);
+constexpr Duration kShortageOfTrouble = std::chrono::seconds(2);  // Each commit can cause less.
 
 int64_t MonotonicMs() {
   return std::chrono::floor<std::chrono::milliseconds>(Clock::now().time_since_epoch()).count();
@@ -52,20 +60,26 @@ Error NoAnswer(const std::string& address, const Error& cause) {
               cause.code == Code::kCancelled ? "" : ": " + cause.message);
 }
 
-// 0.3.0 does not say `sync_ms`.
+// 0.3.0 says neither `sync_ms` nor `backlog`.
 struct Extras {
   bool full = false;
   std::optional<ClockReading> clock;
   int64_t sync_ms = 0;
+  std::optional<Backlog> backlog;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Extras, full, clock, sync_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Extras, full, clock, sync_ms, backlog)
+
+struct PingRequest {
+  std::set<std::string> alarm;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PingRequest, alarm)
 
 }  // namespace
 
 std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock,
-                            Duration sync_time) {
+                            Duration sync_time, std::optional<Backlog> backlog) {
   nlohmann::json reply = nlohmann::json::parse(net::Encode(status));
-  reply.update(Extras{full, clock, sync_time / std::chrono::milliseconds(1)});
+  reply.update(Extras{full, clock, sync_time / std::chrono::milliseconds(1), backlog});
   return net::ToJson(reply);
 }
 
@@ -125,15 +139,83 @@ uint64_t Peers::membership_revision() const {
   return revision_;
 }
 
-void Peers::Ping() {
+std::set<std::string> Peers::MembersLocked() const {
   std::set<std::string> members;
-  for (const net::Member& member : membership().members) members.insert(member.address);
-  const std::vector<Question> questions = ToOthers(members, kStatusPath);
+  for (const net::Member& member : placement_->members()) members.insert(member.address);
+  return members;
+}
+
+std::set<std::string> Peers::TroubledLocked() const {
+  const Deadline now = Clock::now();
+  std::set<std::string> troubled = wellness_.Unwell(now);
+  for (const auto& [address, liveness] : liveness_) {
+    if (liveness.down_since || liveness.full || liveness.offers || liveness.clock_stepped ||
+        liveness.finds_us_late || now - liveness.short_since.value_or(now) > kShortageOfTrouble) {
+      troubled.insert(address);
+    }
+  }
+  return troubled;
+}
+
+void Peers::Ping() {
+  MutexLock lock(mutex_);
+  const std::set<std::string> members = MembersLocked();
+  lock.unlock();
+  Ping(members, {});
+}
+
+void Peers::PingSome() {
+  const Deadline now = Clock::now();
+  MutexLock lock(mutex_);
+  const std::set<std::string> members = MembersLocked();
+  const std::set<std::string> troubled = TroubledLocked();
+  std::set<std::string> round = lookout_.NextRound(members);
+  for (const std::string& address : members) {
+    const Liveness& liveness = liveness_[address];
+    const bool keeps_a_call_waiting =
+        liveness.calls > 0 && now - std::max(liveness.called, liveness.answered) > kCallWaitOfDoubt;
+    // 0.3.0 raises no alarms.
+    if (rules_ < net::kRules || troubled.contains(address) || liveness.short_since ||
+        liveness.prompt_pings < kPromptPingsOfSound || keeps_a_call_waiting) {
+      round.insert(address);
+    }
+  }
+  lock.unlock();
+  Ping(round, {});
+}
+
+bool Peers::PingIfAlarmed() {
+  MutexLock lock(mutex_);
+  const std::set<std::string> members = MembersLocked();
+  const auto alarm = lookout_.Review(TroubledLocked(), Clock::now());
+  for (auto& [address, liveness] : liveness_) liveness.clock_stepped = false;
+  const bool rounds_reach_all =
+      rules_ < net::kRules || members.size() <= Lookout::kPingsPerRound + 1;
+  lock.unlock();
+  if (!alarm || rounds_reach_all) return false;
+  Ping(members, *alarm);
+  return true;
+}
+
+void Peers::NotePinged(std::string_view body) {
+  const Result<PingRequest> request = net::FromJson<PingRequest>(body);
+  const MutexLock lock(mutex_);
+  if (request) lookout_.HearAlarm(request->alarm, Clock::now());
+}
+
+void Peers::Ping(const std::set<std::string>& addresses, const std::set<std::string>& alarm) {
+  const std::vector<Question> questions =
+      ToOthers(addresses, kStatusPath, net::ToJson(PingRequest{alarm}));
   const Deadline asked = Clock::now();
   MutexLock lock(mutex_);
   for (const Question& question : questions) wellness_.NoteAsked(question.address, asked);
-  lock.unlock();
   Punctuality::Round round;
+  for (const std::string& address : MembersLocked()) {
+    // It is in no doubt, so it is taken to be as it was.
+    if (address != self_ && !addresses.contains(address))
+      round[address] = liveness_[address].last_ping;
+  }
+  lock.unlock();
   Patience patience = ForStatus();
   patience.enough = [&](size_t index, const Result<std::string>& answer) {
     const std::string& address = questions[index].address;
@@ -146,7 +228,12 @@ void Peers::Ping() {
       SetDown(address, asked);
     }
     const MutexLock noting(mutex_);
-    liveness_[address].refuses = refused;
+    Liveness& liveness = liveness_[address];
+    liveness.refuses = refused;
+    liveness.last_ping = took;
+    if (answer) liveness.quickest_ping = std::min(liveness.quickest_ping, took);
+    const bool is_prompt = answer && took - liveness.quickest_ping <= kPromptDelayMax;
+    liveness.prompt_pings = is_prompt ? liveness.prompt_pings + 1 : 0;
     wellness_.NoteEnded(address, refused ? std::nullopt : std::optional(took));
     return false;
   };
@@ -166,9 +253,12 @@ void Peers::NotePingReply(const std::string& address, std::string_view reply, De
   wellness_.NoteSyncTime(address, std::chrono::milliseconds(extras->sync_ms));
   liveness.reading = extras->clock->Later(-MonotonicMs());
   liveness.finds_us_late = std::ranges::count(status->late, self_) > 0;
-  if (status->missing_copies > 0) {
+  const Backlog backlog = extras->backlog.value_or(
+      Backlog{status->missing_copies > 0, status->surveyed, status->surplus_copies > 0});
+  liveness.offers = backlog.offers;
+  if (backlog.owes) {
     liveness.short_since = liveness.short_since.value_or(asked);
-  } else if (status->surveyed) {
+  } else if (backlog.counted) {
     liveness.short_since.reset();
   }
 }
@@ -176,7 +266,12 @@ void Peers::NotePingReply(const std::string& address, std::string_view reply, De
 void Peers::NoteClock(const std::string& address, int64_t time_ms, Deadline asked) {
   if (time_ms == 0 || Clock::now() - asked > kClockReplyMax) return;
   const MutexLock lock(mutex_);
-  liveness_[address].clock_ms = time_ms - MonotonicMs();
+  Liveness& liveness = liveness_[address];
+  const int64_t clock_ms = time_ms - MonotonicMs();
+  if (std::abs(clock_ms - liveness.clock_ms.value_or(clock_ms)) > kClockToleranceMs) {
+    liveness.clock_stepped = true;
+  }
+  liveness.clock_ms = clock_ms;
 }
 
 TierTime Peers::KnownTime() const {
@@ -238,7 +333,9 @@ void Peers::SetUp(const std::string& address) {
   MutexLock lock(mutex_);
   Liveness& liveness = liveness_[address];
   const std::optional<Deadline> down_since = liveness.down_since;
-  if (down_since) liveness = {.short_since = liveness.short_since.value_or(*down_since)};
+  if (down_since) {
+    liveness = {.short_since = liveness.short_since.value_or(*down_since), .calls = liveness.calls};
+  }
   liveness.answered = Clock::now();
   lock.unlock();
   if (down_since) spdlog::info("origin {} answers again", address);
@@ -351,6 +448,22 @@ Ailments Peers::Ailing(Duration patience) const {
   return ailments;
 }
 
+std::set<std::string> Peers::Offering() const {
+  std::set<std::string> offering;
+  const MutexLock lock(mutex_);
+  for (const std::string& address : OthersUpLocked()) {
+    if (liveness_.at(address).offers) offering.insert(address);
+  }
+  return offering;
+}
+
+void Peers::NoteCall(const std::string& address, bool begins) {
+  const MutexLock lock(mutex_);
+  Liveness& liveness = liveness_[address];
+  if (liveness.calls == 0) liveness.called = Clock::now();
+  liveness.calls = begins ? liveness.calls + 1 : liveness.calls - 1;
+}
+
 std::stop_token Peers::WhileUp(const std::string& address) {
   const MutexLock lock(mutex_);
   return liveness_[address].up.get_token();
@@ -377,7 +490,9 @@ net::Task<Result<std::string>> Peers::Call(const Question& question,
       .deadline = After(timeout.value_or(kLongestSilence)),
       .stall_timeout = std::chrono::ceil<std::chrono::milliseconds>(silence),
       .stop = stop.token()};
+  NoteCall(question.address, /*begins=*/true);
   auto response = co_await client_->AsyncCall(address, request, options);
+  NoteCall(question.address, /*begins=*/false);
   if (!response) co_return NoAnswer(question.address, response.error());
   if (response->status == 200) {  // One whose disk has failed refuses everything, and stays down.
     SetUp(question.address);

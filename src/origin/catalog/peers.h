@@ -14,6 +14,7 @@
 #include "net/http/http.h"
 #include "net/placement.h"
 #include "net/transport/task.h"
+#include "origin/catalog/lookout.h"
 #include "origin/catalog/records.h"
 #include "origin/catalog/wall_clock.h"
 #include "origin/catalog/wellness.h"
@@ -43,9 +44,16 @@ struct TierTime {
   bool of_most = false;  // Enough clocks are known that one can't decide alone.
 };
 
+// What an origin tells the others of its upkeep.
+struct Backlog {
+  bool owes = false;     // It lacks copies of which it is an owner.
+  bool counted = false;  // It knows what it lacks, but for the last few seconds' commits.
+  bool offers = false;   // It has staged copies that belong elsewhere.
+};
+
 // What an origin answers a ping with: `status`, whether it is full, its clock, and its disk's pace.
 std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock,
-                            Duration sync_time = {});
+                            Duration sync_time = {}, std::optional<Backlog> backlog = {});
 
 // The members that a client should try last. This origin may be among the slow.
 struct Unwell {
@@ -102,6 +110,12 @@ class Peers {
 
   // Finds out which members answer.
   void Ping();
+  // The same for a few of them, as Lookout says. Call it about once a second.
+  void PingSome();
+  // Pings all if Lookout says so, and returns whether it did. Call it often, on another thread.
+  bool PingIfAlarmed();
+  // Takes in the body of another origin's ping.
+  void NotePinged(std::string_view body);
   bool IsUp(const std::string& address) const;
   // It is up, and worth waiting for (wellness.h). Ask the others only when the well are too few.
   bool IsWell(const std::string& address) const;
@@ -118,6 +132,8 @@ class Peers {
   bool IsLateItself() const;
   // As of the last pings. `patience` is how long "long" is.
   Ailments Ailing(Duration patience) const;
+  // As of the last pings, those that are up and have Backlog::offers.
+  std::set<std::string> Offering() const;
   // By the clocks that are known. Never blocks.
   int64_t NowMs() const { return KnownTime().now_ms; }
   // For dating anything for good. It pings if clocks may be missing that would change the answer,
@@ -160,14 +176,26 @@ class Peers {
     bool refuses = false;                 // Its last ping failed at once.
     bool full = false;
     bool finds_us_late = false;
+    bool offers = false;
+    bool clock_stepped = false;  // Since the last PingIfAlarmed().
+    Duration quickest_ping = Duration::max();
+    Duration last_ping{};
+    size_t prompt_pings = 0;  // In a row.
+    size_t calls = 0;         // That are out.
+    Deadline called;          // When the first of those went.
   };
 
   net::Task<> Gather(const std::vector<Question>& questions, const Patience& patience,
                      std::vector<Result<std::string>>& answers);
   net::Task<Result<std::string>> CallWhileWell(const Question& question, const Patience& patience,
                                                std::stop_token give_up);
+  void Ping(const std::set<std::string>& addresses, const std::set<std::string>& alarm);
+  std::set<std::string> MembersLocked() const LACUNA_REQUIRES(mutex_);
+  // The members of which all others should know that something is amiss.
+  std::set<std::string> TroubledLocked() const LACUNA_REQUIRES(mutex_);
   TierTime KnownTime() const;
   void NotePingReply(const std::string& address, std::string_view reply, Deadline asked);
+  void NoteCall(const std::string& address, bool begins);
   void SetUp(const std::string& address);
   void SetDown(const std::string& address, Deadline asked);
   std::vector<std::string> OthersUpLocked() const LACUNA_REQUIRES(mutex_);
@@ -188,6 +216,7 @@ class Peers {
   size_t most_ LACUNA_GUARDED_BY(mutex_) = 1;  // A majority of the voters.
   uint64_t rules_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::map<std::string, Liveness> liveness_ LACUNA_GUARDED_BY(mutex_);
+  Lookout lookout_ LACUNA_GUARDED_BY(mutex_){self_};
   mutable Wellness wellness_ LACUNA_GUARDED_BY(mutex_){self_};
 };
 
