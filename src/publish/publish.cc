@@ -104,8 +104,8 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
   for (const StagedFile& file : publication.files()) bytes += encoder.Add(file);
   for (const StagedOption& option : publication.Options()) bytes += StagedListEncoder::Add(option);
   const uint64_t seen = publication.head() ? publication.head()->root.number : 0;
-  bytes +=
-      StagedListEncoder::End(NewListId(), seen, publication.files(), publication.asked_removals());
+  bytes += StagedListEncoder::End(NewListId(), seen, publication.files(),
+                                  publication.asked_removals(), publication.typed().words);
   LACUNA_TRY(PosixFileSystem().WriteFile(AbsolutePath(list), bytes));
   publication.HoldForFollowers();
   publication.LeaveSpreadOpen();

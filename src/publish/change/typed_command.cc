@@ -60,6 +60,10 @@ std::string TypedCommand::Text() const {
     if (!flag.empty() && !value.empty()) text += has_dash ? '=' : ' ';
     if (!value.empty()) text += Quoted(flag.empty() && has_dash ? "./" + value : value);
   }
+  if (!committed.empty()) text += " && lacuna commit";
+  for (const Path& list : committed) text += ' ' + Quoted(AbsolutePath(list).native());
+  const auto config = std::ranges::find(words, "--config", &Word::flag);
+  if (!committed.empty() && config != words.end()) text += " --config " + Quoted(config->value);
   return table.empty() ? text + " --stage LIST" : text;
 }
 

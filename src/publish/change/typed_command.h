@@ -12,12 +12,10 @@
 namespace lacuna::publish {
 
 struct TypedCommand {
-  struct Word {
-    std::string flag;   // empty for a path
-    std::string value;  // empty for a flag that takes none
-  };
-  std::string table;  // empty if staged lists gave the files or the options
+  using Word = TypedWord;
+  std::string table;  // empty if no one command is known to have given the files and the options
   std::vector<Word> words;
+  std::vector<Path> committed;  // the lists of the `commit` that followed it
 
   TypedCommand With(std::string flag, std::string value = "") const;
   TypedCommand Without(std::initializer_list<std::string_view> flags) const;
@@ -25,7 +23,7 @@ struct TypedCommand {
   TypedCommand Replacing(const std::function<bool(const Word&)>& keep = {}) const;
   // With just these files for its paths, under the names that they have now.
   TypedCommand Naming(std::span<const StagedFile* const> files) const;
-  // For a shell. Of a staged list, only the flags are known.
+  // For a shell. Without a table, only the flags are known.
   std::string Text() const;
 };
 

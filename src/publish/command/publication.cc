@@ -74,7 +74,7 @@ Status Publication::Prepare() {
   change_.replace_all = request_.replace_all;
   if (request_.staged_lists.empty()) {
     change_.typed = request_.typed;
-  } else if (!request_.delete_where.empty()) {
+  } else if (change_.typed.table.empty() && !request_.delete_where.empty()) {
     change_.typed.words = {{"--delete-where", request_.delete_where}};
   }
   change_.columns = request_.columns;
@@ -540,6 +540,11 @@ Status Publication::ReadList(const Path& path) {
   }
   const Scoped given = Scoped::Of(alone);
   change_.lists.push_back({path, list.id});
+  if (request_.typed.table.empty() && request_.staged_lists.size() == 1 && !list.typed.empty()) {
+    change_.typed = {list.table, std::move(list.typed), {path}};
+    for (const GivenList& other : request_.other_lists)
+      change_.typed.committed.push_back(other.path);
+  }
   const bool names_columns = !alone.delete_where.empty() || !alone.columns.drop.empty() ||
                              !alone.columns.rename.empty() || !alone.partition_types.empty();
   if (names_columns && list.staged_at != 0)
@@ -595,7 +600,7 @@ Status Publication::ResolveRemovals() {
   for (const std::string& term : asked_removals_) change_.terms[term] = false;
   for (const std::string& term : request_.replace) change_.terms[term] = true;
   for (const auto& [term, replaces] : change_.terms) {
-    if (!request_.staged_lists.empty())
+    if (change_.typed.table.empty())
       change_.typed.words.push_back({replaces ? "--replace" : "--remove", term});
   }
   const Terms terms(change_.terms, places);

@@ -110,6 +110,9 @@ class Decoder {
     for (size_t left = in.Count(1); left > 0; --left) asked.emplace(in.String());
     if (in.rest().empty()) return in.ok();
     for (StagedFile& file : list_.files) file.lacks_base = in.U8() != 0;
+    if (in.rest().empty()) return in.ok();
+    list_.typed.resize(in.Count(2));
+    for (TypedWord& word : list_.typed) word = {std::string(in.String()), std::string(in.String())};
     return in.ok();
   }
 
@@ -187,7 +190,8 @@ std::string StagedListEncoder::Add(const StagedOption& option) {
 // Earlier releases refuse a record that they don't know, but pass over this one's payload.
 std::string StagedListEncoder::End(std::string_view id, uint64_t staged_at,
                                    std::span<const StagedFile> files,
-                                   const std::set<std::string>& asked_removals) {
+                                   const std::set<std::string>& asked_removals,
+                                   std::span<const TypedWord> typed) {
   if (id.empty()) return Frame(Record::kEnd, "");
   ByteWriter out;
   out.String(id);
@@ -196,6 +200,11 @@ std::string StagedListEncoder::End(std::string_view id, uint64_t staged_at,
   out.Varint(asked_removals.size());
   for (const std::string& name : asked_removals) out.String(name);
   for (const StagedFile& file : files) out.U8(file.lacks_base ? 1 : 0);
+  out.Varint(typed.size());
+  for (const auto& [flag, value] : typed) {
+    out.String(flag);
+    out.String(value);
+  }
   return Frame(Record::kEnd, out.view());
 }
 

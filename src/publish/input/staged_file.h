@@ -73,6 +73,11 @@ struct StagedOption {
 };
 using StagedOptions = std::vector<StagedOption>;
 
+struct TypedWord {
+  std::string flag;   // empty for a path
+  std::string value;  // empty for a flag that takes none
+};
+
 // A list is Begin(), then Add() for each file and option, then End(). Not thread-safe.
 class StagedListEncoder {
  public:
@@ -82,7 +87,8 @@ class StagedListEncoder {
   // `files` are those that were added. See StagedList for the rest.
   static std::string End(std::string_view id = {}, uint64_t staged_at = 0,
                          std::span<const StagedFile> files = {},
-                         const std::set<std::string>& asked_removals = {});
+                         const std::set<std::string>& asked_removals = {},
+                         std::span<const TypedWord> typed = {});
 
  private:
   std::unordered_set<Digest> schemas_written_;
@@ -96,7 +102,8 @@ struct StagedList {
   uint64_t staged_at = 0;  // the number of the version that its removals refer to, if known
   // What --remove was given, with folders as they were typed. Earlier releases did not say.
   std::optional<std::set<std::string>> asked_removals;
-  size_t good_bytes = 0;  // up to the first record that is cut short or damaged
+  std::vector<TypedWord> typed;  // the command that wrote it, if known
+  size_t good_bytes = 0;         // up to the first record that is cut short or damaged
   bool complete = false;
 };
 

@@ -31,15 +31,19 @@ def day(path, number, x=None, **more):
     return write(path, **more, ts=[datetime(2027, 1, number)], x=[x or number])
 
 
+def follow(cluster, advice):
+    for command in advice.split(" && "):
+        words = shlex.split(command)[1:]
+        del words[words.index("--config") : words.index("--config") + 2]
+        cluster.run(*words)
+
+
 def readings(cluster, table, *arguments):
     """The rows that each of a refusal's commands leaves. The table is then as before."""
     before = cluster.host.query(f"FROM {table}")["versions"][table]
     found = []
     for advice in re.findall(r"`(lacuna .*?)`", refusal(cluster, "publish", table, *arguments)):
-        for command in advice.split(" && "):
-            words = shlex.split(command)[1:]
-            del words[words.index("--config") : words.index("--config") + 2]
-            cluster.run(*words)
+        follow(cluster, advice)
         found.append(in_order(cluster, table))
         cluster.run("rollback", table, before)
     return found
@@ -167,6 +171,14 @@ def test_a_short_window_with_a_growing_file_passes_over_a_gone_day(cluster, tabl
     write(tmp_path / "d=3/a.parquet", x=[3, 4])
     cluster.publish(table, tmp_path, "--replace=d=3/a.parquet", "--remove=d=2/")
     assert in_order(cluster, table) == [3, 4]
+
+
+@pytest.mark.parametrize("reading", [0, 1])
+def test_a_refusal_at_commit_prints_whole_commands(cluster, table, lake, tmp_path, reading):
+    cluster.run("publish", table, lake, "--remove=day=01/", "--stage", tmp_path / "a list")
+    printed = re.findall(r"`(lacuna .*?)`", refusal(cluster, "commit", tmp_path / "a list"))
+    follow(cluster, printed[reading])
+    assert in_order(cluster, table) == [[2, 3, 4], [1, 2, 3, 4]][reading]
 
 
 def test_a_copy_of_corrected_bytes_is_asked_about(cluster, table, lake):
