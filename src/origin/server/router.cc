@@ -271,6 +271,7 @@ Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
   if (request.Path() == net::kCommitTurnPath) return commit_queue_.Serve(exchange);
   if (request.Path() == net::kCopyPath)
     return InTurn(exchange, copies_in_, &Downloads::CopyFile, {});
+  if (request.Path() == net::kSitePath) return relay_.Seat(exchange);
   if (request.Path() == net::kProgressPath) {
     return AtOnce(exchange, [this, &exchange](std::string_view body) {
       return downloads_.uploads().Progress(*exchange.peer(), body);
