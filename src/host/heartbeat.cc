@@ -7,14 +7,13 @@
 
 #include "base/bytes.h"
 #include "net/preview.h"
-#include "net/revocation_feed.h"
 
 namespace lacuna::host {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kStay = 1min;
+constexpr Duration kStayAtIsolated = 1min;  // They may all be.
 // Every idle beat has one. Beats follow each other quickly while a publish spreads.
 constexpr Duration kSummaryInterval = net::kNoticeWait / 2;
 constexpr Duration kMembershipTimeout = 5s;
@@ -25,7 +24,6 @@ constexpr auto kSilenceMax = 2500ms;  // Two pulses missed.
 constexpr auto kSilenceOfSlowLinkMax = 15s;
 constexpr size_t kSilencesOfSlowLink = 3;
 
-constexpr Duration kCompareInterval = 4s;
 constexpr Duration kOutOfTouchAfter = 30s;
 
 constexpr Duration kConnectTimeout = 5s;
@@ -48,14 +46,7 @@ Heartbeat::Heartbeat(net::Tier& tier, KnownOrigins& known, follow::Notices& noti
       summarize_(std::move(summarize)),
       link_(tier, /*idle_connections_max=*/1),
       origins_(tier.options().seeds),
-      comparing_(net::FollowRevocations({.tls = tier.options().tls,
-                                         .origins =
-                                             [this] {
-                                               const MutexLock lock(mutex_);
-                                               return others_;
-                                             },
-                                         .interval = kCompareInterval,
-                                         .idle_connections_max = 1})),
+      standby_(tier),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
 bool Heartbeat::InTouch() const { return Clock::now() - heard_at_.load() < kOutOfTouchAfter; }
@@ -67,7 +58,11 @@ void Heartbeat::Run(const std::stop_token& stop) {
   // This also spares the first query a round trip.
   note(LearnMembers(stop));
   connecting_.emplace([this](const std::stop_token& ended) { KeepConnected(tier_, ended); });
-  for (size_t turn = std::random_device()(); !origins_.empty() && !stop.stop_requested(); ++turn) {
+  // In an order of its own, so that the hosts of an origin that dies spread over all the others.
+  const uint64_t seed = std::random_device()();
+  for (size_t turn = 0; !origins_.empty() && !stop.stop_requested(); ++turn) {
+    std::ranges::sort(origins_, {},
+                      [&](const auto& each) { return FastHash(each.ToString(), seed); });
     const net::Address origin = origins_[turn % origins_.size()];
     const Status stayed = StayAt(origin, stop);
     if (stayed.ok()) continue;
@@ -86,23 +81,19 @@ Status Heartbeat::LearnMembers(const std::stop_token& stop) {
   LACUNA_ASSIGN(const net::Membership tier, tier_.GetMembership({After(kMembershipTimeout), stop}));
   LACUNA_ASSIGN(origins_, link_.OriginsOf(tier));
   heard_.membership = tier.revision;
+  standby_.SetMembers(tier);
   known_.Keep(tier.lone ? std::vector<net::Address>() : origins_);
   return {};
 }
 
-// It leaves after an idle beat if it can, since the origin then stops counting it as a follower.
 Status Heartbeat::StayAt(const net::Address& origin, const std::stop_token& stop) {
   const Deadline came = Clock::now();
   summary_due_ = came;
+  standby_.SetOwn(origin);
   while (!stop.stop_requested() && std::ranges::count(origins_, origin) > 0) {
-    {
-      const MutexLock lock(mutex_);
-      others_ = origins_;
-      std::erase(others_, origin);
-    }
-    LACUNA_ASSIGN(const bool idle, Beat(origin, stop));
+    LACUNA_ASSIGN(const bool isolated, Beat(origin, stop));
     failures_ = 0;
-    if (Clock::now() - came >= (idle ? kStay : 2 * kStay)) break;
+    if (isolated && Clock::now() - came >= kStayAtIsolated) break;
   }
   return {};
 }
@@ -132,7 +123,7 @@ Result<bool> Heartbeat::Beat(const net::Address& origin, const std::stop_token& 
   notices_.Hear(reply->notices);
   heard_at_ = Clock::now();
   LACUNA_TRY(CatchUp(origin, reply->marks, stop));
-  if (!reply->cut_off) return reply->notices.tables.empty();
+  if (!reply->cut_off) return reply->isolated;
   return Fail(Code::kUnavailable, Reason::kCatalogUnavailable, "{} can't reach the catalog",
               origin.ToString());
 }

@@ -12,21 +12,19 @@
 #include <vector>
 
 #include "base/executor.h"
-#include "base/mutex.h"
 #include "base/result.h"
 #include "host/follow/notices.h"
 #include "host/freshness/drop_watch.h"
 #include "host/known_origins.h"
+#include "host/standby.h"
 #include "net/notice_link.h"
 #include "net/summary_wire.h"
 
 namespace lacuna::host {
 
-// A thread that keeps one request waiting at one member of the tier. It goes on to the next when
-// that one fails or falls silent, and each minute, so that none can keep news from it for long.
-// The origin that it listens to may be the one that is revoked, so every few seconds it also
-// compares revocations with another. A host that is far from the origins also keeps a connection to
-// each of them ready. The arguments must outlive it.
+// A thread that keeps one request waiting at one member of the tier. It goes on to another, drawn
+// at random, when that one fails, falls silent or is isolated. A host that is far from the origins
+// also keeps a connection to each of them ready. The arguments must outlive it.
 class Heartbeat {
  public:
   Heartbeat(net::Tier& tier, KnownOrigins& known, follow::Notices& notices, DropWatch& drops,
@@ -40,7 +38,7 @@ class Heartbeat {
   Status LearnMembers(const std::stop_token& stop);
   // Returns when it is time to move on.
   Status StayAt(const net::Address& origin, const std::stop_token& stop);
-  // Returns whether it was idle: it ended by itself, and without news of any table.
+  // Returns whether the origin says that it is isolated.
   Result<bool> Beat(const net::Address& origin, const std::stop_token& stop);
   // Empty unless one is due.
   std::string TakeSummary();
@@ -59,10 +57,8 @@ class Heartbeat {
   size_t failures_ = 0;  // Since the last beat that went well.
   size_t silences_ = 0;  // Origins that were given up as silent since the last pulse.
   std::atomic<Deadline> heard_at_ = Clock::now();
-  Mutex mutex_;
-  std::vector<net::Address> others_ LACUNA_GUARDED_BY(mutex_);  // than the one that it listens to
+  Standby standby_;
   std::optional<BackgroundJob> connecting_;
-  std::jthread comparing_;
   std::jthread thread_;
 };
 

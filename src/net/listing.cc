@@ -51,7 +51,15 @@ Json SnapshotJson(const Version& version, const format::Root& root) {
 Result<Json> TablesJson(Tier& tier, const Limit& limit) {
   LACUNA_ASSIGN(const TableList tables, tier.Tables(limit));
   Json json = Json::array();
+  std::vector<format::Token> tokens;
+  tokens.reserve(tables.heads.size());
+  for (const Version& head : tables.heads) tokens.push_back(head.token);
+  const std::vector<std::optional<format::Root>> gathered = GatherRoots(tier, tokens, limit);
   for (const Version& head : tables.heads) {
+    if (const std::optional<format::Root>& root = gathered[json.size()]) {
+      json.push_back(SnapshotJson(head, *root));
+      continue;
+    }
     const auto roots = ReadRoots(tier, head.token.table, {&head.token, 1});
     if (roots.ok()) {
       json.push_back(SnapshotJson(head, roots->front()));

@@ -36,8 +36,9 @@ Result<HeartbeatReply> NoticeLink::Heartbeat(const Address& origin, const Heartb
     return collect(piece);
   };
   const std::string body = ToJson(request);
-  const CallOptions options{
-      .deadline = After(2 * kNoticeWait), .stall_timeout = silence_max, .stop = stop};
+  const CallOptions options{.deadline = After(2 * (request.standby ? kStandbyWait : kNoticeWait)),
+                            .stall_timeout = silence_max,
+                            .stop = stop};
   LACUNA_TRY(client_.Call(origin,
                           {.method = "POST", .target = std::string(kHeartbeatPath), .body = body},
                           sink, options));

@@ -24,6 +24,7 @@ inline constexpr std::string_view kSpreadPath = "/v1/spread";    // SpreadReques
 
 // An origin answers a host when it has news, or else after this long.
 inline constexpr std::chrono::seconds kNoticeWait{20};
+inline constexpr std::chrono::seconds kStandbyWait{600};  // See HeartbeatRequest::standby.
 // Until then a HeartbeatReply gets a leading space this often, so silence means that it hangs.
 inline constexpr std::chrono::seconds kHeartbeatPulse{1};
 inline constexpr size_t kNoticeTablesMax = 256;
@@ -111,12 +112,15 @@ struct HeartbeatRequest {
   NoticeRequest notices;
   TierMarks marks;      // Any other marks are news.
   std::string summary;  // Now and then, the host's own state: net/summary_wire.h, in base64.
+  // It only waits for the marks to change or the origin to be isolated, and for kStandbyWait.
+  bool standby = false;
 };
 
 struct HeartbeatReply {
   NoticeReply notices;
   TierMarks marks;
-  bool cut_off = false;  // From the catalog, so it would never have news of the tables.
+  bool cut_off = false;   // From the catalog, so it would never have news of the tables.
+  bool isolated = false;  // From most other origins or the catalog, so its marks may be old.
 };
 
 LACUNA_GROWN_JSON(SpreadFile, (id, footer_size), leaves, outline)
@@ -129,8 +133,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NoticeRequest, listener, tables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableNews, head, spreads)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NoticeReply, tables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TierMarks, revocations, membership, drops)
-LACUNA_GROWN_JSON(HeartbeatRequest, (notices, marks), summary)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeartbeatReply, notices, marks, cut_off)
+LACUNA_GROWN_JSON(HeartbeatRequest, (notices, marks), summary, standby)
+LACUNA_GROWN_JSON(HeartbeatReply, (notices, marks, cut_off), isolated)
 
 // Leaves out those beyond kFollowedColumnsMax.
 void LimitColumns(NoticeRequest& request);

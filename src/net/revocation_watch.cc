@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <functional>
 #include <random>
 #include <set>
 #include <vector>
@@ -24,9 +25,10 @@ std::vector<Address> Candidates(const Tier& tier, const Membership& membership) 
     const Result<Address> address = Address::Parse(member.address);
     if (address.ok() && !membership.lone) known.insert(*address);
   }
-  std::vector<Address> some;
-  std::ranges::sample(known, std::back_inserter(some), kAskedMax,
-                      std::minstd_rand(std::random_device()()));
+  std::vector<Address> some(known.begin(), known.end());
+  std::ranges::shuffle(some, std::minstd_rand(std::random_device()()));
+  std::ranges::partition(some, std::bind_front(&Tier::IsWell, &tier));
+  some.resize(std::min(some.size(), kAskedMax));
   return some;
 }
 
@@ -37,7 +39,9 @@ bool CompareWithMost(Tier& tier, HttpClient& client, const std::stop_token& stop
   if (!membership.ok()) return false;
   const std::vector<Address> origins = Candidates(tier, *membership);
   if (origins.size() < 2) return true;
-  const size_t enough = std::max<size_t>(2, (origins.size() + 1) / 2);
+  // Never one alone, since it may be the revoked origin that says the others are unwell.
+  const size_t well = std::ranges::count_if(origins, std::bind_front(&Tier::IsWell, &tier));
+  const size_t enough = std::max<size_t>(2, (well + 1) / 2);
   std::stop_source done;
   const std::stop_callback cancel(stop, [&done] { done.request_stop(); });
   std::atomic<size_t> answered = 0;

@@ -8,8 +8,8 @@
 namespace lacuna::net {
 
 // A revoked origin may not know that it is, or may not say. So this compares lists with most of the
-// origins before it returns, and then every few seconds for as long as it lives. If they don't
-// answer it returns all the same, and keeps trying. `tier` must outlive it.
+// origins that are well before it returns, and then every few seconds for as long as it lives. If
+// they don't answer it returns all the same, and keeps trying. `tier` must outlive it.
 [[nodiscard]] std::jthread WatchRevocations(Tier& tier);
 
 }  // namespace lacuna::net

@@ -32,6 +32,7 @@ class CoreTest : public ::testing::Test {
   void Start(Duration grace = std::chrono::hours(1)) {
     core_.reset();
     core_ = *Core::Open(PosixFileSystem(), {.data = scratch_.path(), .staging_grace = grace});
+    inventory_ = std::make_unique<Inventory>(*core_, "ticks");
   }
 
   void Upload(const TestFile& file, const std::string& stage) {
@@ -78,8 +79,9 @@ class CoreTest : public ::testing::Test {
 
   Result<uint64_t> SweepNow() {
     LACUNA_TRY(core_->catalog().Refresh());
-    LACUNA_ASSIGN(const Inventory inventory, TakeInventory(*core_, "ticks"));
-    LACUNA_ASSIGN(const Swept swept, Sweep(*core_, "ticks", inventory));
+    LACUNA_TRY(inventory_->Follow());
+    LACUNA_ASSIGN(const Swept swept, Sweep(*core_, *inventory_));
+    LACUNA_TRY(core_->leases().Flush());
     return swept.freed_bytes;
   }
 
@@ -100,6 +102,7 @@ class CoreTest : public ::testing::Test {
 
   ScratchDirectory scratch_;
   std::unique_ptr<Core> core_;
+  std::unique_ptr<Inventory> inventory_;
   format::TestTable table_;
   std::set<Digest> pages_sent_;
 };

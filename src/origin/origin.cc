@@ -29,6 +29,7 @@ constexpr size_t kDefaultQueuePerThread = 128;
 constexpr Duration kTickInterval = std::chrono::milliseconds(250);
 constexpr Duration kChoreInterval = std::chrono::seconds(1);
 constexpr Duration kPingPause = kChoreInterval / 2;  // And as long again, with jitter.
+constexpr Duration kAlarmInterval = std::chrono::milliseconds(100);
 constexpr Duration kGossipInterval = std::chrono::seconds(2);
 constexpr Duration kTellingTimeout = std::chrono::seconds(2);
 constexpr Duration kCatalogVisitInterval = std::chrono::minutes(1);
@@ -212,6 +213,7 @@ class RunningOrigin final : public Origin {
     keep_files();
     Repeat(kChoreInterval, keep_files);
     if (!options.lone()) Repeat(kPingPause, [this] { Ping(); });
+    if (!options.lone()) Repeat(kAlarmInterval, [this] { PingIfAlarmed(); });
     if (!options.lone())
       Repeat(kTickInterval, [this, labels = options.labels] { Register(labels); });
     Repeat(kGossipInterval, [this, gossip = Gossip(core_->peers(), core_->fleet())]() mutable {
@@ -241,7 +243,11 @@ class RunningOrigin final : public Origin {
   void Ping() {
     if (!SleepFor(Jitter(kPingPause), stop_.get_token())) return;
     core_->peers().NoteSyncTime(steward_.pulse().sync_time());
-    core_->peers().Ping();
+    core_->peers().PingSome();
+  }
+
+  void PingIfAlarmed() {
+    if (core_->peers().PingIfAlarmed()) SleepFor(kPingPause, stop_.get_token());
   }
 
   // Origins that start together would otherwise keep failing each other's changes.

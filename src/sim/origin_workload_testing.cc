@@ -157,6 +157,7 @@ class OriginWorkload final : public Workload {
  private:
   Status Open(FileSystem& disk) {
     LACUNA_ASSIGN(core_, OpenCore(disk));
+    inventory_ = std::make_unique<origin::Inventory>(*core_, kTable);
     // Hosts may be told of this head at once, and then it is in their floors.
     LACUNA_ASSIGN(const origin::TableState state, ReadState(*core_, kTable));
     after_ = std::max(after_, state.head);
@@ -212,11 +213,13 @@ class OriginWorkload final : public Workload {
 
   Status Sweep() {
     LACUNA_TRY(core_->catalog().Refresh());
-    LACUNA_ASSIGN(const origin::Inventory inventory, origin::TakeInventory(*core_, kTable));
-    return origin::Sweep(*core_, kTable, inventory).status();
+    LACUNA_TRY(inventory_->Follow());
+    LACUNA_TRY(origin::Sweep(*core_, *inventory_));
+    return core_->leases().Flush();
   }
 
   std::unique_ptr<Core> core_;
+  std::unique_ptr<origin::Inventory> inventory_;
   uint64_t during_ = 0;  // the newest head that anyone has been told of
   uint64_t after_ = 0;
 };

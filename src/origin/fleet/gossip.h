@@ -1,5 +1,5 @@
-// Each origin asks every other for what hosts and publishers have told it, so that any one can
-// answer for the whole fleet. One that restarts gets everything back.
+// One origin collects what hosts and publishers have told each of the others, and they ask it, so
+// that any one can answer for the whole fleet. One that restarts gets everything back.
 #pragma once
 
 #include <map>
@@ -16,7 +16,8 @@ class Gossip {
  public:
   Gossip(Peers& peers, Fleet& fleet) : peers_(peers), fleet_(fleet) {}
 
-  // Asks each member that is up for all its news. Blocks.
+  // The collector, which is the first member that is well, asks all that are up. Any other asks it
+  // and one more. Blocks.
   void Round();
 
  private:
@@ -25,6 +26,8 @@ class Gossip {
 
   Peers& peers_;
   Fleet& fleet_;
+  std::string collector_;
+  size_t turn_ = 0;
   std::map<std::string, FleetCursor> cursors_;  // By address.
 };
 

@@ -9,6 +9,9 @@ namespace lacuna::origin {
 namespace {
 
 constexpr int kRootLevel = 256;
+constexpr uint64_t kKnownBytesMax = uint64_t{64} << 20;
+constexpr uint64_t kBytesPerKnownPage = 320;  // Besides its links.
+constexpr Duration kKnownIdleMax = std::chrono::seconds(30);
 
 Error Unreadable(const std::string& table, const Digest& page) {
   return Fail(Code::kMissing, Reason::kBlobsMissing,
@@ -18,18 +21,8 @@ Error Unreadable(const std::string& table, const Digest& page) {
               page.Hex(), table);
 }
 
-}  // namespace
-
-// One of the two trees that Added() compares.
-struct Graph::Side {
-  std::map<int, std::set<Digest>> unopened;  // By level.
-  std::vector<Digest> opened;
-  std::set<Digest> files;
-  std::optional<Digest> unreadable;
-};
-
-std::shared_ptr<const Graph::Links> Graph::Parse(std::string bytes) {
-  auto links = std::make_shared<Links>();
+std::shared_ptr<const PageLinks> Parse(std::string bytes) {
+  auto links = std::make_shared<PageLinks>();
   if (const auto root = format::Root::Parse(bytes)) {
     links->level = kRootLevel;
     if (root->tree.files) links->pages.push_back(*root->tree.files);
@@ -44,15 +37,26 @@ std::shared_ptr<const Graph::Links> Graph::Parse(std::string bytes) {
   return links;
 }
 
-Graph::LinksById Graph::Load(const std::string& table, const std::vector<Digest>& ids) {
+}  // namespace
+
+// One of the two forests that Compare() opens.
+struct Graph::Side {
+  std::map<int, std::set<Digest>> unopened;  // By level.
+  LinksById opened;
+  std::set<Digest> files;
+  std::optional<Digest> unreadable;
+};
+
+Graph::Graph(Fetcher& fetcher) : fetcher_(fetcher), known_(kKnownBytesMax, kKnownIdleMax) {}
+
+LinksById Graph::Load(const std::string& table, const std::vector<Digest>& ids) {
   LinksById loaded;
   std::vector<Digest> unknown;
   {
     const MutexLock lock(mutex_);
-    const LinksById& known = known_[table];
     for (const Digest& id : ids) {
-      if (const auto found = known.find(id); found != known.end()) {
-        loaded.insert(*found);
+      if (const auto* const found = known_.Find({id, table})) {
+        loaded[id] = *found;
       } else {
         unknown.push_back(id);
       }
@@ -60,11 +64,13 @@ Graph::LinksById Graph::Load(const std::string& table, const std::vector<Digest>
   }
   for (const std::span<const Digest> batch : Batches(unknown, kPagesAtOnce)) {
     for (auto& [id, bytes] : fetcher_.Pages(table, batch)) {
-      const std::shared_ptr<const Links> links = Parse(std::move(bytes));
+      const std::shared_ptr<const PageLinks> links = Parse(std::move(bytes));
       if (!links) continue;
       loaded[id] = links;
       const MutexLock lock(mutex_);
-      known_[table][id] = links;
+      known_.Put(
+          {id, table}, links,
+          kBytesPerKnownPage + (Digest::kSize * (links->pages.size() + links->files.size())));
     }
   }
   return loaded;
@@ -90,10 +96,6 @@ Graph::Closure Graph::Reach(const std::string& table, const std::vector<Digest>&
       for (const Digest& file : links->files) closure.blobs.insert({BlobKind::kFile, file});
     }
   }
-  const MutexLock lock(mutex_);
-  std::erase_if(known_[table], [&](const auto& entry) {
-    return !closure.blobs.contains({BlobKind::kPage, entry.first});
-  });
   return closure;
 }
 
@@ -105,8 +107,8 @@ void Graph::Expand(const std::string& table, const std::vector<Digest>& ids, Sid
       side.unreadable = id;
       continue;
     }
-    const Links& links = *found->second;
-    side.opened.push_back(id);
+    const PageLinks& links = *found->second;
+    side.opened.insert(*found);
     side.files.insert(links.files.begin(), links.files.end());
     // A root does not say how tall its trees are, so their top pages wait at the level below it.
     for (const Digest& page : links.pages) side.unopened[links.level - 1].insert(page);
@@ -114,13 +116,14 @@ void Graph::Expand(const std::string& table, const std::vector<Digest>& ids, Sid
 }
 
 // Both trees are opened from the top, one level at a time. A page that both have is skipped with
-// all that is below it. What can't be read of the parent only makes the result larger.
-Result<std::vector<BlobId>> Graph::Added(const std::string& table, const Digest& root,
-                                         const std::optional<Digest>& parent) {
+// all that is below it. What can't be read of the base only makes the other side larger.
+std::pair<Graph::Side, Graph::Side> Graph::Compare(const std::string& table,
+                                                   const std::vector<Digest>& roots,
+                                                   const std::optional<Digest>& base) {
   Side ours;
   Side theirs;
-  Expand(table, {root}, ours);
-  if (parent) Expand(table, {*parent}, theirs);
+  Expand(table, roots, ours);
+  if (base) Expand(table, {*base}, theirs);
   while (!ours.unopened.empty()) {
     const int level = std::max(ours.unopened.rbegin()->first,
                                theirs.unopened.empty() ? 0 : theirs.unopened.rbegin()->first);
@@ -135,10 +138,21 @@ Result<std::vector<BlobId>> Graph::Added(const std::string& table, const Digest&
     Expand(table, only_ours, ours);
     Expand(table, only_theirs, theirs);
   }
+  return {std::move(ours), std::move(theirs)};
+}
+
+LinksById Graph::LoadBeyond(const std::string& table, const std::vector<Digest>& roots,
+                            const Digest& base) {
+  return Compare(table, roots, base).first.opened;
+}
+
+Result<std::vector<BlobId>> Graph::Added(const std::string& table, const Digest& root,
+                                         const std::optional<Digest>& parent) {
+  const auto [ours, theirs] = Compare(table, {root}, parent);
   if (ours.unreadable) return fetcher_.UnlessCutOff(Unreadable(table, *ours.unreadable));
   std::vector<BlobId> added;
   added.reserve(ours.opened.size());
-  for (const Digest& page : ours.opened) added.push_back({BlobKind::kPage, page});
+  for (const auto& [page, links] : ours.opened) added.push_back({BlobKind::kPage, page});
   for (const Digest& file : ours.files) {
     if (!theirs.files.contains(file)) added.push_back({BlobKind::kFile, file});
   }

@@ -6,22 +6,25 @@
 #include <optional>
 #include <string>
 #include <unordered_map>
-#include <unordered_set>
+#include <utility>
 #include <vector>
 
+#include "base/lru_map.h"
 #include "base/mutex.h"
 #include "format/root.h"
 #include "origin/replication/fetcher.h"
 
 namespace lacuna::origin {
 
-struct BlobHash {
-  size_t operator()(const BlobId& blob) const noexcept { return blob.digest.Prefix(); }
+// What a root or a page refers to.
+struct PageLinks {
+  int level = 0;  // A root's is above every page's.
+  std::vector<Digest> pages;
+  std::vector<Digest> files;
 };
-using BlobSet = std::unordered_set<BlobId, BlobHash>;
+using LinksById = std::unordered_map<Digest, std::shared_ptr<const PageLinks>>;
 
-// Thread-safe. It remembers what each root and page refers to (32 bytes a reference), so that
-// each is read once.
+// Thread-safe. It remembers the links of the pages that it has read lately.
 class Graph {
  public:
   struct Closure {
@@ -29,12 +32,12 @@ class Graph {
     bool complete = true;  // False if a root or page could not be read: more blobs are needed.
   };
 
-  explicit Graph(Fetcher& fetcher) : fetcher_(fetcher) {}
+  explicit Graph(Fetcher& fetcher);
 
   // Fails with kBlobsMissing, or with kCorrupt if it is not the root that `token` names.
   Result<format::Root> ReadRoot(const format::Token& token);
 
-  // All that the versions need, their roots included. Forgets the table's other pages.
+  // All that the versions need, their roots included.
   Closure Reach(const std::string& table, const std::vector<Digest>& roots);
 
   // At least all that version `root` needs and its parent does not, reading only the pages in
@@ -42,23 +45,24 @@ class Graph {
   Result<std::vector<BlobId>> Added(const std::string& table, const Digest& root,
                                     const std::optional<Digest>& parent);
 
- private:
-  struct Links {
-    int level = 0;  // A root's is above every page's.
-    std::vector<Digest> pages;
-    std::vector<Digest> files;
-  };
-  using LinksById = std::unordered_map<Digest, std::shared_ptr<const Links>>;
-  struct Side;
-
-  static std::shared_ptr<const Links> Parse(std::string bytes);
   // Leaves out what can't be read.
   LinksById Load(const std::string& table, const std::vector<Digest>& ids);
+  // The same for `roots`, and for the pages below them that version `base` does not have.
+  LinksById LoadBeyond(const std::string& table, const std::vector<Digest>& roots,
+                       const Digest& base);
+
+ private:
+  struct Side;
+
   void Expand(const std::string& table, const std::vector<Digest>& ids, Side& side);
+  // Returns the side of `roots`, and that of `base`.
+  std::pair<Side, Side> Compare(const std::string& table, const std::vector<Digest>& roots,
+                                const std::optional<Digest>& base);
 
   Fetcher& fetcher_;
   Mutex mutex_;
-  std::map<std::string, LinksById> known_ LACUNA_GUARDED_BY(mutex_);  // By table.
+  LruMap<std::pair<Digest, std::string>, std::shared_ptr<const PageLinks>> known_
+      LACUNA_GUARDED_BY(mutex_);  // By page and table.
 };
 
 }  // namespace lacuna::origin

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "origin/catalog/messages.h"
+#include "origin/replication/duty.h"
 
 namespace lacuna::origin {
 namespace {
@@ -13,6 +14,18 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kLeftMax = std::chrono::years(100);  // So that no deadline overflows.
+
+// 0.3.0 sends none of this, and reads none. All blobs are then reported.
+struct StagesRequest {
+  std::string asker;
+  uint64_t membership = 0;  // Duties can't be told from any other.
+  std::set<std::string> lost;
+  std::set<std::string> full;
+  std::set<std::string> behind;
+  std::string renewals_of;  // Unless it is empty, only this table's stages, and no blobs.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StagesRequest, asker, membership, lost, full,
+                                                behind, renewals_of)
 
 struct StageReport {
   std::string table;
@@ -27,68 +40,80 @@ struct StagesReply {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StagesReply, stages)
 
-Result<StagesReply> OwnStages(Core& core) {
-  StagesReply reply;
-  for (const std::string& table : core.leases().Tables()) {
-    LACUNA_ASSIGN(const std::vector<Leases::Stage> stages, core.leases().List(table));
-    for (const Leases::Stage& stage : stages) {
-      if (stage.lapsed) continue;
-      StageReport report{table, stage.name};
-      const std::vector<bool> present = core.store().Hold(table, stage.blobs);
-      for (size_t i = 0; i < present.size(); ++i) {
-        if (present[i]) report.blobs.push_back(stage.blobs[i]);
-      }
-      report.left_ms = std::chrono::floor<milliseconds>(stage.lapses - Clock::now()).count();
-      if (!report.blobs.empty()) reply.stages.push_back(std::move(report));
-    }
-  }
-  return reply;
+std::vector<BlobId> BlobsToReport(Core& core, const StagesRequest& request,
+                                  const std::string& table, const std::string& stage) {
+  const auto placement = core.peers().placement();
+  const bool knows_duties = !request.asker.empty() &&
+                            request.membership == core.peers().membership_revision() &&
+                            placement == core.peers().placement();
+  const Ailments ailments{request.lost, request.full, request.behind};
+  std::vector<BlobId> blobs = core.leases().BlobsOf(table, stage);
+  std::erase_if(blobs, [&](const BlobId& blob) {
+    if (knows_duties && DutyOf(request.asker, *placement, blob, ailments) == Duty::kNone)
+      return true;
+    const std::optional<BlobStore::Stored> copy = core.store().Find(table, blob);
+    return !copy || copy->damaged;
+  });
+  return blobs;
 }
 
-std::vector<Peers::Question> AskAllThatAreUp(const Peers& peers) {
-  std::set<std::string> up;
-  for (const net::Member& member : peers.membership().members) {
-    if (peers.IsUp(member.address)) up.insert(member.address);
-  }
-  return peers.ToOthers(up, kStagesPath);
-}
-
-}  // namespace
-
-Result<std::string> ReportStages(Core& core) {
-  LACUNA_ASSIGN(const StagesReply reply, OwnStages(core));
-  return net::ToJson(reply);
-}
-
-Result<StagedBlobs> ShareStages(Core& core) {
-  StagedBlobs staged;
-  if (core.peers().lone()) return staged;
-  const auto note = [&](const StageReport& report) {
-    staged.held[report.table][report.stage].insert(report.blobs.begin(), report.blobs.end());
-  };
-  LACUNA_ASSIGN(const StagesReply own, OwnStages(core));
-  std::ranges::for_each(own.stages, note);
+StagedBlobs AskAndAdopt(Core& core, std::set<std::string> origins, const StagesRequest& request) {
+  Peers& peers = core.peers();
+  std::erase_if(origins, [&](const std::string& address) { return !peers.IsUp(address); });
+  const auto questions = peers.ToOthers(origins, kStagesPath, net::ToJson(request));
   // Time is counted from before the question, or origins would renew each other's leases for ever.
   const Deadline asked = Clock::now();
-  const Peers::Patience patience = Peers::ForBlobs(net::kBatchItemsMax);
-  for (const auto& answer : core.peers().Ask(AskAllThatAreUp(core.peers()), patience)) {
-    const Result<StagesReply> reply = ParseReply<StagesReply>(answer);
+  const auto answers = peers.Ask(questions, Peers::ForBlobs(net::kBatchItemsMax));
+  StagedBlobs staged;
+  for (size_t i = 0; i < answers.size(); ++i) {
+    const Result<StagesReply> reply = ParseReply<StagesReply>(answers[i]);
     if (!reply) {
-      staged.complete = false;
+      staged.silent.insert(questions[i].address);
       continue;
     }
     for (const StageReport& report : reply->stages) {
       if (report.left_ms <= 0 || !format::CheckTableName(report.table).ok()) continue;
       const Deadline lapses = asked + std::min(milliseconds(report.left_ms), kLeftMax);
-      // On a disk that is too full for a lease, the sweep must still run.
-      if (core.leases().Adopt(report.table, report.stage, report.blobs, lapses)) {
-        note(report);
-      } else {
-        staged.complete = false;
-      }
+      core.leases().Adopt(report.table, report.stage, report.blobs, lapses);
+      if (report.blobs.empty()) continue;
+      staged.offered[report.table].insert(report.blobs.begin(), report.blobs.end());
     }
   }
-  return staged;
+  // On a disk that is too full for a lease, the sweep must still run.
+  return core.leases().Flush() ? staged : StagedBlobs{.silent = std::move(origins)};
+}
+
+}  // namespace
+
+Result<std::string> ReportStages(Core& core, std::string_view request) {
+  LACUNA_ASSIGN(const auto asked, net::FromJson<StagesRequest>(request));
+  const bool with_blobs = asked.renewals_of.empty();
+  StagesReply reply;
+  for (const std::string& table :
+       with_blobs ? core.leases().Tables() : std::set{asked.renewals_of}) {
+    for (const Leases::Stage& stage : core.leases().List(table)) {
+      if (stage.lapsed()) continue;
+      StageReport& report = reply.stages.emplace_back(table, stage.name);
+      if (with_blobs) report.blobs = BlobsToReport(core, asked, table, stage.name);
+      report.left_ms = std::chrono::floor<milliseconds>(stage.lapses - Clock::now()).count();
+    }
+  }
+  return net::ToJson(reply);
+}
+
+StagedBlobs ShareStages(Core& core, const std::set<std::string>& origins,
+                        const Ailments& ailments) {
+  const Peers& peers = core.peers();
+  return AskAndAdopt(
+      core, origins,
+      {peers.self(), peers.membership_revision(), ailments.lost, ailments.full, ailments.behind});
+}
+
+void ShareRenewals(Core& core, const std::string& table) {
+  std::set<std::string> members;
+  for (const net::Member& member : core.peers().membership().members)
+    members.insert(member.address);
+  AskAndAdopt(core, members, {.renewals_of = table});
 }
 
 }  // namespace lacuna::origin

@@ -1,8 +1,9 @@
-// Makes what a publish has staged at one origin known to all, so that it is repaired and handed
-// over as a version's blobs are.
+// Makes what a publish has staged at one origin known to those that should hold it, so that it is
+// repaired and handed over as a version's blobs are.
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -12,16 +13,21 @@ namespace lacuna::origin {
 
 inline constexpr std::string_view kStagesPath = "/v1/tier/stages";  // For origins only.
 
-// The reply to kStagesPath: each stage that has not lapsed, with those of its blobs that are here.
-Result<std::string> ReportStages(Core& core);
+// The reply to kStagesPath: each stage that has not lapsed, with those of its blobs that are here
+// and may be the asker's duty.
+Result<std::string> ReportStages(Core& core, std::string_view request = "{}");
 
 struct StagedBlobs {
-  // By table and stage. Some origin holds each: a lease alone may be for an upload yet to come.
-  std::map<std::string, std::map<std::string, BlobSet>> held;
-  bool complete = true;  // False if an origin that is up did not say.
+  std::map<std::string, BlobSet> offered;  // By table. Another origin holds each.
+  std::set<std::string> silent;            // The origins that did not say.
 };
 
-// Asks the origins that are up, and takes on their leases, which lapse here no later than there.
-Result<StagedBlobs> ShareStages(Core& core);
+// Asks those of `origins` that are up, and takes on their leases, which lapse here no later than
+// there.
+StagedBlobs ShareStages(Core& core, const std::set<std::string>& origins, const Ailments& ailments);
+
+// Makes the table's stages last as long as they do at any origin that is up. A slow publish renews
+// its stage only where it uploads.
+void ShareRenewals(Core& core, const std::string& table);
 
 }  // namespace lacuna::origin

@@ -28,16 +28,14 @@ constexpr Duration kFollowerSilenceMax = net::kNoticeWait + std::chrono::seconds
 constexpr Duration kCommitNewsWaitMax = std::chrono::seconds(10);
 // An election of the catalog's leader should not send every host to another origin.
 constexpr Duration kCutOffPatience = std::chrono::milliseconds(1500);
+constexpr Duration kIsolationPatience = std::chrono::seconds(5);
 
-uint64_t DropsMark(const Ledger& ledger) {
-  std::string freed;
-  for (const History& history : ledger.All()) {
-    const Retention& retention = history.state().retention;
-    const auto out_of_turn = std::ranges::count(retention.drops, false, &Drop::in_grace);
-    if (retention.freed_through == 0 && out_of_turn == 0) continue;
-    freed += std::format("{} {} {}\n", history.table(), retention.freed_through, out_of_turn);
-  }
-  return freed.empty() ? 0 : FastHash(freed) >> 12U;  // 52 bits survive any JSON library.
+// Empty unless the grace of a table of that name has ended.
+std::string FreedLine(const History& history) {
+  const Retention& retention = history.state().retention;
+  const auto out_of_turn = std::ranges::count(retention.drops, false, &Drop::in_grace);
+  if (retention.freed_through == 0 && out_of_turn == 0) return "";
+  return std::format("{} {} {}\n", history.table(), retention.freed_through, out_of_turn);
 }
 
 std::optional<format::Token> HeadOf(const Ledger& ledger, const std::string& table) {
@@ -142,9 +140,12 @@ class NoticeBoard::Tables {
     return reply;
   }
 
-  void LookAtHeads() {
+  void LookAtHeads(const std::vector<std::string>& names) {
     const MutexLock lock(mutex_);
-    for (auto& [name, table] : tables_) LookLocked(name, table);
+    for (const std::string& name : names) {
+      if (const auto known = tables_.find(name); known != tables_.end())
+        LookLocked(name, known->second);
+    }
   }
 
   void DropSilent() {
@@ -245,8 +246,9 @@ NoticeBoard::NoticeBoard(Core& core, std::shared_ptr<const net::TlsContext> tls)
       peers_(core.peers()),
       fleet_(core.fleet()),
       tls_(std::move(tls)),
-      drops_mark_(DropsMark(ledger_)),
-      tables_(std::make_unique<Tables>(ledger_)) {}
+      tables_(std::make_unique<Tables>(ledger_)) {
+  NoteDrops(ledger_.All());
+}
 
 NoticeBoard::~NoticeBoard() = default;
 
@@ -262,15 +264,32 @@ net::Task<Status> NoticeBoard::Serve(net::AsyncExchange& exchange) {
 
 void NoticeBoard::LookAtHeads() {
   const uint64_t changes = ledger_.changes();
-  if (changes_seen_ != changes && changes_seen_.exchange(changes) != changes)
-    tables_->LookAtHeads();
+  if (changes_seen_ == changes) return;
+  tables_->LookAtHeads(ledger_.ChangedSince(changes_seen_.exchange(changes)));
 }
 
 void NoticeBoard::Tick() {
   LookAtHeads();
   tables_->DropSilent();
   const uint64_t changes = ledger_.changes();
-  if (std::exchange(changes_at_tick_, changes) != changes) drops_mark_ = DropsMark(ledger_);
+  NoteDrops(ledger_.Of(ledger_.ChangedSince(std::exchange(changes_at_tick_, changes))));
+  const Deadline now = Clock::now();
+  if (catalog_.health().ok() && peers_.MostAreUp()) in_touch_at_ = now;
+  isolated_ = now - in_touch_at_ > kIsolationPatience;
+}
+
+void NoticeBoard::NoteDrops(const std::vector<History>& histories) {
+  bool changed = false;
+  for (const History& history : histories) {
+    const std::string line = FreedLine(history);
+    const auto old = freed_lines_.extract(history.table());
+    changed = changed || line != (old ? old.mapped() : "");
+    if (!line.empty()) freed_lines_[history.table()] = line;
+  }
+  if (!changed) return;
+  std::string freed;
+  for (const auto& [table, line] : freed_lines_) freed += line;
+  drops_mark_ = freed.empty() ? 0 : FastHash(freed) >> 12U;  // 52 bits survive any JSON library.
 }
 
 uint64_t NoticeBoard::listeners() const { return listeners_; }
@@ -303,7 +322,7 @@ net::Task<Status> NoticeBoard::Pulse(net::AsyncExchange& exchange,
   const Listening listening(*this, request.notices, woken);
   const std::stop_token gone = exchange.stop_token();
   const std::stop_callback on_gone(gone, [&woken] { woken.Notify(); });
-  const Deadline deadline = After(net::kNoticeWait);
+  const Deadline deadline = After(request.standby ? net::kStandbyWait : net::kNoticeWait);
   Deadline in_touch_at = Clock::now();
   net::HeartbeatReply reply;
   while (!gone.stop_requested()) {
@@ -314,7 +333,8 @@ net::Task<Status> NoticeBoard::Pulse(net::AsyncExchange& exchange,
     }
     reply.marks = {tls_->revocations_digest(), peers_.membership_revision(), drops_mark_};
     reply.cut_off = now - in_touch_at > kCutOffPatience;
-    if (!reply.notices.tables.empty()) break;
+    reply.isolated = isolated_;
+    if (!reply.notices.tables.empty() || (request.standby && reply.isolated)) break;
     if (reply.marks != request.marks || reply.cut_off || now >= deadline) {
       tables_->Release(request.notices);  // The host may now move to another origin.
       break;

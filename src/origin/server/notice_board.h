@@ -4,7 +4,10 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "net/http/async_exchange.h"
@@ -47,14 +50,18 @@ class NoticeBoard {
   net::Task<Status> Pulse(net::AsyncExchange& exchange, const net::HeartbeatRequest& request);
   net::Task<Status> Listen(net::AsyncExchange& exchange);
   net::Task<Status> Spread(net::AsyncExchange& exchange);
+  void NoteDrops(const std::vector<History>& histories);
 
   const Ledger& ledger_;
   const Catalog& catalog_;
   const Peers& peers_;
   Fleet& fleet_;
   const std::shared_ptr<const net::TlsContext> tls_;
-  uint64_t changes_at_tick_ = 0;
-  std::atomic<uint64_t> drops_mark_;
+  uint64_t changes_at_tick_ = 0;  // Only Tick() uses these three.
+  std::map<std::string, std::string> freed_lines_;
+  Deadline in_touch_at_ = Clock::now();
+  std::atomic<bool> isolated_ = false;
+  std::atomic<uint64_t> drops_mark_ = 0;
   std::atomic<uint64_t> changes_seen_ = 0;
   std::atomic<uint64_t> listeners_ = 0;
   const std::unique_ptr<Tables> tables_;

@@ -90,7 +90,10 @@ Result<bool> BlobStore::Collector::Remove(const std::string& table, const BlobId
   const MutexLock lock(store_.names_mutex_);
   LACUNA_CHECK(store_.touched_.has_value());
   if (store_.touched_->contains({table, blob})) return false;
-  LACUNA_TRY(store_.file_system_.Remove(store_.PathOf(table, blob)));
+  const Path path = store_.PathOf(table, blob);
+  const std::optional<uint64_t> size = store_.SizeOf(path);
+  LACUNA_TRY(store_.file_system_.Remove(path));
+  store_.CountLocked(table, size, std::nullopt);
   store_.damaged_.erase({table, blob});
   store_.unsynced_.erase({table, blob});
   return true;
@@ -133,6 +136,8 @@ Status BlobStore::SyncAllNames() {
   LACUNA_ASSIGN(const auto tables, Tables());
   for (const std::string& table : tables) {
     LACUNA_TRY(file_system_.SyncDirectory(folder_ / kBlobsFolder / table));
+    const MutexLock lock(names_mutex_);
+    folders_[table] = {.counted = false, .durable = true};
   }
   return file_system_.SyncDirectory(folder_ / kBlobsFolder);
 }
@@ -166,10 +171,41 @@ Result<std::unique_ptr<BlobStore::Upload>> BlobStore::BeginUpload(uint64_t size)
   return upload;
 }
 
-// Always synced, since whoever made the folder may not have got that far yet.
+// Whoever made the folder may not have got as far as the sync yet.
 Status BlobStore::MakeTableFolder(const std::string& table) {
-  LACUNA_TRY(file_system_.MakeDirectory(folder_ / kBlobsFolder / table));
-  return file_system_.SyncDirectory(folder_ / kBlobsFolder);
+  const Path path = folder_ / kBlobsFolder / table;
+  const bool exists = file_system_.Stat(path).ok();
+  MutexLock lock(names_mutex_);
+  if (exists && folders_[table].durable) return {};
+  folders_[table].durable = false;
+  lock.unlock();
+  LACUNA_TRY(file_system_.MakeDirectory(path));
+  LACUNA_TRY(file_system_.SyncDirectory(folder_ / kBlobsFolder));
+  lock.lock();
+  folders_[table].durable = true;
+  return {};
+}
+
+std::optional<uint64_t> BlobStore::SizeOf(const Path& path) {
+  const Result<FileInfo> info = file_system_.Stat(path);
+  return info ? std::optional(info->size) : std::nullopt;
+}
+
+void BlobStore::SetUsageLocked(Folder& folder, Usage usage) {
+  blobs_ += usage.blobs - folder.usage.blobs;
+  bytes_ += usage.bytes - folder.usage.bytes;
+  folder.usage = usage;
+}
+
+void BlobStore::CountLocked(const std::string& table, std::optional<uint64_t> before,
+                            std::optional<uint64_t> after) {
+  Folder& folder = folders_[table];
+  auto [blobs, bytes] = folder.usage;
+  // What is taken away may never have been counted.
+  blobs -= std::min<uint64_t>(blobs, before ? 1 : 0);
+  bytes -= std::min(bytes, before.value_or(0));
+  SetUsageLocked(folder, {blobs + (after ? 1 : 0), bytes + after.value_or(0)});
+  ++folder.changes;
 }
 
 void BlobStore::TouchLocked(const Key& key) {
@@ -184,8 +220,10 @@ Status BlobStore::Name(Upload& upload, const Key& key) {
   {
     const MutexLock lock(names_mutex_);
     const Path path = PathOf(key.first, key.second);
-    if (damaged_.contains(key) || !file_system_.Stat(path)) unsynced_.insert(key);
+    const std::optional<uint64_t> replaced = SizeOf(path);
+    if (damaged_.contains(key) || !replaced) unsynced_.insert(key);
     LACUNA_TRY(file_system_.Rename(upload.path_, path));
+    CountLocked(key.first, replaced, upload.size_);
     TouchLocked(key);
     damaged_.erase(key);
   }
@@ -231,6 +269,7 @@ Status BlobStore::PutPages(const std::string& table, std::span<const std::string
     blobs[i] = {BlobKind::kPage, Sha256(pages[i])};
     LACUNA_ASSIGN(const auto upload, BeginUpload(pages[i].size()));
     LACUNA_TRY(upload->Append(pages[i]));
+    roots_.Note(table, blobs[i].digest, pages[i]);
     return Name(*upload, {table, blobs[i]});
   }));
   return SyncNames(table, blobs);
@@ -305,22 +344,44 @@ void BlobStore::MarkDamaged(const std::string& table, const BlobId& blob, const 
   spdlog::error("{} is damaged: {}", PathOf(table, blob).string(), damage.message);
 }
 
+std::map<std::string, std::vector<BlobId>> BlobStore::Damaged() {
+  std::map<std::string, std::vector<BlobId>> damaged;
+  const MutexLock lock(names_mutex_);
+  for (const auto& [table, blob] : damaged_) damaged[table].push_back(blob);
+  return damaged;
+}
+
 Result<std::vector<std::string>> BlobStore::Tables() {
   LACUNA_ASSIGN(auto names, file_system_.List(folder_ / kBlobsFolder));
   std::erase_if(names, [](const std::string& name) { return !format::CheckTableName(name).ok(); });
   return names;
 }
 
+std::optional<BlobStore::Stored> BlobStore::Find(const std::string& table, const BlobId& blob) {
+  const std::optional<uint64_t> size = SizeOf(PathOf(table, blob));
+  if (!size) return std::nullopt;
+  return Stored{blob, *size, InDoubt({table, blob})};
+}
+
 Result<std::vector<BlobStore::Stored>> BlobStore::List(const std::string& table) {
-  std::vector<Stored> stored;
-  const auto names = file_system_.List(folder_ / kBlobsFolder / table);
-  if (!names && names.error().code == Code::kNotFound) return stored;
+  MutexLock lock(names_mutex_);
+  const uint64_t changes = folders_[table].changes;
+  lock.unlock();
+  auto names = file_system_.List(folder_ / kBlobsFolder / table);
+  if (!names && names.error().code == Code::kNotFound) names = std::vector<std::string>();
   LACUNA_TRY(names);
+  std::vector<Stored> stored;
+  uint64_t bytes = 0;
   for (const std::string& name : *names) {
     const std::optional<BlobId> blob = ParseName(name);
-    if (!blob) continue;
-    const auto info = file_system_.Stat(PathOf(table, *blob));
-    if (info) stored.push_back({*blob, info->size, InDoubt({table, *blob})});
+    const std::optional<Stored> copy = blob ? Find(table, *blob) : std::nullopt;
+    if (copy) bytes += stored.emplace_back(*copy).size;
+  }
+  lock.lock();
+  // A list that raced a change is less exact than the running count.
+  if (Folder& folder = folders_[table]; !folder.counted || folder.changes == changes) {
+    SetUsageLocked(folder, {stored.size(), bytes});
+    folder.counted = true;
   }
   return stored;
 }

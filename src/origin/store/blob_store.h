@@ -16,12 +16,10 @@
 #include "base/hash.h"
 #include "base/mutex.h"
 #include "base/result.h"
-#include "net/wire.h"
+#include "origin/store/blob_set.h"
+#include "origin/store/stored_roots.h"
 
 namespace lacuna::origin {
-
-using net::BlobId;
-using net::BlobKind;
 
 // Thread-safe. A blob gets its name only once its bytes are checked and durable, so the folder is
 // the only index. Callers have checked the table names that they pass. A blob that is not here is
@@ -32,6 +30,11 @@ class BlobStore {
     BlobId id;
     uint64_t size = 0;
     bool damaged = false;  // Or perhaps not durable.
+  };
+
+  struct Usage {
+    uint64_t blobs = 0;
+    uint64_t bytes = 0;
   };
 
   struct OpenFile {
@@ -109,15 +112,28 @@ class BlobStore {
   // be sound, and it may be the last.
   void MarkDamaged(const std::string& table, const BlobId& blob, const Error& damage);
   uint64_t damage_count() const { return damage_count_; }
+  std::map<std::string, std::vector<BlobId>> Damaged();  // By table.
 
   Result<std::vector<std::string>> Tables();
   Result<std::vector<Stored>> List(const std::string& table);
+  // Unlike Hold(), it does not make a Collector spare the blob.
+  std::optional<Stored> Find(const std::string& table, const BlobId& blob);
+  // It has what an earlier process stored of a table once that is listed. Never waits for the disk.
+  Usage usage() const { return {blobs_, bytes_}; }
+  StoredRoots& roots() { return roots_; }
   Result<uint64_t> FreeBytes();
   // The error that an upload of `size` bytes would get for want of space.
   Status CheckRoom(uint64_t size);
 
  private:
   using Key = std::pair<std::string, BlobId>;
+
+  struct Folder {
+    Usage usage;
+    uint64_t changes = 0;
+    bool counted = true;  // Unless it is older than this process, and has not been listed.
+    bool durable = false;
+  };
 
   BlobStore(FileSystem& file_system, Path folder, std::unique_ptr<File> lock, uint64_t reserve);
 
@@ -127,6 +143,11 @@ class BlobStore {
   Status SyncNames(const std::string& table, std::span<const BlobId> blobs);
   Status SyncAllNames();
   void TouchLocked(const Key& key) LACUNA_REQUIRES(names_mutex_);
+  void SetUsageLocked(Folder& folder, Usage usage) LACUNA_REQUIRES(names_mutex_);
+  // Sizes are absent where the name has no file.
+  void CountLocked(const std::string& table, std::optional<uint64_t> before,
+                   std::optional<uint64_t> after) LACUNA_REQUIRES(names_mutex_);
+  std::optional<uint64_t> SizeOf(const Path& path);
   bool InDoubt(const Key& key);
 
   FileSystem& file_system_;
@@ -136,10 +157,14 @@ class BlobStore {
   std::atomic<uint64_t> promised_bytes_ = 0;  // To uploads, and not yet written.
   std::atomic<uint64_t> uploads_begun_ = 0;
   std::atomic<uint64_t> damage_count_ = 0;
+  std::atomic<uint64_t> blobs_ = 0;
+  std::atomic<uint64_t> bytes_ = 0;
+  StoredRoots roots_;
 
   Mutex names_mutex_;  // Orders each removal against puts and holds.
   // While there is a Collector.
   std::optional<std::set<Key>> touched_ LACUNA_GUARDED_BY(names_mutex_);
+  std::map<std::string, Folder> folders_ LACUNA_GUARDED_BY(names_mutex_);  // By table.
   std::set<Key> damaged_ LACUNA_GUARDED_BY(names_mutex_);
   // New names that no sync of their folder has covered. One whose sync failed stays until the
   // blob is put again, since a second sync may succeed with nothing written.

@@ -10,6 +10,9 @@ namespace {
 constexpr const char* kSchema =
     "CREATE TABLE leases (name BLOB, stage BLOB, kind INTEGER, digest BLOB, time_us INTEGER,"
     " PRIMARY KEY (name, stage, kind, digest)) WITHOUT ROWID";
+// A stage's age is that of its newest row.
+constexpr const char* kRenew = "INSERT OR REPLACE INTO leases VALUES (?, ?, ?, ?, ?)";
+constexpr const char* kInsert = "INSERT OR IGNORE INTO leases VALUES (?, ?, ?, ?, ?)";
 
 // However old the wall clock makes a stage at startup, it gets this long to be renewed.
 constexpr Duration kGraceAfterRestart = std::chrono::hours(1);
@@ -30,92 +33,162 @@ Result<std::unique_ptr<Leases>> Leases::Open(FileSystem& file_system, const Path
 }
 
 Status Leases::Load() {
+  const MutexLock writing(writing_);
   const MutexLock lock(mutex_);
-  return database_->Query("SELECT name, stage, max(time_us) FROM leases GROUP BY name, stage",
-                          [&](const SqlRow& row) LACUNA_REQUIRES(mutex_) {
-                            const Duration age =
-                                std::chrono::microseconds(WallMicros() - row.Int(2));
-                            const Duration left = std::clamp(
-                                grace_ - age, std::min(grace_, kGraceAfterRestart), grace_);
-                            renewals_[{std::string(row.Bytes(0)), std::string(row.Bytes(1))}] = {
-                                row.Int(2), After(left), /*inherited=*/true};
-                          });
+  const int64_t now_us = WallMicros();
+  const auto enter = [&](const SqlRow& row) LACUNA_REQUIRES(mutex_) {
+    const std::string table(row.Bytes(0));
+    const BlobId blob{static_cast<BlobKind>(row.Int(2)), row.Hash(3)};
+    const Duration age = std::chrono::microseconds(now_us - row.Int(4));
+    const Duration left = std::clamp(grace_ - age, std::min(grace_, kGraceAfterRestart), grace_);
+    Stage& stage = EnterLocked(table, std::string(row.Bytes(1)), {&blob, 1}).stage;
+    stage.inherited = true;
+    ProlongLocked(table, stage, opened_ + left);
+  };
+  return database_->Query("SELECT name, stage, kind, digest, time_us FROM leases", enter);
+}
+
+Leases::Entry& Leases::EnterLocked(const std::string& table, const std::string& stage,
+                                   std::span<const BlobId> blobs) {
+  auto& [stages, by_blob] = tables_[table];
+  Entry& entry = stages[stage];
+  entry.stage.name = stage;
+  for (const BlobId& blob : blobs) {
+    if (!entry.blobs.insert(blob).second) continue;
+    by_blob.emplace(blob, &entry.stage);
+    ++entry.stage.changes;
+  }
+  return entry;
+}
+
+bool Leases::ProlongLocked(const std::string& table, Stage& stage, Deadline lapses) {
+  if (lapses <= stage.lapses) return false;
+  lapsing_.erase({stage.lapses, &stage});
+  lapsing_[{lapses, &stage}] = table;
+  stage.lapses = lapses;
+  ++stage.changes;
+  return true;
+}
+
+void Leases::QueueRowsLocked(const char* sql, const std::string& table, const std::string& stage,
+                             std::span<const BlobId> blobs, int64_t time_us) {
+  open_batch_->writes.emplace_back(
+      [=, rows = std::vector(blobs.begin(), blobs.end())](Database& database) -> Status {
+        for (const auto& [kind, digest] : rows) {
+          LACUNA_TRY(database.Run(sql, table, stage, static_cast<int>(kind), digest, time_us));
+        }
+        return {};
+      });
+}
+
+Status Leases::Write(const std::shared_ptr<Batch>& batch) {
+  const MutexLock writing(writing_);
+  if (batch->outcome) return *batch->outcome;
+  MutexLock lock(mutex_);
+  LACUNA_CHECK(batch == open_batch_);
+  if (batch->writes.empty()) return {};
+  open_batch_ = std::make_shared<Batch>();
+  lock.unlock();
+  return batch->outcome.emplace(database_->Transaction([&]() LACUNA_REQUIRES(writing_) -> Status {
+    for (const auto& write : batch->writes) LACUNA_TRY(write(*database_));
+    return {};
+  }));
+}
+
+Status Leases::Flush() {
+  MutexLock lock(mutex_);
+  const std::shared_ptr<Batch> batch = open_batch_;
+  lock.unlock();
+  return Write(batch);
 }
 
 Status Leases::Add(const std::string& table, const std::string& stage,
                    std::span<const BlobId> blobs) {
-  const MutexLock lock(mutex_);
-  const int64_t now_us = WallMicros();
-  Renewal& renewal = renewals_[{table, stage}];
-  renewal = {now_us, After(grace_), renewal.inherited};
-  return database_->Transaction([&]() LACUNA_REQUIRES(mutex_) -> Status {
-    for (const BlobId& blob : blobs) {
-      LACUNA_TRY(database_->Run("INSERT OR REPLACE INTO leases VALUES (?, ?, ?, ?, ?)", table,
-                                stage, static_cast<int>(blob.kind), blob.digest, now_us));
-    }
-    return {};
-  });
+  MutexLock lock(mutex_);
+  ProlongLocked(table, EnterLocked(table, stage, blobs).stage, After(grace_));
+  QueueRowsLocked(kRenew, table, stage, blobs, WallMicros());
+  const std::shared_ptr<Batch> batch = open_batch_;
+  lock.unlock();
+  return Write(batch);
 }
 
-Status Leases::Adopt(const std::string& table, const std::string& stage,
-                     std::span<const BlobId> blobs, Deadline lapses) {
+void Leases::Adopt(const std::string& table, const std::string& stage,
+                   std::span<const BlobId> blobs, Deadline lapses) {
   const MutexLock lock(mutex_);
+  const auto known = tables_.find(table);
+  if (blobs.empty() && (known == tables_.end() || !known->second.stages.contains(stage))) return;
   const Deadline latest = After(grace_);
   lapses = std::min(lapses, latest);
   const int64_t time_us =
       WallMicros() - std::chrono::ceil<std::chrono::microseconds>(latest - lapses).count();
-  const auto known = renewals_.find({table, stage});
-  const bool extends = known == renewals_.end() || known->second.lapses < lapses;
-  LACUNA_TRY(database_->Transaction([&]() LACUNA_REQUIRES(mutex_) -> Status {
-    for (const BlobId& blob : blobs) {
-      // A stage's age is that of its newest row.
-      const char* const insert = extends && &blob == blobs.data()
-                                     ? "INSERT OR REPLACE INTO leases VALUES (?, ?, ?, ?, ?)"
-                                     : "INSERT OR IGNORE INTO leases VALUES (?, ?, ?, ?, ?)";
-      LACUNA_TRY(
-          database_->Run(insert, table, stage, static_cast<int>(blob.kind), blob.digest, time_us));
-    }
-    return {};
-  }));
-  if (!extends) return {};
-  Renewal& renewal = renewals_[{table, stage}];
-  renewal = {time_us, lapses, renewal.inherited || lapses - grace_ < opened_};
-  return {};
+  Entry& entry = EnterLocked(table, stage, blobs);
+  QueueRowsLocked(kInsert, table, stage, blobs, time_us);
+  if (!ProlongLocked(table, entry.stage, lapses) || entry.blobs.empty()) return;
+  entry.stage.inherited = entry.stage.inherited || lapses - grace_ < opened_;
+  QueueRowsLocked(kRenew, table, stage, {&*entry.blobs.begin(), 1}, time_us);
 }
 
-Result<std::vector<Leases::Stage>> Leases::List(const std::string& table) {
+void Leases::Drop(const std::string& table, const Stage& stage) {
   const MutexLock lock(mutex_);
-  std::vector<Stage> stages;
-  for (auto it = renewals_.lower_bound({table, ""});
-       it != renewals_.end() && it->first.first == table; ++it) {
-    const Renewal& renewal = it->second;
-    Stage stage{it->first.second, renewal.wall_us, renewal.lapses <= Clock::now(), renewal.lapses};
-    stage.inherited = renewal.inherited;
-    LACUNA_TRY(database_->Query(
-        "SELECT kind, digest FROM leases WHERE name = ? AND stage = ?",
-        [&](const SqlRow& row) {
-          stage.blobs.push_back({static_cast<BlobKind>(row.Int(0)), row.Hash(1)});
-        },
-        table, stage.name));
-    stages.push_back(std::move(stage));
-  }
-  return stages;
+  const auto known = tables_.find(table);
+  if (known == tables_.end()) return;
+  auto& [stages, by_blob] = known->second;
+  const auto found = stages.find(stage.name);
+  if (found == stages.end() || found->second.stage.changes != stage.changes) return;
+  const Entry& entry = found->second;
+  for (const BlobId& blob : entry.blobs) by_blob.erase({blob, &entry.stage});
+  lapsing_.erase({entry.stage.lapses, &entry.stage});
+  stages.erase(found);
+  if (stages.empty()) tables_.erase(known);
+  open_batch_->writes.emplace_back([table, name = stage.name](Database& database) {
+    return database.Run("DELETE FROM leases WHERE name = ? AND stage = ?", table, name);
+  });
 }
 
 std::set<std::string> Leases::Tables() {
   const MutexLock lock(mutex_);
   std::set<std::string> tables;
-  for (const auto& [key, renewal] : renewals_) tables.insert(key.first);
+  for (const auto& [name, table] : tables_) tables.insert(name);
   return tables;
 }
 
-Status Leases::Drop(const std::string& table, const Stage& stage) {
+std::vector<Leases::Stage> Leases::List(const std::string& table) {
+  std::vector<Stage> stages;
   const MutexLock lock(mutex_);
-  const auto found = renewals_.find({table, stage.name});
-  if (found == renewals_.end() || found->second.wall_us != stage.renewed_us) return {};
-  LACUNA_TRY(database_->Run("DELETE FROM leases WHERE name = ? AND stage = ?", table, stage.name));
-  renewals_.erase(found);
-  return {};
+  const auto known = tables_.find(table);
+  if (known == tables_.end()) return stages;
+  for (const auto& [name, entry] : known->second.stages) stages.push_back(entry.stage);
+  return stages;
+}
+
+std::vector<BlobId> Leases::BlobsOf(const std::string& table, const std::string& stage) {
+  const MutexLock lock(mutex_);
+  const auto known = tables_.find(table);
+  if (known == tables_.end() || !known->second.stages.contains(stage)) return {};
+  const BlobSet& blobs = known->second.stages.at(stage).blobs;
+  return {blobs.begin(), blobs.end()};
+}
+
+std::vector<Leases::Stage> Leases::StagesWith(const std::string& table, const BlobId& blob) {
+  std::vector<Stage> stages;
+  const MutexLock lock(mutex_);
+  const auto known = tables_.find(table);
+  if (known == tables_.end()) return stages;
+  const auto& by_blob = known->second.by_blob;
+  for (auto it = by_blob.lower_bound({blob, nullptr}); it != by_blob.end() && it->first == blob;
+       ++it) {
+    stages.push_back(*it->second);
+  }
+  return stages;
+}
+
+std::set<std::string> Leases::TakeLapsed() {
+  std::set<std::string> tables;
+  const MutexLock lock(mutex_);
+  while (!lapsing_.empty() && lapsing_.begin()->first.first <= Clock::now()) {
+    tables.insert(std::move(lapsing_.extract(lapsing_.begin()).mapped()));
+  }
+  return tables;
 }
 
 }  // namespace lacuna::origin

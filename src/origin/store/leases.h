@@ -1,8 +1,10 @@
 // What publishes in progress have uploaded or claimed, at this origin or at others.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -17,16 +19,18 @@
 namespace lacuna::origin {
 
 // Thread-safe and durable. Leases only spare publishers a second upload: it is the commit that
-// makes sure of every copy, so no promise rests on their timer.
+// makes sure of every copy, so no promise rests on their timer. Calls that only read never wait for
+// the disk, and writes that come together share a sync.
 class Leases {
  public:
   struct Stage {
     std::string name;
-    int64_t renewed_us = 0;
-    bool lapsed = false;  // Silent for longer than the grace.
-    Deadline lapses;
-    std::vector<BlobId> blobs;
+    Deadline lapses;         // Monotonic, so that a jump of the wall clock frees nothing.
     bool inherited = false;  // It is older than this process.
+    uint64_t changes = 0;    // Rises with each renewal and each new blob.
+
+    // Silent for longer than the grace.
+    bool lapsed() const { return lapses <= Clock::now(); }
   };
 
   static Result<std::unique_ptr<Leases>> Open(FileSystem& file_system, const Path& path,
@@ -35,32 +39,58 @@ class Leases {
   // Also renews the rest of the stage.
   Status Add(const std::string& table, const std::string& stage, std::span<const BlobId> blobs);
   // Takes on another origin's lease. The stage lasts until `lapses`, unless it already lasts
-  // longer. Writes nothing if neither that nor a blob is news.
-  Status Adopt(const std::string& table, const std::string& stage, std::span<const BlobId> blobs,
-               Deadline lapses);
-  Result<std::vector<Stage>> List(const std::string& table);
+  // longer. Without blobs, it only prolongs a stage that is here. Durable with the next Flush().
+  void Adopt(const std::string& table, const std::string& stage, std::span<const BlobId> blobs,
+             Deadline lapses);
+  // Forgets the stage, unless it has changed since it was listed. Durable with the next Flush().
+  void Drop(const std::string& table, const Stage& stage);
+  Status Flush();
+
   std::set<std::string> Tables();
-  // Forgets the stage, unless it was renewed after it was listed.
-  Status Drop(const std::string& table, const Stage& stage);
+  std::vector<Stage> List(const std::string& table);
+  std::vector<BlobId> BlobsOf(const std::string& table, const std::string& stage);
+  std::vector<Stage> StagesWith(const std::string& table, const BlobId& blob);
+  // The tables of which a stage has lapsed since the last call.
+  std::set<std::string> TakeLapsed();
 
  private:
-  struct Renewal {
-    int64_t wall_us = 0;
-    Deadline lapses;  // Monotonic, so that a jump of the wall clock frees nothing.
-    bool inherited = false;
+  struct Entry {
+    Stage stage;
+    BlobSet blobs;
+  };
+  struct Table {
+    std::map<std::string, Entry> stages;
+    std::set<std::pair<BlobId, const Stage*>> by_blob;
+  };
+  // Writes that go into one transaction.
+  struct Batch {
+    std::vector<std::function<Status(Database&)>> writes;
+    std::optional<Status> outcome;
   };
 
   Leases(std::unique_ptr<Database> database, Duration grace)
       : database_(std::move(database)), grace_(grace) {}
 
   Status Load();
+  Entry& EnterLocked(const std::string& table, const std::string& stage,
+                     std::span<const BlobId> blobs) LACUNA_REQUIRES(mutex_);
+  // Returns false if the stage already lasts that long.
+  bool ProlongLocked(const std::string& table, Stage& stage, Deadline lapses)
+      LACUNA_REQUIRES(mutex_);
+  void QueueRowsLocked(const char* sql, const std::string& table, const std::string& stage,
+                       std::span<const BlobId> blobs, int64_t time_us) LACUNA_REQUIRES(mutex_);
+  Status Write(const std::shared_ptr<Batch>& batch);
 
-  Mutex mutex_;
-  const std::unique_ptr<Database> database_ LACUNA_PT_GUARDED_BY(mutex_);
+  Mutex writing_;  // Taken before mutex_.
+  const std::unique_ptr<Database> database_ LACUNA_PT_GUARDED_BY(writing_);
   const Duration grace_;
   const Deadline opened_ = Clock::now();
-  // By table and stage.
-  std::map<std::pair<std::string, std::string>, Renewal> renewals_ LACUNA_GUARDED_BY(mutex_);
+
+  Mutex mutex_;
+  std::map<std::string, Table> tables_ LACUNA_GUARDED_BY(mutex_);
+  // The table of each stage whose lapse is yet to be reported.
+  std::map<std::pair<Deadline, const Stage*>, std::string> lapsing_ LACUNA_GUARDED_BY(mutex_);
+  std::shared_ptr<Batch> open_batch_ LACUNA_GUARDED_BY(mutex_) = std::make_shared<Batch>();
 };
 
 }  // namespace lacuna::origin

@@ -6,56 +6,70 @@
 namespace lacuna::origin {
 namespace {
 
-// What open stages have, and no version needs yet.
-BlobSet OnlyStaged(const Inventory& inventory, const std::map<std::string, BlobSet>& stages) {
-  BlobSet staged;
-  for (const Leases::Stage& stage : inventory.stages) {
-    const auto held = stages.find(stage.name);
-    if (held == stages.end() || inventory.HasEnded(stage)) continue;
-    for (const BlobId& blob : held->second) {
-      if (!inventory.needed.blobs.contains(blob)) staged.insert(blob);
-    }
-  }
-  return staged;
-}
+constexpr size_t kDropsAtOnce = 256;
 
-// The chores of one table.
-class Finder {
+}  // namespace
+
+// Decides about some blobs of one table.
+class Chores::Reviewer {
  public:
-  Finder(Core& core, const std::string& table, const Inventory& inventory, const Ailments& ailments,
-         Chores& chores)
-      : core_(core), table_(table), inventory_(inventory), ailments_(ailments), chores_(chores) {
-    for (const BlobStore::Stored& stored : inventory.stored) is_sound_[stored.id] = !stored.damaged;
+  Reviewer(Chores& chores, const Inventory& inventory, const BlobSet& offered)
+      : chores_(chores), inventory_(inventory), offered_(offered) {
     for (const net::Member& member : placement_->members()) {
-      is_up_.push_back(core.peers().IsUp(member.address));
+      is_up_.push_back(chores.core_.peers().IsUp(member.address));
     }
   }
 
-  void Find(const BlobSet& staged) {
-    std::vector<BlobId> in_question;
-    for (const BlobSet* wanted : {&inventory_.needed.blobs, &staged}) {
-      for (const BlobId& blob : *wanted) {
-        const Duty duty = DutyOf(self_, *placement_, blob, ailments_);
-        if (duty == Duty::kNone) NoteIfSurplus(blob);
-        if (duty != Duty::kNone && (duty != Duty::kOwner || !HasSound(blob))) {
-          in_question.push_back(blob);
-          continue;
-        }
-        // A keeper that lacks it takes a census, and so reports less.
-        std::vector<size_t> keepers = KeepersOf(*placement_, blob, ailments_);
-        std::erase_if(keepers, [&](size_t member) { return !is_up_[member]; });
-        NoteProtection(blob, keepers);
-      }
+  void Add(const BlobId& blob, const std::optional<BlobStore::Stored>& copy) {
+    const Case each{blob, inventory_.needs().Has(blob), copy.has_value(), copy && !copy->damaged};
+    Finding finding;
+    // A lease alone may be for an upload that is yet to come.
+    if (!each.needed && !((each.stored || offered_.contains(blob)) && inventory_.IsStaged(blob))) {
+      chores_.Note(inventory_.table(), blob, finding);
+      return;
     }
-    const auto census = core_.copies().Census(table_, in_question, *placement_);
-    for (size_t i = 0; i < in_question.size(); ++i) Decide(in_question[i], census[i]);
+    const Duty duty = DutyOf(self_, *placement_, blob, ailments_);
+    std::vector<size_t> keepers = KeepersOf(*placement_, blob, ailments_);
+    const bool keeps = duty == Duty::kOwner ||
+                       (duty == Duty::kStandIn && std::ranges::any_of(keepers, [&](size_t member) {
+                          return IsSelf(member);
+                        }));
+    if (duty != Duty::kNone && !(keeps && each.sound)) {
+      in_question_.push_back(each);
+      if (in_question_.size() == net::kBatchItemsMax) Finish();
+      return;
+    }
+    // A keeper that lacks it asks the others, and so reports less.
+    std::erase_if(keepers, [&](size_t member) { return !is_up_[member]; });
+    NoteProtection(each, keepers, finding);
+    if (duty == Duty::kNone) NoteIfSurplus(each, finding);
+    chores_.Note(inventory_.table(), blob, finding);
+  }
+
+  void Finish() {
+    if (in_question_.empty()) return;
+    std::vector<BlobId> blobs;
+    std::vector<bool> is_here;
+    for (const Case& each : in_question_) {
+      blobs.push_back(each.blob);
+      is_here.push_back(each.sound);
+    }
+    const auto holdings = chores_.holders_.Find(inventory_.table(), blobs, is_here, *placement_);
+    for (size_t i = 0; i < blobs.size(); ++i) {
+      chores_.Note(inventory_.table(), blobs[i], Decide(in_question_[i], holdings[i]));
+    }
+    in_question_.clear();
   }
 
  private:
-  bool HasSound(const BlobId& blob) const {
-    const auto copy = is_sound_.find(blob);
-    return copy != is_sound_.end() && copy->second;
-  }
+  struct Case {
+    BlobId blob;
+    bool needed = false;  // By a version. Otherwise it is staged.
+    bool stored = false;
+    bool sound = false;
+  };
+
+  bool IsSelf(size_t member) const { return placement_->members()[member].address == self_; }
 
   bool AreSpread(const std::vector<size_t>& holders) const {
     const net::Domains& domains = placement_->domains();
@@ -65,60 +79,192 @@ class Finder {
     return domains.SurvivesAnyOne(addresses);
   }
 
-  void NoteIfSurplus(const BlobId& blob) {
-    // Its owners may follow the table's other history, and not want it.
-    if (is_sound_.contains(blob) && inventory_.state.rivals.empty()) {
-      chores_.surplus[table_].push_back(blob);
-    }
+  // Its owners may follow the table's other history, and not want it.
+  void NoteIfSurplus(const Case& each, Finding& finding) const {
+    finding.surplus = each.stored && inventory_.state().rivals.empty();
+    finding.staged_surplus = finding.surplus && !each.needed;
   }
 
-  void NoteProtection(const BlobId& blob, const std::vector<size_t>& holders) {
-    if (!inventory_.needed.blobs.contains(blob)) return;
-    chores_.fewest_copies = std::min(chores_.fewest_copies.value_or(UINT64_MAX), holders.size());
-    if (!AreSpread(holders)) ++chores_.exposed_blobs;
+  void NoteProtection(const Case& each, const std::vector<size_t>& holders,
+                      Finding& finding) const {
+    if (!each.needed) return;
+    if (holders.size() < placement_->copies()) finding.too_few_copies = holders.size();
+    finding.exposed = !AreSpread(holders);
   }
 
-  void Decide(const BlobId& blob, const std::vector<Holding>& holdings) {
+  Finding Decide(const Case& each, const std::vector<Holding>& holdings) const {
     std::vector<size_t> holders;
     for (size_t member = 0; member < holdings.size(); ++member) {
-      const bool is_self = placement_->members()[member].address == self_;
-      if (is_self ? HasSound(blob) : holdings[member] == Holding::kHolds) holders.push_back(member);
+      if (IsSelf(member) ? each.sound : holdings[member] == Holding::kHolds)
+        holders.push_back(member);
     }
+    Finding finding;
     // What is lost already is reported as that, and must not hide a fall in the rest's protection.
     const bool is_lost =
         holders.empty() &&
         std::cmp_equal(std::ranges::count(holdings, Holding::kLacks) + 1, holdings.size());
-    if (!is_lost) NoteProtection(blob, holders);
-    const Duty duty = DutyOf(self_, *placement_, blob, ailments_, holdings);
+    if (!is_lost) NoteProtection(each, holders, finding);
+    const Duty duty = DutyOf(self_, *placement_, each.blob, ailments_, holdings);
     const size_t copies = std::min(holders.size(), placement_->copies());
     const bool spread = AreSpread(holders);
-    const bool is_ours = duty == Duty::kOwner || duty == Duty::kStandIn;
     const bool is_short = copies < placement_->copies() || !spread;
-    const bool helps = duty == Duty::kHelper && copies > 0 && is_short;
-    if ((is_ours || helps) && !HasSound(blob)) {
-      chores_.missing.push_back({copies == 0, copies, spread, duty, table_, blob});
-    } else if (!is_ours) {
-      NoteIfSurplus(blob);
+    const bool is_due = duty == Duty::kOwner ||
+                        (duty == Duty::kStandIn && (is_short || !chores_.conditions_.crowded)) ||
+                        (duty == Duty::kHelper && is_short && copies > 0);
+    if (is_due && !each.sound) {
+      finding.missing = {copies == 0, copies, spread, duty, inventory_.table(), each.blob};
+    } else if (duty != Duty::kOwner && duty != Duty::kStandIn) {
+      NoteIfSurplus(each, finding);
     }
+    return finding;
   }
 
-  Core& core_;
-  const std::string& table_;
-  const Inventory& inventory_;
-  const Ailments& ailments_;
   Chores& chores_;
-  const std::string& self_ = core_.peers().self();
-  const std::shared_ptr<const net::Placement> placement_ = core_.peers().placement();
-  std::unordered_map<BlobId, bool, BlobHash> is_sound_;
+  const Inventory& inventory_;
+  const BlobSet& offered_;
+  const Ailments& ailments_ = chores_.conditions_.ailments;
+  const std::string& self_ = chores_.core_.peers().self();
+  const std::shared_ptr<const net::Placement> placement_ = chores_.core_.peers().placement();
   std::vector<bool> is_up_;  // By member.
+  std::vector<Case> in_question_;
 };
 
-}  // namespace
+void Chores::SetConditions(Conditions conditions) {
+  conditions_ = std::move(conditions);
+  holders_.Reset();
+}
 
-void FindChores(Core& core, const std::string& table, const Inventory& inventory,
-                const std::map<std::string, BlobSet>& stages, const Ailments& ailments,
-                Chores& chores) {
-  Finder(core, table, inventory, ailments, chores).Find(OnlyStaged(inventory, stages));
+void Chores::Review(const Inventory& inventory, const BlobSet& offered,
+                    std::span<const BlobId> blobs) {
+  Reviewer reviewer(*this, inventory, offered);
+  for (const BlobId& blob : BlobSet(blobs.begin(), blobs.end())) {
+    reviewer.Add(blob, core_.store().Find(inventory.table(), blob));
+  }
+  reviewer.Finish();
+}
+
+Status Chores::ReviewAll(const Inventory& inventory, const BlobSet& offered) {
+  LACUNA_ASSIGN(const auto listed, core_.store().List(inventory.table()));
+  std::unordered_map<BlobId, std::optional<BlobStore::Stored>, BlobHash> others;
+  for (const BlobStore::Stored& copy : listed) others[copy.id] = copy;
+  for (const BlobId& blob : offered) others.try_emplace(blob);
+  Forget(inventory.table());
+  Reviewer reviewer(*this, inventory, offered);
+  for (const BlobId& blob : inventory.needs().blobs()) {
+    const auto copy = others.extract(blob);
+    reviewer.Add(blob, copy ? copy.mapped() : std::nullopt);
+  }
+  for (const auto& [blob, copy] : others) reviewer.Add(blob, copy);
+  reviewer.Finish();
+  return {};
+}
+
+void Chores::Forget(const std::string& table) {
+  const auto known = findings_.extract(table);
+  if (!known) return;
+  for (const auto& [blob, finding] : known.mapped()) Withdraw({table, blob}, finding);
+}
+
+void Chores::Note(const std::string& table, const BlobId& blob, const Finding& finding) {
+  if (const auto known = findings_.find(table); known != findings_.end()) {
+    if (const auto old = known->second.extract(blob)) Withdraw({table, blob}, old.mapped());
+    if (known->second.empty()) findings_.erase(known);
+  }
+  if (finding == Finding()) return;
+  findings_[table][blob] = finding;
+  Enter({table, blob}, finding);
+}
+
+void Chores::Enter(const Copy& copy, const Finding& finding) {
+  if (finding.missing) {
+    queue_.insert(*finding.missing);
+    ++totals_.missing;
+    totals_.owed += finding.missing->duty == Duty::kOwner ? 1 : 0;
+  }
+  if (finding.surplus) {
+    new_surplus_.insert(copy);
+    ++totals_.surplus;
+  }
+  totals_.staged_surplus += finding.staged_surplus ? 1 : 0;
+  if (finding.too_few_copies) ++totals_.short_blobs[*finding.too_few_copies];
+  totals_.exposed_blobs += finding.exposed ? 1 : 0;
+}
+
+void Chores::Withdraw(const Copy& copy, const Finding& finding) {
+  if (finding.missing) {
+    const size_t places = queue_.erase(*finding.missing) + put_off_.erase(copy);
+    LACUNA_CHECK(places == 1);
+    --totals_.missing;
+    totals_.owed -= finding.missing->duty == Duty::kOwner ? 1 : 0;
+  }
+  if (finding.surplus) totals_.surplus -= new_surplus_.erase(copy) + tried_surplus_.erase(copy);
+  totals_.staged_surplus -= finding.staged_surplus ? 1 : 0;
+  if (finding.too_few_copies && --totals_.short_blobs[*finding.too_few_copies] == 0) {
+    totals_.short_blobs.erase(*finding.too_few_copies);
+  }
+  totals_.exposed_blobs -= finding.exposed ? 1 : 0;
+}
+
+std::vector<BlobId> Chores::NextAlike(size_t most) const {
+  std::vector<BlobId> blobs;
+  Missing alike = *queue_.begin();
+  for (const Missing& next : queue_) {
+    alike.blob.digest = next.blob.digest;
+    if (blobs.size() == most || next != alike) break;
+    blobs.push_back(next.blob);
+  }
+  return blobs;
+}
+
+void Chores::PutOff(const std::string& table, const BlobId& blob) {
+  const std::optional<Missing>& missing = findings_.at(table).at(blob).missing;
+  LACUNA_CHECK(missing.has_value());
+  queue_.erase(*missing);
+  put_off_.emplace(table, blob);
+}
+
+std::map<std::string, std::vector<BlobId>> Chores::put_off() const {
+  std::map<std::string, std::vector<BlobId>> blobs;
+  for (const auto& [table, blob] : put_off_) blobs[table].push_back(blob);
+  return blobs;
+}
+
+// Two origins with different rosters might each count on the other's copy. But each holds the
+// other's after starting its own collector, so at least one of the two is spared.
+Result<int64_t> Chores::TryToDrop(const std::set<Copy>& copies,
+                                  std::set<Copy>::const_iterator first) {
+  const std::string table = first->first;
+  std::vector<BlobId> blobs;
+  for (; first != copies.end() && first->first == table && blobs.size() < kDropsAtOnce; ++first) {
+    blobs.push_back(first->second);
+  }
+  last_tried_ = {table, blobs.back()};
+  for (const BlobId& blob : blobs) tried_surplus_.insert(new_surplus_.extract({table, blob}));
+  BlobStore::Collector collector(core_.store());
+  int64_t dropped = 0;
+  for (const BlobId& blob : core_.copies().HeldAbove(table, blobs)) {
+    LACUNA_ASSIGN(const bool removed, collector.Remove(table, blob));
+    if (!removed) continue;
+    Note(table, blob, {});
+    ++dropped;
+  }
+  return dropped - (std::ssize(blobs) - dropped);
+}
+
+Status Chores::DropSurplus(bool again) {
+  // Once round at most, from where the last call stopped.
+  const Copy end = last_tried_;
+  bool wrapped = false;
+  for (int64_t credit = kDropsAtOnce; again && credit > 0;) {
+    auto next = tried_surplus_.upper_bound(last_tried_);
+    if (next == tried_surplus_.end() && !std::exchange(wrapped, true))
+      next = tried_surplus_.begin();
+    if (next == tried_surplus_.end() || (wrapped && *next > end)) break;
+    LACUNA_ASSIGN(const int64_t balance, TryToDrop(tried_surplus_, next));
+    credit += balance;
+  }
+  while (!new_surplus_.empty()) LACUNA_TRY(TryToDrop(new_surplus_, new_surplus_.begin()));
+  return {};
 }
 
 }  // namespace lacuna::origin

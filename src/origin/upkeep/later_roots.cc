@@ -28,51 +28,71 @@ Result<std::set<Digest>> Rejected(const Ledger& ledger, const std::string& table
   return roots;
 }
 
-Result<LaterRoots> OnThisDisk(Core& core, const std::string& table, const BlobSet& needed) {
+Result<StoredRoots::Roots> RootsBeyondHead(Core& core, const std::string& table) {
+  uint64_t head = core.ledger().Of(table).state().head;
+  // The roots up to a later head may have been forgotten meanwhile.
+  for (uint64_t tried = UINT64_MAX; tried != head; head = core.ledger().Of(table).state().head) {
+    tried = head;
+    if (auto known = core.store().roots().Above(table, head)) return *std::move(known);
+  }
+  LACUNA_ASSIGN(const auto copies, core.store().List(table));
+  return SearchForRoots(core.store(), table, head, copies);
+}
+
+Result<LaterRoots> OnThisDisk(Core& core, const std::string& table) {
   // A publish takes its lease, stores its root, moves the head and loses its lease. Read in this
   // order, its root is never seen with neither the lease nor the head.
-  LACUNA_ASSIGN(const auto stored, core.store().List(table));
-  LACUNA_ASSIGN(const auto stages, core.leases().List(table));
-  const TableState state = core.ledger().Of(table).state();
-  BlobSet watched;
-  BlobSet inherited;
-  for (const Leases::Stage& stage : stages) {
-    // A restore that did not make the table confirmed nothing.
-    const bool is_known = !stage.inherited || (stage.name == net::kRestoreStage && state.head > 0);
-    (is_known ? watched : inherited).insert(stage.blobs.begin(), stage.blobs.end());
+  LACUNA_ASSIGN(const StoredRoots::Roots stored, RootsBeyondHead(core, table));
+  std::map<Digest, std::vector<Leases::Stage>> stages_by_root;
+  for (const auto& [number, id] : stored) {
+    stages_by_root[id] = core.leases().StagesWith(table, {BlobKind::kPage, id});
   }
+  const TableState state = core.ledger().Of(table).state();
+  // A restore that did not make the table confirmed nothing.
+  const auto is_watched = [&](const Leases::Stage& stage) {
+    return !stage.inherited || (stage.name == net::kRestoreStage && state.head > 0);
+  };
   const bool is_gone = state.head > 0 && state.retention.Freed(state.head);
   LaterRoots later{.head = state.head};
   LACUNA_ASSIGN(later.rejected, Rejected(core.ledger(), table, state));
-  for (const BlobStore::Stored& blob : stored) {
-    if (blob.id.kind != BlobKind::kPage || needed.contains(blob.id)) continue;
-    const bool leased = inherited.contains(blob.id);
-    if (!leased && watched.contains(blob.id)) continue;
-    const auto bytes = core.store().ReadMetadata(table, blob.id);
+  for (const auto& [id, stages] : stages_by_root) {
+    const bool leased = !std::ranges::all_of(stages, is_watched);
+    if (!leased && !stages.empty()) continue;
+    const auto bytes = core.store().ReadMetadata(table, {BlobKind::kPage, id});
     const auto root = bytes ? format::Root::Parse(*bytes) : bytes.error();
     if (!root || root->number <= state.head) continue;
     if (leased && is_gone && root->number == state.head + 1 && !format::FollowsADrop(*root)) {
       continue;
     }
-    later.roots.push_back({blob.id.digest, root->number, leased});
+    later.roots.push_back({id, root->number, leased});
   }
   return later;
 }
 
 }  // namespace
 
+StoredRoots::Roots SearchForRoots(BlobStore& store, const std::string& table, uint64_t head,
+                                  const std::vector<BlobStore::Stored>& copies) {
+  StoredRoots::Roots roots;
+  for (const BlobStore::Stored& copy : copies) {
+    if (copy.id.kind != BlobKind::kPage) continue;
+    const auto bytes = store.ReadMetadata(table, copy.id);
+    const auto root = bytes ? format::Root::Parse(*bytes) : bytes.error();
+    if (root && root->number > head) roots.emplace(root->number, copy.id.digest);
+  }
+  store.roots().NoteSearched(table, head, roots);
+  return roots;
+}
+
 Result<std::string> ReportLaterRoots(Core& core, std::string_view request) {
   LACUNA_ASSIGN(const auto asked, net::FromJson<LaterRootsRequest>(request));
   LACUNA_TRY(format::CheckTableName(asked.table));
-  LACUNA_ASSIGN(const Inventory inventory, TakeInventory(core, asked.table));
-  LACUNA_ASSIGN(const LaterRoots later, OnThisDisk(core, asked.table, inventory.needed.blobs));
+  LACUNA_ASSIGN(const LaterRoots later, OnThisDisk(core, asked.table));
   return net::ToJson(later);
 }
 
-Result<LaterRoots> GatherLaterRoots(Core& core, const std::string& table,
-                                    const Inventory& inventory) {
-  const BlobSet& needed = inventory.needed.blobs;
-  LACUNA_ASSIGN(LaterRoots later, OnThisDisk(core, table, needed));
+Result<LaterRoots> GatherLaterRoots(Core& core, const std::string& table) {
+  LACUNA_ASSIGN(LaterRoots later, OnThisDisk(core, table));
   Peers& peers = core.peers();
   std::set<std::string> up;
   size_t silent = 0;
@@ -84,7 +104,8 @@ Result<LaterRoots> GatherLaterRoots(Core& core, const std::string& table,
     }
   }
   const auto questions = peers.ToOthers(up, kLaterRootsPath, net::ToJson(LaterRootsRequest{table}));
-  const Peers::Patience patience = Peers::ForBlobs(needed.size() + inventory.stored.size());
+  // One that has just started has to search its disk.
+  const Peers::Patience patience = Peers::ForBlobs(core.store().usage().blobs);
   for (const auto& answer : peers.Ask(questions, patience)) {
     if (const Result<LaterRoots> theirs = ParseReply<LaterRoots>(answer)) {
       later.head = std::max(later.head, theirs->head);

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "origin/core.h"
-#include "origin/upkeep/inventory.h"
 
 namespace lacuna::origin {
 
@@ -31,12 +30,16 @@ struct LaterRoots {
   std::set<Digest> rejected;
 };
 
+// Notes the roots beyond `head` in the store's StoredRoots, and returns them. `copies` must have
+// all of them.
+StoredRoots::Roots SearchForRoots(BlobStore& store, const std::string& table, uint64_t head,
+                                  const std::vector<BlobStore::Stored>& copies);
+
 // The reply to kLaterRootsPath.
 Result<std::string> ReportLaterRoots(Core& core, std::string_view request);
 
 // Asks every member, and leaves out the roots that any knows to be rejected.
 // Fails if so many are silent that they may have all copies of a root.
-Result<LaterRoots> GatherLaterRoots(Core& core, const std::string& table,
-                                    const Inventory& inventory);
+Result<LaterRoots> GatherLaterRoots(Core& core, const std::string& table);
 
 }  // namespace lacuna::origin

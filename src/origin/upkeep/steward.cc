@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/text.h"
 #include "origin/catalog/versions.h"
 #include "origin/fleet/fleet.h"
 #include "origin/replication/stages.h"
@@ -12,13 +11,25 @@
 namespace lacuna::origin {
 namespace {
 
-constexpr Duration kSurveyInterval = std::chrono::minutes(1);  // When nothing has changed.
+using Depth = DiskSurvey::Depth;
+
+// While commits keep coming, it follows them this often, and so many at a time.
+constexpr Duration kBusyInterval = std::chrono::seconds(4);
 // Work that is left is tried again this soon at first, and less often the longer it lasts.
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
-// Fetching stops after this long for a new survey, so that it can't hold up a sweep.
-constexpr Duration kFetchSlice = std::chrono::minutes(1);
-// Surveys are spaced this far apart for each blob, so that a large table's take little of a core.
+constexpr Duration kRetryIntervalMax = std::chrono::minutes(1);
+constexpr Duration kRetryRestPerBlob = std::chrono::milliseconds(2);
+// Fetching stops after this long for a new round, so that it can't hold up a sweep.
+constexpr Duration kFetchSlice = std::chrono::seconds(10);
+constexpr Duration kProgressInterval = std::chrono::seconds(1);
+constexpr size_t kHelpsAtOnce = 32;
+// Reviews of all duties are spaced this far apart for each blob, in case an origin comes and goes.
 constexpr Duration kRestPerBlob = std::chrono::microseconds(30);
+// The recount is a safety net, and is spaced so as to take about a thousandth of a core.
+constexpr Duration kRecountIntervalMin = std::chrono::minutes(1);
+constexpr Duration kRecountIntervalPerBlob = std::chrono::milliseconds(10);
+constexpr Duration kRecountIntervalPerTable = std::chrono::milliseconds(200);
+constexpr Duration kRecountSlice = std::chrono::milliseconds(100);
 
 // Of the room that an origin has for copies, it leaves this much when it covers for others.
 constexpr uint64_t kRoomKeptPercent = 10;
@@ -34,10 +45,10 @@ std::string WhySlow(Core& core) {
   return "a recent publish went round it; check its link and its disk";
 }
 
-std::string WhyNotSurveyed(const std::string& table, const Error& error) {
-  const bool damaged = error.reason == Reason::kDamagedDatabase;
-  return std::format("can't look after table {}: {}{}", table, error.message,
-                     damaged ? "; restart this origin, which then rebuilds that database" : "");
+std::set<std::string> Members(const Peers& peers) {
+  std::set<std::string> addresses;
+  for (const net::Member& member : peers.membership().members) addresses.insert(member.address);
+  return addresses;
 }
 
 std::map<std::string, net::Labels> CatalogLabels(const Options& options) {
@@ -56,189 +67,277 @@ Steward::Steward(Core& core, const Scrubber& scrubber, const Options& options, s
       catalog_labels_(CatalogLabels(options)),
       capacity_bytes_(options.labels.capacity_bytes),
       repair_after_(options.repair_after),
-      survey_interval_(std::min({kSurveyInterval, options.staging_grace, options.scrub_interval})),
+      recount_interval_max_(std::min(options.staging_grace, options.scrub_interval)),
       stop_(std::move(stop)),
       throttle_(options.repair_bytes_per_s, stop_),
       pulse_(PosixFileSystem(), options.data) {
   CheckDisk();
 }
 
-Steward::Circumstances Steward::Now() const {
-  return {core_.ledger().changes(), core_.peers().membership_revision(),
-          core_.store().damage_count(), core_.peers().DownFor({}),
-          core_.peers().Ailing(repair_after_)};
+Steward::Moment Steward::Now() const {
+  const Peers& peers = core_.peers();
+  Moment now{core_.ledger().changes(),
+             core_.store().damage_count(),
+             {peers.membership_revision(), peers.DownFor({}), peers.Ailing(repair_after_)}};
+  const MutexLock lock(mutex_);
+  now.circumstances.crowded = crowded_;
+  return now;
 }
 
 void Steward::Tick() {
-  const Deadline began = Clock::now();
-  MutexLock lock(mutex_);
-  const Survey last = last_;  // Only this thread writes it.
-  lock.unlock();
-  if (began < not_before_ || (began < due_ && Now() == last.circumstances)) return;
-  if (!core_.catalog().Refresh()) return;
+  lapsed_.merge(core_.leases().TakeLapsed());
+  const Duration recount_interval =
+      std::max(kRecountIntervalMin,
+               (kRecountIntervalPerBlob * static_cast<int64_t>(survey_.needed_blobs())) +
+                   (kRecountIntervalPerTable * static_cast<int64_t>(survey_.tables())));
+  if (to_recount_.empty() &&
+      Clock::now() - recount_began_ >= std::min(recount_interval, recount_interval_max_)) {
+    recount_began_ = Clock::now();
+    Result<std::set<std::string>> tables = survey_.AllTables();
+    if (tables) to_recount_ = *std::move(tables);
+  }
+  if (IsDue(Now()) && core_.catalog().Refresh()) Round();
+}
 
-  Survey survey{.circumstances = Now()};
-  if (survey.circumstances != last.circumstances) last_change_ = began;
+bool Steward::HasWorkLeft() const {
+  return chores_.totals().missing > 0 || chores_.totals().surplus > 0 || !failure_.empty() ||
+         !unheard_.empty() || !survey_.Unfinished().empty() || !core_.peers().Offering().empty();
+}
+
+bool Steward::IsDue(const Moment& now) {
+  const Deadline time = Clock::now();
+  const bool is_busy = std::exchange(changes_at_tick_, now.ledger_changes) != now.ledger_changes;
+  if (!seen_ || now.circumstances != seen_->circumstances) return time >= resting_until_;
+  if (chores_.Next() != nullptr && !cannot_store_) return true;
+  if (is_busy && time < last_round_ + kBusyInterval) return false;
+  return now != seen_ || !lapsed_.empty() || !survey_.PastGrace().empty() ||
+         (time >= retry_due_ && HasWorkLeft()) || (time >= resting_until_ && !to_recount_.empty());
+}
+
+void Steward::Round() {
   const auto note = [&](const Status& status) {
-    if (!status && status.error().code != Code::kCancelled) survey.problem = status.error().message;
+    if (!status && status.error().code != Code::kCancelled) failure_ = status.error().message;
+    return status.ok();
   };
-  Result<Chores> found = SurveyDisk(survey);
-  note(found.status());
-  survey.complete = survey.complete && found.ok();
-  const Chores chores = found ? *std::move(found) : Chores();
-  lock.lock();
-  last_ = survey;
-  if (survey.missing > 0 && last_.problem.empty()) last_.problem = last.problem;
-  lock.unlock();
+  last_round_ = Clock::now();
+  const Moment now = Now();
+  const std::optional<Moment> before = std::exchange(seen_, now);
+  if (now != before) last_change_ = last_round_;
+  const Ailments& ailments = now.circumstances.ailments;
+  const bool has_new_duties = !before || now.circumstances != before->circumstances;
+  const bool has_new_damage = before && now.damage_count != before->damage_count;
+  const bool retries = !has_new_duties && last_round_ >= retry_due_;
 
-  note(DropSurplus(chores));
-  const Result<uint64_t> unsupplied = FetchMissing(chores, survey);
-  note(unsupplied.status());
-  const bool crowded = IsCrowded(survey.bytes);
+  Visits visits;
+  size_t retried_blobs = 0;
+  if (has_new_duties) {
+    if (!note(PlanForNewDuties(now.circumstances, visits))) seen_.reset();
+  } else {
+    for (const auto& table : core_.ledger().ChangedSince(before->ledger_changes))
+      visits.try_emplace(table);
+    if (retries) retried_blobs = PlanRetries(ailments, visits);
+  }
+  if (has_new_duties || has_new_damage || last_round_ - stages_shared_ >= recount_interval_max_) {
+    stages_shared_ = last_round_;
+    AskForStages(Members(core_.peers()), ailments, visits);
+  }
+  for (const std::string& table : std::exchange(lapsed_, {})) {
+    ShareRenewals(core_, table);
+    visits.try_emplace(table);
+  }
+  for (const std::string& table : survey_.PastGrace()) visits.try_emplace(table);
+  for (const auto& [table, depth] : visits) {
+    if (stop_.stop_requested()) return;
+    survey_.Visit(table, depth);
+  }
+  if (has_new_damage) {
+    for (const auto& [table, blobs] : core_.store().Damaged()) survey_.Review(table, blobs);
+  }
+  Recount();
+  std::ignore = core_.leases().Flush();  // If this fails, the next start drops those stages.
+  PublishSurvey(now);
 
-  if (!survey.problem.empty() && survey.problem != last.problem) spdlog::warn("{}", survey.problem);
-  const bool settled = survey.complete && survey.missing == 0 && survey.surplus == 0 &&
-                       !survey.has_garbage && survey.problem.empty();
-  not_before_ = began + (kRestPerBlob * survey.needed);
-  const Duration retry = std::max(kRetryInterval, (began - last_change_) / 8);
-  due_ = began + (settled ? survey_interval_ : std::min(retry, survey_interval_));
-  due_ = std::min(due_, survey.grace_ends);
-  lock.lock();
-  last_.problem = survey.problem;
-  crowded_ = crowded;
-  unreadable_ = unsupplied ? *unsupplied : 0;
-  cannot_store_ = !unsupplied;
+  note(chores_.DropSurplus(retries));
+  if (!cannot_store_) cannot_store_ = !note(FetchMissing());
+  ScheduleRetries(retries || has_new_duties ? std::optional(retried_blobs) : std::nullopt);
+  PublishOutcome();
 }
 
-Result<Chores> Steward::SurveyDisk(Survey& survey) {
-  LACUNA_ASSIGN(StagedBlobs staged, ShareStages(core_));
-  survey.complete = staged.complete;
-  std::set<std::string> tables = core_.leases().Tables();
-  LACUNA_ASSIGN(const auto stored, core_.store().Tables());
-  tables.insert(stored.begin(), stored.end());
-  for (const History& history : core_.ledger().All()) {
-    tables.insert(history.table());
-    for (const Drop& drop : history.state().retention.drops) {
-      if (!drop.in_grace()) continue;
-      const std::chrono::milliseconds left = core_.curator().GraceLeft(drop);
-      if (left.count() > 0) {
-        survey.grace_ends = std::min(survey.grace_ends, After(left));
-      } else if (const Status ended = core_.curator().EndGraces(history.table()); !ended) {
-        survey.problem = WithContext("can't free a dropped table", ended.error()).message;
-      }
-    }
-  }
-  Chores chores;
-  for (const std::string& table : tables) {
-    const Result<Inventory> inventory = SweepTable(table, survey);
-    if (!inventory) {
-      if (inventory.error().code == Code::kCancelled) return inventory.error();
-      survey.complete = false;
-      survey.problem = WhyNotSurveyed(table, inventory.error());
-      continue;
-    }
-    FindChores(core_, table, *inventory, staged.held[table], survey.circumstances.ailments, chores);
-  }
-  const bool crowded = IsCrowded(survey.bytes);
-  const size_t wanted = core_.peers().placement()->copies();
-  std::erase_if(chores.missing, [&](const Chores::Missing& missing) {
-    return crowded && missing.duty != Duty::kOwner && missing.copies >= wanted && missing.spread;
-  });
-  std::ranges::sort(chores.missing);
-  survey.fewest_copies = chores.fewest_copies;
-  survey.exposed_blobs = chores.exposed_blobs;
-  survey.missing = chores.missing.size();
-  for (const auto& [table, blobs] : chores.surplus) survey.surplus += blobs.size();
-  return chores;
-}
-
-Result<Inventory> Steward::SweepTable(const std::string& table, Survey& survey) {
-  LACUNA_ASSIGN(Inventory inventory, TakeInventory(core_, table));
-  const Result<Swept> swept = Sweep(core_, table, inventory);
-  if (swept && swept->unfinished) survey.has_garbage = true;
-  if (!swept) {
-    survey.problem = WithContext("can't free space", swept.error()).message;
-  } else if (swept->freed_bytes > 0) {
-    spdlog::info("freed {} of table {}", FormatSize(swept->freed_bytes), table);
-    freed_bytes_ += swept->freed_bytes;
-    LACUNA_ASSIGN(inventory, TakeInventory(core_, table));
-  }
-  survey.complete = survey.complete && inventory.needed.complete;
-  // Without a table's records it can't hand over that table's copies, and must not look retired.
-  if (!core_.CheckActive() && !inventory.stored.empty() && !core_.ledger().Of(table).current()) {
-    survey.complete = false;
-  }
-  survey.needed += inventory.needed.blobs.size();
-  survey.blobs += inventory.stored.size();
-  for (const BlobStore::Stored& stored : inventory.stored) survey.bytes += stored.size;
-  return inventory;
-}
-
-// Two origins with different rosters might each count on the other's copy. But each holds the
-// other's after starting its own collector, so at least one of the two is spared.
-Status Steward::DropSurplus(const Chores& chores) {
-  for (const auto& [table, blobs] : chores.surplus) {
-    BlobStore::Collector collector(core_.store());
-    for (const BlobId& blob : core_.copies().HeldAbove(table, blobs)) {
-      LACUNA_TRY(collector.Remove(table, blob));
-    }
-  }
+Status Steward::PlanForNewDuties(const Circumstances& circumstances, Visits& visits) {
+  ForgetFailures();
+  resting_until_ = After(kRestPerBlob * survey_.needed_blobs());
+  chores_.SetConditions({circumstances.ailments, circumstances.crowded});
+  LACUNA_ASSIGN(const std::set<std::string> tables, survey_.AllTables());
+  for (const std::string& table : tables) visits[table] = Depth::kDuties;
   return {};
 }
 
-bool Steward::IsCrowded(uint64_t stored_bytes) const {
+size_t Steward::PlanRetries(const Ailments& ailments, Visits& visits) {
+  ForgetFailures();
+  for (const std::string& table : survey_.Unfinished()) visits.try_emplace(table);
+  std::set<std::string> origins = core_.peers().Offering();
+  origins.insert(unheard_.begin(), unheard_.end());
+  size_t count = AskForStages(origins, ailments, visits);
+  for (const auto& [table, blobs] : chores_.put_off()) {
+    survey_.Review(table, blobs);
+    count += blobs.size();
+  }
+  return count;
+}
+
+size_t Steward::AskForStages(const std::set<std::string>& origins, const Ailments& ailments,
+                             Visits& visits) {
+  StagedBlobs staged = ShareStages(core_, origins, ailments);
+  unheard_ = std::move(staged.silent);
+  const bool is_all = unheard_.empty() && origins == Members(core_.peers());
+  for (const std::string& table : survey_.NoteOffers(staged.offered, is_all))
+    visits.try_emplace(table);
+  size_t count = 0;
+  for (const auto& [table, blobs] : staged.offered) count += blobs.size();
+  return count;
+}
+
+// A change brings the next retry forward, but not into the rest that the last one has earned.
+void Steward::ScheduleRetries(std::optional<size_t> retried_blobs) {
+  if (retried_blobs) {
+    retry_due_ = Deadline::max();
+    retries_rest_until_ = After(kRetryRestPerBlob * *retried_blobs);
+  }
+  const Duration pause = std::max(kRetryInterval, (last_round_ - last_change_) / 8);
+  const Deadline due = last_round_ + std::min({pause, kRetryIntervalMax, recount_interval_max_});
+  retry_due_ = std::max(retries_rest_until_, std::min(retry_due_, due));
+}
+
+void Steward::ForgetFailures() {
+  unsupplied_ = 0;
+  cannot_store_ = false;
+  failure_.clear();
+}
+
+void Steward::Recount() {
+  const Deadline began = Clock::now();
+  if (began < resting_until_) return;
+  while (!to_recount_.empty() && Clock::now() - began < kRecountSlice) {
+    survey_.Visit(to_recount_.extract(to_recount_.begin()).value(), Depth::kRecount);
+  }
+}
+
+bool Steward::IsCrowded() const {
   const Result<uint64_t> free_bytes = core_.store().FreeBytes();
   if (!free_bytes) return false;
+  const uint64_t stored_bytes = core_.store().usage().bytes;
   const uint64_t room =
       std::min(stored_bytes + *free_bytes, capacity_bytes_ > 0 ? capacity_bytes_ : UINT64_MAX);
   return stored_bytes > room - (room / 100 * kRoomKeptPercent);
 }
 
-Result<uint64_t> Steward::FetchMissing(const Chores& chores, Survey& survey) {
+Status Steward::FetchMissing() {
   const Deadline deadline = After(kFetchSlice);
-  uint64_t unsupplied = 0;
-  for (std::span<const Chores::Missing> rest = chores.missing;
-       !rest.empty() && Clock::now() < deadline && !stop_.stop_requested();) {
-    // Another loss changes what is most urgent.
-    if (!std::ranges::includes(survey.circumstances.down, core_.peers().DownFor({}))) break;
-    if (rest[0].blob.kind == BlobKind::kFile && rest[0].duty != Duty::kOwner &&
-        rest[0].copies > 1 && IsCrowded(survey.bytes)) {
-      survey.problem = std::format(
+  // Another loss changes what is most urgent.
+  while (chores_.Next() != nullptr && Clock::now() < deadline && !stop_.stop_requested() && seen_ &&
+         std::ranges::includes(seen_->circumstances.down, core_.peers().DownFor({}))) {
+    if (const Chores::Missing next = *chores_.Next(); next.duty == Duty::kHelper) {
+      survey_.Review(next.table, chores_.NextAlike(kHelpsAtOnce));  // The owner may have caught up.
+      if (chores_.Next() == nullptr || *chores_.Next() != next) continue;
+    }
+    LACUNA_TRY(FetchSome());
+    const MutexLock lock(mutex_);
+    NoteTotalsLocked();
+  }
+  return {};
+}
+
+Status Steward::FetchSome() {
+  const Chores::Missing next = *chores_.Next();
+  const bool is_file = next.blob.kind == BlobKind::kFile;
+  const std::vector<BlobId> blobs =
+      chores_.NextAlike(next.duty == Duty::kHelper ? kHelpsAtOnce : kPagesAtOnce);
+  const auto is_here = [&](const BlobId& blob) {
+    const std::optional<BlobStore::Stored> copy = core_.store().Find(next.table, blob);
+    return copy && !copy->damaged;
+  };
+  const Deadline deadline = After(kProgressInterval);
+  std::vector<BlobId> fetched;
+  Status stored;
+  for (const std::span<const BlobId> batch : Batches(blobs, is_file ? 1 : blobs.size())) {
+    if (is_file && next.duty != Duty::kOwner && next.copies > 1 && IsCrowded()) {
+      failure_ = std::format(
           "it keeps its last {}% of room for publishes, and so can't replace others' copies; bring "
           "those origins back, add origins, or run `lacuna expire`",
           kRoomKeptPercent);
-      rest = rest.subspan(1);
+      chores_.PutOff(next.table, batch.front());
       continue;
     }
-    const std::string& table = rest[0].table;
-    std::vector<BlobId> batch = {rest[0].blob};
-    for (const Chores::Missing& next : rest.first(std::min(rest.size(), kPagesAtOnce)).subspan(1)) {
-      if (next.table != table || next.blob.kind != BlobKind::kPage) break;
-      batch.push_back(next.blob);
+    std::vector<BlobId> absent(batch.begin(), batch.end());
+    std::erase_if(absent, is_here);  // An upload may have come since the review.
+    stored = core_.fetcher().Pull(next.table, absent, &throttle_).status();
+    if (!stored) break;
+    for (const BlobId& blob : batch) {
+      if (is_here(blob)) {
+        fetched.push_back(blob);
+      } else {
+        chores_.PutOff(next.table, blob);
+        ++unsupplied_;
+      }
     }
-    const uint64_t spent_bytes = throttle_.spent_bytes();
-    LACUNA_ASSIGN(const size_t copied, core_.fetcher().Pull(table, batch, &throttle_));
-    if (copied > 0) survey.bytes += throttle_.spent_bytes() - spent_bytes;
-    rest = rest.subspan(batch.size());
-    unsupplied += batch.size() - copied;
-    const MutexLock lock(mutex_);
-    LACUNA_CHECK(last_.missing >= batch.size() + rest.size());
-    last_.missing -= copied;
+    if (Clock::now() >= deadline) break;
   }
-  return unsupplied;
+  survey_.Review(next.table, fetched);
+  return stored;
 }
+
+void Steward::NoteTotalsLocked() {
+  last_.totals = chores_.totals();
+  last_.needs_blobs = survey_.needed_blobs() > 0;
+}
+
+void Steward::PublishSurvey(const Moment& moment) {
+  const MutexLock lock(mutex_);
+  NoteTotalsLocked();
+  last_.moment = moment;
+  last_.complete = seen_ && unheard_.empty() && survey_.complete();
+  // While copies are missing, what kept them away stands until the next try has ended.
+  if (last_.totals.missing == 0 || !survey_.problem().empty()) last_.problem = Problem();
+}
+
+void Steward::PublishOutcome() {
+  if (std::exchange(logged_, Problem()) != Problem() && !logged_.empty())
+    spdlog::warn("{}", logged_);
+  const MutexLock lock(mutex_);
+  NoteTotalsLocked();
+  last_.problem = Problem();
+  last_.unsupplied = unsupplied_;
+  last_.cannot_store = cannot_store_;
+}
+
+std::string Steward::Problem() const { return failure_.empty() ? survey_.problem() : failure_; }
 
 void Steward::CheckDisk() {
   const Result<uint64_t> free_bytes = core_.store().FreeBytes();
   const Status room = core_.store().CheckRoom(0);
+  const bool crowded = IsCrowded();
   const MutexLock lock(mutex_);
   disk_free_bytes_ = free_bytes ? *free_bytes : 0;
   disk_ = room;
+  crowded_ = crowded;
 }
 
 bool Steward::full() const {
   const MutexLock lock(mutex_);
-  return !disk_ || crowded_ || cannot_store_;
+  return !disk_ || crowded_ || last_.cannot_store;
+}
+
+Backlog Steward::backlog() const {
+  const Circumstances now = Now().circumstances;
+  const MutexLock lock(mutex_);
+  return {.owes = last_.totals.owed > 0,
+          .counted = last_.complete && last_.moment.circumstances == now,
+          .offers = last_.totals.staged_surplus > 0};
+}
+
+std::optional<uint64_t> Steward::Report::FewestCopies(size_t wanted) const {
+  if (!totals.short_blobs.empty()) return totals.short_blobs.begin()->first;
+  return needs_blobs ? std::optional(wanted) : std::nullopt;
 }
 
 std::vector<net::CatalogMemberStatus> Steward::CatalogMembers() const {
@@ -256,15 +355,16 @@ Exposure Steward::exposure(std::set<std::string> down) const {
   exposure.full = core_.peers().Ailing({}).full;
   if (full()) exposure.full.insert(core_.peers().self());
   const net::Membership membership = core_.peers().membership();
+  const size_t wanted = core_.peers().placement()->copies();
   const MutexLock lock(mutex_);
   for (const net::Member& member : membership.members) {
     exposure.roster.seats.try_emplace(member.address);  // A lone origin has no roster.
     if (!down.contains(member.address)) continue;
     exposure.down.insert(member.address);
-    if (!last_.circumstances.down.contains(member.address)) ++exposure.in_doubt;
+    if (!last_.moment.circumstances.down.contains(member.address)) ++exposure.in_doubt;
   }
-  exposure.fewest_copies = last_.fewest_copies;
-  exposure.exposed_blobs = last_.exposed_blobs;
+  exposure.fewest_copies = last_.FewestCopies(wanted);
+  exposure.exposed_blobs = last_.totals.exposed_blobs;
   return exposure;
 }
 
@@ -272,7 +372,9 @@ net::OriginStatus Steward::status() const {
   const Status catalog = core_.catalog().health();
   const bool full = core_.catalog().full();
   const std::set<std::string> conflicts = core_.ledger().conflicts();
-  const Circumstances now = Now();
+  const Moment now = Now();
+  const BlobStore::Usage usage = core_.store().usage();
+  const size_t wanted = core_.peers().placement()->copies();
   Status trouble = pulse_.health();
   if (trouble) trouble = catalog;
   if (trouble) trouble = core_.ledger().current();
@@ -290,14 +392,14 @@ net::OriginStatus Steward::status() const {
           .reachable = true,
           .problem = trouble ? last_.problem : trouble.error().message,
           .catalog_ok = catalog.ok(),
-          .blobs = last_.blobs,
-          .bytes = last_.bytes,
+          .blobs = usage.blobs,
+          .bytes = usage.bytes,
           .disk_free_bytes = disk_free_bytes_,
-          .missing_copies = last_.missing,
-          .surplus_copies = last_.surplus,
-          .unreadable_blobs = std::min(unreadable_, last_.missing),
-          .membership = last_.circumstances.membership,
-          .surveyed = last_.complete && last_.circumstances == now,
+          .missing_copies = last_.totals.missing,
+          .surplus_copies = last_.totals.surplus,
+          .unreadable_blobs = std::min(last_.unsupplied, last_.totals.missing),
+          .membership = last_.moment.circumstances.membership,
+          .surveyed = last_.complete && last_.moment == now,
           .time_ms = WallMicros() / 1000,
           .catalog_full = full,
           .awaited = awaited,
@@ -308,8 +410,8 @@ net::OriginStatus Steward::status() const {
           .catalog = members,
           .rules = net::kRules,
           .labels = core_.peers().labels(),
-          .fewest_copies = last_.fewest_copies,
-          .exposed_blobs = last_.exposed_blobs};
+          .fewest_copies = last_.FewestCopies(wanted),
+          .exposed_blobs = last_.totals.exposed_blobs};
 }
 
 }  // namespace lacuna::origin

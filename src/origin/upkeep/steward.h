@@ -1,6 +1,7 @@
 // Keeps this origin's disk as the catalog and the placement say it should be: it sweeps, fetches
 // the copies that it lacks, and drops those that belong elsewhere. Repair after a loss, refilling
 // an empty disk, rebalancing and retirement are all that one job, for staged blobs too.
+// Its work follows what has changed. journal/upkeep-by-differences.md gives the reasons.
 #pragma once
 
 #include <atomic>
@@ -20,6 +21,7 @@
 #include "origin/upkeep/chores.h"
 #include "origin/upkeep/protection.h"
 #include "origin/upkeep/scrubber.h"
+#include "origin/upkeep/survey.h"
 
 namespace lacuna::origin {
 
@@ -28,7 +30,7 @@ class Steward {
  public:
   Steward(Core& core, const Scrubber& scrubber, const Options& options, std::stop_token stop);
 
-  // Surveys the disk, and acts on what it finds, if that is due. May take a minute or more.
+  // Does what is due. May take a minute or more.
   void Tick();
   // Measures the disk's free space, for status().
   void CheckDisk();
@@ -42,67 +44,101 @@ class Steward {
   // Whether it lacks room for an upload or to stand in for others, or could not store the last copy
   // that it fetched.
   bool full() const;
-  uint64_t freed_bytes() const { return freed_bytes_; }
+  Backlog backlog() const;
+  uint64_t freed_bytes() const { return survey_.freed_bytes(); }
   uint64_t repaired_bytes() const { return throttle_.spent_bytes(); }
 
  private:
-  // What a survey's findings depend on.
+  // What every blob's duty and protection depend on.
   struct Circumstances {
-    uint64_t ledger_changes = 0;
     uint64_t membership = 0;
-    uint64_t damage_count = 0;
     std::set<std::string> down;
     Ailments ailments;
+    bool crowded = false;
 
     bool operator==(const Circumstances&) const = default;
   };
 
-  struct Survey {
+  // All that it reacts to at once.
+  struct Moment {
+    uint64_t ledger_changes = 0;
+    uint64_t damage_count = 0;
     Circumstances circumstances;
-    bool complete = true;
-    uint64_t needed = 0;  // Across the tier.
-    uint64_t blobs = 0;
-    uint64_t bytes = 0;
-    uint64_t missing = 0;
-    uint64_t surplus = 0;
-    std::optional<uint64_t> fewest_copies;
-    uint64_t exposed_blobs = 0;
-    bool has_garbage = false;
-    std::string problem;
-    Deadline grace_ends = Deadline::max();  // The first of any dropped table.
+
+    bool operator==(const Moment&) const = default;
   };
 
-  Circumstances Now() const;
+  struct Report {
+    Moment moment;
+    bool complete = false;
+    Chores::Totals totals;
+    bool needs_blobs = false;
+    uint64_t unsupplied = 0;
+    bool cannot_store = false;
+    std::string problem;
+
+    std::optional<uint64_t> FewestCopies(size_t wanted) const;
+  };
+
+  using Visits = std::map<std::string, DiskSurvey::Depth>;  // By table.
+
+  Moment Now() const;
   std::vector<net::CatalogMemberStatus> CatalogMembers() const;
-  Result<Chores> SurveyDisk(Survey& survey);
-  // Returns what is left.
-  Result<Inventory> SweepTable(const std::string& table, Survey& survey);
-  Status DropSurplus(const Chores& chores);
-  // Returns how many no other origin could supply.
-  Result<uint64_t> FetchMissing(const Chores& chores, Survey& survey);
+  bool IsDue(const Moment& now);
+  bool HasWorkLeft() const;
+  void Round();
+  // These three add the tables to visit. The last two return how many blobs they dealt with.
+  Status PlanForNewDuties(const Circumstances& circumstances, Visits& visits);
+  size_t PlanRetries(const Ailments& ailments, Visits& visits);
+  size_t AskForStages(const std::set<std::string>& origins, const Ailments& ailments,
+                      Visits& visits);
+  void ScheduleRetries(std::optional<size_t> retried_blobs);
+  void ForgetFailures();
+  void Recount();
+  Status FetchMissing();
+  Status FetchSome();
+  std::string Problem() const;
+  void NoteTotalsLocked() LACUNA_REQUIRES(mutex_);
+  void PublishSurvey(const Moment& moment);
+  void PublishOutcome();
   // Whether so little room is left that it is kept for publishes and for last copies.
-  bool IsCrowded(uint64_t stored_bytes) const;
+  bool IsCrowded() const;
 
   Core& core_;
   const Scrubber& scrubber_;
   const std::map<std::string, net::Labels> catalog_labels_;  // By address.
   const uint64_t capacity_bytes_;                            // Or 0, if it is not known.
   const Duration repair_after_;
-  const Duration survey_interval_;
+  const Duration recount_interval_max_;
   const std::stop_token stop_;
   Throttle throttle_;
   Pulse pulse_;
-  std::atomic<uint64_t> freed_bytes_ = 0;
-  Deadline not_before_;
-  Deadline due_;
+
+  // Only Tick() uses these.
+  Chores chores_{core_};
+  DiskSurvey survey_{core_, chores_};
+  std::optional<Moment> seen_;  // By the last round.
+  uint64_t changes_at_tick_ = 0;
+  Deadline last_round_;
   Deadline last_change_;
+  Deadline retry_due_;
+  Deadline retries_rest_until_;
+  Deadline stages_shared_;
+  Deadline recount_began_ = Clock::now();
+  Deadline resting_until_;  // After work that grows with the tables.
+  std::set<std::string> to_recount_;
+  std::set<std::string> lapsed_;  // Tables of which a stage has.
+  std::set<std::string>
+      unheard_;              // Origins that are up, and have yet to say what they have staged.
+  uint64_t unsupplied_ = 0;  // These three are since the last retry.
+  bool cannot_store_ = false;
+  std::string failure_;
+  std::string logged_;  // The last problem.
 
   mutable Mutex mutex_;
-  Survey last_ LACUNA_GUARDED_BY(mutex_){.complete = false};
-  uint64_t unreadable_ LACUNA_GUARDED_BY(mutex_) = 0;
+  Report last_ LACUNA_GUARDED_BY(mutex_);
   uint64_t disk_free_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
   bool crowded_ LACUNA_GUARDED_BY(mutex_) = false;
-  bool cannot_store_ LACUNA_GUARDED_BY(mutex_) = false;
   Status disk_ LACUNA_GUARDED_BY(mutex_);
 };
 

@@ -13,23 +13,59 @@ constexpr int kEpochAttemptsMax = 16;
 
 // Of a table with two histories, the other one's blobs would look like garbage.
 bool MayFree(const Inventory& inventory) {
-  return inventory.needed.complete && inventory.state.rivals.empty();
+  return inventory.needs().complete() && inventory.state().rivals.empty();
+}
+
+struct Garbage {
+  std::vector<BlobStore::Stored> copies;
+  std::vector<Leases::Stage> ended_stages;  // They can go once the copies have.
+};
+
+// A commit that was lost can't be told from a publish that got only as far as its root. So all that
+// such a root names is kept, and so are the leases that will explain it once the head has passed.
+Graph::Closure OfLostCommits(Core& core, const Inventory& inventory, const LaterRoots& later) {
+  std::vector<Digest> roots;
+  for (const LaterRoot& root : later.roots) {
+    if (root.number > inventory.state().head) roots.push_back(root.id);
+  }
+  Graph::Closure named = core.graph().Reach(inventory.table(), roots);
+  std::erase_if(named.blobs, [&](const BlobId& blob) { return inventory.needs().Has(blob); });
+  return named;
 }
 
 // That nothing refers to a blob is not enough, as that is how a table looks to a catalog that has
 // lost it. Something must also explain the blob: a stage that has ended, or an expiry.
-std::vector<BlobStore::Stored> FindGarbage(const Inventory& inventory) {
-  BlobSet leased;
-  BlobSet left_by_stage;
-  for (const Leases::Stage& stage : inventory.stages) {
-    (inventory.HasEnded(stage) ? left_by_stage : leased)
-        .insert(stage.blobs.begin(), stage.blobs.end());
+Garbage FindGarbage(Core& core, Inventory& inventory, const LaterRoots& later) {
+  const std::string& table = inventory.table();
+  const Graph::Closure lost = OfLostCommits(core, inventory, later);
+  const auto is_lost = [&](const BlobId& blob) { return lost.blobs.contains(blob); };
+  Garbage garbage;
+  BlobSet explained;
+  if (inventory.state().retention.expired_below > 0) {
+    explained.insert(inventory.strays().begin(), inventory.strays().end());
   }
-  std::vector<BlobStore::Stored> garbage;
-  for (const BlobStore::Stored& stored : inventory.stored) {
-    if (inventory.needed.blobs.contains(stored.id) || leased.contains(stored.id)) continue;
-    if (left_by_stage.contains(stored.id) || inventory.state.retention.expired_below > 0) {
-      garbage.push_back(stored);
+  std::set<std::pair<std::string, uint64_t>> ended;
+  for (const Leases::Stage& stage : core.leases().List(table)) {
+    if (!inventory.HasEnded(stage)) continue;
+    const std::vector<BlobId> blobs = core.leases().BlobsOf(table, stage.name);
+    const bool has_record = inventory.IsCommitted(stage) && stage.name != net::kRestoreStage;
+    if (!has_record && (!lost.complete || std::ranges::any_of(blobs, is_lost))) continue;
+    explained.insert(blobs.begin(), blobs.end());
+    ended.emplace(stage.name, stage.changes);
+    garbage.ended_stages.push_back(stage);
+  }
+  const auto is_leased = [&](const BlobId& blob) {
+    return std::ranges::any_of(core.leases().StagesWith(table, blob), [&](const auto& stage) {
+      return !ended.contains({stage.name, stage.changes});
+    });
+  };
+  for (const BlobId& blob : explained) {
+    if (is_lost(blob)) continue;
+    const bool is_wanted = inventory.needs().Has(blob) || is_leased(blob);
+    if (const auto copy = is_wanted ? std::nullopt : core.store().Find(table, blob)) {
+      garbage.copies.push_back(*copy);
+    } else {
+      inventory.strays().erase(blob);  // It comes up again when its version or its stage ends.
     }
   }
   return garbage;
@@ -50,27 +86,6 @@ Status CheckNotBehind(const std::string& table, const TableState& state, const L
   return {};
 }
 
-// A commit that was lost can't be told from a publish that got only as far as its root. So all that
-// such a root names is kept, and so are the leases that will explain it once the head has passed.
-void KeepLostCommits(Core& core, const std::string& table, const LaterRoots& later,
-                     Inventory& inventory) {
-  std::vector<Digest> roots;
-  for (const LaterRoot& root : later.roots) {
-    if (root.number > inventory.state.head) roots.push_back(root.id);
-  }
-  if (roots.empty()) return;
-  Graph::Closure named = core.graph().Reach(table, roots);
-  std::erase_if(named.blobs,
-                [&](const BlobId& blob) { return inventory.needed.blobs.contains(blob); });
-  const auto is_named = [&](const BlobId& blob) { return named.blobs.contains(blob); };
-  for (Leases::Stage& stage : inventory.stages) {
-    if (named.complete && std::ranges::none_of(stage.blobs, is_named)) continue;
-    stage.lapsed = false;
-    if (stage.name == net::kRestoreStage) inventory.committed_stages.erase(stage.name);
-  }
-  inventory.needed.blobs.merge(named.blobs);
-}
-
 // Returns once the epoch has changed since the call, by this origin's doing or another's.
 Status ChangeEpoch(Catalog& catalog, const std::string& table) {
   LACUNA_ASSIGN(Catalog::Snapshot now, catalog.Read(table));
@@ -85,46 +100,42 @@ Status ChangeEpoch(Catalog& catalog, const std::string& table) {
   return Fail(Code::kOverloaded, Reason::kCatalogBusy, "table {} keeps changing", table);
 }
 
-Status DropEndedStages(Core& core, const std::string& table, const Inventory& inventory) {
-  for (const Leases::Stage& stage : inventory.stages) {
-    if (inventory.HasEnded(stage)) LACUNA_TRY(core.leases().Drop(table, stage));
-  }
-  return {};
-}
-
 }  // namespace
 
 // A commit reads the epoch, holds its copies, then moves the head if the epoch is the same. One
 // that read it before step 2 is in the inventory of step 3, or fails and starts again. One that
 // read it later holds its copies after step 1, so each is spared or found to be gone.
-Result<Swept> Sweep(Core& core, const std::string& table, Inventory inventory) {
+Result<Swept> Sweep(Core& core, Inventory& inventory) {
+  const std::string& table = inventory.table();
   if (!MayFree(inventory) || !core.ledger().Of(table).current()) return Swept();
   LaterRoots later;
-  if (!FindGarbage(inventory).empty()) {
-    LACUNA_ASSIGN(later, GatherLaterRoots(core, table, inventory));
-    LACUNA_TRY(CheckNotBehind(table, inventory.state, later));
-    KeepLostCommits(core, table, later, inventory);
+  Garbage garbage = FindGarbage(core, inventory, later);
+  if (!garbage.copies.empty()) {
+    LACUNA_ASSIGN(later, GatherLaterRoots(core, table));
+    LACUNA_TRY(CheckNotBehind(table, inventory.state(), later));
+    garbage = FindGarbage(core, inventory, later);
   }
-  if (FindGarbage(inventory).empty()) {
-    LACUNA_TRY(DropEndedStages(core, table, inventory));
-    return Swept();
-  }
-
-  BlobStore::Collector collector(core.store());                // 1
-  LACUNA_TRY(ChangeEpoch(core.catalog(), table));              // 2
-  LACUNA_ASSIGN(Inventory fresh, TakeInventory(core, table));  // 3
-  if (!MayFree(fresh) || fresh.state.head < later.head) return Swept{.unfinished = true};
-  KeepLostCommits(core, table, later, fresh);
-  // An expiry that a lost catalog could take back must not be acted on.
-  LACUNA_TRY(core.catalog().Confirm(Mark::Of(table, fresh.state)));
   Swept swept;
-  for (const BlobStore::Stored& stored : FindGarbage(fresh)) {
-    LACUNA_CHECK(fresh.needed.complete && !fresh.needed.blobs.contains(stored.id));
-    LACUNA_ASSIGN(const bool removed, collector.Remove(table, stored.id));
-    swept.freed_bytes += removed ? stored.size : 0;
-    swept.unfinished = swept.unfinished || !removed;
+  if (!garbage.copies.empty()) {
+    BlobStore::Collector collector(core.store());    // 1
+    LACUNA_TRY(ChangeEpoch(core.catalog(), table));  // 2
+    LACUNA_TRY(inventory.Follow());                  // 3
+    const bool is_current =
+        inventory.state().head >= later.head && core.ledger().Of(table).current();
+    if (!MayFree(inventory) || !is_current) return Swept{.unfinished = true};
+    garbage = FindGarbage(core, inventory, later);
+    // An expiry that a lost catalog could take back must not be acted on.
+    LACUNA_TRY(core.catalog().Confirm(Mark::Of(table, inventory.state())));
+    for (const BlobStore::Stored& copy : garbage.copies) {
+      LACUNA_CHECK(inventory.needs().complete() && !inventory.needs().Has(copy.id));
+      LACUNA_ASSIGN(const bool removed, collector.Remove(table, copy.id));
+      swept.freed_bytes += removed ? copy.size : 0;
+      swept.unfinished = swept.unfinished || !removed;
+      if (removed) inventory.strays().erase(copy.id);
+    }
   }
-  if (!swept.unfinished) LACUNA_TRY(DropEndedStages(core, table, fresh));
+  if (swept.unfinished) return swept;
+  for (const Leases::Stage& stage : garbage.ended_stages) inventory.DropStage(stage);
   return swept;
 }
 

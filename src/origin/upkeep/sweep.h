@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
 
 #include "origin/core.h"
 #include "origin/upkeep/inventory.h"
@@ -15,10 +14,10 @@ struct Swept {
   bool unfinished = false;
 };
 
-// `inventory` only says whether there is anything to try: what goes is
-// decided afresh. Frees nothing unless the catalog is reachable, checked against the ledgers and
+// `inventory` must have followed the ledger, which it does again before anything goes.
+// Frees nothing unless the catalog is reachable, checked against the ledgers and
 // confirmed, every kept version can be read, and the origins have said which later roots they have.
 // Only one thread may sweep or drop copies.
-Result<Swept> Sweep(Core& core, const std::string& table, Inventory inventory);
+Result<Swept> Sweep(Core& core, Inventory& inventory);
 
 }  // namespace lacuna::origin

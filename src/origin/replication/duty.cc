@@ -1,4 +1,4 @@
-#include "origin/upkeep/duty.h"
+#include "origin/replication/duty.h"
 
 #include <algorithm>
 

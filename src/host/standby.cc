@@ -1,0 +1,110 @@
+#include "host/standby.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <random>
+#include <utility>
+
+namespace lacuna::host {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPause = 1s;
+constexpr Duration kPauseAfterAllFailed = 3s;
+constexpr Duration kPauseBetweenRequests = 100ms;
+constexpr auto kSilenceMax = 10s;  // Meanwhile the other post hears.
+
+}  // namespace
+
+Standby::Standby(net::Tier& tier) : tier_(tier) {
+  for (const net::Address& seed : tier.options().seeds) origins_.try_emplace(seed);
+  for (size_t post = 0; post < kPosts; ++post) {
+    threads_.emplace_back([this, post](const std::stop_token& stop) { Keep(post, stop); });
+  }
+}
+
+void Standby::SetMembers(const net::Membership& tier) {
+  const MutexLock lock(mutex_);
+  origins_.clear();
+  for (const net::Member& member : tier.members) {
+    const Result<net::Address> address = net::Address::Parse(member.address);
+    if (address.ok() && !tier.lone) origins_[*address] = member.labels;
+  }
+}
+
+void Standby::SetOwn(const net::Address& origin) {
+  const MutexLock lock(mutex_);
+  posts_.back() = origin;
+}
+
+bool Standby::IsOfUse(const net::Address& origin) const {
+  const MutexLock lock(mutex_);
+  return origins_.contains(origin) && origin != posts_.back();
+}
+
+std::optional<net::Address> Standby::Choose(size_t post, const std::set<net::Address>& failed) {
+  const MutexLock lock(mutex_);
+  posts_.at(post).reset();
+  std::vector<net::Labels> taken;
+  std::vector<std::pair<net::Address, net::Labels>> free;
+  for (const auto& [address, labels] : origins_) {
+    if (std::ranges::count(posts_, std::optional(address)) > 0) {
+      taken.push_back(labels);
+    } else if (!failed.contains(address)) {
+      free.emplace_back(address, labels);
+    }
+  }
+  if (free.empty()) return std::nullopt;
+  std::ranges::shuffle(free, std::minstd_rand(std::random_device()()));
+  const auto neighbours = [&](const auto& origin) {
+    return std::pair(std::ranges::count(taken, origin.second.site, &net::Labels::site),
+                     std::ranges::count(taken, origin.second.rack, &net::Labels::rack));
+  };
+  return posts_.at(post) = std::ranges::min_element(free, {}, neighbours)->first;
+}
+
+void Standby::Keep(size_t post, const std::stop_token& stop) {
+  net::NoticeLink link(tier_, /*idle_connections_max=*/1);
+  std::set<net::Address> failed;
+  while (SleepFor(Jitter(kPause), stop)) {
+    const std::optional<net::Address> origin = Choose(post, failed);
+    if (!origin) {
+      if (!std::exchange(failed, {}).empty()) SleepFor(kPauseAfterAllFailed, stop);
+    } else if (const Status waited = WaitAt(link, *origin, stop); !waited.ok()) {
+      spdlog::debug("waiting for revocations: {}", waited.error().message);
+      failed.insert(*origin);
+    }
+  }
+}
+
+Status Standby::WaitAt(net::NoticeLink& link, const net::Address& origin,
+                       const std::stop_token& stop) {
+  const net::TlsContext& tls = *tier_.options().tls;
+  net::HeartbeatRequest request{.standby = true};
+  do {
+    request.marks.revocations = tls.revocations_digest();
+    std::stop_source outdated;
+    const std::stop_callback on_stop(stop, [&outdated] { outdated.request_stop(); });
+    const auto on_pulse = [&] {
+      // The new list may shut this origin out, or it may be news to it.
+      const bool has_news = tls.revocations_digest() != request.marks.revocations;
+      if (has_news || !IsOfUse(origin)) outdated.request_stop();
+    };
+    const auto reply = link.Heartbeat(origin, request, kSilenceMax, on_pulse, outdated.get_token());
+    if (outdated.stop_requested()) continue;
+    LACUNA_TRY(reply);
+    request.marks = reply->marks;
+    if (reply->marks.revocations != tls.revocations_digest()) {
+      LACUNA_TRY(link.ExchangeRevocations(origin, stop));
+    }
+    if (reply->isolated) {
+      return Fail(Code::kUnavailable, Reason::kTooFewOrigins, "{} can't reach the rest of the tier",
+                  origin.ToString());
+    }
+  } while (SleepFor(kPauseBetweenRequests, stop) && IsOfUse(origin));
+  return {};
+}
+
+}  // namespace lacuna::host

@@ -1,0 +1,154 @@
+#include "origin/upkeep/survey.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "origin/upkeep/sweep.h"
+
+namespace lacuna::origin {
+namespace {
+
+// The clocks that a grace is measured by can change.
+constexpr Duration kGraceLookInterval = std::chrono::minutes(1);
+
+std::string WhyNotSurveyed(const std::string& table, const Error& error) {
+  const bool damaged = error.reason == Reason::kDamagedDatabase;
+  return std::format("can't look after table {}: {}{}", table, error.message,
+                     damaged ? "; restart this origin, which then rebuilds that database" : "");
+}
+
+}  // namespace
+
+DiskSurvey::Table& DiskSurvey::Find(const std::string& name) {
+  if (const auto known = tables_.find(name); known != tables_.end()) return known->second;
+  return tables_.emplace(name, Table{.inventory = {core_, name}}).first->second;
+}
+
+Result<std::set<std::string>> DiskSurvey::AllTables() const {
+  std::set<std::string> tables = core_.leases().Tables();
+  LACUNA_ASSIGN(const auto stored, core_.store().Tables());
+  tables.insert(stored.begin(), stored.end());
+  for (const History& history : core_.ledger().All()) tables.insert(history.table());
+  for (const auto& [name, table] : tables_) tables.insert(name);
+  return tables;
+}
+
+void DiskSurvey::Visit(const std::string& table, Depth depth) {
+  Table& known = Find(table);
+  Trouble trouble;
+  EndGraces(table, trouble);
+  needed_blobs_ -= known.inventory.needs().size();
+  const Status tended = Tend(known, depth, trouble);
+  needed_blobs_ += known.inventory.needs().size();
+  known.followed = tended.ok();
+  if (!tended) {
+    chores_.Forget(table);
+    trouble = {.incomplete = true, .problem = WhyNotSurveyed(table, tended.error())};
+  }
+  troubles_.erase(table);
+  if (trouble != Trouble()) troubles_[table] = std::move(trouble);
+}
+
+void DiskSurvey::EndGraces(const std::string& name, Trouble& trouble) {
+  graces_.erase(name);
+  const History history = core_.ledger().Of(name);
+  for (const Drop& drop : history.state().retention.drops) {
+    if (!drop.in_grace()) continue;
+    const std::chrono::milliseconds left = core_.curator().GraceLeft(drop);
+    if (left.count() > 0) {
+      Deadline& ends = graces_.try_emplace(name, After(kGraceLookInterval)).first->second;
+      ends = std::min(ends, After(left));
+    } else if (const Status ended = core_.curator().EndGraces(name); !ended) {
+      trouble.problem = WithContext("can't free a dropped table", ended.error()).message;
+    }
+  }
+}
+
+Status DiskSurvey::Tend(Table& table, Depth depth, Trouble& trouble) {
+  Inventory& inventory = table.inventory;
+  const std::string& name = inventory.table();
+  LACUNA_TRY(inventory.Follow());
+  if (depth == Depth::kRecount) LACUNA_TRY(inventory.Recount());
+  const Result<Swept> swept = Sweep(core_, inventory);
+  if (!swept) {
+    trouble.problem = WithContext("can't free space", swept.error()).message;
+    LACUNA_TRY(inventory.Follow());  // That may be where it failed.
+  } else if (swept->freed_bytes > 0) {
+    spdlog::info("freed {} of table {}", FormatSize(swept->freed_bytes), name);
+    freed_bytes_ += swept->freed_bytes;
+  }
+  trouble.has_garbage = swept && swept->unfinished;
+  trouble.incomplete = !inventory.needs().complete();
+  // Without a table's records it can't hand over that table's copies, and must not look retired.
+  if (!core_.CheckActive() && !core_.ledger().Of(name).current()) {
+    LACUNA_ASSIGN(const auto stored, core_.store().List(name));
+    trouble.incomplete = trouble.incomplete || !stored.empty();
+  }
+
+  Inventory::News news = inventory.TakeNews();
+  // An offer lasts as long as its lease.
+  for (const BlobId& blob : news.blobs) {
+    if (table.offered.contains(blob) && !inventory.IsStaged(blob)) table.offered.erase(blob);
+  }
+  std::ranges::copy(std::exchange(table.unreviewed, {}), std::back_inserter(news.blobs));
+  if (news.all || !table.followed || depth != Depth::kChanges) {
+    return chores_.ReviewAll(inventory, table.offered);
+  }
+  chores_.Review(inventory, table.offered, news.blobs);
+  return {};
+}
+
+void DiskSurvey::Review(const std::string& table, std::span<const BlobId> blobs) {
+  const auto known = tables_.find(table);
+  if (known == tables_.end() || !known->second.followed) return;
+  chores_.Review(known->second.inventory, known->second.offered, blobs);
+}
+
+std::set<std::string> DiskSurvey::NoteOffers(const std::map<std::string, BlobSet>& offered,
+                                             bool only) {
+  std::set<std::string> changed;
+  if (only) {
+    for (auto& [name, table] : tables_) {
+      if (!table.offered.empty()) changed.insert(name);
+      std::ranges::copy(std::exchange(table.offered, {}), std::back_inserter(table.unreviewed));
+    }
+  }
+  for (const auto& [name, blobs] : offered) {
+    Table& table = Find(name);
+    for (const BlobId& blob : blobs) {
+      if (table.offered.insert(blob).second) table.unreviewed.push_back(blob);
+    }
+    changed.insert(name);
+  }
+  return changed;
+}
+
+std::set<std::string> DiskSurvey::Unfinished() const {
+  std::set<std::string> tables;
+  for (const auto& [name, trouble] : troubles_) tables.insert(name);
+  return tables;
+}
+
+std::set<std::string> DiskSurvey::PastGrace() const {
+  std::set<std::string> tables;
+  const Deadline now = Clock::now();
+  for (const auto& [name, ends] : graces_) {
+    if (ends <= now) tables.insert(name);
+  }
+  return tables;
+}
+
+bool DiskSurvey::complete() const {
+  return std::ranges::none_of(troubles_, [](const auto& of) { return of.second.incomplete; });
+}
+
+std::string DiskSurvey::problem() const {
+  for (const auto& [name, trouble] : troubles_) {
+    if (!trouble.problem.empty()) return trouble.problem;
+  }
+  return "";
+}
+
+}  // namespace lacuna::origin
