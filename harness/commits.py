@@ -11,21 +11,23 @@ from harness.cluster import Cluster
 from harness.node import Node
 from harness.tier import OriginConnection, tls_context
 
-
-def _varint(number: int) -> bytes:
-    return bytes([number]) if number < 128 else bytes([number % 128 + 128]) + _varint(number >> 7)
+NO_FILES = bytes(9)
 
 
-def _string(text: str) -> bytes:
-    return _varint(len(text)) + text.encode()
+def varint(number: int) -> bytes:
+    return bytes([number]) if number < 128 else bytes([number % 128 + 128]) + varint(number >> 7)
 
 
-def empty_root(table: str, number: int, parent: bytes | None) -> bytes:
-    """In format 1 of docs/formats.md: one BIGINT column named x, and no files."""
-    head = b"LCRT\x01" + _string(table) + _string("0" * 32) + _varint(number)
-    commit = bytes(8) + _string("append") + _string("") + _string("") + bytes(2)
-    columns = b"\x01\x00" + _string("x") + _string("BIGINT") + b"\x01\x00\x01"
-    return head + (b"\x01" + parent if parent else b"\x00") + commit + columns + bytes(9)
+def string(text: str) -> bytes:
+    return varint(len(text)) + text.encode()
+
+
+def empty_root(table: str, number: int, parent: bytes | None, tree: bytes = NO_FILES) -> bytes:
+    """In format 1 of docs/formats.md: one BIGINT column named x, and no files but `tree`'s."""
+    head = b"LCRT\x01" + string(table) + string("0" * 32) + varint(number)
+    commit = bytes(8) + string("append") + string("") + string("") + bytes(2)
+    columns = b"\x01\x00" + string("x") + string("BIGINT") + b"\x01\x00\x01"
+    return head + (b"\x01" + parent if parent else b"\x00") + commit + columns + tree
 
 
 class Committer:
@@ -37,14 +39,14 @@ class Committer:
     def __init__(self, cluster: Cluster, origin: Node | None = None, patience_s: float = 0) -> None:
         self._patience_s = patience_s
         self._link = OriginConnection(
-            origin or cluster.origin, tls_context(cluster.publisher_config)
+            origin or cluster.origin, tls_context(cluster.publisher_config), max(60, patience_s)
         )
         self._heads: dict[str, tuple[int, bytes | None]] = {}
 
-    def commit(self, table: str) -> str:
+    def commit(self, table: str, tree: bytes = NO_FILES) -> str:
         """Returns the token. The commit's id is `id-NUMBER`."""
         number, parent = self._heads.get(table, (0, None))
-        root = empty_root(table, number + 1, parent)
+        root = empty_root(table, number + 1, parent, tree)
         self._heads[table] = (number + 1, digest := hashlib.sha256(root).digest())
         packed = pa.compress(root, "zstd", asbytes=True)
         token = f"{table}@{number + 1}-{digest.hex()}"
