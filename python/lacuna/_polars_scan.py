@@ -43,9 +43,11 @@ def scan(
         elif predicate is not None:
             pushed = Filter(predicate, schema, sql_types)
             sql, params = f"{sql} WHERE {pushed.sql}", pushed.params
-        for batch in ask(sql, params).batches():
+        result = ask(sql, params)
+        result._prefer_views()
+        for batch in result.batches():
             frame = to_polars(pa.Table.from_batches([batch]))
-            yield (frame if predicate is None else frame.filter(predicate)).select(wanted)
+            yield frame if predicate is None else frame.filter(predicate).select(wanted)
 
     # If it may share a source between two uses, Polars lets a later filter overwrite theirs.
     return _keeping_limits(register_io_source(read, schema=schema, is_pure=False), schema)

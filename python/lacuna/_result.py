@@ -1,14 +1,21 @@
 """The answer to a query."""
 
 import html
+import itertools
+import json
+import weakref
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any, Self
 
 import pyarrow as pa
 
+from lacuna._chutes import Chutes
+from lacuna._columns import Column
 from lacuna._errors import Error
 from lacuna._frames import to_pandas, to_polars
+from lacuna._parcels import Layout
 from lacuna._reader import Reader
 from lacuna._transport import Json, Reply
 
@@ -20,15 +27,19 @@ if TYPE_CHECKING:
 
 # A result up to this size is read at once, so that keeping it in a variable ties up no host.
 _READ_AHEAD_BYTES = 32 << 20
+# A column with fewer rows is not worth pages of its own.
+_GATHERED_ROWS_MIN = 1 << 17
 _PREVIEW_ROWS = 10
+# Earlier releases of pyarrow can't cast string views back to the result's own type.
+_MAY_ASK_FOR_VIEWS = int(pa.__version__.partition(".")[0]) >= 18
 
 
 class Result:
     """Rows, and the versions that they came from.
 
-    Take it whole any number of times (`to_arrow`, `to_pandas`, `to_polars`, or by handing it to
-    DuckDB or Polars), or stream it once with `batches` or `reader`. A result that is cut short
-    raises an error. Not thread-safe.
+    Take it whole any number of times (`to_arrow`, `to_pandas`, `to_polars`, `to_numpy`, or by
+    handing it to DuckDB or Polars), or stream it once with `batches` or `reader`. A result that is
+    cut short raises an error. Not thread-safe.
 
     Attributes:
         versions: The token of each table that the query read.
@@ -42,28 +53,36 @@ class Result:
         self._reader = pa.ipc.open_stream(reply)
         self._unread: deque[pa.RecordBatch] = deque()
         self._stats: Json | None = None
-        self._table: pa.Table | None = None
+        self._chutes: Chutes | None = None
+        self._close: Callable[[], object] = reply.close
+        self._closed = False
+        self._rows_received = 0
+        self._bytes_received = 0
+        # All the rows, once they are taken whole. Some parts may have their text as views.
+        self._parts: list[pa.Table] = []
+        self._columns: dict[int, Column] = {}
         self._streamed = False
         self.versions: dict[str, str] = reply.head["versions"]
         self.definitions: str | None = reply.head.get("definitions")
         self.releases: dict[str, int] = reply.head["releases"]
         self.schema: pa.Schema = self._reader.schema
 
-        size = 0
-        while size < _READ_AHEAD_BYTES and self._receive():
-            size += self._unread[-1].get_total_buffer_size()
+        while self._bytes_received < _READ_AHEAD_BYTES and self._receive():
+            pass
 
     @property
     def stats(self) -> Json:
         """Rows, time and fills. They come last, so this reads whatever has not arrived yet."""
+        if self._stats is None and not self._streamed:
+            self._take_whole()
         while self._stats is None:
             self._receive()
         return self._stats
 
     def batches(self) -> Iterator[pa.RecordBatch]:
         """Streams the rows in bounded memory."""
-        if self._table is not None:
-            return iter(self._table.to_batches())
+        if self._parts:
+            return iter(self.to_arrow().to_batches(_GATHERED_ROWS_MIN))
         self._check_not_streamed()
         self._streamed = True
         return self._drain()
@@ -73,24 +92,22 @@ class Result:
         return Reader(self.schema, self.batches())
 
     def to_arrow(self) -> pa.Table:
-        if self._table is None:
-            self._check_not_streamed()
-            while self._receive():
-                pass
-            self._table = pa.Table.from_batches(self._unread, self.schema)
-            self._unread.clear()
-        return self._table
+        parts = self._take_whole()
+        if len(parts) > 1 or parts[0].schema != self.schema:
+            self._parts = [pa.concat_tables(part.cast(self.schema) for part in parts)]
+        return self._parts[0]
 
     def to_pandas(self, **options: Any) -> "pandas.DataFrame":
         """Takes the options of `pyarrow.Table.to_pandas`. `attrs` keeps the versions."""
-        frame = to_pandas(self.to_arrow(), options)
+        frame = to_pandas(self.to_arrow(), options, self._columns)
         frame.attrs["lacuna.versions"] = dict(self.versions)
         if self.definitions:
             frame.attrs["lacuna.definitions"] = self.definitions
         return frame
 
     def to_polars(self) -> "polars.DataFrame":
-        return to_polars(self.to_arrow())
+        self._prefer_views()
+        return to_polars(*self._take_whole())
 
     def to_numpy(self, *, writable: bool = False) -> "dict[str, Array]":
         """An array for each column, by name. One that has nulls is a masked array.
@@ -104,7 +121,8 @@ class Result:
 
     def close(self) -> None:
         """Cancels the query if it is still running."""
-        self._reply.close()
+        self._closed, self._chutes = True, None
+        self._close()
 
     def __enter__(self) -> Self:
         return self
@@ -117,7 +135,7 @@ class Result:
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         # DuckDB asks for the stream more than once, so this one must be repeatable.
-        return self.to_arrow().__arrow_c_stream__(requested_schema)
+        return self.to_arrow().to_reader(_GATHERED_ROWS_MIN).__arrow_c_stream__(requested_schema)
 
     def __repr__(self) -> str:
         return f"<lacuna.Result: {self._summary()}>"
@@ -137,9 +155,7 @@ class Result:
         )
 
     def _preview(self) -> pa.Table:
-        table = self._table
-        if table is None:
-            table = pa.Table.from_batches(self._unread, self.schema)
+        table = self._parts[0] if self._parts else self._unread_parts()[0]
         return table.slice(0, _PREVIEW_ROWS)
 
     def _summary(self) -> str:
@@ -152,22 +168,78 @@ class Result:
             while self._unread or self._receive():
                 yield self._unread.popleft()
 
+    def _prefer_views(self) -> None:
+        """From now on, text may come as string views, which Polars need not convert."""
+        if self._chutes:
+            self._chutes.views = _MAY_ASK_FOR_VIEWS
+
+    def _take_whole(self) -> list[pa.Table]:
+        if self._parts:
+            return self._parts
+        self._check_not_streamed()
+        while (not self._chutes or self._rows_received < _GATHERED_ROWS_MIN) and self._receive():
+            pass
+        if self._chutes:
+            with self._receiving():
+                self._parts, self._columns = self._chutes.gather(self._unread)
+                self._end_chutes(self._chutes)
+        else:
+            self._parts = self._unread_parts()
+        self._unread.clear()
+        return self._parts
+
+    def _unread_parts(self) -> list[pa.Table]:
+        runs = itertools.groupby(self._unread, lambda batch: batch.schema)
+        parts = [pa.Table.from_batches(list(batches), schema) for schema, batches in runs]
+        return parts or [pa.Table.from_batches([], self.schema)]
+
     def _receive(self) -> bool:
-        """Appends the next batch to the unread ones. Returns False at the end."""
-        if self._stats is not None:
-            return False
-        if self._reply.closed:
-            raise Error("this result was closed before its end. Run the query again.", "closed")
+        """Appends some batches to the unread ones. Returns False at the end."""
+        while self._stats is None:
+            with self._receiving():
+                batches = self._from_chutes(self._chutes) if self._chutes else self._from_reply()
+                self._unread += batches
+                self._rows_received += sum(map(len, batches))
+            if batches:
+                return True
+        return False
+
+    def _from_reply(self) -> list[pa.RecordBatch]:
         try:
-            self._unread.append(self._reader.read_next_batch())
+            batch, notes = self._reader.read_next_batch_with_custom_metadata()
         except StopIteration:
             self._stats = self._reply.finish()
-            return False
+            return []
+        if notes is None:
+            self._bytes_received += batch.get_total_buffer_size()
+            return [batch]
+        layout = Layout(self.schema, json.loads(notes["lacuna.widths"]))
+        self._chutes = Chutes(self._reply, self._reader, layout, self._rows_received)
+        self._close = weakref.finalize(self, self._chutes.close)
+        self._chutes.start()
+        return []
+
+    def _from_chutes(self, chutes: Chutes) -> list[pa.RecordBatch]:
+        if parcel := chutes.next():
+            self._bytes_received += parcel.size
+            return list(chutes.layout.table([parcel], parcel.values).to_batches())
+        self._end_chutes(chutes)
+        return []
+
+    def _end_chutes(self, chutes: Chutes) -> None:
+        self._stats = chutes.stats
+        self.close()
+
+    @contextmanager
+    def _receiving(self) -> Iterator[None]:
+        if self._closed:
+            raise Error("this result was closed before its end. Run the query again.", "closed")
+        try:
+            yield
         except BaseException:
             # An interrupt can lose a batch that was already read, so nothing may follow it.
             self.close()
             raise
-        return True
 
     def _check_not_streamed(self) -> None:
         if self._streamed:

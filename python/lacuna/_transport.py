@@ -19,16 +19,38 @@ from lacuna._progress import ProgressCallback
 FRAMES = "application/vnd.lacuna.frames.v1"
 _FRAME_HEAD = struct.Struct("<cI")
 _SOCKET_PATH_BYTES_MAX = 107
+_CHUTES_MAX = 16
+_PASSED_BYTES_MAX = socket.CMSG_SPACE(_CHUTES_MAX * struct.calcsize("i"))
 
 Json = dict[str, Any]
 Frame = tuple[bytes, bytes | pa.Buffer]
+
+
+class _Socket(socket.socket):
+    """Keeps the sockets that the host passes beside its reply."""
+
+    def __init__(self) -> None:
+        super().__init__(socket.AF_UNIX, socket.SOCK_STREAM)
+        self.passed: list[socket.socket] = []
+
+    def recv_into(self, buffer: Any, nbytes: int = 0, flags: int = 0) -> int:
+        space = [memoryview(buffer)[: nbytes or None]]
+        flags |= socket.MSG_CMSG_CLOEXEC.value
+        count, notes, _, _ = self.recvmsg_into(space, _PASSED_BYTES_MAX, flags)
+        for _, _, descriptors in notes:
+            for (descriptor,) in struct.iter_unpack("i", descriptors):
+                chute = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM, 0, descriptor)
+                chute.settimeout(None)
+                self.passed.append(chute)
+        return count
 
 
 class _UnixConnection(http.client.HTTPConnection):
     def __init__(self, path: Path) -> None:
         super().__init__("host")
         self._path = path
-        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
+        self._socket = _Socket()
+        self.passed = self._socket.passed
         self._socket.settimeout(None)  # The host keeps the time, whatever the process's default is.
         self.pid = os.getpid()
         self.hang_up = weakref.finalize(self, _hang_up, self._socket, self.pid)
@@ -99,10 +121,30 @@ class Reply:
         self.close()
         return self.end
 
-    def close(self) -> None:
+    def take_chutes(self) -> list[socket.socket]:
+        """The caller must close them."""
+        chutes = self._connection.passed.copy()
+        self._connection.passed.clear()
+        return chutes
+
+    def interrupt(self) -> None:
+        """Ends the call. Unlike `close`, it is safe while another thread reads."""
         self.closed = True
         self._connection.hang_up()
+
+    def close(self) -> None:
+        self.interrupt()
         self._connection.close()
+        for chute in self.take_chutes():
+            chute.close()
+
+    def check_process(self) -> None:
+        if os.getpid() != self._connection.pid:
+            raise Error(
+                "this result was still arriving when the process forked, and belongs to the "
+                "parent. Run the query here, or call to_arrow() before the fork.",
+                "forked",
+            )
 
     def _send(self, call: str, frames: Sequence[Frame]) -> http.client.HTTPResponse:
         body = [
@@ -112,6 +154,7 @@ class Reply:
         ]
         headers = {
             "Accept": FRAMES,
+            "Lacuna-Chutes": str(_CHUTES_MAX),
             "Content-Type": FRAMES,
             "Content-Length": str(sum(len(piece) for piece in body)),
         }
@@ -142,12 +185,7 @@ class Reply:
         return buffer
 
     def _read_into(self, view: memoryview) -> None:
-        if os.getpid() != self._connection.pid:
-            raise Error(
-                "this result was still arriving when the process forked, and belongs to the "
-                "parent. Run the query here, or call to_arrow() before the fork.",
-                "forked",
-            )
+        self.check_process()
         if self._response.readinto(view) != len(view):
             raise http.client.IncompleteRead(b"")
 

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "base/result.h"
@@ -37,6 +38,12 @@ class QueryObserver {
   virtual Status Data(std::string_view /*bytes*/) { return {}; }
   // It changes as the client reads, though a call of Data() may go on waiting.
   virtual uint64_t UnreadBytes() const { return 0; }
+
+  // How many chutes (output/chutes.h) the client would take.
+  virtual size_t ChutesWanted() const { return 0; }
+  // Between pieces. It may wait until the client has room for what the observer has kept to itself,
+  // and keeps nothing from then on. If it returns false, the client gets none.
+  virtual bool GiveChutes(std::span<const int> /*sockets*/) { return false; }
 };
 
 }  // namespace lacuna::host

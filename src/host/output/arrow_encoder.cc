@@ -4,69 +4,34 @@
 // message begins with the same four bytes, so each piece ends with those of the next message, and
 // a reader that gets no further piece fails in the middle of one.
 
-#include <arrow/buffer.h>
-#include <arrow/io/interfaces.h>
 #include <arrow/ipc/writer.h>
 #include <arrow/record_batch.h>
+#include <arrow/type.h>
+#include <arrow/util/byte_size.h>
+#include <arrow/util/key_value_metadata.h>
 
+#include <optional>
+#include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
 #include "host/arrow_status.h"
+#include "host/output/chutes.h"
 #include "host/output/formats.h"
+#include "host/output/parcel.h"
+#include "host/output/parts_stream.h"
 
 namespace lacuna::host {
 namespace {
 
 constexpr std::string_view kMessageStart = "\xff\xff\xff\xff";
-
-// Gathers what Arrow's writer writes, without copying its large buffers.
-class PartsStream final : public arrow::io::OutputStream {
- public:
-  arrow::Status Write(const void* data, int64_t size) override {
-    parts_.back().copied.append(static_cast<const char*>(data), size);
-    position_ += size;
-    return arrow::Status::OK();
-  }
-  arrow::Status Write(const std::shared_ptr<arrow::Buffer>& buffer) override {
-    if (buffer->size() < kSharedBytesMin) return Write(buffer->data(), buffer->size());
-    parts_.back().shared = buffer;
-    parts_.emplace_back();
-    position_ += buffer->size();
-    return arrow::Status::OK();
-  }
-  arrow::Result<int64_t> Tell() const override { return position_; }
-  arrow::Status Close() override { return arrow::Status::OK(); }
-  bool closed() const override { return false; }
-
-  // Adds bytes that the writer does not count.
-  void Append(std::string_view bytes) { parts_.back().copied += bytes; }
-  // They last until the next change.
-  std::vector<std::string_view> parts() const {
-    std::vector<std::string_view> views;
-    for (const auto& [copied, shared] : parts_) {
-      views.emplace_back(copied);
-      if (shared) views.emplace_back(*shared);
-    }
-    return views;
-  }
-  void Clear() { parts_.assign(1, {}); }
-
- private:
-  static constexpr int64_t kSharedBytesMin = 128 << 10;
-
-  struct Part {
-    std::string copied;
-    std::shared_ptr<arrow::Buffer> shared;  // which follows
-  };
-  std::vector<Part> parts_{1};
-  int64_t position_ = 0;
-};
+// Less than this goes through the daemon sooner than chutes and their threads can be started.
+constexpr uint64_t kChuteBytesMin = uint64_t{2} << 20;
 
 class ArrowEncoder final : public Encoder {
  public:
-  explicit ArrowEncoder(Output output) : output_(std::move(output)) {}
+  ArrowEncoder(ChuteSupply* supply, Output output) : supply_(supply), output_(std::move(output)) {}
 
   Status Open(const Answer& answer) {
     LACUNA_ASSIGN(writer_,
@@ -75,17 +40,64 @@ class ArrowEncoder final : public Encoder {
   }
 
   Status Write(const arrow::RecordBatch& batch) override {
-    LACUNA_TRY(FromArrow(writer_->WriteRecordBatch(batch)));
-    stream_.Append(kMessageStart);
-    return Send();
+    // A column of Arrow's null type has no bytes.
+    const uint64_t bytes = 1 + arrow::util::TotalBufferSize(batch);
+    const uint64_t first_row = std::exchange(rows_, rows_ + batch.num_rows());
+    const bool was_small = std::exchange(bytes_, bytes_ + bytes) < kChuteBytesMin;
+    if (was_small && bytes_ >= kChuteBytesMin && supply_ != nullptr) LACUNA_TRY(OpenChutes(batch));
+    if (!chutes_) return WriteInStream(batch, nullptr);
+    if (chutes_->IsFull()) supply_->NoteWait();
+    const std::vector<Chutes::Rows> returned = chutes_->Add({first_row, batch.Slice(0), bytes});
+    supply_->NoteSent(chutes_->bytes_sent());
+    return WriteReturned(returned);
   }
 
   Status Finish(const Json& /*stats*/) override {
+    LACUNA_TRY(EmptyChutes());
     LACUNA_TRY(FromArrow(writer_->Close()));
     return Send();
   }
 
+  // The query's own error is the one to report.
+  void Abandon() override { static_cast<void>(EmptyChutes()); }
+
  private:
+  using Notes = std::shared_ptr<const arrow::KeyValueMetadata>;
+
+  Status OpenChutes(const arrow::RecordBatch& batch) {
+    LACUNA_ASSIGN(std::vector<net::Socket> sockets, supply_->Open());
+    if (sockets.empty()) return {};
+    Json widths = Json::array();
+    for (const auto& field : batch.schema()->fields()) widths.push_back(BareWidth(*field->type()));
+    LACUNA_TRY(WriteInStream(*batch.Slice(0, 0),
+                             arrow::key_value_metadata({"lacuna.widths"}, {Dump(widths)})));
+    chutes_.emplace(std::move(sockets), supply_->parcel_bytes());
+    return {};
+  }
+
+  Status EmptyChutes() {
+    if (!chutes_) return {};
+    supply_->NoteWait();
+    const std::vector<Chutes::Rows> returned = chutes_->Finish();
+    supply_->NoteSent(chutes_->bytes_sent());
+    return WriteReturned(returned);
+  }
+
+  Status WriteReturned(const std::vector<Chutes::Rows>& returned) {
+    for (const Chutes::Rows& rows : returned) {
+      const std::string place = std::to_string(rows.first_row);
+      LACUNA_TRY(
+          WriteInStream(*rows.batch, arrow::key_value_metadata({"lacuna.first_row"}, {place})));
+    }
+    return {};
+  }
+
+  Status WriteInStream(const arrow::RecordBatch& batch, const Notes& notes) {
+    LACUNA_TRY(FromArrow(writer_->WriteRecordBatch(batch, notes)));
+    stream_.Append(kMessageStart);
+    return Send();
+  }
+
   Status Send() {
     std::vector<std::string_view> parts = stream_.parts();
     LACUNA_CHECK(parts.front().starts_with(kMessageStart));
@@ -96,17 +108,21 @@ class ArrowEncoder final : public Encoder {
     return status;
   }
 
+  ChuteSupply* const supply_;
   Output output_;
   size_t bytes_sent_early_ = 0;
   PartsStream stream_;
   std::shared_ptr<arrow::ipc::RecordBatchWriter> writer_;
+  uint64_t rows_ = 0;
+  uint64_t bytes_ = 0;
+  std::optional<Chutes> chutes_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Encoder>> OpenArrow(const Answer& answer, const EncoderOptions& /*options*/,
+Result<std::unique_ptr<Encoder>> OpenArrow(const Answer& answer, const EncoderOptions& options,
                                            Output output) {
-  auto encoder = std::make_unique<ArrowEncoder>(std::move(output));
+  auto encoder = std::make_unique<ArrowEncoder>(options.chutes, std::move(output));
   LACUNA_TRY(encoder->Open(answer));
   return encoder;
 }

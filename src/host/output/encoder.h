@@ -9,9 +9,11 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "host/json.h"
+#include "net/transport/socket.h"
 
 namespace lacuna::host {
 
@@ -27,11 +29,25 @@ struct Answer {
   std::string definitions;  // The hash of those that it used, if any.
 };
 
+// Where the Arrow format gets its chutes (chutes.h).
+class ChuteSupply {
+ public:
+  virtual ~ChuteSupply() = default;
+
+  // Once, between pieces. Empty if the client takes none. Otherwise no later piece is held back.
+  virtual Result<std::vector<net::Socket>> Open() = 0;
+  virtual uint64_t parcel_bytes() const = 0;
+  // The query waits for its client, until the next NoteSent.
+  virtual void NoteWait() = 0;
+  virtual void NoteSent(uint64_t bytes_so_far) = 0;
+};
+
 struct EncoderOptions {
   size_t threads = 1;
   // For the table format. Zero means no limit.
   uint64_t rows_max = 0;
   uint64_t width_max = 0;
+  ChuteSupply* chutes = nullptr;
 };
 
 // Destroying an encoder before Finish() writes nothing more, so the result stays visibly cut.
@@ -41,6 +57,8 @@ class Encoder {
   // The batch has at least one row.
   virtual Status Write(const arrow::RecordBatch& batch) = 0;
   virtual Status Finish(const Json& stats) = 0;
+  // In place of Finish, for a query that has failed. Rows that are on their way still arrive.
+  virtual void Abandon() {}
 };
 
 struct Format {

@@ -133,7 +133,8 @@ Result<std::shared_ptr<Child>> Spawner::Template() {
 Result<std::unique_ptr<Child>> Spawner::Fork(uint64_t desk) {
   LACUNA_ASSIGN(const std::shared_ptr<Child> parent, Template());
   LACUNA_ASSIGN(auto ends, WorkerLink::MakePair());
-  parent->link().SendSocket(std::exchange(ends.second, {}));
+  parent->link().SendSockets({&ends.second, 1});
+  ends.second = {};
   auto link = std::make_unique<WorkerLink>(std::move(ends.first));
   link->Send(Kind::kSettings, desk, "");
   const Result<pid_t> pid = AwaitHello(*link);

@@ -23,6 +23,7 @@ constexpr uint64_t kSharePartsOfMemory = 8;
 constexpr uint64_t kSpoolAheadBytesMax = 256'000'000;
 constexpr uint64_t kSpoolBytesMax = 4'000'000'000;
 constexpr Duration kLookInterval = milliseconds(50);
+constexpr Duration kUnreadLookInterval = std::chrono::microseconds(200);
 // How long one block may take to leave, and how long another query may wait, before each step.
 constexpr Duration kSpoolForOthersAfter = milliseconds(100);
 constexpr Duration kStalledAfter = milliseconds(1000);
@@ -161,6 +162,16 @@ Status Outbox::Drain(const Waiter& waiter) {
   MutexLock lock(mutex_);
   return Await(lock, waiter,
                [this]() LACUNA_REQUIRES(mutex_) { return ready_ == 0 && !writing_since_; });
+}
+
+bool Outbox::AwaitClient() {
+  if (!open_ || piece_bytes_left_ > 0) return false;
+  MutexLock lock(mutex_);
+  for (const Deadline end = After(kStalledAfter); status_.ok() && Clock::now() < end;) {
+    if (ready_ == 0 && !writing_since_ && observer_.UnreadBytes() <= kUnsentBytesMax) return true;
+    changed_.wait_for(lock, kUnreadLookInterval);
+  }
+  return false;
 }
 
 Status Outbox::Await(MutexLock& lock, const Waiter& waiter, const std::function<bool()>& done) {

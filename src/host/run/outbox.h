@@ -42,6 +42,8 @@ class Outbox {
   // Drops the pieces that have not begun to leave, and waits for one that has.
   ~Outbox();
 
+  QueryObserver& observer() const { return observer_; }
+
   // Call it before the first Add. `check` is asked at most once, if a spool finds no room free.
   void EvictOnlyIf(std::function<Status()> check) { check_may_evict_ = std::move(check); }
   // `piece_bytes` is the size of the piece that this block starts, or 0 if it continues one.
@@ -52,6 +54,8 @@ class Outbox {
   Status Open(Activity& activity);
   // Waits until the observer has had every whole piece.
   Status Drain(const Waiter& waiter);
+  // Whether it is open, and the client soon has nearly all that was added, in whole pieces.
+  bool AwaitClient();
 
  private:
   struct Block {

@@ -11,6 +11,7 @@
 #include "base/text.h"
 #include "host/freshness/heads.h"
 #include "host/output/encoder.h"
+#include "host/run/chute_calls.h"
 #include "host/run/worker_calls.h"
 #include "host/spill_account.h"
 
@@ -99,8 +100,12 @@ class WorkerSession {
       LACUNA_TRY(Send(std::move(message.body), message.tag));
       // A reply would not send less before its end, by when the answer might have been overtaken.
       if (!parts_.answer->outbox.WantsOpening()) return {};
-      // Rows that a killed worker had sent must not begin an answer, which could not be run again.
-      return pool_.SpareForAnswer(worker_, ended_.get_token()) ? BeginAnswer() : WhyLost();
+      return BeginEarly();
+    }
+    if (message.kind == Kind::kOpenChutes) return OpenChutes(message);
+    if (message.kind == Kind::kChuteWait || message.kind == Kind::kChuteSent) {
+      chutes_.TakeNote(message);
+      return {};
     }
     if (message.kind == Kind::kResolve && released_) return Garbled();
     if (message.kind == Kind::kAbandon) {
@@ -120,6 +125,23 @@ class WorkerSession {
     // The worker would learn of a failure only at its next call, which may be far off. But after a
     // publish, a wrong guess must not cost each host its warm worker.
     return !noted_.ok() && noted_.error().reason == Reason::kOvertaken ? Status() : noted_;
+  }
+
+  // Rows that a killed worker had sent must not begin an answer, which could not be run again.
+  Status BeginEarly() {
+    return pool_.SpareForAnswer(worker_, ended_.get_token()) ? BeginAnswer() : WhyLost();
+  }
+
+  Status OpenChutes(const Message& call) {
+    LACUNA_TRY(noted_);
+    if (!released_) return Garbled();
+    Outbox& outbox = parts_.answer->outbox;
+    if (outbox.observer().ChutesWanted() > 0) {
+      LACUNA_TRY(BeginEarly());
+      chutes_.Open(ByteReader(call.body).U64(), outbox, link_);
+    }
+    Reply(call.tag, {}, {});
+    return {};
   }
 
   void Answer(const Message& call) {
@@ -278,6 +300,7 @@ class WorkerSession {
   std::stop_source stop_;   // That, or the query has failed in it.
   std::atomic<bool> killed_ = false;
   WorkerCalls calls_;
+  ChuteCalls chutes_{parts_.activity};
   Status noted_;  // The first failure of a call that has no reply.
   std::optional<Json> released_;
 

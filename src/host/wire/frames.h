@@ -21,6 +21,7 @@ enum class FrameKind : char {
   kProgress = 'P',
   kHead = 'H',
   kData = 'D',
+  kChutes = 'C',
   kEnd = 'E',
   kFailure = 'X',
 };

@@ -1,5 +1,6 @@
 #include "host/wire/reply.h"
 
+#include <charconv>
 #include <limits>
 #include <utility>
 
@@ -92,7 +93,7 @@ Status Reply::BeginPiece(uint64_t bytes) {
 Status Reply::Data(std::string_view bytes) {
   const MutexLock lock(mutex_);
   piece_bytes_left_ -= bytes.size();
-  if (unsent_.body.size() + bytes.size() <= kUnsentBytesMax &&
+  if (!has_chutes_ && unsent_.body.size() + bytes.size() <= kUnsentBytesMax &&
       (piece_bytes_left_ > 0 || !in_piece_)) {
     unsent_.body += bytes;
     return {};
@@ -100,6 +101,20 @@ Status Reply::Data(std::string_view bytes) {
   LACUNA_TRY(FlushLocked());
   in_piece_ = piece_bytes_left_ > 0;
   return Sent(exchange_.Write(bytes));
+}
+
+size_t Reply::ChutesWanted() const {
+  const std::string_view text = exchange_.request().headers.Find("Lacuna-Chutes").value_or("");
+  size_t count = 0;
+  std::from_chars(text.begin(), text.end(), count);
+  return framed_ ? count : 0;
+}
+
+bool Reply::GiveChutes(std::span<const int> sockets) {
+  const MutexLock lock(mutex_);
+  has_chutes_ = FlushLocked().ok() &&
+                exchange_.WriteWithDescriptors(FrameHead(FrameKind::kChutes, 2) + "{}", sockets);
+  return has_chutes_;
 }
 
 Status Reply::EndAnswer(const Json& stats) {

@@ -30,6 +30,8 @@ class Reply final : public QueryObserver {
   Status BeginPiece(uint64_t bytes) override;
   Status Data(std::string_view bytes) override;
   uint64_t UnreadBytes() const override { return exchange_.UnreadBytes(); }
+  size_t ChutesWanted() const override;
+  bool GiveChutes(std::span<const int> sockets) override;
   Status EndAnswer(const Json& stats);
 
   Status EndWith(const Json& body);
@@ -56,6 +58,7 @@ class Reply final : public QueryObserver {
   uint64_t piece_bytes_left_ LACUNA_GUARDED_BY(mutex_) = 0;
   bool in_piece_ LACUNA_GUARDED_BY(mutex_) = false;  // The client has some of a piece, and not all.
   bool head_sent_ LACUNA_GUARDED_BY(mutex_) = false;
+  bool has_chutes_ LACUNA_GUARDED_BY(mutex_) = false;
   bool ended_ LACUNA_GUARDED_BY(mutex_) = false;
 };
 

@@ -18,9 +18,13 @@ Result<std::string> Daemon::Call(Kind kind, std::string_view body) {
     }
     lock.unlock();
     Message message = Receive();
-    LACUNA_CHECK(message.kind == Kind::kReply);
     lock.lock();
-    replies_.emplace(message.tag, std::move(message.body));
+    if (message.kind == Kind::kSockets) {
+      sockets_ = link_.TakeSockets();
+    } else {
+      LACUNA_CHECK(message.kind == Kind::kReply);
+      replies_.emplace(message.tag, std::move(message.body));
+    }
     receiving_ = false;
     replied_.notify_all();
   }
@@ -30,6 +34,11 @@ Result<std::string> Daemon::Call(Kind kind, std::string_view body) {
   LACUNA_TRY(ReadStatus(in));
   reply.erase(0, reply.size() - in.rest().size());
   return reply;
+}
+
+std::vector<net::Socket> Daemon::TakeSockets() {
+  const MutexLock lock(mutex_);
+  return std::exchange(sockets_, {});
 }
 
 void Daemon::Note(Kind kind, std::string_view body, uint64_t tag) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/mutex.h"
 #include "base/result.h"
@@ -20,6 +21,8 @@ class Daemon {
 
   // Waits for the reply, and returns what follows its Status.
   Result<std::string> Call(Kind kind, std::string_view body = {});
+  // Those that came before the reply to a call.
+  std::vector<net::Socket> TakeSockets();
   // A call whose reply is not needed. It leaves with the next message that can't wait.
   void Note(Kind kind, std::string_view body, uint64_t tag = 0);
   // The same for a body in parts, which leaves at once if there are several.
@@ -45,6 +48,7 @@ class Daemon {
   // One of the threads that wait receives for all.
   bool receiving_ LACUNA_GUARDED_BY(mutex_) = false;
   std::map<uint64_t, std::string> replies_ LACUNA_GUARDED_BY(mutex_);
+  std::vector<net::Socket> sockets_ LACUNA_GUARDED_BY(mutex_);
 };
 
 [[noreturn]] void EndWithoutDaemon();

@@ -14,6 +14,7 @@
 #include "host/wire/request_json.h"
 #include "host/wire/user_data.h"
 #include "host/worker/known_answer.h"
+#include "host/worker/remote_chutes.h"
 
 namespace lacuna::host {
 namespace {
@@ -49,10 +50,12 @@ void SayDone(Daemon& daemon, const Result<query::Outcome>& outcome) {
 class AnswerSink final : public query::Sink {
  public:
   // `known` is null if answers are not kept.
-  AnswerSink(Daemon& daemon, const Job& job, size_t threads, KnownAnswer* known)
+  AnswerSink(Daemon& daemon, const Job& job, const query::EngineOptions& engine, size_t threads,
+             KnownAnswer* known)
       : daemon_(daemon),
         format_(job.format),
-        options_{threads, job.rows_max, job.width_max},
+        chutes_(daemon, engine.memory_bytes_max / (job.rivals + 1), threads),
+        options_{threads, job.rows_max, job.width_max, &chutes_},
         known_(known),
         definitions_{job.definitions} {}
 
@@ -61,7 +64,10 @@ class AnswerSink final : public query::Sink {
     return definitions_.offered.empty() ? nullptr : &definitions_;
   }
   // For a job that ends without an answer.
-  void Abandon() { SayUsed(daemon_, EncodeUsed(definitions_)); }
+  void Abandon() {
+    SayUsed(daemon_, EncodeUsed(definitions_));
+    if (encoder_) encoder_->Abandon();
+  }
 
   // In place of the engine's calls.
   Result<query::Outcome> SendAll(arrow::RecordBatchReader& reader) {
@@ -140,10 +146,12 @@ class AnswerSink final : public query::Sink {
         block.clear();
       }
     }
+    chutes_.AfterPiece();
   }
 
   Daemon& daemon_;
   const std::string format_;
+  RemoteChutes chutes_;
   const EncoderOptions options_;
   KnownAnswer* const known_;
   query::Definitions definitions_;
@@ -196,7 +204,7 @@ Result<query::Outcome> ExecuteWithReuse(const Job& job, JobInputs inputs, Daemon
                                         size_t threads) {
   RemoteStore store(daemon);
   KnownAnswer known(job, inputs, store, source);
-  AnswerSink sink(daemon, job, threads, &known);
+  AnswerSink sink(daemon, job, engine.options(), threads, &known);
   if (job.mode == query::Mode::kRun) {
     LACUNA_ASSIGN(const auto rows, known.Recall());
     if (rows) return sink.SendAll(*rows);
@@ -221,7 +229,7 @@ void RunJob(const Job& job, Daemon& daemon, query::Engine& engine, query::Source
     SayDone(daemon, ExecuteWithReuse(job, std::move(inputs), daemon, engine, source, threads));
     return;
   }
-  AnswerSink sink(daemon, job, threads, nullptr);
+  AnswerSink sink(daemon, job, engine.options(), threads, nullptr);
   SayDone(daemon, Execute(job, std::move(inputs), engine, source, sink, nullptr));
 }
 

@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <climits>
-#include <cstring>
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/descriptors.h"
 #include "base/file.h"
+#include "host/send_all.h"
 
 namespace lacuna::host {
 namespace {
@@ -27,43 +27,6 @@ void AppendHead(Kind kind, uint64_t tag, uint64_t body_bytes, std::string& out) 
   out += head.view();
 }
 
-iovec VectorOf(std::string_view bytes) { return {const_cast<char*>(bytes.data()), bytes.size()}; }
-
-template <typename SystemCall>
-ssize_t Uninterrupted(const SystemCall& call) {
-  ssize_t result = call();
-  while (result < 0 && errno == EINTR) result = call();
-  return result;
-}
-
-bool WriteAll(int fd, std::span<iovec> left) {
-  while (!left.empty()) {
-    const msghdr message{.msg_iov = left.data(),
-                         .msg_iovlen = std::min<size_t>(left.size(), IOV_MAX)};
-    const ssize_t sent = Uninterrupted([&] { return ::sendmsg(fd, &message, MSG_NOSIGNAL); });
-    if (sent < 0) return false;
-    auto bytes = static_cast<size_t>(sent);
-    for (; !left.empty() && bytes >= left.front().iov_len; left = left.subspan(1)) {
-      bytes -= left.front().iov_len;
-    }
-    if (left.empty()) break;
-    left.front() = {static_cast<char*>(left.front().iov_base) + bytes,
-                    left.front().iov_len - bytes};
-  }
-  return true;
-}
-
-// One byte, with room for one descriptor beside it.
-struct Envelope {
-  char byte = 0;
-  iovec vector{&byte, 1};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
-  msghdr message{.msg_iov = &vector,
-                 .msg_iovlen = 1,
-                 .msg_control = control.data(),
-                 .msg_controllen = control.size()};
-};
-
 }  // namespace
 
 Result<std::pair<net::Socket, net::Socket>> WorkerLink::MakePair() {
@@ -78,16 +41,14 @@ Result<std::pair<net::Socket, net::Socket>> WorkerLink::MakePair() {
 }
 
 bool WorkerLink::Send(Kind kind, uint64_t tag, std::span<const std::string_view> parts) {
-  std::vector<iovec> vectors(1);
+  std::vector<std::string_view> all(1);
+  all.insert(all.end(), parts.begin(), parts.end());
   uint64_t body_bytes = 0;
-  for (const std::string_view part : parts) {
-    vectors.push_back(VectorOf(part));
-    body_bytes += part.size();
-  }
+  for (const std::string_view part : parts) body_bytes += part.size();
   const MutexLock lock(send_mutex_);
   AppendHead(kind, tag, body_bytes, queued_);
-  vectors.front() = VectorOf(queued_);
-  const bool sent = WriteAll(fd(), vectors);
+  all.front() = queued_;
+  const bool sent = SendAll(fd(), all, kNoStallLimit);
   queued_.clear();
   return sent;
 }
@@ -124,7 +85,10 @@ bool WorkerLink::ReadExactly(std::span<char> bytes) {
     if (bytes.empty()) return true;
     const bool direct = bytes.size() >= kBufferBytes;
     const std::span<char> space = direct ? bytes : std::span(buffer_);
-    const ssize_t got = Uninterrupted([&] { return ::recv(fd(), space.data(), space.size(), 0); });
+    std::vector<int> descriptors;
+    const ssize_t got = ReceiveDescriptors(fd(), space, descriptors);
+    if (!descriptors.empty())
+      sockets_ = std::vector<net::Socket>(descriptors.begin(), descriptors.end());
     if (got <= 0) return false;
     if (direct) {
       bytes = bytes.subspan(got);
@@ -134,24 +98,13 @@ bool WorkerLink::ReadExactly(std::span<char> bytes) {
   }
 }
 
-bool WorkerLink::SendSocket(const net::Socket& socket) const {
-  Envelope envelope;
-  cmsghdr* const rights = CMSG_FIRSTHDR(&envelope.message);
-  *rights = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
-  const int passed = socket.fd();
-  std::memcpy(CMSG_DATA(rights), &passed, sizeof passed);
-  return Uninterrupted([&] { return ::sendmsg(fd(), &envelope.message, MSG_NOSIGNAL); }) == 1;
-}
-
-std::optional<net::Socket> WorkerLink::ReceiveSocket() const {
-  Envelope envelope;
-  if (Uninterrupted([&] { return ::recvmsg(fd(), &envelope.message, 0); }) != 1)
-    return std::nullopt;
-  const cmsghdr* const rights = CMSG_FIRSTHDR(&envelope.message);
-  if (rights == nullptr) return std::nullopt;
-  int passed = -1;
-  std::memcpy(&passed, CMSG_DATA(rights), sizeof passed);
-  return net::Socket(passed);
+bool WorkerLink::SendSockets(std::span<const net::Socket> sockets) {
+  std::vector<int> descriptors;
+  for (const net::Socket& socket : sockets) descriptors.push_back(socket.fd());
+  std::string head;
+  AppendHead(Kind::kSockets, 0, 0, head);
+  const MutexLock lock(send_mutex_);
+  return SendDescriptors(fd(), head, descriptors);
 }
 
 }  // namespace lacuna::host

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/mutex.h"
 #include "base/result.h"
@@ -38,9 +39,9 @@ class WorkerLink {
   // Also empty if the next body is longer than `bytes_max`.
   std::optional<Message> Receive(uint64_t bytes_max = UINT64_MAX);
 
-  // These two are for a link that has nothing queued or unread.
-  bool SendSocket(const net::Socket& socket) const;
-  std::optional<net::Socket> ReceiveSocket() const;
+  // Sends a kSockets, ahead of what is queued. Once that is received, TakeSockets gives copies.
+  bool SendSockets(std::span<const net::Socket> sockets);
+  std::vector<net::Socket> TakeSockets() { return std::exchange(sockets_, {}); }
 
   int fd() const { return socket_.fd(); }
 
@@ -51,7 +52,8 @@ class WorkerLink {
   Mutex send_mutex_;
   std::string queued_ LACUNA_GUARDED_BY(send_mutex_);
   std::string buffer_;
-  std::string_view unread_;  // in `buffer_`
+  std::string_view unread_;           // in `buffer_`
+  std::vector<net::Socket> sockets_;  // the last that came
 };
 
 }  // namespace lacuna::host

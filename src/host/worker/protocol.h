@@ -27,7 +27,8 @@ inline constexpr size_t kBlockBytesMax = size_t{1} << 20;
 // that tag. A call with the tag 0 gets none. If it fails, so does all that the worker sends later.
 enum class Kind : uint8_t {
   // From the daemon.
-  kSettings,  // to the template, once; after it come the sockets of new workers
+  kSettings,  // to the template, once
+  kSockets,   // to the template, a new worker's link; to a worker, its chutes
   kJob,       // followed by a kInput for the JSON parameters, the Arrow ones, and each table
   kInput,
   kReply,  // a Status, then what the call returns
@@ -52,7 +53,8 @@ enum class Kind : uint8_t {
   kSpillRoom,  // as query::SpillGate
   kRelease,
   kStats,
-  kRecall,  // These three stand for query::ReuseStore.
+  kOpenChutes,  // If the client takes any, a kSockets comes before the reply.
+  kRecall,      // These three stand for query::ReuseStore.
   kKeep,
   kReused,
   // Bodies of kPages, kFooters and kStartFill, each after its kind and length. It has their
@@ -61,10 +63,12 @@ enum class Kind : uint8_t {
   kRepeat,
 
   // From a worker, and not calls.
-  kHello,  // the tag is its process id
-  kData,   // a block; the tag is the piece's size if the block starts one, and otherwise 0
-  kUsed,   // the indexes of the definitions that the job has used
-  kDone,   // a Status, then the rows, the foresight and the advice
+  kHello,      // the tag is its process id
+  kData,       // a block; the tag is the piece's size if the block starts one, and otherwise 0
+  kChuteWait,  // These two stand for ChuteSupply's notes.
+  kChuteSent,
+  kUsed,  // the indexes of the definitions that the job has used
+  kDone,  // a Status, then the rows, the foresight and the advice
 };
 
 // For each page that a worker names.

@@ -106,10 +106,11 @@ int RunTemplate() {
   query::ReturnFreedMemory();
   link.Send(Kind::kHello, ::getpid(), "");
 
-  while (std::optional<net::Socket> socket = link.ReceiveSocket()) {
-    if (::fork() != 0) continue;
+  while (link.Receive()) {
+    std::vector<net::Socket> sockets = link.TakeSockets();
+    if (sockets.empty() || ::fork() != 0) continue;
     ::close(link.fd());
-    ForkWorker(*std::move(socket), settings,
+    ForkWorker(std::move(sockets.front()), settings,
                [&](WorkerLink& own, uint64_t desk) { Work(own, desk, settings, engine); });
   }
   EndWithoutDaemon();
