@@ -780,6 +780,7 @@ TESTED_ELSEWHERE = {
     "grouping-speed": "test_sql_against_duckdb.py",
     "untrusted-pages": "src/query/inspect/pages_test.cc",
     "parquet-delta-speed": "test_reencoding_values.py",
+    "parquet-split-speed": "test_reencoding_values.py",
     "parquet-decode-speed": "test_join_keys.py",
     "deliminator-null-keys": "test_sql.py",
     "deliminator-keeps-few-keys": "test_late_bounds.py",
