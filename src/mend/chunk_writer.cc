@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "format/footer.h"
-#include "mend/delta_pages.h"
+#include "mend/recoded_pages.h"
 
 namespace lacuna::mend {
 namespace {
@@ -19,7 +19,8 @@ std::string Contents(arrow::io::BufferOutputStream& stream, size_t from) {
 }  // namespace
 
 ChunkWriter::ChunkWriter(const parquet::ColumnDescriptor& leaf,
-                         std::shared_ptr<parquet::WriterProperties> properties, bool as_differences)
+                         std::shared_ptr<parquet::WriterProperties> properties,
+                         std::optional<parquet::Encoding::type> recoded)
     : properties_(std::move(properties)),
       metadata_(parquet::ColumnChunkMetaDataBuilder::Make(properties_, &leaf)) {
   PARQUET_ASSIGN_OR_THROW(pages_, arrow::io::BufferOutputStream::Create());
@@ -27,7 +28,7 @@ ChunkWriter::ChunkWriter(const parquet::ColumnDescriptor& leaf,
   PARQUET_THROW_NOT_OK(pages_->Write(format::kParquetMagic));
   auto pages =
       parquet::PageWriter::Open(pages_, properties_->compression(leaf.path()), metadata_.get());
-  if (as_differences) pages = AsDifferences(leaf, std::move(pages));
+  if (recoded) pages = Recoded(leaf, *recoded, std::move(pages));
   writer_ = parquet::ColumnWriter::Make(metadata_.get(), std::move(pages), properties_.get());
 }
 

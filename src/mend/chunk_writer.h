@@ -6,6 +6,7 @@
 #include <parquet/metadata.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 namespace lacuna::mend {
@@ -17,10 +18,11 @@ struct EncodedChunk {
 
 class ChunkWriter {
  public:
-  // `leaf` must outlive it. With `as_differences`, it has integers, and `properties` ask for plain
-  // pages: see delta_pages.h.
+  // `leaf` must outlive it. With `recoded`, it has integers, and `properties` ask for plain pages:
+  // see recoded_pages.h.
   ChunkWriter(const parquet::ColumnDescriptor& leaf,
-              std::shared_ptr<parquet::WriterProperties> properties, bool as_differences = false);
+              std::shared_ptr<parquet::WriterProperties> properties,
+              std::optional<parquet::Encoding::type> recoded = {});
 
   template <typename Type>
   parquet::TypedColumnWriter<Type>& As() {

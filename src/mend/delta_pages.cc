@@ -1,21 +1,12 @@
 #include "mend/delta_pages.h"
 
-#include <arrow/buffer.h>
-#include <parquet/column_page.h>
-#include <parquet/exception.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstring>
 #include <limits>
-#include <string_view>
 #include <type_traits>
-#include <utility>
-#include <vector>
 
 #include "base/bytes.h"
-#include "mend/cells.h"
 
 namespace lacuna::mend {
 namespace {
@@ -80,68 +71,9 @@ void Encode(std::span<const Value> values, std::string& out) {
   }
 }
 
-template <typename Value>
-class DifferencePages final : public parquet::PageWriter {
- public:
-  DifferencePages(const parquet::ColumnDescriptor& leaf, std::unique_ptr<parquet::PageWriter> next)
-      : leaf_(leaf), next_(std::move(next)) {
-    PARQUET_ASSIGN_OR_THROW(compressed_, arrow::AllocateResizableBuffer(0));
-  }
-
-  int64_t WriteDataPage(const parquet::DataPage& page) override {
-    const std::string_view plain(*page.buffer());
-    size_t levels = 0;
-    for (const int16_t most : {leaf_.max_repetition_level(), leaf_.max_definition_level()}) {
-      if (most > 0) levels += sizeof(uint32_t) + Load<uint32_t>(plain.substr(levels));
-    }
-    values_.resize((plain.size() - levels) / sizeof(Value));
-    plain.copy(reinterpret_cast<char*>(values_.data()), values_.size() * sizeof(Value), levels);
-    bytes_ = plain.substr(0, levels);
-    AppendDifferences(values_, bytes_);
-    auto stored = std::make_shared<arrow::Buffer>(bytes_);
-    if (next_->has_compressor()) {
-      next_->Compress(*stored, compressed_.get());
-      stored = compressed_;
-    }
-    return next_->WriteDataPage(
-        parquet::DataPageV1(stored, page.num_values(), parquet::Encoding::DELTA_BINARY_PACKED,
-                            parquet::Encoding::RLE, parquet::Encoding::RLE, std::ssize(bytes_)));
-  }
-
-  // The pages must come as they are.
-  bool has_compressor() override { return false; }
-  void Compress(const arrow::Buffer& /*bytes*/, arrow::ResizableBuffer* /*out*/) override {
-    parquet::ParquetException::NYI("compressing a plain page");
-  }
-  int64_t WriteDictionaryPage(const parquet::DictionaryPage& /*page*/) override {
-    parquet::ParquetException::NYI("differences with a dictionary");
-  }
-  void Close(bool has_dictionary, bool fallback) override {
-    next_->Close(has_dictionary, fallback);
-  }
-  int64_t total_compressed_bytes_written() const override {
-    return next_->total_compressed_bytes_written();
-  }
-
- private:
-  const parquet::ColumnDescriptor& leaf_;
-  const std::unique_ptr<parquet::PageWriter> next_;
-  std::vector<Value> values_;
-  std::string bytes_;
-  std::shared_ptr<arrow::ResizableBuffer> compressed_;
-};
-
 }  // namespace
 
 void AppendDifferences(std::span<const int32_t> values, std::string& out) { Encode(values, out); }
 void AppendDifferences(std::span<const int64_t> values, std::string& out) { Encode(values, out); }
-
-std::unique_ptr<parquet::PageWriter> AsDifferences(const parquet::ColumnDescriptor& leaf,
-                                                   std::unique_ptr<parquet::PageWriter> next) {
-  if (leaf.physical_type() == parquet::Type::INT32)
-    return std::make_unique<DifferencePages<int32_t>>(leaf, std::move(next));
-  LACUNA_CHECK(leaf.physical_type() == parquet::Type::INT64);
-  return std::make_unique<DifferencePages<int64_t>>(leaf, std::move(next));
-}
 
 }  // namespace lacuna::mend

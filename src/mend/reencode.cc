@@ -224,16 +224,18 @@ Status IgnoreUnreadable(const std::function<Status()>& work) {
   return status.ok() || status.error().reason == Reason::kUnreadable ? Status() : status;
 }
 
-Status ShrinkPiece(const Input& input, const format::Footer& footer, uint32_t index,
+using Rule = decltype(&Shrink);
+
+Status EncodePiece(Rule rule, const Input& input, const format::Footer& footer, uint32_t index,
                    std::span<const std::string> kept_columns, Spill& spill, Piece& piece) {
   const format::Chunk chunk = footer.chunk(index);
   piece = {{chunk.offset, chunk.length}, chunk.sha256, chunk.xxh3};
   const std::optional<uint32_t> column = footer.ColumnOf(index);
   if (column && std::ranges::count(kept_columns, footer.columns()[*column].name) > 0) return {};
   return IgnoreUnreadable([&]() -> Status {
-    const auto smaller = Shrink(input, static_cast<int>(index / footer.leaf_count()),
-                                static_cast<int>(index % footer.leaf_count()),
-                                input.bytes().Slice(chunk.offset, chunk.length));
+    const auto smaller = rule(input, static_cast<int>(index / footer.leaf_count()),
+                              static_cast<int>(index % footer.leaf_count()),
+                              input.bytes().Slice(chunk.offset, chunk.length));
     if (!smaller) return {};
     LACUNA_ASSIGN(const format::ByteRange range, spill.Add(smaller->bytes));
     piece = {range, Sha256(smaller->bytes), FastHash(smaller->bytes),
@@ -242,19 +244,17 @@ Status ShrinkPiece(const Input& input, const format::Footer& footer, uint32_t in
   });
 }
 
-}  // namespace
-
-Result<std::optional<Reencoded>> Reencode(
-    const format::ByteSource& input, const format::Footer& footer, const format::FileFacts& facts,
-    size_t threads_max, const std::function<Result<std::unique_ptr<File>>()>& create) {
-  if (footer.footer_offset() < kShrinkBytesMin) return std::nullopt;
+Result<std::optional<Reencoded>> EncodeBy(
+    Rule rule, const format::ByteSource& input, const format::Footer& footer,
+    const format::FileFacts& facts, size_t threads_max,
+    const std::function<Result<std::unique_ptr<File>>()>& create) {
   std::vector<Piece> pieces(footer.chunk_count());
   Spill spill(create);
   const std::vector<std::string> kept = FindOrderedCategories(footer).columns;
   LACUNA_TRY(IgnoreUnreadable([&] {
     const Input parquet(input);
     return ParallelFor(pieces.size(), threads_max, [&](size_t i) {
-      return ShrinkPiece(parquet, footer, static_cast<uint32_t>(i), kept, spill, pieces[i]);
+      return EncodePiece(rule, parquet, footer, static_cast<uint32_t>(i), kept, spill, pieces[i]);
     });
   }));
   std::unique_ptr<File> new_chunks = spill.Take();
@@ -266,6 +266,33 @@ Result<std::optional<Reencoded>> Reencode(
   LACUNA_ASSIGN(result.footer, file->Seal(facts));
   result.bytes = {file->size(), std::bind_front(&Patchwork::Read, file)};
   return result;
+}
+
+format::FileFacts FactsOf(const format::Footer& footer) {
+  format::FileFacts facts;
+  facts.has_optional_nanoseconds = footer.has_optional_nanoseconds();
+  facts.bounds.resize(footer.row_group_count());
+  for (uint32_t column = 0; column < footer.columns().size(); ++column) {
+    facts.columns.push_back({footer.columns()[column].name, footer.columns()[column].type});
+    std::vector<format::Bounds> bounds = footer.bounds(column);
+    for (size_t i = 0; i < bounds.size(); ++i) facts.bounds[i].push_back(std::move(bounds[i]));
+  }
+  return facts;
+}
+
+}  // namespace
+
+Result<std::optional<Reencoded>> Reencode(
+    const format::ByteSource& input, const format::Footer& footer, const format::FileFacts& facts,
+    size_t threads_max, const std::function<Result<std::unique_ptr<File>>()>& create) {
+  if (footer.footer_offset() < kShrinkBytesMin) return std::nullopt;
+  return EncodeBy(Shrink, input, footer, facts, threads_max, create);
+}
+
+Result<std::optional<Reencoded>> WithoutSplits(
+    const format::ByteSource& input, const format::Footer& footer,
+    const std::function<Result<std::unique_ptr<File>>()>& create) {
+  return EncodeBy(Unsplit, input, footer, FactsOf(footer), 1, create);
 }
 
 Result<std::string> WithEntries(const format::Footer& footer, const Entries& entries) {

@@ -1,4 +1,4 @@
-// Re-encoding: the same file, with each chunk in fewer bytes where shrink.h says that it pays.
+// Re-encoding: the same file, with each chunk in another form where shrink.h says that it pays.
 #pragma once
 
 #include <cstddef>
@@ -31,6 +31,12 @@ struct Reencoded {
 Result<std::optional<Reencoded>> Reencode(
     const format::ByteSource& input, const format::Footer& footer, const format::FileFacts& facts,
     size_t threads_max, const std::function<Result<std::unique_ptr<File>>()>& create);
+
+// The sealed file `input` with its split floats in plain pages again, for readers that lack that
+// encoding. Gives nothing if it has none. It has the same source, and is otherwise as Reencode's.
+Result<std::optional<Reencoded>> WithoutSplits(
+    const format::ByteSource& input, const format::Footer& footer,
+    const std::function<Result<std::unique_ptr<File>>()>& create);
 
 // The id of the file that this one is a re-encoding of, or else its own. So an export counts as the
 // same data as the file that was published.

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <bitset>
+#include <map>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "base/hash.h"
 #include "format/parquet/chunk_ranges.h"
+#include "mend/costs.h"
 
 namespace lacuna::mend {
 namespace {
@@ -22,24 +25,65 @@ constexpr int64_t kWorkingEntriesMax = 20000;
 
 constexpr uint32_t kDictionaryEncodings =
     (1U << Encoding::PLAIN_DICTIONARY) | (1U << Encoding::RLE_DICTIONARY);
-constexpr uint32_t kDeltaEncoding = 1U << Encoding::DELTA_BINARY_PACKED;
+constexpr uint32_t kOwnEncodings =
+    (1U << Encoding::DELTA_BINARY_PACKED) | (1U << Encoding::BYTE_STREAM_SPLIT);
 
-// BYTE_STREAM_SPLIT is not among them, since Spark's reader refuses it.
+// The publisher pays by the cell, so a new form must save hosts this much on each.
+constexpr uint64_t kCellSavingPicosMin = 6000;
+
 struct Form {
-  bool is_dictionary = false;  // or else differences
+  Encoding::type encoding = Encoding::PLAIN;
   bool is_compressed = false;
+
+  bool is_dictionary() const { return encoding == Encoding::RLE_DICTIONARY; }
+  arrow::Compression::type codec() const {
+    return is_compressed ? arrow::Compression::ZSTD : arrow::Compression::UNCOMPRESSED;
+  }
 };
+
+constexpr Form kBareDifferences{Encoding::DELTA_BINARY_PACKED, false};
+constexpr Form kPackedDifferences{Encoding::DELTA_BINARY_PACKED, true};
+constexpr Form kSplit{Encoding::BYTE_STREAM_SPLIT, true};
+constexpr Form kUnsplit{Encoding::PLAIN, true};
+
+uint64_t PicosPerByte(arrow::Compression::type codec) {
+  switch (codec) {
+    case arrow::Compression::UNCOMPRESSED:
+      return 0;
+    case arrow::Compression::ZSTD:
+      return kZstdPicos;
+    case arrow::Compression::GZIP:
+    case arrow::Compression::BROTLI:
+      return kGzipPicos;
+    default:
+      return kSnappyPicos;
+  }
+}
 
 // A chunk as its page headers describe it.
 struct Survey {
   format::PageTotals pages;
   uint64_t bytes = 0;
   int64_t cells = 0;
-  bool is_integer = false;
+  arrow::Compression::type codec = arrow::Compression::UNCOMPRESSED;
+  parquet::Type::type type = parquet::Type::UNDEFINED;
 
-  // The publisher pays by the cell, and gains by the byte.
-  uint64_t bytes_to_beat() const {
-    return bytes - std::min(std::max(static_cast<uint64_t>(cells) * 2, bytes / 4), bytes);
+  bool is_integer() const { return type == parquet::Type::INT32 || type == parquet::Type::INT64; }
+  bool is_float() const { return type == parquet::Type::FLOAT || type == parquet::Type::DOUBLE; }
+  // What a codec could not shrink, it only copies. A compressed stream has lost a third at least,
+  // and most lose three quarters.
+  uint64_t unpacked_bytes() const {
+    const uint64_t saved = pages.uncompressed_bytes - std::min(bytes, pages.uncompressed_bytes);
+    if (pages.encodings == 1U << Encoding::BYTE_STREAM_SPLIT) return saved / 2 * 3;
+    return saved > pages.uncompressed_bytes / 64 ? pages.uncompressed_bytes : 0;
+  }
+  uint64_t picos() const {
+    return (bytes * kFetchPicos) + (unpacked_bytes() * PicosPerByte(codec));
+  }
+  bool IsBeatenBy(const Survey& other) const {
+    const uint64_t saving =
+        std::max(static_cast<uint64_t>(cells) * kCellSavingPicosMin, picos() / 5);
+    return other.bytes <= bytes && other.picos() + saving <= picos();
   }
   bool IsAllDictionary() const { return (pages.encodings & ~kDictionaryEncodings) == 0; }
   bool HasRepeats() const { return pages.dictionary_entries * 2 <= cells; }
@@ -47,8 +91,9 @@ struct Survey {
   bool IsPacked() const { return bytes <= pages.uncompressed_bytes / 8 * 7; }
   // All that Shrink makes is of this kind, so a second pass changes nothing.
   bool IsSettled() const {
-    if (!IsAllDictionary()) return (pages.encodings & kDeltaEncoding) != 0;
-    return !is_integer || (HasRepeats() && pages.dictionary_entries < kWorkingEntriesMax);
+    if (!IsAllDictionary()) return (pages.encodings & kOwnEncodings) != 0;
+    if (is_integer()) return HasRepeats() && pages.dictionary_entries < kWorkingEntriesMax;
+    return !is_float() || HasRepeats();
   }
 };
 
@@ -58,16 +103,17 @@ format::PageTotals TotalsOf(const format::ByteSource& bytes) {
   return *totals;
 }
 
-std::shared_ptr<parquet::WriterProperties> PropertiesOf(const Form& form) {
+ChunkWriter WriterOf(const parquet::ColumnDescriptor& leaf, const Form& form) {
   parquet::WriterProperties::Builder builder;
   builder.disable_statistics()->set_size_statistics_level(parquet::SizeStatisticsLevel::None);
   // No index is written, but this makes pages start with rows.
   builder.enable_write_page_index();
   builder.max_rows_per_page(kPageRows)->write_batch_size(kBatchCells);
   builder.dictionary_pagesize_limit(kDictionaryBytesMax);
-  if (!form.is_dictionary) builder.disable_dictionary();
-  if (form.is_compressed) builder.compression(arrow::Compression::ZSTD);
-  return builder.build();
+  if (!form.is_dictionary()) builder.disable_dictionary();
+  builder.compression(form.codec());
+  const bool is_own = ((1U << form.encoding) & kOwnEncodings) != 0;
+  return {leaf, builder.build(), is_own ? std::optional(form.encoding) : std::nullopt};
 }
 
 // Reads a chunk in batches, and writes it in another form.
@@ -92,30 +138,35 @@ class Transcoder {
     return static_cast<int64_t>(seen.count()) * 4 <= value_count_ * 3;
   }
 
-  // The size of that many cells, if all were like the sample.
-  uint64_t Estimate(const Form& form, int64_t cells) const {
-    ChunkWriter writer(leaf_, PropertiesOf(form), !form.is_dictionary);
+  // That many cells, if all were like the sample.
+  Survey Estimate(const Form& form, int64_t cells) const {
+    ChunkWriter writer = WriterOf(leaf_, form);
     WriteBatch(writer);
-    return std::move(writer).Finish().bytes.size() * static_cast<uint64_t>(cells) /
-           static_cast<uint64_t>(std::max<int64_t>(cell_count_, 1));
+    Survey all = SurveyOf(std::move(writer).Finish(), form, cells);
+    for (uint64_t* bytes : {&all.bytes, &all.pages.uncompressed_bytes}) {
+      *bytes = *bytes * static_cast<uint64_t>(cells) /
+               static_cast<uint64_t>(std::max<int64_t>(cell_count_, 1));
+    }
+    return all;
   }
 
-  std::optional<EncodedChunk> Encode(const Form& form, const Survey& before) && {
-    ChunkWriter writer(leaf_, PropertiesOf(form), !form.is_dictionary);
+  // Gives up once it has passed `bytes_max`, or if the chunk has other than `cells`.
+  std::optional<EncodedChunk> Encode(const Form& form, int64_t cells, uint64_t bytes_max) && {
+    ChunkWriter writer = WriterOf(leaf_, form);
     const auto& column = writer.As<Written>();
-    Survey after = before;
-    for (after.cells = 0; cell_count_ > 0; ReadBatch()) {
+    for (; cell_count_ > 0; ReadBatch()) {
       WriteBatch(writer);
-      after.cells += cell_count_;
+      cells -= cell_count_;
       const int64_t bytes =
           column.total_compressed_bytes() + column.total_compressed_bytes_written();
-      if (static_cast<uint64_t>(bytes) > before.bytes_to_beat()) return std::nullopt;
+      if (static_cast<uint64_t>(bytes) > bytes_max) return std::nullopt;
     }
-    EncodedChunk chunk = std::move(writer).Finish();
-    after.pages = TotalsOf(format::ByteSource::Of(chunk.bytes));
-    const bool pays = chunk.bytes.size() <= before.bytes_to_beat() && after.HasRepeats();
-    if (!pays || !after.IsSettled() || after.cells != before.cells) return std::nullopt;
-    return chunk;
+    return cells == 0 ? std::optional(std::move(writer).Finish()) : std::nullopt;
+  }
+
+  static Survey SurveyOf(const EncodedChunk& chunk, const Form& form, int64_t cells) {
+    return {TotalsOf(format::ByteSource::Of(chunk.bytes)), chunk.bytes.size(), cells, form.codec(),
+            Type::type_num};
   }
 
  private:
@@ -148,27 +199,25 @@ class Transcoder {
   int64_t value_count_ = 0;
 };
 
-struct Estimated {
-  Form form;
-  uint64_t bytes = 0;
-};
-
-// The forms that are worth a try, the smallest first.
+// The forms that are worth a try, the quickest first.
 template <typename Type>
-std::vector<Estimated> FormsFor(const Survey& chunk, const Transcoder<Type>& sample) {
-  std::vector<Estimated> forms;
-  const auto estimate = [&](const Form& form) {
-    return Estimated{form, sample.Estimate(form, chunk.cells)};
+std::multimap<uint64_t, Form> FormsFor(const Survey& chunk, const Transcoder<Type>& sample) {
+  std::multimap<uint64_t, Form> forms;
+  const auto offer = [&](const Form& form, const Survey& estimate) {
+    if (chunk.IsBeatenBy(estimate)) forms.emplace(estimate.picos(), form);
   };
-  if (!chunk.IsAllDictionary() && sample.SampleRepeats())
-    forms.push_back(estimate({.is_dictionary = true, .is_compressed = chunk.IsPacked()}));
-  if (chunk.is_integer) {
-    const Estimated bare = estimate({});
-    const Estimated packed = chunk.IsPacked() ? estimate({.is_compressed = true}) : bare;
-    forms.push_back(packed.bytes <= bare.bytes / 4 * 3 ? packed : bare);
+  const auto estimate = [&](const Form& form) { return sample.Estimate(form, chunk.cells); };
+  if (!chunk.IsAllDictionary() && sample.SampleRepeats()) {
+    const Form dictionary{Encoding::RLE_DICTIONARY, chunk.IsPacked()};
+    offer(dictionary, estimate(dictionary));
   }
-  std::erase_if(forms, [&](const Estimated& each) { return each.bytes > chunk.bytes_to_beat(); });
-  std::ranges::stable_sort(forms, {}, &Estimated::bytes);
+  if (chunk.is_float()) offer(kSplit, estimate(kSplit));
+  if (chunk.is_integer()) {
+    const Survey bare = estimate(kBareDifferences);
+    const Survey packed = chunk.IsPacked() ? estimate(kPackedDifferences) : bare;
+    const bool packs = packed.bytes <= bare.bytes / 4 * 3;
+    offer(packs ? kPackedDifferences : kBareDifferences, packs ? packed : bare);
+  }
   return forms;
 }
 
@@ -176,10 +225,13 @@ template <typename Type>
 std::optional<EncodedChunk> ShrinkAs(const Input& input, int row_group, int leaf,
                                      const Survey& chunk) {
   std::optional<Transcoder<Type>> transcoder(std::in_place, input, row_group, leaf);
-  for (const Estimated& each : FormsFor(chunk, *transcoder)) {
+  for (const auto& [picos, form] : FormsFor(chunk, *transcoder)) {
     if (!transcoder) transcoder.emplace(input, row_group, leaf);
-    if (auto encoded = std::move(*transcoder).Encode(each.form, chunk)) return encoded;
+    auto encoded = std::move(*transcoder).Encode(form, chunk.cells, chunk.bytes);
     transcoder.reset();
+    if (!encoded) continue;
+    const Survey after = Transcoder<Type>::SurveyOf(*encoded, form, chunk.cells);
+    if (chunk.IsBeatenBy(after) && after.HasRepeats() && after.IsSettled()) return encoded;
   }
   return std::nullopt;
 }
@@ -191,12 +243,15 @@ std::optional<EncodedChunk> Shrink(const Input& input, int row_group, int leaf,
   if (bytes.size < kShrinkBytesMin || bytes.size > kShrinkBytesMax) return std::nullopt;
   const parquet::Type::type type = input.leaf(leaf).physical_type();
   const auto stated = input.metadata().RowGroup(row_group)->ColumnChunk(leaf);
-  const Survey chunk{TotalsOf(bytes), bytes.size, stated->num_values(),
-                     type == parquet::Type::INT32 || type == parquet::Type::INT64};
-  if (chunk.IsSettled() || chunk.bytes_to_beat() == 0) return std::nullopt;
-  // A sample costs a whole page of zstd. What that could not pack is noise, and what it has packed
-  // into four bytes a cell seldom halves again.
-  if (stated->compression() == arrow::Compression::ZSTD && chunk.pages.dictionary_entries == 0 &&
+  const Survey chunk{TotalsOf(bytes), bytes.size, stated->num_values(), stated->compression(),
+                     type};
+  if (chunk.IsSettled() || chunk.bytes / 2 <= static_cast<uint64_t>(chunk.cells)) {
+    return std::nullopt;
+  }
+  // A sample costs a whole page of zstd. Text that it could not pack is noise, and what it has
+  // packed into four bytes a cell seldom halves again.
+  if (chunk.codec == arrow::Compression::ZSTD && chunk.pages.dictionary_entries == 0 &&
+      !chunk.is_integer() && !chunk.is_float() &&
       (!chunk.IsPacked() || chunk.bytes / 4 < static_cast<uint64_t>(chunk.cells))) {
     return std::nullopt;
   }
@@ -207,6 +262,25 @@ std::optional<EncodedChunk> Shrink(const Input& input, int row_group, int leaf,
       return ShrinkAs<Type>(input, row_group, leaf, chunk);
     }
   });
+}
+
+bool IsSplit(const parquet::ColumnChunkMetaData& chunk) {
+  return (chunk.type() == parquet::Type::FLOAT || chunk.type() == parquet::Type::DOUBLE) &&
+         chunk.compression() == kSplit.codec() &&
+         std::cmp_less_equal(chunk.total_compressed_size(), kShrinkBytesMax) &&
+         std::ranges::count(chunk.encodings(), kSplit.encoding) > 0;
+}
+
+std::optional<EncodedChunk> Unsplit(const Input& input, int row_group, int leaf,
+                                    const format::ByteSource& /*bytes*/) {
+  const auto stated = input.metadata().RowGroup(row_group)->ColumnChunk(leaf);
+  if (!IsSplit(*stated)) return std::nullopt;
+  const auto encode = [&]<typename Type>(Type) {
+    return Transcoder<Type>(input, row_group, leaf)
+        .Encode(kUnsplit, stated->num_values(), UINT64_MAX);
+  };
+  return stated->type() == parquet::Type::FLOAT ? encode(parquet::FloatType())
+                                                : encode(parquet::DoubleType());
 }
 
 }  // namespace lacuna::mend

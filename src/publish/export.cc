@@ -43,6 +43,7 @@ constexpr std::string_view kWarningFile = "0-unfinished-export.parquet";
 // A new volume has it.
 constexpr std::string_view kFileSystemsFolder = "lost+found";
 constexpr std::string_view kEmptyFile = "empty.parquet";
+constexpr uint64_t kCopyPieceBytes = uint64_t{1} << 20U;
 
 // Polars takes a date64 for a time, and the milliseconds that stand for seconds for seconds. It
 // fails on a list view, and on a zone that is no whole number of hours.
@@ -261,7 +262,7 @@ class Exporter {
     LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers({&file, 1}));
     const format::Footer& footer = *footers.front();
     const Path path = folder_ / name;
-    LACUNA_ASSIGN(const auto copy, Create(path));
+    LACUNA_ASSIGN(std::unique_ptr<File> copy, Create(path));
     LACUNA_TRY(Download(table_, footers.front(), *copy));
     const Provenance provenance = ancestry.Of(file, footer);
     if (!as_it_is) {
@@ -271,14 +272,39 @@ class Exporter {
       LACUNA_TRY(rewrite_(&input, columns, path, EncodeProvenance(provenance)));
       return metadata_.Carry(&footer, columns, path);
     }
-    if (!TellsAll(provenance, name, footer)) {
+    LACUNA_ASSIGN(const format::FooterPtr own, Unsplit(footers.front(), path, copy));
+    if (!TellsAll(provenance, name, *own)) {
       LACUNA_ASSIGN(
           const std::string tail,
-          mend::WithEntries(footer, {{format::kProvenanceKey, EncodeProvenance(provenance)}}));
-      LACUNA_TRY(copy->Resize(footer.footer_offset()));
-      LACUNA_TRY(copy->Write(footer.footer_offset(), tail));
+          mend::WithEntries(*own, {{format::kProvenanceKey, EncodeProvenance(provenance)}}));
+      LACUNA_TRY(copy->Resize(own->footer_offset()));
+      LACUNA_TRY(copy->Write(own->footer_offset(), tail));
     }
     return copy->Sync();
+  }
+
+  // Replaces `copy`, which is at `path`, if it has split floats. Returns the footer that it then
+  // has.
+  static Result<format::FooterPtr> Unsplit(const format::FooterPtr& footer, const Path& path,
+                                           std::unique_ptr<File>& copy) {
+    const auto replace = [&]() -> Result<std::unique_ptr<File>> {
+      LACUNA_TRY(PosixFileSystem().Remove(path));
+      return Create(path);
+    };
+    LACUNA_ASSIGN(const format::ByteSource stored, format::ByteSource::Of(*copy));
+    LACUNA_ASSIGN(const auto plain, mend::WithoutSplits(stored, *footer, replace));
+    if (!plain) return footer;
+    LACUNA_ASSIGN(std::unique_ptr<File> file, replace());
+    const uint64_t end = plain->footer->footer_offset();
+    std::string piece;
+    for (uint64_t offset = 0; offset < end; offset += piece.size()) {
+      piece.resize(std::min(end - offset, kCopyPieceBytes));
+      LACUNA_TRY(plain->bytes.read(offset, piece));
+      LACUNA_TRY(file->Write(offset, piece));
+    }
+    LACUNA_TRY(file->Write(end, plain->footer->bytes()));
+    copy = std::move(file);
+    return plain->footer;
   }
 
   // These are the user's own files, so their modes follow the umask.
