@@ -227,7 +227,7 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
       pages(presence, clock, options.cache_bytes / kPageCacheShare),
       recorder(disk, presence, files, pages, clock, options.io_threads_max),
       evictor(presence, pins, files, recorder, clock),
-      survey(presence, files, recorder, options.survey_wait),
+      survey({presence, files, pages, recorder}, options.survey_wait),
       budget(folder.budget_bytes,
              options.budget_bytes ? Budget::Kind::kGiven : Budget::Kind::kDefault, disk, presence,
              pins, derived, files, pages, recorder, evictor, survey, clock),
@@ -284,6 +284,7 @@ bool Mirror::NeedsWholeFooter(const std::string& table, const Digest& id) {
 
 Status Mirror::PutRoot(const format::Root& root) {
   if (parts_->pages.Put(root)) parts_->janitor.NoteNewVersion(root.table);
+  parts_->survey.NoteNews(root.table);
   return AfterPuttingPages(*parts_);
 }
 
@@ -294,6 +295,7 @@ Status Mirror::PutPages(const std::string& table, std::span<const format::PagePt
 
 Status Mirror::PutFooters(const std::string& table, std::span<const format::FooterPtr> footers) {
   Status status = parts_->recorder.Healing([&] { return StoreFooters(*parts_, table, footers); });
+  parts_->survey.NoteNews(table);
   parts_->recorder.TrimCache();
   return status;
 }

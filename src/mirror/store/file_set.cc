@@ -39,7 +39,7 @@ SparseFilePtr FileSet::Peek(const FileName& name) {
     if ((*place)->name().table != name.table) continue;
     files_.splice(files_.end(), files_, place);
     recent = true;
-    return *place;
+    return HandOutLocked(*place);
   }
   return nullptr;
 }
@@ -49,7 +49,7 @@ std::vector<SparseFilePtr> FileSet::PeekAll(std::span<const Digest> ids) {
   std::vector<SparseFilePtr> found;
   for (const Digest& id : ids) {
     for (auto [entry, end] = by_id_.equal_range(id); entry != end; ++entry) {
-      found.push_back(*entry->second.place);
+      found.push_back(HandOutLocked(*entry->second.place));
     }
   }
   return found;
@@ -61,7 +61,12 @@ SparseFilePtr FileSet::Insert(SparseFilePtr file) {
   const MutexLock lock(mutex_);
   unplaced_.erase(file->name());
   by_id_.emplace(file->name().id, Entry{files_.insert(files_.end(), file)});
-  return file;
+  return HandOutLocked(files_.back());
+}
+
+SparseFilePtr FileSet::HandOutLocked(const SparseFilePtr& listed) {
+  handed_out_.insert(&listed);
+  return listed;
 }
 
 void FileSet::Remember(const format::FooterPtr& whole) {
@@ -224,7 +229,19 @@ Status FileSet::RemoveIfStray(const std::string& entry) {
 
 std::vector<SparseFilePtr> FileSet::Loaded() {
   const MutexLock lock(mutex_);
+  for (const SparseFilePtr& file : files_) handed_out_.insert(&file);
   return {files_.begin(), files_.end()};
+}
+
+std::vector<SparseFilePtr> FileSet::Active() {
+  const MutexLock lock(mutex_);
+  std::erase_if(handed_out_, [](const SparseFilePtr* file) {
+    return file->use_count() == 1 && (*file)->chores() == SparseFile::Chores();
+  });
+  std::vector<SparseFilePtr> active;
+  active.reserve(handed_out_.size());
+  for (const SparseFilePtr* file : handed_out_) active.push_back(*file);
+  return active;
 }
 
 std::vector<SparseFilePtr> FileSet::Surplus() {
@@ -241,7 +258,7 @@ std::vector<SparseFilePtr> FileSet::Surplus() {
     if (unused_bytes <= cache_bytes_ / 4 * 3) {
       kept_bytes = unused_bytes;
     } else {
-      surplus.push_back(file);
+      surplus.push_back(HandOutLocked(file));
     }
   }
   if (unused_bytes - kept_bytes <= cache_bytes_ / 4) surplus.clear();
@@ -254,7 +271,7 @@ std::vector<SparseFilePtr> FileSet::Unused(const std::string& table) {
   std::vector<SparseFilePtr> unused;
   for (auto& [place, recent] : std::views::values(by_id_)) {
     if ((*place)->name().table != table || place->use_count() > 1) continue;
-    if (!std::exchange(recent, false)) unused.push_back(*place);
+    if (!std::exchange(recent, false)) unused.push_back(HandOutLocked(*place));
   }
   return unused;
 }
@@ -276,6 +293,7 @@ void FileSet::Unload(std::vector<SparseFilePtr> files) {
       evicted_heat_.Put(file->name(), heat, kEvictedFileBytes + heat.size());
     }
     whole_footers_.Erase(file->name().id);
+    handed_out_.erase(&*entry->second.place);
     files_.erase(entry->second.place);
     by_id_.erase(entry);
   }

@@ -48,6 +48,8 @@ class FileSet {
   Status RemoveIfStray(const std::string& entry);
 
   std::vector<SparseFilePtr> Loaded();
+  // Those that are in use or have chores. It takes no time for those that have long been idle.
+  std::vector<SparseFilePtr> Active();
   // If the cache is over its bound, the unused files that should leave it. Looking takes time in
   // proportion to the files in use, so after a look it waits for growth, or for NoteRelease.
   std::vector<SparseFilePtr> Surplus();
@@ -77,6 +79,7 @@ class FileSet {
                                    Unplaced unplaced);
   Result<SparseFilePtr> MakeLocked(const FileName& name, const format::FooterPtr& footer);
   Status RemoveDamaged(const FileRow& row, const Error& cause);
+  SparseFilePtr HandOutLocked(const SparseFilePtr& listed) LACUNA_REQUIRES(mutex_);
   SparseFilePtr Insert(SparseFilePtr file);
 
   Disk& disk_;
@@ -89,6 +92,8 @@ class FileSet {
   Mutex mutex_;
   std::list<SparseFilePtr> files_ LACUNA_GUARDED_BY(mutex_);  // least recently used first
   std::unordered_multimap<Digest, Entry> by_id_ LACUNA_GUARDED_BY(mutex_);
+  // Only a file that has been handed out can gain a chore. These point into files_.
+  std::set<const SparseFilePtr*> handed_out_ LACUNA_GUARDED_BY(mutex_);
   std::set<FileName> unplaced_ LACUNA_GUARDED_BY(mutex_);
   std::atomic<uint64_t> next_look_bytes_ = 0;
   // Those last fetched or read, for peers, the follower and the next column that a query asks for.

@@ -28,7 +28,8 @@ Result<PageStore::Entry> PageStore::Get(const FileName& name, const Parser& pars
   {
     const MutexLock lock(mutex_);
     if (Entry* cached = cache_.Find(name)) {
-      cached->used = cached->recent = true;
+      cached->recent = true;
+      used_.insert(name);
       return *cached;
     }
     if (const auto pending = pending_.find(name); pending != pending_.end()) {
@@ -42,8 +43,8 @@ Result<PageStore::Entry> PageStore::Get(const FileName& name, const Parser& pars
   // A damaged row stays until the page is fetched again, which replaces it.
   Result<Entry> entry = parse(std::move(*bytes));
   if (!entry.ok()) return Entry();
-  entry->used = true;
   const MutexLock lock(mutex_);
+  used_.insert(name);
   CacheLocked(*entry);
   return entry;
 }
@@ -118,9 +119,8 @@ void PageStore::Stage(Update& update, bool with_use) {
   const MutexLock lock(mutex_);
   for (const auto& [name, row] : pending_) update.pages.push_back(row);
   if (!with_use) return;
-  for (Entry& entry : cache_.values()) {
-    if (std::exchange(entry.used, false)) update.pages.push_back({entry.name, 0, Now(), {}});
-  }
+  for (const FileName& name : std::exchange(used_, {}))
+    update.pages.push_back({name, 0, Now(), {}});
 }
 
 void PageStore::Committed(const Update& update) {

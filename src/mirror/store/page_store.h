@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -38,7 +39,7 @@ class PageStore {
 
   bool AnyPending(std::span<const Digest> ids) const;
   uint64_t pending_bytes() const;
-  // Adds what is pending to `update`, and with `with_use`, when each cached page was last used.
+  // Adds what is pending to `update`, and with `with_use`, which pages have been used since.
   void Stage(Update& update, bool with_use);
   void Committed(const Update& update);
   // Call it after removing pages from the database, so that none seems held because it is cached.
@@ -52,7 +53,6 @@ class PageStore {
     RootPtr root;
     format::PagePtr page;
     uint64_t memory_bytes = 0;
-    bool used = false;   // since its use was last saved
     bool recent = true;  // used since the last ForgetUnused
   };
 
@@ -70,6 +70,7 @@ class PageStore {
   mutable Mutex mutex_;
   std::map<FileName, PageRow> pending_ LACUNA_GUARDED_BY(mutex_);
   uint64_t pending_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::set<FileName> used_ LACUNA_GUARDED_BY(mutex_);  // since their use was last saved
   LruMap<FileName, Entry> cache_ LACUNA_GUARDED_BY(mutex_);
 };
 

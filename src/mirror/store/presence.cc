@@ -128,6 +128,11 @@ Result<std::unique_ptr<Presence>> Presence::Open(FileSystem& file_system, Path p
 }
 
 Status Presence::ConnectLocked() {
+  has_census_ = false;
+  {
+    const MutexLock lock(totals_mutex_);
+    tables_.reset();
+  }
   LACUNA_ASSIGN(database_, Database::Open(file_system_, path_, kPresenceFormatVersion,
                                           kPresenceSchema, Database::Readers::kAllowed));
   LACUNA_ASSIGN(reader_, Database::OpenReader(file_system_, path_));
@@ -201,6 +206,7 @@ Status Presence::Transact(const Body& body, Effect effect) {
 }
 
 Status Presence::Measure(Database& database) {
+  LACUNA_TRY(CopyRecounted(database));
   Totals totals;
   LACUNA_TRY(database.Query(
       "SELECT files, held_chunks, held_bytes, footer_bytes, allocated_bytes, page_bytes, clock, "
@@ -279,10 +285,13 @@ Result<std::vector<FileRow>> Presence::ListFiles(const std::string& table, int64
   static const std::string kSql = std::format(
       "SELECT {} FROM files WHERE key > ?2 AND (length(?1) = 0 OR table_name = ?1) ORDER BY key",
       kFileColumns);
+  static const std::string kWholeTableSql = std::format(
+      "SELECT {} FROM files WHERE table_name = ?1 AND +key > ?2 ORDER BY +key", kFileColumns);
+  const std::string& sql = after_key == 0 && !table.empty() ? kWholeTableSql : kSql;
   std::vector<FileRow> files;
   const auto on_row = [&](const SqlRow& row) { files.push_back(ToFileRow(row)); };
   LACUNA_TRY(
-      Use([&](Database& database) { return database.Query(kSql, on_row, table, after_key); }));
+      Use([&](Database& database) { return database.Query(sql, on_row, table, after_key); }));
   return files;
 }
 
@@ -297,20 +306,6 @@ Result<std::vector<FileRow>> Presence::ListMaps(const std::string& table) {
   };
   LACUNA_TRY(Read([&](Database& database) { return database.Query(kSql, on_row, table); }));
   return files;
-}
-
-Result<std::vector<TableUsage>> Presence::ListTables() {
-  std::vector<TableUsage> tables;
-  LACUNA_TRY(Read([&](Database& database) {
-    return database.Query(
-        "SELECT table_name, sum(held_chunks), sum(held_bytes), count(*), sum(footer_size) "
-        "FROM files GROUP BY table_name",
-        [&](const SqlRow& row) {
-          tables.push_back(
-              {std::string(row.Bytes(0)), {row.Uint(1), row.Uint(2)}, row.Uint(3), row.Uint(4)});
-        });
-  }));
-  return tables;
 }
 
 Result<std::vector<std::string>> Presence::ListTableNames() {
@@ -360,24 +355,49 @@ Status Presence::ForgetNumbers(const std::string& table) {
   });
 }
 
-Status Presence::TrimPages(const std::string& table, uint64_t keep_bytes,
-                           const std::function<bool(const Digest&)>& is_pinned) {
-  const auto trim = [&](Database& database) -> Status {
-    LACUNA_ASSIGN(uint64_t bytes, QueryNumber(database, "SELECT page_bytes FROM totals"));
+Status Presence::RemoveUnpinnedPages(const std::string& table, const PinTest& is_pinned) {
+  const auto remove = [&](Database& database) -> Status {
     std::vector<int64_t> doomed;
     LACUNA_TRY(database.Query(
-        "SELECT rowid, length(bytes), id FROM pages WHERE (length(?1) = 0 OR table_name = ?1) "
-        "AND table_name != CAST('@pins' AS BLOB) ORDER BY used",
+        "SELECT rowid, id FROM pages WHERE (length(?1) = 0 OR table_name = ?1) "
+        "AND table_name != CAST('@pins' AS BLOB)",
         [&](const SqlRow& row) {
-          if (bytes <= keep_bytes || is_pinned(row.Hash(2))) return;
-          doomed.push_back(row.Int(0));
-          bytes -= std::min(bytes, row.Uint(1));
+          if (!is_pinned(row.Hash(1))) doomed.push_back(row.Int(0));
         },
         table));
     for (const int64_t rowid : doomed) LACUNA_TRY(RemovePage(database, rowid));
     return {};
   };
-  return Transact(trim, Effect::kRemoves);
+  return Transact(remove, Effect::kRemoves);
+}
+
+Result<bool> Presence::TrimPages(uint64_t keep_bytes, const PinTest& is_pinned) {
+  constexpr size_t kPagesPerStep = 4096;
+  size_t looked_at = 0;
+  const auto trim = [&](Database& database) -> Status {
+    LACUNA_ASSIGN(uint64_t bytes, QueryNumber(database, "SELECT page_bytes FROM totals"));
+    const int64_t after = last_trimmed_page_;
+    std::vector<int64_t> doomed;
+    LACUNA_TRY(database.Query(
+        "SELECT * FROM (SELECT rowid, length(bytes), id, used FROM pages WHERE rowid > ? "
+        "AND table_name != CAST('@pins' AS BLOB) ORDER BY rowid LIMIT ?) ORDER BY used",
+        [&](const SqlRow& row) {
+          ++looked_at;
+          last_trimmed_page_ = std::max(last_trimmed_page_, row.Int(0));
+          if (bytes <= keep_bytes || is_pinned(row.Hash(2))) return;
+          doomed.push_back(row.Int(0));
+          bytes -= std::min(bytes, row.Uint(1));
+        },
+        after, kPagesPerStep));
+    if (looked_at < kPagesPerStep) last_trimmed_page_ = 0;
+    // Other steps may find colder pages than the warmer half of these.
+    if (after > 0 || looked_at == kPagesPerStep)
+      doomed.resize(std::min(doomed.size(), looked_at / 2));
+    for (const int64_t rowid : doomed) LACUNA_TRY(RemovePage(database, rowid));
+    return {};
+  };
+  LACUNA_TRY(Transact(trim, Effect::kRemoves));
+  return looked_at < kPagesPerStep;
 }
 
 Result<uint64_t> Presence::RemoveDamagedPages() {

@@ -59,6 +59,16 @@ struct FileRow {
   std::vector<uint32_t> HeldChunks(uint32_t chunk_count) const;
 };
 
+// A file in the order of eviction. The default comes before all.
+struct ColdFile {
+  Rank coldest = INT64_MIN;
+  int64_t key = INT64_MIN;
+  FileName name;
+  uint64_t footer_size = 0;
+
+  auto operator<=>(const ColdFile&) const = default;
+};
+
 // Where a chunk is likely held. Only the file's footer and map can confirm it.
 struct Place {
   FileName file;
@@ -124,7 +134,13 @@ class Presence {
   Result<std::vector<FileRow>> ListFiles(const std::string& table = {}, int64_t after_key = 0);
   // The rows of the table that have a chunk held, without `heat` and `excerpt`, in order of key.
   Result<std::vector<FileRow>> ListMaps(const std::string& table);
-  Result<std::vector<TableUsage>> ListTables();
+  // Reads every file's row, unless it has already. The next three then cost only what they return.
+  Status TakeCensus();
+  Result<std::vector<ColdFile>> ListColdest(const ColdFile& after, size_t count_max);
+  // In order of name.
+  Result<std::vector<TableUsage>> ListTables(const std::string& after = {},
+                                             size_t count_max = INT64_MAX);
+  bool MayHaveFilesOf(const std::string& table) const;
   // The tables that have a file or a root.
   Result<std::vector<std::string>> ListTableNames();
 
@@ -142,9 +158,12 @@ class Presence {
   Result<std::optional<std::string>> FindPage(const FileName& name);
   Result<std::optional<Digest>> FindRoot(const std::string& table, uint64_t number);
   Status ForgetNumbers(const std::string& table);
-  // Removes unpinned pages, least recently used first. An empty table means all.
-  Status TrimPages(const std::string& table, uint64_t keep_bytes,
-                   const std::function<bool(const Digest&)>& is_pinned);
+  using PinTest = std::function<bool(const Digest&)>;
+  // An empty table means all.
+  Status RemoveUnpinnedPages(const std::string& table, const PinTest& is_pinned);
+  // One step towards `keep_bytes`, of bounded cost. It looks at the next few thousand pages, and
+  // removes those that were used least recently. Returns whether it looked as far as the last.
+  Result<bool> TrimPages(uint64_t keep_bytes, const PinTest& is_pinned);
   // Returns how many it removed.
   Result<uint64_t> RemoveDamagedPages();
 
@@ -176,6 +195,7 @@ class Presence {
   Status LogPlaces(Database& database, std::span<const PlaceChange> changes);
   Status LoadPlaceLog(Database& database);
   Status IndexSomePlaces();
+  Status CopyRecounted(Database& database);
   Status Measure(Database& database);
   uint64_t LogBytes() const;
   Status EmptyLog(Database& database);
@@ -187,6 +207,7 @@ class Presence {
   Mutex reader_mutex_;  // Taken after mutex_.
   std::unique_ptr<Database> reader_ LACUNA_GUARDED_BY(reader_mutex_);
   uint64_t log_bytes_max_ = uint64_t{4} << 20U;
+  int64_t last_trimmed_page_ = 0;  // Used only under mutex_.
   std::atomic<bool> damaged_ = false;
   // The last process may have been killed between writing a commit and syncing it.
   std::atomic<bool> in_doubt_ = true;
@@ -200,6 +221,8 @@ class Presence {
   std::atomic<uint64_t> rebuilds_ = 0;
   mutable Mutex totals_mutex_;
   Totals totals_ LACUNA_GUARDED_BY(totals_mutex_);
+  bool has_census_ = false;  // Used only under mutex_.
+  std::optional<std::map<std::string, TableUsage>> tables_ LACUNA_GUARDED_BY(totals_mutex_);
 };
 
 }  // namespace lacuna::mirror

@@ -15,7 +15,7 @@ TEST(PresenceTest, ShrinkCopiesADatabaseOnlyIfItsRowsFitIn64MiB) {
   const Path path = scratch.path() / "presence.db";
   const auto presence = Presence::Open(PosixFileSystem(), path).value();
   const auto shrunk_to = [&](uint64_t keep_bytes) {
-    EXPECT_OK(presence->TrimPages({}, keep_bytes, [](const Digest&) { return false; }));
+    EXPECT_OK(presence->TrimPages(keep_bytes, [](const Digest&) { return false; }));
     EXPECT_OK(presence->Shrink());
     return PosixFileSystem().Stat(path)->size;
   };

@@ -166,6 +166,8 @@ class SparseFile {
     bool punch = false;
     // Since when it has had unheld bytes. Those that no retry can use date from the epoch.
     std::optional<Deadline> leftovers_since;
+
+    bool operator==(const Chores&) const = default;
   };
   Chores chores() const;
 
@@ -180,7 +182,8 @@ class SparseFile {
     kEntering,  // in a transaction that sets its bit
     kHeld,
     kLeaving,  // in a transaction that evicts it
-    // In a transaction that releases it. Queries need not wait for that, which ignores their claims.
+    // In a transaction that releases it. Queries need not wait for that, which ignores their
+    // claims.
     kMoving,
   };
   static bool IsHeld(State state) { return state == State::kHeld || state == State::kMoving; }

@@ -17,6 +17,9 @@ constexpr uint64_t kDiskMarginShare = 50;
 constexpr uint64_t kDiskMarginBytesMax = uint64_t{1} << 30U;
 // An eviction frees this share of the budget more than it must, so that few fills wait for one.
 constexpr uint64_t kSlackShare = 64;
+// But no more than so many average chunks or files, or a fill would wait longer in a larger mirror.
+constexpr uint64_t kSlackChunksMax = 1024;
+constexpr uint64_t kSlackFilesMax = 32;
 // The room that is kept ready is at most this share of the budget.
 constexpr uint64_t kReadyShareMax = 3;
 // A scan that is larger than the budget has room made for this many of its fills at once.
@@ -79,28 +82,37 @@ void Budget::GrowDefault() {
   if (half > bytes_) bytes_ = half;
 }
 
+uint64_t Budget::SlackBytes() const {
+  const Totals totals = presence_.totals();
+  return bytes_ / std::max({kSlackShare, totals.held.chunks / kSlackChunksMax,
+                            totals.files / kSlackFilesMax});
+}
+
 Budget::Turn Budget::TakeTurn(uint64_t bytes, Dead dead) {
   const auto over = [&] { return ExcessBytes() + static_cast<int64_t>(bytes) > 0; };
   if (is_default_ && over()) GrowDefault();
-  if (dead == Dead::kFindFirst && over()) survey_.Run();
+  if (dead == Dead::kFindFirst && over()) survey_.Run(Survey::Reach::kNews);
   if (dead == Dead::kFindBriefly && over()) survey_.RunBriefly();
   return Turn(turn_mutex_);
 }
 
-Status Budget::TrimPages(const std::string& table, uint64_t keep_bytes) {
-  LACUNA_TRY(
-      presence_.TrimPages(table, keep_bytes, [&](const Digest& id) { return pins_.Keeps(id); }));
-  pages_.DropCache();
+Status Budget::TrimPages() {
+  const auto page_bytes = [&] { return presence_.totals().page_bytes; };
+  const auto is_pinned = [&](const Digest& id) { return pins_.Keeps(id); };
+  for (uint64_t after_last_round = 0; page_bytes() > bytes_ / kPageShare;) {
+    LACUNA_TRY(recorder_.Save({}, Recorder::Heat::kSave));
+    LACUNA_ASSIGN(const bool round_ended, presence_.TrimPages(bytes_ / kPageShare / 2, is_pinned));
+    pages_.DropCache();
+    // Pins may keep more than the share.
+    if (round_ended && after_last_round > 0 && page_bytes() >= after_last_round) break;
+    if (round_ended) after_last_round = page_bytes();
+  }
   return {};
 }
 
 Status Budget::FreeUnheld() {
-  LACUNA_TRY(recorder_.Reclaim(files_.Loaded()));
-  if (presence_.totals().page_bytes > bytes_ / kPageShare) {
-    LACUNA_TRY(recorder_.Save({}, Recorder::Heat::kSave));
-    LACUNA_TRY(TrimPages({}, bytes_ / kPageShare / 2));
-  }
-  return {};
+  LACUNA_TRY(recorder_.Reclaim(files_.Active()));
+  return TrimPages();
 }
 
 Status Budget::MakeRoom(const Turn& turn, std::string_view purpose, const Evictor::Scope& scope) {
@@ -122,7 +134,7 @@ Status Budget::EvictExcess(std::string_view purpose, const Evictor::Scope& scope
   // Neighbours share blocks, so an eviction may free less than it planned to.
   for (int64_t excess = ExcessBytes(); excess > 0; excess = ExcessBytes()) {
     const auto needed = static_cast<uint64_t>(excess);
-    LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(needed + (bytes_ / kSlackShare), scope));
+    LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(needed + SlackBytes(), scope));
     if (plan.bytes < needed) {
       // What was derived, or the log of a large transaction, may be all that is in the way.
       LACUNA_TRY(derived_.Remove());
@@ -161,15 +173,15 @@ Error Budget::OverBudget(std::string_view purpose, uint64_t short_bytes) const {
 Result<EvictReport> Budget::Evict(const EvictRequest& request) {
   const bool everything = !request.dead_only && request.keep_bytes == 0 && !request.files;
   if (!everything && !request.files) {
-    LACUNA_TRY(recorder_.Save(files_.Loaded(), Recorder::Heat::kSkip));
-    survey_.Run();
+    LACUNA_TRY(recorder_.Save(files_.Active(), Recorder::Heat::kSkip));
+    survey_.Run(Survey::Reach::kAll);
   }
   const Turn turn(turn_mutex_);
   been_full_ = false;
   const uint64_t used_before = used_bytes();
   const bool outright = !request.dead_only && request.keep_bytes == 0;
   if (outright && !request.keep_derived) LACUNA_TRY(derived_.Erase());
-  LACUNA_TRY(recorder_.Reclaim(files_.Loaded()));
+  LACUNA_TRY(recorder_.Reclaim(files_.Active()));
   Evictor::Scope scope{.table = request.table};
   if (request.dead_only) scope.rank_below = 0;
   if (request.files) scope.files = &*request.files;
@@ -181,9 +193,12 @@ Result<EvictReport> Budget::Evict(const EvictRequest& request) {
     const uint64_t done_now = report.evicted.chunks + report.files_removed;
     if (std::exchange(done, done_now) == done_now || request.keep_bytes == 0) break;
   }
-  LACUNA_TRY(recorder_.Save(files_.Loaded(), Recorder::Heat::kSkip));
-  if (everything && (request.spared == nullptr || request.spared->empty()))
-    LACUNA_TRY(TrimPages(request.table, 0));
+  LACUNA_TRY(recorder_.Save(files_.Active(), Recorder::Heat::kSkip));
+  if (everything && (request.spared == nullptr || request.spared->empty())) {
+    const auto is_pinned = [&](const Digest& id) { return pins_.Keeps(id); };
+    LACUNA_TRY(presence_.RemoveUnpinnedPages(request.table, is_pinned));
+    pages_.DropCache();
+  }
   LACUNA_TRY(presence_.Shrink());
   report.freed_bytes = used_before - std::min(used_before, used_bytes());
   return report;
@@ -215,7 +230,7 @@ Status Budget::KeepRoomReady() {
     return {};
   }
   LACUNA_TRY(EvictAhead(ready, Dead::kFindFirst, [&] { return Spare(ready); }));
-  LACUNA_TRY(recorder_.Save(files_.Loaded(), Recorder::Heat::kSkip));
+  LACUNA_TRY(recorder_.Save(files_.Active(), Recorder::Heat::kSkip));
   readied_at_bytes_ = used_bytes();
   return {};
 }
@@ -233,12 +248,12 @@ Status Budget::EvictAhead(int64_t ready_bytes, Dead dead,
     const Turn turn = TakeTurn(ready_bytes, dead);
     const int64_t short_bytes = ready_bytes + ExcessBytes();
     if (short_bytes <= 0) return {};
-    LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(short_bytes + (bytes_ / kSlackShare), scope()));
+    LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(short_bytes + SlackBytes(), scope()));
     EvictReport report;
     LACUNA_TRY(evictor_.Apply(std::move(plan), report, Evictor::Punch::kLater));
   }
   // The slow part, for which no fill has to wait.
-  return recorder_.Reclaim(files_.Loaded(), Deadline());
+  return recorder_.Reclaim(files_.Active(), Deadline());
 }
 
 }  // namespace lacuna::mirror

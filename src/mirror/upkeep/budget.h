@@ -69,11 +69,12 @@ class Budget {
   Status FreeUnheld();
   int64_t ExcessBytes() const { return static_cast<int64_t>(used_bytes() - bytes_); }
   void GrowDefault();
+  uint64_t SlackBytes() const;
   Evictor::Scope Spare(uint64_t fill_bytes) const;
   // `scope` is called in a turn.
   Status EvictAhead(int64_t ready_bytes, Dead dead, const std::function<Evictor::Scope()>& scope);
   Status EvictExcess(std::string_view purpose, const Evictor::Scope& scope);
-  Status TrimPages(const std::string& table, uint64_t keep_bytes);
+  Status TrimPages();
   Error OverBudget(std::string_view purpose, uint64_t short_bytes) const;
 
   const bool is_default_;

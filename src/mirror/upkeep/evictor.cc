@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <unordered_set>
 #include <utility>
 
 #include "mirror/carry.h"
@@ -23,6 +24,64 @@ void Offer(const EvictionPlan::Victim& victim, uint64_t bytes, EvictionPlan& pla
     plan.victims.pop_back();
   }
 }
+
+// The files of a scope, the coldest first, read a few at a time.
+class ColdFiles {
+ public:
+  ColdFiles(Presence& presence, const Evictor::Scope& scope) : presence_(presence), scope_(scope) {}
+
+  // Null at the end. Valid until the next call.
+  Result<const ColdFile*> Next() {
+    while (next_ < batch_.size() || !ended_) {
+      if (next_ == batch_.size()) {
+        LACUNA_TRY(scope_.table.empty() ? ReadOn() : ReadTable());
+        continue;
+      }
+      const ColdFile& file = batch_[next_++];
+      if (scope_.files != nullptr && !scope_.files->contains(file.name.id)) continue;
+      // A file whose heat is saved meanwhile comes again.
+      if (given_.insert(file.key).second) return &file;
+    }
+    return nullptr;
+  }
+
+ private:
+  Status ReadOn() {
+    constexpr size_t kBatchFiles = 64;
+    LACUNA_ASSIGN(batch_,
+                  presence_.ListColdest(batch_.empty() ? ColdFile() : batch_.back(), kBatchFiles));
+    next_ = 0;
+    ended_ = batch_.size() < kBatchFiles;
+    return {};
+  }
+
+  Status ReadTable() {
+    std::vector<FileRow> rows;
+    if (scope_.files == nullptr) {
+      LACUNA_ASSIGN(rows, presence_.ListFiles(scope_.table));
+    } else {
+      for (const Digest& id : *scope_.files) {
+        LACUNA_ASSIGN(std::optional<FileRow> row, presence_.FindFile({scope_.table, id}));
+        if (row) Add(*row);
+      }
+    }
+    for (const FileRow& row : rows) Add(row);
+    std::ranges::sort(batch_);
+    ended_ = true;
+    return {};
+  }
+
+  void Add(const FileRow& row) {
+    batch_.push_back({row.coldest, row.key, row.name, row.footer_size});
+  }
+
+  Presence& presence_;
+  const Evictor::Scope& scope_;
+  std::vector<ColdFile> batch_;
+  size_t next_ = 0;
+  bool ended_ = false;
+  std::unordered_set<int64_t> given_;
+};
 
 }  // namespace
 
@@ -79,17 +138,17 @@ std::vector<HeldSlot> Evictor::Candidates(SparseFile& file, std::span<const Held
 }
 
 Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
-  LACUNA_TRY(recorder_.Save(files_.Loaded(), Recorder::Heat::kSave));
-  LACUNA_ASSIGN(std::vector<FileRow> rows, presence_.ListFiles(scope.table));
-  std::ranges::stable_sort(rows, {}, &FileRow::coldest);
+  LACUNA_TRY(recorder_.Save(files_.Active(), Recorder::Heat::kSave));
   EvictionPlan plan;
   Keepers keepers;
   const std::shared_ptr<const PinSet> pins = pins_.Current();
-  for (const FileRow& row : rows) {
+  for (ColdFiles coldest(presence_, scope);;) {
+    LACUNA_ASSIGN(const ColdFile* const next, coldest.Next());
+    if (next == nullptr) break;
+    const ColdFile& row = *next;
     const bool enough =
         plan.bytes >= bytes && (plan.victims.empty() || plan.victims.front().rank <= row.coldest);
     if (enough || row.coldest >= scope.rank_below) break;
-    if (scope.files != nullptr && !scope.files->contains(row.name.id)) continue;
     recorder_.TrimCache();
     LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(row.name, FileSet::Unplaced::kRemove));
     if (!file) continue;

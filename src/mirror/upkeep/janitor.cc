@@ -20,6 +20,8 @@ constexpr Duration kHeatSaveInterval = std::chrono::seconds(30);
 // What has not been used for this many of its table's versions, or twice as many, leaves memory.
 // Otherwise the caches would fill with what only old versions have.
 constexpr uint64_t kUnusedVersionsMax = 64;
+// Or for this many turns of tidying, if that is longer. A live table has 64 versions in a second.
+constexpr int kUnusedTidiesMax = 30;
 
 }  // namespace
 
@@ -40,9 +42,9 @@ Janitor::Janitor(const Options& options, Disk& disk, Presence& presence, FileSet
 
 Janitor::~Janitor() {
   thread_ = {};
-  const std::vector<SparseFilePtr> loaded = files_.Loaded();
-  Status status = recorder_.Reclaim(loaded);
-  if (status.ok()) status = recorder_.Save(loaded, Recorder::Heat::kSave);
+  const std::vector<SparseFilePtr> active = files_.Active();
+  Status status = recorder_.Reclaim(active);
+  if (status.ok()) status = recorder_.Save(active, Recorder::Heat::kSave);
   if (!status.ok()) spdlog::warn("closing the mirror: {}", status.error().message);
 }
 
@@ -61,6 +63,8 @@ void Janitor::ForgetUnused() {
   std::vector<std::string> due;
   {
     const MutexLock lock(mutex_);
+    if (Clock::now() < forget_due_) return;
+    forget_due_ = After(kUnusedTidiesMax * options_.tidy_interval);
     for (auto& [table, versions] : new_versions_) {
       if (versions >= kUnusedVersionsMax) due.push_back(table);
     }
@@ -93,9 +97,9 @@ Status Janitor::Tidy(const std::stop_token& stop) {
     const bool save_heat = Clock::now() >= heat_due_.load();
     if (save_heat) heat_due_ = After(kHeatSaveInterval);
     {
-      const std::vector<SparseFilePtr> loaded = files_.Loaded();
-      LACUNA_TRY(recorder_.Reclaim(loaded, std::max(Deadline(), After(-options_.leftover_wait))));
-      LACUNA_TRY(recorder_.Save(loaded, save_heat ? Recorder::Heat::kSave : Recorder::Heat::kSkip));
+      const std::vector<SparseFilePtr> active = files_.Active();
+      LACUNA_TRY(recorder_.Reclaim(active, std::max(Deadline(), After(-options_.leftover_wait))));
+      LACUNA_TRY(recorder_.Save(active, save_heat ? Recorder::Heat::kSave : Recorder::Heat::kSkip));
     }
     ForgetUnused();
     files_.NoteRelease();
@@ -120,6 +124,7 @@ Status Janitor::ScanOnce() {
 
 Status Janitor::Scan() {
   std::ignore = presence_.Recount();  // On a full disk, what is held can still be read.
+  LACUNA_TRY(presence_.TakeCensus());
   LACUNA_ASSIGN(const std::vector<FileRow> rows, presence_.ListFiles());
   Result<std::vector<std::string>> entries = disk_.file_system.List(disk_.folder);
   if (!entries.ok() && entries.error().code != Code::kNotFound) return entries.error();
@@ -179,7 +184,7 @@ Status Janitor::VerifyFiles(const VerifyProgress& progress, const std::stop_toke
   std::map<FileName, uint64_t> held_bytes;
   for (const FileRow& row : rows) bytes_total += held_bytes[row.name] = row.held.bytes;
   // A fill may be writing to a file that eviction has just left without a row.
-  for (const SparseFilePtr& file : files_.Loaded()) held_bytes.try_emplace(file->name());
+  for (const SparseFilePtr& file : files_.Active()) held_bytes.try_emplace(file->name());
   const std::vector<std::pair<FileName, uint64_t>> files(held_bytes.begin(), held_bytes.end());
   report.files = rows.size();
   Mutex mutex;
@@ -204,12 +209,12 @@ Result<VerifyReport> Janitor::Verify(const VerifyProgress& progress, const std::
     report = {};
     LACUNA_TRY(presence_.Check());
     LACUNA_ASSIGN(report.damaged_pages, presence_.RemoveDamagedPages());
-    LACUNA_TRY(recorder_.Save(files_.Loaded(), Recorder::Heat::kSkip));
+    LACUNA_TRY(recorder_.Save(files_.Active(), Recorder::Heat::kSkip));
     LACUNA_TRY(VerifyFiles(progress, stop, report));
     LACUNA_TRY(Scan());
-    const std::vector<SparseFilePtr> loaded = files_.Loaded();
-    LACUNA_TRY(recorder_.Reclaim(loaded));
-    return recorder_.Save(loaded, Recorder::Heat::kSkip);
+    const std::vector<SparseFilePtr> active = files_.Active();
+    LACUNA_TRY(recorder_.Reclaim(active));
+    return recorder_.Save(active, Recorder::Heat::kSkip);
   }));
   report.damaged_chunks = disk_.damaged_chunks - damaged_chunks;
   report.damaged_files = disk_.damaged_files - damaged_files;

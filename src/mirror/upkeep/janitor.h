@@ -71,6 +71,7 @@ class Janitor {
   bool awake_ LACUNA_GUARDED_BY(mutex_) = false;
   // By table, since ForgetUnused last dealt with it.
   std::map<std::string, uint64_t> new_versions_ LACUNA_GUARDED_BY(mutex_);
+  Deadline forget_due_ LACUNA_GUARDED_BY(mutex_);
   std::jthread thread_;
 };
 
