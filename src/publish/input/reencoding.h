@@ -1,4 +1,4 @@
-// Storing a sealed file in fewer bytes, once the engine has proved that its values are the same.
+// Storing a sealed file in another form, once the engine has proved that its values are the same.
 #pragma once
 
 #include <cstddef>
@@ -7,6 +7,8 @@
 #include "base/result.h"
 #include "format/rows/evaluator.h"
 #include "format/seal.h"
+#include "publish/head/table.h"
+#include "publish/input/staged_file.h"
 #include "publish/workspace.h"
 
 namespace lacuna::publish {
@@ -20,5 +22,10 @@ Result<std::optional<format::SealedFile>> ReencodeAndProve(const format::SealedF
                                                            const format::FileFacts& facts,
                                                            size_t threads_max,
                                                            const Workspace& workspace);
+
+// The re-encoding of this file that the tree already has under its name, if the origins hold it.
+// Another release's rule may have made it. Its bytes can't be read, and need no upload.
+std::optional<format::SealedFile> FindStoredReencoding(Table& table, const format::Tree& tree,
+                                                       const StagedFile& file);
 
 }  // namespace lacuna::publish

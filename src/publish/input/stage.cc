@@ -429,8 +429,10 @@ class Stager {
                   format::SealedFile& sealed, StagedFile& staged) {
     LACUNA_ASSIGN(const bool wanted, options_.should_reencode(staged));
     if (!wanted) return {};
+    const auto stored = FindStoredReencoding(table_, options_.root->tree, staged);
     const auto smaller =
-        ReencodeAndProve(sealed, facts, ThreadsFor(input, in_hand_bytes_), workspace_);
+        stored ? stored
+               : ReencodeAndProve(sealed, facts, ThreadsFor(input, in_hand_bytes_), workspace_);
     if (!smaller.ok()) {
       const MutexLock lock(notes_mutex_);
       if (!noted_.insert("not re-encoded").second) return {};

@@ -113,6 +113,17 @@ def test_the_same_data_goes_in_once_however_it_is_stored(cluster, tmp_path, befo
     assert "already has a different file" in refusal(cluster, "publish", table, other)
 
 
+def test_a_file_that_the_table_has_is_not_encoded_again(cluster, table, tmp_path):
+    """So a release with another rule uploads nothing for it."""
+    path = save(tmp_path / "lake", 0)
+    token = cluster.publish(table, path)
+    size = stored_bytes(cluster)
+    done = cluster.run("publish", table, path, "--stage", tmp_path / "list", "--temp-dir=/proc")
+    assert "re-encoding failed" not in done.stderr
+    assert stored_bytes(cluster) < size + path.stat().st_size / 4
+    assert cluster.publish(table, "--staged", tmp_path / "list") == token
+
+
 def test_a_retry_may_not_ask_for_the_other_encoding(cluster, table, tmp_path):
     path = save(tmp_path, 0)
     token = cluster.publish(table, path, "--id=first", "--keep-encoding")
