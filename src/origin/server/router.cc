@@ -7,12 +7,14 @@
 #include "net/outcome.h"
 #include "net/preview.h"
 #include "net/revocation_feed.h"
+#include "net/roots_wire.h"
 #include "net/seeds_wire.h"
 #include "net/watch_wire.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/versions.h"
 #include "origin/fleet/fleet.h"
 #include "origin/grants.h"
+#include "origin/replication/new_links.h"
 #include "origin/replication/stages.h"
 #include "origin/restorer.h"
 #include "origin/server/catalog_calls.h"
@@ -21,6 +23,7 @@
 #include "origin/server/operations.h"
 #include "origin/server/own_tier.h"
 #include "origin/server/replies.h"
+#include "origin/server/roots_call.h"
 #include "origin/server/word.h"
 #include "origin/upkeep/later_roots.h"
 
@@ -280,6 +283,10 @@ Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
   if (request.Path() == net::kCompareRevocationsPath) {
     return AtOnce(exchange, [this](auto digest) { return net::CompareRevocations(*tls_, digest); });
   }
+  if (request.Path() == net::kRootsPath) {
+    return InTurn(exchange, ReadTurnsFor(exchange),
+                  std::bind_front(AnswerRoots, std::ref(core_), *exchange.peer()));
+  }
   if (request.Path() == net::kAddRevocationsPath) {
     return InTurn(exchange, reports_, [this](std::string_view lists) -> Result<std::string> {
       LACUNA_TRY(tls_->LearnRevocations(lists));
@@ -388,9 +395,10 @@ Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
                        "it runs alone; restart it with the tier's `catalog` and `origins`"));
   }
   if (path == kStatusPath) {
-    return AtOnce(exchange, [this](auto) {
+    return AtOnce(exchange, [this](std::string_view body) {
+      core_.peers().NotePinged(body);
       return EncodePingReply(steward_.status(), steward_.full(), core_.peers().clock().Read(),
-                             steward_.pulse().sync_time());
+                             steward_.pulse().sync_time(), steward_.backlog());
     });
   }
   if (path == kStagePath) {
@@ -401,7 +409,10 @@ Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
     });
   }
   if (path == kStagesPath) {
-    return InTurn(exchange, reports_, [this](auto) { return ReportStages(core_); });
+    return InTurn(exchange, reports_, [this](auto body) { return ReportStages(core_, body); });
+  }
+  if (path == kNewLinksPath) {
+    return InTurn(exchange, searches_, [this](auto body) { return ReportNewLinks(core_, body); });
   }
   if (path == kLaterRootsPath) {
     return InTurn(exchange, searches_, [this](auto body) { return ReportLaterRoots(core_, body); });
