@@ -236,7 +236,7 @@ JOINS = {
     ),
     "best quotes before each trade": _own(
         f"""SELECT t.id, max(q.bid), min(q.ask) FROM {TRADES} t JOIN {QUOTES} q ON t.sym = q.sym
-        AND q.ts BETWEEN prevailing(t.ts - {SECOND}) AND t.ts GROUP BY t.id""",
+        AND q.ts > prevailing(t.ts - {SECOND}) AND q.ts <= t.ts GROUP BY t.id""",
         f"""SELECT t.id, greatest(high, q.bid), least(low, q.ask) FROM (SELECT id, sym, ts,
         max(bid) OVER w AS high, min(ask) OVER w AS low FROM (SELECT sym, ts, id FROM {TRADES}
         UNION ALL BY NAME SELECT sym, ts, bid, ask FROM {QUOTES}) WINDOW w AS (PARTITION BY sym

@@ -169,22 +169,24 @@ Bound BindTimeWeighted(duck::ClientContext& context, AggregateFunction& function
   return WeightingBy(TimeWeightedFold{{arguments.size()}});
 }
 
-duck::ScalarFunction Prevailing() {
-  const auto refuse = [](duck::DataChunk&, duck::ExpressionState&, Vector&) {
-    throw duck::BinderException(
-        "prevailing() marks the start of a window in an inner or left join, as in ON t.symbol = "
-        "q.symbol AND q.ts BETWEEN prevailing(t.ts - INTERVAL 1 SECOND) AND t.ts; put any other "
-        "condition in a subquery or in WHERE");
-  };
+duck::ScalarFunction Marker(const char* name, const duck::vector<LogicalType>& types) {
+  const auto refuse = [](duck::DataChunk&, duck::ExpressionState&, Vector&) { RefusePrevailing(); };
   const auto bind = [](duck::ClientContext&, duck::ScalarFunction& function, Arguments& arguments) {
     if (arguments[0]->HasParameter()) throw duck::ParameterNotResolvedException();
     function.return_type = arguments[0]->return_type;
     return Bound();
   };
-  return {kPrevailingFunction, {LogicalType::ANY}, LogicalType::ANY, refuse, bind};
+  return {name, types, LogicalType::ANY, refuse, bind};
 }
 
 }  // namespace
+
+void RefusePrevailing() {
+  throw duck::BinderException(
+      "prevailing() marks the start of a window in an inner or left join, as in ON t.symbol = "
+      "q.symbol AND q.ts BETWEEN prevailing(t.ts - INTERVAL 1 SECOND) AND t.ts; put any other "
+      "condition in a subquery or in WHERE");
+}
 
 void RegisterSeriesFunctions(duck::DatabaseInstance& database) {
   using enum EmaFold::Kind;
@@ -193,7 +195,8 @@ void RegisterSeriesFunctions(duck::DatabaseInstance& database) {
   AsAggregate<EmaFold>::Register(loader, "ema_var", BindEma<kVariance>);
   AsAggregate<EmaFold>::Register(loader, "ema_stddev", BindEma<kDeviation>);
   AsAggregate<TimeWeightedFold>::Register(loader, "time_weighted_avg", BindTimeWeighted);
-  loader.RegisterFunction(Prevailing());
+  loader.RegisterFunction(Marker(kPrevailingFunction, {LogicalType::ANY}));
+  loader.RegisterFunction(Marker(kHiddenStartFunction, {LogicalType::ANY, LogicalType::BOOLEAN}));
 }
 
 bool IsSeriesFunction(const std::string& name) {
@@ -212,8 +215,8 @@ bool Weighting::Equals(const duck::FunctionData& other) const {
   return Of(&other) != nullptr && fold == Of(&other)->fold;
 }
 
-bool Weighting::by_time() const {
-  return std::visit([](const OfObservations& one) { return one.columns > 1; }, fold);
+const OfObservations& Weighting::inputs() const {
+  return *std::visit([](const OfObservations& one) { return &one; }, fold);
 }
 
 }  // namespace lacuna::query

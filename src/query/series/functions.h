@@ -11,6 +11,9 @@ namespace lacuna::query {
 
 // Marks the start of a window join. The planner takes it out, and to run it is an error.
 inline constexpr char kPrevailingFunction[] = "prevailing";
+// Takes its place during optimization, with a second argument that says whether the start is open.
+inline constexpr char kHiddenStartFunction[] = "__prevailing_start";
+[[noreturn]] void RefusePrevailing();
 
 void RegisterSeriesFunctions(duck::DatabaseInstance& database);
 // Whether it has registered this name, in any case.
@@ -23,8 +26,9 @@ struct Weighting : duck::FunctionData {
 
   duck::unique_ptr<duck::FunctionData> Copy() const override;
   bool Equals(const duck::FunctionData& other) const override;
+  const OfObservations& inputs() const;
   // Whether its second argument is a time.
-  bool by_time() const;
+  bool by_time() const { return inputs().columns > 1; }
 
   std::variant<EmaFold, TimeWeightedFold> fold;
 };

@@ -1,0 +1,188 @@
+// IndexWindowJoins of window_join.h.
+#include <algorithm>
+#include <utility>
+
+#include "duckdb/planner/expression/list.hpp"
+#include "duckdb/planner/expression_iterator.hpp"
+#include "duckdb/planner/operator/logical_aggregate.hpp"
+#include "query/plan/row_order.h"
+#include "query/plan/window_join.h"
+#include "query/plan/window_join_operator.h"
+#include "query/series/states.h"
+#include "query/types/expressions.h"
+
+namespace lacuna::query {
+namespace {
+
+using duck::BoundColumnRefExpression;
+using duck::ColumnBinding;
+using duck::idx_t;
+using Bindings = duck::vector<ColumnBinding>;
+using Expressions = duck::vector<ExpressionPtr>;
+using Plan = duck::unique_ptr<duck::LogicalOperator>;
+using Type = duck::LogicalOperatorType;
+
+void ForEachColumn(ExpressionPtr& expression,
+                   const std::function<void(BoundColumnRefExpression&, ExpressionPtr&)>& visit) {
+  duck::ExpressionIterator::VisitExpressionMutable<BoundColumnRefExpression>(expression, visit);
+}
+
+idx_t PlaceOf(const Bindings& all, const duck::Expression& column) {
+  return std::ranges::find(all, column.Cast<BoundColumnRefExpression>().binding) - all.begin();
+}
+
+ExpressionPtr Over(const Bindings& all, ExpressionPtr expression) {
+  ForEachColumn(expression, [&](BoundColumnRefExpression& column, ExpressionPtr& place) {
+    place = Reference(column.return_type, PlaceOf(all, column));
+  });
+  return expression;
+}
+
+ExpressionPtr OtherConditions(WindowJoin& join) {
+  Expressions others;
+  for (duck::JoinCondition& other : std::span(join.conditions).subspan(join.keys + 2))
+    others.push_back(duck::JoinCondition::CreateExpression(std::move(other)));
+  return others.empty() ? nullptr : AllOf(std::move(others));
+}
+
+// Gives a pair the columns that `used` has, and returns their names.
+Bindings ChoosePairColumns(WindowJoin& join, const duck::column_binding_set_t& used,
+                           WindowJoinSpec& spec) {
+  Bindings pair;
+  for (const size_t side : {0, 1}) {
+    const Expressions columns = ColumnsOf(*join.children[side]);
+    for (idx_t i = 0; i < columns.size(); ++i) {
+      const ColumnBinding name = columns[i]->Cast<BoundColumnRefExpression>().binding;
+      if (!used.contains(name)) continue;
+      (side == 0 ? spec.left_columns : spec.right_columns).push_back(i);
+      spec.pair_types.push_back(columns[i]->return_type);
+      pair.push_back(name);
+    }
+  }
+  return pair;
+}
+
+// `columns` ends with one for each of the aggregates.
+Plan OperatorFor(WindowJoin& join, Expressions columns, Expressions aggregates) {
+  WindowJoinSpec spec = {.type = join.join_type, .ends = join.ends, .cover = join.cover};
+  const Bindings left = join.children[0]->GetColumnBindings();
+  const Bindings right = join.children[1]->GetColumnBindings();
+  for (size_t i = 0; i < join.keys + 2; ++i) {
+    spec.windows.push_back(Over(left, std::move(join.conditions[i].left)));
+    if (i <= join.keys) spec.points.push_back(Over(right, std::move(join.conditions[i].right)));
+  }
+  spec.order = Over(right, std::move(join.order));
+
+  const bool gives_pairs = aggregates.empty() && MakesPairs(spec.type);
+  ExpressionPtr condition = OtherConditions(join);
+  duck::column_binding_set_t used;
+  const auto note = [&](BoundColumnRefExpression& column, auto&) { used.insert(column.binding); };
+  for (ExpressionPtr& value : gives_pairs ? columns : aggregates) ForEachColumn(value, note);
+  if (condition) ForEachColumn(condition, note);
+  const Bindings pair = ChoosePairColumns(join, used, spec);
+  if (condition) spec.condition = Over(pair, std::move(condition));
+  for (size_t i = 0; i < columns.size() - aggregates.size(); ++i)
+    spec.outputs.push_back(PlaceOf(gives_pairs ? pair : left, *columns[i]));
+  for (ExpressionPtr& call : aggregates) spec.aggregates.push_back(Over(pair, std::move(call)));
+
+  Plan op = MakeWindowJoinOperator(std::move(spec), std::move(columns));
+  op->SetEstimatedCardinality((gives_pairs ? join : *join.children[0]).estimated_cardinality);
+  op->children = std::move(join.children);
+  return op;
+}
+
+// Of its last child's rows.
+bool OnlyProjects(const duck::LogicalOperator& op) {
+  if (op.type == Type::LOGICAL_MATERIALIZED_CTE) return true;
+  if (op.type == Type::LOGICAL_FILTER) return op.expressions.empty();
+  return op.type == Type::LOGICAL_PROJECTION &&
+         std::ranges::none_of(op.expressions, [](const auto& one) { return one->IsVolatile(); });
+}
+
+// Rewrites expressions over `op` as ones over the join that it projects. Null if there is none.
+WindowJoin* LookThrough(duck::LogicalOperator& op, Expressions& expressions) {
+  if (!OnlyProjects(op)) return dynamic_cast<WindowJoin*>(&op);
+  for (size_t i = 0; i < expressions.size() && op.type == Type::LOGICAL_PROJECTION; ++i) {
+    ForEachColumn(expressions[i], [&](BoundColumnRefExpression& column, ExpressionPtr& place) {
+      place = op.expressions[column.binding.column_index]->Copy();
+    });
+  }
+  return LookThrough(*op.children.back(), expressions);
+}
+
+// Each projection can double the size of an expression.
+bool ProjectsWindowJoin(duck::LogicalOperator& op, int depth_max) {
+  if (const auto* join = dynamic_cast<WindowJoin*>(&op)) return MakesPairs(join->join_type);
+  return depth_max > 0 && OnlyProjects(op) &&
+         ProjectsWindowJoin(*op.children.back(), depth_max - 1);
+}
+
+// Leaves out the rest of what LookThrough went through.
+Plan UnderCtesOf(Plan chain, Plan join) {
+  if (!OnlyProjects(*chain)) return join;
+  join = UnderCtesOf(std::move(chain->children.back()), std::move(join));
+  if (chain->type != Type::LOGICAL_MATERIALIZED_CTE) return join;
+  chain->children.back() = std::move(join);
+  return chain;
+}
+
+// Returns whether it then reads only the left side. The optimizer uses either side's key for both.
+bool MoveToLeft(const WindowJoin& join, ExpressionPtr& group) {
+  const Bindings left = join.children[0]->GetColumnBindings();
+  bool moved = !group->IsVolatile();
+  ForEachColumn(group, [&](BoundColumnRefExpression& column, ExpressionPtr& place) {
+    if (PlaceOf(left, column) < left.size()) return;
+    const auto keys = std::span(join.conditions).first(join.keys);
+    const auto key =
+        std::ranges::find_if(keys, [&](auto& one) { return one.right->Equals(column); });
+    moved &= key != keys.end() && join.join_type == duck::JoinType::INNER &&
+             !column.return_type.IsFloating();
+    if (moved) place = key->left->Copy();
+  });
+  return moved;
+}
+
+// If all of a left row's pairs are in one group, the join gives their states and not the pairs.
+void TakeOverAggregates(duck::Binder& binder, duck::LogicalAggregate& op) {
+  const auto is_plain = [](const ExpressionPtr& call) {
+    return HasPlainStates(call->Cast<duck::BoundAggregateExpression>());
+  };
+  if (!ProjectsWindowJoin(*op.children[0], /*depth_max=*/5) || op.expressions.empty() ||
+      !std::ranges::all_of(op.expressions, is_plain)) {
+    return;
+  }
+  Expressions groups;
+  Expressions calls;
+  for (const ExpressionPtr& group : op.groups) groups.push_back(group->Copy());
+  for (const ExpressionPtr& call : op.expressions) calls.push_back(call->Copy());
+  LookThrough(*op.children[0], groups);
+  WindowJoin& join = *LookThrough(*op.children[0], calls);
+  if (!std::ranges::all_of(groups, [&](auto& group) { return MoveToLeft(join, group); })) return;
+
+  op.groups = std::move(groups);
+  op.estimated_cardinality =
+      std::min(op.estimated_cardinality, join.children[0]->estimated_cardinality);
+  Expressions columns = ColumnsOf(*join.children[0]);
+  const idx_t states = binder.GenerateTableIndex();
+  for (idx_t i = 0; i < calls.size(); ++i) {
+    columns.push_back(duck::make_uniq<BoundColumnRefExpression>(duck::LogicalType::BLOB,
+                                                                ColumnBinding(states, i)));
+    op.expressions[i] =
+        MergeOfStates(calls[i]->Cast<duck::BoundAggregateExpression>(), columns.back()->Copy());
+  }
+  op.children[0] = UnderCtesOf(std::move(op.children[0]),
+                               OperatorFor(join, std::move(columns), std::move(calls)));
+}
+
+}  // namespace
+
+void IndexWindowJoins(duck::Binder& binder, Plan& plan) {
+  if (plan->type == Type::LOGICAL_AGGREGATE_AND_GROUP_BY) {
+    TakeOverAggregates(binder, plan->Cast<duck::LogicalAggregate>());
+  } else if (auto* join = dynamic_cast<WindowJoin*>(plan.get())) {
+    plan = OperatorFor(*join, ColumnsOf(*join), {});
+  }
+  for (Plan& child : plan->children) IndexWindowJoins(binder, child);
+}
+
+}  // namespace lacuna::query
