@@ -10,7 +10,8 @@ namespace {
 
 using Span = WindowCover::Span;
 
-constexpr size_t kWindowsWatchedMax = 65'536;
+constexpr size_t kExactWindowsMax = 65'536;
+constexpr size_t kKeysMax = 32'768;
 constexpr int64_t kEarliest = std::numeric_limits<int64_t>::min();
 constexpr int64_t kLatest = std::numeric_limits<int64_t>::max();
 
@@ -48,28 +49,45 @@ void WindowReader::Read(duck::DataChunk& values, WindowEnds ends, const KeyReade
 }
 
 bool WindowCover::Observe(duck::DataChunk& values) {
-  const MutexLock lock(mutex_);
-  windows_ += values.size();
-  if (windows_ > kWindowsWatchedMax) {
-    spans_.clear();
-    return false;
-  }
-  reader_.Read(values, ends_,
-               [&keys = keys_](std::string_view key, size_t) { return keys.Add(key); });
-  spans_.resize(keys_.keys().size());
+  Share& share = *[this] {
+    const MutexLock lock(mutex_);
+    return &shares_[std::this_thread::get_id()];
+  }();
+  const bool roughly = (windows_ += values.size()) > kExactWindowsMax;
+  WindowReader& reader = share.reader;
+  reader.Read(values, ends_, [&](std::string_view key, size_t) { return share.keys.Add(key); });
+  share.spans.resize(share.keys.keys().size());
   for (size_t row = 0; row < values.size(); ++row) {
-    if (reader_.keys()[row] == kNoKey) continue;
-    spans_[reader_.keys()[row]].push_back(
-        {ends_.prevailing ? kEarliest : reader_.starts()[row], reader_.lasts()[row]});
+    if (reader.keys()[row] == kNoKey) continue;
+    const Span span = {ends_.prevailing ? kEarliest : reader.starts()[row], reader.lasts()[row]};
+    std::vector<Span>& known = share.spans[reader.keys()[row]];
+    if (roughly && !known.empty()) {
+      known.back() = {std::min(known.back().first, span.first),
+                      std::max(known.back().last, span.last)};
+    } else {
+      known.push_back(span);
+    }
   }
-  return true;
+  return share.spans.size() <= kKeysMax;
+}
+
+void WindowCover::MergeShares() {
+  for (const auto& [thread, share] : shares_) {
+    for (size_t key = 0; key < share.spans.size(); ++key) {
+      const uint32_t number = whole_.keys.Add(share.keys.keys()[key]);
+      whole_.spans.resize(whole_.keys.keys().size());
+      std::ranges::copy(share.spans[key], std::back_inserter(whole_.spans[number]));
+    }
+  }
+  shares_.clear();
+  std::ranges::for_each(whole_.spans, Merge);
 }
 
 std::span<const Span> WindowCover::SpansOf(std::string_view key) {
   const MutexLock lock(mutex_);
-  if (!std::exchange(merged_, true)) std::ranges::for_each(spans_, Merge);
-  const uint32_t number = keys_.Find(key);
-  return number == kNoKey ? std::span<const Span>() : spans_[number];
+  if (!shares_.empty()) MergeShares();
+  const uint32_t number = whole_.keys.Find(key);
+  return number == kNoKey ? std::span<const Span>() : whole_.spans[number];
 }
 
 void CoverCursor::Seek(int64_t time) {

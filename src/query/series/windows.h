@@ -1,10 +1,12 @@
 // The windows that the left rows of a window join stand for.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
-#include <mutex>
+#include <map>
 #include <span>
 #include <string_view>
+#include <thread>
 #include <vector>
 
 #include "base/mutex.h"
@@ -34,8 +36,8 @@ class WindowReader {
   std::vector<int64_t> lasts_;
 };
 
-// Watches such rows. While they are few, it knows the times that they cover for each key, so that
-// the join need not keep the right rows at other times.
+// Watches such rows, and knows the times that they cover for each key, so that the join need not
+// keep the right rows at other times. Of very many windows it knows only roughly.
 class WindowCover : public Watcher {
  public:
   struct Span {
@@ -50,13 +52,21 @@ class WindowCover : public Watcher {
   std::span<const Span> SpansOf(std::string_view key);
 
  private:
+  struct SpansByKey {
+    KeyNumbers keys{duck::Allocator::DefaultAllocator()};
+    std::vector<std::vector<Span>> spans;
+  };
+  struct Share : SpansByKey {
+    WindowReader reader;
+  };
+
+  void MergeShares() LACUNA_REQUIRES(mutex_);
+
   const WindowEnds ends_;
+  std::atomic<size_t> windows_ = 0;
   Mutex mutex_;
-  WindowReader reader_ LACUNA_GUARDED_BY(mutex_);
-  KeyNumbers keys_ LACUNA_GUARDED_BY(mutex_){duck::Allocator::DefaultAllocator()};
-  std::vector<std::vector<Span>> spans_ LACUNA_GUARDED_BY(mutex_);  // by key
-  size_t windows_ LACUNA_GUARDED_BY(mutex_) = 0;
-  bool merged_ LACUNA_GUARDED_BY(mutex_) = false;
+  std::map<std::thread::id, Share> shares_ LACUNA_GUARDED_BY(mutex_);
+  SpansByKey whole_ LACUNA_GUARDED_BY(mutex_);
 };
 
 // Tests one key's times against its spans, quickly if they mostly rise.
