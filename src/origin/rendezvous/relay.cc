@@ -4,13 +4,19 @@
 #include <utility>
 
 #include "net/wire.h"
-#include "origin/server/replies.h"
 
 namespace lacuna::origin {
 namespace {
 
 constexpr Duration kForwardTimeout = std::chrono::milliseconds(500);
 constexpr uint32_t kForwardingMax = 64;  // Each is a connection to the common origin.
+
+// A host that has hung up calls again.
+net::Task<Status> Send(net::AsyncExchange& exchange, std::string body) {
+  net::Response response{.body = std::move(body)};
+  static_cast<void>(co_await exchange.Respond(std::move(response)));
+  co_return Status();
+}
 
 }  // namespace
 
@@ -62,7 +68,7 @@ net::Task<Status> Relay::Seat(net::AsyncExchange& exchange) {
                                      net::EncodeSiteCall(call)};
       Result<std::string> reply = co_await peers_.Call(question, kForwardTimeout);
       --forwarding_;
-      if (reply.ok()) co_return co_await Send(exchange, std::move(reply));
+      if (reply.ok()) co_return co_await Send(exchange, *std::move(reply));
     }
   }
   co_return co_await Send(exchange, net::EncodeSeating(rolls_.Hear(call, Clock::now())));
