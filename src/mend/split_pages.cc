@@ -1,5 +1,6 @@
 #include "mend/split_pages.h"
 
+#define ZSTD_STATIC_LINKING_ONLY  // for the name of one parameter
 #include <zstd.h>
 
 #include "base/result.h"
@@ -7,6 +8,8 @@
 
 namespace lacuna::mend {
 namespace {
+
+enum class Effort : uint8_t { kCopy, kCodes, kMatches };
 
 template <size_t Width>
 void Split(const char* __restrict values, size_t count, char* __restrict streams) {
@@ -38,17 +41,24 @@ void Splitter::AppendFrame(std::string_view bytes) {
   if (bytes.empty()) return;
   const size_t start = page_.size();
   page_.resize(start + ZSTD_compressBound(bytes.size()));
-  const auto compress = [&](int level) {
-    const size_t size = ZSTD_compressCCtx(context_.get(), &page_[start], page_.size() - start,
-                                          bytes.data(), bytes.size(), level);
+  const auto compress = [&](Effort effort) {
+    // The lowest level looks for no matches.
+    ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel,
+                           effort == Effort::kMatches ? 1 : ZSTD_minCLevel());
+    ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_literalCompressionMode,
+                           effort == Effort::kCopy ? ZSTD_ps_disable : ZSTD_ps_enable);
+    const size_t size = ZSTD_compress2(context_.get(), &page_[start], page_.size() - start,
+                                       bytes.data(), bytes.size());
     if (ZSTD_isError(size) != 0) throw std::bad_alloc();  // It has all the room that it can need.
     return size;
   };
-  size_t size = compress(1);
-  // The lowest level keeps the bytes as they are.
-  if (size < bytes.size() &&
-      (size * kFetchPicos) + (bytes.size() * kZstdPicos) > bytes.size() * kFetchPicos) {
-    size = compress(ZSTD_minCLevel());
+  size_t size = compress(Effort::kMatches);
+  if ((size * kFetchPicos) + (bytes.size() * kZstdPicos) <= bytes.size() * kFetchPicos) {
+    // Among a few symbols, short matches come by chance. They save nothing, and are slow to decode.
+    const size_t coded = compress(Effort::kCodes);
+    size = coded <= size + (size / 8) ? coded : compress(Effort::kMatches);
+  } else if (size < bytes.size()) {
+    size = compress(Effort::kCopy);
   }
   page_.resize(start + size);
 }
