@@ -38,10 +38,6 @@ Digest Sha256(std::string_view bytes) {
   return stream.Finish();
 }
 
-uint64_t FastHash(std::string_view bytes, uint64_t seed) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
-}
-
 Sha256Stream::Sha256Stream() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
   LACUNA_CHECK(EVP_DigestInit_ex(context_.get(), Sha256Algorithm(), nullptr) == 1);
 }
