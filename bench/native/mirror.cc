@@ -134,6 +134,18 @@ void BenchHerd() {
          }));
 }
 
+// As from peers, whose chunks come in no order.
+void BenchManyFiles() {
+  const auto files = MakeFiles(250, {.row_groups = 1, .columns = 8, .rows_per_row_group = 16'000});
+  for (const size_t descriptors : {64, 512, 64, 512}) {
+    const ScratchDirectory scratch;
+    const Options options{.folder = scratch.path(), .descriptors_max = descriptors};
+    const auto mirror = Mirror::Open(PosixFileSystem(), options).value();
+    Report(std::format("2,000 chunks of 128 KB in 250 files, with {} open", descriptors),
+           Time([&] { Fill(*mirror, files); }));
+  }
+}
+
 // A host at its budget, whose fills come some time apart.
 void BenchFullMirror() {
   constexpr size_t kFiles = 10;
@@ -214,6 +226,7 @@ int main(int argc, char** argv) {
   bool skip_large = false;
   app.add_flag("--skip-large", skip_large, "Leave out the mirrors of millions of chunks");
   CLI11_PARSE(app, argc, argv);
+  lacuna::mirror::BenchManyFiles();
   lacuna::mirror::BenchHerd();
   lacuna::mirror::BenchFullMirror();
   lacuna::mirror::BenchFooters();

@@ -40,6 +40,7 @@
 #include "mirror/disk_check.h"
 #include "net/http/metrics_server.h"
 #include "net/http/unix_client.h"
+#include "net/transport/socket.h"
 
 namespace lacuna::host {
 namespace {
@@ -159,6 +160,8 @@ class RunningHost final : public Host {
   Status OpenMirror(FileSystem& file_system, const HostOptions& options, uint64_t memory) {
     mirror::Options settings{.folder = options.data, .budget_bytes = options.disk_budget_bytes};
     settings.frees_whole_extents = mirror::FreesWholeExtents(options.data);
+    net::RaiseDescriptorLimit();
+    settings.descriptors_max = mirror::DescriptorsToSpare();
     settings.cache_bytes = std::min<uint64_t>(memory / 8, uint64_t{1} << 30);
     LACUNA_ASSIGN(mirror_, mirror::Mirror::Open(file_system, settings));
     return mirror::CheckCanFreeSpace(file_system, options.data);

@@ -2,6 +2,9 @@
 
 #include <linux/magic.h>
 #include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
 
 namespace lacuna::mirror {
 
@@ -27,6 +30,14 @@ bool FreesWholeExtents(const Path& folder) {
     existing = existing.parent_path();
   }
   return system.f_type == BTRFS_SUPER_MAGIC;
+}
+
+size_t DescriptorsToSpare() {
+  constexpr size_t kShare = 16;
+  constexpr size_t kDescriptorsMin = 64;
+  constexpr size_t kDescriptorsMax = 1024;
+  return std::clamp(static_cast<size_t>(::sysconf(_SC_OPEN_MAX)) / kShare, kDescriptorsMin,
+                    kDescriptorsMax);
 }
 
 }  // namespace lacuna::mirror
