@@ -18,6 +18,7 @@ namespace {
 using duck::DataChunk;
 using duck::JoinType;
 using duck::OperatorResultType;
+using Rows = WindowJoinSpec::Rows;
 using Entries = std::span<const AsofIndex::Entry>;
 
 // Keys that are this far apart in number share a hint.
@@ -63,11 +64,18 @@ class Evaluator {
   DataChunk values_;
 };
 
+bool MayHaveNulls(const std::unique_ptr<AsofRows>& share) {
+  return std::ranges::any_of(share->blocks, [](const AsofRows::Block& block) {
+    return std::ranges::any_of(block.columns, [](auto& column) { return column.nulls != nullptr; });
+  });
+}
+
 struct Right : duck::GlobalSinkState {
   Mutex mutex;
   std::vector<std::unique_ptr<AsofRows>> shares;
   std::unique_ptr<AsofIndex> index;
   std::unique_ptr<StateTree> tree;
+  bool has_nulls = false;
 };
 
 class RightThread : public duck::LocalSinkState {
@@ -123,16 +131,18 @@ class Prober {
   Prober(duck::ClientContext& context, const WindowJoinSpec& spec, const Right& right)
       : spec_(spec),
         index_(*right.index),
+        only_ends_(spec.rows == Rows::kEnds ||
+                   (spec.rows == Rows::kPresentEnds && !right.has_nulls)),
         values_(context, spec.windows),
         pairs_(context, spec, index_),
         totals_(context, spec, index_, *right.tree) {}
 
   OperatorResultType Execute(DataChunk& left, DataChunk& out) {
-    if (stage_ == Stage::kNew) FindWindows(left);
-    if (spec_.aggregates.empty() && MakesPairs(spec_.type)) {
-      if (GivePairs(left, out)) return OperatorResultType::HAVE_MORE_OUTPUT;
-    } else {
+    if (stage_ == Stage::kNew) Begin(left);
+    if (spec_.rows == Rows::kLeftRows) {
       GiveLeftRows(left, out);
+    } else if (GivePairs(left, out)) {
+      return OperatorResultType::HAVE_MORE_OUTPUT;
     }
     stage_ = Stage::kNew;
     return OperatorResultType::NEED_MORE_INPUT;
@@ -170,15 +180,52 @@ class Prober {
       const Entries window = WindowOf(keys[row], reader_.starts()[row], reader_.lasts()[row]);
       if (!window.empty()) pieces_.push_back({row, window});
     }
+  }
+
+  void Begin(DataChunk& left) {
+    FindWindows(left);
     matched_.fill(false);
+    if (!spec_.aggregates.empty()) {
+      totals_.AddWindows(left, pieces_, matched_);
+      totals_.AddUnmatched(left, Unmatched(left.size()));
+    }
+    if (only_ends_) KeepEnds();
     pairs_.Start(&left, pieces_);
+    has_states_.fill(true);
     stage_ = Stage::kMatched;
   }
 
-  void ListUnmatched(size_t rows) {
-    pieces_.clear();
+  void KeepEnds() {
+    for (size_t i = 0, count = pieces_.size(); i < count; ++i) {
+      const auto [row, entries] = pieces_[i];
+      size_t head = 1;
+      size_t tail = entries.size();
+      while (head < tail && entries[head].time == entries[0].time) ++head;
+      while (head < tail && entries[tail - 1].time == entries.back().time) --tail;
+      if (head == tail) continue;
+      pieces_[i].entries = entries.first(head);
+      pieces_.push_back({row, entries.subspan(tail)});
+    }
+  }
+
+  std::span<const WindowPiece> Unmatched(size_t rows) {
+    unmatched_.clear();
     for (duck::sel_t row = 0; row < rows && spec_.type == JoinType::LEFT; ++row) {
-      if (!matched_[row]) pieces_.push_back({row, {}});
+      if (!matched_[row]) unmatched_.push_back({row, {}});
+    }
+    return unmatched_;
+  }
+
+  void GiveStates(const duck::SelectionVector& rows, DataChunk& out) {
+    const std::span<const States> states = totals_.states();
+    for (size_t place = 0; place < out.size() && !states.empty(); ++place) {
+      const size_t row = rows.get_index(place);
+      const bool is_first = std::exchange(has_states_[row], false);
+      for (size_t i = 0; i < states.size(); ++i) {
+        duck::Vector& blobs = out.data[spec_.outputs.size() + i];
+        reinterpret_cast<duck::string_t*>(blobs.GetData())[place] = states[i].Blob(row);
+        if (!is_first) duck::FlatVector::SetNull(blobs, place, true);
+      }
     }
   }
 
@@ -191,30 +238,26 @@ class Prober {
   bool GivePairs(DataChunk& left, DataChunk& out) {
     while (!NextPairs()) {
       if (std::exchange(stage_, Stage::kUnmatched) == Stage::kUnmatched) return false;
-      ListUnmatched(left.size());
-      pairs_.Start(&left, pieces_);
+      pairs_.Start(&left, Unmatched(left.size()));
     }
     for (size_t i = 0; i < spec_.outputs.size(); ++i)
       out.data[i].Reference(pairs_.pairs.data[spec_.outputs[i]]);
     out.SetCardinality(pairs_.pairs.size());
+    GiveStates(pairs_.rows, out);
     return true;
   }
 
   void GiveLeftRows(DataChunk& left, DataChunk& out) {
-    if (!spec_.aggregates.empty()) {
-      totals_.AddWindows(left, pieces_, matched_);
-      ListUnmatched(left.size());
-      totals_.AddUnmatched(left, pieces_);
-      totals_.Show(left.size(), std::span(out.data).subspan(spec_.outputs.size()));
-    } else if (spec_.condition) {
+    if (spec_.condition && spec_.aggregates.empty()) {
       while (NextPairs()) {
       }
-    } else {
+    } else if (!spec_.condition) {
       for (const WindowPiece& piece : pieces_) matched_[piece.row] = true;
     }
     for (size_t i = 0; i < spec_.outputs.size(); ++i)
       out.data[i].Reference(left.data[spec_.outputs[i]]);
     out.SetCardinality(left.size());
+    GiveStates(*duck::FlatVector::IncrementalSelectionVector(), out);
     if (spec_.type == JoinType::LEFT) return;
     duck::SelectionVector kept(left.size());
     size_t count = 0;
@@ -226,12 +269,15 @@ class Prober {
 
   const WindowJoinSpec& spec_;
   const AsofIndex& index_;
+  const bool only_ends_;
   Evaluator values_;
   WindowReader reader_;
   WindowPairs pairs_;
   WindowTotals totals_;
   Stage stage_ = Stage::kNew;
   std::vector<WindowPiece> pieces_;
+  std::vector<WindowPiece> unmatched_;
+  std::array<bool, STANDARD_VECTOR_SIZE> has_states_{};  // yet to be given
   std::array<bool, STANDARD_VECTOR_SIZE> matched_{};
   std::array<Hint, kHints> hints_{};
 };
@@ -283,6 +329,7 @@ class PhysicalWindowJoin : public duck::PhysicalJoin {
                                   duck::OperatorSinkFinalizeInput& input) const override {
     auto& right = input.global_state.Cast<Right>();
     const MutexLock lock(right.mutex);
+    right.has_nulls = std::ranges::any_of(right.shares, MayHaveNulls);
     const AsofIndex::Ties ties = {.by_blob = spec_.order->return_type == duck::LogicalType::BLOB};
     right.index = std::make_unique<AsofIndex>(context, std::move(right.shares), ties);
     right.tree = std::make_unique<StateTree>(context, spec_, *right.index);

@@ -30,8 +30,16 @@ struct WindowJoinSpec {
   duck::vector<duck::LogicalType> pair_types;
   ExpressionPtr condition;  // that a pair must also meet, if any
 
-  // Without aggregates, an inner or left join gives these columns of each pair. Otherwise they are
-  // columns of a left row, and are followed by the state of each aggregate over that row's pairs.
+  // What it gives, from the fewest to the most.
+  enum class Rows : uint8_t {
+    kLeftRows,
+    kEnds,         // at least the pairs at each window's first and last times
+    kPresentEnds,  // and for each right column, those among the rows where it is not null
+    kPairs,
+  };
+  Rows rows = Rows::kPairs;
+  // Each row has these columns of the left row or the pair, and then the state of each aggregate
+  // over all the left row's pairs. Those are null in all but one of its rows.
   duck::vector<duck::idx_t> outputs;
   duck::vector<ExpressionPtr> aggregates;
 };

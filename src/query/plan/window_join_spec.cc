@@ -1,10 +1,13 @@
 // IndexWindowJoins of window_join.h.
 #include <algorithm>
+#include <set>
+#include <string_view>
 #include <utility>
 
 #include "duckdb/planner/expression/list.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/operator/logical_aggregate.hpp"
+#include "query/order/extremes.h"
 #include "query/plan/row_order.h"
 #include "query/plan/window_join.h"
 #include "query/plan/window_join_operator.h"
@@ -20,6 +23,7 @@ using duck::idx_t;
 using Bindings = duck::vector<ColumnBinding>;
 using Expressions = duck::vector<ExpressionPtr>;
 using Plan = duck::unique_ptr<duck::LogicalOperator>;
+using Rows = WindowJoinSpec::Rows;
 using Type = duck::LogicalOperatorType;
 
 void ForEachColumn(ExpressionPtr& expression,
@@ -63,8 +67,9 @@ Bindings ChoosePairColumns(WindowJoin& join, const duck::column_binding_set_t& u
 }
 
 // `columns` ends with one for each of the aggregates.
-Plan OperatorFor(WindowJoin& join, Expressions columns, Expressions aggregates) {
-  WindowJoinSpec spec = {.type = join.join_type, .ends = join.ends, .cover = join.cover};
+Plan OperatorFor(WindowJoin& join, Rows rows, Expressions columns, Expressions aggregates) {
+  WindowJoinSpec spec = {
+      .type = join.join_type, .ends = join.ends, .cover = join.cover, .rows = rows};
   const Bindings left = join.children[0]->GetColumnBindings();
   const Bindings right = join.children[1]->GetColumnBindings();
   for (size_t i = 0; i < join.keys + 2; ++i) {
@@ -73,11 +78,12 @@ Plan OperatorFor(WindowJoin& join, Expressions columns, Expressions aggregates) 
   }
   spec.order = Over(right, std::move(join.order));
 
-  const bool gives_pairs = aggregates.empty() && MakesPairs(spec.type);
+  const bool gives_pairs = rows != Rows::kLeftRows;
   ExpressionPtr condition = OtherConditions(join);
   duck::column_binding_set_t used;
   const auto note = [&](BoundColumnRefExpression& column, auto&) { used.insert(column.binding); };
-  for (ExpressionPtr& value : gives_pairs ? columns : aggregates) ForEachColumn(value, note);
+  for (ExpressionPtr& call : aggregates) ForEachColumn(call, note);
+  for (size_t i = 0; i < columns.size() && gives_pairs; ++i) ForEachColumn(columns[i], note);
   if (condition) ForEachColumn(condition, note);
   const Bindings pair = ChoosePairColumns(join, used, spec);
   if (condition) spec.condition = Over(pair, std::move(condition));
@@ -86,7 +92,8 @@ Plan OperatorFor(WindowJoin& join, Expressions columns, Expressions aggregates) 
   for (ExpressionPtr& call : aggregates) spec.aggregates.push_back(Over(pair, std::move(call)));
 
   Plan op = MakeWindowJoinOperator(std::move(spec), std::move(columns));
-  op->SetEstimatedCardinality((gives_pairs ? join : *join.children[0]).estimated_cardinality);
+  op->SetEstimatedCardinality(
+      (rows == Rows::kPairs ? join : *join.children[0]).estimated_cardinality);
   op->children = std::move(join.children);
   return op;
 }
@@ -142,36 +149,85 @@ bool MoveToLeft(const WindowJoin& join, ExpressionPtr& group) {
   return moved;
 }
 
+// The fewest rows of the join for which `call` has the same value as for all its pairs.
+Rows RowsNeededBy(const WindowJoin& join, duck::BoundAggregateExpression& call) {
+  static const std::set<std::string_view> kChoosers = {"any_value", "arbitrary", "first",
+                                                       "last",      "max",       "min"};
+  if (call.filter || call.order_bys || call.IsVolatile()) return Rows::kPairs;
+  if (kChoosers.contains(call.function.name) && call.children.size() == 1 &&
+      call.return_type == call.children[0]->return_type && MoveToLeft(join, call.children[0])) {
+    return Rows::kLeftRows;
+  }
+  if (!IsExtreme(call) || call.children.size() != 2 || join.conditions.size() > join.keys + 2)
+    return Rows::kPairs;
+  // A key that breaks ties starts with the call's own, and may be null where that is.
+  const duck::Expression& time = *join.conditions[join.keys].right;
+  const duck::Expression* key = call.children[1].get();
+  if (key->GetExpressionClass() == duck::ExpressionClass::BOUND_CASE) {
+    const auto& guard = key->Cast<duck::BoundCaseExpression>();
+    if (guard.case_checks[0].when_expr->Equals(*IsNotNull(time.Copy())))
+      key = guard.case_checks[0].then_expr.get();
+  }
+  if (key->GetExpressionClass() == duck::ExpressionClass::BOUND_FUNCTION &&
+      key->Cast<duck::BoundFunctionExpression>().function.name == "create_sort_key") {
+    key = key->Cast<duck::BoundFunctionExpression>().children[0].get();
+  }
+  if (!key->Equals(time)) return Rows::kPairs;
+  if (call.function.name.ends_with("_null")) return Rows::kEnds;
+  const bool is_column =
+      call.children[0]->GetExpressionClass() == duck::ExpressionClass::BOUND_COLUMN_REF;
+  return is_column ? Rows::kPresentEnds : Rows::kPairs;
+}
+
+Expressions ColumnsUsedBy(duck::LogicalOperator& op, idx_t other_than_table) {
+  Expressions columns;
+  duck::column_binding_set_t seen;
+  duck::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* expression) {
+    ForEachColumn(*expression, [&](BoundColumnRefExpression& column, auto&) {
+      if (column.binding.table_index != other_than_table && seen.insert(column.binding).second)
+        columns.push_back(column.Copy());
+    });
+  });
+  return columns;
+}
+
 // If all of a left row's pairs are in one group, the join gives their states and not the pairs.
 void TakeOverAggregates(duck::Binder& binder, duck::LogicalAggregate& op) {
-  const auto is_plain = [](const ExpressionPtr& call) {
-    return HasPlainStates(call->Cast<duck::BoundAggregateExpression>());
-  };
-  if (!ProjectsWindowJoin(*op.children[0], /*depth_max=*/5) || op.expressions.empty() ||
-      !std::ranges::all_of(op.expressions, is_plain)) {
-    return;
-  }
+  if (!ProjectsWindowJoin(*op.children[0], /*depth_max=*/5)) return;
   Expressions groups;
   Expressions calls;
   for (const ExpressionPtr& group : op.groups) groups.push_back(group->Copy());
   for (const ExpressionPtr& call : op.expressions) calls.push_back(call->Copy());
   LookThrough(*op.children[0], groups);
   WindowJoin& join = *LookThrough(*op.children[0], calls);
-  if (!std::ranges::all_of(groups, [&](auto& group) { return MoveToLeft(join, group); })) return;
+  Rows rows = Rows::kLeftRows;
+  Expressions taken;
+  Expressions states;
+  const idx_t table = binder.GenerateTableIndex();
+  for (ExpressionPtr& place : calls) {
+    auto& call = place->Cast<duck::BoundAggregateExpression>();
+    const Rows needed = RowsNeededBy(join, call);
+    if (needed != Rows::kPairs || !HasPlainStates(call)) {
+      rows = std::max(rows, needed);
+      continue;
+    }
+    states.push_back(duck::make_uniq<BoundColumnRefExpression>(
+        duck::LogicalType::BLOB, ColumnBinding(table, states.size())));
+    taken.push_back(std::exchange(place, MergeOfStates(call, states.back()->Copy())));
+  }
+  const auto is_left = [&](ExpressionPtr& group) { return MoveToLeft(join, group); };
+  if (rows == Rows::kPairs || !std::ranges::all_of(groups, is_left)) return;
 
   op.groups = std::move(groups);
+  op.expressions = std::move(calls);
   op.estimated_cardinality =
       std::min(op.estimated_cardinality, join.children[0]->estimated_cardinality);
-  Expressions columns = ColumnsOf(*join.children[0]);
-  const idx_t states = binder.GenerateTableIndex();
-  for (idx_t i = 0; i < calls.size(); ++i) {
-    columns.push_back(duck::make_uniq<BoundColumnRefExpression>(duck::LogicalType::BLOB,
-                                                                ColumnBinding(states, i)));
-    op.expressions[i] =
-        MergeOfStates(calls[i]->Cast<duck::BoundAggregateExpression>(), columns.back()->Copy());
-  }
+  Expressions columns = ColumnsUsedBy(op, table);
+  std::ranges::move(states, std::back_inserter(columns));
+  // The engine has no rows without columns.
+  if (columns.empty()) columns.push_back(std::move(ColumnsOf(*join.children[0])[0]));
   op.children[0] = UnderCtesOf(std::move(op.children[0]),
-                               OperatorFor(join, std::move(columns), std::move(calls)));
+                               OperatorFor(join, rows, std::move(columns), std::move(taken)));
 }
 
 }  // namespace
@@ -180,7 +236,8 @@ void IndexWindowJoins(duck::Binder& binder, Plan& plan) {
   if (plan->type == Type::LOGICAL_AGGREGATE_AND_GROUP_BY) {
     TakeOverAggregates(binder, plan->Cast<duck::LogicalAggregate>());
   } else if (auto* join = dynamic_cast<WindowJoin*>(plan.get())) {
-    plan = OperatorFor(*join, ColumnsOf(*join), {});
+    plan = OperatorFor(*join, MakesPairs(join->join_type) ? Rows::kPairs : Rows::kLeftRows,
+                       ColumnsOf(*join), {});
   }
   for (Plan& child : plan->children) IndexWindowJoins(binder, child);
 }

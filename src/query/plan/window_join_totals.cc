@@ -196,8 +196,4 @@ void WindowTotals::AddUnmatched(duck::DataChunk& left, std::span<const WindowPie
   }
 }
 
-void WindowTotals::Show(size_t rows, std::span<duck::Vector> blobs) const {
-  for (size_t i = 0; i < states_.size(); ++i) states_[i].Show(rows, blobs[i]);
-}
-
 }  // namespace lacuna::query

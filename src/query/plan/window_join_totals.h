@@ -58,8 +58,8 @@ class WindowTotals {
                   std::span<bool> matched);
   // These have no entries.
   void AddUnmatched(duck::DataChunk& left, std::span<const WindowPiece> pieces);
-  // The BLOBs last until the next AddWindows.
-  void Show(size_t rows, std::span<duck::Vector> blobs) const;
+  // By aggregate, and then by left row.
+  std::span<const States> states() const { return states_; }
 
  private:
   void UseTree(const WindowPiece& window);

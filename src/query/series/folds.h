@@ -8,14 +8,17 @@
 // No row is ever taken out of a state, so neither a NaN nor a rounding error outlasts its frame.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <cstdint>
 #include <cstring>
+#include <limits>
 #include <optional>
 #include <span>
 #include <utility>
 
 #include "duckdb/common/operator/comparison_operators.hpp"
+#include "query/series/vector_values.h"
 #include "query/series/window_kernel.h"
 #include "query/types/bound_values.h"
 
@@ -26,6 +29,9 @@ struct OfOneColumn {
   using Input = T;
   static std::optional<T> Read(std::span<const FlatValues> arguments, size_t row) {
     return arguments[0].IsNull(row) ? std::nullopt : std::optional(arguments[0].As<T>()[row]);
+  }
+  static void ReadAll(std::span<duck::Vector> arguments, size_t count, const auto& visit) {
+    ForEachValue<T>(arguments, count, visit);
   }
 
   size_t columns = 1;
@@ -140,18 +146,24 @@ struct MeanFold : SumFold<T> {
 // `Better` is one of the engine's comparisons, for which NaN is above every number.
 template <typename T, typename Better>
 struct ExtremeFold : OfOneColumn<T> {
+  using Limits = std::numeric_limits<T>;
+  static constexpr bool kLeast = std::is_same_v<Better, duck::LessThan>;
+  static constexpr T kWorst =
+      Limits::is_integer ? (kLeast ? Limits::max() : Limits::min())
+                         : static_cast<T>(kLeast ? Limits::quiet_NaN() : -Limits::infinity());
   struct State {
-    T best{};
+    T best = kWorst;
     bool any = false;
   };
   using Result = T;
 
   static void Add(State& state, T input) {
-    bool better = std::is_same_v<Better, duck::LessThan> ? input < state.best : input > state.best;
-    if constexpr (std::is_floating_point_v<T>) {
-      if (std::isunordered(input, state.best)) better = Better::Operation(input, state.best);
-    }
-    state = {better || !state.any ? input : state.best, true};
+    // Each of these gives its first argument if either is NaN.
+    T best = kLeast ? std::min(input, state.best) : std::max(state.best, input);
+    if (std::isnan(input)) [[unlikely]]
+      best = kLeast ? state.best : input;
+    state.best = best;
+    state.any = true;
   }
   static State Join(State earlier, const State& later) {
     if (later.any) Add(earlier, later.best);

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "duckdb/execution/expression_executor.hpp"
 #include "duckdb/main/extension/extension_loader.hpp"
+#include "query/series/fold_aggregate.h"
 #include "query/types/file_types.h"
 #include "query/types/time/digits.h"
 
@@ -14,63 +15,31 @@ namespace lacuna::query {
 namespace {
 
 using duck::AggregateFunction;
-using duck::AggregateInputData;
-using duck::idx_t;
 using duck::LogicalType;
 using duck::Vector;
 using Arguments = duck::vector<ExpressionPtr>;
 using Bound = duck::unique_ptr<duck::FunctionData>;
 
 template <typename Fold>
-struct AsAggregate {
-  using State = Fold::State;
-
-  static const Fold& FoldOf(const AggregateInputData& input) {
+struct OfWeighting {
+  const Fold& operator()(const duck::AggregateInputData& input) const {
     return std::get<Fold>(input.bind_data->Cast<Weighting>().fold);
   }
-  static void Initialize(const AggregateFunction& /*function*/, duck::data_ptr_t state) {
-    new (state) State();
-  }
-  static void Update(Vector* arguments, AggregateInputData& input, idx_t columns, Vector& states,
-                     idx_t count) {
-    const Fold& fold = FoldOf(input);
-    duck::UnifiedVectorFormat places;
-    states.ToUnifiedFormat(count, places);
-    State* const* all = duck::UnifiedVectorFormat::GetData<State*>(places);
-    fold.ReadAll({arguments, columns}, count, [&](size_t row, const Observation& seen) {
-      fold.Add(*all[places.sel->get_index(row)], seen);
-    });
-  }
-  static void Combine(Vector& later, Vector& earlier, AggregateInputData& input, idx_t count) {
-    const Fold& fold = FoldOf(input);
-    auto* targets = duck::FlatVector::GetData<State*>(earlier);
-    ForEachValue<State*>({&later, 1}, count, [&](size_t row, const State* state) {
-      *targets[row] = fold.Join(*targets[row], *state);
-    });
-  }
-  static void Finalize(Vector& states, AggregateInputData& input, Vector& out, idx_t count,
-                       idx_t offset) {
-    const Fold& fold = FoldOf(input);
-    auto* results = duck::FlatVector::GetData<double>(out);
-    ForEachValue<State*>({&states, 1}, count, [&](size_t row, const State* state) {
-      if (!fold.Finish(*state, results[offset + row]))
-        duck::FlatVector::SetNull(out, offset + row, true);
-    });
-  }
-
-  // It takes a value, and then one or two more arguments.
-  static void Register(duck::ExtensionLoader& loader, const char* name,
-                       duck::bind_aggregate_function_t bind) {
-    AggregateFunction function({LogicalType::DOUBLE, LogicalType::ANY}, LogicalType::DOUBLE,
-                               AggregateFunction::StateSize<State>, Initialize, Update, Combine,
-                               Finalize, nullptr, bind);
-    duck::AggregateFunctionSet forms(name);
-    forms.AddFunction(function);
-    function.arguments.emplace_back(LogicalType::ANY);
-    forms.AddFunction(function);
-    loader.RegisterFunction(std::move(forms));
-  }
 };
+
+// It takes a value, and then one or two more arguments.
+template <typename Fold>
+void Register(duck::ExtensionLoader& loader, const char* name,
+              duck::bind_aggregate_function_t bind) {
+  AggregateFunction function =
+      FoldAggregate<Fold, OfWeighting<Fold>>::Make({LogicalType::DOUBLE, LogicalType::ANY});
+  function.bind = bind;
+  duck::AggregateFunctionSet forms(name);
+  forms.AddFunction(function);
+  function.arguments.emplace_back(LogicalType::ANY);
+  forms.AddFunction(function);
+  loader.RegisterFunction(std::move(forms));
+}
 
 Bound WeightingBy(const auto& fold) {
   auto weighting = duck::make_uniq<Weighting>();
@@ -191,10 +160,10 @@ void RefusePrevailing() {
 void RegisterSeriesFunctions(duck::DatabaseInstance& database) {
   using enum EmaFold::Kind;
   duck::ExtensionLoader loader(database, "lacuna");
-  AsAggregate<EmaFold>::Register(loader, "ema", BindEma<kMean>);
-  AsAggregate<EmaFold>::Register(loader, "ema_var", BindEma<kVariance>);
-  AsAggregate<EmaFold>::Register(loader, "ema_stddev", BindEma<kDeviation>);
-  AsAggregate<TimeWeightedFold>::Register(loader, "time_weighted_avg", BindTimeWeighted);
+  Register<EmaFold>(loader, "ema", BindEma<kMean>);
+  Register<EmaFold>(loader, "ema_var", BindEma<kVariance>);
+  Register<EmaFold>(loader, "ema_stddev", BindEma<kDeviation>);
+  Register<TimeWeightedFold>(loader, "time_weighted_avg", BindTimeWeighted);
   loader.RegisterFunction(Marker(kPrevailingFunction, {LogicalType::ANY}));
   loader.RegisterFunction(Marker(kHiddenStartFunction, {LogicalType::ANY, LogicalType::BOOLEAN}));
 }

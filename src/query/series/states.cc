@@ -48,13 +48,17 @@ void Combine(Vector& sources, Vector& targets, AggregateInputData& input, idx_t 
 void Update(Vector* blobs, AggregateInputData& input, idx_t /*columns*/, Vector& states,
             idx_t count) {
   Vector sources(duck::LogicalType::POINTER, count);
-  auto* places = duck::FlatVector::GetData<duck::data_ptr_t>(sources);
-  ForEachValue<duck::string_t>({blobs, 1}, count, [&](size_t row, const duck::string_t& blob) {
-    places[row] = duck::data_ptr_cast(blob.GetDataWriteable());
-  });
-  Vector targets(states);
-  targets.Flatten(count);
-  Combine(sources, targets, input, count);
+  Vector targets(duck::LogicalType::POINTER, count);
+  auto* from = duck::FlatVector::GetData<duck::data_ptr_t>(sources);
+  auto* to = duck::FlatVector::GetData<duck::data_ptr_t>(targets);
+  std::array both = {Vector(*blobs), Vector(states)};
+  size_t present = 0;
+  ForEachValue<duck::string_t, duck::data_ptr_t>(
+      both, count, [&](size_t, const duck::string_t& blob, duck::data_ptr_t state) {
+        from[present] = duck::data_ptr_cast(blob.GetDataWriteable());
+        to[present++] = state;
+      });
+  Combine(sources, targets, input, present);
 }
 
 void Finalize(Vector& states, AggregateInputData& input, Vector& out, idx_t count, idx_t offset) {
@@ -81,12 +85,6 @@ States::States(duck::ClientContext& context, const BoundAggregateExpression& cal
 
 void States::Clear(size_t begin, size_t end) const {
   for (size_t i = begin; i < end; ++i) function_->initialize(*function_, (*this)[i]);
-}
-
-void States::Show(size_t count, Vector& blobs) const {
-  auto* out = duck::FlatVector::GetData<duck::string_t>(blobs);
-  for (size_t i = 0; i < count; ++i)
-    out[i] = {duck::const_char_ptr_cast((*this)[i]), static_cast<uint32_t>(stride_)};
 }
 
 ExpressionPtr MergeOfStates(const BoundAggregateExpression& call, ExpressionPtr blobs) {

@@ -19,8 +19,10 @@ class States {
   duck::data_ptr_t operator[](size_t index) const { return first_ + (index * stride_); }
   // Makes those from `begin` up to `end` stand for no rows.
   void Clear(size_t begin, size_t end) const;
-  // The first `count` as BLOBs, which point into this array.
-  void Show(size_t count, duck::Vector& blobs) const;
+  // It points into this array.
+  duck::string_t Blob(size_t index) const {
+    return {duck::const_char_ptr_cast((*this)[index]), static_cast<uint32_t>(stride_)};
+  }
 
  private:
   const duck::AggregateFunction* function_;
