@@ -79,6 +79,9 @@ def parse_arguments() -> argparse.Namespace:
     )
     add("--seconds", type=float, default=20, help="how long the workload steady runs")
     add("--fetch-only", action="store_true", help="time fetches, and run the SQL afterwards")
+    add("--encode", action="store_true", help="let `publish` choose the files' encodings")
+    add("--ticks", action="store_true", help="ask for prices and sizes, not for random doubles")
+    add("--mirrors", type=Path, help="a folder for the hosts' mirrors, instead of --folder")
     add(
         "--systems",
         nargs="+",
@@ -107,6 +110,8 @@ def system_named(name: str, options: argparse.Namespace) -> Callable[..., System
         program=LACUNA if own else find_program(name),
         host_settings=settings | VARIANTS.get(name, {}),
         fetch_only=options.fetch_only,
+        encode=options.encode,
+        mirrors=options.mirrors,
     )
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import subprocess
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -31,11 +32,15 @@ class Lacuna(System):
         program: Path,
         host_settings: dict[str, object],
         fetch_only: bool,
+        encode: bool = False,
+        mirrors: Path | None = None,
     ) -> None:
         super().__init__(shape, plan, network, folder)
         self._program = program
         self._host_settings = host_settings
         self._fetch_only = fetch_only
+        self._encode = encode
+        self._mirrors = mirrors
         self._can_follow = "--follow" in run("host", "--help", program=program).stdout
         self._fetched: list[tuple[int, Question]] = []
         self._tokens: list[str] = []
@@ -78,6 +83,9 @@ class Lacuna(System):
         for index, node in enumerate(nodes):
             if role == "host" and self.budgets_bytes:
                 settings = settings | {"disk_budget": str(self.budgets_bytes[index])}
+            if role == "host" and self._mirrors:
+                data = self.cleanup.enter_context(tempfile.TemporaryDirectory(dir=self._mirrors))
+                settings = settings | {"data": data}
             if settings:
                 node.configure(**settings)
             node.start(wait=False)
@@ -106,7 +114,7 @@ class Lacuna(System):
     def publish(self, *arguments: Argument) -> None:
         config = self.folder / "publisher/config.toml"
         command = [self._program, "publish", "ticks", *arguments, "--config", config]
-        command += keep_encoding(self._program)
+        command += () if self._encode else keep_encoding(self._program)
         token = subprocess.check_output([*self._enter("publisher"), *map(str, command)], text=True)
         self._tokens.append(token.strip())
 
@@ -145,6 +153,8 @@ class Lacuna(System):
         assert "versions" in reply, reply
         assert call == "fetch" or same_rows(reply["rows"], question.expected), reply
         assert number_of(reply["versions"]["ticks"]) >= number_of(confirmed), reply
+        if self._encode:
+            self.stored_bytes[question] = reply["stats"]["bytes_needed"]
         return reply
 
     def _fetch(self, origin: Node, page: str) -> str:

@@ -66,6 +66,7 @@ class Run:
 
         counts_before = self._system.origin_counts()
         cpu_before = cpu_seconds(host.pid for host in self._system.hosts)
+        origins_before_s = sum(cpu_seconds(origin.pid for origin in self._system.origins))
         crossed_before = self._system.network.crossed_bytes()
         waits = self.ask_all()
         crossed = self._system.network.crossed_bytes() - crossed_before
@@ -93,6 +94,13 @@ class Run:
                 (seconds * 1e9 / ask.question.needed_bytes for ask, seconds in cpu_s.items()), 50
             ),
         }
+        if not self._plan.kill_origin:
+            origins_s = sum(cpu_seconds(origin.pid for origin in self._system.origins))
+            costs["origin CPU s a GB"] = (origins_s - origins_before_s) * 1e9 / sum(sent[0])
+        if stored := self._system.stored_bytes:
+            link = self._shape.link_mbit_s * 1e6 / 8
+            ratios = (wait * link / stored[ask.question] for ask, wait in waits.items())
+            costs["p99, as stored"] = percentile(ratios, 99)
         self._system.check()
         return self._summarise(waits, *sent, crossed) | each_host | costs
 

@@ -29,6 +29,7 @@ class System(abc.ABC):
         self.folder = folder
         self.hosts: list[Node] = []
         self.origins: list[Node] = []
+        self.stored_bytes: dict[Question, int] = {}  # What each needs, if files were re-encoded.
         self.cleanup = contextlib.ExitStack()
 
     @abc.abstractmethod

@@ -15,6 +15,7 @@ from harness.draws import zipf
 FILES = 10
 COLUMNS_ASKED = 7  # and the time
 LARGE_COLUMNS = [f"signal_{number}" for number in (16, 17, 18, 19, 24, 25, 26, 27, 32)]
+TICK_COLUMNS = ["price", "size", "bid", "ask", "bid_size", "ask_size", "order_id_22"]
 
 
 @dataclass(frozen=True)
@@ -27,6 +28,7 @@ class Shape:
     rows: int  # in a row group
     # Only the columns in LARGE_COLUMNS vary, so that a table with large chunks fits in memory.
     narrow: bool = False
+    ticks: bool = False  # The columns are TICK_COLUMNS instead, whose chunks differ in size.
     host_cores: int = 0  # Zero leaves each host all of the machine's.
     # The first so many hosts are at a far site, whose uplink is so many times a host's link.
     far_hosts: int = 0
@@ -80,12 +82,13 @@ class Planner:
         self._shape = shape
         self._folder = folder
         self._seed = seed
+        self._columns = TICK_COLUMNS if shape.ticks else LARGE_COLUMNS
         self._random = random.Random(seed)
 
     def generate(self, files: int = FILES, first_file: int = 0) -> list[Path]:
         return generate(
             self._folder / f"from-{first_file}",
-            *(["--large-columns", ",".join(["ts", *LARGE_COLUMNS])] if self._shape.narrow else []),
+            *(["--large-columns", ",".join(["ts", *self._columns])] if self._shape.narrow else []),
             files=files,
             first_file=first_file,
             row_groups=max(1, self._shape.row_groups // FILES),
@@ -96,7 +99,7 @@ class Planner:
     def large_columns(self, file: Path) -> list[str]:
         """The larger half of the numeric columns, in a random order."""
         if self._shape.narrow:
-            return self._random.sample(LARGE_COLUMNS, len(LARGE_COLUMNS))
+            return self._random.sample(self._columns, len(self._columns))
         sizes = numeric_columns(file)
         middle = statistics.median(sizes.values())
         names = [name for name, size in sizes.items() if size >= middle]
@@ -166,6 +169,13 @@ class Planner:
         plan.kill_origin = self._shape.origins > 1
         return plan
 
+    def two_faults(self) -> Plan:
+        """An origin is killed and a host is paused."""
+        plan = self.together()
+        plan.paused_hosts = [self._random.randrange(self._shape.hosts)]
+        plan.kill_origin = self._shape.origins > 1
+        return plan
+
 
 WORKLOADS: dict[str, Callable[[Planner], Plan]] = {
     "together": Planner.together,
@@ -175,4 +185,5 @@ WORKLOADS: dict[str, Callable[[Planner], Plan]] = {
     "second-publish": Planner.second_publish,
     "private": Planner.private,
     "faults": Planner.faults,
+    "two-faults": Planner.two_faults,
 }

@@ -1,0 +1,105 @@
+"""Six hosts at 10 Gbit/s, and that herd with one thing changed at a time. It needs root.
+
+Each line has a case, its p99 in floors of the user's bytes, a host's and an origin's processor
+seconds for each GB, and the copies that the origins sent. The case "one" is a host by itself, on
+links of 100 Gbit/s, and its p99 is in floors of 10 Gbit/s too.
+"""
+
+import argparse
+import dataclasses
+import secrets
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from bench.herd.lacuna import Lacuna
+from bench.herd.run import Run
+from bench.herd.system import System, machine_names
+from bench.herd.torrent import Torrent
+from bench.herd.workloads import Plan, Planner, Shape
+from bench.releases import find_program
+from harness.network import Network
+from harness.program import LACUNA
+
+HERD = Shape(6, 3, 10_000, 0.25, 250, 80_000, narrow=True)
+
+
+@dataclass(frozen=True)
+class Case:
+    shape: Shape = HERD
+    threads: int = 2
+    fetch_only: bool = False
+    encode: bool = False
+    on_disk: bool = False
+    faults: bool = False  # An origin is killed and a host is paused.
+    torrent: bool = False
+
+
+CASES = {
+    "herd": Case(),
+    "fetch": Case(fetch_only=True),
+    "encoded": Case(encode=True),
+    "disk": Case(on_disk=True),
+    "faults": Case(faults=True),
+    "one": Case(dataclasses.replace(HERD, hosts=1, link_mbit_s=100_000, origin_share=3), threads=8),
+    "2cores": Case(dataclasses.replace(HERD, host_cores=2)),
+    "1gbit": Case(dataclasses.replace(HERD, link_mbit_s=1000)),
+    "ticks": Case(dataclasses.replace(HERD, ticks=True, row_groups=500)),
+    "torrent": Case(torrent=True),
+}
+
+
+def measure(case: Case, plan: Plan, folder: Path, options: argparse.Namespace) -> dict[str, Any]:
+    shape = case.shape
+    plan = dataclasses.replace(plan, asks=plan.asks[: shape.hosts])
+    if case.faults:
+        plan.paused_hosts, plan.kill_origin = [secrets.randbelow(shape.hosts)], True
+    names = machine_names("host", shape.hosts) + machine_names("origin", shape.origins)
+    with (
+        tempfile.TemporaryDirectory(dir=folder) as scratch,
+        Network([*names, "catalog", "publisher"]) as network,
+    ):
+        common = shape, plan, network, Path(scratch, "system")
+        system: System = Torrent(*common)
+        if not case.torrent:
+            system = Lacuna(
+                *common,
+                options.program,
+                {"threads": case.threads},
+                case.fetch_only,
+                case.encode,
+                options.disk if case.on_disk else None,
+            )
+        with system.cleanup:
+            return Run(system).measure()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("bench.herd.fast", description=__doc__)
+    add = parser.add_argument
+    add("--cases", nargs="+", choices=CASES, default=list(CASES))
+    add("--program", type=find_program, default=LACUNA, help="its path, or a commit")
+    add("--folder", type=Path, default=Path("/dev/shm"), help="in memory, with room for 13 GB")
+    add("--disk", type=Path, default=Path(tempfile.gettempdir()), help="for the case of that name")
+    add("--scale", type=float, default=1, help="of the 1.1 GB that each host needs")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="lacuna-herd-", dir=options.folder) as folder:
+        plans: dict[bool, Plan] = {}
+        for name in options.cases:
+            case = CASES[name]
+            groups = int(case.shape.row_groups * options.scale)
+            shape = dataclasses.replace(HERD, ticks=case.shape.ticks, row_groups=groups)
+            if shape.ticks not in plans:
+                plan = Planner(shape, Path(folder, name), secrets.randbelow(10**9)).together()
+                assert plan.asks[0].question.expected  # Now, so as not to be timed.
+                plans[shape.ticks] = plan
+            got = measure(case, plans[shape.ticks], Path(folder), options)
+            floors = got["p99"] * min(1, HERD.link_mbit_s / case.shape.link_mbit_s)
+            keys = ("host CPU s a GB", "origin CPU s a GB", "origin copies")
+            costs = (f"{got[key]:.2f}" if key in got else "-" for key in keys)
+            print(name, f"{floors:.2f}", *costs, flush=True)
+
+
+if __name__ == "__main__":
+    main()
