@@ -36,7 +36,11 @@ class RoundTrip {
         if (!co_await SleepUntil(After(kHeldPause), options_.stop)) break;
       }
       if (Clock::now() >= options_.deadline) co_return TimedOut();
-      LACUNA_CO_TRY(co_await Receive(Sooner(options_.deadline, options_.stall_timeout)));
+      const Deadline deadline = Sooner(options_.deadline, options_.stall_timeout);
+      std::span<char> room = sink.room ? sink.room() : std::span<char>();
+      room = room.first(std::min<uint64_t>(room.size(), reader_.bytes_to_come()));
+      Task<Status> receive = room.empty() ? Receive(deadline) : ReceiveInto(room, sink, deadline);
+      LACUNA_CO_TRY(co_await std::move(receive));
     }
     co_return Cancelled();
   }
@@ -55,6 +59,14 @@ class RoundTrip {
     reader_.Filled(received);
     heard_ = true;
     co_return Status();
+  }
+
+  Task<Status> ReceiveInto(std::span<char> room, const ResponseSink& sink, Deadline deadline) {
+    stream_.Expect(reader_.bytes_to_come());
+    LACUNA_CO_ASSIGN(const size_t received, co_await stream_.ReadSome(room, deadline));
+    const std::string_view piece(room.data(), received);
+    reader_.Skip(piece);
+    co_return sink.on_body(piece);
   }
 
   // Stops early, without an error, if the server has answered or closed: reading tells why.

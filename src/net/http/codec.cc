@@ -180,6 +180,12 @@ std::span<char> MessageReader::Space() {
   return {buffer_.get() + end_, capacity_ - end_};
 }
 
+void MessageReader::Skip(std::string_view bytes) {
+  LACUNA_CHECK(!has_unparsed_bytes() && bytes.size() <= bytes_to_come());
+  error_code error;
+  LACUNA_CHECK(parser_->Put(bytes, error) == bytes.size());
+}
+
 void MessageReader::Release() {
   LACUNA_CHECK(!has_unparsed_bytes());
   buffer_.reset();

@@ -35,6 +35,8 @@ class MessageReader {
   Result<Event> Next();
   std::span<char> Space();
   void Filled(size_t bytes) { end_ += bytes; }
+  // In place of those two: `bytes` are the next of bytes_to_come(), and were read elsewhere.
+  void Skip(std::string_view bytes);
 
   // From kHead until the next message starts.
   const RequestHead& request() const;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <initializer_list>
 #include <optional>
+#include <span>
 #include <stop_token>
 #include <string>
 #include <string_view>
@@ -75,6 +76,9 @@ struct Request {
 struct ResponseSink {
   std::function<Status(const ResponseHead&)> on_head;
   BodySink on_body;
+  // May say where the body's next bytes belong. They may then be read straight into that place, and
+  // given to `on_body` there.
+  std::function<std::span<char>()> room;
 };
 
 // A sink that fills `response`, and fails with kInvalid past `body_bytes_max`.

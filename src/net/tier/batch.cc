@@ -12,17 +12,8 @@ namespace {
 
 constexpr uint64_t kMetadataReplyBytesMax = kMetadataReplyBytesSoft + 2 * kMetadataItemBytesMax;
 
-// Moves bytes from `piece` until `buffer` has `size` of them, and says whether it has.
-bool Fill(std::string& buffer, uint64_t size, std::string_view& piece) {
-  if (buffer.capacity() < size) {
-    buffer = TakeBuffer(size);
-    buffer.clear();
-  }
-  const std::string_view taken = piece.substr(0, size - buffer.size());
-  buffer += taken;
-  piece.remove_prefix(taken.size());
-  return buffer.size() == size;
-}
+// Shorter ranges are read many at a time, and copied.
+constexpr size_t kInPlaceBytesMin = size_t{64} << 10U;
 
 class RangeReader final : public ReplyReader {
  public:
@@ -36,15 +27,20 @@ class RangeReader final : public ReplyReader {
 
   Status OnBody(std::string_view piece) override {
     if (present_.empty()) {
-      if (!Fill(buffer_, PresenceBytes(ranges_.size()), piece)) return {};
+      if (!Fill(PresenceBytes(ranges_.size()), piece)) return {};
       LACUNA_TRY(ReadPresence());
     }
     for (; position_ < ranges_.size(); ++position_) {
       if (!present_[position_]) continue;
-      if (!Fill(buffer_, ranges_[position_].length, piece)) return {};
+      if (!Fill(ranges_[position_].length, piece)) return {};
       events_.arrived(position_, std::exchange(buffer_, {}));
     }
     return piece.empty() ? Status() : BadReply("is longer than the ranges asked for");
+  }
+
+  std::span<char> Room() override {
+    return buffer_.size() < kInPlaceBytesMin ? std::span<char>()
+                                             : std::span(buffer_).subspan(filled_);
   }
 
   Status OnEnd() override {
@@ -53,6 +49,21 @@ class RangeReader final : public ReplyReader {
   }
 
  private:
+  // Moves bytes from `piece` until the buffer has `size` of them, and says whether it has.
+  bool Fill(uint64_t size, std::string_view& piece) {
+    if (buffer_.size() != size) {
+      buffer_ = TakeBuffer(size);
+      buffer_.resize(size);
+    }
+    const size_t count = std::min<uint64_t>(piece.size(), size - filled_);
+    if (piece.data() != buffer_.data() + filled_) piece.copy(buffer_.data() + filled_, count);
+    piece.remove_prefix(count);
+    filled_ += count;
+    if (filled_ < size) return false;
+    filled_ = 0;
+    return true;
+  }
+
   Status ReadPresence() {
     auto present = DecodePresence(std::exchange(buffer_, {}), ranges_.size());
     if (!present.ok()) return BadReply("does not begin with a presence list");
@@ -74,6 +85,7 @@ class RangeReader final : public ReplyReader {
   std::vector<bool> present_;
   size_t position_ = 0;
   std::string buffer_;
+  size_t filled_ = 0;
 };
 
 class MetadataReader final : public ReplyReader {

@@ -26,6 +26,8 @@ class ReplyReader {
 
   virtual Status OnHead(const ResponseHead& head) = 0;
   virtual Status OnBody(std::string_view piece) = 0;
+  // As in ResponseSink.
+  virtual std::span<char> Room() { return {}; }
   // Items with no event by now may be asked for again.
   virtual Status OnEnd() = 0;
 };

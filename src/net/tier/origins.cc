@@ -77,7 +77,8 @@ Task<Outcome> Origins::Send(Address origin, Request request, ResponseSink sink,
                       .on_body =
                           [&](std::string_view piece) {
                             return chosen->on_body ? chosen->on_body(piece) : Status();
-                          }};
+                          },
+                      .room = sink.room};
   ++counters_.requests;
   bool repeated = false;
   options.on_repeat = [&repeated] { repeated = true; };

@@ -114,7 +114,8 @@ class TierCarrier final : public Carrier, public std::enable_shared_from_this<Ti
       if (live()) asked.on_bytes(piece.size());
       return reader->OnBody(piece);
     };
-    const ResponseSink sink{std::bind_front(&ReplyReader::OnHead, reader.get()), on_body};
+    const ResponseSink sink{std::bind_front(&ReplyReader::OnHead, reader.get()), on_body,
+                            std::bind_front(&ReplyReader::Room, reader.get())};
     const CallOptions options{
         .stall_timeout = origins_.options().stall_timeout,
         .stop = asked.stop,

@@ -214,16 +214,16 @@ Result<size_t> Channel::Read(std::span<char> buffer, uint64_t expected) {
   return filled;
 }
 
-Result<size_t> Channel::Send(std::string_view bytes) const {
-  const ssize_t sent = send(socket_.fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+Result<size_t> Channel::Send(std::string_view bytes, int flags) const {
+  const ssize_t sent = send(socket_.fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL | flags);
   if (sent >= 0) return static_cast<size_t>(sent);
   if (errno == EAGAIN) return 0;
   return Closed();
 }
 
-Result<size_t> Channel::SendBacklog() {
+Result<size_t> Channel::SendBacklog(int flags) {
   if (!has_backlog()) return 0;
-  LACUNA_ASSIGN(const size_t sent, Send(std::string_view(backlog_).substr(backlog_sent_)));
+  LACUNA_ASSIGN(const size_t sent, Send(std::string_view(backlog_).substr(backlog_sent_), flags));
   backlog_sent_ += sent;
   if (!has_backlog()) {
     std::string().swap(backlog_);
@@ -251,14 +251,16 @@ Status Channel::Encode(Unwritten& unwritten, std::string& out) {
 
 Result<size_t> Channel::Write(Unwritten& unwritten) {
   LACUNA_TRY(CheckPeerStillValid());
-  LACUNA_ASSIGN(size_t total, SendBacklog());
+  // The kernel's work is by the packet, and each call would otherwise end with a short one.
+  const auto flags = [&] { return unwritten.empty() ? 0 : MSG_MORE; };
+  LACUNA_ASSIGN(size_t total, SendBacklog(flags()));
   // One buffer for the thread stays in its cache, and a connection holds only what the kernel
   // would not take.
   thread_local std::string encoded;
   while (!has_backlog() && !unwritten.empty()) {
     encoded.clear();
     LACUNA_TRY(Encode(unwritten, encoded));
-    LACUNA_ASSIGN(const size_t sent, Send(encoded));
+    LACUNA_ASSIGN(const size_t sent, Send(encoded, flags()));
     total += sent;
     backlog_.append(encoded, sent);
   }

@@ -61,8 +61,8 @@ class Channel {
 
  private:
   static int Verify(int ok, x509_store_ctx_st* store);
-  Result<size_t> Send(std::string_view bytes) const;
-  Result<size_t> SendBacklog();
+  Result<size_t> Send(std::string_view bytes, int flags) const;
+  Result<size_t> SendBacklog(int flags = 0);
   Status Encode(Unwritten& unwritten, std::string& out);
   Status AdoptPeer();
   Status CheckPeerStillValid();

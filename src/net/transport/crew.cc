@@ -16,7 +16,7 @@ namespace {
 
 namespace asio = boost::asio;
 
-constexpr Duration kPeriod = std::chrono::milliseconds(10);
+constexpr Duration kPeriod = std::chrono::milliseconds(4);
 constexpr double kBusyShare = 0.8;
 constexpr Duration kShift = std::chrono::milliseconds(250);
 

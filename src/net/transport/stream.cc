@@ -44,7 +44,7 @@ class Stream::Impl {
 
   // Counts bytes that moved, and says whether the turn is over.
   bool Spend(size_t bytes) {
-    turn_bytes += bytes;
+    turn_bytes = std::exchange(yielded, false) ? 0 : turn_bytes + bytes;
     if (turn_bytes < kTurnBytes) return false;
     turn_bytes = 0;
     return true;
@@ -63,6 +63,7 @@ class Stream::Impl {
       ++aside;
       co_await crew->Aside(std::ref(work));
       --aside;
+      yielded = true;
     } else {
       work();
     }
@@ -93,6 +94,7 @@ class Stream::Impl {
   std::optional<Readiness> readiness;
   Inflow inflow{channel.socket()};
   size_t turn_bytes = 0;
+  bool yielded = false;  // The last step ran aside, so the neighbours have had their turn.
 
  private:
   Task<Status> Handshake(Deadline deadline, std::stop_token stop) {

@@ -14,7 +14,7 @@
 namespace lacuna::origin {
 namespace {
 
-constexpr size_t kSendBytes = 128 << 10;
+constexpr size_t kSendBytes = 256 << 10;
 // The link itself may wait two seconds for its turn.
 constexpr Duration kLinkWaitMax = std::chrono::seconds(3);
 constexpr Duration kPaceSlice = std::chrono::milliseconds(5);
