@@ -1,6 +1,7 @@
 #include "net/schedule/lanes.h"
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
 #include <map>
 #include <numeric>
@@ -93,6 +94,8 @@ std::vector<size_t> Lanes::Preference() {
   std::vector<size_t> order(copies_->layout().origins);
   std::iota(order.begin(), order.end(), 0);
   std::ranges::shuffle(order, random_);
+  const auto load = [&](size_t at) { return std::ranges::count(lanes_, at, &Lane::origin); };
+  if (!IsFar()) std::ranges::stable_sort(order, {}, load);
   const std::vector<bool>& far = copies_->layout().far;
   if (!far.empty()) std::ranges::stable_partition(order, [&](size_t at) { return !far[at]; });
   if (!copies_->layout().tiny && !IsFar()) return order;
@@ -203,6 +206,8 @@ void Lanes::OnBytes(Lane& lane, uint64_t bytes) {
   if (lane.silent && lane.received_bytes > 0) {
     learnt_patience_ = std::min(2 * lane.silence, 2 * Patience());
   }
+  if (received_bytes_ == 0) first_heard_at_ = lane.heard_at;
+  received_bytes_ += bytes;
   lane.received_bytes += bytes;
   lane.period_bytes += bytes;
   lane.silence = {};
@@ -433,6 +438,13 @@ size_t Lanes::width() const {
       std::max(rate, tuning_.link_bytes_per_second_min) * Seconds(carrier_.RoundTrip());
   const double width = tuning_.width_factor * in_flight / tuning_.connection_window_bytes;
   return std::clamp(static_cast<size_t>(width), tuning_.width_min, tuning_.width_max);
+}
+
+size_t Lanes::near_width() const {
+  const Duration lasted = std::max(carrier_.now() - first_heard_at_, kTick);
+  const double rate = static_cast<double>(received_bytes_) / Seconds(lasted);
+  return std::clamp(static_cast<size_t>(std::ceil(rate / tuning_.bytes_per_second_per_read)),
+                    tuning_.reads_max, tuning_.fast_reads_max);
 }
 
 double Lanes::MeanRate(const Lane& lane) const {

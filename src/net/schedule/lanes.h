@@ -77,6 +77,8 @@ class Lanes {
   double batch_seconds() const;
   // How many lanes it takes to fill this node's link from afar.
   size_t width() const;
+  // How many it takes near the origins, at the rate that they have sent so far.
+  size_t near_width() const;
 
  private:
   struct Lane {
@@ -155,6 +157,8 @@ class Lanes {
   Deadline ticked_at_;
   Duration learnt_patience_{};
   uint64_t checking_bytes_ = 0;
+  uint64_t received_bytes_ = 0;
+  Deadline first_heard_at_;
   Sample last_;
   std::optional<Error> failure_;
 };

@@ -12,9 +12,9 @@ namespace {
 
 constexpr uint32_t kWordBits = 64;
 
-// Each piece is put off by a random distance, up to this part of the list.
+// Each group is put off by a random distance, up to this part of the list.
 constexpr double kShufflePart = 0.1;
-// Some pieces are instead fetched at any earlier time. They then have many holders by the time
+// Some groups are instead fetched at any earlier time. They then have many holders by the time
 // everyone wants them, and the last ones do not have to spread from a single host.
 constexpr double kEarlyPart = 0.25;
 
@@ -24,9 +24,10 @@ void PieceBits::operator|=(const PieceBits& other) {
   for (size_t word = 0; word < words_.size(); ++word) words_[word] |= other.words_[word];
 }
 
-Wants::Wants(std::vector<uint64_t> costs, std::minstd_rand& random)
+Wants::Wants(std::vector<uint64_t> costs, std::minstd_rand& random, std::vector<bool> joined)
     : costs_(std::move(costs)),
       total_cost_(std::reduce(costs_.begin(), costs_.end())),
+      joined_(std::move(joined)),
       states_(size()),
       by_rank_(size()),
       wanted_(NoPieces()),
@@ -34,10 +35,15 @@ Wants::Wants(std::vector<uint64_t> costs, std::minstd_rand& random)
   LACUNA_CHECK(size() > 0 && size() - 1 <= UINT16_MAX);
   std::uniform_real_distribution<float> fraction;
   const double shuffle = std::max<double>(kWordBits, kShufflePart * size());
-  std::vector<double> keys(size());
+  joined_.resize(size());
+  std::vector<std::pair<double, float>> keys(size());
+  double group_key = 0;
   for (uint32_t piece = 0; piece < size(); ++piece) {
-    keys[piece] = piece + (shuffle * fraction(random));
-    if (fraction(random) < kEarlyPart) keys[piece] *= fraction(random);
+    if (!joined_[piece]) {
+      group_key = piece + (shuffle * fraction(random));
+      if (fraction(random) < kEarlyPart) group_key *= fraction(random);
+    }
+    keys[piece] = {group_key, joined_[piece] ? fraction(random) : 0.5F};
   }
   std::iota(by_rank_.begin(), by_rank_.end(), 0);
   std::ranges::sort(by_rank_, {}, [&](uint16_t piece) { return keys[piece]; });

@@ -2,6 +2,7 @@
 //
 // A scan overlaps its fill only if pieces arrive roughly in order. But hosts that fetch in the same
 // order have nothing to give each other. So each host has an order of its own, near the true one.
+// It keeps each *group* together: neighbouring pieces that are of use only once all are there.
 #pragma once
 
 #include <cstdint>
@@ -30,12 +31,14 @@ class PieceBits {
 class Wants {
  public:
   // `costs` has the bytes that each piece should take on a link, for 1 to 65,536 pieces.
-  Wants(std::vector<uint64_t> costs, std::minstd_rand& random);
+  // `joined` marks those that are in the same group as the one before, and may be empty.
+  Wants(std::vector<uint64_t> costs, std::minstd_rand& random, std::vector<bool> joined = {});
 
   uint32_t size() const { return static_cast<uint32_t>(costs_.size()); }
   uint64_t cost(uint32_t piece) const { return costs_[piece]; }
   uint64_t total_cost() const { return total_cost_; }
   uint64_t mean_cost() const { return total_cost_ / size(); }
+  bool joined(uint32_t piece) const { return joined_[piece]; }
   uint32_t missing() const { return missing_; }
   bool stored(uint32_t piece) const { return states_[piece].stored; }
   bool wanted(uint32_t piece) const { return !stored(piece) && states_[piece].expected == 0; }
@@ -64,6 +67,7 @@ class Wants {
 
   const std::vector<uint64_t> costs_;
   const uint64_t total_cost_;
+  std::vector<bool> joined_;
   std::vector<State> states_;
   std::vector<uint16_t> by_rank_;
   PieceBits wanted_;
