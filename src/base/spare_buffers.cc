@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kBufferBytesMin = size_t{32} << 10U;
 constexpr size_t kBufferBytesMax = size_t{8} << 20U;
-constexpr size_t kSpareBytesMax = size_t{24} << 20U;
+constexpr size_t kSpareBytesMax = size_t{64} << 20U;
 
 struct Spares {
   Mutex mutex;

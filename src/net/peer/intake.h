@@ -1,0 +1,49 @@
+// Hashes and stores the pieces that have arrived, in batches, on threads that may wait for a disk.
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/hash_many.h"
+#include "base/thread_pool.h"
+#include "net/transport/task.h"
+
+namespace lacuna::net {
+
+// It lives on its executor.
+class Intake {
+ public:
+  struct Arrival {
+    std::string bytes;
+    std::function<Status(HashedBytes)> store;  // On another thread.
+    std::function<void(const Status&)> then;   // On the executor, and never during Add().
+  };
+  enum class Pace : uint8_t {
+    kAtOnce,  // It goes only with the small pieces of the same turn of the executor.
+    kThrifty  // It waits some milliseconds for others, since many hash faster than one.
+  };
+
+  explicit Intake(const Executor& executor);
+
+  void Add(Arrival arrival, Pace pace);
+  // As ThreadPool::Stop().
+  void Stop() { workers_.Stop(); }
+
+ private:
+  bool IsFull(Pace pace) const;
+  void Launch();
+  void Work(std::vector<Arrival> batch) const;
+
+  const Executor executor_;
+  boost::asio::steady_timer timer_;
+  std::vector<Arrival> gathered_;
+  uint64_t bytes_ = 0;
+  uint64_t longest_bytes_ = 0;
+  bool hurried_ = false;
+  ThreadPool workers_;
+};
+
+}  // namespace lacuna::net
