@@ -14,6 +14,9 @@ namespace {
 
 // Keeps the ledger current on an origin that nobody asks.
 constexpr Duration kPollInterval = std::chrono::seconds(1);
+// For so long after a change it looks more often, since only voters hear of the next.
+constexpr Duration kStaysBusyFor = std::chrono::seconds(2);
+constexpr Duration kBusyPollInterval = std::chrono::milliseconds(100);
 // Questions sit out a failure this young, which may be an election or one dead member.
 constexpr Duration kPatience = std::chrono::seconds(3);
 constexpr Duration kCheckTimeout = std::chrono::minutes(1);
@@ -105,7 +108,8 @@ void Catalog::Serve(const std::stop_token& stop) {
     patience_ends.reset();
     Answer({}, asked_before);
     MutexLock lock(mutex_);
-    asked_.wait_for(lock, stop, kPollInterval,
+    asked_.wait_for(lock, stop,
+                    began < last_news_ + kStaysBusyFor ? kBusyPollInterval : kPollInterval,
                     [&]() LACUNA_REQUIRES(mutex_) { return !waiters_.empty(); });
   }
 }
@@ -202,7 +206,10 @@ Result<bool> Catalog::Follow(const CatalogStore::Position& position) {
 }
 
 void Catalog::NoteRead(const Contents& catalog) {
-  followed_.revision = catalog.revision;
+  if (std::exchange(followed_.revision, catalog.revision) != catalog.revision) {
+    const Deadline now = Clock::now();
+    ended_pause_ = now > std::exchange(last_news_, now) + (kStaysBusyFor / 2);
+  }
   if (ledger_.current()) ledger_.MarkWhole();
   const MutexLock lock(mutex_);
   read_through_ = catalog.revision;

@@ -24,6 +24,7 @@ namespace lacuna::origin {
 struct LedgerReply;
 struct LedgerRequest;
 struct Mark;
+class Quorum;
 class Recovery;
 struct StandingRequest;
 
@@ -130,6 +131,7 @@ class Catalog {
   // In catalog_confirm.cc.
   Status Reached(const Mark& mark);
   Status WitnessIfNeeded(const Mark& mark);
+  std::set<std::string> WhomToAsk(const Quorum& quorum, const Mark& mark) const;
   Status GatherWitnesses(const Mark& mark, const Status& own);
   Status Join(StoreSession session);
 
@@ -141,6 +143,8 @@ class Catalog {
   std::atomic<uint64_t> cluster_ = 0;  // That the ledger has noted. See LedgerReply::catalog.
   std::atomic<bool> recovery_wanted_ = false;
   std::atomic<bool> full_ = false;
+  std::atomic<bool> ended_pause_ = true;  // The last news in the catalog came after a quiet time.
+  Deadline last_news_;                    // Only for the thread that reads.
   std::atomic<uint64_t> reads_ = 0;
   std::atomic<uint64_t> versions_restored_ = 0;
 

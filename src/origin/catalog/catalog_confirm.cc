@@ -113,6 +113,14 @@ Status Catalog::WitnessIfNeeded(const Mark& mark) {
   return Fail(Code::kOverloaded, Reason::kTooFewLedgers, "the disk of {} is slow", peers_.self());
 }
 
+// The other origins follow the catalog closely while it keeps changing, and so need to be told only
+// of the first change after a pause.
+std::set<std::string> Catalog::WhomToAsk(const Quorum& quorum, const Mark& mark) const {
+  std::set<std::string> well = quorum.voters();
+  std::erase_if(well, [&](const std::string& voter) { return !peers_.IsWell(voter); });
+  return !ended_pause_ && quorum.Confirms(well, KindOf(mark)) ? quorum.voters() : quorum.active();
+}
+
 Status Catalog::GatherWitnesses(const Mark& mark, const Status& own) {
   const Quorum quorum(ledger_.roster());
   std::set<std::string> instances;
@@ -124,7 +132,7 @@ Status Catalog::GatherWitnesses(const Mark& mark, const Status& own) {
   };
   std::string cause = own ? "" : own.error().message;
   if (own) note(peers_.self(), peers_.instance());
-  const auto questions = peers_.ToOthers(quorum.active(), kWitnessPath, net::ToJson(mark));
+  const auto questions = peers_.ToOthers(WhomToAsk(quorum, mark), kWitnessPath, net::ToJson(mark));
   const auto are_enough = [&](size_t question, const Result<std::string>& answer) {
     if (const auto reply = ParseReply<WitnessReply>(answer)) {
       note(questions[question].address, reply->instance);

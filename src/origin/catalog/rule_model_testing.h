@@ -26,7 +26,8 @@ struct ModelledTier {
   enum class Step : uint8_t {
     kJoin,
     kForget,
-    kLabel,  // The switch from the rules of 0.3.0, or the last origin's label: the domains begin.
+    kSwitch,  // From the rules of 0.3.0, whose origins can't read the roster afterwards.
+    kLabel,   // The last origin's label: the domains begin. They also do at the switch.
     kLoseVote,
     kGainVote,
     kLoseTwoVotes,  // Only as the one change.
@@ -48,6 +49,8 @@ struct ModelledTier {
   // As `may_stand_in`, but only while the catalog has run on since it was vouched for, and has
   // nothing that the ledger lacks.
   std::function<bool(const Evidence&)> may_stand_in_if_no_news;
+  // Until a kSwitch, any origin may at any step be of 0.3.0, and take every origin for a voter.
+  bool starts_unswitched = false;
 };
 
 struct Finding {

@@ -121,6 +121,41 @@ TEST(RuleModel, FindsThatVotesMustChangeOneAtATime) {
               Contains("the catalog is restored"));
 }
 
+TEST(RuleModel, FindsThatVotesMustNotMoveBeforeTheSwitch) {
+  EXPECT_THAT(FaultIn({.may_vouch = TheRule,
+                       .origins = 7,
+                       .changes = {kLoseVote, kLoseVote},
+                       .disks_lost_max = 0,
+                       .starts_unswitched = true}),
+              Contains("the catalog is restored"));
+}
+
+// The origins' sites, and disks that are lost at a time.
+class EveryOrderOfFaultsInAnUpgrade
+    : public ::testing::TestWithParam<std::tuple<std::string, size_t>> {};
+
+TEST_P(EveryOrderOfFaultsInAnUpgrade, LeavesNoOldHeadAsTheVotersBecomeFew) {
+  const auto& [sites, disks] = GetParam();
+  for (const auto first : {kSwitch, kLoseVote}) {
+    const Finding finding = Search({.may_vouch = TheRule,
+                                    .origins = sites.size(),
+                                    .changes = {first, kLoseVote},
+                                    .disks_lost_max = disks,
+                                    .sites = sites,
+                                    .may_stand_in_if_no_news = MostHaveVouched,
+                                    .starts_unswitched = first == kSwitch});
+    EXPECT_THAT(finding.fault, IsEmpty());
+    EXPECT_GT(finding.recoveries, 0);
+    std::cout << finding.states << " states\n";
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Small, EveryOrderOfFaultsInAnUpgrade,
+                         ::testing::Values(std::tuple("aaaaa", 0)));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Large, EveryOrderOfFaultsInAnUpgrade,
+                         ::testing::Values(std::tuple("aaaaaaa", 1), std::tuple("aaaaa", 2),
+                                           std::tuple("ababbc", 0)));
+
 // Origins, disks that are lost at a time, and changes of the roster.
 class EveryOrderOfFaults : public ::testing::TestWithParam<std::tuple<size_t, size_t, size_t>> {};
 

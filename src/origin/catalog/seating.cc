@@ -119,7 +119,8 @@ Status KeepSeatCurrent(Catalog& catalog, const Ledger& ledger, Peers& peers,
   LACUNA_ASSIGN(const bool swapped, catalog.Swap(session, Change().Set(from, to)));
   if (!swapped) return catalog.Refresh();
   if (!from.switched()) spdlog::info("every origin is upgraded; the tier follows the new rules");
-  return catalog.Confirm({.roster = to});
+  LACUNA_TRY(catalog.Confirm({.roster = to}));
+  return KeepSeatCurrent(catalog, ledger, peers, labels);  // A large tier has many votes to move.
 }
 
 }  // namespace lacuna::origin

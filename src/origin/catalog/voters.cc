@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <format>
-#include <map>
+#include <ranges>
+#include <tuple>
 #include <vector>
 
 #include "net/placement.h"
@@ -24,18 +25,39 @@ size_t VotesDue(size_t size, size_t others, size_t domains) {
   return domains < 3 || others < net::kCopies ? size : std::min(size, others - 1);
 }
 
-// Of one domain's origins, the one that should gain or lose its vote.
-std::optional<std::string> NextToChange(std::vector<std::string> origins, size_t due,
-                                        const Origins& voters, const Origins& down) {
-  std::ranges::stable_partition(origins, [&](const auto& each) { return !down.contains(each); });
-  std::vector<std::string> with;
-  std::vector<std::string> without;
-  for (const std::string& each : origins) (voters.contains(each) ? with : without).push_back(each);
-  if (with.size() < due) return without.front();
-  const bool has_relief =
-      !without.empty() && down.contains(with.back()) && !down.contains(without.front());
-  if (with.size() > due || has_relief) return with.back();
-  return std::nullopt;
+struct Domain {
+  size_t votes_max = 0;
+  std::vector<std::string> origins;  // The fittest to vote first.
+  size_t chosen = 0;                 // So many of the first should vote.
+  std::vector<std::string> voters;   // Those that do, in the same order.
+};
+
+// Deals the votes round the domains. Voters that are up keep theirs where they can.
+std::vector<Domain> Deal(const Roster& roster, const Quorum& quorum, const Origins& down) {
+  const net::Domains domains = DomainsOf(roster);
+  const auto unfitness = [&](const std::string& origin) {
+    return std::pair(down.contains(origin), !quorum.voters().contains(origin));
+  };
+  std::vector<std::string> active(quorum.active().begin(), quorum.active().end());
+  std::ranges::stable_sort(active, {}, unfitness);
+  std::vector<Domain> all(std::max<size_t>(domains.count(), 1));
+  for (const std::string& origin : active) {
+    Domain& domain = all[domains.Of(origin).value_or(0)];
+    domain.origins.push_back(origin);
+    if (quorum.voters().contains(origin)) domain.voters.push_back(origin);
+    const size_t size = domain.origins.size();
+    domain.votes_max = VotesDue(size, active.size() - size, domains.count());
+  }
+  const auto claim = [&](const Domain& domain) {
+    const bool is_full = domain.chosen == domain.votes_max;
+    return std::tuple(is_full, domain.chosen,
+                      unfitness(is_full ? "" : domain.origins[domain.chosen]));
+  };
+  for (size_t votes = 0; votes < kVotersMax; ++votes) {
+    Domain& next = *std::ranges::min_element(all, {}, claim);
+    if (next.chosen < next.votes_max) ++next.chosen;
+  }
+  return all;
 }
 
 }  // namespace
@@ -83,20 +105,34 @@ bool CanConfirm(const Roster& roster, const Origins& origins) {
 }
 
 std::optional<Roster> WithNextVote(Roster roster, const Origins& down) {
-  const Quorum quorum(roster);
-  const net::Domains domains = DomainsOf(roster);
-  std::map<std::optional<size_t>, std::vector<std::string>> by_domain;
-  for (const std::string& address : quorum.active()) {
-    by_domain[domains.Of(address)].push_back(address);
+  if (!roster.switched()) return std::nullopt;  // To 0.3.0, every origin is a voter.
+  std::vector<Domain> domains = Deal(roster, Quorum(roster), down);
+  const auto flip = [&](const std::string& origin) {
+    Seat& seat = roster.seats.at(origin);
+    seat.votes = !seat.votes;
+    ++seat.revision;
+    return roster;
+  };
+  // The largest loses first and the smallest gains first, so the shares stay even on the way.
+  std::ranges::stable_sort(domains, {}, [](const Domain& domain) { return domain.voters.size(); });
+  size_t voters = 0;
+  size_t chosen = 0;
+  for (const Domain& domain : domains) {
+    voters += domain.voters.size();
+    chosen += domain.chosen;
   }
-  for (const auto& [domain, origins] : by_domain) {
-    const size_t others = quorum.active().size() - origins.size();
-    const size_t due = VotesDue(origins.size(), others, domains.count());
-    if (const auto address = NextToChange(origins, due, quorum.voters(), down)) {
-      Seat& seat = roster.seats.at(*address);
-      seat.votes = !seat.votes;
-      ++seat.revision;
-      return roster;
+  // A vote is handed over before the next is taken, so there is never more than one too few.
+  if (voters < chosen) {
+    for (const Domain& domain : domains) {
+      if (domain.voters.size() >= domain.chosen) continue;
+      return flip(*std::ranges::find_if(domain.origins, [&](const std::string& origin) {
+        return !roster.seats.at(origin).votes;
+      }));
+    }
+  }
+  for (const Domain& domain : domains | std::views::reverse) {
+    for (size_t place = domain.origins.size(); place-- > domain.chosen;) {
+      if (roster.seats.at(domain.origins[place]).votes) return flip(domain.origins[place]);
     }
   }
   return std::nullopt;

@@ -13,6 +13,9 @@
 
 namespace lacuna::origin {
 
+// Each reads the catalog and syncs for every change. Any four may be lost at once.
+inline constexpr size_t kVotersMax = 9;
+
 inline size_t Majority(size_t count) { return (count / 2) + 1; }
 
 // Immutable. It ignores any address that is not an active origin's.
@@ -46,10 +49,10 @@ class Quorum {
 // Whether commits go on if only these origins run.
 bool CanConfirm(const Roster& roster, const std::set<std::string>& origins);
 
-// Every active origin votes, unless its domain has so many that the others could not go on without
-// it. That domain then keeps one vote fewer than all the others together, on origins that are not
-// `down` if it has such. This gives the roster with one vote changed towards that, or nothing once
-// it holds. A majority must have stored each such roster before the next is made.
+// Up to kVotersMax active origins vote, spread evenly over the domains, and not `down` if their
+// domain has others. A domain without which the others could go on has fewer votes than they have
+// together. This gives the roster with one vote changed towards that, or nothing once it holds, or
+// before the switch. A majority must have stored each such roster before the next is made.
 std::optional<Roster> WithNextVote(Roster roster, const std::set<std::string>& down = {});
 // The end of those steps.
 Roster WithVotesSettled(Roster roster);

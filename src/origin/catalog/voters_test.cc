@@ -111,6 +111,32 @@ TEST(RuleOfVoters, WithoutDomainsItIsAPlainMajorityAndThreeCopies) {
   }
 }
 
+TEST(RuleOfVoters, ALargeTierHasNineSpreadOverItsSitesAndReplacesThoseThatAreDown) {
+  for (const std::vector<size_t>& shape :
+       {std::vector<size_t>{48}, {16, 16, 16}, std::vector<size_t>(16, 1)}) {
+    Roster roster = WithVotesSettled(TierOf(shape));
+    const Origins first = Quorum(roster).voters();
+    EXPECT_EQ(first.size(), kVotersMax);
+    const Origins down(first.begin(), std::next(first.begin(), 4));
+    Origins up = roster.With(Standing::kActive);
+    for (const std::string& each : down) up.erase(each);
+    while (const std::optional<Roster> next = WithNextVote(roster, down)) {
+      EXPECT_TRUE(CanConfirm(roster = *next, up));
+    }
+    const Origins second = Quorum(roster).voters();
+    EXPECT_EQ(second.size(), kVotersMax);
+    EXPECT_TRUE(std::ranges::includes(up, second));
+    EXPECT_EQ(WithNextVote(roster), std::nullopt);  // Those that return get none back.
+    for (size_t site = 0; site < shape.size() && shape.size() > 1; ++site) {
+      EXPECT_TRUE(CanConfirm(roster, Without(roster, site)));
+    }
+  }
+}
+
+TEST(RuleOfVoters, NoVoteMovesBeforeTheSwitch) {
+  EXPECT_EQ(WithNextVote({.seats = TierOf({20}).seats}), std::nullopt);
+}
+
 TEST(RuleOfVoters, VotesMoveOneAtATimeOffOriginsThatAreDownAndComeBackWithoutTheDomains) {
   Roster roster = TierOf({6, 2, 2});
   const Origins down = {"0.0", "0.1"};
