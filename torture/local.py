@@ -13,6 +13,7 @@ from torture.copies import record_copies
 from torture.crew import Crew
 from torture.depth import DepthReader, DepthWriter
 from torture.domains import take_pulse
+from torture.feeds import Feeds
 from torture.gauge import gauging
 from torture.layout import (
     AUDITOR,
@@ -37,6 +38,7 @@ ENOUGH_ANSWERS = 100_000
 ENOUGH_FAULTS = 1_000
 LONGEST_S = 900
 SCANNING_HOSTS = 2
+FEED_READERS = 4
 
 
 def _is_enough(callers: list[Caller], nemesis: Nemesis) -> bool:
@@ -50,6 +52,10 @@ def _make_depth(rig: Rig, publisher: Publisher, seed: int) -> DepthWriter:
     depth = DepthWriter(publisher, recorder, rig.folder / "sources/depth", draw, followers)
     depth.append()
     return depth
+
+
+def _make_feeds(rig: Rig, machines: list[Publisher]) -> Feeds:
+    return Feeds(machines, Recorder(rig.records, "feeds"), rig.folder / "sources/feeds")
 
 
 def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
@@ -105,6 +111,8 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         publishing = [
             partial(each.run, think_s=options.publish_think) for each in publishers.values()
         ]
+        feeds = _make_feeds(rig, list(publishers.values())) if options.appends else None
+        jobs += feeds.jobs(options.appends, callers[:FEED_READERS]) if feeds else []
         with Crew([*jobs, *publishing]) as load:
             with Crew(nemesis.lanes()) as faults:
                 faults.work_for(options.seconds or 0)
@@ -122,6 +130,8 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         pair.restore_elsewhere()
         rig.start_nodes([AUDITOR])
         finale.audit(users.caller(rig.nodes[AUDITOR]), finale.close_books(first))
+        if feeds:
+            feeds.close_books(users.caller(rig.nodes[AUDITOR]))
         finale.each(finale.sign_off, callers)
         nemesis.note_crashes(rig.everyone)
         finale.rewind(rig, first, callers, recorder)

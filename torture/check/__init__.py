@@ -7,6 +7,7 @@ from torture.check import (
     commits,
     depth,
     domains,
+    feeds,
     freshness,
     holding,
     names,
@@ -26,7 +27,7 @@ def check_records(records: list[Record]) -> Verdict:
     history = History(records)
     verdict = Verdict()
     promises = (answers, freshness, holding, commits, together, names, progress, waits, upgrading)
-    for part in (*promises, pair, depth, domains, tally):
+    for part in (*promises, pair, depth, feeds, domains, tally):
         part.check(history, verdict)
     return verdict
 
