@@ -76,13 +76,15 @@ struct ProgressReply {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgressReply, received_bytes)
 
-// Answered when those who asked before have had their turn. A turn is only advice, and no commit
-// needs one. It ends when the head moves, when its holder says so, or after a few seconds.
+// Answered when those who asked before have had their turn, during which the origin holds back the
+// table's appends. A turn is only advice, and no change needs one. It ends when its holder says so,
+// or after a few seconds.
 struct CommitTurnRequest {
   std::string table;
   std::string ticket;
   bool end = false;
+  uint64_t needs_ms = 0;  // For a holder that knows that it takes longer.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitTurnRequest, table, ticket, end)
+LACUNA_GROWN_JSON(CommitTurnRequest, (table, ticket, end), needs_ms)
 
 }  // namespace lacuna::net

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/mutex.h"
+#include "net/append.h"
 #include "net/chain_wire.h"
 #include "net/preview.h"
 #include "net/rendezvous_wire.h"
@@ -99,6 +100,23 @@ struct Tier::State {
       return RunHere(ask(origins, directory.AnyOrder(), question, each));
     }));
     return reply;
+  }
+
+  // A change that the table's batches are to take. Only one origin at a time should make them.
+  Status AskInBatch(std::string_view table, Request request,
+                    const std::function<Status(std::string_view reply)>& accept,
+                    const Limit& limit) {
+    const Question question{std::move(request),
+                            [&](const Address&, std::string_view body) { return accept(body); }};
+    directory.ExpireAfter(kWordAgeMax);
+    return Patiently(limit, [&]() -> Status {
+      LACUNA_ASSIGN(const RosterPtr roster, directory.Current(limit));
+      std::vector<Address> order;
+      for (const size_t member : roster->placement.Rank(Sha256(table))) {
+        order.push_back(roster->addresses[member]);
+      }
+      return RunHere(AskInTurn(origins, std::move(order), question, limit));
+    });
   }
 
   void KeepPreview(std::string_view items) {
@@ -414,8 +432,31 @@ Result<JointCommitReply> Tier::CommitJointly(JointCommitRequest request, const L
   return reply;
 }
 
-std::shared_ptr<void> Tier::AwaitCommitTurn(std::string_view table) {
-  const CommitTurnRequest turn{std::string(table), HexEncode(RandomBytes(16))};
+Result<AppendReply> Tier::Append(AppendRequest request, const Limit& limit) {
+  const std::string& table = request.after.table;
+  request.stage = state_->StageOf(table);
+  const std::string body = EncodeAppend(request);
+  AppendReply reply;
+  const auto accept = [&](std::string_view answer) -> Status {
+    LACUNA_ASSIGN(reply, DecodeAppendReply(answer));
+    return CheckTable(reply.version, table);
+  };
+  const Status sent = state_->AskInBatch(
+      table, state_->Reported({.method = "POST", .target = std::string(kAppendPath), .body = body}),
+      accept, limit);
+  if (MayHaveCommitted(sent)) {
+    const MutexLock lock(state_->mutex);
+    state_->stages.erase(table);
+  }
+  LACUNA_TRY(sent);
+  return reply;
+}
+
+std::shared_ptr<void> Tier::AwaitCommitTurn(std::string_view table, Duration needs) {
+  const CommitTurnRequest turn{
+      .table = std::string(table),
+      .ticket = HexEncode(RandomBytes(16)),
+      .needs_ms = static_cast<uint64_t>(needs / std::chrono::milliseconds(1))};
   const auto send = [this](Address origin, CommitTurnRequest asked) -> Task<Outcome> {
     const std::string body = ToJson(asked);
     const Request request{.method = "POST", .target = std::string(kCommitTurnPath), .body = body};
@@ -468,7 +509,16 @@ Result<ReceiptsReply> Tier::Receipts(std::string_view table, const ReceiptsReque
                                      const Limit& limit) {
   LACUNA_TRY(format::CheckTableName(table));
   const std::string body = Encode(request);
-  return state_->Ask<ReceiptsReply>(RequestFor(Call::kReceipts, table, body), Mode::kChange, limit);
+  Request asking = RequestFor(Call::kReceipts, table, body);
+  if (request.settle.empty())
+    return state_->Ask<ReceiptsReply>(std::move(asking), Mode::kChange, limit);
+  ReceiptsReply reply;
+  const auto accept = [&](std::string_view answer) -> Status {
+    LACUNA_ASSIGN(reply, Decode<ReceiptsReply>(answer));
+    return {};
+  };
+  LACUNA_TRY(state_->AskInBatch(table, std::move(asking), accept, limit));
+  return reply;
 }
 
 Result<std::string> Tier::Post(const Digest& key, std::string_view path, std::string_view body,

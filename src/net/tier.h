@@ -27,6 +27,8 @@ class any_io_executor;
 
 namespace lacuna::net {
 
+struct AppendReply;
+struct AppendRequest;
 class Batch;
 class Carrier;
 class Previewed;
@@ -172,9 +174,12 @@ class Tier {
   // Sends the same commit again while its outcome is unknown. If it stays unknown the reason is
   // Reason::kOutcomeUnknown; any other error means that nothing was committed.
   Result<JointCommitReply> CommitJointly(JointCommitRequest request, const Limit& limit = {});
-  // For a publisher that has lost a race: waits until those who lost before it have tried again.
-  // The turn lasts until the result is destroyed. It is null if no origin gave one.
-  std::shared_ptr<void> AwaitCommitTurn(std::string_view table);
+  // Likewise. See net/append.h.
+  Result<AppendReply> Append(AppendRequest request, const Limit& limit = {});
+  // For a change that has lost a race: waits until it has the table to itself. The turn lasts until
+  // the result is destroyed, and at most a few seconds or `needs`. It is null if no origin gave
+  // one.
+  std::shared_ptr<void> AwaitCommitTurn(std::string_view table, Duration needs = {});
   Result<Tag> SetTag(const TagRequest& request, const Limit& limit = {});
   Result<DropReply> Drop(std::string_view table, const DropRequest& request,
                          const Limit& limit = {});

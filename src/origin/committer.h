@@ -1,4 +1,4 @@
-// Commits, to one table or to several as one.
+// Commits that publishers have drafted, to one table or to several as one.
 #pragma once
 
 #include <optional>
@@ -8,15 +8,12 @@
 #include "net/moment_wire.h"
 #include "net/wire.h"
 #include "origin/catalog/catalog.h"
+#include "origin/commit/steps.h"
 #include "origin/replication/copies.h"
 #include "origin/replication/graph.h"
 
 namespace lacuna::origin {
 
-// A compare-and-set that loses to a sweep, an expiry or a new session is tried this often.
-inline constexpr int kAttemptsMax = 32;
-Error Contended(const std::string& what);
-Error OutcomeUnknown(const std::string& what, const Error& cause);
 // Fails unless there are 1 to kTablesTogetherMax of them, all different.
 Status CheckTablesTogether(const std::vector<std::string>& tables);
 
@@ -35,7 +32,8 @@ class Committer {
   Duration TimeToShow(const net::Version& version) const;
 
  private:
-  Result<Record> Prepare(const net::JointCommitRequest::Part& part, const History& history);
+  Result<Record> Prepare(const net::JointCommitRequest::Part& part, const History& history,
+                         const Record& head);
   Result<Change> Prepare(const net::JointCommitRequest& request, const std::string& publisher,
                          const std::vector<History>& histories, int attempt);
   Result<std::optional<Record>> Find(const History& history, const std::string& commit_id);

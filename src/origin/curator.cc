@@ -4,7 +4,6 @@
 #include <chrono>
 #include <limits>
 
-#include "origin/catalog/fates.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/versions.h"
 #include "origin/committer.h"
@@ -180,9 +179,7 @@ Status Curator::ChangeTable(const std::string& table, const ReceiptEdit& edit) {
     LACUNA_ASSIGN(const std::optional<StoredReceipt> receipt, edit(history, to.retention));
     Change change;
     if (to != history.state()) {
-      const Retention& from = history.state().retention;
-      to.retention.revision =
-          IsOnlySeen(from, to.retention) ? from.revision + 1 : RevisionAfter(from.revision);
+      to.retention.revision = RevisionAfter(history.state().retention.revision);
       change.Set(table, history.state(), to);
     }
     Mark mark = Mark::Of(table, to);
@@ -258,19 +255,6 @@ Result<net::Version> Curator::Keep(const std::string& table, const net::KeepRequ
     return {};
   }));
   return version;
-}
-
-Result<net::SeenReply> Curator::Seen(const std::string& table, const net::SeenRequest& request) {
-  net::SeenReply reply;
-  const uint64_t number = request.number;
-  LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
-    LACUNA_TRY(CheckExists(history, number));
-    if (request.mark) LACUNA_TRY(MarkSeen(history, number, retention));
-    LACUNA_ASSIGN(const bool is_open, IsOpen(history, retention, number));
-    reply.seen = !is_open;
-    return {};
-  }));
-  return reply;
 }
 
 Result<Tag> Curator::DraftTag(const net::TagRequest& request, const Tag& from,

@@ -27,10 +27,9 @@ class Curator {
 
   Result<net::ExpireReply> Expire(const std::string& table, const net::ExpireRequest& request);
   Result<net::Version> Keep(const std::string& table, const net::KeepRequest& request);
+  // It settles no receipt of a commit. A batch does.
   Result<net::ReceiptsReply> Receipts(const std::string& table,
                                       const net::ReceiptsRequest& request);
-  // What publishers of 0.3.0 call in place of Receipts().
-  Result<net::SeenReply> Seen(const std::string& table, const net::SeenRequest& request);
   // Fails with kDenied unless `publisher` may publish to each of the tag's tables.
   Result<net::Tag> SetTag(const net::TagRequest& request, const net::Identity& publisher);
   Result<net::DropReply> Drop(const std::string& table, const net::DropRequest& request);

@@ -14,14 +14,6 @@ namespace {
 
 using MaybeReceipt = Result<std::optional<StoredReceipt>>;
 
-// Commits with ids of the user's settle nothing, so a search would otherwise read ever more of
-// them.
-constexpr uint64_t kUnlistedCommitsMax = 64;
-
-bool IsListingDue(const History& history) {
-  return history.state().head > history.state().retention.seen_through + kUnlistedCommitsMax;
-}
-
 void JoinLists(const std::vector<std::string>& earlier, std::vector<std::string>& lists) {
   const std::set<std::string> added(lists.begin(), lists.end());
   std::ranges::copy_if(earlier, std::back_inserter(lists),
@@ -66,12 +58,7 @@ Status Curator::StoreReceipt(const std::string& table, const net::Receipt& recei
 
 Status Curator::SettleReceipt(const std::string& table, const std::string& verb,
                               const std::string& id) {
-  return ChangeTable(table, [&](const History& history, Retention& retention) -> MaybeReceipt {
-    if (verb == net::kCommitVerb) {
-      LACUNA_ASSIGN(const std::optional<Record> record, history.Find(id));
-      if (record) LACUNA_TRY(MarkSeen(history, record->number, retention));
-      return std::nullopt;
-    }
+  return ChangeTable(table, [&](const History& history, Retention& /*retention*/) -> MaybeReceipt {
     LACUNA_ASSIGN(auto stored, FindStoredReceipt(ledger_, history, verb, id));
     if (stored) stored->open = false;
     return stored;
@@ -84,12 +71,6 @@ Result<net::ReceiptsReply> Curator::Receipts(const std::string& table,
   for (const std::string& id : request.settle) LACUNA_TRY(SettleReceipt(table, request.verb, id));
   if (request.id.empty() && request.open_with.empty()) return net::ReceiptsReply();
 
-  if (IsListingDue(ledger_.Of(table))) {
-    // The search is only slower without it.
-    std::ignore = ChangeRetention(table, [](const History& now, Retention& retention) {
-      return IsListingDue(now) ? ListOpen(now, now.state().head, retention) : Status();
-    });
-  }
   LACUNA_TRY(catalog_.Refresh());
   const History history = ledger_.Of(table);
   LACUNA_TRY(CheckOneHistory(history));

@@ -11,6 +11,7 @@
 #include "base/clock.h"
 #include "base/file.h"
 #include "net/address.h"
+#include "net/append.h"
 #include "net/tls/tls.h"
 #include "net/wire.h"
 
@@ -45,6 +46,8 @@ struct Options {
   std::optional<uint64_t> scrub_bytes_per_s;         // Absent: as fast as the interval needs.
   Duration scrub_interval = std::chrono::hours(24);  // From the start of one pass to the next.
   Duration staging_grace = std::chrono::days(7);
+
+  net::AppendDrafter draft_append;  // The rules of publishing, which lie above this folder.
 
   bool lone() const { return catalog.empty(); }
 };

@@ -42,7 +42,8 @@ Result<Outcome> Publish(Table& table, const PublishRequest& request, const Works
   // A sync finds what is left to do by comparing, so it needs no receipt.
   LACUNA_ASSIGN(Outcome outcome,
                 request.amend ? Commit(table, request.commit_id, ask.part.drafter)
-                              : CommitOnce(ask, run(publication.ContentsDigest()), workspace));
+                              : CommitOnce(ask, run(publication.ContentsDigest()), workspace,
+                                           retry || named ? std::nullopt : publication.head()));
   publication.EndSpread(outcome.version.token.number);
   if (outcome.kind != Outcome::Kind::kCommitted) LACUNA_TRY(publication.CheckMended());
   // A sync has no other record of the files that it found to be unchanged.

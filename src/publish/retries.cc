@@ -203,7 +203,16 @@ Result<std::vector<Outcome>> CommitOnce(std::span<const Ask> asks, Run run,
   return outcomes;
 }
 
-Result<Outcome> CommitOnce(const Ask& ask, Run run, const Workspace& workspace) {
+Result<Outcome> CommitOnce(const Ask& ask, Run run, const Workspace& workspace,
+                           const std::optional<Snapshot>& clear) {
+  if (clear) {
+    LACUNA_ASSIGN(std::optional<Outcome> appended, TryAppend(ask.part, *clear, run.id()));
+    if (appended) {
+      std::ranges::for_each(appended->notes, workspace.note);
+      appended->open_ids = run.ToSettle(ask.part.table, /*changed=*/true);
+      return *std::move(appended);
+    }
+  }
   LACUNA_ASSIGN(std::vector<Outcome> outcomes, CommitOnce({&ask, 1}, std::move(run), workspace));
   return std::move(outcomes.front());
 }

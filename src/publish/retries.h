@@ -43,7 +43,10 @@ struct Ask {
 // to another command, and as retry_undone if it has no id and may as well be a new command.
 Result<std::vector<Outcome>> CommitOnce(std::span<const Ask> asks, Run run,
                                         const Workspace& workspace);
-Result<Outcome> CommitOnce(const Ask& ask, Run run, const Workspace& workspace);
+// `clear` is a head as of which the command is known to have no open or earlier run. An append then
+// goes straight to an origin, which looks for later ones.
+Result<Outcome> CommitOnce(const Ask& ask, Run run, const Workspace& workspace,
+                           const std::optional<Snapshot>& clear = {});
 
 // `resolved` is what Table::Resolve made of `version`. If that is a tag which has been removed,
 // this gives the version that it named. The command can then only be a retry, so its drafter must

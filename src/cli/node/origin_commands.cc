@@ -13,6 +13,7 @@
 #include "net/domains.h"
 #include "net/transport/socket.h"
 #include "origin/origin.h"
+#include "publish/command/append.h"
 
 namespace lacuna::cli {
 namespace {
@@ -52,6 +53,7 @@ Status RunOrigin(const OriginArguments& arguments) {
   LACUNA_TRY(RequireSetting(!connection.key.empty(), "key"));
   LACUNA_ASSIGN(options.tls,
                 net::TlsContext::Load({connection.ca, connection.cert, connection.key}));
+  options.draft_append = publish::MakeAppendDrafter(options.tls);
   LACUNA_ASSIGN(const auto origin, origin::Origin::Start(PosixFileSystem(), options));
   spdlog::info("serving {} on port {}, {}", options.data.string(), origin->port(),
                options.lone() ? "as a lone origin" : "in a tier");

@@ -189,6 +189,7 @@ void AddFileFilterOptions(CLI::App& command, FileSelection& selection) {
 
 void AddPublishCommands(CLI::App& app) {
   AddWritingCommands(app);
+  AddAppendCommand(app);
   AddSyncCommand(app);
   AddTableUpkeepCommands(app);
   AddListingCommands(app);

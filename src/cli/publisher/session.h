@@ -87,6 +87,7 @@ void AddVersionOption(CLI::App& command, std::string& version);
 void AddFileFilterOptions(CLI::App& command, FileSelection& selection);
 
 void AddWritingCommands(CLI::App& app);
+void AddAppendCommand(CLI::App& app);
 void AddTableUpkeepCommands(CLI::App& app);
 void AddListingCommands(CLI::App& app);
 void AddSyncCommand(CLI::App& app);

@@ -91,6 +91,10 @@ Result<net::ExpireReply> Expire(publish::Table& table, net::ExpireRequest reques
   request.dry_run = false;
   std::vector<net::Run>& only = request.only.emplace();
   for (const uint64_t number : due.expired) net::AddToRuns(number, only);
+  // The origin reads the versions as it did for the dry run, and any commit makes it start again.
+  constexpr std::chrono::microseconds kPerVersion(50);
+  const auto turn = table.tier().AwaitCommitTurn(
+      table.name(), kPerVersion * (due.expired.size() + due.remaining));
   return table.tier().Expire(table.name(), request);
 }
 
@@ -118,6 +122,7 @@ Status RunExpire(PublisherSession& session, const ExpireArguments& arguments) {
 Result<net::Version> Mark(publish::Table& table, net::KeepRequest request) {
   constexpr int kAttemptsMax = 16;
   for (int attempt = 1;; ++attempt) {
+    const auto turn = attempt > 1 ? table.tier().AwaitCommitTurn(table.name()) : nullptr;
     LACUNA_ASSIGN(const net::HeadsReply heads, table.tier().Heads({.tables = {{table.name()}}}));
     request.revision = heads.tables.front().revision;
     Result<net::Version> version = table.tier().Keep(table.name(), request);

@@ -58,12 +58,6 @@ Retention JoinFates(const TableState& preferred, const TableState& other) {
   return joined;
 }
 
-bool IsOnlySeen(const Retention& from, Retention to) {
-  to.seen_through = from.seen_through;
-  to.unseen = from.unseen;
-  return to == from;
-}
-
 void AddSeen(const Retention& other, uint64_t through, Retention& retention) {
   through = std::min(through, other.seen_through);
   std::erase_if(retention.unseen, [&](uint64_t number) {

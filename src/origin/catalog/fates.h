@@ -16,10 +16,6 @@ bool DisputeADrop(const TableState& one, const TableState& other);
 // rises if that adds anything.
 Retention JoinFates(const TableState& preferred, const TableState& other);
 
-// Whether a change only marks versions as seen, as most publishes do. That says nothing of what
-// stays, so its revision rises by one, and outranks no change that was lost.
-bool IsOnlySeen(const Retention& from, Retention to);
-
 // Adds the marks of `other` that are on versions up to `through`.
 void AddSeen(const Retention& other, uint64_t through, Retention& retention);
 

@@ -12,6 +12,13 @@
 namespace lacuna::origin {
 namespace {
 
+// Such a change raises the revision by one, as in WithSeen().
+bool IsOnlySeen(const Retention& from, Retention to) {
+  to.seen_through = from.seen_through;
+  to.unseen = from.unseen;
+  return to == from;
+}
+
 // The least revisions of the changes that are lost, and of those after the origin was forgotten.
 constexpr uint64_t kLostEra = 100;
 constexpr uint64_t kEra = 1'000;

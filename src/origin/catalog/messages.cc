@@ -2,6 +2,8 @@
 
 #include <stdexcept>
 
+#include "base/bytes.h"
+
 namespace lacuna::origin {
 namespace {
 
@@ -76,6 +78,21 @@ void from_json(const nlohmann::json& in, Roster& roster) {
     throw std::invalid_argument("the tier follows the rules of a later release; upgrade to it");
   }
   in.at(roster.switched() ? "origins" : "seats").get_to(roster.seats);
+}
+
+std::string EncodeWithPages(const HoldRequest& request) {
+  ByteWriter out;
+  out.String(net::ToJson(request));
+  for (const std::string& page : request.pages) out.String(page);
+  return out.Take();
+}
+
+Result<HoldRequest> DecodeWithPages(std::string_view bytes) {
+  ByteReader in(bytes);
+  LACUNA_ASSIGN(HoldRequest request, net::FromJson<HoldRequest>(in.String()));
+  while (!in.rest().empty()) request.pages.emplace_back(in.String());
+  if (!in.ok()) return Fail(Code::kInvalid, Reason::kBadMessage, "a page is cut short");
+  return request;
 }
 
 std::string NameOfEnd(const format::Token& end) {

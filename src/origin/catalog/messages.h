@@ -26,6 +26,8 @@ inline constexpr std::string_view kRecordsPath = "/v1/tier/records";      // Rec
 inline constexpr std::string_view kStagePath = "/v1/tier/stage-records";  // StageRequest
 inline constexpr std::string_view kWitnessPath = "/v1/tier/witness";      // Mark, WitnessReply
 inline constexpr std::string_view kHoldPath = "/v1/tier/hold";            // HoldRequest, Reply
+// The same, but as EncodeWithPages() gives the request. Only after the switch.
+inline constexpr std::string_view kHoldPagesPath = "/v1/tier/hold-pages";
 
 // For origins, and publishers of every table.
 inline constexpr std::string_view kAdminPrefix = "/v1/admin/";
@@ -96,7 +98,13 @@ struct HoldRequest {
   std::vector<net::BlobId> blobs;
   // If not empty, fetch what is absent from other origins, under a lease for this stage.
   std::string fetch_for_stage;
+  std::vector<std::string> pages;  // Roots and pages among `blobs` to store first.
+  std::string stage_of_pages;
 };
+
+// The JSON and then each page, as byte strings.
+std::string EncodeWithPages(const HoldRequest& request);
+Result<HoldRequest> DecodeWithPages(std::string_view bytes);
 
 struct HoldReply {
   std::string instance;
@@ -129,7 +137,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Standing, {{Standing::kActive, "active"},
                                         {Standing::kForgotten, "forgotten"}})
 LACUNA_GROWN_JSON(Record,
                   (number, root, parent, uuid, time_ms, operation, publisher, commit_id, stage),
-                  overtaken_ms, request, lead_ms)
+                  overtaken_ms, request, lead_ms, gains)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, number, root)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Branch, first, last)
 LACUNA_GROWN_JSON(Drop, (through, ends_ms), freed_from, grace_ms)
@@ -153,7 +161,7 @@ LACUNA_GROWN_JSON(Mark, (table, number, root, retention_revision), roster, settl
 void to_json(nlohmann::json& out, const Verdict& verdict);
 void from_json(const nlohmann::json& in, Verdict& verdict);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WitnessReply, instance)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HoldRequest, table, blobs, fetch_for_stage)
+LACUNA_GROWN_JSON(HoldRequest, (table, blobs, fetch_for_stage), stage_of_pages)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HoldReply, instance, present)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StageRequest, table, records)
 LACUNA_GROWN_JSON(StandingRequest, (address, standing), revision)

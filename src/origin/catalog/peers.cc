@@ -21,6 +21,7 @@ namespace {
 constexpr Duration kPingTimeout = std::chrono::seconds(2);
 // One that has only restarted may be back before the next ping, and should get its own copies.
 constexpr Duration kRestartMax = std::chrono::seconds(30);
+constexpr Duration kRestartedReplyMax = std::chrono::milliseconds(500);
 constexpr Duration kLinger = std::chrono::milliseconds(100);
 constexpr Duration kSilenceOfAnyWork = std::chrono::seconds(20);
 constexpr Duration kSilencePerBlob = std::chrono::milliseconds(10);  // A hard disk's seek.
@@ -182,6 +183,18 @@ void Peers::PingSome() {
   }
   lock.unlock();
   Ping(round, {});
+}
+
+void Peers::PingRestarting() {
+  MutexLock lock(mutex_);
+  std::set<std::string> restarting = MembersLocked();
+  std::erase_if(restarting, [this](const std::string& address) LACUNA_REQUIRES(mutex_) {
+    const Liveness& liveness = liveness_[address];
+    return !liveness.refuses || !liveness.down_since ||
+           Clock::now() - *liveness.down_since > kRestartMax;
+  });
+  lock.unlock();
+  Ask(ToOthers(restarting, kStatusPath), {kRestartedReplyMax});
 }
 
 bool Peers::PingIfAlarmed() {

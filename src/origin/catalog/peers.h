@@ -112,6 +112,8 @@ class Peers {
   void Ping();
   // The same for a few of them, as Lookout says. Call it about once a second.
   void PingSome();
+  // The same for those that have lately begun to refuse connections, and may have restarted.
+  void PingRestarting();
   // Pings all if Lookout says so, and returns whether it did. Call it often, on another thread.
   bool PingIfAlarmed();
   // Takes in the body of another origin's ping.

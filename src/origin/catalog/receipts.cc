@@ -17,6 +17,7 @@ namespace {
 
 constexpr size_t kNameDigits = 32;
 constexpr size_t kListIdBytesMax = 64;
+constexpr uint64_t kUnlistedCommitsMax = 64;
 
 std::string PrefixOf(const std::string& table) { return kReceiptsFrom + table + "/"; }
 
@@ -24,9 +25,10 @@ bool AwaitsUser(const Record& record, const Retention& retention) {
   return !net::SeriesOf(record.commit_id).empty() && !retention.Freed(record.number);
 }
 
-// Visits the open commits up to `last`, in order.
-Status ForEachOpen(const History& history, const Retention& retention, uint64_t last,
-                   const std::function<void(const Record&)>& visit) {
+// Visits the open commits, in order.
+Status ForEachOpen(const History& history, const std::function<void(const Record&)>& visit) {
+  const Retention& retention = history.state().retention;
+  const uint64_t last = history.state().head;
   const auto visit_if_open = [&](const Record& record) {
     if (AwaitsUser(record, retention)) visit(record);
   };
@@ -131,7 +133,7 @@ Result<net::ReceiptsReply> FindReceipts(const Ledger& ledger, const History& his
   }
   if (request.open_with.empty()) return reply;
   if (of_commits) {
-    LACUNA_TRY(ForEachOpen(history, state.retention, state.head, [&](const Record& record) {
+    LACUNA_TRY(ForEachOpen(history, [&](const Record& record) {
       const bool matches = record.commit_id.find(request.open_with) != std::string::npos;
       if (matches && !state.retention.Dropped(record.number))
         reply.open.push_back(ReceiptOf(record));
@@ -143,25 +145,25 @@ Result<net::ReceiptsReply> FindReceipts(const Ledger& ledger, const History& his
   return reply;
 }
 
-Result<bool> IsOpen(const History& history, const Retention& retention, uint64_t number) {
+Result<bool> IsOpen(const History& history, uint64_t number) {
+  const Retention& retention = history.state().retention;
   LACUNA_ASSIGN(const Record record, history.At(number));
   return AwaitsUser(record, retention) &&
          (number > retention.seen_through || retention.unseen.contains(number));
 }
 
-Status MarkSeen(const History& history, uint64_t number, Retention& retention) {
-  LACUNA_TRY(ListOpen(history, number, retention));
-  retention.unseen.erase(number);
-  return {};
-}
-
-Status ListOpen(const History& history, uint64_t last, Retention& retention) {
-  std::set<uint64_t> unseen;
-  LACUNA_TRY(ForEachOpen(history, retention, last,
-                         [&](const Record& record) { unseen.insert(record.number); }));
-  retention.unseen = std::move(unseen);
-  retention.seen_through = std::max(retention.seen_through, last);
-  return {};
+Result<Retention> WithSeen(const History& history, const std::vector<uint64_t>& numbers) {
+  const uint64_t head = history.state().head;
+  const Retention& from = history.state().retention;
+  if (numbers.empty() && head <= from.seen_through + kUnlistedCommitsMax) return from;
+  Retention to = from;
+  to.unseen.clear();
+  LACUNA_TRY(ForEachOpen(history, [&](const Record& record) { to.unseen.insert(record.number); }));
+  for (const uint64_t number : numbers) to.unseen.erase(number);
+  to.seen_through = std::max(from.seen_through, head);
+  // By one, so that it outranks no decision on what stays.
+  if (to != from) ++to.revision;
+  return to;
 }
 
 }  // namespace lacuna::origin

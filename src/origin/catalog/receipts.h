@@ -44,11 +44,9 @@ Result<net::ReceiptsReply> FindReceipts(const Ledger& ledger, const History& his
                                         const net::ReceiptsRequest& request);
 
 // Whether the version's publisher has yet to say that its token was printed.
-Result<bool> IsOpen(const History& history, const Retention& retention, uint64_t number);
-// Notes that it has.
-Status MarkSeen(const History& history, uint64_t number, Retention& retention);
-// Lists the open commits up to `last` in `unseen`, so that a search need not read the others. This
-// also lets go of those that no retry needs any more.
-Status ListOpen(const History& history, uint64_t last, Retention& retention);
+Result<bool> IsOpen(const History& history, uint64_t number);
+// The retention once the publishers of these versions have said so. Every commit stores it, since
+// it also lists the open commits now and then, so that a search need not read the others.
+Result<Retention> WithSeen(const History& history, const std::vector<uint64_t>& numbers);
 
 }  // namespace lacuna::origin

@@ -33,7 +33,13 @@ struct Record {
   std::string request;  // The root's format::kRequestRemark, which so outlasts the version.
   // How far ahead of the present it was dated, to get past readers who were settling that.
   int64_t lead_ms = 0;
+  // How many versions in a row, up to this one, took no row out. Earlier releases did not count.
+  uint64_t gains = 0;
 
+  // Whether the table has only gained rows from that version to this one.
+  bool OnlyGainsSince(uint64_t earlier) const {
+    return earlier <= number && number - earlier <= gains;
+  }
   // From when it counts as the latest. It never falls as the number rises.
   int64_t since_ms() const { return std::max(time_ms, overtaken_ms); }
   void ComesAfter(int64_t since_ms) { overtaken_ms = since_ms > time_ms ? since_ms : 0; }

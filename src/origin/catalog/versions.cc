@@ -170,7 +170,7 @@ class HeadsReader {
     } else if (request_.time_ms) {
       LACUNA_ASSIGN(number, NumberAt(history, *request_.time_ms));
       if (number == 0 && asked_for) return BeforeItBegan(history, *request_.time_ms);
-    } else {
+    } else if (asked_for) {
       LACUNA_ASSIGN(found.partners, PartnersOf(state));
     }
     if (number == 0) return found;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <set>
 
+#include "base/parallel.h"
 #include "origin/catalog/messages.h"
 
 namespace lacuna::origin {
@@ -22,6 +23,15 @@ class Copies::Tally {
     for (const BlobId& blob : blobs) entries_.push_back({blob});
   }
 
+  // Whoever is asked for one of these is given it. They must outlive the tally.
+  void Carry(const Pages& pages, const std::string& stage) {
+    stage_ = stage;
+    for (Entry& entry : entries_) {
+      const auto page = pages.find(entry.blob.digest);
+      if (page != pages.end() && entry.blob.kind == BlobKind::kPage) entry.page = &page->second;
+    }
+  }
+
   // Asks members that are fit, and then others in place of those that lack a blob, until each blob
   // has the holders of the goal or nobody is left to ask.
   void Count(IsFit is_fit, const std::string& fetch_for_stage = "") {
@@ -37,7 +47,7 @@ class Copies::Tally {
         for (const size_t member : next) batches[member].push_back(entry);
         return next.empty();
       });
-      Ask(batches, fetch_for_stage);
+      Ask(batches, fetch_for_stage, /*while_well=*/is_fit == &Peers::IsWell);
     }
   }
 
@@ -82,6 +92,7 @@ class Copies::Tally {
     std::vector<size_t> holders;
     std::set<std::string> instances;  // Theirs, so that each process counts once.
     std::set<size_t> lacking;         // Or they failed to say, in this count.
+    const std::string* page = nullptr;
   };
   using Batches = std::map<size_t, std::vector<Entry*>>;  // By member.
 
@@ -113,28 +124,54 @@ class Copies::Tally {
     };
     std::vector<size_t> ranking = placement_->Rank(entry.blob.digest, may_hold);
     std::erase_if(ranking, std::not_fn(may_hold));
-    if (goal_ == Goal::kConfirm) return placement_->Complete(entry.holders, ranking);
+    const bool goes_to_owners = entry.page != nullptr && entry.holders.empty();
+    if (goal_ == Goal::kConfirm && !goes_to_owners)
+      return placement_->Complete(entry.holders, ranking);
     ranking.resize(std::min(ranking.size(), placement_->copies(entry.blob.kind)));
     std::erase_if(ranking,
                   [&](size_t member) { return std::ranges::count(entry.holders, member) > 0; });
     return ranking;
   }
 
-  void Ask(const Batches& batches, const std::string& fetch_for_stage) {
+  HoldRequest RequestFor(const std::vector<Entry*>& entries,
+                         const std::string& fetch_for_stage) const {
+    HoldRequest request{table_, {}, fetch_for_stage};
+    for (const Entry* entry : entries) {
+      request.blobs.push_back(entry->blob);
+      if (entry->page == nullptr) continue;
+      request.pages.push_back(*entry->page);
+      request.stage_of_pages = stage_;
+    }
+    return request;
+  }
+
+  void Ask(const Batches& batches, const std::string& fetch_for_stage, bool while_well) {
     std::vector<Peers::Question> questions;
     std::vector<size_t> asked;
+    std::optional<size_t> self;
     for (const auto& [member, entries] : batches) {
-      HoldRequest request{table_, {}, fetch_for_stage};
-      for (const Entry* entry : entries) request.blobs.push_back(entry->blob);
       if (AddressOf(member) == copies_.peers_.self()) {
-        Note(member, entries, copies_.Hold(request));
-      } else {
-        questions.push_back({AddressOf(member), std::string(kHoldPath), net::ToJson(request)});
-        asked.push_back(member);
+        self = member;
+        continue;
       }
+      const HoldRequest request = RequestFor(entries, fetch_for_stage);
+      const bool carries = !request.pages.empty();
+      questions.push_back({AddressOf(member), std::string(carries ? kHoldPagesPath : kHoldPath),
+                           carries ? EncodeWithPages(request) : net::ToJson(request)});
+      asked.push_back(member);
     }
-    const auto answers = copies_.peers_.Ask(
-        questions, fetch_for_stage.empty() ? Peers::ForBlobs(entries_.size()) : Peers::Patience());
+    Peers::Patience patience =
+        fetch_for_stage.empty() ? Peers::ForBlobs(entries_.size()) : Peers::Patience();
+    patience.while_well = while_well;
+    std::vector<Result<std::string>> answers;
+    Result<HoldReply> own = Error{};
+    // This origin's own syncs go on beside the others'.
+    std::ignore = ParallelFor(self ? 2 : 1, questions.empty() ? 1 : 2, [&](size_t part) {
+      if (part == 0) answers = copies_.peers_.Ask(questions, patience);
+      if (part == 1) own = copies_.Hold(RequestFor(batches.at(*self), fetch_for_stage));
+      return Status();
+    });
+    if (self) Note(*self, batches.at(*self), own);
     for (size_t i = 0; i < asked.size(); ++i) {
       Note(asked[i], batches.at(asked[i]), ParseReply<HoldReply>(answers[i]));
     }
@@ -158,13 +195,16 @@ class Copies::Tally {
   const Goal goal_;
   const std::shared_ptr<const net::Placement> placement_;
   std::vector<Entry> entries_;
+  std::string stage_;  // Of the pages that are carried.
   std::optional<Error> failure_;
 };
 
 Status Copies::Ensure(const std::string& table, const std::vector<BlobId>& blobs,
-                      const std::string& stage) {
+                      const std::string& stage, const Pages& made) {
+  peers_.PingRestarting();  // The publisher may have given one of them its copies.
   for (const std::span<const BlobId> batch : Batches(blobs, net::kBatchItemsMax)) {
     Tally tally(*this, table, batch, Tally::Goal::kConfirm);
+    tally.Carry(made, stage);
     tally.Count(&Peers::IsWell);
     tally.Count(&Peers::IsWell, stage);
     tally.Count(&Peers::IsUp, stage);
@@ -224,6 +264,14 @@ std::vector<std::vector<Holding>> Copies::Census(const std::string& table,
 
 Result<HoldReply> Copies::Hold(const HoldRequest& request) {
   LACUNA_TRY(format::CheckTableName(request.table));
+  if (!request.pages.empty()) {
+    std::vector<BlobId> given;
+    given.reserve(request.pages.size());
+    for (const std::string& page : request.pages) given.push_back({BlobKind::kPage, Sha256(page)});
+    LACUNA_TRY(store_.CheckRoom(0));
+    LACUNA_TRY(leases_.Add(request.table, request.stage_of_pages, given));
+    LACUNA_TRY(store_.PutPages(request.table, request.pages));
+  }
   std::vector<bool> present = store_.Hold(request.table, request.blobs);
   std::vector<BlobId> absent;
   for (size_t i = 0; i < present.size(); ++i) {

@@ -19,14 +19,17 @@ enum class Holding : uint8_t { kUnknown, kHolds, kLacks };
 // already under way removes it.
 class Copies {
  public:
+  using Pages = std::map<Digest, std::string>;
+
   Copies(BlobStore& store, Leases& leases, Peers& peers, Fetcher& fetcher)
       : store_(store), leases_(leases), peers_(peers), fetcher_(fetcher) {}
 
   // Succeeds once each blob is durable on origins that suffice (Placement::Suffice). Origins
   // fetch from each other what the publisher could not give them. Fails with kBlobsMissing,
-  // kTooFewOrigins or kNoSpace.
+  // kTooFewOrigins or kNoSpace. `made` has those of the blobs that this origin has just made, which
+  // go to all their owners.
   Status Ensure(const std::string& table, const std::vector<BlobId>& blobs,
-                const std::string& stage);
+                const std::string& stage, const Pages& made = {});
 
   // Those of `blobs` that have all their copies, in domains that suffice, on active origins that
   // rank above this one.

@@ -29,18 +29,8 @@ Result<net::JointCommitReply> CommitAndNote(Core& core, const CatalogCall& call,
   const Deadline began = Clock::now();
   LACUNA_ASSIGN(auto reply, core.committer().CommitJointly(request, call.client.name));
   if (reply.repeated) return reply;
-  PublishNote note;
-  const std::string_view header = call.request.headers.Find(net::kReportHeader).value_or("");
-  if (header.size() <= kReportBytesMax) {
-    if (const auto report = net::FromJson<net::PublishReport>(header)) {
-      const std::chrono::milliseconds before(std::min<uint64_t>(report->took_ms, net::kRefusedMs));
-      note = {.took_ms = net::SummaryMs(before + (Clock::now() - began)), .slow = report->slow};
-    }
-  }
-  for (const net::Version& version : reply.versions) {
-    core.fleet().NotePublish({version.token.table, version.token.number, version.time_ms,
-                              version.operation, version.publisher, note.took_ms, note.slow});
-  }
+  for (const net::Version& version : reply.versions)
+    NotePublish(core, call.request, began, version);
   return reply;
 }
 
@@ -69,6 +59,20 @@ Result<net::JointCommitReply> CommitJointly(Core& core, const CatalogCall& call,
 }
 
 }  // namespace
+
+void NotePublish(Core& core, const net::RequestHead& commit, Deadline arrived,
+                 const net::Version& version) {
+  PublishNote note;
+  const std::string_view header = commit.headers.Find(net::kReportHeader).value_or("");
+  if (header.size() <= kReportBytesMax) {
+    if (const auto report = net::FromJson<net::PublishReport>(header)) {
+      const std::chrono::milliseconds before(std::min<uint64_t>(report->took_ms, net::kRefusedMs));
+      note = {.took_ms = net::SummaryMs(before + (Clock::now() - arrived)), .slow = report->slow};
+    }
+  }
+  core.fleet().NotePublish({version.token.table, version.token.number, version.time_ms,
+                            version.operation, version.publisher, note.took_ms, note.slow});
+}
 
 Result<std::string> AnswerFromLedger(Core& core, const CatalogCall& call, std::string_view body) {
   const Ledger& ledger = core.ledger();
@@ -130,12 +134,6 @@ Result<std::string> AnswerChange(Core& core, const CatalogCall& call, std::strin
     case Call::kKeep:
       return Handle<net::KeepRequest>(
           body, [&](const auto& request) { return curator.Keep(table, request); });
-    case Call::kSeen:
-      return Handle<net::SeenRequest>(
-          body, [&](const auto& request) { return curator.Seen(table, request); });
-    case Call::kReceipts:
-      return Handle<net::ReceiptsRequest>(
-          body, [&](const auto& request) { return curator.Receipts(table, request); });
     case Call::kTag:
       return Handle<net::TagRequest>(
           body, [&](const auto& request) { return curator.SetTag(request, call.client); });

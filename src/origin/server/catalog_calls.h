@@ -33,4 +33,8 @@ Result<std::string> AnswerChange(Core& core, const CatalogCall& call, std::strin
 // For kRecordsPath.
 Result<std::string> AnswerRecords(const Ledger& ledger, std::string_view body);
 
+// Shows operators the publish that this request has ended.
+void NotePublish(Core& core, const net::RequestHead& commit, Deadline arrived,
+                 const net::Version& version);
+
 }  // namespace lacuna::origin

@@ -1,5 +1,6 @@
 #include "origin/server/commit_queue.h"
 
+#include "base/bytes.h"
 #include "net/chain_wire.h"
 #include "origin/grants.h"
 #include "origin/server/replies.h"
@@ -12,9 +13,9 @@ using namespace std::chrono_literals;
 constexpr uint64_t kRequestBytesMax = 4 << 10;
 constexpr size_t kWaitingMax = 4096;  // For each table.
 // What a publisher that dies in its turn costs the others. A slower one races the next.
-constexpr Duration kTurnMax = 2s;
+constexpr uint64_t kTurnMs = 2'000;
+constexpr uint64_t kLongestTurnMs = 60'000;
 constexpr Duration kWaitMax = 2min;
-constexpr Duration kLookInterval = 1ms;  // Only the first in line looks at the head.
 
 Error TooBusy(const std::string& table) {
   return Fail(Code::kUnavailable, Reason::kContended, "too many publishers wait for table {}",
@@ -23,71 +24,114 @@ Error TooBusy(const std::string& table) {
 
 }  // namespace
 
-net::Task<Status> CommitQueue::Serve(net::AsyncExchange& exchange) {
+CommitQueue::Waiter* CommitQueue::Line::Next() const {
+  if (!turns.empty() && (turn_is_next || riders.empty())) return turns.front();
+  return riders.empty() ? nullptr : riders.front();
+}
+
+net::Task<Status> CommitQueue::ServeTurn(net::AsyncExchange& exchange) {
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kRequestBytesMax));
   LACUNA_CO_ASSIGN(const auto request, net::FromJson<net::CommitTurnRequest>(body));
   LACUNA_CO_TRY(format::CheckTableName(request.table));
   LACUNA_CO_TRY(CheckMayPublish(*exchange.peer(), request.table));
   if (request.end) {
-    EndTurn(request.table, request.ticket);
+    Release(request.table, request.ticket);
   } else {
-    LACUNA_CO_TRY(co_await Wait(request.table, request.ticket, exchange.stop_token()));
+    const std::chrono::milliseconds needs(std::clamp(request.needs_ms, kTurnMs, kLongestTurnMs));
+    const net::Executor executor = co_await boost::asio::this_coro::executor;
+    Waiter waiter{net::Signal(executor), nullptr, request.ticket, needs};
+    LACUNA_CO_TRY(co_await Wait(request.table, waiter, exchange.stop_token()));
   }
   co_return co_await Send(exchange, "");
 }
 
-net::Task<Status> CommitQueue::Wait(const std::string& table, const std::string& ticket,
-                                    std::stop_token gone) {
-  const net::Signal waiter(co_await boost::asio::this_coro::executor);
-  const std::stop_callback on_gone(gone, [&] { waiter.Notify(); });
-  if (!Join(table, waiter)) co_return TooBusy(table);
-  const Deadline gives_up = After(kWaitMax);
-  std::optional<Deadline> again = Deadline();
-  while (!gone.stop_requested() && Clock::now() < gives_up) {
-    again = TryTake(table, waiter, ticket);
-    if (!again) break;
-    co_await waiter.Wait(std::min(*again, gives_up));
+net::Task<> CommitQueue::Ride(net::AsyncExchange& exchange, std::string table, Rider& rider) {
+  const net::Executor executor = co_await boost::asio::this_coro::executor;
+  Waiter waiter{net::Signal(executor), &rider, RandomBytes(16)};
+  Status status = co_await Wait(table, waiter, exchange.stop_token());
+  if (status && waiter.state == Waiter::State::kHasTable) {
+    const std::function<void()> commit = [&] {
+      const std::vector<Waiter*> others = Board(table);
+      std::vector<Rider*> riders = {&rider};
+      for (const Waiter* other : others) riders.push_back(other->rider);
+      batcher_.Commit(table, riders, [&] { Release(table, waiter.ticket); });
+      const MutexLock lock(mutex_);
+      for (Waiter* other : others) {
+        other->state = Waiter::State::kDone;
+        other->signal.Notify();
+      }
+    };
+    status = co_await run_(exchange, commit);
+    Release(table, waiter.ticket);
   }
-  Leave(table, waiter);
-  if (again) co_return TooBusy(table);
+  if (!status) rider.outcome = status.error();
+}
+
+net::Task<Status> CommitQueue::Wait(std::string table, Waiter& waiter, std::stop_token gone) {
+  const std::stop_callback on_gone(gone, [&] { waiter.signal.Notify(); });
+  if (!Join(table, waiter)) co_return TooBusy(table);
+  for (const Deadline gives_up = After(kWaitMax);;) {
+    const bool leaves = gone.stop_requested() || Clock::now() >= gives_up;
+    const std::optional<Deadline> again = Look(table, waiter, leaves);
+    if (!again) break;
+    const Deadline until = leaves ? *again : std::min(*again, gives_up);
+    co_await waiter.signal.Wait(until);
+  }
+  if (waiter.state == Waiter::State::kWaits) co_return TooBusy(table);
   co_return Status();
 }
 
-bool CommitQueue::Join(const std::string& table, const net::Signal& waiter) {
+bool CommitQueue::Join(const std::string& table, Waiter& waiter) {
   const MutexLock lock(mutex_);
-  std::erase_if(lines_, [](const auto& line) {
-    return line.second.waiting.empty() && Clock::now() >= line.second.turn.ends;
+  std::erase_if(lines_, [now = Clock::now()](const auto& line) {
+    return line.second.Next() == nullptr && now >= line.second.held_until;
   });
   Line& line = lines_[table];
-  if (line.waiting.size() == kWaitingMax) return false;
-  line.waiting.push_back(&waiter);
+  if (line.riders.size() + line.turns.size() == kWaitingMax) return false;
+  (waiter.rider != nullptr ? line.riders : line.turns).push_back(&waiter);
   return true;
 }
 
-std::optional<Deadline> CommitQueue::TryTake(const std::string& table, const net::Signal& waiter,
-                                             const std::string& ticket) {
-  const uint64_t head = ledger_.Of(table).state().head;
+std::optional<Deadline> CommitQueue::Look(const std::string& table, Waiter& waiter, bool leaves) {
   const MutexLock lock(mutex_);
+  if (waiter.state == Waiter::State::kDone) return std::nullopt;
+  if (waiter.state == Waiter::State::kRides) return Deadline::max();
   Line& line = lines_.at(table);
-  LACUNA_CHECK(!line.waiting.empty());
-  if (line.waiting.front() != &waiter) return Deadline::max();
-  if (head == line.turn.head && Clock::now() < line.turn.ends) return After(kLookInterval);
-  line.turn = {ticket, head, After(kTurnMax)};
+  if (!leaves && line.Next() != &waiter) return Deadline::max();
+  if (!leaves && Clock::now() < line.held_until) return line.held_until;
+  const bool rides = waiter.rider != nullptr;
+  const size_t places = (rides ? line.riders : line.turns).remove(&waiter);
+  LACUNA_CHECK(places == 1);
+  if (!leaves) {
+    waiter.state = Waiter::State::kHasTable;
+    line.holder = waiter.ticket;
+    line.held_until = rides ? Deadline::max() : After(waiter.needs);
+    line.turn_is_next = rides;
+  }
+  if (const Waiter* const next = line.Next()) next->signal.Notify();
   return std::nullopt;
 }
 
-void CommitQueue::Leave(const std::string& table, const net::Signal& waiter) {
+// Those that go with the first in line.
+std::vector<CommitQueue::Waiter*> CommitQueue::Board(const std::string& table) {
   const MutexLock lock(mutex_);
-  Line& line = lines_.at(table);
-  const size_t places = line.waiting.remove(&waiter);
-  LACUNA_CHECK(places == 1);
-  if (!line.waiting.empty()) line.waiting.front()->Notify();
+  std::list<Waiter*>& waiting = lines_.at(table).riders;
+  std::vector<Waiter*> boarded;
+  for (size_t appends = 1; !waiting.empty() && appends < Batcher::kAppendsMax;
+       waiting.pop_front()) {
+    Waiter* const waiter = boarded.emplace_back(waiting.front());
+    waiter->state = Waiter::State::kRides;
+    appends += waiter->rider->append ? 1 : 0;
+  }
+  return boarded;
 }
 
-void CommitQueue::EndTurn(const std::string& table, const std::string& ticket) {
+void CommitQueue::Release(const std::string& table, const std::string& ticket) {
   const MutexLock lock(mutex_);
   const auto line = lines_.find(table);
-  if (line != lines_.end() && line->second.turn.ticket == ticket) line->second.turn = {};
+  if (line == lines_.end() || line->second.holder != ticket) return;
+  line->second.held_until = {};
+  if (const Waiter* const next = line->second.Next()) next->signal.Notify();
 }
 
 }  // namespace lacuna::origin

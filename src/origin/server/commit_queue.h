@@ -1,14 +1,18 @@
-// Where publishers that have lost a race for a table's head wait, so that they draft one at a time.
+// Where a table's changes wait at the origin that orders them. Appends and marks of seen tokens go
+// in batches, each of which takes whatever came during the last. Any other change that has lost a
+// race gets a turn between two batches.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <list>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/mutex.h"
 #include "net/http/async_exchange.h"
-#include "origin/catalog/ledger.h"
+#include "origin/commit/batcher.h"
 
 namespace lacuna::origin {
 
@@ -16,31 +20,48 @@ namespace lacuna::origin {
 // waits in it.
 class CommitQueue {
  public:
-  explicit CommitQueue(const Ledger& ledger) : ledger_(ledger) {}
+  // Runs work that blocks on behalf of a request, unless it fails.
+  using Runner = std::function<net::Task<Status>(net::AsyncExchange&, std::function<void()>)>;
 
+  CommitQueue(Core& core, net::AppendDrafter draft, Runner run)
+      : batcher_(core, std::move(draft)), run_(std::move(run)) {}
+
+  // Gives the rider its outcome. The first in line runs the batch for all.
+  net::Task<> Ride(net::AsyncExchange& exchange, std::string table, Rider& rider);
   // Answers a net::CommitTurnRequest.
-  net::Task<Status> Serve(net::AsyncExchange& exchange);
+  net::Task<Status> ServeTurn(net::AsyncExchange& exchange);
+  const Runner& runner() const { return run_; }
 
  private:
-  struct Turn {
+  struct Waiter {
+    enum class State : uint8_t { kWaits, kHasTable, kRides, kDone };
+
+    net::Signal signal;
+    Rider* rider = nullptr;  // Null if it waits for a turn.
     std::string ticket;
-    uint64_t head = 0;  // When it was given.
-    Deadline ends;
+    Duration needs{};
+    State state = State::kWaits;
   };
   struct Line {
-    Turn turn;
-    std::list<const net::Signal*> waiting;
+    std::string holder;  // The ticket of the turn or the batch that has the table.
+    Deadline held_until;
+    bool turn_is_next = false;
+    std::list<Waiter*> riders;
+    std::list<Waiter*> turns;
+
+    Waiter* Next() const;
   };
 
-  net::Task<Status> Wait(const std::string& table, const std::string& ticket, std::stop_token gone);
-  bool Join(const std::string& table, const net::Signal& waiter);
-  // When to try again, or nothing if the waiter now has the turn.
-  std::optional<Deadline> TryTake(const std::string& table, const net::Signal& waiter,
-                                  const std::string& ticket);
-  void Leave(const std::string& table, const net::Signal& waiter);
-  void EndTurn(const std::string& table, const std::string& ticket);
+  // Returns once the waiter has the table, or is done.
+  net::Task<Status> Wait(std::string table, Waiter& waiter, std::stop_token gone);
+  bool Join(const std::string& table, Waiter& waiter);
+  // When to look again, or nothing if the wait is over. With `leaves`, it gives up if it still can.
+  std::optional<Deadline> Look(const std::string& table, Waiter& waiter, bool leaves);
+  std::vector<Waiter*> Board(const std::string& table);
+  void Release(const std::string& table, const std::string& ticket);
 
-  const Ledger& ledger_;
+  Batcher batcher_;
+  const Runner run_;
   Mutex mutex_;
   std::map<std::string, Line> lines_ LACUNA_GUARDED_BY(mutex_);  // By table.
 };

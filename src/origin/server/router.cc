@@ -17,6 +17,7 @@
 #include "origin/replication/new_links.h"
 #include "origin/replication/stages.h"
 #include "origin/restorer.h"
+#include "origin/server/batch_calls.h"
 #include "origin/server/catalog_calls.h"
 #include "origin/server/census.h"
 #include "origin/server/old_clients.h"
@@ -112,6 +113,7 @@ Router::Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& 
       downloads_(core, options),
       relay_(core.peers()),
       notices_(core, options.tls),
+      commit_queue_(core, options.draft_append, std::bind_front(&Router::RunChange, this)),
       reads_(options.transfers_max, options.queue_max),
       spare_reads_(SpareTurns(options.transfers_max), options.queue_max),
       tier_reads_(kTurns, kQueueMax),
@@ -266,12 +268,20 @@ Task<Status> Router::InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Tran
   co_return co_await (downloads_.*transfer)(exchange, route);
 }
 
+Task<Status> Router::RunChange(net::AsyncExchange& exchange, std::function<void()> work) {
+  Turn turn;
+  LACUNA_CO_TRY(co_await turn.Wait(exchange, commits_));
+  co_await exchange.Offload(work);
+  co_return Status();
+}
+
 Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
   const net::RequestHead& request = exchange.request();
   if (request.Path().starts_with(kTierPrefix)) return DispatchTier(exchange);
   if (request.Path().starts_with(kAdminPrefix)) return DispatchAdmin(exchange);
   if (NoticeBoard::Takes(request.Path())) return notices_.Serve(exchange);
-  if (request.Path() == net::kCommitTurnPath) return commit_queue_.Serve(exchange);
+  if (request.Path() == net::kCommitTurnPath) return commit_queue_.ServeTurn(exchange);
+  if (request.Path() == net::kAppendPath) return ServeAppend(core_, commit_queue_, exchange);
   if (request.Path() == net::kCopyPath)
     return InTurn(exchange, copies_in_, &Downloads::CopyFile, {});
   if (request.Path() == net::kSitePath) return relay_.Seat(exchange);
@@ -336,12 +346,14 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
     case Call::kJointCommit:
     case Call::kExpire:
     case Call::kKeep:
-    case Call::kSeen:
-    case Call::kReceipts:
     case Call::kTag:
     case Call::kDrop:
       return InTurn(exchange, commits_,
                     [this, call](auto body) { return AnswerChange(core_, call, body); });
+    case Call::kReceipts:
+      return ServeReceipts(core_, commit_queue_, exchange, table);
+    case Call::kSeen:
+      return ServeSeen(core_, commit_queue_, exchange, table);
     case Call::kSuspect:
       return AtOnce(exchange, [this, table](std::string_view body) -> Reply {
         LACUNA_ASSIGN(const auto blobs, net::DecodeBlobs(body));
@@ -434,12 +446,15 @@ Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
       return net::ToJson(WitnessReply{core_.peers().instance()});
     });
   }
-  if (path == kHoldPath) {
-    return InTurn(exchange, holds_, [this](std::string_view body) -> Reply {
-      LACUNA_ASSIGN(const auto request, net::FromJson<HoldRequest>(body));
+  if (path == kHoldPath || path == kHoldPagesPath) {
+    const auto hold = [this, path](std::string_view body) -> Reply {
+      LACUNA_ASSIGN(const auto request,
+                    path == kHoldPath ? net::FromJson<HoldRequest>(body) : DecodeWithPages(body));
       LACUNA_ASSIGN(const HoldReply reply, core_.copies().Hold(request));
+      if (!request.pages.empty()) LACUNA_TRY(core_.CheckActive());
       return net::ToJson(reply);
-    });
+    };
+    return InTurn(exchange, holds_, hold, net::kRequestBytesMax);
   }
   return Refuse(net::ParseRoute(exchange.request().method, path).error());
 }

@@ -61,6 +61,8 @@ class Router {
   net::Task<Status> InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Transfer transfer,
                            net::Route route);
 
+  net::Task<Status> RunChange(net::AsyncExchange& exchange, std::function<void()> work);
+
   // Counts a host into the crowd, and returns how large that is. Empty if it is not counted.
   std::optional<uint32_t> CountIn(const net::AsyncExchange& exchange);
   TurnQueue& ReadTurnsFor(const net::AsyncExchange& exchange);
@@ -79,7 +81,7 @@ class Router {
   NoticeBoard notices_;
   Crowd crowd_;
   NamedRequests named_;
-  CommitQueue commit_queue_{core_.ledger()};
+  CommitQueue commit_queue_;
   Previews previews_{core_.fetcher(), downloads_.proofs()};
 
   TurnQueue reads_;

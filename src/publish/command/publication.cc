@@ -12,6 +12,7 @@
 #include "publish/change/folder_removals.h"
 #include "publish/change/held_files.h"
 #include "publish/change/sift.h"
+#include "publish/command/append.h"
 #include "publish/input/local_state.h"
 #include "publish/input/reencoding.h"
 #include "publish/input/table_formats.h"
@@ -31,6 +32,20 @@ Workspace WithoutRepeatedNotes(Workspace workspace) {
     if (told->notes.insert(note).second) tell(note);
   };
   return workspace;
+}
+
+// A spread is announced to every origin, which would be most of such a publish's cost.
+Result<bool> IsSmallAndOneOfMany(Table& table, const net::Version& head,
+                                 std::span<const InputFile> inputs) {
+  constexpr uint64_t kSmallBytes = 1 << 20;
+  constexpr uint64_t kManyCommits = 32;
+  constexpr int64_t kWithinMs = 4'000;
+  uint64_t bytes = 0;
+  for (const InputFile& input : inputs) bytes += input.stamp.size;
+  if (bytes > kSmallBytes || head.token.number <= kManyCommits) return false;
+  LACUNA_ASSIGN(const net::Version earlier,
+                table.tier().Resolve(table.name(), head.token.number - kManyCommits));
+  return head.time_ms - earlier.time_ms < kWithinMs;
 }
 
 }  // namespace
@@ -193,6 +208,10 @@ Status Publication::Recall(const FolderMemory& memory) {
 Status Publication::StartSpreading() {
   const bool wanted = request_.spread.value_or(!start_.properties.contains(kSpreadProperty));
   if (!wanted || !head_ || inputs_.size() == held_.size()) return {};
+  if (!request_.spread && request_.hold == Duration()) {
+    LACUNA_ASSIGN(const bool is_pointless, IsSmallAndOneOfMany(table_, head_->version, inputs_));
+    if (is_pointless) return {};
+  }
   std::vector<InputFile> inputs = inputs_;
   std::erase_if(inputs, [this](const InputFile& input) { return held_.contains(input.name); });
   Spreader::Options options{.replaces_all = change_.replace_all,
@@ -288,6 +307,10 @@ Ask Publication::AsAsk() const {
       .reaches_later_rows = change_.replace_all || !change_.delete_where.empty() ||
                             (change_.based_on && std::ranges::any_of(asked_removals_, is_folder))};
   for (const StagedFile& file : change_.files) ask.files[file.entry.name] = file.published_id();
+  // A condition on the head is a race by its nature.
+  if (!required_head_ && !request_.if_absent) {
+    ask.part.as_append = std::bind_front(AsAppend, std::cref(change_));
+  }
   // The outputs of a rewrite keep its inputs' names.
   if (change_.based_on) return ask;
   ask.removed_names = [this](const format::Root& root) {

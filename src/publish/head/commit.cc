@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <chrono>
+#include <set>
 #include <string_view>
 
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "format/new_table.h"
 #include "format/rollback.h"
+#include "net/append.h"
 
 namespace lacuna::publish {
 namespace {
@@ -23,11 +25,6 @@ Status Upload(Table& table, const Draft& draft) {
   return table.tier().PutMetadata(table.name(), metadata);
 }
 
-Result<std::vector<net::Version>> Send(net::Tier& tier, const net::JointCommitRequest& request) {
-  LACUNA_ASSIGN(net::JointCommitReply reply, tier.CommitJointly(request));
-  return std::move(reply.versions);
-}
-
 // The version that this id made, if it has made one. The origins confirm it first.
 Result<std::optional<net::Version>> FindCommit(Table& table, const std::string& commit_id) {
   Result<std::optional<net::Version>> found = table.tier().FindCommit(table.name(), commit_id);
@@ -35,8 +32,55 @@ Result<std::optional<net::Version>> FindCommit(Table& table, const std::string& 
   return found;
 }
 
+Error InDoubt(const Error& cause, const std::string& commit_id) {
+  return Fail(Code::kUnavailable, Reason::kOutcomeUnknown,
+              "the commit may or may not have been made ({}). Run the same command again: it "
+              "will not be applied twice. The commit's id is {}",
+              cause.message, commit_id);
+}
+
+Result<Outcome> SendAppend(Table& table, const Snapshot& head, const std::string& commit_id,
+                           std::string change) {
+  LACUNA_ASSIGN(net::AppendReply reply,
+                table.tier().Append({head.version.token, commit_id, "", std::move(change)}));
+  return Outcome{.version = std::move(reply.version), .notes = std::move(reply.notes)};
+}
+
+using Drafts = std::vector<std::pair<size_t, Draft>>;  // With the place of each one's part.
+
+Status SendDrafts(std::span<const JointPart> parts, const std::string& commit_id, Drafts drafts,
+                  std::vector<Outcome>& outcomes) {
+  net::JointCommitRequest request{.commit_id = commit_id};
+  for (auto& [index, draft] : drafts) {
+    draft.root.commit_id = commit_id;
+    LACUNA_TRY(Upload(parts[index].table, draft));
+    request.parts.push_back({draft.root.token()});
+  }
+  LACUNA_ASSIGN(const auto reply, parts.front().table.tier().CommitJointly(request));
+  for (size_t i = 0; i < drafts.size(); ++i) {
+    const bool ours = reply.versions[i].token == request.parts[i].token;
+    outcomes[drafts[i].first] = {ours ? Outcome::Kind::kCommitted : Outcome::Kind::kRepeated,
+                                 reply.versions[i]};
+  }
+  return {};
+}
+
+// In order of name, so that two commits never wait for each other.
+std::vector<std::shared_ptr<void>> AwaitTurns(std::span<const JointPart> parts, Duration needs) {
+  std::set<std::string> names;
+  for (const JointPart& part : parts) names.insert(part.table.name());
+  std::vector<std::shared_ptr<void>> turns;
+  for (const std::string& name : names) {
+    std::shared_ptr<void> turn = parts.front().table.tier().AwaitCommitTurn(name, needs);
+    if (!turn) break;
+    turns.push_back(std::move(turn));
+  }
+  return turns;
+}
+
+// It may leave the drafting to an origin, once: `may_append` is cleared then.
 Result<std::vector<Outcome>> Attempt(std::span<const JointPart> parts, const std::string& commit_id,
-                                     const Recall& recall) {
+                                     const Recall& recall, bool& may_append) {
   std::vector<std::optional<Snapshot>> heads(parts.size());
   for (size_t i = 0; i < parts.size(); ++i) {
     LACUNA_ASSIGN(heads[i], parts[i].table.Head());
@@ -77,18 +121,17 @@ Result<std::vector<Outcome>> Attempt(std::span<const JointPart> parts, const std
       return WithContext(parts[i].table.name(), status.error());
   }
 
-  net::JointCommitRequest request{.commit_id = commit_id};
-  for (auto& [index, draft] : drafts) {
-    draft.root.commit_id = commit_id;
-    LACUNA_TRY(Upload(parts[index].table, draft));
-    request.parts.push_back({draft.root.token()});
+  if (const std::optional<Snapshot>& head = heads.front();
+      head && std::exchange(may_append, false)) {
+    std::string change = parts.front().as_append(head->root);
+    if (!change.empty() && drafts.front().second.root.columns == head->root.columns) {
+      LACUNA_ASSIGN(outcomes.front(),
+                    SendAppend(parts.front().table, *head, commit_id, std::move(change)));
+      outcomes.front().notes.clear();  // The drafter has told them.
+      return outcomes;
+    }
   }
-  LACUNA_ASSIGN(const auto versions, Send(parts.front().table.tier(), request));
-  for (size_t i = 0; i < drafts.size(); ++i) {
-    const bool ours = versions[i].token == request.parts[i].token;
-    outcomes[drafts[i].first] = {ours ? Outcome::Kind::kCommitted : Outcome::Kind::kRepeated,
-                                 versions[i]};
-  }
+  LACUNA_TRY(SendDrafts(parts, commit_id, std::move(drafts), outcomes));
   return outcomes;
 }
 
@@ -139,6 +182,17 @@ Draft DraftRollback(const Table& table, const std::optional<Snapshot>& head,
 
 std::string NewCommitId() { return HexEncode(RandomBytes(16)); }
 
+Result<std::optional<Outcome>> TryAppend(const JointPart& part, const Snapshot& head,
+                                         const std::string& commit_id) {
+  std::string change = part.as_append ? part.as_append(head.root) : "";
+  if (change.empty()) return std::nullopt;
+  Result<Outcome> outcome = SendAppend(part.table, head, commit_id, std::move(change));
+  if (outcome.ok()) return *std::move(outcome);
+  const Error& error = outcome.error();
+  if (error.reason == Reason::kHeadMoved) return std::nullopt;
+  return error.reason == Reason::kOutcomeUnknown ? InDoubt(error, commit_id) : error;
+}
+
 Result<Outcome> Commit(Table& table, const std::string& commit_id, const Drafter& drafter) {
   const JointPart part{table, drafter};
   const auto recall = [&](std::span<const std::optional<Snapshot>> heads) -> Result<Recalled> {
@@ -155,18 +209,15 @@ Result<Outcome> Commit(Table& table, const std::string& commit_id, const Drafter
 Result<std::vector<Outcome>> CommitJointly(std::span<const JointPart> parts,
                                            const std::string& commit_id, const Recall& recall) {
   const Deadline deadline = After(kContentionPatience);
-  const auto name = [](const JointPart& part) { return part.table.name(); };
-  Table& first = std::ranges::min_element(parts, {}, name)->table;
   // Most commits meet no other, so only one that has lost a race queues.
-  std::shared_ptr<void> turn;
+  std::vector<std::shared_ptr<void>> turns;
+  bool may_append = parts.size() == 1 && parts.front().as_append;
   for (Duration wait = kBackOffMin; Clock::now() < deadline;
        wait = std::min(wait * 2, kBackOffMax)) {
-    Result<std::vector<Outcome>> outcome = Attempt(parts, commit_id, recall);
+    const Deadline began = Clock::now();
+    Result<std::vector<Outcome>> outcome = Attempt(parts, commit_id, recall, may_append);
     if (!outcome.ok() && outcome.error().reason == Reason::kOutcomeUnknown) {
-      return Fail(Code::kUnavailable, Reason::kOutcomeUnknown,
-                  "the commit may or may not have been made ({}). Run the same command again: it "
-                  "will not be applied twice. The commit's id is {}",
-                  outcome.error().message, commit_id);
+      return InDoubt(outcome.error(), commit_id);
     }
     if (outcome.ok()) return outcome;
     const auto is_freed = [&](const JointPart& part) {
@@ -174,9 +225,12 @@ Result<std::vector<Outcome>> CommitJointly(std::span<const JointPart> parts,
     };
     if (outcome.error().reason != Reason::kHeadMoved && std::ranges::none_of(parts, is_freed))
       return outcome;
-    turn.reset();
-    turn = first.tier().AwaitCommitTurn(first.name());
-    if (!turn) SleepFor(Jitter(wait), {});
+    // If it lost in its turn, that may have been too short.
+    const Duration needs = turns.empty() ? Duration() : 2 * (Clock::now() - began);
+    turns.clear();
+    // A turn would hold back its own append.
+    if (!may_append) turns = AwaitTurns(parts, needs);
+    if (turns.empty()) SleepFor(Jitter(wait), {});
   }
   return Fail(Code::kConflict, Reason::kContended,
               "other commits to '{}'{} kept getting there first for {}; nothing was committed, so "

@@ -43,6 +43,7 @@ struct Outcome {
   Kind kind = Kind::kCommitted;
   net::Version version;
   std::vector<std::string> open_ids;  // see Settle in publish/retries.h
+  std::vector<std::string> notes;     // for the user, from the origin that drafted it
 };
 
 std::string NewCommitId();
@@ -56,7 +57,14 @@ struct JointPart {
   Drafter drafter;
   // If set, it may refuse the head of a table that is as wanted, while others are not.
   std::function<Status(const std::optional<Snapshot>& head)> check_unchanged;
+  // If set, it gives the change as an append that an origin may draft on a later head, or nothing.
+  std::function<std::string(const format::Root& head)> as_append;
 };
+
+// Has an origin draft the part, on `head` or a later one. Empty if it is no such append or is
+// handed back, and nothing was committed.
+Result<std::optional<Outcome>> TryAppend(const JointPart& part, const Snapshot& head,
+                                         const std::string& commit_id);
 
 // What an earlier attempt has done already.
 struct Recalled {

@@ -63,7 +63,7 @@ class Table : public format::PageSource {
   Result<std::vector<format::Root>> Roots(std::span<const format::Token> tokens);
 
   Result<std::vector<format::PagePtr>> Load(std::span<const Digest> ids) override;
-  Result<std::vector<format::FooterPtr>> Footers(std::span<const format::FileEntry> files);
+  virtual Result<std::vector<format::FooterPtr>> Footers(std::span<const format::FileEntry> files);
 
   // Gives `sink` each chunk of these files that has any bytes, in no fixed order.
   using ChunkSink = std::function<Status(size_t file, const format::VerifiedChunk& chunk)>;

@@ -1,0 +1,68 @@
+// Appends, which an origin drafts on whatever head they meet. journal/batches.md gives the reasons.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "format/root.h"
+#include "format/tree/page.h"
+#include "net/wire.h"
+
+namespace lacuna::net {
+
+// POST AppendRequest: AppendReply. Send it to the first origin that is well in the rank of
+// Sha256(table), so that it shares a batch with the others.
+//
+// An origin *hands back* whatever it won't commit as it is, with the reason "head_moved", and the
+// publisher then drafts the change itself. As a kConflict that is for good: no copy of the request
+// can land any more. As kStale it says only that this copy did not.
+inline constexpr std::string_view kAppendPath = "/v1/append/commit";
+inline constexpr uint64_t kAppendChangeBytesMax = 256 << 10;
+
+// Starts a random id that no user has seen, and that ledgers may forget once its version expires.
+inline constexpr std::string_view kPassingIdPrefix = "lacuna-append-";
+
+struct AppendRequest {
+  // The head that the publisher saw. Since then the table must only have gained rows.
+  format::Token after;
+  std::string commit_id;
+  std::string stage;   // As in kStageHeader. Tier fills it in.
+  std::string change;  // For the AppendDrafter.
+};
+
+struct AppendReply {
+  Version version;
+  std::vector<std::string> notes;  // For the user.
+};
+
+std::string EncodeAppend(const AppendRequest& request);
+Result<AppendRequest> DecodeAppend(std::string_view json);
+std::string EncodeAppendReply(const AppendReply& reply);
+Result<AppendReply> DecodeAppendReply(std::string_view json);
+
+// What an origin lets a drafter read of one table.
+class AppendSource : public format::PageSource {
+ public:
+  virtual Result<std::string> Footer(const Digest& file) = 0;
+};
+
+struct AppendDraft {
+  format::Root root;
+  std::vector<format::PagePtr> pages;  // Those that the head lacks.
+  std::vector<std::string> notes;
+};
+
+// Drafts a change as the version after `head`, by the publisher's own rules. An error hands the
+// append back. Unless `source` failed, it must refuse the change on any head that has only gained
+// rows since. Thread-safe.
+using AppendDrafter =
+    std::function<Result<AppendDraft>(std::string_view change, const std::string& publisher,
+                                      const format::Root& head, AppendSource& source)>;
+
+}  // namespace lacuna::net

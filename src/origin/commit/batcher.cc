@@ -1,0 +1,314 @@
+#include "origin/commit/batcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "origin/catalog/messages.h"
+#include "origin/catalog/recovery.h"
+#include "origin/catalog/versions.h"
+#include "origin/commit/steps.h"
+
+namespace lacuna::origin {
+namespace {
+
+// Of one append's pages, and of those before the last append. One request may carry them all.
+constexpr uint64_t kPageBytesMax = net::kRequestBytesMax / 4;
+
+// See net::kAppendPath for the codes.
+Error HandBack(Code code, std::string_view cause) {
+  return Fail(code, Reason::kHeadMoved, "the publisher must draft this append itself: {}", cause);
+}
+
+uint64_t BytesOf(const std::vector<format::PagePtr>& pages) {
+  uint64_t bytes = 0;
+  for (const format::PagePtr& page : pages) bytes += page->bytes().size();
+  return bytes;
+}
+
+// An append's files go last, so the leaves that it made have them all.
+std::vector<BlobId> FilesAddedBy(const net::AppendDraft& draft, const format::Root& head) {
+  std::vector<BlobId> files;
+  for (const format::PagePtr& page : draft.pages) {
+    for (const auto& [position, entry] : page->files()) {
+      if (position >= head.tree.next_position) files.push_back({BlobKind::kFile, entry.id});
+    }
+  }
+  return files;
+}
+
+}  // namespace
+
+class Batcher::Batch {
+ public:
+  Batch(Batcher& batcher, const std::string& table, std::span<Rider* const> riders)
+      : core_(batcher.core_),
+        draft_(batcher.draft_),
+        table_(table),
+        source_(batcher.pages_, table) {
+    for (Rider* const rider : riders) slots_.push_back({rider});
+  }
+
+  void Run(const std::function<void()>& on_written) {
+    Status status = Write();
+    if (status) {
+      source_.KeepDrafted();
+      on_written();
+      // 4. Store the records. Even with nothing written, a verdict rests on the head.
+      status = core_.catalog().Confirm(mark_);
+      if (!status) status = OutcomeUnknown("table " + table_, status.error());
+    }
+    const History history = core_.ledger().Of(table_);
+    Duration early{};
+    for (Slot& slot : slots_) {
+      Rider& rider = *slot.rider;
+      if (!status) {
+        rider.outcome = attempts_.Failure(status.error());
+      } else if (!slot.verdict) {
+        rider.outcome = slot.verdict.error();
+      } else if (!rider.append) {
+        rider.outcome = net::AppendReply();
+      } else {
+        const Record& record = slot.drafted ? drafts_[*slot.drafted].record : slot.earlier;
+        rider.outcome = net::AppendReply{Describe(history, record), std::move(slot.notes)};
+        rider.repeated = !slot.was_drafted;
+        early = std::max(early, core_.committer().TimeToShow(rider.outcome->version));
+      }
+    }
+    SleepFor(early, {});
+  }
+
+ private:
+  struct Slot {
+    Rider* rider = nullptr;
+    std::optional<Error> lacks_files;  // It outlasts a new drafting.
+    bool was_drafted = false;          // Likewise.
+    Status verdict;
+    std::optional<size_t> drafted;  // Its version, among `drafts_`.
+    Record earlier;                 // Or else this one.
+    std::vector<std::string> notes;
+  };
+
+  struct Drafted {
+    Slot* slot = nullptr;
+    Record record;
+    std::vector<BlobId> files;
+  };
+
+  Status Write() {
+    std::optional<TableState> basis;  // Of the drafts.
+    for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
+      // 1. Read the head and the collection epoch. The ledger then has every id up to that head.
+      LACUNA_ASSIGN(const StoreSession session, core_.catalog().Begin());
+      const History history = core_.ledger().Of(table_);
+      LACUNA_TRY(CheckOneHistory(history));
+      const TableState& state = history.state();
+      const bool drafts =
+          !basis || basis->tip() != state.tip() || basis->dropped() != state.dropped();
+      if (drafts) LACUNA_TRY(DraftAll(history));
+      LACUNA_ASSIGN(const TableState to, StateAfter(history));
+      mark_ = Mark::Of(table_, to);
+      if (to == state) return {};
+      LACUNA_TRY(attempts_.CheckWorthAnother());
+      // 2. Make sure of every copy. A crash here leaves the old version, and blobs for the sweep.
+      if (drafts || basis->epoch != state.epoch) {
+        basis.reset();
+        LACUNA_ASSIGN(const bool has_all, EnsureCopies());
+        if (!has_all) continue;
+      }
+      basis = state;
+      // 3. Move the head. This fails if a sweep has begun since step 1 and may not spare the
+      // copies.
+      LACUNA_ASSIGN(const Change change, DateAll(state, to, attempt));
+      LACUNA_ASSIGN(const bool swapped, attempts_.Swap(session, change));
+      if (!swapped) continue;
+      for (const auto& [slot, record, files] : drafts_) {
+        const format::Token token{table_, record.number, record.root};
+        spdlog::info("{} committed {}", record.publisher, token.ToString());
+      }
+      return {};
+    }
+    return Contended("table " + table_);
+  }
+
+  Status DraftAll(const History& history) {
+    drafts_.clear();
+    made_.clear();
+    blobs_.clear();
+    page_bytes_ = 0;
+    open_series_.clear();
+    const TableState& state = history.state();
+    const auto appends = [](const Slot& slot) { return slot.rider->append.has_value(); };
+    const bool takes = state.head > 0 && !state.dropped() && core_.peers().switched();
+    std::optional<format::Root> head;
+    if (takes && std::ranges::any_of(slots_, appends)) {
+      LACUNA_ASSIGN(head_, history.At(state.head));
+      const net::ReceiptsRequest all_open{.verb = net::kCommitVerb,
+                                          .open_with = std::string(net::kSeriesIdPrefix)};
+      LACUNA_ASSIGN(const auto receipts, FindReceipts(core_.ledger(), history, all_open));
+      for (const net::Receipt& open : receipts.open) open_series_.emplace(net::SeriesOf(open.id));
+      // If it is lost, the publisher may be about to mend that.
+      if (auto root = core_.graph().ReadRoot({table_, state.head, state.root}))
+        head = *std::move(root);
+    }
+    for (Slot& slot : slots_) {
+      if (!slot.rider->append) continue;
+      slot.drafted.reset();
+      const Status verdict = Judge(history, *slot.rider->append, slot, head);
+      slot.verdict = verdict ? verdict : attempts_.Failure(verdict.error());
+    }
+    return {};
+  }
+
+  // Moves `head` on, if it drafts the append.
+  Status Judge(const History& history, const net::AppendRequest& append, Slot& slot,
+               std::optional<format::Root>& head) {
+    const auto has_id = [&](const Drafted& one) {
+      return one.record.commit_id == append.commit_id;
+    };
+    const auto twin = std::ranges::find_if(drafts_, has_id);
+    LACUNA_ASSIGN(const std::optional<Record> earlier, twin == drafts_.end()
+                                                           ? history.Find(append.commit_id)
+                                                           : std::optional(twin->record));
+    // Only a copy of this very request has its stage. The publisher judges any other retry.
+    if (earlier && earlier->stage == append.stage) {
+      if (twin != drafts_.end()) slot.drafted = twin - drafts_.begin();
+      slot.earlier = *earlier;
+      return {};
+    }
+    if (!head) return HandBack(Code::kStale, "this origin can't draft on the table as it is");
+    LACUNA_ASSIGN(const auto stored,
+                  FindStoredReceipt(core_.ledger(), history, net::kCommitVerb, append.commit_id));
+    if (earlier || stored || open_series_.contains(net::SeriesOf(append.commit_id))) {
+      return HandBack(Code::kConflict, "it may be a retry");
+    }
+    // This shuts out a copy that comes late: what it adds can't have been taken out again.
+    LACUNA_ASSIGN(const bool descends, history.Contains({append.after.number, append.after.root}));
+    if (!descends || !head_.OnlyGainsSince(append.after.number)) {
+      return HandBack(Code::kConflict, "the table has had other changes than appends");
+    }
+    if (slot.lacks_files) return *slot.lacks_files;
+    if (page_bytes_ > kPageBytesMax) return Contended("table " + table_);
+    return Draft(append, slot, *head);
+  }
+
+  Status Draft(const net::AppendRequest& append, Slot& slot, format::Root& head) {
+    const uint64_t failures = source_.failures();
+    Result<net::AppendDraft> draft = draft_(append.change, slot.rider->publisher, head, source_);
+    if (!draft) {
+      const bool is_refused = source_.failures() == failures;
+      return HandBack(is_refused ? Code::kConflict : Code::kStale, draft.error().message);
+    }
+    std::vector<BlobId> files = FilesAddedBy(*draft, head);
+    if (BytesOf(draft->pages) > kPageBytesMax || files.size() != draft->root.files_added) {
+      return HandBack(Code::kStale, "it rewrites too much of the tree");
+    }
+    head = std::move(draft->root);
+    head.commit_id = append.commit_id;
+    std::string root = head.Encode();
+    Record record =
+        RecordAfter(drafts_.empty() ? head_ : drafts_.back().record, head, Sha256(root));
+    record.publisher = slot.rider->publisher;
+    record.commit_id = append.commit_id;
+    record.stage = append.stage;
+
+    AddMade(record.root, std::move(root));
+    for (const format::PagePtr& page : draft->pages) {
+      source_.AddDrafted(page);
+      AddMade(page->id(), page->bytes());
+    }
+    blobs_.insert(files.begin(), files.end());
+    slot.drafted = drafts_.size();
+    slot.was_drafted = true;
+    slot.notes = std::move(draft->notes);
+    drafts_.push_back({&slot, std::move(record), std::move(files)});
+    return {};
+  }
+
+  void AddMade(const Digest& id, std::string bytes) {
+    page_bytes_ += bytes.size();
+    blobs_.insert({BlobKind::kPage, id});
+    made_[id] = std::move(bytes);
+  }
+
+  Result<TableState> StateAfter(const History& history) const {
+    std::vector<uint64_t> seen;
+    for (const Slot& slot : slots_) {
+      for (const std::string& id : slot.rider->seen) {
+        LACUNA_ASSIGN(const std::optional<Record> record, history.Find(id));
+        if (record) seen.push_back(record->number);
+      }
+    }
+    TableState to = history.state();
+    if (seen.empty() && drafts_.empty()) return to;
+    LACUNA_ASSIGN(to.retention, WithSeen(history, seen));
+    if (drafts_.empty()) return to;
+    to.head = drafts_.back().record.number;
+    to.root = drafts_.back().record.root;
+    return to;
+  }
+
+  // Returns false if some appends lack files, and the others must be drafted without them.
+  Result<bool> EnsureCopies() {
+    if (drafts_.empty()) return true;
+    const Status all =
+        core_.copies().Ensure(table_, {blobs_.begin(), blobs_.end()}, drafts_.front().record.stage,
+                              std::exchange(made_, {}));
+    if (all) return true;
+    if (all.error().code != Code::kMissing) return all.error();
+    for (const auto& [slot, record, files] : drafts_) {
+      const Status own = core_.copies().Ensure(table_, files, record.stage);
+      if (!own) slot->lacks_files = own.error();
+    }
+    const auto is_lacking = [](const Drafted& one) { return one.slot->lacks_files.has_value(); };
+    if (std::ranges::any_of(drafts_, is_lacking)) return false;
+    return Fail(Code::kUnavailable, Reason::kTooFewOrigins, "{}", all.error().message);
+  }
+
+  Result<Change> DateAll(const TableState& from, const TableState& to, int attempt) {
+    Change change;
+    change.Set(table_, from, to);
+    if (drafts_.empty()) return change;
+    LACUNA_CHECK(drafts_.size() <= kAppendsMax && head_.root == from.root);
+    LACUNA_ASSIGN(const TierTime now, core_.peers().AgreedTime());
+    const Dating dating{now.now_ms, core_.ledger().settled_ms(), attempt};
+    // Each takes a millisecond of its own. They end at the present if they came early enough.
+    const Record* before = &head_;
+    for (int64_t i = 0; i < std::ssize(drafts_); ++i) {
+      auto& [slot, record, files] = drafts_[i];
+      const int64_t waited_ms =
+          (Clock::now() - slot->rider->arrived) / std::chrono::milliseconds(1);
+      dating.Date(record, *before, now.now_ms - std::min(waited_ms, std::ssize(drafts_) - 1 - i),
+                  i);
+      change.Add(table_, record);
+      before = &record;
+    }
+    change.ExpectUnsettled(dating.settled_ms, drafts_.front().record.time_ms);
+    if (MayTrim(core_.ledger().roster())) change.Trim(table_, to.head);
+    return change;
+  }
+
+  Core& core_;
+  const net::AppendDrafter& draft_;
+  const std::string& table_;
+  PageCache::View source_;
+  Attempts attempts_{core_.catalog(), "table " + table_};
+  std::vector<Slot> slots_;
+  Mark mark_;
+
+  // Of the last drafting.
+  Record head_;
+  std::set<std::string, std::less<>> open_series_;
+  std::vector<Drafted> drafts_;
+  std::set<BlobId> blobs_;  // All that they need and the head does not.
+  Copies::Pages made_;      // Until they have been sent.
+  uint64_t page_bytes_ = 0;
+};
+
+void Batcher::Commit(const std::string& table, std::span<Rider* const> riders,
+                     const std::function<void()>& on_written) {
+  Batch(*this, table, riders).Run(on_written);
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,81 @@
+#include "origin/commit/steps.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "format/new_table.h"
+#include "format/request.h"
+
+namespace lacuna::origin {
+namespace {
+
+// Each attempt aims this much further past the settled time, or readers who keep settling the
+// present through a faster clock could starve a commit.
+constexpr int64_t kLeadPerAttemptMs = 50;
+
+bool TakesNoRowOut(const format::Root& root) {
+  const std::string& operation = root.operation;
+  return root.parent && !format::FollowsADrop(root) &&
+         (operation == "append" || operation == "compact" || operation == "index");
+}
+
+}  // namespace
+
+Error Contended(const std::string& what) {
+  return Fail(Code::kOverloaded, Reason::kCatalogBusy, "{} keeps changing; try again", what);
+}
+
+Error OutcomeUnknown(const std::string& what, const Error& cause) {
+  return Fail(Code::kUnavailable, Reason::kOutcomeUnknown,
+              "the change to {} may have been made, but can't be confirmed: {}", what,
+              cause.message);
+}
+
+Status CheckCommitId(const std::string& id) {
+  if (!id.empty() && id.size() <= net::kCommitIdBytesMax) return {};
+  return Fail(Code::kInvalid, Reason::kBadCommitId, "a commit id must have 1 to {} bytes, not {}",
+              net::kCommitIdBytesMax, id.size());
+}
+
+Record RecordAfter(const Record& head, const format::Root& root, const Digest& id) {
+  LACUNA_CHECK(root.number == head.number + 1 && root.parent.value_or(Digest{}) == head.root);
+  return {.number = root.number,
+          .root = id,
+          .parent = head.root,
+          .uuid = root.uuid,
+          .operation = root.operation,
+          .request = format::RequestOf(root),
+          .gains = TakesNoRowOut(root) ? head.gains + 1 : 0};
+}
+
+void Dating::Date(Record& record, const Record& head, int64_t wanted_ms, int64_t lead_ms) const {
+  const int64_t aim_ms = attempt * kLeadPerAttemptMs;
+  record.time_ms = std::max({wanted_ms, settled_ms + 1 + aim_ms, head.since_ms() + 1});
+  record.lead_ms =
+      std::clamp<int64_t>(record.time_ms - now_ms, 0, std::max({aim_ms, head.lead_ms, lead_ms}));
+}
+
+Result<bool> Attempts::Swap(StoreSession session, const Change& change) {
+  const Result<bool> swapped = catalog_.Swap(session, change);
+  if (swapped) return written_ = *swapped;
+  if (swapped.error().code == Code::kNoSpace) {
+    no_space_ = swapped.error();
+  } else if (swapped.error().code == Code::kInvalid || std::exchange(in_doubt_, true)) {
+    return swapped.error();
+  }
+  return false;
+}
+
+Status Attempts::CheckWorthAnother() {
+  const std::optional<Error> no_space = std::exchange(no_space_, std::nullopt);
+  return no_space ? Status(*no_space) : Status();
+}
+
+Error Attempts::Failure(const Error& error) const {
+  const bool unknown = (may_have_written() || no_space_) &&
+                       (error.reason != Reason::kHeadMoved || error.code != Code::kConflict) &&
+                       error.reason != Reason::kOutcomeUnknown;
+  return unknown ? OutcomeUnknown(what_, error) : error;
+}
+
+}  // namespace lacuna::origin
