@@ -16,6 +16,7 @@
 #include "origin/catalog/catalog_store.h"
 #include "origin/catalog/keys.h"
 #include "origin/catalog/ledger.h"
+#include "origin/catalog/packer.h"
 #include "origin/catalog/peers.h"
 #include "origin/catalog/verdict.h"
 
@@ -80,6 +81,8 @@ class Catalog {
   // Forgetting needs no check against the ledgers, since it is how to get past that check.
   Status SetStanding(const StandingRequest& request);
 
+  Packer& packer() { return packer_; }
+
   // The outcome of the last read.
   Status health() const;
   // The origins for which the last check waited in vain.
@@ -138,6 +141,7 @@ class Catalog {
   const std::unique_ptr<CatalogStore> store_;
   Ledger& ledger_;
   Peers& peers_;
+  Packer packer_{*store_, ledger_};
 
   std::atomic<StoreSession> trusted_ = StoreSession::kNone;
   std::atomic<uint64_t> cluster_ = 0;  // That the ledger has noted. See LedgerReply::catalog.

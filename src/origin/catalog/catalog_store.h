@@ -18,6 +18,8 @@
 
 namespace lacuna::origin {
 
+struct TableState;
+
 struct Entry {
   std::string key;
   std::string value;
@@ -77,6 +79,11 @@ class CatalogStore {
   // The entries from `from` up to `to`. Fails if `session` has ended.
   virtual Result<Scanned> Scan(StoreSession session, std::string_view from,
                                std::string_view to) = 0;
+  // The same without the revision, which may spare it the wait for a write.
+  virtual Result<std::vector<Entry>> Read(StoreSession session, std::string_view from, std::string_view to) {
+    LACUNA_ASSIGN(Scanned scanned, Scan(session, from, to));
+    return std::move(scanned.entries);
+  }
   // What was written after revision `after` and up to `through`, in the order of writing. Absent if
   // that is not known, as when something other than Swap() has changed the store.
   virtual Result<std::optional<std::vector<Entry>>> Changes(StoreSession session, int64_t after,
@@ -85,6 +92,12 @@ class CatalogStore {
   // false. After an error it may have happened, and after kNoSpace the next read tells. It holds up
   // no read.
   virtual Result<bool> Swap(StoreSession session, const Transaction& transaction) = 0;
+
+  // Packs some of the table's records that are due (packs.h), if the store keeps packs. Returns
+  // whether there may be more.
+  virtual Result<bool> Pack(const std::string& /*table*/, const TableState& /*state*/) { return false; }
+  // A step of the upkeep of a store on this disk. For one thread.
+  virtual Status Tidy() { return {}; }
 
   // Tells the process that serves the session from any other, earlier or later. Empty if unknown.
   // Fails, and ends the session, if that process is of a version which must not be trusted.

@@ -4,6 +4,7 @@
 
 #include "format/token.h"
 #include "origin/catalog/messages.h"
+#include "origin/catalog/packs.h"
 
 namespace lacuna::origin {
 
@@ -24,9 +25,14 @@ constexpr std::string_view kWithheldPrefix = "lacuna/1/state/withheld/";
 constexpr std::string_view kWithheldEnd = "lacuna/1/state/withheld0";
 constexpr std::string_view kReleasedKey = "lacuna/1/state/released";
 constexpr std::string_view kRecordPrefix = "lacuna/1/version/";
+constexpr std::string_view kPackPrefix = "lacuna/1/pack/";
 
 std::string RecordKey(const std::string& table, uint64_t number) {
   return std::format("{}{}/{:020}", kRecordPrefix, table, number);
+}
+
+std::string PackKey(const std::string& table, uint64_t pack) {
+  return std::format("{}{}/{:020}", kPackPrefix, table, pack);
 }
 
 Error Damaged(const Entry& entry, std::string_view cause) {
@@ -102,12 +108,25 @@ Result<std::set<std::string>> ReadWithheld(CatalogStore& store, StoreSession ses
 
 Result<std::vector<Record>> ReadRecords(CatalogStore& store, StoreSession session,
                                         const std::string& table, uint64_t first, uint64_t last) {
-  LACUNA_ASSIGN(const auto scanned,
-                store.Scan(session, RecordKey(table, first), RecordKey(table, last + 1)));
-  std::vector<Record> records;
-  for (const Entry& entry : scanned.entries) {
-    LACUNA_ASSIGN(records.emplace_back(), ValueOf<Record>(entry));
+  LACUNA_ASSIGN(const auto entries, store.Read(session, RecordKey(table, first), RecordKey(table, last + 1)));
+  std::map<uint64_t, Record> found;
+  for (const Entry& entry : entries) {
+    LACUNA_ASSIGN(Record record, ValueOf<Record>(entry));
+    found.emplace(record.number, std::move(record));
   }
+  // In this order, since records move into packs. Of the two, a record is the later.
+  if (first <= last && found.size() <= last - first) {
+    LACUNA_ASSIGN(const auto packs, store.Read(session, PackKey(table, PackOf(first)), PackKey(table, PackOf(last) + 1)));
+    for (const Entry& pack : packs) {
+      LACUNA_ASSIGN(std::vector<Record> packed, DecodePack(pack.value));
+      for (Record& record : packed) {
+        if (record.number >= first && record.number <= last) found.emplace(record.number, std::move(record));
+      }
+    }
+  }
+  std::vector<Record> records;
+  records.reserve(found.size());
+  for (auto& [number, record] : found) records.push_back(std::move(record));
   return records;
 }
 
@@ -134,8 +153,35 @@ Entry AcceptedEntry(int64_t accepted_ms) {
   return {std::string(kAcceptedKey), std::to_string(accepted_ms)};
 }
 
-bool IsOfSwitchedRoster(const Entry& entry) {
-  if (entry.key != kRosterKey) return false;
+std::string IdKey(const std::string& table, const std::string& commit_id) {
+  return std::format("id/{}/{}", table, commit_id);
+}
+
+std::string PackedIdKey(const std::string& table, const std::string& commit_id) {
+  constexpr size_t kHashBytes = 12;
+  return "#" + std::string(Sha256(IdKey(table, commit_id)).view().substr(0, kHashBytes));
+}
+
+Transaction::Range KeysToPack(const std::string& table, const TableState& state) {
+  return {RecordKey(table, 1), RecordKey(table, (PacksDue(state) * kPackRecords) + 1)};
+}
+
+void AddPack(const std::string& table, const std::vector<Record>& records,
+             const Retention& retention, Transaction& transaction) {
+  const uint64_t first = records.front().number;
+  LACUNA_CHECK(records.size() == kPackRecords && first % kPackRecords == 1);
+  transaction.writes.push_back({PackKey(table, PackOf(first)), EncodePack(records, retention)});
+  transaction.erasures.push_back({RecordKey(table, first), RecordKey(table, first + kPackRecords)});
+  for (const Record& record : records) {
+    const std::string id_key = IdKey(table, record.commit_id);
+    transaction.erasures.push_back({id_key, id_key + '\0'});
+    if (!KeepsId(record, retention)) continue;
+    transaction.writes.push_back({PackedIdKey(table, record.commit_id), std::to_string(record.number)});
+  }
+}
+
+bool IsOfNewRules(const Entry& entry) {
+  if (entry.key != kRosterKey) return entry.key.starts_with(kPackPrefix);
   const Result<Roster> roster = ValueOf<Roster>(entry);
   return roster && roster->switched();
 }

@@ -62,7 +62,17 @@ Entry EntryOf(const std::string& table, const Record& record);
 Entry EntryOf(const std::string& name, const Tag& tag);
 Entry SettledEntry(int64_t settled_ms);
 Entry AcceptedEntry(int64_t accepted_ms);
-bool IsOfSwitchedRoster(const Entry& entry);
+// Whether 0.3.0 must not open a store that has it.
+bool IsOfNewRules(const Entry& entry);
+
+// The keys of the records that should be in packs (packs.h).
+Transaction::Range KeysToPack(const std::string& table, const TableState& state);
+// Adds the writes that replace the whole pack's worth of records with their pack.
+void AddPack(const std::string& table, const std::vector<Record>& records,
+             const Retention& retention, Transaction& transaction);
+// Where a ledger has the number of the version with that id, before it is packed and after.
+std::string IdKey(const std::string& table, const std::string& commit_id);
+std::string PackedIdKey(const std::string& table, const std::string& commit_id);
 
 // Builds a transaction. Each Set is on the condition that the store still holds `from`.
 class Change {

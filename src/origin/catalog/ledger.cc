@@ -19,10 +19,6 @@ constexpr std::string_view kSeveralCatalogs = "several";
 // Enough for the floors of hosts that keep up, which then cost a head check no read of the disk.
 constexpr size_t kRecentRecords = 16;
 
-std::string IdKey(const std::string& table, const std::string& commit_id) {
-  return std::format("id/{}/{}", table, commit_id);
-}
-
 std::string AsidePrefix(const std::string& table, uint64_t number) {
   return std::format("aside/{}/{:020}/", table, number);
 }
@@ -94,8 +90,9 @@ Result<std::optional<Record>> History::Find(const std::string& commit_id) const 
       if (record.commit_id == commit_id) number = record.number;
     }
   }
-  if (number == 0) {
-    LACUNA_ASSIGN(const std::string text, ledger_->store_->Get(IdKey(table_, commit_id)));
+  for (const auto key_of : {IdKey, PackedIdKey}) {
+    if (number > 0) break;
+    LACUNA_ASSIGN(const std::string text, ledger_->store_->Get(key_of(table_, commit_id)));
     number = std::strtoull(text.c_str(), nullptr, 10);
   }
   if (state_->retention.Dropped(number) || number > state_->head) return std::nullopt;
@@ -421,6 +418,12 @@ std::string Ledger::Id() {
   const MutexLock lock(mutex_);
   if (id_.empty()) unflushed_entries_[std::string(kOwnIdKey)] = id_ = HexEncode(RandomBytes(16));
   return id_;
+}
+
+Result<bool> Ledger::Pack(const std::string& table) {
+  const MutexLock flushing(flush_mutex_);  // No history is set aside meanwhile.
+  LACUNA_TRY(FlushLocked());
+  return store_->Pack(table, Of(table).state());
 }
 
 Status Ledger::Flush() {

@@ -131,6 +131,9 @@ class Ledger {
 
   // Makes every change so far durable.
   Status Flush();
+  // As in CatalogStore.
+  Result<bool> Pack(const std::string& table);
+  Status Tidy() { return store_->Tidy(); }
 
  private:
   friend class History;

@@ -4,8 +4,10 @@
 
 #include "base/result_testing.h"
 #include "base/scratch_testing.h"
+#include "net/append.h"
 #include "origin/catalog/keys.h"
 #include "origin/catalog/merge.h"
+#include "origin/catalog/packer.h"
 #include "origin/catalog/versions.h"
 
 namespace lacuna::origin {
@@ -56,6 +58,17 @@ class LedgerTest : public ::testing::Test {
   uint64_t NumberOf(const std::string& commit_id) {
     return ledger_->Of("t").Find(commit_id)->value_or(Record()).number;
   }
+
+  void ExpireAndPack(uint64_t below, std::set<uint64_t> spared = {}) {
+    TableState state = ledger_->Of("t").state();
+    state.retention = {.revision = 1, .expired_below = below, .spared = std::move(spared)};
+    ledger_->Apply({{.tables = {{"t", state}}}});
+    while (*ledger_->Pack("t") || *catalog_->Pack("t", state)) {
+    }
+    Packer(*catalog_, *ledger_).Tick();
+  }
+
+  uint64_t BytesOf(const char* name) { return PosixFileSystem().Stat(scratch_.path() / name)->size; }
 
   ScratchDirectory scratch_;
   std::unique_ptr<SqliteStore> catalog_ =
@@ -116,6 +129,71 @@ TEST_F(LedgerTest, RecordsThatDoNotLeadToTheHeadAreNeitherTakenNorAConflict) {
   EXPECT_OK(ledger_->Of("other").current());
   ASSERT_OK(Follow(Chain(9)));
   EXPECT_EQ(ReadHead(*ledger_, "t", {})->head.token.number, 9);
+}
+
+TEST_F(LedgerTest, ExpiredVersionsShrinkAndStillAnswerForFloorsTimesAndRetries) {
+  std::vector<Record> records = Chain(12'000);
+  for (Record& record : records) {
+    record.uuid = record.stage = std::string(32, 'f');
+    if (record.number % 100 != 0) record.commit_id.insert(0, net::kPassingIdPrefix);
+  }
+  Open();
+  ASSERT_OK(Follow(records));
+  Open();
+  const uint64_t before = BytesOf("ledger");
+  ExpireAndPack(11'990, {7});
+  EXPECT_LT(BytesOf("ledger"), before / 5);
+  EXPECT_LT(BytesOf("catalog"), before / 5);
+  const auto check = [&] {
+    const History history = ledger_->Of("t");
+    EXPECT_TRUE(std::ranges::equal(*history.Range(1, 12'000), records, {}, &Record::root, &Record::root));
+    EXPECT_FALSE(*history.Contains({257, records[255].root}));
+    EXPECT_EQ(history.At(7)->commit_id, records[6].commit_id);
+    EXPECT_EQ(NumberOf("300"), 300);
+    EXPECT_EQ(NumberOf("301"), 0);
+    EXPECT_EQ(NumberAt(5'125), 512);
+  };
+  Open();
+  check();
+  // An empty ledger takes the whole history from the packs.
+  ledger_ = *Ledger::Open(PosixFileSystem(), scratch_.path() / "empty");
+  ASSERT_OK(MergeCatalog(*ledger_, peers_, *catalog_, kSession, *ReadContents(*catalog_, kSession)));
+  check();
+}
+
+TEST_F(LedgerTest, AVerdictReplacesPackedVersionsToo) {
+  Open();
+  ASSERT_OK(Follow(Chain(2'000)));
+  ExpireAndPack(2'000);
+  const std::vector<Record> theirs = Chain(2'100, "other", 301);
+  ASSERT_OK(Follow(theirs, /*verdicts=*/1));
+  EXPECT_EQ(*ledger_->Of("t").Range(1, 2'100), theirs);
+  ExpireAndPack(2'100);
+  EXPECT_EQ(*ledger_->Of("t").Range(1, 2'100), theirs);
+  EXPECT_EQ(NumberOf("300"), 300);
+  EXPECT_EQ(NumberOf("301"), 0);
+  EXPECT_EQ(NumberOf("other301"), 301);
+}
+
+TEST_F(LedgerTest, ALargeOneOpensUnreadAndIsSetAsideOnceItsDamageHasShown) {
+  std::vector<Record> records = Chain(200);
+  for (Record& record : records) record.publisher.assign(100'000, record.number == 9 ? 'b' : 'a');
+  Open();
+  ASSERT_OK(Follow(records));
+  ASSERT_OK(ledger_->Flush());
+  ledger_.reset();
+  const Path path = scratch_.path() / "ledger";
+  std::string bytes = *PosixFileSystem().ReadFile(path);
+  bytes[bytes.find(std::string(100, 'b')) + 50] = 'c';
+  ASSERT_OK(PosixFileSystem().WriteFile(path, bytes));
+
+  Open();
+  EXPECT_EQ(ledger_->Of("t").state().head, 200);
+  Status tidied;
+  for (int step = 0; tidied && step < 1'000; ++step) tidied = ledger_->Tidy();
+  ASSERT_FALSE(tidied.ok());
+  Open();
+  EXPECT_EQ(ledger_->Of("t").state().head, 0);
 }
 
 }  // namespace

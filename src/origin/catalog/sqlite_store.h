@@ -16,15 +16,20 @@ class SqliteStore final : public CatalogStore {
  public:
   static constexpr StoreSession kSession{1};
 
-  // Reads every entry, and fails with kCorrupt if any is damaged.
+  // Reads every entry, and fails with kCorrupt if any is damaged. Of a large file in which no damage
+  // has shown, it leaves that to Tidy().
   static Result<std::unique_ptr<SqliteStore>> Open(FileSystem& file_system, const Path& path);
 
   Result<Position> Probe() override { return Position{kSession, revision_}; }
   Result<Scanned> Scan(StoreSession session, std::string_view from, std::string_view to) override;
+  Result<std::vector<Entry>> Read(StoreSession session, std::string_view from, std::string_view to) override;
   Result<std::optional<std::vector<Entry>>> Changes(StoreSession session, int64_t after,
                                                     int64_t through) override;
   Result<bool> Swap(StoreSession session, const Transaction& transaction) override;
-  // Empty if the key holds nothing.
+  Result<bool> Pack(const std::string& table, const TableState& state) override;
+  // Checks some entries that Open() did not, and gives back the space that packing has freed.
+  Status Tidy() override;
+  // Empty if the key holds nothing. It waits for no write.
   Result<std::string> Get(const std::string& key);
   // Writes any number of entries in one durable step, whatever was there.
   Status Put(const std::vector<Entry>& entries);
@@ -33,8 +38,11 @@ class SqliteStore final : public CatalogStore {
   SqliteStore(FileSystem& file_system, std::unique_ptr<Database> database, Path path)
       : file_system_(file_system), database_(std::move(database)), path_(std::move(path)) {}
 
-  Status VisitLocked(std::string_view from, std::string_view to,
-                     const std::function<void(Entry)>& visit) LACUNA_REQUIRES(mutex_);
+  // The caller has the lock of `database`. A limit of -1 is none.
+  Result<std::vector<Entry>> Select(Database& database, std::string_view from, std::string_view to, int64_t limit = -1);
+  Status CheckSome();
+  Status Vacuum();
+  void NoteChangeLocked(std::deque<std::vector<Entry>> before, std::vector<Entry> writes) LACUNA_REQUIRES(mutex_);
   Result<std::string> GetLocked(const std::string& key) LACUNA_REQUIRES(mutex_);
   Status WriteLocked(const std::vector<Entry>& entries,
                      const std::vector<Transaction::Range>& erasures) LACUNA_REQUIRES(mutex_);
@@ -43,6 +51,11 @@ class SqliteStore final : public CatalogStore {
   Mutex mutex_;
   const std::unique_ptr<Database> database_ LACUNA_PT_GUARDED_BY(mutex_);
   const Path path_;
+  Mutex reading_;  // Never held with `mutex_`.
+  std::unique_ptr<Database> reader_ LACUNA_PT_GUARDED_BY(reading_);
+  std::optional<std::string> unchecked_from_;  // For Tidy().
+  std::atomic<bool> is_suspect_ = false;
+  std::atomic<bool> has_packed_ = false;
   std::atomic<int64_t> revision_ = 0;  // So that a probe never waits for a sync.
   // Of the last revisions, if Swap() made them.
   std::deque<std::vector<Entry>> changes_ LACUNA_GUARDED_BY(mutex_);

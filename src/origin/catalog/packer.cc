@@ -1,0 +1,37 @@
+#include "origin/catalog/packer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "origin/catalog/packs.h"
+
+namespace lacuna::origin {
+
+void Packer::Tick() {
+  const Status worked = Work();
+  const std::string failure = worked ? "" : worked.error().message;
+  if (std::exchange(last_failure_, failure) == failure || worked) return;
+  const bool is_damage = worked.error().code == Code::kCorrupt;
+  spdlog::error("{}{}", failure, is_damage ? "; restart this origin, which then rebuilds that database" : "");
+}
+
+Status Packer::Work() {
+  constexpr Duration kSlice = std::chrono::milliseconds(300);
+  const uint64_t since = std::exchange(changes_seen_, ledger_.changes());
+  for (const std::string& table : ledger_.ChangedSince(since)) {
+    const uint64_t due = PacksDue(ledger_.Of(table).state());
+    if (due > 0 && std::exchange(packs_due_[table], due) != due) unpacked_.insert(table);
+  }
+  for (const Deadline end = After(kSlice); !unpacked_.empty();) {
+    if (Clock::now() >= end) return {};
+    const std::string& table = *unpacked_.begin();
+    LACUNA_ASSIGN(const bool ledger_has_more, ledger_.Pack(table));
+    LACUNA_ASSIGN(const bool catalog_has_more, catalog_.Pack(table, ledger_.Of(table).state()));
+    if (!ledger_has_more && !catalog_has_more) unpacked_.erase(unpacked_.begin());
+  }
+  LACUNA_TRY(ledger_.Tidy());
+  return catalog_.Tidy();
+}
+
+}  // namespace lacuna::origin
