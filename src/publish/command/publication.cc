@@ -5,13 +5,10 @@
 #include <ranges>
 #include <utility>
 
-#include "base/bytes.h"
 #include "format/request.h"
 #include "format/tree/tree.h"
 #include "publish/change/facts.h"
 #include "publish/change/folder_removals.h"
-#include "publish/change/held_files.h"
-#include "publish/change/sift.h"
 #include "publish/command/append.h"
 #include "publish/input/local_state.h"
 #include "publish/input/reencoding.h"
@@ -32,20 +29,6 @@ Workspace WithoutRepeatedNotes(Workspace workspace) {
     if (told->notes.insert(note).second) tell(note);
   };
   return workspace;
-}
-
-// A spread is announced to every origin, which would be most of such a publish's cost.
-Result<bool> IsSmallAndOneOfMany(Table& table, const net::Version& head,
-                                 std::span<const InputFile> inputs) {
-  constexpr uint64_t kSmallBytes = 1 << 20;
-  constexpr uint64_t kManyCommits = 32;
-  constexpr int64_t kWithinMs = 4'000;
-  uint64_t bytes = 0;
-  for (const InputFile& input : inputs) bytes += input.stamp.size;
-  if (bytes > kSmallBytes || head.token.number <= kManyCommits) return false;
-  LACUNA_ASSIGN(const net::Version earlier,
-                table.tier().Resolve(table.name(), head.token.number - kManyCommits));
-  return head.time_ms - earlier.time_ms < kWithinMs;
 }
 
 }  // namespace
@@ -126,123 +109,6 @@ Status Publication::ResolveVersions() {
     if (!basis.ok() && basis.error().code != Code::kStale) return basis.error();
   }
   return {};
-}
-
-Status Publication::CheckEarly() {
-  std::vector<std::string> names;
-  names.reserve(inputs_.size());
-  for (const InputFile& input : inputs_) names.push_back(input.name);
-  LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, names));
-  if (std::ranges::all_of(found, [](const auto& named) { return named.has_value(); })) return {};
-  LACUNA_TRY(basis_status_);
-  LACUNA_TRY(CheckHead(head_));
-  if (change_.removals.empty()) return {};
-  // Edits of columns may name those of files that have not been read yet.
-  const Change removals{
-      .removals = change_.removals, .split = change_.split, .based_on = change_.based_on};
-  Problems problems;
-  std::ignore = DraftChange(table_, head_, removals, workspace_, problems);
-  return problems.ToStatus();
-}
-
-Result<bool> Publication::CheckEarly(const StagedFile& file) const {
-  if (change_.replace_all || request_.amend || !change_.delete_where.empty() || !basis_status_.ok())
-    return true;
-  if (!removed_.contains(file.entry.name)) {
-    LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, {&file.entry.name, 1}));
-    if (found.front()) {
-      LACUNA_ASSIGN(const bool arrives, Arrives(file));
-      if (!arrives) return false;
-    }
-  }
-  if (!removed_.empty()) return true;  // The values that stand in its way may be leaving.
-  const Status admitted = CheckSchema(file);
-  if (admitted.ok()) return true;
-  // A file that is to be left out need not suit the table.
-  LACUNA_ASSIGN(const bool arrives, Arrives(file));
-  return arrives ? Result<bool>(admitted.error()) : false;
-}
-
-Status Publication::CheckSchema(const StagedFile& file) const {
-  format::Root root = start_;
-  SchemaChange schema(root, [](const format::Column&) { return true; });
-  Problems judged_later;
-  schema.Edit(change_.columns, {&file, 1}, judged_later);
-  return schema.Admit(file);
-}
-
-// Stricter than CheckEarly, which lets pass what only the commit can judge.
-Result<bool> Publication::IsToBeSpread(const StagedFile& file) const {
-  if (change_.replace_all) return true;
-  LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, {&file.entry.name, 1}));
-  if (found.front() && !removed_.contains(file.entry.name)) {
-    LACUNA_TRY(CheckEarly(file));
-    return false;
-  }
-  LACUNA_TRY(CheckSchema(file));
-  return true;
-}
-
-Result<bool> Publication::Arrives(const StagedFile& file) const {
-  const Change alone = change_.Only(file);
-  LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table_, start_, alone, change_.removals));
-  if (!arrivals.refused.empty()) return arrivals.refused.front().second;
-  return !arrivals.files.empty();
-}
-
-Result<std::vector<const StagedFile*>> Publication::NewFiles() const {
-  format::Root root = start_;
-  if (change_.replace_all) root.tree = {};
-  LACUNA_ASSIGN(Arrivals arrivals, SiftFiles(table_, root, change_, change_.removals));
-  std::erase_if(arrivals.files, [&](const StagedFile* file) { return !CheckEarly(*file).ok(); });
-  return std::move(arrivals.files);
-}
-
-Status Publication::Recall(const FolderMemory& memory) {
-  // Other commands take the place of rows, and may need any file.
-  if (!head_ || change_.replace_all || change_.based_on || !change_.delete_where.empty()) return {};
-  LACUNA_ASSIGN(held_, FindHeldFiles(table_, start_, change_, inputs_, memory));
-  return {};
-}
-
-Status Publication::StartSpreading() {
-  const bool wanted = request_.spread.value_or(!start_.properties.contains(kSpreadProperty));
-  if (!wanted || !head_ || inputs_.size() == held_.size()) return {};
-  if (!request_.spread && request_.hold == Duration()) {
-    LACUNA_ASSIGN(const bool is_pointless, IsSmallAndOneOfMany(table_, head_->version, inputs_));
-    if (is_pointless) return {};
-  }
-  std::vector<InputFile> inputs = inputs_;
-  std::erase_if(inputs, [this](const InputFile& input) { return held_.contains(input.name); });
-  Spreader::Options options{.replaces_all = change_.replace_all,
-                            .doubtful = FirstOfEachSchema(inputs, workspace_.jobs),
-                            .check = std::bind_front(&Publication::IsToBeSpread, this),
-                            .hold = request_.hold};
-  std::vector<std::string> names(removed_.begin(), removed_.end());
-  for (const InputFile& input : inputs) names.push_back(input.name);
-  LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, names));
-  for (size_t i = 0; i < names.size() && !change_.replace_all; ++i) {
-    if (!found[i]) continue;
-    if (i < removed_.size()) options.replaces.push_back(found[i]->entry.id);
-    if (!removed_.contains(names[i])) options.doubtful.insert(names[i]);
-  }
-  spreader_.emplace(table_.tier(), table_.name(), std::move(options));
-  return {};
-}
-
-void Publication::HoldForFollowers() {
-  if (const uint64_t late = spreader_ ? spreader_->Hold() : 0; late > 0) {
-    workspace_.note(std::format("going on, though {} {} still fetching", late,
-                                late == 1 ? "host is" : "hosts are"));
-  }
-}
-
-void Publication::LeaveSpreadOpen() {
-  if (spreader_) spreader_->LeaveOpen();
-}
-
-void Publication::EndSpread(uint64_t committed_version) {
-  if (spreader_) spreader_->Committed(committed_version);
 }
 
 Status Publication::StageInputs(StageOptions options, Problems& problems) {
@@ -334,103 +200,6 @@ Status Publication::CheckFitsOneList() const {
               "list can't say; give `lacuna commit` the lists as they are");
 }
 
-Digest Publication::CommandDigest() const {
-  ByteWriter out;
-  out.String(table_.name());
-  for (const InputFile& input : inputs_) out.String(input.name);
-  for (const Path& list : request_.staged_lists) out.String(list.filename().native());
-  for (const std::string& name : request_.remove) out.String("--remove=" + name);
-  for (const auto& [name, id] : request_.resolved_removals) out.String("--remove=" + name);
-  for (const std::string& name : request_.replace) out.String("--replace=" + name);
-  if (request_.append || !request_.before.empty()) out.String("--before=" + request_.before);
-  for (const std::string& name : request_.columns.drop) out.String("--drop-column=" + name);
-  for (const std::string& name : request_.columns.add) out.String("--add-column=" + name);
-  for (const auto& [from, to] : request_.columns.rename) {
-    out.String(std::format("--rename-column={}={}", from, to));
-  }
-  if (request_.columns.allow_changes && inputs_.empty() && request_.staged_lists.empty()) {
-    out.String("--allow-column-changes");
-  }
-  if (!request_.delete_where.empty()) out.String("--delete-where=" + request_.delete_where);
-  // With no files, these are all that tells one command from another.
-  if (inputs_.empty() && request_.staged_lists.empty()) {
-    for (const auto& [name, type] : request_.partition_types)
-      out.String(std::format("{}={}", name, type));
-    for (const auto& [key, value] : request_.properties)
-      out.String(std::format("{}={}", key, value));
-    if (request_.sort_by || request_.row_group_rows != 0) out.String("--sort-by=" + order_.Text());
-    if (request_.keep_encoding) out.String(std::format("--keep-encoding={}", KeepsEncoding()));
-  }
-  out.U8(request_.replace_all ? 1 : 0);
-  return Sha256(out.view());
-}
-
-Digest Publication::ContentsDigest() const {
-  ByteWriter out;
-  for (const StagedFile& file : change_.files) {
-    out.String(file.entry.name);
-    out.Hash(file.published_id());
-    for (const auto& value : file.entry.partition) out.String(value.text.value_or(""));
-  }
-  return Sha256(out.view());
-}
-
-StagedOptions Publication::AskedOptions() const {
-  StagedOptions options = Options();
-  const auto is_removal = [](const StagedOption& option) { return option.name == "remove"; };
-  std::erase_if(options, is_removal);
-  for (const std::string& name : asked_removals_) options.push_back({"remove", name});
-  return options;
-}
-
-Digest Publication::ListsDigest() const {
-  std::string summary = ContentsDigest().Hex();
-  for (const StagedOption& option : AskedOptions()) {
-    // A job that is run again may look the latest version up again.
-    if (option.name != "based-on" && option.name != "if-latest")
-      summary += StagedListEncoder::Add(option);
-  }
-  return Sha256(summary);
-}
-
-std::string Publication::RequestDigest() const {
-  // A retry may give the lists in another order.
-  std::set<std::string> items;
-  for (const StagedOption& option : AskedOptions()) {
-    // The table remembers its encoding, which changes no row, so a retry need not say it again.
-    if (option.name != "keep-encoding" && option.name != "re-encode")
-      items.insert(StagedListEncoder::Add(option));
-  }
-  if (request_.spread.value_or(false)) items.insert("--spread");
-  for (const StagedFile& file : change_.files) {
-    ByteWriter out;
-    out.String(file.entry.name);
-    out.Hash(file.published_id());
-    for (const auto& value : file.entry.partition) {
-      // Once the command has dropped a column, its folder above a file's name gives no value.
-      const auto is_it = std::bind_front(format::SameColumnName, value.column);
-      if (std::ranges::none_of(change_.columns.drop, is_it))
-        out.String(value.text ? "=" + *value.text : "");
-    }
-    for (const bool given : {file.intent.doubles, file.allow_column_changes, !file.intent.rewrites})
-      out.U8(given ? 1 : 0);
-    items.insert(out.Take());
-  }
-  ByteWriter all;
-  for (const std::string& item : items) all.String(item);
-  return Sha256(all.view()).Hex().substr(0, format::kRequestDigits);
-}
-
-Digest Publication::PathsDigest() const {
-  ByteWriter out;
-  out.String(table_.name());
-  for (const Path& path : request_.paths) out.String(AbsolutePath(path).native());
-  out.Raw(request_.inputs_source);
-  out.Raw(order_.Text());
-  if (KeepsEncoding()) out.Raw(kKeepEncodingProperty);
-  return Sha256(out.view());
-}
-
 void Publication::StartWriting() {
   change_.remarks[format::kRequestRemark] = RequestDigest();
   splitter_.StartWriting();
@@ -462,82 +231,6 @@ Status Publication::ChooseOrder() {
 
 bool Publication::KeepsEncoding() const {
   return request_.keep_encoding.value_or(start_.properties.contains(kKeepEncodingProperty));
-}
-
-Result<bool> Publication::IsOnOrigins(const Digest& id) const {
-  const net::BlobId blob{net::BlobKind::kFile, id};
-  LACUNA_ASSIGN(const std::vector<bool> present, table_.tier().Claim(table_.name(), {&blob, 1}));
-  return static_cast<bool>(present.front());
-}
-
-// A file that was stored as it is stays so, or a job that stages or syncs a whole lake would upload
-// all of it again.
-Result<bool> Publication::ShouldReencode(const StagedFile& file) const {
-  if (!head_ || change_.replace_all) return true;
-  if (IsKnownLost(file.entry.id) && !removed_.contains(file.entry.name)) return false;
-  LACUNA_ASSIGN(const bool stored, IsOnOrigins(file.entry.id));
-  return !stored;
-}
-
-// It may be removed and freed before the commit. That is too rare to pay for sorting or re-encoding
-// a whole lake again, and an origin then refuses the commit.
-Result<bool> Publication::UploadsAgain(const StagedFile& file) {
-  LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, {&file.entry.name, 1}));
-  const std::optional<format::NamedFile>& named = found.front();
-  if (!named) return false;
-  const Digest& holder = named->entry.id;
-  MutexLock lock(stored_mutex_);
-  if (!stored_.contains(holder)) {
-    lock.unlock();
-    LACUNA_ASSIGN(const bool stored, IsOnOrigins(holder));
-    lock.lock();
-    stored_[holder] = {named->entry.name, stored};
-  }
-  return !stored_.at(holder).present;
-}
-
-bool Publication::IsKnownLost(const Digest& id) const {
-  const MutexLock lock(stored_mutex_);
-  const auto found = stored_.find(id);
-  return found != stored_.end() && !found->second.present;
-}
-
-// In a tier, a copy that is missing is no sign that the file is lost.
-Status Publication::CheckMended() const {
-  const MutexLock lock(stored_mutex_);
-  for (const auto& [id, file] : stored_) {
-    if (file.present) continue;
-    LACUNA_ASSIGN(const net::Membership tier, table_.tier().GetMembership());
-    LACUNA_ASSIGN(const bool mended, tier.lone ? IsOnOrigins(id) : true);
-    if (mended) continue;
-    return Fail(Code::kConflict, Reason::kAlreadyPublished,
-                "the table has these files, but the origin's copy of '{0}' is lost or damaged, and "
-                "its bytes differ from theirs. Add `--remove {0}`, and give every file whose rows "
-                "it has. Rows that were deleted from those come back",
-                file.name);
-  }
-  return {};
-}
-
-Result<bool> Publication::HasRowsOf(const StagedFile& file) {
-  if (file.entry.rows == 0 || removed_.contains(file.entry.name)) return false;
-  // A named file is meant to take the place of the rows that leave.
-  const bool deletes = !change_.delete_where.empty();
-  if ((change_.based_on || deletes) && !file.from_folder) return false;
-  const MutexLock lock(contents_mutex_);
-  if (!contents_) {
-    LACUNA_ASSIGN(rules::Contents contents,
-                  rules::Contents::Open(start_, table_, removed_, change_.columns.rename));
-    contents_.emplace(std::move(contents));
-  }
-  LACUNA_TRY(contents_->Load({&file.entry.id, 1}));
-  LACUNA_ASSIGN(const rules::Twin twin,
-                contents_->Find({file.entry.name, file.entry.id},
-                                rules::Place::Of(file.entry.partition, file.source)));
-  // A deletion frees the name of a file whose rows it takes, and otherwise that is in the way.
-  if (twin.fate == rules::Fate::kStays) return !deletes || twin.name != file.entry.name;
-  if (twin.fate == rules::Fate::kRemoved) return file.from_folder;
-  return twin.fate != rules::Fate::kNew && twin.fate != rules::Fate::kLeaves;
 }
 
 Status Publication::FindInputs() {

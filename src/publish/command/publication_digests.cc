@@ -1,0 +1,109 @@
+// Publication's digests, by which a retry is told from another command.
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "format/request.h"
+#include "publish/command/publication.h"
+#include "publish/input/reencoding.h"
+
+namespace lacuna::publish {
+
+Digest Publication::CommandDigest() const {
+  ByteWriter out;
+  out.String(table_.name());
+  for (const InputFile& input : inputs_) out.String(input.name);
+  for (const Path& list : request_.staged_lists) out.String(list.filename().native());
+  for (const std::string& name : request_.remove) out.String("--remove=" + name);
+  for (const auto& [name, id] : request_.resolved_removals) out.String("--remove=" + name);
+  for (const std::string& name : request_.replace) out.String("--replace=" + name);
+  if (request_.append || !request_.before.empty()) out.String("--before=" + request_.before);
+  for (const std::string& name : request_.columns.drop) out.String("--drop-column=" + name);
+  for (const std::string& name : request_.columns.add) out.String("--add-column=" + name);
+  for (const auto& [from, to] : request_.columns.rename) {
+    out.String(std::format("--rename-column={}={}", from, to));
+  }
+  if (request_.columns.allow_changes && inputs_.empty() && request_.staged_lists.empty()) {
+    out.String("--allow-column-changes");
+  }
+  if (!request_.delete_where.empty()) out.String("--delete-where=" + request_.delete_where);
+  // With no files, these are all that tells one command from another.
+  if (inputs_.empty() && request_.staged_lists.empty()) {
+    for (const auto& [name, type] : request_.partition_types)
+      out.String(std::format("{}={}", name, type));
+    for (const auto& [key, value] : request_.properties)
+      out.String(std::format("{}={}", key, value));
+    if (request_.sort_by || request_.row_group_rows != 0) out.String("--sort-by=" + order_.Text());
+    if (request_.keep_encoding) out.String(std::format("--keep-encoding={}", KeepsEncoding()));
+  }
+  out.U8(request_.replace_all ? 1 : 0);
+  return Sha256(out.view());
+}
+
+Digest Publication::ContentsDigest() const {
+  ByteWriter out;
+  for (const StagedFile& file : change_.files) {
+    out.String(file.entry.name);
+    out.Hash(file.published_id());
+    for (const auto& value : file.entry.partition) out.String(value.text.value_or(""));
+  }
+  return Sha256(out.view());
+}
+
+StagedOptions Publication::AskedOptions() const {
+  StagedOptions options = Options();
+  const auto is_removal = [](const StagedOption& option) { return option.name == "remove"; };
+  std::erase_if(options, is_removal);
+  for (const std::string& name : asked_removals_) options.push_back({"remove", name});
+  return options;
+}
+
+Digest Publication::ListsDigest() const {
+  std::string summary = ContentsDigest().Hex();
+  for (const StagedOption& option : AskedOptions()) {
+    // A job that is run again may look the latest version up again.
+    if (option.name != "based-on" && option.name != "if-latest")
+      summary += StagedListEncoder::Add(option);
+  }
+  return Sha256(summary);
+}
+
+std::string Publication::RequestDigest() const {
+  // A retry may give the lists in another order.
+  std::set<std::string> items;
+  for (const StagedOption& option : AskedOptions()) {
+    // The table remembers its encoding, which changes no row, so a retry need not say it again.
+    if (option.name != "keep-encoding" && option.name != "re-encode")
+      items.insert(StagedListEncoder::Add(option));
+  }
+  if (request_.spread.value_or(false)) items.insert("--spread");
+  for (const StagedFile& file : change_.files) {
+    ByteWriter out;
+    out.String(file.entry.name);
+    out.Hash(file.published_id());
+    for (const auto& value : file.entry.partition) {
+      // Once the command has dropped a column, its folder above a file's name gives no value.
+      const auto is_it = std::bind_front(format::SameColumnName, value.column);
+      if (std::ranges::none_of(change_.columns.drop, is_it))
+        out.String(value.text ? "=" + *value.text : "");
+    }
+    for (const bool given : {file.intent.doubles, file.allow_column_changes, !file.intent.rewrites})
+      out.U8(given ? 1 : 0);
+    items.insert(out.Take());
+  }
+  ByteWriter all;
+  for (const std::string& item : items) all.String(item);
+  return Sha256(all.view()).Hex().substr(0, format::kRequestDigits);
+}
+
+Digest Publication::PathsDigest() const {
+  ByteWriter out;
+  out.String(table_.name());
+  for (const Path& path : request_.paths) out.String(AbsolutePath(path).native());
+  out.Raw(request_.inputs_source);
+  out.Raw(order_.Text());
+  if (KeepsEncoding()) out.Raw(kKeepEncodingProperty);
+  return Sha256(out.view());
+}
+
+}  // namespace lacuna::publish
