@@ -80,7 +80,8 @@ class CatalogStore {
   virtual Result<Scanned> Scan(StoreSession session, std::string_view from,
                                std::string_view to) = 0;
   // The same without the revision, which may spare it the wait for a write.
-  virtual Result<std::vector<Entry>> Read(StoreSession session, std::string_view from, std::string_view to) {
+  virtual Result<std::vector<Entry>> Read(StoreSession session, std::string_view from,
+                                          std::string_view to) {
     LACUNA_ASSIGN(Scanned scanned, Scan(session, from, to));
     return std::move(scanned.entries);
   }
@@ -95,7 +96,9 @@ class CatalogStore {
 
   // Packs some of the table's records that are due (packs.h), if the store keeps packs. Returns
   // whether there may be more.
-  virtual Result<bool> Pack(const std::string& /*table*/, const TableState& /*state*/) { return false; }
+  virtual Result<bool> Pack(const std::string& /*table*/, const TableState& /*state*/) {
+    return false;
+  }
   // A step of the upkeep of a store on this disk. For one thread.
   virtual Status Tidy() { return {}; }
 

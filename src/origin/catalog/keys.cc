@@ -108,7 +108,8 @@ Result<std::set<std::string>> ReadWithheld(CatalogStore& store, StoreSession ses
 
 Result<std::vector<Record>> ReadRecords(CatalogStore& store, StoreSession session,
                                         const std::string& table, uint64_t first, uint64_t last) {
-  LACUNA_ASSIGN(const auto entries, store.Read(session, RecordKey(table, first), RecordKey(table, last + 1)));
+  LACUNA_ASSIGN(const auto entries,
+                store.Read(session, RecordKey(table, first), RecordKey(table, last + 1)));
   std::map<uint64_t, Record> found;
   for (const Entry& entry : entries) {
     LACUNA_ASSIGN(Record record, ValueOf<Record>(entry));
@@ -116,11 +117,13 @@ Result<std::vector<Record>> ReadRecords(CatalogStore& store, StoreSession sessio
   }
   // In this order, since records move into packs. Of the two, a record is the later.
   if (first <= last && found.size() <= last - first) {
-    LACUNA_ASSIGN(const auto packs, store.Read(session, PackKey(table, PackOf(first)), PackKey(table, PackOf(last) + 1)));
+    LACUNA_ASSIGN(const auto packs, store.Read(session, PackKey(table, PackOf(first)),
+                                               PackKey(table, PackOf(last) + 1)));
     for (const Entry& pack : packs) {
       LACUNA_ASSIGN(std::vector<Record> packed, DecodePack(pack.value));
       for (Record& record : packed) {
-        if (record.number >= first && record.number <= last) found.emplace(record.number, std::move(record));
+        if (record.number >= first && record.number <= last)
+          found.emplace(record.number, std::move(record));
       }
     }
   }
@@ -176,7 +179,8 @@ void AddPack(const std::string& table, const std::vector<Record>& records,
     const std::string id_key = IdKey(table, record.commit_id);
     transaction.erasures.push_back({id_key, id_key + '\0'});
     if (!KeepsId(record, retention)) continue;
-    transaction.writes.push_back({PackedIdKey(table, record.commit_id), std::to_string(record.number)});
+    transaction.writes.push_back(
+        {PackedIdKey(table, record.commit_id), std::to_string(record.number)});
   }
 }
 

@@ -68,7 +68,9 @@ class LedgerTest : public ::testing::Test {
     Packer(*catalog_, *ledger_).Tick();
   }
 
-  uint64_t BytesOf(const char* name) { return PosixFileSystem().Stat(scratch_.path() / name)->size; }
+  uint64_t BytesOf(const char* name) {
+    return PosixFileSystem().Stat(scratch_.path() / name)->size;
+  }
 
   ScratchDirectory scratch_;
   std::unique_ptr<SqliteStore> catalog_ =
@@ -146,7 +148,8 @@ TEST_F(LedgerTest, ExpiredVersionsShrinkAndStillAnswerForFloorsTimesAndRetries) 
   EXPECT_LT(BytesOf("catalog"), before / 5);
   const auto check = [&] {
     const History history = ledger_->Of("t");
-    EXPECT_TRUE(std::ranges::equal(*history.Range(1, 12'000), records, {}, &Record::root, &Record::root));
+    EXPECT_TRUE(
+        std::ranges::equal(*history.Range(1, 12'000), records, {}, &Record::root, &Record::root));
     EXPECT_FALSE(*history.Contains({257, records[255].root}));
     EXPECT_EQ(history.At(7)->commit_id, records[6].commit_id);
     EXPECT_EQ(NumberOf("300"), 300);
@@ -157,7 +160,8 @@ TEST_F(LedgerTest, ExpiredVersionsShrinkAndStillAnswerForFloorsTimesAndRetries) 
   check();
   // An empty ledger takes the whole history from the packs.
   ledger_ = *Ledger::Open(PosixFileSystem(), scratch_.path() / "empty");
-  ASSERT_OK(MergeCatalog(*ledger_, peers_, *catalog_, kSession, *ReadContents(*catalog_, kSession)));
+  ASSERT_OK(
+      MergeCatalog(*ledger_, peers_, *catalog_, kSession, *ReadContents(*catalog_, kSession)));
   check();
 }
 

@@ -13,7 +13,8 @@ void Packer::Tick() {
   const std::string failure = worked ? "" : worked.error().message;
   if (std::exchange(last_failure_, failure) == failure || worked) return;
   const bool is_damage = worked.error().code == Code::kCorrupt;
-  spdlog::error("{}{}", failure, is_damage ? "; restart this origin, which then rebuilds that database" : "");
+  spdlog::error("{}{}", failure,
+                is_damage ? "; restart this origin, which then rebuilds that database" : "");
 }
 
 Status Packer::Work() {

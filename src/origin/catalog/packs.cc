@@ -46,7 +46,8 @@ std::string EncodePack(std::span<const Record> records, const Retention& retenti
 }
 
 Result<std::vector<Record>> DecodePack(std::string_view bytes) {
-  Error malformed = Fail(Code::kCorrupt, Reason::kDamagedDatabase, "a pack of records is malformed");
+  Error malformed =
+      Fail(Code::kCorrupt, Reason::kDamagedDatabase, "a pack of records is malformed");
   if (!bytes.starts_with(kMagic)) return malformed;
   LACUNA_ASSIGN(const std::string plain, net::Decompress(bytes.substr(kMagic.size())));
   ByteReader in(plain);
@@ -61,7 +62,8 @@ Result<std::vector<Record>> DecodePack(std::string_view bytes) {
     record.overtaken_ms = ReadMs(in);
     record.lead_ms = ReadMs(in);
     record.gains = record.number - in.Varint();
-    for (auto* text : {&record.uuid, &record.operation, &record.publisher, &record.commit_id, &record.request}) {
+    for (auto* text :
+         {&record.uuid, &record.operation, &record.publisher, &record.commit_id, &record.request}) {
       *text = in.String();
     }
     if (record.commit_id.empty()) {

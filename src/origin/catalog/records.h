@@ -17,7 +17,8 @@
 
 namespace lacuna::origin {
 
-// One commit to one table. Ledgers keep it for good, in the end in a pack (packs.h), to vouch for descent and recognise a retry.
+// One commit to one table. Ledgers keep it for good, in the end in a pack (packs.h), to vouch for
+// descent and recognise a retry.
 struct Record {
   uint64_t number = 0;
   Digest root;

@@ -35,7 +35,8 @@ Result<std::string> OnlyValue(Result<std::vector<Entry>> entries) {
 }  // namespace
 
 Result<std::unique_ptr<SqliteStore>> SqliteStore::Open(FileSystem& file_system, const Path& path) {
-  LACUNA_ASSIGN(auto database, OpenUnchecked(file_system, path, kSchema, Database::Readers::kAllowed));
+  LACUNA_ASSIGN(auto database,
+                OpenUnchecked(file_system, path, kSchema, Database::Readers::kAllowed));
   LACUNA_ASSIGN(const FileInfo file, file_system.Stat(path));
   const bool is_suspect = file_system.Stat(SuspicionOf(path)).ok();
   const bool checks_now = is_suspect || file.size <= kCheckedAtOnceBytesMax;
@@ -61,7 +62,8 @@ Result<std::vector<Entry>> SqliteStore::Select(Database& database, std::string_v
       from, to, limit);
   if (read && intact) return entries;
   if (read) {
-    read = Fail(Code::kCorrupt, Reason::kDamagedDatabase, "database {}: an entry fails its checksum", path_.string());
+    read = Fail(Code::kCorrupt, Reason::kDamagedDatabase,
+                "database {}: an entry fails its checksum", path_.string());
   }
   if (read.error().code == Code::kCorrupt && !is_suspect_.exchange(true)) {
     is_suspect_ = file_system_.WriteFile(SuspicionOf(path_), "").ok();
@@ -76,7 +78,8 @@ Result<CatalogStore::Scanned> SqliteStore::Scan(StoreSession /*session*/, std::s
   return Scanned{std::move(entries), revision_};
 }
 
-Result<std::vector<Entry>> SqliteStore::Read(StoreSession /*session*/, std::string_view from, std::string_view to) {
+Result<std::vector<Entry>> SqliteStore::Read(StoreSession /*session*/, std::string_view from,
+                                             std::string_view to) {
   const MutexLock lock(reading_);
   return Select(*reader_, from, to);
 }
@@ -99,7 +102,8 @@ Result<bool> SqliteStore::Pack(const std::string& table, const TableState& state
   const uint64_t from = PackOf(contents.records.at(table).begin()->first);
   Transaction packing;
   for (uint64_t pack = from; pack < std::min(from + kPacksAtOnce, PacksDue(state)); ++pack) {
-    LACUNA_ASSIGN(const auto records, ReadRecords(*this, kSession, table, (pack * kPackRecords) + 1, (pack + 1) * kPackRecords));
+    LACUNA_ASSIGN(const auto records, ReadRecords(*this, kSession, table, (pack * kPackRecords) + 1,
+                                                  (pack + 1) * kPackRecords));
     if (records.size() != kPackRecords) return false;
     AddPack(table, records, state.retention, packing);
   }
@@ -126,7 +130,9 @@ Status SqliteStore::Vacuum() {
   LACUNA_TRY(database_->Query(
       "SELECT (page_count - freelist_count) * page_size, freelist_count * page_size "
       "FROM pragma_page_count, pragma_freelist_count, pragma_page_size",
-      [&](const SqlRow& row) { is_due = row.Uint(0) <= std::min(kVacuumedBytesMax, row.Uint(1)); }));
+      [&](const SqlRow& row) {
+        is_due = row.Uint(0) <= std::min(kVacuumedBytesMax, row.Uint(1));
+      }));
   if (!is_due) return {};
   LACUNA_TRY(database_->Run("VACUUM"));
   return database_->Run("PRAGMA wal_checkpoint(TRUNCATE)");
@@ -140,7 +146,8 @@ Status SqliteStore::Tidy() {
   return has_packed_.exchange(false) ? Vacuum() : Status();
 }
 
-void SqliteStore::NoteChangeLocked(std::deque<std::vector<Entry>> before, std::vector<Entry> writes) {
+void SqliteStore::NoteChangeLocked(std::deque<std::vector<Entry>> before,
+                                   std::vector<Entry> writes) {
   changes_ = std::move(before);
   changes_.push_back(std::move(writes));
   if (std::ssize(changes_) > kChangesMax) changes_.pop_front();

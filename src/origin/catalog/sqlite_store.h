@@ -16,13 +16,14 @@ class SqliteStore final : public CatalogStore {
  public:
   static constexpr StoreSession kSession{1};
 
-  // Reads every entry, and fails with kCorrupt if any is damaged. Of a large file in which no damage
-  // has shown, it leaves that to Tidy().
+  // Reads every entry, and fails with kCorrupt if any is damaged. Of a large file in which no
+  // damage has shown, it leaves that to Tidy().
   static Result<std::unique_ptr<SqliteStore>> Open(FileSystem& file_system, const Path& path);
 
   Result<Position> Probe() override { return Position{kSession, revision_}; }
   Result<Scanned> Scan(StoreSession session, std::string_view from, std::string_view to) override;
-  Result<std::vector<Entry>> Read(StoreSession session, std::string_view from, std::string_view to) override;
+  Result<std::vector<Entry>> Read(StoreSession session, std::string_view from,
+                                  std::string_view to) override;
   Result<std::optional<std::vector<Entry>>> Changes(StoreSession session, int64_t after,
                                                     int64_t through) override;
   Result<bool> Swap(StoreSession session, const Transaction& transaction) override;
@@ -39,10 +40,12 @@ class SqliteStore final : public CatalogStore {
       : file_system_(file_system), database_(std::move(database)), path_(std::move(path)) {}
 
   // The caller has the lock of `database`. A limit of -1 is none.
-  Result<std::vector<Entry>> Select(Database& database, std::string_view from, std::string_view to, int64_t limit = -1);
+  Result<std::vector<Entry>> Select(Database& database, std::string_view from, std::string_view to,
+                                    int64_t limit = -1);
   Status CheckSome();
   Status Vacuum();
-  void NoteChangeLocked(std::deque<std::vector<Entry>> before, std::vector<Entry> writes) LACUNA_REQUIRES(mutex_);
+  void NoteChangeLocked(std::deque<std::vector<Entry>> before, std::vector<Entry> writes)
+      LACUNA_REQUIRES(mutex_);
   Result<std::string> GetLocked(const std::string& key) LACUNA_REQUIRES(mutex_);
   Status WriteLocked(const std::vector<Entry>& entries,
                      const std::vector<Transaction::Range>& erasures) LACUNA_REQUIRES(mutex_);

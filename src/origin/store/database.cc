@@ -11,18 +11,27 @@ constexpr int kSwitchedFormatVersion = 2;
 
 }  // namespace
 
-Result<std::unique_ptr<Database>> OpenChecked(FileSystem& file_system, const Path& path,
-                                              const std::string& schema) {
-  auto opened = Database::Open(file_system, path, kFormatVersion, schema);
-  if (!opened && opened.error().reason == Reason::kUnknownFormat) {
-    opened = Database::Open(file_system, path, kSwitchedFormatVersion, schema);
-  }
-  LACUNA_ASSIGN(auto database, std::move(opened));
+Result<std::unique_ptr<Database>> OpenUnchecked(FileSystem& file_system, const Path& path,
+                                                const std::string& schema,
+                                                Database::Readers readers) {
+  auto opened = Database::Open(file_system, path, kFormatVersion, schema, readers);
+  if (opened || opened.error().reason != Reason::kUnknownFormat) return opened;
+  return Database::Open(file_system, path, kSwitchedFormatVersion, schema, readers);
+}
+
+Status CheckPages(Database& database, const Path& path) {
   std::string verdict;
   LACUNA_TRY(
-      database->Query("PRAGMA quick_check(1)", [&](const SqlRow& row) { verdict = row.Bytes(0); }));
-  if (verdict == "ok") return database;
+      database.Query("PRAGMA quick_check(1)", [&](const SqlRow& row) { verdict = row.Bytes(0); }));
+  if (verdict == "ok") return {};
   return Fail(Code::kCorrupt, Reason::kDamagedDatabase, "database {}: {}", path.string(), verdict);
+}
+
+Result<std::unique_ptr<Database>> OpenChecked(FileSystem& file_system, const Path& path,
+                                              const std::string& schema) {
+  LACUNA_ASSIGN(auto database, OpenUnchecked(file_system, path, schema, Database::Readers::kNone));
+  LACUNA_TRY(CheckPages(*database, path));
+  return database;
 }
 
 Status MarkSwitched(Database& database) {

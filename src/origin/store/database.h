@@ -13,6 +13,12 @@ namespace lacuna::origin {
 Result<std::unique_ptr<Database>> OpenChecked(FileSystem& file_system, const Path& path,
                                               const std::string& schema);
 
+// Its two halves, of which only the second reads every page.
+Result<std::unique_ptr<Database>> OpenUnchecked(FileSystem& file_system, const Path& path,
+                                                const std::string& schema,
+                                                Database::Readers readers);
+Status CheckPages(Database& database, const Path& path);
+
 // Renames a damaged database to `path`.damaged, so that the next open makes an empty one.
 Status SetAside(FileSystem& file_system, const Path& path, const Error& damage);
 

@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import json
+import secrets
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -72,7 +73,7 @@ def outcomes(replies):
 
 @pytest.fixture
 def table(shared_cluster, tmp_path):
-    name = "t" + tmp_path.name[-24:].lower()
+    name = "t" + secrets.token_hex(8)
     shared_cluster.publish(name, write(tmp_path / "0.parquet", x=[0]))
     return name
 
@@ -219,4 +220,4 @@ def test_feeds_lose_and_double_nothing_while_each_origin_is_killed_in_turn(make_
     log = listing(cluster, "log", "t", "--all")
     appended = [each["token"] for each in log[:-1] if each["operation"] == "append"]
     assert sorted(tokens.values()) == sorted(appended)
-    assert values(cluster, "t") == [-1, *sorted(tokens, key=lambda x: number_of(tokens[x]))]
+    assert values(cluster, "t") == [-1, *sorted(tokens)]

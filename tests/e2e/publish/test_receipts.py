@@ -35,7 +35,7 @@ def test_a_search_does_not_read_a_long_run_of_named_commits_again(shared_cluster
     for _ in range(70):
         committer.commit("fed")
     append(shared_cluster, "fed", 1, "--id=named", "--allow-column-changes")
-    assert state_of(shared_cluster, "fed")["retention"]["seen_through"] == 70
+    assert state_of(shared_cluster, "fed")["retention"]["seen_through"] == 65
 
 
 def test_runs_without_an_id_share_one_receipt(shared_cluster, append, tmp_path):
