@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/clock.h"
 #include "origin/catalog/packs.h"
 
 namespace lacuna::origin {

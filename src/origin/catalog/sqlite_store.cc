@@ -4,6 +4,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/clock.h"
 #include "origin/catalog/keys.h"
 #include "origin/catalog/packs.h"
 #include "origin/catalog/spending.h"
