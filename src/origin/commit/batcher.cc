@@ -51,7 +51,9 @@ class Batcher::Batch {
   }
 
   void Run(const std::function<void()>& on_written) {
+    const Deadline began = Clock::now();
     Status status = Write();
+    const Deadline written = Clock::now();
     if (status) {
       source_.KeepDrafted();
       on_written();
@@ -59,6 +61,11 @@ class Batcher::Batch {
       status = core_.catalog().Confirm(mark_);
       if (!status) status = OutcomeUnknown("table " + table_, status.error());
     }
+    spdlog::debug(
+        "a batch of {} took {:.3f} s to draft, {:.3f} s to copy, {:.3f} s until it was written and "
+        "{:.3f} s to confirm",
+        drafts_.size(), Seconds(drafting_), Seconds(copying_), Seconds(written - began),
+        Seconds(Clock::now() - written));
     const History history = core_.ledger().Of(table_);
     Duration early{};
     for (Slot& slot : slots_) {
@@ -106,7 +113,10 @@ class Batcher::Batch {
       const TableState& state = history.state();
       const bool drafts =
           !basis || basis->tip() != state.tip() || basis->dropped() != state.dropped();
+      const Deadline began = Clock::now();
       if (drafts) LACUNA_TRY(DraftAll(history));
+      const Deadline drafted = Clock::now();
+      drafting_ += drafted - began;
       LACUNA_ASSIGN(const TableState to, StateAfter(history));
       mark_ = Mark::Of(table_, to);
       if (to == state) return {};
@@ -118,6 +128,7 @@ class Batcher::Batch {
         if (!has_all) continue;
       }
       basis = state;
+      copying_ += Clock::now() - drafted;
       // 3. Move the head. This fails if a sweep has begun since step 1 and may not spare the
       // copies.
       LACUNA_ASSIGN(const Change change, DateAll(state, to, attempt));
@@ -296,6 +307,8 @@ class Batcher::Batch {
   Attempts attempts_{core_.catalog(), "table " + table_};
   std::vector<Slot> slots_;
   Mark mark_;
+  Duration drafting_{};
+  Duration copying_{};
 
   // Of the last drafting.
   Record head_;

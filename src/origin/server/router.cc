@@ -168,6 +168,7 @@ Task<Status> Router::Membership(net::AsyncExchange& exchange) {
 
 Task<> Router::Serve(net::AsyncExchange& exchange) {
   requests_.Add(net::RoleName(exchange.peer()->role));
+  spdlog::debug("{} asks for {}", exchange.peer()->name, exchange.request().Path());
   exchange.SetStallTimeout(kStallTimeout);
   const NamedRequests::Entry named(named_,
                                    exchange.request().headers.Find(net::kRequestNameHeader));
