@@ -2,6 +2,7 @@
 
 #include <arrow/buffer.h>
 #include <arrow/io/interfaces.h>
+#include <arrow/memory_pool.h>
 #include <arrow/util/key_value_metadata.h>
 
 #include <algorithm>
@@ -313,7 +314,8 @@ std::shared_ptr<arrow::io::RandomAccessFile> ArrowFile(const format::ByteSource&
 }
 
 Input::Input(const format::ByteSource& bytes) : bytes_(bytes) {
-  parquet::ReaderProperties properties;
+  // Arrow's own allocator has each thread clear huge pages that it then hardly uses.
+  parquet::ReaderProperties properties(arrow::system_memory_pool());
   properties.enable_buffered_stream();
   properties.set_buffer_size(kReadBytes);
   properties.set_thrift_string_size_limit(format::kFooterBytesMax);

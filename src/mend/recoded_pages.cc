@@ -1,6 +1,7 @@
 #include "mend/recoded_pages.h"
 
 #include <arrow/buffer.h>
+#include <arrow/memory_pool.h>
 #include <parquet/column_page.h>
 #include <parquet/exception.h>
 
@@ -24,7 +25,8 @@ class RecodedPages final : public parquet::PageWriter {
   RecodedPages(const parquet::ColumnDescriptor& leaf, Encoding::type encoding,
                std::unique_ptr<parquet::PageWriter> next)
       : leaf_(leaf), encoding_(encoding), next_(std::move(next)) {
-    PARQUET_ASSIGN_OR_THROW(compressed_, arrow::AllocateResizableBuffer(0));
+    PARQUET_ASSIGN_OR_THROW(compressed_,
+                            arrow::AllocateResizableBuffer(0, arrow::system_memory_pool()));
   }
 
   int64_t WriteDataPage(const parquet::DataPage& page) override {

@@ -1,5 +1,7 @@
 #include "mend/shrink.h"
 
+#include <arrow/memory_pool.h>
+
 #include <algorithm>
 #include <bitset>
 #include <map>
@@ -111,7 +113,7 @@ ChunkWriter WriterOf(const parquet::ColumnDescriptor& leaf, const Form& form) {
   builder.max_rows_per_page(kPageRows)->write_batch_size(kBatchCells);
   builder.dictionary_pagesize_limit(kDictionaryBytesMax);
   if (!form.is_dictionary()) builder.disable_dictionary();
-  builder.compression(form.codec());
+  builder.compression(form.codec())->memory_pool(arrow::system_memory_pool());
   const bool is_own = ((1U << form.encoding) & kOwnEncodings) != 0;
   return {leaf, builder.build(), is_own ? std::optional(form.encoding) : std::nullopt};
 }
