@@ -12,7 +12,8 @@ namespace {
 enum class Effort : uint8_t { kCopy, kCodes, kMatches };
 
 template <size_t Width>
-void Split(const char* __restrict values, size_t count, char* __restrict streams) {
+void Split(std::string_view values, char* __restrict streams) {
+  const size_t count = values.size() / Width;
   for (size_t byte = 0; byte < Width; ++byte) {
     for (size_t i = 0; i < count; ++i) streams[(byte * count) + i] = values[(i * Width) + byte];
   }
@@ -28,7 +29,7 @@ const std::string& Splitter::Pack(std::string_view levels, std::string_view valu
   const size_t count = values.size() / value_bytes;
   streams_.resize(values.size());
   const auto split = value_bytes == sizeof(float) ? Split<sizeof(float)> : Split<sizeof(double)>;
-  split(values.data(), count, streams_.data());
+  split(values, streams_.data());
   page_.clear();
   AppendFrame(levels);
   for (size_t byte = 0; byte < value_bytes; ++byte) {

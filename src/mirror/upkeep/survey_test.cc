@@ -131,6 +131,18 @@ TEST_F(SurveyTest, ARemovalIsFoundThoughTheVersionBeforeHasExpired) {
   EXPECT_EQ(Lacking(file), kChunks);
 }
 
+TEST_F(SurveyTest, AFileOfAnOldVersionIsJudgedThoughLaterFillsOvertakeIt) {
+  const TestFile old = File(0);
+  Follow(10);
+  {
+    const auto slow = Begin(old).value();
+    Follow(3);
+    MakeHot(old);
+  }
+  Follow(2);
+  EXPECT_EQ(Lacking(old), kChunks);
+}
+
 TEST_F(SurveyTest, TablesTotalsFollowEvictionsFromManyTables) {
   for (int i = 0; i < 300; ++i) {
     const TestFile file = format::MakeTestFile({.first_row = int64_t{1000} * i, .seed = 1U + i});

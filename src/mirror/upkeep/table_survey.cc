@@ -14,8 +14,10 @@ namespace {
 // The most footers that are read to judge one file. Past these, the file is left to its heat.
 constexpr uint64_t kSuccessorFooterBytesMax = uint64_t{64} << 20U;
 constexpr size_t kSuccessorsMax = 4096;
-// Up to this many files, comparing two versions is quick however little is held.
-constexpr uint64_t kSmallChangeFiles = 4096;
+// Two versions are compared if they differ in at most so many leaves, and one more for so many held
+// files. Past that it is quicker to judge every held file again.
+constexpr uint64_t kSmallChangePages = 256;
+constexpr uint64_t kHeldFilesPerPage = 16;
 
 class LoadedPages final : public format::PageSource {
  public:
@@ -144,11 +146,11 @@ class TableSurvey::Pass {
 Status TableSurvey::CatchUp(VersionSource& source) {
   LACUNA_ASSIGN(const format::Root root, source.Newest(table_));
   Pass pass(stores_, source, root, view_);
-  const auto [fewer, more] = std::minmax(view_.tree().summary.files, root.tree.summary.files);
-  has_view_ = has_view_ && more - fewer <= kSmallChangeFiles + stores_.presence.totals().files;
   if (has_view_) {
-    // The pages of the version before may have expired.
-    const Result<std::vector<Digest>> changed = view_.Advance(root.tree, pass.pages());
+    const uint64_t pages_max =
+        kSmallChangePages + (stores_.presence.totals().files / kHeldFilesPerPage);
+    // It also fails if the pages of the version before have expired.
+    const Result<std::vector<Digest>> changed = view_.Advance(root.tree, pass.pages(), pages_max);
     has_view_ = changed.ok();
     if (const Status judged = has_view_ ? JudgeChanged(pass, *changed) : Status(); !judged.ok()) {
       DoubtAll();
@@ -184,11 +186,18 @@ Status TableSurvey::JudgeChanged(Pass& pass, const std::vector<Digest>& changed)
 }
 
 Status TableSurvey::JudgeNew(Pass& pass) {
-  const int64_t key_max = stores_.presence.totals().file_key_max;
+  int64_t key_max = stores_.presence.totals().file_key_max;
+  // A running fill's files get their rows after others with higher keys.
+  for (const SparseFilePtr& file : stores_.files.Active()) {
+    if (file->name().table == table_ && file->key() > last_key_ &&
+        !file->Held(file->footer_slot())) {
+      key_max = std::min(key_max, file->key() - 1);
+    }
+  }
   LACUNA_ASSIGN(const auto rows, stores_.presence.ListFiles(table_, last_key_));
   for (const FileRow& row : rows) {
     LACUNA_TRY(Judge(pass, row));
-    last_key_ = row.key;
+    last_key_ = std::max(last_key_, std::min(row.key, key_max));
   }
   last_key_ = std::max(last_key_, key_max);
   return {};

@@ -25,9 +25,12 @@ Status Start(const format::Tree& tree, format::PageSource& pages, Frontier& fron
 
 // Visits the level's pages that `other` lacks, and adds their children to `own`.
 Status Descend(int level, Frontier& own, Frontier& other, format::PageSource& pages,
-               const std::function<void(const format::Page&)>& visit) {
+               size_t pages_max, const std::function<void(const format::Page&)>& visit) {
   std::vector<Digest> ids;
   std::ranges::set_difference(own[level], other[level], std::back_inserter(ids));
+  if (ids.size() > pages_max) {
+    return Fail(Code::kCancelled, Reason::kCancelled, "{} pages differ", ids.size());
+  }
   for (size_t first = 0; first < ids.size(); first += kPagesAtOnceMax) {
     const size_t count = std::min(kPagesAtOnceMax, ids.size() - first);
     LACUNA_ASSIGN(const auto loaded, pages.Load(std::span(ids).subspan(first, count)));
@@ -41,7 +44,8 @@ Status Descend(int level, Frontier& own, Frontier& other, format::PageSource& pa
 
 }  // namespace
 
-Result<std::vector<Digest>> TreeView::Advance(const format::Tree& tree, format::PageSource& pages) {
+Result<std::vector<Digest>> TreeView::Advance(const format::Tree& tree, format::PageSource& pages,
+                                              size_t pages_max) {
   std::vector<Digest> changed;
   if (tree.files == tree_.files) return changed;
   Frontier old = {{0, {}}};
@@ -50,11 +54,11 @@ Result<std::vector<Digest>> TreeView::Advance(const format::Tree& tree, format::
   LACUNA_TRY(Start(tree, pages, now));
   std::map<Digest, int64_t> gains;
   for (int level = std::max(old.rbegin()->first, now.rbegin()->first); level >= 0; --level) {
-    LACUNA_TRY(Descend(level, old, now, pages, [&](const format::Page& page) {
+    LACUNA_TRY(Descend(level, old, now, pages, pages_max, [&](const format::Page& page) {
       for (const format::Page::File& file : page.files()) --gains[file.entry.id];
       Forget(page);
     }));
-    LACUNA_TRY(Descend(level, now, old, pages, [&](const format::Page& page) {
+    LACUNA_TRY(Descend(level, now, old, pages, pages_max, [&](const format::Page& page) {
       for (const format::Page::File& file : page.files()) ++gains[file.entry.id];
       if (page.level() == 0) Open(page);
     }));

@@ -36,8 +36,10 @@ class TreeView {
   const format::Tree& tree() const { return tree_; }
 
   // Moves to another version, and returns the files that one of the two has more often than the
-  // other. It opens only pages that they don't share. After a failure the view is of no use.
-  Result<std::vector<Digest>> Advance(const format::Tree& tree, format::PageSource& pages);
+  // other. It opens only pages that they don't share, and fails if a level has over `pages_max` of
+  // those. After a failure the view is of no use.
+  Result<std::vector<Digest>> Advance(const format::Tree& tree, format::PageSource& pages,
+                                      size_t pages_max = SIZE_MAX);
 
   // Whether an opened leaf has the file.
   bool HasSeen(const Digest& file) const { return copies_.contains(file.Prefix()); }
