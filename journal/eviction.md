@@ -29,6 +29,8 @@ The newest version is the newest that the host has heard of, not its floor. The 
 
 A fill first waited for this survey to end. The history checker showed the cost: on hosts with a small budget, and on no others, queries of 20 to 200 KB took 10 to 32 s, some of them with no fault anywhere, and ended together. The survey fetches footers that the query does not need, one judged file after another, from origins that may be slow or cut off. Now it runs in the background, and fills wait only for its first second, which covers the 370 to 720 ms that it takes with everything at hand. Not waiting at all would let the first fill after a re-sort evict live chunks beside a mirror of dead ones. After that second, eviction goes by what is known so far, which costs at most a refetch.
 
+The survey now [follows the differences between versions](mirror-upkeep.md).
+
 ## A full disk evicts nothing
 
 At first a fill evicted for want of disk just as it did for want of budget. The history checker filled a host's disk for a second or two, and answered queries lost their chunks, against the promise that only the budget or the user removes them. Such a fill is now refused. The same run led to two more of the kind: a default budget taken on a full disk would have evicted half of the mirror at startup, and chunks not yet in the hash index could not be found while the index could not be written.

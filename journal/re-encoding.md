@@ -11,6 +11,8 @@ All figures here come from one machine with three times as much work as cores, a
 
 ## The rule
 
+This is the rule of 0.2.0 and 0.3.0. It has since come to [count seconds](encodings-by-seconds.md).
+
 `mend/shrink.cc` decides from a chunk's page headers, and then from its first 4,096 values.
 
 1. A chunk is *settled* if it has `DELTA_BINARY_PACKED`, or a dictionary that serves all its pages. For integers that
