@@ -13,15 +13,25 @@ Order::Order(Transfers& transfers, std::string table, PieceKind kind, std::vecto
     : transfers_(transfers), table_(std::move(table)), kind_(kind), pieces_(std::move(pieces)) {}
 
 Status Order::Deliver(size_t piece, std::string bytes, Source source) {
-  if (kind_ == PieceKind::kChunk && source == Source::kOrigin) {
-    transfers_.chunk_bytes_from_origins_ += bytes.size();
-  }
+  if (kind_ == PieceKind::kChunk) return DeliverChunk(piece, HashedBytes(std::move(bytes)), source);
   const auto verified = VerifyPiece(kind_, pieces_[piece], std::move(bytes));
   if (!verified.ok()) {
     ++transfers_.bad_pieces_;
     return verified.error();
   }
   transfers_.Complete(*this, pieces_[piece], *verified, source);
+  return {};
+}
+
+Status Order::DeliverChunk(size_t piece, HashedBytes bytes, Source source) {
+  if (source == Source::kOrigin) transfers_.chunk_bytes_from_origins_ += bytes.size();
+  const Piece& wanted = pieces_[piece];
+  const auto chunk = format::VerifiedChunk::Verify(wanted.footer, wanted.index, std::move(bytes));
+  if (!chunk.ok()) {
+    ++transfers_.bad_pieces_;
+    return chunk.error();
+  }
+  transfers_.Complete(*this, wanted, *chunk, source);
   return {};
 }
 

@@ -13,6 +13,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/hash_many.h"
 #include "base/mutex.h"
 #include "base/result.h"
 #include "fill/piece.h"
@@ -61,6 +62,8 @@ class Order {
   // Verifies the bytes and has them stored, so it may wait for the disk. Fails, with kCorrupt,
   // only if they are not the piece. A second copy is harmless.
   Status Deliver(size_t piece, std::string bytes, Source source);
+  // The same for a chunk that has been hashed already.
+  Status DeliverChunk(size_t piece, HashedBytes bytes, Source source);
   // Fails whoever waits for a piece that has not been delivered. But kMissing and kCorrupt are
   // about one blob, which may be in the orderer's version alone: the others order again by their
   // own.

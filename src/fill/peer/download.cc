@@ -25,6 +25,12 @@ std::vector<uint64_t> CostsOf(const Errand& errand) {
   return costs;
 }
 
+std::vector<bool> JoinedOf(const Errand& errand) {
+  std::vector<bool> joined(errand.listing()->size());
+  for (uint32_t piece = 0; piece < joined.size(); ++piece) joined[piece] = errand.joined(piece);
+  return joined;
+}
+
 bool IsMostlyElse(const Listing& theirs, const Listing& own) {
   const auto shared = [&](const Digest& hash) { return theirs.Find(hash).has_value(); };
   return theirs.kind() == own.kind() && theirs.table() == own.table() && theirs.id() != own.id() &&
@@ -51,7 +57,7 @@ Download::Download(World& world, Uploader& uploader, uint32_t stream,
       started_at_(world.now()),
       active_at_(started_at_),
       random_(seed),
-      wants_(CostsOf(*errand_), random_),
+      wants_(CostsOf(*errand_), random_, place.far() ? std::vector<bool>() : JoinedOf(*errand_)),
       exchange_(world, stream, errand_->listing(), wants_, place, random_),
       division_(world, place, wants_.size()),
       lanes_(errand_->carrier(), wants_, random_,
@@ -191,7 +197,7 @@ bool Download::ShouldAnnounce() const {
     const bool crowd = trail_.rank >= (wants_.size() > 1 ? 1 : tuning_.front_ranks);
     // Meeting takes a far host as long as a whole step, so it begins at the first.
     return crowd || (place_.far() && !small_) || (accompanied_ && !small_) || failure_ ||
-           lanes_.slow();
+           lanes_.slow() || bytes() > tuning_.long_list_bytes;
   }
   // An uplink is shared by connection, so the last hosts to come, with the fewest links, fall
   // behind.

@@ -129,12 +129,14 @@ bool Exchange::Arrived(const Link& link, uint32_t piece) {
   if (wants_.stored(piece)) return false;
   wants_.Expect(piece);
   open_bytes_ += wants_.cost(piece);
+  checking_bytes_ += wants_.cost(piece);
   return true;
 }
 
 void Exchange::Checked(uint32_t piece) {
   wants_.GiveUp(piece);
   open_bytes_ -= wants_.cost(piece);
+  checking_bytes_ -= wants_.cost(piece);
 }
 
 void Exchange::Tick() {
@@ -151,8 +153,11 @@ void Exchange::Tick() {
     window_bytes_ = std::min(tuning_.window_bytes_max,
                              static_cast<uint64_t>(usual * (listing_->chunks() ? scale : 1)));
   }
-  const double factor =
-      hungry() && listing_->chunks() ? tuning_.late_factor_idle : tuning_.late_factor;
+  // With little left to get, nothing else fills the link while a neighbour is waited for.
+  const bool ending =
+      listing_->chunks() && wants_.missing() * wants_.mean_cost() < window_bytes_ / 2;
+  const double idle_factor = tuning_.late_factor_idle / (ending ? 2 : 1);
+  const double factor = hungry() && listing_->chunks() ? idle_factor : tuning_.late_factor;
   for (Neighbour& neighbour : neighbours_) {
     if (neighbour.asked.empty()) continue;
     const Duration silent = now - std::max(neighbour.asked.front().at, neighbour.link->heard_at());
@@ -161,8 +166,8 @@ void Exchange::Tick() {
       const Duration waited = now - asked.at;
       const bool slow = waited > tuning_.late_min && piece_seconds_ > 0 &&
                         Seconds(waited) > factor * piece_seconds_;
-      const bool stalled =
-          silent > tuning_.stall_min && Seconds(silent) > tuning_.late_factor_idle * piece_seconds_;
+      const bool stalled = silent > tuning_.stall_min &&
+                           Seconds(silent) > tuning_.late_factor_idle / 2 * piece_seconds_;
       if (waited < tuning_.stall_min || !(slow || stalled)) break;
       Release(neighbour, asked);
     }
@@ -172,14 +177,18 @@ void Exchange::Tick() {
 void Exchange::Ask() {
   // What others send would cross the uplink again.
   const bool only_locals = HasLocals();
-  while (open_bytes_ + tuning_.request_bytes <= window_bytes_) {
+  // Pieces are checked in batches, so those that wait narrow the window only if they are many.
+  const uint64_t open_bytes_max = window_bytes_ + std::min(checking_bytes_, window_bytes_ / 2);
+  const size_t parts = std::clamp<size_t>(std::ranges::count_if(neighbours_, &Neighbour::punctual),
+                                          1, tuning_.window_parts);
+  while (open_bytes_ + tuning_.request_bytes <= open_bytes_max) {
     Neighbour* best = nullptr;
     double best_load = 0;
     const size_t count = neighbours_.size();
     for (size_t turn = 0, first = random_(); turn < count; ++turn) {
       Neighbour& neighbour = neighbours_[(first + turn) % count];
       if (!neighbour.keeping_up() || (only_locals && !neighbour.local) ||
-          neighbour.open_bytes >= window_bytes_ / std::min(tuning_.window_parts, count)) {
+          neighbour.open_bytes >= window_bytes_ / parts) {
         continue;
       }
       const size_t queue =
@@ -260,12 +269,12 @@ double Exchange::Lead(const Neighbour& neighbour) const {
 }
 
 // How many more pieces the median neighbour has gained since we met. One that came earlier has more
-// pieces, but is no faster for that, and one that has them all gains nothing.
+// pieces, but is no faster for that, and one that has them all, or has stopped, gains nothing.
 double Exchange::LagPieces() const {
   std::vector<double> lags;
   for (const Neighbour& neighbour : neighbours_) {
     if (!neighbour.first_lead || *neighbour.first_lead >= wants_.missing()) continue;
-    lags.push_back(Lead(neighbour) - *neighbour.first_lead);
+    if (neighbour.punctual()) lags.push_back(Lead(neighbour) - *neighbour.first_lead);
   }
   if (lags.empty()) return 0;
   const auto median = lags.begin() + static_cast<ptrdiff_t>(lags.size() / 2);

@@ -84,7 +84,8 @@ class Exchange {
     double piece_seconds = 0;  // A moving average.
     bool busy = false;
 
-    bool keeping_up() const { return !busy && (asked.empty() || !asked.front().late); }
+    bool punctual() const { return asked.empty() || !asked.front().late; }
+    bool keeping_up() const { return !busy && punctual(); }
   };
 
   const Neighbour* Find(const Link& link) const;
@@ -105,6 +106,7 @@ class Exchange {
   std::minstd_rand& random_;
   std::vector<Neighbour> neighbours_;
   uint64_t open_bytes_ = 0;  // Asked for or being checked.
+  uint64_t checking_bytes_ = 0;
 
   std::optional<Deadline> first_offer_at_;
   double lag_ = 0;

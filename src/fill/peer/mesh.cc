@@ -8,10 +8,10 @@
 #include "base/bytes.h"
 #include "base/spare_buffers.h"
 #include "fill/peer/link_pool.h"
-#include "fill/peer/loop.h"
 #include "fill/peer/order_errand.h"
 #include "fill/peer/shelf.h"
 #include "fill/peer/trader.h"
+#include "net/peer/loop.h"
 
 namespace lacuna::fill::peer {
 namespace {
@@ -129,7 +129,7 @@ class LoopMesh final : public Mesh, private World {
         std::move(then));
   }
 
-  Loop loop_;  // First, since what follows holds its sockets and timers.
+  net::PeerLoop loop_;  // First, since what follows holds its sockets and timers.
   net::Tier& tier_;
   const net::Contact self_;
   Shelf shelf_;

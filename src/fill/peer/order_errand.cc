@@ -40,13 +40,14 @@ std::unique_ptr<net::Batch> BatchOf(const Order& order, uint32_t first) {
 }
 
 // Blocks.
-Status Deliver(Order& order, size_t place, std::string bytes, Source source, Shelf& shelf) {
+Status Deliver(Order& order, size_t place, HashedBytes hashed, Source source, Shelf& shelf) {
   const Piece& piece = order.pieces()[place];
   if (order.kind() == PieceKind::kChunk) {
-    LACUNA_TRY(order.Deliver(place, std::move(bytes), source));
+    LACUNA_TRY(order.DeliverChunk(place, std::move(hashed), source));
     shelf.NoteChunk(order.table(), piece);
     return {};
   }
+  std::string bytes = std::move(hashed).Take();
   LACUNA_ASSIGN(std::string plain,
                 net::Decompress(bytes, piece.length == 0 ? format::kPageBytesMax : piece.length));
   LACUNA_TRY(order.Deliver(place, std::move(plain), source));
@@ -77,6 +78,13 @@ class OrderErrand final : public Errand {
 
   const ListingPtr& listing() const override { return listing_; }
   uint64_t length(uint32_t piece) const override { return order_->pieces()[first_ + piece].length; }
+  bool joined(uint32_t piece) const override {
+    if (piece == 0 || order_->kind() != PieceKind::kChunk) return false;
+    const Piece& own = order_->pieces()[first_ + piece];
+    const Piece& before = order_->pieces()[first_ + piece - 1];
+    const uint32_t leaves = own.footer->leaf_count();
+    return own.footer == before.footer && own.index / leaves == before.index / leaves;
+  }
   bool ahead() const override { return order_->ahead(); }
   bool abandoned() const override { return order_->stop().stop_requested(); }
 
@@ -84,14 +92,17 @@ class OrderErrand final : public Errand {
 
   void Store(uint32_t piece, std::string bytes, Source source,
              std::function<void(const Status&)> then) override {
-    const uint64_t size = bytes.size();
-    means_.loop.Store(
-        size, small_ && !ahead(),
-        [&shelf = means_.shelf, order = order_, place = first_ + piece, source,
-         bytes = std::move(bytes)]() mutable {
-          return Deliver(*order, place, std::move(bytes), source, shelf);
-        },
-        std::move(then));
+    const auto store = [&shelf = means_.shelf, order = order_, place = first_ + piece,
+                        source](HashedBytes hashed) {
+      return Deliver(*order, place, std::move(hashed), source, shelf);
+    };
+    // Neighbours and the scan wait for the first pieces, and the answer for the last.
+    ++arrivals_;
+    const bool midway = listing_->chunks() && !small_ && arrivals_ > kHashLanes &&
+                        arrivals_ + (2 * kHashLanes) < listing_->size();
+    means_.loop.intake(small_ && !ahead())
+        .Add({std::move(bytes), store, std::move(then)},
+             midway ? net::Intake::Pace::kThrifty : net::Intake::Pace::kAtOnce);
   }
 
   void End(const Status& status) override {
@@ -110,6 +121,7 @@ class OrderErrand final : public Errand {
   const std::shared_ptr<net::Carrier> carrier_;
   const bool small_;
   const std::function<void()> then_;
+  size_t arrivals_ = 0;
 };
 
 }  // namespace

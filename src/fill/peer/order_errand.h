@@ -5,16 +5,16 @@
 #include <functional>
 #include <memory>
 
-#include "fill/peer/loop.h"
 #include "fill/peer/shelf.h"
 #include "fill/peer/world.h"
 #include "fill/transfers.h"
+#include "net/peer/loop.h"
 #include "net/tier.h"
 
 namespace lacuna::fill::peer {
 
 struct ErrandMeans {
-  Loop& loop;
+  net::PeerLoop& loop;
   net::Tier& tier;
   Shelf& shelf;
 };

@@ -23,16 +23,25 @@ std::optional<Turns::Batch> Turns::Next(const Company& company) {
   const bool divides = Divides(company);
   if (!divides && !IsTurn(company)) return std::nullopt;
   const bool alone = !divides && IsAlone(company);
-  const bool whole = alone && (!place_.far() || wants_.total_cost() <= tuning_.far_whole_bytes_max);
-  PieceSet pieces = divides ? ChooseShare(company)
-                    : whole ? Unread(wants_.NoPieces())
-                            : Choose(company);
+  const bool whole = alone && IsWhole();
+  PieceSet pieces = divides ? ChooseShare(company) : whole ? Whole() : Choose(company);
   if (pieces.empty()) return std::nullopt;
   // Neighbours supply much of what such a host gets, or may be about to.
   const bool spare = !divides && company.proven && company.rank >= tuning_.front_ranks &&
                      NeighboursWorth() > tuning_.spare_worth;
   if (place_.far() && !alone && !divides) ClaimPieces(pieces);
   return Batch{std::move(pieces), {whole, spare, alone}};
+}
+
+// Whether a host that is alone asks for its list in order, shared out among the origins.
+bool Turns::IsWhole() const {
+  if (place_.far()) return wants_.total_cost() <= tuning_.far_whole_bytes_max;
+  return wants_.total_cost() <= tuning_.long_list_bytes || lanes_.near_width() == tuning_.reads_max;
+}
+
+PieceSet Turns::Whole() const {
+  const bool head = wants_.total_cost() > tuning_.long_list_bytes && lanes_.last().bytes == 0;
+  return FirstOf(Unread(wants_.NoPieces()), head ? tuning_.long_list_head_bytes : UINT64_MAX);
 }
 
 bool Turns::IsAlone(const Company& company) {
@@ -136,6 +145,7 @@ bool Turns::IsTurn(const Company& company) const {
   if (place_.far() && (lanes_max > 1 || IsAlone(company))) {
     lanes_max = std::max(lanes_max, Width(company));
   }
+  if (measured && !place_.far()) lanes_max = std::max(lanes_max, lanes_.near_width());
   if (lanes_.size() >= lanes_max) return false;
   if (company.rank < tuning_.front_ranks || !company.hopeful || (company.local && unhelped))
     return true;
@@ -172,21 +182,32 @@ PieceSet Turns::Choose(const Company& company) {
   const uint64_t bytes = lanes_.last().bytes == 0
                              ? tuning_.first_batch_bytes
                              : static_cast<uint64_t>(growth * lanes_.last().bytes);
-  return BatchOf(std::move(pieces), bytes);
+  // The last batches are short, so that all sources end together.
+  const uint64_t bytes_max =
+      std::min(std::max(tuning_.near_batch_bytes, wants_.total_cost() / tuning_.near_batch_parts),
+               std::max(tuning_.near_batch_bytes / 4, wants_.missing() * wants_.mean_cost() / 16));
+  return BatchOf(std::move(pieces), place_.far() ? bytes : std::min(bytes, bytes_max));
 }
 
 PieceSet Turns::BatchOf(PieceSet pieces, uint64_t bytes_max) {
   if (pieces.empty()) return pieces;
   // Pieces that lie together are in one file, so they take one request, and complete row groups.
-  std::ranges::rotate(pieces, pieces.begin() + static_cast<ptrdiff_t>(random_() % pieces.size()));
-  pieces = lanes_.FromOneOrigin(std::move(pieces));
-  size_t count = 1;
-  for (uint64_t bytes = wants_.cost(pieces[0]); count < pieces.size(); ++count) {
+  auto start = pieces.begin() + static_cast<ptrdiff_t>(random_() % pieces.size());
+  while (start != pieces.begin() && wants_.joined(*start) && start[-1] == *start - 1) --start;
+  std::ranges::rotate(pieces, start);
+  pieces = FirstOf(lanes_.FromOneOrigin(std::move(pieces)), bytes_max);
+  std::ranges::sort(pieces);
+  return pieces;
+}
+
+// At least one piece. It takes up to a quarter more bytes to finish a row group.
+PieceSet Turns::FirstOf(PieceSet pieces, uint64_t bytes_max) const {
+  size_t count = 0;
+  for (uint64_t bytes = 0; count < pieces.size(); ++count) {
     bytes += wants_.cost(pieces[count]);
-    if (bytes > bytes_max) break;
+    if (count > 0 && bytes - (wants_.joined(pieces[count]) ? bytes / 5 : 0) > bytes_max) break;
   }
   pieces.resize(count);
-  std::ranges::sort(pieces);
   return pieces;
 }
 

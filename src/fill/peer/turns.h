@@ -60,6 +60,9 @@ class Turns {
   // The neighbours' speed over that of the last read, up to 1.
   double NeighboursWorth() const;
   PieceSet Choose(const Company& company);
+  PieceSet Whole() const;
+  PieceSet FirstOf(PieceSet pieces, uint64_t bytes_max) const;
+  bool IsWhole() const;
   PieceSet Unread(const PieceBits& except) const;
   double LastSeconds() const;
 

@@ -65,6 +65,8 @@ class Errand {
   virtual const ListingPtr& listing() const = 0;
   // Zero if it is known only on arrival.
   virtual uint64_t length(uint32_t piece) const = 0;
+  // Whether it is a chunk of the same row group as the piece before.
+  virtual bool joined(uint32_t /*piece*/) const { return false; }
   // Whether no query waits for it. That may end at any time.
   virtual bool ahead() const = 0;
   virtual bool abandoned() const = 0;

@@ -105,6 +105,9 @@ class Host::Errand final : public fill::peer::Errand {
 
   const ListingPtr& listing() const override { return host_.query_[step_]; }
   uint64_t length(uint32_t piece) const override { return Find(piece).length; }
+  bool joined(uint32_t piece) const override {
+    return listing()->chunks() && piece % kColumnsAsked != 0;
+  }
   bool ahead() const override { return false; }
   bool abandoned() const override { return host_.killed_; }
 
