@@ -9,7 +9,7 @@
 #include "query/io/arrow_output.h"
 #include "query/io/result_queue.h"
 #include "query/memory_cap.h"
-#include "query/plan/large_tops.h"
+#include "query/plan/memory_steps.h"
 #include "query/postgres/dialect.h"
 #include "query/query_state.h"
 #include "query/statement.h"
@@ -249,14 +249,6 @@ Outcome Attempt(duck::ClientContext& context, const Request& request, Parameters
   return {.rows = sender.Finish()};
 }
 
-// For the next attempt. Returns false if nothing is left to try.
-bool SpillMore(duck::ClientContext& context) {
-  // The sorts in ASOF and range joins spill only if told to beforehand. That makes them slower,
-  // and leaves other sorts more runs to merge.
-  return SortForLargeTops(context) ||
-         !std::exchange(duck::ClientConfig::GetConfig(context).force_external, true);
-}
-
 }  // namespace
 
 Outcome Execute(duck::ClientContext& context, const Request& request, Sink& sink) {
@@ -273,7 +265,7 @@ Outcome Execute(duck::ClientContext& context, const Request& request, Sink& sink
       return Attempt(context, request, parameters, sink);
     } catch (const std::exception& exception) {
       if (duck::ErrorData(exception).Type() != duck::ExceptionType::OUT_OF_MEMORY ||
-          query.answering || query.options().spill_folder.empty() || !SpillMore(context)) {
+          query.answering || query.options().spill_folder.empty() || !TakeMemoryStep(context)) {
         throw;
       }
     }

@@ -11,6 +11,7 @@
 #include "duckdb/parallel/task_scheduler.hpp"
 #include "duckdb/planner/expression/bound_aggregate_expression.hpp"
 #include "duckdb/storage/object_cache.hpp"
+#include "query/order/parts.h"
 #include "query/scan/table_scan.h"
 
 namespace lacuna::query {
@@ -90,7 +91,8 @@ Weight WeightOf(const duck::PhysicalOperator& plan) {
     case ORDER_BY:
       return if_rows_are_kept;
     default:
-      return Weight::kHeavy;
+      return dynamic_cast<const PartsOperator*>(&plan) != nullptr ? if_rows_are_kept
+                                                                  : Weight::kHeavy;
   }
 }
 

@@ -39,7 +39,7 @@ bool AreWholeFloats(duckdb::Vector& values, size_t count) {
 }
 
 // By row group and column. Only a guess: re-encoding must save two bytes a value, and nearly all
-// that it changes are flat integers.
+// that it changes are flat numbers.
 std::vector<std::vector<bool>> LikelyToBeReencoded(const InputParquet& file) {
   using duckdb_parquet::Type;
   const auto reader = file.NewReader();
@@ -50,7 +50,7 @@ std::vector<std::vector<bool>> LikelyToBeReencoded(const InputParquet& file) {
       const duckdb::ParquetColumnSchema& field = reader->root_schema->children[column];
       const bool is_leaf = !field.type.IsNested() && field.column_index < group.columns.size();
       const auto* chunk = is_leaf ? &group.columns[field.column_index].meta_data : nullptr;
-      row.push_back(is_leaf && (chunk->type == Type::INT32 || chunk->type == Type::INT64) &&
+      row.push_back(is_leaf && (chunk->type == Type::INT32 || chunk->type == Type::INT64 || chunk->type == Type::DOUBLE) &&
                     chunk->total_compressed_size / 2 > chunk->num_values);
     }
   }

@@ -15,9 +15,12 @@
 #include "query/plan/large_tops.h"
 #include "query/plan/merged_aggregates.h"
 #include "query/plan/order_advice.h"
+#include "query/plan/ordered_operators.h"
 #include "query/plan/plain_ctes.h"
 #include "query/plan/plan_analysis.h"
+#include "query/plan/series_order.h"
 #include "query/plan/sort_ties.h"
+#include "query/plan/window_join_prevailing.h"
 #include "query/plan/window_order.h"
 #include "query/reuse/repeatable.h"
 #include "query/scan/table_scan.h"
@@ -53,7 +56,7 @@ Foreseen Foresee(duck::ClientContext& context, duck::LogicalGet& get) {
   } else if (plan.on_demand) {
     if (explaining) ListFirstWaves(context, {{Goal{1, plan.on_demand->key}}}, scan);
     scan.foresight = Foresight::kAtLeast;
-  } else if (get.dynamic_filters || !plan.late_conditions.empty()) {
+  } else if (get.dynamic_filters || plan.looked_into || !plan.late_conditions.empty()) {
     scan.foresight = Foresight::kAtMost;
     scan.listed = false;
   } else {
@@ -157,16 +160,21 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
     InlinePlainCtes(*plan);
     NoteAsofOrders(input.optimizer.binder, *plan);
     GuardFilteredArguments(*plan);
+    OrderWeightedWindows(input.optimizer.binder, *plan);
     // PostgreSQL, too, gives rows as a window has sorted them.
     KeepOrderInWindows(input.optimizer.binder, plan,
                        /*restores=*/!QueryState::Of(input.context).dialect.postgres);
+    HidePrevailingJoins(input.context, plan);
   };
   extension.optimize_function = [](duck::OptimizerExtensionInput& input,
                                    duck::unique_ptr<duck::LogicalOperator>& plan) {
+    RestorePrevailingJoins(*plan);
+    OrderWeightedAggregates(input.optimizer.binder, *plan);
     SettleTies(input.optimizer.binder, plan, TieStage::kBeforePartials);
     PlanFills(input, plan);
     SettleTies(input.optimizer.binder, plan, TieStage::kAfterPartials);
     PlanLargeTops(input.context, plan);
+    PlanOrderedOperators(input.context, plan);
   };
   duck::DBConfig::GetConfig(database).optimizer_extensions.push_back(std::move(extension));
 }

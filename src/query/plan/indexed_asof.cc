@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <limits>
-#include <numeric>
 #include <optional>
 #include <utility>
 
@@ -12,11 +11,13 @@
 #include "duckdb/execution/operator/join/physical_join.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
-#include "duckdb/planner/operator/logical_extension_operator.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
+#include "query/order/streamed_asof.h"
 #include "query/plan/asof_index.h"
+#include "query/plan/asof_streaming.h"
 #include "query/plan/asof_ties.h"
 #include "query/plan/join_conditions.h"
+#include "query/plan/substitute.h"
 #include "query/prune/key_set.h"
 #include "query/scan/asof_sieves.h"
 #include "query/types/bound_values.h"
@@ -59,35 +60,36 @@ class SideReader : public TimedKeys {
   bool reversed_;
 };
 
-// An empty map stands for all the columns.
-duck::vector<idx_t> Kept(duck::vector<idx_t> map, size_t columns) {
-  if (!map.empty()) return map;
-  map.resize(columns);
-  std::iota(map.begin(), map.end(), 0);
-  return map;
+AsofShape TakeShape(duck::LogicalComparisonJoin& join) {
+  AsofShape shape = {
+      .types = join.types,
+      .left_columns = KeptColumns(join.left_projection_map, join.children[0]->types.size()),
+      .right_columns = KeptColumns(join.right_projection_map, join.children[1]->types.size()),
+      .keeps_unmatched = join.join_type == JoinType::LEFT};
+  std::ranges::stable_partition(join.conditions, IsEquality);
+  for (duck::JoinCondition& condition : join.conditions) {
+    shape.left_values.push_back(std::move(condition.left));
+    shape.right_values.push_back(std::move(condition.right));
+  }
+  const ExpressionType by = join.conditions.back().comparison;
+  shape.looks_ahead =
+      by == ExpressionType::COMPARE_LESSTHAN || by == ExpressionType::COMPARE_LESSTHANOREQUALTO;
+  shape.strict =
+      by == ExpressionType::COMPARE_LESSTHAN || by == ExpressionType::COMPARE_GREATERTHAN;
+  return shape;
 }
 
 class PhysicalIndexedAsof : public duck::PhysicalJoin {
  public:
   PhysicalIndexedAsof(duck::PhysicalPlan& plan, duck::LogicalComparisonJoin& join,
-                      duck::PhysicalOperator& left, duck::PhysicalOperator& right)
+                      duck::PhysicalOperator& left, duck::PhysicalOperator& right, AsofShape shape,
+                      ExpressionPtr order)
       : PhysicalJoin(plan, join, duck::PhysicalOperatorType::EXTENSION, join.join_type,
                      join.estimated_cardinality),
-        left_columns_(Kept(join.left_projection_map, left.types.size())),
-        right_columns_(Kept(join.right_projection_map, right.types.size())) {
+        shape_(std::move(shape)),
+        order_(std::move(order)) {
     children.push_back(left);
     children.push_back(right);
-    order_ = std::move(join.conditions.back().right);
-    join.conditions.pop_back();
-    std::ranges::stable_partition(join.conditions, IsEquality);
-    for (duck::JoinCondition& condition : join.conditions) {
-      left_values_.push_back(std::move(condition.left));
-      right_values_.push_back(std::move(condition.right));
-    }
-    const ExpressionType by = join.conditions.back().comparison;
-    reversed_ =
-        by == ExpressionType::COMPARE_LESSTHAN || by == ExpressionType::COMPARE_LESSTHANOREQUALTO;
-    strict_ = by == ExpressionType::COMPARE_LESSTHAN || by == ExpressionType::COMPARE_GREATERTHAN;
   }
 
   std::string GetName() const override { return "INDEXED_ASOF_JOIN"; }
@@ -114,7 +116,7 @@ class PhysicalIndexedAsof : public duck::PhysicalJoin {
     thread.side.Read(rows,
                      [&](std::string_view key, size_t) { return thread.rows->keys.Add(key); });
     DataChunk payload;
-    for (const idx_t column : right_columns_) payload.data.emplace_back(rows.data[column]);
+    for (const idx_t column : shape_.right_columns) payload.data.emplace_back(rows.data[column]);
     payload.data.emplace_back(order_->return_type);
     thread.order.ExecuteExpression(rows, payload.data.back());
     thread.rows->Append(thread.side.keys, thread.side.times, payload);
@@ -135,7 +137,7 @@ class PhysicalIndexedAsof : public duck::PhysicalJoin {
     auto& right = input.global_state.Cast<Right>();
     const MutexLock lock(right.mutex);
     const AsofIndex::Ties ties = {.by_blob = order_->return_type == duck::LogicalType::BLOB,
-                                  .reversed = reversed_};
+                                  .reversed = shape_.looks_ahead};
     right.index.emplace(context, std::move(right.shares), ties);
     return duck::SinkFinalizeType::READY;
   }
@@ -161,19 +163,20 @@ class PhysicalIndexedAsof : public duck::PhysicalJoin {
       }
       const uint32_t key = thread.side.keys[row];
       int64_t time = thread.side.times[row];
-      const bool possible = key != kNoKey && !(strict_ && __builtin_sub_overflow(time, 1, &time));
+      const bool possible =
+          key != kNoKey && !(shape_.strict && __builtin_sub_overflow(time, 1, &time));
       const auto* match = possible ? index.Latest(key, time, thread.hints[key % kHints]) : nullptr;
       if (match == nullptr && join_type == JoinType::INNER) continue;
       kept.set_index(thread.matches.size(), row);
       thread.matches.push_back(match);
     }
     out.SetCardinality(thread.matches.size());
-    for (size_t i = 0; i < left_columns_.size(); ++i) {
-      out.data[i].Reference(rows.data[left_columns_[i]]);
+    for (size_t i = 0; i < shape_.left_columns.size(); ++i) {
+      out.data[i].Reference(rows.data[shape_.left_columns[i]]);
       if (out.size() < rows.size()) out.data[i].Slice(kept, out.size());
     }
-    for (size_t i = 0; i < right_columns_.size(); ++i) {
-      index.Gather(i, thread.matches, out.data[left_columns_.size() + i]);
+    for (size_t i = 0; i < shape_.right_columns.size(); ++i) {
+      index.Gather(i, thread.matches, out.data[shape_.left_columns.size() + i]);
     }
     return duck::OperatorResultType::NEED_MORE_INPUT;
   }
@@ -186,7 +189,7 @@ class PhysicalIndexedAsof : public duck::PhysicalJoin {
   };
   struct RightThread : duck::LocalSinkState {
     RightThread(duck::ClientContext& context, const PhysicalIndexedAsof& join)
-        : side(context, join.right_values_, join.reversed_),
+        : side(context, join.shape_.right_values, join.shape_.looks_ahead),
           order(context, *join.order_),
           rows(std::make_unique<AsofRows>(duck::BufferAllocator::Get(context))) {}
     SideReader side;
@@ -195,43 +198,38 @@ class PhysicalIndexedAsof : public duck::PhysicalJoin {
   };
   struct LeftThread : duck::CachingOperatorState {
     LeftThread(duck::ClientContext& context, const PhysicalIndexedAsof& join)
-        : side(context, join.left_values_, join.reversed_) {}
+        : side(context, join.shape_.left_values, join.shape_.looks_ahead) {}
     SideReader side;
     const AsofIndex* index = nullptr;
     std::array<size_t, kHints> hints{};
     std::vector<const AsofIndex::Entry*> matches;
   };
 
-  duck::vector<idx_t> left_columns_;
-  duck::vector<idx_t> right_columns_;
-  duck::vector<ExpressionPtr> left_values_;
-  duck::vector<ExpressionPtr> right_values_;
+  AsofShape shape_;
   ExpressionPtr order_;  // of the right side's rows
-  bool reversed_ = false;
-  bool strict_ = false;
 };
 
-// Stands above an ASOF join, so that DuckDB resolves the join's columns as usual. The join's last
-// condition is there only to hold the order of its right side.
-class IndexedAsof : public duck::LogicalExtensionOperator {
+// The join's last condition is there only to hold the order of its right side.
+class IndexedAsof : public Substitute {
  public:
-  duck::vector<duck::ColumnBinding> GetColumnBindings() override {
-    return children[0]->GetColumnBindings();
-  }
-
   duck::PhysicalOperator& CreatePlan(duck::ClientContext& /*context*/,
                                      duck::PhysicalPlanGenerator& planner) override {
     auto& join = children[0]->Cast<duck::LogicalComparisonJoin>();
+    const bool streams = IsLookedInto(*join.children[1]);
+    ExpressionPtr order = std::move(join.conditions.back().right);
+    join.conditions.pop_back();
+    AsofShape shape = TakeShape(join);
     auto& left = planner.CreatePlan(*join.children[0]);
     auto& right = planner.CreatePlan(*join.children[1]);
-    return planner.Make<PhysicalIndexedAsof>(join, left, right);
+    if (streams) return PlanStreamedAsof(planner, left, right, std::move(shape));
+    return planner.Make<PhysicalIndexedAsof>(join, left, right, std::move(shape), std::move(order));
   }
-
- protected:
-  void ResolveTypes() override { types = children[0]->types; }
 };
 
-bool CanIndex(duck::LogicalComparisonJoin& join) {
+}  // namespace
+
+bool CanIndex(duck::ClientContext& context, duck::LogicalComparisonJoin& join) {
+  if (duck::ClientConfig::GetConfig(context).force_external) return false;
   if (join.join_type != JoinType::INNER && join.join_type != JoinType::LEFT) return false;
   const auto is_known = [](const duck::JoinCondition& condition) {
     const duck::LogicalType& type = condition.left->return_type;
@@ -253,13 +251,11 @@ bool CanIndex(duck::LogicalComparisonJoin& join) {
          std::ranges::none_of(join.children[1]->types, &duck::LogicalType::IsNested);
 }
 
-}  // namespace
-
 void IndexAsofJoins(duck::ClientContext& context, duck::unique_ptr<LogicalOperator>& plan) {
   for (auto& child : plan->children) IndexAsofJoins(context, child);
   if (plan->type != duck::LogicalOperatorType::LOGICAL_ASOF_JOIN) return;
   auto& join = plan->Cast<duck::LogicalComparisonJoin>();
-  if (duck::ClientConfig::GetConfig(context).force_external || !CanIndex(join)) {
+  if (!CanIndex(context, join)) {
     FoldOrderIntoTime(context, join);
     return;
   }
@@ -267,10 +263,7 @@ void IndexAsofJoins(duck::ClientContext& context, duck::unique_ptr<LogicalOperat
   holder.right = TakeAsofOrder(join);
   holder.left = Constant(duck::Value(holder.right->return_type));
   holder.comparison = ExpressionType::COMPARE_DISTINCT_FROM;
-  auto indexed = duck::make_uniq<IndexedAsof>();
-  indexed->SetEstimatedCardinality(plan->EstimateCardinality(context));
-  indexed->children.push_back(std::move(plan));
-  plan = std::move(indexed);
+  Substitute::Put(context, duck::make_uniq<IndexedAsof>(), plan);
 }
 
 }  // namespace lacuna::query

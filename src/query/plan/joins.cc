@@ -73,17 +73,23 @@ void LearnFromRows(LogicalOperator& join, Lineage& lineage) {
 
 }  // namespace
 
-bool DefineLongInList(const duck::LogicalComparisonJoin& join, Lineage& lineage) {
-  if (join.join_type != JoinType::MARK || join.children[1]->type != Type::LOGICAL_CHUNK_GET) {
-    return false;
-  }
+std::optional<duck::vector<duck::Value>> ItemsOfLongInList(
+    const duck::LogicalComparisonJoin& join) {
+  if (join.join_type != JoinType::MARK || join.children[1]->type != Type::LOGICAL_CHUNK_GET)
+    return {};
   const auto& list = join.children[1]->Cast<duck::LogicalColumnDataGet>();
-  if (list.table_index != join.mark_index || join.conditions.size() != 1) return false;
-  ExpressionPtr value = lineage.Translate(*join.conditions[0].left);
-  if (!value || value->return_type.IsNested()) return true;
+  if (list.table_index != join.mark_index || join.conditions.size() != 1) return {};
   duck::vector<duck::Value> items;
   for (const auto& row : list.collection->GetRows()) items.push_back(row.GetValue(0));
-  lineage.Define({join.mark_index, 0}, IsIn(std::move(value), items));
+  return items;
+}
+
+bool DefineLongInList(const duck::LogicalComparisonJoin& join, Lineage& lineage) {
+  const auto items = ItemsOfLongInList(join);
+  if (!items) return false;
+  ExpressionPtr value = lineage.Translate(*join.conditions[0].left);
+  if (value && !value->return_type.IsNested())
+    lineage.Define({join.mark_index, 0}, IsIn(std::move(value), *items));
   return true;
 }
 

@@ -2,13 +2,16 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "query/plan/lineage.h"
 
 namespace lacuna::query {
 
-// The optimizer turns `x IN (five or more constants)` into a join. Returns whether this is one.
+// The optimizer turns `x IN (five or more constants)` into a join. Empty unless this is one.
+std::optional<duck::vector<duck::Value>> ItemsOfLongInList(const duck::LogicalComparisonJoin& join);
+// Returns whether it is one.
 bool DefineLongInList(const duck::LogicalComparisonJoin& join, Lineage& lineage);
 
 // For a comparison join, a join on any condition, or a cross product. Returns whether the rows

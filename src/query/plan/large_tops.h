@@ -10,7 +10,4 @@ namespace lacuna::query {
 // After optimization and analysis. Notes each top-N of many rows, or makes a sort of it.
 void PlanLargeTops(duck::ClientContext& context, duck::unique_ptr<duck::LogicalOperator>& plan);
 
-// From now on the context's plans use sorts. Returns whether that changes one that it has had.
-bool SortForLargeTops(duck::ClientContext& context);
-
 }  // namespace lacuna::query

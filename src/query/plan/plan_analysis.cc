@@ -6,11 +6,13 @@
 #include "duckdb/planner/expression/bound_window_expression.hpp"
 #include "duckdb/planner/operator/list.hpp"
 #include "query/plan/asof_join.h"
+#include "query/plan/asof_streaming.h"
 #include "query/plan/goals.h"
 #include "query/plan/indexed_asof.h"
 #include "query/plan/joins.h"
 #include "query/plan/lineage.h"
 #include "query/plan/side_filter.h"
+#include "query/plan/window_join.h"
 #include "query/scan/table_scan.h"
 
 namespace lacuna::query {
@@ -82,9 +84,11 @@ class Analyzer {
     repeating_ -= repeats;
     if (inputs.empty()) return {};
     if (op.type == Type::LOGICAL_UNION) return Union(op.Cast<duck::LogicalSetOperation>(), inputs);
-    if (op.type == Type::LOGICAL_ASOF_JOIN && repeating_ == 0) {
+    if (op.type == Type::LOGICAL_ASOF_JOIN && repeating_ == 0 &&
+        !PlanToStream(context_, op.Cast<duck::LogicalComparisonJoin>(), inputs[0], inputs[1])) {
       RunLeftSideFirst(binder_, place, inputs[1]);
     }
+    if (repeating_ == 0 && RunWindowsFirst(binder_, place, inputs.back())) return {};
     Lineages passed;
     for (Lineage& lineage : inputs[0]) {
       if (Pass(op, lineage)) passed.push_back(std::move(lineage));
@@ -160,7 +164,9 @@ void ListScans(duck::unique_ptr<LogicalOperator>& place, std::vector<duck::Logic
 
 std::vector<duck::LogicalGet*> AnalyzePlan(duck::Binder& binder,
                                            duck::unique_ptr<LogicalOperator>& plan) {
+  FindWindowJoins(binder, plan);
   Analyzer(binder).Visit(plan);
+  IndexWindowJoins(binder, plan);
   IndexAsofJoins(binder.context, plan);
   std::vector<duck::LogicalGet*> scans;
   ListScans(plan, scans);

@@ -6,6 +6,7 @@
 #include "duckdb/planner/expression/bound_columnref_expression.hpp"
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "duckdb/planner/operator/logical_projection.hpp"
+#include "query/order/column.h"
 #include "query/order/extremes.h"
 #include "query/plan/joins.h"
 #include "query/plan/lineage.h"
@@ -46,11 +47,6 @@ bool AreFew(uint64_t rows, const duck::LogicalGet& scan) {
   const format::Summary& table = TableOf(scan).root->tree.summary;
   const uint64_t share = table.rows / std::max<uint64_t>(table.row_groups, 1) / kRowsPerTopRow;
   return rows > 0 && rows <= std::clamp<uint64_t>(share, kAlwaysFew, STANDARD_VECTOR_SIZE);
-}
-
-bool IsFlat(const duck::LogicalType& type) {
-  const duck::PhysicalType physical = type.InternalType();
-  return duck::TypeIsConstantSize(physical) || physical == duck::PhysicalType::VARCHAR;
 }
 
 bool IsOnOneEqualKey(const duck::LogicalComparisonJoin& join) {

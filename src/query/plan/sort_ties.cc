@@ -11,6 +11,7 @@
 #include "query/order/extremes.h"
 #include "query/plan/row_order.h"
 #include "query/plan/tie_keys.h"
+#include "query/plan/window_join.h"
 #include "query/scan/table_scan.h"
 #include "query/types/expressions.h"
 
@@ -27,6 +28,7 @@ using Plan = duck::unique_ptr<LogicalOperator>;
 using Type = duck::LogicalOperatorType;
 
 bool StreamsFromTable(LogicalOperator& op) {
+  if (MayBeWindowJoin(op)) return false;
   const bool streams = op.type == Type::LOGICAL_PROJECTION || op.type == Type::LOGICAL_FILTER ||
                        op.type == Type::LOGICAL_COMPARISON_JOIN || PassesRowsOn(op);
   return streams ? StreamsFromTable(*op.children[0]) : PlanOf(op) != nullptr;

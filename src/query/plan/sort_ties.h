@@ -18,6 +18,6 @@ void SettleTies(duck::Binder& binder, duck::unique_ptr<duck::LogicalOperator>& p
                 TieStage stage);
 
 // The alias of a sort key that only keeps rows in their order.
-inline constexpr const char* kTieAlias = "order of rows\t";
+inline constexpr const char* kTieAlias = "__lacuna_order";
 
 }  // namespace lacuna::query

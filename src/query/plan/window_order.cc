@@ -21,6 +21,8 @@ using duck::LogicalOperator;
 using Plan = duck::unique_ptr<LogicalOperator>;
 using Type = duck::LogicalOperatorType;
 
+constexpr const char* kShownAlias = "__lacuna_sorted";
+
 const BoundWindowExpression& AsWindow(const ExpressionPtr& call) {
   return call->Cast<BoundWindowExpression>();
 }
@@ -145,6 +147,9 @@ class Keeper {
                             HasOrder(*op.children[0]);
     const bool sees_input = !std::ranges::all_of(op.expressions, Sorts);
     const bool breaks_ties = std::ranges::any_of(op.expressions, NeedsTieBreaker);
+    if (is_seen && !sorts_back) {
+      for (ExpressionPtr& call : op.expressions) call->SetAlias(kShownAlias);
+    }
     ExpressionPtr order;
     if (sorts_back || breaks_ties) order = OrderOfRows(binder_, *root_, op.children[0]);
     Visit(op.children[0], sees_input);
@@ -199,6 +204,10 @@ class Keeper {
 };
 
 }  // namespace
+
+bool ShowsItsSort(const LogicalOperator& window) {
+  return window.expressions[0]->GetAlias() == kShownAlias;
+}
 
 void KeepOrderInWindows(duck::Binder& binder, Plan& plan, bool restores) {
   Keeper(binder, plan, restores).Visit(plan, true);

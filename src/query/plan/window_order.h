@@ -11,4 +11,8 @@ namespace lacuna::query {
 void KeepOrderInWindows(duck::Binder& binder, duck::unique_ptr<duck::LogicalOperator>& plan,
                         bool restores);
 
+// Whether the query can see that the window's rows come as the engine has sorted them. So they do
+// where they had no order before, or it is not restored.
+bool ShowsItsSort(const duck::LogicalOperator& window);
+
 }  // namespace lacuna::query

@@ -30,9 +30,9 @@ RowGroupFeed::RowGroupFeed(duck::ClientContext& context, const ScanShape& shape,
                              : DecidingRowGroups(context, shape, plan.goals);
   }
   if (plan.wave) {
-    threads_ = UsefulThreads(plan.wave->row_groups);
+    threads_ = UsefulThreads(query_, shape_, plan.wave->row_groups);
   } else if (all) {
-    threads_ = UsefulThreads(*all);
+    threads_ = UsefulThreads(query_, shape_, *all);
     waves_.Add(*std::move(all));
   } else {
     walk_.emplace(context, shape, plan.on_demand ? plan.on_demand->key : std::nullopt);
@@ -51,7 +51,7 @@ size_t RowGroupFeed::OnDemandThreads(duck::ClientContext& context) const {
   if (!walk.FootersFit(kOnDemandFooterBytesMax)) return 1;
   auto all = walk.Next({.footer_bytes = kOnDemandFooterBytesMax}).row_groups;
   const bool held = query_.Take(query_.source().MissingBytes(ListNeeds(shape_, all))) == 0;
-  return held ? UsefulThreads(all) : 1;
+  return held ? UsefulThreads(query_, shape_, all) : 1;
 }
 
 void RowGroupFeed::Adopt(std::shared_ptr<const Wave> wave) {
@@ -81,7 +81,7 @@ void RowGroupFeed::Walk() {
     amount.row_groups = std::exchange(wave_size_, std::min(2 * wave_size_, kOnDemandWaveMax));
   }
   std::vector<RowGroup> row_groups = walk_->Next(amount).row_groups;
-  if (!std::exchange(has_walked_, true)) threads_ = UsefulThreads(row_groups);
+  if (!std::exchange(has_walked_, true)) threads_ = UsefulThreads(query_, shape_, row_groups);
   waves_.Add(std::move(row_groups));
 }
 
@@ -126,21 +126,21 @@ size_t RowGroupFeed::NextArrival() {
   return awaited_.extract(found).mapped();
 }
 
-size_t RowGroupFeed::UsefulThreads(std::span<const RowGroup> row_groups) const {
+size_t UsefulThreads(const QueryState& query, const ScanShape& shape,
+                     std::span<const RowGroup> row_groups) {
   uint64_t work = 0;
   for (const RowGroup& row_group : row_groups) work += row_group.rows + kRowGroupCostInRows;
   uint64_t bytes_max = 1;
   for (size_t i = 0; i < row_groups.size(); i += 1 + (row_groups.size() / kRowGroupsSampled)) {
     std::vector<uint32_t> chunks;
-    shape_.AppendChunks(row_groups[i], chunks);
+    shape.AppendChunks(row_groups[i], chunks);
     uint64_t bytes = 0;
     for (const uint32_t chunk : chunks) {
       bytes += row_groups[i].file->footer->chunk_range(chunk).length;
     }
     bytes_max = std::max(bytes_max, bytes);
   }
-  const uint64_t by_memory =
-      query_.options().memory_bytes_max / 2 / kMemoryPerChunkByte / bytes_max;
+  const uint64_t by_memory = query.options().memory_bytes_max / 2 / kMemoryPerChunkByte / bytes_max;
   return std::max<uint64_t>(1, std::min({row_groups.size(), work / kRowsPerThreadMin, by_memory}));
 }
 

@@ -39,9 +39,15 @@ struct ScanPlan {
   bool any_order = false;
   // All the row groups, if they were known and their fill was started before execution.
   std::shared_ptr<const Wave> wave;
+  // Instead, all the row groups, of which a join fetches only those that it turns out to read.
+  std::shared_ptr<const Wave> looked_into;
   // Planning has checked the scan's size, and found its footers too many for one wave.
   bool many_waves = false;
 };
+
+// How many threads a scan can use, given its size and the memory that each takes.
+size_t UsefulThreads(const QueryState& query, const ScanShape& shape,
+                     std::span<const RowGroup> row_groups);
 
 // Hands a scan's row groups to its threads, starting fills as it goes. Thread-safe.
 class RowGroupFeed {
@@ -58,11 +64,9 @@ class RowGroupFeed {
 
   // May wait for chunks. Empty at the end.
   std::optional<Task> Next();
-  // How many threads the scan can use, given its size and the memory that each takes.
   size_t threads() const { return threads_; }
 
  private:
-  size_t UsefulThreads(std::span<const RowGroup> row_groups) const;
   size_t OnDemandThreads(duck::ClientContext& context) const;
   void Adopt(std::shared_ptr<const Wave> wave) LACUNA_REQUIRES(mutex_);
   void Walk() LACUNA_REQUIRES(mutex_);

@@ -58,13 +58,16 @@ void AddFilter(ScanShape& shape, size_t slot, const duck::TableFilter& filter) {
 // A planned wave's proofs go by the position of each filter, so both ways to a shape use one order.
 void SortFilters(ScanShape& shape) { std::ranges::sort(shape.filters, {}, &SlotFilter::slot); }
 
+void AddFilters(ScanShape& shape, const duck::TableFilterSet* by_slot) {
+  if (by_slot == nullptr) return;
+  for (const auto& [slot, filter] : by_slot->filters) AddFilter(shape, slot, *filter);
+  SortFilters(shape);
+}
+
 ScanShape ShapeAtStart(ClientContext& context, const duck::TableFunctionInitInput& input) {
   const auto& bound = input.bind_data->Cast<BoundScan>();
   ScanShape shape = bound.Shape(input.column_indexes, input.projection_ids);
-  if (input.filters) {
-    for (const auto& [slot, filter] : input.filters->filters) AddFilter(shape, slot, *filter);
-  }
-  SortFilters(shape);
+  AddFilters(shape, input.filters.get());
   for (const LateCondition& late : bound.plan.late_conditions) {
     if (ExpressionPtr known = late(context, shape)) shape.conditions.emplace_back(known.release());
   }
@@ -273,6 +276,12 @@ const ScanPlan* PlanOf(const duck::PhysicalTableScan& scan) {
 
 const Table& TableOf(const duck::LogicalGet& scan) {
   return *scan.bind_data->Cast<BoundScan>().table;
+}
+
+ScanShape ShapeOf(const duck::PhysicalTableScan& scan) {
+  ScanShape shape = scan.bind_data->Cast<BoundScan>().Shape(scan.column_ids, scan.projection_ids);
+  AddFilters(shape, scan.table_filters.get());
+  return shape;
 }
 
 ScanShape ShapeOf(const duck::LogicalGet& scan) {

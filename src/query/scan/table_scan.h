@@ -26,5 +26,6 @@ const ScanPlan* PlanOf(const duck::PhysicalTableScan& scan);
 // For an operator that has a plan.
 const Table& TableOf(const duck::LogicalGet& scan);
 ScanShape ShapeOf(const duck::LogicalGet& scan);
+ScanShape ShapeOf(const duck::PhysicalTableScan& scan);
 
 }  // namespace lacuna::query

@@ -130,10 +130,11 @@ def test_the_order_lasts_through_qualify_a_cte_and_a_limit(shared_cluster, trade
 
 
 def test_rows_are_sorted_back_only_where_that_shows(shared_cluster, trades):
-    window = "SELECT mark, rank() OVER (ORDER BY ts) AS r FROM windowed"
+    window = "SELECT mark, rank() OVER (ORDER BY ts::HUGEINT) AS r FROM windowed"
 
     def sorts(sql):
         return ask(shared_cluster.host, f"EXPLAIN {sql}")[1][0].as_py().count("ORDER_BY")
 
     assert sorts(window) == sorts(f"{window} ORDER BY mark") == 1
+    assert sorts(window.replace("::HUGEINT", "")) == 0
     assert sorts(f"WITH w AS ({window}) SELECT sum(r) FROM w") == 0

@@ -1,0 +1,63 @@
+// The rows of a window: those of its input, in the same parts and order, with its calls' results.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "query/order/partitions.h"
+#include "query/order/parts.h"
+#include "query/order/shared_steps.h"
+
+namespace lacuna::query {
+
+class WindowParts : public Parts {
+ public:
+  // Makes blocks of a thread's rows.
+  class Loader {
+   public:
+    explicit Loader(WindowParts& window);
+
+    // Rows must come in the order of their `number`.
+    void Add(uint64_t number, duck::DataChunk& rows);
+    void Expect(size_t rows) { builder_.Expect(rows); }
+    size_t size() const { return builder_.size(); }
+    // Null if there has been no row since the last call.
+    std::unique_ptr<Partitions::Rows> Finish();
+
+   private:
+    WindowParts& window_;
+    BlockBuilder builder_;
+    std::unique_ptr<Partitions::Rows> rows_;
+  };
+
+  // It holds a part of `input` only from when the bounds say that it may be needed until it has
+  // been read. With no input, all rows must be given to Adopt before any is read. `shape` and
+  // `types` must outlive it.
+  WindowParts(duck::ClientContext& context, const WindowShape& shape,
+              const duck::vector<duck::LogicalType>& types, std::unique_ptr<Parts> input);
+
+  void Adopt(std::vector<std::unique_ptr<Partitions::Rows>> all);
+
+  std::vector<format::Bounds> ColumnBounds(size_t column) const override;
+  std::unique_ptr<Reader> NewReader() override;
+
+ private:
+  class OwnReader;
+
+  void PlanLoads();
+  void FitMemory();
+
+  duck::ClientContext& context_;
+  duck::Allocator& allocator_;
+  const WindowShape& shape_;
+  const duck::vector<duck::LogicalType>& types_;
+  std::unique_ptr<Parts> input_;
+  std::vector<uint32_t> loads_;       // the parts, in the order in which they are needed
+  std::vector<size_t> loads_needed_;  // by part
+  SharedSteps loading_;
+  std::vector<std::unique_ptr<Partitions::Rows>> held_;  // by part
+  Partitions partitions_;
+};
+
+}  // namespace lacuna::query

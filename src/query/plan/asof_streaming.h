@@ -1,0 +1,19 @@
+// Chooses the ASOF joins that run as order/streamed_asof.h describes.
+#pragma once
+
+#include <span>
+
+#include "duckdb/planner/operator/logical_comparison_join.hpp"
+#include "query/plan/lineage.h"
+
+namespace lacuna::query {
+
+// During analysis. Returns whether the join will stream, and if so lists its right side's row
+// groups.
+bool PlanToStream(duck::ClientContext& context, duck::LogicalComparisonJoin& join,
+                  std::span<const Lineage> left_scans, std::span<const Lineage> right_scans);
+
+// Whether it is the right side of such a join.
+bool IsLookedInto(duck::LogicalOperator& side);
+
+}  // namespace lacuna::query

@@ -1,0 +1,174 @@
+#include "query/plan/ordered_operators.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "duckdb/execution/operator/order/physical_order.hpp"
+#include "duckdb/planner/column_binding_map.hpp"
+#include "duckdb/planner/expression/bound_columnref_expression.hpp"
+#include "duckdb/planner/expression/bound_window_expression.hpp"
+#include "duckdb/planner/expression_iterator.hpp"
+#include "duckdb/planner/operator/list.hpp"
+#include "query/order/merged_sort.h"
+#include "query/order/merged_window.h"
+#include "query/plan/hashed_lists.h"
+#include "query/plan/memory_steps.h"
+#include "query/plan/sort_ties.h"
+#include "query/plan/substitute.h"
+#include "query/plan/window_order.h"
+#include "query/scan/table_scan.h"
+#include "query/types/expressions.h"
+
+namespace lacuna::query {
+namespace {
+
+using duck::LogicalOperator;
+using duck::PhysicalOperator;
+using Plan = duck::unique_ptr<LogicalOperator>;
+using Type = duck::LogicalOperatorType;
+// The columns that are read above an operator. Empty if any may be.
+using Used = std::optional<duck::column_binding_set_t>;
+
+bool IsTieKey(const duck::BoundOrderByNode& key) { return key.expression->GetAlias() == kTieAlias; }
+
+// Takes off the call that window_order.h may have added.
+ExpressionPtr TakeTieBreaker(LogicalOperator& window) {
+  if (window.expressions.back()->GetAlias() != kTieAlias) return nullptr;
+  ExpressionPtr call = std::move(window.expressions.back());
+  window.expressions.pop_back();
+  return call;
+}
+
+class MergedWindow : public Substitute {
+ public:
+  PhysicalOperator& CreatePlan(duck::ClientContext& context,
+                               duck::PhysicalPlanGenerator& planner) override {
+    LogicalOperator& window = *children[0];
+    const ExpressionPtr breaker = TakeTieBreaker(window);
+    ExpressionPtr order;
+    if (breaker)
+      order = std::move(breaker->Cast<duck::BoundWindowExpression>().orders.back().expression);
+    PhysicalOperator& merged =
+        PlanMergedWindow(context, planner, planner.CreatePlan(*window.children[0]),
+                         window.expressions, std::move(order), std::move(used));
+    return breaker ? WithColumn(planner, merged, Constant(duck::Value::BIGINT(1))) : merged;
+  }
+
+  std::vector<bool> used;  // of its input's columns
+};
+
+class MergedSort : public Substitute {
+ public:
+  PhysicalOperator& CreatePlan(duck::ClientContext& context,
+                               duck::PhysicalPlanGenerator& planner) override {
+    auto& sort = children[0]->Cast<duck::LogicalOrder>();
+    PhysicalOperator& input = planner.CreatePlan(*sort.children[0]);
+    duck::vector<duck::idx_t> columns = KeptColumns(sort.projection_map, input.types.size());
+    const std::span own_keys(sort.orders.begin(), std::ranges::find_if(sort.orders, IsTieKey));
+    if (PhysicalOperator* merged = PlanMergedSort(context, planner, input, own_keys, columns))
+      return *merged;
+    auto& plain = planner.Make<duck::PhysicalOrder>(types, std::move(sort.orders),
+                                                    std::move(columns), estimated_cardinality);
+    plain.children.push_back(input);
+    return plain;
+  }
+};
+
+// Whether the engine will give the rows in the order of row_order.h.
+bool ComesInOrder(LogicalOperator& op) {
+  if (dynamic_cast<MergedWindow*>(&op) != nullptr || IsHashedList(op))
+    return ComesInOrder(*op.children[0]->children[0]);
+  const bool keeps =
+      op.type == Type::LOGICAL_PROJECTION || op.type == Type::LOGICAL_FILTER ||
+      (op.type == Type::LOGICAL_UNION && op.Cast<duck::LogicalSetOperation>().setop_all);
+  if (!keeps) return PlanOf(op) != nullptr;
+  return std::ranges::all_of(op.children, [](const Plan& child) { return ComesInOrder(*child); });
+}
+
+Used UsedBelow(LogicalOperator& op, Used used) {
+  switch (op.type) {
+    case Type::LOGICAL_PROJECTION:
+    case Type::LOGICAL_AGGREGATE_AND_GROUP_BY:
+      break;
+    case Type::LOGICAL_FILTER:
+    case Type::LOGICAL_WINDOW:
+    case Type::LOGICAL_ORDER_BY:
+      if (used) break;
+      [[fallthrough]];
+    default:
+      return std::nullopt;
+  }
+  if (!used) used.emplace();
+  duck::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* expression) {
+    duck::ExpressionIterator::VisitExpression<duck::BoundColumnRefExpression>(
+        **expression, [&](const auto& column) { used->insert(column.binding); });
+  });
+  return used;
+}
+
+void PlanWindow(duck::ClientContext& context, Plan& place) {
+  ExpressionPtr breaker = TakeTieBreaker(*place);
+  const bool can_merge = CanMergeWindow(context, place->expressions);
+  if (breaker) place->expressions.push_back(std::move(breaker));
+  if (!can_merge || ShowsItsSort(*place) || HasTakenStep(context, MemoryStep::kUseEnginesSorts))
+    return;
+  HashLongInLists(context, place->children[0]);
+  Substitute::Put(context, duck::make_uniq<MergedWindow>(), place);
+}
+
+void PlanSort(duck::ClientContext& context, Plan& place) {
+  auto& sort = place->Cast<duck::LogicalOrder>();
+  HashLongInLists(context, sort.children[0]);
+  if (sort.orders.empty() || !ComesInOrder(*sort.children[0])) return;
+  if (IsTieKey(sort.orders[0])) {
+    auto columns = duck::make_uniq<duck::LogicalFilter>();
+    columns->projection_map = std::move(sort.projection_map);
+    columns->AddChild(std::move(sort.children[0]));
+    place = std::move(columns);
+  } else if (!HasTakenStep(context, MemoryStep::kUseEnginesSorts)) {
+    Substitute::Put(context, duck::make_uniq<MergedSort>(), place);
+  }
+}
+
+// A window's first rows, which the optimizer has made into a top-N by their order.
+void PlanTop(Plan& place) {
+  auto& top = place->Cast<duck::LogicalTopN>();
+  if (!IsTieKey(top.orders[0]) || !ComesInOrder(*top.children[0])) return;
+  const auto rows = [](duck::idx_t count) {
+    return duck::BoundLimitNode::ConstantValue(static_cast<int64_t>(count));
+  };
+  auto limit = duck::make_uniq<duck::LogicalLimit>(rows(top.limit), rows(top.offset));
+  limit->AddChild(std::move(top.children[0]));
+  place = std::move(limit);
+}
+
+void Replace(duck::ClientContext& context, Plan& place) {
+  for (Plan& child : place->children) Replace(context, child);
+  if (place->type == Type::LOGICAL_WINDOW) {
+    PlanWindow(context, place);
+  } else if (place->type == Type::LOGICAL_ORDER_BY) {
+    PlanSort(context, place);
+  } else if (place->type == Type::LOGICAL_TOP_N) {
+    PlanTop(place);
+  }
+}
+
+void MarkUsedColumns(LogicalOperator& op, const Used& used) {
+  if (auto* window = dynamic_cast<MergedWindow*>(&op)) {
+    for (const duck::ColumnBinding& column : op.children[0]->children[0]->GetColumnBindings())
+      window->used.push_back(!used || used->contains(column));
+    return MarkUsedColumns(*op.children[0], used);
+  }
+  const Used below = UsedBelow(op, used);
+  for (Plan& child : op.children) MarkUsedColumns(*child, below);
+}
+
+}  // namespace
+
+void PlanOrderedOperators(duck::ClientContext& context, Plan& plan) {
+  Replace(context, plan);
+  MarkUsedColumns(*plan, std::nullopt);
+}
+
+}  // namespace lacuna::query
