@@ -14,6 +14,7 @@
 #include "duckdb/planner/expression/bound_case_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "query/order/ordinals.h"
+#include "query/types/bound_values.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
@@ -77,6 +78,29 @@ void KeepText(duck::string_t text, duck::ArenaAllocator& arena, Best& best) {
   best.value = std::bit_cast<decltype(best.value)>(text);
 }
 
+// Update for the usual rows: flat, without nulls, and with values that are not text.
+template <size_t kWidth>
+void UpdatePlainly(std::span<Best* const> states, duck::const_data_ptr_t values,
+                   const int64_t* ordinals, const int64_t* places, bool last_tie) {
+  for (size_t row = 0; row < states.size(); ++row) {
+    Best& best = *states[row];
+    const int64_t place = places != nullptr ? places[row] : 0;
+    const auto rank = [last_tie](int64_t ordinal, int64_t at) {
+      return (format::Int128{ordinal} << 64) +
+             static_cast<uint64_t>((last_tie ? at : ~at) ^ INT64_MIN);
+    };
+    const auto own = rank(ordinals[row], place);
+    const auto other = rank(best.ordinal, best.place);
+    if (best.tier == kValue ? (last_tie ? own < other : own <= other) : best.tier > kValue)
+      continue;
+    best.ordinal = ordinals[row];
+    best.place = place;
+    best.tier = kValue;
+    best.is_null = false;
+    std::memcpy(best.value.data(), values + (row * kWidth), kWidth);
+  }
+}
+
 // The arguments are the value, the key, and perhaps the row's place.
 template <size_t kWidth>
 void Update(duck::Vector arguments[], duck::AggregateInputData& input, idx_t argument_count,
@@ -88,6 +112,17 @@ void Update(duck::Vector arguments[], duck::AggregateInputData& input, idx_t arg
   state_vector.ToUnifiedFormat(count, states);
   std::array<int64_t, STANDARD_VECTOR_SIZE> ordinals;  // NOLINT(*-member-init): filled next
   ToOrdinals(keys, arguments[1].GetType(), count, rule.least, ordinals.data());
+  const auto is_plain = [](const duck::UnifiedVectorFormat& one) {
+    return one.data == nullptr || (one.validity.AllValid() && !one.sel->IsSet());
+  };
+  if (!rule.is_text && keys.validity.AllValid() && values.validity.AllValid() && is_plain(places) &&
+      is_plain(states)) {
+    duck::Vector flat(arguments[0]);
+    flat.Flatten(count);
+    return UpdatePlainly<kWidth>({reinterpret_cast<Best* const*>(states.data), count},
+                                 flat.GetData(), ordinals.data(),
+                                 reinterpret_cast<const int64_t*>(places.data), rule.last_tie);
+  }
   for (idx_t row = 0; row < count; ++row) {
     Best& best = *reinterpret_cast<Best* const*>(states.data)[states.sel->get_index(row)];
     const bool has_key = keys.validity.RowIsValid(keys.sel->get_index(row));

@@ -24,6 +24,7 @@
 #include "query/plan/window_order.h"
 #include "query/reuse/repeatable.h"
 #include "query/scan/table_scan.h"
+#include "query/series/bars.h"
 #include "query/types/time/bound_casts.h"
 
 namespace lacuna::query {
@@ -175,6 +176,7 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
     SettleTies(input.optimizer.binder, plan, TieStage::kAfterPartials);
     PlanLargeTops(input.context, plan);
     PlanOrderedOperators(input.context, plan);
+    PlanBars(input.context, plan);
   };
   duck::DBConfig::GetConfig(database).optimizer_extensions.push_back(std::move(extension));
 }

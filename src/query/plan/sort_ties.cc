@@ -9,6 +9,7 @@
 #include "duckdb/planner/filter/constant_filter.hpp"
 #include "duckdb/planner/operator/list.hpp"
 #include "query/order/extremes.h"
+#include "query/order/key_columns.h"
 #include "query/plan/row_order.h"
 #include "query/plan/tie_keys.h"
 #include "query/plan/window_join.h"
@@ -49,8 +50,18 @@ void AddKeys(Orders& orders, const TieKeys& ties, const duck::vector<ExpressionP
   }
 }
 
+// Whether rows that tie are the same in every column that the operator gives.
+bool GivesOnlyItsKeys(LogicalOperator& op, const Orders& orders) {
+  return std::ranges::all_of(ColumnsOf(op), [&](const ExpressionPtr& column) {
+    return IsKeyType(column->return_type) && !column->return_type.IsFloating() &&
+           std::ranges::any_of(orders,
+                               [&](const auto& key) { return key.expression->Equals(*column); });
+  });
+}
+
 void SettleSort(duck::Binder& binder, Plan& place, Orders& orders) {
   if (orders.empty() || orders.back().expression->GetAlias() == kTieAlias) return;
+  if (GivesOnlyItsKeys(*place, orders)) return;
   KeepingColumns(place, [&] {
     if (place->type == Type::LOGICAL_ORDER_BY)
       place->Cast<duck::LogicalOrder>().projection_map.clear();

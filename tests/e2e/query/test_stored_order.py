@@ -123,7 +123,9 @@ def test_windows(shared_cluster, ticks):
             order = f"ORDER BY {random_order(draw)}" if draw.random() < 0.9 else ""
             calls = [f"{draw.choice(CALLS)} AS c{depth}{i}" for i in range(draw.randint(1, 3))]
             window = f"WINDOW w AS (PARTITION BY {groups}~ {order})".replace("w AS", f"w{depth} AS")
-            text = ", ".join(calls).replace("OVER w", f"OVER w{depth}").replace("(w ", f"(w{depth} ")
+            text = (
+                ", ".join(calls).replace("OVER w", f"OVER w{depth}").replace("(w ", f"(w{depth} ")
+            )
             rows = f"(SELECT *, {text} FROM {rows} {window})"
         endings = ["ORDER BY id", f"ORDER BY {random_order(draw)}"]
         ending = draw.choice(endings if joins else [*endings, "", "", "", "LIMIT 3000 OFFSET 10"])
