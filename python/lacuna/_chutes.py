@@ -9,6 +9,7 @@ import weakref
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 
 import pyarrow as pa
 
@@ -50,8 +51,7 @@ class Chutes:
         self._arrival = threading.Condition(self._lock)
         self._room = threading.Condition(self._lock)
         self._hunger = threading.Condition(self._lock)
-        self._unused = reply.take_chutes()
-        self._in_use: set[socket.socket] = set()
+        self._in_use = set(reply.take_chutes())
         self._threads: list[threading.Thread] = []
         self._waiting: dict[int, Parcel] = {}  # By first row.
         self._waiting_bytes = 0
@@ -61,8 +61,14 @@ class Chutes:
 
     def start(self) -> None:
         _running.add(self)
-        self._open_another()
-        self._start(self._read_reply)
+        # None reads until all have started, since a new thread's stack waits for every page fault.
+        with self._lock:
+            self._start(self._read_reply)
+            for chute in list(self._in_use):
+                try:
+                    self._start(partial(self._read_chute, chute))
+                except RuntimeError:  # The system has no more threads, so fewer must do.
+                    self._drop(chute)
 
     def next(self) -> Parcel | None:
         """Returns None at the result's end."""
@@ -120,8 +126,6 @@ class Chutes:
             for chute in self._in_use:
                 with suppress(OSError):
                     chute.shutdown(socket.SHUT_RDWR)
-            while self._unused:
-                self._unused.pop().close()
             self._room.notify_all()
             self._hunger.notify()
             self._arrival.notify()
@@ -150,22 +154,9 @@ class Chutes:
         thread.start()
         self._threads.append(thread)
 
-    def _open_another(self) -> None:
-        with self._lock:
-            if not self._unused:
-                return
-            chute = self._unused.pop(0)
-            self._in_use.add(chute)
-        try:
-            self._start(lambda: self._read_chute(chute))
-        except RuntimeError:  # The system has no more threads. The rows come by those there are.
-            self._drop(chute)
-
     def _read_chute(self, chute: socket.socket) -> None:
         try:
             while head := self._ask(chute):
-                # So the threads double until the result ends, and a short one starts few.
-                self._open_another()
                 if not (parcel := self.layout.receive(chute, head, self._columns)):
                     break
                 self._add(parcel)
