@@ -2,14 +2,17 @@
 
 #include <format>
 #include <limits>
+#include <optional>
 #include <string_view>
 #include <utility>
 #include <vector>
 
+#include "duckdb/common/arrow/arrow_appender.hpp"
 #include "duckdb/common/arrow/arrow_converter.hpp"
 #include "duckdb/common/type_visitor.hpp"
 #include "duckdb/common/vector_operations/vector_operations.hpp"
 #include "duckdb/function/table/arrow/arrow_duck_schema.hpp"
+#include "query/io/plain_column.h"
 #include "query/query_state.h"
 #include "query/types/file_types.h"
 
@@ -153,10 +156,27 @@ size_t ArrowBytes(duck::DataChunk& rows) {
   return bytes;
 }
 
+// Owns all that the finished array points to.
+struct BatchBuilder::Batch {
+  std::vector<PlainColumn> plain;
+  std::optional<duck::ArrowAppender> appender;
+  duck::ArrowArrayWrapper others;
+  std::vector<ArrowArray*> columns;
+  const void* validity = nullptr;
+};
+
 BatchBuilder::BatchBuilder(duck::ClientContext& context, const duck::vector<LogicalType>& types)
-    : context_(context), types_(Replaced(types, Readable)), needs_cast_(types_ != types) {}
+    : context_(context), types_(Replaced(types, Readable)), needs_cast_(types_ != types) {
+  for (size_t i = 0; i < types_.size(); ++i) {
+    (PlainColumn::Takes(Disguised(types_[i])) ? plain_ : others_).push_back(i);
+  }
+  for (const size_t i : others_) other_types_.push_back(types_[i]);
+}
+
+BatchBuilder::~BatchBuilder() = default;
 
 void BatchBuilder::Append(duck::DataChunk& rows) {
+  if (rows.size() == 0) return;
   if (!needs_cast_) {
     AppendReadable(rows);
     return;
@@ -170,27 +190,61 @@ void BatchBuilder::Append(duck::DataChunk& rows) {
   AppendReadable(readable);
 }
 
-void BatchBuilder::AppendReadable(duck::DataChunk& rows) {
-  if (!appender_) {
-    appender_.emplace(Replaced(types_, Disguised), std::max(rows.size(), rows_expected_),
-                      context_.GetClientProperties(),
-                      duck::ArrowTypeExtensionData::GetExtensionTypes(context_, types_));
-  }
-  bytes_ += ArrowBytes(rows);
-  appender_->Append(rows, 0, rows.size(), rows.size());
+void BatchBuilder::Begin(size_t rows) {
+  batch_ = std::make_unique<Batch>();
+  batch_->plain.reserve(plain_.size());
+  for (const size_t i : plain_) batch_->plain.emplace_back(types_[i]);
+  if (others_.empty()) return;
+  batch_->appender.emplace(Replaced(other_types_, Disguised), std::max(rows, last_rows_),
+                           context_.GetClientProperties(),
+                           duck::ArrowTypeExtensionData::GetExtensionTypes(context_, other_types_));
 }
 
-bool BatchBuilder::full() const {
-  return appender_ && (appender_->RowCount() >= kBatchRowsMax || bytes_ >= kBatchBytesMax);
+void BatchBuilder::AppendReadable(duck::DataChunk& rows) {
+  if (!batch_) Begin(rows.size());
+  if (batch_->appender) {
+    duck::DataChunk others;
+    others.InitializeEmpty(other_types_);
+    others.ReferenceColumns(rows, others_);
+    other_bytes_ += ArrowBytes(others);
+    batch_->appender->Append(others, 0, rows.size(), rows.size());
+  }
+  bytes_ = other_bytes_;
+  for (size_t i = 0; i < plain_.size(); ++i) {
+    batch_->plain[i].Append(rows.data[plain_[i]], rows.size(), rows_expected_);
+    bytes_ += batch_->plain[i].bytes();
+  }
+  rows_ += rows.size();
+  if (rows_ < STANDARD_VECTOR_SIZE) return;
+  const size_t rows_when_full = std::min(kBatchRowsMax, kBatchBytesMax * rows_ / (bytes_ + 1));
+  rows_expected_ = rows_when_full + STANDARD_VECTOR_SIZE;
 }
+
+bool BatchBuilder::full() const { return rows_ >= kBatchRowsMax || bytes_ >= kBatchBytesMax; }
 
 std::unique_ptr<duck::ArrowArrayWrapper> BatchBuilder::Finish() {
-  auto batch = std::make_unique<duck::ArrowArrayWrapper>();
-  rows_expected_ = appender_->RowCount();
-  batch->arrow_array = appender_->Finalize();
-  appender_.reset();
-  bytes_ = 0;
-  return batch;
+  batch_->columns.resize(types_.size());
+  for (size_t i = 0; i < plain_.size(); ++i) batch_->columns[plain_[i]] = batch_->plain[i].Finish();
+  if (batch_->appender) batch_->others.arrow_array = batch_->appender->Finalize();
+  batch_->appender.reset();
+  for (size_t i = 0; i < others_.size(); ++i) {
+    batch_->columns[others_[i]] = batch_->others.arrow_array.children[i];
+  }
+  auto finished = std::make_unique<duck::ArrowArrayWrapper>();
+  ArrowArray& array = finished->arrow_array = {};
+  array.length = static_cast<int64_t>(rows_);
+  array.n_buffers = 1;
+  array.buffers = &batch_->validity;
+  array.n_children = std::ssize(batch_->columns);
+  array.children = batch_->columns.data();
+  array.private_data = batch_.release();
+  array.release = [](ArrowArray* released) {
+    const std::unique_ptr<Batch> owner(static_cast<Batch*>(released->private_data));
+    released->release = nullptr;
+  };
+  last_rows_ = std::exchange(rows_, 0);
+  bytes_ = other_bytes_ = 0;
+  return finished;
 }
 
 }  // namespace lacuna::query
