@@ -2,6 +2,7 @@
 
 # ruff: noqa: PLC0415
 
+import functools
 import subprocess
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -51,14 +52,14 @@ def open_lacuna(place: Place) -> Ways:
     import lacuna
 
     host = lacuna.connect(place.config)
-    duck = duckdb.connect().register("t", host.dataset("t"))
+    duck = functools.cache(lambda: duckdb.connect().register("t", host.dataset("t")))
     return polars_plans(host.scan_polars("t")) | {
         "to Arrow": lambda: host.sql("FROM t").to_arrow(),
         "to pandas": lambda: host.sql("FROM t").to_pandas(),
         "to Polars": lambda: host.sql("FROM t").to_polars(),
         "to numpy": lambda: host.sql("FROM t").to_numpy(),
         "a week to pandas": lambda: host.sql(WEEK).to_pandas(),
-        "aggregate in DuckDB": lambda: duck.sql(AGGREGATE).to_arrow_table(),
+        "aggregate in DuckDB": lambda: duck().sql(AGGREGATE).to_arrow_table(),
     }
 
 

@@ -1,5 +1,6 @@
 """The threads that receive a large result, one for each chute and one for the reply itself."""
 
+import _thread
 import atexit
 import itertools
 import os
@@ -23,6 +24,8 @@ _WAITING_BYTES_MAX = 16 << 20
 _STREAMED_PARCEL_MEBIBYTES = 2
 _GATHERED_PARCEL_MEBIBYTES = 8
 _COPYING_THREADS = 4
+# The others get their threads only if the result goes on past as many parcels.
+_FIRST_CHUTES = 4
 _ROWS_MISSING = "some rows of the result never came. Run the query again."
 
 _running: "weakref.WeakSet[Chutes]" = weakref.WeakSet()
@@ -51,8 +54,10 @@ class Chutes:
         self._arrival = threading.Condition(self._lock)
         self._room = threading.Condition(self._lock)
         self._hunger = threading.Condition(self._lock)
-        self._in_use = set(reply.take_chutes())
-        self._threads: list[threading.Thread] = []
+        self._unused = reply.take_chutes()
+        self._in_use: set[socket.socket] = set()
+        self._threads = 0
+        self._parcels = 0
         self._waiting: dict[int, Parcel] = {}  # By first row.
         self._waiting_bytes = 0
         self._next_row = first_row
@@ -61,14 +66,8 @@ class Chutes:
 
     def start(self) -> None:
         _running.add(self)
-        # None reads until all have started, since a new thread's stack waits for every page fault.
-        with self._lock:
-            self._start(self._read_reply)
-            for chute in list(self._in_use):
-                try:
-                    self._start(partial(self._read_chute, chute))
-                except RuntimeError:  # The system has no more threads, so fewer must do.
-                    self._drop(chute)
+        self._start(self._read_reply)
+        self._open(_FIRST_CHUTES)
 
     def next(self) -> Parcel | None:
         """Returns None at the result's end."""
@@ -126,6 +125,8 @@ class Chutes:
             for chute in self._in_use:
                 with suppress(OSError):
                     chute.shutdown(socket.SHUT_RDWR)
+            while self._unused:
+                self._unused.pop().close()
             self._room.notify_all()
             self._hunger.notify()
             self._arrival.notify()
@@ -133,8 +134,9 @@ class Chutes:
     def end(self) -> None:
         """Closes it, and waits for its threads."""
         self.close()
-        for thread in self._threads:
-            thread.join()
+        if os.getpid() == self._pid:
+            with self._lock:
+                self._arrival.wait_for(lambda: self._threads == 0)
 
     def _table(self, parcels: list[Parcel], whole: dict[int, Column]) -> pa.Table:
         first, widths = parcels[0].first_row, self.layout.widths
@@ -149,10 +151,21 @@ class Chutes:
                 with self._lock:
                     self._failure = self._failure or failure
                 self.close()
+            with self._lock:
+                self._threads -= 1
+                self._arrival.notify_all()
 
-        thread = threading.Thread(target=run, name="lacuna", daemon=True)
-        thread.start()
-        self._threads.append(thread)
+        with self._lock:
+            # `threading` would wait until each has had a core, which on a busy machine adds up.
+            _thread.start_new_thread(run, ())
+            self._threads += 1
+
+    def _open(self, count: int) -> None:
+        # If the system has no more threads, fewer must do.
+        with self._lock, suppress(RuntimeError):
+            for chute in self._unused[:count]:
+                self._start(partial(self._read_chute, chute))
+                self._in_use.add(self._unused.pop(0))
 
     def _read_chute(self, chute: socket.socket) -> None:
         try:
@@ -165,15 +178,19 @@ class Chutes:
 
     def _drop(self, chute: socket.socket) -> None:
         with self._lock:
-            self._in_use.remove(chute)
+            self._in_use.discard(chute)
             chute.close()
-            self._arrival.notify()
 
     def _ask(self, chute: socket.socket) -> bytes | None:
         with self._lock:
             self._room.wait_for(self._has_room)
         size = _GATHERED_PARCEL_MEBIBYTES if self._columns else _STREAMED_PARCEL_MEBIBYTES
-        return ask(chute, size, self.views)
+        if head := ask(chute, size, self.views):
+            with self._lock:
+                self._parcels += 1
+                if self._parcels > _FIRST_CHUTES:
+                    self._open(len(self._unused))
+        return head
 
     def _read_reply(self) -> None:
         """Rows that no chute asked for in time come this way, and then the reply's end."""

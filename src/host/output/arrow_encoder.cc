@@ -27,7 +27,7 @@ namespace {
 
 constexpr std::string_view kMessageStart = "\xff\xff\xff\xff";
 // Less than this goes through the daemon sooner than chutes and their threads can be started.
-constexpr uint64_t kChuteBytesMin = uint64_t{2} << 20;
+constexpr uint64_t kChuteBytesMin = uint64_t{4} << 20;
 
 class ArrowEncoder final : public Encoder {
  public:

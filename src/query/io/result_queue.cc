@@ -1,12 +1,15 @@
 #include "query/io/result_queue.h"
 
+#include <algorithm>
 #include <limits>
+#include <thread>
 #include <utility>
 
 #include "duckdb/execution/operator/helper/physical_result_collector.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/main/prepared_statement_data.hpp"
 #include "query/io/arrow_output.h"
+#include "query/query_state.h"
 #include "query/schedulers.h"
 
 namespace lacuna::query {
@@ -16,12 +19,18 @@ constexpr uint64_t kNoPart = std::numeric_limits<uint64_t>::max();
 // A part's first few rows go to the sending thread as they are. It merges those of many parts.
 constexpr size_t kLooseRowsMax = 512;
 
+size_t WaitingBytesMax(duck::ClientContext& context) {
+  return std::min(uint64_t{512} << 20, QueryState::Of(context).options().memory_bytes_max / 16);
+}
+
 class QueueCollector : public duck::PhysicalResultCollector {
  public:
   QueueCollector(duck::PhysicalPlan& physical_plan, duck::ClientContext& context,
                  duck::PreparedStatementData& statement, std::shared_ptr<ResultQueue> queue)
       : PhysicalResultCollector(physical_plan, statement),
         queue_(std::move(queue)),
+        waiting_bytes_max_(WaitingBytesMax(context)),
+        busy_sender_(RunsSolo(context) ? std::thread::id() : std::this_thread::get_id()),
         ordered_(duck::PhysicalPlanGenerator::PreserveInsertionOrder(context, plan)),
         numbered_(ordered_ && duck::PhysicalPlanGenerator::UseBatchIndex(context, plan)) {}
 
@@ -39,7 +48,11 @@ class QueueCollector : public duck::PhysicalResultCollector {
                             duck::OperatorSinkInput& input) const override {
     auto& writer = input.local_state.Cast<Writer>();
     ReportProgress(writer);
-    if (writer.builder.empty() && !queue_->HasRoom(writer.part, input.interrupt_state)) {
+    if (writer.builder.empty() &&
+        !queue_->HasRoom(writer.part, waiting_bytes_max_, input.interrupt_state)) {
+      return duck::SinkResultType::BLOCKED;
+    }
+    if (std::this_thread::get_id() == busy_sender_ && queue_->NeedsSender(input.interrupt_state)) {
       return duck::SinkResultType::BLOCKED;
     }
     writer.rows_in_part += rows.size();
@@ -109,19 +122,30 @@ class QueueCollector : public duck::PhysicalResultCollector {
   }
 
   std::shared_ptr<ResultQueue> queue_;
+  size_t waiting_bytes_max_;
+  std::thread::id busy_sender_;  // none if no other thread makes batches for it
   bool ordered_;
   bool numbered_;  // the plan numbers its parts; otherwise all rows are in part 0
 };
 
 }  // namespace
 
-bool ResultQueue::HasRoom(uint64_t part, const duck::InterruptState& task) {
+bool ResultQueue::HasRoom(uint64_t part, size_t waiting_bytes_max,
+                          const duck::InterruptState& task) {
   const MutexLock lock(mutex_);
   if (bytes_ < bytes_max_) return true;
   // Later parts can fill the queue, and can't leave it before the first. So that one may go on.
-  if (part <= first_open_part_ && !HasReadyPieceLocked()) return true;
+  if ((part <= first_open_part_ || bytes_ < waiting_bytes_max) && !HasReadyPieceLocked())
+    return true;
   waiting_.push_back(task);
   return false;
+}
+
+bool ResultQueue::NeedsSender(const duck::InterruptState& task) {
+  const MutexLock lock(mutex_);
+  if (!HasReadyPieceLocked() || !parts_.begin()->second.front().batch) return false;
+  waiting_.push_back(task);
+  return true;
 }
 
 void ResultQueue::Push(uint64_t part, Piece piece) {

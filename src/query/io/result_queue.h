@@ -31,7 +31,12 @@ class ResultQueue {
   explicit ResultQueue(size_t bytes_max) : bytes_max_(bytes_max) {}
 
   // If it returns false, the task must yield, and `task` is called when it may try again.
-  bool HasRoom(uint64_t part, const duck::InterruptState& task);
+  // While the sender waits for the first part, the queue may grow to `waiting_bytes_max`. So
+  // several large row groups are decoded at once, but only for a client that keeps up.
+  bool HasRoom(uint64_t part, size_t waiting_bytes_max, const duck::InterruptState& task);
+  // For a task that the sender itself runs. It must yield, likewise, if a batch is ready to be
+  // sent.
+  bool NeedsSender(const duck::InterruptState& task);
   void Push(uint64_t part, Piece piece);
   // No piece will be pushed to an earlier part.
   void Advance(uint64_t part);

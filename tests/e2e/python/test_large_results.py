@@ -125,7 +125,7 @@ def test_a_result_that_is_left_for_later_gives_up_its_worker(host):
 def test_results_leave_no_thread_or_socket_behind(host):
     def in_use():
         gc.collect()
-        return len(os.listdir("/proc/self/fd")), threading.active_count()
+        return len(os.listdir("/proc/self/fd")), len(sys._current_frames())
 
     before = in_use()
     host.sql(NUMBERS).to_arrow()
