@@ -13,6 +13,7 @@
 #include "query/plan/window_join_prevailing.h"
 #include "query/prune/key_set.h"
 #include "query/scan/asof_keys.h"
+#include "query/series/functions.h"
 #include "query/types/bound_values.h"
 #include "query/types/expressions.h"
 
@@ -49,16 +50,14 @@ std::optional<Band> IndexedBand(LogicalComparisonJoin& join) {
       join.predicate || std::ranges::any_of(join.conditions, is_unknown)) {
     return std::nullopt;
   }
-  const std::optional<Band> band = BandOf(join);
-  if (!band) return std::nullopt;
-  join.children[1]->ResolveOperatorTypes();
-  return std::ranges::none_of(join.children[1]->types, &duck::LogicalType::IsNested) ? band
-                                                                                     : std::nullopt;
+  return BandOf(join);
 }
 
 bool Gains(duck::ClientContext& context, LogicalComparisonJoin& join, bool is_aggregated) {
   const std::optional<Band> band = IndexedBand(join);
   if (!band || duck::ClientConfig::GetConfig(context).force_external) return false;
+  join.children[1]->ResolveOperatorTypes();
+  if (std::ranges::any_of(join.children[1]->types, &duck::LogicalType::IsNested)) return false;
   const auto in_start = ColumnsIn(*join.conditions[band->start].left);
   const auto in_end = ColumnsIn(*join.conditions[band->end].left);
   if (std::ranges::any_of(in_start, [&](auto column) { return in_end.contains(column); }))
@@ -129,17 +128,15 @@ void Find(duck::Binder& binder, Plan& place, bool is_aggregated) {
   for (Plan& child : place->children) Find(binder, child, aggregates);
   if (place->type != Type::LOGICAL_COMPARISON_JOIN) return;
   auto& join = place->Cast<LogicalComparisonJoin>();
-  const auto gains = [&] { return Gains(binder.context, join, is_aggregated); };
-  const bool as_it_stands = HasPrevailingStart(join) || gains();
+  const auto gains = [&] {
+    return HasPrevailingStart(join) || Gains(binder.context, join, is_aggregated);
+  };
+  const bool as_it_stands = gains();
   if (!as_it_stands && !IfFlipped(join, gains)) return;
   KeepingColumns(place, [&] {
     if (!as_it_stands) Flip(join);
     const std::optional<Band> band = IndexedBand(join);
-    if (!band) {
-      throw duck::BinderException(
-          "a join with prevailing() can't read a list or a struct of the table that has the "
-          "prevailing rows; select its parts in a subquery first");
-    }
+    if (!band) RefusePrevailing();
     place = AsWindowJoin(binder, join, *band);
   });
 }

@@ -91,7 +91,7 @@ class RightThread : public duck::LocalSinkState {
                [&](std::string_view key, size_t) { return share->keys.Add(key); });
     DataChunk payload;
     for (const duck::idx_t column : spec_.right_columns)
-      payload.data.emplace_back(rows.data[column]);
+      payload.data.push_back(AsIndexed(rows.data[column], rows.size()));
     payload.data.emplace_back(spec_.order->return_type);
     order_.ExecuteExpression(rows, payload.data.back());
     if (spec_.cover && spec_.cover->saw_all()) DropUncovered(payload);

@@ -2,7 +2,38 @@
 
 #include <algorithm>
 
+#include "duckdb/function/create_sort_key.hpp"
+
 namespace lacuna::query {
+namespace {
+
+duck::OrderModifiers AnyOrder() {
+  return {duck::OrderType::ASCENDING, duck::OrderByNullType::NULLS_LAST};
+}
+
+void Gather(const AsofIndex& index, size_t column, std::span<const AsofIndex::Entry* const> entries,
+            duck::Vector& out) {
+  if (!out.GetType().IsNested()) return index.Gather(column, entries, out);
+  duck::Vector keys(duck::LogicalType::BLOB, entries.size());
+  index.Gather(column, entries, keys);
+  for (size_t row = 0; row < entries.size(); ++row) {
+    if (entries[row] == nullptr) {
+      duck::FlatVector::SetNull(out, row, true);
+    } else {
+      duck::CreateSortKeyHelpers::DecodeSortKey(
+          duck::FlatVector::GetData<duck::string_t>(keys)[row], out, row, AnyOrder());
+    }
+  }
+}
+
+}  // namespace
+
+duck::Vector AsIndexed(duck::Vector& column, size_t rows) {
+  if (!column.GetType().IsNested()) return duck::Vector(column);
+  duck::Vector keys(duck::LogicalType::BLOB, rows);
+  duck::CreateSortKeyHelpers::CreateSortKey(column, rows, AnyOrder(), keys);
+  return keys;
+}
 
 WindowPairs::WindowPairs(duck::ClientContext& context, const WindowJoinSpec& spec,
                          const AsofIndex& index)
@@ -51,7 +82,7 @@ void WindowPairs::Fill() {
   for (size_t i = 0; i < lefts && left_ != nullptr; ++i)
     pairs.data[i].Slice(left_->data[spec_.left_columns[i]], rows, count);
   for (size_t i = 0; i < spec_.right_columns.size(); ++i)
-    index_.Gather(i, {entries, count}, pairs.data[lefts + i]);
+    Gather(index_, i, {entries, count}, pairs.data[lefts + i]);
   pairs.SetCardinality(count);
 }
 

@@ -44,6 +44,9 @@ struct WindowJoinSpec {
   duck::vector<ExpressionPtr> aggregates;
 };
 
+// The index holds a nested value as its sort key.
+duck::Vector AsIndexed(duck::Vector& column, size_t rows);
+
 // Some of the right rows in one left row's window.
 struct WindowPiece {
   duck::sel_t row;

@@ -72,7 +72,9 @@ void MoveUnderProjection(Plan& filter) {
 void Hide(duck::ClientContext& context, LogicalComparisonJoin& join) {
   if (!HasPrevailingStart(join) && duck::HasInverseJoinType(join.join_type)) Flip(join);
   const std::optional<Band> band = BandOf(join);
-  if (!band || (join.join_type != JoinType::INNER && join.join_type != JoinType::LEFT) ||
+  // Of a product, one row would prevail before the conditions had made it a join.
+  if (!band || join.children[1]->type == Type::LOGICAL_CROSS_PRODUCT ||
+      (join.join_type != JoinType::INNER && join.join_type != JoinType::LEFT) ||
       std::ranges::count_if(join.conditions, IsWindowKey) + 2 != std::ssize(join.conditions) ||
       !TakeOutPrevailing(join.conditions[band->start].left) || HasMarker(join)) {
     RefusePrevailing();
