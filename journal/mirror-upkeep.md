@@ -38,6 +38,9 @@ goes. The thousands of files of one compaction share one reading of their succes
 The whole view is dropped, and every held file judged again, if the old version's pages are gone, or if the versions differ in more files than the mirror holds, and in over 4,000 or so. `lacuna evict`
 always judges every held file, which is the safety net. A table with no time column, or whose time column was renamed, has all its leaves opened once when a held file leaves.
 
+A heap profile of a host that followed a table of nothing but appends showed the survey fetching footers, to look for the heirs of files that had never left. Two kinds of file can be
+*ahead* of the root in hand, and a test showed both: those of a spread, and those of a commit that came since. Neither is judged now.
+
 A run looks at the tables that got a root or a footer, and at 16 others in turn.
 
 ## Everything else that walked

@@ -62,7 +62,9 @@ Result<format::Root> TestVersions::Newest(const std::string& table) {
   if (table != table_.name) {
     return Fail(Code::kNotFound, Reason::kNoSuchTable, "no table {}", table);
   }
-  return table_.roots.back();
+  format::Root newest = table_.roots.back();
+  if (after_newest) after_newest();
+  return newest;
 }
 
 Result<std::vector<format::PagePtr>> TestVersions::Pages(const std::string& /*table*/,
@@ -73,6 +75,7 @@ Result<std::vector<format::PagePtr>> TestVersions::Pages(const std::string& /*ta
 Result<std::vector<format::FooterPtr>> TestVersions::Footers(
     const std::string& /*table*/, std::span<const format::FileEntry> files,
     std::span<const std::string> columns) {
+  footers_given += files.size();
   std::vector<format::FooterPtr> footers;
   for (const format::FileEntry& file : files) {
     footers.push_back(format::CutExcerpt(table_.files.at(file.id).footer, columns));

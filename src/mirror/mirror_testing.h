@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -39,6 +40,9 @@ class TestVersions final : public VersionSource {
   Result<std::vector<format::FooterPtr>> Footers(const std::string& table,
                                                  std::span<const format::FileEntry> files,
                                                  std::span<const std::string> columns) override;
+
+  std::function<void()> after_newest;  // Called once Newest has chosen its root.
+  size_t footers_given = 0;
 
  private:
   format::TestTable& table_;

@@ -143,6 +143,25 @@ TEST_F(SurveyTest, AFileOfAnOldVersionIsJudgedThoughLaterFillsOvertakeIt) {
   EXPECT_EQ(Lacking(old), kChunks);
 }
 
+TEST_F(SurveyTest, FilesThatAreAheadOfTheVersionCostNoFooters) {
+  const TestFile late = File(0);
+  const TestFile spread = File(1);
+  Follow(10);
+  const Wish front{&spread, {0}};
+  const auto staged = mirror_->Begin({front.ToChunks(kTable)}, {}, {Purpose::kStaged}).value();
+  ASSERT_OK(Supply(*staged, {&front, 1}));
+  ASSERT_OK(staged->Commit());
+  Follow(2);
+  table_.Append(spread);
+  ASSERT_OK(mirror_->Evict({.keep_bytes = kBudget / 2}));
+  versions_.after_newest = [&] {
+    table_.Append(late);
+    Fetches(late);
+  };
+  EXPECT_EQ(mirror_->Evict({.dead_only = true}).value().evicted.chunks, 0);
+  EXPECT_EQ(versions_.footers_given, 0);
+}
+
 TEST_F(SurveyTest, TablesTotalsFollowEvictionsFromManyTables) {
   for (int i = 0; i < 300; ++i) {
     const TestFile file = format::MakeTestFile({.first_row = int64_t{1000} * i, .seed = 1U + i});

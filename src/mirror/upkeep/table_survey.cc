@@ -143,7 +143,14 @@ class TableSurvey::Pass {
   std::optional<Successors> last_;
 };
 
+void TableSurvey::DoubtAll() {
+  last_key_ = 0;
+  last_doubted_key_ = stores_.presence.totals().file_key_max;
+}
+
 Status TableSurvey::CatchUp(VersionSource& source) {
+  // Files that come after this may be of a later version than the root.
+  const int64_t key_max = stores_.presence.totals().file_key_max;
   LACUNA_ASSIGN(const format::Root root, source.Newest(table_));
   Pass pass(stores_, source, root, view_);
   if (has_view_) {
@@ -161,7 +168,7 @@ Status TableSurvey::CatchUp(VersionSource& source) {
     view_ = TreeView(root.tree);
     DoubtAll();
   }
-  LACUNA_TRY(JudgeNew(pass));
+  LACUNA_TRY(JudgeNew(pass, key_max));
   return ForgetEvicted();
 }
 
@@ -179,27 +186,28 @@ Status TableSurvey::JudgeChanged(Pass& pass, const std::vector<Digest>& changed)
     LACUNA_ASSIGN(const std::optional<FileRow> row, stores_.presence.FindFile({table_, id}));
     if (row) by_key[row->key] = {.name = row->name, .retired = row->retired};
   }
-  for (const auto& [key, row] : by_key) {
-    if (key <= last_key_) LACUNA_TRY(Judge(pass, row));
-  }
+  for (const auto& [key, row] : by_key) LACUNA_TRY(Judge(pass, row));
   return {};
 }
 
-Status TableSurvey::JudgeNew(Pass& pass) {
-  int64_t key_max = stores_.presence.totals().file_key_max;
+Status TableSurvey::JudgeNew(Pass& pass, int64_t key_max) {
   // A running fill's files get their rows after others with higher keys.
+  int64_t settled = key_max;
   for (const SparseFilePtr& file : stores_.files.Active()) {
     if (file->name().table == table_ && file->key() > last_key_ &&
         !file->Held(file->footer_slot())) {
-      key_max = std::min(key_max, file->key() - 1);
+      settled = std::min(settled, file->key() - 1);
     }
   }
   LACUNA_ASSIGN(const auto rows, stores_.presence.ListFiles(table_, last_key_));
   for (const FileRow& row : rows) {
-    LACUNA_TRY(Judge(pass, row));
-    last_key_ = std::max(last_key_, std::min(row.key, key_max));
+    if (row.key > key_max) break;
+    // One that was fetched before its commit has been retired from the start.
+    const bool stands = row.retired && row.key > last_doubted_key_ && !view_.HasSeen(row.name.id);
+    if (!stands) LACUNA_TRY(Judge(pass, row));
+    last_key_ = std::max(last_key_, std::min(row.key, settled));
   }
-  last_key_ = std::max(last_key_, key_max);
+  last_key_ = std::max(last_key_, settled);
   return {};
 }
 

@@ -39,13 +39,13 @@ class TableSurvey {
   // a failure leaves undone, the next call does.
   Status CatchUp(VersionSource& source);
   // Has the next CatchUp judge every held file.
-  void DoubtAll() { last_key_ = 0; }
+  void DoubtAll();
 
  private:
   class Pass;
 
   Status JudgeChanged(Pass& pass, const std::vector<Digest>& changed);
-  Status JudgeNew(Pass& pass);
+  Status JudgeNew(Pass& pass, int64_t key_max);
   Status Judge(Pass& pass, const FileRow& row);
   Status ForgetEvicted();
 
@@ -53,7 +53,8 @@ class TableSurvey {
   const std::string table_;
   TreeView view_{{}};
   bool has_view_ = false;
-  int64_t last_key_ = 0;  // Held files up to this one have been judged.
+  int64_t last_key_ = 0;          // Held files up to this one have been judged.
+  int64_t last_doubted_key_ = 0;  // when DoubtAll was last called
   // By the prefix of an heir's id. A link outlasts its heir, which a rollback may bring back.
   std::set<std::pair<uint64_t, Digest>> retired_by_heir_;
   size_t links_kept_ = 0;  // by the last ForgetEvicted
