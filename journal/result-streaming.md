@@ -51,6 +51,8 @@ on several threads gave 6.2 million for CSV and 6.6 for JSON, on a table with la
 
 ## Python
 
+A large answer to Python now goes [past the daemon](chutes.md).
+
 `sql()` reads the first 32 MiB at once. Reading nothing would tie up a query, its thread and its pins for every result
 that is left in a notebook variable; reading everything would rule out streaming. The PyCapsule interface reads the whole
 result, so that a library can ask for the stream more than once.

@@ -8,7 +8,6 @@ import socket
 import threading
 import weakref
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 
@@ -23,7 +22,7 @@ from lacuna._transport import Json, Reply
 _WAITING_BYTES_MAX = 16 << 20
 _STREAMED_PARCEL_MEBIBYTES = 2
 _GATHERED_PARCEL_MEBIBYTES = 8
-_COPYING_THREADS = 4
+_COPYING_THREADS = 3
 # The others get their threads only if the result goes on past as many parcels.
 _FIRST_CHUTES = 4
 _ROWS_MISSING = "some rows of the result never came. Run the query again."
@@ -64,10 +63,16 @@ class Chutes:
         self._failure: BaseException | None = None
         self._closed = False
 
-    def start(self) -> None:
+    def start(self) -> bool:
+        """Returns False if the system has no thread. All rows then come in the reply, in order."""
+        try:
+            self._start(self._read_reply)
+        except RuntimeError:
+            self._close_unused()
+            return False
         _running.add(self)
-        self._start(self._read_reply)
         self._open(_FIRST_CHUTES)
+        return True
 
     def next(self) -> Parcel | None:
         """Returns None at the result's end."""
@@ -94,23 +99,31 @@ class Chutes:
             self._columns = columns
             self._room.notify_all()
 
-        def place(parcel: Parcel) -> None:
-            columns.copy_in(parcel.first_row, parcel.rows, parcel.values)
-            parcel.values = {}
+        def place(some: Iterable[Parcel]) -> None:
+            for parcel in some:
+                columns.copy_in(parcel.first_row, parcel.rows, parcel.values)
+                parcel.values = {}
 
         parcels, rows = [], 0
         for batch in earlier:
             parcels.append(self.layout.parcel(rows, batch))
             rows += len(batch)
-        with ThreadPoolExecutor(_COPYING_THREADS) as pool:
-            copies = [pool.submit(place, parcel) for parcel in parcels]
-            for parcel in iter(self.next, None):
-                parcels.append(parcel)
-                if parcel.values:
-                    copies.append(pool.submit(place, parcel))
-        for copy in copies:
-            copy.result()
-        self.end()  # A thread may still be reading a parcel that the host has sent another way.
+        with self._lock:
+            while self._next_row in self._waiting and (arrived := self.next()):
+                parcels.append(arrived)
+        unplaced = iter([parcel for parcel in parcels if parcel.values])
+        with suppress(RuntimeError):  # If the system has no more threads, this one does it all.
+            for _ in range(_COPYING_THREADS):
+                self._start(partial(place, unplaced))
+        place(unplaced)
+        for parcel in iter(self.next, None):
+            parcels.append(parcel)
+            if parcel.values:
+                place([parcel])
+        # One may still be copying, or reading a parcel that the host has sent another way.
+        self.end()
+        if self._failure:
+            raise self._failure
         whole = columns.finish(self._next_row)
         runs = [list(run) for _, run in itertools.groupby(parcels, self.layout.has_views)]
         return [self._table(run, whole) for run in runs], whole
@@ -125,8 +138,7 @@ class Chutes:
             for chute in self._in_use:
                 with suppress(OSError):
                     chute.shutdown(socket.SHUT_RDWR)
-            while self._unused:
-                self._unused.pop().close()
+            self._close_unused()
             self._room.notify_all()
             self._hunger.notify()
             self._arrival.notify()
@@ -137,6 +149,10 @@ class Chutes:
         if os.getpid() == self._pid:
             with self._lock:
                 self._arrival.wait_for(lambda: self._threads == 0)
+
+    def _close_unused(self) -> None:
+        while self._unused:
+            self._unused.pop().close()
 
     def _table(self, parcels: list[Parcel], whole: dict[int, Column]) -> pa.Table:
         first, widths = parcels[0].first_row, self.layout.widths

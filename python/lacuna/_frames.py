@@ -71,11 +71,9 @@ def _copy_to_pandas(table: pa.Table, options: dict[str, Any]) -> "pandas.DataFra
         if field.type == pa.time64("ns") and _has_nanoseconds(column):
             table = table.set_column(index, field.name, column.cast(pa.string()))
         if pa.types.is_integer(column.type) and column.null_count and "types_mapper" not in options:
-            missing = column.is_null().to_numpy()
-            replaced[index] = pandas.arrays.IntegerArray(
-                column.fill_null(0).to_numpy().copy(), missing
-            )
-            table = table.set_column(index, field.name, column.fill_null(0))
+            missing, filled = column.is_null().to_numpy(), column.fill_null(0)
+            replaced[index] = pandas.arrays.IntegerArray(filled.to_numpy().copy(), missing)
+            table = table.set_column(index, field.name, filled)
         if _has_inner_time_to_lose(field.type) and "types_mapper" not in options:
             with converting("pandas"):
                 replaced[index] = pandas.Series(column.to_pylist(), dtype=object).array

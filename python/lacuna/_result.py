@@ -210,13 +210,14 @@ class Result:
         except StopIteration:
             self._stats = self._reply.finish()
             return []
-        if notes is None:
+        if notes is None or "lacuna.widths" not in notes:
             self._bytes_received += batch.get_total_buffer_size()
             return [batch]
         layout = Layout(self.schema, json.loads(notes["lacuna.widths"]))
         self._chutes = Chutes(self._reply, self._reader, layout, self._rows_received)
         self._close = weakref.finalize(self, self._chutes.close)
-        self._chutes.start()
+        if not self._chutes.start():
+            self._chutes = None
         return []
 
     def _from_chutes(self, chutes: Chutes) -> list[pa.RecordBatch]:

@@ -9,7 +9,7 @@ import weakref
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 import pyarrow as pa
 
@@ -92,32 +92,41 @@ class Reply:
         self.closed = False
         self.head: Json = {}
         self.end: Json | None = None
-        with self._closing_on_failure():
+        try:
             self._response = self._send(call, frames)
+        except BaseException as failure:
+            self._fail(failure)
 
-    def read(self, size: int) -> pa.Buffer:
+    def read(self, size: int) -> pa.Buffer | bytearray:
         """Returns `size` bytes of the result, or fewer only at its successful end."""
-        buffer = pa.allocate_buffer(size)
+        # Most calls are for one of the stream's 32-bit numbers, which need no aligned memory.
+        buffer = bytearray(size) if size == 4 else pa.allocate_buffer(size)
         view, filled = memoryview(buffer).cast("B"), 0
-        with self._closing_on_failure():
+        try:
             while filled < size and self._find_data():
                 count = min(size - filled, self._data_left)
                 self._read_into(view[filled : filled + count])
                 filled += count
                 self._data_left -= count
-        return buffer.slice(0, filled)
+        except BaseException as failure:
+            self._fail(failure)
+        return buffer if filled == size else buffer[:filled]
 
     def await_head(self) -> None:
         """For a call that sends its head first, and then stays open."""
-        with self._closing_on_failure():
+        try:
             kind, size = _FRAME_HEAD.unpack(self._read_bytes(_FRAME_HEAD.size))
             self._take_note(kind, json.loads(self._read_bytes(size)))
+        except BaseException as failure:
+            self._fail(failure)
 
     def finish(self) -> Json:
         """Waits for the last frame and returns its payload."""
-        with self._closing_on_failure():
+        try:
             if self._find_data() or self.end is None:
                 raise ConnectionLost("the host sent data past the end of the result", "bad_reply")
+        except BaseException as failure:
+            self._fail(failure)
         self.close()
         return self.end
 
@@ -152,6 +161,8 @@ class Reply:
             for kind, payload in frames
             for piece in (_FRAME_HEAD.pack(kind, len(payload)), payload)
         ]
+        if len(frames) == 1:
+            body = [b"".join(body)]
         headers = {
             "Accept": FRAMES,
             "Lacuna-Chutes": str(_CHUTES_MAX),
@@ -189,14 +200,10 @@ class Reply:
         if self._response.readinto(view) != len(view):
             raise http.client.IncompleteRead(b"")
 
-    @contextmanager
-    def _closing_on_failure(self) -> Iterator[None]:
-        try:
-            with _translating_errors(self._path):
-                yield
-        except BaseException:
-            self.close()
-            raise
+    def _fail(self, failure: BaseException) -> NoReturn:
+        self.close()
+        with _translating_errors(self._path):
+            raise failure
 
 
 def call_json(path: Path, call: str, request: Json | None = None) -> Json:

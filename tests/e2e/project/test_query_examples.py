@@ -12,13 +12,34 @@ from harness.program import LACUNA, ROOT, run
 
 
 @pytest.fixture(scope="module")
-def variables(shared_cluster, tmp_path_factory):
+def installed(tmp_path_factory):
+    """A folder that has the Python package as its wheel installs it."""
+    folder = tmp_path_factory.mktemp("package")
+    source = shutil.copytree(
+        ROOT / "python",
+        folder / "source",
+        ignore=shutil.ignore_patterns("build", "*.egg-info", "__pycache__"),
+    )
+    flags = [
+        "--quiet",
+        "--no-index",
+        "--no-deps",
+        "--no-build-isolation",
+        "--target",
+        folder / "site",
+    ]
+    subprocess.run([sys.executable, "-m", "pip", "install", *flags, source], check=True)
+    return folder / "site"
+
+
+@pytest.fixture(scope="module")
+def variables(shared_cluster, installed, tmp_path_factory):
     source = tmp_path_factory.mktemp("generated") / "ticks"
     run("generate", source, "--files=3", "--row-groups=2", "--rows=2000", "--columns=20")
     shared_cluster.publish("ticks", source)
     return os.environ | {
         "PATH": f"{LACUNA.parent}:{os.environ['PATH']}",
-        "PYTHONPATH": str(ROOT / "python"),
+        "PYTHONPATH": str(installed),
         "LACUNA_CONFIG": str(shared_cluster.host.config),
         # Relative, since curl can't open a socket with a long path.
         "SOCKET": shared_cluster.host.socket.name,

@@ -1,5 +1,6 @@
 """A large result comes down several chutes at once, and is what one plain stream would give."""
 
+import _thread
 import contextlib
 import gc
 import os
@@ -9,6 +10,7 @@ import subprocess
 import sys
 import threading
 
+import duckdb
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -50,6 +52,7 @@ def is_counting(values, rows=ROWS):
 
 def test_every_way_of_taking_it_gives_the_same_rows(host):
     right = plain(host, MIXED)
+    assert right == duckdb.sql(MIXED).to_arrow_table()
     assert pa.Table.from_batches(host.sql(MIXED).batches()).equals(right, check_metadata=True)
     whole, for_polars = host.sql(MIXED), host.sql(MIXED)
     assert whole.to_arrow().equals(right, check_metadata=True)
@@ -114,6 +117,19 @@ def test_a_parcel_that_never_comes_is_an_error(host, monkeypatch):
     monkeypatch.setattr(_parcels.Layout, "receive", lose_one)
     with pytest.raises(lacuna.ConnectionLost, match="never came"):
         host.sql(NUMBERS).to_arrow()
+
+
+@pytest.mark.parametrize("threads", [0, 1, 2])
+def test_a_client_that_is_short_of_threads_gets_its_rows(host, monkeypatch, threads):
+    starts = [_thread.start_new_thread] * threads
+
+    def start_while_allowed(*arguments):
+        if not starts:
+            raise RuntimeError("can't start new thread")
+        starts.pop()(*arguments)
+
+    monkeypatch.setattr(_thread, "start_new_thread", start_while_allowed)
+    assert is_counting(host.sql(NUMBERS).to_numpy()["i"])
 
 
 def test_a_result_that_is_left_for_later_gives_up_its_worker(host):
