@@ -23,8 +23,8 @@ _WAITING_BYTES_MAX = 16 << 20
 _STREAMED_PARCEL_MEBIBYTES = 2
 _GATHERED_PARCEL_MEBIBYTES = 8
 _COPYING_THREADS = 3
-# The others get their threads only if the result goes on past as many parcels.
-_FIRST_CHUTES = 4
+# The others get their threads only for a result that is taken whole.
+_STREAMING_CHUTES = 4
 _ROWS_MISSING = "some rows of the result never came. Run the query again."
 
 _running: "weakref.WeakSet[Chutes]" = weakref.WeakSet()
@@ -56,7 +56,6 @@ class Chutes:
         self._unused = reply.take_chutes()
         self._in_use: set[socket.socket] = set()
         self._threads = 0
-        self._parcels = 0
         self._waiting: dict[int, Parcel] = {}  # By first row.
         self._waiting_bytes = 0
         self._next_row = first_row
@@ -71,7 +70,7 @@ class Chutes:
             self._close_unused()
             return False
         _running.add(self)
-        self._open(_FIRST_CHUTES)
+        self._open(_STREAMING_CHUTES)
         return True
 
     def next(self) -> Parcel | None:
@@ -97,6 +96,7 @@ class Chutes:
         columns = Columns(self.layout.widths)
         with self._lock:
             self._columns = columns
+            self._open(len(self._unused))
             self._room.notify_all()
 
         def place(some: Iterable[Parcel]) -> None:
@@ -201,12 +201,7 @@ class Chutes:
         with self._lock:
             self._room.wait_for(self._has_room)
         size = _GATHERED_PARCEL_MEBIBYTES if self._columns else _STREAMED_PARCEL_MEBIBYTES
-        if head := ask(chute, size, self.views):
-            with self._lock:
-                self._parcels += 1
-                if self._parcels > _FIRST_CHUTES:
-                    self._open(len(self._unused))
-        return head
+        return ask(chute, size, self.views)
 
     def _read_reply(self) -> None:
         """Rows that no chute asked for in time come this way, and then the reply's end."""

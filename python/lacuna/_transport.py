@@ -19,7 +19,7 @@ from lacuna._progress import ProgressCallback
 FRAMES = "application/vnd.lacuna.frames.v1"
 _FRAME_HEAD = struct.Struct("<cI")
 _SOCKET_PATH_BYTES_MAX = 107
-_CHUTES_MAX = 16
+_CHUTES_MAX = 8
 _PASSED_BYTES_MAX = socket.CMSG_SPACE(_CHUTES_MAX * struct.calcsize("i"))
 
 Json = dict[str, Any]

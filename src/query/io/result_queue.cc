@@ -18,6 +18,8 @@ namespace {
 constexpr uint64_t kNoPart = std::numeric_limits<uint64_t>::max();
 // A part's first few rows go to the sending thread as they are. It merges those of many parts.
 constexpr size_t kLooseRowsMax = 512;
+// Enough parts of this size fit in the queue as it is.
+constexpr size_t kSmallPartRowsMax = size_t{128} << 10;
 
 size_t WaitingBytesMax(duck::ClientContext& context) {
   return std::min(uint64_t{512} << 20, QueryState::Of(context).options().memory_bytes_max / 16);
@@ -49,13 +51,15 @@ class QueueCollector : public duck::PhysicalResultCollector {
     auto& writer = input.local_state.Cast<Writer>();
     ReportProgress(writer);
     if (writer.builder.empty() &&
-        !queue_->HasRoom(writer.part, waiting_bytes_max_, input.interrupt_state)) {
+        !queue_->HasRoom(writer.part, writer.has_large_parts ? waiting_bytes_max_ : 0,
+                         input.interrupt_state)) {
       return duck::SinkResultType::BLOCKED;
     }
     if (std::this_thread::get_id() == busy_sender_ && queue_->NeedsSender(input.interrupt_state)) {
       return duck::SinkResultType::BLOCKED;
     }
     writer.rows_in_part += rows.size();
+    writer.has_large_parts |= writer.rows_in_part > kSmallPartRowsMax;
     if (writer.rows_in_part <= kLooseRowsMax) {
       auto copy = std::make_unique<duck::DataChunk>();
       copy->Initialize(duck::Allocator::DefaultAllocator(), types, rows.size());
@@ -107,6 +111,7 @@ class QueueCollector : public duck::PhysicalResultCollector {
     uint64_t part = 0;
     uint64_t rows_in_part = 0;
     uint64_t reported_part = 0;
+    bool has_large_parts = false;
   };
 
   void Flush(Writer& writer) const {
