@@ -40,10 +40,10 @@ class MetadataWaiter final : public Waiter {
         absent_(pieces_.size()) {}
 
   // Takes what the mirror or a preview has, and returns the rest.
-  std::vector<Need> Lacking(net::Previewed* previewed) {
+  std::vector<Need> Lacking(net::Previewed* previewed, Supplier& supplier) {
     std::vector<Need> needs;
     for (size_t slot = 0; slot < pieces_.size(); ++slot) {
-      if (Recheck(slot) || (previewed != nullptr && TakeFrom(*previewed, slot))) continue;
+      if (Recheck(slot) || (previewed != nullptr && TakeFrom(*previewed, slot, supplier))) continue;
       needs.push_back({slot, pieces_[slot]});
     }
     return needs;
@@ -85,12 +85,14 @@ class MetadataWaiter final : public Waiter {
   }
 
  private:
-  bool TakeFrom(net::Previewed& previewed, size_t slot) {
-    std::optional<std::string> bytes = previewed.Find(pieces_[slot].blob());
+  bool TakeFrom(net::Previewed& previewed, size_t slot, Supplier& supplier) {
+    const std::optional<std::string> bytes = previewed.Find(pieces_[slot].blob());
     if (!bytes) return false;
-    const Result<VerifiedPiece> piece = VerifyPiece(kind_, pieces_[slot], *std::move(bytes));
-    if (piece.ok()) Arrived(slot, *piece, Source::kOrigin);
-    return piece.ok();
+    const Result<VerifiedPiece> piece = VerifyPiece(kind_, pieces_[slot], *bytes);
+    if (!piece.ok()) return false;
+    Arrived(slot, *piece, Source::kOrigin);
+    supplier.NoteHeld(table_, kind_, pieces_[slot].hash, *bytes);
+    return true;
   }
 
   void Keep(size_t slot, VerifiedPiece piece) {
@@ -132,7 +134,7 @@ Result<std::vector<VerifiedPiece>> FetchMetadata(mirror::Mirror& mirror, Transfe
   const auto waiter =
       std::make_shared<MetadataWaiter>(mirror, table, kind, std::move(pieces), urgency);
   std::map<bool, std::vector<Need>> orders;  // A request asks for columns of all its files or none.
-  for (Need& need : waiter->Lacking(previewed)) {
+  for (Need& need : waiter->Lacking(previewed, transfers.supplier())) {
     orders[need.piece.columns != nullptr].push_back(std::move(need));
   }
   for (auto& [by_column, needs] : orders) transfers.Join(waiter, table, kind, std::move(needs));

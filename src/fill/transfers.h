@@ -88,6 +88,9 @@ class Supplier {
   // Returns at once. In the background it delivers every piece or fails the order, unless the
   // order stops first.
   virtual void Supply(std::shared_ptr<Order> order) = 0;
+  // The host has stored this metadata without an order, and can pass it on.
+  virtual void NoteHeld(const std::string& /*table*/, PieceKind /*kind*/, const Digest& /*hash*/,
+                        std::string_view /*bytes*/) {}
 };
 
 // Thread-safe. It must outlive its supplier's work.
@@ -95,6 +98,7 @@ class Transfers {
  public:
   // Call it once, before anything else.
   void SetSupplier(Supplier& supplier) { supplier_ = &supplier; }
+  Supplier& supplier() const { return *supplier_; }
 
   // Makes one order for those of the pieces that are not on their way already.
   void Join(const std::shared_ptr<Waiter>& waiter, const std::string& table, PieceKind kind,

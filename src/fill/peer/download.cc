@@ -45,12 +45,13 @@ uint64_t SmallCrowdBytes(const Tuning& tuning, Place place) {
 
 }  // namespace
 
-Download::Download(World& world, Uploader& uploader, uint32_t stream,
+Download::Download(World& world, Uploader& uploader, site::Site& site, uint32_t stream,
                    std::shared_ptr<Errand> errand, std::optional<Trail> trail, Place place,
                    uint32_t seed)
     : world_(world),
       tuning_(world.tuning()),
       uploader_(uploader),
+      site_(site),
       stream_(stream),
       place_(place),
       errand_(std::move(errand)),
@@ -59,10 +60,13 @@ Download::Download(World& world, Uploader& uploader, uint32_t stream,
       random_(seed),
       wants_(CostsOf(*errand_), random_, place.far() ? std::vector<bool>() : JoinedOf(*errand_)),
       exchange_(world, stream, errand_->listing(), wants_, place, random_),
-      division_(world, place, wants_.size()),
+      search_(site.seated() || site.joining()
+                  ? std::make_unique<site::Search>(world, site, stream, *errand_->listing(), wants_,
+                                                   exchange_, random_)
+                  : nullptr),
       lanes_(errand_->carrier(), wants_, random_,
              {std::bind_front(&Download::StoreFromOrigin, this), [this] { OnLanesChanged(); }}),
-      turns_(world, wants_, lanes_, exchange_, division_, place, random_),
+      turns_(world, wants_, lanes_, exchange_, search_.get(), place, random_),
       state_(trail ? State::kUnannounced : State::kPrivate),
       trail_(std::move(trail).value_or(Trail())),
       small_(errand_->listing()->chunks() && !errand_->ahead() &&
@@ -77,12 +81,13 @@ void Download::Tick(bool yields) {
   if (ended()) return;
   yields_ = yields;
   if (yields_) lanes_.Drop();
+  if (yields_ && search_) search_->GiveUp();
   // A read that a query now waits for may be queued with the spare ones.
   if (ahead_ && !errand_->ahead()) lanes_.Drop(net::Lanes::Which::kUnanswered);
   ahead_ = errand_->ahead();
   if (ShouldAnnounce()) Announce();
   exchange_.Tick();
-  division_.Tick();
+  if (search_ && !yields_) search_->Tick(lanes_.size() > 0);
   turns_.Tick(company());
   lanes_.Tick({.proven = company().proven,
                .hungry = exchange_.neighbours() > 0 && exchange_.hungry(),
@@ -95,6 +100,7 @@ void Download::Tick(bool yields) {
 void Download::End(const Status& status) {
   if (std::exchange(state_, State::kEnded) == State::kEnded) return;
   lanes_.Drop();
+  if (search_) search_->GiveUp();
   for (const LinkPtr& link : exchange_.RemoveAll()) trail_.neighbours.emplace_back(link);
   errand_->End(status);
 }
@@ -137,11 +143,16 @@ void Download::OnInterest(const LinkPtr& link, const Listing& wanted) {
   if (ended() || !own.Overlaps(wanted)) return;
   if (wanted.id() == own.id()) ++twins_;
   accompanied_ = true;
-  if (small_ && state_ == State::kUnannounced) {
+  if (search_ && place_.Shares(*link, tuning_)) {
+    Meet(link);
+    exchange_.NoteCompanion(*link);
+    for (uint32_t piece = 0; piece < own.size(); ++piece) {
+      if (wanted.id() == own.id() || wanted.Find(own.hashes()[piece])) search_->Cover(piece);
+    }
+  } else if (small_ && state_ == State::kUnannounced) {
     trail_.neighbours.push_back(link);
   } else {
     Meet(link);
-    TellOfClaims(*link);
   }
 }
 
@@ -151,30 +162,15 @@ void Download::Meet(const LinkPtr& link) {
   exchange_.Recognise(*link);
 }
 
-void Download::TellOfClaims(Link& link) {
-  if (!exchange_.IsLocal(link)) return;
-  for (SiteClaim& claim : division_.UnderWay()) {
-    claim.stream = stream_;
-    link.Send(std::move(claim));
-  }
-}
-
-void Download::OnOffer(Link& link, const Offer& offer) {
+void Download::OnOffer(Link& link) {
   exchange_.Recognise(link);
-  if (!exchange_.IsLocal(link)) return;
-  for (const uint32_t piece : offer.pieces) division_.Arrived(piece);
+  if (search_) search_->OnOffer(link);
 }
 
-void Download::OnClaim(Link& link, const Listing& listing, const SiteClaim& claim) {
-  const Listing& own = *errand_->listing();
-  if (!exchange_.IsLocal(link) || listing.table() != own.table()) return;
-  PieceSet pieces;
-  for (const uint32_t place : claim.pieces) {
-    const std::optional<uint32_t> piece = own.Find(listing.hashes()[place]);
-    if (piece && !wants_.stored(*piece)) pieces.push_back(*piece);
-  }
-  std::ranges::sort(pieces);
-  exchange_.Spread(division_.Claimed({.lot = claim.lot, .pieces = std::move(pieces)}), &link);
+void Download::OnAnswer(const site::Answer& answer) {
+  if (!search_ || ended()) return;
+  search_->On(answer);
+  Ask();
 }
 
 Turns::Company Download::company() const {
@@ -183,15 +179,20 @@ Turns::Company Download::company() const {
       world_.now() - announced_at_ <
           std::max(tuning_.meeting_max, tuning_.meeting_round_trips * place_.distance);
   const bool proven = exchange_.neighbours() > 0 && (accompanied_ || helped_at_);
-  return {.rank = trail_.rank,
-          .hopeful = proven || meeting || exchange_.expectant(),
-          .proven = proven,
-          .local = exchange_.HasLocals(),
-          .alike = exchange_.neighbours() - std::min(others_, exchange_.neighbours())};
+  return {
+      .rank = trail_.rank,
+      .hopeful = proven || meeting || exchange_.expectant() || (search_ && search_->expectant()),
+      .proven = proven,
+      .local = exchange_.HasLocals(),
+      .alike = exchange_.neighbours() - std::min(others_, exchange_.neighbours())};
 }
 
 bool Download::ShouldAnnounce() const {
   const Deadline now = world_.now();
+  // Hosts at other sites, or of 0.3.0, may yet help one that its own site does not.
+  if (search_ && search_->possible()) {
+    return state_ == State::kUnannounced && (failure_ || (lanes_.slow() && !exchange_.HasLocals()));
+  }
   if (state_ == State::kUnannounced) {
     // Even the first few of a crowd would clog the origins by each reading a whole list.
     const bool crowd = trail_.rank >= (wants_.size() > 1 ? 1 : tuning_.front_ranks);
@@ -278,8 +279,9 @@ void Download::OnLanesChanged() {
 void Download::Stored(uint32_t piece) {
   if (!wants_.Store(piece)) return;
   active_at_ = world_.now();
-  division_.Arrived(piece);
-  uploader_.Arrived(*errand_->listing(), piece);
+  const Listing& listing = *errand_->listing();
+  if (search_) site_.Stored(site::KeyOf(listing.table(), listing.hashes()[piece].Prefix()));
+  uploader_.Arrived(listing, piece);
   if (wants_.missing() == 0) End({});
 }
 

@@ -3,7 +3,7 @@
 //
 // It starts as it would with peers off, and looks for other hosts only if that takes a while, or if
 // an origin has just said that there is a crowd. Nothing that another host says can make it wait
-// for long: it relies only on what has arrived.
+// for long: it relies only on what has arrived. At a site it asks the site's index first (Search).
 #pragma once
 
 #include <cstdint>
@@ -17,6 +17,7 @@
 #include "fill/peer/turns.h"
 #include "fill/peer/uploader.h"
 #include "fill/peer/world.h"
+#include "fill/site/search.h"
 #include "net/schedule/wants.h"
 
 namespace lacuna::fill::peer {
@@ -31,8 +32,8 @@ struct Trail {
 class Download : public std::enable_shared_from_this<Download> {
  public:
   // With no `trail`, it never turns to other hosts.
-  Download(World& world, Uploader& uploader, uint32_t stream, std::shared_ptr<Errand> errand,
-           std::optional<Trail> trail, Place place, uint32_t seed);
+  Download(World& world, Uploader& uploader, site::Site& site, uint32_t stream,
+           std::shared_ptr<Errand> errand, std::optional<Trail> trail, Place place, uint32_t seed);
 
   // Call it at once, and then every few milliseconds until it has ended. While it `yields`, it asks
   // nobody for anything.
@@ -43,7 +44,7 @@ class Download : public std::enable_shared_from_this<Download> {
     requires requires(Exchange& exchange, Link& link, Message m) { exchange.On(link, m); }
   Status On(Link& link, const Message& message) {
     LACUNA_TRY(exchange_.On(link, message));
-    if constexpr (std::is_same_v<Message, Offer>) OnOffer(link, message);
+    if constexpr (std::is_same_v<Message, Offer>) OnOffer(link);
     if (!yields_) exchange_.Ask();
     return {};
   }
@@ -53,8 +54,7 @@ class Download : public std::enable_shared_from_this<Download> {
   // The host at `link` is fetching `wanted`.
   void OnInterest(const LinkPtr& link, const Listing& wanted);
 
-  // Someone at the site of the host at `link` is reading these places of `listing`.
-  void OnClaim(Link& link, const Listing& listing, const SiteClaim& claim);
+  void OnAnswer(const site::Answer& answer);
   // An introduction that comes after this download has ended goes to `next`.
   void SetNext(const std::shared_ptr<Download>& next) { next_ = next; }
 
@@ -77,8 +77,7 @@ class Download : public std::enable_shared_from_this<Download> {
   void Announce();
   void OnIntroduction(const net::Introduction& introduction);
   void Meet(const LinkPtr& link);
-  void TellOfClaims(Link& link);
-  void OnOffer(Link& link, const Offer& offer);
+  void OnOffer(Link& link);
   void Ask();
   void StoreFromOrigin(uint32_t piece, std::string bytes, std::function<void(const Status&)> then);
   void OnLanesChanged();
@@ -89,6 +88,7 @@ class Download : public std::enable_shared_from_this<Download> {
   World& world_;
   const Tuning& tuning_;
   Uploader& uploader_;
+  site::Site& site_;
   const uint32_t stream_;
   const Place place_;
   const std::shared_ptr<Errand> errand_;
@@ -97,7 +97,7 @@ class Download : public std::enable_shared_from_this<Download> {
   std::minstd_rand random_;
   Wants wants_;
   Exchange exchange_;
-  Division division_;
+  const std::unique_ptr<site::Search> search_;  // Null unless the host is at a site.
   net::Lanes lanes_;
   Turns turns_;
   std::weak_ptr<Download> next_;

@@ -24,12 +24,24 @@ Exchange::Exchange(const World& world, uint32_t stream, ListingPtr listing, Want
       window_bytes_(WindowBytes()),
       recent_since_(world.now()) {}
 
-void Exchange::Add(const LinkPtr& link) {
-  const bool known = std::ranges::any_of(
-      neighbours_, [&](const Neighbour& other) { return other.link->host() == link->host(); });
-  if (known || link->closed() || !link->MayRead(listing_->table())) return;
+LinkPtr Exchange::Add(const LinkPtr& link) {
+  for (const Neighbour& known : neighbours_) {
+    if (known.link->host() == link->host()) return known.link;
+  }
+  if (ended_ || link->closed() || !link->MayRead(listing_->table())) return nullptr;
   neighbours_.push_back({.link = link, .met_at = world_.now(), .offered = wants_.NoPieces()});
   link->Send(Want{stream_, listing_->table(), listing_->kind(), listing_->id()});
+  return link;
+}
+
+bool Exchange::DismissIfDrained(Link& link) {
+  const Neighbour& neighbour = *Find(link);
+  if (neighbour.companion || !neighbour.asked.empty() || wants_.Pick(neighbour.offered)) {
+    return false;
+  }
+  link.Send(Done{stream_});
+  Remove(link);
+  return true;
 }
 
 void Exchange::Recognise(const Link& link) {
@@ -42,12 +54,20 @@ bool Exchange::IsLocal(const Link& link) const {
   return neighbour != nullptr && neighbour->local;
 }
 
-void Exchange::Spread(SiteClaim claim, const Link* source) {
-  claim.stream = stream_;
-  for (const Neighbour& neighbour : neighbours_) {
-    if (claim.pieces.empty() || !neighbour.local || neighbour.link.get() == source) continue;
-    neighbour.link->Send(claim);
+void Exchange::NoteCompanion(const Link& link) {
+  for (Neighbour& neighbour : neighbours_) {
+    if (neighbour.link->host() == link.host()) neighbour.companion = true;
   }
+}
+
+bool Exchange::HasOffered(const Link& link) const {
+  const Neighbour* neighbour = Find(link);
+  return neighbour != nullptr && neighbour->has_offered;
+}
+
+bool Exchange::Offers(const Link& link, uint32_t piece) const {
+  const Neighbour* neighbour = Find(link);
+  return neighbour != nullptr && wants_.Has(neighbour->offered, piece);
 }
 
 void Exchange::Remove(const Link& link) {
@@ -58,6 +78,7 @@ void Exchange::Remove(const Link& link) {
 }
 
 std::vector<LinkPtr> Exchange::RemoveAll() {
+  ended_ = true;
   std::vector<LinkPtr> links;
   for (const Neighbour& neighbour : std::exchange(neighbours_, {})) {
     neighbour.link->Send(Done{stream_});
@@ -74,6 +95,8 @@ Status Exchange::On(Link& link, const AskList& /*ask*/) {
 Status Exchange::On(Link& link, const Offer& offer) {
   Neighbour* neighbour = Find(link);
   if (neighbour == nullptr) return {};
+  neighbour->has_offered = true;
+  if (offer.pieces.empty()) return {};
   for (const uint32_t piece : offer.pieces) {
     if (piece >= wants_.size()) return Violation("offered the unlisted", piece);
     wants_.Mark(neighbour->offered, piece, true);
@@ -123,6 +146,7 @@ bool Exchange::Arrived(const Link& link, uint32_t piece) {
   if (neighbour.piece_seconds == 0) neighbour.piece_seconds = seconds;
   neighbour.piece_seconds += (seconds - neighbour.piece_seconds) / 4;
   recent_bytes_ += wants_.cost(piece);
+  bytes_arrived_ += wants_.cost(piece);
 
   Release(neighbour, *asked);
   neighbour.asked.erase(asked);
@@ -222,6 +246,8 @@ bool Exchange::Refused() const {
          });
 }
 
+bool Exchange::Backlogged() const { return open_bytes_ > 0 || wants_.Pick(Offered()); }
+
 bool Exchange::expectant() const {
   const Deadline now = world_.now();
   return open_bytes_ > 0 || std::ranges::any_of(neighbours_, [&](const Neighbour& neighbour) {
@@ -235,7 +261,9 @@ Duration Exchange::piece_time() const {
 
 PieceBits Exchange::Offered() const {
   PieceBits offered = wants_.NoPieces();
+  const bool only_locals = HasLocals();
   for (const Neighbour& neighbour : neighbours_) {
+    if (only_locals && !neighbour.local) continue;
     if (neighbour.keeping_up() || neighbour.busy) offered |= neighbour.offered;
   }
   return offered;

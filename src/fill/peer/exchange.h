@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "fill/peer/division.h"
+#include "fill/peer/place.h"
 #include "fill/peer/world.h"
 #include "net/schedule/wants.h"
 
@@ -21,9 +21,12 @@ class Exchange {
   Exchange(const World& world, uint32_t stream, ListingPtr listing, Wants& wants, Place place,
            std::minstd_rand& random);
 
-  // Does nothing if the host is a neighbour already, or may not read the table.
-  void Add(const LinkPtr& link);
+  // Returns the link on which the host is now a neighbour, or null if it may not read the table.
+  LinkPtr Add(const LinkPtr& link);
+  // Removes a neighbour that has nothing more to give, and is fetching none of these pieces.
+  bool DismissIfDrained(Link& link);
   void Remove(const Link& link);
+  // It adds none after this.
   std::vector<LinkPtr> RemoveAll();
 
   // An error means that the neighbour broke the protocol.
@@ -47,13 +50,18 @@ class Exchange {
   void Recognise(const Link& link);
   bool IsLocal(const Link& link) const;
   bool HasLocals() const { return std::ranges::any_of(neighbours_, &Neighbour::local); }
-  // Tells the local neighbours, but for `source`, of a claim.
-  void Spread(SiteClaim claim, const Link* source = nullptr);
+  // The neighbour is fetching some of these pieces too.
+  void NoteCompanion(const Link& link);
+  bool HasOffered(const Link& link) const;
+  bool Offers(const Link& link, uint32_t piece) const;
   size_t neighbours() const { return neighbours_.size(); }
   // Whether it would ask for much more if only its neighbours had it.
   bool hungry() const { return open_bytes_ < window_bytes_ / 2; }
   // Whether it is hungry although neighbours have what it wants, since all of those are busy.
   bool Refused() const;
+  // Whether neighbours are sending, or have a piece that it wants.
+  bool Backlogged() const;
+  uint64_t bytes_arrived() const { return bytes_arrived_; }
   // Whether a neighbour has just been asked, or owes a piece that is not late.
   bool expectant() const;
   // When a neighbour first had anything to offer.
@@ -76,6 +84,8 @@ class Exchange {
     LinkPtr link;
     Deadline met_at;
     bool local = false;
+    bool companion = false;
+    bool has_offered = false;
     PieceBits offered;
     size_t offered_count = 0;
     std::optional<double> first_lead;  // At its first offer.
@@ -105,6 +115,8 @@ class Exchange {
   Wants& wants_;
   std::minstd_rand& random_;
   std::vector<Neighbour> neighbours_;
+  bool ended_ = false;
+  uint64_t bytes_arrived_ = 0;
   uint64_t open_bytes_ = 0;  // Asked for or being checked.
   uint64_t checking_bytes_ = 0;
 

@@ -20,7 +20,7 @@ namespace lacuna::fill::peer {
 // It lives on the loop, except for size().
 class LinkPool {
  public:
-  static constexpr size_t kLinksMax = 64;
+  static constexpr size_t kLinksMax = 256;
 
   LinkPool(net::Executor executor, std::shared_ptr<net::TlsContext> tls, TlsLink::Home& home);
 

@@ -18,14 +18,19 @@ namespace {
 
 constexpr Duration kIdleTick = std::chrono::seconds(1);
 constexpr Duration kAnnouncementTimeout = std::chrono::seconds(5);
+// A mirror is listed to its site at about 6 MB/s.
+constexpr size_t kListedAtOnce = 8192;
+constexpr Duration kListingPause = std::chrono::milliseconds(10);
 
 class LoopMesh final : public Mesh, private World {
  public:
   LoopMesh(mirror::Mirror& mirror, net::Tier& tier, std::shared_ptr<net::TlsContext> tls,
            const PeerOptions& options, const net::Contact& self,
            std::optional<net::Socket> listening)
-      : tier_(tier),
+      : mirror_(mirror),
+        tier_(tier),
         self_(self),
+        sociable_(options.enabled),
         shelf_(mirror, options.upload_memory_bytes),
         wake_(loop_.executor()),
         trader_(*this, options, std::random_device()()),
@@ -54,6 +59,19 @@ class LoopMesh final : public Mesh, private World {
   }
 
   void Supply(std::shared_ptr<Order> order) override { SupplyFrom(std::move(order), 0); }
+
+  void NoteHeld(const std::string& table, PieceKind kind, const Digest& hash,
+                std::string_view bytes) override {
+    if (!sociable_ || (home_.self.site.empty() && RoundTrip() < tuning().far_min)) return;
+    // A proof can be passed on only as it came.
+    if (kind == PieceKind::kFooter) {
+      shelf_.NoteCompressed(table, hash, std::make_shared<const std::string>(net::Compress(bytes)));
+    }
+    loop_.Post([this, table, kind, hash] {
+      trader_.OnHeld(Listing(table, kind, {hash}));
+      Wake();
+    });
+  }
 
   Traffic traffic() const override {
     return {.chunk_bytes_received = home_.chunk_bytes_received,
@@ -113,6 +131,44 @@ class LoopMesh final : public Mesh, private World {
         std::move(then));
   }
 
+  void CallSite(net::SiteCall call,
+                std::function<void(const Result<net::Seating>&)> then) override {
+    call.self = self_;
+    call.label = home_.self.site;
+    const net::Limit limit{After(kAnnouncementTimeout), closing_.get_token()};
+    loop_.CallOrigin(
+        [this, call = std::move(call), limit]() mutable -> Result<net::Seating> {
+          call.pieces = mirror_.usage().held.chunks;
+          LACUNA_ASSIGN(const std::string reply, tier_.Post(Sha256(call.label), net::kSitePath,
+                                                            net::EncodeSiteCall(call), limit));
+          return net::DecodeSeating(reply);
+        },
+        [this, then = std::move(then)](const Result<net::Seating>& reply) {
+          then(reply);
+          Wake();
+        });
+  }
+
+  void ListHeld(uint64_t first, uint64_t last, std::function<void(std::vector<uint64_t>)> take,
+                std::function<void()> then) override {
+    const auto pass_on = [this, take = std::move(take)](const mirror::HeldPrefixes& held) {
+      std::vector<site::Key> keys;
+      for (const auto& [table, prefixes] : held) {
+        for (const uint64_t prefix : prefixes) keys.push_back(site::KeyOf(table, prefix));
+      }
+      const Duration pause = kListingPause * keys.size() / kListedAtOnce;
+      loop_.Post([take, keys = std::move(keys)]() mutable { take(std::move(keys)); });
+      std::this_thread::sleep_for(pause);
+      return !closing_.stop_requested();
+    };
+    loop_.CallOrigin(
+        [this, first, last, pass_on] {
+          mirror_.ListHeld(first, last, kListedAtOnce, pass_on);
+          return Status();
+        },
+        [then = std::move(then)](const Status& /*listed*/) { then(); });
+  }
+
   void Connect(const net::Contact& contact, std::function<void(const LinkPtr&)> then) override {
     links_.Connect(contact, std::move(then));
   }
@@ -130,8 +186,10 @@ class LoopMesh final : public Mesh, private World {
   }
 
   net::PeerLoop loop_;  // First, since what follows holds its sockets and timers.
+  mirror::Mirror& mirror_;
   net::Tier& tier_;
   const net::Contact self_;
+  const bool sociable_;
   Shelf shelf_;
   net::Signal wake_;
   Trader trader_;

@@ -59,6 +59,7 @@ void Fields(auto& visit, Ready& m) { visit(m.stream); }
 void Fields(auto& visit, Closed& m) { visit(m.stream); }
 void Fields(auto& visit, SiteClaim& m) { visit(m.stream, m.lot, m.pieces); }
 void Fields(auto& visit, Revocations& m) { visit(m.stream, m.digest, m.lists); }
+void Fields(auto& visit, SiteNote& m) { visit(m.bytes); }
 
 struct FieldWriter {
   void operator()(const auto&... fields) { (Put(fields), ...); }

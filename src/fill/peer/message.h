@@ -57,11 +57,10 @@ struct Done {
   uint32_t stream = 0;
   bool operator==(const Done&) const = default;
 };
-// Some host at this site is reading these pieces from the origins. Only hosts that are far from
-// those send it, and only to each other.
+// Only hosts of 0.3.0 send it, and it is passed over.
 struct SiteClaim {
   uint32_t stream = 0;
-  uint32_t lot = 0;  // Of claims that cross, the lower wins. Zero for one that can no longer lose.
+  uint32_t lot = 0;
   PieceSet pieces;
   bool operator==(const SiteClaim&) const = default;
 };
@@ -72,7 +71,8 @@ struct AskList {
   uint32_t stream = 0;
   bool operator==(const AskList&) const = default;
 };
-// Pieces that are verified and stored. Nothing is ever promised, so waits can't form a cycle.
+// Pieces that are verified and stored. Nothing is ever promised, so waits can't form a cycle. The
+// first offer to a host of the same site may be empty.
 struct Offer {
   uint32_t stream = 0;
   PieceSet pieces;
@@ -115,9 +115,15 @@ struct Revocations {
   bool operator==(const Revocations&) const = default;
 };
 
+// A site::Note. It goes only to hosts that an origin has seated, so never to one of 0.3.0.
+struct SiteNote {
+  std::string bytes;
+  bool operator==(const SiteNote&) const = default;
+};
+
 // A message's type on the wire is its place here, so add only at the end.
 using Message = std::variant<Hello, Want, List, Request, Done, AskList, Offer, Data, Decline, Ready,
-                             Closed, SiteClaim, Revocations>;
+                             Closed, SiteClaim, Revocations, SiteNote>;
 
 Digest ListId(std::string_view table, PieceKind kind, const std::vector<Digest>& hashes);
 

@@ -19,7 +19,8 @@ std::vector<Message> OneOfEach() {
           Ready{7},
           Closed{7},
           SiteClaim{7, 99, {3, 4, 8}},
-          Revocations{.digest = "digest", .lists = "lists"}};
+          Revocations{.digest = "digest", .lists = "lists"},
+          SiteNote{"note"}};
 }
 
 std::string Encoded(const Message& message) {

@@ -43,7 +43,7 @@ class Shelf {
   };
   static constexpr uint64_t kPlacesMax = 65'536;
   static constexpr uint64_t kCompressedBytesMax = uint64_t{16} << 20U;
-  // Both are of use only while a herd lasts.
+  // The places are of use only while a herd lasts.
   static constexpr Duration kIdleTimeMax = std::chrono::minutes(2);
 
   SharedBytes Read(const std::string& table, PieceKind kind, const Digest& hash);
@@ -57,7 +57,7 @@ class Shelf {
       std::make_shared<std::atomic<uint64_t>>(0);
   Mutex mutex_;
   LruMap<Key, Place> places_ LACUNA_GUARDED_BY(mutex_){kPlacesMax, kIdleTimeMax};
-  LruMap<Key, SharedBytes> compressed_ LACUNA_GUARDED_BY(mutex_){kCompressedBytesMax, kIdleTimeMax};
+  LruMap<Key, SharedBytes> compressed_ LACUNA_GUARDED_BY(mutex_){kCompressedBytesMax};
 };
 
 }  // namespace lacuna::fill::peer

@@ -24,10 +24,12 @@ Trader::Trader(World& world, const PeerOptions& options, uint32_t seed)
       labelled_(!options.site.empty()),
       random_(seed),
       uploader_(world, options,
-                [this](const LinkPtr& link, const Listing& wanted) { OnInterest(link, wanted); }) {}
+                [this](const LinkPtr& link, const Listing& wanted) { OnInterest(link, wanted); }),
+      site_(world, labelled_, seed, [this](const site::Answer& answer) { OnAnswer(answer); }) {}
 
 void Trader::Start(std::shared_ptr<Errand> errand) {
   Sweep();
+  if (sociable_) site_.Tick();
   const ListingPtr listing = errand->listing();
   std::optional<Trail> trail;
   const auto step = last_steps_.find(listing->table());
@@ -39,8 +41,8 @@ void Trader::Start(std::shared_ptr<Errand> errand) {
   }
   const uint32_t stream = (2 * streams_opened_++) + (listing->chunks() ? 1 : 0);
   const auto download =
-      std::make_shared<Download>(world_, uploader_, stream, std::move(errand), std::move(trail),
-                                 Place::Of(world_, labelled_), random_());
+      std::make_shared<Download>(world_, uploader_, site_, stream, std::move(errand),
+                                 std::move(trail), Place::Of(world_, labelled_), random_());
   if (const auto last = step != last_steps_.end() ? step->second.download.lock() : nullptr) {
     last->SetNext(download);
   }
@@ -54,9 +56,18 @@ void Trader::Start(std::shared_ptr<Errand> errand) {
 }
 
 void Trader::Tick() {
+  if (sociable_) site_.Tick();
   for (const auto& download : downloads_ | std::views::values) download->Tick(Yields(*download));
   Sweep();
   uploader_.Tick();
+}
+
+void Trader::OnHeld(const Listing& listing) {
+  if (!site_.seated() && !site_.joining()) return;
+  for (uint32_t piece = 0; piece < listing.size(); ++piece) {
+    site_.Stored(site::KeyOf(listing.table(), listing.hashes()[piece].Prefix()));
+    uploader_.Arrived(listing, piece);
+  }
 }
 
 void Trader::Stop() {
@@ -67,8 +78,8 @@ void Trader::Stop() {
 
 Status Trader::OnMessage(const LinkPtr& link, const Message& message) {
   const auto route = [&](const auto& typed) -> Status {
-    if constexpr (std::is_same_v<decltype(typed), const SiteClaim&>) {
-      return OnClaim(*link, typed);
+    if constexpr (std::is_same_v<decltype(typed), const SiteNote&>) {
+      return site_.On(link, typed);
     } else if constexpr (requires { uploader_.On(link, typed); }) {
       return uploader_.On(link, typed);
     } else if constexpr (requires(Download& download) { download.On(*link, typed); }) {
@@ -99,13 +110,14 @@ void Trader::OnSent(const Link& link, uint32_t stream, uint32_t piece) {
 
 void Trader::OnClosed(Link& link) {
   uploader_.OnClosed(link);
+  site_.OnClosed(link);
   for (const auto& [stream, download] : downloads_) {
     LACUNA_CHECK(download->On(link, Closed{stream}).ok());
   }
 }
 
 bool Trader::Uses(const Link& link) const {
-  return uploader_.Serves(link) ||
+  return uploader_.Serves(link) || site_.Uses(link) ||
          std::ranges::any_of(downloads_ | std::views::values,
                              [&](const auto& download) { return download->exchange().Has(link); });
 }
@@ -124,16 +136,9 @@ void Trader::OnInterest(const LinkPtr& link, const Listing& wanted) {
   for (const auto& download : downloads_ | std::views::values) download->OnInterest(link, wanted);
 }
 
-Status Trader::OnClaim(Link& link, const SiteClaim& claim) {
-  const ListingPtr listing = uploader_.ListOf(link, claim.stream);
-  if (!listing || claim.pieces.empty()) return {};
-  if (claim.pieces.back() >= listing->size()) {
-    return Fail(Code::kCorrupt, Reason::kBadMessage, "it claimed a piece that is not on its list");
-  }
-  for (const auto& download : downloads_ | std::views::values) {
-    download->OnClaim(link, *listing, claim);
-  }
-  return {};
+void Trader::OnAnswer(const site::Answer& answer) {
+  const auto found = downloads_.find(site::Search::StreamOf(answer));
+  if (found != downloads_.end()) found->second->OnAnswer(answer);
 }
 
 void Trader::Sweep() {

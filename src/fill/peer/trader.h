@@ -23,9 +23,11 @@ class Trader {
 
   // It calls Errand::End() once, perhaps before this returns.
   void Start(std::shared_ptr<Errand> errand);
-  // Call it every kTick while it is busy.
+  // Call it every kTick while it is busy, and otherwise every second.
   void Tick();
-  bool busy() const { return !downloads_.empty() || uploader_.busy(); }
+  bool busy() const { return !downloads_.empty() || uploader_.busy() || site_.busy(); }
+  // For metadata that the host has got without a download.
+  void OnHeld(const Listing& listing);
   // Ends every download.
   void Stop();
 
@@ -40,11 +42,12 @@ class Trader {
 
   // So that bytes which come after their download's end can be counted too.
   static bool CarriesChunks(uint32_t stream) { return stream % 2 == 1; }
-  // Whether the link has a stream open either way.
+  // Whether the link has a stream open either way, or serves the site's index.
   bool Uses(const Link& link) const;
   // How long events may be left waiting without slowing a download.
   Duration slack() const;
   uint64_t bytes_served() const { return uploader_.bytes_served(); }  // Thread-safe.
+  const site::Site& site() const { return site_; }
 
  private:
   struct Step {
@@ -54,7 +57,7 @@ class Trader {
   };
 
   void OnInterest(const LinkPtr& link, const Listing& wanted);
-  Status OnClaim(Link& link, const SiteClaim& claim);
+  void OnAnswer(const site::Answer& answer);
   void Sweep();
   bool Yields(const Download& download) const;
 
@@ -64,6 +67,7 @@ class Trader {
   const bool labelled_;
   std::minstd_rand random_;
   Uploader uploader_;
+  site::Site site_;
   std::map<uint32_t, std::shared_ptr<Download>> downloads_;  // By stream.
   std::map<std::string, Step> last_steps_;                   // By table.
   uint32_t streams_opened_ = 0;

@@ -131,6 +131,15 @@ class TraderTest : public testing::Test, protected World {
                 std::function<void(const Result<net::Introduction>&)> then) override {
     announcements_.push_back(std::move(then));
   }
+  void CallSite(net::SiteCall /*call*/,
+                std::function<void(const Result<net::Seating>&)> then) override {
+    then(seating_);
+  }
+  void ListHeld(uint64_t /*first*/, uint64_t /*last*/,
+                std::function<void(std::vector<uint64_t>)> /*take*/,
+                std::function<void()> then) override {
+    then();
+  }
   void Connect(const net::Contact& /*contact*/, std::function<void(const LinkPtr&)> then) override {
     if (answers_dials_) then(link_);
   }
@@ -174,6 +183,7 @@ class TraderTest : public testing::Test, protected World {
   Deadline now_;
   uint32_t crowd_ = 0;
   Duration distance_{};
+  net::Seating seating_;
   bool answers_dials_ = true;
   uint32_t stream_ = 0;
   std::vector<std::function<void(const Result<net::Introduction>&)>> announcements_;
@@ -184,15 +194,45 @@ class TraderTest : public testing::Test, protected World {
 
 class FarTraderTest : public TraderTest {
  protected:
-  // A fill in a crowd, with one neighbour at the site that wants the same and has nothing.
-  FakeErrand& StartInCompany() {
+  // The one other host keeps the site's index.
+  FakeErrand& StartAtSite() {
     distance_ = 80ms;
-    crowd_ = 1;
-    FakeErrand& errand = Start();
-    Answer(net::Introduction{0, {{1, {"twin", 1}}}});
-    EXPECT_OK(trader_.OnMessage(link_, Want{1, "ticks", PieceKind::kChunk, errand.list->id()}));
-    return errand;
+    seating_ = {.self = {2, {"self", 1}},
+                .number = 1,
+                .period = 1h,
+                .routes = {kOther},
+                .seats = {{.direct = true}}};
+    return Start();
   }
+
+  // Says the same of every piece that it has been asked about.
+  void AnswerAll(site::Finding::State state) {
+    for (const SiteNote& sent : link_->Take<SiteNote>()) {
+      const site::Note note = *site::DecodeNote(sent.bytes);
+      site::Note reply{site::Signal::kPong};
+      if (const auto* ask = std::get_if<site::Ask>(&note.body)) {
+        reply.body =
+            site::Answer{.id = ask->id,
+                         .sources = {kOther},
+                         .findings = std::vector(ask->keys.size(), site::Finding{state, 1})};
+      }
+      ASSERT_OK(trader_.OnMessage(link_, SiteNote{site::EncodeNote(reply)}));
+    }
+  }
+
+  // How long the fill takes, if the origins answer at once.
+  Duration Finish(FakeErrand& errand, const std::function<void()>& each_tick) {
+    const Deadline began = now_;
+    while (!errand.outcome) {
+      each_tick();
+      Pass(10ms);
+      while (!errand.reads.empty()) errand.CompleteRead();
+    }
+    EXPECT_TRUE(errand.outcome.value().ok());
+    return now_ - began;
+  }
+
+  static inline const net::Contact kOther{1, {"other", 1}};
 
   static PieceSet All() {
     PieceSet all(kPieces);
@@ -201,48 +241,39 @@ class FarTraderTest : public TraderTest {
   }
 };
 
-TEST_F(FarTraderTest, ItReadsOnlyWhatItHasClaimedAndNobodyElseWon) {
-  FakeErrand& errand = StartInCompany();
-  link_->Take<SiteClaim>();
+TEST_F(FarTraderTest, ItReadsOnlyWhatTheKeeperGivesItAndTellsNoOrigin) {
+  const FakeErrand& errand = StartAtSite();
+  AnswerAll(site::Finding::State::kComing);
+  Pass(100ms);
+  EXPECT_TRUE(errand.reads.empty());
+  AnswerAll(site::Finding::State::kYours);
+  EXPECT_FALSE(errand.reads.empty());
+  EXPECT_TRUE(announcements_.empty());
+}
+
+TEST_F(FarTraderTest, AHolderThatHasEvictedIsReportedAtOnce) {
+  StartAtSite();
+  AnswerAll(site::Finding::State::kHeld);
+  now_ += 1ms;
+  ASSERT_OK(trader_.OnMessage(link_, Offer{link_->Take<Want>().at(0).stream}));
   Pass(10ms);
-  const PieceSet claimed = link_->Take<SiteClaim>().at(0).pieces;
-  ASSERT_GT(claimed.size(), 1);
-  errand.reads.clear();
-  ASSERT_OK(trader_.OnMessage(link_, SiteClaim{1, 0, {claimed[0]}}));
-  Pass(40ms);
-  EXPECT_EQ(errand.reads.at(0).pieces, PieceSet(claimed.begin() + 1, claimed.end()));
+  const site::Note note = *site::DecodeNote(link_->Take<SiteNote>().at(0).bytes);
+  EXPECT_EQ(std::get<site::Ask>(note.body).lacking, std::vector{kOther.host});
+  EXPECT_EQ(std::get<site::Ask>(note.body).keys.size(), kPieces);
 }
 
-TEST_F(FarTraderTest, ANeighbourThatClaimsEverythingAndBringsNothingCostsSeconds) {
-  FakeErrand& errand = StartInCompany();
-  for (Duration waited{}; !errand.outcome; waited += 10ms) {
-    ASSERT_LT(waited, 10s);
-    ASSERT_OK(trader_.OnMessage(link_, SiteClaim{1, 0, All()}));
-    Pass(10ms);
-    while (!errand.reads.empty()) errand.CompleteRead();
-  }
-  EXPECT_TRUE(errand.outcome.value().ok());
+TEST_F(FarTraderTest, AKeeperThatHangsCostsAMoment) {
+  EXPECT_LT(Finish(StartAtSite(), [] {}), 600ms);
 }
 
-TEST_F(FarTraderTest, ItRenewsTheClaimOfALaneThatFlowsWithoutEndingAPiece) {
-  FakeErrand& errand = StartInCompany();
-  Pass(200ms);
-  while (errand.reads.size() > 1) errand.CompleteRead();
-  Pass(200ms);
-  link_->Take<SiteClaim>();
-  const FakeErrand::Read read = errand.reads.at(0);
-  for (int step = 0; step < 10; ++step) {
-    read.on_bytes(1000);
-    Pass(100ms);
-  }
-  const std::vector<SiteClaim> claims = link_->Take<SiteClaim>();
-  ASSERT_EQ(claims.size(), 1);
-  EXPECT_EQ(claims[0].pieces, read.pieces);
+TEST_F(FarTraderTest, AKeeperThatPromisesEverythingInVainCostsSeconds) {
+  EXPECT_LT(Finish(StartAtSite(), [&] { AnswerAll(site::Finding::State::kComing); }), 10s);
 }
 
-TEST_F(FarTraderTest, AClaimOutsideTheListBreaksTheProtocol) {
-  StartInCompany();
-  EXPECT_FALSE(trader_.OnMessage(link_, SiteClaim{1, 0, {kPieces}}).ok());
+TEST_F(FarTraderTest, AClaimFromAHostOfTheLastReleaseIsPassedOver) {
+  StartAtSite();
+  EXPECT_OK(trader_.OnMessage(link_, SiteClaim{1, 0, All()}));
+  EXPECT_FALSE(trader_.OnMessage(link_, SiteNote{"nonsense"}).ok());
 }
 
 TEST_F(FarTraderTest, ALoneHostReadsEverythingAtOnceOnMoreLanesTheFartherItIs) {

@@ -7,29 +7,30 @@
 namespace lacuna::fill::peer {
 
 Turns::Turns(const World& world, const Wants& wants, net::Lanes& lanes, Exchange& exchange,
-             Division& division, Place place, std::minstd_rand& random)
+             site::Search* search, Place place, std::minstd_rand& random)
     : world_(world),
       tuning_(world.tuning()),
       wants_(wants),
       lanes_(lanes),
       exchange_(exchange),
-      division_(division),
+      search_(search),
       place_(place),
       random_(random),
+      started_at_(world.now()),
+      backlog_since_(world.now()),
       served_at_(world.now()) {}
 
 std::optional<Turns::Batch> Turns::Next(const Company& company) {
   if (lanes_.blocked()) return std::nullopt;
-  const bool divides = Divides(company);
-  if (!divides && !IsTurn(company)) return std::nullopt;
-  const bool alone = !divides && IsAlone(company);
+  if (Divides(company)) return NextShare(company);
+  if (!IsTurn(company)) return std::nullopt;
+  const bool alone = IsAlone(company);
   const bool whole = alone && IsWhole();
-  PieceSet pieces = divides ? ChooseShare(company) : whole ? Whole() : Choose(company);
+  PieceSet pieces = whole ? Whole() : Choose(company);
   if (pieces.empty()) return std::nullopt;
   // Neighbours supply much of what such a host gets, or may be about to.
-  const bool spare = !divides && company.proven && company.rank >= tuning_.front_ranks &&
+  const bool spare = company.proven && company.rank >= tuning_.front_ranks &&
                      NeighboursWorth() > tuning_.spare_worth;
-  if (place_.far() && !alone && !divides) ClaimPieces(pieces);
   return Batch{std::move(pieces), {whole, spare, alone}};
 }
 
@@ -48,36 +49,28 @@ bool Turns::IsAlone(const Company& company) {
   return !company.proven && (company.rank == 0 || !company.hopeful);
 }
 
+// A host whose only company is from elsewhere takes turns with that.
 bool Turns::Divides(const Company& company) const {
-  // Others would lose nothing if a host that has fallen behind them used an uplink that is idle.
-  const bool has_time = static_cast<double>(wants_.missing() * wants_.mean_cost()) >
-                        tuning_.reads_max * lanes_.batch_seconds() * exchange_.bytes_per_second();
-  if (has_time && exchange_.lag() > tuning_.lag_for_more_contacts && division_.batches() == 0)
-    return false;
-  return company.local && company.hopeful && wants_.total_cost() > tuning_.first_batch_bytes &&
-         !IsUnhelped() && !division_.Stalled(company.rank);
+  return search_ != nullptr && search_->possible() && (company.local || !company.proven);
 }
 
+Duration Turns::TrialTime() const {
+  return std::max(tuning_.refused_round_trips * place_.distance, tuning_.refused_min);
+}
+
+bool Turns::IsRefused() const { return world_.now() - served_at_ > TrialTime(); }
+
 bool Turns::IsUnhelped() const {
-  const Duration refused = world_.now() - served_at_;
-  if (refused >
-      std::max(tuning_.refused_round_trips * place_.distance, tuning_.claim_patience_min)) {
-    return true;
-  }
+  if (IsRefused()) return true;
   const std::optional<Deadline> offered_at = exchange_.first_offer_at();
   return offered_at &&
          Seconds(world_.now() - *offered_at) > tuning_.reads_max * lanes_.batch_seconds() &&
          NeighboursWorth() < tuning_.spare_worth;
 }
 
-SiteClaim Turns::ClaimPieces(PieceSet pieces) {
-  SiteClaim claim = {.lot = static_cast<uint32_t>(random_()), .pieces = std::move(pieces)};
-  exchange_.Spread(division_.Claimed(claim));
-  return claim;
-}
-
 size_t Turns::Width(const Company& company) const {
-  return std::max(tuning_.width_min, (lanes_.width() + company.alike) / (1 + company.alike));
+  const size_t width = place_.far() ? lanes_.width() : lanes_.near_width();
+  return std::max(tuning_.width_min, (width + company.alike) / (1 + company.alike));
 }
 
 uint64_t Turns::ShareBytes(size_t open_pieces, const Company& company) const {
@@ -91,8 +84,7 @@ uint64_t Turns::ShareBytes(size_t open_pieces, const Company& company) const {
   if (!one_round) bytes = std::min(bytes, tuning_.share_bytes_max);
   if (company.alike > 0) {
     lanes = static_cast<double>(
-        std::min(tuning_.site_batches_max,
-                 std::max(Width(company) * (1 + company.alike), division_.batches())));
+        std::min(tuning_.site_batches_max, Width(company) * (1 + company.alike)));
     bytes = std::min(tuning_.share_of_open * static_cast<double>(open_pieces) * mean_bytes / lanes,
                      tuning_.share_bytes_max);
   }
@@ -102,39 +94,44 @@ uint64_t Turns::ShareBytes(size_t open_pieces, const Company& company) const {
   return static_cast<uint64_t>(std::max(bytes, least));
 }
 
-void Turns::ClaimShares(const Company& company) {
-  const bool reading =
-      lanes_.size() > 0 ||
-      (lanes_.last().bytes > 0 && world_.now() - lanes_.last().ended_at < place_.distance);
-  // Nobody else will fetch most of what a host wants that has none alike, so it claims all at once.
-  const bool own = company.alike == 0;
-  const auto has_room = [&] {
-    const size_t batches_max =
-        own || reading ? tuning_.site_batches_max : tuning_.site_batches_to_join;
-    return (own || settling_.empty()) && division_.batches() < batches_max &&
-           (reading || division_.IsTurnToJoin(company.rank, own));
-  };
-  while (lanes_.size() + settling_.size() < Width(company) && has_room()) {
-    PieceSet open = Unread(exchange_.Offered());
-    std::erase_if(open, [&](uint32_t piece) { return !division_.IsOpen(piece); });
-    if (open.empty()) return;
-    const uint64_t bytes = ShareBytes(open.size(), company);
-    open.resize(
-        std::min(open.size(), 1 + static_cast<size_t>(tuning_.claims_among * wants_.size())));
-    open = BatchOf(std::move(open), bytes);
-    settling_.emplace_back(world_.now() + division_.SettlingTime(), ClaimPieces(std::move(open)));
+std::optional<Turns::Batch> Turns::NextShare(const Company& company) {
+  const bool settled = Seconds(world_.now() - started_at_) >=
+                       tuning_.settling_round_trips * Seconds(place_.distance);
+  const size_t width = settled ? Width(company) : tuning_.width_min;
+  if (lanes_.size() >= width) return std::nullopt;
+  PieceSet pieces = UnreadClaims();
+  if (pieces.empty() && search_->due()) {
+    share_bytes_ = ShareBytes(search_->open(), company);
+    search_->Claim(Appetite(width - lanes_.size()));
+    pieces = UnreadClaims();
   }
+  // One read shows what the origins can do.
+  if (pieces.empty() && crawling_ && (lanes_.size() == 0 || lanes_.last().bytes > 0)) {
+    pieces = Unread(wants_.NoPieces());
+  }
+  if (pieces.empty()) return std::nullopt;
+  if (wants_.total_cost() <= tuning_.far_whole_bytes_max) return Batch{std::move(pieces), {}};
+  const uint64_t bytes = share_bytes_ > 0 ? share_bytes_ : ShareBytes(pieces.size(), company);
+  return Batch{FirstOf(lanes_.FromOneOrigin(std::move(pieces)), bytes), {.whole = false}};
 }
 
-PieceSet Turns::ChooseShare(const Company& company) {
-  while (!settling_.empty() && settling_.front().first <= world_.now()) {
-    PieceSet won = division_.Won(settling_.front().second);
-    settling_.pop_front();
-    std::erase_if(won, [&](uint32_t piece) { return lanes_.due(piece); });
-    if (!won.empty()) return won;
-  }
-  ClaimShares(company);
-  return {};
+PieceSet Turns::UnreadClaims() {
+  PieceSet pieces = search_->claimed();
+  std::erase_if(pieces, [&](uint32_t piece) { return !wants_.wanted(piece) || lanes_.due(piece); });
+  if (pieces.empty()) return pieces;
+  const PieceBits offered = exchange_.Offered();
+  std::erase_if(pieces, [&](uint32_t piece) { return wants_.Has(offered, piece); });
+  return pieces;
+}
+
+site::Search::Appetite Turns::Appetite(size_t lanes) const {
+  if (wants_.total_cost() <= tuning_.far_whole_bytes_max) return {wants_.size(), wants_.size()};
+  const Deadline now = world_.now();
+  const bool reading =
+      lanes_.size() > 0 || (lanes_.last().bytes > 0 && now - lanes_.last().ended_at < TrialTime());
+  const size_t batch = std::max<uint64_t>(1, share_bytes_ / wants_.mean_cost());
+  return {.pieces = batch * lanes,
+          .among = batch * (reading ? tuning_.site_batches_max : tuning_.site_batches_to_join)};
 }
 
 bool Turns::IsTurn(const Company& company) const {
@@ -223,11 +220,19 @@ double Turns::LastSeconds() const {
 
 void Turns::Tick(const Company& company) {
   if (!company.local || !exchange_.Refused()) served_at_ = world_.now();
-  if (!company.local) return;
-  // Others see only whole pieces come, and would take over from a lane that has lost a few packets.
-  lanes_.ForEachAlive([&](const PieceSet& owed) {
-    if (!wants_.stored(owed.back()) && division_.IsFading(owed.back())) ClaimPieces(owed);
-  });
+  if (search_ == nullptr) return;
+  const Duration lasted = world_.now() - backlog_since_;
+  const bool backlogged = exchange_.Backlogged();
+  if (backlogged && lasted < 2 * TrialTime()) return;
+  const bool measured = lanes_.last().bytes > 0;
+  const double least =
+      measured      ? (IsRefused() ? 1 : tuning_.spare_worth) * lanes_.last().bytes / LastSeconds()
+      : IsRefused() ? tuning_.spare_worth * tuning_.link_bytes_per_second_min
+                    : tuning_.assumed_bytes_per_second;
+  const uint64_t bytes =
+      exchange_.bytes_arrived() - std::exchange(backlog_bytes_, exchange_.bytes_arrived());
+  crawling_ = backlogged && static_cast<double>(bytes) < least * Seconds(lasted);
+  backlog_since_ = world_.now();
 }
 
 }  // namespace lacuna::fill::peer

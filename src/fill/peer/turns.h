@@ -5,19 +5,18 @@
 // first few hosts at each origin never stop reading. The rest take turns, and rest between them
 // only as far as their neighbours deliver.
 //
-// One connection can't fill a far host's link, so that keeps several lanes. Hosts that share an
-// uplink divide the list, unless they measure the origins to be far quicker than their neighbours.
+// One connection can't fill a far host's link, so that keeps several lanes. A host at a site reads
+// only what it has claimed there, unless its neighbours prove far slower than the origins.
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <optional>
 #include <random>
-#include <utility>
 
 #include "base/clock.h"
 #include "fill/peer/exchange.h"
 #include "fill/peer/world.h"
+#include "fill/site/search.h"
 #include "net/schedule/lanes.h"
 
 namespace lacuna::fill::peer {
@@ -37,8 +36,9 @@ class Turns {
     net::Lanes::Manner manner;
   };
 
+  // `search` is null unless the host is at a site.
   Turns(const World& world, const Wants& wants, net::Lanes& lanes, Exchange& exchange,
-        Division& division, Place place, std::minstd_rand& random);
+        site::Search* search, Place place, std::minstd_rand& random);
 
   // The read to start now, if any.
   std::optional<Batch> Next(const Company& company);
@@ -49,12 +49,15 @@ class Turns {
   bool Divides(const Company& company) const;
   // Whether neighbours have had time to deliver, and are far slower than the origins.
   bool IsUnhelped() const;
-  PieceSet ChooseShare(const Company& company);
+  std::optional<Batch> NextShare(const Company& company);
   // This host's part of the lanes that would fill a link.
   size_t Width(const Company& company) const;
   uint64_t ShareBytes(size_t open_pieces, const Company& company) const;
-  void ClaimShares(const Company& company);
-  SiteClaim ClaimPieces(PieceSet pieces);
+  // What it has claimed, and has yet to ask anyone for.
+  PieceSet UnreadClaims();
+  site::Search::Appetite Appetite(size_t lanes) const;
+  bool IsRefused() const;
+  Duration TrialTime() const;
   PieceSet BatchOf(PieceSet pieces, uint64_t bytes_max);
   bool IsTurn(const Company& company) const;
   // The neighbours' speed over that of the last read, up to 1.
@@ -71,11 +74,16 @@ class Turns {
   const Wants& wants_;
   net::Lanes& lanes_;
   Exchange& exchange_;
-  Division& division_;
+  site::Search* const search_;
   const Place place_;
   std::minstd_rand& random_;
-  std::deque<std::pair<Deadline, SiteClaim>> settling_;  // Its own, and when each may be read.
-  Deadline served_at_;  // When local neighbours were last not refusing what they offer.
+  const Deadline started_at_;
+  uint64_t share_bytes_ = 0;  // The size of batch for which it last claimed.
+  // Since when neighbours have had more to send, and how much they had sent by then.
+  Deadline backlog_since_;
+  uint64_t backlog_bytes_ = 0;
+  bool crawling_ = false;  // They sent far less in that time than an origin would have.
+  Deadline served_at_;     // When local neighbours were last not refusing what they offer.
 };
 
 }  // namespace lacuna::fill::peer

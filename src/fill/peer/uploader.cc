@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "fill/peer/place.h"
+
 namespace lacuna::fill::peer {
 namespace {
 
@@ -25,7 +27,11 @@ Error Violation(std::string_view what) {
 }  // namespace
 
 Uploader::Uploader(World& world, const PeerOptions& options, InterestHandler on_interest)
-    : world_(world), serve_(options.serve), on_interest_(std::move(on_interest)), gate_(options) {}
+    : world_(world),
+      serve_(options.serve),
+      labelled_(!options.site.empty()),
+      on_interest_(std::move(on_interest)),
+      gate_(options) {}
 
 void Uploader::Expect(const ListingPtr& listing, uint64_t piece_bytes, uint64_t fetching_bytes) {
   gate_.Earn(fetching_bytes);
@@ -61,7 +67,10 @@ Status Uploader::On(const LinkPtr& link, const Want& want) {
   if (stock && stock->listing->table() != want.table) {
     return Violation("named another table's list");
   }
-  streams_.push_back({.link = link, .want = want, .opened_at = world_.now()});
+  streams_.push_back({.link = link,
+                      .want = want,
+                      .opened_at = world_.now(),
+                      .local = Place::Of(world_, labelled_).Shares(*link, world_.tuning())});
   if (stock) {
     Attach(streams_.back(), std::move(stock));
   } else {
@@ -79,12 +88,8 @@ Status Uploader::On(const LinkPtr& link, const List& list) {
   if (auto known = FindStock(listing->id())) {
     Attach(*stream, std::move(known));
   } else if (const auto stock = AddStock(listing)) {
+    Look(stock);
     Attach(*stream, stock);
-    world_.Look(listing, [this, stock](const std::vector<bool>& has) {
-      for (uint32_t piece = 0; piece < has.size(); ++piece) {
-        if (has[piece]) MarkHad(*stock, piece);
-      }
-    });
   } else {
     link->Send(Closed{list.stream});
     Drop(*link, list.stream);
@@ -135,11 +140,6 @@ bool Uploader::Serves(const Link& link) const {
   return std::ranges::any_of(streams_, [&](const Stream& s) { return s.link.get() == &link; });
 }
 
-ListingPtr Uploader::ListOf(const Link& link, uint32_t stream) {
-  const Stream* found = Find(link, stream);
-  return found != nullptr && found->stock ? found->stock->listing : nullptr;
-}
-
 Uploader::Stream* Uploader::Find(const Link& link, uint32_t stream) {
   const auto found = std::ranges::find_if(
       streams_, [&](const Stream& s) { return s.link.get() == &link && s.want.stream == stream; });
@@ -171,12 +171,25 @@ std::shared_ptr<Uploader::Stock> Uploader::AddStock(const ListingPtr& listing) {
       std::make_shared<Stock>(listing, std::vector<bool>(listing->size()), kUnknownPieceBytes));
 }
 
+void Uploader::Look(const std::shared_ptr<Stock>& stock) {
+  stock->looking = true;
+  world_.Look(stock->listing, [this, stock](const std::vector<bool>& has) {
+    for (uint32_t piece = 0; piece < has.size(); ++piece) {
+      if (has[piece]) MarkHad(*stock, piece);
+    }
+    stock->looking = false;
+    for (Stream& stream : streams_) {
+      if (stream.stock == stock) OfferFirst(stream);
+    }
+  });
+}
+
 void Uploader::Attach(Stream& stream, std::shared_ptr<Stock> stock) {
   stream.stock = std::move(stock);
   for (uint32_t piece = 0; piece < stream.stock->has.size(); ++piece) {
     if (stream.stock->has[piece]) stream.unoffered.push_back(piece);
   }
-  Offer(stream);
+  if (!stream.stock->looking) OfferFirst(stream);
   on_interest_(stream.link, *stream.stock->listing);
 }
 
@@ -190,8 +203,14 @@ void Uploader::MarkHad(Stock& stock, uint32_t piece) {
           now + std::min(kOfferDelayMax, (now - stream.opened_at) / kStreamAgePerOfferDelay);
     }
     stream.unoffered.push_back(piece);
-    if (stream.want.kind != PieceKind::kChunk) Offer(stream);
+    if (stream.want.kind != PieceKind::kChunk && !stock.looking) Offer(stream);
   }
+}
+
+// A host that the index has sent here must not wait to learn that the pieces are gone.
+void Uploader::OfferFirst(Stream& stream) {
+  if (stream.unoffered.empty() && stream.local) stream.link->Send(peer::Offer{stream.want.stream});
+  Offer(stream);
 }
 
 void Uploader::Offer(Stream& stream) {
@@ -245,7 +264,8 @@ void Uploader::Send(Stream& stream, uint32_t piece, const std::optional<Parcel>&
 }
 
 bool Uploader::CloseIfSpent(Stream& stream) {
-  if (stream.want.kind != PieceKind::kChunk || !gate_.spent()) return false;
+  // What a host of the site did not get here would cross the uplink again.
+  if (stream.local || stream.want.kind != PieceKind::kChunk || !gate_.spent()) return false;
   const LinkPtr link = stream.link;
   link->Send(Closed{stream.want.stream});
   Drop(*link, stream.want.stream);

@@ -40,8 +40,6 @@ class Uploader {
 
   bool busy() const { return !streams_.empty(); }
   bool Serves(const Link& link) const;
-  // What the host at `link` is fetching on that stream of its own. Null if that is not known.
-  ListingPtr ListOf(const Link& link, uint32_t stream);
   uint64_t bytes_served() const { return bytes_served_; }  // Thread-safe.
 
  private:
@@ -50,11 +48,13 @@ class Uploader {
     ListingPtr listing;
     std::vector<bool> has;
     uint64_t piece_bytes = 0;  // Stands in for the size of a piece until it has been read.
+    bool looking = false;      // `has` is not known yet.
   };
   struct Stream {
     LinkPtr link;
     Want want;
     Deadline opened_at;
+    bool local = false;            // To a host behind the same uplink.
     std::shared_ptr<Stock> stock;  // Null until the list has come.
     PieceSet unoffered;
     Deadline offer_at;
@@ -68,6 +68,8 @@ class Uploader {
   void Attach(Stream& stream, std::shared_ptr<Stock> stock);
   void MarkHad(Stock& stock, uint32_t piece);
   static void Offer(Stream& stream);
+  static void OfferFirst(Stream& stream);
+  void Look(const std::shared_ptr<Stock>& stock);
   void Upload(Stream& stream, uint32_t piece);
   void Send(Stream& stream, uint32_t piece, const std::optional<Parcel>& parcel);
   // Returns whether the host has passed on its share of chunks, and so has closed the stream.
@@ -78,6 +80,7 @@ class Uploader {
 
   World& world_;
   const bool serve_;
+  const bool labelled_;
   const InterestHandler on_interest_;
   UploadGate gate_;
   std::vector<Stream> streams_;

@@ -17,6 +17,7 @@
 #include "fill/peer/message.h"
 #include "net/rendezvous_wire.h"
 #include "net/schedule/carrier.h"
+#include "net/site_wire.h"
 
 namespace lacuna::fill::peer {
 
@@ -94,12 +95,19 @@ class World {
   // net::Announcement.
   virtual void Announce(const std::string& table, std::vector<uint64_t> keys, Duration distance,
                         std::function<void(const Result<net::Introduction>&)> then) = 0;
+  // Asks an origin who keeps the site's index. The world fills in what the call says of this host.
+  virtual void CallSite(net::SiteCall call,
+                        std::function<void(const Result<net::Seating>&)> then) = 0;
   // Calls `then`, perhaps at once, with an open link, or with null if there can't be one.
   virtual void Connect(const net::Contact& contact, std::function<void(const LinkPtr&)> then) = 0;
 
   // Which of the pieces this host has.
   virtual void Look(const ListingPtr& listing,
                     std::function<void(const std::vector<bool>&)> then) = 0;
+  // Gives the site::Key of each piece that this host has in a range of keys, some at a time.
+  virtual void ListHeld(uint64_t first, uint64_t last,
+                        std::function<void(std::vector<uint64_t>)> take,
+                        std::function<void()> then) = 0;
   // Gives an empty parcel if the piece is gone, and none if there is no memory for it now.
   virtual void Load(const ListingPtr& listing, uint32_t piece, uint64_t size_guess,
                     std::function<void(const std::optional<Parcel>&)> then) = 0;

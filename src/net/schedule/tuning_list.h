@@ -75,8 +75,9 @@ LACUNA_KNOB(uint64_t, near_batch_parts, 256)
 // Meanwhile it finds whether it has company, and how fast its link is.
 LACUNA_KNOB(uint64_t, long_list_bytes, uint64_t{128} << 20U)
 LACUNA_KNOB(uint64_t, long_list_head_bytes, uint64_t{16} << 20U)
-// A connection is one core's work at each end, and a file takes one write at a time. So a host reads
-// a batch from another place in the list for each so many bytes that origins bring it in a second.
+// A connection is one core's work at each end, and a file takes one write at a time. So a host
+// reads a batch from another place in the list for each so many bytes that origins bring it in a
+// second.
 LACUNA_KNOB(double, bytes_per_second_per_read, 200e6)
 LACUNA_KNOB(size_t, fast_reads_max, 8)
 
@@ -123,9 +124,8 @@ LACUNA_KNOB(Duration, rate_period, milliseconds(100))
 
 // ---- Hosts that are far from the origins
 
-// A host is far if the round trip to the nearest origin is this long, or the second with a `site`.
+// A host is far if the round trip to the nearest origin is this long.
 LACUNA_KNOB(Duration, far_min, milliseconds(5))
-LACUNA_KNOB(Duration, far_labelled_min, microseconds(1500))
 // Without labels, a neighbour is at the same site if it is this many times nearer than the origins.
 LACUNA_KNOB(int, nearness, 3)
 // As small_crowd_bytes: what a link brings in so many round trips, while hosts would be meeting.
@@ -150,25 +150,41 @@ LACUNA_KNOB(double, share_bytes_max, 12e6)
 // then longer than the second.
 LACUNA_KNOB(double, lanes_filled, 0.8)
 LACUNA_KNOB(double, own_share_bytes_max, 32e6)
-// Hosts pass pieces on roughly in order, so they claim among the first of them, this part of all.
-LACUNA_KNOB(double, claims_among, 0.4)
 LACUNA_KNOB(double, batch_round_trips, 12)
 LACUNA_KNOB(int, meeting_round_trips, 4)
+
+// ---- A site's index. journal/site-cache.md has what was measured.
+
 // A host starts reading while its site has fewer batches than the first under way, and goes on up
 // to the second. Fewer leave the uplink idle, and more only make each piece later.
-LACUNA_KNOB(size_t, site_batches_to_join, 24)
+LACUNA_KNOB(size_t, site_batches_to_join, 40)
 LACUNA_KNOB(size_t, site_batches_max, 64)
-// A claim reaches the whole site in this many round trips to the origins.
-LACUNA_KNOB(double, settling_round_trips, 0.4)
-// Each rank lets the one before it have this many round trips to say what it has claimed.
-LACUNA_KNOB(double, round_trips_per_rank, 0.125)
-// A claim lapses if none of its pieces comes for this many round trips, or this many times the
-// usual gap. It lapses anyway after so many of those times.
-LACUNA_KNOB(double, claim_round_trips, 16)
-LACUNA_KNOB(double, claim_late_factor, 4)
-LACUNA_KNOB(Duration, claim_patience_min, milliseconds(500))
-LACUNA_KNOB(int, claim_patiences_max, 12)
-// If neighbours are too busy to send what they offer for this long, the uplink is not the limit.
+// For this many round trips to the origins, the first host of a crowd can't tell that it is one.
+LACUNA_KNOB(double, settling_round_trips, 0.25)
+// If neighbours are too busy or slow to send what they offer for this long, the uplink is not the
+// limit.
 LACUNA_KNOB(int, refused_round_trips, 6)
-// No piece is left to others more often, so a neighbour that lies can't hold it up for long.
-LACUNA_KNOB(int, claims_per_piece_max, 3)
+LACUNA_KNOB(Duration, refused_min, milliseconds(500))
+// How long a host of the site may be silent before a download goes on without it, and before it
+// loses its seat. The first is as short as a busy machine's scheduler allows.
+LACUNA_KNOB(Duration, site_patience, milliseconds(100))
+LACUNA_KNOB(Duration, keeper_patience, milliseconds(400))
+LACUNA_KNOB(Duration, silent_host_life, seconds(600))
+LACUNA_KNOB(size_t, leads_at_once, 16)
+// Having waited this long for holders in vain, a download believes only in new ones.
+LACUNA_KNOB(Duration, vain_leads_max, milliseconds(150))
+// How often a host tells of new pieces and renews its claims, and how long a claim then lasts.
+LACUNA_KNOB(Duration, tell_period, milliseconds(200))
+LACUNA_KNOB(Duration, claim_life, milliseconds(800))
+LACUNA_KNOB(Duration, retell_period, seconds(3600))
+// A host that could claim nothing asks again after this, once more for each so many of the crowd.
+LACUNA_KNOB(Duration, claim_period, milliseconds(50))
+LACUNA_KNOB(double, hosts_per_claim_period, 16)
+LACUNA_KNOB(Duration, claim_period_max, seconds(3))
+// After the first of these without a piece, a host takes over old claims. After the second, it no
+// longer heeds the index.
+LACUNA_KNOB(Duration, claim_stall, seconds(4))
+LACUNA_KNOB(Duration, site_stall, seconds(9))
+// A fill takes its pieces over from one of this size, if that is so many times its own.
+LACUNA_KNOB(uint64_t, large_fill_bytes, uint64_t{32} << 20U)
+LACUNA_KNOB(uint64_t, overtaking_ratio, 16)

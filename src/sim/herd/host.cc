@@ -11,7 +11,7 @@ using fill::peer::ListingPtr;
 using fill::peer::Message;
 using fill::peer::Parcel;
 
-constexpr size_t kLinksMax = 64;
+constexpr size_t kLinksMax = 256;
 // Processor time to decrypt, hash and write a byte, and to read, check and encrypt one.
 constexpr double kStoreSecondsPerByte = 2e-9;
 constexpr double kLoadSecondsPerByte = 1e-9;
@@ -22,6 +22,7 @@ uint64_t WireBytes(const Message& message) {
   if (const auto* offer = std::get_if<fill::peer::Offer>(&message)) {
     return 8 + (2 * offer->pieces.size());
   }
+  if (const auto* note = std::get_if<fill::peer::SiteNote>(&message)) return 8 + note->bytes.size();
   return std::holds_alternative<fill::peer::Want>(message) ? 48 : 8;
 }
 
@@ -49,6 +50,7 @@ class Host::Link final : public fill::peer::Link, public std::enable_shared_from
     const uint64_t bytes = list ? list->hashes.size() * Digest::kSize : WireBytes(message);
     Action deliver = [far = far_, message = std::move(message)] {
       if (far->closed_) return;
+      far->spoken_to_at_ = far->owner_.now();
       LACUNA_CHECK(far->owner_.trader_.OnMessage(far->shared_from_this(), message).ok());
       far->owner_.KeepTime();
     };
@@ -69,7 +71,10 @@ class Host::Link final : public fill::peer::Link, public std::enable_shared_from
     if (std::exchange(closed_, true)) return;
     out_->Clear();
     out_->Say(0, [far = far_] { far->Close(); });
-    owner_.machine_.At(owner_.now(), [this] { owner_.trader_.OnClosed(*this); });
+    owner_.machine_.At(owner_.now(), [this] {
+      owner_.trader_.OnClosed(*this);
+      owner_.KeepTime();
+    });
   }
 
   void Shun(const Error& why) override { Abort(why.message); }  // Nobody lies here.
@@ -78,7 +83,7 @@ class Host::Link final : public fill::peer::Link, public std::enable_shared_from
   net::HostId host() const override { return other_; }
   bool same_site() const override { return same_site_; }
   Duration round_trip() const override { return 2 * owner_.machine_.DelayTo(out_->to()); }
-  Deadline heard_at() const override { return far_->out_->heard_at(); }
+  Deadline heard_at() const override { return std::max(spoken_to_at_, far_->out_->heard_at()); }
 
   const std::shared_ptr<Pipe>& out() const { return out_; }
 
@@ -95,15 +100,19 @@ class Host::Link final : public fill::peer::Link, public std::enable_shared_from
   const std::shared_ptr<Pipe> out_;
   Link* far_ = nullptr;
   std::shared_ptr<Link> kept_;
+  Deadline spoken_to_at_;
   bool closed_ = false;
 };
 
 class Host::Errand final : public fill::peer::Errand {
  public:
   Errand(Host& host, size_t step)
-      : host_(host), step_(step), carrier_(host.tier_.CarrierFor(listing(), host.tuning())) {}
+      : host_(host),
+        step_(step),
+        listing_(host.query_[step]),
+        carrier_(host.tier_.CarrierFor(listing(), host.tuning())) {}
 
-  const ListingPtr& listing() const override { return host_.query_[step_]; }
+  const ListingPtr& listing() const override { return listing_; }
   uint64_t length(uint32_t piece) const override { return Find(piece).length; }
   bool joined(uint32_t piece) const override {
     return listing()->chunks() && piece % kColumnsAsked != 0;
@@ -116,8 +125,8 @@ class Host::Errand final : public fill::peer::Errand {
   void Store(uint32_t piece, std::string /*bytes*/, fill::Source /*source*/,
              std::function<void(const Status&)> then) override {
     host_.machine_.Work(static_cast<double>(Find(piece).wire_bytes) * kStoreSecondsPerByte,
-                        [host = &host_, step = step_, piece, then = std::move(then)] {
-                          host->Keep(*host->query_[step], piece);
+                        [host = &host_, listing = listing_, piece, then = std::move(then)] {
+                          host->Keep(*listing, piece);
                           then({});
                         });
   }
@@ -134,6 +143,7 @@ class Host::Errand final : public fill::peer::Errand {
 
   Host& host_;
   const size_t step_;
+  const ListingPtr listing_;
   const std::unique_ptr<net::Carrier> carrier_;
 };
 
@@ -151,13 +161,30 @@ Host::Host(const Fleet& fleet, Machine& machine, uint32_t number, const fill::Pe
 Host::~Host() { trader_.Stop(); }
 
 void Host::Ask(Table::Query query, bool evicts) {
-  query_ = std::move(query);
   evicts_ = evicts;
+  queries_.push_back(std::move(query));
+  if (queries_.size() == 1) Begin();
+}
+
+void Host::Begin() {
+  if (killed_) return;
   held_.resize(fleet_.table.size());
-  chunks_held_.resize(query_.back()->size() / kColumnsAsked);
+  query_.clear();
+  for (const ListingPtr& listing : queries_.front()) {
+    std::vector<Digest> lacking = listing->hashes();
+    if (std::erase_if(lacking, [&](const Digest& hash) { return held_[Table::NumberOf(hash)]; }) ==
+        0) {
+      query_.push_back(listing);
+    } else if (!lacking.empty()) {
+      query_.push_back(
+          std::make_shared<const fill::peer::Listing>(kTable, listing->kind(), std::move(lacking)));
+    }
+  }
+  chunks_held_.assign(1 + (queries_.front().back()->size() / kColumnsAsked), 0);
+  times_ = {};
   times_.asked = now();
   KeepTime();
-  if (machine_.far() && fleet_.scenario.connected_ahead) tier_.ConnectAhead();
+  if (machine_.far() && fleet_.scenario.connected_ahead && waits_s_.empty()) tier_.ConnectAhead();
   std::vector<Digest> metadata;
   for (const ListingPtr& listing : query_) {
     if (listing->chunks() || !fleet_.scenario.previews) break;
@@ -168,7 +195,8 @@ void Host::Ask(Table::Query query, bool evicts) {
     head_crowd_ = crowd;
     // A step that came only in part is fetched whole, which is a little worse than a real host.
     size_t step = 0;
-    for (; query_[step]->size() <= previewed; previewed -= query_[step++]->size()) {
+    for (; step < query_.size() && query_[step]->size() <= previewed;
+         previewed -= query_[step++]->size()) {
       for (uint32_t piece = 0; piece < query_[step]->size(); ++piece) Keep(*query_[step], piece);
     }
     StartStep(step);
@@ -184,10 +212,24 @@ void Host::KeepTime() {
   if (std::exchange(ticking_, true)) return;
   machine_.At(now() + fill::peer::Trader::kTick, [this] {
     ticking_ = false;
-    tier_.Tick();
-    trader_.Tick();
-    if (trader_.busy() || (!times_.answered && !killed_)) KeepTime();
+    Tick();
   });
+}
+
+void Host::Tick() {
+  tier_.Tick();
+  trader_.Tick();
+  if (tier_.busy() || (!killed_ && (trader_.busy() || !queries_.empty()))) return KeepTime();
+  if (killed_ || std::exchange(dozing_, true)) return;
+  machine_.At(now() + std::chrono::seconds(1), [this] {
+    dozing_ = false;
+    KeepTime();
+  });
+}
+
+size_t Host::links() const {
+  return std::ranges::count_if(
+      links_, [&](const auto& link) { return !link->closed() && trader_.site().Uses(*link); });
 }
 
 void Host::StartStep(size_t step) {
@@ -205,6 +247,7 @@ void Host::Keep(const fill::peer::Listing& listing, uint32_t piece) {
   const uint32_t number = Table::NumberOf(listing.hashes()[piece]);
   if (held_[number]) return;
   held_[number] = true;
+  ++held_count_;
   if (!listing.chunks() || ++chunks_held_[piece / kColumnsAsked] < kColumnsAsked) return;
   const auto bytes = static_cast<double>(kColumnsAsked * fleet_.scenario.chunk_bytes);
   scanned_at_ = std::max(scanned_at_, now()) + DurationOf(bytes / fleet_.scenario.scan_mb_s / 1e6);
@@ -213,6 +256,9 @@ void Host::Keep(const fill::peer::Listing& listing, uint32_t piece) {
 void Host::Answer() {
   times_.answered = now();
   if (evicts_) held_.assign(held_.size(), false);
+  waits_s_.push_back(Seconds(now() - times_.asked));
+  queries_.pop_front();
+  if (!queries_.empty()) Begin();
 }
 
 void Host::Announce(const std::string& /*table*/, std::vector<uint64_t> keys, Duration distance,
@@ -224,20 +270,52 @@ void Host::Announce(const std::string& /*table*/, std::vector<uint64_t> keys, Du
                  std::move(then));
 }
 
+void Host::CallSite(net::SiteCall call, std::function<void(const Result<net::Seating>&)> then) {
+  if (killed_) return;
+  call.self = {number_, {std::format("host-{}", number_), 1}};
+  call.label = site_;
+  call.pieces = held_count_ + fleet_.scenario.other_chunks;
+  // The near hosts stand beside the origins.
+  if (!machine_.far()) return then(origin::Rolls::NoSeating(call));
+  tier_.CallSite(std::move(call), [this, then = std::move(then)](const net::Seating& seating) {
+    then(seating);
+    KeepTime();
+  });
+}
+
+void Host::ListHeld(uint64_t first, uint64_t last, std::function<void(std::vector<uint64_t>)> take,
+                    std::function<void()> then) {
+  machine_.Work(0, [=, this] {
+    std::vector<uint64_t> keys;
+    for (uint32_t number = 0; number < held_.size(); ++number) {
+      if (!held_[number]) continue;
+      const uint64_t key = fill::site::KeyOf(kTable, fleet_.table.HashOf(number).Prefix());
+      if (key >= first && key <= last) keys.push_back(key);
+    }
+    take(std::move(keys));
+    then();
+  });
+}
+
 void Host::Connect(const net::Contact& contact, std::function<void(const LinkPtr&)> then) {
+  if (killed_) return;
   const auto open = std::ranges::find_if(
       links_, [&](const auto& link) { return link->host() == contact.host && !link->closed(); });
   if (open != links_.end()) {
     then(*open);
     return;
   }
+  dialling_[contact.host].push_back(std::move(then));
+  if (dialling_[contact.host].size() > 1) return;
   Host& other = *fleet_.hosts[contact.host];
   const auto near = std::make_shared<Link>(*this, other);
   const auto far = std::make_shared<Link>(other, *this);
   Link::Join(near, far);
   Handshake(near->out(), far->out(), [=, this, &other] {
     near->out()->Say(0, [=, &other] { other.Adopt(far); });
-    then(Adopt(near) ? near : nullptr);
+    const LinkPtr link = Adopt(near) ? near : nullptr;
+    const auto waiting = dialling_.extract(near->host());
+    for (const auto& waiter : waiting.mapped()) waiter(link);
   });
 }
 
@@ -256,6 +334,7 @@ bool Host::Adopt(const std::shared_ptr<Link>& link) {
 void Host::Look(const ListingPtr& listing, std::function<void(const std::vector<bool>&)> then) {
   machine_.Work(0, [this, listing, then = std::move(then)] {
     std::vector<bool> has;
+    held_.resize(fleet_.table.size());
     for (const Digest& hash : listing->hashes()) has.push_back(held_[Table::NumberOf(hash)]);
     then(has);
   });

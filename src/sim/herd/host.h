@@ -1,6 +1,7 @@
 // A simulated host: the shipped Trader, with models of its links, its disk and its query.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -39,12 +40,17 @@ class Host final : private fill::peer::World {
   Host& operator=(const Host&) = delete;
   ~Host() override;
 
+  // The host starts, and joins its site.
+  void Boot() { KeepTime(); }
+  // It waits for the queries before it.
   void Ask(Table::Query query, bool evicts);
   // Its links close, and it refuses new ones.
   void Kill();
 
   Machine& machine() const { return machine_; }
-  const Times& times() const { return times_; }
+  const Times& times() const { return times_; }  // Of the last query.
+  const std::vector<double>& waits_s() const { return waits_s_; }
+  size_t links() const;
   uint64_t requests() const { return tier_.requests(); }
 
  private:
@@ -57,6 +63,9 @@ class Host final : private fill::peer::World {
   Duration RoundTrip() const override { return 2 * machine_.DelayTo(fleet_.origins[0]->machine()); }
   void Announce(const std::string& table, std::vector<uint64_t> keys, Duration distance,
                 std::function<void(const Result<net::Introduction>&)> then) override;
+  void CallSite(net::SiteCall call, std::function<void(const Result<net::Seating>&)> then) override;
+  void ListHeld(uint64_t first, uint64_t last, std::function<void(std::vector<uint64_t>)> take,
+                std::function<void()> then) override;
   void Connect(const net::Contact& contact,
                std::function<void(const fill::peer::LinkPtr&)> then) override;
   void Look(const fill::peer::ListingPtr& listing,
@@ -66,6 +75,8 @@ class Host final : private fill::peer::World {
 
   bool Adopt(const std::shared_ptr<Link>& link);
   void KeepTime();
+  void Tick();
+  void Begin();
   void StartStep(size_t step);
   void Keep(const fill::peer::Listing& listing, uint32_t piece);
   void Answer();
@@ -77,11 +88,16 @@ class Host final : private fill::peer::World {
   TierClient tier_;
   fill::peer::Trader trader_;
   std::vector<std::shared_ptr<Link>> links_;
+  std::map<net::HostId, std::vector<std::function<void(const fill::peer::LinkPtr&)>>> dialling_;
   bool ticking_ = false;
+  bool dozing_ = false;
   bool killed_ = false;
   uint32_t head_crowd_ = 0;
 
-  Table::Query query_;
+  std::deque<Table::Query> queries_;  // The first is running.
+  Table::Query query_;                // What it lacks of that.
+  std::vector<double> waits_s_;
+  uint64_t held_count_ = 0;
   bool evicts_ = false;
   std::vector<bool> held_;            // By number.
   std::vector<uint8_t> chunks_held_;  // By row group.

@@ -35,6 +35,14 @@ void AddOptions(CLI::App& app, Scenario& s, uint32_t& runs) {
   };
   app.add_option("--seed", s.seed, "The same seed replays a run, with any number of threads");
   positive("--runs", runs, "With one seed after another");
+  using enum lacuna::sim::herd::Workload;
+  const std::map<std::string, lacuna::sim::herd::Workload> workloads = {
+      {"herd", kHerd}, {"history", kHistory}, {"sweep", kSweep}};
+  app.add_option_function<std::string>(
+         "--workload",
+         [&s, workloads](const std::string& name) { s.workload = workloads.at(name); })
+      ->check(CLI::IsMember(workloads));
+  positive("--queries", s.queries, "Of each host, for history");
   positive("--threads", s.threads);
   positive("--hosts", s.hosts);
   positive("--origins", s.origins);
@@ -53,6 +61,9 @@ void AddOptions(CLI::App& app, Scenario& s, uint32_t& runs) {
   positive("--far-ms", s.far_ms, "The round trip to it");
   positive("--uplink", s.uplink_mbit_s, "Into it, in Mbit/s");
   app.add_option("--labelled", s.labelled, "Hosts have their `site` set");
+  app.add_option("--up-for", s.up_for_s, "Seconds from the far hosts' start to the first query");
+  app.add_option("--other-chunks", s.other_chunks,
+                 "The index is spread as if each host also held these");
   positive("--files", s.files);
   positive("--row-groups", s.row_groups);
   app.add_option("--columns", s.columns, "Each host draws 8")->check(CLI::Range(8, 120));
@@ -81,7 +92,8 @@ int main(int argc, char** argv) {
 #include "net/schedule/tuning_list.h"
 #undef LACUNA_KNOB
   CLI11_PARSE(app, argc, argv);
-  if (s.origins_lost >= s.origins || s.row_groups < s.files || s.row_groups > 2048) {
+  if (s.origins_lost >= s.origins || s.row_groups < s.files ||
+      (s.row_groups > 2048 && s.workload == lacuna::sim::herd::Workload::kHerd)) {
     std::cerr << "leave an origin, and give each file a row group, with at most 2,048 in all\n";
     return 2;
   }
@@ -100,6 +112,8 @@ int main(int argc, char** argv) {
     put("far p99", o.far_p99);
     put("far metadata p50", o.far_metadata_p50);
     put("copies crossing", o.copies_crossing);
+    put("far mean s", o.far_mean_s);
+    put("links max", o.links_max);
     put("metadata p50", o.metadata_p50);
     put("fill p50", o.fill_p50);
     put("origin copies", o.origin_copies);

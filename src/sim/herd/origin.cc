@@ -17,6 +17,7 @@ Origin::Origin(Machine& machine, uint32_t seed, Deadline lost_at)
     : machine_(machine),
       lost_at_(lost_at),
       rendezvous_(seed),
+      rolls_(seed),
       reads_(kTurns, SIZE_MAX),
       spare_reads_(origin::SpareTurns(kTurns), SIZE_MAX) {
   machine_.At(lost_at, [this] { machine_.Freeze(); });
@@ -40,8 +41,7 @@ void Origin::Announce(const net::Announcement& announcement,
     then(own);
     return;
   }
-  Origin& common = **std::ranges::find_if(
-      *tier_, [&](const auto& other) { return !other->KnownLost(machine_.now()); });
+  Origin& common = Common();
   const auto relay = std::make_shared<Connection>(machine_, common.machine_);
   relay->up->Say(400, [=, &common] {
     common.machine_.Work(kRequestSeconds, [=, &common] {
@@ -50,6 +50,22 @@ void Origin::Announce(const net::Announcement& announcement,
       relay->down->Say(300, [=] { then(origin::Rendezvous::Mix(own, more)); });
     });
   });
+}
+
+void Origin::Seat(const net::SiteCall& call, std::function<void(const net::Seating&)> then) {
+  Origin& common = Common();
+  const auto relay = std::make_shared<Connection>(machine_, common.machine_);
+  relay->up->Say(400, [=, &common] {
+    common.machine_.Work(kRequestSeconds, [=, &common] {
+      const net::Seating seating = common.rolls_.Hear(call, common.machine_.now());
+      relay->down->Say(300, [=] { then(seating); });
+    });
+  });
+}
+
+Origin& Origin::Common() const {
+  return **std::ranges::find_if(
+      *tier_, [&](const auto& other) { return !other->KnownLost(machine_.now()); });
 }
 
 void Origin::Serve(const ConnectionPtr& connection, const std::string& client, bool spare,

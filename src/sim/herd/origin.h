@@ -9,6 +9,7 @@
 
 #include "origin/rendezvous/crowd.h"
 #include "origin/rendezvous/rendezvous.h"
+#include "origin/rendezvous/rolls.h"
 #include "origin/server/turn_queue.h"
 #include "sim/herd/network.h"
 
@@ -45,6 +46,7 @@ class Origin {
   uint32_t CheckHead(const std::string& client);
   void Announce(const net::Announcement& announcement,
                 std::function<void(const net::Introduction&)> then);
+  void Seat(const net::SiteCall& call, std::function<void(const net::Seating&)> then);
   void Serve(const ConnectionPtr& connection, const std::string& client, bool spare,
              std::vector<Pipe::Bulk> pieces);
   static void Cut(Connection& connection);
@@ -54,10 +56,13 @@ class Origin {
   uint64_t requests() const { return requests_; }
 
  private:
+  Origin& Common() const;
+
   Machine& machine_;
   const Deadline lost_at_;
   const std::vector<std::unique_ptr<Origin>>* tier_ = nullptr;
   origin::Rendezvous rendezvous_;
+  origin::Rolls rolls_;
   origin::Crowd crowd_;
   origin::TurnQueue reads_;
   origin::TurnQueue spare_reads_;

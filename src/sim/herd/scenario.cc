@@ -13,6 +13,7 @@ namespace {
 
 constexpr double kOriginCores = 8;
 constexpr double kFloorsMax = 100;  // A host that has not answered by then never does.
+constexpr uint32_t kSliceFilesMax = 48;
 
 double BytesPerSecond(double mbit_s) { return mbit_s * 1e6 / 8; }
 
@@ -53,7 +54,8 @@ class Run {
     std::vector<const Host*> waiting = counted_;
     for (size_t at = scenario_.hosts; at < hosts_.size(); ++at) waiting.push_back(hosts_[at].get());
     network_->Run([&] {
-      while (!waiting.empty() && waiting.back()->times().answered) waiting.pop_back();
+      while (!waiting.empty() && waiting.back()->waits_s().size() == asks_[waiting.back()])
+        waiting.pop_back();
       return waiting.empty() || network_->now() > AtFloors(kFloorsMax + scenario_.spread_floors);
     });
     Outcome outcome = Waits();
@@ -63,7 +65,8 @@ class Run {
 
  private:
   Deadline AtFloors(double floors) const {
-    return Deadline(DurationOf(floors * scenario_.floor_s()));
+    return Deadline(
+        DurationOf((site_ != nullptr ? scenario_.up_for_s : 0) + (floors * scenario_.floor_s())));
   }
   double Fraction() { return std::uniform_real_distribution<double>()(random_); }
 
@@ -82,7 +85,50 @@ class Run {
         hosts_.size() < scenario_.far_hosts || hosts_.size() >= scenario_.hosts ? site_ : nullptr;
     if (scenario_.labelled) options.site = site != nullptr ? "far" : "near";
     Machine& machine = network_->Add(BytesPerSecond(mbit_s), scenario_.host_cores, site);
-    return *hosts_.emplace_back(std::make_unique<Host>(fleet_, machine, hosts_.size(), options));
+    Host& host =
+        *hosts_.emplace_back(std::make_unique<Host>(fleet_, machine, hosts_.size(), options));
+    if (site != nullptr) machine.At(Deadline(), [&host] { host.Boot(); });
+    return host;
+  }
+
+  void Plan(Host& host, Deadline at, const Table::Query& query, bool evicts) {
+    host.machine().At(at, [&host, query, evicts] { host.Ask(query, evicts); });
+    ++asks_[&host];
+    if (needed_bytes_ == 0) needed_bytes_ = static_cast<double>(table_.WireBytes(query));
+    far_pieces_.resize(table_.size());
+    for (const auto& listing : host.machine().far() ? query : Table::Query()) {
+      for (const Digest& hash : listing->hashes()) {
+        if (!far_pieces_[Table::NumberOf(hash)]) far_bytes_ += table_.Find(hash).wire_bytes;
+        far_pieces_[Table::NumberOf(hash)] = true;
+      }
+    }
+  }
+
+  // Even "at once" is not within one step.
+  Deadline DrawTime() {
+    const Deadline at = AtFloors(scenario_.spread_floors * Fraction());
+    return at + DurationOf(Fraction() * 0.05);
+  }
+
+  void PlanQueries(Host& host, bool evicts) {
+    const Deadline at = DrawTime();
+    if (scenario_.workload == Workload::kHerd) {
+      Plan(host, at, table_.DrawQuery(random_), evicts);
+    } else if (scenario_.workload == Workload::kSweep) {
+      const uint32_t steps = (scenario_.files + 1) / 2;
+      const uint32_t first = random_() % (scenario_.files - steps + 1);
+      const std::set<uint32_t> columns = table_.DrawColumns(kColumnsAsked, random_);
+      for (uint32_t step = 0; step < steps; ++step) {
+        Plan(host, at, table_.Slice(first + step, 1, columns), evicts);
+      }
+    } else {
+      for (uint32_t count = 0; count < scenario_.queries; ++count) {
+        const uint32_t files = 1 + Zipf(std::min(scenario_.files, kSliceFilesMax), random_);
+        const uint32_t first = Zipf(scenario_.files - files + 1, random_);
+        const Table::Query query = table_.Slice(first, files, table_.DrawColumns(3, random_));
+        Plan(host, DrawTime(), query, evicts);
+      }
+    }
   }
 
   void AddHost() {
@@ -93,22 +139,17 @@ class Run {
     Host& host = NewHost(scenario_.host_mbit_s / (slow ? 10 : 1),
                          {.upload_bytes_per_second = static_cast<uint64_t>(BytesPerSecond(cap))});
     const bool evicts = Fraction() < scenario_.evicting;
-    // Even "at once" is not within one step.
-    const Deadline asks_at =
-        AtFloors(scenario_.spread_floors * Fraction()) + DurationOf(Fraction() * 0.05);
-    const Table::Query query = table_.DrawQuery(random_);
-    host.machine().At(asks_at, [&host, query, evicts] { host.Ask(query, evicts); });
+    PlanQueries(host, evicts);
     const Deadline fault_at = AtFloors(scenario_.fault_floors);
     if (paused) host.machine().At(fault_at, [&host] { host.machine().Freeze(); });
     if (killed) host.machine().At(fault_at, [&host] { host.Kill(); });
     if (!paused && !killed && !slow) counted_.push_back(&host);
-    if (needed_bytes_ == 0) needed_bytes_ = static_cast<double>(table_.WireBytes(query));
   }
 
   void AddLoner() {
     Host& host = NewHost(scenario_.host_mbit_s, {});
     const Deadline asks_at = AtFloors((scenario_.spread_floors + 0.8) * Fraction());
-    host.machine().At(asks_at, [&host, query = table_.PrivateQuery()] { host.Ask(query, false); });
+    Plan(host, asks_at, table_.PrivateQuery(), false);
   }
 
   Outcome Waits() const {
@@ -118,7 +159,8 @@ class Run {
     std::vector<double> waits, metadata, fills, heads, far, far_metadata;
     for (const Host* host : counted_) {
       if (host->machine().far()) {
-        far.push_back(floors(*host, host->times().answered));
+        for (const double wait_s : host->waits_s()) far.push_back(wait_s / scenario_.floor_s());
+        far.insert(far.end(), asks_.at(host) - host->waits_s().size(), INFINITY);
         far_metadata.push_back(floors(*host, host->times().metadata_in));
         continue;
       }
@@ -141,6 +183,8 @@ class Run {
       outcome.loner_max =
           std::max(outcome.loner_max, floors(*hosts_[at], times.answered) * scenario_.files);
     }
+    for (const double wait : far)
+      outcome.far_mean_s += wait * scenario_.floor_s() / static_cast<double>(far.size());
     outcome.head_check_p99_ms = Percentile(heads, 0.99);
     return outcome;
   }
@@ -160,10 +204,12 @@ class Run {
     }
     double host_bytes = 0;
     for (const auto& host : hosts_) {
+      outcome.links_max = std::max(outcome.links_max, static_cast<double>(host->links()));
       host_bytes += static_cast<double>(host->machine().bulk_bytes_sent());
     }
     if (site_ != nullptr)
-      outcome.copies_crossing = static_cast<double>(site_->uplink.bulk_bytes()) / needed_bytes_;
+      outcome.copies_crossing =
+          static_cast<double>(site_->uplink.bulk_bytes()) / static_cast<double>(far_bytes_);
     outcome.origin_copies = origin_bytes / needed_bytes_;
     outcome.received_over_needed = (origin_bytes + host_bytes) / needed_bytes_ / scenario_.hosts;
     outcome.origin_link_mean = origin_bytes / link_bytes / scenario_.origins;
@@ -180,7 +226,10 @@ class Run {
   std::vector<std::unique_ptr<Host>> hosts_;
   const Fleet fleet_{scenario_, table_, origins_, hosts_};
   std::vector<const Host*> counted_;
+  std::map<const Host*, size_t> asks_;
   double needed_bytes_ = 0;
+  std::vector<bool> far_pieces_;
+  uint64_t far_bytes_ = 0;
 };
 
 }  // namespace

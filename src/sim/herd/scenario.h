@@ -8,7 +8,15 @@
 
 namespace lacuna::sim::herd {
 
+enum class Workload : uint8_t {
+  kHerd,     // Each host asks once, for every row group.
+  kHistory,  // Each asks `queries` times, for files and three columns that it draws by Zipf's law.
+  kSweep,    // Each reads half of the files, one after another, from a file of its own choice.
+};
+
 struct Scenario {
+  Workload workload = Workload::kHerd;
+  uint32_t queries = 4;
   uint32_t seed = 1;
   size_t threads = 1;  // It changes nothing but the time that the run takes.
 
@@ -30,6 +38,9 @@ struct Scenario {
   double uplink_mbit_s = 1000;
   double uplink_queue_ms = 20;
   bool labelled = false;  // Hosts have their `site` set.
+  double up_for_s = 2;    // How long the far hosts have run before the first query.
+  // Each also counts as holding this many, which spreads the index. They are not told to it.
+  uint64_t other_chunks = 0;
 
   // Each host wants 8 columns of every row group.
   uint32_t files = 10;
@@ -66,7 +77,9 @@ struct Outcome {
   double far_p50 = 0;
   double far_p99 = 0;
   double far_metadata_p50 = 0;
-  double copies_crossing = 0;
+  double copies_crossing = 0;  // Of the distinct bytes that the far hosts asked for.
+  double far_mean_s = 0;
+  double links_max = 0;
   double metadata_p50 = 0;  // Until the footers are in.
   double fill_p50 = 0;      // Until the last chunk is.
   double origin_copies = 0;

@@ -21,6 +21,12 @@ fill::peer::ListingPtr ListOf(PieceKind kind, std::vector<Digest> hashes) {
 
 }  // namespace
 
+uint32_t Zipf(uint32_t count, std::minstd_rand& random) {
+  std::vector<double> weights;
+  while (weights.size() < count) weights.push_back(1.0 / static_cast<double>(weights.size() + 1));
+  return std::discrete_distribution<uint32_t>(weights.begin(), weights.end())(random);
+}
+
 Table::Table(const Scenario& scenario) : scenario_(scenario), random_(scenario.seed) {
   metadata_ = {ListOf(PieceKind::kRoot, {AddPiece(AddBlob(), 0, kRootBytes)}),
                ListOf(PieceKind::kPage, {AddPiece(AddBlob(), 0, kPageBytes)}),
@@ -30,15 +36,27 @@ Table::Table(const Scenario& scenario) : scenario_(scenario), random_(scenario.s
   metadata_.push_back(ListOf(PieceKind::kFooter, std::move(footers)));
 }
 
-Table::Query Table::DrawQuery(std::minstd_rand& random) {
-  std::vector<double> weights;
-  while (weights.size() < scenario_.columns) {
-    weights.push_back(1.0 / static_cast<double>(weights.size() + 1));
-  }
-  std::discrete_distribution<uint32_t> zipf(weights.begin(), weights.end());
+std::set<uint32_t> Table::DrawColumns(size_t count, std::minstd_rand& random) const {
   std::set<uint32_t> columns;
-  while (columns.size() < kColumnsAsked) columns.insert(zipf(random));
+  while (columns.size() < count) columns.insert(Zipf(scenario_.columns, random));
+  return columns;
+}
 
+Table::Query Table::Slice(uint32_t first, uint32_t files, const std::set<uint32_t>& columns) const {
+  const auto footers = metadata_.back()->hashes().begin() + first;
+  const size_t file_chunks = chunks_.size() / scenario_.files;
+  std::vector<Digest> hashes;
+  for (size_t chunk = first * file_chunks; chunk < (first + files) * file_chunks; ++chunk) {
+    if (columns.contains(chunk % scenario_.columns)) hashes.push_back(chunks_[chunk]);
+  }
+  Query query = metadata_;
+  query.back() = ListOf(PieceKind::kFooter, {footers, footers + files});
+  query.push_back(ListOf(PieceKind::kChunk, std::move(hashes)));
+  return query;
+}
+
+Table::Query Table::DrawQuery(std::minstd_rand& random) {
+  const std::set<uint32_t> columns = DrawColumns(kColumnsAsked, random);
   fill::peer::ListingPtr& listing = by_columns_[{columns.begin(), columns.end()}];
   if (!listing) {
     std::vector<Digest> hashes;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "fill/peer/listing.h"
@@ -12,6 +13,9 @@
 namespace lacuna::sim::herd {
 
 inline constexpr uint32_t kColumnsAsked = 8;
+
+// One of the numbers below `count`, by Zipf's law.
+uint32_t Zipf(uint32_t count, std::minstd_rand& random);
 
 class Table {
  public:
@@ -27,12 +31,16 @@ class Table {
   explicit Table(const Scenario& scenario);
 
   Query DrawQuery(std::minstd_rand& random);
+  // The files from `first` on, and these columns of them.
+  Query Slice(uint32_t first, uint32_t files, const std::set<uint32_t>& columns) const;
+  std::set<uint32_t> DrawColumns(size_t count, std::minstd_rand& random) const;
   // One file that nobody else reads.
   Query PrivateQuery();
 
   size_t size() const { return pieces_.size(); }
   static uint32_t NumberOf(const Digest& hash);
   const Piece& Find(const Digest& hash) const { return pieces_[NumberOf(hash)]; }
+  const Digest& HashOf(uint32_t number) const { return pieces_[number].hash; }
   const std::vector<size_t>& Rank(uint32_t blob) const { return ranks_[blob]; }
   uint64_t WireBytes(const Query& query) const;
 

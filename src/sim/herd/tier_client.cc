@@ -143,6 +143,17 @@ void TierClient::Announce(net::Announcement announcement,
         });
 }
 
+void TierClient::CallSite(net::SiteCall call, std::function<void(const net::Seating&)> then) {
+  Start({.origin = Home(), .repeat = [=, this] { CallSite(call, then); }},
+        [=, this](Origin& origin, const ConnectionPtr& connection, CallId id) {
+          origin.Seat(call, [=, this](const net::Seating& seating) {
+            connection->down->Say(kSmallBytes + net::EncodeSeating(seating).size(), [=, this] {
+              if (End(id)) then(seating);
+            });
+          });
+        });
+}
+
 std::unique_ptr<net::Carrier> TierClient::CarrierFor(fill::peer::ListingPtr listing,
                                                      const net::Tuning& tuning) {
   return std::make_unique<Carrier>(*this, std::move(listing), tuning);

@@ -27,11 +27,13 @@ class TierClient {
   void CheckHead(std::vector<Digest> previewable,
                  std::function<void(uint32_t crowd, size_t previewed)> then);
   void Announce(net::Announcement announcement, std::function<void(const net::Introduction&)> then);
+  void CallSite(net::SiteCall call, std::function<void(const net::Seating&)> then);
   std::unique_ptr<net::Carrier> CarrierFor(fill::peer::ListingPtr listing,
                                            const net::Tuning& tuning);
   // Cuts requests that were stopped, and repeats the questions that a lost origin has.
   void Tick();
 
+  bool busy() const { return !calls_.empty(); }
   uint64_t requests() const { return requests_; }
 
  private:

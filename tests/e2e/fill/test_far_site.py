@@ -68,7 +68,7 @@ def test_hosts_with_no_label_divide_what_crosses(hosts):
 def test_others_take_over_from_the_first_fetchers(hosts, fault):
     with ThreadPoolExecutor(len(hosts)) as pool:
         replies = {host.name: pool.submit(call, host, "query", {"sql": SUM}) for host in hosts}
-        wait_until(lambda: sum(from_origins(host) > 0 for host in hosts) >= 2, "two hosts to fetch")
+        wait_until(lambda: any(map(from_origins, hosts)), "a host to fetch")
         ranked = sorted(hosts, key=from_origins)
         for host in ranked[-2:]:
             getattr(host, fault)()

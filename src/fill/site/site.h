@@ -1,0 +1,98 @@
+// A host's part in its site: the hosts behind one uplink, which act as one cache.
+//
+// They share out an index of who holds what. An origin says which hosts keep it, and hears nothing
+// of what is in it. This class keeps in touch with that origin, takes notes to the keepers, and is
+// a keeper or a relay when told to be.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <random>
+#include <utility>
+#include <vector>
+
+#include "fill/peer/place.h"
+#include "fill/site/index.h"
+#include "fill/site/routes.h"
+#include "fill/site/teller.h"
+#include "net/site_wire.h"
+
+namespace lacuna::fill::site {
+
+class Site {
+ public:
+  Site(peer::World& world, bool labelled, uint32_t seed,
+       std::function<void(const Answer&)> on_answer);
+
+  // Call it every kTick while it is busy, and otherwise every second.
+  void Tick();
+  bool busy() const;
+  // An error means that the other host broke the protocol.
+  Status On(const peer::LinkPtr& link, const peer::SiteNote& message);
+  void OnClosed(const peer::Link& link);
+  bool Uses(const peer::Link& link) const;
+
+  // Whether there is an index to ask, or else may be in a moment.
+  bool seated() const { return !seating_.seats.empty(); }
+  bool joining() const { return calling_ && !answered_; }
+  // It changes whenever a note that was sent before may have been lost.
+  uint64_t generation() const { return generation_; }
+
+  // These need it to be seated.
+  uint32_t SeatOf(Key key) const { return net::SeatOf(key, seating_.seats.size()); }
+  // Gives the answer if this host is the keeper. Otherwise it may come later.
+  std::optional<Answer> Send(Ask ask);
+  // An answer about this key is overdue.
+  void Chase(Key key) { routes_.Check(NextHop(key)); }
+
+  void Send(Tell::News news, std::vector<Key> keys);
+  void Stored(Key key) { teller_.Stored(key); }
+
+  // A host that did not answer is not waited for again, for a while or until it does.
+  void SetSilent(net::HostId host, bool silent);
+  bool IsSilent(net::HostId host) const { return silent_until_.contains(host); }
+
+  const Index& index() const { return index_; }
+
+ private:
+  void Call();
+  void CallSoon();
+  void OnSeating(const Result<net::Seating>& reply);
+  void Reseat(net::Seating seating);
+  void TryRival();
+  void OnRouteDown();
+  void OnRouteMended(net::HostId host);
+  void OnSignal(const peer::LinkPtr& link, Signal signal);
+  void PassBack(Note note);
+  // For an Ask or a Tell. If the sender's seating may be the newer, the note `may_wait` for ours.
+  void Take(const peer::LinkPtr& link, Note note, bool may_wait);
+  net::HostId NextHop(Key key) const;
+  peer::Place place() const { return peer::Place::Of(world_, labelled_); }
+
+  peer::World& world_;
+  const net::Tuning& tuning_;
+  const bool labelled_;
+  std::mt19937_64 random_;
+  const std::function<void(const Answer&)> on_answer_;
+  Index index_;
+  Routes routes_;
+  Teller teller_;
+
+  net::Seating seating_;
+  uint64_t generation_ = 0;
+  uint64_t number_ = 0;   // As in net::SiteCall.
+  bool settled_ = false;  // It has found a host of this site to be near.
+  bool calling_ = false;
+  bool answered_ = false;  // A call has ended.
+  int failures_ = 0;
+  Deadline called_at_;
+  Deadline call_at_;
+  std::map<net::HostId, peer::LinkPtr> callers_;  // Those whose routes lead here.
+  std::vector<std::pair<peer::LinkPtr, Note>> waiting_;
+  size_t waiting_since_call_ = 0;  // So many at the end of those.
+  std::map<net::HostId, Deadline> silent_until_;
+};
+
+}  // namespace lacuna::fill::site
