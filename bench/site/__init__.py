@@ -1,0 +1,1 @@
+"""How often bytes cross a site's uplink, and how long its hosts wait."""
