@@ -14,10 +14,10 @@
 #include <vector>
 
 #include "fill/peer/exchange.h"
+#include "fill/peer/site/search.h"
 #include "fill/peer/turns.h"
 #include "fill/peer/uploader.h"
 #include "fill/peer/world.h"
-#include "fill/site/search.h"
 #include "net/schedule/wants.h"
 
 namespace lacuna::fill::peer {

@@ -15,8 +15,8 @@
 
 #include "base/clock.h"
 #include "fill/peer/exchange.h"
+#include "fill/peer/site/search.h"
 #include "fill/peer/world.h"
-#include "fill/site/search.h"
 #include "net/schedule/lanes.h"
 
 namespace lacuna::fill::peer {

@@ -289,7 +289,7 @@ void Host::ListHeld(uint64_t first, uint64_t last, std::function<void(std::vecto
     std::vector<uint64_t> keys;
     for (uint32_t number = 0; number < held_.size(); ++number) {
       if (!held_[number]) continue;
-      const uint64_t key = fill::site::KeyOf(kTable, fleet_.table.HashOf(number).Prefix());
+      const uint64_t key = fill::peer::site::KeyOf(kTable, fleet_.table.HashOf(number).Prefix());
       if (key >= first && key <= last) keys.push_back(key);
     }
     take(std::move(keys));

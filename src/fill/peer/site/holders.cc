@@ -1,10 +1,10 @@
-#include "fill/site/holders.h"
+#include "fill/peer/site/holders.h"
 
 #include <algorithm>
 #include <bit>
 #include <utility>
 
-namespace lacuna::fill::site {
+namespace lacuna::fill::peer::site {
 namespace {
 
 constexpr size_t kBucketEntries = 128;
@@ -57,4 +57,4 @@ void Holders::Grow(Shard& shard) {
   }
 }
 
-}  // namespace lacuna::fill::site
+}  // namespace lacuna::fill::peer::site

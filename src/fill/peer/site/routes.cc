@@ -1,17 +1,17 @@
-#include "fill/site/routes.h"
+#include "fill/peer/site/routes.h"
 
 #include <algorithm>
 #include <ranges>
 #include <utility>
 
-namespace lacuna::fill::site {
+namespace lacuna::fill::peer::site {
 namespace {
 
 constexpr size_t kQueuedMax = 1024;
 
 }  // namespace
 
-void SendNote(peer::Link& link, const Note& note) { link.Send(peer::SiteNote{EncodeNote(note)}); }
+void SendNote(Link& link, const Note& note) { link.Send(SiteNote{EncodeNote(note)}); }
 
 void Routes::Keep(const std::vector<net::Contact>& contacts, size_t seats) {
   seats_ = static_cast<uint32_t>(seats);
@@ -63,7 +63,7 @@ void Routes::Check(const RoutePtr& route) {
 
 void Routes::Dial(const RoutePtr& route) {
   route->dialling = true;
-  world_.Connect(route->contact, [this, weak = std::weak_ptr(route)](const peer::LinkPtr& link) {
+  world_.Connect(route->contact, [this, weak = std::weak_ptr(route)](const LinkPtr& link) {
     const RoutePtr dialled = weak.lock();
     if (!dialled) return;
     dialled->dialling = false;
@@ -74,7 +74,7 @@ void Routes::Dial(const RoutePtr& route) {
   });
 }
 
-void Routes::OnHeard(const peer::Link& link) {
+void Routes::OnHeard(const Link& link) {
   // A host that has restarted at the same address is another one.
   const auto found = routes_.find(link.host());
   if (found == routes_.end() || found->second->link.get() != &link) return;
@@ -85,7 +85,7 @@ void Routes::OnHeard(const peer::Link& link) {
   if (std::exchange(route.lossy, false)) owner_.on_mended(route.contact.host);
 }
 
-void Routes::OnClosed(const peer::Link& link) {
+void Routes::OnClosed(const Link& link) {
   const RoutePtr route = Find(link);
   if (!route) return;
   route->link = nullptr;
@@ -122,18 +122,18 @@ std::vector<net::HostId> Routes::Down() const {
   return down;
 }
 
-bool Routes::Uses(const peer::Link& link) const { return Find(link) != nullptr; }
+bool Routes::Uses(const Link& link) const { return Find(link) != nullptr; }
 
 bool Routes::waiting() const {
   return std::ranges::any_of(routes_ | std::views::values,
                              [](const RoutePtr& route) { return route->checked_at.has_value(); });
 }
 
-Routes::RoutePtr Routes::Find(const peer::Link& link) const {
+Routes::RoutePtr Routes::Find(const Link& link) const {
   for (const RoutePtr& route : routes_ | std::views::values) {
     if (route->link.get() == &link) return route;
   }
   return nullptr;
 }
 
-}  // namespace lacuna::fill::site
+}  // namespace lacuna::fill::peer::site

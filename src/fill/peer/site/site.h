@@ -14,25 +14,24 @@
 #include <vector>
 
 #include "fill/peer/place.h"
-#include "fill/site/index.h"
-#include "fill/site/routes.h"
-#include "fill/site/teller.h"
+#include "fill/peer/site/index.h"
+#include "fill/peer/site/routes.h"
+#include "fill/peer/site/teller.h"
 #include "net/site_wire.h"
 
-namespace lacuna::fill::site {
+namespace lacuna::fill::peer::site {
 
 class Site {
  public:
-  Site(peer::World& world, bool labelled, uint32_t seed,
-       std::function<void(const Answer&)> on_answer);
+  Site(World& world, bool labelled, uint32_t seed, std::function<void(const Answer&)> on_answer);
 
   // Call it every kTick while it is busy, and otherwise every second.
   void Tick();
   bool busy() const;
   // An error means that the other host broke the protocol.
-  Status On(const peer::LinkPtr& link, const peer::SiteNote& message);
-  void OnClosed(const peer::Link& link);
-  bool Uses(const peer::Link& link) const;
+  Status On(const LinkPtr& link, const SiteNote& message);
+  void OnClosed(const Link& link);
+  bool Uses(const Link& link) const;
 
   // Whether there is an index to ask, or else may be in a moment.
   bool seated() const { return !seating_.seats.empty(); }
@@ -64,14 +63,14 @@ class Site {
   void TryRival();
   void OnRouteDown();
   void OnRouteMended(net::HostId host);
-  void OnSignal(const peer::LinkPtr& link, Signal signal);
+  void OnSignal(const LinkPtr& link, Signal signal);
   void PassBack(Note note);
   // For an Ask or a Tell. If the sender's seating may be the newer, the note `may_wait` for ours.
-  void Take(const peer::LinkPtr& link, Note note, bool may_wait);
+  void Take(const LinkPtr& link, Note note, bool may_wait);
   net::HostId NextHop(Key key) const;
-  peer::Place place() const { return peer::Place::Of(world_, labelled_); }
+  Place place() const { return Place::Of(world_, labelled_); }
 
-  peer::World& world_;
+  World& world_;
   const net::Tuning& tuning_;
   const bool labelled_;
   std::mt19937_64 random_;
@@ -89,10 +88,10 @@ class Site {
   int failures_ = 0;
   Deadline called_at_;
   Deadline call_at_;
-  std::map<net::HostId, peer::LinkPtr> callers_;  // Those whose routes lead here.
-  std::vector<std::pair<peer::LinkPtr, Note>> waiting_;
+  std::map<net::HostId, LinkPtr> callers_;  // Those whose routes lead here.
+  std::vector<std::pair<LinkPtr, Note>> waiting_;
   size_t waiting_since_call_ = 0;  // So many at the end of those.
   std::map<net::HostId, Deadline> silent_until_;
 };
 
-}  // namespace lacuna::fill::site
+}  // namespace lacuna::fill::peer::site

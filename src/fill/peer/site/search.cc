@@ -1,10 +1,10 @@
-#include "fill/site/search.h"
+#include "fill/peer/site/search.h"
 
 #include <algorithm>
 #include <ranges>
 #include <utility>
 
-namespace lacuna::fill::site {
+namespace lacuna::fill::peer::site {
 namespace {
 
 using namespace std::chrono_literals;
@@ -18,8 +18,8 @@ Duration Times(Duration time, double factor) {
 
 }  // namespace
 
-Search::Search(peer::World& world, Site& site, uint32_t stream, const peer::Listing& listing,
-               const net::Wants& wants, peer::Exchange& exchange, std::minstd_rand& random)
+Search::Search(World& world, Site& site, uint32_t stream, const Listing& listing,
+               const net::Wants& wants, Exchange& exchange, std::minstd_rand& random)
     : world_(world),
       tuning_(world.tuning()),
       site_(site),
@@ -308,4 +308,4 @@ void Search::Tell(Tell::News news) {
   site_.Send(news, std::move(keys));
 }
 
-}  // namespace lacuna::fill::site
+}  // namespace lacuna::fill::peer::site

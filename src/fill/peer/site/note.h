@@ -9,7 +9,7 @@
 
 #include "net/rendezvous_wire.h"
 
-namespace lacuna::fill::site {
+namespace lacuna::fill::peer::site {
 
 // Stands for a piece of a table, in whichever file. Two pieces may share one, since all is a hint.
 using Key = uint64_t;
@@ -86,4 +86,4 @@ std::string EncodeNote(const Note& note);
 // Fails with kCorrupt.
 Result<Note> DecodeNote(std::string_view bytes);
 
-}  // namespace lacuna::fill::site
+}  // namespace lacuna::fill::peer::site

@@ -1,9 +1,9 @@
-#include "fill/site/leads.h"
+#include "fill/peer/site/leads.h"
 
 #include <algorithm>
 #include <utility>
 
-namespace lacuna::fill::site {
+namespace lacuna::fill::peer::site {
 
 Leads::Lead& Leads::Add(const net::Contact& contact) {
   std::shared_ptr<Lead>& lead = leads_[contact.host];
@@ -18,17 +18,16 @@ void Leads::Try(Lead& lead) {
   const net::HostId host = lead.contact.host;
   // It is dialled all the same, and so can show that it is back.
   if (site_.IsSilent(host)) Lose(lead);
-  world_.Connect(lead.contact,
-                 [this, weak = std::weak_ptr(leads_.at(host))](const peer::LinkPtr& link) {
-                   const std::shared_ptr<Lead> tried = weak.lock();
-                   if (!tried) return;
-                   if (link) tried->link = exchange_.Add(link);
-                   if (!tried->link) return Lose(*tried);
-                   if (exchange_.HasOffered(*tried->link)) OnOffer(*tried->link);
-                 });
+  world_.Connect(lead.contact, [this, weak = std::weak_ptr(leads_.at(host))](const LinkPtr& link) {
+    const std::shared_ptr<Lead> tried = weak.lock();
+    if (!tried) return;
+    if (link) tried->link = exchange_.Add(link);
+    if (!tried->link) return Lose(*tried);
+    if (exchange_.HasOffered(*tried->link)) OnOffer(*tried->link);
+  });
 }
 
-void Leads::OnOffer(const peer::Link& link) {
+void Leads::OnOffer(const Link& link) {
   // One that was only slow is not gone.
   if (std::erase(gone_, link.host()) > 0) {
     Lead& lead = *leads_.at(link.host());
@@ -93,4 +92,4 @@ std::vector<net::HostId> Leads::Gone() const {
   return {gone_.end() - static_cast<ptrdiff_t>(std::min(gone_.size(), kNoteHostsMax)), gone_.end()};
 }
 
-}  // namespace lacuna::fill::site
+}  // namespace lacuna::fill::peer::site

@@ -1,9 +1,9 @@
-#include "fill/site/site.h"
+#include "fill/peer/site/site.h"
 
 #include <algorithm>
 #include <ranges>
 
-namespace lacuna::fill::site {
+namespace lacuna::fill::peer::site {
 namespace {
 
 using namespace std::chrono_literals;
@@ -20,8 +20,7 @@ bool Keeps(const net::Seating& seating, const net::Seating::Seat& seat) {
 
 }  // namespace
 
-Site::Site(peer::World& world, bool labelled, uint32_t seed,
-           std::function<void(const Answer&)> on_answer)
+Site::Site(World& world, bool labelled, uint32_t seed, std::function<void(const Answer&)> on_answer)
     : world_(world),
       tuning_(world.tuning()),
       labelled_(labelled),
@@ -115,7 +114,7 @@ void Site::Reseat(net::Seating seating) {
       moved = moved || Keeps(old, old.seats[at]);
     }
   }
-  for (const peer::LinkPtr& link : callers_ | std::views::values) {
+  for (const LinkPtr& link : callers_ | std::views::values) {
     if (moved && !old.seats.empty()) SendNote(*link, {Signal::kMoved});
   }
   std::vector<net::Contact> others = seating_.routes;
@@ -126,7 +125,7 @@ void Site::Reseat(net::Seating seating) {
 
 void Site::TryRival() {
   if (seating_.rival_number == 0) return;
-  world_.Connect(seating_.rival, [this, rival = seating_.rival_number](const peer::LinkPtr& link) {
+  world_.Connect(seating_.rival, [this, rival = seating_.rival_number](const LinkPtr& link) {
     if (!link || !place().IsNear(*link, tuning_)) return;
     number_ = rival;
     CallSoon();
@@ -190,7 +189,7 @@ void Site::SetSilent(net::HostId host, bool silent) {
 
 // Other hosts' notes.
 
-Status Site::On(const peer::LinkPtr& link, const peer::SiteNote& message) {
+Status Site::On(const LinkPtr& link, const SiteNote& message) {
   LACUNA_ASSIGN(Note note, DecodeNote(message.bytes));
   if (!link->same_site()) return {};
   if (labelled_ || place().IsNear(*link, tuning_)) {
@@ -210,7 +209,7 @@ Status Site::On(const peer::LinkPtr& link, const peer::SiteNote& message) {
   return {};
 }
 
-void Site::OnSignal(const peer::LinkPtr& link, Signal signal) {
+void Site::OnSignal(const LinkPtr& link, Signal signal) {
   if (signal == Signal::kPing) {
     callers_[link->host()] = link;
     SendNote(*link, {.body = Signal::kPong, .seats = static_cast<uint32_t>(seating_.seats.size())});
@@ -227,7 +226,7 @@ void Site::PassBack(Note note) {
   if (next != callers_.end()) SendNote(*next->second, note);
 }
 
-void Site::Take(const peer::LinkPtr& link, Note note, bool may_wait) {
+void Site::Take(const LinkPtr& link, Note note, bool may_wait) {
   const auto* ask = std::get_if<Ask>(&note.body);
   const Key key = (ask != nullptr ? ask->keys : std::get<Tell>(note.body).keys).front();
   const net::Seating::Seat* seat =
@@ -254,14 +253,14 @@ void Site::Take(const peer::LinkPtr& link, Note note, bool may_wait) {
   routes_.Send(NextHop(key), note);
 }
 
-void Site::OnClosed(const peer::Link& link) {
+void Site::OnClosed(const Link& link) {
   std::erase_if(callers_, [&](const auto& of) { return of.second.get() == &link; });
   routes_.OnClosed(link);
 }
 
-bool Site::Uses(const peer::Link& link) const {
+bool Site::Uses(const Link& link) const {
   const auto caller = callers_.find(link.host());
   return (caller != callers_.end() && caller->second.get() == &link) || routes_.Uses(link);
 }
 
-}  // namespace lacuna::fill::site
+}  // namespace lacuna::fill::peer::site

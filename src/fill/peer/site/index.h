@@ -10,11 +10,11 @@
 #include <unordered_map>
 #include <vector>
 
-#include "fill/site/holders.h"
-#include "fill/site/note.h"
+#include "fill/peer/site/holders.h"
+#include "fill/peer/site/note.h"
 #include "net/schedule/tuning.h"
 
-namespace lacuna::fill::site {
+namespace lacuna::fill::peer::site {
 
 class Index {
  public:
@@ -68,4 +68,4 @@ class Index {
   Deadline sweep_at_;
 };
 
-}  // namespace lacuna::fill::site
+}  // namespace lacuna::fill::peer::site

@@ -1,9 +1,9 @@
-#include "fill/site/teller.h"
+#include "fill/peer/site/teller.h"
 
 #include <algorithm>
 #include <utility>
 
-namespace lacuna::fill::site {
+namespace lacuna::fill::peer::site {
 namespace {
 
 constexpr size_t kRecentMax = 65'536;
@@ -64,4 +64,4 @@ void Teller::TellRecent() {
   tell_(std::move(within));
 }
 
-}  // namespace lacuna::fill::site
+}  // namespace lacuna::fill::peer::site

@@ -8,9 +8,9 @@
 #include <span>
 #include <vector>
 
-#include "fill/site/note.h"
+#include "fill/peer/site/note.h"
 
-namespace lacuna::fill::site {
+namespace lacuna::fill::peer::site {
 
 // Stands for a host. Zero is none.
 using HostNumber = uint16_t;
@@ -44,4 +44,4 @@ class Holders {
   std::vector<Shard> shards_;
 };
 
-}  // namespace lacuna::fill::site
+}  // namespace lacuna::fill::peer::site

@@ -7,12 +7,12 @@
 #include <optional>
 #include <vector>
 
+#include "fill/peer/site/note.h"
 #include "fill/peer/world.h"
-#include "fill/site/note.h"
 
-namespace lacuna::fill::site {
+namespace lacuna::fill::peer::site {
 
-void SendNote(peer::Link& link, const Note& note);
+void SendNote(Link& link, const Note& note);
 
 class Routes {
  public:
@@ -22,7 +22,7 @@ class Routes {
     std::function<void(net::HostId)> on_mended;
   };
 
-  Routes(peer::World& world, Owner owner) : world_(world), owner_(std::move(owner)) {}
+  Routes(World& world, Owner owner) : world_(world), owner_(std::move(owner)) {}
 
   // Dials those that are new, checks the others, and forgets any that are not listed.
   void Keep(const std::vector<net::Contact>& contacts, size_t seats);
@@ -32,20 +32,20 @@ class Routes {
   void Dismiss(net::HostId host);
   // Has the host show that it is alive, or else count as down.
   void Check(net::HostId host);
-  void OnHeard(const peer::Link& link);
-  void OnClosed(const peer::Link& link);
+  void OnHeard(const Link& link);
+  void OnClosed(const Link& link);
   void Tick();
 
   bool IsDown(net::HostId host) const;
   std::vector<net::HostId> Down() const;
-  bool Uses(const peer::Link& link) const;
+  bool Uses(const Link& link) const;
   // Whether some host has yet to show that it is alive.
   bool waiting() const;
 
  private:
   struct Route {
     net::Contact contact;
-    peer::LinkPtr link;
+    LinkPtr link;
     bool dialling = false;
     bool heard = false;  // On this link.
     bool down = false;
@@ -55,15 +55,15 @@ class Routes {
   };
   using RoutePtr = std::shared_ptr<Route>;
 
-  RoutePtr Find(const peer::Link& link) const;
+  RoutePtr Find(const Link& link) const;
   void Check(const RoutePtr& route);
   void Dial(const RoutePtr& route);
   void Fail(Route& route);
 
-  peer::World& world_;
+  World& world_;
   const Owner owner_;
   std::map<net::HostId, RoutePtr> routes_;
   uint32_t seats_ = 0;
 };
 
-}  // namespace lacuna::fill::site
+}  // namespace lacuna::fill::peer::site

@@ -1,9 +1,9 @@
-#include "fill/site/index.h"
+#include "fill/peer/site/index.h"
 
 #include <algorithm>
 #include <limits>
 
-namespace lacuna::fill::site {
+namespace lacuna::fill::peer::site {
 namespace {
 
 using namespace std::chrono_literals;
@@ -208,4 +208,4 @@ uint32_t Index::Stamp(Deadline time) const {
   return static_cast<uint32_t>(1 + (std::max(time - began_at_, Duration()) / kStampUnit));
 }
 
-}  // namespace lacuna::fill::site
+}  // namespace lacuna::fill::peer::site

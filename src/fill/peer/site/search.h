@@ -12,11 +12,9 @@
 #include <random>
 #include <vector>
 
-#include "fill/site/leads.h"
+#include "fill/peer/site/leads.h"
 
-namespace lacuna::fill::site {
-
-using peer::PieceSet;
+namespace lacuna::fill::peer::site {
 
 class Search {
  public:
@@ -28,15 +26,15 @@ class Search {
     size_t among = 0;
   };
 
-  Search(peer::World& world, Site& site, uint32_t stream, const peer::Listing& listing,
-         const net::Wants& wants, peer::Exchange& exchange, std::minstd_rand& random);
+  Search(World& world, Site& site, uint32_t stream, const Listing& listing, const net::Wants& wants,
+         Exchange& exchange, std::minstd_rand& random);
   Search(const Search&) = delete;
   Search& operator=(const Search&) = delete;
   ~Search() = default;
 
   static uint32_t StreamOf(const Answer& answer) { return static_cast<uint32_t>(answer.id >> 32U); }
   void On(const Answer& answer);
-  void OnOffer(const peer::Link& link) { leads_.OnOffer(link); }
+  void OnOffer(const Link& link) { leads_.OnOffer(link); }
   // A neighbour at the site is fetching this piece too, and will offer it.
   void Cover(uint32_t piece);
   // `reading` is whether the host has a read running.
@@ -87,11 +85,11 @@ class Search {
   void TakeAnyway(const PieceSet& pieces);
   void Tell(Tell::News news);
 
-  peer::World& world_;
+  World& world_;
   const net::Tuning& tuning_;
   Site& site_;
   const net::Wants& wants_;
-  peer::Exchange& exchange_;
+  Exchange& exchange_;
   std::minstd_rand& random_;
   Leads leads_;
   std::vector<Piece> pieces_;
@@ -114,4 +112,4 @@ class Search {
   Deadline renew_at_;
 };
 
-}  // namespace lacuna::fill::site
+}  // namespace lacuna::fill::peer::site

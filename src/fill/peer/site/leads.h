@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "fill/peer/exchange.h"
-#include "fill/site/site.h"
+#include "fill/peer/site/site.h"
 
-namespace lacuna::fill::site {
+namespace lacuna::fill::peer::site {
 
 class Leads {
  public:
@@ -25,16 +25,16 @@ class Leads {
     net::Contact contact;
     State state = State::kUntried;
     Deadline since;  // In that state.
-    peer::LinkPtr link;
+    LinkPtr link;
   };
 
-  Leads(peer::World& world, Site& site, peer::Exchange& exchange)
+  Leads(World& world, Site& site, Exchange& exchange)
       : world_(world), site_(site), exchange_(exchange) {}
 
   // The result lasts as long as this does.
   Lead& Add(const net::Contact& contact);
   void Try(Lead& lead);
-  void OnOffer(const peer::Link& link);
+  void OnOffer(const Link& link);
   // Returns whether a lead has been met or lost since the last call.
   bool Tick(Duration patience);
 
@@ -48,9 +48,9 @@ class Leads {
   void Lose(Lead& lead);
   bool IsOverdue(const Lead& lead, Duration patience) const;
 
-  peer::World& world_;
+  World& world_;
   Site& site_;
-  peer::Exchange& exchange_;
+  Exchange& exchange_;
   std::map<net::HostId, std::shared_ptr<Lead>> leads_;
   std::vector<Lead*> live_;  // Being tried, or met.
   std::vector<net::HostId> gone_;
@@ -60,4 +60,4 @@ class Leads {
   Deadline wasted_until_;
 };
 
-}  // namespace lacuna::fill::site
+}  // namespace lacuna::fill::peer::site

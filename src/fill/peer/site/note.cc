@@ -1,9 +1,9 @@
-#include "fill/site/note.h"
+#include "fill/peer/site/note.h"
 
 #include "base/bytes.h"
 #include "base/hash.h"
 
-namespace lacuna::fill::site {
+namespace lacuna::fill::peer::site {
 namespace {
 
 constexpr uint64_t kStates = 4;
@@ -134,4 +134,4 @@ Result<Note> DecodeNote(std::string_view bytes) {
   return note;
 }
 
-}  // namespace lacuna::fill::site
+}  // namespace lacuna::fill::peer::site

@@ -9,14 +9,14 @@
 #include <map>
 #include <vector>
 
+#include "fill/peer/site/note.h"
 #include "fill/peer/world.h"
-#include "fill/site/note.h"
 
-namespace lacuna::fill::site {
+namespace lacuna::fill::peer::site {
 
 class Teller {
  public:
-  Teller(peer::World& world, std::function<void(std::vector<Key>)> tell)
+  Teller(World& world, std::function<void(std::vector<Key>)> tell)
       : world_(world), tell_(std::move(tell)) {}
 
   void Stored(Key key);
@@ -29,7 +29,7 @@ class Teller {
   void AddRange(Key first, Key last);
   void TellRecent();
 
-  peer::World& world_;
+  World& world_;
   const std::function<void(std::vector<Key>)> tell_;
   // The mirror lists a chunk only once its fill has ended, and no proof. Oldest first.
   std::deque<Key> recent_;
@@ -41,4 +41,4 @@ class Teller {
   Deadline retell_at_;
 };
 
-}  // namespace lacuna::fill::site
+}  // namespace lacuna::fill::peer::site
