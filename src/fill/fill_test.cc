@@ -143,6 +143,34 @@ TEST_F(FillTest, ConcurrentFillsOrderASharedChunkOnce) {
   EXPECT_EQ(Held(), 3);
 }
 
+TEST_F(FillTest, ASmallFillOrdersItsOwnCopyOfWhatALargeOneAwaitsAndEitherServesBoth) {
+  struct Large final : Waiter {
+    using Waiter::Waiter;
+    bool Recheck(size_t /*slot*/) override { return false; }
+    void Arrived(size_t slot, const VerifiedPiece& /*piece*/, Source /*source*/) override {
+      slots.push_back(slot);
+    }
+    void Failed(const Error& /*error*/) override {}
+    std::vector<size_t> slots;
+  };
+  const auto waiter = std::make_shared<Large>(Urgency::kQuery);
+  transfers_.Join(waiter, "ticks", PieceKind::kChunk,
+                  {{0, {.hash = Sha256("huge"), .length = uint64_t{1} << 30U}},
+                   {1, ChunkPiece(file_.footer, 1)},
+                   {2, ChunkPiece(file_.footer, 4)}});
+  const auto large = supplier_.Next();
+  const auto fill = Start({1, 4});
+  ASSERT_EQ(supplier_.waiting(), 1);
+  const auto small = supplier_.Next();
+  Deliver(*small, 0, 1);
+  Deliver(*large, 2, 3);
+  ASSERT_OK(fill->Finish());
+  EXPECT_EQ(waiter->slots, (std::vector<size_t>{1, 2}));
+  EXPECT_FALSE(large->stop().stop_requested());
+  EXPECT_EQ(large->TakeSettled(0, 3), std::vector<uint32_t>{1});
+  EXPECT_EQ(small->TakeSettled(0, 2), std::vector<uint32_t>{1});
+}
+
 TEST_F(FillTest, AQueryThatNeedsAllThatIsLeftOfAFillAheadPromotesIt) {
   const auto ahead = *StartFill(*mirror_, transfers_, tally_, {{"ticks", file_.footer, {1, 4, 7}}},
                                 {}, {.purpose = mirror::Purpose::kAhead});

@@ -2,15 +2,30 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <utility>
 
 #include "base/mutex.h"
+#include "fill/overtaking.h"
 
 namespace lacuna::fill {
+namespace {
+
+uint64_t BytesOf(const auto& pieces) {
+  uint64_t bytes = 0;
+  for (const Piece& piece : pieces) bytes += piece.length;
+  return bytes;
+}
+
+}  // namespace
 
 Order::Order(Transfers& transfers, std::string table, PieceKind kind, std::vector<Piece> pieces)
-    : transfers_(transfers), table_(std::move(table)), kind_(kind), pieces_(std::move(pieces)) {}
+    : transfers_(transfers),
+      table_(std::move(table)),
+      kind_(kind),
+      pieces_(std::move(pieces)),
+      bytes_(BytesOf(pieces_)) {}
 
 Status Order::Deliver(size_t piece, std::string bytes, Source source) {
   if (kind_ == PieceKind::kChunk) return DeliverChunk(piece, HashedBytes(std::move(bytes)), source);
@@ -36,6 +51,13 @@ Status Order::DeliverChunk(size_t piece, HashedBytes bytes, Source source) {
 }
 
 void Order::Fail(const Error& error) { transfers_.Fail(*this, error); }
+
+std::vector<uint32_t> Order::TakeSettled(uint32_t first, uint32_t end) {
+  const MutexLock lock(transfers_.mutex_);
+  std::vector<uint32_t> places(settled_.lower_bound(first), settled_.lower_bound(end));
+  for (const uint32_t place : places) settled_.erase(place);
+  return places;
+}
 
 void Transfers::Join(const std::shared_ptr<Waiter>& waiter, const std::string& table,
                      PieceKind kind, std::vector<Need> needs) {
@@ -90,9 +112,18 @@ std::vector<Need> Transfers::AddInterests(const std::shared_ptr<Waiter>& waiter,
     return !order->ahead();
   });
   std::vector<Need> fresh;
+  const uint64_t bytes = BytesOf(needs | std::views::transform(&Need::piece));
+  const bool may_pass = kind == PieceKind::kChunk && waiter->urgency() == Urgency::kQuery;
   for (size_t at = 0; at < needs.size(); ++at) {
     const auto [transfer, is_new] = joined[at];
-    if (!is_new && !overtaken.contains(transfer->order)) continue;
+    if (!is_new && !overtaken.contains(transfer->order)) {
+      if (!may_pass || !transfer->order ||
+          !Overtakes(net::kTuning, bytes, transfer->order->bytes_)) {
+        continue;
+      }
+      transfer->passed = transfer->order;
+      transfer->passed_place = transfer->place;
+    }
     transfer->order = nullptr;
     fresh.push_back(std::move(needs[at]));
   }
@@ -147,6 +178,7 @@ std::shared_ptr<Order> Transfers::OrderLocked(const std::string& table, PieceKin
   for (const Piece& piece : order->pieces()) {
     Transfer& transfer = transfers_.at(KeyOf(*order, piece));
     transfer.order = order;
+    transfer.place = static_cast<uint32_t>(&piece - order->pieces().data());
     if (Urgent(transfer)) order->ahead_ = false;
   }
   return order;
@@ -170,8 +202,14 @@ std::shared_ptr<Order> Transfers::ReorderLocked(const Order& order) {
 void Transfers::Complete(const Order& order, const Piece& piece, const VerifiedPiece& verified,
                          Source source) {
   MutexLock lock(mutex_);
-  Transfer* transfer = FindLocked(order, piece);
-  if (transfer == nullptr) return;
+  const auto found = transfers_.find(KeyOf(order, piece));
+  if (found == transfers_.end() || !found->second.order) return;
+  Transfer* transfer = &found->second;
+  if (transfer->passed.get() == &order) {
+    std::swap(transfer->order, transfer->passed);
+    transfer->passed_place = transfer->place;
+  }
+  if (transfer->order.get() != &order) return;
   transfer->order = nullptr;
   // More waiters may join while the first ones store the piece.
   while (!transfer->interests.empty()) {
@@ -182,6 +220,7 @@ void Transfers::Complete(const Order& order, const Piece& piece, const VerifiedP
     interests.clear();
     lock.lock();
   }
+  if (transfer->passed) transfer->passed->settled_.insert(transfer->passed_place);
   transfers_.erase(KeyOf(order, piece));
 }
 

@@ -1,5 +1,5 @@
 // The pieces that are on their way to this host. Whoever needs one joins its transfer, so no
-// piece is ordered twice at the same time.
+// piece is ordered twice at the same time, unless a small fill would wait behind a large one.
 #pragma once
 
 #include <atomic>
@@ -68,6 +68,9 @@ class Order {
   // about one blob, which may be in the orderer's version alone: the others order again by their
   // own.
   void Fail(const Error& error);
+  // The places, from `first` up to `end`, of pieces that another order has had stored.
+  // Each is given once.
+  std::vector<uint32_t> TakeSettled(uint32_t first, uint32_t end);
 
  private:
   friend class Transfers;
@@ -76,9 +79,11 @@ class Order {
   const std::string table_;
   const PieceKind kind_;
   const std::vector<Piece> pieces_;
+  const uint64_t bytes_;
   std::stop_source stop_;
   std::atomic<bool> ahead_ = true;
   std::weak_ptr<Waiter> orderer_;  // Whose pieces these are. Guarded by the mutex of Transfers.
+  std::set<uint32_t> settled_;     // Likewise.
 };
 
 class Supplier {
@@ -131,6 +136,10 @@ class Transfers {
   struct Transfer {
     std::shared_ptr<Order> order;  // Null while the piece is being looked for or stored.
     std::vector<Interest> interests;
+    uint32_t place = 0;  // In `order`.
+    // A large order that still has the piece on its list, and may yet deliver it first.
+    std::shared_ptr<Order> passed;
+    uint32_t passed_place = 0;
   };
 
   static Key KeyOf(const Order& order, const Piece& piece);

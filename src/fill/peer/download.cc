@@ -78,6 +78,7 @@ Download::Download(World& world, Uploader& uploader, site::Site& site, uint32_t 
 void Download::Tick(bool yields) {
   if (errand_->abandoned())
     End(Fail(Code::kCancelled, Reason::kCancelled, "the fill was cancelled"));
+  for (const uint32_t piece : errand_->TakeSettled()) Stored(piece);
   if (ended()) return;
   yields_ = yields;
   if (yields_) lanes_.Drop();

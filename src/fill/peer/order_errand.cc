@@ -105,6 +105,12 @@ class OrderErrand final : public Errand {
              midway ? net::Intake::Pace::kThrifty : net::Intake::Pace::kAtOnce);
   }
 
+  PieceSet TakeSettled() override {
+    PieceSet pieces = order_->TakeSettled(first_, first_ + listing_->size());
+    for (uint32_t& piece : pieces) piece -= first_;
+    return pieces;
+  }
+
   void End(const Status& status) override {
     if (status.ok()) {
       then_();

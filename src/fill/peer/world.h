@@ -76,6 +76,8 @@ class Errand {
   // Checks and stores a piece as it travels. It fails only if the bytes are not the piece.
   virtual void Store(uint32_t piece, std::string bytes, Source source,
                      std::function<void(const Status&)> then) = 0;
+  // Pieces that another errand has had stored since the last call.
+  virtual PieceSet TakeSettled() { return {}; }
   // Every piece is stored, or else this is why not.
   virtual void End(const Status& status) = 0;
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "fill/overtaking.h"
+
 namespace lacuna::fill::peer::site {
 namespace {
 
@@ -54,7 +56,7 @@ class Index::Reply {
                               ? tuning_.tell_period * 5 / 4
                               : tuning_.claim_life;
     if (demand.fetcher == asker_ || now_ - demand.renewed_at > life) demand.fetcher = 0;
-    if (claimable && taken_ < ask_.take && (demand.fetcher == 0 || Overtakes(demand))) {
+    if (claimable && taken_ < ask_.take && (demand.fetcher == 0 || TakesOver(demand))) {
       ++taken_;
       if (asker_ != 0) {
         demand.fetcher = asker_;
@@ -66,10 +68,9 @@ class Index::Reply {
     return demand.fetcher == 0 ? Finding() : Refer(State::kComing, demand.fetcher, demand);
   }
 
-  bool Overtakes(const Demand& demand) const {
+  bool TakesOver(const Demand& demand) const {
     return (ask_.stalled && now_ - demand.claimed_at > tuning_.claim_stall) ||
-           (demand.fill_bytes >= tuning_.large_fill_bytes &&
-            demand.fill_bytes / tuning_.overtaking_ratio >= ask_.fill_bytes);
+           Overtakes(tuning_, ask_.fill_bytes, demand.fill_bytes);
   }
 
   // One that the answer names already spares the asker a link.
