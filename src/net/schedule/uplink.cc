@@ -1,0 +1,66 @@
+#include "net/schedule/uplink.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lacuna::net {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The queue that is allowed: this part of the round trip, or the least that can be measured.
+constexpr double kQueuePart = 0.15;
+constexpr double kQueueSecondsMin = 0.008;
+constexpr Duration kPeriodMin = 40ms;
+constexpr Duration kForgottenAfter = 1s;
+// A queue that stays long for this is other traffic's, to which the site must not yield for ever.
+constexpr Duration kYieldingMax = 2s;
+constexpr double kWindowBytesMin = 16 << 10;
+// A window is at most this many times what the mean flow uses, since some flows are just starting.
+constexpr double kWindowSurplusMax = 1.5;
+constexpr int kIdlePeriodsToWiden = 2;
+constexpr int kIdlePeriodsToOpen = 8;
+constexpr double kWidening = 1.25;
+
+}  // namespace
+
+std::optional<double> Uplink::Report(const Flow& flow, Deadline now) {
+  if (now - reported_at_ > kForgottenAfter) {
+    *this = {};
+    period_.began = short_at_ = now;
+  }
+  reported_at_ = now;
+  const Duration length = std::max(kPeriodMin, flow.least_round_trip);
+  const auto bytes = static_cast<double>(flow.bytes);
+  period_.bytes += bytes;
+  period_.flow_seconds += Seconds(std::min(flow.span, length));
+  period_.byte_seconds += bytes * Seconds(std::max(flow.round_trip, flow.least_round_trip));
+  period_.byte_seconds_least += bytes * Seconds(flow.least_round_trip);
+  if (now - period_.began >= length && period_.bytes > 0) EndPeriod(now);
+  return window_bytes_;
+}
+
+void Uplink::EndPeriod(Deadline now) {
+  const Period period = std::exchange(period_, {.began = now});
+  const double seconds = period.byte_seconds / period.bytes;
+  const double least = period.byte_seconds_least / period.bytes;
+  const double allowed = std::max(kQueueSecondsMin, kQueuePart * least);
+  if (seconds - least < others_seconds_ + (2 * allowed)) short_at_ = now;
+  if (now - short_at_ > kYieldingMax) others_seconds_ = seconds - least;
+  others_seconds_ = std::min(others_seconds_, seconds - least);
+  const double queued = seconds - least - others_seconds_;
+
+  idle_periods_ = queued < allowed / 4 ? idle_periods_ + 1 : 0;
+  if (idle_periods_ >= kIdlePeriodsToOpen) window_bytes_.reset();
+  if (!window_bytes_ && queued <= allowed) return;
+  const double used = kWindowSurplusMax * period.bytes / period.flow_seconds * seconds;
+  const double window = window_bytes_.value_or(used);
+  // A change shows only two periods later, so each makes up half of the difference.
+  const double change = idle_periods_ >= kIdlePeriodsToWiden
+                            ? kWidening
+                            : 1 + ((allowed - queued) / std::max(seconds, least + allowed) / 2);
+  window_bytes_ =
+      std::max(kWindowBytesMin, (queued > allowed ? std::min(window, used) : window) * change);
+}
+
+}  // namespace lacuna::net
