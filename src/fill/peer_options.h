@@ -18,8 +18,10 @@ struct PeerOptions {
   // Where others should connect. Empty: where it listens, or if that is every interface, the
   // address from which it reaches the origins.
   std::string advertise;
-  // Hosts prefer peers with the same label.
+  // Hosts with the same label act as one cache.
   std::string site;
+  // As in net::HostSummary.
+  bool transient = false;
   // Whether the host has heard lately which certificates are revoked. If not, it trades with none.
   std::function<bool()> knows_revocations = [] { return true; };
   // Zero is no limit.

@@ -14,6 +14,7 @@ net::HostSummary Summarizer::operator()() const {
   net::HostSummary summary = queries.Summarize();
   summary.release = LACUNA_VERSION;
   summary.site = net::SummaryText(site);
+  if (transient) summary.instance = instance;
   summary.certificate_expires_s = tls.expires().time_since_epoch().count();
   summary.disk_bytes = usage.used_bytes;
   summary.disk_budget = usage.budget_bytes;

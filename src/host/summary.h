@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/bytes.h"
 #include "base/file.h"
 #include "host/recent_queries.h"
 #include "mirror/mirror.h"
@@ -19,6 +20,8 @@ struct Summarizer {
   FileSystem& file_system;
   Path data;
   std::string site;
+  bool transient = false;
+  std::string instance = HexEncode(RandomBytes(6));
 
   net::HostSummary operator()() const;
 };

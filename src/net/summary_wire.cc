@@ -10,6 +10,7 @@ namespace lacuna::net {
 namespace {
 
 constexpr std::string_view kMagic = "LHS1";
+constexpr uint8_t kInstanceMark = 1;
 constexpr auto kLargeFields =
     std::to_array({&HostSummary::certificate_expires_s, &HostSummary::disk_bytes,
                    &HostSummary::disk_budget, &HostSummary::disk_free_bytes});
@@ -64,6 +65,10 @@ std::string EncodeSummary(const HostSummary& summary) {
     writer.U32(version.age_s);
     writer.U32(version.wait_ms);
   }
+  if (!summary.instance.empty()) {
+    writer.U8(kInstanceMark);
+    writer.String(summary.instance);
+  }
   return writer.Take();
 }
 
@@ -81,6 +86,7 @@ Result<HostSummary> DecodeSummary(std::string_view bytes) {
     version = {std::string(reader.String()), reader.U64(), reader.U32(), reader.U32()};
     if (!format::CheckTableName(version.table)) reader.Reject();
   }
+  if (!reader.rest().empty() && reader.U8() == kInstanceMark) summary.instance = ReadText(reader);
   if (reader.ok()) return summary;
   return Fail(Code::kInvalid, Reason::kBadMessage, "a host's summary is malformed");
 }

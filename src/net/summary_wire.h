@@ -60,6 +60,8 @@ struct HostSummary {
   uint32_t delay_p50_ms = 0;
   std::vector<RefusalCount> refusals;  // The most common.
   std::vector<VersionRead> versions;   // Oldest first.
+  // Empty unless the host is *transient*: it may share its certificate, and go without warning.
+  std::string instance;
 
   bool operator==(const HostSummary&) const = default;
 };

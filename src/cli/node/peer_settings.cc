@@ -14,7 +14,9 @@ void AddPeerSettings(CLI::App& command, fill::PeerOptions& options) {
   Setting(command, "peer-advertise", options.advertise,
           "ADDRESS:PORT that other hosts should dial, if it is not where this one listens");
   Setting(command, "site", options.site,
-          "This machine's site or rack; it prefers origins and peers with the same one");
+          "This machine's site; it prefers origins there, and its hosts act as one cache");
+  Setting(command, "transient", options.transient,
+          "This host may share its certificate, and is not missed when it goes (default false)");
   Setting(command, "peer-upload-rate", options.upload_bytes_per_second,
           "The most to send to other hosts each second, as in 20M (default: no limit)")
       ->transform(AsSize());

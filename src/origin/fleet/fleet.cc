@@ -19,6 +19,12 @@ std::string_view SiteOf(const Sighting& host) {
   return host.summary ? std::string_view(host.summary->site) : "";
 }
 
+bool IsTransient(const Sighting& host) { return host.name.find('/') != std::string::npos; }
+
+bool HasGone(const Sighting& host, Deadline now) {
+  return now - host.heard >= (IsTransient(host) ? kSilenceOfAbsentHost : Fleet::kRemembrance);
+}
+
 // A host sends its summary only now and then, so a sighting without one displaces it only late.
 bool Supersedes(const Sighting& next, const Sighting& known) {
   if (!next.summary) {
@@ -67,7 +73,10 @@ Fleet::Fleet(std::string self, std::function<Deadline()> now)
 
 void Fleet::Hear(const net::Identity& client, std::string_view summary) {
   if (client.role != net::Role::kHost) return;
-  auto host = std::make_shared<const Sighting>(client.name, now_(), Admit(client, summary));
+  auto host = std::make_shared<Sighting>(client.name, now_(), Admit(client, summary));
+  if (const auto& said = host->summary; said && !said->instance.empty()) {
+    host->name += "/" + said->instance;
+  }
   const MutexLock lock(mutex_);
   TakeLocked(std::move(host), /*first_hand=*/true);
 }
@@ -86,6 +95,15 @@ void Fleet::Merge(const FleetNews& news) {
 }
 
 void Fleet::TakeLocked(SightingPtr host, bool first_hand) {
+  // A sighting without a summary does not say which of a certificate's hosts it is of.
+  if (!host->summary && shared_names_.contains(host->name)) return;
+  if (IsTransient(*host)) {
+    const std::string name = host->name.substr(0, host->name.find('/'));
+    shared_names_[name] = now_();
+    const auto bare = slot_by_name_.find(name);
+    if (bare != slot_by_name_.end() && !slots_[bare->second].host->summary)
+      FreeLocked(bare->second);
+  }
   auto found = slot_by_name_.find(host->name);
   if (found == slot_by_name_.end()) {
     if (slot_by_name_.size() >= kHostsMax) return;
@@ -136,13 +154,17 @@ void Fleet::Forget() {
   const MutexLock lock(mutex_);
   for (size_t slot = 0; slot < slots_.size(); ++slot) {
     const SightingPtr& host = slots_[slot].host;
-    if (!host || now - host->heard < kRemembrance) continue;
-    slot_by_name_.erase(host->name);
-    slots_[slot] = {};
-    free_slots_.push_back(slot);
-    for (Publish& publish : publishes_) {
-      if (slot < publish.waits_ms.size()) publish.waits_ms[slot] = 0;
-    }
+    if (host && HasGone(*host, now)) FreeLocked(slot);
+  }
+  std::erase_if(shared_names_, [&](const auto& of) { return now - of.second >= kRemembrance; });
+}
+
+void Fleet::FreeLocked(size_t slot) {
+  slot_by_name_.erase(slots_[slot].host->name);
+  slots_[slot] = {};
+  free_slots_.push_back(slot);
+  for (Publish& publish : publishes_) {
+    if (slot < publish.waits_ms.size()) publish.waits_ms[slot] = 0;
   }
 }
 
@@ -170,9 +192,10 @@ FleetNews Fleet::NewsAfter(FleetCursor cursor) const {
 
 std::vector<SightingPtr> Fleet::Hosts() const {
   std::vector<SightingPtr> hosts;
+  const Deadline now = now_();
   const MutexLock lock(mutex_);
   for (const Slot& slot : slots_) {
-    if (slot.host) hosts.push_back(slot.host);
+    if (slot.host && !HasGone(*slot.host, now)) hosts.push_back(slot.host);
   }
   return hosts;
 }

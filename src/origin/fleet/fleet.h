@@ -47,7 +47,7 @@ class Fleet {
   void Hear(const net::Identity& client, std::string_view summary = {});
   void NotePublish(PublishNote note);
   void Merge(const FleetNews& news);
-  // Drops the hosts that have been silent for kRemembrance.
+  // Drops the hosts that have been silent for kRemembrance, and transient ones that are absent.
   void Forget();
 
   FleetNews NewsAfter(FleetCursor cursor) const;
@@ -77,6 +77,7 @@ class Fleet {
   };
 
   void TakeLocked(SightingPtr host, bool first_hand) LACUNA_REQUIRES(mutex_);
+  void FreeLocked(size_t slot) LACUNA_REQUIRES(mutex_);
   void TakeLocked(PublishNote note, bool first_hand) LACUNA_REQUIRES(mutex_);
   Publish* FindLocked(const std::string& table, uint64_t number) LACUNA_REQUIRES(mutex_);
 
@@ -90,6 +91,8 @@ class Fleet {
   std::vector<Slot> slots_ LACUNA_GUARDED_BY(mutex_);
   std::vector<size_t> free_slots_ LACUNA_GUARDED_BY(mutex_);
   std::unordered_map<std::string, size_t> slot_by_name_ LACUNA_GUARDED_BY(mutex_);
+  // When a transient host last used each certificate.
+  std::map<std::string, Deadline> shared_names_ LACUNA_GUARDED_BY(mutex_);
   std::vector<Publish> publishes_ LACUNA_GUARDED_BY(mutex_);  // Oldest first.
   Deadline gone_round_until_ LACUNA_GUARDED_BY(mutex_) = Deadline::min();
 };

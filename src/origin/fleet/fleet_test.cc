@@ -60,6 +60,26 @@ class FleetTest : public testing::Test {
   Fleet b_{"b:1", clock_};
 };
 
+TEST_F(FleetTest, TransientHostsShareACertificateAndAreNeverListedAsSilent) {
+  a_.Hear(HostNamed("worker"));
+  for (const char* instance : {"1", "2"}) {
+    net::HostSummary summary = Healthy();
+    summary.instance = instance;
+    a_.Hear(HostNamed("worker"), Packed(summary));
+    a_.Hear(HostNamed("worker"));
+  }
+  a_.Hear(HostNamed("desk"), Packed(Healthy()));
+  FleetCursor cursor;
+  EXPECT_EQ(Pull(b_, a_, cursor), 3);
+  now_ += 4min;
+  for (Fleet* fleet : {&a_, &b_}) {
+    ASSERT_EQ(fleet->Hosts().size(), 1);
+    fleet->Forget();
+    EXPECT_EQ(fleet->NewsAfter({}).hosts.size(), 1);
+  }
+  EXPECT_THAT(SymptomsOfFirst(), ElementsAre("silent"));
+}
+
 TEST_F(FleetTest, OriginsPassOnOnlyWhatIsNewAndARestartedOneGetsEverything) {
   for (int i = 0; i < 40'000; ++i) a_.Hear(HostNamed(std::to_string(i)), Packed(Healthy()));
   FleetCursor b_at_a;

@@ -20,7 +20,7 @@ inline constexpr std::string_view kPublishesPath = "/v1/admin/publishes";  // Pu
 
 // The last that was heard of a host. On the wire, times are ages, so no clocks need agree.
 struct Sighting {
-  std::string name;  // In its certificate.
+  std::string name;  // In its certificate. That of a transient host goes on with "/INSTANCE".
   Deadline heard;
   std::optional<net::HostSummary> summary;  // Absent until it has sent one.
 };
