@@ -15,10 +15,11 @@ from harness.program import wait_until
 from torture import chain, domains
 from torture.clients import Client
 from torture.faults import ROTTEN_ORIGIN, Faults
-from torture.layout import index_of, role_of
+from torture.layout import evicts, index_of, role_of
 from torture.publishers import Publisher
 from torture.records import Recorder
 from torture.rig import HOST_LINK_MBIT_S, Rig
+from torture.sources import TABLES
 
 LINK = {"cut": 2, "cut_inbound": 1, "cut_outbound": 1, "lossy_link": 1, "slow_link": 2}
 COMMON = {"kill": 6, "pause": 3, "full_disk": 2, **LINK}
@@ -48,6 +49,8 @@ DISASTERS = [
     ("kill", "catalog", 0),
 ]
 OF_THE_TIER = {kind for kind, role, _ in DISASTERS if role == "tier"}
+OF_A_SITE = ("vanishing_wave", "stale_hints")
+VANISHINGS = ("empty_disk", "old_disk", "pause")
 NEEDS_NETWORK = {*LINK, "cut_from_origins", "cut_from_catalog", *domains.OF_LINKS}
 BRIEF = {"damage", "damage_database", "damage_floor", "empty_disk", "kill"}
 REPAIR_TIMEOUT_S = 120
@@ -95,7 +98,8 @@ class Nemesis:
             "publisher": 2,
         }
         disasters = self._domain_disasters if self._rig.domains else self._disasters
-        return [disasters, *(lane(role, n) for role in counts for n in range(counts[role]))]
+        lanes = [lane(role, n) for role in counts for n in range(counts[role])]
+        return [disasters, self._site_disasters, *lanes]
 
     def note_crashes(self, names: list[str]) -> None:
         """Records and restarts those that have ended by themselves. etcd may, on a full disk."""
@@ -159,6 +163,24 @@ class Nemesis:
             self._strike(kind, sorted(targets), random.Random(draw.random()), stop)
             if role == "tier" or kind.endswith(("_disk", "_database")):
                 self._await_repair(targets)
+
+    def _site_disasters(self, stop: threading.Event) -> None:
+        """Half of the far site at once no longer is, or has, what its index says."""
+        draw = random.Random(f"{self._seed} site")
+        site = [name for name in self._rig.far if not is_spared(name)]
+        kinds = [kind for kind in OF_A_SITE if site and (not self._kinds or kind in self._kinds)]
+        for kind in itertools.cycle(kinds):
+            if stop.wait(draw.uniform(2, 5)):
+                return
+            began = time.time()
+            if kind == "stale_hints":
+                targets = sorted(filter(evicts, site))
+                for name, table in itertools.product(targets, TABLES):
+                    self._clients[name].caller.upkeep("evict", {"table": table})
+            else:
+                targets = sorted(draw.sample(site, (len(site) + 1) // 2))
+                self._strike(draw.choice(VANISHINGS), targets, random.Random(draw.random()), stop)
+            self.recorder.write("site_fault", fault=kind, targets=targets, began=began)
 
     def _domain_disasters(self, stop: threading.Event) -> None:
         """While one lasts, the tier has no other fault."""
