@@ -104,9 +104,10 @@ class RunningHost final : public Host {
     options.tier.configured_seeds = std::exchange(options.tier.seeds, known_origins_->Recall());
     tier_.emplace(options.tier);
     drop_watch_.emplace(*mirror_, *tier_, options.tier.tls);
-    heartbeat_.emplace(*tier_, *known_origins_, notices_, *drop_watch_,
-                       Summarizer{metrics_.recent(), *mirror_, *options.tier.tls, file_system,
-                                  options.data, options.filler.peers.site});
+    heartbeat_.emplace(
+        *tier_, *known_origins_, notices_, *drop_watch_,
+        Summarizer{metrics_.recent(), *mirror_, *options.tier.tls, file_system, options.data,
+                   options.filler.peers.site, options.filler.peers.transient});
     options.filler.tls = options.tier.tls;
     options.filler.peers.knows_revocations = [this] { return heartbeat_->InTouch(); };
     LACUNA_ASSIGN(filler_, fill::Filler::Create(*mirror_, *tier_, options.filler));
