@@ -20,7 +20,7 @@ from torture.records import Record, Recorder
 FEED = "feed"
 ROWS = 4
 TOTALS = f"SELECT count(*), sum(value)::BIGINT FROM {FEED}"
-APPENDS_A_SECOND_EACH = 3
+APPENDS_A_SECOND_EACH = 1
 KEEP_LAST = 400
 UPKEEP_REST_S = 1
 READER_REST_S = 2

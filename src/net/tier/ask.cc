@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "net/transport/race.h"
@@ -211,6 +212,27 @@ bool LeavesDoubt(const Outcome& outcome) {
   return outcome.error.reason != Reason::kUnreachable && outcome.error.code != Code::kDenied;
 }
 
+// A change that goes to a silent origin is in doubt from then on, so those that are thought to be
+// down must first answer a ping. Gives the failures of those that don't.
+Task<std::map<Address, Error>> StillSilent(Origins& origins, std::vector<Address> among,
+                                           Limit limit) {
+  std::map<Address, Error> silent;
+  const CallOptions options{.deadline = limit.deadline,
+                            .stall_timeout = origins.options().ping_timeout,
+                            .stop = limit.stop};
+  const auto ping = [&](Address origin) -> Task<> {
+    const Outcome outcome =
+        co_await origins.Send(origin, RequestFor(Call::kMembership), {}, options);
+    if (outcome.kind == Kind::kFailed && !outcome.answered) silent[origin] = outcome.error;
+  };
+  std::vector<Task<>> pings;
+  for (const Address& origin : among) {
+    if (origins.IsDown(origin)) pings.push_back(ping(origin));
+  }
+  if (!pings.empty()) co_await All(std::move(pings));
+  co_return silent;
+}
+
 Error Unknown(const Error& last) {
   return Fail(Code::kUnavailable, Reason::kOutcomeUnknown,
               "the request may or may not have taken effect, and is safe to repeat: {}",
@@ -231,10 +253,18 @@ Task<Status> AskInTurn(Origins& origins, std::vector<Address> order, Question qu
   while (true) {
     std::vector<Error> failures;
     Deadline again = Deadline::max();
+    std::optional<std::map<Address, Error>> silent;
     for (auto next = order.begin(); next != order.end(); ++next) {
       // Each wait may have brought news of the rest.
       std::stable_partition(next, order.end(), std::bind_front(&Origins::IsWell, &origins));
       const Address& origin = *next;
+      if (!silent && order.size() > 1 && origins.IsDown(origin)) {
+        silent = co_await StillSilent(origins, std::vector(next, order.end()), limit);
+      }
+      if (silent && silent->contains(origin)) {
+        failures.push_back(silent->at(origin));
+        continue;
+      }
       Response response;
       const auto send = [&](Request request) {
         return origins.SendWatched(origin, std::move(request),

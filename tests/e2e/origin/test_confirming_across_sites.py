@@ -6,7 +6,7 @@ import pytest
 
 from harness.program import wait_until
 from harness.tier import OriginConnection, tls_context
-from support.tiers import ask_head, start_all, wait_for_head
+from support.tiers import ask_head, replace_catalog, start_all, wait_for_head
 
 pytestmark = pytest.mark.release_only
 
@@ -44,6 +44,22 @@ def test_commits_go_on_without_a_site_that_has_most_origins_and_it_catches_up(ma
     wait_for_head(cluster, head)
     start_all(sites["a"])
     wait_for_head(cluster, head)
+
+
+def test_nine_voters_confirm_for_all_and_five_of_them_put_a_lost_catalog_back(make_tier):
+    cluster, ticks = make_tier(11)
+    wait_until(lambda: seats(cluster).count('"votes": false') == 2, "the votes")
+    roster = json.loads(seats(cluster))["seats"]
+    voters = [each for each in cluster.origins if roster[each.address].get("votes", True)]
+    absent = [each for each in cluster.origins if each not in voters[:5]]
+    for origin in absent:
+        origin.kill()
+    ticks.append()
+    head = ticks.append()
+    replace_catalog(cluster)
+    start_all(absent)
+    wait_for_head(cluster, head)
+    ticks.assert_latest()
 
 
 def test_one_of_two_sites_answers_but_confirms_nothing_until_the_other_is_given_up(make_tier):
@@ -85,6 +101,9 @@ def test_a_site_that_has_fallen_silent_can_be_forgotten(make_tier):
         return all(f"{lost.address} does not answer" in log for lost in sites["b"] for log in news)
 
     wait_until(is_noticed, "the others to notice")
+    failed = cluster.run("publish", "ticks", ticks.new_file(), "--origin-wait=0s", check=False)
+    assert "needs a copy outside site a" in failed.stderr
+    assert "may or may not" not in failed.stderr
     for lost in sites["b"]:
         cluster.run("cluster", "forget", lost.address)
     ticks.append()

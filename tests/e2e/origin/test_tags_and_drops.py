@@ -237,17 +237,21 @@ def test_a_drop_can_be_undone_after_a_job_has_made_the_table_again(shared_cluste
     assert values(cluster, "again") == [1]
 
 
-def test_a_publish_that_a_drop_overtakes_does_not_bring_the_old_rows_back(cluster, append):
+# With a new setting the publisher drafts the version, and otherwise the origin does.
+@pytest.mark.parametrize(("step", "flags"), [("pages", ["--no-spread"]), ("claim", [])])
+def test_a_publish_that_a_drop_overtakes_does_not_bring_the_old_rows_back(
+    cluster, append, step, flags
+):
     append(cluster, "t", 1)
     with contextlib.closing(StepRelay(cluster)) as relay:
 
         def drop_first(reply):
-            del relay.spoil["pages"]
+            del relay.spoil[step]
             cluster.run("drop", "t")
             return reply
 
-        relay.spoil["pages"] = drop_first
-        append(cluster, "t", 2, "--origins", relay.address)
+        relay.spoil[step] = drop_first
+        append(cluster, "t", 2, *flags, "--origins", relay.address)
     assert relay.calls.count("commit") == 2
     assert values(cluster, "t") == [2]
 
