@@ -3,6 +3,7 @@
 #include <iostream>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 #include "base/scratch_testing.h"
 #include "net/append.h"
 #include "origin/catalog/versions.h"
@@ -28,8 +29,9 @@ Record RecordOf(uint64_t number, bool is_passing) {
           .time_ms = 1'800'000'000'000 + (10 * static_cast<int64_t>(number)),
           .operation = "append",
           .publisher = std::format("feed-{}", number * 7919 % 100),
-          .commit_id = is_passing ? std::string(net::kPassingIdPrefix) + random()
-                                  : std::format("{}{}-{}", net::kSeriesIdPrefix, random(), random()),
+          .commit_id = is_passing
+                           ? std::string(net::kPassingIdPrefix) + random()
+                           : std::format("{}{}-{}", net::kSeriesIdPrefix, random(), random()),
           .stage = random(),
           .request = random(),
           .gains = number - 1};
@@ -62,10 +64,12 @@ void ByVersions(uint64_t versions, bool is_passing) {
   });
   const double packed_open_ms = reopen_ms();
   const net::HeadRequest sleeper{format::Token{"t", 1, RootOf(1)}};
-  const double check_ms = MillisecondsOf([&] { LACUNA_CHECK(ReadHead(*ledger, "t", sleeper)->descends); });
+  const double check_ms =
+      MillisecondsOf([&] { LACUNA_CHECK(ReadHead(*ledger, "t", sleeper)->descends); });
   std::cout << std::format("| {} | {} | {} | {} | {:.1f} | {:.1f} | {:.1f} | {:.2f} |\n", versions,
                            is_passing ? "append" : "publish", whole_bytes / versions,
-                           std::filesystem::file_size(path) / versions, pack_ms / 1000, open_ms, packed_open_ms, check_ms)
+                           std::filesystem::file_size(path) / versions, pack_ms / 1000, open_ms,
+                           packed_open_ms, check_ms)
             << std::flush;
 }
 
@@ -87,17 +91,20 @@ void ByTables(size_t tables) {
   };
   size_t one_bytes = 0;
   const double one_ms = MillisecondsOf([&] { one_bytes = reply_bytes({.tables = {{"t1"}}}); });
-  std::cout << std::format("| {} | {:.2f} | {} | {} |\n", tables, one_ms, one_bytes, reply_bytes({.all = true}) / tables);
+  std::cout << std::format("| {} | {:.2f} | {} | {} |\n", tables, one_ms, one_bytes,
+                           reply_bytes({.all = true}) / tables);
 }
 
 }  // namespace
 }  // namespace lacuna::origin
 
 int main() {
-  std::cout << "| Versions | Made by | Bytes each | Once packed | Packing, s | Opening, ms | Once packed | "
+  std::cout << "| Versions | Made by | Bytes each | Once packed | Packing, s | Opening, ms | Once "
+               "packed | "
                "Head check from version 1, ms |\n|---|---|---|---|---|---|---|---|\n";
   for (const uint64_t versions : {100'000, 1'000'000}) lacuna::origin::ByVersions(versions, true);
   lacuna::origin::ByVersions(100'000, false);
-  std::cout << "\n| Tables | Head check of one, ms | Its bytes | Of all, bytes each |\n|---|---|---|---|\n";
+  std::cout << "\n| Tables | Head check of one, ms | Its bytes | Of all, bytes each "
+               "|\n|---|---|---|---|\n";
   for (const size_t tables : {1'000, 10'000}) lacuna::origin::ByTables(tables);
 }

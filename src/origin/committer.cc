@@ -9,7 +9,6 @@
 #include "format/new_table.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/receipts.h"
-#include "origin/catalog/recovery.h"
 #include "origin/catalog/versions.h"
 
 namespace lacuna::origin {
@@ -130,7 +129,6 @@ Result<Change> Committer::Prepare(const net::JointCommitRequest& request,
 
   Change change;
   change.ExpectUnsettled(dating.settled_ms, records.front().time_ms);
-  const bool trim = MayTrim(ledger_.roster());
   for (size_t i = 0; i < histories.size(); ++i) {
     const std::string& table = histories[i].table();
     Record& record = records[i];
@@ -146,7 +144,7 @@ Result<Change> Committer::Prepare(const net::JointCommitRequest& request,
       if (part.token.table != table) to.partners[part.token.table] = part.token.number;
     }
     change.Set(table, histories[i].state(), to).Add(table, record);
-    if (trim) change.Trim(table, to.head);
+    catalog_.Trim(table, to.head, change);
   }
   return change;
 }

@@ -32,7 +32,7 @@ struct Options {
   // Where etcd's members stand, in the order of `catalog`. It serves only to tell operators.
   std::vector<net::Labels> catalog_labels;
 
-  size_t threads = 0;             // For TLS. 0: one a core, up to 8.
+  size_t threads = 0;             // For TLS. 0: one a core, up to 16.
   size_t transfers_max = 0;       // Reads served at once. 0: 16 a thread.
   size_t queue_max = 0;           // Reads waiting for a turn. 0: 128 a thread.
   uint64_t send_bytes_per_s = 0;  // To all hosts together. 0: no limit.

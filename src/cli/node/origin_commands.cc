@@ -102,7 +102,7 @@ void AddOriginSettings(CLI::App& command, OriginArguments& arguments) {
   Setting(command, "capacity", options.labels.capacity_bytes,
           "Its share of the tier's copies is in proportion to this (default: its disk's size)")
       ->transform(AsSize());
-  Setting(command, "threads", options.threads, "Threads for TLS (default: one a core, up to 8)")
+  Setting(command, "threads", options.threads, "Threads for TLS (default: one a core, up to 16)")
       ->check(CLI::Range(1, 1024));
   Setting(command, "transfers-max", options.transfers_max,
           "Reads served at once, besides long ones that gave way (default: 16 a thread)")

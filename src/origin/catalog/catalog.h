@@ -73,6 +73,9 @@ class Catalog {
 
   // Succeeds once `mark`, which the catalog has reached, is on enough disks (voters.h).
   Status Confirm(const Mark& mark);
+  // Has a change that takes the table to `head` erase its old records, but only those that this
+  // origin has seen confirmed. Any other may be in no ledger yet.
+  void Trim(const std::string& table, uint64_t head, Change& change) const;
   // This origin's part in any Confirm().
   Status Witness(const Mark& mark);
   // This origin's part in another's check.
@@ -168,6 +171,7 @@ class Catalog {
   std::vector<std::string> awaited_ LACUNA_GUARDED_BY(mutex_);
   std::vector<net::CatalogMemberStatus> members_ LACUNA_GUARDED_BY(mutex_);
   int64_t read_through_ LACUNA_GUARDED_BY(mutex_) = 0;  // The ledger has all up to this revision.
+  std::map<std::string, uint64_t> confirmed_ LACUNA_GUARDED_BY(mutex_);  // Heads, by table.
   Vouched vouched_ LACUNA_GUARDED_BY(mutex_);
   Roster vouched_roster_ LACUNA_GUARDED_BY(mutex_);  // See Testimony.
 

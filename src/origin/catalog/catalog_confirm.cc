@@ -3,6 +3,7 @@
 
 #include "origin/catalog/catalog.h"
 #include "origin/catalog/messages.h"
+#include "origin/catalog/recovery.h"
 #include "origin/catalog/rule.h"
 #include "origin/catalog/seating.h"
 
@@ -155,9 +156,20 @@ Status Catalog::Confirm(const Mark& mark) {
     LACUNA_TRY(GatherWitnesses(mark, WitnessIfNeeded(mark)));
     // If the catalog was lost meanwhile, it may have been vouched for without what they stored.
     LACUNA_TRY(Reached(mark));
-    if (session == trusted_) return {};
+    if (session != trusted_) continue;
+    const MutexLock lock(mutex_);
+    if (mark.number > 0) confirmed_[mark.table] = mark.number;
+    return {};
   }
   return Unavailable("the link to it keeps changing");
+}
+
+void Catalog::Trim(const std::string& table, uint64_t head, Change& change) const {
+  if (!MayTrim(ledger_.roster())) return;
+  const MutexLock lock(mutex_);
+  const auto confirmed = confirmed_.find(table);
+  if (confirmed == confirmed_.end()) return;
+  change.Trim(table, std::min(head, confirmed->second + kRecordsInCatalog));
 }
 
 Status Catalog::SetStanding(const StandingRequest& request) {

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "origin/catalog/messages.h"
-#include "origin/catalog/recovery.h"
 #include "origin/catalog/versions.h"
 #include "origin/commit/steps.h"
 
@@ -296,7 +295,7 @@ class Batcher::Batch {
       before = &record;
     }
     change.ExpectUnsettled(dating.settled_ms, drafts_.front().record.time_ms);
-    if (MayTrim(core_.ledger().roster())) change.Trim(table_, to.head);
+    core_.catalog().Trim(table_, to.head, change);
     return change;
   }
 
