@@ -23,51 +23,67 @@ constexpr int64_t kSettleWaitMaxMs = 250;
 // What is settled can't be taken back, so a clock that no other checks must not take it further.
 constexpr int64_t kSettleAloneMaxMs = 1'000;
 
+constexpr uint64_t kRecordsAtOnce = 256;
+
 bool Names(const net::ExpireRequest& rule, uint64_t number) {
   if (!rule.only) return true;
   const auto run = std::ranges::lower_bound(*rule.only, number, {}, &net::Run::last);
   return run != rule.only->end() && run->first <= number;
 }
 
-// A version is old enough if the next was committed by `cutoff_ms`.
-Result<net::ExpireReply> ApplyRule(const net::ExpireRequest& rule, const History& history,
-                                   int64_t cutoff_ms, Retention& retention) {
-  std::vector<std::pair<Tip, int64_t>> unexpired;  // With their times.
-  LACUNA_TRY(history.ForEachUnexpired([&](const Record& record) {
-    unexpired.emplace_back(Tip{record.number, record.root}, record.time_ms);
-  }));
+// A version is old enough if the next was committed by `cutoff_ms`. It reads no further than the
+// versions that are due.
+Result<std::set<uint64_t>> FindDue(const net::ExpireRequest& rule, const History& history,
+                                   int64_t cutoff_ms) {
+  const Retention& retention = history.state().retention;
   uint64_t last_due = history.state().head;
   for (uint64_t kept = 0; last_due > 0 && kept < rule.keep_last; --last_due) {
     kept += retention.Dropped(last_due) ? 0 : 1;
   }
-  net::ExpireReply reply;
-  std::set<uint64_t> remaining;
-  for (size_t i = 0; i < unexpired.size(); ++i) {
-    const Tip& version = unexpired[i].first;
-    const uint64_t number = version.number;
-    const bool hidden = retention.Dropped(number);  // Those wait for their grace.
-    bool due = !hidden && number <= last_due && Names(rule, number) &&
-               !retention.kept.contains(number) && history.TagsOf(version).empty();
-    if (due) {
-      // The head is not due, so there is a next one.
-      int64_t replaced_ms = unexpired[i + 1].second;
-      if (unexpired[i + 1].first.number != number + 1) {
-        LACUNA_ASSIGN(const Record next, history.At(number + 1));
-        replaced_ms = next.time_ms;
+  if (rule.only) last_due = rule.only->empty() ? 0 : std::min(last_due, rule.only->back().last);
+  std::set<uint64_t> due;
+  // Returns whether the last was old enough. The head is not due, so each has a next one.
+  const auto look_at = [&](uint64_t first, uint64_t last) -> Result<bool> {
+    LACUNA_ASSIGN(const std::vector<Record> records, history.Range(first, last + 1));
+    for (size_t i = 0; i + 1 < records.size(); ++i) {
+      const uint64_t number = records[i].number;
+      // Those of a dropped table wait for its grace.
+      if (records[i + 1].time_ms <= cutoff_ms && !retention.Dropped(number) &&
+          Names(rule, number) && !retention.kept.contains(number) &&
+          history.TagsOf({number, records[i].root}).empty()) {
+        due.insert(number);
       }
-      due = replaced_ms <= cutoff_ms;
     }
-    if (due) {
-      reply.expired.push_back(number);
-    } else {
-      remaining.insert(number);
-      reply.remaining += hidden ? 0 : 1;
-    }
+    return records.back().time_ms <= cutoff_ms;
+  };
+  for (const uint64_t number : retention.spared) {
+    if (number <= last_due) LACUNA_TRY(look_at(number, number));
   }
-  if (rule.dry_run || reply.expired.empty()) return reply;
-  retention.expired_below = std::max(retention.expired_below, reply.expired.back() + 1);
-  retention.spared = {remaining.begin(), remaining.lower_bound(retention.expired_below)};
-  if (rule.only) retention.Shorten();  // Publishers are upgraded after the origins.
+  for (uint64_t first = std::max<uint64_t>(retention.expired_below, 1); first <= last_due;
+       first += kRecordsAtOnce) {
+    LACUNA_ASSIGN(const bool goes_on,
+                  look_at(first, std::min(last_due, first + kRecordsAtOnce - 1)));
+    if (!goes_on) break;
+  }
+  return due;
+}
+
+Result<net::ExpireReply> ApplyRule(const net::ExpireRequest& rule, const History& history,
+                                   int64_t cutoff_ms, Retention& retention) {
+  LACUNA_ASSIGN(const std::set<uint64_t> due, FindDue(rule, history, cutoff_ms));
+  Retention after = retention;
+  after.Expire(due);
+  net::ExpireReply reply{.expired = {due.begin(), due.end()}};
+  const uint64_t head = history.state().head;
+  const auto count = [&](uint64_t number) {
+    reply.remaining += number > head || after.Dropped(number) ? 0 : 1;
+  };
+  std::ranges::for_each(after.spared, count);
+  for (uint64_t number = std::max<uint64_t>(after.expired_below, 1); number <= head; ++number)
+    count(number);
+  if (rule.dry_run || due.empty()) return reply;
+  if (rule.only) after.Shorten();  // Publishers are upgraded after the origins.
+  retention = std::move(after);
   return reply;
 }
 
@@ -90,14 +106,18 @@ Result<net::Version> Unexpired(const History& history, uint64_t number) {
 Status CheckNothingIsKept(const History& history) {
   std::string cause;
   const Retention& retention = history.state().retention;
-  LACUNA_TRY(history.ForEachUnexpired([&](const Record& record) {
-    if (retention.Dropped(record.number)) return;
-    if (const auto tags = history.TagsOf({record.number, record.root}); !tags.empty()) {
-      cause = std::format("version {} has the tag {}", record.number, tags.front());
-    } else if (retention.kept.contains(record.number)) {
-      cause = std::format("version {} is marked to be kept", record.number);
+  std::set<uint64_t> numbers = history.Tagged();
+  numbers.insert(retention.kept.begin(), retention.kept.end());
+  for (const uint64_t number : numbers) {
+    if (number > history.state().head || retention.Dropped(number) || retention.Expired(number))
+      continue;
+    LACUNA_ASSIGN(const Record record, history.At(number));
+    if (const auto tags = history.TagsOf({number, record.root}); !tags.empty()) {
+      cause = std::format("version {} has the tag {}", number, tags.front());
+    } else if (retention.kept.contains(number)) {
+      cause = std::format("version {} is marked to be kept", number);
     }
-  }));
+  }
   if (cause.empty()) return {};
   return Fail(Code::kConflict, Reason::kTableIsKept,
               "table {} was not dropped, since {}; add --force to drop that too", history.table(),

@@ -93,8 +93,7 @@ Result<net::ExpireReply> Expire(publish::Table& table, net::ExpireRequest reques
   for (const uint64_t number : due.expired) net::AddToRuns(number, only);
   // The origin reads the versions as it did for the dry run, and any commit makes it start again.
   constexpr std::chrono::microseconds kPerVersion(50);
-  const auto turn = table.tier().AwaitCommitTurn(
-      table.name(), kPerVersion * (due.expired.size() + due.remaining));
+  const auto turn = table.tier().AwaitCommitTurn(table.name(), kPerVersion * due.expired.size());
   return table.tier().Expire(table.name(), request);
 }
 

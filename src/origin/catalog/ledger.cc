@@ -110,6 +110,14 @@ std::vector<std::string> History::TagsOf(const Tip& version) const {
   return names;
 }
 
+std::set<uint64_t> History::Tagged() const {
+  const MutexLock lock(ledger_->mutex_);
+  std::set<uint64_t> numbers;
+  for (const auto& [version, name] : ledger_->TableLocked(table_).tags)
+    numbers.insert(version.number);
+  return numbers;
+}
+
 Result<std::unique_ptr<Ledger>> Ledger::Open(FileSystem& file_system, const Path& path) {
   auto ledger = Load(file_system, path);
   if (ledger || ledger.error().code != Code::kCorrupt) return ledger;

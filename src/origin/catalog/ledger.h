@@ -54,6 +54,8 @@ class History {
   Result<std::optional<Record>> Find(const std::string& commit_id) const;
   // As they are now, which may be later than the state.
   std::vector<std::string> TagsOf(const Tip& version) const;
+  // The numbers that tags name, perhaps in another history.
+  std::set<uint64_t> Tagged() const;
 
  private:
   const Ledger* ledger_;
