@@ -107,10 +107,13 @@ std::string DropOutcome(const net::DropReply& reply) {
 // dropped meanwhile, the request still means the table that the command saw.
 Result<net::DropReply> Drop(publish::Table& table, net::DropRequest request) {
   constexpr int kAttemptsMax = 16;
+  std::shared_ptr<void> turn;
   for (int attempt = 1;; ++attempt) {
     Result<net::DropReply> reply = table.tier().Drop(table.name(), request);
     if (reply || reply.error().reason != Reason::kTableChanged || attempt == kAttemptsMax)
       return reply;
+    turn.reset();
+    turn = table.tier().AwaitCommitTurn(table.name());
     LACUNA_ASSIGN(const net::HeadsReply heads, table.tier().Heads({.tables = {{table.name()}}}));
     LACUNA_ASSIGN(const net::Version meant, table.tier().Resolve(table.name(), request.number));
     const std::optional<net::Version>& head = heads.tables.front().version;

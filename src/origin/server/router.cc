@@ -211,7 +211,8 @@ std::optional<uint32_t> Router::CountIn(const net::AsyncExchange& exchange) {
   if (exchange.peer()->role != net::Role::kHost) return {};
   // No query is behind it.
   if (exchange.request().headers.Find(net::kSpareHeader)) return {};
-  return crowd_.CountIn(exchange.peer()->name, Clock::now());
+  return crowd_.CountIn(
+      std::format("{} at {}", exchange.peer()->name, exchange.remote_address().host), Clock::now());
 }
 
 Task<Status> Router::WhenFresh(net::AsyncExchange& exchange, Answer answer) {
