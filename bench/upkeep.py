@@ -10,6 +10,7 @@ import contextlib
 import tempfile
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -21,8 +22,7 @@ from harness.commits import Committer
 from harness.large_tables import LargeTable
 from harness.network import use_own_loopback
 from harness.program import wait_until
-from harness.tier import OriginConnection, holders, metric, tls_context
-from harness.tokens import number_of
+from harness.tier import OriginConnection, blob_paths, holders, metric, tls_context
 
 Row = dict[str, object]
 
@@ -30,7 +30,6 @@ SETTINGS = {"scrub_rate": "10K", "repair_after": "3s"}  # The scrub is meant to 
 PATIENCE_S = 3600
 IDLE_S = 4
 REPEATS = 10
-REPAIRED_ROWS = 2_000  # In each file.
 
 
 class Meter:
@@ -81,11 +80,14 @@ def tier(origins: int, hosts: int = 0) -> Iterator[tuple[Cluster, Committer]]:
         yield cluster, Committer(cluster, patience_s=PATIENCE_S)
 
 
-def commit_and_free(cluster: Cluster, table: LargeTable) -> Row:
+def commit_and_free(cluster: Cluster, table: LargeTable, later_versions: int = 0) -> Row:
     link = OriginConnection(cluster.origin, tls_context(cluster.publisher_config), PATIENCE_S)
+    doomed = [(version, table.replace_last()) for version in range(1, REPEATS + 1)]
+    for _ in range(later_versions):
+        table.append(0)
 
     def free_one() -> None:
-        version, copies = doomed.pop()
+        version, copies = doomed.pop(0)
         rule = {"keep_last": 1, "older_than_s": 0, "dry_run": False, "only": [version]}
         if link.post(f"/v1/tables/{table.name}/expire", **rule).get("expired") != [version]:
             raise RuntimeError(f"version {version} did not expire")
@@ -93,12 +95,6 @@ def commit_and_free(cluster: Cluster, table: LargeTable) -> Row:
 
     meter = Meter(cluster)
     row = meter.cost("A commit", lambda: table.append(1))
-    doomed = []
-    for _ in range(REPEATS):
-        token = link.post(f"/v1/tables/{table.name}/head")["head"]["token"]
-        doomed.append((number_of(token), table.replace_last()))
-    time.sleep(1)
-    meter.settle()
     row |= meter.cost("Freeing a file", free_one)
     return row | {"Peak, MB": max(o.peak_memory_bytes() for o in cluster.origins) / 1e6}
 
@@ -121,26 +117,28 @@ def by_staged(count: int, origins: int) -> Row:
 def by_versions(count: int, origins: int) -> Row:
     with tier(origins) as (cluster, committer):
         table = LargeTable(cluster, committer, "t")
-        for _ in range(count):
-            committer.commit(table.name)
-        return {"Versions": count} | commit_and_free(cluster, table)
+        table.append(1)
+        return {"Versions": count} | commit_and_free(cluster, table, count)
 
 
 def by_tables(count: int, origins: int) -> Row:
     with tier(origins) as (cluster, committer):
         for number in range(count):
             committer.commit(f"t{number}")
-        row = commit_and_free(cluster, LargeTable(cluster, committer, "t"))
+        table = LargeTable(cluster, committer, "t")
+        table.append(1)
+        row = commit_and_free(cluster, table)
         before = requests(cluster, "publisher")
         cluster.run("tables")
         listing = requests(cluster, "publisher") - before
         return {"Tables": count} | row | {"Requests of `tables`": listing}
 
 
-def by_repaired(count: int, origins: int) -> Row:
+def by_repaired(count: int, origins: int, rows: int) -> Row:
     with tier(origins) as (cluster, committer):
-        LargeTable(cluster, committer, "t", REPAIRED_ROWS).append(count)
+        LargeTable(cluster, committer, "t", rows).append(count)
         lost = cluster.origins.pop()
+        blobs = len(blob_paths(lost))
         meter = Meter(cluster)
 
         def is_repaired() -> bool:
@@ -153,7 +151,7 @@ def by_repaired(count: int, origins: int) -> Row:
 
         row = meter.cost("Repair", lose, repeats=1)
         copied = sum(metric(origin, "repaired_bytes_total") for origin in cluster.origins)
-        return {"Files when an origin is lost": count, "Copied, KB": copied / 1000} | row
+        return {"Files": count, "Copies lost": blobs, "Copied, KB": copied / 1000} | row
 
 
 def requests(cluster: Cluster, role: str) -> float:
@@ -177,12 +175,13 @@ def by_idle(count: int, _origins: int) -> Row:
         }
 
 
-SCENES = {
+SCENES: dict[str, tuple[Callable[[int, int], Row], list[int]]] = {
     "files": (by_files, [4_000, 40_000]),
     "staged": (by_staged, [4_000, 40_000]),
     "versions": (by_versions, [500, 5_000]),
     "tables": (by_tables, [100, 1_000]),
-    "repaired": (by_repaired, [1_000, 10_000]),
+    "repaired": (partial(by_repaired, rows=2_000), [1_000, 10_000]),
+    "repaired-tiny": (partial(by_repaired, rows=1), [4_000, 40_000]),
     "idle": (by_idle, [5, 20]),
 }
 
@@ -191,7 +190,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--origins", type=int, default=6)
     for name in SCENES:
-        parser.add_argument(f"--{name}", type=int, nargs="+", default=[], metavar="COUNT")
+        parser.add_argument(
+            f"--{name}", type=int, nargs="+", default=[], dest=name, metavar="COUNT"
+        )
     options = vars(parser.parse_args())
     use_own_loopback()
     any_chosen = any(options[name] for name in SCENES)

@@ -103,9 +103,10 @@ class LargeTable:
     def _store(self, blob: bytes, kind: str) -> bytes:
         digest = hashlib.sha256(blob[-self._footer_size :] if kind == "file" else blob).digest()
         written, *linked = self._paths(digest, kind)
-        written.write_bytes(blob)
-        for path in linked:
-            path.hardlink_to(written)
+        if not written.exists():
+            written.write_bytes(blob)
+            for path in linked:
+                path.hardlink_to(written)
         return digest
 
     def _new_file(self) -> bytes:

@@ -43,3 +43,6 @@ files look abandoned.
 A failed sync of a folder first marked every blob in the call as damaged, old copies too. Opening the
 folder can fail just for want of descriptors, and a lone origin would then have disowned good files.
 Now only names that no sync has covered are in doubt, which also saves a sync on every claim.
+
+What a table needs is now [counted from the differences between its versions](upkeep-by-differences.md). The epoch and these rules
+are unchanged.

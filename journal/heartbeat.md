@@ -57,3 +57,24 @@ The older release's worst is 25 s, for a pause at the start of a wait.
   addresses, since an operator who points a host at a restored tier does not want it to find the old one.
 - An origin of c472ea5 has no heartbeat. The host then asks it for each thing in turn around a plain wait for notices, so a
   revocation can be 20 s late until that origin is upgraded.
+
+## An idle host that stays put
+
+[A revoked origin](bugs/origins/revoked-origin-trusted.md) had led us to add a comparison of revocations with another origin
+every 4 s. With the move each minute, an idle host sent 18 requests and made 16 handshakes a minute. At 10,000 hosts that is 2,700
+handshakes a second. The next origin was also always the next by address, so a dead origin's hosts all went to one neighbour.
+
+| Option | Verdict |
+|---|---|
+| Compare less often | Revocation gets slower by as much |
+| Keep a connection to every origin, and go on asking | No handshakes, but still 15 requests a minute, and 480,000 connections |
+| Have the host's origin prove that the others still accept it | It needs signed, dated statements, and so hosts' clocks |
+| **Keep a request waiting at two more origins** | Chosen, and the only one built |
+
+Such a *standby* request waits 10 minutes, with the same pulse each second, and returns as soon as a mark changes. That makes 3.2
+requests a minute, and news comes within a second where it took up to 4. Two standbys match the tier's promise for any two origins.
+Three origins that all lie can keep a host in the dark, which the rotation would have ended; the manual says what to do then. An
+honest outcast is refused by the others, and so says that it is `isolated`, and hosts leave it.
+
+Each host now tries the origins in a random order of its own. Hosts don't move back to an origin that returns. After a rolling
+restart the last origin therefore has few listeners. We left that, since one origin has borne 16,000.

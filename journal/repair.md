@@ -59,6 +59,8 @@ lease never outlives its source. Staged blobs then go through the same duties as
 that it holds, or a claim for an upload that never came would count as missing. The cost is one request between each pair
 of origins for each survey, and now and then a second transfer of a file whose upload is still on its way.
 
+Origins have since come to ask [only when duties change](upkeep-by-differences.md#staged-blobs).
+
 A long import keeps the roster that it began with, and would go on uploading to an origin that has said "retired". So an
 origin that is not active refuses uploads. It checks after the file is stored, so that whatever it has acknowledged was
 there for its survey to see.

@@ -108,3 +108,25 @@ changed: the time had gone into the publisher's uploads, and into committing at 
   pages to the lossy site after it had been noticed, since its origins flap between up and down.
 - While a site with most of the origins is silent, the check of revocations at a command's start waits 5 s for half of them.
 - Pages, and files under 16 KiB, go straight to each owner, so a page can cross to a site twice.
+
+## Pings that grow no faster than the tier
+
+Every origin pinged every other each second, and asked each for its fleet news every 2 s. An idle tier of 5, 20 and 60 origins took
+0.06, 0.4 and 2.7 cores.
+
+| Option | Verdict |
+|---|---|
+| Ping all, less often in a larger tier | At 48 origins a hang would go unnoticed for 12 s |
+| Believe what others have found, as gossip protocols do | Wellness is about the way from here to there. An origin behind a bad link would also spread its view. |
+| Leases in etcd | They say nothing of slowness, and nothing while etcd is down |
+| **Ping four, and have all look for themselves after an alarm** | Chosen, and the only one built |
+
+One of the four is always the next origin by address, so each is pinged every second by somebody. The other three go round. An origin
+also pings, in every round, each that is down, unwell, full or short of copies, that has not answered its last four pings promptly, or
+that has kept a call waiting for 0.3 s. Whoever first finds another in trouble pings all with an alarm, and each then pings all once.
+So an event costs what every second used to, and a dead origin costs one more ping a second from each. A tier of five is as before.
+
+A broken link between just two origins is found by the next call over it, or within 16 s at 48 origins.
+
+Fleet news now goes through one collector, the first origin that is well. Each other origin asks it, and one more in turn, in case the
+collector can't reach that one. [The figures](upkeep-by-differences.md#figures) cover both changes.

@@ -288,6 +288,24 @@ TEST_F(CoreTest, NothingIsFreedWhenEveryRecordIsOldOrGone) {
   EXPECT_TRUE(Stored(2) && Stored(3));
 }
 
+TEST_F(CoreTest, AnExpiryThatIsTakenBackBeforeTheSweepFreesNothing) {
+  for (int i = 0; i < 3; ++i) Replace();
+  ASSERT_OK(SweepNow());
+  for (const Retention& later : {Retention(), Retention{.expired_below = 3, .spared = {1, 2}}}) {
+    ASSERT_EQ(Expire(), (std::vector<uint64_t>{1, 2}));
+    ASSERT_OK(inventory_->Follow());
+    ASSERT_FALSE(inventory_->strays().empty());
+
+    const Catalog::Snapshot now = *core_->catalog().Read("ticks");
+    TableState to = now.state;
+    to.retention = later;
+    to.retention.revision = now.state.retention.revision + 1;
+    ASSERT_TRUE(*core_->catalog().Swap(now.session, Change().Set("ticks", now.state, to)));
+    EXPECT_EQ(*SweepNow(), 0);
+    EXPECT_EQ(inventory_->needs().versions().size(), 3);
+  }
+}
+
 TEST_F(CoreTest, NothingIsFreedWhileAKeptVersionCannotBeRead) {
   Replace();
   Replace();

@@ -13,6 +13,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
+constexpr uint64_t kRecordsPerStage = 16;
 constexpr milliseconds kLeftMax = std::chrono::years(100);  // So that no deadline overflows.
 
 // 0.3.0 sends none of this, and reads none. All blobs are then reported.
@@ -85,6 +86,19 @@ StagedBlobs AskAndAdopt(Core& core, std::set<std::string> origins, const StagesR
 
 }  // namespace
 
+void NoteLastCommits(Core& core) {
+  for (const std::string& table : core.leases().Tables()) {
+    const History history = core.ledger().Of(table);
+    const uint64_t head = history.state().head;
+    // Only some of the commits had a stage here.
+    const uint64_t count =
+        std::min({head, Ledger::kPageRecords, kRecordsPerStage * core.leases().List(table).size()});
+    const Result<std::vector<Record>> records = history.Range(head - count + 1, head);
+    if (!records) continue;
+    for (const Record& record : *records) core.leases().NoteCommitted(table, record.stage);
+  }
+}
+
 Result<std::string> ReportStages(Core& core, std::string_view request) {
   LACUNA_ASSIGN(const auto asked, net::FromJson<StagesRequest>(request));
   const bool with_blobs = asked.renewals_of.empty();
@@ -92,7 +106,7 @@ Result<std::string> ReportStages(Core& core, std::string_view request) {
   for (const std::string& table :
        with_blobs ? core.leases().Tables() : std::set{asked.renewals_of}) {
     for (const Leases::Stage& stage : core.leases().List(table)) {
-      if (stage.lapsed()) continue;
+      if (stage.lapsed() || stage.committed) continue;
       StageReport& report = reply.stages.emplace_back(table, stage.name);
       if (with_blobs) report.blobs = BlobsToReport(core, asked, table, stage.name);
       report.left_ms = std::chrono::floor<milliseconds>(stage.lapses - Clock::now()).count();

@@ -13,9 +13,13 @@ namespace lacuna::origin {
 
 inline constexpr std::string_view kStagesPath = "/v1/tier/stages";  // For origins only.
 
-// The reply to kStagesPath: each stage that has not lapsed, with those of its blobs that are here
-// and may be the asker's duty.
-Result<std::string> ReportStages(Core& core, std::string_view request = "{}");
+// For an origin that starts. Its last process may have ended between a commit and the end of its
+// leases, which must not pass for those of a publish in progress.
+void NoteLastCommits(Core& core);
+
+// The reply to kStagesPath: each stage that is not known to have ended, with those of its blobs
+// that are here and may be the asker's duty.
+Result<std::string> ReportStages(Core& core, std::string_view request);
 
 struct StagedBlobs {
   std::map<std::string, BlobSet> offered;  // By table. Another origin holds each.

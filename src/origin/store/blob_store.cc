@@ -127,19 +127,27 @@ Result<std::unique_ptr<BlobStore>> BlobStore::Open(FileSystem& file_system, cons
   const uint64_t reserve =
       reserve_bytes.value_or(std::min(space.total_bytes / 50, kDefaultReserveBytesMax));
   std::unique_ptr<BlobStore> store(new BlobStore(file_system, folder, std::move(lock), reserve));
-  LACUNA_TRY(store->SyncAllNames());
+  LACUNA_TRY(store->NoteFolders());
   return store;
 }
 
-// The last process may have died between naming a blob and syncing its folder.
-Status BlobStore::SyncAllNames() {
+Status BlobStore::NoteFolders() {
   LACUNA_ASSIGN(const auto tables, Tables());
+  LACUNA_TRY(file_system_.SyncDirectory(folder_ / kBlobsFolder));
+  const MutexLock lock(names_mutex_);
   for (const std::string& table : tables) {
-    LACUNA_TRY(file_system_.SyncDirectory(folder_ / kBlobsFolder / table));
-    const MutexLock lock(names_mutex_);
-    folders_[table] = {.counted = false, .durable = true};
+    folders_[table] = {.counted = false, .durable = true, .synced = false};
   }
-  return file_system_.SyncDirectory(folder_ / kBlobsFolder);
+  return {};
+}
+
+// The last process may have died between naming a blob and syncing its folder.
+Status BlobStore::SyncOldNames(const std::string& table) {
+  MutexLock lock(names_mutex_);
+  const auto known = folders_.find(table);
+  if (known == folders_.end() || known->second.synced) return {};
+  lock.unlock();
+  return SyncNames(table, {});
 }
 
 Path BlobStore::PathOf(const std::string& table, const BlobId& blob) const {
@@ -237,6 +245,7 @@ Status BlobStore::SyncNames(const std::string& table, std::span<const BlobId> bl
   LACUNA_TRY(file_system_.SyncDirectory(folder_ / kBlobsFolder / table));
   const MutexLock lock(names_mutex_);
   for (const BlobId& blob : blobs) unsynced_.erase({table, blob});
+  folders_[table].synced = true;
   return {};
 }
 
@@ -276,6 +285,7 @@ Status BlobStore::PutPages(const std::string& table, std::span<const std::string
 }
 
 std::vector<bool> BlobStore::Hold(const std::string& table, std::span<const BlobId> blobs) {
+  const bool are_durable = SyncOldNames(table).ok();
   std::vector<bool> present;
   for (const BlobId& blob : blobs) {
     {
@@ -283,7 +293,8 @@ std::vector<bool> BlobStore::Hold(const std::string& table, std::span<const Blob
       TouchLocked({table, blob});
     }
     // In this order, since a name is in doubt from before it can be seen.
-    present.push_back(file_system_.Stat(PathOf(table, blob)).ok() && !InDoubt({table, blob}));
+    present.push_back(are_durable && file_system_.Stat(PathOf(table, blob)).ok() &&
+                      !InDoubt({table, blob}));
   }
   return present;
 }

@@ -133,6 +133,7 @@ class BlobStore {
     uint64_t changes = 0;
     bool counted = true;  // Unless it is older than this process, and has not been listed.
     bool durable = false;
+    bool synced = true;  // Unless it may have names that the last process did not make durable.
   };
 
   BlobStore(FileSystem& file_system, Path folder, std::unique_ptr<File> lock, uint64_t reserve);
@@ -141,7 +142,8 @@ class BlobStore {
   Status MakeTableFolder(const std::string& table);
   Status Name(Upload& upload, const Key& key);
   Status SyncNames(const std::string& table, std::span<const BlobId> blobs);
-  Status SyncAllNames();
+  Status NoteFolders();
+  Status SyncOldNames(const std::string& table);
   void TouchLocked(const Key& key) LACUNA_REQUIRES(names_mutex_);
   void SetUsageLocked(Folder& folder, Usage usage) LACUNA_REQUIRES(names_mutex_);
   // Sizes are absent where the name has no file.

@@ -145,6 +145,13 @@ void Leases::Drop(const std::string& table, const Stage& stage) {
   });
 }
 
+void Leases::NoteCommitted(const std::string& table, const std::string& stage) {
+  const MutexLock lock(mutex_);
+  const auto known = tables_.find(table);
+  if (known == tables_.end() || !known->second.stages.contains(stage)) return;
+  known->second.stages.at(stage).stage.committed = true;
+}
+
 std::set<std::string> Leases::Tables() {
   const MutexLock lock(mutex_);
   std::set<std::string> tables;

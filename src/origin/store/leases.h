@@ -27,6 +27,7 @@ class Leases {
     std::string name;
     Deadline lapses;         // Monotonic, so that a jump of the wall clock frees nothing.
     bool inherited = false;  // It is older than this process.
+    bool committed = false;  // See NoteCommitted().
     uint64_t changes = 0;    // Rises with each renewal and each new blob.
 
     // Silent for longer than the grace.
@@ -45,6 +46,8 @@ class Leases {
   // Forgets the stage, unless it has changed since it was listed. Durable with the next Flush().
   void Drop(const std::string& table, const Stage& stage);
   Status Flush();
+  // A record names the stage. Only this process remembers that.
+  void NoteCommitted(const std::string& table, const std::string& stage);
 
   std::set<std::string> Tables();
   std::vector<Stage> List(const std::string& table);

@@ -25,7 +25,7 @@ std::vector<net::Run> ExpiredRuns(const Retention& retention) {
 
 bool Inventory::IsCommitted(const Leases::Stage& stage) const {
   if (stage.name == net::kRestoreStage && restore_has_ended_) return true;
-  return committed_stages_.contains(FastHash(stage.name));
+  return stage.committed || committed_stages_.contains(FastHash(stage.name));
 }
 
 bool Inventory::IsStaged(const BlobId& blob) const {

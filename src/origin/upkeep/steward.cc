@@ -13,8 +13,8 @@ namespace {
 
 using Depth = DiskSurvey::Depth;
 
-// While commits keep coming, it follows them this often, and so many at a time.
-constexpr Duration kBusyInterval = std::chrono::seconds(4);
+// While commits keep coming, it follows them ever less often, and so many at a time.
+constexpr Duration kBusyIntervalMax = std::chrono::seconds(4);
 // Work that is left is tried again this soon at first, and less often the longer it lasts.
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
 constexpr Duration kRetryIntervalMax = std::chrono::minutes(1);
@@ -72,6 +72,7 @@ Steward::Steward(Core& core, const Scrubber& scrubber, const Options& options, s
       throttle_(options.repair_bytes_per_s, stop_),
       pulse_(PosixFileSystem(), options.data) {
   CheckDisk();
+  NoteLastCommits(core_);
 }
 
 Steward::Moment Steward::Now() const {
@@ -107,9 +108,11 @@ bool Steward::HasWorkLeft() const {
 bool Steward::IsDue(const Moment& now) {
   const Deadline time = Clock::now();
   const bool is_busy = std::exchange(changes_at_tick_, now.ledger_changes) != now.ledger_changes;
+  if (!is_busy) busy_since_ = time;
   if (!seen_ || now.circumstances != seen_->circumstances) return time >= resting_until_;
   if (chores_.Next() != nullptr && !cannot_store_) return true;
-  if (is_busy && time < last_round_ + kBusyInterval) return false;
+  if (is_busy && time < last_round_ + std::min(kBusyIntervalMax, (time - busy_since_) / 4))
+    return false;
   return now != seen_ || !lapsed_.empty() || !survey_.PastGrace().empty() ||
          (time >= retry_due_ && HasWorkLeft()) || (time >= resting_until_ && !to_recount_.empty());
 }

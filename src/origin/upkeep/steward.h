@@ -119,6 +119,7 @@ class Steward {
   DiskSurvey survey_{core_, chores_};
   std::optional<Moment> seen_;  // By the last round.
   uint64_t changes_at_tick_ = 0;
+  Deadline busy_since_;  // The ledger has changed at every tick since.
   Deadline last_round_;
   Deadline last_change_;
   Deadline retry_due_;
