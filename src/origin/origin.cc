@@ -22,7 +22,7 @@ namespace lacuna::origin {
 namespace {
 
 constexpr const char* kClockFile = "clock.json";
-constexpr size_t kDefaultThreadsMax = 8;
+constexpr size_t kDefaultThreadsMax = 16;
 constexpr size_t kDefaultTransfersPerThread = 16;
 // Each waiting read ties up a connection, so a longer queue costs the thread more handshakes.
 constexpr size_t kDefaultQueuePerThread = 128;
@@ -204,6 +204,7 @@ class RunningOrigin final : public Origin {
       steward_.CheckDisk();
       FlushLedger();
     });
+    Repeat(kChoreInterval, [this] { core_->catalog().packer().Tick(); });
     Repeat(kChoreInterval, [this] { steward_.pulse().Beat(); });
     // If the disk fails this, a restart takes more of the time since for a step, and no less.
     const auto keep_files = [this, &file_system, data = options.data] {

@@ -49,6 +49,16 @@ struct Graph::Side {
 
 Graph::Graph(Fetcher& fetcher) : fetcher_(fetcher), known_(kKnownBytesMax, kKnownIdleMax) {}
 
+std::shared_ptr<const PageLinks> Graph::Remember(const std::string& table, const Digest& id,
+                                                 std::string bytes) {
+  std::shared_ptr<const PageLinks> links = Parse(std::move(bytes));
+  if (!links) return links;
+  const uint64_t link_bytes = Digest::kSize * (links->pages.size() + links->files.size());
+  const MutexLock lock(mutex_);
+  known_.Put({id, table}, links, kBytesPerKnownPage + link_bytes);
+  return links;
+}
+
 LinksById Graph::Load(const std::string& table, const std::vector<Digest>& ids) {
   LinksById loaded;
   std::vector<Digest> unknown;
@@ -64,13 +74,7 @@ LinksById Graph::Load(const std::string& table, const std::vector<Digest>& ids) 
   }
   for (const std::span<const Digest> batch : Batches(unknown, kPagesAtOnce)) {
     for (auto& [id, bytes] : fetcher_.Pages(table, batch)) {
-      const std::shared_ptr<const PageLinks> links = Parse(std::move(bytes));
-      if (!links) continue;
-      loaded[id] = links;
-      const MutexLock lock(mutex_);
-      known_.Put(
-          {id, table}, links,
-          kBytesPerKnownPage + (Digest::kSize * (links->pages.size() + links->files.size())));
+      if (auto links = Remember(table, id, std::move(bytes))) loaded[id] = std::move(links);
     }
   }
   return loaded;

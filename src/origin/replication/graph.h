@@ -45,6 +45,10 @@ class Graph {
   Result<std::vector<BlobId>> Added(const std::string& table, const Digest& root,
                                     const std::optional<Digest>& parent);
 
+  // Takes in a root or page that this origin has at hand, so that it need not fetch it again.
+  // Returns null if it is malformed.
+  std::shared_ptr<const PageLinks> Remember(const std::string& table, const Digest& id,
+                                            std::string bytes);
   // Leaves out what can't be read.
   LinksById Load(const std::string& table, const std::vector<Digest>& ids);
   // The same for `roots`, and for the pages below them that version `base` does not have.
