@@ -51,7 +51,7 @@ def one_day(kind: str, day: int, first: int, rows: int) -> pa.Table:
         columns["book"] = pa.ListArray.from_arrays(np.arange(0, 4 * rows + 1, 4), book)
         columns["best"] = book.take(np.arange(0, 4 * rows, 4))
     else:
-        columns["symbol"] = SYMBOLS.take(draw.integers(0, len(SYMBOLS), rows))
+        columns["symbol"] = SYMBOLS.take(draw.permutation(rows) % len(SYMBOLS))
     if kind == "text":
         digits = pa.array(draw.integers(10**13, 10**14, rows)).cast(pa.string())
         columns["order_id"] = pc.binary_join_element_wise("order", digits, "-")

@@ -16,7 +16,7 @@ import pyarrow.parquet as pq
 # By job. Each gives rows that have the column `size`.
 Ways = dict[str, Callable[[], Any]]
 
-MONDAY, SATURDAY, SYMBOL = datetime(2026, 1, 5), datetime(2026, 1, 10), "S007"
+MONDAY, SATURDAY, SYMBOL = datetime(2026, 1, 5), datetime(2026, 1, 10), "S000"
 WEEK = (
     f"SELECT ts, seq, price, size FROM t WHERE symbol = '{SYMBOL}' "
     f"AND ts >= '{MONDAY}' AND ts < '{SATURDAY}'"
