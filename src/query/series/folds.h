@@ -1,19 +1,20 @@
 // The engine's common aggregates, in a form that the compiler can inline.
 //
 // A fold has an Input for one row, a State for a run of rows, which starts out empty, and a Result.
-//   Read(arguments, row)           gives nothing for a row to skip. It needs `columns` arguments.
-//   Add(state, input)              puts a row at the end of a run.
-//   Join(earlier, later)           gives the state of two adjacent runs.
-//   Finish(state, result)          returns false for a null.
+// - Read(arguments, row, visit) calls visit(input), unless it skips the row.
+// - Add(state, input) puts a row at the end of a run.
+// - Join(earlier, later) gives the state of two adjacent runs.
+// - Finish(state, result) returns false for a null.
+//
 // No row is ever taken out of a state, so neither a NaN nor a rounding error outlasts its frame.
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <cstdint>
 #include <cstring>
 #include <limits>
-#include <optional>
 #include <span>
 #include <utility>
 
@@ -24,11 +25,14 @@
 
 namespace lacuna::query {
 
+// A fold reads its first `columns` of them.
+using FoldArguments = std::array<FlatValues, 3>;
+
 template <typename T>
 struct OfOneColumn {
   using Input = T;
-  static std::optional<T> Read(std::span<const FlatValues> arguments, size_t row) {
-    return arguments[0].IsNull(row) ? std::nullopt : std::optional(arguments[0].As<T>()[row]);
+  static void Read(const FoldArguments& arguments, size_t row, const auto& visit) {
+    if (!arguments[0].IsNull(row)) visit(arguments[0].As<T>()[row]);
   }
   static void ReadAll(std::span<duck::Vector> arguments, size_t count, const auto& visit) {
     ForEachValue<T>(arguments, count, visit);
@@ -42,8 +46,8 @@ struct CountFold {
   using State = int64_t;
   using Result = int64_t;
 
-  std::optional<Input> Read(std::span<const FlatValues> arguments, size_t row) const {
-    return columns > 0 && arguments[0].IsNull(row) ? std::nullopt : std::optional(true);
+  void Read(const FoldArguments& arguments, size_t row, const auto& visit) const {
+    if (columns == 0 || !arguments[0].IsNull(row)) visit(true);
   }
   static void Add(State& state, Input /*input*/) { ++state; }
   static State Join(State earlier, State later) { return earlier + later; }
@@ -66,10 +70,11 @@ struct EndFold {
   using Input = State;
   using Result = T;
 
-  std::optional<Input> Read(std::span<const FlatValues> arguments, size_t row) const {
-    State one = {.valid = !arguments[0].IsNull(row), .any = true};
-    if (one.valid) std::memcpy(&one.value, arguments[0].As<T>() + row, sizeof(T));
-    return one.valid || !skips_nulls ? std::optional(one) : std::nullopt;
+  void Read(const FoldArguments& arguments, size_t row, const auto& visit) const {
+    T value{};
+    const bool valid = !arguments[0].IsNull(row);
+    if (valid) std::memcpy(&value, arguments[0].As<T>() + row, sizeof(T));
+    if (valid || !skips_nulls) visit(State{value, valid, true});
   }
   void Add(State& state, const Input& input) const { state = Join(state, input); }
   State Join(const State& earlier, const State& later) const {
@@ -223,9 +228,9 @@ struct PairFold {
   };
   using Result = double;
 
-  static std::optional<Input> Read(std::span<const FlatValues> arguments, size_t row) {
-    if (arguments[0].IsNull(row) || arguments[1].IsNull(row)) return std::nullopt;
-    return Input(arguments[1].As<double>()[row], arguments[0].As<double>()[row]);
+  static void Read(const FoldArguments& arguments, size_t row, const auto& visit) {
+    if (arguments[0].IsNull(row) || arguments[1].IsNull(row)) return;
+    visit(Input(arguments[1].As<double>()[row], arguments[0].As<double>()[row]));
   }
   static void Add(State& state, const Input& input) {
     const Moments x = MomentsOf(input.first);

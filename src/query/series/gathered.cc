@@ -31,6 +31,7 @@ struct Block {
   uint32_t size = 0;
   uint16_t capacity = 0;
   uint8_t nulls = 0;  // 2 if the first key of all its rows is null, plus 1 if the second is
+  bool is_sorted = true;
 };
 
 struct Group {
@@ -50,12 +51,15 @@ void Append(Group& group, const Row& row, uint8_t nulls, duck::ArenaAllocator& a
     void* memory = arena.AllocateAligned(sizeof(Block) + (capacity * sizeof(Row)));
     block = group.latest = new (memory) Block{block, 0, capacity, nulls};
   }
-  new (block->rows() + block->size++) Row(row);
+  Row* const place = block->rows() + block->size++;
+  if (block->size > 1 && row.keys < place[-1].keys) block->is_sorted = false;
+  new (place) Row(row);
+  __builtin_prefetch(place + kFirstBlockRows);
 }
 
 // The last two arguments are the keys.
-void Update(Vector* arguments, AggregateInputData& input, idx_t columns, Vector& states,
-            idx_t count) {
+[[gnu::flatten]] void Update(Vector* arguments, AggregateInputData& input, idx_t columns,
+                             Vector& states, idx_t count) {
   duck::UnifiedVectorFormat places;
   states.ToUnifiedFormat(count, places);
   Group* const* groups = duck::UnifiedVectorFormat::GetData<Group*>(places);
@@ -104,7 +108,7 @@ struct Run {
 void InOrder(const Group& group, std::vector<Run>& runs, const auto& visit) {
   for (Block* block = group.latest; block != nullptr; block = block->earlier) {
     const std::span rows(block->rows(), block->size);
-    if (!std::ranges::is_sorted(rows, {}, &Row::keys)) std::ranges::sort(rows, {}, &Row::keys);
+    if (!block->is_sorted) std::ranges::sort(rows, {}, &Row::keys);
     runs.push_back({rows, block->nulls});
   }
   std::ranges::make_heap(runs, std::greater(), &Run::Head);
@@ -126,7 +130,8 @@ void InOrder(const Group& group, std::vector<Run>& runs, const auto& visit) {
   }
 }
 
-void Finalize(Vector& states, AggregateInputData& input, Vector& out, idx_t count, idx_t offset) {
+[[gnu::flatten]] void Finalize(Vector& states, AggregateInputData& input, Vector& out, idx_t count,
+                               idx_t offset) {
   auto* results = duck::FlatVector::GetData<double>(out);
   std::vector<Run> runs;
   const auto finish = [&]<typename Fold>(const Fold fold) {

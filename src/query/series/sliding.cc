@@ -45,12 +45,11 @@ class FoldSlider {
         MakeHeads(fold, {frame.begin, middle}, input);
         tail = {};
       }
-      for (; end < frame.end; ++end) {
-        if (const auto row = input(end)) fold.Add(tail, *row);
-      }
-      const State whole =
-          frame.begin == middle ? tail : fold.Join(heads_[middle - frame.begin - 1], tail);
-      out.nulls[i] = !fold.Finish(whole, out.As<typename Fold::Result>()[i]);
+      for (; end < frame.end; ++end) input(end, [&](auto row) { fold.Add(tail, row); });
+      auto& result = out.As<typename Fold::Result>()[i];
+      out.nulls[i] = frame.begin == middle
+                         ? !fold.Finish(tail, result)
+                         : !fold.Finish(fold.Join(heads_[middle - frame.begin - 1], tail), result);
     }
     tail_ = tail;
     middle_ = middle;
@@ -64,11 +63,11 @@ class FoldSlider {
     if (std::ssize(heads_) < rows.end - rows.begin) heads_.resize(rows.end - rows.begin);
     State head{};
     for (int64_t back = 0; back < rows.end - rows.begin; ++back) {
-      if (const auto row = input(rows.end - 1 - back)) {
+      input(rows.end - 1 - back, [&](auto row) {
         State one{};
-        fold.Add(one, *row);
+        fold.Add(one, row);
         head = fold.Join(one, head);
-      }
+      });
       heads_[back] = head;
     }
   }
@@ -112,10 +111,10 @@ class QuantileSlider {
       held_ = {frame.begin, frame.begin};
     }
     for (; held_.begin < frame.begin; ++held_.begin) {
-      if (const auto row = input(held_.begin)) values_.Erase(static_cast<double>(*row));
+      input(held_.begin, [&](auto row) { values_.Erase(static_cast<double>(row)); });
     }
     for (; held_.end < frame.end; ++held_.end) {
-      if (const auto row = input(held_.end)) values_.Insert(static_cast<double>(*row));
+      input(held_.end, [&](auto row) { values_.Insert(static_cast<double>(row)); });
     }
   }
 
@@ -137,17 +136,24 @@ class SlidingKernel final : public WindowKernel {
 
   std::unique_ptr<State> NewState() const override { return std::make_unique<Partition>(context_); }
 
-  void Run(State& state, const Stretch& stretch) const override {
+  // Unless all is inlined, the states pass through memory for each row, which is ten times slower.
+  [[gnu::flatten]] void Run(State& state, const Stretch& stretch) const override {
     auto& partition = static_cast<Partition&>(state);
-    std::array<FlatValues, 3> columns;
+    FoldArguments columns;
     std::copy_n(stretch.arguments.begin(), function_.columns, columns.begin());
     const FlatValues filter = is_filtered_ ? stretch.arguments[function_.columns] : FlatValues();
-    const auto read = [columns, filter, function = function_](size_t row) -> Row {
-      if (filter.data != nullptr && (filter.IsNull(row) || !filter.As<bool>()[row])) return {};
-      return function.Read(columns, row);
+    const auto read = [columns, filter, function = function_](size_t row, const auto& visit) {
+      if (filter.data != nullptr && (filter.IsNull(row) || !filter.As<bool>()[row])) return;
+      function.Read(columns, row, visit);
     };
     const auto input = [read, &earlier = partition.rows, start = partition.rows.end()](
-                           int64_t row) { return row >= start ? read(row - start) : earlier[row]; };
+                           int64_t row, const auto& visit) {
+      if (row >= start) [[likely]] {
+        read(row - start, visit);
+      } else if (const Row& kept = earlier[row]) {
+        visit(*kept);
+      }
+    };
     std::array<RowSpan, kFramesAtOnce> room;  // NOLINT(*-member-init): Find fills it
     for (size_t first = 0; first < stretch.rows; first += kFramesAtOnce) {
       const auto frames = std::span(room).first(std::min(kFramesAtOnce, stretch.rows - first));
@@ -158,7 +164,12 @@ class SlidingKernel final : public WindowKernel {
     }
     frame.Pass(partition.progress, stretch);
     if (looks_ahead) return;
-    partition.rows.Pass(stretch.rows, partition.slider.FirstNeeded(frame.only_grows()), read);
+    partition.rows.Pass(stretch.rows, partition.slider.FirstNeeded(frame.only_grows()),
+                        [&](size_t row) {
+                          Row kept;
+                          read(row, [&](auto value) { kept = value; });
+                          return kept;
+                        });
   }
 
   std::optional<size_t> FirstRowStillNeeded(const Stretch& stretch) const override {

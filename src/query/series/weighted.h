@@ -43,15 +43,13 @@ struct OfObservations {
   using Input = Observation;
   using Result = double;
 
-  std::optional<Input> Read(std::span<const FlatValues> arguments, size_t row) const {
-    if (columns == 0 || arguments[0].IsNull(row) || (columns > 1 && arguments[1].IsNull(row)) ||
-        (columns > 2 && arguments[2].IsNull(row))) {
-      return std::nullopt;
-    }
-    Observation seen = {arguments[0].As<double>()[row]};
-    if (columns > 1) seen.time = arguments[1].As<int64_t>()[row];
-    if (columns > 2) seen.until = arguments[2].As<int64_t>()[row];
-    return seen;
+  void Read(const FoldArguments& arguments, size_t row, const auto& visit) const {
+    if (columns == 0 || arguments[0].IsNull(row) || arguments[1].IsNull(row) ||
+        arguments[2].IsNull(row))
+      return;
+    visit(Observation{arguments[0].As<double>()[row],
+                      columns > 1 ? arguments[1].As<int64_t>()[row] : 0,
+                      columns > 2 ? arguments[2].As<int64_t>()[row] : Observation().until});
   }
   // Calls visit(row, observation) for each row that Read would give.
   void ReadAll(std::span<duck::Vector> arguments, size_t count, const auto& visit) const {
@@ -156,7 +154,11 @@ struct TimeWeightedFold : OfObservations {
   };
 
   static void Add(State& state, const Observation& row) {
-    state = Join(state, {{row.time, row.time, true}, 0, row.value, row.until});
+    if (!state.times.any) state = {{row.time, row.time, true}, 0, 0, row.until};
+    const double stood = state.times.Extend({row.time, row.time});
+    if (stood > 0) state.area += state.last * stood;
+    state.last = row.value;
+    state.until = std::max(state.until, row.until);
   }
   static State Join(State earlier, const State& later) {
     if (!earlier.times.any) return later;

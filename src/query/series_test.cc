@@ -1,0 +1,44 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "base/scratch_testing.h"
+#include "query/query_testing.h"
+
+namespace lacuna::query {
+namespace {
+
+using ::testing::ElementsAre;
+
+Trace RunInLittleMemory(const std::string& sql, uint64_t megabytes = 48) {
+  const ScratchDirectory scratch;
+  EngineOptions options = {.memory_bytes_max = megabytes << 20};
+  EXPECT_EQ(TestHost(options).Run(sql).reason(), "out_of_memory");
+  options.spill_folder = scratch.path() / "spill";
+  return TestHost(options).Run(sql);
+}
+
+TEST(SeriesSpillTest, BarsThatDoNotFitAreGroupedByTheEngine) {
+  const Trace trace = RunInLittleMemory(
+      "SELECT count(*), sum(n) FROM (SELECT time_bucket(INTERVAL 1 SECOND, make_timestamp(i * "
+      "1000000)), max(i % 3) AS n FROM range(2100000) t(i) GROUP BY 1)",
+      96);
+  EXPECT_THAT(trace.rows, ElementsAre("2100000,2100000"));
+}
+
+TEST(SeriesSpillTest, AGroupThatDoesNotFitIsSortedByTheEngine) {
+  const Trace trace =
+      RunInLittleMemory("SELECT time_weighted_avg(i % 2, -i) FROM range(2500001) t(i)");
+  EXPECT_THAT(trace.rows, ElementsAre("0.5"));
+}
+
+TEST(SeriesSpillTest, QuotesThatDoNotFitAreJoinedByTheEngine) {
+  const Trace trace = RunInLittleMemory(
+      "SELECT count(*) FROM range(10) t(i) JOIN range(2000000) q(i) ON t.i = q.i % 10 AND q.i "
+      "BETWEEN t.i AND t.i + 999999");
+  EXPECT_THAT(trace.rows, ElementsAre("1000000"));
+}
+
+}  // namespace
+}  // namespace lacuna::query
