@@ -24,7 +24,12 @@ Adding the new row and subtracting the old is quickest, but a NaN or one huge va
 stacks instead, at three steps a row for any width. A median keeps sorted blocks of up to 256 values. Neither choice was timed against
 the other.
 
-The comparison with plain DuckDB found that its sliding quantiles throw at a NaN. The kernel for `median` and `quantile_cont` does not.
+The first kernels handed each row over as a `std::optional`, and took 33 to 41 ns a row whatever they computed. Handing it to a
+callback, with everything inlined, left 5 ns for a mean, 8 for an extreme and 14 for a deviation.
+
+The comparison with plain DuckDB found that its sliding quantiles throw at a NaN, in a skip list that it uses only if it knows the
+frame's width. For the calls that have no kernel, we now hide that width, which needs no patch. It made a rolling `mad` 13% slower.
+It made `quantile_disc` half as slow again, so that got a kernel too.
 
 ## Groups
 

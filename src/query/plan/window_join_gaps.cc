@@ -26,18 +26,21 @@ const Expressions* ArgumentsOf(const duck::Expression& value, std::string_view n
 }
 
 // In the units of `time`. In a difference, a day has 24 hours.
-std::optional<int64_t> LengthOf(duck::ClientContext& context, const LogicalType& time, const duck::Expression& limit) {
+std::optional<int64_t> LengthOf(duck::ClientContext& context, const LogicalType& time,
+                                const duck::Expression& limit) {
   const auto value = ConstantValue(context, limit);
   if (!value || value->IsNull()) return std::nullopt;
   if ((time == LocalNanosType() || time == ZonedNanosType()) && value->type() == DurationType()) {
     const auto nanos = value->GetValueUnsafe<int64_t>();
     return IsInfinite(nanos) ? std::nullopt : std::optional(nanos);
   }
-  if ((time != LogicalType::TIMESTAMP && time != LogicalType::TIMESTAMP_TZ) || value->type() != LogicalType::INTERVAL) {
+  if ((time != LogicalType::TIMESTAMP && time != LogicalType::TIMESTAMP_TZ) ||
+      value->type() != LogicalType::INTERVAL) {
     return std::nullopt;
   }
   const auto span = value->GetValue<duck::interval_t>();
-  const format::Int128 micros = (format::Int128{span.days} * duck::Interval::MICROS_PER_DAY) + span.micros;
+  const format::Int128 micros =
+      (format::Int128{span.days} * duck::Interval::MICROS_PER_DAY) + span.micros;
   if (span.months != 0 || IsInfinite(Saturate(micros * kNanosPerMicro))) return std::nullopt;
   return static_cast<int64_t>(micros);
 }
@@ -66,8 +69,11 @@ class Rewriter {
   bool AddBounds(const duck::Expression& condition, Expressions& bounds) const {
     using enum ExpressionType;
     ExpressionType by = condition.GetExpressionType();
-    const auto is_less = [](ExpressionType one) { return one == COMPARE_LESSTHAN || one == COMPARE_LESSTHANOREQUALTO; };
-    if ((!is_less(by) && by != COMPARE_GREATERTHAN && by != COMPARE_GREATERTHANOREQUALTO) || condition.IsVolatile()) {
+    const auto is_less = [](ExpressionType one) {
+      return one == COMPARE_LESSTHAN || one == COMPARE_LESSTHANOREQUALTO;
+    };
+    if ((!is_less(by) && by != COMPARE_GREATERTHAN && by != COMPARE_GREATERTHANOREQUALTO) ||
+        condition.IsVolatile()) {
       return false;
     }
     const duck::Expression* gap = condition.Cast<duck::BoundComparisonExpression>().left.get();
@@ -76,8 +82,10 @@ class Rewriter {
       std::swap(gap, limit);
       by = duck::FlipComparisonExpression(by);
     }
-    if (const Expressions* inner = ArgumentsOf(*gap, "normalized_interval", 1)) gap = inner->front().get();
-    if (const Expressions* inner = ArgumentsOf(*limit, "normalized_interval", 1)) limit = inner->front().get();
+    if (const Expressions* inner = ArgumentsOf(*gap, "normalized_interval", 1))
+      gap = inner->front().get();
+    if (const Expressions* inner = ArgumentsOf(*limit, "normalized_interval", 1))
+      limit = inner->front().get();
     const Expressions* absolute = is_less(by) ? ArgumentsOf(*gap, "abs", 1) : nullptr;
     const Expressions* times = ArgumentsOf(absolute != nullptr ? *absolute->front() : *gap, "-", 2);
     if (times == nullptr) return false;
@@ -92,15 +100,22 @@ class Rewriter {
     }
     if (SideOf(*point) != JoinSide::RIGHT || SideOf(*origin) != JoinSide::LEFT) return false;
     bounds.push_back(Bound(*point, by, *origin, *length));
-    if (absolute != nullptr) bounds.push_back(Bound(*point, duck::FlipComparisonExpression(by), *origin, -*length));
+    if (absolute != nullptr)
+      bounds.push_back(Bound(*point, duck::FlipComparisonExpression(by), *origin, -*length));
     return true;
   }
 
-  JoinSide SideOf(duck::Expression& value) const { return JoinSide::GetJoinSide(value, left_, right_); }
+  JoinSide SideOf(duck::Expression& value) const {
+    return JoinSide::GetJoinSide(value, left_, right_);
+  }
 
-  ExpressionPtr Bound(const duck::Expression& point, ExpressionType by, const duck::Expression& origin, int64_t length) const {
-    ExpressionPtr span = Call(context_, IsNanos(origin.return_type) ? "to_nanoseconds" : "to_microseconds", Constant(duck::Value::BIGINT(length)));
-    return duck::make_uniq<duck::BoundComparisonExpression>(by, point.Copy(), Call(context_, "+", origin.Copy(), std::move(span)));
+  ExpressionPtr Bound(const duck::Expression& point, ExpressionType by,
+                      const duck::Expression& origin, int64_t length) const {
+    ExpressionPtr span =
+        Call(context_, IsNanos(origin.return_type) ? "to_nanoseconds" : "to_microseconds",
+             Constant(duck::Value::BIGINT(length)));
+    return duck::make_uniq<duck::BoundComparisonExpression>(
+        by, point.Copy(), Call(context_, "+", origin.Copy(), std::move(span)));
   }
 
   duck::ClientContext& context_;
@@ -110,10 +125,12 @@ class Rewriter {
 
 }  // namespace
 
-void TurnGapsIntoBounds(duck::ClientContext& context, duck::unique_ptr<duck::LogicalOperator>& plan) {
+void TurnGapsIntoBounds(duck::ClientContext& context,
+                        duck::unique_ptr<duck::LogicalOperator>& plan) {
   for (auto& child : plan->children) TurnGapsIntoBounds(context, child);
   auto& inputs = plan->children;
-  if (plan->type == Type::LOGICAL_FILTER && (inputs[0]->type == Type::LOGICAL_COMPARISON_JOIN || inputs[0]->type == Type::LOGICAL_CROSS_PRODUCT)) {
+  if (plan->type == Type::LOGICAL_FILTER && (inputs[0]->type == Type::LOGICAL_COMPARISON_JOIN ||
+                                             inputs[0]->type == Type::LOGICAL_CROSS_PRODUCT)) {
     Rewriter(context, *inputs[0]).Rewrite(plan->expressions);
   }
   if (plan->type != Type::LOGICAL_ANY_JOIN) return;
@@ -124,8 +141,12 @@ void TurnGapsIntoBounds(duck::ClientContext& context, duck::unique_ptr<duck::Log
   if (join.condition->IsVolatile() || !Rewriter(context, *plan).Rewrite(parts)) return;
   duck::vector<duck::JoinCondition> conditions;
   Expressions others;
-  duck::LogicalComparisonJoin::ExtractJoinConditions(context, join.join_type, duck::JoinRefType::REGULAR, inputs[0], inputs[1], parts, conditions, others);
-  plan = duck::LogicalComparisonJoin::CreateJoin(context, join.join_type, duck::JoinRefType::REGULAR, std::move(inputs[0]), std::move(inputs[1]), std::move(conditions), std::move(others));
+  duck::LogicalComparisonJoin::ExtractJoinConditions(context, join.join_type,
+                                                     duck::JoinRefType::REGULAR, inputs[0],
+                                                     inputs[1], parts, conditions, others);
+  plan = duck::LogicalComparisonJoin::CreateJoin(
+      context, join.join_type, duck::JoinRefType::REGULAR, std::move(inputs[0]),
+      std::move(inputs[1]), std::move(conditions), std::move(others));
 }
 
 }  // namespace lacuna::query

@@ -7,6 +7,7 @@
 namespace lacuna::query {
 
 // Before optimization. Writes them as bounds on the right side's time, which a window join takes.
-void TurnGapsIntoBounds(duck::ClientContext& context, duck::unique_ptr<duck::LogicalOperator>& plan);
+void TurnGapsIntoBounds(duck::ClientContext& context,
+                        duck::unique_ptr<duck::LogicalOperator>& plan);
 
 }  // namespace lacuna::query

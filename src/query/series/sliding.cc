@@ -81,7 +81,22 @@ class FoldSlider {
 template <typename T>
 struct Quantile : OfOneColumn<T> {
   using Result = double;
-  double fraction;
+
+  // From 0, among so many values. One that is not whole lies between two of them.
+  double Rank(size_t count) const {
+    if (!is_discrete) return static_cast<double>(count - 1) * fraction;
+    const auto reached =
+        denominator == 0
+            ? static_cast<size_t>(std::ceil(static_cast<double>(count) * fraction))
+            : static_cast<size_t>(((format::Int128{numerator} * count) + denominator - 1) /
+                                  denominator);
+    return static_cast<double>(std::max<size_t>(reached, 1) - 1);
+  }
+
+  double fraction = 0;
+  bool is_discrete = false;
+  int64_t numerator = 0;  // if the fraction is a decimal
+  int64_t denominator = 0;
 };
 
 class QuantileSlider {
@@ -96,7 +111,7 @@ class QuantileSlider {
       MoveTo(frames[i], input);
       out.nulls[i] = values_.size() == 0;
       if (out.nulls[i]) continue;
-      const double rank = static_cast<double>(values_.size() - 1) * quantile.fraction;
+      const double rank = quantile.Rank(values_.size());
       const auto below = static_cast<size_t>(rank);
       const double part = rank - static_cast<double>(below);
       const double low = values_.At(below);
@@ -229,7 +244,8 @@ class Maker {
     if (name == "sum" || name == "sum_no_overflow") return Sum();
     if (call_.return_type != LogicalType::DOUBLE) return nullptr;
     if (name == "avg" || name == "mean") return Mean();
-    if (name == "median" || name == "quantile_cont") return Interpolated();
+    if (name == "median" || name == "quantile_cont") return OfRank(/*is_discrete=*/false);
+    if (name == "quantile" || name == "quantile_disc") return OfRank(/*is_discrete=*/true);
     if (name == "corr") return Slide(CorrelationFold());
     if (name == "covar_pop") return Slide(CovarianceFold{{}, 0});
     if (name == "covar_samp") return Slide(CovarianceFold{{}, 1});
@@ -305,11 +321,15 @@ class Maker {
     return OfNumber([&]<typename T>(T) { return Slide(MeanFold<T>{{}, unit}); });
   }
 
-  Made Interpolated() const {
+  Made OfRank(bool is_discrete) const {
     return OfNumber([&]<typename T>(T) -> Made {
       const auto& wanted = call_.bind_info->Cast<duck::QuantileBindData>();
-      if (wanted.desc) return nullptr;
-      return Slide<Quantile<T>, QuantileSlider>({{}, wanted.quantiles[0].dbl});
+      const duck::QuantileValue& share = wanted.quantiles[0];
+      Quantile<T> quantile = {{}, share.dbl, is_discrete};
+      const bool fits = share.val.type().id() != duck::LogicalTypeId::DECIMAL ||
+                        (duck::Hugeint::TryCast(share.integral, quantile.numerator) &&
+                         duck::Hugeint::TryCast(share.scaling, quantile.denominator));
+      return fits && !wanted.desc ? Slide<Quantile<T>, QuantileSlider>(quantile) : nullptr;
     });
   }
 
