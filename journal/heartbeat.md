@@ -76,5 +76,8 @@ requests a minute, and news comes within a second where it took up to 4. Two sta
 Three origins that all lie can keep a host in the dark, which the rotation would have ended; the manual says what to do then. An
 honest outcast is refused by the others, and so says that it is `isolated`, and hosts leave it.
 
+A command that goes on running does the same at three origins. It used to compare with seven every 4 s, which came to 180 requests a
+second for 100 connected publishers.
+
 Each host now tries the origins in a random order of its own. Hosts don't move back to an origin that returns. After a rolling
 restart the last origin therefore has few listeners. We left that, since one origin has borne 16,000.

@@ -46,7 +46,7 @@ Heartbeat::Heartbeat(net::Tier& tier, KnownOrigins& known, follow::Notices& noti
       summarize_(std::move(summarize)),
       link_(tier, /*idle_connections_max=*/1),
       origins_(tier.options().seeds),
-      standby_(tier),
+      standby_(tier, net::Standby::kOriginsHeard - 1),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
 bool Heartbeat::InTouch() const { return Clock::now() - heard_at_.load() < kOutOfTouchAfter; }

@@ -16,8 +16,8 @@
 #include "host/follow/notices.h"
 #include "host/freshness/drop_watch.h"
 #include "host/known_origins.h"
-#include "host/standby.h"
 #include "net/notice_link.h"
+#include "net/standby.h"
 #include "net/summary_wire.h"
 
 namespace lacuna::host {
@@ -57,7 +57,7 @@ class Heartbeat {
   size_t failures_ = 0;  // Since the last beat that went well.
   size_t silences_ = 0;  // Origins that were given up as silent since the last pulse.
   std::atomic<Deadline> heard_at_ = Clock::now();
-  Standby standby_;
+  net::Standby standby_;
   std::optional<BackgroundJob> connecting_;
   std::jthread thread_;
 };

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kCallTimeout = std::chrono::seconds(5);
 
 void Follow(const std::stop_token& stop, const RevocationFeedOptions& options) {
-  HttpClient client({.tls = options.tls, .idle_connections_max = options.idle_connections_max});
+  HttpClient client({.tls = options.tls});
   size_t turn = std::random_device()();
   do {
     const std::vector<Address> origins = options.origins();

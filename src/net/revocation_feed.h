@@ -34,7 +34,6 @@ struct RevocationFeedOptions {
   std::shared_ptr<TlsContext> tls;
   std::function<std::vector<Address>()> origins;
   Duration interval{};
-  size_t idle_connections_max = ClientOptions().idle_connections_max;
 };
 
 // Asks each of the origins in turn, for as long as the thread is not stopped.

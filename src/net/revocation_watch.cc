@@ -9,12 +9,14 @@
 
 #include "base/parallel.h"
 #include "net/revocation_feed.h"
+#include "net/standby.h"
 
 namespace lacuna::net {
 namespace {
 
 constexpr Duration kMembershipTimeout = std::chrono::seconds(5);
 constexpr Duration kInterval = std::chrono::seconds(4);
+constexpr Duration kShortCommand = std::chrono::seconds(1);
 constexpr Duration kRetryPause = std::chrono::milliseconds(250);
 constexpr size_t kAskedMax = 7;
 
@@ -33,7 +35,7 @@ std::vector<Address> Candidates(const Tier& tier, const Membership& membership) 
 }
 
 // Returns whether any origin could be reached.
-bool CompareWithMost(Tier& tier, HttpClient& client, const std::stop_token& stop) {
+bool CompareWithMost(Tier& tier, const std::stop_token& stop) {
   const std::string known = tier.options().tls->revocations_digest();
   const Result<Membership> membership = tier.GetMembership({After(kMembershipTimeout), stop});
   if (!membership.ok()) return false;
@@ -42,6 +44,7 @@ bool CompareWithMost(Tier& tier, HttpClient& client, const std::stop_token& stop
   // Never one alone, since it may be the revoked origin that says the others are unwell.
   const size_t well = std::ranges::count_if(origins, std::bind_front(&Tier::IsWell, &tier));
   const size_t enough = std::max<size_t>(2, (well + 1) / 2);
+  HttpClient client({.tls = tier.options().tls});
   std::stop_source done;
   const std::stop_callback cancel(stop, [&done] { done.request_stop(); });
   std::atomic<size_t> answered = 0;
@@ -60,13 +63,16 @@ bool CompareWithMost(Tier& tier, HttpClient& client, const std::stop_token& stop
 }  // namespace
 
 std::jthread WatchRevocations(Tier& tier) {
-  auto client = std::make_shared<HttpClient>(
-      ClientOptions{.tls = tier.options().tls, .idle_connections_max = kAskedMax});
-  const bool reached = CompareWithMost(tier, *client, {});
-  return std::jthread([&tier, client, reached](const std::stop_token& stop) {
-    for (Duration pause = reached ? kInterval : kRetryPause; SleepFor(Jitter(pause), stop);) {
-      pause = CompareWithMost(tier, *client, stop) ? kInterval : kRetryPause;
+  return std::jthread([&tier, reached = CompareWithMost(tier, {})](const std::stop_token& stop) {
+    for (bool compared = reached; !compared && SleepFor(Jitter(kRetryPause), stop);) {
+      compared = CompareWithMost(tier, stop);
     }
+    if (!SleepFor(kShortCommand, stop)) return;
+    Standby standby(tier, Standby::kOriginsHeard);
+    do {
+      const Result<Membership> membership = tier.GetMembership({After(kMembershipTimeout), stop});
+      if (membership.ok()) standby.SetMembers(*membership);
+    } while (SleepFor(Jitter(kInterval), stop));
   });
 }
 

@@ -174,3 +174,22 @@ def test_space_is_freed_and_copies_are_repaired_while_appends_never_pause(make_c
     expire()
     wait_until(only_the_head_is_left, "every other root to go")
     wait_until(lambda: {len(names) for names in holders(left).values()} == {3}, "three of each")
+
+
+def test_a_connected_publisher_stops_sending_files_to_a_revoked_origin(make_cluster, tmp_path):
+    cluster = make_cluster(origins=4, hosts=0)
+    outcast, *others = cluster.origins
+    authority, values = cluster.directory / "authority", itertools.count(1)
+    cluster.publish("t", write(tmp_path / "0.parquet", x=[0]))
+    with Appender(cluster, "t") as appender:
+
+        def sends_it_none():
+            before = metric(outcast, "requests_total", role="publisher")
+            for value in itertools.islice(values, 12):
+                appender.append(write(tmp_path / f"{value}.parquet", x=[value]))
+            return metric(outcast, "requests_total", role="publisher") == before
+
+        wait_until(lambda: not sends_it_none(), "an upload to that origin")
+        run("cert", "revoke", outcast.name, "--authority", authority)
+        shutil.copy(authority / "revoked.pem", others[0].config.parent)
+        wait_until(lambda: all(sends_it_none() for _ in range(4)), "the publisher to hear")

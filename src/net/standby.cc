@@ -1,4 +1,4 @@
-#include "host/standby.h"
+#include "net/standby.h"
 
 #include <spdlog/spdlog.h>
 
@@ -6,7 +6,7 @@
 #include <random>
 #include <utility>
 
-namespace lacuna::host {
+namespace lacuna::net {
 namespace {
 
 using namespace std::chrono_literals;
@@ -14,41 +14,41 @@ using namespace std::chrono_literals;
 constexpr Duration kPause = 1s;
 constexpr Duration kPauseAfterAllFailed = 3s;
 constexpr Duration kPauseBetweenRequests = 100ms;
-constexpr auto kSilenceMax = 10s;  // Meanwhile the other post hears.
+constexpr auto kSilenceMax = 10s;  // Meanwhile another post hears.
 
 }  // namespace
 
-Standby::Standby(net::Tier& tier) : tier_(tier) {
-  for (const net::Address& seed : tier.options().seeds) origins_.try_emplace(seed);
-  for (size_t post = 0; post < kPosts; ++post) {
+Standby::Standby(Tier& tier, size_t posts) : tier_(tier), posts_(posts + 1) {
+  for (const Address& seed : tier.options().seeds) origins_.try_emplace(seed);
+  for (size_t post = 0; post < posts; ++post) {
     threads_.emplace_back([this, post](const std::stop_token& stop) { Keep(post, stop); });
   }
 }
 
-void Standby::SetMembers(const net::Membership& tier) {
+void Standby::SetMembers(const Membership& tier) {
   const MutexLock lock(mutex_);
   origins_.clear();
-  for (const net::Member& member : tier.members) {
-    const Result<net::Address> address = net::Address::Parse(member.address);
+  for (const Member& member : tier.members) {
+    const Result<Address> address = Address::Parse(member.address);
     if (address.ok() && !tier.lone) origins_[*address] = member.labels;
   }
 }
 
-void Standby::SetOwn(const net::Address& origin) {
+void Standby::SetOwn(const Address& origin) {
   const MutexLock lock(mutex_);
   posts_.back() = origin;
 }
 
-bool Standby::IsOfUse(const net::Address& origin) const {
+bool Standby::IsOfUse(const Address& origin) const {
   const MutexLock lock(mutex_);
   return origins_.contains(origin) && origin != posts_.back();
 }
 
-std::optional<net::Address> Standby::Choose(size_t post, const std::set<net::Address>& failed) {
+std::optional<Address> Standby::Choose(size_t post, const std::set<Address>& failed) {
   const MutexLock lock(mutex_);
   posts_.at(post).reset();
-  std::vector<net::Labels> taken;
-  std::vector<std::pair<net::Address, net::Labels>> free;
+  std::vector<Labels> taken;
+  std::vector<std::pair<Address, Labels>> free;
   for (const auto& [address, labels] : origins_) {
     if (std::ranges::count(posts_, std::optional(address)) > 0) {
       taken.push_back(labels);
@@ -59,17 +59,17 @@ std::optional<net::Address> Standby::Choose(size_t post, const std::set<net::Add
   if (free.empty()) return std::nullopt;
   std::ranges::shuffle(free, std::minstd_rand(std::random_device()()));
   const auto neighbours = [&](const auto& origin) {
-    return std::pair(std::ranges::count(taken, origin.second.site, &net::Labels::site),
-                     std::ranges::count(taken, origin.second.rack, &net::Labels::rack));
+    return std::pair(std::ranges::count(taken, origin.second.site, &Labels::site),
+                     std::ranges::count(taken, origin.second.rack, &Labels::rack));
   };
   return posts_.at(post) = std::ranges::min_element(free, {}, neighbours)->first;
 }
 
 void Standby::Keep(size_t post, const std::stop_token& stop) {
-  net::NoticeLink link(tier_, /*idle_connections_max=*/1);
-  std::set<net::Address> failed;
+  NoticeLink link(tier_, /*idle_connections_max=*/1);
+  std::set<Address> failed;
   while (SleepFor(Jitter(kPause), stop)) {
-    const std::optional<net::Address> origin = Choose(post, failed);
+    const std::optional<Address> origin = Choose(post, failed);
     if (!origin) {
       if (!std::exchange(failed, {}).empty()) SleepFor(kPauseAfterAllFailed, stop);
     } else if (const Status waited = WaitAt(link, *origin, stop); !waited.ok()) {
@@ -79,10 +79,9 @@ void Standby::Keep(size_t post, const std::stop_token& stop) {
   }
 }
 
-Status Standby::WaitAt(net::NoticeLink& link, const net::Address& origin,
-                       const std::stop_token& stop) {
-  const net::TlsContext& tls = *tier_.options().tls;
-  net::HeartbeatRequest request{.standby = true};
+Status Standby::WaitAt(NoticeLink& link, const Address& origin, const std::stop_token& stop) {
+  const TlsContext& tls = *tier_.options().tls;
+  HeartbeatRequest request{.standby = true};
   do {
     request.marks.revocations = tls.revocations_digest();
     std::stop_source outdated;
@@ -107,4 +106,4 @@ Status Standby::WaitAt(net::NoticeLink& link, const net::Address& origin,
   return {};
 }
 
-}  // namespace lacuna::host
+}  // namespace lacuna::net
