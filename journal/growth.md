@@ -51,6 +51,23 @@ Under heaptrack, the daemon's live blocks came to 6.5 MB after 600 versions and 
 1.2 MB of the difference. The rest of its 43 MB is mostly some 32 arenas of about 1 MB each. We did not try fewer arenas, since a herd's
 threads would then share their locks.
 
+## Growth with many different queries
+
+Two daemons of 0.3.0 grew from 26 to 69 MB in 22 minutes of load, and had not stopped. Again we found no leak. We sent 35 queries a second, each with a constant of its own,
+beside a publish a second. Private memory in MB:
+
+| Minutes | 2 | 4 | 8 | 12 | 16 | 20 |
+|---|---|---|---|---|---|---|
+| 0.3.0, with a limit of 34 GB | 60 | 93 | 162 | 219 | 280 | 340 |
+| With `memory_limit` at 1 GB | 44 | 50 | 70 | 69 | 72 | |
+| With `reuse` off | 13 | 15 | 17 | 18 | 25 | 27 |
+
+Between two heap profiles nine minutes apart, 98% of the growth was partials and answers on their shelf. It takes a 32nd of `memory_limit`, up to 1 GiB, and so
+needs over an hour of that load to fill on a large machine. We left it so: a result may be asked for again tomorrow.
+
+With `reuse` off, four publishes a second and today's program, live blocks rose for ten minutes, and then stayed between 21 and 26 MB for nine more. The last third of that run
+ended 0.7 MB lower than it began. The largest item still growing was the cache of previews, which stops at 8 MiB. These runs would not show a leak of a few bytes a query.
+
 ## The catalog
 
 `python -m bench.catalog --tables --versions 100000` commits empty versions to three origins, with expiry and a metadata cache of 1 MB. It

@@ -14,8 +14,11 @@ A full mirror listed every file of its table after each publish: 9.7 processor s
 | Now: 200,000; 130,000 | 1.0 | 8.6 | 0.001 |
 | Now: 2 million; 1.2 million | 1.4 | 8.5 | 0.002 |
 
-So 100 commits a second, each read at once, take a seventh of a core in the mirror. On a real host, eight times the files cost a publish 1.4 times the processor time and the same
+So 100 commits a second, each read at once, take a seventh of a core in the mirror. On a real host, eight times the files cost a publish 1.1 and 1.4 times, in two runs, the processor time and the same
 metadata. The changes below were not timed apart.
+
+A real host with a full budget of 40 MB, on tmpfs, followed 100 commits a second for two minutes and answered seven queries a second. Its whole daemon took 3.9 ms a commit while it had room, and then 6.2 to 7.4, with no trend
+from 4,000 files to 11,600.
 
 ## Which files are dead
 
