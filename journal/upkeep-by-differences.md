@@ -50,6 +50,10 @@ On its return it offered those as a publish in progress, and the file stayed whe
 at a quarter of a second. Now the wait grows with the length of the burst, and a starting origin first looks for its leases in the last
 records.
 
+The safety net can hide a missed event. That same test went on passing, but one run in three took a minute, which is the recount's
+interval. A sweep had kept blobs for a root beyond the head, and nothing told it when that root's lease had gone. Such a sweep now
+counts as unfinished, and is tried again.
+
 ## Repair's traffic
 
 By our reading of the code, three things multiplied. We did not measure them apart.

@@ -19,6 +19,7 @@ constexpr Duration kBusyIntervalMax = std::chrono::seconds(4);
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
 constexpr Duration kRetryIntervalMax = std::chrono::minutes(1);
 constexpr Duration kRetryRestPerBlob = std::chrono::milliseconds(2);
+constexpr int kRetryRestPerWork = 2;
 // Fetching stops after this long for a new round, so that it can't hold up a sweep.
 constexpr Duration kFetchSlice = std::chrono::seconds(10);
 constexpr Duration kProgressInterval = std::chrono::seconds(1);
@@ -156,13 +157,15 @@ void Steward::Round() {
   if (has_new_damage) {
     for (const auto& [table, blobs] : core_.store().Damaged()) survey_.Review(table, blobs);
   }
+  const Duration rest = (kRetryRestPerBlob * static_cast<int64_t>(retried_blobs)) +
+                        (retries ? kRetryRestPerWork * (Clock::now() - last_round_) : Duration());
   Recount();
   std::ignore = core_.leases().Flush();  // If this fails, the next start drops those stages.
   PublishSurvey(now);
 
   note(chores_.DropSurplus(retries));
   if (!cannot_store_) cannot_store_ = !note(FetchMissing());
-  ScheduleRetries(retries || has_new_duties ? std::optional(retried_blobs) : std::nullopt);
+  ScheduleRetries(retries || has_new_duties ? std::optional(rest) : std::nullopt);
   PublishOutcome();
 }
 
@@ -201,10 +204,10 @@ size_t Steward::AskForStages(const std::set<std::string>& origins, const Ailment
 }
 
 // A change brings the next retry forward, but not into the rest that the last one has earned.
-void Steward::ScheduleRetries(std::optional<size_t> retried_blobs) {
-  if (retried_blobs) {
+void Steward::ScheduleRetries(std::optional<Duration> rest) {
+  if (rest) {
     retry_due_ = Deadline::max();
-    retries_rest_until_ = After(kRetryRestPerBlob * *retried_blobs);
+    retries_rest_until_ = After(*rest);
   }
   const Duration pause = std::max(kRetryInterval, (last_round_ - last_change_) / 8);
   const Deadline due = last_round_ + std::min({pause, kRetryIntervalMax, recount_interval_max_});

@@ -92,7 +92,8 @@ class Steward {
   size_t PlanRetries(const Ailments& ailments, Visits& visits);
   size_t AskForStages(const std::set<std::string>& origins, const Ailments& ailments,
                       Visits& visits);
-  void ScheduleRetries(std::optional<size_t> retried_blobs);
+  // `rest` is absent unless this round has tried all that was left.
+  void ScheduleRetries(std::optional<Duration> rest);
   void ForgetFailures();
   void Recount();
   Status FetchMissing();

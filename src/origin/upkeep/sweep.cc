@@ -19,6 +19,7 @@ bool MayFree(const Inventory& inventory) {
 struct Garbage {
   std::vector<BlobStore::Stored> copies;
   std::vector<Leases::Stage> ended_stages;  // They can go once the copies have.
+  bool withheld = false;  // More may go once a later root is explained, here or at another origin.
 };
 
 // A commit that was lost can't be told from a publish that got only as far as its root. So all that
@@ -60,6 +61,7 @@ Garbage FindGarbage(Core& core, Inventory& inventory, const LaterRoots& later) {
     });
   };
   for (const BlobId& blob : explained) {
+    garbage.withheld = garbage.withheld || is_lost(blob);
     if (is_lost(blob)) continue;
     const bool is_wanted = inventory.needs().Has(blob) || is_leased(blob);
     if (const auto copy = is_wanted ? std::nullopt : core.store().Find(table, blob)) {
@@ -136,6 +138,7 @@ Result<Swept> Sweep(Core& core, Inventory& inventory) {
   }
   if (swept.unfinished) return swept;
   for (const Leases::Stage& stage : garbage.ended_stages) inventory.DropStage(stage);
+  swept.unfinished = garbage.withheld;
   return swept;
 }
 

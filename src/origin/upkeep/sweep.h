@@ -10,7 +10,8 @@ namespace lacuna::origin {
 
 struct Swept {
   uint64_t freed_bytes = 0;
-  // It left garbage that was asked about meanwhile, or had not caught up. Try again soon.
+  // It left garbage that was asked about meanwhile or that a later root names, or had not caught
+  // up. Try again soon.
   bool unfinished = false;
 };
 
