@@ -52,6 +52,9 @@ rises, in either order of the table, and a higher bucket must be a new group. So
 The guess was that hashing was most of the cost. It was about a third, and the rest is spread thin. The three changes of the third
 row were not timed apart.
 
+Up to 6 of the remaining 26 ms go on trying partials first, until a row group proves to have too many groups. A guess from the first
+rows could save that, but would cost some queries their reuse, so it stays.
+
 ## Filling gaps
 
 There is no function for it. A grid with `ASOF LEFT JOIN` says it in one line more than a call would, lets each column have its own
