@@ -73,6 +73,7 @@ bool MemoryPlan::MayRunInCrowd(Duration waited, bool patient,
 
 bool MemoryPlan::HasRoomToAnswer(uint64_t fixed_bytes, std::span<const Occupant> occupants,
                                  size_t index) const {
+  if (occupants[index].answering) return true;
   uint64_t others_bytes = 0;
   for (const Occupant& occupant : occupants) {
     if (occupant.answering) others_bytes += std::max(occupant.bytes, occupant.recent_bytes);

@@ -63,6 +63,10 @@ TEST(MemoryPlan, LargeAnswersBeginTogetherOnlyIfTheyCouldDouble) {
   EXPECT_TRUE(may_begin(500, {500 * kMb}));
 }
 
+TEST(MemoryPlan, AnAnswerThatHasBegunDoesNotWaitForItself) {
+  EXPECT_TRUE(MemoryPlan(kLimit).HasRoomToAnswer(kFixed, Occupants{{400 * kMb, true}}, 0));
+}
+
 TEST(MemoryPlan, GrantsTogetherFitBesideWhatIsNotYetFree) {
   const MemoryPlan plan(kLimit);
   const Occupants occupants{{300 * kMb}, {50 * kMb}, {50 * kMb}};
