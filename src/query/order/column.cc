@@ -113,6 +113,7 @@ void Column::AppendOrdinals(duck::Vector& values, size_t count, bool descending)
 void Column::AppendFrom(const Column& other, size_t begin, size_t end) {
   const size_t first = Grow(end - begin);
   std::copy_n(other.From(begin).data, (end - begin) * width_, From(first).data);
+  has_long_text_ |= other.has_long_text_;
   if (other.nulls_ == nullptr) return;
   AllowNulls();
   std::copy(other.nulls_ + begin, other.nulls_ + end, nulls_ + first);
@@ -124,6 +125,7 @@ void Column::OwnText(size_t begin, size_t end) {
   for (size_t row = begin; row < end; ++row) {
     duck::string_t& text = values.As<duck::string_t>()[row];
     if (values.IsNull(row) || text.IsInlined()) continue;
+    has_long_text_ = true;
     if (!text_) text_ = std::make_unique<duck::ArenaAllocator>(*allocator_);
     char* copy = duck::char_ptr_cast(text_->Allocate(text.GetSize()));
     std::memcpy(copy, text.GetData(), text.GetSize());
@@ -133,7 +135,7 @@ void Column::OwnText(size_t begin, size_t end) {
 
 void Column::ShedText() {
   const std::unique_ptr<duck::ArenaAllocator> old = std::exchange(text_, nullptr);
-  OwnText(0, size_);
+  if (has_long_text_) OwnText(0, size_);
 }
 
 uint64_t Column::bytes() const {

@@ -55,6 +55,7 @@ class Column {
   duck::Allocator* allocator_;
   size_t width_;
   bool is_text_;
+  bool has_long_text_ = false;  // which is not within its value
   size_t size_ = 0;
   size_t capacity_ = 0;
   duck::AllocatedData data_memory_;

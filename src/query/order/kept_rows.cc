@@ -31,7 +31,13 @@ duck::Vector KeptRows::Copy(duck::Vector& values, size_t count) {
                          arena_.AllocateAligned(count * duck::GetTypeIdSize(type.InternalType())))
           : duck::Vector(type, count);
   if (count > STANDARD_VECTOR_SIZE) duck::FlatVector::Validity(copy).Reset(count);
-  duck::VectorOperations::Copy(values, copy, count, 0, 0);
+  if (values.GetVectorType() == duck::VectorType::FLAT_VECTOR &&
+      duck::TypeIsConstantSize(type.InternalType()) &&
+      duck::FlatVector::Validity(values).CheckAllValid(count)) {
+    std::memcpy(copy.GetData(), values.GetData(), count * duck::GetTypeIdSize(type.InternalType()));
+  } else {
+    duck::VectorOperations::Copy(values, copy, count, 0, 0);
+  }
   return copy;
 }
 

@@ -18,7 +18,7 @@ using duck::string_t;
 constexpr size_t kInsertionRowsMax = 24;
 constexpr unsigned kDigitBitsMax = 11;
 // With this many bits more than it takes to count the rows, few rows are left level.
-constexpr unsigned kSpareBits = 5;
+constexpr unsigned kSpareBits = 6;
 constexpr unsigned kRowBits = 32;
 
 std::strong_ordering CompareText(const string_t& one, const string_t& other) {
@@ -37,14 +37,22 @@ class RowSorter {
         items_(reinterpret_cast<uint64_t*>(memory_.get())),
         spare_(items_ + rows) {}
 
-  static void SortFew(const KeyColumns& keys, std::span<uint32_t> rows) {
-    for (size_t next = 1; next < rows.size(); ++next) {
-      const uint32_t row = rows[next];
-      size_t place = next;
-      for (; place > 0 && keys.Compare(row, keys, rows[place - 1]) < 0; --place)
-        rows[place] = rows[place - 1];
-      rows[place] = row;
-    }
+  // The rows agree in the keys before `key`.
+  static void SortFew(const KeyColumns& keys, std::span<uint32_t> rows, size_t key) {
+    const auto insert_all = [rows](const auto& precedes) {
+      for (size_t next = 1; next < rows.size(); ++next) {
+        const uint32_t row = rows[next];
+        size_t place = next;
+        for (; place > 0 && precedes(row, rows[place - 1]); --place) rows[place] = rows[place - 1];
+        rows[place] = row;
+      }
+    };
+    const Column& column = keys.keys_[key].values;
+    if (key + 1 < keys.keys_.size() || column.is_text() || column.From().nulls != nullptr)
+      return insert_all(
+          [&](uint32_t one, uint32_t other) { return keys.Compare(one, keys, other) < 0; });
+    const int64_t* ordinals = column.From().As<int64_t>();
+    insert_all([=](uint32_t one, uint32_t other) { return ordinals[one] < ordinals[other]; });
   }
 
   void Sort(std::span<uint32_t> rows) { Sort(rows, 0, items_); }
@@ -53,7 +61,7 @@ class RowSorter {
   // The rows agree in the keys before `key`. `items` has room for one number each.
   void Sort(std::span<uint32_t> rows, size_t key, uint64_t* items) {
     if (key == keys_.keys_.size()) return;
-    if (rows.size() <= kInsertionRowsMax) return SortFew(keys_, rows);
+    if (rows.size() <= kInsertionRowsMax) return SortFew(keys_, rows, key);
     const KeyColumns::Key& own = keys_.keys_[key];
     const FlatValues values = own.values.From();
     if (values.nulls != nullptr) {
@@ -109,7 +117,7 @@ class RowSorter {
     }
     const auto base = static_cast<uint64_t>(low);
     const unsigned width = std::bit_width(static_cast<uint64_t>(high) - base);
-    const unsigned count_bits = std::bit_width(count);
+    const unsigned count_bits = std::bit_width(count / 2);
     const unsigned bits = std::min({width, count_bits + kSpareBits, kRowBits});
     for (size_t i = 0; i < count; ++i)
       items[i] = (((items[i] - base) >> (width - bits)) << kRowBits) | rows[i];
@@ -187,8 +195,8 @@ void KeyColumns::Arrange(std::span<const uint32_t> rows) {
   for (Key& key : keys_) key.values.Arrange(rows);
 }
 
-std::strong_ordering KeyColumns::Compare(size_t row, const KeyColumns& other, size_t other_row,
-                                         size_t keys) const {
+std::strong_ordering KeyColumns::CompareEach(size_t row, const KeyColumns& other, size_t other_row,
+                                             size_t keys) const {
   for (size_t i = 0; i < std::min(keys, keys_.size()); ++i) {
     const Key& key = keys_[i];
     const FlatValues mine = key.values.From();
@@ -207,17 +215,26 @@ std::strong_ordering KeyColumns::Compare(size_t row, const KeyColumns& other, si
   return std::strong_ordering::equal;
 }
 
-size_t KeyColumns::EndOfRun(size_t begin, size_t end) const {
-  const FlatValues first = keys_[0].values.From();
-  const bool is_plain = first.nulls == nullptr && !keys_[0].values.is_text();
-  const int64_t* ordinals = first.As<int64_t>();
-  if (is_plain && keys_.size() == 1)
-    return std::is_sorted_until(ordinals + begin, ordinals + end) - ordinals;
-  for (size_t row = begin + 1; row < end; ++row) {
-    if (is_plain && ordinals[row - 1] < ordinals[row]) continue;
-    if (Compare(row - 1, *this, row) > 0) return row;
-  }
-  return end;
+size_t KeyColumns::EndOfRun(size_t begin, size_t end, size_t key) const {
+  const FlatValues values = keys_[key].values.From();
+  const bool is_last = key + 1 == keys_.size();
+  const auto find = [&](const auto* data, const auto& rises) {
+    for (size_t row = begin + 1; row < end; ++row) {
+      if (rises(row)) continue;
+      const size_t first = row - 1;
+      while (row < end && data[row] == data[first] && values.IsNull(row) == values.IsNull(first))
+        ++row;
+      const size_t level_end = is_last ? row : EndOfRun(first, row, key + 1);
+      if (level_end < row || row == end || !rises(row)) return level_end;
+    }
+    return end;
+  };
+  const auto rises = [&](size_t row) { return Compare(row - 1, *this, row, key + 1) < 0; };
+  if (keys_[key].values.is_text()) return find(values.As<string_t>(), rises);
+  const int64_t* ordinals = values.As<int64_t>();
+  if (values.nulls != nullptr) return find(ordinals, rises);
+  if (is_last) return std::is_sorted_until(ordinals + begin, ordinals + end) - ordinals;
+  return find(ordinals, [&](size_t row) { return ordinals[row - 1] < ordinals[row]; });
 }
 
 void KeyColumns::MarkPeers(size_t begin, size_t keys, std::span<bool> is_peer) const {
@@ -239,7 +256,7 @@ void KeyColumns::MarkPeers(size_t begin, size_t keys, std::span<bool> is_peer) c
 }
 
 void KeyColumns::Sort(std::span<uint32_t> rows) const {
-  if (rows.size() <= kInsertionRowsMax) return RowSorter::SortFew(*this, rows);
+  if (rows.size() <= kInsertionRowsMax) return RowSorter::SortFew(*this, rows, 0);
   RowSorter(*this, rows.size()).Sort(rows);
 }
 

@@ -26,6 +26,10 @@ class KeyColumns {
   uint64_t bytes() const;
   // The first key's ordinals, or its text.
   FlatValues first() const { return keys_[0].values.From(); }
+  // Null if the first key is text, or may have nulls.
+  const int64_t* plain_ordinals() const {
+    return keys_[0].values.is_text() || first().nulls != nullptr ? nullptr : first().As<int64_t>();
+  }
   void Reserve(size_t rows);
   // One vector for each key.
   void Append(std::span<duck::Vector> values, size_t count);
@@ -36,9 +40,16 @@ class KeyColumns {
 
   // By the first `keys` keys.
   std::strong_ordering Compare(size_t row, const KeyColumns& other, size_t other_row,
-                               size_t keys = kAllKeys) const;
+                               size_t keys = kAllKeys) const {
+    const int64_t* mine = plain_ordinals();
+    const int64_t* theirs = other.plain_ordinals();
+    if (mine != nullptr && theirs != nullptr && (keys == 1 || mine[row] != theirs[other_row]))
+      return mine[row] <=> theirs[other_row];
+    return CompareEach(row, other, other_row, keys);
+  }
   // The end of the longest run from `begin` that is in order, or `end` if that is sooner.
-  size_t EndOfRun(size_t begin, size_t end) const;
+  // The rows must agree in the keys before `key`.
+  size_t EndOfRun(size_t begin, size_t end, size_t key = 0) const;
   // Says of each row from `begin` whether its first `keys` keys equal those of the row before.
   void MarkPeers(size_t begin, size_t keys, std::span<bool> is_peer) const;
   // Stable.
@@ -51,6 +62,9 @@ class KeyColumns {
     bool descending = false;
     bool nulls_first = false;
   };
+
+  std::strong_ordering CompareEach(size_t row, const KeyColumns& other, size_t other_row,
+                                   size_t keys) const;
 
   duck::Allocator* allocator_ = nullptr;
   std::vector<Key> keys_;

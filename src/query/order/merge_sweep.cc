@@ -1,7 +1,9 @@
 #include "query/order/merge_sweep.h"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
+#include <cstring>
 #include <ranges>
 #include <utility>
 
@@ -22,6 +24,32 @@ constexpr size_t kRunsPerBlockMax = 32;
 
 uint64_t PlaceOf(uint64_t part, uint64_t row) { return (part << 32U) | row; }
 
+// `first_row` is the number of the first of `keys` in its part.
+void AddSamples(const KeyColumns& keys, size_t first_row, KeyColumns& samples) {
+  for (size_t row = (samples.size() * kRowsPerSample) - first_row; row < keys.size();
+       row += kRowsPerSample)
+    samples.AppendFrom(keys, row, row + 1);
+  samples.ShedText();
+}
+
+// About what the rows would take in a block, going by the text of a few.
+uint64_t HeldBytes(duck::DataChunk& rows, const BlockShape& shape) {
+  constexpr size_t kStep = 61;
+  uint64_t bytes = rows.size() * shape.RowBytes();
+  for (duck::Vector& column : rows.data) {
+    if (column.GetType().InternalType() != duck::PhysicalType::VARCHAR) continue;
+    duck::UnifiedVectorFormat texts;
+    column.ToUnifiedFormat(rows.size(), texts);
+    for (size_t row = 0; row < rows.size(); row += kStep) {
+      const size_t index = texts.sel->get_index(row);
+      const auto& text = duck::UnifiedVectorFormat::GetData<duck::string_t>(texts)[index];
+      if (texts.validity.RowIsValid(index) && !text.IsInlined())
+        bytes += text.GetSize() * std::min(kStep, rows.size() - row);
+    }
+  }
+  return bytes;
+}
+
 }  // namespace
 
 // A point in the result.
@@ -29,6 +57,22 @@ struct MergeSweep::Cut {
   bool IsAfter(const KeyColumns& rows, size_t row, uint64_t row_place) const {
     const auto order = rows.Compare(row, keys, 0, key_count);
     return order != 0 ? order < 0 : row_place < place;
+  }
+
+  // IsAfter for all the rows, whose places count up from `first_place`.
+  void MarkEarlier(const KeyColumns& rows, uint64_t first_place, bool* is_earlier) const {
+    const int64_t* theirs = rows.plain_ordinals();
+    const int64_t* own = keys.plain_ordinals();
+    const size_t count = rows.size();
+    if (theirs != nullptr && own != nullptr) {
+      const int64_t limit = *own;
+      for (size_t row = 0; row < count; ++row)
+        is_earlier[row] =
+            theirs[row] == limit ? IsAfter(rows, row, first_place + row) : theirs[row] < limit;
+    } else {
+      for (size_t row = 0; row < count; ++row)
+        is_earlier[row] = IsAfter(rows, row, first_place + row);
+    }
   }
 
   KeyColumns keys;  // of one row
@@ -86,11 +130,14 @@ struct MergeSweep::Pass {
 
 MergeSweep::MergeSweep(duck::ClientContext& context, const BlockShape& shape,
                        std::unique_ptr<Parts> input)
-    : allocator_(duck::BufferAllocator::Get(context)),
+    : context_(context),
+      allocator_(duck::BufferAllocator::Get(context)),
       shape_(shape),
       input_(std::move(input)),
       plan_(PlanSweep(context, shape, *input_)),
-      pass_(std::make_shared<Pass>()) {}
+      pass_(std::make_shared<Pass>()) {
+  for (const duck::BoundOrderByNode& key : shape.order) only_keys_.order.push_back(key.Copy());
+}
 
 MergeSweep::~MergeSweep() = default;
 
@@ -157,7 +204,7 @@ void MergeSweep::Narrow(Pass& pass) const {
                                     one.bytes / one.samples->size());
   }
   const auto room = static_cast<double>(plan_.room_bytes);
-  if (sampled_parts < pass.pending.size()) pass.bytes_max = plan_.room_bytes / 2 * 3;
+  if (sampled_parts < pass.pending.size()) pass.bytes_max = plan_.room_bytes / 4 * 5;
   if (sampled_parts < std::min(kSurveyedPartsMin, pass.pending.size())) {
     pass.only_samples = rows * static_cast<double>(shape_.RowBytes()) > room;
     return;
@@ -189,19 +236,28 @@ void MergeSweep::Load(Pass& pass, size_t step, Hands& hands) const {
   Pending& own = pass.pending[pass.reads[step]];
   if (!hands.reader) hands.reader = input_->NewReader();
   hands.reader->Open(own.part);
-  hands.builder.Expect(input_->rows_max[own.part]);
-  while (duck::DataChunk* rows = hands.reader->Next()) hands.builder.Add(*rows);
-  const auto block = std::make_shared<Block>(hands.builder.Take());
-  if (!own.samples) {
-    auto samples = std::make_shared<KeyColumns>(allocator_, shape_.order);
-    for (size_t row = 0; row < block->size(); row += kRowsPerSample)
-      samples->AppendFrom(block->keys, row, row + 1);
-    samples->ShedText();
-    own.samples = std::move(samples);
-    own.bytes = block->bytes();
+  const auto samples =
+      own.samples ? nullptr : std::make_shared<KeyColumns>(allocator_, shape_.order);
+  const bool trims = pass.from || pass.to || pass.only_samples;
+  hands.builder.Expect(trims ? 0 : input_->rows_max[own.part]);
+  own.has_more = false;
+  uint64_t count = 0;
+  while (duck::DataChunk* rows = hands.reader->Next()) {
+    if (trims) {
+      own.has_more |= AddSome(pass, *rows, PlaceOf(own.part, count), hands, samples.get());
+    } else {
+      hands.builder.Add(*rows);
+    }
+    if (samples) own.bytes += HeldBytes(*rows, shape_);
+    count += rows->size();
   }
+  const auto block = std::make_shared<Block>(hands.builder.Take());
+  if (samples && !trims) AddSamples(block->keys, 0, *samples);
+  if (samples) own.samples = samples;
   if (pass.only_samples) return;
-  own.has_more = (pass.from || pass.to) && Trim(pass, own.part, *block);
+  // This frees the room that it does not use.
+  if (block->size() < input_->rows_max[own.part])
+    block->Arrange(AllRows(allocator_, block->size()).rows());
   if ((pass.bytes_kept += block->bytes()) > pass.bytes_max) return;
   for (size_t begin = 0; begin < block->size() && own.kept.size() <= kRunsPerBlockMax;
        begin = own.kept.back().end)
@@ -213,22 +269,33 @@ void MergeSweep::Load(Pass& pass, size_t step, Hands& hands) const {
   own.kept = {{block, own.part, 0, block->size()}};
 }
 
-// Leaves the rows that the pass keeps. Returns whether there were later ones.
-bool MergeSweep::Trim(const Pass& pass, uint32_t part, Block& block) const {
-  const RowList kept(allocator_, block.size());
+// Adds the rows that the pass keeps. `place` is the first row's. Returns whether there were later
+// ones.
+bool MergeSweep::AddSome(const Pass& pass, duck::DataChunk& rows, uint64_t place, Hands& hands,
+                         KeyColumns* samples) const {
+  if (!hands.keys) hands.keys.emplace(context_, only_keys_);
+  hands.keys->Add(rows);
+  const KeyColumns keys = hands.keys->Take().keys;
+  if (samples != nullptr) AddSamples(keys, static_cast<uint32_t>(place), *samples);
+  if (pass.only_samples) return true;
+  std::array<bool, STANDARD_VECTOR_SIZE> is_early{};
+  std::array<bool, STANDARD_VECTOR_SIZE> is_due{};
+  if (pass.from) pass.from->MarkEarlier(keys, place, is_early.data());
+  if (pass.to) pass.to->MarkEarlier(keys, place, is_due.data());
+  if (!pass.to) is_due.fill(true);
+  duck::SelectionVector kept(rows.size());
   size_t count = 0;
-  bool has_more = false;
-  for (uint32_t row = 0; row < block.size(); ++row) {
-    if (pass.to && !pass.to->IsAfter(block.keys, row, PlaceOf(part, row))) {
-      has_more = true;
-    } else if (!pass.from || !pass.from->IsAfter(block.keys, row, PlaceOf(part, row))) {
-      kept.rows()[count++] = row;
-    }
+  for (size_t row = 0, size = rows.size(); row < size; ++row) {
+    kept.set_index(count, row);
+    count += is_due[row] > is_early[row] ? 1 : 0;
   }
-  if (count == block.size()) return has_more;
-  block.Arrange(kept.rows().first(count));
-  block.ShedText();
-  return has_more;
+  if (count > 0) {
+    duck::DataChunk some;
+    some.InitializeEmpty(rows.GetTypes());
+    some.Slice(rows, kept, count);
+    hands.builder.Add(some);
+  }
+  return std::memchr(is_due.data(), 0, rows.size()) != nullptr;
 }
 
 void MergeSweep::Settle(Pass& pass) const {

@@ -22,6 +22,7 @@ class MergeSweep {
   struct Hands {
     std::unique_ptr<Parts::Reader> reader;
     BlockBuilder builder;
+    std::optional<BlockBuilder> keys;
   };
   // Some consecutive rows of the result: those of `order`, or else from `begin` to `end`.
   struct Piece {
@@ -51,13 +52,16 @@ class MergeSweep {
   void Narrow(Pass& pass) const;
   Cut CutAt(const KeyColumns& keys, size_t row, uint64_t place) const;
   void Load(Pass& pass, size_t step, Hands& hands) const;
-  bool Trim(const Pass& pass, uint32_t part, Block& block) const;
+  bool AddSome(const Pass& pass, duck::DataChunk& rows, uint64_t place, Hands& hands,
+               KeyColumns* samples) const;
   void Settle(Pass& pass) const;
   void Divide(Pass& pass) const;
   Piece Merge(const Pass& pass, size_t index) const;
 
+  duck::ClientContext& context_;
   duck::Allocator& allocator_;
   const BlockShape& shape_;
+  BlockShape only_keys_;
   const std::unique_ptr<Parts> input_;
   const SweepPlan plan_;
   Mutex mutex_;

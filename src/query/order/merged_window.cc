@@ -38,14 +38,15 @@ void AddCall(duck::ClientContext& context, const BoundWindowExpression& call, Wi
 class PhysicalMergedWindow : public PartsOperator {
  public:
   PhysicalMergedWindow(duck::PhysicalPlan& plan, duck::vector<duck::LogicalType> output,
-                       duck::PhysicalOperator& input, WindowShape shape)
+                       duck::PhysicalOperator& input, WindowShape shape, bool is_reordered)
       : PartsOperator(plan, std::move(output), input),
         shape_(std::move(shape)),
         streams_(CanReadAsParts(input)),
+        is_reordered_(is_reordered),
         is_numbered_(input.AllSourcesSupportBatchIndex()) {}
 
   std::string GetName() const override { return streams_ ? "STREAMED_WINDOW" : "MERGED_WINDOW"; }
-  bool HasParts() const override { return streams_; }
+  bool HasParts() const override { return streams_ && !is_reordered_; }
   std::unique_ptr<Parts> MakeParts(duck::ClientContext& context) const override {
     return std::make_unique<WindowParts>(context, shape_, types, PartsOf(context, children[0]));
   }
@@ -154,6 +155,7 @@ class PhysicalMergedWindow : public PartsOperator {
 
   WindowShape shape_;
   bool streams_;
+  bool is_reordered_;
   bool is_numbered_;  // The engine says in which order the input's rows belong.
 };
 
@@ -181,23 +183,24 @@ duck::PhysicalOperator& PlanMergedWindow(duck::ClientContext& context,
                                          duck::PhysicalPlanGenerator& planner,
                                          duck::PhysicalOperator& input,
                                          const duck::vector<ExpressionPtr>& calls,
-                                         ExpressionPtr row_order, std::vector<bool> used) {
-  WindowShape shape = {.used = std::move(used)};
+                                         WindowInput rows) {
+  WindowShape shape = {.feeds_answer = rows.feeds_answer, .used = std::move(rows.used)};
   const BoundWindowExpression& longest = Longest(calls);
   for (const ExpressionPtr& key : longest.partitions) shape.block.groups.push_back(key->Copy());
   for (const duck::BoundOrderByNode& key : longest.orders) shape.block.order.push_back(key.Copy());
   // Parts have their rows in order, and merging keeps it.
-  if (shape.block.order.empty() || (row_order && !CanReadAsParts(input))) {
+  if (shape.block.order.empty() || (rows.order && (rows.is_reordered || !CanReadAsParts(input)))) {
     shape.block.order.emplace_back(
         duck::OrderType::ASCENDING, duck::OrderByNullType::NULLS_LAST,
-        row_order ? std::move(row_order) : Constant(duck::Value::BIGINT(0)));
+        rows.order ? std::move(rows.order) : Constant(duck::Value::BIGINT(0)));
   }
   duck::vector<duck::LogicalType> types = input.types;
   for (const ExpressionPtr& call : calls) {
     AddCall(context, call->Cast<BoundWindowExpression>(), shape);
     types.push_back(call->return_type);
   }
-  return planner.Make<PhysicalMergedWindow>(std::move(types), input, std::move(shape));
+  return planner.Make<PhysicalMergedWindow>(std::move(types), input, std::move(shape),
+                                            rows.is_reordered);
 }
 
 }  // namespace lacuna::query

@@ -13,12 +13,18 @@ namespace lacuna::query {
 // Whether one operator can compute all these calls of window functions.
 bool CanMergeWindow(duck::ClientContext& context, const duck::vector<ExpressionPtr>& calls);
 
-// Its columns are those of `input`, which are null unless `used`, and then the calls'. `row_order`
-// sorts the input's rows as row_order.h says, and may be null if no call can tell ties apart.
+struct WindowInput {
+  ExpressionPtr order;        // as in row_order.h; may be null if no call can tell ties apart
+  bool is_reordered = false;  // Its scan does not give row groups in the table's order.
+  bool feeds_answer = true;   // The answer may begin before the window has ended.
+  std::vector<bool> used;     // by column: whether anything above the window reads it
+};
+
+// Its columns are those of `input`, which are null unless they are used, and then the calls'.
 duck::PhysicalOperator& PlanMergedWindow(duck::ClientContext& context,
                                          duck::PhysicalPlanGenerator& planner,
                                          duck::PhysicalOperator& input,
                                          const duck::vector<ExpressionPtr>& calls,
-                                         ExpressionPtr row_order, std::vector<bool> used);
+                                         WindowInput rows);
 
 }  // namespace lacuna::query

@@ -29,7 +29,8 @@ struct WindowShape {
   std::vector<Call> calls;
   bool looks_ahead = false;  // Some call does.
   bool needs_peers = false;
-  std::vector<bool> used;  // for each of the input's columns, whether anything above reads it
+  bool feeds_answer = true;  // The answer may begin before the window has ended.
+  std::vector<bool> used;    // for each of the input's columns, whether anything above reads it
 };
 
 // Thread-safe.

@@ -4,14 +4,13 @@
 #include <array>
 #include <utility>
 
-#include "duckdb/execution/expression_executor.hpp"
 #include "duckdb/execution/operator/filter/physical_filter.hpp"
 #include "duckdb/execution/operator/projection/physical_projection.hpp"
 #include "duckdb/parallel/meta_pipeline.hpp"
-#include "query/prune/expression_bounds.h"
+#include "duckdb/parallel/thread_context.hpp"
+#include "query/scan/part_bounds.h"
 #include "query/scan/row_group_reader.h"
 #include "query/scan/table_scan.h"
-#include "query/types/expressions.h"
 
 namespace lacuna::query {
 namespace {
@@ -23,7 +22,7 @@ using format::Bounds;
 std::shared_ptr<const Wave> WaveOf(const duck::PhysicalTableScan& scan) {
   const ScanPlan* plan = PlanOf(scan);
   if (plan == nullptr) return nullptr;
-  return plan->wave ? plan->wave : plan->looked_into;
+  return plan->wave ? plan->wave : plan->unfetched;
 }
 
 class ScanParts : public Parts {
@@ -37,22 +36,7 @@ class ScanParts : public Parts {
   std::vector<Bounds> ColumnBounds(size_t column) const override {
     const Slot& slot =
         shape_.slots[scan_.projection_ids.empty() ? column : scan_.projection_ids[column]];
-    std::vector<Bounds> all;
-    std::vector<Bounds> of_file;
-    const ScanFile* file = nullptr;
-    for (const RowGroup& part : wave_->row_groups) {
-      if (slot.row_numbers) {
-        const format::Int128 first = part.first_row;
-        all.push_back({first, first + part.rows - 1, false, false, true});
-      } else if (slot.column == nullptr || slot.file_names || !part.file) {
-        all.emplace_back();
-      } else {
-        if (std::exchange(file, part.file.get()) != part.file.get())
-          of_file = format::RowGroupBounds(*file->node.file(), *file->footer, *slot.column);
-        all.push_back(of_file[part.index]);
-      }
-    }
-    return all;
+    return BoundsOfSlot(slot, wave_->row_groups);
   }
 
   std::unique_ptr<Reader> NewReader() override { return std::make_unique<Own>(*this); }
@@ -90,68 +74,70 @@ class ScanParts : public Parts {
   std::shared_ptr<const Wave> wave_;
 };
 
-// A filter or a projection.
+// A filter, a projection or a PassingOperator.
 class ComputedParts : public Parts {
  public:
   ComputedParts(duck::ClientContext& context, const duck::PhysicalOperator& op)
-      : context_(context), op_(op), input_(PartsOf(context, op.children[0])) {
-    if (filters()) {
-      expressions_.push_back(op.Cast<duck::PhysicalFilter>().expression->Copy());
-    } else {
-      for (const auto& one : op.Cast<duck::PhysicalProjection>().select_list)
-        expressions_.push_back(one->Copy());
-    }
+      : context_(context),
+        op_(op),
+        shared_(op.GetGlobalOperatorState(context)),
+        input_(PartsOf(context, op.children[0])) {
     rows_max = input_->rows_max;
     threads_max = input_->threads_max;
-    repeatable =
-        input_->repeatable && std::ranges::none_of(expressions_, &duck::Expression::IsVolatile);
+    repeatable = input_->repeatable && Repeats(op);
   }
 
   std::vector<Bounds> ColumnBounds(size_t column) const override {
-    return filters() ? input_->ColumnBounds(column)
-                     : BoundsOf(context_, *input_, *expressions_[column]);
+    if (op_.type == PhysicalOperatorType::FILTER) return input_->ColumnBounds(column);
+    if (op_.type == PhysicalOperatorType::PROJECTION)
+      return BoundsOf(context_, *input_, *op_.Cast<duck::PhysicalProjection>().select_list[column]);
+    const auto passed = dynamic_cast<const PassingOperator&>(op_).InputColumn(column);
+    return passed ? input_->ColumnBounds(*passed) : std::vector<Bounds>(size());
   }
 
   std::unique_ptr<Reader> NewReader() override { return std::make_unique<Own>(*this); }
 
  private:
+  // Outside a pipeline, the engine's operators hold no rows back.
   struct Own : Reader {
-    explicit Own(const ComputedParts& parts)
-        : filters(parts.filters()),
-          input(parts.input_->NewReader()),
-          executor(parts.context_, parts.expressions_) {
-      out.Initialize(parts.context_, parts.op_.types);
+    explicit Own(const ComputedParts& all)
+        : parts(all),
+          input(all.input_->NewReader()),
+          thread(all.context_),
+          execution(all.context_, thread, nullptr),
+          state(all.op_.GetOperatorState(execution)) {
+      out.Initialize(all.context_, all.op_.types);
     }
     void Open(size_t part) override { input->Open(part); }
     DataChunk* Next() override {
       while (DataChunk* rows = input->Next()) {
         out.Reset();
-        if (!filters) {
-          executor.Execute(*rows, out);
-          return &out;
-        }
-        const duck::idx_t count = executor.SelectExpression(*rows, passed);
-        if (count == rows->size()) return rows;
-        if (count == 0) continue;
-        out.Slice(*rows, passed, count);
-        return &out;
+        parts.op_.Execute(execution, *rows, out, *parts.shared_, *state);
+        if (out.size() > 0) return &out;
       }
       return nullptr;
     }
 
-    bool filters;
+    const ComputedParts& parts;
     std::unique_ptr<Reader> input;
-    duck::ExpressionExecutor executor;
-    duck::SelectionVector passed{STANDARD_VECTOR_SIZE};
+    duck::ThreadContext thread;
+    duck::ExecutionContext execution;
+    duck::unique_ptr<duck::OperatorState> state;
     DataChunk out;
   };
 
-  bool filters() const { return op_.type == PhysicalOperatorType::FILTER; }
+  static bool Repeats(const duck::PhysicalOperator& op) {
+    if (op.type == PhysicalOperatorType::FILTER)
+      return !op.Cast<duck::PhysicalFilter>().expression->IsVolatile();
+    return op.type == PhysicalOperatorType::PROJECTION &&
+           std::ranges::none_of(op.Cast<duck::PhysicalProjection>().select_list,
+                                &duck::Expression::IsVolatile);
+  }
 
   duck::ClientContext& context_;
   const duck::PhysicalOperator& op_;
+  duck::unique_ptr<duck::GlobalOperatorState> shared_;
   std::unique_ptr<Parts> input_;
-  duck::vector<ExpressionPtr> expressions_;
 };
 
 class UnitedParts : public Parts {
@@ -196,23 +182,8 @@ class UnitedParts : public Parts {
 
 std::vector<Bounds> BoundsOf(duck::ClientContext& context, const Parts& parts,
                              const duck::Expression& value) {
-  std::vector<Bounds> all(parts.size());
-  const BoundsFunction function =
-      value.IsVolatile() || parts.size() <= 1 ? nullptr : CompileBounds(context, value);
-  if (!function) return all;
-  std::vector<std::vector<Bounds>> by_column;
-  ForEachReference(value, [&](size_t column) {
-    if (column >= by_column.size()) by_column.resize(column + 1);
-    if (by_column[column].empty()) by_column[column] = parts.ColumnBounds(column);
-  });
-  std::vector<Bounds> own(by_column.size());
-  for (size_t part = 0; part < all.size(); ++part) {
-    for (size_t column = 0; column < own.size(); ++column) {
-      if (!by_column[column].empty()) own[column] = std::move(by_column[column][part]);
-    }
-    all[part] = function(own);
-  }
-  return all;
+  return BoundsOfExpression(context, value, parts.size(),
+                            [&](size_t column) { return parts.ColumnBounds(column); });
 }
 
 Ranking RankingOf(const duck::BoundOrderByNode& key) {
@@ -240,6 +211,13 @@ PartsOperator::PartsOperator(duck::PhysicalPlan& plan, duck::vector<duck::Logica
   children.push_back(input);
 }
 
+PassingOperator::PassingOperator(duck::PhysicalPlan& plan, duck::vector<duck::LogicalType> output,
+                                 duck::PhysicalOperator& input)
+    : PhysicalOperator(plan, PhysicalOperatorType::EXTENSION, std::move(output),
+                       input.estimated_cardinality) {
+  children.push_back(input);
+}
+
 void PartsOperator::BuildPipelines(duck::Pipeline& current, duck::MetaPipeline& group) {
   if (IsSink()) return PhysicalOperator::BuildPipelines(current, group);
   group.GetState().SetPipelineSource(current, *this);
@@ -255,6 +233,8 @@ bool CanReadAsParts(const duck::PhysicalOperator& plan) {
     case PhysicalOperatorType::UNION:
       return CanReadAsParts(plan.children[0]) && CanReadAsParts(plan.children[1]);
     default:
+      if (dynamic_cast<const PassingOperator*>(&plan) != nullptr)
+        return CanReadAsParts(plan.children[0]);
       const auto* own = dynamic_cast<const PartsOperator*>(&plan);
       return own != nullptr && own->HasParts();
   }
@@ -264,13 +244,12 @@ std::unique_ptr<Parts> PartsOf(duck::ClientContext& context, const duck::Physica
   switch (plan.type) {
     case PhysicalOperatorType::TABLE_SCAN:
       return std::make_unique<ScanParts>(context, plan.Cast<duck::PhysicalTableScan>());
-    case PhysicalOperatorType::FILTER:
-    case PhysicalOperatorType::PROJECTION:
-      return std::make_unique<ComputedParts>(context, plan);
     case PhysicalOperatorType::UNION:
       return std::make_unique<UnitedParts>(context, plan);
     default:
-      return dynamic_cast<const PartsOperator&>(plan).MakeParts(context);
+      if (const auto* own = dynamic_cast<const PartsOperator*>(&plan))
+        return own->MakeParts(context);
+      return std::make_unique<ComputedParts>(context, plan);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "duckdb/execution/physical_operator.hpp"
@@ -74,8 +75,19 @@ class PartsOperator : public duck::PhysicalOperator {
   void BuildPipelines(duck::Pipeline& current, duck::MetaPipeline& group) override;
 };
 
+// An operator that gives at most one row for each of its first child's, in order, and at once.
+class PassingOperator : public duck::PhysicalOperator {
+ public:
+  PassingOperator(duck::PhysicalPlan& plan, duck::vector<duck::LogicalType> output,
+                  duck::PhysicalOperator& input);
+
+  // The child's column that this one is, if any.
+  virtual std::optional<size_t> InputColumn(size_t column) const = 0;
+  bool ParallelOperator() const override { return true; }
+};
+
 // Whether it is scans whose row groups are known, under filters, projections, UNION ALL and
-// windows.
+// the operators above.
 bool CanReadAsParts(const duck::PhysicalOperator& plan);
 std::unique_ptr<Parts> PartsOf(duck::ClientContext& context, const duck::PhysicalOperator& plan);
 

@@ -209,14 +209,11 @@ class Matcher {
   std::vector<std::pair<uint32_t, uint32_t>> found_;  // rows, and their matches in the last part
 };
 
-class PhysicalStreamedAsof : public duck::PhysicalOperator {
+class PhysicalStreamedAsof : public PassingOperator {
  public:
   PhysicalStreamedAsof(duck::PhysicalPlan& plan, duck::PhysicalOperator& left,
                        duck::PhysicalOperator& right, AsofShape shape)
-      : PhysicalOperator(plan, duck::PhysicalOperatorType::EXTENSION, shape.types,
-                         left.estimated_cardinality),
-        shape_(std::move(shape)) {
-    children.push_back(left);
+      : PassingOperator(plan, shape.types, left), shape_(std::move(shape)) {
     children.push_back(right);
     right_.groups = std::move(shape_.right_values);
     right_.order.emplace_back(duck::OrderType::ASCENDING, duck::OrderByNullType::NULLS_LAST,
@@ -227,7 +224,10 @@ class PhysicalStreamedAsof : public duck::PhysicalOperator {
   }
 
   std::string GetName() const override { return "STREAMED_ASOF_JOIN"; }
-  bool ParallelOperator() const override { return true; }
+  std::optional<size_t> InputColumn(size_t column) const override {
+    if (column >= shape_.left_columns.size()) return std::nullopt;
+    return shape_.left_columns[column];
+  }
   duck::vector<duck::const_reference<PhysicalOperator>> GetSources() const override {
     return children[0].get().GetSources();
   }

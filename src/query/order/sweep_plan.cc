@@ -12,8 +12,9 @@
 namespace lacuna::query {
 namespace {
 
-// Held rows may take this share of the query's memory, and so may the parts that are being read.
-constexpr uint64_t kPartsOfMemory = 5;
+// Held rows may take this share of the query's memory, and the parts that are being read half as
+// much.
+constexpr uint64_t kPartsOfMemory = 3;
 // Threads wait for each other at the end of a round's reading.
 constexpr size_t kPartsPerThread = 4;
 
@@ -36,7 +37,8 @@ SweepPlan PlanSweep(duck::ClientContext& context, const BlockShape& shape, const
     return parts.rows_max[part] * each;
   };
   const uint64_t largest = 1 + (std::ranges::max(parts.rows_max) * shape.RowBytes());
-  plan.threads = std::clamp<uint64_t>(plan.room_bytes / largest, 1, ThreadsBesideEngine(context));
+  plan.threads =
+      std::clamp<uint64_t>(plan.room_bytes / 2 / largest, 1, ThreadsBesideEngine(context));
   const duck::BoundOrderByNode& key = shape.order[0];
   const std::vector<format::Bounds> bounds = BoundsOf(context, parts, *key.expression);
   const std::vector<Extent> extents = ExtentsOf(bounds, RankingOf(key));

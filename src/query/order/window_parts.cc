@@ -10,8 +10,8 @@
 namespace lacuna::query {
 namespace {
 
-// Rows that wait for their turn may take this share of the query's memory, and so may those that
-// threads are working on.
+// The rows that threads are working on may take this share of the query's memory, and those that
+// wait for their turn twice as much.
 constexpr uint64_t kPartsOfMemory = 5;
 // A thread that would wait for another loads a later part, but no farther ahead than this.
 constexpr size_t kSpareLoadsMax = 8;
@@ -135,7 +135,9 @@ void WindowParts::PlanLoads() {
         ++other;
       }
     }
-    std::sort(loads_.begin() + first_new, loads_.end());
+    // That is the order in which chunks arrive. But a sieve drops more if it meets the best rows
+    // first.
+    if (!RankingOf(key).descending) std::sort(loads_.begin() + first_new, loads_.end());
     loads_needed_.push_back(loads_.size());
   }
 }
@@ -154,12 +156,12 @@ void WindowParts::FitMemory() {
   for (size_t part = 0, loaded = 0; part < size(); ++part) {
     while (loaded < loads_needed_[part]) held += rows_max[loads_[loaded++]];
     held -= rows_max[part];
-    fits = fits && held <= room;
+    fits = fits && held <= 2 * room;
     largest = std::max(largest, rows_max[part]);
   }
   threads_max = std::clamp<uint64_t>(room / largest, 1, input_->threads_max);
   // If memory is to run out, it must do so before the answer begins, while a sort can take over.
-  if (!fits) loads_needed_.assign(size(), size());
+  if (!fits && shape_.feeds_answer) loads_needed_.assign(size(), size());
 }
 
 void WindowParts::Adopt(std::vector<std::unique_ptr<Partitions::Rows>> all) {

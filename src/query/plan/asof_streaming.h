@@ -1,4 +1,5 @@
-// Chooses the ASOF joins that run as order/streamed_asof.h describes.
+// Chooses the ASOF joins that run as order/streamed_asof.h describes: those that are too large for
+// memory, and large ones whose right side is held, since it would fetch that in many small steps.
 #pragma once
 
 #include <span>

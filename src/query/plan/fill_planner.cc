@@ -57,7 +57,7 @@ Foreseen Foresee(duck::ClientContext& context, duck::LogicalGet& get) {
   } else if (plan.on_demand) {
     if (explaining) ListFirstWaves(context, {{Goal{1, plan.on_demand->key}}}, scan);
     scan.foresight = Foresight::kAtLeast;
-  } else if (get.dynamic_filters || plan.looked_into || !plan.late_conditions.empty()) {
+  } else if (get.dynamic_filters || plan.unfetched || !plan.late_conditions.empty()) {
     scan.foresight = Foresight::kAtMost;
     scan.listed = false;
   } else {

@@ -251,6 +251,10 @@ bool CanIndex(duck::ClientContext& context, duck::LogicalComparisonJoin& join) {
          std::ranges::none_of(join.children[1]->types, &duck::LogicalType::IsNested);
 }
 
+bool IsStreamedAsof(LogicalOperator& op) {
+  return dynamic_cast<IndexedAsof*>(&op) != nullptr && IsLookedInto(*op.children[0]->children[1]);
+}
+
 void IndexAsofJoins(duck::ClientContext& context, duck::unique_ptr<LogicalOperator>& plan) {
   for (auto& child : plan->children) IndexAsofJoins(context, child);
   if (plan->type != duck::LogicalOperatorType::LOGICAL_ASOF_JOIN) return;

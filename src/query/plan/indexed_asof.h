@@ -18,4 +18,7 @@ bool CanIndex(duck::ClientContext& context, duck::LogicalComparisonJoin& join);
 // readies the others for DuckDB's join.
 void IndexAsofJoins(duck::ClientContext& context, duck::unique_ptr<duck::LogicalOperator>& plan);
 
+// Whether IndexAsofJoins has put `op` above a join that streams.
+bool IsStreamedAsof(duck::LogicalOperator& op);
+
 }  // namespace lacuna::query

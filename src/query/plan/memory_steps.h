@@ -9,7 +9,12 @@
 namespace lacuna::query {
 
 // In the order in which they are tried.
-enum class MemoryStep : uint8_t { kStreamAsofJoins, kSortForLargeTops, kUseEnginesSorts };
+enum class MemoryStep : uint8_t {
+  kStreamAsofJoins,
+  kReorderScansForWindows,
+  kSortForLargeTops,
+  kUseEnginesSorts
+};
 
 // For a planner that would do otherwise after this step. Only such steps are ever taken.
 bool HasTakenStep(duck::ClientContext& context, MemoryStep step);

@@ -12,8 +12,12 @@
 #include "duckdb/planner/operator/list.hpp"
 #include "query/order/merged_sort.h"
 #include "query/order/merged_window.h"
+#include "query/order/parts.h"
 #include "query/plan/hashed_lists.h"
+#include "query/plan/indexed_asof.h"
+#include "query/plan/leading_rows.h"
 #include "query/plan/memory_steps.h"
+#include "query/plan/scan_order.h"
 #include "query/plan/sort_ties.h"
 #include "query/plan/substitute.h"
 #include "query/plan/window_order.h"
@@ -46,16 +50,15 @@ class MergedWindow : public Substitute {
                                duck::PhysicalPlanGenerator& planner) override {
     LogicalOperator& window = *children[0];
     const ExpressionPtr breaker = TakeTieBreaker(window);
-    ExpressionPtr order;
     if (breaker)
-      order = std::move(breaker->Cast<duck::BoundWindowExpression>().orders.back().expression);
+      rows.order = std::move(breaker->Cast<duck::BoundWindowExpression>().orders.back().expression);
     PhysicalOperator& merged =
         PlanMergedWindow(context, planner, planner.CreatePlan(*window.children[0]),
-                         window.expressions, std::move(order), std::move(used));
+                         window.expressions, std::move(rows));
     return breaker ? WithColumn(planner, merged, Constant(duck::Value::BIGINT(1))) : merged;
   }
 
-  std::vector<bool> used;  // of its input's columns
+  WindowInput rows;
 };
 
 class MergedSort : public Substitute {
@@ -77,13 +80,27 @@ class MergedSort : public Substitute {
 
 // Whether the engine will give the rows in the order of row_order.h.
 bool ComesInOrder(LogicalOperator& op) {
-  if (dynamic_cast<MergedWindow*>(&op) != nullptr || IsHashedList(op))
+  const auto* window = dynamic_cast<MergedWindow*>(&op);
+  if ((window != nullptr && !window->rows.is_reordered) || IsHashedList(op) || IsStreamedAsof(op))
     return ComesInOrder(*op.children[0]->children[0]);
   const bool keeps =
-      op.type == Type::LOGICAL_PROJECTION || op.type == Type::LOGICAL_FILTER ||
+      IsLeadersSieve(op) || op.type == Type::LOGICAL_PROJECTION ||
+      op.type == Type::LOGICAL_FILTER ||
       (op.type == Type::LOGICAL_UNION && op.Cast<duck::LogicalSetOperation>().setop_all);
   if (!keeps) return PlanOf(op) != nullptr;
   return std::ranges::all_of(op.children, [](const Plan& child) { return ComesInOrder(*child); });
+}
+
+// Where a query's chunks don't fit the disk together, each part is fetched as it is read.
+void ListPartsOfSeries(duck::ClientContext& context, LogicalOperator& op) {
+  if (QueryState::Of(context).series_fill_bytes() == 0) return;
+  for (Plan& child : op.children) ListPartsOfSeries(context, *child);
+  ScanPlan* plan = PlanOf(op);
+  if (plan == nullptr || plan->wave || plan->unfetched || plan->many_waves ||
+      !plan->late_conditions.empty())
+    return;
+  if (auto all = ListRowGroups(context, ShapeOf(op.Cast<duck::LogicalGet>())))
+    plan->unfetched = std::make_shared<Wave>(*std::move(all));
 }
 
 Used UsedBelow(LogicalOperator& op, Used used) {
@@ -107,6 +124,26 @@ Used UsedBelow(LogicalOperator& op, Used used) {
   return used;
 }
 
+// A lead is a lag in the opposite order, which need not wait for the end of its partition.
+void TurnLeadsRound(LogicalOperator& window) {
+  const auto is_lead = [](const ExpressionPtr& call) {
+    return call->GetExpressionType() == duck::ExpressionType::WINDOW_LEAD;
+  };
+  const auto can_turn = [&](const ExpressionPtr& call) {
+    return is_lead(call) || call->GetAlias() == kTieAlias;
+  };
+  if (!std::ranges::all_of(window.expressions, can_turn)) return;
+  for (ExpressionPtr& call : window.expressions) {
+    if (is_lead(call)) call->SetExpressionTypeUnsafe(duck::ExpressionType::WINDOW_LAG);
+    for (duck::BoundOrderByNode& key : call->Cast<duck::BoundWindowExpression>().orders) {
+      const Ranking old = RankingOf(key);
+      key.type = old.descending ? duck::OrderType::ASCENDING : duck::OrderType::DESCENDING;
+      key.null_order =
+          old.nulls_first ? duck::OrderByNullType::NULLS_LAST : duck::OrderByNullType::NULLS_FIRST;
+    }
+  }
+}
+
 void PlanWindow(duck::ClientContext& context, Plan& place) {
   ExpressionPtr breaker = TakeTieBreaker(*place);
   const bool can_merge = CanMergeWindow(context, place->expressions);
@@ -114,7 +151,16 @@ void PlanWindow(duck::ClientContext& context, Plan& place) {
   if (!can_merge || ShowsItsSort(*place) || HasTakenStep(context, MemoryStep::kUseEnginesSorts))
     return;
   HashLongInLists(context, place->children[0]);
-  Substitute::Put(context, duck::make_uniq<MergedWindow>(), place);
+  if (ComesInOrder(*place->children[0])) ListPartsOfSeries(context, *place);
+  auto merged = duck::make_uniq<MergedWindow>();
+  const auto& order = place->expressions[0]->Cast<duck::BoundWindowExpression>().orders;
+  merged->rows.is_reordered = !order.empty() && CanReorderScan(*place->children[0]) &&
+                              HasTakenStep(context, MemoryStep::kReorderScansForWindows);
+  if (merged->rows.is_reordered) {
+    TurnLeadsRound(*place);
+    ReorderScan(context, *place->children[0], order[0]);
+  }
+  Substitute::Put(context, std::move(merged), place);
 }
 
 void PlanSort(duck::ClientContext& context, Plan& place) {
@@ -127,6 +173,7 @@ void PlanSort(duck::ClientContext& context, Plan& place) {
     columns->AddChild(std::move(sort.children[0]));
     place = std::move(columns);
   } else if (!HasTakenStep(context, MemoryStep::kUseEnginesSorts)) {
+    ListPartsOfSeries(context, *place);
     Substitute::Put(context, duck::make_uniq<MergedSort>(), place);
   }
 }
@@ -144,6 +191,7 @@ void PlanTop(Plan& place) {
 }
 
 void Replace(duck::ClientContext& context, Plan& place) {
+  SieveLeadingRows(context, *place);
   for (Plan& child : place->children) Replace(context, child);
   if (place->type == Type::LOGICAL_WINDOW) {
     PlanWindow(context, place);
@@ -154,21 +202,23 @@ void Replace(duck::ClientContext& context, Plan& place) {
   }
 }
 
-void MarkUsedColumns(LogicalOperator& op, const Used& used) {
+void DescribeUses(LogicalOperator& op, const Used& used, bool feeds_answer) {
   if (auto* window = dynamic_cast<MergedWindow*>(&op)) {
     for (const duck::ColumnBinding& column : op.children[0]->children[0]->GetColumnBindings())
-      window->used.push_back(!used || used->contains(column));
-    return MarkUsedColumns(*op.children[0], used);
+      window->rows.used.push_back(!used || used->contains(column));
+    window->rows.feeds_answer = feeds_answer;
+    return DescribeUses(*op.children[0], used, feeds_answer);
   }
   const Used below = UsedBelow(op, used);
-  for (Plan& child : op.children) MarkUsedColumns(*child, below);
+  for (Plan& child : op.children)
+    DescribeUses(*child, below, feeds_answer && op.type != Type::LOGICAL_AGGREGATE_AND_GROUP_BY);
 }
 
 }  // namespace
 
 void PlanOrderedOperators(duck::ClientContext& context, Plan& plan) {
   Replace(context, plan);
-  MarkUsedColumns(*plan, std::nullopt);
+  DescribeUses(*plan, std::nullopt, /*feeds_answer=*/true);
 }
 
 }  // namespace lacuna::query

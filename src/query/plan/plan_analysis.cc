@@ -116,6 +116,9 @@ class Analyzer {
       case Type::LOGICAL_ANY_JOIN:
       case Type::LOGICAL_COMPARISON_JOIN:
         return PassJoin(context_, op, lineage, repeating_ == 0);
+      case Type::LOGICAL_ASOF_JOIN:
+        lineage.exact = false;
+        return IsLookedInto(*op.children[1]);
       case Type::LOGICAL_LIMIT:
         if (!lineage.grouped) PlanLimit(op.Cast<duck::LogicalLimit>(), lineage);
         return false;

@@ -39,8 +39,8 @@ struct ScanPlan {
   bool any_order = false;
   // All the row groups, if they were known and their fill was started before execution.
   std::shared_ptr<const Wave> wave;
-  // Instead, all the row groups, of which a join fetches only those that it turns out to read.
-  std::shared_ptr<const Wave> looked_into;
+  // Instead, all the row groups, for an operator that fetches each as it reads it.
+  std::shared_ptr<const Wave> unfetched;
   // Planning has checked the scan's size, and found its footers too many for one wave.
   bool many_waves = false;
 };
