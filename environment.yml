@@ -21,6 +21,7 @@ dependencies:
   - libarrow=25.0.0
   - libboost-devel=1.91.0
   - libcurl=8.23.0
+  - libedit=3.1.20260512
   - libparquet=25.0.0
   - libsqlite=3.54.1
   - nlohmann_json=3.12.0

@@ -63,6 +63,7 @@ LACUNA_REASON(kNoSuchDefinitions, "no_such_definitions")
 LACUNA_REASON(kNoSuchFollow, "no_such_follow")
 LACUNA_REASON(kNoSuchPin, "no_such_pin")
 LACUNA_REASON(kNoSuchQuery, "no_such_query")
+LACUNA_REASON(kNoSuchConnection, "no_such_connection")
 // From an origin, the catalog says so: ask no other.
 LACUNA_REASON(kNoSuchTable, "no_such_table")
 LACUNA_REASON(kNoSuchTag, "no_such_tag")

@@ -215,7 +215,7 @@ Json Shell::RequestFor(const std::string& sql) const {
 
 Result<Json> Shell::Call(std::string_view name, const Json& request, ReplyHandlers handlers) {
   Result<Json> reply = CallUntilInterrupted(options_.link, name, request, std::move(handlers));
-  if (!reply.ok() && reply.error().reason == Reason::Named("no_such_connection")) kept_.clear();
+  if (!reply.ok() && reply.error().reason == Reason::kNoSuchConnection) kept_.clear();
   return reply;
 }
 

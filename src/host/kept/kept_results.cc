@@ -103,7 +103,7 @@ Result<KeptByName*> KeptResults::FindLocked(const Connection& connection) {
   const auto found = connections_.find(connection);
   if (found != connections_.end()) return &found->second;
   return Fail(
-      Code::kNotFound, Reason::Named("no_such_connection"),
+      Code::kNotFound, Reason::kNoSuchConnection,
       "the results that this client kept are gone, as after the host's restart; keep them again");
 }
 
