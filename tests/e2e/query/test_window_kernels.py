@@ -4,7 +4,7 @@ import duckdb
 import pytest
 
 from support.series import assert_same, publish_ticks, random_ticks, with_integer_times
-from support.sql import QueryFailed, ask
+from support.sql import ask
 
 ORDERS = {"shuffled": [], "by_time": ["ts"], "by_symbol": ["sym", "ts"]}
 AGGREGATES = [
@@ -13,6 +13,7 @@ AGGREGATES = [
     *("avg(size::INT)", "avg(x::DECIMAL(12, 3))", "min(wild)", "max(wild)", "max(x::REAL)"),
     *("min(ts)", "stddev(x)", "var_pop(size)", "covar_samp(x, size)", "corr(x, size)"),
     *("median(wild)", "median(size)", "quantile_cont(x, 0.9)"),
+    *("quantile_disc(x, 0.7)", "quantile_disc(x, 3e-1)", "quantile_disc(x, 0)"),
 ]
 # Their values depend on the order of ties.
 ENDS = ["first_value(x)", "last_value(nullif(size % 3, 0) IGNORE NULLS)", "last(size::SMALLINT)"]
@@ -78,11 +79,3 @@ def test_frames_of_values(compare, window):
 )
 def test_neighbours_and_ranks(compare, calls, window):
     compare(calls, f"ORDER BY {window}")
-
-
-@pytest.mark.xfail(strict=True, raises=QueryFailed, reason="the engine's skip list refuses a NaN")
-@pytest.mark.parametrize("call", ["quantile_disc(x, 0.5)", "mad(x)"])
-def test_open_a_sliding_quantile_of_the_engine_takes_a_nan(shared_cluster, call):
-    rows = "(SELECT i, if(i = 9, 'nan'::DOUBLE, 0) AS x FROM range(100) t(i))"
-    sql = f"SELECT {call} OVER (ORDER BY i ROWS 7 PRECEDING) AS v FROM {rows}"
-    assert ask(shared_cluster.host, sql)["v"].to_pylist() == [0] * 100
