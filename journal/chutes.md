@@ -25,6 +25,9 @@ copied it again to join the batches. Yet the engine decodes 400 MB of eight nume
 
 Each is the median of three, with the systems taking turns. The load was 42 before and 28 after, which flatters the later column.
 
+On a quiet 32-core machine, 1 GB of numbers took 314 ms to pandas, 260 to Polars and 264 for a streaming aggregate. Polars on the files took
+225, 63 and 57. That was at 179e104d, which had 16 chutes, and lacked the two steps marked † below. The table above lacks those two as well.
+
 ## The roofline
 
 Processor milliseconds for a GB, from a small C++ program:
@@ -73,7 +76,7 @@ calls a lazy frame's source. So the worker makes the views, from when the client
 
 ## Each step
 
-400 MB of numbers to Polars, as the median in ms. Each row is from one sitting.
+400 MB of numbers to Polars, as the median in ms.
 
 | Change | Without | With |
 |---|---|---|
@@ -81,6 +84,8 @@ calls a lazy frame's source. So the worker makes the views, from when the client
 | Sharing the columns with pandas, in the client's processor time | 252 | 173 |
 | `from_arrow(rechunk=False)`, for 96 MB in 92 batches | 6.1 | 0.5 |
 | Our own builder for numbers and text, in the host's processor time | 544 to 614 | 502 |
+| † Waking only the tasks that the queue has room for, on 700 MB, three sittings | 145, 166, 242 | 113, 168, 184 |
+| † Parcels of 8 MiB and not 2 for a streaming aggregate in Polars, likewise | 243, 274, 239 | 239, 176, 177 |
 | Huge pages in the client, for queries that follow each other | 319 | 262 |
 | The same with 1.2 s between them | 121 | 189 |
 

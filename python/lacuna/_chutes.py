@@ -20,8 +20,8 @@ from lacuna._transport import Json, Reply
 
 # While so much waits for the caller, no chute asks for more.
 _WAITING_BYTES_MAX = 16 << 20
-_STREAMED_PARCEL_MEBIBYTES = 2
-_GATHERED_PARCEL_MEBIBYTES = 8
+_SMALL_PARCEL_MEBIBYTES = 2
+_LARGE_PARCEL_MEBIBYTES = 8
 _COPYING_THREADS = 3
 # The others get their threads only for a result that is taken whole.
 _STREAMING_CHUTES = 4
@@ -200,7 +200,8 @@ class Chutes:
     def _ask(self, chute: socket.socket) -> bytes | None:
         with self._lock:
             self._room.wait_for(self._has_room)
-        size = _GATHERED_PARCEL_MEBIBYTES if self._columns else _STREAMED_PARCEL_MEBIBYTES
+        # Views are for Polars, which spends a third of a millisecond on each frame of a source.
+        size = _LARGE_PARCEL_MEBIBYTES if self._columns or self.views else _SMALL_PARCEL_MEBIBYTES
         return ask(chute, size, self.views)
 
     def _read_reply(self) -> None:

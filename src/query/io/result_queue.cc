@@ -4,6 +4,7 @@
 #include <limits>
 #include <thread>
 #include <utility>
+#include <vector>
 
 #include "duckdb/execution/operator/helper/physical_result_collector.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
@@ -18,6 +19,7 @@ namespace {
 constexpr uint64_t kNoPart = std::numeric_limits<uint64_t>::max();
 // A part's first few rows go to the sending thread as they are. It merges those of many parts.
 constexpr size_t kLooseRowsMax = 512;
+constexpr size_t kUsualBatchBytes = size_t{2} << 20;
 // Enough parts of this size fit in the queue as it is.
 constexpr size_t kSmallPartRowsMax = size_t{128} << 10;
 
@@ -142,14 +144,14 @@ bool ResultQueue::HasRoom(uint64_t part, size_t waiting_bytes_max,
   // Later parts can fill the queue, and can't leave it before the first. So that one may go on.
   if ((part <= first_open_part_ || bytes_ < waiting_bytes_max) && !HasReadyPieceLocked())
     return true;
-  waiting_.push_back(task);
+  waiting_.emplace(part, task);
   return false;
 }
 
 bool ResultQueue::NeedsSender(const duck::InterruptState& task) {
   const MutexLock lock(mutex_);
   if (!HasReadyPieceLocked() || !parts_.begin()->second.front().batch) return false;
-  waiting_.push_back(task);
+  waiting_.emplace(first_open_part_, task);  // It does not wait for room.
   return true;
 }
 
@@ -195,7 +197,12 @@ void ResultQueue::Wait(std::chrono::microseconds time_max) {
 }
 
 void ResultQueue::WakeTasks(MutexLock& lock) {
-  const auto tasks = std::exchange(waiting_, {});
+  // The earliest parts, as far as there is room for a batch of each. Others would only come back.
+  std::vector<duck::InterruptState> tasks;
+  for (size_t bytes = bytes_; !waiting_.empty(); bytes += kUsualBatchBytes) {
+    if (waiting_.begin()->first > first_open_part_ && bytes >= bytes_max_) break;
+    tasks.push_back(std::move(waiting_.extract(waiting_.begin()).mapped()));
+  }
   // A call spins until its task has been set aside, which may need the lock.
   lock.unlock();
   for (const duck::InterruptState& task : tasks) task.Callback();

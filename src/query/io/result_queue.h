@@ -9,7 +9,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "base/mutex.h"
 #include "duckdb/common/arrow/arrow_wrapper.hpp"
@@ -62,7 +61,7 @@ class ResultQueue {
   std::map<uint64_t, std::deque<Piece>> parts_ LACUNA_GUARDED_BY(mutex_);  // none is empty
   uint64_t first_open_part_ LACUNA_GUARDED_BY(mutex_) = 0;
   size_t bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
-  std::vector<duck::InterruptState> waiting_ LACUNA_GUARDED_BY(mutex_);
+  std::multimap<uint64_t, duck::InterruptState> waiting_ LACUNA_GUARDED_BY(mutex_);  // by part
 };
 
 // Makes the connection's next query send its rows to `queue`.
