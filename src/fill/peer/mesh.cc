@@ -12,6 +12,7 @@
 #include "fill/peer/shelf.h"
 #include "fill/peer/trader.h"
 #include "net/peer/loop.h"
+#include "net/transport/link_queue.h"
 
 namespace lacuna::fill::peer {
 namespace {
@@ -102,6 +103,8 @@ class LoopMesh final : public Mesh, private World {
     while (!closing_.stop_requested()) {
       trader_.Tick();
       busy_ = trader_.busy();
+      net::LinkQueue::OfProcess().SetBehindUplink(trader_.site().seated() ||
+                                                  RoundTrip() >= tuning().far_min);
       links_.TellOfRevocations(now());
       links_.CloseIdle(now());
       if (!busy_) FreeSpareBuffers();

@@ -77,6 +77,7 @@ void Trader::Stop() {
 }
 
 Status Trader::OnMessage(const LinkPtr& link, const Message& message) {
+  site_.SetSilent(link->host(), false);
   const auto route = [&](const auto& typed) -> Status {
     if constexpr (std::is_same_v<decltype(typed), const SiteNote&>) {
       return site_.On(link, typed);

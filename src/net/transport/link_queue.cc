@@ -47,6 +47,14 @@ constexpr double kShortFullShare = 0.92;
 constexpr double kOthersWeight = 0.25;  // of one period's measurement
 constexpr double kOthersHalfLifeSeconds = 1;
 
+// A download sends nothing, so the usual measure never sees its queues.
+Duration InboundRoundTrip(const Socket& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket.fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::microseconds(info.tcpi_rcv_rtt);
+}
+
 }  // namespace
 
 LinkQueue& LinkQueue::OfProcess() {
@@ -61,6 +69,14 @@ std::optional<double> LinkQueue::Report(const Flow& flow, Deadline now) {
   period_.bytes += bytes;
   period_.byte_seconds_queued += bytes * Seconds(flow.round_trip - flow.least_round_trip);
   period_.flow_time += std::min(flow.span, kPeriod / 2);
+  const std::optional<double> own = WindowFor(flow, now);
+  if (!behind_uplink_ || flow.between_hosts) return own;
+  const std::optional<double> shared =
+      uplink_.Report({flow.bytes, flow.span, flow.least_round_trip, flow.inbound_round_trip}, now);
+  return !own || (shared && *shared < *own) ? shared : own;
+}
+
+std::optional<double> LinkQueue::WindowFor(const Flow& flow, Deadline now) const {
   if (now - busy_since_ < kOpenAtFirst || flow.least_round_trip > kRoundTripMax)
     return std::nullopt;
 
@@ -115,7 +131,8 @@ void Inflow::Received(size_t bytes, uint64_t expected) {
                                        .span = now - std::exchange(reported_at_, now),
                                        .least_round_trip = round_trips.least,
                                        .round_trip = round_trips.recent,
-                                       .between_hosts = between_hosts_},
+                                       .between_hosts = between_hosts_,
+                                       .inbound_round_trip = InboundRoundTrip(socket_)},
                                       now));
 }
 

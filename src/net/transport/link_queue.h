@@ -14,6 +14,7 @@
 
 #include "base/clock.h"
 #include "base/mutex.h"
+#include "net/schedule/uplink.h"
 #include "net/transport/socket.h"
 
 namespace lacuna::net {
@@ -27,6 +28,8 @@ class LinkQueue {
   void KeepShortUntil(Deadline end) { short_until_ = end; }
   // When the newest of the running queries began. Downloads that are older make way for a moment.
   void MakeWayFor(Deadline began) { newest_query_ = began; }
+  // Whether the origins are beyond an uplink, whose queue is then the one to keep short.
+  void SetBehindUplink(bool behind) { behind_uplink_ = behind; }
 
   // What a large flow has lately done.
   struct Flow {
@@ -35,6 +38,7 @@ class LinkQueue {
     Duration least_round_trip{};
     Duration round_trip{};  // with its queues
     bool between_hosts = false;
+    Duration inbound_round_trip{};  // as measured on what arrives
   };
   // Gives the bytes that it may have under way, or nothing if it has no limit.
   std::optional<double> Report(const Flow& flow, Deadline now);
@@ -49,12 +53,15 @@ class LinkQueue {
     Duration flow_time{};
   };
 
+  std::optional<double> WindowFor(const Flow& flow, Deadline now) const LACUNA_REQUIRES(mutex_);
   void EndPeriod(Deadline now) LACUNA_REQUIRES(mutex_);
 
   std::atomic<Deadline> short_until_ = Deadline::min();
   std::atomic<Deadline> newest_query_ = Deadline::min();
+  std::atomic<bool> behind_uplink_ = false;
   std::atomic<uint64_t> small_bytes_ = 0;
   Mutex mutex_;
+  Uplink uplink_ LACUNA_GUARDED_BY(mutex_);
   Deadline busy_since_ LACUNA_GUARDED_BY(mutex_);
   Period period_ LACUNA_GUARDED_BY(mutex_);
   double flows_ LACUNA_GUARDED_BY(mutex_) = 1;

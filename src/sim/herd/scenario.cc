@@ -158,13 +158,13 @@ class Run {
     };
     std::vector<double> waits, metadata, fills, heads, far, far_metadata;
     for (const Host* host : counted_) {
+      std::vector<double>& own = host->machine().far() ? far : waits;
+      for (const double wait_s : host->waits_s()) own.push_back(wait_s / scenario_.floor_s());
+      own.insert(own.end(), asks_.at(host) - host->waits_s().size(), INFINITY);
       if (host->machine().far()) {
-        for (const double wait_s : host->waits_s()) far.push_back(wait_s / scenario_.floor_s());
-        far.insert(far.end(), asks_.at(host) - host->waits_s().size(), INFINITY);
         far_metadata.push_back(floors(*host, host->times().metadata_in));
         continue;
       }
-      waits.push_back(floors(*host, host->times().answered));
       metadata.push_back(floors(*host, host->times().metadata_in));
       fills.push_back(floors(*host, host->times().chunks_in));
     }
