@@ -131,7 +131,9 @@ site::Search::Appetite Turns::Appetite(size_t lanes) const {
       lanes_.size() > 0 || (lanes_.last().bytes > 0 && now - lanes_.last().ended_at < TrialTime());
   const size_t batch = std::max<uint64_t>(1, share_bytes_ / wants_.mean_cost());
   return {.pieces = batch * lanes,
-          .among = batch * (reading ? tuning_.site_batches_max : tuning_.site_batches_to_join)};
+          .among = batch * (reading ? tuning_.site_batches_max : tuning_.site_batches_to_join),
+          // A connection that is past its slow start is worth several round trips.
+          .prefer = [this](PieceSet free) { return lanes_.FromOneOrigin(std::move(free)); }};
 }
 
 bool Turns::IsTurn(const Company& company) const {

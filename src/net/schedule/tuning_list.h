@@ -157,8 +157,8 @@ LACUNA_KNOB(int, meeting_round_trips, 4)
 
 // A host starts reading while its site has fewer batches than the first under way, and goes on up
 // to the second. Fewer leave the uplink idle, and more only make each piece later.
-LACUNA_KNOB(size_t, site_batches_to_join, 40)
-LACUNA_KNOB(size_t, site_batches_max, 64)
+LACUNA_KNOB(size_t, site_batches_to_join, 24)
+LACUNA_KNOB(size_t, site_batches_max, 48)
 // For this many round trips to the origins, the first host of a crowd can't tell that it is one.
 LACUNA_KNOB(double, settling_round_trips, 0.25)
 // If neighbours are too busy or slow to send what they offer for this long, the uplink is not the

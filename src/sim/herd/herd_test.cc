@@ -138,6 +138,38 @@ TEST_P(FarSite, HostsThatBeginBeforeTheyHaveMetReadLittleTwice) {
   EXPECT_LT(Simulate(scenario_).copies_crossing, 1.25);
 }
 
+// More hosts than one keeper takes, so that notes pass through relays.
+Scenario LargeSite(Workload workload) {
+  return {.workload = workload,
+          .queries = 2,
+          .hosts = 120,
+          .origins = 3,
+          .delay_ms = 2,
+          .far_hosts = 120,
+          .files = 12,
+          .row_groups = 24,
+          .columns = 16,
+          .chunk_bytes = 250'000,
+          .footer_bytes = 4000};
+}
+
+TEST(SimulatedSite, HistoryCrossesOnceThoughItIsAskedForAtDifferentTimes) {
+  Scenario scenario = LargeSite(Workload::kHistory);
+  scenario.spread_floors = 20;
+  EXPECT_LT(Simulate(scenario).copies_crossing, 1.1);
+}
+
+TEST(SimulatedSite, AWaveThatSweepsInSmallStepsSharesThemThoughHalfOfItVanishes) {
+  Scenario scenario = LargeSite(Workload::kSweep);
+  scenario.labelled = true;
+  EXPECT_LT(Simulate(scenario).copies_crossing, 1.15);
+  scenario.killed = scenario.paused = 0.3;
+  scenario.fault_floors = 3;
+  const Outcome outcome = Simulate(scenario);
+  EXPECT_LT(outcome.copies_crossing, 1.7);
+  EXPECT_LT(outcome.far_mean_s, 2);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FarSite, testing::Values(1, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, SimulatedHerd, testing::Values(1, 2));
 

@@ -66,7 +66,7 @@ void Search::Tick(bool reading) {
 
 bool Search::due() const { return site_.seated() && world_.now() >= claim_at_; }
 
-void Search::Claim(Appetite appetite) {
+void Search::Claim(const Appetite& appetite) {
   // In a crowd somebody is always asking, so each need do so only seldom.
   const double periods = 1 + (static_cast<double>(crowd_) / tuning_.hosts_per_claim_period);
   const double chance = std::uniform_real_distribution(0.5, 1.5)(random_);
@@ -76,23 +76,45 @@ void Search::Claim(Appetite appetite) {
   Ask(appetite);
 }
 
-void Search::Ask(Appetite appetite) {
+std::pair<PieceSet, PieceSet> Search::Unsettled(const Appetite& appetite) const {
+  PieceSet within;
+  PieceSet beyond;
+  PieceSet free;
+  size_t passed = 0;
+  for (const uint32_t number : Sought()) {
+    const Piece& piece = pieces_[number];
+    if (piece.state == State::kHeld || piece.state == State::kClaimed) continue;
+    ++passed;
+    if (piece.awaited) continue;
+    if (passed <= appetite.among) {
+      within.push_back(number);
+      if (piece.state != State::kComing) free.push_back(number);
+    } else if (piece.state == State::kUnknown) {
+      beyond.push_back(number);
+    }
+  }
+  if (appetite.prefer && free.size() > appetite.pieces) {
+    const PieceSet best = appetite.prefer(std::move(free));
+    std::ranges::stable_partition(
+        within, [&](uint32_t number) { return std::ranges::binary_search(best, number); });
+  }
+  return {std::move(within), std::move(beyond)};
+}
+
+void Search::Ask(const Appetite& appetite) {
   struct Part {
     PieceSet pieces;
     uint32_t claimable = 0;
   };
   std::map<uint32_t, Part> parts;  // By seat.
-  size_t passed = 0;
-  size_t claimable = 0;
-  for (const uint32_t number : Sought()) {
-    const Piece& piece = pieces_[number];
-    if (piece.state == State::kHeld || piece.state == State::kClaimed) continue;
-    const bool within = ++passed <= appetite.among;
-    if (piece.awaited || (!within && piece.state != State::kUnknown)) continue;
-    Part& part = parts[site_.SeatOf(piece.key)];
-    part.pieces.push_back(number);
-    part.claimable += within ? 1 : 0;
-    claimable += within ? 1 : 0;
+  const auto [within, beyond] = Unsettled(appetite);
+  const size_t claimable = within.size();
+  for (const PieceSet* some : {&within, &beyond}) {
+    for (const uint32_t number : *some) {
+      Part& part = parts[site_.SeatOf(pieces_[number].key)];
+      part.pieces.push_back(number);
+      if (some == &within) ++part.claimable;
+    }
   }
   unknowns_ = false;
   const site::Ask common = NewAsk();

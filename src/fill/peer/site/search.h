@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <random>
@@ -24,6 +25,8 @@ class Search {
     // It claims only among this many, the first that the site does not hold. Hosts that want the
     // same list thus have no more than this on the uplink between them, and get it in order.
     size_t among = 0;
+    // Of some free pieces, gives those that it would rather have.
+    std::function<PieceSet(PieceSet)> prefer;
   };
 
   Search(World& world, Site& site, uint32_t stream, const Listing& listing, const net::Wants& wants,
@@ -42,7 +45,7 @@ class Search {
 
   // Whether it is time for Claim().
   bool due() const;
-  void Claim(Appetite appetite);
+  void Claim(const Appetite& appetite);
   // What it has claimed and not yet stored, in order.
   const PieceSet& claimed();
   // Leaves what it has claimed to others.
@@ -73,7 +76,9 @@ class Search {
 
   // Those that it wants, and that no neighbour is ready to send.
   PieceSet Sought() const { return wants_.WantedExcept(exchange_.Offered()); }
-  void Ask(Appetite appetite);
+  void Ask(const Appetite& appetite);
+  // What to ask about: first those that it may claim, the best first, and then the others.
+  std::pair<PieceSet, PieceSet> Unsettled(const Appetite& appetite) const;
   site::Ask NewAsk();
   void Follow();
   // Whether the lead, which has been met, has had its chance to send the piece.
