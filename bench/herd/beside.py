@@ -74,6 +74,15 @@ class BesideRun:
         cases["scan"] = self._case(self._scans, self._scans())
         return cases
 
+    def measure_herd(self) -> dict[str, object]:
+        """Only the case "herd"."""
+        traffic = Traffic(self._system)
+        self._system.start()
+        traffic.begin()
+        self._case(self._idle, QUIET_S)
+        floor_s = self._system.shape.floor_s(self._plan.herd.asks[0].question)
+        return self._case(lambda: self._herd(self._hosts), floor_s)
+
     def _reset(self, hosts: Iterable[int]) -> None:
         def reset(host: int) -> None:
             HostConnection(self._system.hosts[host].socket).call("/v1/evict", {"all": True})
