@@ -33,7 +33,7 @@ constexpr std::array<uint32_t, 64> kRoundConstants = {
 // With fewer messages, the idle lanes of AVX-512 cost more than it gains over two at a time.
 constexpr size_t kWideLanesMin = 9;
 // The processor's own prefetcher does not follow sixteen streams.
-constexpr size_t kPrefetchBytes = 4 * kBlockBytes;
+constexpr size_t kPrefetchBytes = 8 * kBlockBytes;
 
 // One message that is being hashed: its whole blocks where they lie, and then its padded end.
 class Lane {
@@ -132,6 +132,12 @@ using Words [[gnu::vector_size(4 * kHashLanes)]] = uint32_t;
   return (x >> bits) | (x << (32 - bits));
 }
 
+// Keeps the compiler from reordering a sum so that it begins with the term that is ready last.
+[[LACUNA_WIDE]] inline Words First(Words sum) {
+  asm("" : "+v"(sum));
+  return sum;
+}
+
 // Any function of three bits, given by its truth table.
 template <int kTable>
 [[LACUNA_WIDE]] inline Words Logic(Words x, Words y, Words z) {
@@ -188,12 +194,12 @@ constexpr int kMajority = 0xe8;
         w[t % 16] += Logic<kParity>(Rotate(x, 7), Rotate(x, 18), x >> 3U) + w[(t - 7) % 16] +
                      Logic<kParity>(Rotate(y, 17), Rotate(y, 19), y >> 10U);
       }
-      const Words t1 = h + kRoundConstants[t] + w[t % 16] + Logic<kChoice>(e, f, g) +
+      const Words t1 = First(First(h + kRoundConstants[t] + w[t % 16]) + Logic<kChoice>(e, f, g)) +
                        Logic<kParity>(Rotate(e, 6), Rotate(e, 11), Rotate(e, 25));
       const Words t2 =
           Logic<kMajority>(a, b, c) + Logic<kParity>(Rotate(a, 2), Rotate(a, 13), Rotate(a, 22));
       h = g, g = f, f = e, e = d + t1;
-      d = c, c = b, b = a, a = t1 + t2;
+      d = c, c = b, b = a, a = t1 + First(t2);
     }
     const Words ended[] = {a, b, c, d, e, f, g, h};
 #pragma GCC unroll 8
