@@ -1,5 +1,6 @@
 // The least that a host in a herd must do: take chunks over TLS, hash them, write them, pass them
-// on over TLS, and sync. `bench_relay FOLDER [CHUNKS]` prints its processor time for each GB.
+// on over TLS, and sync. `bench_relay FOLDER [CHUNKS]` prints its processor time for each GB,
+// with one chunk at a time, which stays in the core's cache, and with batches, which hash faster.
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -11,9 +12,10 @@
 #include <span>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "base/bytes.h"
-#include "base/hash.h"
+#include "base/hash_many.h"
 #include "net/net_testing.h"
 #include "net/transport/channel.h"
 
@@ -59,22 +61,27 @@ double ThreadSeconds() {
 }
 
 // Returns the processor time that it took.
-double Relay(Channel& in, Channel& out, const char* folder, size_t chunks, const Digest& hash) {
+double Relay(Channel& in, Channel& out, const char* folder, size_t chunks, size_t at_once,
+             const Digest& hash) {
   const Socket file(::open(folder, O_TMPFILE | O_WRONLY, 0600));
   LACUNA_CHECK(file.fd() >= 0);
-  std::string chunk(kChunkBytes, '\0');
+  std::vector<std::string> batch(at_once, std::string(kChunkBytes, '\0'));
+  const std::vector<std::string_view> views(batch.begin(), batch.end());
   const double began = ThreadSeconds();
-  for (size_t done = 0; done < chunks; ++done) {
-    Receive(in, chunk);
-    LACUNA_CHECK(Sha256(chunk) == hash);
-    LACUNA_CHECK(::write(file.fd(), chunk.data(), chunk.size()) == std::ssize(chunk));
-    Send(out, chunk);
+  for (size_t done = 0; done < chunks; done += at_once) {
+    for (std::string& chunk : batch) Receive(in, chunk);
+    LACUNA_CHECK(Sha256Each(views) == std::vector(at_once, hash));
+    for (const std::string_view chunk : views) {
+      LACUNA_CHECK(::write(file.fd(), chunk.data(), chunk.size()) == std::ssize(chunk));
+      Send(out, chunk);
+    }
   }
   LACUNA_CHECK(::fdatasync(file.fd()) == 0);
   return ThreadSeconds() - began;
 }
 
-double SecondsPerGigabyte(const char* folder, size_t chunks) {
+double SecondsPerGigabyte(const char* folder, size_t chunks, size_t at_once) {
+  chunks = (chunks + at_once - 1) / at_once * at_once;
   TestAuthority authority;
   const auto tls = authority.Issue(Role::kHost, "host");
   const std::string chunk = RandomBytes(kChunkBytes);
@@ -98,7 +105,7 @@ double SecondsPerGigabyte(const char* folder, size_t chunks) {
   });
   ShakeHands(in);
   ShakeHands(out);
-  return Relay(in, out, folder, chunks, Sha256(chunk)) * 1e9 /
+  return Relay(in, out, folder, chunks, at_once, Sha256(chunk)) * 1e9 /
          static_cast<double>(chunks * kChunkBytes);
 }
 
@@ -111,6 +118,9 @@ int main(int argc, char** argv) {
     return 2;
   }
   const size_t chunks = argc > 2 ? std::stoul(argv[2]) : 1000;
-  lacuna::net::SecondsPerGigabyte(argv[1], chunks);  // Fresh memory is slow.
-  std::cout << std::format("{:.2f} s a GB\n", lacuna::net::SecondsPerGigabyte(argv[1], chunks));
+  lacuna::net::SecondsPerGigabyte(argv[1], chunks, 1);  // Fresh memory is slow.
+  for (const size_t at_once : {size_t{1}, size_t{2}, lacuna::kHashLanes}) {
+    std::cout << std::format("{} at once: {:.2f} s a GB\n", at_once,
+                             lacuna::net::SecondsPerGigabyte(argv[1], chunks, at_once));
+  }
 }

@@ -13,6 +13,8 @@
 #include <utility>
 #include <vector>
 
+#include "net/transport/crew.h"
+
 namespace lacuna::fill::peer {
 namespace {
 
@@ -71,7 +73,13 @@ void TlsLink::Compare(const Revocations& theirs) {
   if (fits && own.digest != theirs.digest) Send(std::move(own));
 }
 
-net::Task<> TlsLink::Run() {
+net::Task<> TlsLink::Run() { return net::Crew::Apart(Trade()); }
+
+net::Task<> TlsLink::Trade() {
+  const net::Executor executor = co_await boost::asio::this_coro::executor;
+  stream_->Detach();
+  stream_->Attach(executor);
+  writable_ = net::Signal(executor);
   std::vector<net::Task<>> halves;
   halves.push_back(Read());
   halves.push_back(Write());

@@ -68,6 +68,7 @@ class TlsLink final : public Link, public std::enable_shared_from_this<TlsLink> 
     size_t sent = 0;
   };
 
+  net::Task<> Trade();
   net::Task<> Read();
   net::Task<Status> ReadInPlace(DataStart start);
   Status Dispatch(std::string_view& bytes);

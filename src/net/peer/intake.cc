@@ -26,7 +26,7 @@ Intake::Intake(const Executor& executor)
       workers_(std::clamp<size_t>(CoreCount(), 2, kThreadsMax)) {}
 
 void Intake::Add(Arrival arrival, Pace pace) {
-  bytes_ += arrival.bytes.size();
+  bytes_ += arrival.bytes.size() + arrival.unhashed_bytes;
   longest_bytes_ = std::max(longest_bytes_, arrival.bytes.size());
   gathered_.push_back(std::move(arrival));
   if (IsFull(pace)) {

@@ -20,6 +20,7 @@ class Intake {
     std::string bytes;
     std::function<Status(HashedBytes)> store;  // On another thread.
     std::function<void(const Status&)> then;   // On the executor, and never during Add().
+    uint64_t unhashed_bytes = 0;  // What `store` holds itself, such as compressed metadata.
   };
   enum class Pace : uint8_t {
     kAtOnce,  // It goes only with the small pieces of the same turn of the executor.

@@ -9,34 +9,18 @@ namespace {
 
 // The first piece of a batch waits for the last, and a second thread may be idle meanwhile.
 constexpr uint64_t kBatchBytesMax = uint64_t{256} << 10U;
-constexpr size_t kLinkThreadsMax = 8;
+constexpr size_t kLinkThreadsMax = 4;
 constexpr size_t kServeThreadsMax = 4;
 
 }  // namespace
 
 // Storing takes as much processor time as the links do, so they get half of the cores.
-size_t PeerLoop::HelpersMax() {
-  return std::clamp<size_t>(CoreCount() / 2, 1, kLinkThreadsMax) - 1;
+size_t PeerLoop::LinkThreadsMax() {
+  return std::clamp<size_t>(CoreCount() / 2, 1, kLinkThreadsMax);
 }
 
 size_t PeerLoop::ServeThreadsMax() {
   return std::clamp<size_t>(CoreCount() / 4, 1, kServeThreadsMax);
-}
-
-void PeerLoop::Run() {
-  while (crew_.context().run_one() > 0) {
-    if (rest_.load() == Duration() || crew_.helped()) continue;
-    crew_.context().poll();
-    MutexLock lock(mutex_);
-    roused_.wait_for(lock.native(), rest_.load(),
-                     [this]() LACUNA_REQUIRES(mutex_) { return std::exchange(rousing_, false); });
-  }
-}
-
-void PeerLoop::Rouse() {
-  const MutexLock lock(mutex_);
-  rousing_ = true;
-  roused_.notify_one();
 }
 
 void PeerLoop::StopWorkers() {

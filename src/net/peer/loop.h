@@ -2,9 +2,7 @@
 // it.
 #pragma once
 
-#include <atomic>
 #include <boost/asio/post.hpp>
-#include <condition_variable>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -12,7 +10,6 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "net/peer/intake.h"
 #include "net/transport/crew.h"
@@ -23,12 +20,10 @@ namespace lacuna::net {
 class PeerLoop {
  public:
   Executor executor() { return crew_.executor(); }
-  // Returns when no task is left.
-  void Run();
-  // From now on the loop rests this long whenever it has run out of work, unless it is roused.
-  void SetRest(Duration rest) { rest_ = rest; }
-  // Cuts a rest short. Safe from any thread.
-  void Rouse();
+  // As in Crew.
+  void Run() { crew_.Run(); }
+  void SetRest(Duration rest) { crew_.SetRest(rest); }
+  void Rouse() { crew_.Rouse(); }
   // Call it after Run(), and before destroying whatever the jobs use.
   void StopWorkers();
 
@@ -62,16 +57,12 @@ class PeerLoop {
       return [result = job(), then = std::move(then)]() mutable { then(std::move(result)); };
     };
   }
-  static size_t HelpersMax();
+  static size_t LinkThreadsMax();
   static size_t ServeThreadsMax();
   void Gather(uint64_t bytes, Job job);
   void Launch();
 
-  Crew crew_{HelpersMax()};
-  std::atomic<Duration> rest_{};
-  Mutex mutex_;
-  std::condition_variable roused_;
-  bool rousing_ LACUNA_GUARDED_BY(mutex_) = false;
+  Crew crew_{LinkThreadsMax()};
   ThreadPool origin_{kOriginThreadsMax};
   Intake intake_{crew_.executor()};
   Intake small_intake_{crew_.executor()};

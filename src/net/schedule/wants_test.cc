@@ -60,5 +60,24 @@ TEST(Wants, ListsWhatNobodyOffers) {
   EXPECT_EQ(wants.WantedExcept(offered), (PieceSet{0, 2, 3}));
 }
 
+TEST(WantsTest, NeighboursAreAskedForOneGroupAfterAnother) {
+  constexpr uint32_t kGroupPieces = 8;
+  std::minstd_rand random(1);  // NOLINT(*-msc51-cpp, *-random-generator-seed)
+  std::vector<bool> joined(400);
+  for (uint32_t piece = 0; piece < joined.size(); ++piece)
+    joined[piece] = piece % kGroupPieces != 0;
+  Wants wants(std::vector<uint64_t>(joined.size(), 1), random, joined);
+  PieceBits offered = wants.NoPieces();
+  for (uint32_t piece = 0; piece < wants.size(); ++piece) wants.Mark(offered, piece, true);
+  while (wants.missing() > 0) {
+    const uint32_t group = wants.Pick(offered).value() / kGroupPieces;
+    for (uint32_t count = 0; count < kGroupPieces; ++count) {
+      const uint32_t piece = wants.Pick(offered).value();
+      ASSERT_EQ(piece / kGroupPieces, group);
+      wants.Store(piece);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace lacuna::net

@@ -122,6 +122,7 @@ class Ranges final : public Batch {
 
   Call call() const override { return Call::kReadRanges; }
   size_t size() const override { return ranges_.size(); }
+  uint64_t BytesOf(size_t index) const override { return ranges_[index].length; }
   BlobId BlobOf(size_t index) const override { return {BlobKind::kFile, ranges_[index].file}; }
   std::string RequestFor(std::span<const uint32_t> indexes) const override {
     return EncodeRanges(Pick<FileRange>(ranges_, indexes));

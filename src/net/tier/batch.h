@@ -39,6 +39,8 @@ class Batch {
   virtual Call call() const = 0;
   virtual Headers headers() const { return {}; }
   virtual size_t size() const = 0;
+  // Zero if that is known only on arrival.
+  virtual uint64_t BytesOf(size_t /*index*/) const { return 0; }
   virtual BlobId BlobOf(size_t index) const = 0;
 
   virtual std::string RequestFor(std::span<const uint32_t> indexes) const = 0;

@@ -6,12 +6,15 @@
 
 #include "net/rendezvous_wire.h"
 #include "net/schedule/lanes.h"
+#include "net/transport/crew.h"
 #include "net/transport/socket.h"
 
 namespace lacuna::net {
 namespace {
 
 constexpr Duration kReportTimeout = std::chrono::milliseconds(250);
+// A shorter reply is not worth waking another thread for.
+constexpr uint64_t kApartBytesMin = uint64_t{1} << 20U;
 
 // Its tasks keep it alive.
 class TierCarrier final : public Carrier, public std::enable_shared_from_this<TierCarrier> {
@@ -39,7 +42,10 @@ class TierCarrier final : public Carrier, public std::enable_shared_from_this<Ti
   void Send(Request request) override {
     if (request.hedge) ++origins_.counters().hedges;
     const Address& origin = AddressOf(request.origin);
-    Spawn(executor_, Fetch(shared_from_this(), origin, std::move(request)));
+    uint64_t bytes = 0;
+    for (const uint32_t piece : request.pieces) bytes += batch_->BytesOf(piece);
+    Task<> fetch = Fetch(shared_from_this(), origin, std::move(request));
+    Spawn(executor_, bytes < kApartBytesMin ? std::move(fetch) : Crew::Apart(std::move(fetch)));
   }
   std::string NameOf(uint32_t piece) const override {
     const BlobId blob = batch_->BlobOf(piece);

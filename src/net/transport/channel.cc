@@ -17,7 +17,7 @@ namespace {
 
 constexpr size_t kRecordBytes = 16 << 10;
 // Enough to spread the cost of a system call, and little enough to stay in the core's cache.
-constexpr size_t kSendBytes = 8 * kRecordBytes;
+constexpr size_t kSendBytes = 16 * kRecordBytes;
 // Bounds what a slow client holds in the kernel, and how stale the bytes ahead of a new message
 // are.
 constexpr int kUnsentBytesMax = 512 << 10;

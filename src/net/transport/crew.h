@@ -1,48 +1,68 @@
 // An event loop that is not limited to one core's worth of TLS.
 //
-// Its tasks run one at a time, as on any executor. But while encrypting, decrypting and the system
-// calls around them take most of a thread, more threads join, and a Stream does that work aside.
-// journal/relay-cost.md has the measurements.
+// It has a few threads, each with its own sockets and timers. Its tasks run one at a time, as on any
+// executor, because they run under one lock. A Stream lets go of that lock while it encrypts,
+// decrypts or calls the kernel. So connections work side by side, each stays in one core's cache,
+// and none hands anything to another thread to reach the state that all share.
+// journal/fast-herd.md has the measurements.
 #pragma once
 
 #include <atomic>
-#include <boost/asio/io_context.hpp>
+#include <condition_variable>
 #include <cstddef>
+#include <cstdint>
 #include <functional>
+#include <memory>
+#include <vector>
 
-#include "base/thread_pool.h"
+#include "base/mutex.h"
 #include "net/transport/task.h"
 
 namespace lacuna::net {
 
 class Crew {
  public:
-  explicit Crew(size_t helpers_max);
+  // The first thread is the one that calls Run(). The others start when they are first of use.
+  explicit Crew(size_t threads_max);
   Crew(const Crew&) = delete;
   Crew& operator=(const Crew&) = delete;
-  // The context must have run out of work.
-  ~Crew() { helpers_.Stop(); }
+  ~Crew();
 
   // Null unless `executor` is a crew's.
   static Crew* Of(const Executor& executor);
+  // Runs a task that moves many bytes on the thread that has the fewest such, with that thread's
+  // executor. Outside a crew, it runs it in place.
+  static Task<> Apart(Task<> task);
 
+  // The first thread's. It never runs anything during the call that gives it.
   const Executor& executor() const { return executor_; }
-  // For the owner's thread to run. Nothing else may be given to it directly.
-  boost::asio::io_context& context() { return context_; }
-  // Safe from any thread.
-  bool helped() const { return helping_ > 0; }
+  // Returns when no task is left.
+  void Run();
+  // From now on a thread rests this long whenever it has run out of work, unless it is roused. Both
+  // are safe from any thread.
+  void SetRest(Duration rest) { rest_ = rest; }
+  void Rouse();
 
-  // The rest is for its tasks. Call this after work that could have been done aside.
-  void CallHelpIfBusy();
-  // Other tasks run meanwhile, so `work` must touch nothing that they do.
-  Task<> Aside(std::function<void()> work);
+  // For its tasks. Those of other threads run meanwhile, so `work` must touch nothing that they do.
+  void Aside(const std::function<void()>& work);
 
  private:
-  boost::asio::io_context context_;
-  const Executor executor_;
-  const size_t helpers_max_;
-  std::atomic<size_t> helping_ = 0;
-  ThreadPool helpers_;
+  struct Seat;
+  class SeatExecutor;
+
+  Seat& EmptiestSeat();
+  void Work(Seat& seat);
+  void TakeTurn();
+  void EndTurn();
+
+  const size_t threads_max_;
+  Mutex turn_;
+  std::vector<std::unique_ptr<Seat>> seats_;  // Only tasks change it.
+  Executor executor_;
+  std::atomic<Duration> rest_{};
+  Mutex rest_mutex_;
+  std::condition_variable roused_;
+  uint64_t rousings_ LACUNA_GUARDED_BY(rest_mutex_) = 0;
 };
 
 }  // namespace lacuna::net

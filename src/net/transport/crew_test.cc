@@ -1,6 +1,7 @@
 #include "net/transport/crew.h"
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <latch>
 #include <string>
@@ -20,17 +21,8 @@ constexpr size_t kSliceBytes = 200'000;
 
 class CrewTest : public testing::Test {
  protected:
-  // Keeps the calling task's thread busy until another has joined. A machine that is busy itself
-  // may never let that happen, and the tests must pass then too.
-  void AskForHelp() {
-    for (const Deadline end = After(200ms); !crew_.helped() && Clock::now() < end;) {
-      crew_.CallHelpIfBusy();
-    }
-  }
-
   Task<> Send(Stream& stream) {
     for (size_t at = 0; at < bytes_.size(); at += kSliceBytes) {
-      if (at % (20 * kSliceBytes) == 0) AskForHelp();
       const Status sent =
           co_await stream.Write(std::string_view(bytes_).substr(at, kSliceBytes), 1min);
       EXPECT_TRUE(sent.ok());
@@ -76,26 +68,37 @@ class CrewTest : public testing::Test {
 };
 
 TEST_F(CrewTest, StreamsCarryBytesBothWaysAtOnce) {
-  Spawn(crew_.executor(), Trade(Accept(listener_)));
-  Spawn(crew_.executor(), Trade(Dial(listener_)));
-  crew_.context().run();
+  Spawn(crew_.executor(), Crew::Apart(Trade(Accept(listener_))));
+  Spawn(crew_.executor(), Crew::Apart(Trade(Dial(listener_))));
+  crew_.Run();
   EXPECT_EQ(whole_, 2);
 }
 
-TEST_F(CrewTest, OtherTasksRunWhileOneWorksAside) {
-  std::latch other_ran(1);
+TEST_F(CrewTest, TasksThatAreApartWorkAsideAtTheSameTime) {
+  std::latch all_aside(3);
   const auto waits = [&]() -> Task<> {
-    co_await crew_.Aside([&] {
-      Spawn(crew_.executor(),
-            [](std::latch& ran) -> Task<> { co_return ran.count_down(); }(other_ran));
-      other_ran.wait();
-    });
+    crew_.Aside([&] { all_aside.arrive_and_wait(); });
     ++whole_;
+    co_return;
   };
-  Spawn(crew_.executor(), waits());
-  const std::jthread helper([&] { crew_.context().run(); });
-  crew_.context().run();
-  EXPECT_EQ(whole_, 1);
+  for (int task = 0; task < 3; ++task) Spawn(crew_.executor(), Crew::Apart(waits()));
+  crew_.Run();
+  EXPECT_EQ(whole_, 3);
+}
+
+TEST_F(CrewTest, TasksRunOneAtATimeAndEachKeepsItsThread) {
+  const auto counts = [&]() -> Task<> {
+    const pid_t thread = ::gettid();
+    for (int turn = 0; turn < 200; ++turn) {
+      const size_t before = reads_;
+      EXPECT_EQ(::gettid(), thread);
+      reads_ = before + 1;
+      co_await Yield();
+    }
+  };
+  for (int task = 0; task < 8; ++task) Spawn(crew_.executor(), Crew::Apart(counts()));
+  crew_.Run();
+  EXPECT_EQ(reads_, 8 * 200);
 }
 
 TEST_F(CrewTest, BytesThatAreFewerThanExpectedAreStillRead) {
@@ -117,7 +120,7 @@ TEST_F(CrewTest, BytesThatAreFewerThanExpectedAreStillRead) {
   };
   Spawn(crew_.executor(), sends());
   Spawn(crew_.executor(), reads());
-  crew_.context().run();
+  crew_.Run();
   EXPECT_EQ(reads_, 9);
 }
 

@@ -7,7 +7,6 @@
 #include <cerrno>
 #include <optional>
 
-#include "base/mutex.h"
 #include "net/transport/channel.h"
 #include "net/transport/crew.h"
 #include "net/transport/dial.h"
@@ -19,7 +18,7 @@ namespace {
 
 // A stream that never has to wait lets its neighbours run after this many bytes.
 constexpr size_t kTurnBytes = 256 << 10;
-// Less than this is not worth handing to another thread, or waiting for.
+// Less than this is not worth waiting for.
 constexpr size_t kBulkBytesMin = 48 << 10;
 // TLS may have taken so much of what is expected from the kernel already.
 constexpr size_t kPartRecordBytesMax = 17 << 10;
@@ -44,31 +43,19 @@ class Stream::Impl {
 
   // Counts bytes that moved, and says whether the turn is over.
   bool Spend(size_t bytes) {
-    turn_bytes = std::exchange(yielded, false) ? 0 : turn_bytes + bytes;
+    turn_bytes += bytes;
     if (turn_bytes < kTurnBytes) return false;
     turn_bytes = 0;
     return true;
   }
 
-  // Reads or writes about so many `bytes`, beside the executor if that has threads to spare.
+  // Works on the channel, while a crew's other threads go on with their tasks.
   template <typename Step>
-  Task<Result<size_t>> Move(size_t bytes, Step step) {
-    if (crew == nullptr) co_return step();
-    Result<size_t> moved = 0;
-    const auto work = [&] {
-      const MutexLock lock(channel_mutex);
-      moved = step();
-    };
-    if (aside > 0 || (bytes >= kBulkBytesMin && crew->helped())) {
-      ++aside;
-      co_await crew->Aside(std::ref(work));
-      --aside;
-      yielded = true;
-    } else {
-      work();
-    }
-    if (bytes >= kBulkBytesMin) crew->CallHelpIfBusy();
-    co_return moved;
+  auto Aside(Step step) const {
+    if (crew == nullptr) return step();
+    std::optional<decltype(step())> result;
+    crew->Aside([&] { result.emplace(step()); });
+    return *std::move(result);
   }
 
   // Waits for a good part of what is expected. A slow link may not bring that much in time.
@@ -85,23 +72,17 @@ class Stream::Impl {
 
   Channel channel;
   Crew* crew = nullptr;
-  Mutex channel_mutex;  // A read and a write may both be aside.
-  int aside = 0;
-  // As the channel said after the last read.
-  bool has_buffered_input = false;
   bool drained = false;
   uint64_t expected = 0;
   std::optional<Readiness> readiness;
   Inflow inflow{channel.socket()};
   size_t turn_bytes = 0;
-  bool yielded = false;  // The last step ran aside, so the neighbours have had their turn.
 
  private:
   Task<Status> Handshake(Deadline deadline, std::stop_token stop) {
     const std::stop_callback on_stop(stop, [this] { channel.socket().Shutdown(); });
     while (true) {
-      LACUNA_CO_ASSIGN(const bool done, channel.Handshake());
-      has_buffered_input = channel.has_buffered_input();
+      LACUNA_CO_ASSIGN(const bool done, Aside([this] { return channel.Handshake(); }));
       if (done) co_return Status();
       Task<bool> wait =
           channel.has_backlog() ? readiness->Writable(deadline) : readiness->Readable(deadline);
@@ -149,16 +130,11 @@ void Stream::Expect(uint64_t bytes) { impl_->expected = bytes; }
 Task<Result<size_t>> Stream::ReadSome(std::span<char> buffer, Deadline deadline) {
   LACUNA_CHECK(!buffer.empty());
   Impl& impl = *impl_;
-  const auto read = [&] {
-    const Result<size_t> received = impl.channel.Read(buffer, impl.expected);
-    impl.has_buffered_input = impl.channel.has_buffered_input();
-    return received;
-  };
+  const auto read = [&] { return impl.channel.Read(buffer, impl.expected); };
   if (impl.drained) co_await impl.Gather(deadline);
   // After a timeout it looks once more: this thread may have been the one that was busy.
   for (bool in_time = true;; in_time = co_await impl_->readiness->Readable(deadline)) {
-    LACUNA_CO_ASSIGN(const size_t received,
-                     co_await impl.Move(std::min<uint64_t>(buffer.size(), impl.expected), read));
+    LACUNA_CO_ASSIGN(const size_t received, impl.Aside(read));
     impl.drained = received < buffer.size();
     impl.expected -= std::min<uint64_t>(impl.expected, received);
     if (received > 0 && peer() != nullptr) impl.inflow.Received(received, impl.expected);
@@ -169,7 +145,7 @@ Task<Result<size_t>> Stream::ReadSome(std::span<char> buffer, Deadline deadline)
 }
 
 Task<Status> Stream::WaitReadable(Deadline deadline) {
-  if (impl_->has_buffered_input) co_return Status();
+  if (impl_->channel.has_buffered_input()) co_return Status();
   if (!co_await impl_->readiness->Readable(deadline)) co_return TimedOut();
   co_return Status();
 }
@@ -177,18 +153,11 @@ Task<Status> Stream::WaitReadable(Deadline deadline) {
 Task<Status> Stream::Write(std::span<const std::string_view> pieces,
                            std::chrono::milliseconds stall_timeout, Deadline deadline) {
   Unwritten unwritten(pieces);
-  size_t bytes = 0;
-  for (const std::string_view piece : pieces) bytes += piece.size();
-  bool has_backlog = false;
-  const auto write = [&] {
-    const Result<size_t> sent = impl_->channel.Write(unwritten);
-    has_backlog = impl_->channel.has_backlog();
-    return sent;
-  };
+  const auto write = [&] { return impl_->channel.Write(unwritten); };
   Deadline stalled = Sooner(deadline, stall_timeout);
   while (true) {
-    LACUNA_CO_ASSIGN(const size_t sent, co_await impl_->Move(bytes, write));
-    if (!has_backlog) {
+    LACUNA_CO_ASSIGN(const size_t sent, impl_->Aside(write));
+    if (!impl_->channel.has_backlog()) {
       if (impl_->Spend(sent)) co_await Yield();
       co_return Status();
     }
