@@ -86,8 +86,14 @@ were six origins. The figures are processor milliseconds of all of them, less th
 | 400,000 files | | 60 | | 121 |
 | 4,000 staged files | 1,442 | 26 | 2,086 | 63 |
 | 40,000 staged files | 13,296 | 31 | 20,776 | 77 |
+| 500 versions | 76 | 41 | 445 | 81 |
+| 5,000 versions | 492 | 43 | 3,216 | 86 |
 | 100 tables | 66 | 48 | 109 | 76 |
 | 1,000 tables | 158 | 47 | 183 | 82 |
+
+The rows of 400,000 files, of versions and of tables are from a later build, which also commits in batches. At 0e5dcde the versions were
+empty, and the one that expired was among the last. Freeing still grew with the versions, from 75 to 208, until `expire` itself stopped
+reading every record.
 
 A commit beside 40,000 staged files sent 65 MB, and now 0.12. `lacuna tables` made 1,008 requests for 1,000 tables, and now 8. An
 origin's peak memory was 218 MB with 400,000 files.
