@@ -127,7 +127,7 @@ def wait_for_voters(cluster: Cluster) -> None:
 
     def are_chosen() -> bool:
         seats = link.post("/v1/admin/roster").get("seats", {}).values()
-        return sum(seat.get("votes", True) for seat in seats) == min(len(cluster.origins), 9)
+        return sum(bool(seat.get("votes", True)) for seat in seats) == min(len(cluster.origins), 9)
 
     if cluster.catalogs:
         wait_until(are_chosen, "the voters")

@@ -239,6 +239,7 @@ class Batcher::Batch {
   void AddMade(const Digest& id, std::string bytes) {
     page_bytes_ += bytes.size();
     blobs_.insert({BlobKind::kPage, id});
+    core_.graph().Remember(table_, id, bytes);
     made_[id] = std::move(bytes);
   }
 

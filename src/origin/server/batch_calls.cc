@@ -61,7 +61,7 @@ net::Task<Status> ServeSeen(Core& core, CommitQueue& queue, net::AsyncExchange& 
   Result<bool> was_open = Error{};
   const std::function<void()> work = [&] { was_open = look_up(); };
   LACUNA_CO_TRY(co_await queue.runner()(exchange, work));
-  LACUNA_CO_TRY(was_open);
+  LACUNA_CO_TRY(was_open.status());
   co_await queue.Ride(exchange, table, rider);  // With nothing to mark, it confirms the answer.
   LACUNA_CO_TRY(rider.outcome.status());
   const std::string reply = net::Encode(net::SeenReply{request.mark || !*was_open});
