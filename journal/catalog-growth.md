@@ -52,6 +52,31 @@ So the slope falls from 7 KB a version to about 0.5 KB, and [a longer run](growt
 heaptrack showed SQLite's page caches (2.3 MB) and strings (0.8 MB, about the size of the metadata cache) as the largest live blocks, and
 both caches have caps. In a tier, 5,000 empty versions took an origin from 70.7 MB to 74.0, with no rise over the last thousand.
 
+## Expired records
+
+At 100 commits a second a ledger grew by 5 GB a day, and was read whole at each start.
+
+| Option | Trouble |
+|---|---|
+| Forget expired records | Nothing then tells a sleeping host's floor from one on a lost branch. Merges, backups and `log` would all need a horizon. |
+| Keep 8 bytes of each root | Enough for floors, but every reply that has a token would have to say that it can't |
+| **Pack 256 into one entry, with each root and time** | It still grows, by 300 MB a day at that rate |
+
+Packs change no message and no rule. They drop only the stage, and the ids that `lacuna append` draws, which nobody can retry.
+`bench_ledger`, once on a busy machine:
+
+| Versions | Made by | Bytes each | Once packed | Opening, ms | Head check from version 1, ms |
+|---|---|---|---|---|---|
+| 100,000 | `append` | 614 | 42 | 1.7 | 0.22 |
+| 1,000,000 | `append` | 615 | 35 | 1.9 | 0.18 |
+| 100,000 | `publish` | 698 | 153 | 1.2 | 0.21 |
+
+A ledger of up to 16 MB is still checked whole at the start, in up to 30 ms. A larger one is checked while it serves. That is safe,
+since every read checks its entries, but damage from while the origin was stopped then takes a second restart to mend. Old records
+are read through a second connection, so a head check waits for no sync.
+
+A head check of all tables took 9.8 KB for each, since it repeated each one's 39 partners. No caller read those. It now takes 0.47 KB.
+
 ## Commits across tables, times, tags and drops
 
 A commit across tables is one transaction, and a ledger applies a transaction under one lock and in one write. So every ledger is a

@@ -73,32 +73,21 @@ test over 320 shapes of three and four sites. The model takes etcd as one thing,
 
 ## Commits in batches
 
-This part is designed and not built. On 20 origins, 50 publishers get 8 commits a second into one table, and each costs
-614 requests, 122 reads of etcd and 776 syncs. The goal is 200 a second, at 1.5 times the cost on three origins. There
-are two causes. Publishers race for the head, and the losers draft again. And every origin is a witness, which reads
-etcd and syncs for each commit.
+[Batches](batches.md) needed no new rule, only fewer votes: at most nine, dealt round the domains and reached one seat at a
+time. `Quorum::Confirms()` and `Awaited()` stayed as they were.
 
-| Design | Cost of a batch | Trouble |
-|---|---|---|
-| A. Keep one commit a write, and only queue better | As now, for each commit | A commit is a chain of about eight round trips. At 10 ms between sites that is 12 a second to a table, whatever the queue. |
-| **B. One origin orders a table's appends, and commits those that wait in one write. At most nine voters witness it.** | One write, and up to 9 requests, reads and syncs, at any size of tier | The ordering origin needs the publisher's checks. Its loss costs the batch in flight a retry. |
-| C. The voters are a Raft group, and etcd goes | One round trip, and 5 syncs | The least work and the fewest mechanisms. But we would write our own consensus. It does not survive voters' disks that go back, so the rule of recovery stays beside it. And there is no rolling way there from 0.3.0. |
-| D. Three to five ledgers for each table, placed by its name | As B | A commit across tables needs several sets. Vouching needs a majority of every set, so any few origins down stop some table. |
-| E. etcd alone confirms, and ledgers follow | One write | Breaks promise 6 for a lost catalog |
+We first planned three votes a domain, or five without domains. But sixteen racks would then have 48, and five voters stop
+at three deaths where twenty origins used to take ten. With nine, any four may die at once, and no tier of up to nine
+origins changes at all. The price is still real: five of the nine lost within a minute stop commits, however many others run.
 
-We choose B. It needs no new rule, only a smaller number in `VotesDue()`: three votes a domain, or five without domains,
-reached one seat at a time as now. The model's steps for votes already cover that, and `Quorum::Confirms()` and
-`Awaited()` stay as they are. Then `GatherWitnesses()` asks voters alone, and the others follow etcd as they do between
-commits. Origins of 0.3.0 assume that most ledgers have each commit, so votes move only after the switch.
+Origins of 0.3.0 take every origin for a voter, so votes move only after the switch. The model now has that step. Before it,
+any check and any confirmation may go by either release's reading of the roster.
 
-- **The order is advice.** The origin that orders a table is the first well one in its rank. Two that both think so only
-  fail each other's compare-and-set.
-- **A batch is one transaction,** with the table's state and a record for each append. So each has its own version, and a
-  ledger takes all or none. etcd allows 124 operations, and so about 120 appends. A mark of the last version confirms all.
-- **Each append is judged against the version before it** in the batch, by the same code that a publisher uses.
-- **Batches need no timer.** The next holds whatever came during the last. At 50 ms a batch and 200 appends a second that
-  is ten appends, and an append waits for at most two batches.
-- **A voter that is down** must hand over its vote, which is built, or nine voters would be less available than 48.
-- **A loss that shows** still waits for every origin, since any may have read an unconfirmed commit.
+| Order | Shortest fault found |
+|---|---|
+| Two of seven lose their votes before the switch | Three voters confirm, the catalog is restored, and an origin of 0.3.0 vouches with the other four |
+| **The switch, and then votes** | None |
+
+A batch is one transaction, which a ledger takes whole, so it is the model's one commit.
 
 Head checks already have [a connection of their own](stalls.md#reads-and-writes).
