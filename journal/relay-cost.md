@@ -87,3 +87,5 @@ machine was the limit, and each took 4.6 s/GB:
 The bare relay has no router to pay for, and works in one buffer that stays in its core's cache. Reading again took only 1.3% on ext4,
 so no cache of recent chunks was built. Hashing two chunks at once might save a third or more of SHA-256, but OpenSSL has no call for
 it, and we did not write our own. On ext4, a virtual machine's fresh memory took 35% of a profile, whatever the program does.
+
+[The next attempt](fast-herd.md) replaced the helping threads, and found that they had cost more than the other changes saved.
