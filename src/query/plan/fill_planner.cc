@@ -20,11 +20,13 @@
 #include "query/plan/plan_analysis.h"
 #include "query/plan/series_order.h"
 #include "query/plan/sort_ties.h"
+#include "query/plan/window_join_gaps.h"
 #include "query/plan/window_join_prevailing.h"
 #include "query/plan/window_order.h"
 #include "query/reuse/repeatable.h"
 #include "query/scan/table_scan.h"
 #include "query/series/bars.h"
+#include "query/series/nan_quantiles.h"
 #include "query/types/time/bound_casts.h"
 
 namespace lacuna::query {
@@ -165,11 +167,13 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
     // PostgreSQL, too, gives rows as a window has sorted them.
     KeepOrderInWindows(input.optimizer.binder, plan,
                        /*restores=*/!QueryState::Of(input.context).dialect.postgres);
+    TurnGapsIntoBounds(input.context, plan);
     HidePrevailingJoins(input.context, plan);
   };
   extension.optimize_function = [](duck::OptimizerExtensionInput& input,
                                    duck::unique_ptr<duck::LogicalOperator>& plan) {
     RestorePrevailingJoins(*plan);
+    LetQuantilesTakeNan(*plan);
     OrderWeightedAggregates(input.optimizer.binder, *plan);
     SettleTies(input.optimizer.binder, plan, TieStage::kBeforePartials);
     PlanFills(input, plan);
