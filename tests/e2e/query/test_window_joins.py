@@ -78,6 +78,31 @@ def test_a_join_on_a_band(compare, number):
     compare(JOINS[number])
 
 
+@pytest.mark.parametrize("kind", ["TIMESTAMPTZ_NS", "TIMESTAMP_NS", "TIMESTAMPTZ", "TIMESTAMP"])
+@pytest.mark.parametrize(
+    ("condition", "hours"),
+    [
+        ("abs(q.ts - t.ts) < INTERVAL 2 HOUR", [-1, 0, 1]),
+        ("INTERVAL 1 HOUR >= abs(t.ts - q.ts)", [-1, 0, 1]),
+        ("t.ts - q.ts BETWEEN INTERVAL 23 HOUR AND INTERVAL 1 DAY", [-24, -23]),
+        ("q.ts - t.ts > -INTERVAL 25 HOUR AND t.ts - q.ts > INTERVAL 22 HOUR", [-24, -23]),
+        ("q.ts > t.ts AND q.ts - t.ts <= INTERVAL 2 HOUR", [1, 2]),
+    ],
+)
+def test_a_limit_on_the_difference_of_times_is_a_window(shared_cluster, kind, condition, hours):
+    if "abs" in condition and "NS" not in kind:
+        condition = condition.replace("q.ts", f"q.ts::{kind}_NS")  # An interval has no abs.
+    # The clocks change at hour 30.
+    rows = f"(SELECT i, '2027-03-12 20:00'::{kind} + to_hours(i) AS ts FROM range(60) r(i))"
+    for join in ("JOIN", "LEFT JOIN"):
+        sql = f"SELECT t.i, q.i FROM {rows} t {join} {rows} q ON {condition} ORDER BY ALL"
+        unmatched = [None] if "LEFT" in join else []
+        matches = [[t + h for h in hours if 0 <= t + h < 60] or unmatched for t in range(60)]
+        answer = ask(shared_cluster.host, sql, time_zone="America/New_York")
+        assert rows_of(answer) == [[t, q] for t in range(60) for q in matches[t]]
+        assert "WINDOW_JOIN" in str(rows_of(ask(shared_cluster.host, f"EXPLAIN {sql}")))
+
+
 def test_aggregates_need_no_pairs(history):
     sql = """SELECT count(*), min(q.x), arg_max(q.x, q.ts), first(q.x ORDER BY q.ts)
         FROM plain_history t JOIN plain_history q ON q.ts BETWEEN t.ts - 100000 AND t.ts"""

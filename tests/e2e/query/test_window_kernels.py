@@ -79,3 +79,10 @@ def test_frames_of_values(compare, window):
 )
 def test_neighbours_and_ranks(compare, calls, window):
     compare(calls, f"ORDER BY {window}")
+
+
+@pytest.mark.parametrize("call", ["median(x::REAL)", "mad(x)"])
+def test_a_sliding_quantile_of_the_engine_takes_a_nan(shared_cluster, call):
+    rows = "(SELECT i, if(i = 9, 'nan'::DOUBLE, 0) AS x FROM range(100) t(i))"
+    sql = f"SELECT {call} OVER (ORDER BY i ROWS 7 PRECEDING) AS v FROM {rows}"
+    assert ask(shared_cluster.host, sql)["v"].to_pylist() == [0] * 100
