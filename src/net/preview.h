@@ -4,6 +4,7 @@
 // from a token has named it.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -37,7 +38,13 @@ class Previewed {
   void Keep(std::string_view items);
   std::optional<std::string> Find(const Digest& id);
 
+  // At a large site, a copy for each host of a crowd would fill the uplink. Its hosts ask as near
+  // ones do, and get the first ones' previews from each other.
+  void SetAtLargeSite(bool large) { at_large_site_ = large; }
+  bool at_large_site() const { return at_large_site_; }
+
  private:
+  std::atomic<bool> at_large_site_ = false;
   Mutex mutex_;
   LruMap<Digest, std::string> blobs_ LACUNA_GUARDED_BY(mutex_);
 };

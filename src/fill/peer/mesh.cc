@@ -12,6 +12,7 @@
 #include "fill/peer/shelf.h"
 #include "fill/peer/trader.h"
 #include "net/peer/loop.h"
+#include "net/preview.h"
 #include "net/transport/link_queue.h"
 
 namespace lacuna::fill::peer {
@@ -103,6 +104,7 @@ class LoopMesh final : public Mesh, private World {
     while (!closing_.stop_requested()) {
       trader_.Tick();
       busy_ = trader_.busy();
+      tier_.previewed().SetAtLargeSite(trader_.site().large());
       net::LinkQueue::OfProcess().SetBehindUplink(trader_.site().seated() ||
                                                   RoundTrip() >= tuning().far_min);
       links_.TellOfRevocations(now());

@@ -190,7 +190,8 @@ void Host::Begin() {
     if (listing->chunks() || !fleet_.scenario.previews) break;
     metadata.insert(metadata.end(), listing->hashes().begin(), listing->hashes().end());
   }
-  tier_.CheckHead(metadata, [this](uint32_t crowd, size_t previewed) {
+  const bool far = machine_.far() && !trader_.site().large();
+  tier_.CheckHead(metadata, far, [this](uint32_t crowd, size_t previewed) {
     times_.head_checked = now();
     head_crowd_ = crowd;
     // A step that came only in part is fetched whole, which is a little worse than a real host.

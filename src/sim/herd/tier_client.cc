@@ -107,7 +107,7 @@ void TierClient::ConnectAhead() {
   }
 }
 
-void TierClient::CheckHead(std::vector<Digest> previewable,
+void TierClient::CheckHead(std::vector<Digest> previewable, bool far,
                            std::function<void(uint32_t, size_t)> then) {
   const auto request = [=, this](Origin& origin, const ConnectionPtr& connection, CallId id) {
     const uint32_t crowd = origin.CheckHead(name_);
@@ -115,7 +115,7 @@ void TierClient::CheckHead(std::vector<Digest> previewable,
     uint64_t bytes = 0;
     for (; previewed < previewable.size(); ++previewed) {
       const uint64_t more = table_.Find(previewable[previewed]).wire_bytes;
-      if (bytes + more > net::PreviewBytesMax(crowd, machine_.far())) break;
+      if (bytes + more > net::PreviewBytesMax(crowd, far)) break;
       bytes += more;
     }
     const Action arrived = [=, this] {
@@ -127,7 +127,7 @@ void TierClient::CheckHead(std::vector<Digest> previewable,
       connection->down->Send({.bytes = kSmallBytes + bytes, .on_arrival = arrived});
     }
   };
-  Start({.origin = Home(), .repeat = [=, this] { CheckHead(previewable, then); }}, request);
+  Start({.origin = Home(), .repeat = [=, this] { CheckHead(previewable, far, then); }}, request);
 }
 
 void TierClient::Announce(net::Announcement announcement,

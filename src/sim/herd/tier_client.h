@@ -24,7 +24,7 @@ class TierClient {
 
   void ConnectAhead();
   // The reply brings as many of `previewable` as the origin allows, which `then` is told.
-  void CheckHead(std::vector<Digest> previewable,
+  void CheckHead(std::vector<Digest> previewable, bool far,
                  std::function<void(uint32_t crowd, size_t previewed)> then);
   void Announce(net::Announcement announcement, std::function<void(const net::Introduction&)> then);
   void CallSite(net::SiteCall call, std::function<void(const net::Seating&)> then);

@@ -36,6 +36,7 @@ class Site {
   // Whether there is an index to ask, or else may be in a moment.
   bool seated() const { return !seating_.seats.empty(); }
   bool joining() const { return calling_ && !answered_; }
+  bool large() const { return seating_.seats.size() > 1; }
   // It changes whenever a note that was sent before may have been lost.
   uint64_t generation() const { return generation_; }
 
@@ -52,8 +53,6 @@ class Site {
   // A host that did not answer is not waited for again, for a while or until it does.
   void SetSilent(net::HostId host, bool silent);
   bool IsSilent(net::HostId host) const { return silent_until_.contains(host); }
-
-  const Index& index() const { return index_; }
 
  private:
   void Call();
