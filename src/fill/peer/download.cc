@@ -101,7 +101,10 @@ void Download::Tick(bool yields) {
 void Download::End(const Status& status) {
   if (std::exchange(state_, State::kEnded) == State::kEnded) return;
   lanes_.Drop();
-  if (search_) search_->GiveUp();
+  if (search_) {
+    search_->GiveUp();
+    search_->crawl().NoteRead(lanes_.last());
+  }
   for (const LinkPtr& link : exchange_.RemoveAll()) trail_.neighbours.emplace_back(link);
   errand_->End(status);
 }

@@ -246,7 +246,28 @@ bool Exchange::Refused() const {
          });
 }
 
-bool Exchange::Backlogged() const { return open_bytes_ > 0 || wants_.Pick(Offered()); }
+std::vector<net::HostId> Exchange::Suppliers() const {
+  std::vector<net::HostId> hosts;
+  const auto needed = [&](const Asked& asked) { return !wants_.stored(asked.piece); };
+  for (const Neighbour& neighbour : neighbours_) {
+    if (std::ranges::any_of(neighbour.asked, needed) || wants_.Pick(neighbour.offered)) {
+      hosts.push_back(neighbour.link->host());
+    }
+  }
+  return hosts;
+}
+
+void Exchange::GiveBack() {
+  for (Neighbour& neighbour : neighbours_) {
+    for (Asked& asked : neighbour.asked) Release(neighbour, asked);
+  }
+}
+
+PieceBits Exchange::OfferedAtAll() const {
+  PieceBits offered = wants_.NoPieces();
+  for (const Neighbour& neighbour : neighbours_) offered |= neighbour.offered;
+  return offered;
+}
 
 bool Exchange::expectant() const {
   const Deadline now = world_.now();

@@ -44,6 +44,8 @@ class Exchange {
   // Gives up on requests that are late.
   void Tick();
   void Ask();
+  // Counts every request as late.
+  void GiveBack();
 
   bool Has(const Link& link) const { return Find(link) != nullptr; }
   // Call it when a neighbour has spoken, to find whether it is *local*: behind the same uplink.
@@ -59,8 +61,8 @@ class Exchange {
   bool hungry() const { return open_bytes_ < window_bytes_ / 2; }
   // Whether it is hungry although neighbours have what it wants, since all of those are busy.
   bool Refused() const;
-  // Whether neighbours are sending, or have a piece that it wants.
-  bool Backlogged() const;
+  // The neighbours that owe it a piece, or have one that it wants.
+  std::vector<net::HostId> Suppliers() const;
   uint64_t bytes_arrived() const { return bytes_arrived_; }
   // Whether a neighbour has just been asked, or owes a piece that is not late.
   bool expectant() const;
@@ -73,6 +75,7 @@ class Exchange {
   Duration piece_time() const;
   // What is offered by the neighbours that are keeping up.
   PieceBits Offered() const;
+  PieceBits OfferedAtAll() const;
 
  private:
   struct Asked {

@@ -262,6 +262,23 @@ TEST_F(FarTraderTest, AHolderThatHasEvictedIsReportedAtOnce) {
   EXPECT_EQ(std::get<site::Ask>(note.body).keys.size(), kPieces);
 }
 
+TEST_F(FarTraderTest, AHolderThatTurnsItAwayIsOutrunAndNotWaitedForAgain) {
+  std::vector<Duration> waits;
+  while (waits.size() < 2) {
+    FakeErrand& errand = StartAtSite();
+    AnswerAll(site::Finding::State::kHeld);
+    const uint32_t stream = link_->Take<Want>().at(0).stream;
+    ASSERT_OK(trader_.OnMessage(link_, Offer{stream, All()}));
+    waits.push_back(Finish(errand, [&] {
+      for (const Request& request : link_->Take<Request>()) {
+        ASSERT_OK(trader_.OnMessage(link_, Decline{stream, request.piece, true}));
+      }
+    }));
+  }
+  EXPECT_LT(waits[0], 500ms);
+  EXPECT_LT(waits[1], 100ms);
+}
+
 TEST_F(FarTraderTest, AKeeperThatHangsCostsAMoment) {
   EXPECT_LT(Finish(StartAtSite(), [] {}), 600ms);
 }

@@ -17,7 +17,6 @@ Turns::Turns(const World& world, const Wants& wants, net::Lanes& lanes, Exchange
       place_(place),
       random_(random),
       started_at_(world.now()),
-      backlog_since_(world.now()),
       served_at_(world.now()) {}
 
 std::optional<Turns::Batch> Turns::Next(const Company& company) {
@@ -105,14 +104,23 @@ std::optional<Turns::Batch> Turns::NextShare(const Company& company) {
     search_->Claim(Appetite(width - lanes_.size()));
     pieces = UnreadClaims();
   }
-  // One read shows what the origins can do.
-  if (pieces.empty() && crawling_ && (lanes_.size() == 0 || lanes_.last().bytes > 0)) {
-    pieces = Unread(wants_.NoPieces());
-  }
+  if (pieces.empty() && search_->crawl().crawling()) pieces = Outrun();
   if (pieces.empty()) return std::nullopt;
   if (wants_.total_cost() <= tuning_.far_whole_bytes_max) return Batch{std::move(pieces), {}};
   const uint64_t bytes = share_bytes_ > 0 ? share_bytes_ : ShareBytes(pieces.size(), company);
   return Batch{FirstOf(lanes_.FromOneOrigin(std::move(pieces)), bytes), {.whole = false}};
+}
+
+PieceSet Turns::Outrun() {
+  const bool known = search_->crawl().knows_origins();
+  if (!known && lanes_.size() > 0) return {};
+  const auto offered = [&, bits = exchange_.OfferedAtAll()] {
+    PieceSet pieces = Unread(wants_.NoPieces());
+    std::erase_if(pieces, [&](uint32_t piece) { return !wants_.Has(bits, piece); });
+    return pieces;
+  };
+  if (offered().empty() && !search_->crowded()) exchange_.GiveBack();
+  return FirstOf(offered(), known ? UINT64_MAX : tuning_.first_batch_bytes);
 }
 
 PieceSet Turns::UnreadClaims() {
@@ -223,18 +231,12 @@ double Turns::LastSeconds() const {
 void Turns::Tick(const Company& company) {
   if (!company.local || !exchange_.Refused()) served_at_ = world_.now();
   if (search_ == nullptr) return;
-  const Duration lasted = world_.now() - backlog_since_;
-  const bool backlogged = exchange_.Backlogged();
-  if (backlogged && lasted < 2 * TrialTime()) return;
-  const bool measured = lanes_.last().bytes > 0;
-  const double least =
-      measured      ? (IsRefused() ? 1 : tuning_.spare_worth) * lanes_.last().bytes / LastSeconds()
-      : IsRefused() ? tuning_.spare_worth * tuning_.link_bytes_per_second_min
-                    : tuning_.assumed_bytes_per_second;
-  const uint64_t bytes =
-      exchange_.bytes_arrived() - std::exchange(backlog_bytes_, exchange_.bytes_arrived());
-  crawling_ = backlogged && static_cast<double>(bytes) < least * Seconds(lasted);
-  backlog_since_ = world_.now();
+  const bool crowded = search_->crowded();
+  const Duration brief = tuning_.site_patience + (2 * place_.distance) + (search_->Stake() / 4);
+  search_->crawl().Tick({.trial = crowded ? 2 * TrialTime() : std::min(brief, 2 * TrialTime()),
+                         .crowded = crowded,
+                         .refused = IsRefused(),
+                         .read = lanes_.last()});
 }
 
 }  // namespace lacuna::fill::peer

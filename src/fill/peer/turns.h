@@ -55,6 +55,8 @@ class Turns {
   uint64_t ShareBytes(size_t open_pieces, const Company& company) const;
   // What it has claimed, and has yet to ask anyone for.
   PieceSet UnreadClaims();
+  // What to read though neighbours have it.
+  PieceSet Outrun();
   site::Search::Appetite Appetite(size_t lanes) const;
   bool IsRefused() const;
   Duration TrialTime() const;
@@ -79,11 +81,7 @@ class Turns {
   std::minstd_rand& random_;
   const Deadline started_at_;
   uint64_t share_bytes_ = 0;  // The size of batch for which it last claimed.
-  // Since when neighbours have had more to send, and how much they had sent by then.
-  Deadline backlog_since_;
-  uint64_t backlog_bytes_ = 0;
-  bool crawling_ = false;  // They sent far less in that time than an origin would have.
-  Deadline served_at_;     // When local neighbours were last not refusing what they offer.
+  Deadline served_at_;        // When local neighbours were last not refusing what they offer.
 };
 
 }  // namespace lacuna::fill::peer

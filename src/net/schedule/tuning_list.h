@@ -170,6 +170,7 @@ LACUNA_KNOB(Duration, refused_min, milliseconds(500))
 LACUNA_KNOB(Duration, site_patience, milliseconds(100))
 LACUNA_KNOB(Duration, keeper_patience, milliseconds(400))
 LACUNA_KNOB(Duration, silent_host_life, seconds(600))
+LACUNA_KNOB(Duration, slow_host_life, seconds(30))
 LACUNA_KNOB(size_t, leads_at_once, 16)
 // Having waited this long for holders in vain, a download believes only in new ones.
 LACUNA_KNOB(Duration, vain_leads_max, milliseconds(150))

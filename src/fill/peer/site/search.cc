@@ -27,6 +27,7 @@ Search::Search(World& world, Site& site, uint32_t stream, const Listing& listing
       exchange_(exchange),
       random_(random),
       leads_(world, site, exchange),
+      crawl_(world, site.speeds(), exchange),
       next_id_(uint64_t{stream} << 32U),
       open_(wants.size()),
       generation_(site.generation()),

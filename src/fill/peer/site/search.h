@@ -54,6 +54,11 @@ class Search {
   bool possible() const { return site_.seated() || site_.joining(); }
   // Whether a keeper or a host that it named is about to answer.
   bool expectant() const { return !questions_.empty() || leads_.trying() > 0; }
+  // What it would cost the uplink to give up on the site: a copy for each host that does so.
+  Duration Stake() const;
+  // Whether other hosts of the site want some of these pieces now.
+  bool crowded() const { return accompanied_ || crowd_ >= tuning_.contacts; }
+  CrawlWatch& crawl() { return crawl_; }
   // About how many pieces nobody at the site has or is fetching.
   size_t open() const { return open_; }
 
@@ -85,8 +90,6 @@ class Search {
   bool IsFalseLead(uint32_t number);
   void WatchQuestions();
   void Forget(const Question& question);
-  // What it would cost the uplink to give up on the site: a copy for each host that does so.
-  Duration Stake() const;
   void TakeAnyway(const PieceSet& pieces);
   void Tell(Tell::News news);
 
@@ -97,6 +100,7 @@ class Search {
   Exchange& exchange_;
   std::minstd_rand& random_;
   Leads leads_;
+  CrawlWatch crawl_;
   std::vector<Piece> pieces_;
   PieceSet claimed_;
   std::map<uint64_t, Question> questions_;  // By id.

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "fill/peer/place.h"
+#include "fill/peer/site/crawl.h"
 #include "fill/peer/site/index.h"
 #include "fill/peer/site/routes.h"
 #include "fill/peer/site/teller.h"
@@ -53,6 +54,7 @@ class Site {
   // A host that did not answer is not waited for again, for a while or until it does.
   void SetSilent(net::HostId host, bool silent);
   bool IsSilent(net::HostId host) const { return silent_until_.contains(host); }
+  Speeds& speeds() { return speeds_; }
 
  private:
   void Call();
@@ -77,6 +79,7 @@ class Site {
   Index index_;
   Routes routes_;
   Teller teller_;
+  Speeds speeds_;
 
   net::Seating seating_;
   uint64_t generation_ = 0;
