@@ -39,15 +39,15 @@ std::unique_ptr<net::Batch> BatchOf(const Order& order, uint32_t first) {
                  : net::MetadataBatch(std::move(blobs));
 }
 
-// Blocks.
-Status Deliver(Order& order, size_t place, HashedBytes hashed, Source source, Shelf& shelf) {
+// These two block.
+Status DeliverChunk(Order& order, size_t place, HashedBytes bytes, Source source, Shelf& shelf) {
+  LACUNA_TRY(order.DeliverChunk(place, std::move(bytes), source));
+  shelf.NoteChunk(order.table(), order.pieces()[place]);
+  return {};
+}
+
+Status DeliverMetadata(Order& order, size_t place, std::string bytes, Source source, Shelf& shelf) {
   const Piece& piece = order.pieces()[place];
-  if (order.kind() == PieceKind::kChunk) {
-    LACUNA_TRY(order.DeliverChunk(place, std::move(hashed), source));
-    shelf.NoteChunk(order.table(), piece);
-    return {};
-  }
-  std::string bytes = std::move(hashed).Take();
   LACUNA_ASSIGN(std::string plain,
                 net::Decompress(bytes, piece.length == 0 ? format::kPageBytesMax : piece.length));
   LACUNA_TRY(order.Deliver(place, std::move(plain), source));
@@ -92,17 +92,28 @@ class OrderErrand final : public Errand {
 
   void Store(uint32_t piece, std::string bytes, Source source,
              std::function<void(const Status&)> then) override {
-    const auto store = [&shelf = means_.shelf, order = order_, place = first_ + piece,
-                        source](HashedBytes hashed) {
-      return Deliver(*order, place, std::move(hashed), source, shelf);
+    using Pace = net::Intake::Pace;
+    net::Intake& intake = means_.loop.intake(small_ && !ahead());
+    Shelf& shelf = means_.shelf;
+    const size_t place = first_ + piece;
+    if (!listing_->chunks()) {
+      const uint64_t size = bytes.size();
+      auto store = [=, &shelf, order = order_,
+                    bytes = std::move(bytes)](const HashedBytes& /*none*/) mutable {
+        return DeliverMetadata(*order, place, std::move(bytes), source, shelf);
+      };
+      return intake.Add(
+          {.store = std::move(store), .then = std::move(then), .unhashed_bytes = size},
+          Pace::kAtOnce);
+    }
+    const auto store = [=, &shelf, order = order_](HashedBytes hashed) {
+      return DeliverChunk(*order, place, std::move(hashed), source, shelf);
     };
-    // Neighbours and the scan wait for the first pieces, and the answer for the last.
+    // Neighbours and the scan wait for the first chunks, and the answer for the last.
     ++arrivals_;
-    const bool midway = listing_->chunks() && !small_ && arrivals_ > kHashLanes &&
-                        arrivals_ + (2 * kHashLanes) < listing_->size();
-    means_.loop.intake(small_ && !ahead())
-        .Add({std::move(bytes), store, std::move(then)},
-             midway ? net::Intake::Pace::kThrifty : net::Intake::Pace::kAtOnce);
+    const bool midway =
+        !small_ && arrivals_ > kHashLanes && arrivals_ + (2 * kHashLanes) < listing_->size();
+    intake.Add({std::move(bytes), store, std::move(then)}, midway ? Pace::kThrifty : Pace::kAtOnce);
   }
 
   PieceSet TakeSettled() override {

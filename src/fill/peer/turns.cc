@@ -36,7 +36,10 @@ std::optional<Turns::Batch> Turns::Next(const Company& company) {
 // Whether a host that is alone asks for its list in order, shared out among the origins.
 bool Turns::IsWhole() const {
   if (place_.far()) return wants_.total_cost() <= tuning_.far_whole_bytes_max;
-  return wants_.total_cost() <= tuning_.long_list_bytes || lanes_.near_width() == tuning_.reads_max;
+  if (wants_.total_cost() <= tuning_.long_list_bytes || lanes_.last().bytes == 0) return true;
+  // A long read can only be cut, so it waits until the link has shown itself to be slow.
+  return Seconds(world_.now() - started_at_) > tuning_.judged_after_seconds / 2 &&
+         lanes_.near_width() == tuning_.reads_max;
 }
 
 PieceSet Turns::Whole() const {

@@ -74,7 +74,7 @@ LACUNA_KNOB(uint64_t, near_batch_parts, 256)
 // Of a list that is longer than the first, a host that is alone asks at first only for the second.
 // Meanwhile it finds whether it has company, and how fast its link is.
 LACUNA_KNOB(uint64_t, long_list_bytes, uint64_t{128} << 20U)
-LACUNA_KNOB(uint64_t, long_list_head_bytes, uint64_t{16} << 20U)
+LACUNA_KNOB(uint64_t, long_list_head_bytes, uint64_t{8} << 20U)
 // A connection is one core's work at each end, and a file takes one write at a time. So a host
 // reads a batch from another place in the list for each so many bytes that origins bring it in a
 // second.
