@@ -19,7 +19,7 @@ now.
 - [One way to know a retry](retries.md), which replaced [the first](commit-retries.md)
 - [What writers record in a footer](footer-metadata.md), and [the name of a row's file](file-column.md)
 - [Files that the engine misreads](mending.md)
-- [Storing fewer bytes](re-encoding.md)
+- [Storing fewer bytes](re-encoding.md), and [encodings by the seconds that they cost](encodings-by-seconds.md)
 - [Sending each byte once](chain.md)
 - [Compaction](compaction.md)
 - [The order of rows](order.md)
@@ -40,7 +40,8 @@ now.
 - [Which origins are well](wellness.md)
 - [Mending a table that has lost pages](lost-pages.md)
 - [Backups in a bucket](backup-in-a-bucket.md)
-- [Freeing space](collection.md)
+- [Commits in batches](batches.md)
+- [Freeing space](collection.md), and [upkeep that costs what changed](upkeep-by-differences.md)
 - [The transport](transport.md)
 - [Making a revocation stick](revocation.md)
 - [Seeing the fleet](fleet-view.md)
@@ -54,7 +55,8 @@ now.
 - [Pins apart from the presence database](pins-apart.md)
 - [Excerpts of footers](footer-excerpts.md), and [fetching footers by column](footers-by-column.md)
 - [Columns whose filters are proven](proven-filters.md)
-- [Eviction](eviction.md)
+- [Eviction](eviction.md), and [a full mirror's upkeep](mirror-upkeep.md)
+- [Writing chunks, and reading them back](mirror-writes.md)
 - [Scans larger than the budget](large-scans.md)
 - [The disk budget on btrfs](btrfs-extents.md), and [a disk that hangs](hung-disk.md)
 - [The version floor](version-floor.md), and [what a host knows of versions, in parts](heads-in-parts.md)
@@ -86,7 +88,8 @@ now.
 - [Workers](workers.md), which replaced [the first memory cap](memory-cap.md)
 - [Reusing partials and answers](reuse.md)
 - [Views and macros](definitions.md)
-- [Streaming results](result-streaming.md)
+- [Streaming results](result-streaming.md), and [a large one's way into an analyst's tools](chutes.md)
+- [Joins on a band of time](window-join.md), [weighted means and bars](weighted-means.md), and [a desk's 38 jobs](desk-suite.md)
 - [PostgreSQL's protocol, the DB-API and lazy Polars](front-ends.md)
 - [PostgreSQL's meaning on its port](postgres-dialect.md), and [what it refuses](postgres-refuses.md)
 - [A snapshot is a value](snapshot-as-value.md), which replaced [blocks that followed the work](snapshots-in-processes.md)
