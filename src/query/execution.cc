@@ -265,7 +265,7 @@ Outcome Execute(duck::ClientContext& context, const Request& request, Sink& sink
       return Attempt(context, request, parameters, sink);
     } catch (const std::exception& exception) {
       if (duck::ErrorData(exception).Type() != duck::ExceptionType::OUT_OF_MEMORY ||
-          query.answering || query.options().spill_folder.empty() || !TakeMemoryStep(context)) {
+          query.answering || !TakeMemoryStep(context)) {
         throw;
       }
     }

@@ -10,6 +10,20 @@ namespace {
 constexpr uint64_t kTextBytes = 24;
 constexpr uint64_t kNestedBytes = 128;
 
+// Rows that are a little late, or all backwards, don't count.
+bool IsShuffled(const KeyColumns& keys, size_t begin, size_t end) {
+  constexpr size_t kSteps = 32;
+  const size_t step = (end - begin - 1) / kSteps;
+  size_t rises = 0;
+  size_t falls = 0;
+  for (size_t i = 0; i < kSteps && step > 0; ++i) {
+    const auto order = keys.Compare(begin + (i * step), keys, begin + ((i + 1) * step));
+    rises += order < 0 ? 1 : 0;
+    falls += order > 0 ? 1 : 0;
+  }
+  return std::min(rises, falls) >= kSteps / 8;
+}
+
 }  // namespace
 
 uint64_t GuessBytes(const duck::LogicalType& type) {
@@ -123,6 +137,8 @@ GroupedBlock BlockBuilder::TakeGrouped() {
     const uint32_t begin = made.starts[group];
     const uint32_t end = made.starts[group + 1];
     if (block_.keys.EndOfRun(begin, end) == end) continue;
+    if (IsShuffled(block_.keys, begin, end))
+      made.shuffled_rows = std::max<size_t>(made.shuffled_rows, end - begin);
     if (sorted.rows().empty()) sorted = AllRows(allocator_, size());
     block_.keys.Sort(sorted.rows().subspan(begin, end - begin));
   }

@@ -45,6 +45,7 @@ struct GroupedBlock {
   Block block;
   std::vector<std::string> groups;  // as Grouper::keys()
   std::vector<uint32_t> starts;     // of each group, and then the end
+  size_t shuffled_rows = 0;         // of the largest group that came in nothing like its order
   RowList arrivals;                 // For each row, its place as it came. Empty if none has moved.
 };
 

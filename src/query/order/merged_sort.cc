@@ -15,6 +15,12 @@ constexpr uint64_t kReadingsMax = 6;
 // Where they can't be spilled, the query is refused rather than read them more often than this.
 constexpr uint64_t kReadingsWithoutSpillMax = 256;
 constexpr uint64_t kBytesPerThreadMin = uint64_t{256} << 10;
+constexpr size_t kFewPartsMax = 4;
+
+bool MayBeTime(const duck::BoundOrderByNode& key) {
+  const duck::LogicalType& type = key.expression->return_type;
+  return type.InternalType() == duck::PhysicalType::INT64 && !type.IsNumeric();
+}
 
 class PhysicalMergedSort : public PartsOperator {
  public:
@@ -111,6 +117,10 @@ duck::PhysicalOperator* PlanMergedSort(duck::ClientContext& context,
   }
   const std::unique_ptr<Parts> parts = PartsOf(context, input);
   const SweepPlan plan = PlanSweep(context, shape, *parts);
+  // Times are in runs even where bounds show no order. Anything else would simply be sorted twice.
+  const bool shows_order =
+      parts->size() < kFewPartsMax || plan.overlap_max <= parts->size() / 4 * 3;
+  if (!shows_order && std::ranges::none_of(order, MayBeTime)) return nullptr;
   const EngineOptions& options = QueryState::Of(context).options();
   const bool can_spill =
       !options.spill_folder.empty() && plan.total_bytes < options.spill_bytes_max / 2;

@@ -184,7 +184,9 @@ duck::PhysicalOperator& PlanMergedWindow(duck::ClientContext& context,
                                          duck::PhysicalOperator& input,
                                          const duck::vector<ExpressionPtr>& calls,
                                          WindowInput rows) {
-  WindowShape shape = {.feeds_answer = rows.feeds_answer, .used = std::move(rows.used)};
+  WindowShape shape = {.feeds_answer = rows.feeds_answer,
+                       .decline = std::move(rows.decline),
+                       .used = std::move(rows.used)};
   const BoundWindowExpression& longest = Longest(calls);
   for (const ExpressionPtr& key : longest.partitions) shape.block.groups.push_back(key->Copy());
   for (const duck::BoundOrderByNode& key : longest.orders) shape.block.order.push_back(key.Copy());

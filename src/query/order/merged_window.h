@@ -3,6 +3,7 @@
 // If the input can be read as parts, it streams. Otherwise it holds all its rows. It can't spill.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "duckdb/execution/physical_plan_generator.hpp"
@@ -17,7 +18,9 @@ struct WindowInput {
   ExpressionPtr order;        // as in row_order.h; may be null if no call can tell ties apart
   bool is_reordered = false;  // Its scan does not give row groups in the table's order.
   bool feeds_answer = true;   // The answer may begin before the window has ended.
-  std::vector<bool> used;     // by column: whether anything above the window reads it
+  // If set, it is called before any row is given, if the first rows have no runs worth merging.
+  std::function<void()> decline;
+  std::vector<bool> used;  // by column: whether anything above the window reads it
 };
 
 // Its columns are those of `input`, which are null unless they are used, and then the calls'.

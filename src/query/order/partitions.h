@@ -6,6 +6,7 @@
 #include <boost/unordered/unordered_node_map.hpp>
 #include <cstdint>
 #include <exception>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -29,8 +30,9 @@ struct WindowShape {
   std::vector<Call> calls;
   bool looks_ahead = false;  // Some call does.
   bool needs_peers = false;
-  bool feeds_answer = true;  // The answer may begin before the window has ended.
-  std::vector<bool> used;    // for each of the input's columns, whether anything above reads it
+  bool feeds_answer = true;       // The answer may begin before the window has ended.
+  std::function<void()> decline;  // See WindowInput.
+  std::vector<bool> used;  // for each of the input's columns, whether anything above reads it
 };
 
 // Thread-safe.

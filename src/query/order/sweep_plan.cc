@@ -64,6 +64,7 @@ SweepPlan PlanSweep(duck::ClientContext& context, const BlockShape& shape, const
     }
     plan.rounds.back().parts.push_back(part);
     open.emplace(extents[part].last, bytes_of(part));
+    plan.overlap_max = std::max(plan.overlap_max, open.size());
     held += bytes_of(part);
     plan.total_bytes += bytes_of(part);
     plan.peak_bytes = std::max(plan.peak_bytes, held);

@@ -20,6 +20,7 @@ struct SweepPlan {
   std::vector<Round> rounds;
   uint64_t room_bytes = 0;  // for the rows that are held
   size_t threads = 1;
+  size_t overlap_max = 0;  // the most parts that may share a value of the first key
   // Guesses, which allow for no filter.
   uint64_t peak_bytes = 0;  // if each part were read once
   uint64_t total_bytes = 0;

@@ -16,6 +16,16 @@ constexpr uint64_t kPartsOfMemory = 5;
 // A thread that would wait for another loads a later part, but no farther ahead than this.
 constexpr size_t kSpareLoadsMax = 8;
 
+// A run costs as much as the engine's sort of a few rows, and one thread sorts a whole partition.
+constexpr size_t kRowsPerRunMin = 10;
+constexpr size_t kFewRunsMax = 10'000;
+constexpr size_t kShuffledRowsMax = 30'000;
+
+bool IsWorthMerging(const GroupedBlock& rows) {
+  return rows.groups.size() <= std::max(kFewRunsMax, rows.block.size() / kRowsPerRunMin) &&
+         rows.shuffled_rows <= kShuffledRowsMax;
+}
+
 }  // namespace
 
 WindowParts::Loader::Loader(WindowParts& window)
@@ -29,7 +39,9 @@ void WindowParts::Loader::Add(uint64_t number, duck::DataChunk& rows) {
 }
 
 std::unique_ptr<Partitions::Rows> WindowParts::Loader::Finish() {
-  if (rows_) rows_->grouped = builder_.TakeGrouped();
+  if (!rows_) return nullptr;
+  rows_->grouped = builder_.TakeGrouped();
+  if (!IsWorthMerging(rows_->grouped)) window_.Decide(Stage::kDeclined);
   return std::move(rows_);
 }
 
@@ -47,6 +59,7 @@ class WindowParts::OwnReader : public Reader {
     window_.loading_.Reach(needed, std::min(needed + spare, window_.size()),
                            [&](size_t step) { Load(input_ ? window_.loads_[step] : step); });
     if (!window_.held_[part]) return;
+    window_.Decide(Stage::kGiving);
     window_.partitions_.Compute(
         *window_.held_[part],
         window_.shape_.looks_ahead || window_.loads_needed_[0] == window_.size());
@@ -106,6 +119,13 @@ WindowParts::WindowParts(duck::ClientContext& context, const WindowShape& shape,
   held_.resize(size());
   PlanLoads();
   FitMemory();
+}
+
+void WindowParts::Decide(Stage wanted) {
+  if (!shape_.decline) return;
+  Stage trying = Stage::kTrying;
+  stage_.compare_exchange_strong(trying, wanted);
+  if (stage_ == Stage::kDeclined) shape_.decline();
 }
 
 // A part needs each that may have a row of one of its partitions which is not after its own.

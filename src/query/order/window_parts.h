@@ -45,6 +45,10 @@ class WindowParts : public Parts {
  private:
   class OwnReader;
 
+  enum class Stage : uint8_t { kTrying, kGiving, kDeclined };
+
+  // Throws if the window has declined, now or before.
+  void Decide(Stage wanted);
   void PlanLoads();
   void FitMemory();
 
@@ -56,6 +60,7 @@ class WindowParts : public Parts {
   std::vector<uint32_t> loads_;       // the parts, in the order in which they are needed
   std::vector<size_t> loads_needed_;  // by part
   SharedSteps loading_;
+  std::atomic<Stage> stage_ = Stage::kTrying;
   std::vector<std::unique_ptr<Partitions::Rows>> held_;  // by part
   Partitions partitions_;
 };

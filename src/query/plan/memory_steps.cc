@@ -1,5 +1,6 @@
 #include "query/plan/memory_steps.h"
 
+#include <atomic>
 #include <map>
 #include <utility>
 
@@ -14,6 +15,7 @@ struct Steps : duck::ClientContextState {
   }
 
   std::map<MemoryStep, bool> is_taken;
+  std::atomic<bool> has_declined = false;
 };
 
 }  // namespace
@@ -22,7 +24,16 @@ bool HasTakenStep(duck::ClientContext& context, MemoryStep step) {
   return Steps::Of(context).is_taken[step];
 }
 
+std::function<void()> WayToDecline(duck::ClientContext& context) {
+  return [&steps = Steps::Of(context)] {
+    steps.has_declined = true;
+    throw duck::OutOfMemoryException("these rows are better sorted than merged");
+  };
+}
+
 bool TakeMemoryStep(duck::ClientContext& context) {
+  if (Steps::Of(context).has_declined.exchange(false))
+    return Steps::Of(context).is_taken[MemoryStep::kUseEnginesSorts] = true;
   for (auto& [step, is_taken] : Steps::Of(context).is_taken) {
     if (!std::exchange(is_taken, true)) return true;
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "query/duck.h"
 
@@ -18,6 +19,10 @@ enum class MemoryStep : uint8_t {
 
 // For a planner that would do otherwise after this step. Only such steps are ever taken.
 bool HasTakenStep(duck::ClientContext& context, MemoryStep step);
+
+// Returns a function for an operator that finds its rows better left to the engine. Any thread may
+// call it, before the answer has begun. It throws, and the next plan takes kUseEnginesSorts.
+std::function<void()> WayToDecline(duck::ClientContext& context);
 
 // For the context's next plan. Returns false if nothing is left to try.
 bool TakeMemoryStep(duck::ClientContext& context);

@@ -144,11 +144,19 @@ void TurnLeadsRound(LogicalOperator& window) {
   }
 }
 
+// Groups come out of a hash table in no order.
+bool IsOfGroups(const LogicalOperator& op) {
+  if (op.type == Type::LOGICAL_AGGREGATE_AND_GROUP_BY) return true;
+  return !op.children.empty() &&
+         std::ranges::all_of(op.children, [](const Plan& child) { return IsOfGroups(*child); });
+}
+
 void PlanWindow(duck::ClientContext& context, Plan& place) {
   ExpressionPtr breaker = TakeTieBreaker(*place);
   const bool can_merge = CanMergeWindow(context, place->expressions);
   if (breaker) place->expressions.push_back(std::move(breaker));
-  if (!can_merge || ShowsItsSort(*place) || HasTakenStep(context, MemoryStep::kUseEnginesSorts))
+  if (!can_merge || IsOfGroups(*place) || ShowsItsSort(*place) ||
+      HasTakenStep(context, MemoryStep::kUseEnginesSorts))
     return;
   HashLongInLists(context, place->children[0]);
   if (ComesInOrder(*place->children[0])) ListPartsOfSeries(context, *place);
@@ -202,23 +210,33 @@ void Replace(duck::ClientContext& context, Plan& place) {
   }
 }
 
-void DescribeUses(LogicalOperator& op, const Used& used, bool feeds_answer) {
+// What the operators above one do with its rows.
+struct Uses {
+  Used columns;
+  bool feed_answer = true;
+  bool precede_answer = true;  // No row of the answer can come before the first of them.
+};
+
+void DescribeUses(duck::ClientContext& context, LogicalOperator& op, const Uses& uses) {
   if (auto* window = dynamic_cast<MergedWindow*>(&op)) {
     for (const duck::ColumnBinding& column : op.children[0]->children[0]->GetColumnBindings())
-      window->rows.used.push_back(!used || used->contains(column));
-    window->rows.feeds_answer = feeds_answer;
-    return DescribeUses(*op.children[0], used, feeds_answer);
+      window->rows.used.push_back(!uses.columns || uses.columns->contains(column));
+    window->rows.feeds_answer = uses.feed_answer;
+    if (uses.precede_answer) window->rows.decline = WayToDecline(context);
+    return DescribeUses(context, *op.children[0], uses);
   }
-  const Used below = UsedBelow(op, used);
-  for (Plan& child : op.children)
-    DescribeUses(*child, below, feeds_answer && op.type != Type::LOGICAL_AGGREGATE_AND_GROUP_BY);
+  const Uses below = {UsedBelow(op, uses.columns),
+                      uses.feed_answer && op.type != Type::LOGICAL_AGGREGATE_AND_GROUP_BY,
+                      uses.precede_answer && op.type != Type::LOGICAL_UNION &&
+                          op.type != Type::LOGICAL_RECURSIVE_CTE};
+  for (Plan& child : op.children) DescribeUses(context, *child, below);
 }
 
 }  // namespace
 
 void PlanOrderedOperators(duck::ClientContext& context, Plan& plan) {
   Replace(context, plan);
-  DescribeUses(*plan, std::nullopt, /*feeds_answer=*/true);
+  DescribeUses(context, *plan, {});
 }
 
 }  // namespace lacuna::query

@@ -17,6 +17,7 @@ from support.sql import ask, publish_rows
 LAYOUTS = [["sym", "ts"], ["ts"], ["venue", "sym", "ts"], ["-ts"], ["sym", "-ts"], ["x"], []]
 SEEDS = range(int(os.environ.get("ORDER_SEEDS", len(LAYOUTS))))
 QUERIES = 12
+LARGE_ROWS = 210_000
 SYMBOLS = ["", "a", "A", "a\0", "b", "é", "z" * 70, "z" * 70 + "a", *map(str, range(30))]
 NUMBERS = [np.nan, -np.inf, -1.5, -0.0, 0.0, 2.0, np.inf, *range(40)]
 SAME = "(id >= 0)::HUGEINT"
@@ -44,8 +45,8 @@ CALLS = [
 ]
 
 
-def random_file(draw, first_id, hours, layout, null_share):
-    count = int(draw.choice([1, 300, 3000, 6000]))
+def random_file(draw, first_id, hours, layout, null_share, count=None):
+    count = count or int(draw.choice([1, 300, 3000, 6000]))
 
     def column(values, kind=None):
         return pa.array(values, kind, mask=draw.random(count) < null_share)
@@ -150,16 +151,66 @@ def test_sorts(shared_cluster, ticks):
         check(shared_cluster.host, sql, f", {SAME}")
 
 
-def test_asof_joins(shared_cluster, ticks):
+@pytest.fixture(scope="module")
+def orders(shared_cluster, tmp_path_factory):
+    """A left side for which a join streams. Most of it lies outside every table's times."""
+    draw, folder = np.random.default_rng(1), tmp_path_factory.mktemp("orders")
+    for i, hours in enumerate([(-5, 100), (200, 300)]):
+        rows = random_file(draw, i * 10**6, hours, ["ts"], 0.02, LARGE_ROWS if i else 9000)
+        publish_rows(shared_cluster, folder, "orders", rows, row_group_size=5000)
+
+
+def test_asof_joins(shared_cluster, ticks, orders):
     draw = random.Random(ticks[1])
     ask(shared_cluster.host, f"FROM {ticks[0]}")
-    for _ in range(QUERIES):
-        left, right = (random_input(draw, ticks[0]) for _ in range(2))
+    for _ in range(QUERIES // 3):
+        left, right = "orders", random_input(draw, ticks[0])
         keys = draw.choice([["sym"], ["sym"], ["sym", "venue"], ["x"], []])
-        time = draw.choice(["t.ts {} q.ts", "t.ts + INTERVAL 1 HOUR {} q.ts", "t.v {} q.v"])
+        time = draw.choice(
+            ["t.ts {} q.ts", "t.ts + INTERVAL 1 HOUR {} q.ts", "t.ts::DATE {} q.ts::DATE"]
+        )
         tests = [time.format(draw.choice([">=", ">=", ">", "<", "<="]))]
         tests += [f"t.{key} = q.{key}" for key in keys]
         join = f"{left} t ASOF {draw.choice(['', 'LEFT'])} JOIN {right} q ON {' AND '.join(tests)}"
         same = " AND (t.id >= 0)::HUGEINT = (q.id >= 0)::HUGEINT"
         sql = f"SELECT t.id, q.id, q.sym, q.x, q.v FROM {join}~"
+        plan = ask(shared_cluster.host, f"EXPLAIN {sql.replace('~', '')}")[1][0].as_py()
+        assert "INDEXED_ASOF_JOIN" not in plan, sql
         check(shared_cluster.host, sql, same, in_order=False)
+
+
+@pytest.fixture(scope="module")
+def large(shared_cluster, tmp_path_factory):
+    """In order of time, and large enough for an ASOF join to stream."""
+    ids = np.arange(LARGE_ROWS)
+    rows = pa.table({"id": ids, "sym": ids % 7, "ts": pa.array(ids // 3, pa.timestamp("ns"))})
+    publish_rows(
+        shared_cluster, tmp_path_factory.mktemp("large"), "large", rows, row_group_size=12_000
+    )
+    ask(shared_cluster.host, "FROM large")
+
+
+OPERATORS = {
+    "SELECT lag(id) OVER (PARTITION BY sym ORDER BY ts) FROM large": "STREAMED_WINDOW",
+    "FROM large WHERE sym IN (0, 2, 4, 6, 8, 10) ORDER BY sym, ts": "STREAMED_ORDER_BY",
+    "FROM large QUALIFY row_number() OVER (PARTITION BY sym ORDER BY ts DESC) = 1": "LEADERS_SIEVE",
+    "FROM (SELECT rank() OVER (ORDER BY ts) AS n, * FROM large) WHERE n <= 3": "LEADERS_SIEVE",
+    "SELECT DISTINCT ON (sym) * FROM large ORDER BY sym, ts DESC": "LEADERS_SIEVE",
+    "FROM large ASOF JOIN large q USING (sym, ts)": "STREAMED_ASOF_JOIN",
+}
+
+
+@pytest.mark.parametrize("sql", OPERATORS)
+def test_the_stored_order_is_used(shared_cluster, large, sql):
+    assert OPERATORS[sql] in ask(shared_cluster.host, f"EXPLAIN ANALYZE {sql}")[1][0].as_py()
+
+
+def test_a_window_of_tiny_partitions_is_left_to_the_engine(shared_cluster, large):
+    rows = "SELECT row_number() OVER (PARTITION BY id % 100000 ORDER BY ts) AS n FROM large"
+    host, right = shared_cluster.host, list(np.arange(LARGE_ROWS) // 100_000 + 1)
+    assert "_WINDOW" not in ask(host, f"EXPLAIN ANALYZE {rows}")[1][0].as_py()
+    assert ask(host, rows)[0].to_pylist() == right
+    assert ask(host, f"PIVOT ({rows}) ON n")["2"].to_pylist() == [100_000]
+    # Here the answer has begun, so the window must see it through.
+    after = ask(host, f"SELECT id FROM large UNION ALL {rows}")[0][LARGE_ROWS:]
+    assert after.to_pylist() == right
