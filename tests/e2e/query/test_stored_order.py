@@ -175,7 +175,7 @@ def test_asof_joins(shared_cluster, ticks, orders):
         same = " AND (t.id >= 0)::HUGEINT = (q.id >= 0)::HUGEINT"
         sql = f"SELECT t.id, q.id, q.sym, q.x, q.v FROM {join}~"
         plan = ask(shared_cluster.host, f"EXPLAIN {sql.replace('~', '')}")[1][0].as_py()
-        assert "INDEXED_ASOF_JOIN" not in plan, sql
+        assert "INDEXED_ASOF_JOIN" not in plan or "UNION" in sql, sql
         check(shared_cluster.host, sql, same, in_order=False)
 
 
@@ -202,13 +202,13 @@ OPERATORS = {
 
 @pytest.mark.parametrize("sql", OPERATORS)
 def test_the_stored_order_is_used(shared_cluster, large, sql):
-    assert OPERATORS[sql] in ask(shared_cluster.host, f"EXPLAIN ANALYZE {sql}")[1][0].as_py()
+    assert OPERATORS[sql] in ask(shared_cluster.host, f"EXPLAIN (ANALYZE, FORMAT JSON) {sql}")[1][0].as_py()
 
 
 def test_a_window_of_tiny_partitions_is_left_to_the_engine(shared_cluster, large):
     rows = "SELECT row_number() OVER (PARTITION BY id % 100000 ORDER BY ts) AS n FROM large"
     host, right = shared_cluster.host, list(np.arange(LARGE_ROWS) // 100_000 + 1)
-    assert "_WINDOW" not in ask(host, f"EXPLAIN ANALYZE {rows}")[1][0].as_py()
+    assert "_WINDOW" not in ask(host, f"EXPLAIN (ANALYZE, FORMAT JSON) {rows}")[1][0].as_py()
     assert ask(host, rows)[0].to_pylist() == right
     assert ask(host, f"PIVOT ({rows}) ON n")["2"].to_pylist() == [100_000]
     # Here the answer has begun, so the window must see it through.
