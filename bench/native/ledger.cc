@@ -5,7 +5,6 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/scratch_testing.h"
-#include "net/append.h"
 #include "origin/catalog/versions.h"
 
 namespace lacuna::origin {
@@ -20,7 +19,7 @@ double MillisecondsOf(const Work& work) {
 
 Digest RootOf(uint64_t number) { return number == 0 ? Digest() : Sha256(std::to_string(number)); }
 
-Record RecordOf(uint64_t number, bool is_passing) {
+Record RecordOf(uint64_t number, bool is_of_append) {
   const auto random = [] { return HexEncode(RandomBytes(16)); };
   return {.number = number,
           .root = RootOf(number),
@@ -29,15 +28,15 @@ Record RecordOf(uint64_t number, bool is_passing) {
           .time_ms = 1'800'000'000'000 + (10 * static_cast<int64_t>(number)),
           .operation = "append",
           .publisher = std::format("feed-{}", number * 7919 % 100),
-          .commit_id = is_passing
-                           ? std::string(net::kPassingIdPrefix) + random()
+          .commit_id = is_of_append
+                           ? "append-" + random()
                            : std::format("{}{}-{}", net::kSeriesIdPrefix, random(), random()),
           .stage = random(),
           .request = random(),
           .gains = number - 1};
 }
 
-void ByVersions(uint64_t versions, bool is_passing) {
+void ByVersions(uint64_t versions, bool is_of_append) {
   const ScratchDirectory scratch;
   const Path path = scratch.path() / "ledger.db";
   std::unique_ptr<Ledger> ledger = *Ledger::Open(PosixFileSystem(), path);
@@ -48,12 +47,12 @@ void ByVersions(uint64_t versions, bool is_passing) {
   };
   std::vector<Record> page;
   for (uint64_t number = 1; number < versions; ++number) {
-    page.push_back(RecordOf(number, is_passing));
+    page.push_back(RecordOf(number, is_of_append));
     if (page.size() < 20'000 && number + 1 < versions) continue;
     LACUNA_CHECK(ledger->Stage("t", std::exchange(page, {})));
   }
   const TableState state{versions, RootOf(versions), {.expired_below = versions}};
-  ledger->Apply({{.tables = {{"t", state}}}, {{"t", {RecordOf(versions, is_passing)}}}});
+  ledger->Apply({{.tables = {{"t", state}}}, {{"t", {RecordOf(versions, is_of_append)}}}});
   const double open_ms = reopen_ms();
   const uint64_t whole_bytes = std::filesystem::file_size(path);
   const double pack_ms = MillisecondsOf([&] {
@@ -67,7 +66,7 @@ void ByVersions(uint64_t versions, bool is_passing) {
   const double check_ms =
       MillisecondsOf([&] { LACUNA_CHECK(ReadHead(*ledger, "t", sleeper)->descends); });
   std::cout << std::format("| {} | {} | {} | {} | {:.1f} | {:.1f} | {:.1f} | {:.2f} |\n", versions,
-                           is_passing ? "append" : "publish", whole_bytes / versions,
+                           is_of_append ? "append" : "publish", whole_bytes / versions,
                            std::filesystem::file_size(path) / versions, pack_ms / 1000, open_ms,
                            packed_open_ms, check_ms)
             << std::flush;

@@ -25,9 +25,6 @@ namespace lacuna::net {
 inline constexpr std::string_view kAppendPath = "/v1/append/commit";
 inline constexpr uint64_t kAppendChangeBytesMax = 256 << 10;
 
-// Starts a random id that no user has seen, and that ledgers may forget once its version expires.
-inline constexpr std::string_view kPassingIdPrefix = "lacuna-append-";
-
 struct AppendRequest {
   // The head that the publisher saw. Since then the table must only have gained rows.
   format::Token after;

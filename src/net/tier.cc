@@ -256,7 +256,9 @@ Result<HeadsReply> Tier::Heads(const HeadsRequest& request, const Limit& limit) 
   const auto check = [&](const HeadsReply& reply) { return CheckHeads(reply, request); };
   Request asking = RequestFor(Call::kHeads, {}, body);
   if (limit.spare) asking.headers.Add(std::string(kSpareHeader), "1");
-  if (RoundTrip() >= kFarRoundTrip) asking.headers.Add(std::string(kFarHeader), "1");
+  if (RoundTrip() >= kFarRoundTrip && !previewed().at_large_site()) {
+    asking.headers.Add(std::string(kFarHeader), "1");
+  }
   auto reply = state_->Ask<HeadsReply>(std::move(asking), mode, limit, check);
   if (reply.ok()) state_->directory.NoteRevision(reply->membership);
   return reply;

@@ -2,10 +2,31 @@
 
 #include <algorithm>
 
-#include "net/append.h"
 #include "publish/command/publication.h"
 
 namespace lacuna::publish {
+namespace {
+
+Result<std::string> IdOfFiles(const PublishRequest& request) {
+  constexpr uint64_t kPieceBytes = 1 << 20;
+  constexpr size_t kIdDigits = 32;
+  LACUNA_ASSIGN(FoundFiles found, FindInputFiles(request.paths, request.base));
+  std::ranges::copy(request.inputs, std::back_inserter(found.files));
+  Sha256Stream hash;
+  for (const InputFile& input : found.files) {
+    LACUNA_ASSIGN(const FetchedFile fetched, Fetch(input));
+    const uint64_t size = fetched.file ? input.stamp.size : 0;
+    hash.Update(std::format("{} {} {} ", input.name.size(), input.name, size));
+    for (uint64_t offset = 0; offset < size; offset += kPieceBytes) {
+      LACUNA_ASSIGN(const std::string piece,
+                    fetched.file->ReadString(offset, std::min(kPieceBytes, size - offset)));
+      hash.Update(piece);
+    }
+  }
+  return "append-" + hash.Finish().Hex().substr(0, kIdDigits);
+}
+
+}  // namespace
 
 Result<std::optional<Outcome>> Appender::AppendAfter(const Snapshot& head, PublishRequest request) {
   const std::string commit_id = request.commit_id;
@@ -21,8 +42,9 @@ Result<std::optional<Outcome>> Appender::AppendAfter(const Snapshot& head, Publi
 }
 
 Result<Outcome> Appender::Append(PublishRequest request) {
-  if (request.commit_id.empty())
-    request.commit_id = std::string(net::kPassingIdPrefix) + NewCommitId();
+  if (request.commit_id.empty()) {
+    LACUNA_ASSIGN(request.commit_id, IdOfFiles(request));
+  }
   if (!head_) {
     LACUNA_ASSIGN(head_, table_.OnLiveHead([&] { return table_.Head(); }));
   }

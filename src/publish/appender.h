@@ -16,8 +16,8 @@ class Appender {
   // `table` must outlive it.
   Appender(Table& table, Workspace workspace) : table_(table), workspace_(std::move(workspace)) {}
 
-  // As Publish(), but the outcome needs no settling. Without an id, a retry is known by its files,
-  // which the table then has.
+  // As Publish(), but the outcome needs no settling. A request without an id gets one from its
+  // files' names and bytes, so a table takes those once, whatever becomes of them.
   Result<Outcome> Append(PublishRequest request);
 
  private:

@@ -48,7 +48,7 @@ Result<Outcome> Rollback(Table& table, const std::string& version, const std::st
     if (!head || head->version.token != seen.token) {
       return Fail(Code::kConflict, Reason::kTableChanged,
                   "another commit landed meanwhile, so nothing was rolled back; look at `lacuna "
-                  "log {}` and try again",
+                  "log {}` and try again, with any feeds of the table stopped",
                   table.name());
     }
     LACUNA_ASSIGN(const Snapshot earlier, table.Open(target));

@@ -36,7 +36,9 @@ Status RunAppend(PublisherSession& session, const AppendArguments& arguments) {
     LACUNA_ASSIGN(
         const publish::Outcome outcome,
         appender.Append({.paths = {path}, .base = arguments.base, .typed = typed.With("", path)}));
-    if (outcome.kind == publish::Outcome::Kind::kUnchanged) {
+    if (outcome.kind == publish::Outcome::Kind::kRepeated) {
+      session.Tell(std::format("{}: it was appended before, so no version was made", path));
+    } else if (outcome.kind == publish::Outcome::Kind::kUnchanged) {
       session.Tell(std::format("{}: the table has it already, so no version was made", path));
     }
     LACUNA_TRY(session.Print(

@@ -170,15 +170,14 @@ Transaction::Range KeysToPack(const std::string& table, const TableState& state)
 }
 
 void AddPack(const std::string& table, const std::vector<Record>& records,
-             const Retention& retention, Transaction& transaction) {
+             Transaction& transaction) {
   const uint64_t first = records.front().number;
   LACUNA_CHECK(records.size() == kPackRecords && first % kPackRecords == 1);
-  transaction.writes.push_back({PackKey(table, PackOf(first)), EncodePack(records, retention)});
+  transaction.writes.push_back({PackKey(table, PackOf(first)), EncodePack(records)});
   transaction.erasures.push_back({RecordKey(table, first), RecordKey(table, first + kPackRecords)});
   for (const Record& record : records) {
     const std::string id_key = IdKey(table, record.commit_id);
     transaction.erasures.push_back({id_key, id_key + '\0'});
-    if (!KeepsId(record, retention)) continue;
     transaction.writes.push_back(
         {PackedIdKey(table, record.commit_id), std::to_string(record.number)});
   }

@@ -69,7 +69,7 @@ bool IsOfNewRules(const Entry& entry);
 Transaction::Range KeysToPack(const std::string& table, const TableState& state);
 // Adds the writes that replace the whole pack's worth of records with their pack.
 void AddPack(const std::string& table, const std::vector<Record>& records,
-             const Retention& retention, Transaction& transaction);
+             Transaction& transaction);
 // Where a ledger has the number of the version with that id, before it is packed and after.
 std::string IdKey(const std::string& table, const std::string& commit_id);
 std::string PackedIdKey(const std::string& table, const std::string& commit_id);

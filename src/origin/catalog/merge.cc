@@ -8,6 +8,7 @@
 #include "format/token.h"
 #include "origin/catalog/fates.h"
 #include "origin/catalog/messages.h"
+#include "origin/catalog/receipts.h"
 
 namespace lacuna::origin {
 namespace {
@@ -89,7 +90,8 @@ class Merger {
     for (const auto& [table, tip] : tag.versions) LACUNA_TRY(format::CheckTableName(table));
     const Tag ours = ledger_.TagOf(name);
     if (tag == ours || !Replaces(tag.revision, ours.revision)) return {};
-    if (!ours.versions.empty() && ours.versions != tag.versions) {
+    if (!ours.versions.empty() && ours.versions != tag.versions &&
+        !name.starts_with(kReceiptsFrom)) {
       spdlog::error("tag {} was given out again while this origin was left out: it was {}", name,
                     net::ToJson(ours));
     }

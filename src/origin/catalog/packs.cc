@@ -2,7 +2,6 @@
 
 #include "base/bytes.h"
 #include "format/codec.h"
-#include "net/append.h"
 
 namespace lacuna::origin {
 namespace {
@@ -20,11 +19,7 @@ uint64_t PacksDue(const TableState& state) {
   return PackOf(below - kExpiredUnpacked);
 }
 
-bool KeepsId(const Record& record, const Retention& retention) {
-  return !record.commit_id.starts_with(net::kPassingIdPrefix) || !retention.Expired(record.number);
-}
-
-std::string EncodePack(std::span<const Record> records, const Retention& retention) {
+std::string EncodePack(std::span<const Record> records) {
   ByteWriter out;
   out.Varint(records.size());
   Record before{.number = records.front().number - 1, .root = records.front().parent};
@@ -38,9 +33,8 @@ std::string EncodePack(std::span<const Record> records, const Retention& retenti
     format::WriteSigned(record.lead_ms, out);
     out.Varint(record.number - record.gains);
     for (const auto* text : {&record.uuid, &record.operation, &record.publisher}) out.String(*text);
-    const bool keeps_id = KeepsId(record, retention);
-    out.String(keeps_id ? record.commit_id : "");
-    out.String(keeps_id ? record.request : "");
+    out.String(record.commit_id);
+    out.String(record.request);
   }
   return std::string(kMagic) + net::Compress(out.view());
 }
@@ -65,9 +59,6 @@ Result<std::vector<Record>> DecodePack(std::string_view bytes) {
     for (auto* text :
          {&record.uuid, &record.operation, &record.publisher, &record.commit_id, &record.request}) {
       *text = in.String();
-    }
-    if (record.commit_id.empty()) {
-      record.commit_id = std::string(net::kPassingIdPrefix) + record.root.Hex().substr(0, 32);
     }
     before = &record;
   }

@@ -1,5 +1,4 @@
-// The records of expired versions, in a tenth of the space. A pack keeps each one's root and time,
-// and any id that a retry may still bring, so it answers all that the records did.
+// The records of expired versions, in a fifth of the space. A pack keeps all of each but its stage.
 #pragma once
 
 #include <cstdint>
@@ -21,13 +20,9 @@ inline uint64_t PackOf(uint64_t number) { return (number - 1) / kPackRecords; }
 // since origins may have yet to end their stages.
 uint64_t PacksDue(const TableState& state);
 
-// Whether a pack keeps the record's id and request.
-bool KeepsId(const Record& record, const Retention& retention);
-
 // The records must follow each other.
-std::string EncodePack(std::span<const Record> records, const Retention& retention);
-// Fails with kCorrupt. The records have no stages, and an id that was not kept follows from the
-// root.
+std::string EncodePack(std::span<const Record> records);
+// Fails with kCorrupt.
 Result<std::vector<Record>> DecodePack(std::string_view bytes);
 
 }  // namespace lacuna::origin

@@ -106,7 +106,7 @@ Result<bool> SqliteStore::Pack(const std::string& table, const TableState& state
     LACUNA_ASSIGN(const auto records, ReadRecords(*this, kSession, table, (pack * kPackRecords) + 1,
                                                   (pack + 1) * kPackRecords));
     if (records.size() != kPackRecords) return false;
-    AddPack(table, records, state.retention, packing);
+    AddPack(table, records, packing);
   }
   const MutexLock lock(mutex_);
   auto changes = std::exchange(changes_, {});

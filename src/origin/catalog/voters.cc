@@ -39,6 +39,10 @@ std::vector<Domain> Deal(const Roster& roster, const Quorum& quorum, const Origi
     return std::pair(down.contains(origin), !quorum.voters().contains(origin));
   };
   std::vector<std::string> active(quorum.active().begin(), quorum.active().end());
+  // Neighbouring addresses are likely to fail together.
+  if (domains.count() == 0) {
+    std::ranges::sort(active, {}, [](const std::string& origin) { return FastHash(origin); });
+  }
   std::ranges::stable_sort(active, {}, unfitness);
   std::vector<Domain> all(std::max<size_t>(domains.count(), 1));
   for (const std::string& origin : active) {

@@ -178,6 +178,16 @@ def test_a_connected_publisher_follows_what_others_do_to_its_table(shared_cluste
             append("f", x=[8], y=["other"])
 
 
+@pytest.mark.parametrize("undoing", [("publish", "--remove=1.parquet"), ("rollback", "1")])
+def test_its_retry_undoes_no_correction(shared_cluster, table, tmp_path, undoing):
+    path = str(write(tmp_path / "1.parquet", x=[1]))
+    first = shared_cluster.run("append", table, input=path)
+    shared_cluster.run(undoing[0], table, undoing[1])
+    retry = shared_cluster.run("append", table, input=path)
+    assert retry.stdout == first.stdout and "appended before" in retry.stderr
+    assert values(shared_cluster, table) == [0]
+
+
 def test_its_input_may_be_saved_on_windows_and_a_bad_file_ends_it(shared_cluster, tmp_path):
     paths = [write(tmp_path / f"é {x}.parquet", x=[x]) for x in range(4)]
     paths[2].write_text("not Parquet")

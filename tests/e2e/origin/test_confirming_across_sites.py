@@ -92,13 +92,18 @@ def test_a_site_that_has_fallen_silent_can_be_forgotten(make_tier):
     cluster, ticks = make_tier(5)
     sites = label(cluster, "aaabb")
     ticks.append()
-    seen = {origin.log: len(origin.log.read_text()) for origin in sites["a"]}
     for lost in sites["b"]:
         lost.pause()
 
     def is_noticed():
-        news = [path.read_text()[length:] for path, length in seen.items()]
-        return all(f"{lost.address} does not answer" in log for lost in sites["b"] for log in news)
+        # One may have counted as down ever since its restart.
+        logs = [origin.log.read_text() for origin in sites["a"]]
+        return all(
+            log.rfind(f"{lost.address} does not answer")
+            > log.rfind(f"{lost.address} answers again")
+            for lost in sites["b"]
+            for log in logs
+        )
 
     wait_until(is_noticed, "the others to notice")
     failed = cluster.run("publish", "ticks", ticks.new_file(), "--origin-wait=0s", check=False)
