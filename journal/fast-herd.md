@@ -128,3 +128,27 @@ no BLAKE3 for C either. That would save another 0.1 s/GB, but only on new files,
 **Not built: our own TLS records** on OpenSSL's cipher. By the profile that would save up to 0.27 s/GB on a host and 0.11 on an origin.
 It would meet no goal that is now missed, and we would own a security protocol. TLS in the kernel does the same, and this kernel lacks it.
 Of an origin's time, 60% is the kernel's sending and reading, and 10% is AES.
+
+## Results
+
+Quiet, three runs each in turn with 0.3.0. **These are of `179e104d`, which still had the threads that share one queue.**
+
+| | 0.3.0 | `179e104d` | Goal |
+|---|---|---|---|
+| p99 in floors, on the files as generated | 2.28 to 2.53 | 2.20 to 2.31 | 1.25, and half of libtorrent's 2.39 to 2.60 |
+| The same where `publish` chooses the encodings | 2.39 to 2.46 | 1.87 to 2.06 | 1.25 |
+| The same without SQL | 1.76 to 1.83 | 1.68 to 1.74 | |
+| The same on prices and sizes | 3.71 to 3.95 | 3.79 to 4.10 | |
+| A host's s/GB, as generated; re-encoded | 6.9 to 7.3; 7.1 to 7.5 | 6.5 to 6.9; 5.2 to 5.6 | 0.6 and 0.45 times |
+| One host alone, in Gbit/s | 7.0 to 7.8 | 10.5 to 14.7 | 2.5 times |
+| Six mirrors on one real disk, in floors | 3.11 to 3.77 | 3.39 to 4.06 | 1.25 times a plain write, which was not timed |
+| An origin's s/GB, from tmpfs | 2.8 to 3.0 | 2.1 to 2.2 | 0.6 times |
+| An origin killed and a host paused, in floors | 2.22 to 2.28 | 2.03 to 2.12 | 1.5 |
+| Two cores a host, in floors | 3.49 to 3.97 | 3.39 to 3.92 | At most 3% slower |
+
+That commit met no goal but the last. Where hosts are short of cores or disk, it also took more from the origins: 2.7 copies against
+2.0, and 4.0 against 3.0 on the disk. We put that down to requests to neighbours, which have a window, and so slow down first.
+
+Nothing was changed for a warm small query beside a herd. One shared run at 1 Gbit/s gave 5.6 times its quiet p99, against a goal of 3.
+A lead that we did not try: [the receive windows](small-queries-first.md) are off for a download's first 120 ms, and the queue that
+builds up then is taken for other links' for a second or more.
