@@ -83,8 +83,11 @@ class Node:
         try:
             if self.role == "host":
                 connect_unix(self.socket).close()
-            else:
-                name, port = self.address.rsplit(":", 1)
+                return True
+            # An origin opens its metrics' port a moment after its own.
+            metrics = self.settings.get("metrics_listen") if self.role == "origin" else None
+            for address in filter(None, [self.address, metrics]):
+                name, port = address.replace("0.0.0.0:", "127.0.0.1:").rsplit(":", 1)
                 socket.create_connection((name, int(port)), timeout=1).close()
         except OSError:
             return False
