@@ -46,6 +46,13 @@ class Assessor {
     } else {
       NoteUnusedLabels();
     }
+    const Quorum quorum(tier_.roster);
+    if (quorum.voters() != quorum.active() && !quorum.HasMostVotes(Survivors(""))) {
+      std::vector<std::string> down;
+      std::ranges::set_intersection(quorum.voters(), tier_.down, std::back_inserter(down));
+      remarks_.push_back(std::format("Commits need most of the {} voters; start or forget {}",
+                                     quorum.voters().size(), Either(down)));
+    }
     if (tier_.in_doubt > 0) remarks_.emplace_back("The origins are still counting their copies");
     protection_.line = Summary();
     for (const std::string& remark : remarks_) protection_.line += " " + remark + ".";

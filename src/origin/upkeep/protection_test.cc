@@ -41,6 +41,15 @@ TEST(Protection, OfTiersInWhichAllIsWell) {
   EXPECT_THAT(LineOf(Tier("abc", "abc")), HasSubstr("commits would wait"));
 }
 
+TEST(Protection, NamesTheVotersThatCommitsWaitFor) {
+  Exposure tier = Tier("------------", "---");
+  const Quorum quorum(tier.roster);
+  for (const std::string& voter : quorum.voters()) {
+    if (tier.down.size() < 5) tier.down.insert(voter);
+  }
+  EXPECT_THAT(LineOf(tier), HasSubstr("Commits need most of the 9 voters"));
+}
+
 TEST(Protection, CountsEtcdsMembers) {
   EXPECT_THAT(LineOf(Tier("aabbcc", "aab")), HasSubstr("Without site a, etcd would stop."));
   EXPECT_THAT(LineOf(Tier("aabbcc", "ddd")), HasSubstr("Without site d, etcd would stop."));
