@@ -99,7 +99,8 @@ class Scan:
         # A field that is named by its position would be another among fewer columns.
         if any("FieldPath(" in str(expression) for expression in (self._keep, *computed)):
             return list(names)
-        shown = [] if computed else list(dict.fromkeys(self.projected_schema.names))
+        asked = dict.fromkeys(names if self._columns is None else self._columns)
+        shown = [] if computed else [name for name in asked if name in names]
         # One column keeps the count of rows.
         return shown + needed_among([name for name in names if name not in shown]) or names[:1]
 

@@ -94,6 +94,7 @@ Result<QuerySpec> ReadQuerySpec(const Call& call) {
   LACUNA_TRY(TakeUserData(request, table_names, std::move(params), spec));
   if (spec.connection.empty()) return spec;
   LACUNA_ASSIGN(spec.kept, call.parts.kept.Of({call.user.id, spec.connection}));
+  for (const auto& [table, version] : spec.named.by_table) spec.kept.erase(table);
   for (const std::string& name : table_names) spec.kept.erase(ToLower(name));
   return spec;
 }

@@ -34,6 +34,16 @@ def test_an_answer_names_the_versions_behind_a_kept_result(shared_cluster, appen
         host.sql("FROM twice")
 
 
+def test_a_table_with_a_named_version_is_not_hidden(shared_cluster, append):
+    host = lacuna.connect(shared_cluster.host.config)
+    append(shared_cluster, "hidden", 1)
+    dataset, snapshot = host.dataset("hidden"), host.snapshot("hidden")
+    host.keep("hidden", "SELECT 2 AS x")
+    assert rows(host.sql("FROM hidden")) == [[2]]
+    assert rows(snapshot.sql("FROM hidden")) == [[1]]
+    assert dataset.to_table().to_pylist() == [{"x": 1}]
+
+
 def test_values_and_order_are_kept(shared_cluster):
     host = lacuna.connect(shared_cluster.host.config)
     query = """SELECT i, make_timestamp_ns(i) AS ts, 'é' || i AS text, [i, NULL] AS list,

@@ -135,3 +135,10 @@ def test_duckdb_fetches_what_the_same_sql_would(host, shared_cluster, tmp_path, 
     sizes = host.explain(f"SELECT size FROM {table}")["tables"][table]
     assert sizes["chunks_held"] == (2 if " IN " in where else 1)
     assert total == host.sql(sql).to_arrow()[0][0].as_py()
+
+
+def test_a_field_of_a_struct_can_be_asked_for(shared_cluster, tmp_path):
+    pq.write_table(pa.table({"a": [1], "pair": [{"a": 2, "b": 3}]}), tmp_path / "a.parquet")
+    shared_cluster.publish("dataset_fields", tmp_path / "a.parquet")
+    dataset = lacuna.connect(shared_cluster.host.config).dataset("dataset_fields")
+    assert dataset.to_table(["pair.a", "pair.b"]).to_pylist() == [{"a": 2, "b": 3}]
