@@ -34,6 +34,8 @@ PostgreSQL does not.
 
 ## What it costs
 
+Most windows now [merge runs](stored-order.md), and pay none of this. The rest still do.
+
 Processor seconds of the host for 5 million rows of 500 symbols, with four threads and no reuse. The two programs ran
 alternately, three times each, on a busy machine.
 

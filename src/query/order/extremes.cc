@@ -206,7 +206,8 @@ bool UseOwnFunction(duck::ClientContext& context, BoundAggregateExpression& call
   rule->last_tie = TakesLastTie(call);
   rule->skips_null_values = !call.function.name.ends_with("_null");
   const duck::Expression* key = call.children[1].get();
-  if (const auto* order = OrderOf(call)) {
+  // A short sort key is a number already.
+  if (const auto* order = OrderOf(call); order != nullptr && !HasOrdinals(key->return_type)) {
     const auto text = order->size() == 2 ? ConstantValue(context, *order->back()) : std::nullopt;
     if (!text) return false;
     const auto way = duck::OrderModifiers::Parse(text->ToString());

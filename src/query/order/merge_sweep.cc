@@ -258,7 +258,8 @@ void MergeSweep::Load(Pass& pass, size_t step, Hands& hands) const {
   // This frees the room that it does not use.
   if (block->size() < input_->rows_max[own.part])
     block->Arrange(AllRows(allocator_, block->size()).rows());
-  if ((pass.bytes_kept += block->bytes()) > pass.bytes_max) return;
+  pass.bytes_kept += block->bytes();
+  if (pass.bytes_kept > pass.bytes_max) return;
   for (size_t begin = 0; begin < block->size() && own.kept.size() <= kRunsPerBlockMax;
        begin = own.kept.back().end)
     own.kept.push_back({block, own.part, begin, block->keys.EndOfRun(begin, block->size())});

@@ -20,6 +20,7 @@
 #include "query/plan/plan_analysis.h"
 #include "query/plan/series_order.h"
 #include "query/plan/sort_ties.h"
+#include "query/plan/tie_keys.h"
 #include "query/plan/window_join_gaps.h"
 #include "query/plan/window_join_prevailing.h"
 #include "query/plan/window_order.h"
@@ -173,6 +174,7 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
   extension.optimize_function = [](duck::OptimizerExtensionInput& input,
                                    duck::unique_ptr<duck::LogicalOperator>& plan) {
     RestorePrevailingJoins(*plan);
+    NoteRootForTies(input.context, plan);
     LetQuantilesTakeNan(*plan);
     OrderWeightedAggregates(input.optimizer.binder, *plan);
     SettleTies(input.optimizer.binder, plan, TieStage::kBeforePartials);

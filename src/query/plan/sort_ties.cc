@@ -1,8 +1,11 @@
 #include "query/plan/sort_ties.h"
 
 #include <algorithm>
+#include <set>
+#include <string_view>
 #include <utility>
 
+#include "duckdb/optimizer/rule/ordered_aggregate_optimizer.hpp"
 #include "duckdb/planner/expression/bound_columnref_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
@@ -116,6 +119,49 @@ bool TellsTiesApart(const ExpressionPtr& expression) {
   });
 }
 
+bool IsSorted(const LogicalOperator& op) {
+  const bool keeps = op.type == Type::LOGICAL_PROJECTION || op.type == Type::LOGICAL_FILTER;
+  return keeps ? IsSorted(*op.children[0]) : op.type == Type::LOGICAL_ORDER_BY;
+}
+
+bool TakesRowsAsTheyCome(const ExpressionPtr& expression) {
+  static const std::set<std::string_view> kNames = {"any_value", "arbitrary",    "array_agg",
+                                                    "first",     "group_concat", "last",
+                                                    "list",      "listagg",      "string_agg"};
+  const auto& call = expression->Cast<BoundAggregateExpression>();
+  return !call.order_bys && !call.IsDistinct() && kNames.contains(call.function.name);
+}
+
+// A sort's rows reach an aggregate on several threads, so such a call is given the sort's order.
+void InheritOrder(duck::Binder& binder, duck::LogicalAggregate& op) {
+  if (!IsSorted(*op.children[0]) || std::ranges::none_of(op.expressions, TakesRowsAsTheyCome))
+    return;
+  const TieKeys order = TieKeysOf(binder, op.children[0]);
+  for (ExpressionPtr& expression : op.expressions) {
+    if (order.keys.empty() || !TakesRowsAsTheyCome(expression)) continue;
+    auto& call = expression->Cast<BoundAggregateExpression>();
+    call.order_bys = duck::make_uniq<duck::BoundOrderModifier>();
+    AddKeys(call.order_bys->orders, order, call.children);
+    bool changed = false;
+    if (auto extreme = duck::OrderedAggregateOptimizer::Apply(binder.context, call, op.groups,
+                                                              op.grouping_sets, changed))
+      expression = std::move(extreme);
+  }
+}
+
+void SettleDistinct(duck::Binder& binder, Plan& place) {
+  auto& op = place->Cast<duck::LogicalDistinct>();
+  if (op.distinct_type != duck::DistinctType::DISTINCT_ON) return;
+  if (op.order_by) return SettleSort(binder, place, op.order_by->orders);
+  if (!IsSorted(*op.children[0])) return;
+  KeepingColumns(place, [&] {
+    TieKeys order = TieKeysOf(binder, op.children[0]);
+    if (order.keys.empty()) return;
+    op.order_by = duck::make_uniq<duck::BoundOrderModifier>();
+    op.order_by->orders = std::move(order.keys);
+  });
+}
+
 void SettleAggregate(duck::Binder& binder, duck::LogicalAggregate& op) {
   if (std::ranges::none_of(op.expressions, TellsTiesApart)) return;
   TakeBackSortKeys(op);
@@ -146,11 +192,10 @@ void SettleTies(duck::Binder& binder, Plan& plan, TieStage stage) {
     SettleSort(binder, plan, top.orders);
     AdmitTies(top);
   } else if (plan->type == Type::LOGICAL_DISTINCT) {
-    auto& distinct = plan->Cast<duck::LogicalDistinct>();
-    if (distinct.distinct_type == duck::DistinctType::DISTINCT_ON && distinct.order_by)
-      SettleSort(binder, plan, distinct.order_by->orders);
+    SettleDistinct(binder, plan);
   } else if (plan->type == Type::LOGICAL_AGGREGATE_AND_GROUP_BY) {
     SettleAggregate(binder, plan->Cast<duck::LogicalAggregate>());
+    InheritOrder(binder, plan->Cast<duck::LogicalAggregate>());
   }
 }
 

@@ -1,8 +1,10 @@
 #include "query/plan/tie_keys.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
+#include "duckdb/main/client_context_state.hpp"
 #include "duckdb/planner/expression/bound_columnref_expression.hpp"
 #include "duckdb/planner/operator/list.hpp"
 #include "query/plan/row_order.h"
@@ -19,6 +21,28 @@ using duck::JoinType;
 using duck::LogicalOperator;
 using Bindings = duck::vector<ColumnBinding>;
 using Type = duck::LogicalOperatorType;
+
+// Or a chain of CTEs that are each read twice would double its keys at each.
+constexpr size_t kKeysOfCteMax = 4;
+
+struct Root : duck::ClientContextState {
+  static Root& Of(duck::ClientContext& context) {
+    return *context.registered_state->GetOrCreate<Root>("lacuna root of plan");
+  }
+
+  duck::unique_ptr<LogicalOperator>* plan = nullptr;
+};
+
+void ListOperators(duck::unique_ptr<LogicalOperator>& place, Type type,
+                   std::vector<duck::unique_ptr<LogicalOperator>*>& found) {
+  if (place->type == type) found.push_back(&place);
+  for (auto& child : place->children) ListOperators(child, type, found);
+}
+
+bool HasGroups(const LogicalOperator& op) {
+  return op.type == Type::LOGICAL_AGGREGATE_AND_GROUP_BY ||
+         (!op.children.empty() && HasGroups(*op.children[0]));
+}
 
 ColumnBinding& BindingOf(BoundOrderByNode& key) {
   return key.expression->Cast<duck::BoundColumnRefExpression>().binding;
@@ -70,6 +94,8 @@ class Finder {
         return OfGroups(op.Cast<duck::LogicalAggregate>());
       case Type::LOGICAL_UNION:
         return OfUnion(op.Cast<duck::LogicalSetOperation>());
+      case Type::LOGICAL_CTE_REF:
+        return OfReference(op.Cast<duck::LogicalCTERef>());
       case Type::LOGICAL_CROSS_PRODUCT:
         return OfPairs(op, OfInput(op.children[0]), OfInput(op.children[1]));
       case Type::LOGICAL_ANY_JOIN:
@@ -190,6 +216,58 @@ class Finder {
     return ties;
   }
 
+  TieKeys OfReference(duck::LogicalCTERef& reference) {
+    // One that stands in for a join's left side has that side's columns.
+    if (reference.bound_columns.empty()) return {.complete = false};
+    if (!ctes_.contains(reference.cte_index)) ctes_[reference.cte_index] = WidenCte(reference);
+    const TieKeys& shared = ctes_[reference.cte_index];
+    TieKeys ties = {.complete = shared.complete};
+    for (const BoundOrderByNode& key : shared.keys) {
+      ties.keys.push_back(key.Copy());
+      BindingOf(ties.keys.back()).table_index = reference.table_index;
+    }
+    return ties;
+  }
+
+  // Gives the CTE its keys as further columns, which only `reference` shows. Those of groups would
+  // be too dear to carry.
+  TieKeys WidenCte(const duck::LogicalCTERef& reference) {
+    duck::unique_ptr<LogicalOperator>& root = *Root::Of(binder_.context).plan;
+    std::vector<duck::unique_ptr<LogicalOperator>*> found;
+    ListOperators(root, Type::LOGICAL_MATERIALIZED_CTE, found);
+    std::erase_if(
+        found, [&](const auto* one) { return (*one)->GetTableIndex()[0] != reference.cte_index; });
+    if (found.empty() || HasGroups(*(*found[0])->children[0])) return {.complete = false};
+    auto& cte = (*found[0])->Cast<duck::LogicalMaterializedCTE>();
+    duck::vector<ExpressionPtr> columns = ColumnsOf(*cte.children[0]);
+    TieKeys ties = OfInput(cte.children[0]);
+    if (ties.keys.size() > kKeysOfCteMax || columns.size() != reference.chunk_types.size())
+      ties = {.complete = false};
+    for (BoundOrderByNode& key : ties.keys) {
+      columns.push_back(key.expression->Copy());
+      BindingOf(key).column_index = columns.size() - 1;
+    }
+    cte.column_count += ties.keys.size();
+    auto wider =
+        duck::make_uniq<duck::LogicalProjection>(binder_.GenerateTableIndex(), std::move(columns));
+    wider->AddChild(std::move(cte.children[0]));
+    cte.children[0] = std::move(wider);
+    found.clear();
+    ListOperators(root, Type::LOGICAL_CTE_REF, found);
+    for (auto* place : found) {
+      auto& use = (*place)->Cast<duck::LogicalCTERef>();
+      if (use.cte_index != reference.cte_index) continue;
+      const auto widen = [&] {
+        for (const BoundOrderByNode& key : ties.keys) {
+          use.chunk_types.push_back(key.expression->return_type);
+          use.bound_columns.emplace_back("order");
+        }
+      };
+      &use == &reference ? widen() : KeepingColumns(*place, widen);
+    }
+    return ties;
+  }
+
   static void Append(TieKeys& ties, TieKeys more) {
     ties.complete &= more.complete;
     for (BoundOrderByNode& key : more.keys) {
@@ -225,9 +303,14 @@ class Finder {
   }
 
   duck::Binder& binder_;
+  std::map<idx_t, TieKeys> ctes_;
 };
 
 }  // namespace
+
+void NoteRootForTies(duck::ClientContext& context, duck::unique_ptr<LogicalOperator>& root) {
+  Root::Of(context).plan = &root;
+}
 
 TieKeys TieKeysOf(duck::Binder& binder, duck::unique_ptr<LogicalOperator>& place) {
   return Finder(binder).OfInput(place);

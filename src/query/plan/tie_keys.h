@@ -14,6 +14,9 @@ struct TieKeys {
   bool complete = true;                       // No two rows have the same keys.
 };
 
+// Says where the CTEs of the plan that is being made are. Call it before TieKeysOf.
+void NoteRootForTies(duck::ClientContext& context, duck::unique_ptr<duck::LogicalOperator>& root);
+
 // Adds the columns that the keys need to `place`, and to operators below it.
 TieKeys TieKeysOf(duck::Binder& binder, duck::unique_ptr<duck::LogicalOperator>& place);
 

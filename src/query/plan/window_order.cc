@@ -93,6 +93,13 @@ ExpressionPtr TieBreaker(const BoundWindowExpression& like, const duck::Expressi
   return call;
 }
 
+bool PicksByOwnOrder(const ExpressionPtr& call) {
+  using enum duck::ExpressionType;
+  const duck::ExpressionType type = call->GetExpressionType();
+  return (type == WINDOW_FIRST_VALUE || type == WINDOW_LAST_VALUE || type == WINDOW_NTH_VALUE) &&
+         !AsWindow(call).arg_orders.empty();
+}
+
 bool NeedsTieBreaker(const ExpressionPtr& call) {
   return Sorts(call) && TellsTiesApart(AsWindow(call)) && !HasDrawnKey(AsWindow(call));
 }
@@ -151,8 +158,13 @@ class Keeper {
       for (ExpressionPtr& call : op.expressions) call->SetAlias(kShownAlias);
     }
     ExpressionPtr order;
-    if (sorts_back || breaks_ties) order = OrderOfRows(binder_, *root_, op.children[0]);
+    if (sorts_back || breaks_ties || std::ranges::any_of(op.expressions, PicksByOwnOrder))
+      order = OrderOfRows(binder_, *root_, op.children[0]);
     Visit(op.children[0], sees_input);
+    for (const ExpressionPtr& call : op.expressions) {
+      if (PicksByOwnOrder(call))
+        call->Cast<BoundWindowExpression>().arg_orders.push_back(Ascending(order->Copy()));
+    }
     if (breaks_ties) Split(place, *order);
     if (!sorts_back) return;
     duck::vector<duck::BoundOrderByNode> keys;

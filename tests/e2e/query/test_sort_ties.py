@@ -45,6 +45,13 @@ SORTS = {
     "SELECT DISTINCT ON (sym) * FROM tied ORDER BY sym, ts DESC": lambda rows: (
         by_time(rows, True).unique("sym", keep="first").sort("sym")
     ),
+    "WITH c AS MATERIALIZED (FROM tied) FROM c WHERE mark <= (SELECT max(mark) FROM c) ORDER BY ts": by_time,
+    "FROM (SELECT DISTINCT ON (sym) * FROM (FROM tied ORDER BY ts)) ORDER BY sym": lambda rows: (
+        by_time(rows).unique("sym", keep="first").sort("sym")
+    ),
+    "SELECT DISTINCT last_value(mark ORDER BY ts) OVER (PARTITION BY sym) AS mark FROM tied ORDER BY 1": lambda rows: (
+        by_time(rows).unique("sym", keep="last").sort("mark")
+    ),
     "SELECT mark FROM tied GROUP BY mark ORDER BY count(*)": lambda rows: rows.sort("mark"),
 }
 
@@ -62,6 +69,7 @@ AGGREGATES = {
     "last(mark ORDER BY ts DESC NULLS FIRST)": mark.filter(ts == 0).last(),
     "last(mark ORDER BY ts // 10, ts % 10)": mark.last(),
     "last(lpad(mark::VARCHAR, 20 + mark::INT % 9, '0') ORDER BY ts)::BIGINT": mark.last(),
+    "last(mark ORDER BY (ts // 10)::INT, (ts % 10)::SMALLINT)": mark.last(),
     "arg_max(mark, ts)": mark.filter(ts == 49).first(),
     "arg_max([mark], ts)[1]": mark.filter(ts == 49).first(),
     "arg_min(mark, ts, 3)[3]": mark.get(2),
@@ -77,3 +85,10 @@ def test_an_aggregate_sees_ties_in_the_tables_order(shared_cluster, trades, call
     assert ask(shared_cluster.host, sql)[0].to_pylist() == [rows.select(value).item()]
     found = ask(shared_cluster.host, f"{sql} GROUP BY sym ORDER BY sym")[0].to_pylist()
     assert found == rows.group_by("sym").agg(value).sort("sym")["mark"].to_list()
+
+
+def test_an_aggregate_takes_the_order_of_a_sorted_subquery(shared_cluster, trades):
+    sql = """SELECT first(mark) AS a, last(mark) AS b, list(mark) AS c
+        FROM (FROM tied ORDER BY make_timestamp(ts)) GROUP BY sym ORDER BY sym"""
+    right = by_time(trades).group_by("sym").agg(a=mark.first(), b=mark.last(), c=mark)
+    assert ask(shared_cluster.host, sql).to_pylist() == right.sort("sym").drop("sym").to_dicts()
