@@ -48,7 +48,7 @@ Rows never leave their part, so the result is in the table's order without a sor
 | TPC-DS 51, over groups | 0.9 | 1.3 |
 
 So a window over groups is left to the engine. Any other *declines* if an early block has tiny runs or a large shuffled partition, and the query is planned again. It
-can't under a `UNION`, where the answer may have begun, and is then as slow as above.
+then takes 1.0 to 1.7 times what the engine alone did. It can't decline under a `UNION`, where the answer may have begun, and is then as slow as above.
 
 ## ORDER BY
 
@@ -70,6 +70,9 @@ is held or memory is short.
 | Sorted by symbol | 435 | 188 |
 | Sorted by time | 579 | 357 |
 | 50 symbols, sorted by time | 153 | 237 |
+
+At first it was also the next try after any lack of memory. With a shuffled right side it then read the same parts until it gave up, after its answer
+had begun. Now the bounds must show a like order, or else spilling must have failed.
 
 The last row is why a small or filtered left side keeps the index, whose keys thin the right side as it is decoded.
 
@@ -100,4 +103,5 @@ would be built for every row of a top-N. Partials can't have row numbers, so `fi
 - `last` by two short keys took the first tie, a materialized CTE lost the order, and `first` over a sorted subquery had been right only because small sorts had one thread.
   An independent test found all three.
 
+A sort that is left to the engine pays for the longer key: `ORDER BY price, size` of 2 million rows took 0.72 s against 0.36.
 Against 0.3.0, TPC-H took 0.98 of the processor time and TPC-DS 1.01, before windows over groups went back to the engine.

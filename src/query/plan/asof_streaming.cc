@@ -25,6 +25,8 @@ constexpr uint64_t kHeldBytesPerLeftRow = 256;
 constexpr size_t kThreadsPerLeftPart = 4;
 // How much of the right side's footers is loaded just to learn whether its chunks are held.
 constexpr uint64_t kFooterBytesMax = uint64_t{16} << 20;
+// Only a share of the memory keeps right rows.
+constexpr uint64_t kMemoryPerRightRow = 200;
 constexpr size_t kPartsSampled = 64;
 constexpr size_t kMeetingsPerPartMax = 4;
 
@@ -85,7 +87,8 @@ BoundsList BoundsOn(duck::ClientContext& context, const Side& side, const duck::
   });
 }
 
-// Whether a right row group's keys and times meet those of only a few on the left, on average.
+// Whether a right row group's keys and times meet those of only a few on the left, on average,
+// and those that a left one meets fit in memory together.
 bool AreInLikeOrder(duck::ClientContext& context, const duck::LogicalComparisonJoin& join,
                     const Side& left, const Side& right) {
   std::vector<std::pair<BoundsList, BoundsList>> bounds;
@@ -93,18 +96,23 @@ bool AreInLikeOrder(duck::ClientContext& context, const duck::LogicalComparisonJ
     bounds.emplace_back(BoundsOn(context, left, *one.left), BoundsOn(context, right, *one.right));
   size_t meetings = 0;
   size_t met = 0;
-  for (size_t r = 0; r < right.row_groups.size();
-       r += 1 + (right.row_groups.size() / kPartsSampled)) {
+  uint64_t rows_met = 0;
+  const size_t step = 1 + (right.row_groups.size() / kPartsSampled);
+  for (size_t r = 0; r < right.row_groups.size(); r += step) {
     const size_t before = meetings;
     for (size_t l = 0; l < left.row_groups.size(); ++l) {
       const auto overlap = [&](const auto& both) {
-        return format::MayOverlap(both.first[l], both.second[r]);
+        return both.first[l].may_have_value && both.second[r].may_have_value &&
+               format::MayOverlap(both.first[l], both.second[r]);
       };
       meetings += std::ranges::all_of(bounds, overlap) ? 1 : 0;
     }
     met += meetings > before ? 1 : 0;
+    rows_met += (meetings - before) * right.row_groups[r].rows * step;
   }
-  return meetings <= met * kMeetingsPerPartMax;
+  const uint64_t rows_each = rows_met / std::max<size_t>(left.row_groups.size(), 1);
+  return meetings <= met * kMeetingsPerPartMax &&
+         rows_each * kMemoryPerRightRow <= QueryState::Of(context).options().memory_bytes_max;
 }
 
 }  // namespace
@@ -118,12 +126,16 @@ bool PlanToStream(duck::ClientContext& context, duck::LogicalComparisonJoin& joi
       !IsMadeOfScans(*join.children[1], [](const ScanPlan&) { return true; })) {
     return false;
   }
-  const auto left = left_scans.size() == 1 ? LargeSide(context, left_scans[0]) : std::nullopt;
-  const bool must = HasTakenStep(context, MemoryStep::kStreamAsofJoins);
-  if (!must && !left) return false;
   const EngineOptions& options = QueryState::Of(context).options();
+  const bool has_failed = HasTakenStep(context, MemoryStep::kStreamAsofJoins);
+  const bool must = HasTakenStep(context, MemoryStep::kStreamAnyAsofJoin);
+  std::optional<Side> left;
+  if (left_scans.size() == 1)
+    left = has_failed ? SideOf(context, left_scans[0], options.scan_footer_bytes_max)
+                      : LargeSide(context, left_scans[0]);
+  if (!must && !left) return false;
   const bool is_short =
-      must || left->certain_rows * kHeldBytesPerLeftRow > options.memory_bytes_max;
+      must || has_failed || left->certain_rows * kHeldBytesPerLeftRow > options.memory_bytes_max;
   std::vector<Side> rights;
   for (const Lineage& scan : right_scans) {
     auto right = SideOf(context, scan, is_short ? options.scan_footer_bytes_max : kFooterBytesMax);

@@ -34,12 +34,18 @@ std::function<void()> WayToDecline(duck::ClientContext& context) {
 bool TakeMemoryStep(duck::ClientContext& context) {
   if (Steps::Of(context).has_declined.exchange(false))
     return Steps::Of(context).is_taken[MemoryStep::kUseEnginesSorts] = true;
-  for (auto& [step, is_taken] : Steps::Of(context).is_taken) {
-    if (!std::exchange(is_taken, true)) return true;
-  }
   // The sorts in ASOF and range joins spill only if told to beforehand. That makes them slower,
   // and leaves other sorts more runs to merge.
-  return !std::exchange(duck::ClientConfig::GetConfig(context).force_external, true);
+  bool& spills_all = duck::ClientConfig::GetConfig(context).force_external;
+  for (auto& [step, is_taken] : Steps::Of(context).is_taken) {
+    if (step == MemoryStep::kStreamAnyAsofJoin) {
+      if (is_taken) return false;
+      is_taken = std::exchange(spills_all, !spills_all);
+      return true;
+    }
+    if (!std::exchange(is_taken, true)) return true;
+  }
+  return !std::exchange(spills_all, true);
 }
 
 }  // namespace lacuna::query

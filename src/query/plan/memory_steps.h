@@ -14,7 +14,10 @@ enum class MemoryStep : uint8_t {
   kStreamAsofJoins,
   kReorderScansForWindows,
   kSortForLargeTops,
-  kUseEnginesSorts
+  kUseEnginesSorts,
+  // Only after the engine has been told to spill all it can, since it may fail once it has begun to
+  // answer.
+  kStreamAnyAsofJoin,
 };
 
 // For a planner that would do otherwise after this step. Only such steps are ever taken.

@@ -175,7 +175,7 @@ def test_asof_joins(shared_cluster, ticks, orders):
         same = " AND (t.id >= 0)::HUGEINT = (q.id >= 0)::HUGEINT"
         sql = f"SELECT t.id, q.id, q.sym, q.x, q.v FROM {join}~"
         plan = ask(shared_cluster.host, f"EXPLAIN {sql.replace('~', '')}")[1][0].as_py()
-        assert "INDEXED_ASOF_JOIN" not in plan or "UNION" in sql, sql
+        assert "INDEXED_ASOF_JOIN" not in plan, sql
         check(shared_cluster.host, sql, same, in_order=False)
 
 
