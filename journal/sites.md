@@ -1,5 +1,7 @@
 # Sites behind a narrow uplink
 
+The claims described here were replaced by [an index that the site shares](site-cache.md).
+
 ## The problem
 
 Hosts 80 ms from the origins, behind an uplink as wide as one host's link, waited 2.1 to 2.9 floors, and over two copies crossed. They

@@ -52,7 +52,6 @@ Download::Download(World& world, Uploader& uploader, site::Site& site, uint32_t 
       tuning_(world.tuning()),
       uploader_(uploader),
       site_(site),
-      stream_(stream),
       place_(place),
       errand_(std::move(errand)),
       started_at_(world.now()),

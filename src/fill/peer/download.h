@@ -89,7 +89,6 @@ class Download : public std::enable_shared_from_this<Download> {
   const Tuning& tuning_;
   Uploader& uploader_;
   site::Site& site_;
-  const uint32_t stream_;
   const Place place_;
   const std::shared_ptr<Errand> errand_;
   const Deadline started_at_;

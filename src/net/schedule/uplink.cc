@@ -13,8 +13,11 @@ constexpr double kQueuePart = 0.15;
 constexpr double kQueueSecondsMin = 0.008;
 constexpr Duration kPeriodMin = 40ms;
 constexpr Duration kForgottenAfter = 1s;
-// A queue that stays long for this is other traffic's, to which the site must not yield for ever.
-constexpr Duration kYieldingMax = 2s;
+// The site's own queue is gone within the first of these, and before windows are at their least.
+constexpr double kYieldingSecondsMax = 1.5;
+constexpr int kNarrowestPeriodsMax = 3;
+constexpr double kForgivenPart = 0.1;  // of the time in which the queue is short
+constexpr Duration kUnpacedFor = 60s;
 constexpr double kWindowBytesMin = 16 << 10;
 // A window is at most this many times what the mean flow uses, since some flows are just starting.
 constexpr double kWindowSurplusMax = 1.5;
@@ -25,9 +28,10 @@ constexpr double kWidening = 1.25;
 }  // namespace
 
 std::optional<double> Uplink::Report(const Flow& flow, Deadline now) {
+  if (now < unpaced_until_) return std::nullopt;
   if (now - reported_at_ > kForgottenAfter) {
     *this = {};
-    period_.began = short_at_ = now;
+    period_.began = now;
   }
   reported_at_ = now;
   const Duration length = std::max(kPeriodMin, flow.least_round_trip);
@@ -45,10 +49,15 @@ void Uplink::EndPeriod(Deadline now) {
   const double seconds = period.byte_seconds / period.bytes;
   const double least = period.byte_seconds_least / period.bytes;
   const double allowed = std::max(kQueueSecondsMin, kQueuePart * least);
-  if (seconds - least < others_seconds_ + (2 * allowed)) short_at_ = now;
-  if (now - short_at_ > kYieldingMax) others_seconds_ = seconds - least;
-  others_seconds_ = std::min(others_seconds_, seconds - least);
-  const double queued = seconds - least - others_seconds_;
+  const double queued = seconds - least;
+  const double weight = queued > 1.5 * allowed ? 1 : -kForgivenPart;
+  long_seconds_ = std::max(0.0, long_seconds_ + (weight * Seconds(now - period.began)));
+  if (window_bytes_ == kWindowBytesMin && queued > allowed) ++narrowest_periods_;
+  if (long_seconds_ > kYieldingSecondsMax || narrowest_periods_ > kNarrowestPeriodsMax) {
+    unpaced_until_ = now + kUnpacedFor;
+    window_bytes_.reset();
+    return;
+  }
 
   idle_periods_ = queued < allowed / 4 ? idle_periods_ + 1 : 0;
   if (idle_periods_ >= kIdlePeriodsToOpen) window_bytes_.reset();

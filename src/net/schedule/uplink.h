@@ -4,6 +4,7 @@
 // Every flow over the uplink sees the same queue. So each host narrows its large flows' receive
 // windows while that is longer than a small part of the round trip, and widens them while it is
 // shorter. Hosts need not know of each other, nor the uplink's rate.
+// A queue that this does not shorten is other traffic's, and the host then stops yielding to it.
 // journal/uplink-pacing.md has the measurements.
 #pragma once
 
@@ -42,9 +43,10 @@ class Uplink {
   Period period_;
   Deadline reported_at_;
   std::optional<double> window_bytes_;
-  int idle_periods_ = 0;       // In a row, with next to no queue.
-  Deadline short_at_;          // When the queue was last not far too long.
-  double others_seconds_ = 0;  // The part of the queue that narrower windows did not shorten.
+  int idle_periods_ = 0;     // In a row, with next to no queue.
+  double long_seconds_ = 0;  // For which the queue has been too long in spite of windows.
+  int narrowest_periods_ = 0;
+  Deadline unpaced_until_ = Deadline::min();
 };
 
 }  // namespace lacuna::net

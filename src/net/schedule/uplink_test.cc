@@ -46,8 +46,12 @@ TEST_F(UplinkTest, AFullUplinkStaysFullWithAShortQueueAndAWideOneHasNoWindows) {
 }
 
 TEST_F(UplinkTest, ItYieldsOnlyBrieflyToAQueueThatIsNotItsOwn) {
-  Download(50e6, 0.05);
-  EXPECT_GT(Download(50e6, 0.05), 0.99);
+  EXPECT_GT(Download(50e6, 0.05), 0.65);
+  // Such a queue comes and goes.
+  for (const double seconds : {0.0, 0.05, 0.02, 0.05}) EXPECT_GT(Download(50e6, seconds), 0.99);
+  now_ += 1min;
+  Download(50e6);
+  EXPECT_TRUE(window_);
 }
 
 }  // namespace

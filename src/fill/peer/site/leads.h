@@ -34,6 +34,7 @@ class Leads {
   // The result lasts as long as this does.
   Lead& Add(const net::Contact& contact);
   void Try(Lead& lead);
+  void Lose(Lead& lead);
   void OnOffer(const Link& link);
   // Returns whether a lead has been met or lost since the last call.
   bool Tick(Duration patience);
@@ -45,7 +46,6 @@ class Leads {
   Duration wasted() const { return wasted_; }
 
  private:
-  void Lose(Lead& lead);
   bool IsOverdue(const Lead& lead, Duration patience) const;
 
   World& world_;

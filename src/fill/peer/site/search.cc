@@ -279,7 +279,9 @@ void Search::Follow() {
     }
     const bool lacks = lead.state == Leads::State::kMet && IsFalseLead(number);
     if (!lacks && lead.state != Leads::State::kGone) continue;
-    if (lacks && lacking_.size() < kNoteHostsMax &&
+    // One that is only late with the piece must stay in the index.
+    if (lacks && exchange_.Offers(*lead.link, number)) leads_.Lose(lead);
+    if (lead.state != Leads::State::kGone && lacking_.size() < kNoteHostsMax &&
         std::ranges::count(lacking_, lead.contact.host) == 0) {
       lacking_.push_back(lead.contact.host);
     }

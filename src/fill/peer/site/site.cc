@@ -120,6 +120,7 @@ void Site::Reseat(net::Seating seating) {
   std::vector<net::Contact> others = seating_.routes;
   std::erase_if(others, [&](const net::Contact& one) { return one.host == seating_.self.host; });
   routes_.Keep(others, seats);
+  for (const net::HostId host : std::exchange(refusers_, {})) OnRouteMended(host);
   if (seated()) teller_.Tick(seats);
 }
 
@@ -215,7 +216,9 @@ void Site::OnSignal(const LinkPtr& link, Signal signal) {
     SendNote(*link, {.body = Signal::kPong, .seats = static_cast<uint32_t>(seating_.seats.size())});
   }
   if (signal == Signal::kLeaving) callers_.erase(link->host());
-  if (signal == Signal::kMoved) CallSoon();
+  if (signal != Signal::kMoved) return;
+  if (routes_.Uses(*link)) refusers_.insert(link->host());
+  CallSoon();
 }
 
 void Site::PassBack(Note note) {

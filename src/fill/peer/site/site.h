@@ -10,6 +10,7 @@
 #include <memory>
 #include <optional>
 #include <random>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -92,7 +93,8 @@ class Site {
   Deadline call_at_;
   std::map<net::HostId, LinkPtr> callers_;  // Those whose routes lead here.
   std::vector<std::pair<LinkPtr, Note>> waiting_;
-  size_t waiting_since_call_ = 0;  // So many at the end of those.
+  size_t waiting_since_call_ = 0;   // So many at the end of those.
+  std::set<net::HostId> refusers_;  // They may have dropped notes since the last seating.
   std::map<net::HostId, Deadline> silent_until_;
 };
 
