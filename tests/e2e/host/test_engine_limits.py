@@ -6,6 +6,7 @@ import json
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness import memory
@@ -145,3 +146,17 @@ def test_short_queries_are_answered_while_an_endless_one_has_every_thread(small_
     assert small_host.status()["queries"]["running"] == 1
     endless.close()
     wait_until(lambda: small_host.status()["queries"]["running"] == 0, "it to be cancelled")
+
+
+@pytest.mark.release_only
+def test_an_asof_join_that_spills_matches_short_keys(cluster, tmp_path):
+    cluster.host.restart(memory_limit="200MB", threads=1)
+    rows = """SELECT if(i % 5 = 0, 'S1', 'a_very_long_symbol_0') sym, make_timestamp(i) ts, i id,
+        'some longer text ' || i note FROM range(900000) r(i) ORDER BY """
+    engine = plain_duckdb()
+    for name, order in {"t": "i", "q": "hash(i)"}.items():
+        table = engine.sql(rows + order).fetch_arrow_table()
+        pq.write_table(table, tmp_path / f"{name}.parquet", row_group_size=130_000)
+        cluster.publish(name, tmp_path / f"{name}.parquet")
+    join = "t ASOF JOIN q ON t.sym = q.sym AND t.ts >= q.ts"
+    assert len(cluster.host.arrow(f"SELECT t.id, q.note, q.ts FROM {join} ORDER BY 1")) == 900_000
