@@ -152,3 +152,6 @@ That commit met no goal but the last. Where hosts are short of cores or disk, it
 Nothing was changed for a warm small query beside a herd. One shared run at 1 Gbit/s gave 5.6 times its quiet p99, against a goal of 3.
 A lead that we did not try: [the receive windows](small-queries-first.md) are off for a download's first 120 ms, and the queue that
 builds up then is taken for other links' for a second or more.
+
+With the final threads, four hosts at 1 Gbit/s took 3.93 to 4.00 s against 4.03 to 4.14 (shared, three runs in turn). Small cold
+queries were not timed.
