@@ -118,7 +118,6 @@ Plan AsWindowJoin(duck::Binder& binder, LogicalComparisonJoin& old, Band band) {
   for (JoinCondition& condition : old.conditions) {
     if (condition.left) join->conditions.push_back(std::move(condition));
   }
-  join->order = OrderOfRight(binder, *join);
   return join;
 }
 
@@ -138,6 +137,9 @@ void Find(duck::Binder& binder, Plan& place, bool is_aggregated) {
     const std::optional<Band> band = IndexedBand(join);
     if (!band) RefusePrevailing();
     place = AsWindowJoin(binder, join, *band);
+    // It must be in the plan by the time that a CTE below it is widened.
+    auto& made = dynamic_cast<WindowJoin&>(*place);
+    made.order = OrderOfRight(binder, made);
   });
 }
 
