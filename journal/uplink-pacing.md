@@ -18,8 +18,11 @@ waited its turn there, for up to 7 s.
 A download sends nothing, so the kernel's usual round trip never sees the queue. The receiver's own estimate, from echoed
 timestamps, does. The queue that is allowed is 15% of the round trip, and at least 8 ms. Replies of under 2 MB have no window.
 
-A rule that goes by delay loses to traffic that goes by loss. So a queue that stays long for 2 s is taken for somebody else's, and
-no longer counts.
+A rule that goes by delay loses to traffic that goes by loss. At first, a queue that stayed long for 2 s was subtracted as somebody
+else's. That passed against a steady queue, but an independent tester ran two plain downloads beside it: their queue is a sawtooth,
+the estimate followed its bottom, and a fill of 4 s took 23 to 33. One upload did the same. Now a host stops pacing for a minute once
+the queue has been long for 1.5 s in all, or its windows are at their least. That fill took 10.4, 5.2 and 4.4 s, against 4.4, 4.0 and
+5.3 unpaced. Beside the upload it took 9.0, 5.4 and 6.0, against about 4.1.
 
 ## What it gained
 
@@ -30,7 +33,10 @@ no longer counts.
 | 300 Mbit/s, 8 | 0.3.0 | 7.0 | 1.20 |
 | | With the site's index | 5.6 | 1.20 |
 | 400 Mbit/s, 5 | With the site's index | 2.1 | 1.55 |
-| | And pacing | 1.44 | 1.30 |
+| | And the first pacing | 1.44 | 1.30 |
+| | Pacing that gives up, at a load of 100 | 2.2, 1.9, 2.0 | 1.43, 1.38, 1.28 |
+
+So the goal of 1.5 is not shown for what ships. We did not find whether the load or giving up made the difference.
 
 The simulator has no receive windows, so it does not run this rule. A unit test runs it against a model of one queue.
 

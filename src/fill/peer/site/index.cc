@@ -58,6 +58,7 @@ class Index::Reply {
     if (demand.fetcher == asker_ || now_ - demand.renewed_at > life) demand.fetcher = 0;
     if (claimable && taken_ < ask_.take && (demand.fetcher == 0 || TakesOver(demand))) {
       ++taken_;
+      demand.taken_over = demand.fetcher != 0;
       if (asker_ != 0) {
         demand.fetcher = asker_;
         demand.fill_bytes = ask_.fill_bytes;
@@ -69,7 +70,9 @@ class Index::Reply {
   }
 
   bool TakesOver(const Demand& demand) const {
-    return (ask_.stalled && now_ - demand.claimed_at > tuning_.claim_stall) ||
+    const bool overdue = ask_.overdue_ms > 0 && !demand.taken_over &&
+                         now_ - demand.claimed_at > ask_.overdue_ms * Duration(1ms);
+    return overdue || (ask_.stalled && now_ - demand.claimed_at > tuning_.claim_stall) ||
            Overtakes(tuning_, ask_.fill_bytes, demand.fill_bytes);
   }
 

@@ -44,6 +44,7 @@ class Index {
     std::vector<HostNumber> askers;  // In the order of their coming.
     HostNumber fetcher = 0;
     uint64_t fill_bytes = 0;  // The fetcher's.
+    bool taken_over = false;  // If the next is as slow, the uplink is to blame.
     Deadline claimed_at;
     Deadline renewed_at;
   };

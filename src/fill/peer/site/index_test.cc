@@ -49,6 +49,15 @@ TEST_F(IndexTest, OnlyAFarSmallerFillTakesAClaimOver) {
   EXPECT_EQ(Claim(4, {.fill_bytes = 1000}), Found(State::kComing, 3));
 }
 
+TEST_F(IndexTest, ASlowFetcherIsTakenOverFromOnce) {
+  EXPECT_EQ(Claim(1), kYours);
+  EXPECT_EQ(Claim(2, {.overdue_ms = 300}), Found(State::kComing, 1));
+  now_ += 400ms;
+  EXPECT_EQ(Claim(2, {.overdue_ms = 300}), kYours);
+  now_ += 400ms;
+  EXPECT_EQ(Claim(3, {.overdue_ms = 300}), Found(State::kComing, 2));
+}
+
 TEST_F(IndexTest, AskersCorrectWhatItSaysOfHolders) {
   for (const uint16_t host : {1, 2}) index_.On(Tell{Host(host), Tell::News::kHeld, {kKey}}, now_);
   now_ += 2h;

@@ -40,6 +40,7 @@ void Write(ByteWriter& out, const Ask& ask) {
   out.U32(ask.fresh_ms);
   WriteNumbers(out, ask.gone);
   WriteNumbers(out, ask.lacking);
+  out.U32(ask.overdue_ms);
 }
 
 Ask ReadAsk(ByteReader& in) {
@@ -53,7 +54,8 @@ Ask ReadAsk(ByteReader& in) {
           .stalled = in.U8() != 0,
           .fresh_ms = in.U32(),
           .gone = ReadNumbers(in, 0, kNoteHostsMax),
-          .lacking = ReadNumbers(in, 0, kNoteHostsMax)};
+          .lacking = ReadNumbers(in, 0, kNoteHostsMax),
+          .overdue_ms = in.U32()};
 }
 
 void Write(ByteWriter& out, const Answer& answer) {

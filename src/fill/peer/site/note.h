@@ -34,6 +34,8 @@ struct Ask {
   uint32_t fresh_ms = 0;
   std::vector<net::HostId> gone;     // It can't reach these.
   std::vector<net::HostId> lacking;  // These do not have the pieces.
+  // Unless it is zero, the asker could have fetched its whole fill in this time.
+  uint32_t overdue_ms = 0;
   bool operator==(const Ask&) const = default;
 };
 

@@ -46,6 +46,7 @@ void Search::Cover(uint32_t piece) { pieces_[piece].covered = accompanied_ = tru
 void Search::Tick(bool reading) {
   const Deadline now = world_.now();
   if (std::exchange(missing_, wants_.missing()) != wants_.missing() || reading) moved_at_ = now;
+  if (reading) read_at_ = now;
   if (std::exchange(generation_, site_.generation()) != site_.generation()) {
     for (const Question& question : questions_ | std::views::values) Forget(question);
     questions_.clear();
@@ -146,11 +147,17 @@ site::Ask Search::NewAsk() {
   const Deadline now = world_.now();
   // After a wave has gone, the index may name thousands of hosts that will never answer.
   const bool wary = leads_.wasted() > tuning_.vain_leads_max;
+  const double rate =
+      site_.speeds().read_bytes_per_second.value_or(tuning_.assumed_bytes_per_second);
+  const Duration alone = tuning_.site_patience +
+                         (tuning_.meeting_round_trips * world_.RoundTrip()) +
+                         Times(1s, static_cast<double>(wants_.total_cost()) / rate);
   return {.fill_bytes = wants_.total_cost(),
           .stalled = now - moved_at_ > tuning_.claim_stall,
           .fresh_ms = wary ? static_cast<uint32_t>((now - started_at_) / 1ms) : 0,
           .gone = leads_.Gone(),
-          .lacking = std::exchange(lacking_, {})};
+          .lacking = std::exchange(lacking_, {}),
+          .overdue_ms = now - read_at_ > 2 * alone ? static_cast<uint32_t>(alone / 1ms) : 0};
 }
 
 void Search::On(const Answer& answer) {

@@ -114,7 +114,8 @@ class Search {
   uint64_t generation_;
   uint32_t missing_;
   const Deadline started_at_;
-  Deadline moved_at_;  // When a piece was last stored, or a read ran.
+  Deadline moved_at_;               // When a piece was last stored, or a read ran.
+  Deadline read_at_ = started_at_;  // When a read last ran.
   std::optional<Deadline> unanswered_since_;
   Deadline claim_at_;
   Deadline follow_at_;

@@ -1,0 +1,86 @@
+# A site's hosts as one cache
+
+## The problem
+
+Hosts shared only within a herd. The origins forgot who had asked for what after ten minutes, and small fills never asked. So at a far
+office history crossed the uplink 2.9 times for eight analysts, and empty hosts that swept in steps of 4 MB took 4.2 copies.
+
+## Options
+
+`bench.site.designs` plays one Zipf trace through three designs, and replaces half of the hosts half way. It only counts: it has no
+time, and no mirror fills. Only the index was built.
+
+| Design | Copies crossing at 8, 300 and 3,000 hosts | Stored, over what hosts need | Local traffic, over that |
+|---|---|---|---|
+| Ask 64 linked neighbours | 1.05, 1.77, 5.9 | 1 | 0.13, 0.46, 0.45 |
+| A home host fetches and keeps each piece | 1.04, 1.15, 1.26 | 1.92, 1.33, 1.11 | 0.87, 1.0, 1.0 |
+| **An index, shared out by hash** | 1.05, 1.08, 1.12 | 1 | 0.13, 0.67, 0.90 |
+
+A home host also needs a grant for every table, and evicts its own chunks for others'. Two more were dropped on paper. Bloom filters of
+3,000 mirrors of 3 million chunks are 11 GB on each host. An index by file is small, but loses every chunk at a compaction.
+
+## The shape
+
+- **One question both finds and claims.** A keeper that knows no holder gives the piece to the asker. That replaced the
+  [flooded claims](sites.md), with their lots, ranks and waits.
+- **An origin records the keepers.** Hashing over all hosts would move 60% of the index when a wave of 3,000 joins 2,000. Seats move
+  only when they double or a keeper goes, and up to 96 hosts need one keeper.
+- **A large site relays.** Every large fill touches every seat, so a keeper would have 3,000 links. In a grid of 32 columns no host has
+  over 140 for the index.
+- **Nobody reports evictions.** A holder answers at once even if it has nothing, and the asker corrects the index.
+- **A crowd is sent to its own earlier members,** so the index also builds the herd's mesh.
+
+## Real hosts
+
+Eight hosts, single runs on a busy machine, every answer checked. Copies count every byte on the uplink. The rows from joins on are
+`bench.site --origins 1 --hours 48 --uplink 300`, before pacing and the rules for slow hosts.
+
+| Scene | 0.3.0 | Now |
+|---|---|---|
+| History, with everything restarted between periods | 2.9 (160 queries) | 1.04 (72 queries; 2.6 unshared) |
+| Joins of small, wide tables | 1.79 | 1.04 |
+| A sweep in steps of 4 MB | 3.39 | 1.04 |
+| A wave 1 ms away, behind 200 Mbit/s | 1.15 | 1.04 |
+| Half of it vanishes, over the survivors' bytes | 1.77 | 1.37 |
+| Latecomers, over the new bytes | 9.05 | 1.03 |
+
+## Simulated
+
+Hosts are 80 ms from 20 origins, behind 1 Gbit/s. Here copies count pieces and previews, but no small messages.
+
+| Step, for a herd of 300 | p99, floors | Copies | What showed the next step |
+|---|---|---|---|
+| 0.3.0 | 1.42 | 1.11 to 1.14 | |
+| The first index | 2.5 to 2.9 | 2.2 to 2.6 | We blamed timeouts, and lengthening them changed nothing. Hosts that busy fetchers turned away were reading everything themselves. |
+| They do so only if neighbours measure far slower | 1.70 | 1.35 | Hosts that joined early still believed in fewer seats |
+| Notes carry the count of seats | 1.47 to 1.57 | 1.14 to 1.17 | Everyone who asked twice dialled the fetchers |
+| Those too are sent to earlier askers, and wait longer before they dial a holder | 1.38 | 1.02 | |
+
+Claiming strictly in order kept landing on cold connections. Claiming first what a warm one can bring took a lone host from 1.23–1.29
+floors to 1.21–1.24, and eight from 1.26–1.29 to 1.21–1.24.
+
+| 3,000 hosts | Copies |
+|---|---|
+| A herd, with a p99 of 1.53 floors (before that last change) | 1.11 |
+| A sweep in steps of 4 MB | 1.71 |
+| The same, once a large site's crowd no longer takes previews with each head reply | 1.02 |
+| And half of the hosts are killed or frozen | 1.06 |
+
+## Slow hosts
+
+An independent tester found that one capped holder made every cold query at its site take 1 to 2 s in place of 0.02, because each fill
+learnt that afresh. A host now remembers the origins' speed and its slow holders, and those queries took 0.03 s after the first few. A
+fetcher on a weak link held its followers up for 12 s, since each piece that trickled in renewed their patience. They now go by the
+claim's age. Only one may take over, or an overloaded uplink would get ever more copies.
+
+A holder that was late for 0.1 s was reported as lacking the piece, and stayed out of the index for an hour. That is the likely cause of
+one failure in twelve runs of a test. It now only counts as out of reach.
+
+## Missed
+
+- A far herd's p99 is within 1.25 floors only for a few hosts. 64 take 1.29 to 1.31, where 0.3.0 took 1.285, and a lone host took 1.19.
+- A hung host costs 0.1 s and not one round trip, since a busy machine's healthy hosts are silent that long.
+- A mirror keeps a footer's columns without their proof, so it can't serve them once they have left memory.
+- Hosts of 0.3.0 are not in the index. With three of each, about 2.1 copies of the chunks left the origin.
+- Millions of chunks on each of 3,000 hosts is arithmetic, and was not run: 2,048 seats of at most 8 million keys.
+- The everyday p99 beside idle origins was not worked on. The simulator shows no loss against peers off, so it can't show the cause.
