@@ -79,6 +79,8 @@ one failure in twelve runs of a test. It now only counts as out of reach.
 ## Missed
 
 - A far herd's p99 is within 1.25 floors only for a few hosts. 64 take 1.29 to 1.31, where 0.3.0 took 1.285, and a lone host took 1.19.
+- Behind a fetcher at 5 Mbit/s, followers take 1.5 to 1.9 s for 5 MB and 5 to 12 s for 41 MB, where 0.3.0 took 0.8 and 4. Judging by
+  the bytes still missing did not help (4 to 11 s), and took a wave from 1.04 copies to 1.12.
 - A hung host costs 0.1 s and not one round trip, since a busy machine's healthy hosts are silent that long.
 - A mirror keeps a footer's columns without their proof, so it can't serve them once they have left memory.
 - Hosts of 0.3.0 are not in the index. With three of each, about 2.1 copies of the chunks left the origin.
