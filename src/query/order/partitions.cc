@@ -195,7 +195,9 @@ void Partitions::Add(Rows& rows) {
     if (added) known->second.shard = &shard;
     known->second.waiting.push_back({&rows, grouped.starts[group], grouped.starts[group + 1]});
     rows.partitions_.push_back(&known->second);
+    if (added) ++count_;
   }
+  if (count_ > count_max_) throw duck::OutOfMemoryException("a window has too many partitions");
 }
 
 void Partitions::Compute(Rows& rows, bool whole) {

@@ -64,10 +64,11 @@ class Partitions {
   };
 
   // `shape` must outlive it.
-  Partitions(duck::Allocator& allocator, const WindowShape& shape)
-      : allocator_(allocator), shape_(shape) {}
+  Partitions(duck::Allocator& allocator, const WindowShape& shape, uint64_t count_max)
+      : allocator_(allocator), shape_(shape), count_max_(count_max) {}
 
-  // `rows` must stay until it has been computed.
+  // `rows` must stay until it has been computed. With too many partitions, which the engine does
+  // not count, it throws duck::OutOfMemoryException.
   void Add(Rows& rows);
   // Fills in its results. Every row that comes before one of its own in a partition must have been
   // added, and each that ties with one in the first key. With `whole`, all of its partitions have.
@@ -98,6 +99,8 @@ class Partitions {
 
   duck::Allocator& allocator_;
   const WindowShape& shape_;
+  const uint64_t count_max_;
+  std::atomic<uint64_t> count_ = 0;
   std::array<Shard, kShards> shards_;
 };
 

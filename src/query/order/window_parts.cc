@@ -13,6 +13,8 @@ namespace {
 // The rows that threads are working on may take this share of the query's memory, and those that
 // wait for their turn twice as much.
 constexpr uint64_t kPartsOfMemory = 5;
+// Each takes some 400 bytes until the end.
+constexpr uint64_t kMemoryPerPartition = 1024;
 // A thread that would wait for another loads a later part, but no farther ahead than this.
 constexpr size_t kSpareLoadsMax = 8;
 
@@ -112,7 +114,8 @@ WindowParts::WindowParts(duck::ClientContext& context, const WindowShape& shape,
       shape_(shape),
       types_(types),
       input_(std::move(input)),
-      partitions_(allocator_, shape) {
+      partitions_(allocator_, shape,
+                  QueryState::Of(context).options().memory_bytes_max / kMemoryPerPartition) {
   repeatable = false;
   if (!input_) return;
   rows_max = input_->rows_max;

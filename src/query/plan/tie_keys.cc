@@ -234,6 +234,11 @@ class Finder {
   TieKeys WidenCte(const duck::LogicalCTERef& reference) {
     duck::unique_ptr<LogicalOperator>& root = *Root::Of(binder_.context).plan;
     std::vector<duck::unique_ptr<LogicalOperator>*> found;
+    // A caller may have taken this part out of the plan, and other references with it.
+    ListOperators(root, Type::LOGICAL_CTE_REF, found);
+    if (std::ranges::none_of(found, [&](const auto* one) { return one->get() == &reference; }))
+      return {.complete = false};
+    found.clear();
     ListOperators(root, Type::LOGICAL_MATERIALIZED_CTE, found);
     std::erase_if(
         found, [&](const auto* one) { return (*one)->GetTableIndex()[0] != reference.cte_index; });
