@@ -65,6 +65,8 @@ floors to 1.21–1.24, and eight from 1.26–1.29 to 1.21–1.24.
 | A sweep in steps of 4 MB | 1.71 |
 | The same, once a large site's crowd no longer takes previews with each head reply | 1.02 |
 | And half of the hosts are killed or frozen | 1.06 |
+| The sweep, begun while the hosts are still joining | 1.22 |
+| History of 360 MB, one query each within 6 s (500 hosts: 1.02) | 1.17 |
 
 ## Slow hosts
 
