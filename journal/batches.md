@@ -74,8 +74,15 @@ that it has not seen.
 - **A spread is announced to every origin,** which would be most of a small command's requests. One to a busy table now makes none.
 - **etcd kept 64 records, and a batch has up to 64.** So the next batch erased records that no ledger might have yet. A power cut
   then could have left a head without its history. We found it by reading. An origin now erases only what it has seen confirmed.
+- **`append` first drew a random id,** and knew a retry by the file being in the table. A tester had it die before its token, took
+  the file out, and retried, which put the file back. The id is now a hash of the file's name and bytes.
 
 ## Not done
+
+The history checker passed six runs with feeds, four of them under all its faults. But on a machine with a load of 40 to 140
+they averaged only 27 to 47 commits a second, and 71 at best, where the goal is 100. We have not shown that the load was the only cause.
+
+With three sites 60 ms apart, one append takes 1.2 s. Confirming reads etcd three times in a row, and two of those could overlap.
 
 The catalog has fewer writers, but no fewer mechanisms: following, the check against ledgers, standing in, verdicts and imports
 all remain, and batches and [packs](catalog-growth.md#expired-records) are new. Batches of different tables share nothing.

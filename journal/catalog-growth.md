@@ -60,18 +60,21 @@ At 100 commits a second a ledger grew by 5 GB a day, and was read whole at each 
 |---|---|
 | Forget expired records | Nothing then tells a sleeping host's floor from one on a lost branch. Merges, backups and `log` would all need a horizon. |
 | Keep 8 bytes of each root | Enough for floors, but every reply that has a token would have to say that it can't |
-| **Pack 256 into one entry, with each root and time** | It still grows, by 300 MB a day at that rate |
+| **Pack 256 into one entry, with each root and time** | It still grows, by 1 GB a day at that rate |
 
-Packs change no message and no rule. They drop only the stage, and the ids that `lacuna append` draws, which nobody can retry.
+Packs change no message and no rule. They drop only the stage. At first they also dropped the ids of `lacuna append`, which were
+random, and took 35 bytes a version. But [its retries need ids](batches.md#wrong-guesses).
 `bench_ledger`, once on a busy machine:
 
 | Versions | Made by | Bytes each | Once packed | Opening, ms | Head check from version 1, ms |
 |---|---|---|---|---|---|
-| 100,000 | `append` | 614 | 42 | 1.7 | 0.22 |
-| 1,000,000 | `append` | 615 | 35 | 1.9 | 0.18 |
-| 100,000 | `publish` | 698 | 153 | 1.2 | 0.21 |
+| 100,000 | `append` | 606 | 120 | 0.9 | 0.20 |
+| 1,000,000 | `append` | 606 | See below | 1.0 | 0.22 |
+| 100,000 | `publish` | 697 | 153 | 0.9 | 0.27 |
 
-A ledger of up to 16 MB is still checked whole at the start, in up to 30 ms. A larger one is checked while it serves. That is safe,
+Writes wait while a file gives space back, so one with over 64 MB in use keeps its size, and later versions take its free pages.
+
+A ledger of up to 16 MB is still checked whole at the start, which took up to 0.3 s. A larger one is checked while it serves. That is safe,
 since every read checks its entries, but damage from while the origin was stopped then takes a second restart to mend. Old records
 are read through a second connection, so a head check waits for no sync.
 

@@ -33,9 +33,16 @@ Status RunAppend(PublisherSession& session, const AppendArguments& arguments) {
       return Fail(Code::kInvalid, Reason::kBadMessage,
                   "a line of the input has a zero byte; give one path a line, in UTF-8");
     }
-    LACUNA_ASSIGN(
-        const publish::Outcome outcome,
-        appender.Append({.paths = {path}, .base = arguments.base, .typed = typed.With("", path)}));
+    const Result<publish::Outcome> appended =
+        appender.Append({.paths = {path}, .base = arguments.base, .typed = typed.With("", path)});
+    if (!appended && appended.error().reason == Reason::kCommitIdInUse) {
+      return Fail(Code::kConflict, Reason::kNameInUse,
+                  "{}: a file of that name and those bytes was appended from other folders; add "
+                  "--base to name files by their paths",
+                  path);
+    }
+    LACUNA_TRY(appended);
+    const publish::Outcome& outcome = *appended;
     if (outcome.kind == publish::Outcome::Kind::kRepeated) {
       session.Tell(std::format("{}: it was appended before, so no version was made", path));
     } else if (outcome.kind == publish::Outcome::Kind::kUnchanged) {
