@@ -75,6 +75,7 @@ size_t Column::Grow(size_t count) {
 void Column::Prepare(size_t rows) {
   size_ = 0;
   Grow(rows);
+  std::fill_n(data_, rows * width_, 0);
   AllowNulls();
 }
 

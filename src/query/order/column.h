@@ -26,7 +26,7 @@ class Column {
   }
 
   void Reserve(size_t rows);
-  // Makes it `rows` values that are not null, and are yet to be written.
+  // Makes it `rows` zeros that are not null.
   void Prepare(size_t rows);
   void Append(duck::Vector& values, size_t count);
   // To a column of BIGINT: see ordinals.h.
