@@ -1,7 +1,7 @@
 // An event loop that is not limited to one core's worth of TLS.
 //
-// It has a few threads, each with its own sockets and timers. Its tasks run one at a time, as on any
-// executor, because they run under one lock. A Stream lets go of that lock while it encrypts,
+// It has a few threads, each with its own sockets and timers. Its tasks run one at a time, as on
+// any executor, because they run under one lock. A Stream lets go of that lock while it encrypts,
 // decrypts or calls the kernel. So connections work side by side, each stays in one core's cache,
 // and none hands anything to another thread to reach the state that all share.
 // journal/fast-herd.md has the measurements.
