@@ -88,3 +88,12 @@ one failure in twelve runs of a test. It now only counts as out of reach.
 - Hosts of 0.3.0 are not in the index. With three of each, about 2.1 copies of the chunks left the origin.
 - Millions of chunks on each of 3,000 hosts is arithmetic, and was not run: 2,048 seats of at most 8 million keys.
 - The everyday p99 beside idle origins was not worked on. The simulator shows no loss against peers off, so it can't show the cause.
+
+## Full hosts
+
+Four full hosts that scanned more than their budgets waited 0.9 s a query for each other, beside a twin with peers off that took 0.2 s in
+all. We guessed that each stale holder cost a wait of its own, and made them share one. Alone that changed nothing. A count of the pieces'
+states at each idle tick showed two causes. A piece that a neighbour had once wanted was left to that neighbour, while its holder went
+untried. And a holder that had been met was waited for, though it had already declined pieces. An idle download with few links now tries
+the holder, and one that has declined gets no wait. The wait fell to 0.2 s, and the slowest query from 3 s to 1 s, in single runs on a busy
+machine. That is still twice the twin's time.

@@ -65,6 +65,11 @@ bool Exchange::HasOffered(const Link& link) const {
   return neighbour != nullptr && neighbour->has_offered;
 }
 
+bool Exchange::HasDeclined(const Link& link) const {
+  const Neighbour* neighbour = Find(link);
+  return neighbour != nullptr && neighbour->has_declined;
+}
+
 bool Exchange::Offers(const Link& link, uint32_t piece) const {
   const Neighbour* neighbour = Find(link);
   return neighbour != nullptr && wants_.Has(neighbour->offered, piece);
@@ -117,6 +122,7 @@ Status Exchange::On(Link& link, const Decline& decline) {
   if (decline.busy) {
     neighbour->busy = true;
   } else {
+    neighbour->has_declined = true;
     wants_.Mark(neighbour->offered, decline.piece, false);
   }
   return {};

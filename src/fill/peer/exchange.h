@@ -55,6 +55,8 @@ class Exchange {
   // The neighbour is fetching some of these pieces too.
   void NoteCompanion(const Link& link);
   bool HasOffered(const Link& link) const;
+  // Whether it has evicted a piece after offering it.
+  bool HasDeclined(const Link& link) const;
   bool Offers(const Link& link, uint32_t piece) const;
   size_t neighbours() const { return neighbours_.size(); }
   // Whether it would ask for much more if only its neighbours had it.
@@ -89,6 +91,7 @@ class Exchange {
     bool local = false;
     bool companion = false;
     bool has_offered = false;
+    bool has_declined = false;
     PieceBits offered;
     size_t offered_count = 0;
     std::optional<double> first_lead;  // At its first offer.

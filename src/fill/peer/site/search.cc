@@ -172,8 +172,12 @@ void Search::On(const Answer& answer) {
     piece.awaited = false;
     if (piece.state == State::kClaimed) continue;
     piece.lead = finding.source == 0 ? nullptr : &leads_.Add(answer.sources[finding.source - 1]);
-    piece.held_since = now;
-    piece.missed_since.reset();
+    // Holders that have all evicted it share one chance.
+    const bool is_held = finding.state == Finding::State::kHeld;
+    if (!std::exchange(piece.was_held, is_held) || !is_held) {
+      piece.held_since = now;
+      piece.missed_since.reset();
+    }
     switch (finding.state) {
       case Finding::State::kFree:
         piece.state = State::kFree;
@@ -275,9 +279,10 @@ void Search::Follow() {
       if (trying >= tuning_.leads_at_once || links >= 2 * tuning_.neighbours_enough) continue;
       // Neighbours that want the piece may all be waiting for each other.
       const auto stuck = [&] {
+        const bool is_idle = links < tuning_.contacts && now - moved_at_ > net::kTick;
         return piece.state == State::kHeld &&
-               now - piece.held_since > tuning_.site_patience + (Stake() / 2) && trying == 0 &&
-               !std::exchange(unstuck, true);
+               (is_idle || now - piece.held_since > tuning_.site_patience + (Stake() / 2)) &&
+               trying == 0 && !std::exchange(unstuck, true);
       };
       const bool sure = piece.state == State::kHeld || trying == 0;
       if (links < company || (piece.covered ? stuck() : sure)) {
@@ -308,7 +313,7 @@ bool Search::IsFalseLead(uint32_t number) {
   if (exchange_.Offers(*piece.lead->link, number))
     return now - since > tuning_.site_patience + (Stake() / 2);
   // The offer of a piece that it has got since they met may be on its way.
-  return piece.lead->since > piece.held_since ||
+  return piece.lead->since > piece.held_since || exchange_.HasDeclined(*piece.lead->link) ||
          now - since > tuning_.site_patience + (Stake() / kStakePerPatience);
 }
 

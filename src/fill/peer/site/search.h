@@ -67,11 +67,12 @@ class Search {
   struct Piece {
     Key key = 0;
     State state = State::kUnknown;
-    bool asked = false;    // At some time.
-    bool awaited = false;  // A keeper owes an answer.
-    bool covered = false;  // As in Cover().
+    bool asked = false;     // At some time.
+    bool awaited = false;   // A keeper owes an answer.
+    bool covered = false;   // As in Cover().
+    bool was_held = false;  // By the last answer.
     Leads::Lead* lead = nullptr;
-    Deadline held_since;                   // By that lead, as far as this host knows.
+    Deadline held_since;                   // At the site, as far as this host knows.
     std::optional<Deadline> missed_since;  // Though the lead was met.
   };
   struct Question {
