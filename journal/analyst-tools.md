@@ -27,9 +27,10 @@ as a watch does. When it is lost, queries fail instead of going on without it, s
 | Equal spans between the least and greatest value | Two row groups | Nights, weekends and bursts, and any text |
 | By row groups' bounds | Footers | `where` takes uneven shares of them, or the table has no order by the key |
 | `approx_quantile` | The key | Its answer depends on the threads, so parts would not repeat. It takes no text. |
-| Counts of the keys whose hash is a multiple of a step | The key | One key is very frequent among millions of rare ones |
+| Counts of the keys whose hash is a multiple of a step | The key | A few keys are frequent among millions of rare ones. We built this first, and a tester got 45% of the rows in one of 8 parts. |
+| The keys of a sample of rows, chosen by their places | The key | One thread numbers the rows |
 
-We took the last, with the step chosen for 200,000 keys. In the tests, parts have 17 to 22% of the rows for a fifth, nulls aside, on six kinds of
+We took the last, with a sample of 200,000. In the tests, parts have 17 to 23% of the rows for a fifth, on seven kinds of
 key. Its cost is that the host which splits fetches one column. Row groups' bounds would spare that for time, and were not built.
 
 Only real Dask workers showed that pyarrow pickles a scalar through Python's `datetime`, and so fails on nanoseconds where pandas is

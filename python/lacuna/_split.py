@@ -17,7 +17,7 @@ from lacuna._queries import Queries
 from lacuna._result import Result
 from lacuna._snapshot import Snapshot
 
-_KEYS_SAMPLED = 200_000
+_ROWS_SAMPLED = 200_000
 _SHUFFLE_ROWS = 1 << 20
 
 
@@ -103,14 +103,14 @@ def _named(params: Mapping[str, Any] | None) -> dict[str, Any]:
 def _cuts(
     snapshot: Snapshot, source: str, key: str, params: dict[str, Any], parts: int
 ) -> list[pa.Array]:
-    """The least key of each part but the first. Keys are sampled by hash, so it repeats."""
-    distinct = snapshot.sql(f"SELECT approx_count_distinct({key}) {source}", params).to_arrow()
-    step = distinct[0][0].as_py() // _KEYS_SAMPLED + 1
-    sample = f"{source} AND {key} IS NOT NULL AND hash({key}) % {step} = 0 GROUP BY 1 ORDER BY 1"
+    """The least key of each part but the first. Rows are sampled by place, so it repeats."""
+    all_rows = snapshot.sql(f"SELECT count(*) {source}", params).to_arrow()[0][0].as_py()
+    some = f"{source} QUALIFY hash(row_number() OVER ()) % {all_rows // _ROWS_SAMPLED + 1} = 0"
+    sample = f"FROM (SELECT {key} {some}) GROUP BY 1 ORDER BY 1 NULLS LAST"
     keys, counts = snapshot.sql(f"SELECT {key}, count(*) {sample}", params).to_arrow().columns
     total, before, cuts = pc.sum(counts).as_py(), 0, list[pa.Array]()
     rows = 0
-    for place, count in enumerate(counts.to_pylist()):
+    for place, count in enumerate(counts.to_pylist()[: len(keys) - keys.null_count]):
         # A key with more than its share leaves less for the other parts.
         parts_left = parts - len(cuts)
         if rows > 0 and parts_left > 1 and rows + count / 2 > (total - before) / parts_left:

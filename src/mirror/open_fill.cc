@@ -312,8 +312,8 @@ class FillAdmission final : public Admission {
 
   bool MustWrite() const {
     return coverage_.lacking.chunks > 0 || std::ranges::any_of(needs_, [](const Need& need) {
-      return !need.file()->Held(need.file()->footer_slot());
-    });
+             return !need.file()->Held(need.file()->footer_slot());
+           });
   }
 
   // Nothing is evicted to make room for a copy: the chunk goes on being read where it is.

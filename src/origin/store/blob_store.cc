@@ -274,14 +274,16 @@ Status BlobStore::Install(Upload& upload, const std::string& table, const Digest
 Status BlobStore::PutPages(const std::string& table, std::span<const std::string> pages) {
   LACUNA_TRY(MakeTableFolder(table));
   std::vector<BlobId> blobs(pages.size());
-  LACUNA_TRY(ParallelFor(pages.size(), kPageSyncsAtOnce, [&](size_t i) -> Status {
+  const Status named = ParallelFor(pages.size(), kPageSyncsAtOnce, [&](size_t i) -> Status {
     blobs[i] = {BlobKind::kPage, Sha256(pages[i])};
     LACUNA_ASSIGN(const auto upload, BeginUpload(pages[i].size()));
     LACUNA_TRY(upload->Append(pages[i]));
     roots_.Note(table, blobs[i].digest, pages[i]);
     return Name(*upload, {table, blobs[i]});
-  }));
-  return SyncNames(table, blobs);
+  });
+  // Those that were named before a failure must not stay in doubt.
+  const Status synced = SyncNames(table, blobs);
+  return named.ok() ? synced : named;
 }
 
 std::vector<bool> BlobStore::Hold(const std::string& table, std::span<const BlobId> blobs) {

@@ -50,7 +50,9 @@ std::vector<std::vector<bool>> LikelyToBeReencoded(const InputParquet& file) {
       const duckdb::ParquetColumnSchema& field = reader->root_schema->children[column];
       const bool is_leaf = !field.type.IsNested() && field.column_index < group.columns.size();
       const auto* chunk = is_leaf ? &group.columns[field.column_index].meta_data : nullptr;
-      row.push_back(is_leaf && (chunk->type == Type::INT32 || chunk->type == Type::INT64 || chunk->type == Type::DOUBLE) &&
+      row.push_back(is_leaf &&
+                    (chunk->type == Type::INT32 || chunk->type == Type::INT64 ||
+                     chunk->type == Type::DOUBLE) &&
                     chunk->total_compressed_size / 2 > chunk->num_values);
     }
   }

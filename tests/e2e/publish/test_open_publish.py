@@ -40,3 +40,17 @@ def test_a_compaction_does_not_put_a_corrections_retry_in_doubt(shared_cluster, 
     shared_cluster.publish("t", "--remove=3.parquet")
     shared_cluster.run("compact", "t")
     assert shared_cluster.run(*correction, check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, reason="two pieces name one earlier merged file as their source")
+def test_an_export_of_a_split_compaction_makes_a_new_table(shared_cluster, tmp_path):
+    for numbers in (range(5), [5]):
+        for x in numbers:
+            write(tmp_path / f"lake/{x}.parquet", x=[x])
+        shared_cluster.publish("pieces", tmp_path / "lake")
+        shared_cluster.run("compact", "pieces")
+    fixed = write(tmp_path / "2.parquet", x=[22])
+    shared_cluster.publish("pieces", fixed, "--replace=2.parquet", "--split-compacted")
+    shared_cluster.run("export", "pieces", tmp_path / "out")
+    done = shared_cluster.run("publish", "pieces_again", tmp_path / "out", check=False)
+    assert done.returncode == 0, done.stderr

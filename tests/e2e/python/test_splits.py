@@ -31,6 +31,7 @@ def write_ticks(path):
             "price": pa.array(price, mask=np.arange(ROWS) % 77 == 0),
             "day": pa.array((np.arange(ROWS) % 300).astype("int32"), pa.date32()),
             "exact": [Decimal(n % 500) / 100 for n in range(ROWS)],
+            "heavy": np.where(np.arange(ROWS) % 2, np.arange(ROWS), np.arange(ROWS) % 40),
             "noise": draws.integers(0, 2**40, ROWS),
         }
     )
@@ -52,13 +53,13 @@ def ids(part):
     return pickle.loads(pickle.dumps(part)).sql().to_arrow()["id"].to_pylist()
 
 
-@pytest.mark.parametrize("by", ["id", "ts", 'the "key"', "price", "day", "exact"])
+@pytest.mark.parametrize("by", ["id", "ts", 'the "key"', "price", "day", "exact", "heavy"])
 def test_parts_are_even_and_have_each_row_once(snapshot, by):
     parts = snapshot.split("split_up", 5, by=by, columns=["id", "noise"])
     found = list(map(ids, parts))
     assert sorted(row for part in found for row in part) == list(range(ROWS))
     assert len(found) == 5
-    assert all(0.17 < len(part) / ROWS < 0.22 for part in found[:-1])  # The last has the nulls.
+    assert all(0.17 < len(part) / ROWS < 0.23 for part in found)
     assert snapshot.split("split_up", 5, by=by, columns=["id", "noise"]) == parts
 
 

@@ -202,7 +202,10 @@ OPERATORS = {
 
 @pytest.mark.parametrize("sql", OPERATORS)
 def test_the_stored_order_is_used(shared_cluster, large, sql):
-    assert OPERATORS[sql] in ask(shared_cluster.host, f"EXPLAIN (ANALYZE, FORMAT JSON) {sql}")[1][0].as_py()
+    assert (
+        OPERATORS[sql]
+        in ask(shared_cluster.host, f"EXPLAIN (ANALYZE, FORMAT JSON) {sql}")[1][0].as_py()
+    )
 
 
 def test_a_window_of_tiny_partitions_is_left_to_the_engine(shared_cluster, large):
