@@ -34,10 +34,15 @@ TEST(SeriesSpillTest, AGroupThatDoesNotFitIsSortedByTheEngine) {
 }
 
 TEST(SeriesSpillTest, QuotesThatDoNotFitAreJoinedByTheEngine) {
-  const Trace trace = RunInLittleMemory(
-      "SELECT count(*) FROM range(10) t(i) JOIN range(2000000) q(i) ON t.i = q.i % 10 AND q.i "
-      "BETWEEN t.i AND t.i + 999999");
-  EXPECT_THAT(trace.rows, ElementsAre("1000000"));
+  const auto run = [](const std::string& start) {
+    return TestHost({.memory_bytes_max = 48U << 20})
+        .Run(
+            "SELECT count(*) FROM range(10) t(i) JOIN range(2000000) q(i) ON t.i = q.i % 10 AND "
+            "q.i BETWEEN " +
+            start + " AND t.i + 999999");
+  };
+  EXPECT_EQ(run("prevailing(t.i)").reason(), "out_of_memory") << "the engine has no such join";
+  EXPECT_THAT(run("t.i").rows, ElementsAre("1000000"));
 }
 
 }  // namespace

@@ -163,6 +163,7 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
     ApplyTolerancesAfterAsofJoins(input.optimizer.binder, plan);
     InlinePlainCtes(*plan);
     NoteAsofOrders(input.optimizer.binder, *plan);
+    KeepOrdersOfGroupKeys(*plan);
     GuardFilteredArguments(*plan);
     OrderWeightedWindows(input.optimizer.binder, *plan);
     // PostgreSQL, too, gives rows as a window has sorted them.

@@ -8,6 +8,7 @@
 #include "duckdb/optimizer/rule/ordered_aggregate_optimizer.hpp"
 #include "duckdb/planner/expression/bound_columnref_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
+#include "duckdb/planner/expression/bound_operator_expression.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/filter/constant_filter.hpp"
 #include "duckdb/planner/operator/list.hpp"
@@ -178,6 +179,21 @@ void SettleAggregate(duck::Binder& binder, duck::LogicalAggregate& op) {
 }
 
 }  // namespace
+
+void KeepOrdersOfGroupKeys(LogicalOperator& plan) {
+  for (const Plan& child : plan.children) KeepOrdersOfGroupKeys(*child);
+  if (plan.type != Type::LOGICAL_AGGREGATE_AND_GROUP_BY) return;
+  auto& op = plan.Cast<duck::LogicalAggregate>();
+  for (const ExpressionPtr& expression : op.expressions) {
+    const auto& order = expression->Cast<BoundAggregateExpression>().order_bys;
+    if (!order || order->orders.empty() || !order->Copy()->Simplify(op.groups, op.grouping_sets))
+      continue;
+    auto key = duck::make_uniq<duck::BoundOperatorExpression>(
+        duck::ExpressionType::OPERATOR_IS_NULL, duck::LogicalType::BOOLEAN);
+    key->children.push_back(order->orders[0].expression->Copy());
+    order->orders.push_back(Ascending(std::move(key)));
+  }
+}
 
 void SettleTies(duck::Binder& binder, Plan& plan, TieStage stage) {
   for (Plan& child : plan->children) SettleTies(binder, child, stage);

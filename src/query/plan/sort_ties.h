@@ -13,6 +13,9 @@ namespace lacuna::query {
 // may be computed from partials is settled only once that has been ruled out.
 enum class TieStage : uint8_t { kBeforePartials, kAfterPartials };
 
+// Before the optimizer, which drops an aggregate's ORDER BY if all its rows tie in it.
+void KeepOrdersOfGroupKeys(duck::LogicalOperator& plan);
+
 // For an optimized plan, once for each stage.
 void SettleTies(duck::Binder& binder, duck::unique_ptr<duck::LogicalOperator>& plan,
                 TieStage stage);

@@ -124,7 +124,8 @@ std::optional<Frame> Frame::Of(duck::ClientContext& context, const BoundWindowEx
   Frame frame;
   frame.start_ = *start;
   frame.end_ = *end;
-  kernel.needs_peers |= start->kind == Kind::kPeers || end->kind == Kind::kPeers;
+  kernel.needs_peers |=
+      start->kind == Kind::kPeers || end->kind == Kind::kPeers || end->kind == Kind::kRange;
   kernel.looks_ahead |= end->kind == Kind::kUnbounded || start->offset > 0 || end->offset > 0;
   if (start->kind != Kind::kRange && end->kind != Kind::kRange) return frame;
   const duck::BoundOrderByNode& key = call.orders[0];

@@ -217,3 +217,31 @@ def test_a_window_of_tiny_partitions_is_left_to_the_engine(shared_cluster, large
     # Here the answer has begun, so the window must see it through.
     after = ask(host, f"SELECT id FROM large UNION ALL {rows}")[0][LARGE_ROWS:]
     assert after.to_pylist() == right
+
+
+@pytest.fixture(scope="module")
+def repeats(shared_cluster, tmp_path_factory):
+    """Each time has 20 rows, which row groups cut through."""
+    ids = np.arange(60_000)
+    rows = pa.table({"id": ids, "ts": pa.array(ids // 20, pa.timestamp("us"))})
+    folder = tmp_path_factory.mktemp("repeats")
+    publish_rows(shared_cluster, folder, "repeated_times", rows, row_group_size=1012)
+
+
+@pytest.mark.parametrize("side", ["FOLLOWING", "PRECEDING"])
+def test_a_range_that_ends_at_no_distance_has_all_peers(shared_cluster, repeats, side):
+    frame = f"RANGE BETWEEN INTERVAL 0 SECOND PRECEDING AND INTERVAL 0 SECOND {side}"
+    sql = f"SELECT count(*) OVER (ORDER BY ts {frame}) FROM repeated_times"
+    assert set(ask(shared_cluster.host, sql)[0].to_pylist()) == {20}
+
+
+@pytest.mark.parametrize("condition", ["true", "random() < 2"])
+@pytest.mark.parametrize(
+    ("call", "first"), [("first({})", 0), ("last({})", 19), ("list({})[15]", 14)]
+)
+def test_an_order_by_the_groups_key_keeps_the_tables_order(
+    shared_cluster, repeats, condition, call, first
+):
+    value = call.format("id ORDER BY ts")
+    sql = f"SELECT {value} FROM repeated_times WHERE {condition} GROUP BY ts ORDER BY ts"
+    assert ask(shared_cluster.host, sql)[0].to_pylist() == list(range(first, 60_000, 20))
