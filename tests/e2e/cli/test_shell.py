@@ -7,6 +7,7 @@ import select
 import subprocess
 import termios
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
@@ -21,8 +22,9 @@ def script(cluster, text):
 
 
 class Terminal:
-    def __init__(self, descriptor):
+    def __init__(self, descriptor, pid):
         self.descriptor = descriptor
+        self.stat = Path(f"/proc/{pid}/stat")
         self.unread = b""
 
     def type(self, text):
@@ -38,6 +40,7 @@ class Terminal:
     def prompt(self, text="lacuna> "):
         before = self.until(text)
         wait_until(lambda: not termios.tcgetattr(self.descriptor)[3] & termios.ICANON, "editing")
+        wait_until(lambda: ") S " in self.stat.read_text(), "it to read")
         return before
 
 
@@ -55,7 +58,7 @@ def terminal_on(cluster, home):
     )
     os.close(theirs)
     try:
-        terminal = Terminal(ours)
+        terminal = Terminal(ours, process.pid)
         terminal.prompt()
         yield terminal
         terminal.type("\x04")

@@ -69,9 +69,14 @@ def test_others_take_over_from_the_first_fetchers(hosts, fault):
     with ThreadPoolExecutor(len(hosts)) as pool:
         replies = {host.name: pool.submit(call, host, "query", {"sql": SUM}) for host in hosts}
         wait_until(lambda: any(map(from_origins, hosts)), "a host to fetch")
-        ranked = sorted(hosts, key=from_origins)
-        for host in ranked[-2:]:
-            getattr(host, fault)()
+        *others, first = sorted(hosts, key=from_origins)
+        getattr(first, fault)()
+        wait_until(
+            lambda: any(map(from_origins, others)) or all(replies[h.name].done() for h in others),
+            "another to fetch",
+        )
+        ranked = [*sorted(others, key=from_origins), first]
+        getattr(ranked[-2], fault)()
         for host in ranked[:-2]:
             assert replies[host.name].result()["rows"] == sum_of(DATA)
         for host in ranked[-2:] if fault == "pause" else ():

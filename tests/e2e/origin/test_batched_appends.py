@@ -52,7 +52,7 @@ def send_together(cluster, table, requests):
     link = OriginConnection(cluster.origin, tls_context(cluster.publisher_config))
 
     def turn(end):
-        body = json.dumps({"table": table, "ticket": "t", "end": end}).encode()
+        body = json.dumps({"table": table, "ticket": "t", "end": end, "needs_ms": 60000}).encode()
         assert link.call("POST", "/v1/commit-turn", body)[0].status == 200
 
     def count():

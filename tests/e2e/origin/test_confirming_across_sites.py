@@ -52,6 +52,7 @@ def test_nine_voters_confirm_for_all_and_five_of_them_put_a_lost_catalog_back(ma
     roster = json.loads(seats(cluster))["seats"]
     voters = [each for each in cluster.origins if roster[each.address].get("votes", True)]
     absent = [each for each in cluster.origins if each not in voters[:5]]
+    ticks.append()  # That confirms the roster too.
     for origin in absent:
         origin.kill()
     ticks.append()

@@ -4,12 +4,15 @@ import json
 import struct
 import time
 
+import pytest
+
 from harness.program import wait_until
 from harness.tier import OriginConnection, blob_paths, tier_status, tls_context, wait_settled
 
 CALL_TIMEOUT_S = 5
 
 
+@pytest.mark.release_only
 def test_a_command_does_not_wait_out_the_largest_site(make_tier):
     cluster, _ = make_tier(5)
     for origin, site in zip(cluster.origins, "abccc", strict=True):

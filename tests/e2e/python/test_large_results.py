@@ -104,7 +104,13 @@ def test_a_parcel_that_a_client_stalls_in_comes_again_through_the_daemon(host, m
         return receive(layout, chute, *rest)
 
     monkeypatch.setattr(_parcels.Layout, "receive", stall_once)
-    assert is_counting(host.sql(NUMBERS).to_numpy()["i"]) and given_up
+
+    def meets_a_parcel():  # A client that is late gets none.
+        assert is_counting(host.sql(NUMBERS).to_numpy()["i"])
+        return first.locked()
+
+    wait_until(meets_a_parcel, "a parcel")
+    assert given_up
 
 
 def test_a_parcel_that_never_comes_is_an_error(host, monkeypatch):
@@ -116,7 +122,7 @@ def test_a_parcel_that_never_comes_is_an_error(host, monkeypatch):
 
     monkeypatch.setattr(_parcels.Layout, "receive", lose_one)
     with pytest.raises(lacuna.ConnectionLost, match="never came"):
-        host.sql(NUMBERS).to_arrow()
+        wait_until(lambda: len(host.sql(NUMBERS).to_arrow()) and first.locked(), "a parcel")
 
 
 @pytest.mark.parametrize("threads", [0, 1, 2])
