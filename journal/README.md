@@ -68,7 +68,8 @@ now.
 - [The herd: origins first](herd.md), which replaced [a mesh with leases](herd-leases.md) and
   [its rendezvous](rendezvous.md)
 - [Tuning the herd on real hosts](herd-tuning.md)
-- [Sites behind a narrow uplink](sites.md)
+- [The herd at 10 Gbit/s](fast-herd.md)
+- [Sites behind a narrow uplink](sites.md), [a site as one cache](site-cache.md) and [pacing its uplink](uplink-pacing.md)
 - [One scheduler for origins and neighbours](one-scheduler.md)
 - [Round trips](round-trips.md)
 - [Small queries beside a herd](small-queries-first.md)
@@ -89,6 +90,7 @@ now.
 - [Reusing partials and answers](reuse.md)
 - [Views and macros](definitions.md)
 - [Streaming results](result-streaming.md), and [a large one's way into an analyst's tools](chutes.md)
+- [Using the stored order](stored-order.md)
 - [Joins on a band of time](window-join.md), [weighted means and bars](weighted-means.md), and [a desk's 38 jobs](desk-suite.md)
 - [PostgreSQL's protocol, the DB-API and lazy Polars](front-ends.md)
 - [PostgreSQL's meaning on its port](postgres-dialect.md), and [what it refuses](postgres-refuses.md)

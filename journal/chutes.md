@@ -44,7 +44,7 @@ Processor milliseconds for a GB, from a small C++ program:
 
 Sixteen threads write 60 to 75 GB/s, or 42 into fresh huge pages. Decoding gives 21 to 28 GB/s on all cores. So a decoder that wrote
 straight into the client's huge pages could reach about 20 GB/s. ArcticDB gets 15 to 21, and Polars 11. **ArcticDB's time is about the roofline, and half
-of it is out of reach for Parquet on this machine.** Sockets add as much processor time as decoding takes, so the limit of this design is about 12 GB/s.
+of it is out of reach for Parquet on the benchmark's machine.** Sockets add as much processor time as decoding takes, so the limit of this design is about 12 GB/s.
 Queries that follow each other on a mostly idle machine took 68 to 104 ms, or 4 to 6 GB/s. Of that, 17 to 23 ms pass before the first batch.
 
 ## The options
@@ -89,7 +89,7 @@ calls a lazy frame's source. So the worker makes the views, from when the client
 | Huge pages in the client, for queries that follow each other | 319 | 262 |
 | The same with 1.2 s between them | 121 | 189 |
 
-The last is a cost that we keep. This machine gives free huge pages back to its hypervisor, and each then takes 5 ms to fault in. The rivals' allocators keep the
+The last is a cost that we keep. The benchmark's machine gives free huge pages back to its hypervisor, and each then takes 5 ms to fault in. The rivals' allocators keep the
 pages of the last run, which a benchmark frees and an analyst does not.
 
 Two more changes rest on reasoning alone, since the noise was larger than any gain. The sending thread puts its own task aside when a batch is ready. And

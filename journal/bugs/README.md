@@ -208,6 +208,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A lost expiry overruled a later tag](origins/clock-ordered-retention.md)
 - [A wrong clock freed a dropped table](origins/clocks-freed-data.md)
 - [Every command logged a revocation](origins/commands-log-revocations.md)
+- [Commands waited for origins that the tier knew to be sick](origins/commands-waited-for-a-sick-site.md)
 - [A commit was shown before its own time](origins/commit-shown-before-its-time.md)
 - [A publish hung if its connection died behind a proxy](origins/dead-connection-behind-proxy.md)
 - [The recipe for a dead machine spoilt that for a lost catalog](origins/dead-machine-recipe.md)
@@ -244,6 +245,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A plain drop shortened a longer grace](origins/plain-drop-shortens-grace.md)
 - [`cluster plan` let two nodes listen on one port](origins/plan-port-twice.md)
 - [Any publish overruled a `keep` or a drop that was away with a forgotten origin](origins/publish-overrules-lost-keep.md)
+- [A publish waited long for a site that was lossy or silent](origins/publish-waits-for-a-sick-site.md)
 - [A full etcd refuses a query of a recent time](origins/refusals-of-the-catalog.md)
 - [A busy host went on using its old certificate](origins/renewed-certificate-unused.md)
 - [A verdict on one table forced lost files on another](origins/resolve-forces-lost-files.md)
@@ -276,6 +278,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 ## Hosts
 
 - [A long answer was cut if its own chunks had the room for its spill](hosts/answer-cut-by-own-chunks.md)
+- [A large answer waited 10 s for itself](hosts/answer-waited-for-itself.md)
 - [CSV passed for whole after kill -9](hosts/csv-after-kill.md)
 - [A null and an empty text were the same in CSV of one column](hosts/csv-null-and-empty.md)
 - [A host with peers and no origin went on serving a revoked host](hosts/cut-off-host-serves-outcast.md)
@@ -299,6 +302,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An answer started from an old version after a newer one had ended](hosts/overtaken-before-first-byte.md)
 - [Parallel scans passed the fetch limit](hosts/parallel-scans-pass-fetch-limit.md)
 - [One query left partials that lacked groups](hosts/partials-lose-groups.md)
+- [Paused neighbours made a host narrow its window](hosts/paused-neighbours-narrow-the-window.md)
 - [Another table's trouble moved a pin to an older version](hosts/pin-falls-back-for-another.md)
 - [A pinned rows_since gave no rows in place of a refusal](hosts/pin-falls-back-on-its-mark.md)
 - [A query that ran out of memory was answered from a pin's older version](hosts/pin-falls-back-on-memory.md)
@@ -414,6 +418,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Rows that a filter skipped changed those that it kept](sql/skipped-rows.md)
 - [Small gaps: ASOF limits, a function's name, eras and percentiles](sql/small-gaps-in-sql.md)
 - [A sorted aggregate of many groups did not fit, and crashed its worker](sql/sorted-aggregates-do-not-fit.md)
+- [A join that spilled lost short keys](sql/spilled-join-lost-short-keys.md)
 - [Sound SQL that the engine refuses](sql/still-refused.md)
 - [Small faults that sweeps of the engine found](sql/sweeps-of-the-engine.md)
 - [Text was cut to the date or time that it was compared with](sql/text-cut-in-comparisons.md)
