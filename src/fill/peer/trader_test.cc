@@ -251,6 +251,17 @@ TEST_F(FarTraderTest, ItReadsOnlyWhatTheKeeperGivesItAndTellsNoOrigin) {
   EXPECT_TRUE(announcements_.empty());
 }
 
+TEST_F(FarTraderTest, AClaimIsRenewedWhileItsPiecesAreRead) {
+  StartAtSite();
+  AnswerAll(site::Finding::State::kYours);
+  Pass(250ms);
+  EXPECT_TRUE(std::ranges::any_of(link_->Take<SiteNote>(), [](const SiteNote& sent) {
+    const site::Note note = *site::DecodeNote(sent.bytes);
+    const auto* tell = std::get_if<site::Tell>(&note.body);
+    return tell != nullptr && tell->news == site::Tell::News::kFetching;
+  }));
+}
+
 TEST_F(FarTraderTest, AHolderThatHasEvictedIsReportedAtOnce) {
   StartAtSite();
   AnswerAll(site::Finding::State::kHeld);

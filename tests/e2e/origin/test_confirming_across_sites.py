@@ -11,8 +11,8 @@ from support.tiers import ask_head, replace_catalog, start_all, wait_for_head
 pytestmark = pytest.mark.release_only
 
 
-def seats(cluster):
-    link = OriginConnection(cluster.origins[-1], tls_context(cluster.origin.config))
+def seats(cluster, origin=None):
+    link = OriginConnection(origin or cluster.origins[-1], tls_context(cluster.origin.config))
     return json.dumps(link.post("/v1/admin/roster"))
 
 
@@ -52,7 +52,8 @@ def test_nine_voters_confirm_for_all_and_five_of_them_put_a_lost_catalog_back(ma
     roster = json.loads(seats(cluster))["seats"]
     voters = [each for each in cluster.origins if roster[each.address].get("votes", True)]
     absent = [each for each in cluster.origins if each not in voters[:5]]
-    ticks.append()  # That confirms the roster too.
+    for origin in voters[:5]:
+        wait_until(lambda at=origin: seats(cluster, at).count('"votes": false') == 2, "its roster")
     for origin in absent:
         origin.kill()
     ticks.append()
