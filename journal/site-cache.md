@@ -97,3 +97,9 @@ states at each idle tick showed two causes. A piece that a neighbour had once wa
 untried. And a holder that had been met was waited for, though it had already declined pieces. An idle download with few links now tries
 the holder, and one that has declined gets no wait. The wait fell to 0.2 s, and the slowest query from 3 s to 1 s, in single runs on a busy
 machine. That is still twice the twin's time.
+
+## A holder that restarts
+
+The test of restarts failed in 6 of 300 runs under load. We suspected a lost note, or a holder that was wrongly struck out. A trace showed
+that the holder had listed no chunks. Its newest were still in the log of places, and the listing read only the index, so they went untold
+for an hour. The listing now applies the log first, and 300 of 300 runs passed.

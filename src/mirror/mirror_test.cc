@@ -322,7 +322,6 @@ TEST_F(CarryTest, DamagedOldCopyIsFetched) {
 TEST_F(CarryTest, ListsWhatIsHeldByTheRangeOfItsHash) {
   const TestFile file = format::MakeTestFile({.row_groups = 100, .columns = 6});
   Fetches(file);
-  ASSERT_OK(mirror_->Tidy());
   constexpr uint64_t kThird = UINT64_MAX / 3;
   for (const uint64_t first : {uint64_t{0}, kThird, 2 * kThird}) {
     std::set<uint64_t> expected = {file.footer->id().Prefix()};

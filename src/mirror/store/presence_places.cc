@@ -170,6 +170,8 @@ Result<std::vector<std::vector<Place>>> Presence::FindPlaces(std::span<const Dig
 
 Status Presence::ListHeld(uint64_t first, uint64_t last, size_t count_max,
                           const HeldPrefixesTaker& take) {
+  // After a restart nothing else tells of what is still in the log. A full disk leaves that out.
+  std::ignore = IndexPlaces({});
   HeldPrefixes batch;
   size_t count = 0;
   for (Listing listing : ListingsOf(first, last)) {
