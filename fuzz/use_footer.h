@@ -9,6 +9,7 @@
 #include "format/merge.h"
 #include "format/outline.h"
 #include "format/parquet/relocate.h"
+#include "format/parts.h"
 
 namespace lacuna::format {
 
@@ -18,6 +19,8 @@ inline void UseExcerpts(const FooterPtr& from) {
   FooterPtr joined = CutExcerpt(from, {});
   for (uint32_t column = 0; column < std::min(from->columns().size(), kColumnsMax); ++column) {
     const FileColumn& stored = from->columns()[column];
+    // That name also asks for the list of parts, so a host would fetch the whole footer.
+    if (stored.name == kPartsListName && !from->whole()) continue;
     joined = JoinExcerpts(joined, CutExcerpt(from, {&stored.name, 1}));
     LACUNA_CHECK(Covers(*joined, {&stored.name, 1}));
     LACUNA_CHECK(from->bounds(column).size() == joined->row_group_count());
@@ -37,6 +40,7 @@ inline void UseFooter(const FooterPtr& footer) {
   const FooterParts parts(*footer);
   std::vector<std::string> names = {"absent"};
   if (!footer->columns().empty()) names.push_back(footer->columns().back().name);
+  std::erase(names, kPartsListName);
   UseExcerpts(CheckProof(parts.Prove(names), footer->id(), parts.outline(), names).value());
   std::string moved;
   for (uint32_t index = 0; index < footer->chunk_count(); ++index) {
