@@ -50,6 +50,8 @@ change after a pause is told to all, or hosts that listen to them would hear a s
 | 100 connected, flat out | 249, 246 | 0.31, 0.32 | 0.53, 0.50 | 0.58, 0.57 |
 | 50 commands | 101, 92 | 0.42, 0.46 | 0.63, 0.59 | 0.67, 0.64 |
 
+A third run, at `1fa7128a`, gave 197 a second with a p99 of 0.20 s, 248 flat out, and 96 from commands with the slowest at 0.62 s.
+
 Each append cost the origins this much, flat out, once on a machine with a load of 200. Pings and gossip are counted too.
 
 | Origins | Connected: requests | Syncs | Commands: requests | Syncs |
@@ -59,7 +61,7 @@ Each append cost the origins this much, flat out, once on a machine with a load 
 | 48 | 13.6 | 40 | 41 | 49 |
 
 The goal was 1.5 times the cost on three. Syncs meet it everywhere. Requests meet it only for connected publishers on 20, and are
-2.1 times on 48. The goal of 0.25 s at p99 was met in one run of the two.
+2.1 times on 48. The goal of 0.25 s at p99 was met in two runs of the three.
 
 Beside 24 feeds at 170 to 360 appends a second, `tag`, `keep`, `--remove`, a commit across tables, `expire` and `drop` each took
 0.1 to 0.3 s. A compaction of 6,600 files held no append up for over 0.27 s. `rollback` refuses there, as it does after any commit

@@ -32,3 +32,9 @@ third or more between runs.
 | With the kernels inlined, among other changes | 30 to 50 | 0.49 | 0.56 | 2 and 4 |
 
 We tuned on this suite, so other jobs may do worse.
+
+## On a quiet machine
+
+One run of three rounds at `1fa7128a` gave a geometric mean of 0.46 on files sorted by symbol and time, and 0.52 in order of time. One
+job of each was over 1: the replay by symbol at 2.11, and the replay of a day at 1.67. TPC-H gave 0.77 and TPC-DS 0.95, against 0.80 and
+0.94 to 0.96 on record. The run of 0.3.0 beside those failed on a wrong flag.

@@ -131,6 +131,26 @@ Of an origin's time, 60% is the kernel's sending and reading, and 10% is AES.
 
 ## Results
 
+Quiet, three runs each in turn, with the final threads. All nodes shared 32 cores.
+
+| | 0.3.0 | `1fa7128a` | Goal |
+|---|---|---|---|
+| p99 in floors, on the files as generated | 2.19, 2.46, 2.37 | 2.02, 1.98, 2.21 | 1.25, and half of libtorrent's 2.20 to 2.69 |
+| Where `publish` chooses the encodings | 2.46, 2.53, 2.31 | 1.68, 1.63, 1.68 | 1.25 |
+| On prices and sizes | 4.06, 4.43, 4.08 | 3.86, 3.70, 3.58 | |
+| A host's s/GB, as generated; re-encoded | 6.5 to 6.9; 6.7 to 7.0 | 6.0 to 6.4; 5.0 to 5.1 | 0.6 and 0.45 times |
+| One host alone, in floors of 10 Gbit/s | 1.52, 1.60, 1.31 | 0.59, 0.61, 0.59 | 2.5 times the rate |
+| Six mirrors on one real disk | 9.39, 4.07, 3.93 | 3.54, 3.69, 4.07 | Not judged |
+| An origin's s/GB | 2.64 to 2.77 | 2.12 to 2.25 | 0.6 times |
+| An origin killed and a host paused | 2.17, 2.18, 2.10 | 1.84, 1.80, 1.85 | 1.5 |
+| Two cores a host | 3.38, 3.98, 3.84 | 3.67, 3.36, 3.51 | At most 3% slower |
+| A warm small query's p99 beside the herd, over its quiet one | 2.78, 5.24, 2.97 | 4.51, 5.18, 4.23 | 3 |
+
+One host's rate is 2.6, 2.6 and 2.2 times that of 0.3.0, and two cores are no slower at the median. Every other goal is missed, and small
+queries beside a herd got worse in two runs of three.
+
+### Before the final threads
+
 Quiet, three runs each in turn with 0.3.0. **These are of `179e104d`, which still had the threads that share one queue.**
 
 | | 0.3.0 | `179e104d` | Goal |
