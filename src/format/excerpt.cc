@@ -258,7 +258,7 @@ FooterPtr CutExcerpt(const FooterPtr& from, ColumnNames names) {
   ExcerptCodec excerpt(*from);
   std::set<std::string> wanted;
   for (const std::string& name : names) wanted.insert(FoldCase(name));
-  if (wanted.contains(kPartsListName)) excerpt.AddPartsList(*from);
+  if (std::ranges::count(names, kPartsListName) > 0) excerpt.AddPartsList(*from);
   for (uint32_t column = 0; column < from->columns().size(); ++column) {
     if (wanted.contains(FoldCase(from->columns()[column].name))) excerpt.AddColumn(*from, column);
   }
