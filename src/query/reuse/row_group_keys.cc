@@ -89,6 +89,8 @@ uint64_t RowGroupKeys::AddData(const RowGroup& row_group, KeyWriter& key) {
 }
 
 void RowGroupKeys::AddFilters(const RowGroup& row_group, KeyWriter& key) const {
+  // A join's keys may have ruled it out, and they are in no key.
+  if (row_group.ruled_out) key.Add(KeyPart::kScanFilter, "no row");
   for (size_t i = 0; i < filters_.size() && row_group.file; ++i) {
     if (!shape_->filters[i].enforced() || row_group.Proves(i)) continue;
     key.Add(KeyPart::kScanFilter, filters_[i].view());

@@ -73,7 +73,7 @@ class RowGroupReader::Impl {
     if (row_group.file && row_group.file != file_) OpenFile(row_group.file);
     row_group_ = std::move(row_group);
     fill_ = std::move(fill);
-    rows_left_ = row_group_.rows;
+    rows_left_ = row_group_.ruled_out ? 0 : row_group_.rows;
     vectors_until_ahead_ = 0;
     is_ahead_due_ = false;
     decoders_.OpenRowGroup(row_group_, fill_.get());

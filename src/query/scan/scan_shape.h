@@ -53,6 +53,13 @@ struct ScanFile {
   std::vector<std::string> published_names;
 };
 
+// A fill that brought some of a row group's columns before the others, to test them: see sift.h.
+struct EarlyFill {
+  std::shared_ptr<SharedFill> fill;
+  size_t file = 0;                                   // as RowGroup::fill_file
+  std::shared_ptr<const std::vector<size_t>> slots;  // ascending
+};
+
 // The unit of a scan's work.
 struct RowGroup {
   // Null for a run of rows that all match and of which no column is used.
@@ -64,7 +71,11 @@ struct RowGroup {
   bool all_match = false;       // the same for all filters and conditions
   bool defers_proven = false;   // its fill has only the chunks that are decoded
   size_t fill_file = 0;         // the file's place in the fill that has its chunks
+  bool ruled_out = false;       // none of its rows is wanted, so it has no chunks and gives no rows
+  std::vector<EarlyFill> early_fills;
 
+  // Null if the slot's chunks come with the row group's wave.
+  const EarlyFill* EarlyFillOf(size_t slot) const;
   bool Proves(size_t filter) const { return filter < 64 && ((proven_filters >> filter) & 1) != 0; }
 };
 
