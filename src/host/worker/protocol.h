@@ -40,6 +40,7 @@ enum class Kind : uint8_t {
   kFooters,
   kStartFill,
   kMissingBytes,
+  kLacking,
   kCheckSize,
   kBeginSeries,
   kDefer,
