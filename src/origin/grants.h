@@ -22,4 +22,9 @@ inline Status CheckMayPublish(const net::Identity& client, std::string_view tabl
   return client.MayPublish(table) ? Status() : NoGrant(client, "publishing to", table);
 }
 
+// An origin uploads the files that it merges for a live table, and sends those merges as appends.
+inline Status CheckMayUpload(const net::Identity& client, std::string_view table) {
+  return client.role == net::Role::kOrigin ? Status() : CheckMayPublish(client, table);
+}
+
 }  // namespace lacuna::origin

@@ -14,6 +14,7 @@
 #include "net/append.h"
 #include "net/tls/tls.h"
 #include "net/wire.h"
+#include "origin/bucket_options.h"
 
 namespace lacuna::origin {
 
@@ -46,6 +47,7 @@ struct Options {
   std::optional<uint64_t> scrub_bytes_per_s;         // Absent: as fast as the interval needs.
   Duration scrub_interval = std::chrono::hours(24);  // From the start of one pass to the next.
   Duration staging_grace = std::chrono::days(7);
+  BucketOptions bucket;
 
   net::AppendDrafter draft_append;  // The rules of publishing, which lie above this folder.
 
