@@ -80,6 +80,9 @@ bool IsCommandsRead(const net::RequestHead& request, net::Role role) {
 
 Status CheckGrant(const net::Identity& client, const net::Route& route) {
   if (route.table.empty()) return {};
+  if (route.call == Call::kPutFile || route.call == Call::kClaim) {
+    return CheckMayUpload(client, route.table);
+  }
   if (IsWrite(route.call)) return CheckMayPublish(client, route.table);
   return CheckMayRead(client, route.table);
 }

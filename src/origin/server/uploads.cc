@@ -151,7 +151,7 @@ net::Task<Status> Uploads::Copy(net::AsyncExchange& exchange) {
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kCopyRequestBytesMax));
   LACUNA_CO_ASSIGN(const auto request, net::FromJson<net::CopyRequest>(body));
   LACUNA_CO_TRY(format::CheckTableName(request.table));
-  LACUNA_CO_TRY(CheckMayPublish(*exchange.peer(), request.table));
+  LACUNA_CO_TRY(CheckMayUpload(*exchange.peer(), request.table));
   if (!request.source_link.empty()) LACUNA_CO_TRY(CheckStage(request.source_link));
   // An origin dials nobody else on a client's word.
   const auto placement = core_.peers().placement();
@@ -191,7 +191,7 @@ Status Uploads::Download(const net::CopyRequest& request, const Append& append,
 Result<std::string> Uploads::Progress(const net::Identity& client, std::string_view body) {
   LACUNA_ASSIGN(const auto request, net::FromJson<net::ProgressRequest>(body));
   LACUNA_TRY(format::CheckTableName(request.table));
-  LACUNA_TRY(CheckMayPublish(client, request.table));
+  LACUNA_TRY(CheckMayUpload(client, request.table));
   const Arrival::Progress progress = arrivals_.Of(request.table, request.link)->progress();
   return net::ToJson(net::ProgressReply{progress.written_bytes});
 }
