@@ -129,7 +129,9 @@ SparseFilePtr LookUp(Parts& parts, const FileName& name) {
   return file;
 }
 
-Status ExamineFile(Parts& parts, const format::FileChunks& needed, Coverage& coverage) {
+// Returns the chunks that it counted as lacking.
+Result<std::vector<uint32_t>> ExamineFile(Parts& parts, const format::FileChunks& needed,
+                                          Coverage& coverage) {
   LACUNA_ASSIGN(const SparseFilePtr file,
                 parts.files.Obtain(needed.table, needed.footer, needed.chunks));
   // A move is recorded under that lock, and a query that holds its chunks must not wait for the
@@ -142,6 +144,7 @@ Status ExamineFile(Parts& parts, const format::FileChunks& needed, Coverage& cov
   }
   LACUNA_ASSIGN(const std::vector<Donor> sources,
                 FindDonors(parts.presence, parts.files, *file, unheld));
+  std::vector<uint32_t> lacking;
   for (const uint32_t index : needed.chunks) {
     const uint64_t length = needed.footer->chunk_range(index).length;
     if (length == 0) continue;
@@ -151,9 +154,10 @@ Status ExamineFile(Parts& parts, const format::FileChunks& needed, Coverage& cov
       coverage.elsewhere.Add(length);
     } else {
       coverage.lacking.Add(length);
+      lacking.push_back(index);
     }
   }
-  return {};
+  return lacking;
 }
 
 // The chunks that `choose` lists, and all those of a file that can't be loaded.
@@ -360,6 +364,18 @@ Coverage Mirror::Examine(std::span<const format::FileChunks> needed) {
 
 std::vector<format::FileChunks> Mirror::Holes(std::span<const format::FileChunks> needed) {
   return Select(*parts_, needed, &SparseFile::Holes);
+}
+
+std::vector<format::FileChunks> Mirror::Lacking(std::span<const format::FileChunks> needed) {
+  std::vector<format::FileChunks> holes = Holes(needed);
+  for (format::FileChunks& file : holes) {
+    Coverage unused;
+    auto lacking = parts_->recorder.Healing([&] { return ExamineFile(*parts_, file, unused); });
+    if (lacking.ok()) file.chunks = *std::move(lacking);
+    parts_->recorder.TrimCache();
+  }
+  std::erase_if(holes, [](const format::FileChunks& file) { return file.chunks.empty(); });
+  return holes;
 }
 
 std::vector<format::FileChunks> Mirror::Unheld(std::span<const format::FileChunks> needed) {

@@ -89,6 +89,8 @@ class Mirror {
   Coverage Examine(std::span<const format::FileChunks> needed);
   // Those of `needed` that are neither held nor written at their own offsets.
   std::vector<format::FileChunks> Holes(std::span<const format::FileChunks> needed);
+  // Those of Holes() that no other file can supply either, and so would be fetched.
+  std::vector<format::FileChunks> Lacking(std::span<const format::FileChunks> needed);
   // Those that are not held at their own offsets, though a running fill may have written them.
   std::vector<format::FileChunks> Unheld(std::span<const format::FileChunks> needed);
 
