@@ -25,11 +25,11 @@ lacuna_folder(base OpenSSL::Crypto SQLite3::SQLite3 PkgConfig::xxhash Boost::hea
 lacuna_folder(format lacuna_base PkgConfig::zstd)
 lacuna_folder(net lacuna_format OpenSSL::SSL prometheus-cpp::core)
 lacuna_folder(rules lacuna_net)
-lacuna_folder(origin lacuna_net)
+lacuna_folder(mirror lacuna_format)
+lacuna_folder(origin lacuna_net lacuna_mirror)
 lacuna_folder(mend lacuna_format Parquet::parquet_shared)
 lacuna_folder(publish lacuna_rules lacuna_mend)
 lacuna_folder(backup lacuna_publish)
-lacuna_folder(mirror lacuna_format)
 lacuna_folder(fill lacuna_mirror lacuna_net)
 lacuna_folder(query lacuna_fill lacuna_mend duckdb Arrow::arrow_shared)
 lacuna_folder(host lacuna_query Parquet::parquet_shared)
@@ -42,7 +42,7 @@ lacuna_folder(cli lacuna_sync lacuna_postgres lacuna_origin lacuna_generate toml
                   PkgConfig::libedit)
 target_compile_definitions(lacuna_cli PUBLIC CLI11_COMPILE) # See src/cli/cli11.cc.
 # Tests only: the simulators of power cuts and of the herd.
-lacuna_folder(sim lacuna_fill lacuna_origin)
+lacuna_folder(sim lacuna_fill lacuna_origin lacuna_publish)
 add_executable(herd_sim src/sim/herd/main.cc)
 target_link_libraries(herd_sim PRIVATE lacuna_sim)
 add_executable(power_cuts src/sim/main.cc)
