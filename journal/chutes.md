@@ -68,8 +68,11 @@ The client asks for each parcel, and a chute takes all that has queued up. So pa
 go through the daemon as before, where they can be spooled. A result that is left in a notebook, or a client under Ctrl-Z, therefore still frees its worker.
 
 Python's threads read each column of fixed width into one private mapping, which grows by `mremap`. That is the layout of Arrow, numpy, pandas and Polars alike,
-which matters because `sql()` does not know which will be asked for. A frame of pandas can be written to, so a Series of the same memory lives as long as any Arrow array
-of it does, and pandas' copy-on-write does the rest. Writing through `Series.array` goes round that, as it does between any two frames.
+which matters because `sql()` does not know which will be asked for.
+
+pandas gets a copy. Until 8caf80e1 it shared the memory too, and we trusted its copy-on-write. That was wrong: a write to `frame.ts.astype("int64")`, or through
+`Series.array`, silently changed the Arrow table. Read-only memory would turn those writes into errors, in programs that work with 0.3.0. Arrow's own copy takes
+23 ms and 60 ms of processor time for 400 MB, or 270 ms where the huge pages are fresh. Copying on threads of our own was no faster.
 
 Only text differs. Polars converts it to views at 8 ns a value, and Arrow's own cast took 125 on slices. Converting on our threads could deadlock with Polars' pool, which
 calls a lazy frame's source. So the worker makes the views, from when the client knows that it wants them.

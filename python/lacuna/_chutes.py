@@ -13,7 +13,7 @@ from functools import partial
 
 import pyarrow as pa
 
-from lacuna._columns import Column, Columns
+from lacuna._columns import Columns
 from lacuna._errors import ConnectionLost
 from lacuna._parcels import Layout, Parcel, ask
 from lacuna._transport import Json, Reply
@@ -90,7 +90,7 @@ class Chutes:
                 self._room.notify_all()
             return parcel
 
-    def gather(self, earlier: Iterable[pa.RecordBatch]) -> tuple[list[pa.Table], dict[int, Column]]:
+    def gather(self, earlier: Iterable[pa.RecordBatch]) -> list[pa.Table]:
         """The whole result, given all that came before. Each table has one layout of text."""
         self._reply.check_process()
         columns = Columns(self.layout.widths)
@@ -126,7 +126,7 @@ class Chutes:
             raise self._failure
         whole = columns.finish(self._next_row)
         runs = [list(run) for _, run in itertools.groupby(parcels, self.layout.has_views)]
-        return [self._table(run, whole) for run in runs], whole
+        return [self._table(run, whole) for run in runs]
 
     def close(self) -> None:
         """Cancels the query if it is still running. The threads read what was sent, and end."""
@@ -154,9 +154,9 @@ class Chutes:
         while self._unused:
             self._unused.pop().close()
 
-    def _table(self, parcels: list[Parcel], whole: dict[int, Column]) -> pa.Table:
+    def _table(self, parcels: list[Parcel], whole: dict[int, pa.Buffer]) -> pa.Table:
         first, widths = parcels[0].first_row, self.layout.widths
-        values = {index: whole[index].buffer().slice(first * widths[index]) for index in whole}
+        values = {index: whole[index].slice(first * widths[index]) for index in whole}
         return self.layout.table(parcels, values)
 
     def _start(self, work: Callable[[], None]) -> None:

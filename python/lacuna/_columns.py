@@ -4,8 +4,6 @@ import mmap
 import threading
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
-from typing import Any
 
 import pyarrow as pa
 
@@ -13,21 +11,6 @@ _HUGE_PAGE_BYTES = 2 << 20
 # Room that is not yet written takes only addresses, but those can have a limit too.
 _GROWTH = 4
 _SPARE_BYTES_MAX = 2 << 30
-
-
-@dataclass
-class Column:
-    """It lasts as long as any Arrow array of its values does.
-
-    Attributes:
-        series: A pandas Series of the same memory. While it lasts, pandas copies before it writes.
-    """
-
-    memory: mmap.mmap
-    series: Any = None
-
-    def buffer(self) -> pa.Buffer:
-        return pa.foreign_buffer(pa.py_buffer(self.memory).address, len(self.memory), self)
 
 
 class Columns:
@@ -66,10 +49,10 @@ class Columns:
                 # Unlike an assignment, this lets other threads run.
                 pa.FixedSizeBufferWriter(pa.py_buffer(space[place])).write(values[index])
 
-    def finish(self, rows: int) -> dict[int, Column]:
+    def finish(self, rows: int) -> dict[int, pa.Buffer]:
         for index, width in self._widths.items():
             self._memory[index].resize(rows * width)
-        return {index: Column(memory) for index, memory in self._memory.items()}
+        return {index: pa.py_buffer(memory) for index, memory in self._memory.items()}
 
     def _make_room(self, rows: int) -> None:
         # Writers of earlier rows soon run out, so this can't starve.

@@ -1,14 +1,13 @@
 """Arrow as pandas and Polars like it."""
 
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, Any, cast
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from lacuna._columns import Column
 from lacuna._errors import BadValue
 
 if TYPE_CHECKING:
@@ -19,47 +18,9 @@ _DAY_MICROS = 86_400 * 10**6
 _TIME_TYPE = re.compile("time64|timestamp|date32")
 # How the engine's 128-bit integers, such as `sum(size)`, arrive.
 _HUGE_INTEGER = pa.decimal128(38, 0)
-# Each shared column is a block, and pandas warns of a frame that has over 100.
-_PANDAS_BLOCKS_MAX = 50
 
 
-def to_pandas(
-    table: pa.Table, options: dict[str, Any], columns: Mapping[int, Column]
-) -> "pandas.DataFrame":
-    """`columns` has the memory of some of the table's, which the frame shares where it can."""
-    import pandas  # noqa: PLC0415 (only those who call this need it)
-
-    shared = [index for index in columns if _is_as_in_numpy(table[index])]
-    copies_on_write = int(pandas.__version__.partition(".")[0]) >= 3
-    if options or not shared or not copies_on_write or table.num_columns > _PANDAS_BLOCKS_MAX:
-        return _copy_to_pandas(table, options)
-    check_times(table.select(shared))
-    others = [index for index in range(table.num_columns) if index not in shared]
-    copied = _copy_to_pandas(table.select(others), {})
-    series = {index: copied.iloc[:, place] for place, index in enumerate(others)}
-    series |= {index: _shared_series(columns[index], table[index].type) for index in shared}
-    frame = pandas.DataFrame(dict(sorted(series.items())), copy=False)
-    frame.columns = table.column_names
-    return frame
-
-
-def _is_as_in_numpy(column: pa.ChunkedArray) -> bool:
-    tests = pa.types.is_integer, pa.types.is_floating, pa.types.is_timestamp, pa.types.is_duration
-    return column.null_count == 0 and any(test(column.type) for test in tests)
-
-
-def _shared_series(column: Column, kind: pa.DataType) -> "pandas.Series":
-    import numpy  # noqa: PLC0415
-    import pandas  # noqa: PLC0415
-
-    if column.series is None:
-        dtype = kind.to_pandas_dtype()
-        values = numpy.frombuffer(column.memory, "int64" if getattr(kind, "tz", None) else dtype)
-        column.series = pandas.Series(values, dtype=dtype, copy=False)
-    return column.series
-
-
-def _copy_to_pandas(table: pa.Table, options: dict[str, Any]) -> "pandas.DataFrame":
+def to_pandas(table: pa.Table, options: dict[str, Any]) -> "pandas.DataFrame":
     """Arrow alone would make floats of integers that have nulls among them, and so round them."""
     import pandas  # noqa: PLC0415 (only those who call this need it)
 

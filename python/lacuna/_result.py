@@ -12,7 +12,6 @@ from typing import TYPE_CHECKING, Any, Self
 import pyarrow as pa
 
 from lacuna._chutes import Chutes
-from lacuna._columns import Column
 from lacuna._errors import Error
 from lacuna._frames import to_pandas, to_polars
 from lacuna._parcels import Layout
@@ -60,7 +59,6 @@ class Result:
         self._bytes_received = 0
         # All the rows, once they are taken whole. Some parts may have their text as views.
         self._parts: list[pa.Table] = []
-        self._columns: dict[int, Column] = {}
         self._streamed = False
         self.versions: dict[str, str] = reply.head["versions"]
         self.definitions: str | None = reply.head.get("definitions")
@@ -99,7 +97,7 @@ class Result:
 
     def to_pandas(self, **options: Any) -> "pandas.DataFrame":
         """Takes the options of `pyarrow.Table.to_pandas`. `attrs` keeps the versions."""
-        frame = to_pandas(self.to_arrow(), options, self._columns)
+        frame = to_pandas(self.to_arrow(), options)
         frame.attrs["lacuna.versions"] = dict(self.versions)
         if self.definitions:
             frame.attrs["lacuna.definitions"] = self.definitions
@@ -181,7 +179,7 @@ class Result:
             pass
         if self._chutes:
             with self._receiving():
-                self._parts, self._columns = self._chutes.gather(self._unread)
+                self._parts = self._chutes.gather(self._unread)
                 self._end_chutes(self._chutes)
         else:
             self._parts = self._unread_parts()

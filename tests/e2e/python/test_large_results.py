@@ -79,9 +79,14 @@ def test_its_forms_share_memory_and_none_can_change_another(host):
     result = host.sql(NUMBERS)
     frame, arrays, table = result.to_pandas(), result.to_numpy(), result.to_arrow()
     pd.testing.assert_frame_equal(frame, plain(host, NUMBERS).to_pandas(), check_exact=True)
-    for values in (frame["i"], arrays["i"], result.to_polars()["i"]):
+    for values in (arrays["i"], result.to_polars()["i"]):
         assert np.shares_memory(values, table["i"].chunk(0))
     frame.loc[5, "i"] = -1
+    frame["i"].array[4] = -1
+    for name in ("ts", "zoned"):
+        numbers = frame[name].astype("int64")
+        numbers[4] = -1
+        assert is_counting(table[name].cast(pa.int64()))
     result.to_numpy(writable=True)["i"][6] = -1
     with pytest.raises(ValueError, match="read-only"):
         arrays["i"][7] = -1
