@@ -16,6 +16,19 @@ bool Overlap(const Span& a, const Span& b) { return a.min <= b.max && b.min <= a
 
 Span Hull(const Span& a, const Span& b) { return {std::min(a.min, b.min), std::max(a.max, b.max)}; }
 
+// On each clock that both have, if there is one.
+bool OnAllClocks(const Spans& a, const Spans& b, bool (*holds)(Span, Span)) {
+  bool any = false;
+  for (size_t clock = 0; clock < std::min(a.size(), b.size()); ++clock) {
+    const std::optional<Span>& first = a[clock];
+    const std::optional<Span>& second = b[clock];
+    if (!first || !second) continue;
+    if (!holds(*first, *second)) return false;
+    any = true;
+  }
+  return any;
+}
+
 class Placing {
  public:
   explicit Placing(const Arrangement& arrangement)
@@ -50,10 +63,44 @@ class Placing {
         positions.push_back(Unstated(comer, previous));
       }
     }
+    for (size_t open = 0; open < positions.size(); ++open) {
+      if (given_.comers[open].namesake && positions[open].kind == Kind::kInPlace)
+        BringClosedAhead(open, positions);
+    }
     return positions;
   }
 
  private:
+  // A name may start again with later rows. Files that would go after it and have the rows between
+  // go before it. At the table's end, so do those listed before it, unless they are later.
+  void BringClosedAhead(size_t open, std::vector<Position>& positions) const {
+    const Comer& reopened = given_.comers[open];
+    const size_t place = positions[open].leaver;
+    const bool may_be_last =
+        place + 1 == given_.leavers.size() && (!given_.staying || given_.leavers_are_last);
+    const Spans& old = given_.leavers[place].spans;
+    const auto starts_before = [](Span a, Span b) { return a.min < b.min; };
+    const bool starts_again = OnAllClocks(old, reopened.spans, starts_before);
+    if (!starts_again && !may_be_last) return;
+    for (size_t i = 0; i < positions.size(); ++i) {
+      const Comer& comer = given_.comers[i];
+      Position& position = positions[i];
+      if (comer.namesake || comer.intent.appends || comer.partition != reopened.partition ||
+          (position.kind == Kind::kInPlace && position.leaver != place))
+        continue;
+      if (starts_again &&
+          OnAllClocks(old, comer.spans, [](Span a, Span b) { return a.min <= b.min; }) &&
+          OnAllClocks(comer.spans, reopened.spans, [](Span a, Span b) { return a.max <= b.min; })) {
+        position = {Kind::kInPlace, place, i > open ? std::optional(open) : std::nullopt};
+      } else if (may_be_last && position.kind == Kind::kEnd && i < open &&
+                 comer.run == reopened.run &&
+                 (given_.table.empty() ||
+                  (starts_again && OnAllClocks(comer.spans, reopened.spans, starts_before)))) {
+        position = given_.staying ? InPlaceOf(place) : Position{Kind::kUnproved};
+      }
+    }
+  }
+
   Position Replacing(size_t i, std::optional<Position> previous) {
     const Comer& comer = given_.comers[i];
     const Comer* last = previous ? &given_.comers[i - 1] : nullptr;

@@ -54,11 +54,12 @@ struct Position {
   };
   Kind kind = Kind::kEnd;
   size_t leaver = 0;
+  std::optional<size_t> ahead_of;  // an earlier comer with the same leaver
 
   bool operator==(const Position&) const = default;
 };
 
-// One for each comer. Those with one position keep their order. A pure function.
+// One for each comer. Those with one position otherwise keep their order. A pure function.
 std::vector<Position> PlaceFiles(const Arrangement& arrangement);
 
 }  // namespace lacuna::rules

@@ -38,9 +38,9 @@ class Arranger {
     LACUNA_ASSIGN(const auto places,
                   FindPositions(table_, head_, change_, arrivals, leaving, entries));
     std::map<std::string, std::vector<FileEntry>> before;
-    for (size_t i = 0; i < entries.size(); ++i) {
+    for (const auto& [i, old] : places) {
       const std::string& next = arrivals.links.at(entries[i].name).file->before;
-      if (const std::optional<size_t> old = places[i]) {
+      if (old) {
         arrivals_[leaving[*old].name].push_back(std::move(entries[i]));
       } else {
         (next.empty() ? edit_.append : before[next]).push_back(std::move(entries[i]));

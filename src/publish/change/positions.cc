@@ -94,12 +94,12 @@ Error PlaceInDoubt(const Change& change, const StagedFile& file, const std::stri
 
 }  // namespace
 
-Result<std::vector<std::optional<size_t>>> FindPositions(Table& table, const format::Root& head,
-                                                         const Change& change,
-                                                         const Arrivals& arrivals,
-                                                         std::span<const rules::Published> leaving,
-                                                         std::span<const FileEntry> entries) {
-  std::vector<std::optional<size_t>> places(entries.size());
+Result<std::vector<Placed>> FindPositions(Table& table, const format::Root& head,
+                                          const Change& change, const Arrivals& arrivals,
+                                          std::span<const rules::Published> leaving,
+                                          std::span<const FileEntry> entries) {
+  std::vector<Placed> places(entries.size());
+  for (size_t i = 0; i < places.size(); ++i) places[i].entry = i;
   if (leaving.empty() || entries.empty()) return places;
   const format::Root clocks = WithClocks(head);
   rules::PlaceComparer comparer(head.columns, change.columns.rename);
@@ -132,13 +132,17 @@ Result<std::vector<std::optional<size_t>>> FindPositions(Table& table, const for
     positions = rules::PlaceFiles(arrangement);
   }
   for (size_t i = 0; i < entries.size(); ++i) {
-    if (positions[i].kind == Kind::kInPlace) places[i] = positions[i].leaver;
+    if (positions[i].kind == Kind::kInPlace) places[i].leaver = positions[i].leaver;
     // Nobody is there to be asked by a sync, and a list without --based-on is no part of a rewrite.
     const StagedFile& file = *arrivals.links.at(entries[i].name).file;
     if (change.operation == kSyncOperation || (change.based_on && !file.intent.rewrites)) continue;
     if (positions[i].kind == Kind::kUnproved)
       return PlaceInDoubt(change, file, leaving.back().name);
   }
+  std::ranges::stable_sort(places, {}, [&](const Placed& placed) {
+    const std::optional<size_t> next = positions[placed.entry].ahead_of;
+    return std::pair(next.value_or(placed.entry), !next);
+  });
   return places;
 }
 

@@ -11,11 +11,17 @@
 
 namespace lacuna::publish {
 
-// For each of `entries`, the one of `leaving` whose place it takes, if any. `leaving` are files of
+struct Placed {
+  size_t entry = 0;
+  std::optional<size_t> leaver;  // whose place it takes
+};
+
+// Each of `entries`, in the order that they take at one place. `leaving` are files of
 // `head`, merged or not, in its order. Fails with kConflict (place_in_doubt) where neither the
 // command nor the bounds tell.
-Result<std::vector<std::optional<size_t>>> FindPositions(
-    Table& table, const format::Root& head, const Change& change, const Arrivals& arrivals,
-    std::span<const rules::Published> leaving, std::span<const format::FileEntry> entries);
+Result<std::vector<Placed>> FindPositions(Table& table, const format::Root& head,
+                                          const Change& change, const Arrivals& arrivals,
+                                          std::span<const rules::Published> leaving,
+                                          std::span<const format::FileEntry> entries);
 
 }  // namespace lacuna::publish

@@ -163,6 +163,27 @@ def test_a_grown_and_closed_file_keeps_its_place_wherever_it_is_listed(cluster, 
     assert in_order(cluster, table) == [1, 2, 3, 4, 5, 6, 0]
 
 
+@pytest.mark.parametrize("flag", ["--remove", "--replace"])
+@pytest.mark.parametrize(
+    ("name", "has_times"), [("open", True), ("current", True), ("open", False)]
+)
+def test_closed_files_go_before_the_new_open_one(cluster, tmp_path, flag, name, has_times):
+    def hours(file, *numbers):
+        times = {"ts": [datetime(2027, 1, 1, hour) for hour in numbers]} if has_times else {}
+        write(tmp_path / f"{file}.parquet", x=[float(hour) for hour in numbers], **times)
+
+    table = f"closed_{flag[2:]}_{name}_{has_times:d}"
+    hours("h0", 0)
+    cluster.publish(table, tmp_path)
+    hours(name, 1, 2)
+    cluster.publish(table, tmp_path)
+    hours("h1", 1, 2, 3)
+    hours("h2", 4, 5)
+    hours(name, 6)
+    cluster.publish(table, tmp_path, flag, f"{name}.parquet")
+    assert in_order(cluster, table) == list(range(7))
+
+
 def test_a_short_window_with_a_growing_file_passes_over_a_gone_day(cluster, table, tmp_path):
     for day in (1, 2, 3):
         write(tmp_path / f"d={day}/a.parquet", x=[day])
