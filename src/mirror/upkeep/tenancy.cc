@@ -90,9 +90,11 @@ Tenancy::Outcome Tenancy::Admit(Seat& seat) {
   const bool may_wait = seat.tenant_.purpose == Purpose::kQuery && seat.bytes_ < budget_.bytes();
   if (!LacksRoom(outcome) || !may_wait) return outcome;
   const auto place = queue_.emplace(seat.tenant_.number, &seat).first;
+  ++queue_changes_;
   changed_.notify_all();
   outcome = AwaitRoom(seat, outcome.error());
   queue_.erase(place);
+  ++queue_changes_;
   changed_.notify_all();
   return outcome;
 }
@@ -107,6 +109,7 @@ Tenancy::Outcome Tenancy::AwaitRoom(Seat& seat, Error refusal) {
       return Cancelled();
     if (!due) due = After(patience_);
     const bool overdue = Clock::now() >= *due;
+    const uint64_t surveyed = queue_changes_;
     const Neighbours others = SurveyLocked(seat, overdue);
     // No eviction mends a full disk, so only running fills' reservations are worth waiting for.
     const bool disk_full = refusal.reason == Reason::kDiskFull;
@@ -129,10 +132,9 @@ Tenancy::Outcome Tenancy::AwaitRoom(Seat& seat, Error refusal) {
     if (take_all && others.staying == 0 && alone && hopeless) return refusal;
 
     if (overdue) due = After(patience_);
-    const size_t waiting = queue_.size();
     changed_.wait_until(mutex_, seat.stop_, std::max(*due, After(kLookAgainMin)),
                         [&]() LACUNA_REQUIRES(mutex_) {
-                          return departures_ > departures || queue_.size() != waiting;
+                          return departures_ > departures || queue_changes_ != surveyed;
                         });
   }
 }

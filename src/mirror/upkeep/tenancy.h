@@ -101,6 +101,7 @@ class Tenancy {
   std::condition_variable_any changed_;
   std::set<Seat*> seated_ LACUNA_GUARDED_BY(mutex_);
   std::set<Ticket> queue_ LACUNA_GUARDED_BY(mutex_);
+  uint64_t queue_changes_ LACUNA_GUARDED_BY(mutex_) = 0;
   // That have claims: those seated, and any that are opening or ending.
   uint64_t fills_ LACUNA_GUARDED_BY(mutex_) = 0;
   uint64_t reservations_ LACUNA_GUARDED_BY(mutex_) = 0;
