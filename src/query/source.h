@@ -77,6 +77,14 @@ class Source {
   virtual Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) = 0;
   virtual Status CheckSize(const ScanSize& size) = 0;
 
+  // For each of `needs`, those of its chunks that a fill would have to fetch, in order.
+  virtual Result<std::vector<std::vector<uint32_t>>> Lacking(
+      std::span<const format::FileChunks> needs) {
+    std::vector<std::vector<uint32_t>> all;
+    for (const format::FileChunks& file : needs) all.push_back(file.chunks);
+    return all;
+  }
+
   // For a query that was refused as over_budget. From now on its fills only pass through the
   // mirror: each makes room for the next, and CheckSize does not count their total against the
   // budget. Returns how large each should be, or 0 if the refusal stands.

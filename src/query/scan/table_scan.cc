@@ -111,11 +111,10 @@ std::string TableName(ClientContext& context, const std::string& typed) {
 
 // `name` is a table's, or one that version_syntax.h has made.
 std::shared_ptr<const Table> FindTable(ClientContext& context, const std::string& name) {
-  const bool added = name.starts_with(kAddedSince);
-  const auto version = format::VersionName::Parse(name.substr(added ? 1 : 0));
-  return QueryState::Of(context).FindTable(version.ok()
-                                               ? name.substr(0, added ? 1 : 0) + version->ToString()
-                                               : TableName(context, name));
+  const size_t prefix = name.starts_with(kAddedSince) ? name.find_first_not_of("+<>?") : 0;
+  const auto version = format::VersionName::Parse(name.substr(std::min(prefix, name.size())));
+  return QueryState::Of(context).FindTable(
+      version.ok() ? name.substr(0, prefix) + version->ToString() : TableName(context, name));
 }
 
 unique_ptr<FunctionData> Bind(ClientContext& context, duck::TableFunctionBindInput& input,
