@@ -55,7 +55,7 @@ inline void UseFooter(const FooterPtr& footer) {
     columns.push_back(
         {id, footer->columns()[id].name, id % 2 == 0 ? "DECIMAL(38,9)" : "DOUBLE", 1});
   }
-  LACUNA_CHECK(DescribeFile("name", *footer, columns, 1).rows == footer->rows());
+  LACUNA_CHECK(DescribeFile("name", *footer, columns, 1).stored_rows == footer->rows());
   if (const Result<FooterPtr> merged = MergeFooters({{footer, footer}}); merged.ok()) {
     LACUNA_CHECK(merged.value()->chunk_count() == 2 * footer->chunk_count());
   }

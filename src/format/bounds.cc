@@ -14,6 +14,7 @@ namespace {
 constexpr uint32_t kValueSetIds = uint32_t{1} << 31;
 
 constexpr uint32_t kHashId = UINT32_MAX;
+constexpr uint32_t kFilterFileId = kHashId - 1;
 constexpr size_t kHashBytes = 32;
 
 bool Comparable(const std::optional<Value>& a, const std::optional<Value>& b) {
@@ -34,6 +35,35 @@ void ForEachEncoded(std::string_view bytes, const Visit& visit) {
 Bounds Decode(std::string_view encoded) {
   ByteReader in(encoded);
   return ReadBounds(in);
+}
+
+std::string Appended(std::string_view bytes, uint32_t last_id, std::string_view value) {
+  uint32_t next_id = 0;
+  ForEachEncoded(bytes, [&](uint32_t id, std::string_view /*encoded*/) {
+    next_id = id + 1;
+    return true;
+  });
+  ByteWriter out;
+  out.Raw(bytes);
+  out.Varint(last_id - next_id);
+  out.String(value);
+  return out.Take();
+}
+
+// Undoes Appended: the size of the bytes, and the value, which is empty if there is none.
+std::pair<size_t, std::string> FindLast(std::string_view bytes, uint32_t last_id) {
+  size_t end = 0;
+  std::string value;
+  ForEachEncoded(bytes, [&](uint32_t id, std::string_view encoded) {
+    if (id == last_id) {
+      value = encoded;
+    } else {
+      end = encoded.data() + encoded.size() - bytes.data();
+    }
+    return id != last_id;
+  });
+  if (value.empty() || Appended(bytes.substr(0, end), last_id, value) != bytes) return {};
+  return {end, std::move(value)};
 }
 
 }  // namespace
@@ -90,36 +120,26 @@ BoundsSet BoundsSet::FromBytes(std::string bytes) {
 }
 
 std::string BoundsSet::BytesWithHash(std::string_view hash) const {
-  uint32_t next_id = 0;
-  ForEachEncoded(bytes_, [&](uint32_t id, std::string_view /*encoded*/) {
-    next_id = id + 1;
-    return true;
-  });
-  ByteWriter out;
-  out.Raw(bytes_);
-  out.Varint(kHashId - next_id);
-  out.String(hash);
-  return out.Take();
+  return Appended(bytes_, kHashId, hash);
 }
 
 std::string BoundsSet::TakeHash() {
   if (bytes_.size() <= kHashBytes || bytes_[bytes_.size() - kHashBytes - 1] != kHashBytes)
     return {};
-  size_t end = 0;
-  std::string hash;
-  ForEachEncoded(bytes_, [&](uint32_t id, std::string_view encoded) {
-    if (id == kHashId) {
-      hash = encoded;
-    } else {
-      end = encoded.data() + encoded.size() - bytes_.data();
-    }
-    return id != kHashId;
-  });
-  if (hash.size() != kHashBytes || FromBytes(bytes_.substr(0, end)).BytesWithHash(hash) != bytes_) {
-    return {};
-  }
+  const auto [end, hash] = FindLast(bytes_, kHashId);
+  if (hash.size() != kHashBytes) return {};
   bytes_.resize(end);
   return hash;
+}
+
+BoundsSet BoundsSet::WithFilterFile(std::string_view encoded) const {
+  return FromBytes(Appended(bytes_, kFilterFileId, encoded));
+}
+
+std::string BoundsSet::TakeFilterFile() {
+  const auto [end, encoded] = FindLast(bytes_, kFilterFileId);
+  if (!encoded.empty()) bytes_.resize(end);
+  return encoded;
 }
 
 Bounds BoundsSet::Get(uint32_t column_id) const {

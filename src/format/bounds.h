@@ -59,6 +59,9 @@ class BoundsSet {
   std::string BytesWithHash(std::string_view hash) const;
   // Takes that hash off, if there is one.
   std::string TakeHash();
+  // Before the hash it stores its FilterFile, under an id that 0.3.0 passes over.
+  BoundsSet WithFilterFile(std::string_view encoded) const;
+  std::string TakeFilterFile();
   bool operator==(const BoundsSet&) const = default;
 
  private:

@@ -149,10 +149,14 @@ Bounds ReadBounds(ByteReader& in) {
 }
 
 void WriteFileEntry(const FileEntry& entry, ByteWriter& out) {
+  if (!entry.marks.empty()) {
+    out.String({});  // No file has that name.
+    out.String(entry.marks.Encode());
+  }
   out.String(entry.name);
   out.Hash(entry.id);
   for (const uint64_t number :
-       {entry.size, entry.footer_size, entry.rows, entry.row_groups, entry.written_at}) {
+       {entry.size, entry.footer_size, entry.stored_rows, entry.row_groups, entry.written_at}) {
     out.Varint(number);
   }
   out.Varint(entry.partition.size());
@@ -161,19 +165,25 @@ void WriteFileEntry(const FileEntry& entry, ByteWriter& out) {
     out.U8(value.text ? 1 : 0);
     if (value.text) out.String(*value.text);
   }
-  out.String(entry.outline ? entry.bounds.BytesWithHash(entry.outline->view())
-                           : entry.bounds.bytes());
+  const BoundsSet bounds =
+      entry.filters ? entry.bounds.WithFilterFile(entry.filters->Encode()) : entry.bounds;
+  out.String(entry.outline ? bounds.BytesWithHash(entry.outline->view()) : bounds.bytes());
 }
 
 FileEntry ReadFileEntry(ByteReader& in) {
   FileEntry entry;
   entry.name = in.String();
+  if (entry.name.empty()) {
+    entry.marks = Marks::Decode(in.String()).value_or(Marks());
+    if (entry.marks.empty()) in.Reject();
+    entry.name = in.String();
+  }
   entry.id = in.Hash();
-  for (uint64_t* number :
-       {&entry.size, &entry.footer_size, &entry.rows, &entry.row_groups, &entry.written_at}) {
+  for (uint64_t* number : {&entry.size, &entry.footer_size, &entry.stored_rows, &entry.row_groups,
+                           &entry.written_at}) {
     *number = in.Varint();
   }
-  if (!CheckFileName(entry.name).ok() ||
+  if (!CheckFileName(entry.name).ok() || entry.marks.end() > entry.stored_rows ||
       entry.footer_size > std::min(entry.size, kFooterBytesMax)) {
     in.Reject();
   }
@@ -184,24 +194,28 @@ FileEntry ReadFileEntry(ByteReader& in) {
   }
   entry.bounds = BoundsSet::FromBytes(std::string(in.String()));
   entry.outline = Digest::FromBytes(entry.bounds.TakeHash());
+  entry.filters = FilterFile::Decode(entry.bounds.TakeFilterFile());
   return entry;
 }
 
-void WriteSummary(const Summary& summary, ByteWriter& out) {
+void WriteSummary(const Summary& summary, bool counts_marks, ByteWriter& out) {
   for (const uint64_t number :
        {summary.files, summary.bytes, summary.rows, summary.row_groups, summary.written_at_max}) {
     out.Varint(number);
   }
   out.String(summary.bounds.bytes());
+  LACUNA_CHECK(counts_marks || summary.marked_rows == 0);
+  if (counts_marks) out.Varint(summary.marked_rows);
 }
 
-Summary ReadSummary(ByteReader& in) {
+Summary ReadSummary(ByteReader& in, bool counts_marks) {
   Summary summary;
   for (uint64_t* number : {&summary.files, &summary.bytes, &summary.rows, &summary.row_groups,
                            &summary.written_at_max}) {
     *number = in.Varint();
   }
   summary.bounds = BoundsSet::FromBytes(std::string(in.String()));
+  if (counts_marks) summary.marked_rows = in.Varint();
   return summary;
 }
 

@@ -26,7 +26,8 @@ Bounds ReadBounds(ByteReader& in);
 void WriteFileEntry(const FileEntry& entry, ByteWriter& out);
 FileEntry ReadFileEntry(ByteReader& in);
 
-void WriteSummary(const Summary& summary, ByteWriter& out);
-Summary ReadSummary(ByteReader& in);
+// The format's number of the page or root says whether its summaries count marked rows.
+void WriteSummary(const Summary& summary, bool counts_marks, ByteWriter& out);
+Summary ReadSummary(ByteReader& in, bool counts_marks);
 
 }  // namespace lacuna::format

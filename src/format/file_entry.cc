@@ -38,6 +38,15 @@ void AllowForFloatRounding(std::optional<Value>& end, double direction) {
 
 }  // namespace
 
+Digest FileEntry::state() const {
+  return marks.empty() ? id : Sha256(std::string(id.view()) + marks.Encode());
+}
+
+bool FileEntry::IsWorthErasing() const {
+  constexpr uint64_t kStoredRowsPerMark = 5;
+  return !marks.empty() && marks.count() * kStoredRowsPerMark >= stored_rows;
+}
+
 Bounds FileEntry::BoundsOf(const Column& column) const {
   if (written_at < column.added_at) return Bounds::AllNull();
   Bounds known = bounds.Get(column.id);
@@ -70,7 +79,7 @@ FileEntry DescribeFile(std::string name, const Footer& footer, std::span<const C
   entry.size = footer.file_size();
   entry.footer_size = footer.size();
   entry.outline = OutlineOf(footer);
-  entry.rows = footer.rows();
+  entry.stored_rows = footer.rows();
   entry.row_groups = footer.row_group_count();
   entry.written_at = written_at;
   for (const TypedPartitionValue& typed : partition) entry.partition.push_back(typed.value);

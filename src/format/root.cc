@@ -9,7 +9,8 @@
 namespace lacuna::format {
 namespace {
 
-constexpr Magic kMagic{"LCRT", 2, "root"};
+constexpr Magic kMagic{"LCRT", 3, "root"};
+constexpr uint8_t kFormatWithMarks = 3;
 constexpr size_t kColumnBytesMin = 5;
 
 Column ReadColumn(ByteReader& in) {
@@ -101,7 +102,7 @@ Result<Root> Root::Parse(std::string_view bytes) {
   root.next_column_id = ReadVarint32(in);
   root.tree.files = ReadOptionalHash(in);
   root.tree.names = ReadOptionalHash(in);
-  root.tree.summary = ReadSummary(in);
+  root.tree.summary = ReadSummary(in, version >= kFormatWithMarks);
   root.tree.next_position = in.Varint();
   if (version > 1) ReadAdditions(in, root);
 
@@ -128,11 +129,13 @@ Result<Root> Root::Parse(std::string_view bytes, const Token& token) {
 }
 
 std::string Root::Encode() const {
-  // A table that uses none of the additions stays readable by hosts that know only format 1.
+  // The lowest format that can say it all, so that a release refuses only what it would misread.
   const std::string additions = EncodeAdditions(*this);
   const bool plain = additions.find_first_not_of('\0') == std::string::npos;
+  uint8_t version = plain ? 1 : 2;
+  if (tree.summary.marked_rows > 0) version = kFormatWithMarks;
   ByteWriter out;
-  kMagic.Write(out, plain ? 1 : 2);
+  kMagic.Write(out, version);
   out.String(table);
   out.String(uuid);
   out.Varint(number);
@@ -154,9 +157,9 @@ std::string Root::Encode() const {
   out.Varint(next_column_id);
   WriteOptionalHash(tree.files, out);
   WriteOptionalHash(tree.names, out);
-  WriteSummary(tree.summary, out);
+  WriteSummary(tree.summary, version >= kFormatWithMarks, out);
   out.Varint(tree.next_position);
-  if (!plain) out.Raw(additions);
+  if (version > 1) out.Raw(additions);
   return out.Take();
 }
 

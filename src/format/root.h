@@ -44,7 +44,7 @@ struct Root {
   Tree tree;
 
   // A root needs format 2 only if it has one of these, or a column that is renamed or whose type
-  // was chosen.
+  // was chosen. It needs format 3 only while some file has marks.
   std::vector<std::string> dropped_columns;       // names that new files can't bring back
   std::map<std::string, std::string> properties;  // of the table: the next version keeps them
   std::map<std::string, std::string> remarks;     // on this commit alone, for people to read

@@ -65,7 +65,7 @@ Result<Rehearsal> Rehearse(Table& table, const PublishRequest& request,
   LACUNA_ASSIGN(const std::vector<const StagedFile*> added, publication.NewFiles());
   for (const StagedFile* file : added) {
     ++rehearsal.files_new;
-    rehearsal.rows += file->entry.rows;
+    rehearsal.rows += file->entry.live_rows();
     rehearsal.bytes += file->entry.size;
   }
   LACUNA_ASSIGN(const net::Membership tier, table.tier().GetMembership());

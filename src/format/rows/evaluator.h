@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "format/byte_source.h"
 #include "format/footer.h"
+#include "format/marks.h"
 #include "format/rows/file_columns.h"
 #include "format/seal.h"
 #include "format/tree/tree.h"
@@ -27,9 +28,6 @@ using RowRef = uint64_t;
 inline RowRef RefTo(uint64_t row_group, uint64_t row) { return (row_group << 32U) | row; }
 inline uint32_t GroupOf(RowRef ref) { return static_cast<uint32_t>(ref >> 32U); }
 inline uint32_t RowOf(RowRef ref) { return static_cast<uint32_t>(ref); }
-
-// By row group, whether each row is marked. A group's vector is empty if none of its rows is.
-using RowMarks = std::vector<std::vector<bool>>;
 
 // SQL of the user's, and the columns that it may name, with where a file has each.
 struct Clause {

@@ -11,31 +11,41 @@
 namespace lacuna::format {
 namespace {
 
-constexpr Magic kMagic{"LCPG", 1, "page"};
+constexpr Magic kMagic{"LCPG", 2, "page"};
+constexpr uint8_t kFormatWithMarks = 2;
 
-void Write(const Page::Child& child, ByteWriter& out) {
+// The lowest that can say it all.
+uint8_t FormatOf(const Page& page) {
+  const auto below = [](const Page::Child& child) { return child.summary.marked_rows > 0; };
+  const auto here = [](const Page::File& file) { return !file.entry.marks.empty(); };
+  const bool marked =
+      std::ranges::any_of(page.children(), below) || std::ranges::any_of(page.files(), here);
+  return marked ? kFormatWithMarks : 1;
+}
+
+void Write(const Page::Child& child, uint8_t format, ByteWriter& out) {
   out.String(child.first_key);
   out.Hash(child.page);
-  WriteSummary(child.summary, out);
+  WriteSummary(child.summary, format >= kFormatWithMarks, out);
 }
 
-void Read(ByteReader& in, Page::Child& child) {
+void Read(ByteReader& in, uint8_t format, Page::Child& child) {
   child.first_key = in.String();
   child.page = in.Hash();
-  child.summary = ReadSummary(in);
+  child.summary = ReadSummary(in, format >= kFormatWithMarks);
 }
 
-void Write(const Page::File& file, ByteWriter& out) {
+void Write(const Page::File& file, uint8_t /*format*/, ByteWriter& out) {
   out.Varint(file.position);
   WriteFileEntry(file.entry, out);
 }
 
-void Read(ByteReader& in, Page::File& file) {
+void Read(ByteReader& in, uint8_t /*format*/, Page::File& file) {
   file.position = in.Varint();
   file.entry = ReadFileEntry(in);
 }
 
-void Write(const Page::Name& name, ByteWriter& out) {
+void Write(const Page::Name& name, uint8_t /*format*/, ByteWriter& out) {
   out.String(name.name);
   out.Hash(name.id);
   out.Varint(name.position);
@@ -43,7 +53,7 @@ void Write(const Page::Name& name, ByteWriter& out) {
   if (!name.absorber_name.empty()) out.Hash(name.absorber_id);
 }
 
-void Read(ByteReader& in, Page::Name& name) {
+void Read(ByteReader& in, uint8_t /*format*/, Page::Name& name) {
   name.name = in.String();
   name.id = in.Hash();
   name.position = in.Varint();
@@ -57,16 +67,16 @@ void Read(ByteReader& in, Page::Name& name) {
 }
 
 template <typename Item>
-void WriteItems(const std::vector<Item>& items, ByteWriter& out) {
+void WriteItems(const std::vector<Item>& items, uint8_t format, ByteWriter& out) {
   LACUNA_CHECK(!items.empty());
   out.Varint(items.size());
-  for (const Item& item : items) Write(item, out);
+  for (const Item& item : items) Write(item, format, out);
 }
 
 template <typename Item>
-void ReadItems(ByteReader& in, std::vector<Item>& items) {
+void ReadItems(ByteReader& in, uint8_t format, std::vector<Item>& items) {
   items.resize(in.Count(Digest::kSize));
-  for (Item& item : items) Read(in, item);
+  for (Item& item : items) Read(in, format, item);
   const auto out_of_order = [](const Item& a, const Item& b) { return KeyOf(a) >= KeyOf(b); };
   if (items.empty() || std::ranges::adjacent_find(items, out_of_order) != items.end()) in.Reject();
 }
@@ -96,19 +106,19 @@ Result<PagePtr> Page::Decode(std::string bytes, const Digest& id) {
   page->id_ = id;
   page->bytes_ = std::move(bytes);
   ByteReader in(page->bytes_);
-  LACUNA_TRY(kMagic.Read(in));
+  LACUNA_ASSIGN(const uint8_t format, kMagic.Read(in));
   const uint8_t kind = in.U8();
   if (kind > static_cast<uint8_t>(Kind::kNames)) return kMagic.Malformed();
   page->kind_ = static_cast<Kind>(kind);
   page->level_ = in.U8();
   if (page->level_ > 0) {
-    ReadItems(in, page->children_);
+    ReadItems(in, format, page->children_);
   } else if (page->kind_ == Kind::kFiles) {
-    ReadItems(in, page->files_);
+    ReadItems(in, format, page->files_);
   } else {
-    ReadItems(in, page->names_);
+    ReadItems(in, format, page->names_);
   }
-  if (!in.done()) return kMagic.Malformed();
+  if (!in.done() || format != FormatOf(*page)) return kMagic.Malformed();
   return page;
 }
 
@@ -136,15 +146,16 @@ PagePtr Page::Make(std::vector<Name> names) {
 
 PagePtr Page::Finish(Page page) {
   ByteWriter out;
-  kMagic.Write(out);
+  const uint8_t format = FormatOf(page);
+  kMagic.Write(out, format);
   out.U8(static_cast<uint8_t>(page.kind_));
   out.U8(page.level_);
   if (page.level_ > 0) {
-    WriteItems(page.children_, out);
+    WriteItems(page.children_, format, out);
   } else if (page.kind_ == Kind::kFiles) {
-    WriteItems(page.files_, out);
+    WriteItems(page.files_, format, out);
   } else {
-    WriteItems(page.names_, out);
+    WriteItems(page.names_, format, out);
   }
   page.bytes_ = out.Take();
   page.bytes_.shrink_to_fit();
@@ -153,9 +164,12 @@ PagePtr Page::Finish(Page page) {
 }
 
 size_t Page::memory_bytes() const {
+  size_t runs = 0;
+  for (const File& file : files_) runs += file.entry.marks.runs().size();
   // The items' strings are a second copy of nearly all the bytes.
   return sizeof(Page) + bytes_.capacity() + bytes_.size() + (children_.size() * sizeof(Child)) +
-         (files_.size() * sizeof(File)) + (names_.size() * sizeof(Name));
+         (files_.size() * sizeof(File)) + (names_.size() * sizeof(Name)) +
+         (runs * sizeof(Marks::Run));
 }
 
 }  // namespace lacuna::format

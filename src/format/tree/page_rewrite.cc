@@ -24,6 +24,7 @@ class Summarizer {
     total_.files += part.files;
     total_.bytes += part.bytes;
     total_.rows += part.rows;
+    total_.marked_rows += part.marked_rows;
     total_.row_groups += part.row_groups;
     total_.written_at_max = std::max(total_.written_at_max, part.written_at_max);
     // Summary::BoundsOf for every column, but decoding the set once.
@@ -56,7 +57,8 @@ Summary Summarize(const Page& page, std::span<const Column> columns) {
   Summarizer summarizer(columns);
   for (const Page::Child& child : page.children()) summarizer.Add(child.summary);
   for (const auto& [position, file] : page.files()) {
-    summarizer.Add({1, file.size, file.rows, file.row_groups, file.written_at, file.bounds});
+    summarizer.Add({1, file.size, file.live_rows(), file.row_groups, file.written_at, file.bounds,
+                    file.marks.count()});
   }
   return std::move(summarizer).Finish();
 }

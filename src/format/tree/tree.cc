@@ -42,15 +42,17 @@ bool AddsUp(const Page& page, const Summary& stated) {
   for (const Page::Child& child : page.children()) {
     sum.files += child.summary.files;
     sum.rows += child.summary.rows;
+    sum.marked_rows += child.summary.marked_rows;
     sum.row_groups += child.summary.row_groups;
   }
   for (const Page::File& file : page.files()) {
     ++sum.files;
-    sum.rows += file.entry.rows;
+    sum.rows += file.entry.live_rows();
+    sum.marked_rows += file.entry.marks.count();
     sum.row_groups += file.entry.row_groups;
   }
   return sum.files == stated.files && sum.rows == stated.rows &&
-         sum.row_groups == stated.row_groups;
+         sum.marked_rows == stated.marked_rows && sum.row_groups == stated.row_groups;
 }
 
 }  // namespace
@@ -68,7 +70,13 @@ const FileEntry* TreeNode::file() const {
   return page_->level() == 0 ? &page_->files().at(index_).entry : nullptr;
 }
 
-uint64_t TreeNode::rows() const { return file() != nullptr ? file()->rows : child().summary.rows; }
+uint64_t TreeNode::rows() const {
+  return file() != nullptr ? file()->live_rows() : child().summary.rows;
+}
+
+uint64_t TreeNode::marked_rows() const {
+  return file() != nullptr ? file()->marks.count() : child().summary.marked_rows;
+}
 
 uint64_t TreeNode::files() const { return file() != nullptr ? 1 : child().summary.files; }
 

@@ -26,7 +26,8 @@ class TreeNode {
 
   // Null for a subtree.
   const FileEntry* file() const;
-  uint64_t rows() const;
+  uint64_t rows() const;  // without those that are marked
+  uint64_t marked_rows() const;
   uint64_t files() const;
   uint64_t row_groups() const;
   Bounds BoundsOf(const Column& column) const;

@@ -29,6 +29,11 @@ std::vector<std::string> NamesInvolved(const TreeEdit& edit) {
   return names;
 }
 
+Status CheckMarks(const FileEntry& entry) {
+  if (entry.marks.end() <= entry.stored_rows && entry.marks.Fit()) return {};
+  return BadTree("a file's marks don't fit it");
+}
+
 // Turns an edit into changes to the two trees.
 class ChangePlanner {
  public:
@@ -66,6 +71,7 @@ class ChangePlanner {
     for (const FileEntry& entry : edit_.update) {
       const auto record = live_.find(entry.name);
       if (record == live_.end()) return NoSuchFile(entry.name);
+      LACUNA_TRY(CheckMarks(entry));
       const uint64_t position = record->second.position;
       files_[FileKey(position, entry.name)] = Page::File{position, entry};
     }
@@ -162,6 +168,7 @@ class ChangePlanner {
 
   Status Add(uint64_t position, const FileEntry& entry) {
     LACUNA_TRY(CheckFileName(entry.name));
+    LACUNA_TRY(CheckMarks(entry));
     const Page::Name record{entry.name, PublishedId(entry), position, {}, {}};
     if (!live_.emplace(entry.name, record).second) return NameInUse(entry.name);
     files_[FileKey(position, entry.name)] = Page::File{position, entry};

@@ -277,7 +277,7 @@ TEST(Root, RefusesAColumnThatNoPublishCouldHaveMade) {
 
 TEST(Tree, RefusesCountsThatThePagesDoNotBearOut) {
   const PagePtr leaf =
-      Page::Make(std::vector<Page::File>{{0, {.name = "a", .rows = 5, .row_groups = 1}}});
+      Page::Make(std::vector<Page::File>{{0, {.name = "a", .stored_rows = 5, .row_groups = 1}}});
   struct OnePage : PageSource {
     PagePtr page;
     Result<std::vector<PagePtr>> Load(std::span<const Digest> /*ids*/) override {

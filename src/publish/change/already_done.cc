@@ -67,7 +67,7 @@ Result<bool> AreWhole(Table& table, const format::Root& root, const Change& chan
   for (const StagedFile& file : change.files) {
     if (!names.contains(file.entry.name)) continue;
     files.push_back({file.entry.name, file.published_id()});
-    rows.push_back(file.entry.rows);
+    rows.push_back(file.entry.live_rows());
   }
   LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, root, files));
   return std::ranges::none_of(extents, &Extent::is_shared) &&
@@ -97,7 +97,8 @@ Result<bool> MatchesOnlyOwnRows(Table& table, const format::Root& root, const Ch
   for (size_t i = 0; i < names.size(); ++i) {
     const std::optional<NamedFile>& named = own[i];
     if (!named) continue;
-    if (!named->absorbed && named->entry.rows != change.files[i].entry.rows) return false;
+    if (!named->absorbed && named->entry.live_rows() != change.files[i].entry.live_rows())
+      return false;
     merged = merged || named->absorbed;
     now.matching_files.erase(named->entry.name);
   }

@@ -75,6 +75,9 @@ struct Change {
   std::map<std::string, std::string> predecessors;
   std::string operation;  // in place of the usual name
 
+  // The files are a channel's, whose offset keeps rows from coming twice. So all are taken, and the
+  // table keeps no notes on them.
+  bool is_fed = false;
   bool is_of_one_file = false;  // It comes from Only().
 
   // The change with only this file, for asking SiftFiles about it. It removes nothing. Where the

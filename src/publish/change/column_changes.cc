@@ -68,7 +68,7 @@ Result<Supply> RecentSupply(Table& table, const format::Root& head, const format
   const std::set<std::string> gone(removed.whole.begin(), removed.whole.end());
   LACUNA_ASSIGN(std::vector<FileEntry> files, format::ListFiles(head.tree, table));
   std::erase_if(files, [&](const FileEntry& file) {
-    return file.written_at < since || file.rows == 0 || gone.contains(file.name);
+    return file.written_at < since || file.live_rows() == 0 || gone.contains(file.name);
   });
   if (files.empty()) return Supply();
   LACUNA_ASSIGN(Supply recent, SupplyOfPublished(table, draft, files.front()));
@@ -239,7 +239,7 @@ Result<std::vector<std::string>> JudgeColumnChanges(Table& table, const format::
                                     file->source.string(), drift.Text()));
       }
     }
-    if (!before || file->entry.rows > 0) before = std::move(supply);
+    if (!before || file->entry.live_rows() > 0) before = std::move(supply);
   }
   if (accepted) Accept(draft, Accepted::kThisVersion);
   return notes;

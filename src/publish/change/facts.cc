@@ -117,7 +117,7 @@ class Gatherer {
     rules::File file{.intent = given.intent,
                      .named = !given.from_folder,
                      .exported = given.exported,
-                     .empty = given.entry.rows == 0,
+                     .empty = given.entry.live_rows() == 0,
                      .term = terms_.Of(name)};
     FileFacts more{&given, rules::Place::Of(given.entry.partition, given.source)};
     if (!named) return {file, std::move(more)};

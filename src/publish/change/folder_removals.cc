@@ -103,7 +103,7 @@ Status CheckNoneStays(const format::Tree& tree, format::PageSource& pages,
   }
   LACUNA_ASSIGN(const auto files, Present(tree, pages, std::move(names)));
   for (const auto& [name, file] : files) {
-    if (file.entry.rows == 0 || !MayHaveValues(draft, places, file.entry, *values)) continue;
+    if (file.entry.live_rows() == 0 || !MayHaveValues(draft, places, file.entry, *values)) continue;
     return Fail(Code::kConflict, Reason::kRowsInDoubt,
                 "'{}' has the values of {} too, as far as its bounds tell, but its name lacks that "
                 "folder; give it a --remove of its own, use --delete-where, or name the files that "

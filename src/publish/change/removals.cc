@@ -34,7 +34,7 @@ Status CheckRemovable(const Removal& removal, const std::optional<NamedFile>& na
 }
 
 Result<bool> IsEmpty(Table& table, const std::string& name, const NamedFile& named) {
-  if (!named.absorbed) return named.entry.rows == 0;
+  if (!named.absorbed) return named.entry.live_rows() == 0;
   LACUNA_ASSIGN(const auto footers, table.Footers({&named.entry, 1}));
   const Part wanted{name, named.id};
   const auto parts = FindParts(*footers.front(), {&wanted, 1});

@@ -65,6 +65,15 @@ Arrivals ListArrivals(const Facts& facts, std::span<const Verdict> verdicts) {
   return arrivals;
 }
 
+Arrivals AllOf(std::span<const StagedFile> files) {
+  Arrivals all;
+  for (const StagedFile& file : files) {
+    all.files.push_back(&file);
+    all.links[file.entry.name] = {&file};
+  }
+  return all;
+}
+
 // The files whose rows pass into the change's: those that --based-on speaks of, unless they are
 // only removed.
 Result<std::vector<rules::Published>> InputsOf(const format::Root& root, const Change& change,
@@ -128,6 +137,7 @@ Status Record(const Change& change, uint64_t version, const Facts& facts,
 Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change& change,
                            std::span<const Removal> removals) {
   if (change.files.empty() && removals.empty()) return Arrivals();
+  if (change.is_fed) return AllOf(change.files);
   const format::Root typed = WithPartitionTypes(root, change);
   rules::PlaceComparer places(typed.columns, change.columns.rename);
   std::set<std::string> leaving;

@@ -77,7 +77,7 @@ Status RecallExportedParts(Table& table, const format::Tree& tree, rules::Conten
 // Nothing if the file that absorbed it does not tell its parts.
 Result<std::optional<uint64_t>> RowsOf(Table& table, const std::string& name,
                                        const format::NamedFile& named, const Workspace& workspace) {
-  if (!named.absorbed) return std::optional(named.entry.rows);
+  if (!named.absorbed) return std::optional(named.entry.live_rows());
   LACUNA_ASSIGN(const auto footers, table.Footers({&named.entry, 1}));
   const std::vector<Part> parts = PartsOf(*footers.front());
   const auto part = std::ranges::find(parts, name, &Part::name);

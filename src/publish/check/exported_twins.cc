@@ -13,7 +13,8 @@ void FindExportedTwins(const Table& table, const format::Root& root,
   std::map<std::string, const format::FileEntry*> originals;  // by their exports' names
   for (const format::FileEntry& file : files) {
     std::string exported = WithoutValueFolders(file.name);
-    if (exported != file.name && file.rows > 0) originals.emplace(std::move(exported), &file);
+    if (exported != file.name && file.live_rows() > 0)
+      originals.emplace(std::move(exported), &file);
   }
   for (const format::FileEntry& file : files) {
     const auto found = originals.find(file.name);
@@ -24,7 +25,8 @@ void FindExportedTwins(const Table& table, const format::Root& root,
       const format::Bounds b = original.BoundsOf(column);
       return a.min == b.min && a.max == b.max;
     };
-    if (file.rows != original.rows || !std::ranges::all_of(root.columns, is_alike)) continue;
+    if (file.live_rows() != original.live_rows() || !std::ranges::all_of(root.columns, is_alike))
+      continue;
     findings.push_back(
         {file.name,
          {"doubled_rows", "",

@@ -43,8 +43,9 @@ std::map<uint64_t, const Column*> ColumnsByHash(const format::Root& root) {
 bool Lacks(const format::FileEntry& file, const Column& column, uint64_t hash) {
   const format::Bounds bounds = file.BoundsOf(column);
   const auto had = [&](const auto& value) { return rules::Place::HashOf(value.column) == hash; };
-  return column.partition && file.rows > 0 && !bounds.may_have_value && !bounds.may_have_nan &&
-         file.PartitionValueOf(column) == nullptr && std::ranges::none_of(file.partition, had);
+  return column.partition && file.live_rows() > 0 && !bounds.may_have_value &&
+         !bounds.may_have_nan && file.PartitionValueOf(column) == nullptr &&
+         std::ranges::none_of(file.partition, had);
 }
 
 std::string PublishWithFolder(const Table& table, const std::string& name, bool merged) {

@@ -55,7 +55,7 @@ std::vector<Finding> RenameFinder::Findings(const Table& table) const {
       return LastAccepted(root_, written_at) >= std::min(previous + 1, written_at);
     });
     if (drift.ambiguous()) findings.push_back({files_[i].name, Suspect(table, drift, files_)});
-    if (files_[i].rows > 0) before = supplies_[i];
+    if (files_[i].live_rows() > 0) before = supplies_[i];
   }
   return findings;
 }

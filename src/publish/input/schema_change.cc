@@ -471,7 +471,7 @@ Result<format::FileEntry> SchemaChange::Describe(const StagedFile& file) const {
   }
   std::vector<std::pair<uint32_t, Bounds>> bounds;
   bounds.reserve(root_.columns.size());
-  const Bounds absent = file.entry.rows == 0 ? Bounds::NoRows() : Bounds::AllNull();
+  const Bounds absent = file.entry.stored_rows == 0 ? Bounds::NoRows() : Bounds::AllNull();
   for (const Column& column : root_.columns) bounds.emplace_back(column.id, absent);
   const auto bounds_of = [&](const Column* column) -> Bounds& {
     return bounds[static_cast<size_t>(column - root_.columns.data())].second;

@@ -10,7 +10,7 @@ StagedFile Sample(SchemaPool& pool, const std::string& name) {
            .id = Sha256(name),
            .size = 900,
            .footer_size = 100,
-           .rows = 7,
+           .stored_rows = 7,
            .row_groups = 1,
            .partition = {{"day", "3"}}},
           pool.Intern({{"ts", "TIMESTAMP"}}),

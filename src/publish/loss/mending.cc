@@ -119,7 +119,7 @@ class Rebuilder {
       const std::string& name = file.entry.name;
       const auto original = originals_.records.find(name);
       const bool is_given = original != originals_.records.end() &&
-                            originals_.entries.at(name).rows == file.entry.rows;
+                            originals_.entries.at(name).stored_rows == file.entry.stored_rows;
       names_.try_emplace(
           name, Page::Name{name, is_given ? original->second.id : file.entry.id, file.position});
     }
@@ -162,7 +162,7 @@ class Rebuilder {
                                               Printable(record.name)));
       }
       files[format::FileKey(record.position, record.name)] = {record.position, entry->second};
-      rows += entry->second.rows;
+      rows += entry->second.live_rows();
     }
     if (rows != gap.summary.rows) {
       return CannotMend(table_, "the originals would bring back rows that were deleted");

@@ -32,7 +32,7 @@ Result<std::vector<Extent>> ExtentsOfParts(Table& table, const format::Root& bas
   const Result<std::vector<Part>> parts = FindParts(footer, wanted);
   if (!parts.ok() || IsMixed(footer)) {
     std::vector<Extent> alike(wanted.size(), {0, ExtentOf(merged, basis).columns, true});
-    alike.front().rows = merged.rows;
+    alike.front().rows = merged.live_rows();
     return alike;
   }
   std::vector<Extent> extents(wanted.size(), {0, {basis.columns.size(), Bounds::NoRows()}});
@@ -87,7 +87,7 @@ bool MayHoldAll(std::span<const Extent> holders, const Extent& file) {
 }
 
 Extent ExtentOf(const StagedFile& file, const format::Root& basis) {
-  Extent extent{file.entry.rows, std::vector<Bounds>(basis.columns.size())};
+  Extent extent{file.entry.live_rows(), std::vector<Bounds>(basis.columns.size())};
   const auto find = [&](const std::string& name) {
     return std::ranges::find_if(basis.columns, [&](const format::Column& column) {
       return column.IsStoredAs(name, format::kVersionNumberMax);
@@ -110,7 +110,7 @@ Extent ExtentOf(const StagedFile& file, const format::Root& basis) {
 }
 
 Extent ExtentOf(const format::FileEntry& file, const format::Root& basis) {
-  Extent extent{file.rows};
+  Extent extent{file.live_rows()};
   const BoundsIndex bounds(file);
   for (const format::Column& column : basis.columns) extent.columns.push_back(bounds.Of(column));
   return extent;

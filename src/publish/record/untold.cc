@@ -157,7 +157,7 @@ Result<std::map<const StagedFile*, std::string>> FindUntoldHolders(
         holders.emplace(file, merged.name);
       if (!MayHoldAll(extents, own)) continue;
       within.emplace(file, merged.name);
-      rows_within += file->entry.rows;
+      rows_within += file->entry.live_rows();
     }
     uint64_t rows_held = 0;
     for (const Extent& extent : extents) rows_held += extent.rows;
