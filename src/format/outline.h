@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/hash.h"
@@ -25,9 +26,22 @@ inline constexpr uint64_t kOutlinedFooterBytesMin = 16 << 10;
 // A whole footer, taken apart. Immutable and thread-safe.
 class FooterParts {
  public:
+  struct Part {
+    std::string name;
+    std::string bytes;
+    Digest sha256;
+  };
+
   explicit FooterParts(const Footer& whole);
+  // From the pieces of another. A part needs its bytes only if a proof is to have it.
+  FooterParts(const Digest& id, std::string head, std::vector<Part> parts, size_t time_column)
+      : id_(id), head_(std::move(head)), parts_(std::move(parts)), time_column_(time_column) {}
 
   const Digest& id() const { return id_; }
+  const std::string& head() const { return head_; }
+  const std::vector<Part>& parts() const { return parts_; }
+  // The part that is in every proof.
+  size_t time_column() const { return time_column_; }
   Digest outline() const;
   // The head and these columns' parts, with the hashes that lead from them to the outline. It also
   // has the file's first column of times, or else its first column, since a host follows rows by
@@ -36,12 +50,6 @@ class FooterParts {
   size_t memory_bytes() const;
 
  private:
-  struct Part {
-    std::string name;
-    std::string bytes;
-    Digest sha256;
-  };
-
   Digest HashOf(size_t first, size_t end) const;
 
   Digest id_;
