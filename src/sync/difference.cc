@@ -71,7 +71,7 @@ Result<Difference> Difference::Load(format::PageSource& table, const format::Tre
   }
   if (difference.has_synced_file()) return difference;
   LACUNA_ASSIGN(const std::vector<format::FileEntry> files, format::ListFiles(tree, table));
-  for (const format::FileEntry& file : files) difference.rows_[file.name] = file.rows;
+  for (const format::FileEntry& file : files) difference.rows_[file.name] = file.live_rows();
   return difference;
 }
 
@@ -179,7 +179,7 @@ Result<bool> Difference::Complete(publish::Table& table, publish::Change& change
     change.index_notes[std::string(rules::kSyncNotePrefix) + name] = NoteOn(file.stamp, id);
     const auto known = files_.find(name);
     if (known == files_.end()) continue;
-    source_rows[known->second.holder] += file.entry.rows;
+    source_rows[known->second.holder] += file.entry.live_rows();
     if (!known->second.stays && known->second.id != id) continue;
     names.push_back(name);
     copies.push_back(&file);
@@ -220,7 +220,7 @@ Result<Difference::Moves> Difference::FindMoves(publish::Table& table,
   std::vector<std::string> names;
   std::vector<publish::StagedFile*> copies;
   for (publish::StagedFile& file : change.files) {
-    if (file.entry.rows == 0) continue;  // All of those are equal.
+    if (file.entry.live_rows() == 0) continue;  // All of those are equal.
     const auto before = gone.find(file.published_id());
     const auto own = files_.find(file.entry.name);
     if (own != files_.end() && own->second.id == file.published_id()) continue;

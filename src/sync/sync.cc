@@ -130,7 +130,7 @@ class Attempt {
   Result<Preview> Describe(publish::Rehearsal added) const {
     Preview preview{target_.description, std::move(added), removed_.size()};
     LACUNA_ASSIGN(const auto files, format::FindFiles(root_.tree, table_, removed_));
-    for (const auto& file : files) preview.rows_removed += file ? file->entry.rows : 0;
+    for (const auto& file : files) preview.rows_removed += file ? file->entry.live_rows() : 0;
     return preview;
   }
 

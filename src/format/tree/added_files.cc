@@ -133,8 +133,10 @@ void FindRestored(Comparison& names) {
     const auto [later, first_now] = holders_now.emplace(now.name, i);
     kin.union_set(i, earlier->second);
     kin.union_set(i, later->second);
-    gains[i] = static_cast<int64_t>((first_now ? now.rows : 0) - (first_before ? before.rows : 0));
-    changed[i] = before.name == now.name && before.id != now.id && before.rows == now.rows;
+    gains[i] = static_cast<int64_t>((first_now ? now.live_rows() : 0) -
+                                    (first_before ? before.live_rows() : 0));
+    changed[i] =
+        before.name == now.name && before.id != now.id && before.live_rows() == now.live_rows();
   }
   std::map<size_t, int64_t> totals;
   for (size_t i = 0; i < count; ++i) totals[kin.find_set(i)] += gains[i];
@@ -221,7 +223,7 @@ Result<std::map<std::string, NamedFile>> FindThinned(const Root& earlier, uint64
     LACUNA_ASSIGN(version, ParentToTell(earlier, version, parent_of));
     LACUNA_ASSIGN(const Found before, FindFiles(version.tree, pages, names));
     for (size_t i = 0; i < names.size(); ++i) {
-      if (before[i] && after[i] && before[i]->entry.id != after[i]->entry.id)
+      if (before[i] && after[i] && before[i]->entry.state() != after[i]->entry.id)
         thinned[names[i]] = *before[i];
     }
   }
@@ -249,9 +251,9 @@ Status CheckRestored(const Root& earlier, const Root& later, Comparison& names, 
   std::map<std::string, size_t> unsure;
   const std::set<size_t> gained(names.restored.begin(), names.restored.end());
   for (size_t i = 0; i < names.records.size(); ++i) {
-    const bool sure = gained.contains(i)
-                          ? !names.now[i]->absorbed
-                          : !names.old[i] || names.now[i]->entry.id == names.before[i]->entry.id;
+    const bool sure = gained.contains(i) ? !names.now[i]->absorbed
+                                         : !names.old[i] || names.now[i]->entry.state() ==
+                                                                names.before[i]->entry.state();
     if (!sure) unsure[names.records[i].name] = i;
   }
   if (unsure.empty()) return {};
@@ -266,7 +268,7 @@ Status CheckRestored(const Root& earlier, const Root& later, Comparison& names, 
   LACUNA_ASSIGN(const Comparison then, Compare(earlier, *rollback, pages, parent_of));
   for (const size_t i : then.restored) {
     const auto found = unsure.find(then.records[i].name);
-    if (found != unsure.end() && names.now[found->second]->entry.id != then.now[i]->entry.id)
+    if (found != unsure.end() && names.now[found->second]->entry.id != then.now[i]->entry.state())
       return mixed(found->first);
   }
   std::vector<std::string> open;
@@ -284,7 +286,7 @@ Status CheckRestored(const Root& earlier, const Root& later, Comparison& names, 
   LACUNA_ASSIGN(const auto thinned, FindThinned(earlier, target, changed, pages, parent_of));
   for (const auto& [name, whole] : thinned) {
     const size_t i = unsure.at(name);
-    if (whole.absorbed || !names.published[i] || names.now[i]->entry.id != whole.entry.id)
+    if (whole.absorbed || !names.published[i] || names.now[i]->entry.state() != whole.entry.state())
       return mixed(name);
     names.old[i] = false;
   }
@@ -316,7 +318,8 @@ Status Unearth(std::vector<Buried> buried, const Root& earlier, Root version, Pa
     for (size_t i = 0; i < buried.size(); ++i) {
       const NamedFile& after = buried[i].found;
       if (!found[i] || found[i]->id != after.id ||
-          (found[i]->entry.name == after.entry.name && found[i]->entry.rows != after.entry.rows)) {
+          (found[i]->entry.name == after.entry.name &&
+           found[i]->entry.live_rows() != after.entry.live_rows())) {
         return RowsMixed(earlier, buried[i]);
       }
       buried[i].found = *found[i];
