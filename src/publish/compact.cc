@@ -124,7 +124,7 @@ Result<std::vector<Merge>> PlanMerges(Table& table, const format::Root& root,
     for (const size_t place : group) {
       merge.inputs.push_back(files[place]);
       merge.bytes += files[place].size;
-      merge.sorts = merge.sorts || (sorting && files[place].rows > 0);
+      merge.sorts = merge.sorts || (sorting && files[place].live_rows() > 0);
     }
     if (group.size() > 1 || (merge.sorts && found.sorted[group.front()] == 0))
       merges.push_back(std::move(merge));
