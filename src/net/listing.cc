@@ -4,6 +4,7 @@
 #include "base/text.h"
 #include "format/request.h"
 #include "format/rollback.h"
+#include "format/tree/appended.h"
 #include "net/roots.h"
 
 namespace lacuna::net {
@@ -14,10 +15,10 @@ Json FileJson(const format::FileEntry& file) {
   for (const format::PartitionValue& value : file.partition) {
     partition[value.column] = value.text ? Json(*value.text) : Json();
   }
-  return {{"name", file.name},        {"id", file.id.Hex()},
-          {"rows", file.live_rows()}, {"row_groups", file.row_groups},
-          {"bytes", file.size},       {"footer_bytes", file.footer_size},
-          {"partition", partition},   {"marked_rows", file.marks.count()}};
+  return {{"name", file.name},     {"id", file.id.Hex()},
+          {"rows", file.rows},     {"row_groups", file.row_groups},
+          {"bytes", file.size},    {"footer_bytes", file.footer_size},
+          {"partition", partition}};
 }
 
 }  // namespace
@@ -35,12 +36,12 @@ Json SnapshotJson(const Version& version, const format::Root& root) {
   const format::Summary& total = root.tree.summary;
   std::map<std::string, std::string> remarks = root.remarks;
   remarks.erase(format::kNoRollbackRemark);
+  remarks.erase(format::kAppendedRemark);
   remarks.erase(format::kRequestRemark);
   Json json = VersionJson(version);
   json.update({{"files", total.files},
                {"row_groups", total.row_groups},
                {"rows", total.rows},
-               {"marked_rows", total.marked_rows},
                {"bytes", total.bytes},
                {"columns", root.columns.size()},
                {"files_added", root.files_added},
