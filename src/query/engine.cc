@@ -18,6 +18,7 @@
 #include "query/reuse/repeatable.h"
 #include "query/sandbox.h"
 #include "query/scan/chunk_decoders.h"
+#include "query/scan/reach.h"
 #include "query/scan/table_scan.h"
 #include "query/schedulers.h"
 #include "query/series/functions.h"
@@ -85,6 +86,7 @@ std::unique_ptr<duck::DuckDB> OpenDatabase(const EngineOptions& options) {
   RegisterViewLookup(instance);
   RegisterFillPlanner(instance);
   postgres::RegisterDialect(instance);
+  RegisterReach(instance);
   WatchUnrepeatableFunctions(instance);
   LockDown(instance);
   return database;

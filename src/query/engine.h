@@ -80,6 +80,17 @@ struct Request {
   Definitions* definitions = nullptr;  // Run notes which of them it uses.
 };
 
+// Tells whether the answer is also that of other versions than the query has pinned.
+class Prover {
+ public:
+  virtual ~Prover() = default;
+
+  // False if any new row in any of its tables may change the answer.
+  virtual bool MayProve() = 0;
+  // `later` would take the place of the version that was pinned by its table's plain name.
+  virtual bool SameAnswerAt(const format::Root& later) = 0;
+};
+
 // Receives the answer in Mode::kRun, on the thread that called Run. Before each call, every fill
 // started so far is durable. The sink takes ownership of each struct by moving from it, as Arrow's
 // import functions do; the engine releases one that is left. Batches may outlive Run and the
@@ -88,6 +99,8 @@ class Sink {
  public:
   virtual ~Sink() = default;
 
+  // Before Begin. The sink may use the prover during its other calls.
+  virtual void TakeProver(Prover& /*prover*/) {}
   // Called once, when the first batch is ready or the result is known to be empty.
   virtual Status Begin(ArrowSchema* schema) = 0;
   // A struct array of at least one row, and of about 64,000 rows or 4 MB at most.

@@ -12,6 +12,7 @@
 #include "query/plan/memory_steps.h"
 #include "query/postgres/dialect.h"
 #include "query/query_state.h"
+#include "query/scan/reach.h"
 #include "query/statement.h"
 
 namespace lacuna::query {
@@ -101,14 +102,18 @@ void CheckParameters(QueryState& query, const duck::SQLStatement& statement,
 }
 
 // Gives the sink the pieces of a result, each only once the fills behind it are durable.
-class Sender {
+class Sender final : public Prover {
  public:
   Sender(duck::ClientContext& context, const duck::vector<duck::LogicalType>& types,
          const duck::vector<std::string>& names, Sink& sink)
-      : query_(QueryState::Of(context)), sink_(sink), loose_(context, types) {
+      : context_(context), query_(QueryState::Of(context)), sink_(sink), loose_(context, types) {
+    sink.TakeProver(*this);
     ExportSchema(context, types, names, schema_.arrow_schema);
     if (query_.dialect.postgres) postgres::MarkJson(types, schema_.arrow_schema);
   }
+
+  bool MayProve() override { return HasLimitedReach(context_); }
+  bool SameAnswerAt(const format::Root& later) override { return HasSameReach(context_, later); }
 
   void Send(ResultQueue::Piece piece) {
     if (piece.batch) {
@@ -150,6 +155,7 @@ class Sender {
     query_.Check(sink_.Write(&batch.arrow_array));
   }
 
+  duck::ClientContext& context_;
   QueryState& query_;
   Sink& sink_;
   duck::ArrowSchemaWrapper schema_;

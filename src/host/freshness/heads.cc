@@ -21,10 +21,18 @@ Heads::Heads(mirror::Mirror& mirror, net::Tier& tier, fill::Filler& filler)
     : mirror_(mirror),
       tier_(tier),
       inquiries_(mirror, tier, filler, brief_asks_),
-      releases_(mirror.floor(), [this](const format::Token& version, const std::stop_token& stop) {
-        const auto root = inquiries_.LoadRoot(version, stop);
-        return root.ok() ? (*root)->parent : std::nullopt;
-      }) {}
+      releases_(mirror.floor(), std::bind_front(&Heads::Descends, this)) {}
+
+// Two versions are on one line if an origin finds both in its history, however far apart they are.
+Result<bool> Heads::Descends(const format::Token& later, const format::Token& earlier,
+                             const std::stop_token& stop) {
+  const auto root = mirror_.GetRoot(later.table, later.root);
+  if (root && later.number == earlier.number + 1) return root->parent == earlier.root;
+  LACUNA_ASSIGN(const net::HeadsReply reply,
+                AskHeads({.tables = {{later.table, later}, {later.table, earlier}}},
+                         {After(kConfirmTimeout), stop}));
+  return std::ranges::all_of(reply.tables, &net::HeadsReply::Found::descends);
+}
 
 Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables,
                                              const net::Limit& limit,

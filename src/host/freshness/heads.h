@@ -20,6 +20,7 @@
 #include "format/token.h"
 #include "host/freshness/brief_asks.h"
 #include "host/freshness/heard.h"
+#include "host/freshness/holds.h"
 #include "host/freshness/inquiries.h"
 #include "host/freshness/pinned.h"
 #include "host/freshness/releases.h"
@@ -41,6 +42,7 @@ class Heads {
   const Heard& heard() const { return heard_; }
   Inquiries& inquiries() { return inquiries_; }
   Resolver& resolver() { return resolver_; }
+  Holds& holds() { return holds_; }
   Releases& releases() { return releases_; }
 
   // Asks an origin, every time, for the heads of one moment. Refuses as stale without a reply by
@@ -71,6 +73,8 @@ class Heads {
 
  private:
   Result<net::HeadsReply> AskHeads(const net::HeadsRequest& request, const net::Limit& limit);
+  Result<bool> Descends(const format::Token& later, const format::Token& earlier,
+                        const std::stop_token& stop);
   uint64_t NewestNumber(const std::string& table) const;
   Result<std::shared_ptr<const format::Root>> PeekAtRoot(const format::Token& token,
                                                          const net::Limit& limit);
@@ -91,6 +95,7 @@ class Heads {
   Inquiries inquiries_;
   Resolver resolver_{mirror_, tier_, brief_asks_, inquiries_, heard_};
   Releases releases_;
+  Holds holds_;
   std::function<void(const std::string&)> tell_ = [](const std::string&) {};
   std::atomic<uint64_t> histories_accepted_ = 0;
   std::atomic<Duration> usual_check_time_{};

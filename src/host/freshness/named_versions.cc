@@ -44,7 +44,7 @@ Status CheckNewPinName(const std::string& name) {
   constexpr uint64_t kLeastDate = 10'000'000;
   const bool is_version =
       of_table.ok() && of_table->tag.empty() && (of_table->root || of_table->number < kLeastDate);
-  if (name.find('@') == std::string::npos && !is_version) return {};
+  if (name.find('@') == std::string::npos && !is_version && name != kAtStart) return {};
   return Fail(Code::kInvalid, Reason::kNameConflict,
               "'{}' can't name a pin, since --at would read it as a version's number, time or "
               "token; start the name with a letter, and leave out '@'",
@@ -62,6 +62,10 @@ Result<NamedVersions> ParseNamedVersions(std::span<const std::string> names,
                                          std::span<const mirror::PinInfo> pins, const User& user) {
   NamedVersions named{.user = user};
   for (const std::string& text : names) {
+    if (text == kAtStart && std::ranges::count(pins, text, &mirror::PinInfo::name) == 0) {
+      named.others_at_start = true;
+      continue;
+    }
     LACUNA_ASSIGN(const format::VersionName name, ParseNameOrPin(text, pins));
     if (name.table.empty() && !named.for_others) named.for_others = name;
     const format::VersionName& first = name.table.empty()
@@ -73,6 +77,10 @@ Result<NamedVersions> ParseNamedVersions(std::span<const std::string> names,
           "(VERSION => ...) in the SQL",
           Printable(first.ToString()), Printable(name.ToString()));
     }
+  }
+  if (named.others_at_start && named.for_others) {
+    return BadRequest("both {} and {} are named for all tables; give one of them",
+                      Printable(named.for_others->ToString()), kAtStart);
   }
   return named;
 }

@@ -4,12 +4,10 @@
 #include <utility>
 
 #include "base/clock.h"
+#include "host/freshness/named_versions.h"
 
 namespace lacuna::host {
 namespace {
-
-// Past this many versions, running the query again is cheaper than following parents.
-constexpr uint64_t kParentsFollowedMax = 64;
 
 // A release also binds the tables that were committed with its heads.
 std::set<std::string> TablesBoundBy(std::span<const Pinned> heads) {
@@ -122,17 +120,24 @@ Status Releases::CatchUp(std::vector<Pinned>& heads, bool answering, Turn& turn,
     LACUNA_ASSIGN(const std::optional<format::Token> floor, FloorOf(head.token.table));
     const bool below = floor && floor->number > head.token.number;
     const bool may_answer = !below || (answering && OnlyAnnouncedPast(head.token));
-    if (may_answer && (floor == head.floor || floor == head.token)) {
+    // A floor that has passed the head on its line only moves on along that line.
+    const bool passed = below && head.floor && head.floor->number >= head.token.number;
+    if (may_answer && (passed || floor == head.floor || floor == head.token)) {
+      head.floor = floor;
       ++i;
       continue;
     }
     turn.End();
-    if (!may_answer || !floor ||
-        !(below ? Descends(*floor, head.token, stop) : Descends(head.token, *floor, stop))) {
+    bool on_one_line = false;
+    if (may_answer && floor && floor->number != head.token.number) {
+      LACUNA_ASSIGN(on_one_line, below ? descends_(*floor, head.token, stop)
+                                       : descends_(head.token, *floor, stop));
+    }
+    if (!on_one_line) {
       return Fail(Code::kStale, Reason::kOvertaken,
-                  "newer versions of {} kept overtaking this query; name a version, which can't be "
-                  "overtaken",
-                  head.token.table);
+                  "answers from newer versions of {} kept overtaking this query; read the version "
+                  "that is the latest as it starts, with --at {}",
+                  head.token.table, kAtStart);
     }
     head.floor = floor;
     LACUNA_TRY(turn.Begin(stop));
@@ -157,16 +162,13 @@ bool Releases::OnlyAnnouncedPast(const format::Token& head) const {
   return answered != answered_.end() && answered->second <= head.number;
 }
 
-bool Releases::Descends(format::Token version, const format::Token& ancestor,
-                        const std::stop_token& stop) const {
-  if (version.number <= ancestor.number) return false;
-  if (version.number - ancestor.number > kParentsFollowedMax) return false;
-  while (version.number > ancestor.number) {
-    const std::optional<Digest> parent = parent_of_(version, stop);
-    if (!parent) return false;
-    version = {version.table, version.number - 1, *parent};
+uint64_t Releases::Lead(const format::Token& head) const {
+  uint64_t answered = floor_.Least(head.table).value_or(head).number;
+  const Result<std::optional<format::Token>> floor = FloorOf(head.table);
+  if (floor.ok() && !OnlyAnnouncedPast(head)) {
+    answered = std::max(answered, floor->value_or(head).number);
   }
-  return version == ancestor;
+  return answered - std::min(answered, head.number);
 }
 
 Status Releases::Accept(const net::HeadsReply::Found& found, int64_t accepted_ms, Asker asker,

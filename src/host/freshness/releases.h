@@ -25,14 +25,15 @@ namespace lacuna::host {
 // Thread-safe. Calls about the same table take turns, and the others do not wait for their syncs.
 class Releases {
  public:
-  // The hash of a version's parent, or nothing if that can't be told. It may use the network.
-  using ParentOf =
-      std::function<std::optional<Digest>(const format::Token&, const std::stop_token&)>;
+  // Whether `later` is known to descend from `earlier`, whose number is lower. It may use the
+  // network.
+  using Descends = std::function<Result<bool>(
+      const format::Token& later, const format::Token& earlier, const std::stop_token&)>;
   enum class Asker : uint8_t { kUser, kOperator };
 
   // `floor` must outlive it.
-  Releases(mirror::Floor& floor, ParentOf parent_of)
-      : floor_(floor), parent_of_(std::move(parent_of)) {}
+  Releases(mirror::Floor& floor, Descends descends)
+      : floor_(floor), descends_(std::move(descends)) {}
 
   // Take it before a head check is sent.
   Acceptances acceptances() const;
@@ -42,8 +43,10 @@ class Releases {
   // Refuses as overtaken if a floor has moved to a version that a head does not descend from, or
   // if the origins' history has been accepted since a head was checked.
   Result<uint64_t> Release(std::vector<Pinned> heads, const std::stop_token& stop);
-  // The same for a version that is only named as the latest, as by `watch`. It binds the queries
-  // that start later, but does not overtake one that is running.
+  // By how many versions the answers that this host has given are ahead of `head`.
+  uint64_t Lead(const format::Token& head) const;
+  // Like Release, for a version that is only named as the latest, as by `watch`. It binds the
+  // queries that start later, but does not overtake one that is running.
   Status Announce(Pinned head, const std::stop_token& stop);
 
   // Moves the table's floor to the head that was `found`, wherever that is, or drops the floor if
@@ -64,11 +67,9 @@ class Releases {
                  const std::stop_token& stop);
   bool PredatesAcceptance(const Pinned& head) const;
   bool OnlyAnnouncedPast(const format::Token& head) const;
-  bool Descends(format::Token version, const format::Token& ancestor,
-                const std::stop_token& stop) const;
 
   mirror::Floor& floor_;
-  const ParentOf parent_of_;
+  const Descends descends_;
 
   mutable Mutex mutex_;  // Never held over the disk or the network.
   std::condition_variable_any turn_ended_;

@@ -12,9 +12,10 @@ namespace lacuna::host {
 namespace {
 
 // The histories 'a' and 'b' share no version.
-std::optional<Digest> ParentOf(const format::Token& version, const std::stop_token& /*stop*/) {
-  const char history = version == TokenOf(version.table, version.number) ? 'a' : 'b';
-  return TokenOf(version.table, version.number - 1, history).root;
+Result<bool> Descends(const format::Token& later, const format::Token& earlier,
+                      const std::stop_token& /*stop*/) {
+  const auto is_a = [](const format::Token& of) { return of == TokenOf(of.table, of.number); };
+  return is_a(later) == is_a(earlier);
 }
 
 class ReleasesTest : public ::testing::Test, protected ScratchFloor {
@@ -39,7 +40,7 @@ class ReleasesTest : public ::testing::Test, protected ScratchFloor {
                             forget, {});
   }
 
-  Releases releases_{*floor, ParentOf};
+  Releases releases_{*floor, Descends};
 };
 
 TEST_F(ReleasesTest, AnAnswerOvertakesTheQueriesOfOlderVersionsOnly) {
@@ -67,6 +68,17 @@ TEST_F(ReleasesTest, AnAnnouncementOvertakesNothingUntilItsVersionIsAnswered) {
   EXPECT_EQ(FloorOf("t"), TokenOf("t", 5));
   ASSERT_OK(Release(Check(TokenOf("t", 5))));
   EXPECT_TRUE(IsOvertaken(running));
+}
+
+TEST_F(ReleasesTest, OnlyAnswersCountAsALeadHoweverFarAnnouncementsHaveGone) {
+  const Pinned running = Check(TokenOf("t", 4));
+  const Pinned of_another_history = Check(TokenOf("t", 4, 'b'));
+  ASSERT_OK(releases_.Announce(Check(TokenOf("t", 100'000)), {}));
+  EXPECT_EQ(releases_.Lead(running.token), 0);
+  EXPECT_TRUE(IsOvertaken(of_another_history));
+  EXPECT_OK(Release(running));
+  ASSERT_OK(Release(Check(TokenOf("t", 100'004))));
+  EXPECT_EQ(releases_.Lead(running.token), 100'000);
 }
 
 TEST_F(ReleasesTest, OneTableOfAJointCommitBindsTheOther) {

@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "base/text.h"
 #include "format/instant.h"
+#include "format/new_table.h"
 
 namespace lacuna::host {
 namespace {
@@ -28,6 +29,12 @@ Status CheckCanBeTag(const std::string& name) {
   return Fail(Code::kInvalid, Reason::kBadVersion,
               "'{}' is not a version: give TABLE@NUMBER, a token, a tag, a time or a pin's name",
               Printable(name));
+}
+
+Holds::NumbersByTable NumbersOf(std::span<const Pinned> heads) {
+  Holds::NumbersByTable numbers;
+  for (const Pinned& head : heads) numbers[head.token.table] = head.token.number;
+  return numbers;
 }
 
 }  // namespace
@@ -139,11 +146,25 @@ Status Versions::PinAllLocked(std::span<const Wanted> named, bool ask_latest,
   return {};
 }
 
+Result<std::vector<Pinned>> Versions::AskLatestLocked(const net::Limit& limit, Duration hold) {
+  const std::vector<std::string> tables(hindsight_.latest.begin(), hindsight_.latest.end());
+  if (hold == Duration::zero()) return heads_.PinLatest(tables, limit, &hindsight_.names_in_sql);
+  // Until the reply comes, any version above a floor may be newer than this query's.
+  Holds::NumbersByTable floors;
+  for (const std::string& table : tables) {
+    LACUNA_ASSIGN(const std::optional<format::Token> floor, heads_.releases().FloorOf(table));
+    floors[table] = floor ? floor->number : 0;
+  }
+  hold_.Set(std::move(floors), hold);
+  Result<std::vector<Pinned>> heads = heads_.PinLatest(tables, limit, &hindsight_.names_in_sql);
+  hold_.Set(heads.ok() ? NumbersOf(*heads) : Holds::NumbersByTable(), hold);
+  return heads;
+}
+
 // A table that is met late is asked for together with the earlier ones. If those are still the
 // latest, all are from this second moment.
 Status Versions::PinLatestLocked(const net::Limit& limit) {
-  const std::vector<std::string> tables(hindsight_.latest.begin(), hindsight_.latest.end());
-  Result<std::vector<Pinned>> heads = heads_.PinLatest(tables, limit, &hindsight_.names_in_sql);
+  Result<std::vector<Pinned>> heads = AskLatestLocked(limit, hindsight_.hold);
   if (!heads.ok()) {
     latest_expired_ = heads.error().reason == Reason::kVersionExpired;
     return heads.error();
@@ -161,7 +182,7 @@ Status Versions::PinLatestLocked(const net::Limit& limit) {
 
 void Versions::AllowGuess() {
   const MutexLock lock(mutex_);
-  may_guess_ = pinned_.empty();
+  may_guess_ = pinned_.empty() && hindsight_.hold == Duration::zero();
 }
 
 Status Versions::GuessLatestLocked(const net::Limit& limit) {
@@ -356,17 +377,80 @@ Error Versions::Diagnose(Error error) {
                                           : error;
 }
 
+void Versions::AwaitOlderAnswers() {
+  MutexLock lock(mutex_);
+  if (std::exchange(had_turn_, true)) return;
+  const std::vector<Pinned> heads = ToReleaseLocked();
+  const Duration hold = std::max(hindsight_.hold, kHoldToFirstByte);
+  lock.unlock();
+  std::vector<format::Token> bound;
+  for (const Pinned& head : heads) {
+    bound.push_back(head.token);
+    bound.insert(bound.end(), head.partners.begin(), head.partners.end());
+  }
+  hold_.Set(NumbersOf(heads), hold);
+  hold_.AwaitOthers(bound, stop_);
+}
+
 Result<Json> Versions::Release() {
   const MutexLock lock(mutex_);
   LACUNA_TRY(AwaitLocked(Standing::kVouched));
-  const std::vector<Pinned> latest = LatestLocked();
+  const std::vector<Pinned> latest = ToReleaseLocked();
   Json releases = Json::object();
   if (!latest.empty()) {
     LACUNA_TRY(CheckUnusedNamesLocked());
-    LACUNA_ASSIGN(const uint64_t sequence, heads_.releases().Release(latest, stop_));
+    LACUNA_ASSIGN(const uint64_t sequence, ReleaseLocked(latest));
     for (const Pinned& pinned : latest) releases[pinned.token.table] = sequence;
   }
   return releases;
+}
+
+Result<uint64_t> Versions::ReleaseLocked(const std::vector<Pinned>& heads) {
+  Result<uint64_t> sequence = heads_.releases().Release(heads, stop_);
+  versions_behind_ = 0;
+  if (sequence.ok()) return sequence;
+  for (const Pinned& head : heads) {
+    versions_behind_ = std::max(versions_behind_, heads_.releases().Lead(head.token));
+  }
+  return sequence;
+}
+
+Result<std::vector<Pinned>> Versions::FindNewer() {
+  const MutexLock lock(mutex_);
+  std::vector<Pinned> changed;
+  if (versions_behind_ == 0) return changed;
+  LACUNA_ASSIGN(std::vector<Pinned> heads,
+                AskLatestLocked({After(kConfirmTimeout), stop_}, kBriefHold));
+  for (const Pinned& head : heads) {
+    const std::string& table = head.token.table;
+    if (!pinned_.contains(table) || pinned_.at(table).token == head.token) continue;
+    // The query may have compared the two versions, as rows_since does, with no scan of either.
+    const bool has_another = std::ranges::any_of(pinned_, [&](const auto& entry) {
+      return entry.second.token.table == table && entry.first != table;
+    });
+    if (has_another || !format::SameTable(*pinned_.at(table).root, *head.root)) {
+      return std::vector<Pinned>();
+    }
+    changed.push_back(head);
+  }
+  newer_ = std::move(heads);
+  return changed;
+}
+
+std::vector<std::string> Versions::MoveOn() {
+  const MutexLock lock(mutex_);
+  std::vector<std::string> tables;
+  for (const Pinned& head : std::exchange(newer_, {})) {
+    moment_[head.token.table] = head;
+    if (pinned_.contains(head.token.table)) pinned_[tables.emplace_back(head.token.table)] = head;
+  }
+  had_turn_ = false;
+  return tables;
+}
+
+// A version that is read at the start is a named one, so it moves no floor.
+std::vector<Pinned> Versions::ToReleaseLocked() const {
+  return named_.others_at_start ? std::vector<Pinned>() : LatestLocked();
 }
 
 std::vector<Pinned> Versions::LatestLocked() const {
@@ -384,9 +468,10 @@ bool Versions::ReadsLatest() const {
 
 Status Versions::BeginAnswer() {
   const MutexLock lock(mutex_);
-  if (std::vector<Pinned> latest = LatestLocked(); !latest.empty()) {
-    LACUNA_TRY(heads_.releases().Release(std::move(latest), stop_));
+  if (const std::vector<Pinned> latest = ToReleaseLocked(); !latest.empty()) {
+    LACUNA_TRY(ReleaseLocked(latest));
   }
+  hold_.Set({}, {});
   answering_ = true;
   return {};
 }
@@ -419,7 +504,8 @@ Versions::Findings Versions::findings() const {
       });
   const bool may_fall_back = std::ranges::any_of(
       hindsight_.pins, [](const auto& used) { return used.second.may_fall_back; });
-  return {.answering = answering_,
+  return {.versions_behind = versions_behind_,
+          .answering = answering_,
           .guess_wrong = guess_wrong_,
           .latest_expired = latest_expired_,
           .met_more_tables = tables_foreseen_ > 0 && hindsight_.TableCount() > tables_foreseen_,

@@ -38,6 +38,7 @@ struct Hindsight {
   std::unique_ptr<HeadCheck> check;
   // How long the origins were silent before the first run, which has that much less time.
   Duration silence{};
+  Duration hold{};                        // For how long the next run may hold back newer answers.
   std::vector<std::string> names_in_sql;  // See preview_columns.h.
 
   size_t TableCount() const;
@@ -78,9 +79,17 @@ class Versions {
   // The error, or the expiry of a version if that is what lies behind it.
   Error Diagnose(Error error);
 
+  // Call it before Release, once the versions are vouched for. From then on, answers from newer
+  // versions wait briefly for this one.
+  void AwaitOlderAnswers();
   // For an answer that has its first rows. Returns the sequence number of each table that is read
   // at its latest. A run that is repeated calls it again.
   Result<Json> Release();
+  // For when that was refused. Holds back newer answers, asks for the latest versions again, and
+  // returns those that have changed. Empty if the run can't move on to them.
+  Result<std::vector<Pinned>> FindNewer();
+  // The answer is the same at those versions, and now names them. Returns their tables.
+  std::vector<std::string> MoveOn();
   // The answer's first byte is about to leave, so nothing can be pinned or repeated any more. But
   // it refuses with Reason::kOvertaken if a newer version has been released since this one was.
   Status BeginAnswer();
@@ -88,6 +97,7 @@ class Versions {
 
   // What decides whether a run that failed is repeated. host/run/reruns.h explains each.
   struct Findings {
+    uint64_t versions_behind = 0;
     bool answering = false;
     bool guess_wrong = false;
     bool latest_expired = false;
@@ -127,6 +137,10 @@ class Versions {
   Status ChooseFromPinsLocked(std::span<Wanted> named) LACUNA_REQUIRES(mutex_);
   void NoteLackingLocked(const std::string& table) LACUNA_REQUIRES(mutex_);
   std::vector<Pinned> LatestLocked() const LACUNA_REQUIRES(mutex_);
+  std::vector<Pinned> ToReleaseLocked() const LACUNA_REQUIRES(mutex_);
+  Result<uint64_t> ReleaseLocked(const std::vector<Pinned>& heads) LACUNA_REQUIRES(mutex_);
+  Result<std::vector<Pinned>> AskLatestLocked(const net::Limit& limit, Duration hold)
+      LACUNA_REQUIRES(mutex_);
   Status CheckFallbacksLocked() const LACUNA_REQUIRES(mutex_);
   Status CheckUnusedNamesLocked() LACUNA_REQUIRES(mutex_);
 
@@ -156,6 +170,10 @@ class Versions {
   std::optional<HeadCheck::Outlook> guess_ LACUNA_GUARDED_BY(mutex_);
   Status guess_ended_ LACUNA_GUARDED_BY(mutex_);  // Why the run can't go on.
   bool guess_wrong_ LACUNA_GUARDED_BY(mutex_) = false;
+  Holds::Hold hold_{heads_.holds()};
+  std::vector<Pinned> newer_ LACUNA_GUARDED_BY(mutex_);  // All that FindNewer() asked for.
+  bool had_turn_ LACUNA_GUARDED_BY(mutex_) = false;      // for the versions that it now has
+  uint64_t versions_behind_ LACUNA_GUARDED_BY(mutex_) = 0;
   std::stop_source futile_;
   bool answering_ LACUNA_GUARDED_BY(mutex_) = false;
 };

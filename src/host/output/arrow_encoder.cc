@@ -21,6 +21,7 @@
 #include "host/output/formats.h"
 #include "host/output/parcel.h"
 #include "host/output/parts_stream.h"
+#include "host/query_observer.h"
 
 namespace lacuna::host {
 namespace {
@@ -31,13 +32,8 @@ constexpr uint64_t kChuteBytesMin = uint64_t{4} << 20;
 
 class ArrowEncoder final : public Encoder {
  public:
-  ArrowEncoder(ChuteSupply* supply, Output output) : supply_(supply), output_(std::move(output)) {}
-
-  Status Open(const Answer& answer) {
-    LACUNA_ASSIGN(writer_,
-                  FromArrow(arrow::ipc::MakeStreamWriter(&stream_, SchemaWithVersions(answer))));
-    return {};
-  }
+  ArrowEncoder(const Answer& answer, ChuteSupply* supply, Output output)
+      : answer_(answer), supply_(supply), output_(std::move(output)) {}
 
   Status Write(const arrow::RecordBatch& batch) override {
     // A column of Arrow's null type has no bytes.
@@ -54,6 +50,7 @@ class ArrowEncoder final : public Encoder {
 
   Status Finish(const Json& /*stats*/) override {
     LACUNA_TRY(EmptyChutes());
+    LACUNA_TRY(OpenStream());
     LACUNA_TRY(FromArrow(writer_->Close()));
     return Send();
   }
@@ -92,7 +89,27 @@ class ArrowEncoder final : public Encoder {
     return {};
   }
 
+  Status OpenStream() {
+    if (writer_) return {};
+    LACUNA_ASSIGN(writer_,
+                  FromArrow(arrow::ipc::MakeStreamWriter(&stream_, SchemaWithVersions(answer_))));
+    for (const auto& batch : std::exchange(first_batches_, {}))
+      LACUNA_TRY(WriteInStream(*batch, nullptr));
+    return {};
+  }
+
   Status WriteInStream(const arrow::RecordBatch& batch, const Notes& notes) {
+    // The daemon would not pass so little on, and until it does the versions may change.
+    if (!writer_ && !notes) {
+      int64_t bytes = 0;
+      LACUNA_TRY(FromArrow(arrow::ipc::GetRecordBatchSize(batch, &bytes)));
+      first_bytes_ += bytes;
+      if (first_bytes_ <= kUnsentBytesMax) {
+        first_batches_.push_back(batch.Slice(0));
+        return {};
+      }
+    }
+    LACUNA_TRY(OpenStream());
     LACUNA_TRY(FromArrow(writer_->WriteRecordBatch(batch, notes)));
     stream_.Append(kMessageStart);
     return Send();
@@ -108,9 +125,12 @@ class ArrowEncoder final : public Encoder {
     return status;
   }
 
+  const Answer& answer_;
   ChuteSupply* const supply_;
   Output output_;
   size_t bytes_sent_early_ = 0;
+  arrow::RecordBatchVector first_batches_;
+  uint64_t first_bytes_ = 0;
   PartsStream stream_;
   std::shared_ptr<arrow::ipc::RecordBatchWriter> writer_;
   uint64_t rows_ = 0;
@@ -122,9 +142,7 @@ class ArrowEncoder final : public Encoder {
 
 Result<std::unique_ptr<Encoder>> OpenArrow(const Answer& answer, const EncoderOptions& options,
                                            Output output) {
-  auto encoder = std::make_unique<ArrowEncoder>(options.chutes, std::move(output));
-  LACUNA_TRY(encoder->Open(answer));
-  return encoder;
+  return std::make_unique<ArrowEncoder>(answer, options.chutes, std::move(output));
 }
 
 }  // namespace lacuna::host

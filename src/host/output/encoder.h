@@ -21,7 +21,8 @@ namespace lacuna::host {
 // so text formats end each at a row, and Arrow ends each where a reader would notice a cut.
 using Output = std::function<Status(std::span<const std::string_view> parts)>;
 
-// What is known before the first row.
+// What is known before the first row. It must outlive its encoder, and its versions and releases
+// may change until that has given its first output.
 struct Answer {
   std::shared_ptr<arrow::Schema> schema;
   Json versions;            // Table name to token.

@@ -26,19 +26,30 @@ Status PrintRows(const arrow::RecordBatch& batch, std::string& out) {
   return {};
 }
 
+std::string PrintHead(const Answer& answer) {
+  Json types = Json::array();
+  for (const auto& field : answer.schema->fields()) types.push_back(field->type()->ToString());
+  const std::string definitions =
+      answer.definitions.empty() ? "" : std::format(R"("definitions":"{}",)", answer.definitions);
+  return std::format(R"({{"versions":{},{}"releases":{},"columns":{},"types":{},"rows":[)",
+                     Dump(answer.versions), definitions, Dump(answer.releases),
+                     Dump(answer.schema->field_names()), Dump(types));
+}
+
+// The first piece starts with the head.
+Output WithHead(const Answer& answer, Output output) {
+  return [&answer, output = std::move(output), first = true](auto parts) mutable {
+    if (!std::exchange(first, false)) return output(parts);
+    const std::string piece = PrintHead(answer).append(parts.front());
+    const std::string_view whole = piece;
+    return output({&whole, 1});
+  };
+}
+
 class JsonEncoder final : public Encoder {
  public:
   JsonEncoder(const Answer& answer, size_t threads, Output output)
-      : threads_(threads), buffer_(std::move(output)) {
-    Json types = Json::array();
-    for (const auto& field : answer.schema->fields()) types.push_back(field->type()->ToString());
-    const std::string definitions =
-        answer.definitions.empty() ? "" : std::format(R"("definitions":"{}",)", answer.definitions);
-    buffer_.bytes() =
-        std::format(R"({{"versions":{},{}"releases":{},"columns":{},"types":{},"rows":[)",
-                    Dump(answer.versions), definitions, Dump(answer.releases),
-                    Dump(answer.schema->field_names()), Dump(types));
-  }
+      : threads_(threads), buffer_(WithHead(answer, std::move(output))) {}
 
   Status Write(const arrow::RecordBatch& batch) override {
     if (std::exchange(has_rows_, true)) return PrintInSlices(batch, threads_, PrintRows, buffer_);

@@ -70,14 +70,15 @@ std::shared_ptr<arrow::Field> WithPlainLists(const std::shared_ptr<arrow::Field>
 
 class ParquetEncoder final : public Encoder {
  public:
-  explicit ParquetEncoder(Output output) : buffer_(std::move(output)) {}
+  ParquetEncoder(const Answer& answer, Output output)
+      : answer_(answer), buffer_(std::move(output)) {}
 
-  Status Open(const Answer& answer, size_t threads) {
-    arrow::FieldVector fields = answer.schema->fields();
+  Status Open(size_t threads) {
+    arrow::FieldVector fields = answer_.schema->fields();
     for (auto& field : fields) {
       if (!FitsParquet(*field->type())) field = field->WithType(arrow::utf8());
     }
-    schema_ = arrow::schema(std::move(fields), SchemaWithVersions(answer)->metadata());
+    schema_ = arrow::schema(std::move(fields));
     LACUNA_ASSIGN(
         writer_,
         FromArrow(parquet::arrow::FileWriter::Open(
@@ -110,23 +111,24 @@ class ParquetEncoder final : public Encoder {
   }
 
   Status Finish(const Json& /*stats*/) override {
-    if (!lacking_lists_.empty()) LACUNA_TRY(DeclarePlainLists());
+    LACUNA_TRY(DeclareSchema());
     LACUNA_TRY(FromArrow(writer_->Close()));
     return buffer_.Send();
   }
 
  private:
   // Parquet stores both kinds of list alike, but Arrow can't read a null one as of fixed size.
-  Status DeclarePlainLists() {
+  Status DeclareSchema() {
+    const auto notes = SchemaWithVersions(answer_)->metadata()->Copy();
     arrow::FieldVector fields = schema_->fields();
     for (const size_t index : lacking_lists_) fields[index] = WithPlainLists(fields[index]);
-    LACUNA_ASSIGN(
-        const auto schema,
-        FromArrow(arrow::ipc::SerializeSchema(arrow::Schema(fields, schema_->metadata()))));
-    return FromArrow(writer_->AddKeyValueMetadata(arrow::key_value_metadata(
-        {"ARROW:schema"}, {arrow::util::base64_encode(schema->ToString())})));
+    LACUNA_ASSIGN(const auto schema,
+                  FromArrow(arrow::ipc::SerializeSchema(arrow::Schema(fields, notes))));
+    notes->Append("ARROW:schema", arrow::util::base64_encode(schema->ToString()));
+    return FromArrow(writer_->AddKeyValueMetadata(notes));
   }
 
+  const Answer& answer_;
   // If the query fails, the writer's destructor adds a footer here, where it is never sent.
   PieceBuffer buffer_;
   std::shared_ptr<arrow::Schema> schema_;
@@ -139,8 +141,8 @@ class ParquetEncoder final : public Encoder {
 
 Result<std::unique_ptr<Encoder>> OpenParquet(const Answer& answer, const EncoderOptions& options,
                                              Output output) {
-  auto encoder = std::make_unique<ParquetEncoder>(std::move(output));
-  LACUNA_TRY(encoder->Open(answer, options.threads));
+  auto encoder = std::make_unique<ParquetEncoder>(answer, std::move(output));
+  LACUNA_TRY(encoder->Open(options.threads));
   return encoder;
 }
 

@@ -25,8 +25,8 @@ using Row = std::vector<std::string>;
 
 class TableEncoder final : public Encoder {
  public:
-  TableEncoder(Answer answer, const EncoderOptions& options, Output output)
-      : answer_(std::move(answer)), options_(options), buffer_(std::move(output)) {}
+  TableEncoder(const Answer& answer, const EncoderOptions& options, Output output)
+      : answer_(answer), options_(options), buffer_(std::move(output)) {}
 
   Status Write(const arrow::RecordBatch& batch) override {
     LACUNA_ASSIGN(const auto printers, MakeCellPrinters(batch, CellStyle::kBare));
@@ -136,7 +136,7 @@ class TableEncoder final : public Encoder {
     out += '\n';
   }
 
-  Answer answer_;
+  const Answer& answer_;
   EncoderOptions options_;
   PieceBuffer buffer_;
   std::vector<Row> sample_;

@@ -122,6 +122,8 @@ Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const Answer
     outbox.EvictOnlyIf([&attempt] { return attempt.source().CheckMayEvictForSpill(); });
     Json stats;
     const auto release = [&] { return Release(attempt); };
+    const auto find_newer = [&] { return attempt.FindNewer(); };
+    const auto move_on = [&] { return attempt.MoveOn(); };
     const auto begin = [&](const Json& head) -> Status {
       LACUNA_TRY(attempt.versions().BeginAnswer());
       asker.observer.BeginAnswer(found->content_type, head);
@@ -134,7 +136,7 @@ Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const Answer
       stats["reuse"] = attempt.activity().reused.ToJson();
       return stats;
     };
-    const AnswerPath path{release, begin, count, outbox};
+    const AnswerPath path{release, find_newer, move_on, begin, count, outbox};
     const Status ran = attempt.Execute(query::Mode::kRun, format, &path).status();
     const Status sent = outbox.Drain({attempt.activity(), attempt.activity().stop(), {}});
     LACUNA_TRY(ran);

@@ -128,6 +128,7 @@ Result<std::string> Attempt::ConfirmDefinitions() {
 
 Result<query::Outcome> Attempt::RunJob(Job job, const AnswerPath* answer) {
   LACUNA_ASSIGN(const WorkerPool::Loan worker, AwaitWorker());
+  began_ = Clock::now();
   worker_was_used_ = worker->jobs_done > 0;
   job.rivals = run_.parts.workers.busy() - 1;
   activity_.worker = worker->process->pid();
@@ -153,6 +154,8 @@ Failure Attempt::Diagnose(Error error) {
   const bool other_definitions = definitions_.Reconsider(error);
   return {.error = std::move(explained),
           .query_age = activity_.timeline.Read().total,
+          .run_time = Clock::now() - began_,
+          .versions_behind = found.versions_behind,
           .answering = found.answering,
           .guess_wrong = found.guess_wrong,
           .latest_expired = found.latest_expired,
@@ -169,10 +172,22 @@ Result<Json> Attempt::Release() {
   LACUNA_TRY(source_.Await(Standing::kVouched));
   const Timeline::Wait wait(activity_.timeline, Phase::kSyncs);
   LACUNA_TRY(source_.FlushMetadata());
+  {
+    const Timeline::Wait held_back(activity_.timeline, Phase::kQueue);
+    versions_.AwaitOlderAnswers();
+  }
   LACUNA_ASSIGN(Json releases, versions_.Release());
   source_.StartLaterFill();
   return releases;
 }
+
+Result<std::vector<Pinned>> Attempt::FindNewer() {
+  const Timeline::Wait wait(activity_.timeline, Phase::kHeadCheck);
+  return versions_.FindNewer();
+}
+
+// The source must see the new roots, to make them durable.
+Status Attempt::MoveOn() { return source_.Resolve(versions_.MoveOn()).status(); }
 
 Json Attempt::Stats(uint64_t rows) const {
   const QueryRecord record = activity_.Record();
@@ -212,6 +227,11 @@ struct Course {
         return;
       case Step::kRedefined:
         hindsight = {};
+        return;
+      case Step::kHoldBriefly:
+      case Step::kHoldLong:
+        hindsight.hold = step == Step::kHoldLong ? kLongHold : kBriefHold;
+        Take(Step::kAskAgain, metrics);
         return;
       case Step::kOlderPin:
         hindsight.TakeOlderChoices();

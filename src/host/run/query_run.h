@@ -50,6 +50,9 @@ class Attempt {
   // Makes what was used durable, then releases the latest versions. Returns their sequence
   // numbers. No byte of an answer may leave before it succeeds.
   Result<Json> Release();
+  // As in Versions.
+  Result<std::vector<Pinned>> FindNewer();
+  Status MoveOn();
   Json Stats(uint64_t rows) const;
   // Waits for its head check, since what went wrong on a guess counts only if that was right.
   Failure Diagnose(Error error);
@@ -72,6 +75,7 @@ class Attempt {
   const int number_;
   const WorkerPool::Turn turn_;
   const size_t fills_before_;
+  Clock::time_point began_ = Clock::now();  // once it had a worker
   Versions versions_;
   QuerySource source_;
   bool worker_was_used_ = false;

@@ -11,6 +11,11 @@ namespace {
 constexpr Duration kHolderPatience = std::chrono::seconds(15);
 constexpr Duration kHolderPauseFirst = std::chrono::milliseconds(250);
 constexpr Duration kHolderPauseMax = std::chrono::seconds(2);
+constexpr int kOvertakenRunsMax = 4;
+// A run of this length would end within kLongHold.
+constexpr Duration kQuickRunMax = std::chrono::seconds(4);
+// A table that gains only so many versions during a run may gain none during the next.
+constexpr uint64_t kFewVersions = 2;
 // For a rule whose condition can't hold for ever.
 constexpr int kEndsByItself = std::numeric_limits<int>::max();
 
@@ -38,8 +43,9 @@ bool CrowdedOut(const Failure& failure) {
   return failure.error.reason == Reason::kOutOfMemory && failure.worker_crowded;
 }
 
+// Its versions did not go together, or have gone.
 bool Overtaken(const Failure& failure) {
-  return failure.error.code == Code::kStale &&
+  return failure.error.code == Code::kStale && failure.versions_behind == 0 &&
          (failure.error.reason == Reason::kOvertaken || failure.latest_expired);
 }
 
@@ -101,15 +107,37 @@ std::optional<Step> NextStep(const Failure& failure, TimesUsed& used) {
   return std::nullopt;
 }
 
+// The steps of a query that newer answers overtake. It goes on only while it can hope to get
+// through.
+class Chase {
+ public:
+  std::optional<Step> NextStep(const Failure& failure) {
+    const bool catching_up = 2 * failure.run_time <= std::exchange(run_time_, failure.run_time);
+    if (++runs_ == kOvertakenRunsMax) return std::nullopt;
+    if (catching_up || failure.run_time <= kQuickRunMax) return Step::kHoldLong;
+    // The first run may have been slow only for lack of chunks or partials.
+    if (runs_ == 1 || failure.versions_behind <= kFewVersions) return Step::kHoldBriefly;
+    return std::nullopt;
+  }
+
+ private:
+  int runs_ = 0;
+  Duration run_time_{};
+};
+
 }  // namespace
 
 Status RunUntilSettled(const Rerunnable& query) {
   TimesUsed used{};
+  Chase chase;
   Duration pause = kHolderPauseFirst;
   for (Step step = Step::kFirst;;) {
     const std::optional<Failure> failure = query.run(step);
     if (!failure) return {};
-    const std::optional<Step> next = NextStep(*failure, used);
+    std::optional<Step> next = NextStep(*failure, used);
+    if (!next && failure->versions_behind > 0 && failure->error.reason == Reason::kOvertaken) {
+      next = chase.NextStep(*failure);
+    }
     if (!next) return failure->error;
     step = *next;
     if (step != Step::kAfterPause) continue;

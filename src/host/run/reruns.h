@@ -14,6 +14,8 @@ namespace lacuna::host {
 struct Failure {
   Error error;
   Duration query_age{};
+  Duration run_time{};
+  uint64_t versions_behind = 0;          // If an answer from a newer version has overtaken it.
   bool answering = false;                // The answer has begun to leave.
   bool guess_wrong = false;              // It ran ahead of its head check, on other versions.
   bool latest_expired = false;           // A version that it read as the latest has expired.
@@ -35,6 +37,8 @@ enum class Step : uint8_t {
   kPatient,       // Likewise, and it waits for as long as large queries that are older run.
   kSeries,        // Likewise, and from now on it scans in a series of small fills.
   kAskAgain,      // It has a new head check.
+  kHoldBriefly,   // Likewise, and answers from newer versions wait for it, for kBriefHold at most.
+  kHoldLong,      // The same, for kLongHold.
   kOlderPin,      // It takes the pin's next choice.
   kRedefined,     // It has other definitions, and so perhaps other tables.
   kAfterPause,    // It has a new head check, after a wait for origins that are down.

@@ -94,6 +94,20 @@ TEST(Reruns, RepeatedFailuresEnd) {
   EXPECT_EQ(RunsUntilRefused({Overtaken()}), 5);
 }
 
+Failure Passed(Duration run_time, uint64_t versions_behind = 100) {
+  return {.error = Overtaken(), .run_time = run_time, .versions_behind = versions_behind};
+}
+
+TEST(Reruns, AnOvertakenQueryGoesOnOnlyWhileItMayGetThrough) {
+  EXPECT_EQ(RunsUntilRefused(Passed(60s)), 2);
+  EXPECT_EQ(RunsUntilRefused(Passed(60s, 1)), 4);
+  EXPECT_EQ(RunsUntilRefused(Passed(1s)), 4);
+
+  FakeWorker catching_up{{Passed(600s), Passed(30s), Passed(6s)}};
+  EXPECT_TRUE(catching_up.Run().ok());
+  EXPECT_EQ(catching_up.steps, (Steps{kFirst, kHoldBriefly, kHoldLong, kHoldLong}));
+}
+
 TEST(Reruns, AQueryThatIsCrowdedOutAgainAndAgainWaitsForTheCrowdToEnd) {
   FakeWorker worker{
       std::vector<Failure>(20, {.error = Missing(Reason::kOutOfMemory), .worker_crowded = true})};

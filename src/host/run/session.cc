@@ -20,6 +20,8 @@ namespace {
 
 // The longest that a sound worker sends is the list of a fill's chunks.
 constexpr uint64_t kMessagePartsOfMemory = 8;
+// One is enough, unless it takes longer than kBriefHold.
+constexpr int kProofsInARowMax = 4;
 
 class WorkerSession {
  public:
@@ -97,6 +99,7 @@ class WorkerSession {
     if (message.kind == Kind::kData) {
       LACUNA_TRY(noted_);
       if (!released_ || message.body.empty()) return Garbled();
+      has_data_ = true;
       LACUNA_TRY(Send(std::move(message.body), message.tag));
       // A reply would not send less before its end, by when the answer might have been overtaken.
       if (!parts_.answer->outbox.WantsOpening()) return {};
@@ -151,9 +154,10 @@ class WorkerSession {
   }
 
   Status Dispatch(const Message& call, CallReply& reply) {
-    if (call.kind == Kind::kRelease || call.kind == Kind::kStats) {
-      return AboutAnswer(call, reply.head);
+    if (call.kind == Kind::kRelease) {
+      return Release(static_cast<Proof>(ByteReader(call.body).U8()), reply.head);
     }
+    if (call.kind == Kind::kStats) return TellStats(ByteReader(call.body).U64(), reply.head);
     if (call.kind == Kind::kSpillRoom)
       return MakeSpillRoom(ByteReader(call.body).U64(), reply.head);
     if (call.kind != Kind::kIsVouched) return calls_.Answer(call.kind, call.body, reply);
@@ -194,16 +198,27 @@ class WorkerSession {
     });
   }
 
-  Status AboutAnswer(const Message& call, ByteWriter& out) {
-    if (parts_.answer == nullptr || released_.has_value() != (call.kind == Kind::kStats)) {
-      return Garbled();
+  Status TellStats(uint64_t rows, ByteWriter& out) {
+    if (!released_) return Garbled();
+    LACUNA_ASSIGN(const Json stats, parts_.answer->stats(rows));
+    out.Raw(Dump(stats));
+    return {};
+  }
+
+  Status Release(Proof proof, ByteWriter& out) {
+    if (parts_.answer == nullptr || has_data_ || has_begun_) return Garbled();
+    if (proof == Proof::kGiven) LACUNA_TRY(parts_.answer->move_on());
+    proofs_in_a_row_ = proof == Proof::kGiven ? proofs_in_a_row_ + 1 : 0;
+    Result<Json> head = parts_.answer->release();
+    std::vector<std::string> roots;
+    if (!head.ok() && head.error().reason == Reason::kOvertaken && proof != Proof::kNone &&
+        proofs_in_a_row_ < kProofsInARowMax) {
+      LACUNA_ASSIGN(const std::vector<Pinned> newer, parts_.answer->find_newer());
+      for (const Pinned& version : newer) roots.push_back(version.root->Encode());
     }
-    if (call.kind == Kind::kStats) {
-      LACUNA_ASSIGN(const Json stats, parts_.answer->stats(ByteReader(call.body).U64()));
-      out.Raw(Dump(stats));
-      return {};
-    }
-    LACUNA_ASSIGN(released_, parts_.answer->release());
+    WriteTexts(roots, out);
+    if (!roots.empty()) return {};
+    LACUNA_ASSIGN(released_, std::move(head));
     out.Raw(Dump(*released_));
     return {};
   }
@@ -292,6 +307,8 @@ class WorkerSession {
 
   const SessionParts& parts_;
   WorkerPool& pool_;
+  int proofs_in_a_row_ = 0;
+  bool has_data_ = false;
   bool has_begun_ = false;  // the answer
   bool is_done_ = false;    // the job
   Worker& worker_;

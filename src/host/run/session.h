@@ -23,6 +23,9 @@ namespace lacuna::host {
 struct AnswerPath {
   // Returns the answer's head, as QueryObserver::BeginAnswer takes it.
   std::function<Result<Json>()> release;
+  // These two are for when that was refused as overtaken. They are as in Versions.
+  std::function<Result<std::vector<Pinned>>()> find_newer;
+  std::function<Status()> move_on;
   // Once, just before the first byte leaves. Until it has succeeded, the query can run again.
   std::function<Status(const Json& head)> begin;
   std::function<Result<Json>(uint64_t rows)> stats;

@@ -5,10 +5,12 @@
 #include <arrow/type.h>
 #include <arrow/util/key_value_metadata.h>
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 #include <vector>
 
+#include "base/clock.h"
 #include "host/arrow_status.h"
 #include "host/output/encoder.h"
 #include "host/wire/request_json.h"
@@ -21,6 +23,8 @@ namespace {
 
 // A known answer has the body of its kUsed under this key of its schema.
 constexpr const char* kUsedKey = "definitions used";
+// A release keeps newer answers back for far longer: see kHoldToFirstByte.
+constexpr Duration kReleaseLasts = std::chrono::milliseconds(10);
 
 std::string EncodeUsed(const query::Definitions& definitions) {
   if (definitions.used.empty()) return "";
@@ -84,6 +88,8 @@ class AnswerSink final : public query::Sink {
     return outcome;
   }
 
+  void TakeProver(query::Prover& prover) override { prover_ = &prover; }
+
   Status Begin(ArrowSchema* schema) override {
     LACUNA_ASSIGN(auto imported, FromArrow(arrow::ImportSchema(schema)));
     if (const std::string used = EncodeUsed(definitions_); !used.empty()) {
@@ -96,11 +102,13 @@ class AnswerSink final : public query::Sink {
   Status Write(ArrowArray* array) override {
     LACUNA_ASSIGN(const auto batch, FromArrow(arrow::ImportRecordBatch(array, answer_.schema)));
     if (known_ != nullptr) known_->Add(batch);
+    LACUNA_TRY(RenewRelease());
     return encoder_->Write(*batch);
   }
 
   // The client need not wait while the engine cleans up.
   Status End(uint64_t rows) override {
+    LACUNA_TRY(RenewRelease());
     Json stats;
     if (needs_stats_) {
       ByteWriter out;
@@ -119,11 +127,7 @@ class AnswerSink final : public query::Sink {
     LACUNA_ASSIGN(const Format* format, FindFormat(format_));
     needs_stats_ = format->needs_stats;
     answer_.schema = std::move(schema);
-    LACUNA_ASSIGN(const std::string reply, daemon_.Call(Kind::kRelease));
-    Json head = Json::parse(reply);
-    answer_.versions = std::move(head["versions"]);
-    answer_.releases = std::move(head["releases"]);
-    answer_.definitions = head.value("definitions", "");
+    LACUNA_TRY(Release());
     LACUNA_ASSIGN(encoder_, format->open(answer_, options_, [this](auto parts) {
       Send(parts);
       return Status();
@@ -131,7 +135,34 @@ class AnswerSink final : public query::Sink {
     return {};
   }
 
+  Status Release() {
+    Proof proof = MayProve() ? Proof::kPossible : Proof::kNone;
+    while (true) {
+      ByteWriter out;
+      out.U8(static_cast<uint8_t>(proof));
+      LACUNA_ASSIGN(const std::string reply, daemon_.Call(Kind::kRelease, out.view()));
+      ByteReader in(reply);
+      const std::vector<std::string> newer = ReadTexts(in);
+      if (newer.empty()) {
+        Json head = Json::parse(in.rest());
+        answer_.versions = std::move(head["versions"]);
+        answer_.releases = std::move(head["releases"]);
+        answer_.definitions = head.value("definitions", "");
+        renew_at_ = After(kReleaseLasts);
+        return {};
+      }
+      const auto proven = [&](const std::string& bytes) {
+        return prover_->SameAnswerAt(format::Root::Parse(bytes).value());
+      };
+      proof = std::ranges::all_of(newer, proven) ? Proof::kGiven : Proof::kNone;
+    }
+  }
+
+  bool MayProve() const { return prover_ != nullptr && prover_->MayProve(); }
+  Status RenewRelease() { return Clock::now() > renew_at_ && MayProve() ? Release() : Status(); }
+
   void Send(std::span<const std::string_view> parts) {
+    renew_at_ = Deadline::max();
     uint64_t piece_bytes = 0;
     for (const std::string_view part : parts) piece_bytes += part.size();
     std::vector<std::string_view> block;
@@ -155,6 +186,8 @@ class AnswerSink final : public query::Sink {
   const EncoderOptions options_;
   KnownAnswer* const known_;
   query::Definitions definitions_;
+  query::Prover* prover_ = nullptr;
+  Deadline renew_at_;
   bool needs_stats_ = false;
   Answer answer_;
   std::unique_ptr<Encoder> encoder_;

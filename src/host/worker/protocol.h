@@ -52,6 +52,9 @@ enum class Kind : uint8_t {
   kAbandon,    // ends every wait for a chunk, since the query has failed
   kIsVouched,  // fails if the query runs on a guess that was wrong
   kSpillRoom,  // as query::SpillGate
+  // Its body is a Proof. It returns the answer's head and no roots, or else the newer roots at
+  // which
+  // the answer would have to be the same. It may be repeated until the first kData.
   kRelease,
   kStats,
   kOpenChutes,  // If the client takes any, a kSockets comes before the reply.
@@ -70,6 +73,13 @@ enum class Kind : uint8_t {
   kChuteSent,
   kUsed,  // the indexes of the definitions that the job has used
   kDone,  // a Status, then the rows, the foresight and the advice
+};
+
+// What a worker can say of its answer, should that have been overtaken.
+enum class Proof : uint8_t {
+  kNone,
+  kPossible,
+  kGiven,  // for the roots that the last kRelease returned
 };
 
 // For each page that a worker names.

@@ -2,7 +2,6 @@
 
 import contextlib
 import dataclasses
-import itertools
 import json
 import shutil
 import threading
@@ -178,21 +177,6 @@ def test_a_query_ahead_of_a_floor_that_moved_under_it_is_not_run_again(cluster):
     assert reply["stats"]["attempts"] == 1
 
 
-def test_a_query_that_is_always_overtaken_ends_as_stale(cluster):
-    publish(cluster, numbers(1))
-    seeds = itertools.count(1)
-
-    def overtake(reply):
-        publish(cluster, numbers(1, seed=next(seeds)))
-        cluster.host.rows(COUNT)
-        return reply
-
-    with relay_for(cluster) as relay:
-        relay.spoil["ranges"] = overtake
-        assert refusal(cluster.host.query(SUM)) == ("stale", "overtaken")
-    assert cluster.host.status()["queries"]["rerun"] == 4
-
-
 def test_a_server_with_a_hosts_certificate_cannot_vouch_for_a_head(cluster):
     publish(cluster, numbers(1))
     impostor = dataclasses.replace(cluster.origin, config=cluster.host.config)
@@ -216,7 +200,7 @@ def test_releases_stay_in_order_while_publishes_race_with_queries(cluster):
 
         askers = [pool.submit(ask) for _ in range(4)]
         replies = [reply for asker in askers for reply in asker.result()]
-    assert {refusal(reply) for reply in replies} <= {(None, None), ("stale", "overtaken")}
+    assert {refusal(reply) for reply in replies} == {(None, None)}
     answers = sorted((r for r in replies if "rows" in r), key=lambda r: r["releases"]["t"])
     versions = [int(r["versions"]["t"][2:].split("-")[0]) for r in answers]
     assert versions == sorted(versions)

@@ -1,0 +1,52 @@
+#include "host/freshness/holds.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lacuna::host {
+
+Holds::Hold::Hold(Holds& holds) : holds_(holds) {
+  const MutexLock lock(holds_.mutex_);
+  own_ = holds_.entries_.emplace(holds_.entries_.end());
+}
+
+Holds::Hold::~Hold() {
+  const MutexLock lock(holds_.mutex_);
+  holds_.entries_.erase(own_);
+  holds_.changed_.notify_all();
+}
+
+void Holds::Hold::Set(NumbersByTable above, Duration lasts) {
+  const MutexLock lock(holds_.mutex_);
+  *own_ = {.above = std::move(above), .lasts = lasts};
+  holds_.changed_.notify_all();
+}
+
+void Holds::Hold::AwaitOthers(std::span<const format::Token> versions,
+                              const std::stop_token& stop) {
+  const auto holds_back = [&](const Entry& entry) {
+    return std::ranges::any_of(versions, [&](const format::Token& version) {
+      const auto number = entry.above.find(version.table);
+      return number != entry.above.end() && number->second < version.number;
+    });
+  };
+  const Deadline give_up_at = After(kLongHold);
+  MutexLock lock(holds_.mutex_);
+  while (!stop.stop_requested()) {
+    Deadline until;
+    for (Entry& other : holds_.entries_) {
+      if (&other == &*own_ || !holds_back(other)) continue;
+      other.ends_at = std::min(other.ends_at, After(other.lasts));
+      until = std::max(until, other.waiting ? give_up_at : std::min(other.ends_at, give_up_at));
+    }
+    if (until <= Clock::now()) break;
+    own_->waiting = true;
+    bool woken = false;
+    holds_.changed_.wait_until(lock, stop, until, [&] { return std::exchange(woken, true); });
+  }
+  if (!std::exchange(own_->waiting, false)) return;
+  own_->ends_at = Deadline::max();
+  holds_.changed_.notify_all();
+}
+
+}  // namespace lacuna::host

@@ -1,0 +1,61 @@
+// Lets a query make the answers from newer versions wait, so that they do not overtake it. That
+// only decides who runs again: the rules in releases.h keep every answer in order without it.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <list>
+#include <map>
+#include <span>
+#include <stop_token>
+#include <string>
+
+#include "base/clock.h"
+#include "base/mutex.h"
+#include "format/token.h"
+
+namespace lacuna::host {
+
+// How long a hold lasts from when it first makes an answer wait. See journal/overtaking.md.
+inline constexpr Duration kHoldToFirstByte = std::chrono::milliseconds(250);
+inline constexpr Duration kBriefHold = std::chrono::seconds(1);
+inline constexpr Duration kLongHold = std::chrono::seconds(5);  // No answer waits longer in all.
+
+// Thread-safe.
+class Holds {
+ public:
+  using NumbersByTable = std::map<std::string, uint64_t>;
+  class Hold;
+
+ private:
+  struct Entry {
+    NumbersByTable above;
+    Duration lasts{};
+    Deadline ends_at = Deadline::max();
+    bool waiting = false;  // for an older one, which does not count against it
+  };
+
+  Mutex mutex_;
+  std::condition_variable_any changed_;
+  std::list<Entry> entries_ LACUNA_GUARDED_BY(mutex_);
+};
+
+// One query's place. It holds nothing back at first. `holds` must outlive it.
+class Holds::Hold {
+ public:
+  explicit Hold(Holds& holds);
+  Hold(const Hold&) = delete;
+  Hold& operator=(const Hold&) = delete;
+  ~Hold();
+
+  // Holds back the answers from higher versions than these, in place of any earlier call's.
+  void Set(NumbersByTable above, Duration lasts);
+  // Returns once no other query holds back an answer from these versions, or `stop` fires.
+  void AwaitOthers(std::span<const format::Token> versions, const std::stop_token& stop);
+
+ private:
+  Holds& holds_;
+  std::list<Entry>::iterator own_;
+};
+
+}  // namespace lacuna::host

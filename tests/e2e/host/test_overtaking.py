@@ -1,0 +1,175 @@
+"""What becomes of a query that is overtaken by an answer from a newer version."""
+
+import contextlib
+import io
+import itertools
+import json
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness.host_client import HostConnection
+from harness.program import wait_until
+from support.hosts import SUM, numbers, publish, refusal, relay_for, sum_of
+
+OLD = "id < 500_000"
+INLINED = "WITH h AS NOT MATERIALIZED (FROM t)"
+UNCHANGED = [
+    f"SELECT median(a) FROM t WHERE {OLD}",
+    f"SELECT a FROM t WHERE {OLD} AND a % 100 = 0 ORDER BY b LIMIT 3",
+    f"WITH h AS (FROM t WHERE {OLD}) SELECT sum(x.a), count(*) FROM h x JOIN h y USING (id)",
+    f"SELECT sum(a) FROM (SELECT a, id FROM t) WHERE {OLD} OR id = 999_999",
+]
+CHANGED = [
+    SUM,
+    # The first version's bounds leave nothing of the second scan in these plans.
+    f"SELECT sum(a), (SELECT count(*) FROM t WHERE id >= 1_000_000) FROM t WHERE {OLD}",
+    f"SELECT sum(a), (SELECT count(*) FROM t) FROM t WHERE {OLD}",
+    f"{INLINED} SELECT sum(a), (SELECT max(id) FROM h) FROM h WHERE {OLD}",
+    f"{INLINED} SELECT sum(a), (SELECT max(id) FROM h WHERE {OLD}) FROM h",
+    f"SELECT sum(n + a) FROM (SELECT id, a, count(*) OVER () n FROM t) WHERE {OLD}",
+]
+
+
+def overtaken(cluster, relay, sql, commit, table="t", **options):
+    """The reply, and the token that an answer had while the query waited for its chunks."""
+    with ThreadPoolExecutor() as pool:
+        relay.hold("ranges")
+        slow = pool.submit(cluster.host.query, sql, **options)
+        try:
+            assert relay.holding.wait(60)
+            token = commit()
+            assert cluster.host.query(f"SELECT count(*) FROM {table}")["versions"] == {table: token}
+        finally:
+            relay.resume()
+        return slow.result(), token
+
+
+def test_a_query_runs_again_only_if_the_new_rows_may_change_its_answer(make_cluster):
+    cluster = make_cluster(follow=False)
+    with relay_for(cluster) as relay:
+        for number, text in enumerate(UNCHANGED + CHANGED):
+            table = f"t{number}"
+            sql = text.replace("FROM t", f"FROM {table}")
+            publish(cluster, numbers(1, seed=number), table=table)
+
+            def append(table=table):
+                return publish(cluster, numbers(1, start=1_000_000), table=table)
+
+            reply, token = overtaken(cluster, relay, sql, append, table)
+            assert reply["versions"] == {table: token}, sql
+            assert reply["rows"] == cluster.host.query(sql, at=token)["rows"], sql
+            assert reply["stats"]["attempts"] == (1 if text in UNCHANGED else 2), sql
+
+
+def test_a_correction_or_a_new_column_makes_a_query_of_old_rows_run_again(make_cluster):
+    cluster = make_cluster(follow=False)
+    corrected = numbers(1, seed=1)
+    wider = numbers(1, start=1_000_000)
+    publish(cluster, numbers(1), name="day.parquet")
+    with relay_for(cluster) as relay:
+        reply, _ = overtaken(
+            cluster,
+            relay,
+            f"{SUM} WHERE {OLD}",
+            lambda: publish(cluster, corrected, "--remove=day.parquet", name="day.parquet"),
+        )
+        assert reply["rows"] == sum_of(corrected)
+        reply, _ = overtaken(
+            cluster,
+            relay,
+            "FROM t WHERE id = 3",
+            lambda: publish(cluster, wider.append_column("c", wider["a"])),
+        )
+        assert reply["columns"] == ["id", "a", "b", "c"]
+
+
+def test_a_query_at_its_start_is_never_overtaken(cluster):
+    old = numbers(1)
+    first = publish(cluster, old)
+    with relay_for(cluster) as relay:
+        reply, second = overtaken(
+            cluster, relay, SUM, lambda: publish(cluster, numbers(1, seed=1)), at=":start"
+        )
+        assert (reply["versions"], reply["rows"]) == ({"t": first}, sum_of(old))
+        assert (reply["releases"], reply["stats"]["attempts"]) == ({}, 1)
+        assert cluster.host.query(SUM, at=":start")["versions"] == {"t": second}
+        assert cluster.host.query(SUM, at=[":start", first])["versions"] == {"t": first}
+        assert (
+            "give one"
+            in cluster.host.run("query", SUM, "--at=:start", "--at=eod", check=False).stderr
+        )
+
+
+def test_newer_answers_wait_for_a_query_that_runs_again(make_cluster):
+    cluster = make_cluster(follow=False)
+    parts = [numbers(1, seed=seed) for seed in range(3)]
+    publish(cluster, parts[0])
+    quick = []
+    fills = itertools.count(1)
+
+    def is_held_back():
+        with contextlib.closing(HostConnection(cluster.host.socket)) as link:
+            running = link.call("/v1/ps", {})["running"]
+        return any(each["time"]["queue"] > 0.2 and each["sql"] != SUM for each in running)
+
+    def overtake(reply):
+        if (fill := next(fills)) < len(parts):
+            publish(cluster, parts[fill])
+            quick.append(pool.submit(cluster.host.query, "SELECT count(*) FROM t"))
+            wait_until(lambda: quick[-1].done() or (fill == 2 and is_held_back()), "a quick query")
+        return reply
+
+    with relay_for(cluster) as relay, ThreadPoolExecutor() as pool:
+        relay.spoil["ranges"] = overtake
+        slow = cluster.host.query(SUM)
+        answers = [slow, *(each.result() for each in quick)]
+    assert refusal(slow) == (None, None)
+    answers.sort(key=lambda answer: answer["releases"]["t"])
+    versions = [int(answer["versions"]["t"][2]) for answer in answers]
+    assert versions == sorted(versions)
+    assert slow["rows"] == sum_of(*parts[: int(slow["versions"]["t"][2])])
+    # Either it went first, or the other had waited for as long as any answer does.
+    assert slow["stats"]["attempts"] == 2 or quick[1].result()["stats"]["time"]["queue"] > 4.9
+
+
+@pytest.mark.release_only
+def test_an_answer_that_has_some_rows_still_moves_on_to_the_newer_version(make_cluster):
+    cluster = make_cluster(threads=1, follow=False, reuse=False)
+    host = cluster.host
+    readers = {
+        "json": lambda body: json.loads(body)["versions"],
+        "table": lambda body: {"t": next(x for x in body.decode().split() if x.startswith("t@"))},
+        "arrow": lambda body: json.loads(
+            pa.ipc.open_stream(body).schema.metadata[b"lacuna.versions"]
+        ),
+        "parquet": lambda body: json.loads(
+            pq.read_schema(io.BytesIO(body)).metadata[b"lacuna.versions"]
+        ),
+    }
+    publish(cluster, numbers(1))
+    host.rows(SUM)
+    # A few rows come at once, and the last takes a while.
+    last = "SELECT min(hash(i)) % 2 FROM range(300_000_000) r(i)"
+    sql = f"SELECT id FROM t WHERE id < 3000 UNION ALL {last}"
+    for number, (form, versions_in) in enumerate(readers.items()):
+        first = publish(cluster, numbers(1, start=10**6, seed=number))
+        with (
+            contextlib.closing(HostConnection(host.socket)) as slow,
+            contextlib.closing(HostConnection(host.socket)) as link,
+        ):
+            slow.request("POST", "/v1/query", json.dumps({"sql": sql, "format": form}).encode())
+            wait_until(lambda: link.call("/v1/status")["tables"][0]["floor"] == first, "a release")  # noqa: B023
+            (query,) = link.call("/v1/ps", {})["running"]
+            os.kill(query["worker"], signal.SIGSTOP)
+            second = publish(cluster, numbers(1, start=10**7, seed=number))
+            assert host.query(SUM)["versions"] == {"t": second}
+            os.kill(query["worker"], signal.SIGCONT)
+            response = slow.getresponse()
+            assert json.loads(response.headers["Lacuna-Versions"]) == {"t": second}
+            assert versions_in(response.read()) == {"t": second}
+    assert host.status()["queries"]["rerun"] == 0
