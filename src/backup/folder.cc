@@ -228,7 +228,9 @@ Result<Blobs> BackupFolder::Walk(const std::vector<net::Version>& versions, cons
       }
       LACUNA_ASSIGN(const format::PagePtr page, format::Page::Parse(std::move(bytes)));
       for (const auto& child : page->children()) note(child.page, blobs.pages);
-      for (const auto& file : page->files()) note(file.entry.id, blobs.files);
+      for (const auto& file : page->files()) {
+        for (const Digest& id : file.entry.sealed_ids()) note(id, blobs.files);
+      }
     }
   }
   return blobs;

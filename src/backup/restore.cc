@@ -230,7 +230,9 @@ Status AddFiles(publish::Table& table, const net::Version& version, std::set<Dig
     LACUNA_ASSIGN(const auto pages, format::LoadPages(std::exchange(level, {}), table));
     for (const format::PagePtr& page : pages) {
       for (const auto& child : page->children()) level.push_back(child.page);
-      for (const auto& file : page->files()) files.insert(file.entry.id);
+      for (const auto& file : page->files()) {
+        for (const Digest& id : file.entry.sealed_ids()) files.insert(id);
+      }
     }
   }
   seen.merge(opened);

@@ -33,7 +33,9 @@ std::shared_ptr<const PageLinks> Parse(std::string bytes) {
   if (!page) return nullptr;
   links->level = (*page)->level();
   for (const auto& child : (*page)->children()) links->pages.push_back(child.page);
-  for (const auto& file : (*page)->files()) links->files.push_back(file.entry.id);
+  for (const auto& file : (*page)->files()) {
+    for (const Digest& id : file.entry.sealed_ids()) links->files.push_back(id);
+  }
   return links;
 }
 
