@@ -36,6 +36,8 @@ enum class KeyPart : uint8_t {
   kParameters,
   kClientTable,
   kVersion,
+  // Of a partial too. It comes last, since saved keys have these numbers.
+  kMarks,
 };
 
 // Two different series of calls never give the same bytes.

@@ -70,6 +70,7 @@ void RowGroupKeys::OpenFile(const ScanFile& file) {
 uint64_t RowGroupKeys::AddData(const RowGroup& row_group, KeyWriter& key) {
   key.Add(KeyPart::kRows, row_group.rows);
   if (!row_group.file) return 0;
+  if (!row_group.marks.empty()) key.Add(KeyPart::kMarks, row_group.marks.Encode());
   if (row_group.file.get() != file_) OpenFile(*row_group.file);
   const format::Footer& footer = *file_->footer;
   uint64_t bytes = 0;

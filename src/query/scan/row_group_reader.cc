@@ -4,7 +4,6 @@
 #include <array>
 #include <deque>
 #include <exception>
-#include <numeric>
 #include <utility>
 
 #include "duckdb/planner/filter/conjunction_filter.hpp"
@@ -12,6 +11,7 @@
 #include "query/scan/chunk_decoders.h"
 #include "query/scan/file_names.h"
 #include "query/scan/key_filters.h"
+#include "query/scan/marked_rows.h"
 #include "query/scan/side_tasks.h"
 #include "query/types/stored_values.h"
 
@@ -62,6 +62,7 @@ class RowGroupReader::Impl {
     rows_.Initialize(allocator_, types);
     for (size_t i = 0; i < shape.filters.size(); ++i) {
       if (!shape.filters[i].enforced()) continue;
+      has_failing_filter_ |= MayFail(*shape.filters[i].filter);
       filters_.push_back(
           {i, duck::TableFilterState::Initialize(context, *shape.filters[i].filter)});
     }
@@ -73,7 +74,8 @@ class RowGroupReader::Impl {
     if (row_group.file && row_group.file != file_) OpenFile(row_group.file);
     row_group_ = std::move(row_group);
     fill_ = std::move(fill);
-    rows_left_ = row_group_.ruled_out ? 0 : row_group_.rows;
+    marked_.Open(row_group_);
+    rows_left_ = marked_.stored_rows();
     vectors_until_ahead_ = 0;
     is_ahead_due_ = false;
     decoders_.OpenRowGroup(row_group_, fill_.get());
@@ -99,10 +101,11 @@ class RowGroupReader::Impl {
 
   duck::DataChunk* Next() {
     if (std::exchange(is_ahead_due_, false)) DecodeRest();
-    while (rows_left_ > 0) {
+    while (marked_.has_live_rows_left()) {
       query_.ThrowIfStopped();
       const idx_t count = std::min<uint64_t>(rows_left_, STANDARD_VECTOR_SIZE);
       rows_left_ -= count;
+      marked_.Advance(count);
       if (!ReadRows(count)) continue;
       is_ahead_due_ = vectors_until_ahead_ == 1;
       vectors_until_ahead_ = std::max(vectors_until_ahead_ - 1, 0);
@@ -168,13 +171,14 @@ class RowGroupReader::Impl {
   // For a column of one leaf. Strings point into their decompressed pages, which are kept too.
   uint64_t DecodedBytes(size_t slot) {
     const duck::PhysicalType type = shape_.slots[slot].type.InternalType();
-    const uint64_t values = row_group_.rows * duck::GetTypeIdSize(type);
+    const uint64_t values = marked_.stored_rows() * duck::GetTypeIdSize(type);
     if (type != duck::PhysicalType::VARCHAR) return values;
     return values + std::min<uint64_t>(decoders_.UncompressedBytes(slot), UINT32_MAX);
   }
 
   void DecodeRest() {
     if (context_.db->GetScheduler().NumberOfThreads() == 1 || rows_left_ == 0) return;
+    if (row_group_.rows < marked_.stored_rows() / 2) return;
     if (!fill_ || fill_->fill->Progress().chunks_missing > 0) return;
     std::vector<size_t> slots;
     uint64_t stored_bytes = 0;
@@ -186,7 +190,7 @@ class RowGroupReader::Impl {
         continue;
       }
       slots.push_back(slot);
-      stored_bytes += decoders_.StoredBytes(slot) * rows_left_ / row_group_.rows;
+      stored_bytes += decoders_.StoredBytes(slot) * rows_left_ / marked_.stored_rows();
       decoded_bytes += DecodedBytes(slot);
     }
     const uint64_t room =
@@ -228,7 +232,7 @@ class RowGroupReader::Impl {
       column.ahead.pop_front();
     }
     duck::SelectionVector passed;
-    const idx_t passed_count = row_group_.file ? ApplyFilters(count, passed) : count;
+    const idx_t passed_count = SelectRows(count, passed);
     for (size_t slot = 0; slot < columns_.size(); ++slot) {
       Column& column = columns_[slot];
       if (column.filled) continue;
@@ -237,9 +241,7 @@ class RowGroupReader::Impl {
       } else if (column.decoded) {
         Fill(slot, count, passed, passed_count);
       } else if (shape_.slots[slot].row_numbers) {
-        auto* numbers = duck::FlatVector::GetData<int64_t>(rows_.data[slot]);
-        std::iota(numbers, numbers + count,
-                  row_group_.first_row + row_group_.rows - rows_left_ - count);
+        marked_.Number(duck::FlatVector::GetData<int64_t>(rows_.data[slot]));
       } else {
         rows_.data[slot].SetVectorType(duck::VectorType::CONSTANT_VECTOR);
         duck::ConstantVector::SetNull(rows_.data[slot], true);
@@ -249,8 +251,15 @@ class RowGroupReader::Impl {
     return passed_count != 0;
   }
 
-  idx_t ApplyFilters(idx_t count, duck::SelectionVector& passed) {
-    idx_t passed_count = count;
+  // A filter is quickest on a whole vector, but none may fail on a row that the version lacks.
+  idx_t SelectRows(idx_t count, duck::SelectionVector& passed) {
+    if (marked_.live_count() == 0) return 0;
+    if (!row_group_.file) return marked_.Drop(passed, count);
+    if (has_failing_filter_) return ApplyFilters(count, passed, marked_.Drop(passed, count));
+    return marked_.Drop(passed, ApplyFilters(count, passed, count));
+  }
+
+  idx_t ApplyFilters(idx_t count, duck::SelectionVector& passed, idx_t passed_count) {
     bool first = true;
     const auto is_open = [&](const Filter& entry) { return !row_group_.Proves(entry.index); };
     const bool has_guards = std::ranges::count_if(filters_, is_open) > 1;
@@ -365,6 +374,7 @@ class RowGroupReader::Impl {
   duck::Allocator& allocator_;
   std::vector<Filter> filters_;  // the most selective first
   std::vector<Filter> key_filters_;
+  bool has_failing_filter_ = false;
 
   std::shared_ptr<const ScanFile> file_;
   ChunkDecoders decoders_;
@@ -372,7 +382,8 @@ class RowGroupReader::Impl {
 
   RowGroup row_group_;
   std::shared_ptr<SharedFill> fill_;
-  uint64_t rows_left_ = 0;
+  MarkedRows marked_;
+  uint64_t rows_left_ = 0;  // marked or not
   uint64_t vectors_read_ = 0;
   int vectors_until_ahead_ = 0;
   bool is_ahead_due_ = false;

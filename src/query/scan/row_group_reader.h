@@ -19,8 +19,8 @@ class RowGroupReader {
   // After Open(), for a scan that leaves the engine's other threads idle: has them decode its
   // columns side by side, if that is worth waking them.
   void DecodeAhead();
-  // The next rows that pass the enforced filters, with one column for each slot, or null at the end
-  // of the row group. Slots that are not decoded are null. Valid until the next call.
+  // The next unmarked rows that pass the enforced filters, with one column for each slot, or null
+  // at the end of the row group. Slots that are not decoded are null. Valid until the next call.
   duck::DataChunk* Next();
 
  private:

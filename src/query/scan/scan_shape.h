@@ -65,14 +65,15 @@ struct RowGroup {
   // Null for a run of rows that all match and of which no column is used.
   std::shared_ptr<const ScanFile> file;
   uint32_t index = 0;
-  uint64_t first_row = 0;  // in the version
-  uint64_t rows = 0;
+  uint64_t first_row = 0;       // in the version
+  uint64_t rows = 0;            // at least one. Neither this nor `first_row` counts marked rows.
   uint64_t proven_filters = 0;  // bit i: the bounds show that every row passes filter i
   bool all_match = false;       // the same for all filters and conditions
   bool defers_proven = false;   // its fill has only the chunks that are decoded
   size_t fill_file = 0;         // the file's place in the fill that has its chunks
   bool ruled_out = false;       // none of its rows is wanted, so it has no chunks and gives no rows
   std::vector<EarlyFill> early_fills;
+  format::Marks marks;  // numbered from its first stored row
 
   // Null if the slot's chunks come with the row group's wave.
   const EarlyFill* EarlyFillOf(size_t slot) const;
