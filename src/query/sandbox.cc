@@ -41,7 +41,8 @@ void ForbidTableFunctions(duck::DatabaseInstance& database) {
                                                  "duckdb_keywords",
                                                  "pragma_version",
                                                  kVersionFunction,
-                                                 kRowsSinceFunction};
+                                                 kRowsSinceFunction,
+                                                 kChangesSinceFunction};
   auto& schema = duck::Catalog::GetSystemCatalog(database).GetSchema(
       duck::CatalogTransaction::GetSystemTransaction(database), DEFAULT_SCHEMA);
   schema.Scan(duck::CatalogType::TABLE_FUNCTION_ENTRY, [](duck::CatalogEntry& entry) {

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "format/rollback.h"
+#include "format/tree/changed_leaves.h"
 #include "format/tree/notes.h"
 #include "format/tree/page_search.h"
 #include "format/tree/rewritten_rows.h"
@@ -17,50 +18,6 @@ namespace {
 
 using Level = std::vector<PagePtr>;
 using Found = std::vector<std::optional<NamedFile>>;
-
-int HeightOf(const Level& pages) { return pages.empty() ? -1 : pages.front()->level(); }
-
-Result<Level> LoadLevel(const std::set<Digest>& ids, int above, PageSource& source) {
-  LACUNA_ASSIGN(Level pages, LoadPages(std::vector(ids.begin(), ids.end()), source));
-  for (const PagePtr& page : pages) {
-    if (page->level() != above - 1) return BadTree("a page is out of place");
-  }
-  return pages;
-}
-
-std::set<Digest> ChildrenOf(const Level& pages) {
-  std::set<Digest> ids;
-  for (const PagePtr& page : pages) {
-    for (const Page::Child& child : page->children()) ids.insert(child.page);
-  }
-  return ids;
-}
-
-// The leaves under `later` that `earlier` does not share, whose items may not all differ.
-Result<Level> ChangedLeaves(const std::optional<Digest>& earlier,
-                            const std::optional<Digest>& later, PageSource& source) {
-  if (!later || later == earlier) return Level();
-  LACUNA_ASSIGN(Level ours, LoadPages({&*later, 1}, source));
-  Level theirs;
-  if (earlier) {
-    LACUNA_ASSIGN(theirs, LoadPages({&*earlier, 1}, source));
-  }
-  while (HeightOf(ours) > 0) {
-    const int height = HeightOf(ours);
-    while (HeightOf(theirs) > height) {
-      LACUNA_ASSIGN(theirs, LoadLevel(ChildrenOf(theirs), HeightOf(theirs), source));
-    }
-    std::set<Digest> our_children = ChildrenOf(ours);
-    if (HeightOf(theirs) == height) {
-      std::set<Digest> their_children = ChildrenOf(theirs);
-      std::erase_if(our_children, [&](const Digest& id) { return their_children.erase(id) > 0; });
-      if (height == 1) their_children.clear();  // Their leaves are of no use.
-      LACUNA_ASSIGN(theirs, LoadLevel(their_children, height, source));
-    }
-    LACUNA_ASSIGN(ours, LoadLevel(our_children, height, source));
-  }
-  return ours;
-}
 
 // The records of the names that may stand for other rows in `later`. A file that comes back under
 // its old id changes only the tree of files.
@@ -112,6 +69,12 @@ struct Comparison {
   std::vector<size_t> restored;  // those that are not old only because they got rows back
 };
 
+// For a file with no more rows than before. Erasing marked rows gives it other bytes, but not rows.
+bool HasOtherRows(const FileEntry& before, const FileEntry& now) {
+  if (before.id == now.id) return !before.marks.Without(now.marks).empty();
+  return before.marks.empty() && now.marks.empty() && before.stored_rows == now.stored_rows;
+}
+
 // A rollback brings deleted rows back under old names, ids and dates, and only their number tells.
 // Files that share rows, in either version, are counted together.
 void FindRestored(Comparison& names) {
@@ -135,8 +98,7 @@ void FindRestored(Comparison& names) {
     kin.union_set(i, later->second);
     gains[i] = static_cast<int64_t>((first_now ? now.live_rows() : 0) -
                                     (first_before ? before.live_rows() : 0));
-    changed[i] =
-        before.name == now.name && before.id != now.id && before.live_rows() == now.live_rows();
+    changed[i] = before.name == now.name && HasOtherRows(before, now);
   }
   std::map<size_t, int64_t> totals;
   for (size_t i = 0; i < count; ++i) totals[kin.find_set(i)] += gains[i];
@@ -223,7 +185,7 @@ Result<std::map<std::string, NamedFile>> FindThinned(const Root& earlier, uint64
     LACUNA_ASSIGN(version, ParentToTell(earlier, version, parent_of));
     LACUNA_ASSIGN(const Found before, FindFiles(version.tree, pages, names));
     for (size_t i = 0; i < names.size(); ++i) {
-      if (before[i] && after[i] && before[i]->entry.state() != after[i]->entry.id)
+      if (before[i] && after[i] && before[i]->entry.state() != after[i]->entry.state())
         thinned[names[i]] = *before[i];
     }
   }
@@ -268,7 +230,8 @@ Status CheckRestored(const Root& earlier, const Root& later, Comparison& names, 
   LACUNA_ASSIGN(const Comparison then, Compare(earlier, *rollback, pages, parent_of));
   for (const size_t i : then.restored) {
     const auto found = unsure.find(then.records[i].name);
-    if (found != unsure.end() && names.now[found->second]->entry.id != then.now[i]->entry.state())
+    if (found != unsure.end() &&
+        names.now[found->second]->entry.state() != then.now[i]->entry.state())
       return mixed(found->first);
   }
   std::vector<std::string> open;

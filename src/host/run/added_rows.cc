@@ -2,52 +2,120 @@
 
 #include "format/new_table.h"
 #include "format/tree/added_files.h"
-#include "format/tree/tree_edit.h"
+#include "format/tree/page_rewrite.h"
 
 namespace lacuna::host {
 namespace {
 
-class LoadedPages final : public format::PageSource {
+class HostsHistory final : public format::TableHistory {
  public:
-  explicit LoadedPages(const AddedRows::PageLoader& load) : load_(load) {}
+  HostsHistory(Heads& heads, std::stop_token stop, std::string table,
+               const AddedRows::Reader& reader)
+      : heads_(heads), stop_(std::move(stop)), table_(std::move(table)), reader_(reader) {}
+
   Result<std::vector<format::PagePtr>> Load(std::span<const Digest> ids) override {
-    return load_(ids);
+    return reader_.pages(ids);
+  }
+
+  Result<std::vector<format::FooterPtr>> Footers(std::span<const format::FileEntry> files,
+                                                 format::ColumnNames columns) override {
+    LACUNA_ASSIGN(query::LoadedFooters loaded, reader_.footers({table_, files, columns}));
+    return std::move(loaded.footers);
+  }
+
+  Result<format::Root> ParentOf(const format::Root& child) override {
+    const format::VersionName name{table_, child.number - 1, child.parent};
+    LACUNA_ASSIGN(const Pinned parent,
+                  heads_.resolver().Pin(name, {After(kConfirmTimeout), stop_}));
+    reader_.roots_used.push_back(parent.token.root);
+    return *parent.root;
+  }
+
+  bool HasExpired(const format::Root& version) override {
+    return !heads_.inquiries().CheckStillServed(version.token(), stop_).ok();
   }
 
  private:
-  const AddedRows::PageLoader& load_;
+  Heads& heads_;
+  const std::stop_token stop_;
+  const std::string table_;
+  const AddedRows::Reader& reader_;
 };
+
+class NoPages final : public format::PageSource {
+ public:
+  Result<std::vector<format::PagePtr>> Load(std::span<const Digest> /*ids*/) override {
+    return format::BadTree("a new tree has no pages to load");
+  }
+};
+
+Status CheckOrder(const char* function, const Pinned& earlier, const Pinned& later) {
+  if (earlier.token.number <= later.token.number) return {};
+  return Fail(Code::kInvalid, Reason::kBadVersion,
+              "{3} was given version {1} of {0}, but the query reads {0} at version {2}",
+              later.token.table, earlier.token.number, later.token.number, function);
+}
 
 }  // namespace
 
-Result<std::shared_ptr<const format::Root>> AddedRows::Between(const Pinned& earlier,
-                                                               const Pinned& later,
-                                                               const PageLoader& load,
-                                                               std::vector<Digest>& roots_used) {
-  if (earlier.token.number > later.token.number) {
-    return Fail(Code::kInvalid, Reason::kBadVersion,
-                "rows_since was given version {1} of {0}, but the query reads {0} at version {2}",
-                later.token.table, earlier.token.number, later.token.number);
-  }
+Result<AddedRows::RootPtr> AddedRows::Between(const Pinned& earlier, const Pinned& later,
+                                              const Reader& reader) {
+  LACUNA_TRY(CheckOrder("rows_since", earlier, later));
   // Every row is new to a reader of an earlier table of this name, even in a file that both have.
   if (!format::SameTable(*earlier.root, *later.root)) return later.root;
-  const auto parent_of = [&](const format::Root& child) -> Result<format::Root> {
-    const format::VersionName name{child.table, child.number - 1, child.parent};
-    LACUNA_ASSIGN(const Pinned parent,
-                  heads_.resolver().Pin(name, {After(kConfirmTimeout), stop_}));
-    roots_used.push_back(parent.token.root);
-    return *parent.root;
-  };
-  LoadedPages pages(load);
-  format::TreeEdit edit;
-  LACUNA_ASSIGN(edit.append, format::FindAddedFiles(*earlier.root, *later.root, pages, parent_of));
-  LACUNA_ASSIGN(const format::EditedTree made,
-                format::EditTree({}, later.root->columns, edit, pages));
-  auto root = std::make_shared<format::Root>(*later.root);
-  root->tree = made.tree;
-  const MutexLock lock(mutex_);
-  for (const format::PagePtr& page : made.pages) made_up_.emplace(page->id(), page);
-  return root;
+  HostsHistory history(heads_, stop_, later.token.table, reader);
+  const auto parent_of = [&](const format::Root& child) { return history.ParentOf(child); };
+  LACUNA_ASSIGN(auto files, format::FindAddedFiles(*earlier.root, *later.root, history, parent_of));
+  return MakeUp(*later.root, std::move(files));
+}
+
+Result<AddedRows::RootPtr> AddedRows::Changes(const Pinned& earlier, const Pinned& later,
+                                              query::ChangesPart part, const Reader& reader) {
+  LACUNA_TRY(CheckOrder("changes_since", earlier, later));
+  if (!format::SameTable(*earlier.root, *later.root)) {
+    return Fail(
+        Code::kInvalid, Reason::kBadVersion,
+        "{0}@{1} is of a table that was dropped, and {0}@{2} of another with its name; read "
+        "the whole table, and ask for changes since that answer's token",
+        later.token.table, earlier.token.number, later.token.number);
+  }
+  const std::pair key(earlier.token.root, later.token.root);
+  MutexLock lock(mutex_);
+  if (!changes_.contains(key)) {
+    lock.unlock();
+    HostsHistory history(heads_, stop_, later.token.table, reader);
+    LACUNA_ASSIGN(auto found, format::FindChanges(*earlier.root, *later.root, history));
+    lock.lock();
+    changes_.emplace(key, std::move(found));
+  }
+  const format::ChangedFiles& side = part.came ? changes_.at(key).came : changes_.at(key).went;
+  lock.unlock();
+  format::Root root = *later.root;
+  root.columns = side.columns;
+  return MakeUp(std::move(root), part.doubtful ? side.doubtful : side.certain);
+}
+
+// It has no name index, so a name may come several times.
+Result<AddedRows::RootPtr> AddedRows::MakeUp(format::Root root,
+                                             std::vector<format::FileEntry> files) {
+  using File = format::Page::File;
+  root.tree = {};
+  format::Changes<File> items;
+  for (format::FileEntry& file : files) {
+    const uint64_t position = root.tree.next_position++;
+    std::optional<File>& item = items[format::FileKey(position, file.name)];
+    item = File{position, std::move(file)};
+  }
+  if (!items.empty()) {
+    NoPages none;
+    format::PageSearch search(none);
+    LACUNA_ASSIGN(auto made, format::RewritePages(std::nullopt, items, root.columns, search));
+    root.tree.files = made.top;
+    root.tree.summary = std::move(made.summary);
+    const MutexLock lock(mutex_);
+    for (const format::PagePtr& page : made.pages) made_up_.emplace(page->id(), page);
+  }
+  return std::make_shared<const format::Root>(std::move(root));
 }
 
 Result<std::vector<format::PagePtr>> AddedRows::Pages(std::span<const Digest> ids,

@@ -1,7 +1,9 @@
-// Makes up versions that have only the rows added between two real ones, for rows_since().
+// Makes up versions that have only the rows by which two real ones differ, for rows_since() and
+// changes_since().
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <span>
 #include <stop_token>
@@ -11,9 +13,12 @@
 
 #include "base/mutex.h"
 #include "base/result.h"
+#include "format/changes/changes.h"
 #include "format/root.h"
 #include "format/tree/page.h"
 #include "host/freshness/heads.h"
+#include "query/changes_name.h"
+#include "query/source.h"
 
 namespace lacuna::host {
 
@@ -21,22 +26,34 @@ namespace lacuna::host {
 class AddedRows {
  public:
   using PageLoader = std::function<Result<std::vector<format::PagePtr>>(std::span<const Digest>)>;
+  using RootPtr = std::shared_ptr<const format::Root>;
+  // How the query reads the table's metadata.
+  struct Reader {
+    PageLoader pages;
+    std::function<Result<query::LoadedFooters>(const query::FooterRequest&)> footers;
+    std::vector<Digest>& roots_used;  // gets the ids of the further roots that are read
+  };
 
   AddedRows(Heads& heads, std::stop_token stop) : heads_(heads), stop_(std::move(stop)) {}
 
-  // `later` with only the files that `earlier` lacks. Adds the ids of the further roots that it
-  // reads to `roots_used`.
-  Result<std::shared_ptr<const format::Root>> Between(const Pinned& earlier, const Pinned& later,
-                                                      const PageLoader& load,
-                                                      std::vector<Digest>& roots_used);
+  // `later` with only the files that `earlier` lacks.
+  Result<RootPtr> Between(const Pinned& earlier, const Pinned& later, const Reader& reader);
+  // All the parts for two versions come of one comparison, since another might share the rows out
+  // differently.
+  Result<RootPtr> Changes(const Pinned& earlier, const Pinned& later, query::ChangesPart part,
+                          const Reader& reader);
   // The pages with these ids: the made-up ones from here, and the others from `load`.
   Result<std::vector<format::PagePtr>> Pages(std::span<const Digest> ids, const PageLoader& load);
 
  private:
+  Result<RootPtr> MakeUp(format::Root root, std::vector<format::FileEntry> files);
+
   Heads& heads_;
   const std::stop_token stop_;
   Mutex mutex_;
   std::unordered_map<Digest, format::PagePtr> made_up_ LACUNA_GUARDED_BY(mutex_);
+  // By the two roots. Entries never change.
+  std::map<std::pair<Digest, Digest>, format::VersionChanges> changes_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::host

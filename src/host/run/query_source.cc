@@ -88,7 +88,7 @@ Result<std::vector<std::shared_ptr<const format::Root>>> QuerySource::Resolve(
     std::span<const std::string> tables) {
   // The engine asks for such a name on its own.
   if (tables.size() == 1 && tables[0].starts_with(query::kAddedSince)) {
-    LACUNA_ASSIGN(auto root, RowsAddedSince(tables[0].substr(1)));
+    LACUNA_ASSIGN(auto root, MakeUpVersion(tables[0]));
     return std::vector{std::move(root)};
   }
   LACUNA_ASSIGN(const std::vector<Pinned> pinned, versions_.Pin(tables));
@@ -102,13 +102,16 @@ Result<std::vector<std::shared_ptr<const format::Root>>> QuerySource::Resolve(
   return roots;
 }
 
-Result<std::shared_ptr<const format::Root>> QuerySource::RowsAddedSince(
-    const std::string& version) {
+Result<std::shared_ptr<const format::Root>> QuerySource::MakeUpVersion(const std::string& name) {
+  const auto [part, version] = query::SplitChangesName(name);
   const std::string table = version.substr(0, version.find('@'));
   LACUNA_ASSIGN(const std::vector<Pinned> ends, versions_.Pin(std::vector{version, table}));
   if (!format::SameTable(*ends[0].root, *ends[1].root)) versions_.NoteOnlyMarks(version);
   std::vector<Digest> roots = {ends[0].token.root, ends[1].token.root};
-  auto root = added_rows_.Between(ends[0], ends[1], LoaderOf(table), roots);
+  const AddedRows::Reader reader{
+      LoaderOf(table), [this](const query::FooterRequest& files) { return Footers(files); }, roots};
+  auto root = part ? added_rows_.Changes(ends[0], ends[1], *part, reader)
+                   : added_rows_.Between(ends[0], ends[1], reader);
   for (const Digest& id : std::span(roots).subspan(ends.size())) {
     auto between = parts_.mirror.GetRoot(table, id);
     if (!between) continue;
@@ -337,6 +340,15 @@ Result<uint64_t> QuerySource::MissingBytes(std::span<const format::FileChunks> n
 // What an earlier run fetched and did not commit is missing again, and must not count twice.
 uint64_t QuerySource::BytesCounted() const {
   return fills_.totals().bytes_missing - bytes_of_earlier_runs_;
+}
+
+Result<std::vector<std::vector<uint32_t>>> QuerySource::Lacking(
+    std::span<const format::FileChunks> needs) {
+  std::vector<std::vector<uint32_t>> all(needs.size());
+  for (size_t i = 0; i < needs.size(); ++i) {
+    for (auto& file : parts_.mirror.Lacking(needs.subspan(i, 1))) all[i] = std::move(file.chunks);
+  }
+  return all;
 }
 
 Status QuerySource::CheckSize(const query::ScanSize& size) {

@@ -49,6 +49,8 @@ class QuerySource final : public query::Source {
   Result<std::unique_ptr<fill::Fill>> StartFill(std::vector<format::FileChunks> needs,
                                                 std::stop_token stop) override;
   Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) override;
+  Result<std::vector<std::vector<uint32_t>>> Lacking(
+      std::span<const format::FileChunks> needs) override;
   Status CheckSize(const query::ScanSize& size) override;
   Result<uint64_t> BeginSeries() override;
   Result<bool> Defer(std::span<const format::FileChunks> needs) override;
@@ -89,7 +91,7 @@ class QuerySource final : public query::Source {
     mirror::ChunkCount lacking;
   };
 
-  Result<std::shared_ptr<const format::Root>> RowsAddedSince(const std::string& version);
+  Result<std::shared_ptr<const format::Root>> MakeUpVersion(const std::string& name);
   static Need WithEstimate(Need need, const FooterLoader::Sample& sample);
   AddedRows::PageLoader LoaderOf(const std::string& table);
   void NoteRoot(const std::shared_ptr<const format::Root>& root);

@@ -16,6 +16,7 @@
 #include "format/token.h"
 #include "query/definition_catalog.h"
 #include "query/query_state.h"
+#include "query/scan/changes_query.h"
 #include "query/scan/table_scan.h"
 
 namespace lacuna::query {
@@ -86,6 +87,14 @@ Ref BindRowsSince(duck::ClientContext& context, duck::TableFunctionBindInput& ca
   return CallOf(kScanFunction, kAddedSince + name.ToString(), name.table);
 }
 
+Ref BindChangesSince(duck::ClientContext& context, duck::TableFunctionBindInput& call) {
+  const auto column = call.named_parameters.find(kChangeColumnOption);
+  return SelectChanges(context, NameOf(context, call),
+                       column == call.named_parameters.end() || column->second.IsNull()
+                           ? "_change"
+                           : column->second.ToString());
+}
+
 class ClauseTaker {
  public:
   explicit ClauseTaker(duck::ClientContext& context) : query_(QueryState::Of(context)) {}
@@ -147,9 +156,12 @@ void TakeClausesOutOfQueryFunction(duck::ExtensionLoader& loader) {
 void RegisterVersionSyntax(duck::DatabaseInstance& database) {
   duck::ExtensionLoader loader(database, "lacuna");
   for (const auto& [name, bind] :
-       {std::pair(kVersionFunction, &BindVersion), std::pair(kRowsSinceFunction, &BindRowsSince)}) {
+       {std::pair(kVersionFunction, &BindVersion), std::pair(kRowsSinceFunction, &BindRowsSince),
+        std::pair(kChangesSinceFunction, &BindChangesSince)}) {
     duck::TableFunction function(name, {LogicalType::VARCHAR, LogicalType::ANY}, nullptr, nullptr);
     function.bind_replace = bind;
+    if (bind == &BindChangesSince)
+      function.named_parameters[kChangeColumnOption] = LogicalType::VARCHAR;
     loader.RegisterFunction(std::move(function));
   }
   TakeClausesOutOfQueryFunction(loader);

@@ -1,4 +1,5 @@
-// How SQL names versions: AT (VERSION => ...), AT (TIMESTAMP => ...) and rows_since().
+// How SQL names versions: AT (VERSION => ...), AT (TIMESTAMP => ...), rows_since() and
+// changes_since().
 #pragma once
 
 #include <string>
@@ -11,6 +12,7 @@ namespace lacuna::query {
 
 inline constexpr const char* kVersionFunction = "lacuna_version";
 inline constexpr const char* kRowsSinceFunction = "rows_since";
+inline constexpr const char* kChangesSinceFunction = "changes_since";
 
 void RegisterVersionSyntax(duck::DatabaseInstance& database);
 

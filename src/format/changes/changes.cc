@@ -1,0 +1,133 @@
+#include "format/changes/changes.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "base/bytes.h"
+#include "format/changes/balance.h"
+#include "format/changes/merges.h"
+#include "format/changes/value_ranges.h"
+#include "format/columns/widening.h"
+
+namespace lacuna::format {
+namespace {
+
+constexpr size_t kFootersAtOnce = 256;
+
+std::vector<Column> ColumnsOfRowsThatWent(const Root& earlier, const Root& later) {
+  std::vector<Column> columns = later.columns;
+  for (Column& column : columns) {
+    const Column* before = FindSameColumn(earlier.columns, column);
+    if (before == nullptr || before->type == column.type ||
+        HoldsWithoutLoss(column.type, before->type, earlier.tree.summary.BoundsOf(*before))) {
+      continue;
+    }
+    column.id = before->id;
+    column.type = before->type;
+  }
+  return columns;
+}
+
+void SetApart(const Column& column, const std::vector<FileRows>& others,
+              std::vector<FileRows>& doubtful, std::vector<FileRows>& certain) {
+  std::vector<Bounds> bounds;
+  bounds.reserve(others.size());
+  for (const FileRows& other : others) bounds.push_back(other.file.BoundsOf(column));
+  const ValueRanges ranges(std::move(bounds));
+  const auto apart = std::ranges::stable_partition(
+      doubtful, [&](const FileRows& some) { return ranges.MayShare(some.file.BoundsOf(column)); });
+  std::ranges::move(apart, std::back_inserter(certain));
+  doubtful.erase(apart.begin(), apart.end());
+}
+
+// Moves the files whose bounds show that the other side has none of their rows.
+void SetApartByBounds(const VersionChanges& sides, Balance& doubtful, Balance& certain) {
+  for (size_t i = 0; i < sides.came.columns.size() && doubtful.HasBothSides(); ++i) {
+    const Column& column = sides.came.columns[i];
+    if (column != sides.went.columns[i]) continue;
+    SetApart(column, doubtful.went, doubtful.came, certain.came);
+    SetApart(column, doubtful.came, doubtful.went, certain.went);
+  }
+  if (doubtful.HasBothSides()) return;
+  std::ranges::move(doubtful.went, std::back_inserter(certain.went));
+  std::ranges::move(doubtful.came, std::back_inserter(certain.came));
+  doubtful = {};
+}
+
+// All that a row group's values depend on, but for its chunks. It adds the leaves that have those.
+Digest DescribeColumns(const FileEntry& file, const Footer& footer, std::span<const Column> columns,
+                       std::vector<uint32_t>& leaves) {
+  ByteWriter key;
+  for (const Column& column : columns) {
+    const PartitionValue* folder = file.PartitionValueOf(column);
+    key.String(folder != nullptr && folder->text ? '=' + *folder->text : "");
+    const std::optional<uint32_t> supplier = SupplyingColumn(file, footer, column);
+    key.U8(supplier ? 1 : 0);
+    if (!supplier) continue;
+    const FileColumn& stored = footer.columns()[*supplier];
+    key.String(stored.type);
+    key.Varint(footer.column_schema_thrift(*supplier).size());
+    for (const auto element : footer.column_schema_thrift(*supplier)) key.String(element);
+    for (uint32_t i = 0; i < stored.leaf_count; ++i) leaves.push_back(stored.first_leaf + i);
+  }
+  return Sha256(key.view());
+}
+
+void AddRowGroups(size_t place, const FileEntry& file, const Footer& footer,
+                  std::span<const Column> columns, std::vector<KeyedRun>& runs) {
+  std::vector<uint32_t> leaves;
+  const Digest description = DescribeColumns(file, footer, columns, leaves);
+  uint64_t first = 0;
+  for (uint32_t group = 0; group < footer.row_group_count(); first += footer.rows(group++)) {
+    ByteWriter key;
+    key.Hash(description);
+    for (const uint32_t leaf : leaves) {
+      const uint32_t chunk = footer.chunk_index(group, leaf);
+      key.Hash(footer.chunk(chunk).sha256);
+      key.U8(footer.chunk_encoding(chunk).codec);
+    }
+    runs.push_back({Sha256(key.view()), place, {first, footer.rows(group)}});
+  }
+}
+
+Result<std::vector<KeyedRun>> ListRowGroups(const std::vector<FileRows>& side,
+                                            std::span<const Column> columns,
+                                            TableHistory& history) {
+  std::vector<std::string> names;
+  for (const Column& column : columns) AddStoredNames(column, names);
+  std::vector<KeyedRun> runs;
+  for (size_t first = 0; first < side.size(); first += kFootersAtOnce) {
+    std::vector<FileEntry> files;
+    for (size_t i = first; i < std::min(side.size(), first + kFootersAtOnce); ++i)
+      files.push_back(side[i].file);
+    LACUNA_ASSIGN(const std::vector<FooterPtr> footers, history.Footers(files, names));
+    for (size_t i = 0; i < files.size(); ++i)
+      AddRowGroups(first + i, files[i], *footers[i], columns, runs);
+  }
+  return runs;
+}
+
+}  // namespace
+
+// Each step leaves the difference between the sides as it was, and the next with less to do.
+Result<VersionChanges> FindChanges(const Root& earlier, const Root& later, TableHistory& history) {
+  VersionChanges changes{{ColumnsOfRowsThatWent(earlier, later)}, {later.columns}};
+  LACUNA_ASSIGN(Balance doubtful, CompareTrees(earlier.tree, later.tree, history));
+  if (changes.went.columns == later.columns) {
+    LACUNA_TRY(UndoMerges(earlier, later, history, doubtful));
+  }
+  Balance certain;
+  SetApartByBounds(changes, doubtful, certain);
+  LACUNA_ASSIGN(const auto went, ListRowGroups(doubtful.went, later.columns, history));
+  LACUNA_ASSIGN(const auto came, ListRowGroups(doubtful.came, later.columns, history));
+  Cancel(went, came, doubtful);
+  SetApartByBounds(changes, doubtful, certain);
+  changes.went.certain = ToEntries(std::move(certain.went));
+  changes.came.certain = ToEntries(std::move(certain.came));
+  changes.went.doubtful = ToEntries(std::move(doubtful.went));
+  changes.came.doubtful = ToEntries(std::move(doubtful.came));
+  return changes;
+}
+
+}  // namespace lacuna::format
