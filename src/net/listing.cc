@@ -16,7 +16,7 @@ Json FileJson(const format::FileEntry& file) {
     partition[value.column] = value.text ? Json(*value.text) : Json();
   }
   return {{"name", file.name},     {"id", file.id.Hex()},
-          {"rows", file.rows},     {"row_groups", file.row_groups},
+          {"rows", file.live_rows()},     {"row_groups", file.row_groups},
           {"bytes", file.size},    {"footer_bytes", file.footer_size},
           {"partition", partition}};
 }

@@ -51,7 +51,7 @@ Result<Candidates> FindCandidates(Table& table, const format::Root& root,
                                                    : !IsNamedAsSorted(files[i], options.order);
     if (!chosen.contains(files[i].name)) {
       found.keys[i] = kNotChosen;
-    } else if (wanted) {
+    } else if (wanted && files[i].marks.empty()) {
       places.push_back(i);
     }
   }
