@@ -6,10 +6,12 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/file.h"
 #include "base/result.h"
 #include "format/byte_source.h"
+#include "format/filter_writer.h"
 #include "format/rows/evaluator.h"
 #include "format/seal.h"
 
@@ -23,6 +25,10 @@ struct Workspace {
       inspect;
   // Fails unless hosts can query a table with these columns: see query/inspect/bind.h.
   std::function<Status(std::span<const format::Column>)> bind;
+  // See query/inspect/blooms.h. Without it, files get no filters.
+  std::function<Result<std::vector<format::ColumnBlooms>>(const format::SealedFile&,
+                                                          size_t threads_max)>
+      make_blooms;
   std::shared_ptr<format::Evaluator> evaluator;
   std::function<void(uint64_t done_bytes, uint64_t total_bytes)> progress = [](uint64_t, uint64_t) {
   };

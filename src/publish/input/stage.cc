@@ -17,6 +17,7 @@
 #include "mend/mend.h"
 #include "mend/reencode.h"
 #include "publish/columns/case_twins.h"
+#include "publish/input/filter_upload.h"
 #include "publish/input/folder_values.h"
 #include "publish/input/reencoding.h"
 #include "publish/input/second_reading.h"
@@ -198,21 +199,25 @@ class Stager {
     for (size_t i = 0; options_.log != nullptr && i < inputs_.size(); ++i) {
       if (const StagedFile* file = staged_[i] ? nullptr : options_.log->Find(inputs_[i])) {
         earlier.emplace_back(i, file);
-        blobs.push_back({net::BlobKind::kFile, file->entry.id});
+        for (const Digest& id : file->entry.sealed_ids())
+          blobs.push_back({net::BlobKind::kFile, id});
       }
     }
     if (earlier.empty()) return {};
     LACUNA_ASSIGN(const std::vector<bool> present, table_.tier().Claim(table_.name(), blobs));
-    for (size_t i = 0; i < earlier.size(); ++i) {
-      const auto [place, found] = earlier[i];
+    size_t resumed = 0;
+    for (auto next = present.begin(); const auto& [place, found] : earlier) {
       StagedFile file = *found;
-      if (!present[i] || !Name(inputs_[place], file).ok()) continue;
+      const auto first = std::exchange(next, next + std::ssize(file.entry.sealed_ids()));
+      const bool whole = std::find(first, next, false) == next;
+      resumed += whole ? 1 : 0;
+      if (!whole || !Name(inputs_[place], file).ok()) continue;
       if (IsToBeSpread(file)) options_.spreader->Add(file.entry);
       staged_[place] = std::move(file);
       Advance(inputs_[place].stamp.size * kPasses);
     }
-    workspace_.note(std::format("resuming: {} of {} files are on the origins already",
-                                std::ranges::count(present, true), inputs_.size()));
+    workspace_.note(std::format("resuming: {} of {} files are on the origins already", resumed,
+                                inputs_.size()));
     return {};
   }
 
@@ -277,15 +282,14 @@ class Stager {
     const Result<EditedFile> sorted = Sort(sealed, *keys, *upload, staged);
     if (!accepted(sorted.status())) return {};
     if (sorted->file) sealed = sorted->sealed;
+    const format::ByteSource values = sealed.bytes;
     if ((*upload || options_.keep_going) && !sorted->file && options_.should_reencode) {
       LACUNA_TRY(Reencode(input, inspected->facts, sealed, staged));
     }
     threads.reset();
     if (*upload) {
       const bool spread = IsToBeSpread(staged);
-      const Status sent = spread ? UploadForFollowers(table_, sealed.bytes, *sealed.footer,
-                                                      *options_.spreader, total_bytes_)
-                                 : Upload(table_, sealed.bytes, *sealed.footer);
+      const Status sent = Send(input, sealed, values, spread, staged);
       if (!accepted({})) return {};
       if (!sent.ok()) return WithContext(input.path.native(), sent.error());
       if (options_.log != nullptr) options_.log->Add(staged);
@@ -293,6 +297,22 @@ class Stager {
     }
     result = std::move(staged);
     return {};
+  }
+
+  // Its filters are made meanwhile, from `values`, since a stored re-encoding can't be read.
+  Status Send(const InputFile& input, const format::SealedFile& sealed,
+              const format::ByteSource& values, bool spread, StagedFile& staged) {
+    return ParallelFor(2, 2, [&](size_t task) -> Status {
+      if (task == 0) {
+        return spread ? UploadForFollowers(table_, sealed.bytes, *sealed.footer, *options_.spreader,
+                                           total_bytes_)
+                      : Upload(table_, sealed.bytes, *sealed.footer);
+      }
+      LACUNA_ASSIGN(staged.entry.filters,
+                    UploadFilters(table_, {values, sealed.footer},
+                                  ThreadsFor(input, in_hand_bytes_), workspace_));
+      return {};
+    });
   }
 
   Result<Inspected> SealAndDescribe(const InputFile& input, const format::ByteSource& data,

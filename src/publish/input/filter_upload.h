@@ -1,0 +1,30 @@
+// Giving a file that goes to the origins its filter file (format/filter_file.h).
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "base/result.h"
+#include "format/filter_file.h"
+#include "publish/head/table.h"
+#include "publish/workspace.h"
+
+namespace lacuna::publish {
+
+// Makes and uploads it, and returns what belongs in the file's entry. That is nothing if no column
+// is worth it, or while the tier has an origin that would not keep such a file.
+Result<std::optional<format::FilterFile>> UploadFilters(Table& table,
+                                                        const format::SealedFile& file,
+                                                        size_t threads_max,
+                                                        const Workspace& workspace);
+
+struct StoredFile {
+  format::FooterPtr footer;
+  std::optional<format::FilterFile> filters;
+};
+
+// For a file that a command has made: uploads both.
+Result<StoredFile> UploadWithFilters(Table& table, const format::SealedFile& file,
+                                     size_t threads_max, const Workspace& workspace);
+
+}  // namespace lacuna::publish
