@@ -15,10 +15,10 @@ Json FileJson(const format::FileEntry& file) {
   for (const format::PartitionValue& value : file.partition) {
     partition[value.column] = value.text ? Json(*value.text) : Json();
   }
-  return {{"name", file.name},     {"id", file.id.Hex()},
-          {"rows", file.live_rows()},     {"row_groups", file.row_groups},
-          {"bytes", file.size},    {"footer_bytes", file.footer_size},
-          {"partition", partition}};
+  return {{"name", file.name},        {"id", file.id.Hex()},
+          {"rows", file.live_rows()}, {"row_groups", file.row_groups},
+          {"bytes", file.size},       {"footer_bytes", file.footer_size},
+          {"partition", partition},   {"marked_rows", file.marks.count()}};
 }
 
 }  // namespace
@@ -42,6 +42,7 @@ Json SnapshotJson(const Version& version, const format::Root& root) {
   json.update({{"files", total.files},
                {"row_groups", total.row_groups},
                {"rows", total.rows},
+               {"marked_rows", total.marked_rows},
                {"bytes", total.bytes},
                {"columns", root.columns.size()},
                {"files_added", root.files_added},
