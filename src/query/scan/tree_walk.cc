@@ -19,6 +19,15 @@ constexpr size_t kFewPages = 8;
 // Rows that are only counted are shared out among threads in pieces of this size.
 constexpr uint64_t kCountedRowsMax = uint64_t{1} << 25;
 
+// Zero past the last, so that such a test is never taken for proven.
+uint64_t Bit(size_t place) { return place < 64 ? uint64_t{1} << place : 0; }
+
+std::vector<size_t> SlotsIn(const duck::Expression& expression) {
+  std::vector<size_t> slots;
+  ForEachReference(expression, [&](size_t slot) { slots.push_back(slot); });
+  return slots;
+}
+
 class SourcePages : public format::PageSource {
  public:
   SourcePages(Source& source, const std::string& table) : source_(source), table_(table) {}
@@ -45,30 +54,24 @@ TreeWalk::TreeWalk(duck::ClientContext& context, const ScanShape& shape,
       ranking_(key ? key->ranking : Ranking{}),
       bounds_(shape.slots.size()),
       queue_(PlaceOrder{ranking_}) {
-  std::set<size_t> judged;
-  const auto note = [&](size_t slot) { judged.insert(slot); };
   for (const auto& [slot, filter] : shape.filters) {
     const auto condition = filter->ToExpression(*Reference(shape.slots[slot].type, slot));
-    filters_.push_back(CompileFilePredicate(context, *condition));
-    note(slot);
+    tests_.push_back({CompileFilePredicate(context, *condition), {slot}});
   }
   for (const Condition& condition : shape.conditions) {
-    conditions_.push_back(CompileFilePredicate(context, *condition));
-    ForEachReference(*condition, note);
+    tests_.push_back({CompileFilePredicate(context, *condition), SlotsIn(*condition)});
   }
   if (key) {
     key_ = CompileBounds(context, *key->value);
     if (!key_) key_ = [](SlotBounds) { return format::Bounds{}; };
-    ForEachReference(*key->value, note);
+    key_slots_ = SlotsIn(*key->value);
   }
-  std::ranges::copy_if(judged, std::back_inserter(judged_slots_),
-                       [&](size_t slot) { return shape.slots[slot].column != nullptr; });
   for (const Slot& slot : shape.slots) {
     if (slot.column != nullptr && !slot.file_names)
       format::AddStoredNames(*slot.column, stored_names_);
   }
   const format::Tree& tree = shape.table->root->tree;
-  if (tree.files) AddNode(format::TreeNode(tree), 0);
+  if (tree.files) AddNode(format::TreeNode(tree), 0, 0);
 }
 
 TreeWalk::Batch TreeWalk::Next(const Amount& amount) {
@@ -159,19 +162,29 @@ uint64_t TreeWalk::CertainRows() const {
   return rows;
 }
 
+const std::vector<size_t>& TreeWalk::SlotsToJudge(uint64_t proven_tests) {
+  const auto [known, is_new] = slots_to_judge_.try_emplace(proven_tests);
+  if (!is_new) return known->second;
+  std::set<size_t> slots(key_slots_.begin(), key_slots_.end());
+  for (size_t i = 0; i < tests_.size(); ++i) {
+    if ((proven_tests & Bit(i)) == 0) slots.insert(tests_[i].slots.begin(), tests_[i].slots.end());
+  }
+  std::ranges::copy_if(slots, std::back_inserter(known->second),
+                       [&](size_t slot) { return shape_.slots[slot].column != nullptr; });
+  return known->second;
+}
+
 std::optional<TreeWalk::Place> TreeWalk::Judge(Item& item) {
   RowGroup& row_group = item.row_group;
   row_group.all_match = true;
-  for (size_t i = 0; i < filters_.size(); ++i) {
-    const Outcomes outcomes = filters_[i](bounds_);
-    if (!outcomes.may_be_true) return std::nullopt;
-    if (outcomes.always_true() && i < 64) row_group.proven_filters |= uint64_t{1} << i;
-    row_group.all_match &= outcomes.always_true();
-  }
-  for (const Predicate& condition : conditions_) {
-    const Outcomes outcomes = condition(bounds_);
-    if (!outcomes.may_be_true) return std::nullopt;
-    row_group.all_match &= outcomes.always_true();
+  for (size_t i = 0; i < tests_.size(); ++i) {
+    if ((item.proven_tests & Bit(i)) == 0) {
+      const Outcomes outcomes = tests_[i].predicate(bounds_);
+      if (!outcomes.may_be_true) return std::nullopt;
+      if (outcomes.always_true()) item.proven_tests |= Bit(i);
+      row_group.all_match &= outcomes.always_true();
+    }
+    if (i < shape_.filters.size()) row_group.proven_filters |= item.proven_tests & Bit(i);
   }
   Place place = {.first_row = row_group.first_row};
   if (!key_) return place;
@@ -182,13 +195,13 @@ std::optional<TreeWalk::Place> TreeWalk::Judge(Item& item) {
   return place;
 }
 
-void TreeWalk::AddNode(const format::TreeNode& node, uint64_t first_row) {
+void TreeWalk::AddNode(const format::TreeNode& node, uint64_t first_row, uint64_t proven_tests) {
   if (node.rows() == 0) return;
-  for (const size_t slot : judged_slots_) {
+  for (const size_t slot : SlotsToJudge(proven_tests)) {
     const Slot& judged = shape_.slots[slot];
     bounds_[slot] = judged.file_names ? FileNameBounds(node) : node.BoundsOf(*judged.column);
   }
-  Item item = {node, {.first_row = first_row, .rows = node.rows()}};
+  Item item = {node, {.first_row = first_row, .rows = node.rows()}, {}, proven_tests};
   auto place = Judge(item);
   if (!place) return;
   if (!item.row_group.all_match ||
@@ -204,8 +217,8 @@ void TreeWalk::AddNode(const format::TreeNode& node, uint64_t first_row) {
   }
 }
 
-void TreeWalk::AddRowGroups(const format::TreeNode& node, format::FooterPtr footer,
-                            uint64_t first_row) {
+void TreeWalk::AddRowGroups(const Item& opened, format::FooterPtr footer) {
+  const format::TreeNode& node = *opened.node;
   const format::FileEntry& entry = *node.file();
   auto file = std::make_shared<ScanFile>(node, std::move(footer));
   for (const Slot& slot : shape_.slots) {
@@ -218,20 +231,23 @@ void TreeWalk::AddRowGroups(const format::TreeNode& node, format::FooterPtr foot
   }
   file->columns.emplace_back();
   std::vector<std::vector<format::Bounds>> bounds;
-  bounds.reserve(judged_slots_.size());
-  for (const size_t slot : judged_slots_) {
+  const std::vector<size_t>& judged_slots = SlotsToJudge(opened.proven_tests);
+  bounds.reserve(judged_slots.size());
+  for (const size_t slot : judged_slots) {
     const Slot& judged = shape_.slots[slot];
     bounds.push_back(judged.file_names
                          ? FileNameBounds(*file, file->columns[slot])
                          : format::RowGroupBounds(entry, *file->footer, *judged.column));
   }
+  uint64_t first_row = opened.row_group.first_row;
   for (uint32_t index = 0; index < file->footer->row_group_count(); ++index) {
-    Item item = {.row_group = {file, index, first_row, file->footer->rows(index)}};
+    Item item = {.row_group = {file, index, first_row, file->footer->rows(index)},
+                 .proven_tests = opened.proven_tests};
     first_row += item.row_group.rows;
     if (item.row_group.rows == 0) continue;
     if (first_row <= shape_.unused_rows) item.row_group.file.reset();
     for (size_t i = 0; i < bounds.size(); ++i) {
-      bounds_[judged_slots_[i]] = std::move(bounds[i][index]);
+      bounds_[judged_slots[i]] = std::move(bounds[i][index]);
     }
     if (auto place = Judge(item)) queue_.emplace(*std::move(place), std::move(item));
   }
@@ -288,7 +304,7 @@ void TreeWalk::OpenSubtrees(const std::vector<Item>& subtrees) {
   for (const Item& item : subtrees) {
     uint64_t first_row = item.row_group.first_row;
     for (uint64_t files = 0; files < item.node->files() && child != children.end(); ++child) {
-      AddNode(*child, first_row);
+      AddNode(*child, first_row, item.proven_tests);
       first_row += child->rows();
       files += child->files();
     }
@@ -324,7 +340,7 @@ void TreeWalk::LoadFooters(std::span<const Item> files, bool with_parts) {
   for (size_t i = 0; i < files.size(); ++i) {
     if (!footers[i]) continue;
     CheckRows(files[i], footers[i]->rows());
-    AddRowGroups(*files[i].node, std::move(footers[i]), files[i].row_group.first_row);
+    AddRowGroups(files[i], std::move(footers[i]));
   }
 }
 

@@ -76,15 +76,23 @@ class TreeWalk {
     std::optional<format::TreeNode> node;  // empty once it is a row group
     RowGroup row_group;                    // for a node, all but `file` and `index`
     Rank last;
+    uint64_t proven_tests = 0;  // by place in tests_
+  };
+  // A filter or a condition.
+  struct Test {
+    Predicate predicate;
+    std::vector<size_t> slots;
   };
   using Queue = std::map<Place, Item, PlaceOrder>;
 
   bool Beats(const Rank& first, const Rank& rank, bool keep_ties) const;
   bool IsPastStop(const Place& place) const;
+  // What is proven of a node holds for all below it, so those need only these slots' bounds.
+  const std::vector<size_t>& SlotsToJudge(uint64_t proven_tests);
   // Judges the item by `bounds_`. Returns its place, unless it is ruled out.
   std::optional<Place> Judge(Item& item);
-  void AddNode(const format::TreeNode& node, uint64_t first_row);
-  void AddRowGroups(const format::TreeNode& node, format::FooterPtr footer, uint64_t first_row);
+  void AddNode(const format::TreeNode& node, uint64_t first_row, uint64_t proven_tests);
+  void AddRowGroups(const Item& opened, format::FooterPtr footer);
   void OpenFront(const Amount& amount);
   void CheckRows(const Item& opened, uint64_t rows_found);
   void OpenSubtrees(const std::vector<Item>& subtrees);
@@ -94,12 +102,12 @@ class TreeWalk {
 
   QueryState& query_;
   const ScanShape& shape_;
-  std::vector<Predicate> filters_;
-  std::vector<Predicate> conditions_;
+  std::vector<Test> tests_;  // the filters first
   BoundsFunction key_;
   Ranking ranking_;
   std::vector<std::string> stored_names_;  // that the slots may have in files
-  std::vector<size_t> judged_slots_;
+  std::vector<size_t> key_slots_;
+  std::map<uint64_t, std::vector<size_t>> slots_to_judge_;
   std::vector<format::Bounds> bounds_;  // by slot, of the item being judged
 
   Queue queue_;
