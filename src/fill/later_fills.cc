@@ -13,7 +13,7 @@ namespace lacuna::fill {
 namespace {
 
 // A fill is held whole or not at all, so this is also the most that a restart loses.
-constexpr size_t kFilesPerFillMax = 64;
+constexpr size_t kFilesPerFillMax = 512;
 constexpr uint64_t kFillBytesSoft = uint64_t{256} << 20U;
 constexpr Duration kPauseFirst = std::chrono::milliseconds(250);
 constexpr Duration kPauseMax = std::chrono::seconds(10);

@@ -76,8 +76,8 @@ Status Backlog::Remove(const Chunks& done) {
     if (listed == chunks_.end() || listed->second != indexes) continue;
     count_ -= indexes.size();
     chunks_.erase(listed);
-    saved_ = false;
   }
+  if (count_ < saved_count_ && count_ <= saved_count_ / 2) saved_ = false;
   lock.unlock();
   return Save();
 }
@@ -98,6 +98,7 @@ Status Backlog::Save() {
   MutexLock lock(mutex_);
   if (std::exchange(saved_, true)) return {};
   const std::string body = Encode(chunks_);
+  saved_count_ = count_;
   lock.unlock();
   ByteWriter out;
   out.Raw(kTag);

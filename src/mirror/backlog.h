@@ -28,7 +28,8 @@ class Backlog {
   // Once it has kChunksMax, it leaves further files out. After a failure, these two have changed
   // the list in memory, and perhaps not on disk.
   Status Add(std::span<const format::FileChunks> needs);
-  // Leaves a file in if it has gained chunks.
+  // Leaves a file in if it has gained chunks. The disk's list may keep up to as many again that are
+  // done, so that working through a long one does not write it again at each step.
   Status Remove(const Chunks& done);
 
   Chunks First(size_t files_max) const;
@@ -48,6 +49,7 @@ class Backlog {
   mutable Mutex mutex_;
   Chunks chunks_ LACUNA_GUARDED_BY(mutex_);
   size_t count_ LACUNA_GUARDED_BY(mutex_) = 0;
+  size_t saved_count_ LACUNA_GUARDED_BY(mutex_) = SIZE_MAX;
   bool saved_ LACUNA_GUARDED_BY(mutex_) = false;  // Not even what was read is known to be durable.
 };
 
