@@ -1,7 +1,9 @@
 // What hosts say to each other and at the rendezvous. Each decoder is given every input.
 #include "fill/peer/message.h"
+#include "fill/peer/site/note.h"
 #include "fuzzer.h"
 #include "net/rendezvous_wire.h"
+#include "net/site_wire.h"
 
 namespace lacuna {
 namespace {
@@ -35,11 +37,33 @@ void CheckRendezvous(std::string_view input) {
   }
 }
 
+// Their receivers use these numbers as places in lists.
+void CheckSite(std::string_view input) {
+  using namespace fill::peer::site;
+  using namespace net;
+  if (const auto note = DecodeNote(input); note.ok()) {
+    LACUNA_CHECK(DecodeNote(EncodeNote(*note)).value() == *note);
+    if (const auto* answer = std::get_if<Answer>(&note->body)) {
+      for (const Finding& one : answer->findings)
+        LACUNA_CHECK(one.source <= answer->sources.size());
+    }
+  }
+  if (const auto call = DecodeSiteCall(input); call.ok()) {
+    LACUNA_CHECK(DecodeSiteCall(EncodeSiteCall(*call)).value() == *call);
+    for (const SiteCall::Keeper& keeper : call->keepers) LACUNA_CHECK(keeper.seat < call->seats);
+  }
+  if (const auto seating = DecodeSeating(input); seating.ok()) {
+    LACUNA_CHECK(DecodeSeating(EncodeSeating(*seating)).value() == *seating);
+    for (const auto& seat : seating->seats) LACUNA_CHECK(seat.route < seating->routes.size());
+  }
+}
+
 }  // namespace
 
 void Fuzz(std::string_view input) {
   CheckPeerMessages(input);
   CheckRendezvous(input);
+  CheckSite(input);
 }
 
 }  // namespace lacuna

@@ -7,12 +7,14 @@
 #include "base/bytes.h"
 #include "base/file.h"
 #include "fill/peer/message.h"
+#include "fill/peer/site/note.h"
 #include "format/excerpt.h"
 #include "format/format_testing.h"
 #include "format/outline.h"
 #include "format/parquet/layout.h"
 #include "host/wire/frames.h"
 #include "mirror/store/pin_set.h"
+#include "net/site_wire.h"
 #include "net/wire.h"
 #include "origin/catalog/messages.h"
 #include "origin/fleet/fleet_wire.h"
@@ -120,6 +122,21 @@ class Seeds {
     Add("peer",
         net::EncodeAnnouncement({.self = {2, {"10.0.0.1", 1}}, .site = "rack", .keys = {3}}));
     Add("peer", net::EncodeIntroduction({.rank = 5, .contacts = {{1, {"host-1", 1}}}}));
+  }
+
+  void AddSiteMessages() const {
+    using namespace fill::peer::site;
+    const net::Contact host{2, {"10.0.0.1", 1}};
+    for (const Note& note : std::vector<Note>{
+             {Ask{.from = host, .keys = {3, 4}, .claimable = 2, .gone = {6}}, true, 8, {9}},
+             {Answer{.sources = {host}, .findings = {{Finding::State::kHeld, 1}}}},
+             {Tell{.from = host, .keys = {2}}},
+             {Signal::kLeaving}}) {
+      Add("peer", EncodeNote(note));
+    }
+    Add("peer",
+        net::EncodeSiteCall({.self = host, .label = "rack", .seats = 2, .keepers = {{1, host}}}));
+    Add("peer", net::EncodeSeating({.self = host, .routes = {host}, .seats = {{}, {}}}));
   }
 
   void AddTierMessages() const {
@@ -257,6 +274,7 @@ int main(int argc, char** argv) {
   seeds.AddPages();
   seeds.AddVersion();
   seeds.AddPeerMessages();
+  seeds.AddSiteMessages();
   seeds.AddTierMessages();
   seeds.AddFleet();
   seeds.AddRequests();
