@@ -30,7 +30,8 @@ ProofCache::Parts ProofCache::FindParts(const std::string& table, const Digest& 
 }
 
 ProofCache::Parts ProofCache::LoadParts(const std::string& table, const Digest& file,
-                                        const std::function<Result<std::string>()>& read) {
+                                        const std::function<Result<std::string>()>& read,
+                                        StoredParts* stored) {
   const MutexLock loading(loading_[file.Prefix() % loading_.size()]);
   if (Parts cached = FindParts(table, file)) return cached;
   Result<std::string> bytes = read();
@@ -38,9 +39,22 @@ ProofCache::Parts ProofCache::LoadParts(const std::string& table, const Digest& 
   const Result<format::FooterPtr> footer = format::Footer::Parse(*std::move(bytes), file);
   if (!footer) return nullptr;
   auto parts = std::make_shared<const format::FooterParts>(**footer);
+  if (stored != nullptr && StoredParts::Suits(**footer)) stored->Keep(table, *parts);
   const MutexLock lock(mutex_);
   parts_.Put({table, file}, parts, parts->memory_bytes() + kEntryOverheadBytes);
   return parts;
+}
+
+ProofCache::Item ProofCache::Load(const std::string& table, const Digest& file,
+                                  format::ColumnNames names,
+                                  const std::function<Result<std::string>()>& read,
+                                  StoredParts& stored) {
+  if (Item cached = Find(table, file, names)) return cached;
+  if (const auto proof = stored.Prove(table, file, names)) {
+    return Keep(table, format::ProofName(file, names), *proof);
+  }
+  const Parts parts = LoadParts(table, file, read, &stored);
+  return parts ? Make(table, *parts, names) : nullptr;
 }
 
 ProofCache::Item ProofCache::Make(const std::string& table, const format::FooterParts& parts,
@@ -48,9 +62,13 @@ ProofCache::Item ProofCache::Make(const std::string& table, const format::Footer
   if (Item cached = Find(table, parts.id(), names)) return cached;
   const std::string proof = parts.Prove(names);
   if (proof.size() > bytes_max) return nullptr;
+  return Keep(table, format::ProofName(parts.id(), names), proof);
+}
+
+ProofCache::Item ProofCache::Keep(const std::string& table, const Digest& name,
+                                  std::string_view proof) {
   auto item = std::make_shared<std::string>();
   net::AppendMetadataItem(*item, {net::ItemState::kHere, net::Compress(proof)});
-  const Digest name = format::ProofName(parts.id(), names);
   const MutexLock lock(mutex_);
   items_.Put({table, name}, item, item->size() + kEntryOverheadBytes);
   return item;

@@ -1,4 +1,4 @@
-// Some columns of a footer as they go on the wire (format/outline.h). Origins store nothing for it.
+// Some columns of a footer as they go on the wire (format/outline.h).
 #pragma once
 
 #include <array>
@@ -12,6 +12,7 @@
 #include "base/mutex.h"
 #include "format/outline.h"
 #include "origin/store/metadata_cache.h"
+#include "origin/store/stored_parts.h"
 
 namespace lacuna::origin {
 
@@ -29,12 +30,17 @@ class ProofCache {
 
   // Null if `read` gives no good copy of the footer. A herd that asks at once shares one read.
   Parts LoadParts(const std::string& table, const Digest& file,
-                  const std::function<Result<std::string>()>& read);
+                  const std::function<Result<std::string>()>& read, StoredParts* stored = nullptr);
+  // From `stored` if that has the file's parts. Otherwise as LoadParts, which then stores them.
+  Item Load(const std::string& table, const Digest& file, format::ColumnNames names,
+            const std::function<Result<std::string>()>& read, StoredParts& stored);
   // Null if the proof is over `bytes_max` before it is compressed.
   Item Make(const std::string& table, const format::FooterParts& parts, format::ColumnNames names,
             uint64_t bytes_max = UINT64_MAX);
 
  private:
+  Item Keep(const std::string& table, const Digest& name, std::string_view proof);
+
   std::array<Mutex, 16> loading_;  // By file. Also bounds the footers being parsed.
 
   Mutex mutex_;
