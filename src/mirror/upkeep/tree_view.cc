@@ -16,6 +16,14 @@ constexpr size_t kPagesAtOnceMax = 256;
 // The pages of one tree that are still to be compared, by level.
 using Frontier = std::map<int, std::set<Digest>>;
 
+std::vector<Digest> FilesOf(const format::Page& page) {
+  std::vector<Digest> ids;
+  for (const format::Page::File& file : page.files()) {
+    std::ranges::copy(file.entry.sealed_ids(), std::back_inserter(ids));
+  }
+  return ids;
+}
+
 Status Start(const format::Tree& tree, format::PageSource& pages, Frontier& frontier) {
   if (!tree.files) return {};
   LACUNA_ASSIGN(const auto top, pages.Load({&*tree.files, 1}));
@@ -55,11 +63,11 @@ Result<std::vector<Digest>> TreeView::Advance(const format::Tree& tree, format::
   std::map<Digest, int64_t> gains;
   for (int level = std::max(old.rbegin()->first, now.rbegin()->first); level >= 0; --level) {
     LACUNA_TRY(Descend(level, old, now, pages, pages_max, [&](const format::Page& page) {
-      for (const format::Page::File& file : page.files()) --gains[file.entry.id];
+      for (const Digest& id : FilesOf(page)) --gains[id];
       Forget(page);
     }));
     LACUNA_TRY(Descend(level, now, old, pages, pages_max, [&](const format::Page& page) {
-      for (const format::Page::File& file : page.files()) ++gains[file.entry.id];
+      for (const Digest& id : FilesOf(page)) ++gains[id];
       if (page.level() == 0) Open(page);
     }));
   }
@@ -72,13 +80,13 @@ Result<std::vector<Digest>> TreeView::Advance(const format::Tree& tree, format::
 
 void TreeView::Open(const format::Page& leaf) {
   if (!opened_.insert(leaf.id()).second) return;
-  for (const format::Page::File& file : leaf.files()) ++copies_[file.entry.id.Prefix()];
+  for (const Digest& id : FilesOf(leaf)) ++copies_[id.Prefix()];
 }
 
 void TreeView::Forget(const format::Page& page) {
   if (opened_.erase(page.id()) == 0) return;
-  for (const format::Page::File& file : page.files()) {
-    const auto copies = copies_.find(file.entry.id.Prefix());
+  for (const Digest& id : FilesOf(page)) {
+    const auto copies = copies_.find(id.Prefix());
     LACUNA_CHECK(copies != copies_.end());
     if (--copies->second == 0) copies_.erase(copies);
   }
