@@ -240,9 +240,14 @@ void TreeWalk::AddRowGroups(const Item& opened, format::FooterPtr footer) {
                          : format::RowGroupBounds(entry, *file->footer, *judged.column));
   }
   uint64_t first_row = opened.row_group.first_row;
+  uint64_t first_stored = 0;
   for (uint32_t index = 0; index < file->footer->row_group_count(); ++index) {
-    Item item = {.row_group = {file, index, first_row, file->footer->rows(index)},
+    const uint64_t stored = file->footer->rows(index);
+    Item item = {.row_group = {file, index, first_row, stored},
                  .proven_tests = opened.proven_tests};
+    if (!entry.marks.empty()) item.row_group.marks = entry.marks.Slice({first_stored, stored});
+    item.row_group.rows -= item.row_group.marks.count();
+    first_stored += stored;
     first_row += item.row_group.rows;
     if (item.row_group.rows == 0) continue;
     if (first_row <= shape_.unused_rows) item.row_group.file.reset();
@@ -339,7 +344,7 @@ void TreeWalk::LoadFooters(std::span<const Item> files, bool with_parts) {
   footer_bytes_loaded_ += cost_bytes;
   for (size_t i = 0; i < files.size(); ++i) {
     if (!footers[i]) continue;
-    CheckRows(files[i], footers[i]->rows());
+    CheckRows(files[i], footers[i]->rows() - files[i].node->file()->marks.count());
     AddRowGroups(files[i], std::move(footers[i]));
   }
 }
