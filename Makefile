@@ -43,7 +43,7 @@ test: build lakes
 	@# The last unit tests are a few long ones, so they all run beside the others.
 	ctest --test-dir build --parallel $$(( ($(TEST_JOBS) + 3) / 4 )) --output-on-failure >build/unit-tests.log & \
 	  $(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal; status=$$?; \
-	  wait $$! || status=1; cat build/unit-tests.log; exit $$status
+	  wait $$! || status=1; grep -vE '^ +Start | Passed ' build/unit-tests.log; exit $$status
 
 build-asan build-tsan: build-%: env
 	cmake --preset $* --log-level=WARNING

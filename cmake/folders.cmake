@@ -23,7 +23,7 @@ function(lacuna_folder name)
     target_link_libraries(${name}_test PRIVATE lacuna_${name}_testing GTest::gmock_main)
     # One process a test, so that those that wait do so side by side.
     gtest_discover_tests(${name}_test TEST_PREFIX ${name}. WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}
-                         DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+                         DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 1200)
   endif()
 endfunction()
 

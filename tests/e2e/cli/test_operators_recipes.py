@@ -118,6 +118,13 @@ def test_the_planned_cluster_shows_its_hosts_and_publishes(site):
 
 def test_replacing_a_dead_machine(site):
     time.sleep(5)  # etcd changes its members only once they have been connected for so long.
+    # The hardest case: the steps begin while etcd elects another leader.
+    etcdctl = (
+        "/usr/local/lib/lacuna/etcdctl --endpoints=https://10.0.0.{1,2,3}:2379 "
+        "--cacert=ca.pem --cert=cert.pem --key=key.pem"
+    )
+    third = f"$({etcdctl} member list | grep ', etcd-3,' | cut -d, -f1)"
+    site.shell(f"cd fleet/origin-1; {etcdctl} move-leader {third}")
     for name in ("origin-3", "etcd-3"):
         site.nodes.pop(name).destroy()
     assert site.years() == [2025]
