@@ -54,6 +54,8 @@ class Catalog {
   // Refresh(), with a check against the ledgers even if nothing suggests a loss. It waits for as
   // long as a roll-forward takes.
   Status Recover();
+  // As SetStanding() would find it, even before this origin has caught up.
+  Result<Roster> ReadRoster();
   // See Recovery::Resolve().
   Result<format::Token> Resolve(const format::Token& keep, const AreWhole& are_whole);
   // Keeps records for Import(), unless the table has versions.

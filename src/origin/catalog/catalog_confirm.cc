@@ -172,6 +172,15 @@ void Catalog::Trim(const std::string& table, uint64_t head, Change& change) cons
   change.Trim(table, std::min(head, confirmed->second + kRecordsInCatalog));
 }
 
+Result<Roster> Catalog::ReadRoster() {
+  const MutexLock changing(changing_);
+  const auto position = store_->Probe();
+  if (!position) return Unavailable(position.error().message);
+  LACUNA_ASSIGN(Contents catalog, ReadContents(*store_, position->session));
+  catalog.summary.roster.Merge(ledger_.roster());
+  return catalog.summary.roster;
+}
+
 Status Catalog::SetStanding(const StandingRequest& request) {
   for (int attempt = 0; attempt < kRosterAttempts; ++attempt) {
     // As in Join(). But without a majority, the operator's word that an origin is gone must do.

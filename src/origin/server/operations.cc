@@ -117,10 +117,11 @@ Result<std::string> AnswerOfFleet(const Fleet& fleet, std::string_view path,
   return EncodeNews(news, Clock::now());
 }
 
-Roster ReadRoster(Core& core) {
-  if (core.catalog().health()) RefreshIfPossible(core);
+Result<Roster> ReadRoster(Core& core) {
+  if (core.peers().lone()) return Roster();
+  LACUNA_ASSIGN(const Roster roster, core.catalog().ReadRoster());
   // Commands need only the standings, and those of 0.3.0 can read no more.
-  return {.seats = core.ledger().roster().seats};
+  return Roster{.seats = roster.seats};
 }
 
 Result<net::Membership> ChangeStanding(Core& core, const Steward& steward,

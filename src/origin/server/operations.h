@@ -17,8 +17,7 @@ net::ClusterStatus AsSeenBy(const net::Identity& client, net::ClusterStatus stat
 // The calls of fleet/fleet_wire.h.
 Result<std::string> AnswerOfFleet(const Fleet& fleet, std::string_view path, std::string_view body);
 
-// As fresh as the catalog allows.
-Roster ReadRoster(Core& core);
+Result<Roster> ReadRoster(Core& core);
 
 // Refuses to forget an origin that answers and still has copies that others lack.
 Result<net::Membership> ChangeStanding(Core& core, const Steward& steward,

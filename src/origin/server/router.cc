@@ -483,7 +483,10 @@ Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
                   std::bind_front(AnswerOfFleet, std::cref(core_.fleet()), path));
   }
   if (path == kRosterPath) {
-    return InTurn(exchange, reports_, [this](auto) { return net::ToJson(ReadRoster(core_)); });
+    return InTurn(exchange, reports_, [this](auto) -> Reply {
+      LACUNA_ASSIGN(const Roster roster, ReadRoster(core_));
+      return net::ToJson(roster);
+    });
   }
   if (path == kStandingPath) {
     return InTurn(exchange, commits_, [this](std::string_view body) -> Reply {
