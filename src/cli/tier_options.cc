@@ -29,6 +29,7 @@ Result<net::TierOptions> LoadTierOptions(const ConnectionSettings& settings) {
 
 void WaitOutRestarts(net::TierOptions& options, Duration patience) {
   options.restart_patience = patience;
+  options.doubt_patience = std::chrono::seconds(1);  // The rest of that wait is part of `patience`.
   options.on_wait = [patience, told = std::make_shared<std::once_flag>()](const Error& cause) {
     std::call_once(*told, [&] {
       std::cerr << std::format("lacuna: waiting up to {} for origins: {}\n",

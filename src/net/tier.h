@@ -52,6 +52,8 @@ struct TierOptions {
   // catalog reads are, each time for as long. `on_wait` is told why, once for each call that waits.
   Duration restart_patience{};
   std::function<void(const Error&)> on_wait;
+  // How long each of those calls sends a change again while its outcome is unknown.
+  Duration doubt_patience = std::chrono::seconds(15);
   // Told once of each origin whose copy of a file went to another: its address, a colon, and why.
   std::function<void(std::string_view)> on_stand_in;
   size_t idle_connections_max = 8;

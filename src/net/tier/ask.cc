@@ -22,7 +22,6 @@ constexpr Duration kSilenceOfTheDead = 2s;
 constexpr Duration kWaveGapMax = 700ms;
 constexpr Duration kTailPatience = 1s;
 constexpr Duration kTailEndBeforeDeadline = 100ms;
-constexpr Duration kUnknownOutcomePatience = 15s;
 
 Outcome Accept(const Question& question, const Address& from, const Response& response) {
   const Status accepted = question.accept(from, response.body);
@@ -275,7 +274,7 @@ Task<Status> AskInTurn(Origins& origins, std::vector<Address> order, Question qu
       Outcome outcome = co_await origins.meant_tier().Send(question.request, send, options);
       if (outcome.kind == Kind::kDone) outcome = Accept(question, origin, response);
       if (outcome.kind == Kind::kDone) co_return Status();
-      if (!doubt_end && LeavesDoubt(outcome)) doubt_end = After(kUnknownOutcomePatience);
+      if (!doubt_end && LeavesDoubt(outcome)) doubt_end = After(origins.options().doubt_patience);
       if (outcome.kind == Kind::kFinal) {
         const bool settled = !doubt_end || EndsDoubt(outcome.error);
         co_return settled ? outcome.error : Unknown(outcome.error);
