@@ -90,7 +90,7 @@ class Publisher:
     sources: SourceFolder
     draw: random.Random
     program: Path = LACUNA
-    running: list[subprocess.Popen[str]] = dataclasses.field(default_factory=list)
+    running: list[subprocess.Popen[Any]] = dataclasses.field(default_factory=list)
     started: threading.Event = dataclasses.field(default_factory=threading.Event)
     confirmed: threading.Event = dataclasses.field(default_factory=threading.Event)
     on_confirmed: Callable[["Publisher", Record, str], None] | None = None  # Gets intent and token.

@@ -4,6 +4,7 @@ from pathlib import Path
 
 from torture.check import (
     answers,
+    channels,
     commits,
     depth,
     domains,
@@ -27,7 +28,7 @@ def check_records(records: list[Record]) -> Verdict:
     history = History(records)
     verdict = Verdict()
     promises = (answers, freshness, holding, commits, together, names, progress, waits, upgrading)
-    for part in (*promises, pair, depth, feeds, domains, tally):
+    for part in (*promises, pair, depth, feeds, channels, domains, tally):
         part.check(history, verdict)
     return verdict
 

@@ -14,7 +14,7 @@ GRACE_S = 3  # For which a fault may still cause refusals after it has ended.
 LONGEST_WAIT_S = 30
 LONGEST_SCAN_S = 120  # It fetches over 10 MB, some of it from origins that send 250 KB a second.
 STARVED_SHARE = 0.4  # Of a query's time.
-RUNS_BEFORE_OVERTAKEN = 5
+RUNS_BEFORE_OVERTAKEN = 2
 KINDS = {
     "stale": {"latest_unconfirmed", "overtaken", "version_expired", "time_not_settled"},
     "missing": {"fetch_limit", "over_budget", "disk_full", "origins_unreachable", "timeout"}
