@@ -8,6 +8,7 @@ result.versions, result.to_pandas()
 """
 
 from lacuna._errors import (
+    BadBatch,
     Cancelled,
     Confirmed,
     ConnectionLost,
@@ -15,13 +16,16 @@ from lacuna._errors import (
     Missing,
     QueryError,
     Refused,
+    ShutOut,
     Stale,
 )
 from lacuna._host import Host, connect
 from lacuna._result import Result
 from lacuna._snapshot import Snapshot
+from lacuna._writer import Writer, writer
 
 __all__ = [
+    "BadBatch",
     "Cancelled",
     "Confirmed",
     "ConnectionLost",
@@ -31,7 +35,10 @@ __all__ = [
     "QueryError",
     "Refused",
     "Result",
+    "ShutOut",
     "Snapshot",
     "Stale",
+    "Writer",
     "connect",
+    "writer",
 ]

@@ -31,6 +31,18 @@ class ConnectionLost(Error):
     """The host could not be reached, or its reply was cut short."""
 
 
+class BadBatch(Error, ValueError):
+    """A table has none of the rows of the batch with this `offset`. Its writer goes on."""
+
+    def __init__(self, message: str, reason: str = "", offset: int | None = None) -> None:
+        super().__init__(message, reason)
+        self.offset = offset
+
+
+class ShutOut(Error):
+    """A writer has lost its channel, and can commit no more."""
+
+
 class Refused(Error):
     """The host could not give an answer that is certain to be right."""
 

@@ -5,7 +5,7 @@
 
 namespace lacuna::net {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AppendRequest, after, commit_id, stage, change)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AppendRequest, after, commit_id, stage, change, shares)
 
 namespace {
 
@@ -18,8 +18,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Notes, notes)
 }  // namespace
 
 std::string EncodeAppend(const AppendRequest& request) {
-  return ToJson(
-      AppendRequest{request.after, request.commit_id, request.stage, Base64Encode(request.change)});
+  return ToJson(AppendRequest{request.after, request.commit_id, request.stage,
+                              Base64Encode(request.change), request.shares});
 }
 
 Result<AppendRequest> DecodeAppend(std::string_view json) {

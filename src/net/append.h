@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -24,6 +25,8 @@ namespace lacuna::net {
 // can land any more. As kStale it says only that this copy did not.
 inline constexpr std::string_view kAppendPath = "/v1/append/commit";
 inline constexpr uint64_t kAppendChangeBytesMax = 256 << 10;
+// Starts the commit id of each version that channels make.
+inline constexpr std::string_view kFedIdPrefix = "channels/";
 
 struct AppendRequest {
   // The head that the publisher saw. Since then the table must only have gained rows.
@@ -31,6 +34,9 @@ struct AppendRequest {
   std::string commit_id;
   std::string stage;   // As in kStageHeader. Tier fills it in.
   std::string change;  // For the AppendDrafter.
+  // It is a channel's, and shares one version with the others of its batch. The change itself then
+  // keeps it from landing twice, so `after` only names the table, and no hand-back is for good.
+  bool shares = false;
 };
 
 struct AppendReply {
@@ -53,13 +59,25 @@ struct AppendDraft {
   format::Root root;
   std::vector<format::PagePtr> pages;  // Those that the head lacks.
   std::vector<std::string> notes;
+  std::vector<Digest> files;  // Those that the head lacks, if they don't all go last.
 };
 
-// Drafts a change as the version after `head`, by the publisher's own rules. An error hands the
-// append back. Unless `source` failed, it must refuse the change on any head that has only gained
-// rows since. Thread-safe.
-using AppendDrafter =
-    std::function<Result<AppendDraft>(std::string_view change, const std::string& publisher,
-                                      const format::Root& head, AppendSource& source)>;
+struct SharedDraft {
+  std::optional<AppendDraft> draft;  // Empty if the head has all the changes that are not refused.
+  // For each change, the files that it adds to the draft, or why it is handed back.
+  std::vector<Result<std::vector<Digest>>> files;
+};
+
+// Drafts the version after `head`, by the publisher's own rules. Thread-safe.
+struct AppendDrafter {
+  // An error hands the append back. Unless `source` failed, it must refuse the change on any head
+  // that has only gained rows since.
+  std::function<Result<AppendDraft>(std::string_view change, const std::string& publisher,
+                                    const format::Root& head, AppendSource& source)>
+      alone;
+  std::function<SharedDraft(std::span<const std::string_view> changes, const std::string& publisher,
+                            const format::Root& head, AppendSource& source)>
+      shared;
+};
 
 }  // namespace lacuna::net

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cli/command.h"
+#include "cli/publisher/foreign_advice.h"
 #include "cli/publisher/output.h"
 #include "publish/appender.h"
 
@@ -41,7 +42,7 @@ Status RunAppend(PublisherSession& session, const AppendArguments& arguments) {
                   "--base to name files by their paths",
                   path);
     }
-    LACUNA_TRY(appended);
+    if (!appended) return WithAdviceForPublish(appended.error());
     const publish::Outcome& outcome = *appended;
     if (outcome.kind == publish::Outcome::Kind::kRepeated) {
       session.Tell(std::format("{}: it was appended before, so no version was made", path));

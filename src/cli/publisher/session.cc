@@ -14,6 +14,7 @@
 #include "format/token.h"
 #include "format/tree/tree.h"
 #include "query/inspect/bind.h"
+#include "query/inspect/blooms.h"
 #include "query/inspect/evaluator.h"
 #include "query/inspect/filter.h"
 #include "query/inspect/inspect.h"
@@ -48,6 +49,7 @@ PublisherSession::PublisherSession(const TableArguments& arguments, const net::T
                                    const std::string& verb)
     : tier_(options), table_(tier_, arguments.table, options.tls->identity().name), bar_(verb) {
   workspace_.inspect = query::InspectFile;
+  workspace_.make_blooms = query::MakeBlooms;
   workspace_.bind = query::CheckColumnsBind;
   workspace_.progress = [this](uint64_t done, uint64_t total) { bar_.Update(done, total); };
   workspace_.note = [this](const std::string& text) { Tell(text); };
@@ -190,6 +192,7 @@ void AddFileFilterOptions(CLI::App& command, FileSelection& selection) {
 void AddPublishCommands(CLI::App& app) {
   AddWritingCommands(app);
   AddAppendCommand(app);
+  AddFeedCommands(app);
   AddSyncCommand(app);
   AddTableUpkeepCommands(app);
   AddListingCommands(app);

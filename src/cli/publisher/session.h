@@ -88,6 +88,7 @@ void AddFileFilterOptions(CLI::App& command, FileSelection& selection);
 
 void AddWritingCommands(CLI::App& app);
 void AddAppendCommand(CLI::App& app);
+void AddFeedCommands(CLI::App& app);
 void AddTableUpkeepCommands(CLI::App& app);
 void AddListingCommands(CLI::App& app);
 void AddSyncCommand(CLI::App& app);

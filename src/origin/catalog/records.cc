@@ -1,6 +1,7 @@
 #include "origin/catalog/records.h"
 
 #include <functional>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -24,6 +25,12 @@ bool IsLater(const Seat& seat, const Seat& other) {
 }
 
 }  // namespace
+
+std::vector<std::string> Record::stages() const {
+  std::vector<std::string> each;
+  for (const auto word : std::views::split(stage, ' ')) each.emplace_back(word.begin(), word.end());
+  return each;
+}
 
 bool Retention::Expired(uint64_t number) const {
   return (number < expired_below && !spared.contains(number)) || Freed(number);

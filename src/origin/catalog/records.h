@@ -28,7 +28,7 @@ struct Record {
   std::string operation;
   std::string publisher;
   std::string commit_id;
-  std::string stage;  // Whose leases this commit ends.
+  std::string stage;  // Whose leases this commit ends. Spaces part those of several writers.
   // Earlier releases let times go back. Where one did, this is the latest time before it.
   int64_t overtaken_ms = 0;
   std::string request;  // The root's format::kRequestRemark, which so outlasts the version.
@@ -37,6 +37,7 @@ struct Record {
   // How many versions in a row, up to this one, took no row out. Earlier releases did not count.
   uint64_t gains = 0;
 
+  std::vector<std::string> stages() const;
   // Whether the table has only gained rows from that version to this one.
   bool OnlyGainsSince(uint64_t earlier) const {
     return earlier <= number && number - earlier <= gains;

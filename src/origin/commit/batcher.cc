@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/bytes.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/versions.h"
 #include "origin/commit/steps.h"
@@ -14,10 +15,15 @@ namespace {
 
 // Of one append's pages, and of those before the last append. One request may carry them all.
 constexpr uint64_t kPageBytesMax = net::kRequestBytesMax / 4;
+constexpr size_t kSharedIdBytes = 12;
 
 // See net::kAppendPath for the codes.
 Error HandBack(Code code, std::string_view cause) {
   return Fail(code, Reason::kHeadMoved, "the publisher must draft this append itself: {}", cause);
+}
+
+Error CannotDraft() {
+  return HandBack(Code::kStale, "this origin can't draft on the table as it is");
 }
 
 uint64_t BytesOf(const std::vector<format::PagePtr>& pages) {
@@ -26,12 +32,27 @@ uint64_t BytesOf(const std::vector<format::PagePtr>& pages) {
   return bytes;
 }
 
+std::vector<BlobId> AsFiles(const std::vector<Digest>& ids) {
+  std::vector<BlobId> files;
+  files.reserve(ids.size());
+  for (const Digest& id : ids) files.push_back({BlobKind::kFile, id});
+  return files;
+}
+
+// Who made a version that several share.
+std::string NameAll(const std::set<std::string>& publishers) {
+  const std::string& first = *publishers.begin();
+  return publishers.size() == 1 ? first : std::format("{} +{}", first, publishers.size() - 1);
+}
+
 // An append's files go last, so the leaves that it made have them all.
 std::vector<BlobId> FilesAddedBy(const net::AppendDraft& draft, const format::Root& head) {
-  std::vector<BlobId> files;
+  std::vector<BlobId> files = AsFiles(draft.files);
+  if (!files.empty()) return files;
   for (const format::PagePtr& page : draft.pages) {
     for (const auto& [position, entry] : page->files()) {
-      if (position >= head.tree.next_position) files.push_back({BlobKind::kFile, entry.id});
+      if (position < head.tree.next_position) continue;
+      for (const Digest& id : entry.sealed_ids()) files.push_back({BlobKind::kFile, id});
     }
   }
   return files;
@@ -93,13 +114,18 @@ class Batcher::Batch {
     Status verdict;
     std::optional<size_t> drafted;  // Its version, among `drafts_`.
     Record earlier;                 // Or else this one.
+    std::vector<BlobId> files;      // That it brings to its draft.
     std::vector<std::string> notes;
+
+    const net::AppendRequest& append() const {
+      LACUNA_CHECK(rider->append.has_value());
+      return *rider->append;
+    }
   };
 
   struct Drafted {
-    Slot* slot = nullptr;
+    Deadline arrived;  // The last of its riders.
     Record record;
-    std::vector<BlobId> files;
   };
 
   Status Write() {
@@ -133,7 +159,7 @@ class Batcher::Batch {
       LACUNA_ASSIGN(const Change change, DateAll(state, to, attempt));
       LACUNA_ASSIGN(const bool swapped, attempts_.Swap(session, change));
       if (!swapped) continue;
-      for (const auto& [slot, record, files] : drafts_) {
+      for (const auto& [arrived, record] : drafts_) {
         const format::Token token{table_, record.number, record.root};
         spdlog::info("{} committed {}", record.publisher, token.ToString());
       }
@@ -162,13 +188,48 @@ class Batcher::Batch {
       if (auto root = core_.graph().ReadRoot({table_, state.head, state.root}))
         head = *std::move(root);
     }
+    std::vector<Slot*> sharers;
     for (Slot& slot : slots_) {
       if (!slot.rider->append) continue;
       slot.drafted.reset();
-      const Status verdict = Judge(history, *slot.rider->append, slot, head);
-      slot.verdict = verdict ? verdict : attempts_.Failure(verdict.error());
+      if (!slot.rider->append->shares) {
+        Rule(slot, Judge(history, *slot.rider->append, slot, head));
+      } else if (head && !slot.lacks_files) {
+        sharers.push_back(&slot);
+      } else {
+        Rule(slot, slot.lacks_files.value_or(CannotDraft()));
+      }
     }
+    if (head && !sharers.empty()) DraftShared(sharers, *head);
     return {};
+  }
+
+  void Rule(Slot& slot, const Status& verdict) {
+    slot.verdict = verdict ? verdict : attempts_.Failure(verdict.error());
+  }
+
+  void DraftShared(const std::vector<Slot*>& sharers, format::Root& head) {
+    std::vector<std::string_view> changes;
+    std::set<std::string> publishers;
+    for (const Slot* slot : sharers) {
+      changes.emplace_back(slot->append().change);
+      publishers.insert(slot->rider->publisher);
+    }
+    net::SharedDraft shared = draft_.shared(changes, NameAll(publishers), head, source_);
+    std::vector<Slot*> taken;
+    for (size_t i = 0; i < sharers.size(); ++i) {
+      Slot& slot = *sharers[i];
+      const Result<std::vector<Digest>>& files = shared.files[i];
+      Rule(slot, files ? Status() : HandBack(Code::kConflict, files.error().message));
+      if (!files) continue;
+      slot.files = AsFiles(*files);
+      slot.earlier = head_;
+      taken.push_back(&slot);
+    }
+    if (!shared.draft) return;
+    Take(*std::move(shared.draft),
+         std::string(net::kFedIdPrefix) + HexEncode(RandomBytes(kSharedIdBytes)),
+         NameAll(publishers), taken, head);
   }
 
   // Moves `head` on, if it drafts the append.
@@ -187,7 +248,7 @@ class Batcher::Batch {
       slot.earlier = *earlier;
       return {};
     }
-    if (!head) return HandBack(Code::kStale, "this origin can't draft on the table as it is");
+    if (!head) return CannotDraft();
     LACUNA_ASSIGN(const auto stored,
                   FindStoredReceipt(core_.ledger(), history, net::kCommitVerb, append.commit_id));
     if (earlier || stored || open_series_.contains(net::SeriesOf(append.commit_id))) {
@@ -205,35 +266,48 @@ class Batcher::Batch {
 
   Status Draft(const net::AppendRequest& append, Slot& slot, format::Root& head) {
     const uint64_t failures = source_.failures();
-    Result<net::AppendDraft> draft = draft_(append.change, slot.rider->publisher, head, source_);
+    Result<net::AppendDraft> draft =
+        draft_.alone(append.change, slot.rider->publisher, head, source_);
     if (!draft) {
       const bool is_refused = source_.failures() == failures;
       return HandBack(is_refused ? Code::kConflict : Code::kStale, draft.error().message);
     }
-    std::vector<BlobId> files = FilesAddedBy(*draft, head);
-    if (BytesOf(draft->pages) > kPageBytesMax || files.size() != draft->root.files_added) {
+    const bool is_at_end =
+        draft->root.tree.next_position == head.tree.next_position + draft->root.files_added;
+    if (BytesOf(draft->pages) > kPageBytesMax || (draft->files.empty() && !is_at_end)) {
       return HandBack(Code::kStale, "it rewrites too much of the tree");
     }
-    head = std::move(draft->root);
-    head.commit_id = append.commit_id;
+    slot.files = FilesAddedBy(*draft, head);
+    slot.notes = std::move(draft->notes);
+    Take(*std::move(draft), append.commit_id, slot.rider->publisher, {&slot}, head);
+    return {};
+  }
+
+  // Makes the draft the version of those slots, and the head.
+  void Take(net::AppendDraft draft, const std::string& commit_id, const std::string& publisher,
+            const std::vector<Slot*>& slots, format::Root& head) {
+    head = std::move(draft.root);
+    head.commit_id = commit_id;
     std::string root = head.Encode();
     Record record =
         RecordAfter(drafts_.empty() ? head_ : drafts_.back().record, head, Sha256(root));
-    record.publisher = slot.rider->publisher;
-    record.commit_id = append.commit_id;
-    record.stage = append.stage;
+    record.publisher = publisher;
+    record.commit_id = commit_id;
 
     AddMade(record.root, std::move(root));
-    for (const format::PagePtr& page : draft->pages) {
+    for (const format::PagePtr& page : draft.pages) {
       source_.AddDrafted(page);
       AddMade(page->id(), page->bytes());
     }
-    blobs_.insert(files.begin(), files.end());
-    slot.drafted = drafts_.size();
-    slot.was_drafted = true;
-    slot.notes = std::move(draft->notes);
-    drafts_.push_back({&slot, std::move(record), std::move(files)});
-    return {};
+    Deadline arrived;
+    for (Slot* const slot : slots) {
+      record.stage += (record.stage.empty() ? "" : " ") + slot->append().stage;
+      blobs_.insert(slot->files.begin(), slot->files.end());
+      slot->drafted = drafts_.size();
+      slot->was_drafted = true;
+      arrived = std::max(arrived, slot->rider->arrived);
+    }
+    drafts_.push_back({arrived, std::move(record)});
   }
 
   void AddMade(const Digest& id, std::string bytes) {
@@ -264,16 +338,18 @@ class Batcher::Batch {
   Result<bool> EnsureCopies() {
     if (drafts_.empty()) return true;
     const Status all =
-        core_.copies().Ensure(table_, {blobs_.begin(), blobs_.end()}, drafts_.front().record.stage,
-                              std::exchange(made_, {}));
+        core_.copies().Ensure(table_, {blobs_.begin(), blobs_.end()},
+                              drafts_.front().record.stages().front(), std::exchange(made_, {}));
     if (all) return true;
     if (all.error().code != Code::kMissing) return all.error();
-    for (const auto& [slot, record, files] : drafts_) {
-      const Status own = core_.copies().Ensure(table_, files, record.stage);
-      if (!own) slot->lacks_files = own.error();
+    bool some_lack = false;
+    for (Slot& slot : slots_) {
+      if (!slot.drafted) continue;
+      const Status own = core_.copies().Ensure(table_, slot.files, slot.append().stage);
+      if (!own) slot.lacks_files = own.error();
+      some_lack = some_lack || !own;
     }
-    const auto is_lacking = [](const Drafted& one) { return one.slot->lacks_files.has_value(); };
-    if (std::ranges::any_of(drafts_, is_lacking)) return false;
+    if (some_lack) return false;
     return Fail(Code::kUnavailable, Reason::kTooFewOrigins, "{}", all.error().message);
   }
 
@@ -287,9 +363,8 @@ class Batcher::Batch {
     // Each takes a millisecond of its own. They end at the present if they came early enough.
     const Record* before = &head_;
     for (int64_t i = 0; i < std::ssize(drafts_); ++i) {
-      auto& [slot, record, files] = drafts_[i];
-      const int64_t waited_ms =
-          (Clock::now() - slot->rider->arrived) / std::chrono::milliseconds(1);
+      auto& [arrived, record] = drafts_[i];
+      const int64_t waited_ms = (Clock::now() - arrived) / std::chrono::milliseconds(1);
       dating.Date(record, *before, now.now_ms - std::min(waited_ms, std::ssize(drafts_) - 1 - i),
                   i);
       change.Add(table_, record);

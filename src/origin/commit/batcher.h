@@ -23,6 +23,8 @@ struct Rider {
 
   Result<net::AppendReply> outcome = Error{};  // Without an append, a success is empty.
   bool repeated = false;                       // An earlier copy of the request made the version.
+
+  bool shares() const { return append && append->shares; }
 };
 
 // Thread-safe. Two batches of one table, here or on two origins, only make each other start again.
@@ -30,6 +32,9 @@ class Batcher {
  public:
   // The catalog keeps so many records, so origins that follow it find all of a batch there.
   static constexpr size_t kAppendsMax = kRecordsInCatalog;
+
+  // Besides, so many may share one of those versions.
+  static constexpr size_t kSharersMax = 512;
 
   Batcher(Core& core, net::AppendDrafter draft)
       : core_(core), draft_(std::move(draft)), pages_(core.fetcher()) {}

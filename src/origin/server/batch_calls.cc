@@ -19,7 +19,7 @@ net::Task<Status> ServeAppend(Core& core, CommitQueue& queue, net::AsyncExchange
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kBodyBytesMax));
   LACUNA_CO_ASSIGN(net::AppendRequest append, net::DecodeAppend(body));
   const std::string table = append.after.table;
-  LACUNA_CO_TRY(CheckMayPublish(*exchange.peer(), table));
+  LACUNA_CO_TRY(CheckMayUpload(*exchange.peer(), table));
   LACUNA_CO_TRY(CheckStage(append.stage));
   LACUNA_CO_TRY(CheckCommitId(append.commit_id));
   Rider rider{std::move(append), exchange.peer()->name};

@@ -16,6 +16,8 @@ constexpr size_t kWaitingMax = 4096;  // For each table.
 constexpr uint64_t kTurnMs = 2'000;
 constexpr uint64_t kLongestTurnMs = 60'000;
 constexpr Duration kWaitMax = 2min;
+// Between versions that channels share. Each costs every origin and follower some work.
+constexpr Duration kSharedGapMin = 50ms;
 
 Error TooBusy(const std::string& table) {
   return Fail(Code::kUnavailable, Reason::kContended, "too many publishers wait for table {}",
@@ -84,7 +86,8 @@ net::Task<Status> CommitQueue::Wait(std::string table, Waiter& waiter, std::stop
 bool CommitQueue::Join(const std::string& table, Waiter& waiter) {
   const MutexLock lock(mutex_);
   std::erase_if(lines_, [now = Clock::now()](const auto& line) {
-    return line.second.Next() == nullptr && now >= line.second.held_until;
+    return line.second.Next() == nullptr &&
+           now >= std::max(line.second.held_until, line.second.next_shared);
   });
   Line& line = lines_[table];
   if (line.riders.size() + line.turns.size() == kWaitingMax) return false;
@@ -100,6 +103,10 @@ std::optional<Deadline> CommitQueue::Look(const std::string& table, Waiter& wait
   if (!leaves && line.Next() != &waiter) return Deadline::max();
   if (!leaves && Clock::now() < line.held_until) return line.held_until;
   const bool rides = waiter.rider != nullptr;
+  if (!leaves && rides && waiter.rider->shares()) {
+    if (Clock::now() < line.next_shared) return line.next_shared;
+    line.next_shared = After(kSharedGapMin);
+  }
   const size_t places = (rides ? line.riders : line.turns).remove(&waiter);
   LACUNA_CHECK(places == 1);
   if (!leaves) {
@@ -117,11 +124,14 @@ std::vector<CommitQueue::Waiter*> CommitQueue::Board(const std::string& table) {
   const MutexLock lock(mutex_);
   std::list<Waiter*>& waiting = lines_.at(table).riders;
   std::vector<Waiter*> boarded;
-  for (size_t appends = 1; !waiting.empty() && appends < Batcher::kAppendsMax;
+  size_t versions = 1;
+  size_t sharers = 0;
+  for (; !waiting.empty() && versions < Batcher::kAppendsMax && sharers + 1 < Batcher::kSharersMax;
        waiting.pop_front()) {
     Waiter* const waiter = boarded.emplace_back(waiting.front());
     waiter->state = Waiter::State::kRides;
-    appends += waiter->rider->append ? 1 : 0;
+    const Rider& rider = *waiter->rider;
+    if (rider.append && (!rider.shares() || ++sharers == 1)) ++versions;
   }
   return boarded;
 }

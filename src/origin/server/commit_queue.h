@@ -45,6 +45,7 @@ class CommitQueue {
   struct Line {
     std::string holder;  // The ticket of the turn or the batch that has the table.
     Deadline held_until;
+    Deadline next_shared;  // No channel's write begins a batch before this.
     bool turn_is_next = false;
     std::list<Waiter*> riders;
     std::list<Waiter*> turns;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/bytes.h"
+#include "format/live.h"
 
 namespace lacuna::publish {
 namespace {
@@ -16,15 +17,6 @@ constexpr uint8_t kAppends = 1;
 constexpr uint8_t kDoubles = 2;
 constexpr uint8_t kAllowsColumnChanges = 4;
 
-// All of a root that says how files are read and stored.
-Digest SettingsOf(const format::Root& root) {
-  return Sha256(format::Root{.columns = root.columns,
-                             .next_column_id = root.next_column_id,
-                             .dropped_columns = root.dropped_columns,
-                             .properties = root.properties}
-                    .Encode());
-}
-
 // Only the publisher's disk tells whether two equal files are one.
 bool AreFewAndDistinct(const std::vector<StagedFile>& files) {
   std::set<Digest> ids;
@@ -35,18 +27,18 @@ bool AreFewAndDistinct(const std::vector<StagedFile>& files) {
       return false;
     bytes += file.entry.size;
   }
-  return !files.empty() && files.size() <= kFilesMax && bytes <= kFileBytesMax;
+  return files.size() <= kFilesMax && bytes <= kFileBytesMax;
 }
 
 bool OnlyAddsFiles(const Change& change) {
   const auto goes_last = [](const StagedFile& file) {
     return file.before.empty() && !file.intent.replaces && !file.intent.rewrites;
   };
-  return change.removals.empty() && change.terms.empty() && change.delete_where.empty() &&
-         !change.replace_all && change.columns.empty() && change.partition_types.empty() &&
-         !change.based_on && change.lists.empty() && !change.declared_columns &&
-         !change.refit_columns && change.index_notes.empty() && change.operation.empty() &&
-         std::ranges::all_of(change.files, goes_last);
+  return !change.files.empty() && change.removals.empty() && change.terms.empty() &&
+         change.delete_where.empty() && !change.replace_all && change.columns.empty() &&
+         change.partition_types.empty() && !change.based_on && change.lists.empty() &&
+         !change.declared_columns && !change.refit_columns && change.index_notes.empty() &&
+         change.operation.empty() && std::ranges::all_of(change.files, goes_last);
 }
 
 bool HasProperties(const format::Root& root, const std::map<std::string, std::string>& wanted) {
@@ -56,7 +48,9 @@ bool HasProperties(const format::Root& root, const std::map<std::string, std::st
   });
 }
 
-Result<Change> DecodeChange(std::string_view bytes, const format::Root& head) {
+Error Malformed() { return Fail(Code::kInvalid, Reason::kBadMessage, "its change is malformed"); }
+
+Result<Change> DecodeChange(std::string_view bytes, const Digest& heads_settings) {
   ByteReader in(bytes);
   const Digest settings = in.Hash();
   StagedList list = DecodeStagedList(in.String());
@@ -71,10 +65,8 @@ Result<Change> DecodeChange(std::string_view bytes, const format::Root& head) {
     const std::string key(in.String());
     change.remarks[key] = in.String();
   }
-  if (!in.done() || !list.complete || !AreFewAndDistinct(change.files)) {
-    return Fail(Code::kInvalid, Reason::kBadMessage, "its change is malformed");
-  }
-  if (settings != SettingsOf(head)) {
+  if (!in.done() || !list.complete || !AreFewAndDistinct(change.files)) return Malformed();
+  if (settings != heads_settings) {
     return Fail(Code::kConflict, Reason::kTableChanged,
                 "the table's columns or settings have changed");
   }
@@ -104,28 +96,77 @@ class TableAtOrigin final : public Table {
   net::AppendSource& source_;
 };
 
-Result<net::AppendDraft> DraftAppend(Table& table, std::string_view bytes,
-                                     const format::Root& head) {
-  LACUNA_ASSIGN(const Change change, DecodeChange(bytes, head));
+using DraftWith = std::function<Result<std::optional<Draft>>(const Workspace&, Problems&)>;
+
+Result<net::AppendDraft> DraftAtOrigin(const format::Root& head, const DraftWith& draft_with) {
   Error does_more = Fail(Code::kConflict, Reason::kColumnsChanged, "it would change the columns");
   std::vector<std::string> notes;
   const Workspace workspace{.bind = [&](auto /*columns*/) { return Status(does_more); },
                             .note = [&](const std::string& note) { notes.push_back(note); }};
   Problems problems;
-  LACUNA_ASSIGN(std::optional<Draft> draft,
-                DraftChange(table, Snapshot{{head.token()}, head}, change, workspace, problems));
+  LACUNA_ASSIGN(std::optional<Draft> draft, draft_with(workspace, problems));
   if (!draft) return Fail(Code::kConflict, Reason::kAlreadyPublished, "it would add nothing");
   if (SettingsOf(draft->root) != SettingsOf(head)) return does_more;
   return net::AppendDraft{std::move(draft->root), std::move(draft->pages), std::move(notes)};
 }
 
-}  // namespace
+Result<net::AppendDraft> DraftAppend(Table& table, std::string_view bytes,
+                                     const format::Root& head) {
+  LACUNA_ASSIGN(const Change change, DecodeChange(bytes, SettingsOf(head)));
+  return DraftAtOrigin(head, [&](const Workspace& workspace, Problems& problems) {
+    return DraftChange(table, Snapshot{{head.token()}, head}, change, workspace, problems);
+  });
+}
 
-std::string AsAppend(const Change& change, const format::Root& head) {
-  if (!OnlyAddsFiles(change) || !HasProperties(head, change.properties) ||
-      !AreFewAndDistinct(change.files)) {
-    return "";
+Result<ChannelStep> DecodeStep(std::string_view bytes, const Digest& settings) {
+  ByteReader in(bytes);
+  ChannelStep step{std::string(in.String()), std::string(in.String()), {std::string(in.String())}};
+  if (in.U8() != 0) step.to.offset = static_cast<int64_t>(in.U64());
+  LACUNA_ASSIGN(Change change, DecodeChange(in.rest(), settings));
+  LACUNA_TRY(CheckChannelName(step.channel));
+  if (!IsStamp(step.to.stamp)) return Malformed();
+  step.files = std::move(change.files);
+  return step;
+}
+
+net::SharedDraft DraftShared(Table& table, std::span<const std::string_view> changes,
+                             const format::Root& head) {
+  const std::optional<Snapshot> snapshot = Snapshot{{head.token()}, head};
+  const auto draft = [&](std::span<const ChannelStep> steps) {
+    return DraftAtOrigin(head, [&](const Workspace& workspace, Problems& problems) {
+      return DraftSteps(table, snapshot, steps, workspace, problems);
+    });
+  };
+  const Digest settings = SettingsOf(head);
+  // Each is tried by itself only once they have been refused together.
+  for (const bool tries_each : {false, true}) {
+    std::vector<ChannelStep> steps;
+    const auto admit = [&](std::string_view change) -> Result<std::vector<Digest>> {
+      LACUNA_ASSIGN(ChannelStep step, DecodeStep(change, settings));
+      LACUNA_ASSIGN(const bool has_step, HasStep(head, step));
+      std::vector<Digest> files;
+      if (has_step) return files;
+      if (std::ranges::count(steps, step.channel, &ChannelStep::channel) > 0)
+        return Fail(Code::kConflict, Reason::kHeadMoved, "its channel is moving");
+      if (tries_each) LACUNA_TRY(draft({&step, 1}));
+      for (const StagedFile& file : step.files)
+        std::ranges::copy(file.entry.sealed_ids(), std::back_inserter(files));
+      steps.push_back(std::move(step));
+      return files;
+    };
+    net::SharedDraft shared;
+    std::ranges::transform(changes, std::back_inserter(shared.files), admit);
+    if (steps.empty()) return shared;
+    if (Result<net::AppendDraft> all = draft(steps)) {
+      shared.draft = *std::move(all);
+      return shared;
+    }
   }
+  const Error clash = Fail(Code::kConflict, Reason::kHeadMoved, "it clashes with another");
+  return {.files = std::vector<Result<std::vector<Digest>>>(changes.size(), clash)};
+}
+
+std::string EncodeChange(const Change& change, const format::Root& head) {
   StagedListEncoder encoder;
   std::string list = StagedListEncoder::Begin(head.table);
   for (const StagedFile& file : change.files) list += encoder.Add(file);
@@ -144,17 +185,54 @@ std::string AsAppend(const Change& change, const format::Root& head) {
     out.String(key);
     out.String(value);
   }
-  return out.size() <= net::kAppendChangeBytesMax ? out.Take() : "";
+  return out.Take();
+}
+
+std::string IfItRides(std::string prefix, const Change& change, const format::Root& head) {
+  if (!HasProperties(head, change.properties) || !AreFewAndDistinct(change.files)) return "";
+  prefix += EncodeChange(change, head);
+  return prefix.size() <= net::kAppendChangeBytesMax ? prefix : "";
+}
+
+}  // namespace
+
+Digest SettingsOf(const format::Root& root) {
+  format::Root settings{.columns = root.columns,
+                        .next_column_id = root.next_column_id,
+                        .dropped_columns = root.dropped_columns};
+  for (const auto& property : root.properties) {
+    if (!IsChannelProperty(property.first)) settings.properties.insert(property);
+  }
+  return Sha256(settings.Encode());
+}
+
+std::string AsAppend(const Change& change, const format::Root& head) {
+  return OnlyAddsFiles(change) ? IfItRides("", change, head) : "";
+}
+
+std::string AsSharedAppend(const ChannelStep& step, const format::Root& head) {
+  const std::optional<format::Live> live = format::LiveOf(head);
+  if (step.keep_versions && (!live || live->keep_versions != *step.keep_versions)) return "";
+  ByteWriter out;
+  out.String(step.channel);
+  out.String(step.from);
+  out.String(step.to.stamp);
+  out.U8(step.to.offset ? 1 : 0);
+  if (step.to.offset) out.U64(static_cast<uint64_t>(*step.to.offset));
+  return IfItRides(out.Take(), {.files = step.files}, head);
 }
 
 net::AppendDrafter MakeAppendDrafter(std::shared_ptr<net::TlsContext> tls) {
   // It knows no origin, so a rule that asks for an earlier version fails, and the append goes back.
   const auto tier = std::make_shared<net::Tier>(net::TierOptions{.tls = std::move(tls)});
-  return [tier](std::string_view change, const std::string& publisher, const format::Root& head,
-                net::AppendSource& source) {
-    TableAtOrigin table(*tier, head.table, publisher, source);
-    return DraftAppend(table, change, head);
+  const auto with_table = [&tier](auto draft) {
+    return [tier, draft](auto change, const std::string& publisher, const format::Root& head,
+                         net::AppendSource& source) {
+      TableAtOrigin table(*tier, head.table, publisher, source);
+      return draft(table, change, head);
+    };
   };
+  return {with_table(DraftAppend), with_table(DraftShared)};
 }
 
 }  // namespace lacuna::publish

@@ -4,12 +4,15 @@
 #include <chrono>
 #include <set>
 #include <string_view>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/clock.h"
+#include "format/live.h"
 #include "format/new_table.h"
 #include "format/rollback.h"
 #include "net/append.h"
+#include "publish/head/channel.h"
 
 namespace lacuna::publish {
 namespace {
@@ -17,6 +20,7 @@ namespace {
 constexpr auto kContentionPatience = std::chrono::minutes(10);
 constexpr Duration kBackOffMin = std::chrono::milliseconds(10);
 constexpr Duration kBackOffMax = std::chrono::milliseconds(500);
+constexpr Duration kShortDraft = std::chrono::milliseconds(200);
 
 Status Upload(Table& table, const Draft& draft) {
   const std::string root = draft.root.Encode();
@@ -76,6 +80,21 @@ std::vector<std::shared_ptr<void>> AwaitTurns(std::span<const JointPart> parts, 
     turns.push_back(std::move(turn));
   }
   return turns;
+}
+
+// A turn holds up the table's appends, and a drafter such as a deletion's has work to do for each
+// file that is new to it. So it drafts without one for as long as that gets quicker.
+void CatchUp(std::span<const JointPart> parts) {
+  for (Duration last = Duration::max();;) {
+    Duration took{};
+    for (const JointPart& part : parts) {
+      const Result<std::optional<Snapshot>> head = part.table.Head();
+      const Deadline began = Clock::now();
+      if (!head || !part.drafter(*head)) return;
+      took += Clock::now() - began;
+    }
+    if (took < kShortDraft || took >= std::exchange(last, took)) return;
+  }
 }
 
 // It may leave the drafting to an origin, once: `may_append` is cleared then.
@@ -170,11 +189,14 @@ Draft DraftRollback(const Table& table, const std::optional<Snapshot>& head,
   // `earlier` may be of another table of this name, whose drop was undone.
   draft.root.next_column_id = std::max(draft.root.next_column_id, earlier.next_column_id);
   draft.root.dropped_columns = earlier.dropped_columns;
-  // Going back must not let files out that the user has since asked to keep in.
-  auto spread = draft.root.properties.extract(kSpreadProperty);
-  draft.root.properties = earlier.properties;
-  draft.root.properties.erase(kSpreadProperty);
-  draft.root.properties.insert(std::move(spread));
+  // Going back must not let files out that the user has since asked to keep in, nor versions
+  // expire.
+  auto later = std::exchange(draft.root.properties, earlier.properties);
+  for (const char* const key : {kSpreadProperty, format::kLiveProperty}) {
+    draft.root.properties.erase(key);
+    draft.root.properties.insert(later.extract(key));
+  }
+  RestampChannels(head ? head->root : format::Root(), draft.root);
   draft.root.tree = earlier.tree;
   format::MarkRollback(draft.root, earlier.number);
   return draft;
@@ -229,7 +251,10 @@ Result<std::vector<Outcome>> CommitJointly(std::span<const JointPart> parts,
     const Duration needs = turns.empty() ? Duration() : 2 * (Clock::now() - began);
     turns.clear();
     // A turn would hold back its own append.
-    if (!may_append) turns = AwaitTurns(parts, needs);
+    if (!may_append) {
+      if (Clock::now() - began >= kShortDraft) CatchUp(parts);
+      turns = AwaitTurns(parts, needs);
+    }
     if (turns.empty()) SleepFor(Jitter(wait), {});
   }
   return Fail(Code::kConflict, Reason::kContended,

@@ -1,0 +1,135 @@
+#include "cli/publisher/feed_stream.h"
+
+#include <arrow/io/stdio.h>
+#include <arrow/ipc/reader.h>
+#include <arrow/table.h>
+#include <arrow/util/key_value_metadata.h>
+
+#include <algorithm>
+#include <charconv>
+#include <iostream>
+
+#include "base/text.h"
+#include "cli/command.h"
+#include "cli/publisher/foreign_advice.h"
+
+namespace lacuna::cli {
+namespace {
+
+constexpr const char* kOffsetKey = "lacuna.offset";
+constexpr int kFirstByteOfStream = 0xFF;
+
+Error Unreadable(std::string_view cause) {
+  return Fail(Code::kInvalid, Reason::kBadArrowData,
+              "standard input is not a whole Arrow IPC stream: {}", cause);
+}
+
+class StreamFeed {
+ public:
+  StreamFeed(publish::Writer& writer, std::optional<int64_t> start)
+      : writer_(writer),
+        committed_(writer.progress().offset),
+        position_(start.value_or(committed_.value_or(0))) {}
+
+  Status ReadAll() {
+    if (position_ > committed_.value_or(0)) {
+      return Fail(Code::kInvalid, Reason::Named("offset_ahead"),
+                  "the stream starts at row {}, but the channel has only {}, so rows would be "
+                  "missing; start it from there",
+                  position_, committed_.value_or(0));
+    }
+    for (int first = 0; (first = std::cin.peek()) != EOF;) {
+      if (first != kFirstByteOfStream) {
+        return Unreadable(
+            "it does not start as one. Write it with pyarrow.ipc.new_stream or the like, and give "
+            "Parquet files to `lacuna publish`");
+      }
+      LACUNA_TRY(ReadOne());
+    }
+    return {};
+  }
+
+  Status Flush() {
+    while (!writer_.progress().is_flushed) LACUNA_TRY(Hear(writer_.Flush()));
+    return {};
+  }
+
+  uint64_t skipped_rows() const { return skipped_rows_; }
+  uint64_t bad_batches() const { return bad_batches_; }
+
+ private:
+  Status ReadOne() {
+    arrow::io::StdinStream input;
+    const auto reader = arrow::ipc::RecordBatchStreamReader::Open(&input);
+    if (!reader.ok()) return Unreadable(reader.status().message());
+    while (true) {
+      const auto next = (*reader)->ReadNext();
+      if (!next.ok()) return Unreadable(next.status().message());
+      if (!next->batch) return {};
+      LACUNA_TRY(Write(*next));
+    }
+  }
+
+  Status Write(const arrow::RecordBatchWithMetadata& given) {
+    const int64_t rows = given.batch->num_rows();
+    int64_t new_rows = rows;
+    if (given.custom_metadata && given.custom_metadata->Contains(kOffsetKey)) {
+      const std::string text = *given.custom_metadata->Get(kOffsetKey);
+      const auto [end, fault] = std::from_chars(text.data(), text.data() + text.size(), position_);
+      if (fault != std::errc() || end != text.data() + text.size()) {
+        return Fail(Code::kInvalid, Reason::kBadArrowData,
+                    "a batch's {} is '{:.40}', which is no 64-bit integer", kOffsetKey,
+                    Printable(text));
+      }
+    } else {
+      if (rows == 0) return {};
+      if (rows < 0 || __builtin_add_overflow(position_, rows, &position_))
+        return Unreadable("its rows can't be counted in 64 bits");
+      if (committed_ && position_ > *committed_ && position_ - rows < *committed_)
+        new_rows = position_ - *committed_;
+    }
+    if (committed_ && position_ <= *committed_) {
+      skipped_rows_ += rows;
+      return {};
+    }
+    committed_.reset();  // From here on, an offset that goes back is a mistake.
+    // A slice of damaged arrays could not be checked safely.
+    const bool is_cut = new_rows < rows && given.batch->Validate().ok();
+    skipped_rows_ += rows - new_rows;
+    const auto batch = is_cut ? given.batch->Slice(rows - new_rows) : given.batch;
+    return Hear(writer_.Write(
+        {arrow::Table::Make(batch->schema(), batch->columns(), batch->num_rows()), position_}));
+  }
+
+  Status Hear(const publish::Writer::Report& report) {
+    LACUNA_TRY(report);
+    if (const std::optional<publish::BadBatch>& bad = *report) {
+      ++bad_batches_;
+      PrintError(WithAdviceForPublish(bad->error));
+    }
+    return {};
+  }
+
+  publish::Writer& writer_;
+  std::optional<int64_t> committed_;  // Until the stream has got past it.
+  int64_t position_;
+  uint64_t skipped_rows_ = 0;
+  uint64_t bad_batches_ = 0;
+};
+
+}  // namespace
+
+Status FeedStreams(PublisherSession& session, publish::Writer& writer,
+                   std::optional<int64_t> start) {
+  StreamFeed feed(writer, start);
+  const Status read = feed.ReadAll();
+  LACUNA_TRY(feed.Flush());
+  if (feed.skipped_rows() > 0)
+    session.Tell("the channel already had " + Count(feed.skipped_rows(), "row") + " of the stream");
+  LACUNA_TRY(read);
+  if (feed.bad_batches() == 0) return {};
+  return Fail(Code::kInvalid, Reason::Named("bad_batch"),
+              "the table refused {} of the batches, and has all the others", feed.bad_batches());
+}
+
+}  // namespace lacuna::cli

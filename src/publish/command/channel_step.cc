@@ -1,0 +1,77 @@
+#include "publish/command/channel_step.h"
+
+#include <algorithm>
+
+#include "format/live.h"
+#include "format/tree/appended.h"
+#include "net/append.h"
+
+namespace lacuna::publish {
+namespace {
+
+constexpr size_t kIdDigits = 8;
+
+Status CheckRoom(const std::optional<Snapshot>& head, std::span<const ChannelStep> steps) {
+  const size_t added = std::ranges::count(steps, "", &ChannelStep::from);
+  if (added == 0 || !head || ChannelsOf(head->root).size() + added <= kChannelsMax) return {};
+  return Fail(Code::kInvalid, Reason::Named("too_many_channels"),
+              "a table has at most {} channels; reuse one, or free its place with `lacuna channels "
+              "{} --forget NAME`",
+              kChannelsMax, head->root.table);
+}
+
+}  // namespace
+
+Result<bool> HasStep(const format::Root& head, const ChannelStep& step) {
+  const std::string stamp = FindChannel(head, step.channel).stamp;
+  if (stamp == step.to.stamp || stamp == step.from) return stamp == step.to.stamp;
+  const char* const cause = head.number == 0 ? "the table has been dropped"
+                            : stamp.empty()  ? "the table no longer has it"
+                                             : "another writer has opened it, or the table was "
+                                               "rolled back";
+  return Fail(Code::kConflict, Reason::Named("shut_out"),
+              "this writer has lost the channel '{}', since {}; to go on, open the channel again "
+              "and continue from its offset",
+              step.channel, cause);
+}
+
+bool IsShutOut(const Error& error) { return error.reason == Reason::Named("shut_out"); }
+
+Result<std::optional<Draft>> DraftSteps(Table& table, const std::optional<Snapshot>& head,
+                                        std::span<const ChannelStep> steps,
+                                        const Workspace& workspace, Problems& problems) {
+  LACUNA_TRY(CheckRoom(head, steps));
+  const uint64_t number = DraftAfter(table, head).root.number;
+  Change change{.operation = "append", .is_fed = true};
+  for (const ChannelStep& step : steps) {
+    LACUNA_CHECK(change.properties.emplace(ChannelProperty(step.channel), step.to.Encode()).second);
+    for (StagedFile file : step.files) {
+      // Names that rise keep all of a version's changes to the name index in one leaf.
+      file.entry.name = std::format("{}{:012}-{}-{}.parquet", kFedFolder, number, step.channel,
+                                    file.entry.id.Hex().substr(0, kIdDigits));
+      file.seen_in.reset();  // A batch goes by the names that the table has when it lands.
+      change.files.push_back(std::move(file));
+    }
+  }
+  LACUNA_ASSIGN(std::optional<Draft> draft, DraftChange(table, head, change, workspace, problems));
+  LACUNA_CHECK(draft.has_value());
+  format::MakeLiveUnlessSaid(draft->root);
+  for (const ChannelStep& step : steps) {
+    if (step.keep_versions)
+      format::MakeLive(draft->root, std::chrono::ceil<std::chrono::seconds>(*step.keep_versions));
+  }
+  if (head) format::MarkOnlyAppended(draft->root, head->root);
+  return draft;
+}
+
+Result<bool> OnlyFedBetween(Table& table, const format::Token& earlier,
+                            const format::Token& later) {
+  if (later.number <= earlier.number) return later == earlier;
+  LACUNA_ASSIGN(const auto since,
+                table.tier().History(table.name(), {later.number, later.number - earlier.number}));
+  return std::ranges::all_of(since, [](const net::Version& version) {
+    return version.commit_id.starts_with(net::kFedIdPrefix) || version.operation == "compact";
+  });
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,101 @@
+#include "publish/feed/batch_file.h"
+
+#include <arrow/io/memory.h>
+#include <arrow/table.h>
+#include <arrow/util/key_value_metadata.h>
+#include <parquet/arrow/writer.h>
+#include <parquet/properties.h>
+
+#include <utility>
+
+#include "base/temporary.h"
+#include "publish/command/publication.h"
+
+namespace lacuna::publish {
+namespace {
+
+constexpr const char* kStampKey = "lacuna.channel";
+constexpr int64_t kRowGroupRows = 128 << 10;
+// A smaller file is soon merged, so it is worth neither re-encoding nor filters.
+constexpr int64_t kLastingBytesMin = 8 << 20;
+
+arrow::Result<std::shared_ptr<arrow::Buffer>> AsParquet(
+    const std::vector<std::shared_ptr<arrow::Table>>& parts, const std::string& stamp) {
+  ARROW_ASSIGN_OR_RAISE(auto rows, arrow::ConcatenateTables(parts));
+  // Files are merged only if their schemas agree. So all columns may be null, and the schema loses
+  // its metadata, in which pandas describes each frame's index.
+  arrow::FieldVector fields = rows->fields();
+  for (auto& field : fields) field = field->WithNullable(true);
+  rows = arrow::Table::Make(arrow::schema(std::move(fields)), rows->columns());
+  ARROW_ASSIGN_OR_RAISE(const auto sink, arrow::io::BufferOutputStream::Create());
+  parquet::WriterProperties::Builder properties;
+  properties.compression(arrow::Compression::ZSTD)->disable_write_page_index();
+  ARROW_ASSIGN_OR_RAISE(const auto writer,
+                        parquet::arrow::FileWriter::Open(
+                            *rows->schema(), arrow::default_memory_pool(), sink, properties.build(),
+                            parquet::ArrowWriterProperties::Builder().store_schema()->build()));
+  ARROW_RETURN_NOT_OK(writer->WriteTable(*rows, kRowGroupRows));
+  ARROW_RETURN_NOT_OK(writer->AddKeyValueMetadata(arrow::key_value_metadata({kStampKey}, {stamp})));
+  ARROW_RETURN_NOT_OK(writer->Close());
+  return sink->Finish();
+}
+
+Result<std::shared_ptr<arrow::Buffer>> Encode(
+    const std::vector<std::shared_ptr<arrow::Table>>& parts, const std::string& stamp) {
+  std::string cause;
+  try {
+    arrow::Result<std::shared_ptr<arrow::Buffer>> bytes = AsParquet(parts, stamp);
+    if (bytes.ok()) return *std::move(bytes);
+    cause = bytes.status().message();
+  } catch (const parquet::ParquetException& error) {
+    cause = error.what();
+  }
+  return Fail(Code::kInvalid, Reason::kBadArrowData, "Parquet can't hold it: {}", cause);
+}
+
+}  // namespace
+
+std::string RowBatch::Name() const {
+  return offset ? std::format("the batch with offset {}", *offset) : "the batch";
+}
+
+Result<std::vector<StagedFile>> StageBatches(Table& table, const std::optional<Snapshot>& head,
+                                             std::span<const RowBatch> batches,
+                                             const std::string& stamp, const Workspace& workspace,
+                                             Problems& problems) {
+  std::vector<std::shared_ptr<arrow::Table>> parts;
+  for (const RowBatch& batch : batches) {
+    if (batch.rows->num_rows() > 0 || !head) parts.push_back(batch.rows);
+  }
+  if (parts.empty()) return std::vector<StagedFile>();
+  const std::string subject = batches.back().Name();
+  const Result<std::shared_ptr<arrow::Buffer>> bytes = Encode(parts, stamp);
+  if (!problems.Check(subject, bytes.status())) return problems.ToStatus().error();
+  const int64_t size = (*bytes)->size();
+
+  const auto fetch = [&]() -> Result<FetchedFile> {
+    LACUNA_ASSIGN(std::unique_ptr<File> file, OpenTemporary(workspace.temp_dir));
+    LACUNA_TRY(file->Write(0, std::string_view(**bytes)));
+    return FetchedFile{.file = std::move(file)};
+  };
+  PublishRequest request{.start = head, .base = "/", .allow_duplicates = true};
+  request.inputs.push_back({.path = subject,
+                            .absolute_path = subject,
+                            .name = stamp + ".parquet",
+                            .stamp = {.size = static_cast<uint64_t>(size)},
+                            .fetch = fetch,
+                            .partition = std::vector<format::PartitionValue>()});
+  Workspace means = workspace;
+  if (size < kLastingBytesMin) {
+    request.keep_encoding = true;
+    means.make_blooms = nullptr;
+  }
+  Publication publication(table, std::move(request), means);
+  LACUNA_TRY(publication.Prepare());
+  const auto always = [](const StagedFile&) { return true; };
+  LACUNA_TRY(publication.StageInputs({.should_upload = always}, problems));
+  LACUNA_TRY(problems.ToStatus());
+  return publication.files();
+}
+
+}  // namespace lacuna::publish

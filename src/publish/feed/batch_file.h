@@ -1,0 +1,39 @@
+// From a writer's batches to a sealed file on the origins.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "publish/head/problems.h"
+#include "publish/head/table.h"
+#include "publish/input/staged_file.h"
+#include "publish/workspace.h"
+
+namespace arrow {
+class Table;
+}  // namespace arrow
+
+namespace lacuna::publish {
+
+// Rows that are committed together or not at all.
+struct RowBatch {
+  std::shared_ptr<arrow::Table> rows;
+  std::optional<int64_t> offset;  // The channel's, once they are. Without one, it stays.
+
+  std::string Name() const;  // For messages.
+};
+
+// Makes one Parquet file of batches that have one schema, and stages it as a publish would. `stamp`
+// tells it from a file of the same rows. Without rows, it gives a file only to create the table.
+// What is wrong with the batches is also added to `problems`.
+Result<std::vector<StagedFile>> StageBatches(Table& table, const std::optional<Snapshot>& head,
+                                             std::span<const RowBatch> batches,
+                                             const std::string& stamp, const Workspace& workspace,
+                                             Problems& problems);
+
+}  // namespace lacuna::publish

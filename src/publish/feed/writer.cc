@@ -1,0 +1,154 @@
+#include "publish/feed/writer.h"
+
+#include <arrow/table.h>
+#include <arrow/util/byte_size.h>
+
+#include <ranges>
+#include <utility>
+
+namespace lacuna::publish {
+namespace {
+
+// So a file is small enough for an origin to draft its commit.
+constexpr uint64_t kGroupBytesMax = uint64_t{32} << 20;
+// What Arrow keeps for a column besides its values, which is most of a batch of one row.
+constexpr uint64_t kColumnBytes = 1 << 10;
+
+uint64_t BytesOf(const arrow::Table& rows) {
+  return arrow::util::TotalBufferSize(rows) + (kColumnBytes * (rows.num_columns() + 1));
+}
+
+Status CheckRows(const arrow::Table& rows) {
+  if (rows.num_columns() == 0 && rows.num_rows() > 0)
+    return Fail(Code::kInvalid, Reason::kNoColumns, "it has rows but no columns");
+  const arrow::Status valid = rows.ValidateFull();
+  if (valid.ok()) return {};
+  return Fail(Code::kInvalid, Reason::kBadArrowData, "it is not valid Arrow data: {}",
+              valid.message());
+}
+
+}  // namespace
+
+Writer::Writer(Table& table, WriterOptions options, const Workspace& workspace)
+    : options_(std::move(options)),
+      feeder_(table, options_.channel, options_.keep_versions, workspace) {}
+
+Result<std::unique_ptr<Writer>> Writer::Open(Table& table, WriterOptions options,
+                                             const Workspace& workspace) {
+  std::unique_ptr<Writer> writer(new Writer(table, std::move(options), workspace));
+  LACUNA_TRY(writer->feeder_.Open());
+  const MutexLock lock(writer->mutex_);
+  writer->committed_ = {writer->feeder_.version(), writer->feeder_.offset()};
+  writer->thread_ = std::jthread(std::bind_front(&Writer::Run, writer.get()));
+  return writer;
+}
+
+Status Writer::Check(const RowBatch& batch) const {
+  const auto has_offset = [](const Waiting& each) { return each.batch.offset.has_value(); };
+  const auto newest_first = waiting_ | std::views::reverse;
+  const auto newest =
+      batch.offset ? std::ranges::find_if(newest_first, has_offset) : newest_first.end();
+  const std::optional<int64_t> last =
+      newest == newest_first.end() ? committed_.offset : newest->batch.offset;
+  if (!batch.offset || !last || *batch.offset > *last) return {};
+  return Fail(Code::kInvalid, Reason::Named("offset_behind"),
+              "the channel '{}' has reached offset {} already; offsets must rise, so go on after "
+              "that one",
+              options_.channel, *last);
+}
+
+Writer::Report Writer::TakeReport() {
+  LACUNA_TRY(health_);
+  if (unreported_) changed_.notify_all();
+  return std::exchange(unreported_, std::nullopt);
+}
+
+Writer::Report Writer::Write(RowBatch batch) {
+  Status sound = CheckRows(*batch.rows);
+  const uint64_t bytes = BytesOf(*batch.rows);
+  std::string schema = batch.rows->schema()->ToString(/*show_metadata=*/false);
+  MutexLock lock(mutex_);
+  LACUNA_TRY(health_);
+  if (sound) sound = Check(batch);
+  if (!sound) return BadBatch{WithContext(batch.Name(), sound.error()), batch.offset};
+  changed_.wait(lock, [&]() LACUNA_REQUIRES(mutex_) {
+    return waiting_.empty() || waiting_bytes_ + bytes <= options_.waiting_bytes_max ||
+           unreported_ || !health_;
+  });
+  const bool fits =
+      (batch.rows->num_rows() == 0 && committed_.version) || fitting_schemas_.contains(schema);
+  waiting_.push_back({std::move(batch), std::move(schema), bytes});
+  waiting_bytes_ += bytes;
+  changed_.notify_all();
+  if (fits) return TakeReport();
+  lock.unlock();
+  return Flush();
+}
+
+Writer::Report Writer::Flush(Deadline deadline) {
+  MutexLock lock(mutex_);
+  changed_.wait_until(lock, deadline, [&]() LACUNA_REQUIRES(mutex_) {
+    return waiting_.empty() || unreported_ || !health_;
+  });
+  return TakeReport();
+}
+
+Writer::Progress Writer::progress() const {
+  const MutexLock lock(mutex_);
+  return {committed_.version, committed_.offset, waiting_.empty() && !unreported_};
+}
+
+std::vector<RowBatch> Writer::NextGroup() const {
+  const Waiting& first = waiting_.front();
+  std::vector<RowBatch> group = {first.batch};
+  uint64_t bytes = first.bytes;
+  for (const Waiting& next : waiting_ | std::views::drop(1)) {
+    bytes += next.bytes;
+    if (first.goes_alone || next.schema != first.schema || bytes > kGroupBytesMax) break;
+    group.push_back(next.batch);
+  }
+  return group;
+}
+
+void Writer::Settle(size_t count, const Result<Feeder::Fed>& fed) {
+  committed_ = {feeder_.version(), feeder_.offset()};
+  if (!fed) {
+    health_ = fed.error();
+    return;
+  }
+  const Waiting& first = waiting_.front();
+  if (fitting_schemas_.size() == Feeder::kSchemasMax) fitting_schemas_.clear();
+  if (fed->fits_any_values) fitting_schemas_.insert(first.schema);
+  if (!fed->verdict && count > 1) {
+    for (Waiting& each : waiting_ | std::views::take(count)) each.goes_alone = true;
+    return;
+  }
+  if (!fed->verdict) {
+    fitting_schemas_.erase(first.schema);
+    unreported_ = {fed->verdict.error(), first.batch.offset};
+  }
+  for (; count > 0; --count) {
+    waiting_bytes_ -= waiting_.front().bytes;
+    waiting_.pop_front();
+  }
+}
+
+void Writer::Run(const std::stop_token& stop) {
+  MutexLock lock(mutex_);
+  const auto has_work = [&]() LACUNA_REQUIRES(mutex_) { return !waiting_.empty() && !unreported_; };
+  while (health_ && changed_.wait(lock, stop, has_work) && !stop.stop_requested()) {
+    const std::vector<RowBatch> group = NextGroup();
+    lock.unlock();
+    Result<Feeder::Fed> fed = feeder_.Feed(group, stop);
+    if (const auto& version = feeder_.version();
+        fed && fed->verdict && version && options_.on_commit) {
+      if (const Status told = options_.on_commit(*version, feeder_.offset()); !told)
+        fed = told.error();
+    }
+    lock.lock();
+    Settle(group.size(), fed);
+    changed_.notify_all();
+  }
+}
+
+}  // namespace lacuna::publish

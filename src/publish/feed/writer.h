@@ -1,0 +1,93 @@
+// The resident publisher behind `lacuna feed` and Python's writer. journal/channels.md gives the
+// reasons.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/mutex.h"
+#include "base/result.h"
+#include "publish/feed/feeder.h"
+
+namespace lacuna::publish {
+
+struct WriterOptions {
+  std::string channel;
+  std::optional<Duration> keep_versions;  // See format::Live. The first commit sets it.
+  // Of the batches that are not committed yet. A larger batch waits until it is the only one.
+  uint64_t waiting_bytes_max = uint64_t{64} << 20;
+  // Hears of each commit of batches, on the writer's thread. A failure ends the writer.
+  std::function<Status(const net::Version&, std::optional<int64_t> offset)> on_commit;
+};
+
+// A batch of which the table has no row. The writer goes on with the others.
+struct BadBatch {
+  Error error;
+  std::optional<int64_t> offset;
+};
+
+// For one thread. Its own thread commits whatever has been written, as soon as the commit before is
+// confirmed. Once a call has failed, all do. Destroying it drops what is not committed.
+class Writer {
+ public:
+  // No batch after a bad one is committed until a call has returned that.
+  using Report = Result<std::optional<BadBatch>>;
+
+  struct Progress {
+    std::optional<net::Version> version;  // Empty while there is no table.
+    std::optional<int64_t> offset;
+    bool is_flushed = false;
+  };
+
+  // Shuts out any other writer of the channel. See Feeder for what `table` must be.
+  static Result<std::unique_ptr<Writer>> Open(Table& table, WriterOptions options,
+                                              const Workspace& workspace);
+
+  // Waits for room. If the table might refuse the batch for its columns, it waits for the verdict
+  // too. It takes a good batch even when it reports an earlier one.
+  Report Write(RowBatch batch);
+  // Waits until all is committed, a batch is bad, or the deadline has come.
+  Report Flush(Deadline deadline = Deadline::max());
+  // What is committed.
+  Progress progress() const;
+
+ private:
+  struct Waiting {
+    RowBatch batch;
+    std::string schema;  // Its fingerprint.
+    uint64_t bytes = 0;
+    bool goes_alone = false;  // It was refused among others.
+  };
+
+  Writer(Table& table, WriterOptions options, const Workspace& workspace);
+
+  Status Check(const RowBatch& batch) const LACUNA_REQUIRES(mutex_);
+  Report TakeReport() LACUNA_REQUIRES(mutex_);
+  std::vector<RowBatch> NextGroup() const LACUNA_REQUIRES(mutex_);
+  void Settle(size_t count, const Result<Feeder::Fed>& fed) LACUNA_REQUIRES(mutex_);
+  void Run(const std::stop_token& stop);
+
+  const WriterOptions options_;
+  Feeder feeder_;  // The thread's, once that runs.
+
+  mutable Mutex mutex_;
+  std::condition_variable_any changed_;
+  std::deque<Waiting> waiting_ LACUNA_GUARDED_BY(mutex_);  // With those that are being committed.
+  uint64_t waiting_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::set<std::string> fitting_schemas_ LACUNA_GUARDED_BY(mutex_);
+  Progress committed_ LACUNA_GUARDED_BY(mutex_);
+  std::optional<BadBatch> unreported_ LACUNA_GUARDED_BY(mutex_);
+  Status health_ LACUNA_GUARDED_BY(mutex_);
+
+  std::jthread thread_;
+};
+
+}  // namespace lacuna::publish
