@@ -8,10 +8,12 @@ from pathlib import Path
 from lacuna import _environment
 from lacuna._discovery import find_socket
 from lacuna._errors import QueryError
+from lacuna._inputs import Params
 from lacuna._kept import Kept
-from lacuna._queries import At, Queries, Timeout
+from lacuna._queries import At, Queries, Tables, Timeout, Versioned
 from lacuna._snapshot import Snapshot, read_versions
-from lacuna._transport import Json, call_json
+from lacuna._subscription import Subscription
+from lacuna._transport import Json, Reply, call_json
 from lacuna._watch import watch_table
 
 
@@ -42,6 +44,46 @@ class Host(Queries):
             timeout: The iterator ends once about so many seconds pass with no new version.
         """
         return watch_table(self.socket, table, after, timeout)
+
+    def subscribe(
+        self,
+        query: str,
+        params: Params | None = None,
+        *,
+        new_rows: bool | str = False,
+        after: str | Versioned | None = None,
+        at: At = None,
+        tables: Tables = None,
+        time_zone: str | None = None,
+        fetch_limit: int | str | None = None,
+        timeout: float | None = None,
+    ) -> Subscription:
+        """Yields the query's answer, and again when its tables change. A slow reader skips some.
+
+        The arguments that are not listed are those of `sql`.
+
+        Args:
+            new_rows: Runs the query over just the rows that are new since the update before, of
+                which none is skipped. If it reads several tables, give the name of one.
+            after: An update's `token`, or a result, to go on from. The default is the present.
+            timeout: The iterator ends once about so many seconds pass with no new version.
+
+        Raises:
+            Stale: The version to go on from has expired.
+        """
+
+        def ask(call: str, keys: Json) -> Reply:
+            request = self._request(query, at, time_zone, None, fetch_limit=fetch_limit)
+            named = [*request["at"], *keys.get("at", [])]
+            return self._start(call, {**request, **keys, "at": named}, params, tables, None)
+
+        if isinstance(after, Versioned):
+            after = " ".join(token for name, token in after.versions.items() if "@" not in name)
+        options = {
+            "after": after,
+            "new_rows_of" if isinstance(new_rows, str) else "new_rows": new_rows,
+        }
+        return Subscription(self.socket, ask, options, timeout)
 
     def follow(self, query: str, *, name: str | None = None, time_zone: str | None = None) -> str:
         """Has the host fetch what `query` needs of each new version. Returns its name."""

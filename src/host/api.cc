@@ -28,6 +28,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/follow", Follow},
     {"POST", "/v1/unfollow", Unfollow},
     {"POST", "/v1/watch", Watch},
+    {"POST", "/v1/subscribe", Subscribe},
+    {"POST", "/v1/next", NextUpdate},
     {"POST", "/v1/ps", ListQueries},
     {"POST", "/v1/cancel", CancelQuery},
     {"POST", "/v1/tables", ListTables},

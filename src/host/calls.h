@@ -48,6 +48,8 @@ inline constexpr size_t kWatchersMax = 64;  // Each has a thread.
 Status Follow(const Call& call);
 Status Unfollow(const Call& call);
 Status Watch(const Call& call);
+Status Subscribe(const Call& call);
+Status NextUpdate(const Call& call);
 Json DescribeFollowing(const Parts& parts, const User& user);
 
 // ps_calls.cc

@@ -82,6 +82,7 @@ struct TableCursor {
   bool follows = false;  // Otherwise it is told of no spread.
   std::map<std::string, SpreadProgress> spreads;
   std::vector<uint32_t> columns;  // The marks of those that it expects to read of the next publish.
+  uint64_t rest_ms = 0;           // For so long, a new head alone is no news.
 };
 
 struct NoticeRequest {
@@ -128,7 +129,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadNews, id, first, files, replaces, repla
 LACUNA_GROWN_JSON(SpreadRequest, (table, news, lasts_s, left_open), committed)
 LACUNA_GROWN_JSON(SpreadReply, (files, hosts_fetching), followed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadProgress, known, done, held)
-LACUNA_GROWN_JSON(TableCursor, (head, follows, spreads), columns)
+LACUNA_GROWN_JSON(TableCursor, (head, follows, spreads), columns, rest_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NoticeRequest, listener, tables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableNews, head, spreads)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NoticeReply, tables)

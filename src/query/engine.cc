@@ -17,6 +17,7 @@
 #include "query/query_state.h"
 #include "query/reuse/repeatable.h"
 #include "query/sandbox.h"
+#include "query/scan/changed_rows.h"
 #include "query/scan/chunk_decoders.h"
 #include "query/scan/reach.h"
 #include "query/scan/table_scan.h"
@@ -84,6 +85,7 @@ std::unique_ptr<duck::DuckDB> OpenDatabase(const EngineOptions& options) {
   RegisterSeriesFunctions(instance);
   RegisterTableScan(instance);
   RegisterViewLookup(instance);
+  RegisterChangedRows(instance);
   RegisterFillPlanner(instance);
   postgres::RegisterDialect(instance);
   RegisterReach(instance);

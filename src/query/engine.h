@@ -47,6 +47,7 @@ enum class Mode : uint8_t {
   kFetch,       // Makes the query's fills, and runs it only if they depend on data.
   kCheck,       // Has no SQL. Its advice is the problem of each definition, or an empty string.
   kPrecompute,  // Only leaves its partials in the ReuseStore, and takes one thread.
+  kBind,        // Only checks the SQL, and pins its tables.
 };
 
 // Streams in a request are read during Run and stay the caller's to release.
@@ -66,6 +67,12 @@ struct Dialect {
   uint64_t now_micros = 0;  // What now() gives, unless it is 0.
 };
 
+// With a token, its table has only the rows that came since that version, or those that went.
+struct ChangedRows {
+  std::string since;
+  bool removed = false;
+};
+
 struct Request {
   std::string sql;
   // One row, whose columns are named 1, 2, ... for `?` and `$1`, or after `$name`. May be null.
@@ -78,6 +85,7 @@ struct Request {
   Dialect dialect;
   ReuseStore* reuse = nullptr;  // With none, everything is computed afresh, to the same bits.
   Definitions* definitions = nullptr;  // Run notes which of them it uses.
+  ChangedRows changed;
 };
 
 // Tells whether the answer is also that of other versions than the query has pinned.

@@ -5,6 +5,7 @@
 #include <thread>
 #include <utility>
 
+#include "duckdb/planner/planner.hpp"
 #include "query/definition_catalog.h"
 #include "query/io/arrow_output.h"
 #include "query/io/result_queue.h"
@@ -12,6 +13,7 @@
 #include "query/plan/memory_steps.h"
 #include "query/postgres/dialect.h"
 #include "query/query_state.h"
+#include "query/scan/changed_rows.h"
 #include "query/scan/reach.h"
 #include "query/statement.h"
 
@@ -215,6 +217,15 @@ class StatementRun {
   duck::unique_ptr<duck::PendingQueryResult> pending_;
 };
 
+void Bind(duck::ClientContext& context, duck::unique_ptr<duck::SQLStatement> statement,
+          const Parameters& parameters) {
+  context.RunFunctionInTransaction([&] {
+    duck::Planner planner(context);
+    planner.parameter_data = parameters;
+    planner.CreatePlan(std::move(statement));
+  });
+}
+
 Outcome Attempt(duck::ClientContext& context, const Request& request, Parameters& parameters,
                 Sink& sink) {
   QueryState& query = QueryState::Of(context);
@@ -244,6 +255,10 @@ Outcome Attempt(duck::ClientContext& context, const Request& request, Parameters
   }
   if (query.dialect.postgres)
     postgres::Translate(context, *statement.query, request.sql, parameters);
+  if (request.mode == Mode::kBind) {
+    Bind(context, std::move(statement.query), parameters);
+    return {};
+  }
   StatementRun run(context, std::move(statement.query), parameters);
   if (request.mode != Mode::kRun) {
     run.Run(nullptr);
@@ -265,6 +280,7 @@ Outcome Execute(duck::ClientContext& context, const Request& request, Sink& sink
   if (request.mode == Mode::kCheck) return {.advice = CheckDefinitions(context)};
   SetTimeZone(context, request.time_zone);
   ReadUserTables(context, request.tables);
+  if (!request.changed.since.empty()) ReadOnlyChangedRows(context, request.changed);
   Parameters parameters = ReadParameters(context, request.parameters);
   while (true) {
     try {

@@ -7,6 +7,7 @@ void AddClientCommands(CLI::App& app) {
   AddDefinitionCommands(app);
   AddPsCommands(app);
   AddFollowCommands(app);
+  AddSubscribeCommand(app);
   AddStatusCommand(app);
   AddUpkeepCommands(app);
 }

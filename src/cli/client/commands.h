@@ -15,6 +15,7 @@ void AddQueryCommands(CLI::App& app);
 void AddDefinitionCommands(CLI::App& app);
 void AddPsCommands(CLI::App& app);
 void AddFollowCommands(CLI::App& app);
+void AddSubscribeCommand(CLI::App& app);
 void AddStatusCommand(CLI::App& app);
 void AddUpkeepCommands(CLI::App& app);
 

@@ -1,12 +1,14 @@
 #include <algorithm>
 #include <atomic>
 #include <memory>
+#include <ranges>
 #include <utility>
 
 #include "host/calls.h"
 #include "host/follow/follower.h"
 #include "host/follow/notices.h"
 #include "host/run/queries.h"
+#include "host/run/subscriptions.h"
 
 namespace lacuna::host {
 namespace {
@@ -50,8 +52,50 @@ Result<std::shared_ptr<void>> CountWatcher() {
   static std::atomic<size_t> watchers = 0;
   std::shared_ptr<void> counted(nullptr, [](void*) { --watchers; });
   if (++watchers <= kWatchersMax) return counted;
-  return Fail(Code::kMissing, Reason::kHostBusy, "this host has {} watchers already; end some",
-              kWatchersMax);
+  return Fail(Code::kMissing, Reason::kHostBusy,
+              "this host has {} watchers and subscribers already; end some", kWatchersMax);
+}
+
+Deadline EndOfWait(Request& request) {
+  return After(std::chrono::seconds(
+      std::min(request.Count("wait_seconds", kWatchSecondsDefault), kWatchSecondsMax)));
+}
+
+// A subscription's token is those of its tables, with spaces between.
+std::string JoinTokens(const std::vector<format::Token>& tokens) {
+  std::string text;
+  for (const format::Token& token : tokens) text += (text.empty() ? "" : " ") + token.ToString();
+  return text;
+}
+
+Result<std::vector<format::Token>> SplitTokens(std::string_view text) {
+  std::vector<format::Token> tokens;
+  for (const auto word : std::views::split(text, ' ')) {
+    if (word.empty()) continue;
+    LACUNA_ASSIGN(tokens.emplace_back(),
+                  format::Token::Parse(std::string_view(word.begin(), word.end())));
+  }
+  return tokens;
+}
+
+Json Describe(const Update& update, const Subscription& subscription) {
+  Json reply = {{"token", nullptr},
+                {"correction", update.correction},
+                {"query", nullptr},
+                {"removed", nullptr},
+                {"problem", update.problem.empty() ? Json() : Json(update.problem)}};
+  if (update.versions.empty()) return reply;
+  reply["token"] = JoinTokens(update.versions);
+  for (const format::Token& token : update.versions)
+    reply["query"]["at"].push_back(token.ToString());
+  const auto since =
+      std::ranges::find(subscription.after, subscription.new_rows_of, &format::Token::table);
+  if (since == subscription.after.end()) return reply;
+  reply["query"]["since"] = since->ToString();
+  if (!update.correction) return reply;
+  reply["removed"] = reply["query"];
+  reply["removed"]["removed"] = true;
+  return reply;
 }
 
 }  // namespace
@@ -83,8 +127,7 @@ Status Unfollow(const Call& call) {
 Status Watch(const Call& call) {
   const std::string table = format::FoldCase(call.request.Text("table"));
   const std::string after = call.request.Text("after");
-  const std::chrono::seconds wait(
-      std::min(call.request.Count("wait_seconds", kWatchSecondsDefault), kWatchSecondsMax));
+  const Deadline deadline = EndOfWait(call.request);
   LACUNA_TRY(call.request.Check());
   if (table.empty()) return BadRequest("name the table to watch");
   std::optional<format::Token> seen;
@@ -92,7 +135,6 @@ Status Watch(const Call& call) {
     LACUNA_ASSIGN(seen, format::Token::Parse(after));
   }
   LACUNA_ASSIGN(const std::shared_ptr<void> counted, CountWatcher());
-  const Deadline deadline = After(wait);
   while (true) {
     // A notice only says when to ask: what is reported has been confirmed as the latest.
     const std::optional<format::Token> notice = call.parts.notices.Head(table);
@@ -103,8 +145,9 @@ Status Watch(const Call& call) {
     if (latest.ok() && latest->ToString() != after) {
       return call.reply.EndWith({{"version", latest->ToString()}, {"problem", nullptr}});
     }
-    call.parts.notices.AwaitHead(
-        table, notice, refused ? std::min(deadline, After(kWatchRetryPause)) : deadline, call.stop);
+    call.parts.notices.AwaitHeads({{table, notice}},
+                                  refused ? std::min(deadline, After(kWatchRetryPause)) : deadline,
+                                  call.stop);
     if (call.stop.stop_requested()) {
       return Fail(Code::kCancelled, Reason::kCancelled, "the watch ended");
     }
@@ -112,6 +155,43 @@ Status Watch(const Call& call) {
     return call.reply.EndWith(
         {{"version", after}, {"problem", refused ? Json(latest.error().message) : Json()}});
   }
+}
+
+Status Subscribe(const Call& call) {
+  SubscriptionOptions options{.new_rows = call.request.Flag("new_rows"),
+                              .new_rows_of = format::FoldCase(call.request.Text("new_rows_of"))};
+  LACUNA_ASSIGN(options.after, SplitTokens(call.request.Text("after")));
+  LACUNA_ASSIGN(const QuerySpec spec, ReadQuerySpec(call));
+  LACUNA_ASSIGN(const Subscription opened,
+                OpenSubscription(call.parts, spec, options, {call.reply, call.stop, call.user}));
+  Json passing = Json::array();
+  for (const Reason reason :
+       {Reason::kOriginsUnreachable, Reason::kOverloaded, Reason::kTimeout, Reason::kHostBusy}) {
+    passing.push_back(reason.name());
+  }
+  const Json next = {{"tables", opened.tables},
+                     {"after", JoinTokens(opened.after)},
+                     {"new_rows_of", opened.new_rows_of}};
+  return call.reply.EndWith({{"next", next}, {"passing_reasons", passing}});
+}
+
+Status NextUpdate(const Call& call) {
+  Subscription subscription{.tables = call.request.Texts("tables"),
+                            .new_rows_of = call.request.Text("new_rows_of")};
+  LACUNA_ASSIGN(subscription.after, SplitTokens(call.request.Text("after")));
+  const Deadline deadline = EndOfWait(call.request);
+  LACUNA_TRY(call.request.Check());
+  const auto& [tables, after, new_rows_of] = subscription;
+  const bool in_step =
+      after.empty() || std::ranges::equal(after, tables, {}, &format::Token::table);
+  if (tables.empty() || !in_step ||
+      (!new_rows_of.empty() &&
+       std::ranges::count(after, new_rows_of, &format::Token::table) == 0)) {
+    return BadRequest("give the keys that `subscribe` returned, with the last token as 'after'");
+  }
+  LACUNA_ASSIGN(const std::shared_ptr<void> counted, CountWatcher());
+  LACUNA_ASSIGN(const Update update, AwaitUpdate(call.parts, subscription, deadline, call.stop));
+  return call.reply.EndWith(Describe(update, subscription));
 }
 
 Json DescribeFollowing(const Parts& parts, const User& user) {

@@ -81,6 +81,7 @@ Result<QuerySpec> ReadQuerySpec(const Call& call) {
                  .fetch_limit_bytes = request.Size("fetch_limit", call.parts.fetch_limit_bytes),
                  .progress = request.Flag("progress")};
   spec.definitions = request.Text("definitions");
+  spec.changed = {request.Text("since"), request.Flag("removed")};
   spec.connection = request.Text("connection");
   LACUNA_ASSIGN(spec.dialect, ReadDialect(request));
   const std::vector<std::string> at = request.Texts("at");

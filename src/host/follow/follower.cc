@@ -215,8 +215,8 @@ class ThreadedFollower final : public Follower {
       const std::map<StatementKey, Status> ended = runner.TakeEnded();
       TakeNotes();
       Settle(ended);
+      Deadline next = means_.notices.AdvancePacedHeads();
       const Deadline retry_at = StepStatements(runner);
-      Deadline next = Deadline::max();
       bool fetching = runner.busy();
       for (auto& [name, table] : tables_) {
         const Deadline step_at = table.follower.Step();

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "host/follow/pace.h"
 #include "net/notice_wire.h"
 
 namespace lacuna::host::follow {
@@ -12,17 +13,34 @@ namespace {
 
 // So that a watcher's next call finds the host listening still.
 constexpr Duration kWatchLinger = std::chrono::minutes(1);
+// Likewise, but finds that it has not told the origin to rest.
+constexpr Duration kEagerLinger = std::chrono::seconds(3);
 
 struct Table {
   Deadline followed_until;
   Deadline watched_until;
+  size_t watchers = 0;  // that are waiting
+  Deadline eager_until;
+  Deadline muted_until;  // as the origin was last told
   std::optional<format::Token> head;
+  std::optional<format::Token> paced_head;
+  Pace pace;
+  bool live = false;
   std::map<std::string, net::SpreadNews> spreads;
   std::map<std::string, uint64_t> done;  // by spread
   std::vector<uint32_t> columns;
 };
 
-net::TableCursor CursorOf(const Table& table) {
+// Returns when the paced head will be due, if it is still behind.
+Deadline AdvancePacedHead(Table& table) {
+  if (table.paced_head == table.head) return Deadline::max();
+  if (Clock::now() < table.pace.next_round()) return table.pace.next_round();
+  table.paced_head = table.head;
+  table.pace.NoteRound(Clock::now(), table.live);
+  return Deadline::max();
+}
+
+net::TableCursor CursorOf(Table& table) {
   net::TableCursor cursor{
       .head = table.head, .follows = table.followed_until > Clock::now(), .columns = table.columns};
   for (const auto& [id, news] : table.spreads) {
@@ -30,11 +48,16 @@ net::TableCursor CursorOf(const Table& table) {
     cursor.spreads[id] = {news.files.size(), done == table.done.end() ? 0 : done->second,
                           news.held};
   }
+  const Deadline now = Clock::now();
+  const bool eager = table.watchers > 0 || now < table.eager_until;
+  table.muted_until = eager ? now : std::max(now, table.pace.next_round());
+  cursor.rest_ms = std::chrono::ceil<std::chrono::milliseconds>(table.muted_until - now).count();
   return cursor;
 }
 
 void Apply(const net::TableNews& news, Table& table) {
   table.head = news.head;
+  AdvancePacedHead(table);
   std::map<std::string, net::SpreadNews> before = std::exchange(table.spreads, {});
   for (const net::SpreadNews& part : news.spreads) {
     Extend(table.spreads[part.id] = std::move(before[part.id]), part);
@@ -86,14 +109,44 @@ std::optional<format::Token> Notices::Head(const std::string& table) const {
   return found == state_->tables.end() ? std::nullopt : found->second.head;
 }
 
-void Notices::AwaitHead(const std::string& table, const std::optional<format::Token>& seen,
-                        Deadline deadline, const std::stop_token& stop) {
+void Notices::AwaitHeads(const HeadsByTable& seen, Deadline deadline, const std::stop_token& stop) {
   MutexLock lock(mutex_);
-  const auto [entry, is_new] = state_->tables.try_emplace(table);
-  entry->second.watched_until = std::max(entry->second.watched_until, deadline + kWatchLinger);
-  if (is_new) state_->outdated.request_stop();
-  changed_.wait_until(lock, stop, deadline,
-                      [&]() LACUNA_REQUIRES(mutex_) { return state_->tables[table].head != seen; });
+  for (const auto& [name, head] : seen) {
+    const auto [entry, is_new] = state_->tables.try_emplace(name);
+    Table& table = entry->second;
+    table.watched_until = std::max(table.watched_until, deadline + kWatchLinger);
+    ++table.watchers;
+    if (is_new || std::exchange(table.muted_until, {}) > Clock::now())
+      state_->outdated.request_stop();
+  }
+  const auto moved = [&](const auto& entry) LACUNA_REQUIRES(mutex_) {
+    return state_->tables.at(entry.first).head != entry.second;
+  };
+  changed_.wait_until(lock, stop, deadline, [&] { return std::ranges::any_of(seen, moved); });
+  for (const auto& [name, head] : seen) {
+    Table& table = state_->tables.at(name);
+    --table.watchers;
+    table.eager_until = After(kEagerLinger);
+  }
+}
+
+std::optional<format::Token> Notices::PacedHead(const std::string& table) const {
+  const MutexLock lock(mutex_);
+  const auto found = state_->tables.find(table);
+  return found == state_->tables.end() ? std::nullopt : found->second.paced_head;
+}
+
+Deadline Notices::AdvancePacedHeads() {
+  const MutexLock lock(mutex_);
+  Deadline next = Deadline::max();
+  for (auto& [name, table] : state_->tables) next = std::min(next, AdvancePacedHead(table));
+  return next;
+}
+
+void Notices::SetLive(const std::string& table, bool live) {
+  const MutexLock lock(mutex_);
+  const auto found = state_->tables.find(table);
+  if (found != state_->tables.end()) found->second.live = live;
 }
 
 std::vector<net::SpreadNews> Notices::Spreads(const std::string& table) const {
@@ -122,10 +175,11 @@ void Notices::ReportAllDone(const std::string& table) {
 net::NoticeRequest Notices::Ask(std::stop_source outdated) {
   const MutexLock lock(mutex_);
   std::erase_if(state_->tables, [now = Clock::now()](const auto& entry) {
-    return std::max(entry.second.followed_until, entry.second.watched_until) <= now;
+    return entry.second.watchers == 0 &&
+           std::max(entry.second.followed_until, entry.second.watched_until) <= now;
   });
   net::NoticeRequest request{.listener = state_->listener};
-  for (const auto& [name, table] : state_->tables) {
+  for (auto& [name, table] : state_->tables) {
     if (request.tables.size() < net::kNoticeTablesMax) request.tables[name] = CursorOf(table);
   }
   net::LimitColumns(request);

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -26,6 +27,8 @@ namespace lacuna::host::follow {
 // The heartbeat brings them. Notices can be late, lost or behind the head. Thread-safe.
 class Notices {
  public:
+  using HeadsByTable = std::map<std::string, std::optional<format::Token>>;
+
   Notices();
   Notices(const Notices&) = delete;
   Notices& operator=(const Notices&) = delete;
@@ -39,9 +42,14 @@ class Notices {
   void SetColumns(const std::string& table, const std::set<std::string>& columns);
 
   std::optional<format::Token> Head(const std::string& table) const;
-  // Listens, and returns once Head() is not `seen`, or at the deadline.
-  void AwaitHead(const std::string& table, const std::optional<format::Token>& seen,
-                 Deadline deadline, const std::stop_token& stop);
+  // Listens, and returns once some table's Head() is not as `seen`, or at the deadline.
+  void AwaitHeads(const HeadsByTable& seen, Deadline deadline, const std::stop_token& stop);
+
+  // The head to fetch ahead for. It skips versions of a table that changes faster than its Pace.
+  std::optional<format::Token> PacedHead(const std::string& table) const;
+  // Moves on those that are due. Returns when the next one is, short of news.
+  Deadline AdvancePacedHeads();
+  void SetLive(const std::string& table, bool live);
 
   std::vector<net::SpreadNews> Spreads(const std::string& table) const;
   // This host has what it wants of the spread's first `files`.

@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "format/excerpt.h"
+#include "format/live.h"
+#include "format/tree/appended.h"
 
 namespace lacuna::host::follow {
 namespace {
@@ -13,6 +15,7 @@ namespace {
 constexpr size_t kDetailedPublishesMax = 24;
 constexpr size_t kDetailedFilesMax = 4096;
 constexpr size_t kFilesRememberedMax = 100'000;
+constexpr uint64_t kVersionsApartMax = 64;
 constexpr uint64_t kGrowthMax = 8;
 constexpr uint64_t kAlwaysUsualBytes = uint64_t{256} << 20U;
 // Rows are old if they end before most of the last few publishes began, so one stray time in those
@@ -28,6 +31,18 @@ uint64_t BytesOf(std::span<const format::FileEntry> files) {
   uint64_t bytes = 0;
   for (const format::FileEntry& file : files) bytes += file.size;
   return bytes;
+}
+
+// How many of the last files. They may have been merged with old rows already.
+size_t FilesWithAppendedRows(const format::Root& before, const format::Root& after,
+                             std::span<const format::FileEntry> added) {
+  if (!format::OnlyAppendedSince(after, before.number)) return 0;
+  size_t files = 0;
+  for (uint64_t rows = before.tree.summary.rows;
+       rows < after.tree.summary.rows && files < added.size(); ++files) {
+    rows += added[added.size() - 1 - files].live_rows();
+  }
+  return files;
 }
 
 const format::Column* RowTimes(const format::Root& root) {
@@ -158,12 +173,18 @@ Predictor::Change Predictor::Advance(RootPtr root, const TreeDiff& diff, Deadlin
   }
 
   std::map<uint64_t, std::vector<format::FileEntry>> fresh;  // by version
-  for (const format::FileEntry& file : diff.added) {
-    if (const std::optional<Span> span = SpanOfRewrite(file.BoundsOf(time), removed)) {
+  // To a host that skips versions, they are one publish.
+  const bool live = format::LiveOf(*root_).has_value();
+  const bool as_one = live || root_->number - before->number > kVersionsApartMax;
+  const size_t appended = live ? FilesWithAppendedRows(*before, *root_, diff.added) : 0;
+  for (size_t left = diff.added.size(); const format::FileEntry& file : diff.added) {
+    if (left-- <= appended) {
+      fresh[0].push_back(file);
+    } else if (const std::optional<Span> span = SpanOfRewrite(file.BoundsOf(time), removed)) {
       if (span->first > 0) spans_[file.id] = *span;
       change.rewritten.push_back(file);
     } else {
-      fresh[file.written_at].push_back(file);
+      fresh[as_one ? 0 : file.written_at].push_back(file);
     }
   }
   size_t after = fresh.size();

@@ -68,7 +68,8 @@ Deadline StatementRunner::Step() {
     if (std::ranges::any_of(runs_, is_its)) continue;
     std::vector<std::optional<format::Token>> heads;
     heads.reserve(followed.statement.tables.size());
-    for (const std::string& name : followed.statement.tables) heads.push_back(notices_.Head(name));
+    for (const std::string& name : followed.statement.tables)
+      heads.push_back(notices_.PacedHead(name));
     if (heads == followed.heads && Clock::now() < followed.retry_at) {
       next = std::min(next, followed.retry_at);
     } else if (const Deadline room_at = MakeRoom(); room_at > Clock::now()) {

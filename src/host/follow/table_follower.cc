@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "format/excerpt.h"
+#include "format/live.h"
 #include "format/new_table.h"
 #include "format/tree/tree.h"
 #include "net/notice_wire.h"
@@ -129,7 +130,7 @@ Status TableFollower::TakeOverInherited() {
 }
 
 Deadline TableFollower::Step() {
-  const std::optional<format::Token> head = means_.notices.Head(table_);
+  const std::optional<format::Token> head = means_.notices.PacedHead(table_);
   const bool behind = head && head->number > heard_number_;
   if (behind && Clock::now() >= retry_at_) {
     const Status caught_up = CatchUp(*head);
@@ -138,7 +139,7 @@ Deadline TableFollower::Step() {
   } else if (!publishes_.empty()) {
     Log("fetching a publish", FetchPublish(publishes_.front()));
     publishes_.pop_front();
-  } else if (!inherited_.empty() && head && !behind && means_.notices.Spreads(table_).empty()) {
+  } else if (!inherited_.empty() && head && !Behind() && means_.notices.Spreads(table_).empty()) {
     Log("looking for an abandoned publish", TakeOverInherited());
   } else if (!StepSpreads()) {
     const Deadline retry_at = behind ? retry_at_ : Deadline::max();
@@ -475,6 +476,7 @@ TableReport TableFollower::Report() {
   for (const auto& [leaf, filters] : stated_ ? stated_->Expect(Clock::now()) : Forecast()) {
     expected.insert(leaf.column);
   }
+  means_.notices.SetLive(table_, format::LiveOf(root()).has_value());
   means_.notices.SetColumns(table_, expected);
   return {table_,
           root().number,

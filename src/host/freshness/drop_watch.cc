@@ -28,7 +28,9 @@ std::set<Digest> FilesOf(mirror::Mirror& mirror, std::span<const format::Token> 
           seen.insert(id).second ? mirror.GetPage(token.table, id) : nullptr;
       if (!page) continue;
       for (const auto& child : page->children()) ahead.push_back(child.page);
-      for (const auto& file : page->files()) files.insert(file.entry.id);
+      for (const auto& file : page->files()) {
+        for (const Digest& sealed : file.entry.sealed_ids()) files.insert(sealed);
+      }
     }
   }
   return files;

@@ -15,6 +15,20 @@ namespace {
 
 constexpr size_t kRootsLoadedAtOnceMax = 64;
 
+Status CheckAncestors(std::span<const net::HeadsReply::Found> found,
+                      std::span<const format::Token> ancestors) {
+  for (size_t i = 0; i < ancestors.size(); ++i) {
+    if (found[i].descends) continue;
+    const std::optional<net::Version>& head = found[i].version;
+    const bool behind = !head || head->token.number < ancestors[i].number;
+    return Fail(Code::kStale, behind ? Reason::kHeadBehind : Reason::kHistoryDiverged,
+                "the origins' latest version does not come after {}; if they were meant to go "
+                "back, start again without that token",
+                ancestors[i].ToString());
+  }
+  return {};
+}
+
 }  // namespace
 
 Heads::Heads(mirror::Mirror& mirror, net::Tier& tier, fill::Filler& filler)
@@ -36,7 +50,8 @@ Result<bool> Heads::Descends(const format::Token& later, const format::Token& ea
 
 Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables,
                                              const net::Limit& limit,
-                                             const std::vector<std::string>* preview) {
+                                             const std::vector<std::string>* preview,
+                                             std::span<const format::Token> ancestors) {
   // The floors are read before the question is sent, so a true head can't be below them.
   net::HeadsRequest request;
   std::vector<std::string> uuids;
@@ -57,16 +72,23 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
   for (const std::string& table : tables) {
     if (auto least = mirror_.floor().Least(table)) request.tables.push_back({table, least});
   }
-  LACUNA_ASSIGN(const net::HeadsReply reply, AskHeads(request, limit));
+  const size_t floors = request.tables.size();
+  for (const format::Token& ancestor : ancestors)
+    request.tables.push_back({ancestor.table, ancestor});
+  LACUNA_ASSIGN(net::HeadsReply reply, AskHeads(request, limit));
   const Duration confirmed_at = Heard::Now();
+  const Status descended = CheckAncestors(std::span(reply.tables).subspan(floors), ancestors);
+  request.tables.resize(floors);
+  reply.tables.resize(floors);
   LACUNA_ASSIGN(
       const bool outdated,
       HeedOperator(reply, std::span(request.tables).first(tables.size()), heeded, limit.stop));
-  if (outdated) return PinLatest(tables, limit, preview);
+  if (outdated) return PinLatest(tables, limit, preview, ancestors);
   uuids.resize(request.tables.size());
   for (size_t i = 0; i < request.tables.size(); ++i) {
     LACUNA_TRY(CheckHead(reply.tables[i], request.tables[i].floor, uuids[i], limit.stop));
   }
+  LACUNA_TRY(descended);
 
   std::vector<Pinned> heads(tables.size());
   std::vector<Pinned*> rootless;

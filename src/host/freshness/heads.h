@@ -48,10 +48,11 @@ class Heads {
   // Asks an origin, every time, for the heads of one moment. Refuses as stale without a reply by
   // the deadline, or if a head is not the floor or one of its descendants. The deadline does not
   // cover fetching the roots. `preview` is for a caller that will go on to read the versions, and
-  // has the NamesInSql of its query.
+  // has the NamesInSql of its query. The heads must also descend from `ancestors`.
   Result<std::vector<Pinned>> PinLatest(std::span<const std::string> tables,
                                         const net::Limit& limit,
-                                        const std::vector<std::string>* preview = nullptr);
+                                        const std::vector<std::string>* preview = nullptr,
+                                        std::span<const format::Token> ancestors = {});
   // Two guesses at the result of PinLatest. Neither is `latest`, and neither changes what this host
   // has heard or stored. The first asks nobody. The second asks an origin what it has heard, which
   // needs no catalog, and fails if that is behind this host or of another history.

@@ -146,7 +146,8 @@ Status Versions::PinAllLocked(std::span<const Wanted> named, bool ask_latest,
   return {};
 }
 
-Result<std::vector<Pinned>> Versions::AskLatestLocked(const net::Limit& limit, Duration hold) {
+Result<std::vector<Pinned>> Versions::AskLatestLocked(const net::Limit& limit, Duration hold,
+                                                      std::span<const format::Token> ancestors) {
   const std::vector<std::string> tables(hindsight_.latest.begin(), hindsight_.latest.end());
   if (hold == Duration::zero()) return heads_.PinLatest(tables, limit, &hindsight_.names_in_sql);
   // Until the reply comes, any version above a floor may be newer than this query's.
@@ -156,7 +157,8 @@ Result<std::vector<Pinned>> Versions::AskLatestLocked(const net::Limit& limit, D
     floors[table] = floor ? floor->number : 0;
   }
   hold_.Set(std::move(floors), hold);
-  Result<std::vector<Pinned>> heads = heads_.PinLatest(tables, limit, &hindsight_.names_in_sql);
+  Result<std::vector<Pinned>> heads =
+      heads_.PinLatest(tables, limit, &hindsight_.names_in_sql, ancestors);
   hold_.Set(heads.ok() ? NumbersOf(*heads) : Holds::NumbersByTable(), hold);
   return heads;
 }
@@ -419,9 +421,14 @@ Result<std::vector<Pinned>> Versions::FindNewer() {
   const MutexLock lock(mutex_);
   std::vector<Pinned> changed;
   if (versions_behind_ == 0) return changed;
-  LACUNA_ASSIGN(std::vector<Pinned> heads,
-                AskLatestLocked({After(kConfirmTimeout), stop_}, kBriefHold));
-  for (const Pinned& head : heads) {
+  std::vector<format::Token> read;
+  for (const Pinned& pinned : LatestLocked()) read.push_back(pinned.token);
+  auto heads = AskLatestLocked({After(kConfirmTimeout), stop_}, kBriefHold, read);
+  if (!heads.ok()) {
+    if (heads.error().reason == Reason::kLatestUnconfirmed) return heads.error();
+    return changed;
+  }
+  for (const Pinned& head : *heads) {
     const std::string& table = head.token.table;
     if (!pinned_.contains(table) || pinned_.at(table).token == head.token) continue;
     // The query may have compared the two versions, as rows_since does, with no scan of either.
@@ -433,7 +440,7 @@ Result<std::vector<Pinned>> Versions::FindNewer() {
     }
     changed.push_back(head);
   }
-  newer_ = std::move(heads);
+  newer_ = *std::move(heads);
   return changed;
 }
 
@@ -464,6 +471,13 @@ std::vector<Pinned> Versions::LatestLocked() const {
 bool Versions::ReadsLatest() const {
   const MutexLock lock(mutex_);
   return !LatestLocked().empty();
+}
+
+std::vector<format::Token> Versions::Latest() const {
+  const MutexLock lock(mutex_);
+  std::vector<format::Token> tokens;
+  for (const Pinned& pinned : LatestLocked()) tokens.push_back(pinned.token);
+  return tokens;
 }
 
 Status Versions::BeginAnswer() {

@@ -94,6 +94,7 @@ class Versions {
   // it refuses with Reason::kOvertaken if a newer version has been released since this one was.
   Status BeginAnswer();
   bool ReadsLatest() const;
+  std::vector<format::Token> Latest() const;
 
   // What decides whether a run that failed is repeated. host/run/reruns.h explains each.
   struct Findings {
@@ -139,7 +140,8 @@ class Versions {
   std::vector<Pinned> LatestLocked() const LACUNA_REQUIRES(mutex_);
   std::vector<Pinned> ToReleaseLocked() const LACUNA_REQUIRES(mutex_);
   Result<uint64_t> ReleaseLocked(const std::vector<Pinned>& heads) LACUNA_REQUIRES(mutex_);
-  Result<std::vector<Pinned>> AskLatestLocked(const net::Limit& limit, Duration hold)
+  Result<std::vector<Pinned>> AskLatestLocked(const net::Limit& limit, Duration hold,
+                                              std::span<const format::Token> ancestors = {})
       LACUNA_REQUIRES(mutex_);
   Status CheckFallbacksLocked() const LACUNA_REQUIRES(mutex_);
   Status CheckUnusedNamesLocked() LACUNA_REQUIRES(mutex_);

@@ -142,7 +142,8 @@ Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const Answer
     LACUNA_TRY(ran);
     LACUNA_TRY(sent);
     const bool latest = spec.named.by_table.empty() && !spec.named.for_others;
-    if (latest && spec.kept.empty() && attempt.activity().reused.row_groups > 0) {
+    if (latest && spec.kept.empty() && spec.changed.since.empty() &&
+        attempt.activity().reused.row_groups > 0) {
       parts.precomputer.NoteRecurring(spec, asker.user, TablesOf(attempt.versions().Tokens()));
     }
     return stats;
@@ -162,6 +163,17 @@ Result<Json> ExplainQuery(const Parts& parts, const QuerySpec& spec, const Asker
                   {"advice", outcome.advice}});
     return reply;
   });
+}
+
+Result<std::vector<format::Token>> BindQuery(const Parts& parts, const QuerySpec& spec,
+                                             const Asker& asker) {
+  std::vector<format::Token> latest;
+  LACUNA_TRY(RunAttempts({"subscribe", parts, spec, asker}, [&](Attempt& attempt) -> Result<Json> {
+    LACUNA_TRY(attempt.Execute(query::Mode::kBind));
+    latest = attempt.versions().Latest();
+    return HeadOf(attempt);
+  }));
+  return latest;
 }
 
 Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& pin,
@@ -218,11 +230,16 @@ Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& p
 Result<std::vector<std::string>> FetchAhead(const Parts& parts, QuerySpec spec,
                                             const Asker& asker) {
   spec.ahead = true;
-  const auto fetch = [](Attempt& attempt) -> Result<Json> {
+  std::vector<format::Token> fetched;
+  const auto fetch = [&](Attempt& attempt) -> Result<Json> {
     LACUNA_TRY(attempt.Execute(query::Mode::kFetch));
+    fetched = attempt.versions().Latest();
     return HeadOf(attempt);
   };
   LACUNA_ASSIGN(const Json head, RunAttempts({"follow", parts, spec, asker}, fetch));
+  // A busy table has moved on already, to chunks that are not held.
+  for (const auto& [table, number, root] : fetched)
+    spec.named.by_table[table] = {table, number, root};
   parts.precomputer.RunOnce(spec, asker.user);
   const std::set<std::string> tables = TablesOf(head.at("versions"));
   return std::vector(tables.begin(), tables.end());

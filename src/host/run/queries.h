@@ -41,6 +41,7 @@ struct QuerySpec {
   std::optional<uint64_t> fetch_limit_bytes;  // The default is the host's.
   std::optional<Duration> timeout;            // Likewise. Zero means none.
   bool progress = false;
+  query::ChangedRows changed;
   bool ahead = false;  // Nobody waits for it: see FetchAhead.
 };
 
@@ -64,6 +65,9 @@ struct Asker {
 Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const AnswerFormat& format,
                          const Asker& asker);
 Result<Json> ExplainQuery(const Parts& parts, const QuerySpec& spec, const Asker& asker);
+// Checks the SQL, and returns the versions that it would read as the latest. It raises no floor.
+Result<std::vector<format::Token>> BindQuery(const Parts& parts, const QuerySpec& spec,
+                                             const Asker& asker);
 // Pins what it fetched, unless `pin` is empty.
 Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& pin,
                         const Asker& asker);

@@ -65,6 +65,7 @@ Error OfferLastConfirmed(Error error, const Versions& versions, const Run& run) 
 Job JobOf(const QuerySpec& spec, query::Mode mode, const AnswerFormat& format) {
   Job job{spec.sql, spec.time_zone, mode, {}, format.name, format.rows_max, format.width_max};
   job.dialect = spec.dialect;
+  job.changed = spec.changed;
   for (const NamedStream& table : spec.tables) job.table_names.push_back(table.name);
   return job;
 }
@@ -246,16 +247,6 @@ struct Course {
   }
 };
 
-std::vector<format::Token> LatestOf(const Versions& versions) {
-  std::vector<format::Token> tokens;
-  for (const std::vector<Pinned>& group : versions.Groups()) {
-    for (const Pinned& pinned : group) {
-      if (pinned.latest) tokens.push_back(pinned.token);
-    }
-  }
-  return tokens;
-}
-
 void NoteForOperators(RecentQueries& recent, const Activity& activity, const Status& outcome) {
   const Timeline::Reading time = activity.timeline.Read();
   const Duration wait = time.total - time.spent.at(static_cast<size_t>(Phase::kClient));
@@ -289,7 +280,7 @@ Result<Json> RepeatAttempts(const Run& run, Activity& activity, const AttemptTas
   };
   const auto wait = [&](Duration pause) { return SleepFor(Jitter(pause), run.asker.stop); };
   const Status settled = RunUntilSettled({once, wait});
-  if (attempt) activity.latest = LatestOf(attempt->versions());
+  if (attempt) activity.latest = attempt->versions().Latest();
   if (settled.ok()) return reply;
   Error error = settled.error();
   if (error.reason == Reason::kHoldersDown) error.reason = Reason::kOriginsUnreachable;

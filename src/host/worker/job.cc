@@ -207,7 +207,8 @@ Result<query::Outcome> Execute(const Job& job, JobInputs inputs, query::Engine& 
                          .rivals = job.rivals,
                          .dialect = job.dialect,
                          .reuse = reuse,
-                         .definitions = sink.definitions()};
+                         .definitions = sink.definitions(),
+                         .changed = job.changed};
   std::vector<std::shared_ptr<ArrowArrayStream>> streams;
   UserData params;
   if (!inputs.params_json.empty()) {

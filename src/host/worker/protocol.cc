@@ -46,6 +46,8 @@ std::string Job::Encode() const {
   out.U8(static_cast<uint8_t>(dialect.integer_division));
   out.U8(dialect.describes ? 1 : 0);
   out.U64(dialect.now_micros);
+  out.String(changed.since);
+  out.U8(changed.removed ? 1 : 0);
   out.Varint(definitions.size());
   for (const query::Definition& one : definitions) {
     out.U8(static_cast<uint8_t>(one.kind));
@@ -70,6 +72,7 @@ Job Job::Decode(std::string_view bytes) {
                       .integer_division = static_cast<query::IntegerDivision>(in.U8()),
                       .describes = in.U8() != 0,
                       .now_micros = in.U64()}};
+  job.changed = {std::string(in.String()), in.U8() != 0};
   job.definitions.resize(in.Count());
   for (query::Definition& one : job.definitions) {
     one.kind = static_cast<query::Definition::Kind>(in.U8());

@@ -112,6 +112,7 @@ struct Job {
   uint64_t rivals = 0;  // as in query::Request
   query::Dialect dialect;
   std::vector<query::Definition> definitions;
+  query::ChangedRows changed;
 
   std::string Encode() const;
   static Job Decode(std::string_view bytes);

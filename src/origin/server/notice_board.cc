@@ -50,6 +50,11 @@ void Count(std::span<const uint32_t> columns, net::ColumnCounts& counts) {
   }
 }
 
+Duration RestOf(const net::TableCursor& cursor) {
+  const std::chrono::milliseconds longest = net::kNoticeWait;
+  return std::chrono::milliseconds(std::min<uint64_t>(cursor.rest_ms, longest.count()));
+}
+
 Error BadId() {
   return Fail(Code::kInvalid, Reason::kBadMessage, "an id may have up to {} bytes", kIdBytesMax);
 }
@@ -93,12 +98,13 @@ class NoticeBoard::Tables {
   }
 
   // Between Join and Leave.
-  net::NoticeReply NewsFor(const net::NoticeRequest& request) const {
+  net::NoticeReply NewsFor(const net::NoticeRequest& request, Duration waited) const {
     net::NoticeReply reply;
     const MutexLock lock(mutex_);
     for (const auto& [name, cursor] : request.tables) {
       const Table& table = tables_.at(name);
-      if (table.head == cursor.head && !(cursor.follows && SpreadsDiffer(table, cursor))) continue;
+      const bool moved = table.head != cursor.head && waited >= RestOf(cursor);
+      if (!moved && !(cursor.follows && SpreadsDiffer(table, cursor))) continue;
       net::TableNews& news = reply.tables[name] = {.head = table.head};
       if (!cursor.follows) continue;
       for (const auto& [id, spread] : table.spreads) {
@@ -315,7 +321,7 @@ net::Task<Status> NoticeBoard::Heartbeat(net::AsyncExchange& exchange) {
   co_return co_await SendStream(exchange, {}, Pulse(exchange, request));
 }
 
-// A table's news wakes it at once. The marks are looked at with each pulse.
+// A table's news wakes it at once. The marks, and the ends of rests, are looked at with each pulse.
 net::Task<Status> NoticeBoard::Pulse(net::AsyncExchange& exchange,
                                      const net::HeartbeatRequest& request) {
   const net::Signal woken(co_await boost::asio::this_coro::executor);
@@ -323,12 +329,14 @@ net::Task<Status> NoticeBoard::Pulse(net::AsyncExchange& exchange,
   const std::stop_token gone = exchange.stop_token();
   const std::stop_callback on_gone(gone, [&woken] { woken.Notify(); });
   const Deadline deadline = After(request.standby ? net::kStandbyWait : net::kNoticeWait);
-  Deadline in_touch_at = Clock::now();
+  const Deadline came = Clock::now();
+  Deadline in_touch_at = came;
+  Deadline pulse_at = came;
   net::HeartbeatReply reply;
   while (!gone.stop_requested()) {
     const Deadline now = Clock::now();
     if (catalog_.health().ok() || request.notices.tables.empty()) {
-      reply.notices = tables_->NewsFor(request.notices);
+      reply.notices = tables_->NewsFor(request.notices, now - came);
       in_touch_at = now;
     }
     reply.marks = {tls_->revocations_digest(), peers_.membership_revision(), drops_mark_};
@@ -339,8 +347,11 @@ net::Task<Status> NoticeBoard::Pulse(net::AsyncExchange& exchange,
       tables_->Release(request.notices);  // The host may now move to another origin.
       break;
     }
-    LACUNA_CO_TRY(co_await exchange.Write(" "));
-    co_await woken.Wait(std::min(deadline, After(net::kHeartbeatPulse)));
+    if (now >= pulse_at) {
+      LACUNA_CO_TRY(co_await exchange.Write(" "));
+      pulse_at = After(net::kHeartbeatPulse);
+    }
+    co_await woken.Wait(std::min(deadline, pulse_at));
   }
   const std::string text = net::ToJson(reply);
   co_return co_await exchange.Write(text);
@@ -362,7 +373,7 @@ net::Task<Status> NoticeBoard::Listen(net::AsyncExchange& exchange) {
     const Deadline deadline = After(net::kNoticeWait);
     // GCC evaluates a co_await in a loop's condition even where && should skip it.
     for (bool in_time = true; in_time;) {
-      reply = tables_->NewsFor(request);
+      reply = tables_->NewsFor(request, net::kNoticeWait);
       if (!reply.tables.empty() || gone.stop_requested()) break;
       in_time = co_await woken.Wait(deadline);
     }

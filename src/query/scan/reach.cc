@@ -11,6 +11,7 @@
 #include "duckdb/optimizer/optimizer_extension.hpp"
 #include "duckdb/planner/expression/bound_columnref_expression.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
+#include "format/tree/appended.h"
 #include "query/prune/listed_values.h"
 #include "query/scan/table_scan.h"
 #include "query/types/expressions.h"
@@ -139,6 +140,29 @@ struct Side {
   }
 };
 
+class SourcePages final : public format::PageSource {
+ public:
+  SourcePages(Source& source, const std::string& table) : source_(source), table_(table) {}
+  Result<std::vector<format::PagePtr>> Load(std::span<const Digest> ids) override {
+    return source_.Pages(table_, ids);
+  }
+
+ private:
+  Source& source_;
+  const std::string& table_;
+};
+
+// Merges may have moved the rows that it reaches to other files, but not changed their order.
+bool ReachesNoNewRow(Reach& reach, const format::Root& earlier, const format::Root& later,
+                     Source& source) {
+  if (!format::OnlyAppendedSince(later, earlier.number)) return false;
+  SourcePages pages(source, later.table);
+  const auto appended = format::FindAppendedRows(earlier, later, pages);
+  return appended.ok() && std::ranges::none_of(appended->files, [&](const auto& file) {
+           return reach.Covers(file);
+         });
+}
+
 bool ReachesSameFiles(Reach& reach, const format::Root& earlier, const format::Root& later,
                       Source& source) {
   Side old(earlier.tree);
@@ -208,7 +232,8 @@ bool HasSameReach(duck::ClientContext& context, const format::Root& later) {
   bool same = false;
   context.RunFunctionInTransaction([&] {
     Reach reach(context, later, scans.by_table[later.table]);
-    same = ReachesSameFiles(reach, *earlier, later, query.source());
+    same = ReachesNoNewRow(reach, *earlier, later, query.source()) ||
+           ReachesSameFiles(reach, *earlier, later, query.source());
   });
   return same;
 }

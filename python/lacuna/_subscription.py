@@ -1,0 +1,81 @@
+"""A query's new answers, or its new rows, as its tables change."""
+
+import math
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Self
+
+from lacuna._errors import Missing
+from lacuna._result import Result
+from lacuna._transport import Json, Reply, call_json
+
+_CALL_SECONDS = 20
+_RETRY_SECONDS = 0.25
+_ARROW = {"format": "arrow"}
+
+# Makes a call with the subscription's SQL, and these further keys.
+Ask = Callable[[str, Json], Reply]
+
+
+class Update(Result):
+    """One step of a subscription: the whole answer, or the answer over the new rows.
+
+    Attributes:
+        token: Give it to `subscribe` as `after`, to go on from this update.
+        correction: Whether rows were deleted or replaced since the update before.
+        removed: In a correction of new rows, the answer over the rows that went. Otherwise None.
+    """
+
+    def __init__(self, reply: Reply, step: Json, removed: Result | None) -> None:
+        super().__init__(reply)
+        self.token: str = step["token"]
+        self.correction: bool = step["correction"]
+        self.removed = removed
+
+
+class Subscription:
+    """An iterator of updates. After an exception, the next step goes on from the same place.
+
+    Attributes:
+        token: That of the last update, or the one that it started after, if any.
+    """
+
+    def __init__(self, socket: Path, ask: Ask, options: Json, timeout: float | None) -> None:
+        opened = ask("subscribe", options).finish()
+        self._socket = socket
+        self._ask = ask
+        self._timeout = math.inf if timeout is None else timeout
+        self._next: Json = opened["next"]
+        self._passing: list[str] = opened["passing_reasons"]
+        self.token: str | None = self._next["after"] or None
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Update:
+        deadline = time.monotonic() + self._timeout
+        while True:
+            seconds = math.ceil(max(0, min(_CALL_SECONDS, deadline - time.monotonic())))
+            request = {**self._next, "after": self.token, "wait_seconds": seconds}
+            step = call_json(self._socket, "next", request)
+            if step["token"] is None:
+                if time.monotonic() >= deadline:
+                    raise StopIteration
+                continue
+            try:
+                update = self._read(step)
+            except Missing as refusal:
+                if refusal.reason not in self._passing or time.monotonic() >= deadline:
+                    raise
+                time.sleep(_RETRY_SECONDS)
+                continue
+            self.token = update.token
+            return update
+
+    def _read(self, step: Json) -> Update:
+        removed = None
+        if step["removed"]:
+            removed = Result(self._ask("query", step["removed"] | _ARROW))
+            removed.to_arrow()  # Or it would keep a worker from the next query.
+        return Update(self._ask("query", step["query"] | _ARROW), step, removed)

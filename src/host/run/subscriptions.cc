@@ -1,0 +1,145 @@
+#include "host/run/subscriptions.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/text.h"
+#include "format/new_table.h"
+#include "format/tree/appended.h"
+#include "host/follow/notices.h"
+#include "host/freshness/verdicts.h"
+#include "host/run/added_rows.h"
+
+namespace lacuna::host {
+namespace {
+
+constexpr Duration kRetryPause = std::chrono::milliseconds(250);
+
+// Unlike a query, it needs an origin's word even if all is held.
+Status CheckCanResume(Heads& heads, const format::Token& token, const std::stop_token& stop) {
+  const Result<net::Version> version =
+      heads.tier().Resolve(token.table, token.number, {After(kConfirmTimeout), stop});
+  if (!version.ok()) {
+    return IsAnswer(version.error()) ? version.error()
+                                     : Unconfirmed(token.ToString(), version.error());
+  }
+  if (version->token != token || !version->expired) return CheckServed(token, *version);
+  return Fail(Code::kStale, Reason::kVersionExpired,
+              "{} has expired, so a subscription can't go on from it; query the whole table, and "
+              "subscribe after that answer's token",
+              token.ToString());
+}
+
+Result<std::vector<format::Token>> OneForEach(const std::vector<std::string>& tables,
+                                              const std::vector<format::Token>& given) {
+  std::vector<format::Token> tokens;
+  for (const std::string& table : tables) {
+    if (std::ranges::count(given, table, &format::Token::table) != 1) {
+      return Fail(Code::kInvalid, Reason::kBadVersion,
+                  "the SQL reads {}, so it can go on only after exactly one token of that table; "
+                  "give the last update's token as it came",
+                  table);
+    }
+    tokens.push_back(*std::ranges::find(given, table, &format::Token::table));
+  }
+  return tokens;
+}
+
+Result<std::string> ChooseTable(const std::vector<std::string>& tables, const std::string& wanted) {
+  if (wanted.empty() && tables.size() == 1) return tables.front();
+  if (std::ranges::count(tables, wanted) > 0) return wanted;
+  std::string listed;
+  for (const std::string& table : tables) listed += (listed.empty() ? "" : " or ") + table;
+  return Fail(Code::kInvalid, Reason::kBadRequest,
+              "say whose new rows are wanted: {}; other tables are read whole", listed);
+}
+
+// It reads only metadata, so a file that was replaced by one with the same rows may count.
+Result<bool> HasLostRows(const Parts& parts, const format::Token& after, const Pinned& head,
+                         const std::stop_token& stop) {
+  if (head.token == after || format::OnlyAppendedSince(*head.root, after.number)) return false;
+  LACUNA_ASSIGN(auto root, parts.heads.inquiries().LoadRoot(after, stop));
+  if (!format::SameTable(*root, *head.root)) return true;
+  const auto pages = [&](std::span<const Digest> ids) {
+    return parts.filler.Pages(after.table, ids, stop);
+  };
+  const auto footers = [&](const query::FooterRequest& of) -> Result<query::LoadedFooters> {
+    LACUNA_ASSIGN(auto loaded, parts.filler.Footers(of.table, of.files, of.columns, stop));
+    return query::LoadedFooters{std::move(loaded)};
+  };
+  std::vector<Digest> roots_used;
+  AddedRows rows(parts.heads, stop);
+  for (const bool doubtful : {false, true}) {
+    const auto went = rows.Changes({after, root}, head, {.came = false, .doubtful = doubtful},
+                                   {pages, footers, roots_used});
+    if (!went.ok()) return parts.heads.inquiries().Diagnose(after, went.error(), stop);
+    if ((*went)->tree.summary.rows > 0) return true;
+  }
+  return false;
+}
+
+Result<Update> FindUpdate(const Parts& parts, const Subscription& subscription,
+                          const std::stop_token& stop) {
+  const auto& [tables, after, new_rows_of] = subscription;
+  const std::vector<std::string> no_columns;
+  LACUNA_ASSIGN(const std::vector<Pinned> heads,
+                parts.heads.PinLatest(tables, {After(kConfirmTimeout), stop}, &no_columns, after));
+  Update update;
+  if (std::ranges::equal(heads, after, {}, &Pinned::token)) return update;
+  for (size_t i = 0; i < heads.size(); ++i) {
+    update.versions.push_back(heads[i].token);
+    const bool counts = !after.empty() && (new_rows_of.empty() || new_rows_of == tables[i]);
+    if (!counts || update.correction) continue;
+    LACUNA_ASSIGN(update.correction, HasLostRows(parts, after[i], heads[i], stop));
+  }
+  return update;
+}
+
+bool MayPass(const Error& error) {
+  return error.code != Code::kNotFound && error.code != Code::kDenied &&
+         error.code != Code::kInvalid && error.reason != Reason::kVersionExpired &&
+         error.reason != Reason::kHistoryDiverged;
+}
+
+}  // namespace
+
+Result<Subscription> OpenSubscription(const Parts& parts, const QuerySpec& spec,
+                                      const SubscriptionOptions& options, const Asker& asker) {
+  LACUNA_ASSIGN(std::vector<format::Token> latest, BindQuery(parts, spec, asker));
+  if (latest.empty()) {
+    return Fail(Code::kInvalid, Reason::kBadRequest,
+                "the SQL reads no table at its latest version, so its answer would never change");
+  }
+  Subscription subscription;
+  for (const format::Token& token : latest) subscription.tables.push_back(token.table);
+  if (options.new_rows || !options.new_rows_of.empty()) {
+    LACUNA_ASSIGN(subscription.new_rows_of, ChooseTable(subscription.tables, options.new_rows_of));
+    subscription.after = std::move(latest);
+  }
+  if (options.after.empty()) return subscription;
+  LACUNA_ASSIGN(subscription.after, OneForEach(subscription.tables, options.after));
+  for (const format::Token& token : subscription.after) {
+    LACUNA_TRY(CheckCanResume(parts.heads, token, asker.stop));
+  }
+  return subscription;
+}
+
+Result<Update> AwaitUpdate(const Parts& parts, const Subscription& subscription, Deadline deadline,
+                           const std::stop_token& stop) {
+  while (true) {
+    // A notice only says when to ask.
+    follow::Notices::HeadsByTable noticed;
+    for (const std::string& table : subscription.tables) noticed[table] = parts.notices.Head(table);
+    Result<Update> update = FindUpdate(parts, subscription, stop);
+    if (update.ok() ? !update->versions.empty() : !MayPass(update.error())) return update;
+    parts.notices.AwaitHeads(noticed,
+                             update.ok() ? deadline : std::min(deadline, After(kRetryPause)), stop);
+    if (stop.stop_requested()) {
+      return Fail(Code::kCancelled, Reason::kCancelled, "the subscription ended");
+    }
+    if (Clock::now() >= deadline)
+      return Update{.problem = update.ok() ? "" : update.error().message};
+  }
+}
+
+}  // namespace lacuna::host

@@ -1,0 +1,42 @@
+// Where a subscription goes next. The host keeps nothing of one: its client has the versions of its
+// last update, and reads each update by a query at named versions. See journal/subscriptions.md.
+#pragma once
+
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/result.h"
+#include "format/token.h"
+#include "host/run/queries.h"
+
+namespace lacuna::host {
+
+struct Subscription {
+  std::vector<std::string> tables;   // that its SQL reads at their latest
+  std::vector<format::Token> after;  // One for each of those, or none before the first answer.
+  std::string new_rows_of;           // One of the tables, or empty for whole answers.
+};
+
+struct SubscriptionOptions {
+  std::vector<format::Token> after;
+  bool new_rows = false;
+  std::string new_rows_of;  // It may be empty if the SQL reads one table.
+};
+
+// Binds the SQL, and checks that it can go on from `after`. Refuses as stale if that has expired.
+Result<Subscription> OpenSubscription(const Parts& parts, const QuerySpec& spec,
+                                      const SubscriptionOptions& options, const Asker& asker);
+
+struct Update {
+  std::vector<format::Token> versions;  // of one moment; empty if there were no new ones in time
+  bool correction = false;              // Rows have been deleted or replaced.
+  std::string problem;                  // Why the latest versions could not be confirmed.
+};
+
+// It moves no version floor. Fails if the origins' history does not have `after`.
+Result<Update> AwaitUpdate(const Parts& parts, const Subscription& subscription, Deadline deadline,
+                           const std::stop_token& stop);
+
+}  // namespace lacuna::host

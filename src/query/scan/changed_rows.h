@@ -1,0 +1,16 @@
+// Makes a table's name stand for just the rows that came or went since a version, for
+// subscriptions.
+#pragma once
+
+#include "query/duck.h"
+#include "query/engine.h"
+
+namespace lacuna::query {
+
+// Once for each database, after RegisterTableScan.
+void RegisterChangedRows(duck::DatabaseInstance& database);
+
+// For all statements of this context, and the views that they use.
+void ReadOnlyChangedRows(duck::ClientContext& context, const ChangedRows& rows);
+
+}  // namespace lacuna::query

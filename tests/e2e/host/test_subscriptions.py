@@ -1,0 +1,126 @@
+"""Each new answer, or just the new rows, from Python and from the command line."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+import pytest
+
+import lacuna
+from support.hosts import publish, started
+
+
+def add(cluster, *ids, table="t", flags=(), name=None):
+    rows = pa.table({"id": list(ids), "_change": [str(each) for each in ids]})
+    return publish(cluster, rows, *flags, table=table, name=name)
+
+
+def ids_of(result):
+    return result.to_arrow().column(0).to_pylist()
+
+
+def test_each_new_answer_comes_with_its_token(cluster):
+    host = lacuna.connect(cluster.host.config)
+    first = add(cluster, 1, 2, name="first.parquet")
+    updates = host.subscribe("SELECT sum(id) FROM t WHERE id > ?", [0])
+    update = next(updates)
+    assert (ids_of(update), update.token, update.correction) == ([3], first, False)
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(next, updates)
+        second = add(cluster, 10)
+        update = waiting.result()
+    assert (ids_of(update), update.versions, update.correction) == ([13], {"t": second}, False)
+    add(cluster, 5, flags=["--remove=first.parquet"], name="first.parquet")
+    last = add(cluster, 100)
+    update = next(updates)
+    assert (ids_of(update), update.token, update.correction) == ([115], last, True)
+    assert list(host.subscribe("FROM t", after=last, timeout=0)) == []
+
+
+def test_new_rows_come_once_through_merges_restarts_and_corrections(cluster):
+    host = lacuna.connect(cluster.host.config)
+    sql = "WITH some_rows AS (FROM T) SELECT * FROM some_rows WHERE id <> 4"
+    first = add(cluster, 1)
+    updates = host.subscribe(sql, new_rows=True)
+    assert updates.token == first
+    add(cluster, 2)
+    add(cluster, 3, 4)
+    cluster.run("compact", "t")
+    add(cluster, 5)
+    update = next(updates)
+    assert (ids_of(update), update.correction, update.removed) == ([2, 3, 5], False, None)
+    assert update.schema.names == ["id", "_change"]
+
+    cluster.host.kill()
+    add(cluster, 6, 7, name="wrong.parquet")
+    with pytest.raises(lacuna.ConnectionLost):
+        next(updates)
+    cluster.host.start()
+    assert ids_of(next(updates)) == [6, 7]
+    assert ids_of(next(host.subscribe(sql, new_rows=True, after=update.token))) == [6, 7]
+
+    add(cluster, 6, 8, flags=["--remove=wrong.parquet"], name="wrong.parquet")
+    update = next(updates)
+    assert (update.correction, ids_of(update.removed), ids_of(update)) == (True, [7], [8])
+    cluster.run("compact", "t")
+    update = next(updates)
+    assert (ids_of(update), update.correction) == ([], False)
+
+
+def test_a_join_has_the_new_rows_of_one_table_and_all_of_the_other(cluster, tmp_path):
+    host = lacuna.connect(cluster.host.config)
+    add(cluster, 1)
+    add(cluster, 1, 2, table="known")
+    (tmp_path / "views.sql").write_text("CREATE VIEW matched AS FROM t JOIN known USING (id);")
+    host.define(tmp_path / "views.sql")
+    with pytest.raises(lacuna.QueryError, match="known or t"):
+        host.subscribe("FROM matched", new_rows=True)
+    whole = host.sql("FROM matched")
+    tokens = [add(cluster, 3, table="known"), add(cluster, 2, 3, 4)]
+    update = next(host.subscribe("FROM matched", new_rows="T", after=whole))
+    assert (sorted(ids_of(update)), update.token) == ([2, 3], " ".join(tokens))
+    with pytest.raises(lacuna.QueryError, match="reads known"):
+        host.subscribe("FROM matched", after=tokens[1])
+
+
+def test_a_subscription_that_cannot_start_says_why(cluster):
+    host = lacuna.connect(cluster.host.config)
+    first = add(cluster, 1)
+    host.sql("FROM t")
+    second = add(cluster, 2)
+    cluster.run("expire", "t", "--older-than=0s", "--keep-last=1")
+    for new_rows in (False, True):
+        with pytest.raises(lacuna.Stale) as refusal:
+            host.subscribe("FROM t", new_rows=new_rows, after=first)
+        assert refusal.value.reason == "version_expired"
+    assert cluster.host.run("subscribe", "FROM t", "--after", first, check=False).returncode == 4
+    for sql, after, reason in [
+        ("SELECT nothing FROM t", None, "bad_sql"),
+        ("FROM absent", None, "no_such_table"),
+        ("SELECT 1", None, "bad_request"),
+        ("FROM t", "t@2'", "bad_version"),
+        ("FROM t", second.replace("@2", "@1"), "no_such_version"),
+    ]:
+        with pytest.raises(lacuna.QueryError) as error:
+            host.subscribe(sql, new_rows=True, after=after)
+        assert error.value.reason == reason
+
+
+def test_the_command_prints_a_line_for_each_update_and_outlasts_an_outage(cluster):
+    first = add(cluster, 1, name="first.parquet")
+    flags = ["--new-rows", "--format=json", "--count=2", "--after", first]
+    with started(cluster.host, "subscribe", "SELECT id, 'a\nb' FROM t", *flags) as command:
+        second = add(cluster, 2, 3)
+        update = json.loads(command.stdout.readline())
+        assert (update["token"], update["correction"]) == (second, False)
+        assert update["answer"]["rows"] == [[2, "a\nb"], [3, "a\nb"]]
+        cluster.origin.kill()
+        cluster.origin.start()
+        third = add(cluster, 4, flags=["--remove=first.parquet"], name="first.parquet")
+        update = json.loads(command.stdout.readline())
+        assert (update["token"], update["correction"]) == (third, True)
+        assert [update[part]["rows"][0][0] for part in ("removed", "answer")] == [1, 4]
+        assert command.wait() == 0
+    shown = cluster.host.run("subscribe", "SELECT sum(id) * 1111 FROM t", "--count=1").stdout
+    assert "9999" in shown
+    assert f"--after '{third}'" in shown

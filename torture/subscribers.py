@@ -1,0 +1,48 @@
+"""Subscriptions to the live table's new rows, which pause, and go on at any host."""
+
+import random
+import threading
+from collections.abc import Sequence
+from functools import partial
+
+from torture.channels import LIVE
+from torture.clients import Caller
+from torture.feeds import Job
+
+COUNTS = f"SELECT channel, count(*) FROM {LIVE} GROUP BY 1"
+ROWS = f"SELECT channel, n, value FROM {LIVE}"
+STEPS_MAX = 20  # On one host.
+PAUSE_MAX_S = 3
+
+
+def jobs(callers: Sequence[Caller]) -> list[Job]:
+    return [partial(_subscribe, callers, number) for number in range(len(callers))]
+
+
+def _subscribe(callers: Sequence[Caller], subscriber: int, stop: threading.Event) -> None:
+    token = None
+    while not stop.wait(random.uniform(0, PAUSE_MAX_S)):
+        caller = random.choice(callers)
+        body = {"sql": COUNTS, "at": [token or ":start"]}
+        reply = caller.call_aside(
+            "subscriber_count", "query", body, subscriber=subscriber, at=token
+        )
+        token = token or reply.get("versions", {}).get(LIVE)
+        if token:
+            token = _go_on(caller, subscriber, token, stop)
+
+
+def _go_on(caller: Caller, subscriber: int, token: str, stop: threading.Event) -> str | None:
+    """Returns the token that it has reached, unless that has expired."""
+    call = partial(caller.call_aside, subscriber=subscriber)
+    opened = call("subscriber_step", "subscribe", {"sql": ROWS, "new_rows": True, "after": token})
+    if "next" not in opened:
+        return None if opened.get("reason") == "version_expired" else token
+    for _ in range(random.randint(1, STEPS_MAX)):
+        step = call("subscriber_step", "next", opened["next"] | {"after": token, "wait_seconds": 1})
+        if stop.is_set() or not step.get("token"):
+            break
+        if "rows" not in call("subscriber_rows", "query", {"sql": ROWS} | step["query"]):
+            break
+        token = step["token"]
+    return token
