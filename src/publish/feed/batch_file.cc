@@ -93,7 +93,7 @@ Result<std::vector<StagedFile>> StageBatches(Table& table, const std::optional<S
   Publication publication(table, std::move(request), means);
   LACUNA_TRY(publication.Prepare());
   const auto always = [](const StagedFile&) { return true; };
-  LACUNA_TRY(publication.StageInputs({.should_upload = always}, problems));
+  LACUNA_TRY(publication.StageInputs({.should_upload = always, .are_new = true}, problems));
   LACUNA_TRY(problems.ToStatus());
   return publication.files();
 }

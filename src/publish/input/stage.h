@@ -41,6 +41,7 @@ struct StageOptions {
   std::function<Result<bool>(const StagedFile&)> has_unmended;
   // Whether the table may have files that an earlier release did not write again.
   bool predates_mending = false;
+  bool are_new = false;  // No origin can have them yet, so none is asked.
   // Look at every file, rather than stop at the first bad one.
   bool keep_going = false;
   const StagedByName* held = nullptr;  // Files that need not be read, nor uploaded.

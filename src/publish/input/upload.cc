@@ -43,7 +43,10 @@ net::FileReader Ending(std::shared_ptr<void>& turn, format::ByteSource source) {
 
 Status Upload(Table& table, const format::ByteSource& data, const format::Footer& footer) {
   LACUNA_ASSIGN(const bool present, Claim(table, footer));
-  if (present) return {};
+  return present ? Status() : UploadNew(table, data, footer);
+}
+
+Status UploadNew(Table& table, const format::ByteSource& data, const format::Footer& footer) {
   return table.tier().PutFile(table.name(), footer.id(), footer.file_size(),
                               Sealed(data, footer).read);
 }

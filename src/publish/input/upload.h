@@ -13,6 +13,8 @@ namespace lacuna::publish {
 
 // Uploads the sealed file that `footer` makes of `data`, unless the origins have it.
 Status Upload(Table& table, const format::ByteSource& data, const format::Footer& footer);
+// The same, without asking whether they have it.
+Status UploadNew(Table& table, const format::ByteSource& data, const format::Footer& footer);
 
 // The same, with what followers want first. It tells `spreader` of the file's front, but not of its
 // end. `total_bytes` are those of all the command's files.
