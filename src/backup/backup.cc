@@ -69,8 +69,16 @@ Result<bool> ShowDropsInGrace(const Found& table, Versions& versions) {
 
 // A table may have been dropped for having lost a file, which must not stop every backup.
 bool IsBeyondCopying(const Error& error) {
+  if (error.reason == Reason::Named("bucket_unreachable")) return false;
   return error.code == Code::kMissing || error.code == Code::kCorrupt;
 }
+
+bool IsGone(const Status& status) { return !status && status.error().reason == Reason::kNotHere; }
+
+struct Copied {
+  std::atomic<uint64_t> files = 0;
+  std::atomic<uint64_t> bytes = 0;
+};
 
 class Backer {
  public:
@@ -187,23 +195,46 @@ class Backer {
     return versions;
   }
 
-  Result<BackupTally> Copy(const std::vector<net::Version>& versions, Blobs& blobs) {
+  enum class IfGone : uint8_t { kFail, kSkip };
+
+  // A page that is skipped stays empty.
+  Status FetchPages(const std::string& table, std::span<const Digest> ids, IfGone if_gone,
+                    std::span<std::string> pages) {
+    std::vector<net::BlobId> wanted;
+    for (const Digest& id : ids) wanted.push_back({net::BlobKind::kPage, id});
+    Status fetched = tier_.GetMetadata(table, wanted, [&](size_t i, std::string bytes) {
+      pages[i] = std::move(bytes);
+      return Status();
+    });
+    if (if_gone == IfGone::kFail || !IsGone(fetched)) return fetched;
+    if (ids.size() == 1) return {};
+    const size_t half = ids.size() / 2;
+    LACUNA_TRY(FetchPages(table, ids.first(half), if_gone, pages.first(half)));
+    return FetchPages(table, ids.subspan(half), if_gone, pages.subspan(half));
+  }
+
+  // A live table's oldest versions expire all the time, and would outrun any number of fresh
+  // starts. But a version that has not expired after a pass over all that is left was copied by it.
+  Result<BackupTally> CopyWhileExpiring(const Versions& earlier, Versions& versions, Blobs& blobs) {
+    Result<BackupTally> tally = Copy(versions, blobs);
+    if (!IsGone(tally.status())) return tally;
+    const format::Token head = versions.back().token;
+    LACUNA_TRY(Copy(versions, blobs, IfGone::kSkip));
+    LACUNA_ASSIGN(versions, History(head, earlier));
+    return versions.back().expired ? tally : Copy(versions, blobs);
+  }
+
+  Result<BackupTally> Copy(const Versions& versions, Blobs& blobs, IfGone if_gone = IfGone::kFail) {
     BackupTally tally{.head = versions.back().token};
     publish::Table table(tier_, tally.head.table, "");
     const auto fetch_pages = [&](std::span<const Digest> ids) -> Result<std::vector<std::string>> {
-      std::vector<net::BlobId> wanted;
-      for (const Digest& id : ids) wanted.push_back({net::BlobKind::kPage, id});
       std::vector<std::string> pages(ids.size());
-      LACUNA_TRY(tier_.GetMetadata(table.name(), wanted, [&](size_t i, std::string bytes) {
-        pages[i] = std::move(bytes);
-        return Status();
-      }));
+      LACUNA_TRY(FetchPages(table.name(), ids, if_gone, pages));
       return pages;
     };
     LACUNA_ASSIGN(const std::set<net::BlobId> present, folder_.ListBlobs(table.name()));
     LACUNA_ASSIGN(blobs, folder_.Walk(versions, fetch_pages, present));
-    std::atomic<uint64_t> files = 0;
-    std::atomic<uint64_t> bytes = 0;
+    Copied& copied = copied_[table.name()];
     LACUNA_TRY(ParallelFor(blobs.files.size(), workspace_.jobs, [&](size_t i) -> Status {
       const net::BlobId blob{net::BlobKind::kFile, blobs.files[i]};
       bool sound = present.contains(blob);
@@ -212,17 +243,21 @@ class Backer {
       }
       if (sound) return {};
       const format::FileEntry entry{.id = blob.digest};
-      LACUNA_ASSIGN(const auto footers, table.Footers({&entry, 1}));
+      auto fetched = table.Footers({&entry, 1});
+      if (if_gone == IfGone::kSkip && IsGone(fetched.status())) return {};
+      LACUNA_ASSIGN(const auto footers, std::move(fetched));
       const uint64_t size = footers.front()->footer_offset() + footers.front()->bytes().size();
-      ++files;
-      bytes += size;
-      return folder_.WriteBlob(table.name(), blob, size, [&](File& out) {
+      const Status written = folder_.WriteBlob(table.name(), blob, size, [&](File& out) {
         return publish::Download(table, footers.front(), out);
       });
+      if (!written) return if_gone == IfGone::kSkip && IsGone(written) ? Status() : written;
+      ++copied.files;
+      copied.bytes += size;
+      return {};
     }));
     tally.versions = std::ranges::count(versions, false, &net::Version::expired);
-    tally.files_copied = files;
-    tally.bytes_copied = bytes;
+    tally.files_copied = copied.files;
+    tally.bytes_copied = copied.bytes;
     return tally;
   }
 
@@ -231,14 +266,16 @@ class Backer {
     LACUNA_ASSIGN(const std::string state,
                   StateToRecord(index, head.table, found.state, identity_, absent_));
     Versions& versions = index.tables[head.table];
-    Result<Versions> history = History(head, versions);
+    Versions earlier = std::exchange(versions, {});
+    Result<Versions> history = History(head, earlier);
     // A restore leaves such a table out, and so frees its name.
     if (!history && history.error().reason == Reason::kOtherHistory &&
         index.never_listed.contains(head.table)) {
       workspace_.note(std::format(
           "{} takes the place of a table of that name, which was dropped before its first backup",
           head.table));
-      history = History(head, {});
+      earlier.clear();
+      history = History(head, earlier);
     }
     LACUNA_ASSIGN(versions, std::move(history));
     if (versions.back().expired) {
@@ -248,13 +285,13 @@ class Backer {
     LACUNA_ASSIGN(index.states[head.table], WithPartnerRoots(state, versions, tier_, absent_));
     index.dropped.erase(head.table);
     index.never_listed.erase(head.table);
-    if (found.undoable == 0) return Copy(versions, blobs);
+    if (found.undoable == 0) return CopyWhileExpiring(earlier, versions, blobs);
     Versions with_dropped = versions;
     LACUNA_ASSIGN(const bool shows_more, ShowDropsInGrace(found, with_dropped));
     Result<BackupTally> tally = Copy(with_dropped, blobs);
     if (tally) versions = std::move(with_dropped);
     if (tally || !shows_more || !IsBeyondCopying(tally.error())) return tally;
-    LACUNA_ASSIGN(BackupTally without, Copy(versions, blobs));
+    LACUNA_ASSIGN(BackupTally without, CopyWhileExpiring(earlier, versions, blobs));
     NoteNotCopied(head.table, tally.error());
     return without;
   }
@@ -405,7 +442,8 @@ class Backer {
   const BackupRequest& request_;
   const publish::Workspace& workspace_;
   const net::Identity identity_ = tier_.options().tls->identity();
-  std::set<std::string> absent_;  // The folder's tables that the tier is not known to have.
+  std::map<std::string, Copied> copied_;  // By table.
+  std::set<std::string> absent_;          // The folder's tables that the tier is not known to have.
 };
 
 }  // namespace

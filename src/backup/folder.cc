@@ -186,6 +186,7 @@ Result<std::vector<std::string>> BackupFolder::MendPages(
   LACUNA_ASSIGN(std::vector<std::string> supplied, supply(absent));
   LACUNA_TRY(ParallelFor(absent.size(), kSmallCallsAtOnce, [&](size_t i) {
     const std::string& page = pages[places[i]] = std::move(supplied[i]);
+    if (page.empty()) return Status();
     return WriteBlob(table, {net::BlobKind::kPage, absent[i]}, page.size(),
                      [&](File& out) { return out.Write(0, page); });
   }));
@@ -220,7 +221,9 @@ Result<Blobs> BackupFolder::Walk(const std::vector<net::Version>& versions, cons
     LACUNA_ASSIGN(std::vector<std::string> pages,
                   supply ? MendPages(table, ids, supply, present) : ReadPages(table, ids));
     for (std::string& bytes : pages) {
-      if (next++ < roots) {
+      const bool is_root = next++ < roots;
+      if (bytes.empty()) continue;
+      if (is_root) {
         LACUNA_ASSIGN(const format::Root root, format::Root::Parse(bytes));
         if (root.tree.files) note(*root.tree.files, blobs.pages);
         if (root.tree.names) note(*root.tree.names, blobs.pages);

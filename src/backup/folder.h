@@ -47,7 +47,8 @@ struct Blobs {
 // so a crash leaves the backup before. The place must outlive it.
 class BackupFolder {
  public:
-  // Gives a page that is absent or damaged, for each id.
+  // Gives a page that is absent or damaged, for each id. An empty one is left out, with all below
+  // it.
   using Supply = std::function<Result<std::vector<std::string>>(std::span<const Digest>)>;
 
   // Makes the folder if need be, and locks it. Refuses one that holds other things.
