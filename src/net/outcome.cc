@@ -42,6 +42,11 @@ Error Exhausted(const std::vector<Error>& failures, size_t answered) {
   const auto refusals = static_cast<size_t>(std::ranges::count_if(failures, refused));
   if (2 * refusals >= failures.size() + answered) return *std::ranges::find_if(failures, refused);
   for (const Error& failure : failures) {
+    // It is about some files, and others can still be read.
+    if (failure.reason == Reason::Named("bad_object") ||
+        failure.reason == Reason::Named("bucket_unreachable")) {
+      return {Code::kMissing, failure.reason, failure.message};
+    }
     if (failure.code == Code::kOverloaded || failure.code == Code::kNoSpace ||
         failure.code == Code::kIo || failure.reason == Reason::kCatalogUnavailable ||
         failure.reason == Reason::kTooFewOrigins ||

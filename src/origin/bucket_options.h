@@ -17,6 +17,7 @@ class ObjectStore;
 struct BucketOptions {
   std::string url;  // s3://BUCKET/FOLDER, with no final '/'. Empty: there is no bucket.
   std::function<std::shared_ptr<ObjectStore>()> connect;  // S3's client lies above this folder.
+  std::function<Deadline()> now = Clock::now;             // That graces are measured by.
 
   std::optional<uint64_t> budget_bytes;  // Absent: half of the origin's capacity.
   Duration write_after = std::chrono::minutes(1);

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "format/file_check.h"
+#include "net/restore_wire.h"
+#include "origin/bucket/bucket.h"
 #include "origin/catalog/merge.h"
 #include "origin/catalog/sqlite_store.h"
 #include "origin/fleet/fleet.h"
@@ -75,8 +77,11 @@ Result<std::unique_ptr<Core>> Core::Open(FileSystem& file_system, const Options&
   LACUNA_ASSIGN(auto ledger, Ledger::Open(file_system, data / "ledger.db"));
   if (!options.lone()) LACUNA_TRY(TakeInFormerCatalog(file_system, options, *ledger));
   LACUNA_ASSIGN(auto catalog_store, OpenCatalogStore(file_system, options, *ledger));
-  return std::unique_ptr<Core>(new Core(options, std::move(store), std::move(leases),
-                                        std::move(ledger), std::move(catalog_store)));
+  std::unique_ptr<Core> core(new Core(options, std::move(store), std::move(leases),
+                                      std::move(ledger), std::move(catalog_store)));
+  LACUNA_ASSIGN(core->bucket_, Bucket::Open(file_system, options, core->store(), core->peers()));
+  if (core->bucket_) core->fetcher_.CopyStubsWith(core->bucket_->stubs());
+  return core;
 }
 
 Status Core::CheckActive() const {
@@ -132,7 +137,9 @@ Result<std::vector<bool>> Core::Claim(const std::string& table, const std::strin
       if (!checked) store_->MarkDamaged(table, blobs[0], checked.error());
     }
   }
-  return store_->Hold(table, blobs);
+  std::vector<bool> present = store_->Hold(table, blobs);
+  if (bucket_) bucket_->Vouch(table, blobs, /*borrows=*/stage == net::kRestoreStage, present);
+  return present;
 }
 
 }  // namespace lacuna::origin

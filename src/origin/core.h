@@ -19,6 +19,7 @@
 
 namespace lacuna::origin {
 
+class Bucket;
 class Fleet;
 
 // Thread-safe. A lone one needs only Options::data, and touches nothing but `file_system`, so
@@ -55,6 +56,7 @@ class Core {
   Committer& committer() { return committer_; }
   Curator& curator() { return curator_; }
   Fleet& fleet() { return *fleet_; }
+  Bucket* bucket() { return bucket_.get(); }  // Null if there is none.
 
  private:
   Core(const Options& options, std::unique_ptr<BlobStore> store, std::unique_ptr<Leases> leases,
@@ -65,6 +67,7 @@ class Core {
   const std::unique_ptr<Ledger> ledger_;
   const std::unique_ptr<Fleet> fleet_;
   Peers peers_;
+  std::unique_ptr<Bucket> bucket_;
   Catalog catalog_;
   Fetcher fetcher_{*store_, peers_};
   Graph graph_{fetcher_};

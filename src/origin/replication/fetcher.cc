@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "format/tree/page.h"
+#include "origin/bucket/stubs.h"
 #include "origin/replication/vote.h"
 
 namespace lacuna::origin {
@@ -129,6 +130,10 @@ Result<size_t> Fetcher::PullPages(const std::string& table, std::span<const Dige
 // Returns false if the trouble is the other origin's.
 Result<bool> Fetcher::PullFile(const std::string& address, const std::string& table,
                                const Digest& id, Throttle* throttle, Damaged& damaged) {
+  if (stubs_ != nullptr) {
+    LACUNA_ASSIGN(const Stubs::Copied copied, stubs_->CopyFrom(address, {table, id}));
+    if (copied != Stubs::Copied::kNoForItIsWhole) return copied == Stubs::Copied::kYes;
+  }
   std::unique_ptr<BlobStore::Upload> upload;
   Status stored;  // How this origin's own last step went.
   const auto begin = [&](const net::ResponseHead& head) -> Status {

@@ -13,11 +13,16 @@
 
 namespace lacuna::origin {
 
+class Stubs;
+
 // Thread-safe. Everything is checked against its digest. A blob that no origin that answers can
 // supply is simply left out.
 class Fetcher {
  public:
   Fetcher(BlobStore& store, Peers& peers) : store_(store), peers_(peers) {}
+
+  // Before any other use. Pull() then copies a stub from an origin that has no more.
+  void CopyStubsWith(Stubs& stubs) { stubs_ = &stubs; }
 
   // Roots or pages, from this disk or else from other origins, even those that were down at the
   // last ping. Stores nothing.
@@ -49,6 +54,7 @@ class Fetcher {
 
   BlobStore& store_;
   Peers& peers_;
+  Stubs* stubs_ = nullptr;
 };
 
 // The most pages that callers should ask for at once, since all of them are held in memory.

@@ -9,6 +9,7 @@
 #include "net/chain_wire.h"
 #include "net/column_wire.h"
 #include "net/transport/socket.h"
+#include "origin/bucket/bucket.h"
 #include "origin/server/replies.h"
 
 namespace lacuna::origin {
@@ -18,6 +19,7 @@ constexpr size_t kSendBytes = 256 << 10;
 // The link itself may wait two seconds for its turn.
 constexpr Duration kLinkWaitMax = std::chrono::seconds(3);
 constexpr Duration kPaceSlice = std::chrono::milliseconds(5);
+constexpr size_t kFilesKeptOpenMax = 64;  // By one reply.
 constexpr size_t kStageBytesMax = 64;
 constexpr uint64_t kBatchBytesMax = 64 * net::kBatchItemsMax;
 
@@ -58,6 +60,16 @@ net::Task<Status> Read(net::AsyncExchange& exchange, const File& file, uint64_t 
                        std::span<char> piece) {
   if (file.ReadIfCached(offset, piece)) co_return Status();
   co_return co_await Blocking(exchange, [&] { return file.Read(offset, piece); });
+}
+
+net::Task<Status> Read(ColdRead& cold, std::span<char> piece) {
+  while (!piece.empty()) {
+    LACUNA_CO_TRY(co_await cold.Ready());
+    const std::string_view bytes = cold.Take(piece.size());
+    LACUNA_CHECK(!bytes.empty());
+    piece = piece.subspan(bytes.copy(piece.data(), bytes.size()));
+  }
+  co_return Status();
 }
 
 }  // namespace
@@ -201,10 +213,45 @@ net::Task<Result<Downloads::OpenFile>> Downloads::Open(net::AsyncExchange& excha
   co_return co_await Blocking(exchange, [&] { return core_.store().OpenBlob(table, blob); });
 }
 
+net::Task<Result<Downloads::Located>> Downloads::Locate(net::AsyncExchange& exchange,
+                                                        const std::string& table, Digest file) {
+  Result<OpenFile> open = co_await Open(exchange, table, file);
+  if (!open && core_.bucket() != nullptr) {
+    const ColdFilePtr cold =
+        co_await Blocking(exchange, [&] { return core_.bucket()->cache().Find({table, file}); });
+    if (cold) co_return Located{.range = {file, 0, cold->footer->file_size()}, .cold = cold};
+    open = co_await Open(exchange, table, file);  // It may have just replaced its stub.
+  }
+  if (!open) co_return open.error();
+  Located whole{{file, 0, (*open)->size}};
+  // It may leave for the bucket before its turn in the reply.
+  if (core_.bucket() != nullptr) whole.open = {*open, (*open)->file.get()};
+  co_return whole;
+}
+
+net::Task<Result<std::unique_ptr<ColdRead>>> Downloads::BeginCold(net::AsyncExchange& exchange,
+                                                                  std::span<const Located> ranges,
+                                                                  const OnCold& on_cold) {
+  if (std::ranges::none_of(ranges, [](const Located& of) { return of.cold != nullptr; }))
+    co_return nullptr;
+  if (on_cold) on_cold();
+  const bool is_passed_on = exchange.peer()->role == net::Role::kOrigin;
+  const net::Executor executor = co_await boost::asio::this_coro::executor;
+  auto cold = std::make_unique<ColdRead>(
+      core_.bucket()->cache(), core_.peers(), cold_load_,
+      is_passed_on ? ColdRead::Route::kDirect : ColdRead::Route::kByReader, executor,
+      exchange.stop_token());
+  for (const auto& [range, open, file] : ranges) {
+    if (file) cold->Add(file, {range.offset, range.length});
+  }
+  LACUNA_CO_TRY(co_await cold->Ready());
+  co_return cold;
+}
+
 net::Task<std::vector<std::optional<Downloads::Located>>> Downloads::FindRanges(
     net::AsyncExchange& exchange, const std::string& table,
     const std::vector<net::FileRange>& ranges) {
-  std::map<Digest, std::optional<uint64_t>> sizes;
+  std::map<Digest, std::optional<Located>> files;
   std::vector<std::optional<Located>> found;
   for (const net::FileRange& range : ranges) {
     // In this order, since a front is dropped after its file is stored.
@@ -213,20 +260,23 @@ net::Task<std::vector<std::optional<Downloads::Located>>> Downloads::FindRanges(
       found.emplace_back(Located{{range.file, *at, range.length}, front->packed()});
       continue;
     }
-    const auto [size, is_new] = sizes.try_emplace(range.file);
+    const auto [known, is_new] = files.try_emplace(range.file);
+    std::optional<Located>& file = known->second;
     if (is_new) {
-      const Result<OpenFile> open = co_await Open(exchange, table, range.file);
-      if (open) size->second = (*open)->size;
+      const Result<Located> located = co_await Locate(exchange, table, range.file);
+      if (located) file = *located;
+      if (file && files.size() > kFilesKeptOpenMax) file->open = nullptr;
     }
-    const bool here = size->second && range.offset + range.length <= *size->second;
-    found.push_back(here ? std::optional(Located{range}) : std::nullopt);
+    const bool here = file && range.length <= file->range.length &&
+                      range.offset <= file->range.length - range.length;
+    found.push_back(here ? std::optional(Located{range, file->open, file->cold}) : std::nullopt);
   }
   co_return found;
 }
 
 net::Task<Status> Downloads::WriteRanges(net::AsyncExchange& exchange, const std::string& table,
-                                         std::string_view preamble,
-                                         std::span<const Located> ranges) {
+                                         std::string_view preamble, std::span<const Located> ranges,
+                                         ColdRead* cold) {
   static_assert(kSendBytes > 2 * net::kBatchItemsMax, "the preamble must fit");
   const auto buffer = std::make_unique_for_overwrite<char[]>(kSendBytes);
   size_t filled = preamble.copy(buffer.get(), preamble.size());
@@ -234,15 +284,23 @@ net::Task<Status> Downloads::WriteRanges(net::AsyncExchange& exchange, const std
   const Digest* opened = nullptr;
   for (const Located& located : ranges) {
     const net::FileRange& range = located.range;
-    if (!located.front && (opened == nullptr || *opened != range.file)) {
+    if (!located.open && !located.cold && (opened == nullptr || *opened != range.file)) {
       LACUNA_CO_ASSIGN(open, co_await Open(exchange, table, range.file));
       opened = &range.file;
     }
-    const File& file = located.front ? *located.front : *open->file;
     for (uint64_t offset = range.offset, end = offset + range.length; offset < end;) {
       const std::span<char> piece(buffer.get() + filled,
                                   std::min<uint64_t>(kSendBytes - filled, end - offset));
-      LACUNA_CO_TRY(co_await Read(exchange, file, offset, piece));
+      auto reading =
+          located.cold ? Read(*cold, piece)
+                       : Read(exchange, located.open ? *located.open : *open->file, offset, piece);
+      const Status read = co_await std::move(reading);
+      if (!read) {
+        // The client then asks first for the range that failed, and is told why.
+        if (located.cold && filled > 0)
+          LACUNA_CO_TRY(co_await Write(exchange, {buffer.get(), filled}));
+        co_return read;
+      }
       offset += piece.size();
       filled += piece.size();
       if (filled < kSendBytes) continue;
@@ -253,7 +311,8 @@ net::Task<Status> Downloads::WriteRanges(net::AsyncExchange& exchange, const std
   co_return Status();
 }
 
-net::Task<Status> Downloads::ReadRanges(net::AsyncExchange& exchange, const net::Route& route) {
+net::Task<Status> Downloads::ReadRanges(net::AsyncExchange& exchange, const net::Route& route,
+                                        const OnCold& on_cold) {
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kBatchBytesMax));
   LACUNA_CO_ASSIGN(const std::vector<net::FileRange> asked, net::DecodeRanges(body));
   const auto found = co_await FindRanges(exchange, route.table, asked);
@@ -268,32 +327,35 @@ net::Task<Status> Downloads::ReadRanges(net::AsyncExchange& exchange, const net:
     present.push_back(located.has_value());
     if (located) reply_bytes += ranges.emplace_back(*located).range.length;
   }
+  LACUNA_CO_ASSIGN(const auto cold, co_await BeginCold(exchange, ranges, on_cold));
   const std::string preamble = net::EncodePresence(present);
   reply_bytes += preamble.size();
   net::ResponseHead head{.content_length = reply_bytes};
   co_return co_await SendStream(exchange, std::move(head),
-                                WriteRanges(exchange, route.table, preamble, ranges));
+                                WriteRanges(exchange, route.table, preamble, ranges, cold.get()));
 }
 
-net::Task<Status> Downloads::GetFile(net::AsyncExchange& exchange, const net::Route& route) {
-  LACUNA_CO_ASSIGN(const OpenFile open, co_await Open(exchange, route.table, route.file));
-  net::FileRange range{route.file, 0, open->size};
+net::Task<Status> Downloads::GetFile(net::AsyncExchange& exchange, const net::Route& route,
+                                     const OnCold& on_cold) {
+  LACUNA_CO_ASSIGN(Located located, co_await Locate(exchange, route.table, route.file));
+  net::FileRange& range = located.range;
+  const uint64_t size = range.length;
   net::ResponseHead head;
   if (const auto header = exchange.request().headers.Find("Range")) {
-    const std::optional<net::FileRange> asked = ParseRange(*header, route.file, open->size);
+    const std::optional<net::FileRange> asked = ParseRange(*header, route.file, size);
     if (!asked) {
       co_return Fail(Code::kInvalid, Reason::kBadRange,
-                     "'{:.100}' is not one range within {} bytes", *header, open->size);
+                     "'{:.100}' is not one range within {} bytes", *header, size);
     }
     range = *asked;
     head.status = 206;
     head.headers.Add("Content-Range", std::format("bytes {}-{}/{}", range.offset,
-                                                  range.offset + range.length - 1, open->size));
+                                                  range.offset + range.length - 1, size));
   }
   head.content_length = range.length;
-  const Located located{range};
+  LACUNA_CO_ASSIGN(const auto cold, co_await BeginCold(exchange, {&located, 1}, on_cold));
   co_return co_await SendStream(exchange, std::move(head),
-                                WriteRanges(exchange, route.table, "", {&located, 1}));
+                                WriteRanges(exchange, route.table, "", {&located, 1}, cold.get()));
 }
 
 net::Task<Status> Downloads::PassOn(net::AsyncExchange& exchange, const net::Route& route) {
@@ -304,8 +366,9 @@ net::Task<Status> Downloads::PassOn(net::AsyncExchange& exchange, const net::Rou
   const std::stop_callback on_gone(exchange.stop_token(), [&] { changed.Notify(); });
   if (!arrival->progress().file) {
     // The link has ended already, or has yet to begin.
-    const Result<OpenFile> stored = co_await Open(exchange, route.table, route.file);
-    if (stored) co_return co_await GetFile(exchange, route);
+    const Result<Located> stored = co_await Locate(exchange, route.table, route.file);
+    const OnCold keep_turn;
+    if (stored) co_return co_await GetFile(exchange, route, keep_turn);
     co_await changed.Wait(After(kLinkWaitMax));
     if (!arrival->progress().file) co_return stored.error();
   }

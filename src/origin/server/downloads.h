@@ -8,6 +8,7 @@
 #include "base/mutex.h"
 #include "net/http/async_exchange.h"
 #include "origin/core.h"
+#include "origin/server/cold_read.h"
 #include "origin/server/counts.h"
 #include "origin/server/uploads.h"
 #include "origin/store/arrivals.h"
@@ -33,8 +34,12 @@ class Downloads {
         send_bytes_per_s_(static_cast<double>(options.send_bytes_per_s)) {}
 
   net::Task<Status> GetMetadata(net::AsyncExchange& exchange, const net::Route& route);
-  net::Task<Status> ReadRanges(net::AsyncExchange& exchange, const net::Route& route);
-  net::Task<Status> GetFile(net::AsyncExchange& exchange, const net::Route& route);
+  // These two call `on_cold` before they wait for the bucket.
+  using OnCold = std::function<void()>;
+  net::Task<Status> ReadRanges(net::AsyncExchange& exchange, const net::Route& route,
+                               const OnCold& on_cold);
+  net::Task<Status> GetFile(net::AsyncExchange& exchange, const net::Route& route,
+                            const OnCold& on_cold);
   // GetFile(), for the next origin of a chain, while the link that the request names brings it.
   net::Task<Status> PassOn(net::AsyncExchange& exchange, const net::Route& route);
   net::Task<Status> PutFile(net::AsyncExchange& exchange, const net::Route& route) {
@@ -56,11 +61,19 @@ class Downloads {
   using Columns = std::optional<std::vector<std::string>>;
   struct Located {
     net::FileRange range;
-    std::shared_ptr<const File> front;  // If there is one, the range's offset is in this.
+    std::shared_ptr<const File> open;  // If there is one, such as a front, the offset is in this.
+    ColdFilePtr cold;                  // Set if the file is only in the bucket.
   };
 
   net::Task<Result<OpenFile>> Open(net::AsyncExchange& exchange, const std::string& table,
                                    Digest file);
+  // All of the file.
+  net::Task<Result<Located>> Locate(net::AsyncExchange& exchange, const std::string& table,
+                                    Digest file);
+  // Null if none of the ranges is cold.
+  net::Task<Result<std::unique_ptr<ColdRead>>> BeginCold(net::AsyncExchange& exchange,
+                                                         std::span<const Located> ranges,
+                                                         const OnCold& on_cold);
   net::Task<std::vector<std::optional<Located>>> FindRanges(
       net::AsyncExchange& exchange, const std::string& table,
       const std::vector<net::FileRange>& ranges);
@@ -82,7 +95,8 @@ class Downloads {
   net::Task<MetadataCache::Item> FindProof(net::AsyncExchange& exchange, const std::string& table,
                                            BlobId file, format::ColumnNames columns);
   net::Task<Status> WriteRanges(net::AsyncExchange& exchange, const std::string& table,
-                                std::string_view preamble, std::span<const Located> ranges);
+                                std::string_view preamble, std::span<const Located> ranges,
+                                ColdRead* cold);
 
   Core& core_;
   Arrivals arrivals_;
@@ -93,6 +107,7 @@ class Downloads {
   Mutex pace_mutex_;
   // When what has been sent to hosts would have left at that rate.
   Deadline paid_until_ LACUNA_GUARDED_BY(pace_mutex_);
+  ColdRead::Load cold_load_;
   Counts sent_bytes_;
   std::atomic<uint64_t> bytes_received_ = 0;
 };

@@ -10,6 +10,7 @@
 #include "net/roots_wire.h"
 #include "net/seeds_wire.h"
 #include "net/watch_wire.h"
+#include "origin/bucket/bucket.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/versions.h"
 #include "origin/fleet/fleet.h"
@@ -273,6 +274,17 @@ Task<Status> Router::InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Tran
   co_return co_await (downloads_.*transfer)(exchange, route);
 }
 
+// A read that waits for the bucket gives its turn up, so that none of this disk's waits behind it.
+Task<Status> Router::ReadInTurn(net::AsyncExchange& exchange, net::Route route) {
+  TurnQueue& turns = ReadTurnsFor(exchange);
+  auto turn = std::make_unique<Turn>();
+  LACUNA_CO_TRY(co_await turn->Wait(exchange, turns, /*may_take_over=*/&turns == &reads_));
+  const std::function<void()> end_turn = [&turn] { turn.reset(); };
+  if (route.call == Call::kGetFile)
+    co_return co_await downloads_.GetFile(exchange, route, end_turn);
+  co_return co_await downloads_.ReadRanges(exchange, route, end_turn);
+}
+
 Task<Status> Router::RunChange(net::AsyncExchange& exchange, std::function<void()> work) {
   Turn turn;
   LACUNA_CO_TRY(co_await turn.Wait(exchange, commits_));
@@ -370,10 +382,10 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
     case Call::kGetMetadata:
       return InTurn(exchange, reads, &Downloads::GetMetadata, route);
     case Call::kReadRanges:
-      return InTurn(exchange, reads, &Downloads::ReadRanges, route);
+      return ReadInTurn(exchange, route);
     case Call::kGetFile:
       if (LinkAskedFor(exchange)) return InTurn(exchange, copies_out_, &Downloads::PassOn, route);
-      return InTurn(exchange, reads, &Downloads::GetFile, route);
+      return ReadInTurn(exchange, route);
     case Call::kPutFile:
       return InTurn(exchange, uploads_, &Downloads::PutFile, route);
     case Call::kPutMetadata:
@@ -433,6 +445,11 @@ Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
   }
   if (path == kLaterRootsPath) {
     return InTurn(exchange, searches_, [this](auto body) { return ReportLaterRoots(core_, body); });
+  }
+  if (path == kFileUsesPath) {
+    Stubs* const stubs = core_.bucket() != nullptr ? &core_.bucket()->stubs() : nullptr;
+    return InTurn(exchange, reports_,
+                  std::bind_front(&Stubs::Report, stubs, std::ref(core_.store())));
   }
   if (path == kLedgerPath) {
     return InTurn(exchange, reports_, [this](std::string_view body) -> Reply {

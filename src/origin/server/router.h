@@ -61,6 +61,7 @@ class Router {
   net::Task<Status> InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Transfer transfer,
                            net::Route route);
 
+  net::Task<Status> ReadInTurn(net::AsyncExchange& exchange, net::Route route);
   net::Task<Status> RunChange(net::AsyncExchange& exchange, std::function<void()> work);
 
   // Counts a host into the crowd, and returns how large that is. Empty if it is not counted.

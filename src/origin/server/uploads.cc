@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "net/chain_wire.h"
 #include "net/notice_wire.h"
+#include "origin/bucket/bucket.h"
 #include "origin/grants.h"
 #include "origin/server/downloads.h"
 #include "origin/server/replies.h"
@@ -86,9 +87,11 @@ net::Task<Status> Uploads::Take(net::AsyncExchange& exchange, const net::CopyReq
                                 Supply supply, const std::vector<uint32_t>& front_leaves) {
   LACUNA_CO_ASSIGN(const std::string stage, StageOf(exchange.request()));
   LACUNA_CO_TRY(core_.CheckActive());
-  LACUNA_CO_ASSIGN(auto upload, co_await Blocking(exchange, [&] {
-                     return core_.store().BeginUpload(file.size);
-                   }));
+  const auto begin = [&] {
+    if (core_.bucket() == nullptr) return core_.store().BeginUpload(file.size);
+    return core_.bucket()->mover().BeginUpload(file.size, exchange.stop_token());
+  };
+  LACUNA_CO_ASSIGN(auto upload, co_await Blocking(exchange, begin));
   std::shared_ptr<Arrival> arrival = arrivals_.Of(file.table, file.link);
   arrival->Show(*upload);
   const Append append = [&](std::string_view bytes) -> Status {

@@ -25,9 +25,12 @@ std::string NameOf(const BlobId& blob) {
   return blob.digest.Hex() + (blob.kind == BlobKind::kFile ? ".file" : ".page");
 }
 
+std::string NameOfStub(const Digest& file) { return file.Hex() + ".stub"; }
+
 std::optional<BlobId> ParseName(std::string_view name) {
   const auto digest = Digest::FromHex(name.substr(0, 2 * Digest::kSize));
   if (!digest) return std::nullopt;
+  if (name == NameOfStub(*digest)) return BlobId{BlobKind::kFile, *digest};
   for (const BlobKind kind : {BlobKind::kFile, BlobKind::kPage}) {
     if (name == NameOf({kind, *digest})) return BlobId{kind, *digest};
   }
@@ -90,12 +93,17 @@ Result<bool> BlobStore::Collector::Remove(const std::string& table, const BlobId
   const MutexLock lock(store_.names_mutex_);
   LACUNA_CHECK(store_.touched_.has_value());
   if (store_.touched_->contains({table, blob})) return false;
-  const Path path = store_.PathOf(table, blob);
-  const std::optional<uint64_t> size = store_.SizeOf(path);
-  LACUNA_TRY(store_.file_system_.Remove(path));
+  const Key key(table, blob);
+  const std::optional<uint64_t> size = store_.SizeOf(key);
+  store_.NoteChangeLocked(key);
+  if (store_.InfoOf(key, Form::kStub)) {
+    LACUNA_TRY(store_.file_system_.Remove(store_.PathOf(table, blob, Form::kStub)));
+  }
+  LACUNA_TRY(store_.file_system_.Remove(store_.PathOf(table, blob)));
   store_.CountLocked(table, size, std::nullopt);
-  store_.damaged_.erase({table, blob});
-  store_.unsynced_.erase({table, blob});
+  store_.damaged_.erase(key);
+  store_.unsynced_.erase(key);
+  store_.unsynced_stubs_.erase(key);
   return true;
 }
 
@@ -150,13 +158,23 @@ Status BlobStore::SyncOldNames(const std::string& table) {
   return SyncNames(table, {});
 }
 
-Path BlobStore::PathOf(const std::string& table, const BlobId& blob) const {
-  return folder_ / kBlobsFolder / table / NameOf(blob);
+Path BlobStore::PathOf(const std::string& table, const BlobId& blob, Form form) const {
+  return folder_ / kBlobsFolder / table /
+         (form == Form::kStub ? NameOfStub(blob.digest) : NameOf(blob));
+}
+
+Path BlobStore::NewUploadPath() {
+  return folder_ / kUploadsFolder / std::to_string(++uploads_begun_);
 }
 
 Result<uint64_t> BlobStore::FreeBytes() {
   LACUNA_ASSIGN(const DiskSpace space, file_system_.Space(folder_));
   return space.free_bytes;
+}
+
+Result<int64_t> BlobStore::RoomBytes() {
+  LACUNA_ASSIGN(const uint64_t free_bytes, FreeBytes());
+  return static_cast<int64_t>(free_bytes - reserve_bytes_ - promised_bytes_);
 }
 
 Status BlobStore::CheckRoom(uint64_t size) {
@@ -173,8 +191,7 @@ Status BlobStore::CheckRoom(uint64_t size) {
 
 Result<std::unique_ptr<BlobStore::Upload>> BlobStore::BeginUpload(uint64_t size) {
   LACUNA_TRY(CheckRoom(size));
-  auto upload = std::make_unique<Upload>(
-      *this, folder_ / kUploadsFolder / std::to_string(++uploads_begun_), size);
+  auto upload = std::make_unique<Upload>(*this, NewUploadPath(), size);
   LACUNA_ASSIGN(upload->file_, file_system_.Open(upload->path_, OpenMode::kReplace));
   return upload;
 }
@@ -194,9 +211,21 @@ Status BlobStore::MakeTableFolder(const std::string& table) {
   return {};
 }
 
-std::optional<uint64_t> BlobStore::SizeOf(const Path& path) {
-  const Result<FileInfo> info = file_system_.Stat(path);
-  return info ? std::optional(info->size) : std::nullopt;
+std::optional<FileInfo> BlobStore::InfoOf(const Key& key, Form form) {
+  if (form == Form::kStub && (!has_stubs_ || key.second.kind != BlobKind::kFile)) return {};
+  const Result<FileInfo> info = file_system_.Stat(PathOf(key.first, key.second, form));
+  return info ? std::optional(*info) : std::nullopt;
+}
+
+std::optional<uint64_t> BlobStore::SizeOf(const Key& key) {
+  const std::optional<FileInfo> whole = InfoOf(key, Form::kWhole);
+  const std::optional<FileInfo> stub = InfoOf(key, Form::kStub);
+  if (!whole && !stub) return std::nullopt;
+  return (whole ? whole->size : 0) + (stub ? stub->size : 0);
+}
+
+void BlobStore::NoteChangeLocked(const Key& key) {
+  if (has_stubs_ && key.second.kind == BlobKind::kFile) changed_files_.insert(key);
 }
 
 void BlobStore::SetUsageLocked(Folder& folder, Usage usage) {
@@ -220,20 +249,28 @@ void BlobStore::TouchLocked(const Key& key) {
   if (touched_) touched_->insert(key);
 }
 
-Status BlobStore::Name(Upload& upload, const Key& key) {
+Status BlobStore::Name(Upload& upload, const Key& key, Form form) {
   LACUNA_CHECK(upload.file_ != nullptr && upload.written_ == upload.size_);
   // A crash or a failure here leaves a file in uploads/, which nothing reads.
   LACUNA_TRY(upload.file_->Sync());
   // From here a crash leaves the whole blob or none of it.
   {
     const MutexLock lock(names_mutex_);
-    const Path path = PathOf(key.first, key.second);
-    const std::optional<uint64_t> replaced = SizeOf(path);
-    if (damaged_.contains(key) || !replaced) unsynced_.insert(key);
-    LACUNA_TRY(file_system_.Rename(upload.path_, path));
-    CountLocked(key.first, replaced, upload.size_);
+    const std::optional<FileInfo> replaced = InfoOf(key, form);
+    const std::optional<FileInfo> other =
+        InfoOf(key, form == Form::kStub ? Form::kWhole : Form::kStub);
+    if (form == Form::kStub) {
+      unsynced_stubs_.insert(key);
+    } else if (damaged_.contains(key) || !replaced) {
+      unsynced_.insert(key);
+    }
+    LACUNA_TRY(file_system_.Rename(upload.path_, PathOf(key.first, key.second, form)));
+    // The other form's size is the same before and after.
+    const uint64_t before = replaced ? replaced->size : 0;
+    CountLocked(key.first, replaced || other ? std::optional(before) : std::nullopt, upload.size_);
     TouchLocked(key);
-    damaged_.erase(key);
+    NoteChangeLocked(key);
+    if (form == Form::kWhole || !other) damaged_.erase(key);
   }
   upload.file_.reset();
   const MutexLock lock(open_mutex_);
@@ -247,11 +284,6 @@ Status BlobStore::SyncNames(const std::string& table, std::span<const BlobId> bl
   for (const BlobId& blob : blobs) unsynced_.erase({table, blob});
   folders_[table].synced = true;
   return {};
-}
-
-bool BlobStore::InDoubt(const Key& key) {
-  const MutexLock lock(names_mutex_);
-  return damaged_.contains(key) || unsynced_.contains(key);
 }
 
 Status BlobStore::Install(Upload& upload, const std::string& table, const Digest& id) {
@@ -268,7 +300,8 @@ Status BlobStore::Install(Upload& upload, const std::string& table, const Digest
   const BlobId blob{BlobKind::kFile, id};
   LACUNA_TRY(MakeTableFolder(table));
   LACUNA_TRY(Name(upload, {table, blob}));
-  return SyncNames(table, {&blob, 1});
+  LACUNA_TRY(SyncNames(table, {&blob, 1}));
+  return has_stubs_ ? DropStub(table, id).status() : Status();
 }
 
 Status BlobStore::PutPages(const std::string& table, std::span<const std::string> pages) {
@@ -294,16 +327,17 @@ std::vector<bool> BlobStore::Hold(const std::string& table, std::span<const Blob
       const MutexLock lock(names_mutex_);
       TouchLocked({table, blob});
     }
-    // In this order, since a name is in doubt from before it can be seen.
-    present.push_back(are_durable && file_system_.Stat(PathOf(table, blob)).ok() &&
-                      !InDoubt({table, blob}));
+    const std::optional<Stored> copy = Find(table, blob);
+    present.push_back(are_durable && copy && !copy->damaged);
   }
   return present;
 }
 
 Result<std::string> BlobStore::ReadMetadata(const std::string& table, const BlobId& blob) {
-  LACUNA_ASSIGN(const auto open, OpenBlob(table, blob));
-  Result<std::string> bytes = ReadChecked(*open, blob);
+  const auto open = OpenBlob(table, blob);
+  if (!open && InfoOf({table, blob}, Form::kStub)) return ReadStubFooter(table, blob.digest);
+  LACUNA_TRY(open);
+  Result<std::string> bytes = ReadChecked(**open, blob);
   if (!bytes) MarkDamaged(table, blob, bytes.error());
   return bytes;
 }
@@ -352,9 +386,13 @@ void BlobStore::CloseFiles() {
 
 void BlobStore::MarkDamaged(const std::string& table, const BlobId& blob, const Error& damage) {
   const MutexLock lock(names_mutex_);
-  if (!damaged_.insert({table, blob}).second) return;
+  MarkDamagedLocked({table, blob}, Form::kWhole, damage);
+}
+
+void BlobStore::MarkDamagedLocked(const Key& key, Form form, const Error& damage) {
+  if (!damaged_.insert(key).second) return;
   ++damage_count_;
-  spdlog::error("{} is damaged: {}", PathOf(table, blob).string(), damage.message);
+  spdlog::error("{} is damaged: {}", PathOf(key.first, key.second, form).string(), damage.message);
 }
 
 std::map<std::string, std::vector<BlobId>> BlobStore::Damaged() {
@@ -370,10 +408,36 @@ Result<std::vector<std::string>> BlobStore::Tables() {
   return names;
 }
 
+Result<bool> BlobStore::HasAnyStub() {
+  LACUNA_ASSIGN(const auto tables, Tables());
+  for (const std::string& table : tables) {
+    LACUNA_TRY(SyncNames(table, {}));
+    LACUNA_ASSIGN(const auto names, file_system_.List(folder_ / kBlobsFolder / table));
+    for (const std::string& name : names) {
+      const std::optional<BlobId> blob = ParseName(name);
+      if (blob && name == NameOfStub(blob->digest)) return true;
+    }
+  }
+  return false;
+}
+
 std::optional<BlobStore::Stored> BlobStore::Find(const std::string& table, const BlobId& blob) {
-  const std::optional<uint64_t> size = SizeOf(PathOf(table, blob));
-  if (!size) return std::nullopt;
-  return Stored{blob, *size, InDoubt({table, blob})};
+  const Key key(table, blob);
+  std::optional<FileInfo> whole = InfoOf(key, Form::kWhole);
+  const std::optional<FileInfo> stub = InfoOf(key, Form::kStub);
+  // An upload may have replaced the stub between the two.
+  if (has_stubs_ && !whole && !stub) whole = InfoOf(key, Form::kWhole);
+  if (!whole && !stub) return std::nullopt;
+  // In this order, since a name is in doubt from before it can be seen.
+  const MutexLock lock(names_mutex_);
+  const bool is_durable =
+      (whole && !unsynced_.contains(key)) || (stub && !unsynced_stubs_.contains(key));
+  return Stored{.id = blob,
+                .size = (whole ? whole->size : 0) + (stub ? stub->size : 0),
+                .damaged = damaged_.contains(key) || !is_durable,
+                .whole = whole.has_value(),
+                .stubbed = stub.has_value(),
+                .stored_ms = whole ? whole->modified_nanos / 1'000'000 : 0};
 }
 
 Result<std::vector<BlobStore::Stored>> BlobStore::List(const std::string& table) {
@@ -384,11 +448,12 @@ Result<std::vector<BlobStore::Stored>> BlobStore::List(const std::string& table)
   if (!names && names.error().code == Code::kNotFound) names = std::vector<std::string>();
   LACUNA_TRY(names);
   std::vector<Stored> stored;
+  BlobSet listed;  // A file may have two names.
   uint64_t bytes = 0;
   for (const std::string& name : *names) {
     const std::optional<BlobId> blob = ParseName(name);
     const std::optional<Stored> copy = blob ? Find(table, *blob) : std::nullopt;
-    if (copy) bytes += stored.emplace_back(*copy).size;
+    if (copy && listed.insert(*blob).second) bytes += stored.emplace_back(*copy).size;
   }
   lock.lock();
   // A list that raced a change is less exact than the running count.

@@ -18,18 +18,24 @@
 #include "base/result.h"
 #include "origin/store/blob_set.h"
 #include "origin/store/stored_roots.h"
+#include "origin/store/stub.h"
 
 namespace lacuna::origin {
 
 // Thread-safe. A blob gets its name only once its bytes are checked and durable, so the folder is
 // the only index. Callers have checked the table names that they pass. A blob that is not here is
-// kMissing.
+// kMissing. A copy of a file is the whole file, its stub, or both.
 class BlobStore {
  public:
+  using Key = std::pair<std::string, BlobId>;  // With its table.
+
   struct Stored {
     BlobId id;
-    uint64_t size = 0;
+    uint64_t size = 0;     // On this disk.
     bool damaged = false;  // Or perhaps not durable.
+    bool whole = true;
+    bool stubbed = false;
+    int64_t stored_ms = 0;  // When the whole blob came, since 1970.
   };
 
   struct Usage {
@@ -89,10 +95,32 @@ class BlobStore {
 
   // Fails with kNoSpace, naming the disk, unless `size` bytes fit.
   Result<std::unique_ptr<Upload>> BeginUpload(uint64_t size);
-  // Checks every byte against `id` (kCorrupt), and returns once the file is durable.
+  // Checks every byte against `id` (kCorrupt), and returns once the file is durable. It takes the
+  // place of any stub, whose object may be what the upload is to mend.
   Status Install(Upload& upload, const std::string& table, const Digest& id);
   // Stores roots and pages under their own digests, and returns once they are durable.
   Status PutPages(const std::string& table, std::span<const std::string> pages);
+
+  // Until this is called, which must be before any other use, it looks for no stubs.
+  void AllowStubs() { has_stubs_ = true; }
+  // Even without that. If there is none, no crash brings one back.
+  Result<bool> HasAnyStub();
+  // Returns once it is durable. One call at a time for each file.
+  Status PutStub(const std::string& table, const Digest& id, const Stub& stub,
+                 std::string_view footer);
+  Result<Stub> ReadStub(const std::string& table, const Digest& id);
+  // Checked against `id`.
+  Result<std::string> ReadStubFooter(const std::string& table, const Digest& id);
+  // Leaves only the stub. Returns false, and does nothing, unless that is durable.
+  Result<bool> DropWhole(const std::string& table, const Digest& id);
+  // Leaves only the whole file. Returns false, and does nothing, unless that is sound and durable.
+  Result<bool> DropStub(const std::string& table, const Digest& id);
+  // The stub or its object is bad. It is dropped, or if it is all that there is, marked as damaged.
+  void DistrustStub(const std::string& table, const Digest& id, const Error& damage);
+  // Makes it durable that stubs are gone, so that no crash brings one back without its object.
+  Status SyncRemovals(const std::string& table);
+  // The files of which a form has come or gone since the last call. Needs AllowStubs().
+  std::set<Key> TakeChangedFiles();
 
   // Which of `blobs` are durably here, and not known to be damaged.
   std::vector<bool> Hold(const std::string& table, std::span<const BlobId> blobs);
@@ -103,6 +131,7 @@ class BlobStore {
 
   // A page, a root or a file's footer, checked against its digest.
   Result<std::string> ReadMetadata(const std::string& table, const BlobId& blob);
+  // Only a whole blob opens.
   Result<std::shared_ptr<const OpenFile>> OpenBlob(const std::string& table, const BlobId& blob);
   // Never waits for the disk: null unless OpenBlob() ran since the last CloseFiles().
   std::shared_ptr<const OpenFile> FindOpen(const std::string& table, const BlobId& blob);
@@ -122,11 +151,14 @@ class BlobStore {
   Usage usage() const { return {blobs_, bytes_}; }
   StoredRoots& roots() { return roots_; }
   Result<uint64_t> FreeBytes();
+  // What is left of those for further uploads. It may be negative.
+  Result<int64_t> RoomBytes();
+  bool is_receiving() const { return promised_bytes_ > 0; }
   // The error that an upload of `size` bytes would get for want of space.
   Status CheckRoom(uint64_t size);
 
  private:
-  using Key = std::pair<std::string, BlobId>;
+  enum class Form : uint8_t { kWhole, kStub };
 
   struct Folder {
     Usage usage;
@@ -138,9 +170,11 @@ class BlobStore {
 
   BlobStore(FileSystem& file_system, Path folder, std::unique_ptr<File> lock, uint64_t reserve);
 
-  Path PathOf(const std::string& table, const BlobId& blob) const;
+  Path PathOf(const std::string& table, const BlobId& blob, Form form = Form::kWhole) const;
+  Path NewUploadPath();
+  Result<bool> DropForm(const Key& key, Form form);
   Status MakeTableFolder(const std::string& table);
-  Status Name(Upload& upload, const Key& key);
+  Status Name(Upload& upload, const Key& key, Form form = Form::kWhole);
   Status SyncNames(const std::string& table, std::span<const BlobId> blobs);
   Status NoteFolders();
   Status SyncOldNames(const std::string& table);
@@ -149,13 +183,18 @@ class BlobStore {
   // Sizes are absent where the name has no file.
   void CountLocked(const std::string& table, std::optional<uint64_t> before,
                    std::optional<uint64_t> after) LACUNA_REQUIRES(names_mutex_);
-  std::optional<uint64_t> SizeOf(const Path& path);
-  bool InDoubt(const Key& key);
+  std::optional<FileInfo> InfoOf(const Key& key, Form form);
+  // Of all its forms.
+  std::optional<uint64_t> SizeOf(const Key& key);
+  void NoteChangeLocked(const Key& key) LACUNA_REQUIRES(names_mutex_);
+  void MarkDamagedLocked(const Key& key, Form form, const Error& damage)
+      LACUNA_REQUIRES(names_mutex_);
 
   FileSystem& file_system_;
   const Path folder_;
   const std::unique_ptr<File> lock_;
   const uint64_t reserve_bytes_;
+  bool has_stubs_ = false;
   std::atomic<uint64_t> promised_bytes_ = 0;  // To uploads, and not yet written.
   std::atomic<uint64_t> uploads_begun_ = 0;
   std::atomic<uint64_t> damage_count_ = 0;
@@ -167,10 +206,13 @@ class BlobStore {
   // While there is a Collector.
   std::optional<std::set<Key>> touched_ LACUNA_GUARDED_BY(names_mutex_);
   std::map<std::string, Folder> folders_ LACUNA_GUARDED_BY(names_mutex_);  // By table.
+  // It is the whole blob that is damaged, if there is one, and otherwise the stub or its object.
   std::set<Key> damaged_ LACUNA_GUARDED_BY(names_mutex_);
   // New names that no sync of their folder has covered. One whose sync failed stays until the
   // blob is put again, since a second sync may succeed with nothing written.
   std::set<Key> unsynced_ LACUNA_GUARDED_BY(names_mutex_);
+  std::set<Key> unsynced_stubs_ LACUNA_GUARDED_BY(names_mutex_);
+  std::set<Key> changed_files_ LACUNA_GUARDED_BY(names_mutex_);
 
   Mutex open_mutex_;  // Never held across a call to the disk.
   std::map<Key, std::shared_ptr<const OpenFile>> open_ LACUNA_GUARDED_BY(open_mutex_);

@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "format/file_check.h"
+#include "origin/bucket/bucket.h"
 
 namespace lacuna::origin {
 namespace {
@@ -98,12 +99,15 @@ void Scrubber::CheckSuspects() {
   MutexLock lock(mutex_);
   const std::set<Copy> suspects = std::exchange(suspects_, {});
   lock.unlock();
-  for (const Copy& copy : suspects) Check(copy);
+  for (const Copy& copy : suspects) Check(copy, /*is_suspect=*/true);
 }
 
-void Scrubber::Check(const Copy& copy) {
+void Scrubber::Check(const Copy& copy, bool is_suspect) {
   // Failing to open a copy, as for want of descriptors, says nothing about its bytes.
   const auto open = store_.OpenBlob(copy.first, copy.second);
+  if (bucket_ != nullptr && copy.second.kind == BlobKind::kFile && !(open && is_suspect)) {
+    bucket_->Scrub({copy.first, copy.second.digest}, is_suspect);
+  }
   if (!open) {
     if (open.error().code != Code::kMissing) spdlog::warn("can't scrub: {}", open.error().message);
     return;

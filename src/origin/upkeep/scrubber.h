@@ -18,6 +18,8 @@
 
 namespace lacuna::origin {
 
+class Bucket;
+
 // The bytes a second at which a pass that began `elapsed` ago should read the rest, so that it ends
 // within its interval even if the disk is busy with other work at times.
 uint64_t ScrubRate(uint64_t bytes_left, Duration elapsed, Duration interval);
@@ -26,6 +28,9 @@ uint64_t ScrubRate(uint64_t bytes_left, Duration elapsed, Duration interval);
 class Scrubber {
  public:
   Scrubber(BlobStore& store, const Options& options, std::stop_token stop);
+
+  // Before any other use. It then also examines stubs, and their objects.
+  void ScrubStubsWith(Bucket& bucket) { bucket_ = &bucket; }
 
   // Checks the suspects, and then everything if a pass is due, which may take a day.
   void Tick();
@@ -44,10 +49,11 @@ class Scrubber {
   // Each with the bytes that reading it costs.
   Result<std::vector<std::pair<Copy, uint64_t>>> ListCopies();
   void CheckSuspects();
-  void Check(const Copy& copy);
+  void Check(const Copy& copy, bool is_suspect = false);
   Status Reread(const BlobStore::OpenFile& open, const BlobId& blob);
 
   BlobStore& store_;
+  Bucket* bucket_ = nullptr;
   const Duration interval_;
   const std::optional<uint64_t> bytes_per_s_;
   const std::stop_token stop_;

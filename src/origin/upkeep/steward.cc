@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "origin/bucket/bucket.h"
 #include "origin/catalog/versions.h"
 #include "origin/fleet/fleet.h"
 #include "origin/replication/stages.h"
@@ -62,7 +63,7 @@ std::map<std::string, net::Labels> CatalogLabels(const Options& options) {
 
 }  // namespace
 
-Steward::Steward(Core& core, const Scrubber& scrubber, const Options& options, std::stop_token stop)
+Steward::Steward(Core& core, Scrubber& scrubber, const Options& options, std::stop_token stop)
     : core_(core),
       scrubber_(scrubber),
       catalog_labels_(CatalogLabels(options)),
@@ -74,6 +75,7 @@ Steward::Steward(Core& core, const Scrubber& scrubber, const Options& options, s
       pulse_(PosixFileSystem(), options.data) {
   CheckDisk();
   NoteLastCommits(core_);
+  if (core_.bucket() != nullptr) scrubber.ScrubStubsWith(*core_.bucket());
 }
 
 Steward::Moment Steward::Now() const {
@@ -86,7 +88,21 @@ Steward::Moment Steward::Now() const {
   return now;
 }
 
+Result<std::vector<bool>> Steward::AreWanted(const std::string& table,
+                                             const std::vector<Digest>& files) {
+  const MutexLock lock(working_);
+  LACUNA_TRY(core_.catalog().Refresh());
+  if (!seen_) return std::vector(files.size(), true);
+  survey_.Visit(table, Depth::kChanges);
+  std::vector<bool> wanted;
+  wanted.reserve(files.size());
+  for (const Digest& id : files)
+    wanted.push_back(survey_.MayBeWanted(table, {BlobKind::kFile, id}));
+  return wanted;
+}
+
 void Steward::Tick() {
+  const MutexLock lock(working_);
   lapsed_.merge(core_.leases().TakeLapsed());
   const Duration recount_interval =
       std::max(kRecountIntervalMin,
@@ -392,7 +408,11 @@ net::OriginStatus Steward::status() const {
   const std::string slow = WhySlow(core_);
   const std::vector<std::string> late = core_.peers().Late();
   const std::vector<net::CatalogMemberStatus> members = CatalogMembers();
+  Bucket* const bucket = core_.bucket();
+  const std::string of_bucket = bucket != nullptr ? bucket->problem() : "";
+  const uint64_t to_recall = bucket != nullptr ? bucket->mover().totals().files_to_recall : 0;
   const MutexLock lock(mutex_);
+  if (trouble && !of_bucket.empty()) trouble = Error{.message = of_bucket};
   if (trouble) trouble = disk_;
   return {.address = core_.peers().self(),
           .reachable = true,
@@ -401,7 +421,7 @@ net::OriginStatus Steward::status() const {
           .blobs = usage.blobs,
           .bytes = usage.bytes,
           .disk_free_bytes = disk_free_bytes_,
-          .missing_copies = last_.totals.missing,
+          .missing_copies = last_.totals.missing + to_recall,
           .surplus_copies = last_.totals.surplus,
           .unreadable_blobs = std::min(last_.unsupplied, last_.totals.missing),
           .membership = last_.moment.circumstances.membership,

@@ -28,10 +28,12 @@ namespace lacuna::origin {
 // Tick() is for one thread; the rest is thread-safe.
 class Steward {
  public:
-  Steward(Core& core, const Scrubber& scrubber, const Options& options, std::stop_token stop);
+  Steward(Core& core, Scrubber& scrubber, const Options& options, std::stop_token stop);
 
   // Does what is due. May take a minute or more.
   void Tick();
+  // See Reaper::Wanted. It waits for Tick().
+  Result<std::vector<bool>> AreWanted(const std::string& table, const std::vector<Digest>& files);
   // Measures the disk's free space, for status().
   void CheckDisk();
   Pulse& pulse() { return pulse_; }
@@ -115,7 +117,8 @@ class Steward {
   Throttle throttle_;
   Pulse pulse_;
 
-  // Only Tick() uses these.
+  // Only Tick() and AreWanted() use these, under this lock.
+  Mutex working_;
   Chores chores_{core_};
   DiskSurvey survey_{core_, chores_};
   std::optional<Moment> seen_;  // By the last round.

@@ -106,6 +106,14 @@ void DiskSurvey::Review(const std::string& table, std::span<const BlobId> blobs)
   chores_.Review(known->second.inventory, known->second.offered, blobs);
 }
 
+bool DiskSurvey::MayBeWanted(const std::string& table, const BlobId& blob) const {
+  const auto known = tables_.find(table);
+  if (known == tables_.end() || !known->second.followed) return true;
+  const Inventory& inventory = known->second.inventory;
+  return !MayFree(inventory) || !core_.ledger().Of(table).current() ||
+         inventory.needs().Has(blob) || inventory.IsStaged(blob);
+}
+
 std::set<std::string> DiskSurvey::NoteOffers(const std::map<std::string, BlobSet>& offered,
                                              bool only) {
   std::set<std::string> changed;

@@ -34,6 +34,8 @@ class DiskSurvey {
   Result<std::set<std::string>> AllTables() const;
   void Visit(const std::string& table, Depth depth);
   void Review(const std::string& table, std::span<const BlobId> blobs);
+  // As of the last visit, whether a version or a publish needs the blob, or may.
+  bool MayBeWanted(const std::string& table, const BlobId& blob) const;
   // Takes in staged blobs that other origins hold. With `only`, these replace all earlier ones.
   // Returns the tables to visit.
   std::set<std::string> NoteOffers(const std::map<std::string, BlobSet>& offered, bool only);

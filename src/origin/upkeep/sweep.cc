@@ -11,11 +11,6 @@ namespace {
 
 constexpr int kEpochAttemptsMax = 16;
 
-// Of a table with two histories, the other one's blobs would look like garbage.
-bool MayFree(const Inventory& inventory) {
-  return inventory.needs().complete() && inventory.state().rivals.empty();
-}
-
 struct Garbage {
   std::vector<BlobStore::Stored> copies;
   std::vector<Leases::Stage> ended_stages;  // They can go once the copies have.
@@ -103,6 +98,11 @@ Status ChangeEpoch(Catalog& catalog, const std::string& table) {
 }
 
 }  // namespace
+
+// Of a table with two histories, the other one's blobs would look like garbage.
+bool MayFree(const Inventory& inventory) {
+  return inventory.needs().complete() && inventory.state().rivals.empty();
+}
 
 // A commit reads the epoch, holds its copies, then moves the head if the epoch is the same. One
 // that read it before step 2 is in the inventory of step 3, or fails and starts again. One that

@@ -8,6 +8,9 @@
 
 namespace lacuna::origin {
 
+// Whether the inventory knows all that the table needs.
+bool MayFree(const Inventory& inventory);
+
 struct Swept {
   uint64_t freed_bytes = 0;
   // It left garbage that was asked about meanwhile or that a later root names, or had not caught

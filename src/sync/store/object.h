@@ -1,7 +1,9 @@
 // A file on disk or an object in S3.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,6 +18,12 @@ struct Object {
   std::string tag;  // changes with the bytes; empty if it is not known
 
   std::string_view base_name() const { return std::string_view(url).substr(url.rfind('/') + 1); }
+};
+
+// How long one request goes on.
+struct S3Patience {
+  std::chrono::milliseconds silence = std::chrono::seconds(30);
+  std::optional<int> retries;  // Absent: as the AWS settings say.
 };
 
 struct ListRequest {

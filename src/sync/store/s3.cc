@@ -83,12 +83,20 @@ std::optional<Page> PageOf(const model::ListObjectsV2Request& request,
   return page;
 }
 
-// Takes a response's body into a range of a file. The SDK reads an error's body back from the same
+// Takes bytes at their offset from the start of a part.
+using PartSink = std::function<Status(uint64_t offset, std::string_view bytes)>;
+
+PartSink Into(File& out, uint64_t start) {
+  return [&out, start](uint64_t offset, std::string_view bytes) {
+    return out.Write(start + offset, bytes);
+  };
+}
+
+// Passes a response's body on. The SDK reads an error's body back from the same
 // stream, so the start is kept too.
 class PartBuffer : public std::stringbuf {
  public:
-  PartBuffer(File& out, uint64_t offset, uint64_t length)
-      : out_(out), offset_(offset), length_(length) {}
+  PartBuffer(const PartSink& out, uint64_t length) : out_(out), length_(length) {}
 
   // The number of bytes that came.
   Result<uint64_t> Finish() {
@@ -108,14 +116,13 @@ class PartBuffer : public std::stringbuf {
  private:
   void Flush() {
     if (status_.ok() && received_ + pending_.size() <= length_) {
-      status_ = out_.Write(offset_ + received_, pending_);
+      status_ = out_(received_, pending_);
     }
     received_ += pending_.size();
     pending_.clear();
   }
 
-  File& out_;
-  const uint64_t offset_;
+  const PartSink& out_;
   const uint64_t length_;
   uint64_t received_ = 0;
   std::string pending_;
@@ -124,8 +131,7 @@ class PartBuffer : public std::stringbuf {
 
 class PartStream : public Aws::IOStream {
  public:
-  PartStream(File& out, uint64_t offset, uint64_t length)
-      : Aws::IOStream(&buffer), buffer(out, offset, length) {}
+  PartStream(const PartSink& out, uint64_t length) : Aws::IOStream(&buffer), buffer(out, length) {}
 
   PartBuffer buffer;
 };
@@ -160,16 +166,16 @@ class S3::Client : public S3Link {
     }
   }
 
-  // Puts the bytes at `at` in `out`, and returns the tag of what was read.
+  // Returns the tag of what was read.
   Result<std::string> DownloadPart(const Object& object, uint64_t offset, uint64_t length,
-                                   File& out, uint64_t at) const {
+                                   const PartSink& out) const {
     const Place place(object.url);
     model::GetObjectRequest request;
     request.WithBucket(place.bucket).WithKey(place.key);
     if (length < object.size)
       request.SetRange(std::format("bytes={}-{}", offset, offset + length - 1));
     if (!object.tag.empty()) request.SetIfMatch(object.tag);
-    request.SetResponseStreamFactory([&] { return Aws::New<PartStream>("", out, at, length); });
+    request.SetResponseStreamFactory([&] { return Aws::New<PartStream>("", out, length); });
     const model::GetObjectOutcome outcome = GetObject(request);
     if (!outcome.IsSuccess()) return Explain(outcome.GetError(), object.url);
     const model::GetObjectResult& result = outcome.GetResult();
@@ -227,8 +233,8 @@ class S3::Client : public S3Link {
   }
 };
 
-S3::S3(size_t jobs)
-    : client_(std::make_unique<Client>(std::max(jobs, kAllPartsAtOnce))),
+S3::S3(size_t jobs, const S3Patience& patience)
+    : client_(std::make_unique<Client>(std::max(jobs, kAllPartsAtOnce), patience)),
       turns_(std::max(jobs, kAllPartsAtOnce)) {}
 
 S3::~S3() = default;
@@ -274,8 +280,8 @@ Status S3::Download(const Object& object, File& out) const {
   const auto fetch = [&, download = ++downloads_](uint64_t part) {
     const auto turn = turns_.Take(download);
     const uint64_t offset = part * kPartBytes;
-    return client_->DownloadPart(pinned, offset, std::min(kPartBytes, object.size - offset), out,
-                                 offset);
+    return client_->DownloadPart(pinned, offset, std::min(kPartBytes, object.size - offset),
+                                 Into(out, offset));
   };
   const uint64_t first = object.tag.empty() ? 1 : 0;
   if (object.tag.empty()) {
@@ -288,7 +294,26 @@ Status S3::Download(const Object& object, File& out) const {
 
 Status S3::DownloadRange(const Object& object, uint64_t offset, uint64_t length, File& out) const {
   const auto turn = turns_.Take(++downloads_);
-  return client_->DownloadPart(object, offset, length, out, 0).status();
+  return client_->DownloadPart(object, offset, length, Into(out, 0)).status();
+}
+
+Result<std::string> S3::ReadRange(const Object& object, uint64_t offset, uint64_t length) const {
+  const auto turn = turns_.Take(++downloads_);
+  std::string range(length, '\0');
+  LACUNA_TRY(
+      client_->DownloadPart(object, offset, length, [&](uint64_t at, std::string_view bytes) {
+        bytes.copy(range.data() + at, bytes.size());
+        return Status();
+      }));
+  return range;
+}
+
+void S3::Shutdown() { client_->DisableRequestProcessing(); }
+
+// ExplainError() quotes the server's code.
+bool IsArchived(const Error& error) {
+  return error.reason == Reason::kBadSource &&
+         error.message.find("(InvalidObjectState)") != std::string::npos;
 }
 
 }  // namespace lacuna::sync

@@ -20,7 +20,7 @@ namespace lacuna::sync {
 // (source_unreachable).
 class S3 {
  public:
-  explicit S3(size_t jobs);
+  explicit S3(size_t jobs, const S3Patience& patience = {});
   ~S3();
 
   // In order of key.
@@ -30,6 +30,9 @@ class S3 {
   Status Download(const Object& object, File& out) const;
   // To the start of `out`.
   Status DownloadRange(const Object& object, uint64_t offset, uint64_t length, File& out) const;
+  Result<std::string> ReadRange(const Object& object, uint64_t offset, uint64_t length) const;
+  // Calls in progress are not tried again, and later ones fail.
+  void Shutdown();
 
  private:
   class Client;
@@ -37,5 +40,7 @@ class S3 {
   mutable Turns turns_;
   mutable std::atomic<uint64_t> downloads_ = 0;
 };
+
+bool IsArchived(const Error& error);
 
 }  // namespace lacuna::sync

@@ -2,6 +2,7 @@
 
 #include <aws/core/Aws.h>
 #include <aws/core/auth/AWSCredentialsProviderChain.h>
+#include <aws/core/client/DefaultRetryStrategy.h>
 #include <aws/core/config/ConfigAndCredentialsCacheManager.h>
 #include <aws/core/utils/xml/XmlSerializer.h>
 
@@ -15,9 +16,7 @@
 namespace lacuna::sync {
 namespace {
 
-constexpr int kStallMillisMax = 30'000;
-
-Aws::S3::S3ClientConfiguration Configuration(size_t connections_max) {
+Aws::S3::S3ClientConfiguration Configuration(size_t connections_max, const S3Patience& patience) {
   // The SDK is never shut down, which the end of the process does as well.
   static std::once_flag started;
   static Aws::SDKOptions options;
@@ -27,7 +26,11 @@ Aws::S3::S3ClientConfiguration Configuration(size_t connections_max) {
   });
   Aws::S3::S3ClientConfiguration configuration;
   configuration.maxConnections = static_cast<unsigned>(connections_max);
-  configuration.requestTimeoutMs = kStallMillisMax;
+  configuration.requestTimeoutMs = patience.silence.count();
+  if (patience.retries) {
+    configuration.retryStrategy =
+        std::make_shared<Aws::Client::DefaultRetryStrategy>(*patience.retries);
+  }
   configuration.allowSystemProxy = true;
   // Writes carry an MD5, which every server checks. Many don't know the SDK's newer checksums.
   configuration.checksumConfig.requestChecksumCalculation =
@@ -44,7 +47,8 @@ Aws::S3::S3ClientConfiguration Configuration(size_t connections_max) {
 }  // namespace
 
 struct S3Link::Setup {
-  explicit Setup(size_t connections_max) : configuration(Configuration(connections_max)) {
+  Setup(size_t connections_max, const S3Patience& patience)
+      : configuration(Configuration(connections_max, patience)) {
     if (AssumedRole::IsChosen(configuration)) {
       credentials = role = std::make_shared<AssumedRole>(configuration);
     } else {
@@ -61,7 +65,8 @@ struct S3Link::Setup {
   bool requester_pays = false;
 };
 
-S3Link::S3Link(size_t connections_max) : S3Link(Setup(connections_max)) {}
+S3Link::S3Link(size_t connections_max, const S3Patience& patience)
+    : S3Link(Setup(connections_max, patience)) {}
 
 S3Link::S3Link(const Setup& setup)
     : S3Client(setup.credentials, nullptr, setup.configuration),

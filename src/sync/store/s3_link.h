@@ -30,7 +30,7 @@ class AssumedRole;
 // With the usual sources for credentials, region and endpoint.
 class S3Link : public Aws::S3::S3Client {
  public:
-  explicit S3Link(size_t connections_max);
+  S3Link(size_t connections_max, const S3Patience& patience);
 
   Error Explain(const Aws::S3::S3Error& error, const std::string& url,
                 Access access = Access::kRead) const;

@@ -57,9 +57,12 @@ Status CheckConfirmed(std::string_view tag, const std::string& url) {
 
 }  // namespace
 
-S3Writer::S3Writer() : link_(std::make_unique<S3Link>(kConnectionsMax)), turns_(kPartsAtOnce) {}
+S3Writer::S3Writer(const S3Patience& patience)
+    : link_(std::make_unique<S3Link>(kConnectionsMax, patience)), turns_(kPartsAtOnce) {}
 
 S3Writer::~S3Writer() = default;
+
+void S3Writer::Shutdown() { link_->DisableRequestProcessing(); }
 
 Result<std::string> S3Writer::Put(const std::string& url, std::string_view bytes,
                                   const std::optional<std::string>& over) const {

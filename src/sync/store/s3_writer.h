@@ -1,4 +1,4 @@
-// Writing to S3. Only backups do.
+// Writing to S3. Backups and origins do.
 #pragma once
 
 #include <atomic>
@@ -10,6 +10,7 @@
 
 #include "base/file.h"
 #include "base/result.h"
+#include "sync/store/object.h"
 #include "sync/store/turns.h"
 
 namespace lacuna::sync {
@@ -20,7 +21,7 @@ class S3Link;
 // each request's bytes against their MD5.
 class S3Writer {
  public:
-  S3Writer();
+  explicit S3Writer(const S3Patience& patience = {});
   ~S3Writer();
 
   // Returns the object's tag. With `over`, it fails with kConflict unless the object has that tag,
@@ -30,6 +31,8 @@ class S3Writer {
   Status Upload(const std::string& url, const File& file, uint64_t size) const;
   // It may already be absent. Returns how many times the request was sent.
   Result<unsigned> Remove(const std::string& url) const;
+  // As S3::Shutdown().
+  void Shutdown();
 
  private:
   Status UploadParts(const std::string& url, const std::string& upload_id, const File& file,

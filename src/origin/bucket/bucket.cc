@@ -1,0 +1,178 @@
+#include "origin/bucket/bucket.h"
+
+#include <algorithm>
+
+#include "base/parallel.h"
+
+namespace lacuna::origin {
+namespace {
+
+using Depth = Objects::Depth;
+
+constexpr const char* kFolder = "bucket";
+constexpr const char* kInUseName = "in-use";  // There may be stubs for as long as it is there.
+constexpr const char* kPlaceName = "place";
+constexpr const char* kMovedName = "moved";  // There may be strangers for as long as it is there.
+constexpr size_t kClaimsAtOnce = 32;
+// A bad object is tried ever less often, and so that reading it takes a small part of the time.
+constexpr Duration kMendPauseMin = std::chrono::seconds(1);
+constexpr Duration kMendPauseMax = std::chrono::minutes(10);
+constexpr int kMendPausePerWork = 10;
+
+Status CheckNoneIsNeeded(FileSystem& file_system, const Path& in_use, BlobStore& store) {
+  const Result<std::string> url = file_system.ReadFile(in_use);
+  if (!url) return url.error().code == Code::kNotFound ? Status() : url.status();
+  LACUNA_ASSIGN(const bool has_stubs, store.HasAnyStub());
+  if (!has_stubs) return file_system.Remove(in_use);
+  return Fail(Code::kInvalid, Reason::kBadSetting,
+              "this origin has files in {0}; to give that up, start it with `bucket = \"{0}\"` and "
+              "`leave_bucket = true`, and wait until `lacuna cluster status` shows nothing missing",
+              *url);
+}
+
+// A folder that is at another address or path may be a copy, whose original goes on.
+Status DisownIfMoved(FileSystem& file_system, const Options& options, ObjectLog& log) {
+  const Path folder = options.data / kFolder;
+  const std::string place = std::format(
+      "{} {}", options.advertise, std::filesystem::absolute(folder).lexically_normal().string());
+  const Result<std::string> noted = file_system.ReadFile(folder / kPlaceName);
+  if (!noted && noted.error().code != Code::kNotFound) return noted.error();
+  if (noted && *noted == place) return {};
+  if (noted) {
+    LACUNA_TRY(file_system.WriteFile(folder / kMovedName, ""));
+    LACUNA_TRY(log.Clear());
+  }
+  return file_system.WriteFile(folder / kPlaceName, place);
+}
+
+}  // namespace
+
+Bucket::Bucket(FileSystem& file_system, const Options& options, BlobStore& store, Peers& peers,
+               std::unique_ptr<ObjectLog> log)
+    : file_system_(file_system),
+      store_(store),
+      peers_(peers),
+      folder_(options.data / kFolder),
+      budget_bytes_(options.bucket.budget_bytes.value_or(options.labels.capacity_bytes / 2)),
+      leaving_(options.bucket.leaving),
+      log_(std::move(log)),
+      objects_(options.bucket),
+      stubs_(store, peers, objects_, *log_, options.bucket.url),
+      mover_(store, peers, stubs_, options.bucket, budget_bytes_ / 3 * 2) {}
+
+Result<std::unique_ptr<Bucket>> Bucket::Open(FileSystem& file_system, const Options& options,
+                                             BlobStore& store, Peers& peers) {
+  const Path folder = options.data / kFolder;
+  if (options.bucket.url.empty()) {
+    LACUNA_TRY(CheckNoneIsNeeded(file_system, folder / kInUseName, store));
+    return nullptr;
+  }
+  store.AllowStubs();
+  LACUNA_TRY(file_system.MakeDirectories(folder));
+  // An origin must start on a full disk too.
+  if (const auto noted = file_system.ReadFile(folder / kInUseName);
+      !noted || *noted != options.bucket.url) {
+    LACUNA_TRY(file_system.WriteFile(folder / kInUseName, options.bucket.url));
+  }
+  LACUNA_ASSIGN(auto log, ObjectLog::Open(file_system, folder / "objects.db", options.bucket.now));
+  LACUNA_TRY(DisownIfMoved(file_system, options, *log));
+  return std::unique_ptr<Bucket>(new Bucket(file_system, options, store, peers, std::move(log)));
+}
+
+Status Bucket::OpenCache() {
+  LACUNA_ASSIGN(cache_, ChunkCache::Open(file_system_, folder_ / "cache", budget_bytes_ / 3, store_,
+                                         stubs_, objects_));
+  return {};
+}
+
+void Bucket::Vouch(const std::string& table, const std::vector<BlobId>& blobs, bool borrows,
+                   std::vector<bool>& present) {
+  std::vector<uint8_t> vouched(present.begin(), present.end());
+  std::ignore = ParallelFor(blobs.size(), kClaimsAtOnce, [&](size_t i) {
+    const TableFile file{table, blobs[i].digest};
+    const std::optional<BlobStore::Stored> copy = store_.Find(table, blobs[i]);
+    if (copy && !copy->whole && present[i]) {
+      // As with a whole file, one that is claimed alone may be meant to be mended.
+      const Depth depth = blobs.size() == 1 ? Depth::kEveryByte : Depth::kPresence;
+      vouched[i] = stubs_.Examine(file, depth) ? 1 : 0;
+    } else if (!copy && borrows && !leaving_ && blobs[i].kind == BlobKind::kFile) {
+      vouched[i] = stubs_.Borrow(file) ? 1 : 0;
+    }
+    return Status();
+  });
+  present.assign(vouched.begin(), vouched.end());
+}
+
+void Bucket::Scrub(const TableFile& file, bool is_suspect) {
+  const Result<Stub> stub = store_.ReadStub(file.table, file.id);
+  if (!stub) return;
+  // One owner reads a borrowed object for all. If it is bad, that one's repair tells the others.
+  const auto placement = peers_.placement();
+  const std::vector<size_t> ranking = placement->Rank(file.id);
+  const bool is_first =
+      !ranking.empty() && placement->members()[ranking.front()].address == peers_.self();
+  const bool reads_all = is_suspect || (!stub->checked && is_first);
+  std::ignore = stubs_.Examine(file, reads_all ? Depth::kEveryByte : Depth::kPresence);
+}
+
+void Bucket::Mend() {
+  std::map<TableFile, Damage> left;
+  size_t bad_objects = 0;
+  std::string fault;
+  for (const auto& [table, blobs] : store_.Damaged()) {
+    for (const BlobId& blob : blobs) {
+      const std::optional<BlobStore::Stored> copy = store_.Find(table, blob);
+      if (!copy || !copy->stubbed) continue;
+      const TableFile file{table, blob.digest};
+      Damage damage = damage_[file];
+      if (const Deadline began = Clock::now(); began >= damage.next_try) {
+        const Status mended = copy->whole             ? stubs_.Recall(file)
+                              : stubs_.FooterOf(file) ? stubs_.Examine(file, Depth::kEveryByte)
+                                                      : stubs_.Borrow(file);
+        if (mended) continue;
+        const Duration pause = std::clamp((began - damage.found) / 8, kMendPauseMin, kMendPauseMax);
+        const bool was_read = IsBadObject(mended.error());
+        damage.next_try =
+            After(pause + ((was_read ? kMendPausePerWork : 0) * (Clock::now() - began)));
+        damage.fault = mended.error().message;
+      }
+      if (!copy->whole && bad_objects++ == 0) fault = damage.fault;
+      left[file] = std::move(damage);
+    }
+  }
+  damage_ = std::move(left);
+  const MutexLock lock(mutex_);
+  bad_objects_ = bad_objects;
+  fault_ = std::move(fault);
+}
+
+Status Bucket::BorrowStrangers() {
+  if (!file_system_.Stat(folder_ / kMovedName)) return {};
+  LACUNA_TRY(objects_.health());
+  LACUNA_ASSIGN(const auto tables, store_.Tables());
+  for (const std::string& table : tables) {
+    LACUNA_ASSIGN(const auto copies, store_.List(table));
+    LACUNA_TRY(ParallelFor(copies.size(), kClaimsAtOnce, [&](size_t i) -> Status {
+      const TableFile file{table, copies[i].id.digest};
+      if (!copies[i].stubbed || copies[i].damaged) return {};  // Mend() has the damaged ones.
+      LACUNA_ASSIGN(const FileUse use, stubs_.UseOf(file));
+      const Status examined = use.stub ? Status() : stubs_.Examine(file, Depth::kPresence);
+      return examined || IsBadObject(examined.error()) ? Status() : examined;
+    }));
+  }
+  return file_system_.Remove(folder_ / kMovedName);
+}
+
+size_t Bucket::bad_objects() const {
+  const MutexLock lock(mutex_);
+  return bad_objects_;
+}
+
+std::string Bucket::problem() const {
+  if (const Status health = objects_.health(); !health) return health.error().message;
+  std::string of_mover = mover_.totals().problem;
+  const MutexLock lock(mutex_);
+  return fault_.empty() ? of_mover : fault_;
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,76 @@
+// All that an origin has for its bucket, without the threads. docs/bucket.md says what it does.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "origin/bucket/chunk_cache.h"
+#include "origin/bucket/mover.h"
+#include "origin/bucket/reaper.h"
+#include "origin/bucket/stubs.h"
+#include "origin/options.h"
+
+namespace lacuna::origin {
+
+// Thread-safe.
+class Bucket {
+ public:
+  // Null if the options name none. It then fails if the store has files that are only in one.
+  static Result<std::unique_ptr<Bucket>> Open(FileSystem& file_system, const Options& options,
+                                              BlobStore& store, Peers& peers);
+
+  // For a publisher, who will upload what is not `present`. A stub counts only once its object has
+  // been examined. With `borrows`, it also looks in the bucket for the files that are absent.
+  void Vouch(const std::string& table, const std::vector<BlobId>& blobs, bool borrows,
+             std::vector<bool>& present);
+  // The scrub of a stub. A suspect's object is read in full.
+  void Scrub(const TableFile& file, bool is_suspect);
+  // Tries again the damaged copies that the bucket could mend. For one thread.
+  void Mend();
+
+  // After a move or a copy of the origin's folder, makes a loan of each stub. For one thread.
+  Status BorrowStrangers();
+
+  // These never wait.
+  size_t bad_objects() const;
+  std::string problem() const;  // Empty if there is none.
+
+  Objects& objects() { return objects_; }
+  ObjectLog& log() { return *log_; }
+  Stubs& stubs() { return stubs_; }
+  Mover& mover() { return mover_; }
+  // Only an origin that serves needs one, and must open it first.
+  Status OpenCache();
+  ChunkCache& cache() { return *cache_; }
+
+ private:
+  struct Damage {
+    Deadline found = Clock::now();
+    Deadline next_try;
+    std::string fault;
+  };
+
+  Bucket(FileSystem& file_system, const Options& options, BlobStore& store, Peers& peers,
+         std::unique_ptr<ObjectLog> log);
+
+  FileSystem& file_system_;
+  BlobStore& store_;
+  Peers& peers_;
+  const Path folder_;
+  const uint64_t budget_bytes_;
+  const bool leaving_;
+  const std::unique_ptr<ObjectLog> log_;
+  Objects objects_;
+  Stubs stubs_;
+  Mover mover_;
+  std::unique_ptr<ChunkCache> cache_;
+  std::map<TableFile, Damage> damage_;  // Only Mend() uses it.
+
+  mutable Mutex mutex_;
+  size_t bad_objects_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::string fault_ LACUNA_GUARDED_BY(mutex_);  // Of one of those.
+};
+
+}  // namespace lacuna::origin

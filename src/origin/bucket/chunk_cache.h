@@ -1,0 +1,95 @@
+// Reads the files that are only in the bucket, through a mirror like a host's.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "base/lru_map.h"
+#include "base/thread_pool.h"
+#include "origin/bucket/stubs.h"
+
+namespace lacuna::mirror {
+class Mirror;
+}  // namespace lacuna::mirror
+
+namespace lacuna::origin {
+
+// A file with a stub. Immutable.
+struct ColdFile {
+  // A whole chunk, or bytes that are in none.
+  struct Extent {
+    format::ByteRange range;
+    std::optional<uint32_t> chunk;
+  };
+
+  TableFile name;
+  format::FooterPtr footer;
+  std::vector<uint32_t> chunks;  // Those that are not empty, by offset.
+
+  // The one that has the first byte of `wanted`, which must be in the file.
+  Extent ExtentAt(format::ByteRange wanted) const;
+};
+using ColdFilePtr = std::shared_ptr<const ColdFile>;
+
+// Thread-safe. An extent that several want at once is read once. Every chunk is checked against its
+// hash. Other bytes have none of their own, and are neither checked nor kept. What the mirror has
+// never waits behind the bucket.
+class ChunkCache {
+ public:
+  using Bytes = std::shared_ptr<const std::string>;
+  using Done = std::function<void(size_t place, const Result<Bytes>&)>;
+
+  static Result<std::unique_ptr<ChunkCache>> Open(FileSystem& file_system, const Path& folder,
+                                                  uint64_t budget_bytes, BlobStore& store,
+                                                  Stubs& stubs, Objects& objects);
+  ~ChunkCache();
+
+  // May wait for the disk. Null unless the file has a stub.
+  ColdFilePtr Find(const TableFile& file);
+  // Never waits. Calls `done` once for each extent, on any thread, unless it is destroyed first.
+  void Read(const ColdFilePtr& file, const std::vector<ColdFile::Extent>& extents,
+            const Done& done);
+
+  uint64_t held_bytes() const;
+  uint64_t hit_bytes() const { return hit_bytes_; }
+
+ private:
+  using Extents = std::vector<ColdFile::Extent>;
+  using Key = std::tuple<TableFile, uint64_t, uint64_t>;  // With an offset and a length.
+  struct Flight {
+    std::vector<std::function<void(const Result<Bytes>&)>> waiters;
+    Bytes bytes;  // Once they have come, and until the mirror has them.
+  };
+
+  ChunkCache(std::unique_ptr<mirror::Mirror> mirror, BlobStore& store, Stubs& stubs,
+             Objects& objects);
+
+  void ReadHeld(const ColdFilePtr& file, Extents extents);
+  void QueueFetches(const ColdFilePtr& file, const Extents& extents);
+  // These take extents that lie close together, in order.
+  Status Fetch(const ColdFile& file, const Extents& run);
+  void Keep(const ColdFile& file, const std::vector<format::VerifiedChunk>& chunks);
+  void Deliver(const ColdFile& file, const ColdFile::Extent& extent, const Bytes& bytes);
+  void End(const ColdFile& file, const ColdFile::Extent& extent, const Result<Bytes>& outcome);
+
+  const std::unique_ptr<mirror::Mirror> mirror_;
+  BlobStore& store_;
+  Stubs& stubs_;
+  Objects& objects_;
+  std::atomic<uint64_t> hit_bytes_ = 0;
+
+  Mutex mutex_;
+  LruMap<TableFile, ColdFilePtr> files_ LACUNA_GUARDED_BY(mutex_);
+  std::map<Key, Flight> flights_ LACUNA_GUARDED_BY(mutex_);
+
+  ThreadPool fetchers_;
+  ThreadPool readers_;
+};
+
+}  // namespace lacuna::origin

@@ -1,0 +1,122 @@
+#include "origin/bucket/object_log.h"
+
+#include "origin/store/database.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr const char* kSchema =
+    "CREATE TABLE objects (name BLOB, file BLOB, url BLOB, loan BLOB,"
+    " PRIMARY KEY (name, file, url, loan)) WITHOUT ROWID";
+
+}  // namespace
+
+Result<std::unique_ptr<ObjectLog>> ObjectLog::Open(FileSystem& file_system, const Path& path,
+                                                   std::function<Deadline()> now) {
+  auto database = OpenChecked(file_system, path, kSchema);
+  if (!database && database.error().code == Code::kCorrupt) {
+    LACUNA_TRY(SetAside(file_system, path, database.error()));
+    database = OpenChecked(file_system, path, kSchema);
+  }
+  LACUNA_TRY(database);
+  return std::unique_ptr<ObjectLog>(new ObjectLog(*std::move(database), std::move(now)));
+}
+
+void ObjectLog::EndIdleness(const Entry& entry) {
+  const MutexLock lock(mutex_);
+  idle_[entry.file].erase(entry.object);
+  if (idle_[entry.file].empty()) idle_.erase(entry.file);
+}
+
+Status ObjectLog::Add(const Entry& entry) {
+  const MutexLock lock(database_mutex_);
+  EndIdleness(entry);
+  return database_->Run("INSERT OR REPLACE INTO objects VALUES (?, ?, ?, ?)", entry.file.table,
+                        entry.file.id, entry.object.url, entry.object.loan);
+}
+
+Result<bool> ObjectLog::Has(const Entry& entry) {
+  const MutexLock lock(database_mutex_);
+  bool has = false;
+  LACUNA_TRY(database_->Query(
+      "SELECT 1 FROM objects WHERE (name, file, url, loan) = (?, ?, ?, ?)",
+      [&](const SqlRow&) { has = true; }, entry.file.table, entry.file.id, entry.object.url,
+      entry.object.loan));
+  return has;
+}
+
+Status ObjectLog::Clear() {
+  const MutexLock lock(database_mutex_);
+  LACUNA_CHECK(idle_files() == 0);
+  return database_->Run("DELETE FROM objects");
+}
+
+Status ObjectLog::Forget(const Entry& entry, Duration least) {
+  const MutexLock writing(database_mutex_);
+  {
+    const MutexLock lock(mutex_);
+    const auto objects = idle_.find(entry.file);
+    if (objects == idle_.end() || !objects->second.contains(entry.object) ||
+        now_() - objects->second.at(entry.object).since < least) {
+      return {};
+    }
+  }
+  LACUNA_TRY(database_->Run("DELETE FROM objects WHERE (name, file, url, loan) = (?, ?, ?, ?)",
+                            entry.file.table, entry.file.id, entry.object.url, entry.object.loan));
+  EndIdleness(entry);
+  return {};
+}
+
+Result<std::vector<FileUse::Former>> ObjectLog::Review(const TableFile& file,
+                                                       const std::optional<ObjectName>& named) {
+  const MutexLock reading(database_mutex_);
+  std::map<ObjectName, Idle> others;
+  const auto add = [&](const SqlRow& row) {
+    const ObjectName object{std::string(row.Bytes(0)), std::string(row.Bytes(1))};
+    if (object != named) others[object].since = now_();
+  };
+  LACUNA_TRY(database_->Query("SELECT url, loan FROM objects WHERE name = ? AND file = ?", add,
+                              file.table, file.id));
+  const MutexLock lock(mutex_);
+  const auto known = idle_.extract(file);
+  std::vector<FileUse::Former> formers;
+  for (auto& [object, idle] : others) {
+    if (known && known.mapped().contains(object)) idle = known.mapped().at(object);
+    formers.push_back({object, (now_() - idle.since) / std::chrono::milliseconds(1)});
+  }
+  if (!others.empty()) idle_[file] = std::move(others);
+  return formers;
+}
+
+Result<std::vector<TableFile>> ObjectLog::FilesAfter(const TableFile& after) {
+  const MutexLock lock(database_mutex_);
+  std::vector<TableFile> files;
+  LACUNA_TRY(database_->Query(
+      "SELECT DISTINCT name, file FROM objects WHERE (name, file) > (?, ?)"
+      " ORDER BY name, file LIMIT 1024",
+      [&](const SqlRow& row) { files.push_back({std::string(row.Bytes(0)), row.Hash(1)}); },
+      after.table, after.id));
+  return files;
+}
+
+std::vector<ObjectLog::Entry> ObjectLog::TakeIdle(Duration least, Duration pause, size_t most) {
+  const Deadline now = now_();
+  std::vector<Entry> entries;
+  const MutexLock lock(mutex_);
+  for (auto& [file, objects] : idle_) {
+    for (auto& [object, idle] : objects) {
+      if (now - idle.since < least || now < idle.paused_until) continue;
+      if (entries.size() == most) return entries;
+      idle.paused_until = now + pause;
+      entries.push_back({file, object});
+    }
+  }
+  return entries;
+}
+
+size_t ObjectLog::idle_files() const {
+  const MutexLock lock(mutex_);
+  return idle_.size();
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,216 @@
+#include "origin/bucket/objects.h"
+
+#include <algorithm>
+
+#include "base/parallel.h"
+#include "base/text.h"
+#include "format/file_check.h"
+#include "format/parquet/range_hasher.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr int kSilencesMax = 4;
+constexpr uint64_t kPartBytes = uint64_t{8} << 20;
+constexpr uint64_t kPartsAtOnce = 4;
+
+Error Unreachable(const Error& cause) {
+  return Fail(Code::kUnavailable, Reason::Named("bucket_unreachable"),
+              "the origins' bucket fails: {}", cause.message);
+}
+
+Error Changed(const std::string& url) { return BadObject(url, "has been changed"); }
+
+}  // namespace
+
+Error BadObject(const std::string& url, std::string_view fault) {
+  return Fail(
+      Code::kUnavailable, Reason::Named("bad_object"),
+      "the object {} {}; put it back as it was, restore a backup, or publish its file again",
+      Printable(url), fault);
+}
+
+bool IsBadObject(const Error& error) { return error.reason == Reason::Named("bad_object"); }
+
+Error BucketTooSlow() { return Unreachable({.message = "it is too slow, so try again later"}); }
+
+Status Objects::health() const {
+  const MutexLock lock(mutex_);
+  return last_read_ ? last_change_ : last_read_;
+}
+
+Status Objects::CheckAnswering() const {
+  const MutexLock lock(mutex_);
+  return silences_ < kSilencesMax ? Status() : last_read_;
+}
+
+Status Objects::NoteRead(const Status& outcome) {
+  ++requests_;
+  const MutexLock lock(mutex_);
+  silences_ = !outcome && outcome.error().code == Code::kUnavailable ? silences_ + 1 : 0;
+  return last_read_ = outcome ? Status() : Unreachable(outcome.error());
+}
+
+Status Objects::Change(const std::function<Status()>& change) {
+  LACUNA_TRY(CheckAnswering());
+  ++requests_;
+  const Status outcome = change();
+  const MutexLock lock(mutex_);
+  return last_change_ = outcome ? Status() : Unreachable(outcome.error());
+}
+
+// No table has such a name. A change that failed may never be due again, if another origin made it.
+void Objects::Probe() {
+  const std::string probe = url_ + "/.probe";
+  if (!NoteRead(store_->List(probe).status()) || health()) return;
+  std::ignore = Change([&]() -> Status {
+    LACUNA_TRY(store_->PutEmpty(probe + "/empty"));
+    return store_->Remove(probe + "/empty");
+  });
+}
+
+Result<std::vector<ListedObject>> Objects::List(const std::string& folder) {
+  LACUNA_TRY(CheckAnswering());
+  Result<std::vector<ListedObject>> listing = store_->List(folder);
+  LACUNA_TRY(NoteRead(listing.status()));
+  return listing;
+}
+
+Result<ObjectState> Objects::StateOf(const std::string& url) {
+  LACUNA_ASSIGN(const std::vector<ListedObject> listing, List(FolderOfObject(url)));
+  return ObjectState::Of(url, listing);
+}
+
+Result<std::string> Objects::Read(const Stub& stub, format::ByteRange range) {
+  LACUNA_TRY(CheckAnswering());
+  Result<std::string> bytes = store_->Read(stub.object.url, stub.size, range.offset, range.length);
+  const bool is_bad = !bytes && bytes.error().code == Code::kCorrupt;
+  LACUNA_TRY(NoteRead(is_bad ? Status() : bytes.status()));
+  if (is_bad) return BadObject(stub.object.url, bytes.error().message);
+  LACUNA_CHECK(bytes->size() == range.length);
+  read_bytes_ += range.length;
+  return bytes;
+}
+
+Status Objects::ReadAll(const Stub& stub, const std::function<Status(std::string_view)>& consume) {
+  for (uint64_t start = 0; start < stub.size; start += kPartsAtOnce * kPartBytes) {
+    std::vector<std::string> parts(
+        std::min(kPartsAtOnce, (stub.size - start + kPartBytes - 1) / kPartBytes));
+    LACUNA_TRY(ParallelFor(parts.size(), parts.size(), [&](size_t i) -> Status {
+      const uint64_t offset = start + (i * kPartBytes);
+      LACUNA_ASSIGN(parts[i], Read(stub, {offset, std::min(kPartBytes, stub.size - offset)}));
+      return {};
+    }));
+    for (const std::string& part : parts) LACUNA_TRY(consume(part));
+  }
+  return {};
+}
+
+Status Objects::CheckEveryByte(const Stub& stub, const format::Footer& footer) {
+  if (stub.size != footer.file_size()) return Changed(stub.object.url);
+  std::vector<format::ByteRange> ranges(footer.chunk_count());
+  for (uint32_t i = 0; i < ranges.size(); ++i) ranges[i] = footer.chunk_range(i);
+  format::RangeHasher hasher(ranges);
+  Sha256Stream tail;
+  uint64_t body_left = footer.footer_offset();
+  LACUNA_TRY(ReadAll(stub, [&](std::string_view part) {
+    const std::string_view body = part.substr(0, body_left);
+    body_left -= body.size();
+    hasher.Update(body);
+    tail.Update(part.substr(body.size()));
+    return Status();
+  }));
+  const format::RangeHasher::Hashes hashes = std::move(hasher).Finish();
+  bool is_same = tail.Finish() == footer.id() && hashes.gaps_sha256 == footer.gaps_sha256();
+  for (uint32_t i = 0; is_same && i < ranges.size(); ++i) {
+    is_same = hashes.chunks.at(i) == footer.chunk(i);
+  }
+  return is_same ? Status() : Changed(stub.object.url);
+}
+
+Result<Stub> Objects::Examine(Stub stub, const format::Footer& footer, Depth depth) {
+  const std::string& url = stub.object.url;
+  LACUNA_ASSIGN(const ObjectState state, StateOf(url));
+  if (!state.object) return BadObject(url, "is missing");
+  if (!IsKeptFor(stub.object, state)) return BadObject(url, "is marked for deletion");
+  if (depth == Depth::kPresence && MayRelyOn(stub, state)) {
+    LACUNA_TRY(Read(stub, {0, 1}));  // Only a read tells whether it is archived.
+    return stub;
+  }
+  // The tag is from before the reading, so a change meanwhile shows as another tag later.
+  LACUNA_TRY(CheckEveryByte(stub, footer));
+  stub.tag = state.object->tag;
+  stub.checked = true;
+  return stub;
+}
+
+Result<Stub> Objects::Write(const ObjectName& object, const File& file,
+                            const format::Footer& footer) {
+  const uint64_t size = footer.file_size();
+  LACUNA_TRY(Change([&] { return store_->Put(object.url, file, size); }));
+  written_bytes_ += size;
+  return Examine({.object = object, .size = size}, footer, Depth::kEveryByte);
+}
+
+Result<std::vector<std::string>> Objects::OnOffer(const std::string& folder) {
+  LACUNA_ASSIGN(const std::vector<ListedObject> listing, List(folder));
+  std::vector<std::string> urls;
+  for (const ListedObject& listed : listing) {
+    if (listed.url.ends_with(".parquet") && !ObjectState::Of(listed.url, listing).released) {
+      urls.push_back(listed.url);
+    }
+  }
+  // The latest may have been written to replace a bad one.
+  std::ranges::sort(urls, std::greater());
+  return urls;
+}
+
+Result<std::pair<Stub, format::FooterPtr>> Objects::Borrow(const ObjectName& object,
+                                                           const Digest& file) {
+  LACUNA_TRY(Change([&] { return store_->PutEmpty(LoanMark(object)); }));
+  LACUNA_ASSIGN(const ObjectState state, StateOf(object.url));
+  if (!state.object || !IsLent(object, state)) {
+    return BadObject(object.url, "is marked for deletion");
+  }
+  const Stub stub{object, state.object->size, state.object->tag};
+  const auto read = [&](uint64_t offset, std::span<char> out) -> Status {
+    if (out.empty()) return {};
+    LACUNA_ASSIGN(const std::string bytes, Read(stub, {offset, out.size()}));
+    bytes.copy(out.data(), out.size());
+    return {};
+  };
+  const Result<format::FooterPtr> footer = format::ReadFooter({stub.size, read}, file);
+  if (!footer) return footer.error().code == Code::kCorrupt ? Changed(object.url) : footer.error();
+  return std::pair(stub, *footer);
+}
+
+Status Objects::BorrowBeside(const ObjectName& held, const ObjectName& object) {
+  LACUNA_TRY(Change([&] { return store_->PutEmpty(LoanMark(object)); }));
+  LACUNA_ASSIGN(const ObjectState state, StateOf(object.url));
+  if (IsKeptFor(held, state) && IsKeptFor(object, state)) return {};
+  return BadObject(object.url, "is marked for deletion");
+}
+
+Status Objects::Remove(const std::string& url) {
+  return Change([&] { return store_->Remove(url); });
+}
+
+Status Objects::LetGo(const ObjectName& object) {
+  if (!object.loan.empty()) return Remove(LoanMark(object));
+  return Change([&] { return store_->PutEmpty(ReleaseMark(object.url)); });
+}
+
+Result<bool> Objects::DeleteUnlessKept(const std::string& url) {
+  LACUNA_ASSIGN(const ObjectState state, StateOf(url));
+  if (state.object) {
+    if (!MayDelete(url, state, taken_over_ms_)) return false;
+    LACUNA_TRY(Remove(url));
+    ++deletions_;
+  }
+  // The marks go last, so that nobody takes up an object whose deletion is on its way.
+  for (const std::string& loan : state.loans) LACUNA_TRY(Remove(LoanMark({url, loan})));
+  if (state.released) LACUNA_TRY(Remove(ReleaseMark(url)));
+  return true;
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,88 @@
+// What an origin does to single objects, trusting nothing that the bucket says of their bytes.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/mutex.h"
+#include "format/footer.h"
+#include "origin/bucket/object_store.h"
+#include "origin/bucket/rules.h"
+#include "origin/bucket_options.h"
+
+namespace lacuna::origin {
+
+Error BadObject(const std::string& url, std::string_view fault);
+bool IsBadObject(const Error& error);
+Error BucketTooSlow();
+
+// Thread-safe. Calls block, and fail with kUnavailable, so that a client tries another origin:
+// "bad_object" if the object is changed, missing or archived, and otherwise "bucket_unreachable".
+// Once several reads in a row have got no answer, all calls fail at once until a Probe() succeeds.
+class Objects {
+ public:
+  explicit Objects(const BucketOptions& options)
+      : store_(options.connect()), url_(options.url), taken_over_ms_(options.taken_over_ms) {}
+
+  // Writes the file to a new object, and reads all of that back.
+  Result<Stub> Write(const ObjectName& object, const File& file, const format::Footer& footer);
+  // The objects in a file's folder that may be borrowed.
+  Result<std::vector<std::string>> OnOffer(const std::string& folder);
+  // Marks the loan, and reads only the footer.
+  Result<std::pair<Stub, format::FooterPtr>> Borrow(const ObjectName& object, const Digest& file);
+
+  // The same for an object that is still kept under another name, `held`.
+  Status BorrowBeside(const ObjectName& held, const ObjectName& object);
+
+  enum class Depth : uint8_t { kPresence, kEveryByte };
+  // Succeeds if the stub may stand for its file, and returns it up to date. An object whose tag has
+  // changed is read in full at any depth.
+  Result<Stub> Examine(Stub stub, const format::Footer& footer, Depth depth);
+  // The caller must check these bytes.
+  Result<std::string> Read(const Stub& stub, format::ByteRange range);
+  Status ReadAll(const Stub& stub, const std::function<Status(std::string_view)>& consume);
+
+  // Marks that this tier no longer keeps it.
+  Status LetGo(const ObjectName& object);
+  // Returns false, having done nothing, if another tier keeps it.
+  Result<bool> DeleteUnlessKept(const std::string& url);
+
+  // Fails while calls would at once.
+  Status CheckAnswering() const;
+  void Probe();
+  void Shutdown() { store_->Shutdown(); }
+
+  // These never wait. The first has the last call's failure, of reading or else of changing.
+  Status health() const;
+  uint64_t requests() const { return requests_; }
+  uint64_t read_bytes() const { return read_bytes_; }
+  uint64_t written_bytes() const { return written_bytes_; }
+  uint64_t deletions() const { return deletions_; }
+
+ private:
+  Status NoteRead(const Status& outcome);
+  Status Change(const std::function<Status()>& change);
+  Result<std::vector<ListedObject>> List(const std::string& folder);
+  Result<ObjectState> StateOf(const std::string& url);
+  Status Remove(const std::string& url);
+  Status CheckEveryByte(const Stub& stub, const format::Footer& footer);
+
+  const std::shared_ptr<ObjectStore> store_;
+  const std::string url_;
+  const int64_t taken_over_ms_;
+  std::atomic<uint64_t> requests_ = 0;
+  std::atomic<uint64_t> read_bytes_ = 0;
+  std::atomic<uint64_t> written_bytes_ = 0;
+  std::atomic<uint64_t> deletions_ = 0;
+
+  mutable Mutex mutex_;
+  int silences_ LACUNA_GUARDED_BY(mutex_) = 0;  // Reads in a row.
+  Status last_read_ LACUNA_GUARDED_BY(mutex_);
+  Status last_change_ LACUNA_GUARDED_BY(mutex_);
+};
+
+}  // namespace lacuna::origin

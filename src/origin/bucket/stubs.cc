@@ -1,0 +1,290 @@
+#include "origin/bucket/stubs.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "format/file_check.h"
+#include "origin/bucket/use_wire.h"
+
+namespace lacuna::origin {
+namespace {
+
+using Depth = Objects::Depth;
+
+constexpr size_t kRandomNameBytes = 12;
+// The copies of one upload arrive within this of each other.
+constexpr int64_t kSameUploadMs = 60'000;
+
+BlobId BlobOf(const TableFile& file) { return {BlobKind::kFile, file.id}; }
+
+std::string NewName() { return UniqueName(WallMicros() / 1000, RandomBytes(kRandomNameBytes)); }
+
+Error Busy(const TableFile& file) {
+  return Fail(Code::kConflict, Reason::kOverloaded, "file {} is being dealt with", file.id.Hex());
+}
+
+FileUse UseOfCopy(BlobStore& store, const TableFile& file) {
+  const std::optional<BlobStore::Stored> copy = store.Find(file.table, BlobOf(file));
+  if (!copy) return {};
+  FileUse use{.whole = copy->whole && !copy->damaged, .stubbed = copy->stubbed};
+  if (!copy->stubbed || copy->damaged) return use;
+  if (const Result<Stub> stub = store.ReadStub(file.table, file.id)) use.stub = *stub;
+  return use;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<void>> Stubs::Engage(const TableFile& file) {
+  const MutexLock lock(mutex_);
+  if (!busy_.insert(file).second) return Busy(file);
+  return std::shared_ptr<void>(this, [this, file](void*) {
+    const MutexLock ending(mutex_);
+    busy_.erase(file);
+  });
+}
+
+// The caller has engaged the file, and did so before it learnt of the object.
+Status Stubs::Put(const TableFile& file, const Stub& stub, std::string_view footer) {
+  LACUNA_TRY(log_.Add({file, stub.object}));
+  LACUNA_TRY(store_.PutStub(file.table, file.id, stub, footer));
+  return log_.Review(file, stub.object).status();
+}
+
+Result<format::FooterPtr> Stubs::FooterOf(const TableFile& file) {
+  LACUNA_ASSIGN(std::string bytes, store_.ReadStubFooter(file.table, file.id));
+  return format::Footer::Parse(std::move(bytes), file.id);
+}
+
+Result<std::optional<Stub>> Stubs::FindWritten(const TableFile& file,
+                                               const format::Footer& footer) {
+  const auto placement = peers_.placement();
+  std::set<std::string> likely;
+  for (const size_t member : placement->Rank(file.id)) {
+    const std::string& address = placement->members()[member].address;
+    if (likely.size() <= placement->copies() && peers_.IsUp(address)) likely.insert(address);
+  }
+  const std::optional<BlobStore::Stored> own = store_.Find(file.table, BlobOf(file));
+  bool is_busy = false;
+  std::set<ObjectName> tried;
+  for (const Result<Uses>& uses : Ask(likely, {file.table, {file.id}})) {
+    if (!uses) continue;
+    const std::optional<Stub>& theirs = uses->front().stub;
+    is_busy = is_busy || (uses->front().busy && uses->front().whole && !theirs);
+    if (!theirs || !tried.insert(theirs->object).second) continue;
+    // A file that was uploaded again may be meant to mend that object.
+    const bool is_fresh =
+        theirs->checked && own && NamedAtMs(theirs->object.url) > own->stored_ms - kSameUploadMs;
+    const Result<Stub> examined =
+        objects_.Examine(*theirs, footer, is_fresh ? Depth::kPresence : Depth::kEveryByte);
+    if (examined) return std::optional(*examined);
+    if (!IsBadObject(examined.error())) return examined.error();
+  }
+  if (is_busy) return Busy(file);
+  return std::optional<Stub>();
+}
+
+Result<Stub> Stubs::Write(const TableFile& file, const File& whole, const format::Footer& footer) {
+  LACUNA_ASSIGN(const auto bytes, format::ByteSource::Of(whole));
+  LACUNA_TRY(objects_.CheckAnswering());
+  const ObjectName object{ObjectIn(FolderOfFile(bucket_, file.table, file.id), NewName())};
+  // A crash from here on leaves an object that the log has and no stub names.
+  LACUNA_TRY(log_.Add({file, object}));
+  Result<Stub> stub = objects_.Write(object, whole, footer);
+  if (stub) return stub;
+  std::ignore = UseOf(file);
+  if (IsBadObject(stub.error())) {
+    if (objects_.LetGo(object)) std::ignore = objects_.DeleteUnlessKept(object.url);
+    const auto checked = format::CheckFile(bytes, file.id);
+    if (!checked) store_.MarkDamaged(file.table, BlobOf(file), checked.error());
+  }
+  return stub;
+}
+
+Status Stubs::Make(const TableFile& file) {
+  LACUNA_ASSIGN(const auto engaged, Engage(file));
+  LACUNA_ASSIGN(const auto whole, store_.OpenBlob(file.table, BlobOf(file)));
+  LACUNA_ASSIGN(std::string tail, store_.ReadMetadata(file.table, BlobOf(file)));
+  LACUNA_ASSIGN(const auto footer, format::Footer::Parse(std::move(tail), file.id));
+  LACUNA_ASSIGN(const std::optional<Stub> written, FindWritten(file, *footer));
+  LACUNA_ASSIGN(const Stub stub, written ? *written : Write(file, *whole->file, *footer));
+  // Nothing would explain the stub of a file that has been swept meanwhile.
+  if (!store_.Find(file.table, BlobOf(file))) return UseOf(file).status();
+  return Put(file, stub, footer->bytes());
+}
+
+Status Stubs::Borrow(const TableFile& file) {
+  LACUNA_ASSIGN(const auto engaged, Engage(file));
+  LACUNA_ASSIGN(const auto urls, objects_.OnOffer(FolderOfFile(bucket_, file.table, file.id)));
+  for (const std::string& url : urls) {
+    const ObjectName object{url, NewName()};
+    LACUNA_TRY(log_.Add({file, object}));
+    const auto lent = objects_.Borrow(object, file.id);
+    if (lent) return Put(file, lent->first, lent->second->bytes());
+    std::ignore = UseOf(file);
+    if (!IsBadObject(lent.error())) return lent.error();
+  }
+  return Fail(Code::kMissing, Reason::kNotHere, "the bucket lacks file {}", file.id.Hex());
+}
+
+Result<Stubs::Copied> Stubs::CopyFrom(const std::string& address, const TableFile& file) {
+  const auto engaged = Engage(file);
+  const Result<Uses> uses = Ask({address}, {file.table, {file.id}}).front();
+  // An earlier release does not know the question, and has only whole files.
+  if (!uses) return peers_.switched() ? Copied::kNo : Copied::kNoForItIsWhole;
+  if (uses->front().whole || !uses->front().stubbed) return Copied::kNoForItIsWhole;
+  const std::optional<Stub>& theirs = uses->front().stub;
+  if (!theirs || !engaged) return Copied::kNo;
+
+  const auto call = [&](net::Call what) {
+    const std::string body = net::EncodeBlobs({BlobOf(file)});
+    return peers_.Ask({{address, net::PathOf(what, file.table), body}}, Peers::ForBlobs(1)).front();
+  };
+  // If this origin's own stub is in order, it is the object that is bad, and the other must know.
+  if (const Result<Stub> own = store_.ReadStub(file.table, file.id);
+      own && own->object.url == theirs->object.url && FooterOf(file)) {
+    std::ignore = call(net::Call::kSuspect);
+    return Copied::kNo;
+  }
+  const Result<std::string> reply = call(net::Call::kGetMetadata);
+  const auto items = reply ? net::DecodeMetadataItems(*reply) : reply.error();
+  if (!items || items->size() != 1) return Copied::kNo;
+  const Result<std::string> footer = net::Decompress(items->front().compressed);
+  if (!footer || Sha256(*footer) != file.id) return Copied::kNo;
+  LACUNA_TRY(store_.CheckRoom(footer->size()));
+  LACUNA_TRY(Put(file, *theirs, *footer));
+  return Copied::kYes;
+}
+
+void Stubs::Distrust(const TableFile& file, const ObjectName& object, const Error& fault) {
+  const Result<Stub> now = store_.ReadStub(file.table, file.id);
+  if (now && now->object == object) store_.DistrustStub(file.table, file.id, fault);
+}
+
+Status Stubs::Examine(const TableFile& file, Depth depth) {
+  LACUNA_ASSIGN(const Stub stub, store_.ReadStub(file.table, file.id));
+  LACUNA_ASSIGN(const auto footer, FooterOf(file));
+  const std::optional<BlobStore::Stored> copy = store_.Find(file.table, BlobOf(file));
+  const bool is_distrusted = copy && copy->damaged;
+  const Result<Stub> found =
+      objects_.Examine(stub, *footer, is_distrusted ? Depth::kEveryByte : depth);
+  if (!found && IsBadObject(found.error())) Distrust(file, stub.object, found.error());
+  LACUNA_TRY(found);
+  LACUNA_ASSIGN(const bool is_own, log_.Has({file, stub.object}));
+  return *found == stub && !is_distrusted && is_own ? Status() : Replace(file, *found, *footer);
+}
+
+Status Stubs::Replace(const TableFile& file, Stub found, const format::Footer& footer) {
+  LACUNA_ASSIGN(const auto engaged, Engage(file));
+  LACUNA_ASSIGN(const Stub now, store_.ReadStub(file.table, file.id));
+  if (now.object != found.object) return Busy(file);
+  LACUNA_ASSIGN(const bool is_own, log_.Has({file, now.object}));
+  if (!is_own) {
+    found.object.loan = NewName();
+    LACUNA_TRY(log_.Add({file, found.object}));
+    LACUNA_TRY(objects_.BorrowBeside(now.object, found.object));
+  }
+  return Put(file, found, footer.bytes());
+}
+
+Status Stubs::Shed(const TableFile& file) {
+  LACUNA_ASSIGN(const Stub stub, store_.ReadStub(file.table, file.id));
+  LACUNA_TRY(Examine(file, stub.checked ? Depth::kPresence : Depth::kEveryByte));
+  LACUNA_ASSIGN(const auto engaged, Engage(file));
+  LACUNA_ASSIGN(const Stub now, store_.ReadStub(file.table, file.id));
+  if (now.object != stub.object) return Busy(file);
+  LACUNA_ASSIGN(const bool dropped, store_.DropWhole(file.table, file.id));
+  if (dropped) return {};
+  // The sync of its name may have failed, after which only writing it again will do.
+  LACUNA_ASSIGN(const auto footer, FooterOf(file));
+  LACUNA_TRY(Put(file, now, footer->bytes()));
+  return Busy(file);
+}
+
+Status Stubs::Recall(const TableFile& file) {
+  LACUNA_ASSIGN(const Stub stub, store_.ReadStub(file.table, file.id));
+  LACUNA_ASSIGN(const auto upload, store_.BeginUpload(stub.size));
+  Status status = objects_.ReadAll(stub, std::bind_front(&BlobStore::Upload::Append, upload.get()));
+  if (status && !store_.Find(file.table, BlobOf(file))) return {};
+  if (status) status = store_.Install(*upload, file.table, file.id);
+  if (!status && status.error().code == Code::kCorrupt) {
+    status = BadObject(stub.object.url, "has been changed");
+  }
+  if (!status && IsBadObject(status.error())) Distrust(file, stub.object, status.error());
+  return status;
+}
+
+// A stub is made while its file is busy, and is idle once it has gone. Read in this order, it is
+// never missed in all three.
+Result<FileUse> Stubs::UseOf(const TableFile& file) {
+  MutexLock lock(mutex_);
+  const bool is_busy = busy_.contains(file);
+  lock.unlock();
+  FileUse use = UseOfCopy(store_, file);
+  use.busy = is_busy;
+  const Result<Stub> stub = use.stubbed ? store_.ReadStub(file.table, file.id) : Error();
+  LACUNA_ASSIGN(use.formers, log_.Review(file, stub ? std::optional(stub->object) : std::nullopt));
+  if (!use.stub) return use;
+  // Whoever copied a stranger would take its object for this tier's own.
+  LACUNA_ASSIGN(const bool is_own, log_.Has({file, use.stub->object}));
+  if (!is_own) use.stub.reset();
+  return use;
+}
+
+Result<Stubs::Uses> Stubs::Answer(const Request& request) {
+  Uses uses;
+  for (const Digest& id : request.files) {
+    LACUNA_ASSIGN(uses.emplace_back(), UseOf({request.table, id}));
+  }
+  if (request.lasting) LACUNA_TRY(store_.SyncRemovals(request.table));
+  return uses;
+}
+
+Result<std::string> Stubs::Report(Stubs* stubs, BlobStore& store, std::string_view request) {
+  LACUNA_ASSIGN(const auto asked, net::FromJson<Request>(request));
+  LACUNA_TRY(format::CheckTableName(asked.table));
+  FileUsesReply reply;
+  if (stubs != nullptr) {
+    LACUNA_ASSIGN(reply.uses, stubs->Answer(asked));
+  } else {
+    for (const Digest& id : asked.files) reply.uses.push_back(UseOfCopy(store, {asked.table, id}));
+  }
+  return net::ToJson(reply);
+}
+
+std::vector<Result<Stubs::Uses>> Stubs::Ask(const std::set<std::string>& addresses,
+                                            const Request& request) {
+  const auto questions = peers_.ToOthers(addresses, kFileUsesPath, net::ToJson(request));
+  const auto parse = [&](const Result<std::string>& answer) -> Result<Uses> {
+    LACUNA_TRY(answer);
+    LACUNA_ASSIGN(auto reply, net::FromJson<FileUsesReply>(*answer));
+    if (reply.uses.size() == request.files.size()) return std::move(reply.uses);
+    return Fail(Code::kInvalid, Reason::kBadMessage, "the reply is not about the files asked for");
+  };
+  std::vector<Result<Uses>> uses;
+  std::ranges::transform(peers_.Ask(questions, Peers::ForBlobs(request.files.size())),
+                         std::back_inserter(uses), parse);
+  return uses;
+}
+
+std::vector<TierUse> Stubs::AskAll(const std::string& table, const std::vector<Digest>& files) {
+  const Deadline began = log_.now();
+  const net::Membership membership = peers_.membership();
+  std::set<std::string> members;
+  for (const net::Member& member : membership.members) members.insert(member.address);
+  const Request request{.table = table, .files = files, .lasting = true};
+  std::vector<Result<Uses>> answers = Ask(members, request);
+  answers.push_back(Answer(request));
+  if (peers_.membership().revision != membership.revision) answers.emplace_back(Error());
+  std::vector uses(files.size(),
+                   TierUse{.took_ms = (log_.now() - began) / std::chrono::milliseconds(1)});
+  for (size_t i = 0; i < files.size(); ++i) {
+    for (const Result<Uses>& answer : answers) {
+      uses[i].origins.push_back(answer ? std::optional((*answer)[i]) : std::nullopt);
+    }
+  }
+  return uses;
+}
+
+}  // namespace lacuna::origin

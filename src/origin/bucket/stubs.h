@@ -1,0 +1,79 @@
+// The only maker of stubs, and this origin's word on them to the others.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "origin/bucket/object_log.h"
+#include "origin/bucket/objects.h"
+#include "origin/catalog/peers.h"
+#include "origin/store/blob_store.h"
+
+namespace lacuna::origin {
+
+struct FileUsesRequest;
+
+inline constexpr std::string_view kFileUsesPath = "/v1/tier/file-uses";  // For origins only.
+
+// Thread-safe. A call that would make a stub fails with kConflict while another may be doing so for
+// the same file.
+class Stubs {
+ public:
+  Stubs(BlobStore& store, Peers& peers, Objects& objects, ObjectLog& log, std::string bucket)
+      : store_(store), peers_(peers), objects_(objects), log_(log), bucket_(std::move(bucket)) {}
+
+  // Gives a whole file a stub: for another owner's object, or else for one that it writes.
+  Status Make(const TableFile& file);
+  // For a file that this origin lacks, from an object that some tier has left in the bucket.
+  Status Borrow(const TableFile& file);
+  // For repair. It does not wait for the bucket, and an error is this origin's own.
+  enum class Copied : uint8_t { kYes, kNo, kNoForItIsWhole };
+  Result<Copied> CopyFrom(const std::string& address, const TableFile& file);
+
+  // Succeeds if the stub may stand for its file. The store is told what is found, and a stranger
+  // (object_log.h) becomes a loan.
+  Status Examine(const TableFile& file, Objects::Depth depth);
+  // For whoever has read something wrong from the object.
+  void Distrust(const TableFile& file, const ObjectName& object, const Error& fault);
+  // Examines the stub, and then drops the whole file.
+  Status Shed(const TableFile& file);
+  // Puts the whole file in the place of its stub.
+  Status Recall(const TableFile& file);
+
+  Result<format::FooterPtr> FooterOf(const TableFile& file);
+  // It also brings the log up to date with the file.
+  Result<FileUse> UseOf(const TableFile& file);
+  // Asks every member. TierUse::wanted is left to the caller.
+  std::vector<TierUse> AskAll(const std::string& table, const std::vector<Digest>& files);
+  // The reply to kFileUsesPath. `stubs` is null at an origin without a bucket.
+  static Result<std::string> Report(Stubs* stubs, BlobStore& store, std::string_view request);
+
+ private:
+  using Uses = std::vector<FileUse>;
+  using Request = FileUsesRequest;
+
+  // While the result lives, the file counts as FileUse::busy.
+  Result<std::shared_ptr<void>> Engage(const TableFile& file);
+  Status Put(const TableFile& file, const Stub& stub, std::string_view footer);
+  Result<Stub> Write(const TableFile& file, const File& whole, const format::Footer& footer);
+  // Fails with kConflict if another origin may be writing the file's object.
+  Result<std::optional<Stub>> FindWritten(const TableFile& file, const format::Footer& footer);
+  // Puts `found` in the place of the stub that it came of, unless that has gone.
+  Status Replace(const TableFile& file, Stub found, const format::Footer& footer);
+  Result<Uses> Answer(const Request& request);
+  std::vector<Result<Uses>> Ask(const std::set<std::string>& addresses, const Request& request);
+
+  BlobStore& store_;
+  Peers& peers_;
+  Objects& objects_;
+  ObjectLog& log_;
+  const std::string bucket_;
+  Mutex mutex_;
+  std::set<TableFile> busy_ LACUNA_GUARDED_BY(mutex_);
+};
+
+}  // namespace lacuna::origin

@@ -1,0 +1,108 @@
+#include "origin/bucket_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "origin/bucket/bucket.h"
+#include "origin/fleet/metric_family.h"
+
+namespace lacuna::origin {
+namespace {
+
+using Families = std::vector<prometheus::MetricFamily>;
+
+constexpr size_t kFilesAtOnce = 8;
+constexpr Duration kMoveInterval = std::chrono::milliseconds(50);
+constexpr Duration kChoreInterval = std::chrono::milliseconds(500);
+constexpr Duration kProbeIntervalWhileWell = std::chrono::minutes(1);
+
+class NoService final : public prometheus::Collectable {
+ public:
+  Families Collect() const override { return {}; }
+};
+
+class BucketService final : public prometheus::Collectable {
+ public:
+  BucketService(Bucket& bucket, Steward& steward, Duration grace, const std::stop_token& stop)
+      : bucket_(bucket),
+        reaper_(bucket.stubs(), bucket.objects(), bucket.log(), grace,
+                std::bind_front(&Steward::AreWanted, &steward)),
+        on_stop_(stop, [this] { Stop(); }) {
+    Repeat(kMoveInterval, [this] { return bucket_.mover().Step(kFilesAtOnce); });
+    Repeat(kChoreInterval, [this] {
+      const Result<bool> stepped = reaper_.Step();
+      if (!stepped) spdlog::debug("can't delete objects: {}", stepped.error().message);
+      return stepped && *stepped;
+    });
+    Repeat(kChoreInterval, [this] {
+      std::ignore = bucket_.BorrowStrangers();  // The bucket's health shows a failure.
+      bucket_.Mend();
+      return false;
+    });
+    Repeat(kChoreInterval, [&objects = bucket.objects(), due = Deadline()]() mutable {
+      if (objects.health() && Clock::now() < due) return false;
+      objects.Probe();
+      due = After(kProbeIntervalWhileWell);
+      return false;
+    });
+  }
+
+  ~BucketService() override { Stop(); }
+
+  Families Collect() const override {
+    const auto one = [](std::string_view name, std::string_view help, auto value) -> Metric {
+      return Metric(std::format("bucket_{}", name), help).Add(value);
+    };
+    const Objects& objects = bucket_.objects();
+    const Mover::Totals totals = bucket_.mover().totals();
+    return {
+        one("up", "1 if it can read, write and delete objects",
+            objects.health().ok() && totals.problem.empty()),
+        one("bad_objects", "Objects that are changed, missing or archived", bucket_.bad_objects()),
+        one("whole_bytes", "Bytes of the files that are whole on this disk", totals.whole_bytes),
+        one("unwritten_files", "Files that are not yet in the bucket", totals.unwritten_files),
+        one("idle_files", "Files with an object that awaits deletion", bucket_.log().idle_files()),
+        one("cached_bytes", "Bytes of the chunks in the cache", bucket_.cache().held_bytes()),
+        one("cache_hit_bytes_total", "Bytes read from the cache", bucket_.cache().hit_bytes()),
+        one("requests_total", "Reads, listings, writes and deletions", objects.requests()),
+        one("read_bytes_total", "Bytes read, to serve or to check", objects.read_bytes()),
+        one("written_bytes_total", "Bytes of the objects written", objects.written_bytes()),
+        one("deleted_objects_total", "Objects deleted", objects.deletions()),
+    };
+  }
+
+ private:
+  void Stop() {
+    stop_.request_stop();
+    bucket_.objects().Shutdown();
+  }
+
+  // `step` returns whether to go on without a pause.
+  void Repeat(Duration pause, std::function<bool()> step) {
+    threads_.emplace_back([pause, step = std::move(step), stop = stop_.get_token()] {
+      while (SleepFor(pause, stop)) {
+        while (!stop.stop_requested() && step()) {
+        }
+      }
+    });
+  }
+
+  Bucket& bucket_;
+  Reaper reaper_;
+  std::stop_source stop_;
+  const std::stop_callback<std::function<void()>> on_stop_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<prometheus::Collectable>> StartBucketService(const Options& options,
+                                                                    Core& core, Steward& steward,
+                                                                    const std::stop_token& stop) {
+  if (core.bucket() == nullptr) return std::make_shared<NoService>();
+  LACUNA_TRY(core.bucket()->OpenCache());
+  return std::make_shared<BucketService>(*core.bucket(), steward, options.bucket.grace, stop);
+}
+
+}  // namespace lacuna::origin

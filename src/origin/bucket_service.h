@@ -1,0 +1,20 @@
+// The background work of an origin's bucket, and its metrics.
+#pragma once
+
+#include <prometheus/collectable.h>
+
+#include <memory>
+
+#include "origin/core.h"
+#include "origin/upkeep/steward.h"
+
+namespace lacuna::origin {
+
+// Call it before the origin serves. The work goes on until `stop` is stopped or the result is
+// destroyed, which must be before `core` and `steward` are. Without a bucket there is none, and no
+// metric. Each job has its own thread, so that nothing else waits for the bucket.
+Result<std::shared_ptr<prometheus::Collectable>> StartBucketService(const Options& options,
+                                                                    Core& core, Steward& steward,
+                                                                    const std::stop_token& stop);
+
+}  // namespace lacuna::origin

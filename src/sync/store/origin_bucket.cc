@@ -1,0 +1,84 @@
+#include "sync/store/origin_bucket.h"
+
+#include <type_traits>
+
+#include "base/clock.h"
+#include "sync/store/s3.h"
+#include "sync/store/s3_writer.h"
+
+namespace lacuna::sync {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr size_t kReadsAtOnce = 192;
+// A query is behind a read. So it is tried again for a time, be its failures quick or slow.
+constexpr S3Patience kOfOneRead{.silence = seconds(5), .retries = 0};
+constexpr Duration kReadRetryTime = seconds(3);
+constexpr Duration kFirstPause = milliseconds(20);
+constexpr Duration kPauseMax = milliseconds(400);
+constexpr S3Patience kOfWrites{.silence = seconds(20), .retries = 5};
+
+template <typename Call>
+std::invoke_result_t<Call> Insisting(const std::stop_token& stop, const Call& call) {
+  const Deadline deadline = After(kReadRetryTime);
+  for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kPauseMax)) {
+    auto outcome = call();
+    if (outcome || outcome.error().code != Code::kUnavailable || After(pause) > deadline ||
+        !SleepFor(Jitter(pause), stop)) {
+      return outcome;
+    }
+  }
+}
+
+class OriginBucket final : public origin::ObjectStore {
+ public:
+  Status Put(const std::string& url, const File& file, uint64_t size) override {
+    return writer_.Upload(url, file, size);
+  }
+
+  Status PutEmpty(const std::string& url) override { return writer_.Put(url, "").status(); }
+
+  Result<std::string> Read(const std::string& url, uint64_t size, uint64_t offset,
+                           uint64_t length) override {
+    Result<std::string> bytes = Insisting(
+        stop_.get_token(), [&] { return reader_.ReadRange({url, size}, offset, length); });
+    if (bytes) return bytes;
+    const Error& error = bytes.error();
+    const auto bad = [&](const char* fault) { return Error{Code::kCorrupt, error.reason, fault}; };
+    if (error.code == Code::kNotFound) return bad("is missing");
+    if (error.code == Code::kConflict) return bad("has been changed");
+    return IsArchived(error) ? bad("is in archive storage") : error;
+  }
+
+  Result<std::vector<origin::ListedObject>> List(const std::string& folder) override {
+    LACUNA_ASSIGN(const std::vector<Object> objects,
+                  Insisting(stop_.get_token(), [&] { return reader_.List({.folder = folder}); }));
+    std::vector<origin::ListedObject> listed;
+    listed.reserve(objects.size());
+    for (const Object& object : objects) listed.push_back({object.url, object.size, object.tag});
+    return listed;
+  }
+
+  Status Remove(const std::string& url) override { return writer_.Remove(url).status(); }
+
+  void Shutdown() override {
+    stop_.request_stop();
+    reader_.Shutdown();
+    writer_.Shutdown();
+  }
+
+ private:
+  std::stop_source stop_;
+  S3 reader_{kReadsAtOnce, kOfOneRead};
+  S3Writer writer_{kOfWrites};
+};
+
+}  // namespace
+
+std::shared_ptr<origin::ObjectStore> ConnectOriginBucket() {
+  return std::make_shared<OriginBucket>();
+}
+
+}  // namespace lacuna::sync
