@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <ranges>
 
 #include "format/byte_source.h"
 #include "format/parquet/layout.h"
@@ -20,6 +21,10 @@ constexpr size_t kSendBytes = 256 << 10;
 constexpr Duration kLinkWaitMax = std::chrono::seconds(3);
 constexpr Duration kPaceSlice = std::chrono::milliseconds(5);
 constexpr size_t kFilesKeptOpenMax = 64;  // By one reply.
+// A hand-over to a thread that may wait for the disk costs more than a small read. So that thread
+// goes on to the next blobs, within these limits.
+constexpr Duration kStepTime = std::chrono::milliseconds(2);
+constexpr size_t kStepOpenFilesMax = 16;
 constexpr size_t kStageBytesMax = 64;
 constexpr uint64_t kBatchBytesMax = 64 * net::kBatchItemsMax;
 
@@ -128,10 +133,10 @@ net::Task<Status> Downloads::GetMetadata(net::AsyncExchange& exchange, const net
   LACUNA_CO_ASSIGN(const std::vector<BlobId> blobs, net::DecodeBlobs(body));
   const auto header = exchange.request().headers.Find(net::kColumnsHeader);
   const Columns columns = header ? net::DecodeColumnNames(*header) : std::nullopt;
-  MetadataCache::Item first;
+  Items first;
   if (!blobs.empty()) {
-    first = co_await Find(exchange, route.table, blobs.front(), columns);
-    if (!first) LACUNA_CO_TRY(co_await CheckDiskAt(exchange, route.table, blobs.front()));
+    first = co_await FindSome(exchange, route.table, blobs, columns);
+    if (!first.front()) LACUNA_CO_TRY(co_await CheckDiskAt(exchange, route.table, blobs.front()));
   }
   co_return co_await SendStream(
       exchange, {}, WriteMetadata(exchange, route.table, blobs, columns, std::move(first)));
@@ -142,42 +147,50 @@ net::Task<Status> Downloads::CheckDiskAt(net::AsyncExchange& exchange, const std
   co_return co_await Blocking(exchange, [&] { return core_.store().CheckDiskAt(table, blob); });
 }
 
-net::Task<MetadataCache::Item> Downloads::Find(net::AsyncExchange& exchange,
-                                               const std::string& table, BlobId blob,
-                                               const Columns& columns) {
-  if (columns && blob.kind == BlobKind::kFile) return FindProof(exchange, table, blob, *columns);
-  return FindWhole(exchange, table, blob);
+MetadataCache::Item Downloads::FindCached(const std::string& table, const BlobId& blob,
+                                          const Columns& columns) {
+  if (blob.kind != BlobKind::kFile) return cache_.Find(table, blob);
+  if (columns) return proofs_.Find(table, blob.digest, *columns);
+  if (MetadataCache::Item item = cache_.Find(table, blob)) return item;
+  const auto front = uploads_.fronts().Find(table, blob.digest);
+  return front ? front->footer_item() : nullptr;
 }
 
-net::Task<MetadataCache::Item> Downloads::FindWhole(net::AsyncExchange& exchange,
-                                                    const std::string& table, BlobId blob) {
-  if (MetadataCache::Item item = cache_.Find(table, blob)) co_return item;
-  if (const auto front = uploads_.fronts().Find(table, blob.digest);
-      front && blob.kind == BlobKind::kFile) {
-    co_return front->footer_item();
-  }
-  co_return co_await Blocking(exchange, [&] { return cache_.Load(table, blob); });
-}
-
-net::Task<MetadataCache::Item> Downloads::FindProof(net::AsyncExchange& exchange,
-                                                    const std::string& table, BlobId file,
-                                                    format::ColumnNames columns) {
-  if (MetadataCache::Item item = proofs_.Find(table, file.digest, columns)) co_return item;
+MetadataCache::Item Downloads::Load(const std::string& table, const BlobId& blob,
+                                    const Columns& columns) {
+  if (MetadataCache::Item item = FindCached(table, blob, columns)) return item;
+  if (!columns || blob.kind != BlobKind::kFile) return cache_.Load(table, blob);
   const auto read = [&]() -> Result<std::string> {
-    const auto front = uploads_.fronts().Find(table, file.digest);
-    if (!front) return core_.store().ReadMetadata(table, file);
+    const auto front = uploads_.fronts().Find(table, blob.digest);
+    if (!front) return core_.store().ReadMetadata(table, blob);
     LACUNA_ASSIGN(const auto source, format::ByteSource::Of(*front->packed()));
     return format::ReadTail(source);
   };
+  return proofs_.Load(table, blob.digest, *columns, read, core_.store().parts());
+}
+
+net::Task<Downloads::Items> Downloads::FindSome(net::AsyncExchange& exchange,
+                                                const std::string& table,
+                                                std::span<const BlobId> blobs,
+                                                const Columns& columns) {
+  Items items;
+  if (MetadataCache::Item item = FindCached(table, blobs.front(), columns)) {
+    items.push_back(std::move(item));
+    co_return items;
+  }
   co_return co_await Blocking(exchange, [&] {
-    const ProofCache::Parts parts = proofs_.LoadParts(table, file.digest, read);
-    return parts ? proofs_.Make(table, *parts, columns) : nullptr;
+    const Deadline end = After(kStepTime);
+    for (const BlobId& blob : blobs) {
+      items.push_back(Load(table, blob, columns));
+      if (Clock::now() >= end) break;
+    }
+    return std::move(items);
   });
 }
 
 net::Task<Status> Downloads::WriteMetadata(net::AsyncExchange& exchange, const std::string& table,
                                            const std::vector<BlobId>& blobs, const Columns& columns,
-                                           MetadataCache::Item first) {
+                                           Items found) {
   std::string small_items;  // Gathered, so that a page does not cost a packet.
   uint64_t reply_bytes = 0;
   for (const BlobId& blob : blobs) {
@@ -185,8 +198,12 @@ net::Task<Status> Downloads::WriteMetadata(net::AsyncExchange& exchange, const s
       net::AppendMetadataItem(small_items, {net::ItemState::kAskAgain, {}});
       continue;
     }
-    MetadataCache::Item item = std::exchange(first, nullptr);
-    if (&blob != blobs.data()) item = co_await Find(exchange, table, blob, columns);
+    if (found.empty()) {
+      const std::span rest = std::span(blobs).subspan(&blob - blobs.data());
+      found = co_await FindSome(exchange, table, rest, columns);
+    }
+    const MetadataCache::Item item = std::move(found.front());
+    found.pop_front();
     if (!item) {
       net::AppendMetadataItem(small_items, {net::ItemState::kNotHere, {}});
       continue;
@@ -213,9 +230,39 @@ net::Task<Result<Downloads::OpenFile>> Downloads::Open(net::AsyncExchange& excha
   co_return co_await Blocking(exchange, [&] { return core_.store().OpenBlob(table, blob); });
 }
 
+template <typename Files>
+net::Task<Result<Downloads::OpenFile>> Downloads::OpenFirst(net::AsyncExchange& exchange,
+                                                            const std::string& table, Files files,
+                                                            OpenFiles& ahead) {
+  const Digest first = files.front();
+  if (!ahead.contains(first)) {
+    if (OpenFile open = core_.store().FindOpen(table, {BlobKind::kFile, first})) co_return open;
+    ahead.clear();
+    ahead = co_await Blocking(exchange, [&] {
+      OpenFiles opened;
+      const Deadline end = After(kStepTime);
+      for (const Digest& file : files) {
+        if (opened.contains(file)) continue;
+        Result<OpenFile> open = core_.store().OpenBlob(table, {BlobKind::kFile, file});
+        if (!open && file != first) break;  // It may be here by its turn.
+        opened.emplace(file, std::move(open));
+        if (opened.size() == kStepOpenFilesMax || Clock::now() >= end) break;
+      }
+      return opened;
+    });
+  }
+  co_return ahead.at(first);
+}
+
 net::Task<Result<Downloads::Located>> Downloads::Locate(net::AsyncExchange& exchange,
                                                         const std::string& table, Digest file) {
-  Result<OpenFile> open = co_await Open(exchange, table, file);
+  const Result<OpenFile> open = co_await Open(exchange, table, file);
+  co_return co_await Locate(exchange, table, file, open);
+}
+
+net::Task<Result<Downloads::Located>> Downloads::Locate(net::AsyncExchange& exchange,
+                                                        const std::string& table, Digest file,
+                                                        Result<OpenFile> open) {
   if (!open && core_.bucket() != nullptr) {
     const ColdFilePtr cold =
         co_await Blocking(exchange, [&] { return core_.bucket()->cache().Find({table, file}); });
@@ -253,6 +300,7 @@ net::Task<std::vector<std::optional<Downloads::Located>>> Downloads::FindRanges(
     const std::vector<net::FileRange>& ranges) {
   std::map<Digest, std::optional<Located>> files;
   std::vector<std::optional<Located>> found;
+  OpenFiles ahead;
   for (const net::FileRange& range : ranges) {
     // In this order, since a front is dropped after its file is stored.
     const auto front = uploads_.fronts().Find(table, range.file);
@@ -263,7 +311,10 @@ net::Task<std::vector<std::optional<Downloads::Located>>> Downloads::FindRanges(
     const auto [known, is_new] = files.try_emplace(range.file);
     std::optional<Located>& file = known->second;
     if (is_new) {
-      const Result<Located> located = co_await Locate(exchange, table, range.file);
+      const auto rest =
+          std::span(ranges).subspan(found.size()) | std::views::transform(&net::FileRange::file);
+      const Result<OpenFile> open = co_await OpenFirst(exchange, table, rest, ahead);
+      const Result<Located> located = co_await Locate(exchange, table, range.file, open);
       if (located) file = *located;
       if (file && files.size() > kFilesKeptOpenMax) file->open = nullptr;
     }
@@ -282,10 +333,14 @@ net::Task<Status> Downloads::WriteRanges(net::AsyncExchange& exchange, const std
   size_t filled = preamble.copy(buffer.get(), preamble.size());
   OpenFile open;
   const Digest* opened = nullptr;
+  OpenFiles ahead;
   for (const Located& located : ranges) {
     const net::FileRange& range = located.range;
     if (!located.open && !located.cold && (opened == nullptr || *opened != range.file)) {
-      LACUNA_CO_ASSIGN(open, co_await Open(exchange, table, range.file));
+      const auto files = ranges.subspan(&located - ranges.data()) |
+                         std::views::transform(&Located::range) |
+                         std::views::transform(&net::FileRange::file);
+      LACUNA_CO_ASSIGN(open, co_await OpenFirst(exchange, table, files, ahead));
       opened = &range.file;
     }
     for (uint64_t offset = range.offset, end = offset + range.length; offset < end;) {

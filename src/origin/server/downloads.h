@@ -3,6 +3,8 @@
 
 #include <atomic>
 #include <cstdint>
+#include <list>
+#include <map>
 #include <string>
 
 #include "base/mutex.h"
@@ -58,6 +60,8 @@ class Downloads {
 
  private:
   using OpenFile = std::shared_ptr<const BlobStore::OpenFile>;
+  using OpenFiles = std::map<Digest, Result<OpenFile>>;
+  using Items = std::list<MetadataCache::Item>;
   using Columns = std::optional<std::vector<std::string>>;
   struct Located {
     net::FileRange range;
@@ -67,9 +71,15 @@ class Downloads {
 
   net::Task<Result<OpenFile>> Open(net::AsyncExchange& exchange, const std::string& table,
                                    Digest file);
+  // Opens the first of a range of files, unless `ahead` has it. It may leave the next few there.
+  template <typename Files>
+  net::Task<Result<OpenFile>> OpenFirst(net::AsyncExchange& exchange, const std::string& table,
+                                        Files files, OpenFiles& ahead);
   // All of the file.
   net::Task<Result<Located>> Locate(net::AsyncExchange& exchange, const std::string& table,
                                     Digest file);
+  net::Task<Result<Located>> Locate(net::AsyncExchange& exchange, const std::string& table,
+                                    Digest file, Result<OpenFile> open);
   // Null if none of the ranges is cold.
   net::Task<Result<std::unique_ptr<ColdRead>>> BeginCold(net::AsyncExchange& exchange,
                                                          std::span<const Located> ranges,
@@ -83,17 +93,17 @@ class Downloads {
   net::Task<Status> WritePaced(net::AsyncExchange& exchange, std::string_view bytes);
   net::Task<Status> WriteMetadata(net::AsyncExchange& exchange, const std::string& table,
                                   const std::vector<BlobId>& blobs, const Columns& columns,
-                                  MetadataCache::Item first);
+                                  Items found);
   // A client asks again for what was absent, so it is enough to check a request's first blob.
   net::Task<Status> CheckDiskAt(net::AsyncExchange& exchange, const std::string& table,
                                 BlobId blob);
-  // Null if this origin has no good copy.
-  net::Task<MetadataCache::Item> Find(net::AsyncExchange& exchange, const std::string& table,
-                                      BlobId blob, const Columns& columns);
-  net::Task<MetadataCache::Item> FindWhole(net::AsyncExchange& exchange, const std::string& table,
-                                           BlobId blob);
-  net::Task<MetadataCache::Item> FindProof(net::AsyncExchange& exchange, const std::string& table,
-                                           BlobId file, format::ColumnNames columns);
+  MetadataCache::Item FindCached(const std::string& table, const BlobId& blob,
+                                 const Columns& columns);
+  // Blocks. Null if this origin has no good copy.
+  MetadataCache::Item Load(const std::string& table, const BlobId& blob, const Columns& columns);
+  // Load(), for one or more of the first blobs.
+  net::Task<Items> FindSome(net::AsyncExchange& exchange, const std::string& table,
+                            std::span<const BlobId> blobs, const Columns& columns);
   net::Task<Status> WriteRanges(net::AsyncExchange& exchange, const std::string& table,
                                 std::string_view preamble, std::span<const Located> ranges,
                                 ColdRead* cold);

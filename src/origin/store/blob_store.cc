@@ -15,6 +15,7 @@ namespace {
 
 constexpr const char* kBlobsFolder = "blobs";
 constexpr const char* kUploadsFolder = "uploads";
+constexpr const char* kPartsFolder = "parts";
 constexpr size_t kOpenFilesMax = 256;
 constexpr size_t kPageSyncsAtOnce = 8;
 constexpr size_t kCheckThreadsMax = 8;
@@ -100,6 +101,7 @@ Result<bool> BlobStore::Collector::Remove(const std::string& table, const BlobId
     LACUNA_TRY(store_.file_system_.Remove(store_.PathOf(table, blob, Form::kStub)));
   }
   LACUNA_TRY(store_.file_system_.Remove(store_.PathOf(table, blob)));
+  if (blob.kind == BlobKind::kFile) store_.parts_.Remove(table, blob.digest);
   store_.CountLocked(table, size, std::nullopt);
   store_.damaged_.erase(key);
   store_.unsynced_.erase(key);
@@ -112,7 +114,11 @@ BlobStore::BlobStore(FileSystem& file_system, Path folder, std::unique_ptr<File>
     : file_system_(file_system),
       folder_(std::move(folder)),
       lock_(std::move(lock)),
-      reserve_bytes_(reserve) {}
+      reserve_bytes_(reserve),
+      parts_(file_system, folder_ / kPartsFolder,
+             [this](const std::string& table, const Digest& id) {
+               return SizeOf({table, {BlobKind::kFile, id}}).has_value();
+             }) {}
 
 Result<std::unique_ptr<BlobStore>> BlobStore::Open(FileSystem& file_system, const Path& folder,
                                                    std::optional<uint64_t> reserve_bytes) {
@@ -294,13 +300,15 @@ Status BlobStore::Install(Upload& upload, const std::string& table, const Digest
   LACUNA_ASSIGN(const auto source, format::ByteSource::Of(*upload.file_));
   const size_t threads =
       std::min({1 + (upload.size_ / kCheckBytesPerThread), kCheckThreadsMax, CoreCount()});
-  if (const auto checked = format::CheckFile(source, id, threads); !checked) {
-    return WithContext(std::format("the upload is not file {}", id.Hex()), checked.error());
+  const auto footer = format::CheckFile(source, id, threads);
+  if (!footer) {
+    return WithContext(std::format("the upload is not file {}", id.Hex()), footer.error());
   }
   const BlobId blob{BlobKind::kFile, id};
   LACUNA_TRY(MakeTableFolder(table));
   LACUNA_TRY(Name(upload, {table, blob}));
   LACUNA_TRY(SyncNames(table, {&blob, 1}));
+  if (StoredParts::Suits(**footer)) parts_.Keep(table, format::FooterParts(**footer));
   return has_stubs_ ? DropStub(table, id).status() : Status();
 }
 
@@ -441,6 +449,7 @@ std::optional<BlobStore::Stored> BlobStore::Find(const std::string& table, const
 }
 
 Result<std::vector<BlobStore::Stored>> BlobStore::List(const std::string& table) {
+  parts_.RemoveStrays(table);
   MutexLock lock(names_mutex_);
   const uint64_t changes = folders_[table].changes;
   lock.unlock();

@@ -17,6 +17,7 @@
 #include "base/mutex.h"
 #include "base/result.h"
 #include "origin/store/blob_set.h"
+#include "origin/store/stored_parts.h"
 #include "origin/store/stored_roots.h"
 #include "origin/store/stub.h"
 
@@ -150,6 +151,7 @@ class BlobStore {
   // It has what an earlier process stored of a table once that is listed. Never waits for the disk.
   Usage usage() const { return {blobs_, bytes_}; }
   StoredRoots& roots() { return roots_; }
+  StoredParts& parts() { return parts_; }
   Result<uint64_t> FreeBytes();
   // What is left of those for further uploads. It may be negative.
   Result<int64_t> RoomBytes();
@@ -201,6 +203,7 @@ class BlobStore {
   std::atomic<uint64_t> blobs_ = 0;
   std::atomic<uint64_t> bytes_ = 0;
   StoredRoots roots_;
+  StoredParts parts_;
 
   Mutex names_mutex_;  // Orders each removal against puts and holds.
   // While there is a Collector.
