@@ -95,7 +95,9 @@ void NoteLastCommits(Core& core) {
         std::min({head, Ledger::kPageRecords, kRecordsPerStage * core.leases().List(table).size()});
     const Result<std::vector<Record>> records = history.Range(head - count + 1, head);
     if (!records) continue;
-    for (const Record& record : *records) core.leases().NoteCommitted(table, record.stage);
+    for (const Record& record : *records) {
+      for (const std::string& stage : record.stages()) core.leases().NoteCommitted(table, stage);
+    }
   }
 }
 

@@ -62,10 +62,14 @@ Result<bool> Inventory::LeadsTo(const History& history) const {
   return true;
 }
 
+void Inventory::NoteStagesOf(const Record& record) {
+  for (const std::string& stage : record.stages()) committed_stages_.insert(FastHash(stage));
+}
+
 void Inventory::Add(const std::vector<Record>& records, const Needs::Reader& reader) {
   for (const Record& record : records) {
     needs_.Add({record.number, record.root}, news_.blobs);
-    committed_stages_.insert(FastHash(record.stage));
+    NoteStagesOf(record);
   }
   needs_.Read(reader, news_.blobs);
 }
@@ -99,7 +103,7 @@ void Inventory::NoteStagesOfExpired(const History& history, uint64_t first, uint
     const uint64_t count = std::min(last - first + 1, Ledger::kPageRecords);
     const Result<std::vector<Record>> records = history.Range(last - count + 1, last);
     if (!records) return;
-    for (const Record& record : *records) committed_stages_.insert(FastHash(record.stage));
+    for (const Record& record : *records) NoteStagesOf(record);
     last -= count;
   }
 }

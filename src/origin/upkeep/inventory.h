@@ -50,6 +50,7 @@ class Inventory {
   Status AddVersions(const History& history, uint64_t after, const Needs::Reader& reader);
   void Add(const std::vector<Record>& records, const Needs::Reader& reader);
   void RemoveExpired(const Retention& retention);
+  void NoteStagesOf(const Record& record);
   void NoteStagesOfExpired(const History& history, uint64_t first, uint64_t last);
   void NoteState(const History& history);
 
