@@ -1,4 +1,5 @@
 // Publishing to one table or two, expiry and sweeps, on all of a lone origin that touches the disk.
+// With a bucket, files also leave for that and come back, and objects are deleted.
 #include <algorithm>
 #include <set>
 #include <string>
@@ -7,8 +8,10 @@
 
 #include "format/format_testing.h"
 #include "format/tree/tree.h"
+#include "origin/bucket/bucket.h"
 #include "origin/core.h"
 #include "origin/upkeep/sweep.h"
+#include "sim/bucket.h"
 #include "sim/workloads_testing.h"
 
 namespace lacuna::sim {
@@ -68,16 +71,27 @@ const Inputs& SourceOf(const std::string& table) {
   return table == kTable ? kOfTable : kOfPartner;
 }
 
-// The blobs that have names. Fails unless each has its right bytes.
-Result<std::set<BlobId>> ReadRawBlobs(FileSystem& disk, const std::string& table) {
+// The blobs that have names. Fails unless each has its right bytes. A stub counts if its object
+// has.
+Result<std::set<BlobId>> ReadRawBlobs(FileSystem& disk, const Bucket* bucket,
+                                      const std::string& table) {
   std::set<BlobId> blobs;
   const Path folder = Path(kFolder) / "blobs" / table;
   const Result<std::vector<std::string>> names = disk.List(folder);
   if (!names.ok()) return blobs;
   for (const std::string& name : *names) {
-    const BlobId blob{name.ends_with(".file") ? BlobKind::kFile : BlobKind::kPage,
+    const BlobId blob{name.ends_with(".page") ? BlobKind::kPage : BlobKind::kFile,
                       Digest::FromHex(name.substr(0, 2 * Digest::kSize)).value_or(Digest())};
     LACUNA_ASSIGN(const std::string bytes, disk.ReadFile(folder / name));
+    if (name.ends_with(".stub")) {
+      std::string_view footer = bytes;
+      LACUNA_ASSIGN(const origin::Stub stub, origin::DecodeStubHead(blob.digest, footer));
+      if (Sha256(footer) == blob.digest &&
+          bucket->Lasting(stub.object.url) == SourceOf(table).contents.at(blob)) {
+        blobs.insert(blob);
+      }
+      continue;
+    }
     if (bytes != SourceOf(table).contents.at(blob)) {
       return Fail(Code::kCorrupt, Reason::Named("name_without_bytes"), "blob {} has wrong bytes",
                   name);
@@ -87,10 +101,11 @@ Result<std::set<BlobId>> ReadRawBlobs(FileSystem& disk, const std::string& table
   return blobs;
 }
 
-Result<std::unique_ptr<Core>> OpenCore(FileSystem& disk) {
+Result<std::unique_ptr<Core>> OpenCore(FileSystem& disk, const origin::BucketOptions& bucket) {
   origin::Options options;
   options.data = kFolder;
   options.advertise = "origin:1";
+  options.bucket = bucket;
   return Core::Open(disk, options);
 }
 
@@ -113,9 +128,22 @@ Status CheckKept(const std::string& table, const origin::TableState& state,
 
 class OriginWorkload final : public Workload {
  public:
+  explicit OriginWorkload(std::shared_ptr<Bucket> bucket = nullptr) : bucket_(std::move(bucket)) {
+    if (!bucket_) return;
+    options_.url = "s3://bucket";
+    options_.connect = [this] { return bucket_; };
+    options_.now = [this] { return now_; };
+  }
+
   Step Advance(FileSystem& disk, Random& random) override {
     during_ = after_;
     if (!core_) return {"open", Open(disk)};
+    if (bucket_) {
+      if (random.Percent(20)) bucket_->MakeLateChanges();
+      const uint64_t fault_percent = random.Percent(25) ? 20 : 0;
+      bucket_->SetFaults(fault_percent, random.Below(UINT64_MAX));
+      if (random.Percent(45)) return UseBucket(random);
+    }
     const uint64_t choice = random.Below(100);
     const bool joint = (after_ + 1) % kVersionsPerPartner == 0;
     if (choice < 58) return {joint ? "commit across tables" : "publish", Publish(joint)};
@@ -127,9 +155,10 @@ class OriginWorkload final : public Workload {
   }
 
   Status Check(FileSystem& disk, Moment moment) const override {
-    LACUNA_ASSIGN(const std::set<BlobId> blobs, ReadRawBlobs(disk, kTable));
-    LACUNA_ASSIGN(const std::set<BlobId> partner_blobs, ReadRawBlobs(disk, kPartner));
-    LACUNA_ASSIGN(const auto core, OpenCore(disk));
+    LACUNA_ASSIGN(const std::set<BlobId> blobs, ReadRawBlobs(disk, bucket_.get(), kTable));
+    LACUNA_ASSIGN(const std::set<BlobId> partner_blobs,
+                  ReadRawBlobs(disk, bucket_.get(), kPartner));
+    LACUNA_ASSIGN(const auto core, OpenCore(disk, options_));
     LACUNA_ASSIGN(const origin::TableState state, ReadState(*core, kTable));
     LACUNA_ASSIGN(const origin::TableState partner, ReadState(*core, kPartner));
     if (disk.Stat(Path(kFolder) / "catalog.db.damaged").ok() ||
@@ -156,7 +185,7 @@ class OriginWorkload final : public Workload {
 
  private:
   Status Open(FileSystem& disk) {
-    LACUNA_ASSIGN(core_, OpenCore(disk));
+    LACUNA_ASSIGN(core_, OpenCore(disk, options_));
     inventory_ = std::make_unique<origin::Inventory>(*core_, kTable);
     // Hosts may be told of this head at once, and then it is in their floors.
     LACUNA_ASSIGN(const origin::TableState state, ReadState(*core_, kTable));
@@ -218,6 +247,49 @@ class OriginWorkload final : public Workload {
     return core_->leases().Flush();
   }
 
+  Step UseBucket(Random& random) {
+    core_->bucket()->objects().Probe();
+    const BlobId blob = SourceOf(kTable).versions.at(std::max<uint64_t>(after_, 1)).blobs.front();
+    const origin::TableFile file{kTable, blob.digest};
+    const uint64_t choice = random.Below(100);
+    Step step = choice < 55   ? Step{"shedding", Shed(file)}
+                : choice < 70 ? Step{"recall", core_->bucket()->stubs().Recall(file)}
+                              : Reap();
+    // Only the disk's failures need an excuse.
+    const Code code = step.outcome ? Code::kIo : step.outcome.error().code;
+    if (code != Code::kIo && code != Code::kNoSpace && code != Code::kCorrupt) step.outcome = {};
+    return step;
+  }
+
+  Status Shed(const origin::TableFile& file) {
+    origin::Stubs& stubs = core_->bucket()->stubs();
+    if (!core_->store().ReadStub(file.table, file.id)) LACUNA_TRY(stubs.Make(file));
+    return stubs.Shed(file);
+  }
+
+  // It takes no file to be wanted, so that only the stubs keep the objects.
+  Step Reap() {
+    origin::Bucket& bucket = *core_->bucket();
+    const auto wanted = [](const std::string&, const std::vector<Digest>& files) {
+      return std::vector(files.size(), false);
+    };
+    origin::Reaper reaper(bucket.stubs(), bucket.objects(), bucket.log(), options_.grace, wanted);
+    const uint64_t deletions = bucket.objects().deletions();
+    const auto reap = [&]() -> Status {
+      LACUNA_TRY(Sweep());
+      LACUNA_TRY(reaper.Step());
+      now_ += options_.grace;
+      LACUNA_TRY(reaper.Step());
+      // For the next time. Each cut is judged beside the bucket as the step leaves it.
+      return Expire();
+    };
+    const Status reaped = reap();
+    return {bucket.objects().deletions() > deletions ? "deletion" : "no deletion", reaped};
+  }
+
+  const std::shared_ptr<Bucket> bucket_;
+  origin::BucketOptions options_;
+  Deadline now_;
   std::unique_ptr<Core> core_;
   std::unique_ptr<origin::Inventory> inventory_;
   uint64_t during_ = 0;  // the newest head that anyone has been told of
@@ -227,5 +299,9 @@ class OriginWorkload final : public Workload {
 }  // namespace
 
 std::unique_ptr<Workload> MakeOriginWorkload() { return std::make_unique<OriginWorkload>(); }
+
+std::unique_ptr<Workload> MakeBucketWorkload() {
+  return std::make_unique<OriginWorkload>(std::make_shared<Bucket>());
+}
 
 }  // namespace lacuna::sim
