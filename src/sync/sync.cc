@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "publish/input/folder_values.h"
+#include "publish/share.h"
 #include "sync/delta/delta.h"
 #include "sync/difference.h"
 #include "sync/folder.h"
@@ -382,6 +383,19 @@ Result<publish::Outcome> Sync(publish::Table& table, Store& store, const std::st
     if ((!SourceHasMoved(error) || stuck) && !attempt.IsOvertaken()) return error;
     last_state = attempt.state();
   }
+}
+
+Result<size_t> CopyShare(publish::Table& table, Store& store, const std::string& url,
+                         const Options& options, Share share, const publish::Workspace& workspace) {
+  Attempt attempt(table, store, url, options, workspace);
+  LACUNA_ASSIGN(publish::PublishRequest request, attempt.Plan());
+  std::erase_if(request.inputs, [&](const publish::InputFile& input) {
+    return FastHash(input.name) % share.count != share.number - 1;
+  });
+  request.amend = [](publish::Change&) { return Status(); };
+  LACUNA_TRY(publish::UploadShare(table, request,
+                                  std::format("{}-of-{}", share.number, share.count), workspace));
+  return request.inputs.size();
 }
 
 Result<Preview> PreviewSync(publish::Table& table, Store& store, const std::string& url,

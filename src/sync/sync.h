@@ -27,6 +27,17 @@ struct Options {
 Result<publish::Outcome> Sync(publish::Table& table, Store& store, const std::string& url,
                               const Options& options, const publish::Workspace& workspace);
 
+// One of several runs that divide a source's files among them, by their names.
+struct Share {
+  uint32_t number = 0;  // from 1
+  uint32_t count = 0;
+};
+
+// Copies that share of the files that the table lacks, and makes no version. A Sync() with the same
+// options and state_dir then reads only what no share has copied. Returns how many files it had.
+Result<size_t> CopyShare(publish::Table& table, Store& store, const std::string& url,
+                         const Options& options, Share share, const publish::Workspace& workspace);
+
 struct Preview {
   std::string source;  // which state of it
   publish::Rehearsal added;

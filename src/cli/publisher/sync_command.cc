@@ -1,4 +1,5 @@
 // `sync`.
+#include <charconv>
 #include <csignal>
 #include <cstdlib>
 #include <set>
@@ -18,6 +19,7 @@ namespace {
 using publish::Outcome;
 
 constexpr size_t kNotesRememberedMax = 1000;
+constexpr Duration kShareReportInterval = std::chrono::minutes(1);
 
 struct SyncArguments : TableArguments {
   std::string source;
@@ -25,6 +27,7 @@ struct SyncArguments : TableArguments {
   std::string iceberg_warehouse;
   sync::Options options;
   publish::SortOrder sort;
+  std::string share;
   bool dry_run = false;
   bool watch = false;
   Duration interval = std::chrono::seconds(5);
@@ -107,6 +110,44 @@ Status RunDryRun(PublisherSession& session, sync::Store& store, const std::strin
   return session.Print(arguments.json ? JsonText(json) : text);
 }
 
+sync::Share ParseShare(std::string_view text) {
+  const auto read = [](std::string_view digits, uint32_t& number) {
+    const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
+    return error == std::errc() && end == digits.end() && number > 0;
+  };
+  sync::Share share;
+  const size_t slash = text.find('/');
+  if (slash == text.npos || !read(text.substr(0, slash), share.number) ||
+      !read(text.substr(slash + 1), share.count) || share.number > share.count) {
+    throw CLI::ValidationError("--share", "give it as 2/8, for the second of eight");
+  }
+  return share;
+}
+
+// Shares mostly run as batch jobs, whose logs get no progress bar.
+Status RunShare(PublisherSession& session, sync::Store& store, const std::string& url,
+                const SyncArguments& arguments) {
+  const sync::Share share = ParseShare(arguments.share);
+  Mutex mutex;
+  Deadline next_report = Clock::now();
+  publish::Workspace workspace = session.workspace();
+  workspace.progress = [&](uint64_t done_bytes, uint64_t total_bytes) {
+    session.workspace().progress(done_bytes, total_bytes);
+    const MutexLock lock(mutex);
+    if (Clock::now() < next_report) return;
+    next_report = After(kShareReportInterval);
+    session.Tell(std::format("share {}: {} of {}", arguments.share, FormatSize(done_bytes),
+                             FormatSize(total_bytes)));
+  };
+  LACUNA_ASSIGN(const size_t files,
+                sync::CopyShare(session.table(), store, url, arguments.options, share, workspace));
+  session.Tell(
+      std::format("share {} is on the origins, with {}; when {} has the records of all shares, run "
+                  "the same command without --share",
+                  arguments.share, Count(files, "file"), Printable(workspace.state_dir.string())));
+  return {};
+}
+
 Status RunSync(PublisherSession& session, SyncArguments& arguments) {
   publish::PublishRequest& settings = arguments.options.settings;
   if (!arguments.sort.keys.empty()) settings.sort_by = arguments.sort.keys;
@@ -121,6 +162,7 @@ Status RunSync(PublisherSession& session, SyncArguments& arguments) {
   }
   sync::Store store(session.workspace().temp_dir, arguments.jobs);
   if (arguments.dry_run) return RunDryRun(session, store, url, arguments);
+  if (!arguments.share.empty()) return RunShare(session, store, url, arguments);
   if (arguments.watch) return Watch(session, store, url, arguments);
   LACUNA_ASSIGN(const Outcome outcome,
                 sync::Sync(session.table(), store, url, arguments.options, session.workspace()));
@@ -175,10 +217,17 @@ void AddSyncCommand(CLI::App& app) {
   DurationOption(command, "--interval", arguments->interval,
                  "How often --watch looks (default: 5s)")
       ->needs(watch);
+  CLI::Option* dry_run = command
+                             .add_flag("--dry-run", arguments->dry_run,
+                                       "Say what would be added and removed; change nothing")
+                             ->excludes(watch);
   command
-      .add_flag("--dry-run", arguments->dry_run,
-                "Say what would be added and removed; change nothing")
-      ->excludes(watch);
+      .add_option("--share", arguments->share,
+                  "Copy only this share of the files, and commit nothing. A sync with the same "
+                  "--state-dir then takes the copies")
+      ->type_name("K/N")
+      ->each(ParseShare)
+      ->excludes(watch, dry_run);
   // Off, since a mistyped table would lose its rows. Give it to move a table to a new source. See
   // journal/sync-state.md.
   command.add_flag("--take-over", arguments->options.take_over,

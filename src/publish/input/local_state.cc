@@ -46,21 +46,49 @@ Result<std::unique_ptr<File>> OpenLocked(const Path& path) {
 
 }  // namespace
 
-ResumeLog::ResumeLog(const Workspace& workspace, const std::string& table, const Digest& command)
-    : path_(workspace.state_dir / command.Hex().append("." LACUNA_VERSION).append(kResumeSuffix)) {
-  DeleteAbandonedRecords(workspace.state_dir);
-  Result<std::unique_ptr<File>> file = OpenLocked(path_);
-  const Result<std::string> bytes = PosixFileSystem().ReadFile(path_);
-  if (!file.ok() || !bytes.ok()) return;
-  StagedList list = DecodeStagedList(*bytes);
+ResumeLog::ResumeLog(const Workspace& workspace, const std::string& table, const Digest& command,
+                     const std::string& share)
+    : folder_(workspace.state_dir), prefix_(command.Hex().append("." LACUNA_VERSION)) {
+  DeleteAbandonedRecords(folder_);
+  const Path own =
+      folder_ / std::format("{}{}{}{}", prefix_, share.empty() ? "" : ".", share, kResumeSuffix);
+  for (const Path& other : ListLogs()) {
+    if (other == own) continue;
+    if (const auto bytes = PosixFileSystem().ReadFile(other); bytes.ok()) Recall(*bytes);
+  }
+  const MutexLock lock(mutex_);
+  status_ = [&]() LACUNA_REQUIRES(mutex_) -> Status {
+    LACUNA_ASSIGN(std::unique_ptr<File> file, OpenLocked(own));
+    LACUNA_ASSIGN(const std::string bytes, PosixFileSystem().ReadFile(own));
+    const size_t good_bytes = Recall(bytes);
+    const std::string start = good_bytes == 0 ? StagedListEncoder::Begin(table) : "";
+    LACUNA_TRY(file->Resize(good_bytes));
+    LACUNA_TRY(file->Write(0, start));
+    size_ = good_bytes + start.size();
+    file_ = std::move(file);
+    return {};
+  }();
+}
+
+std::vector<Path> ResumeLog::ListLogs() const {
+  std::vector<Path> logs;
+  const auto names = PosixFileSystem().List(folder_);
+  if (!names.ok()) return logs;
+  for (const std::string& name : *names) {
+    if (name.starts_with(prefix_ + '.') && name.ends_with(kResumeSuffix))
+      logs.push_back(folder_ / name);
+  }
+  return logs;
+}
+
+// Returns how many of the bytes are sound.
+size_t ResumeLog::Recall(std::string_view bytes) {
+  StagedList list = DecodeStagedList(bytes);
   for (StagedFile& staged : list.files) {
     const std::string source = staged.source;
     earlier_.insert_or_assign(source, std::move(staged));
   }
-  const std::string start = list.good_bytes == 0 ? StagedListEncoder::Begin(table) : "";
-  if (!(*file)->Resize(list.good_bytes).ok() || !(*file)->Write(0, start).ok()) return;
-  size_ = list.good_bytes + start.size();
-  file_ = *std::move(file);
+  return list.good_bytes;
 }
 
 const StagedFile* ResumeLog::Find(const InputFile& input) const {
@@ -72,12 +100,20 @@ void ResumeLog::Add(const StagedFile& file) {
   const MutexLock lock(mutex_);
   if (!file_) return;
   const std::string record = encoder_.Add(file);
-  if (file_->Write(size_, record).ok()) size_ += record.size();
+  const Status written = file_->Write(size_, record);
+  if (written.ok()) size_ += record.size();
+  if (status_.ok()) status_ = written;
+}
+
+Status ResumeLog::status() {
+  const MutexLock lock(mutex_);
+  return status_;
 }
 
 void ResumeLog::Discard() {
   const MutexLock lock(mutex_);
-  if (file_) std::ignore = PosixFileSystem().Remove(path_);
+  if (!file_) return;
+  for (const Path& log : ListLogs()) std::ignore = PosixFileSystem().Remove(log);
   file_.reset();
 }
 

@@ -18,23 +18,33 @@
 namespace lacuna::publish {
 
 // The files that an import has sealed and uploaded so far. Losing it only costs time, so it is
-// never synced, and a failure to write it is ignored. Each release has its own, as another may have
-// read the files otherwise. Thread-safe.
+// never synced, and a failure to write it stops nothing. Each release has its own, as another may
+// have read the files otherwise. Thread-safe.
 class ResumeLog {
  public:
-  ResumeLog(const Workspace& workspace, const std::string& table, const Digest& command);
+  // Runs that share a command out write a log each, under the name of their `share`, and read all.
+  ResumeLog(const Workspace& workspace, const std::string& table, const Digest& command,
+            const std::string& share = {});
 
   // What an earlier run made of this file, if the file has not changed since.
   const StagedFile* Find(const InputFile& input) const;
   void Add(const StagedFile& file);
+  // The first failure to write it.
+  Status status();
+  // With those of all shares.
   void Discard();
 
  private:
-  const Path path_;
+  std::vector<Path> ListLogs() const;
+  size_t Recall(std::string_view bytes);
+
+  const Path folder_;
+  const std::string prefix_;                             // of the names of the command's logs
   std::unordered_map<std::string, StagedFile> earlier_;  // by source
   Mutex mutex_;
   std::unique_ptr<File> file_ LACUNA_GUARDED_BY(mutex_);  // null if another process has it
   uint64_t size_ LACUNA_GUARDED_BY(mutex_) = 0;
+  Status status_ LACUNA_GUARDED_BY(mutex_);
   StagedListEncoder encoder_ LACUNA_GUARDED_BY(mutex_);
 };
 
