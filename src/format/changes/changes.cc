@@ -9,6 +9,7 @@
 #include "format/changes/merges.h"
 #include "format/changes/value_ranges.h"
 #include "format/columns/widening.h"
+#include "format/tree/appended.h"
 
 namespace lacuna::format {
 namespace {
@@ -110,9 +111,23 @@ Result<std::vector<KeyedRun>> ListRowGroups(const std::vector<FileRows>& side,
 
 }  // namespace
 
+Result<std::vector<FileEntry>> FindAppendedFiles(const Root& earlier, const Root& later,
+                                                 PageSource& pages) {
+  LACUNA_ASSIGN(AppendedRows appended, FindAppendedRows(earlier, later, pages));
+  std::vector<FileRows> side;
+  side.reserve(appended.files.size());
+  for (FileEntry& file : appended.files) side.push_back(LiveRowsOf(side.size(), std::move(file)));
+  if (!side.empty()) side[0].rows = side[0].rows.Without(Marks::OfRuns({{0, appended.old_rows}}));
+  return ToEntries(std::move(side));
+}
+
 // Each step leaves the difference between the sides as it was, and the next with less to do.
 Result<VersionChanges> FindChanges(const Root& earlier, const Root& later, TableHistory& history) {
   VersionChanges changes{{ColumnsOfRowsThatWent(earlier, later)}, {later.columns}};
+  if (OnlyAppendedSince(later, earlier.number)) {
+    LACUNA_ASSIGN(changes.came.certain, FindAppendedFiles(earlier, later, history));
+    return changes;
+  }
   LACUNA_ASSIGN(Balance doubtful, CompareTrees(earlier.tree, later.tree, history));
   if (changes.went.columns == later.columns) {
     LACUNA_TRY(UndoMerges(earlier, later, history, doubtful));

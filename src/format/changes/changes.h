@@ -40,6 +40,10 @@ struct VersionChanges {
   ChangedFiles came;
 };
 
+// Entries with just the rows that were appended. OnlyAppendedSince() must hold.
+Result<std::vector<FileEntry>> FindAppendedFiles(const Root& earlier, const Root& later,
+                                                 PageSource& pages);
+
 // The two are of the same table. It reads the pages that they don't share, and the footers of files
 // that may have rows of the other side. Versions between them only spare work, and may be gone.
 Result<VersionChanges> FindChanges(const Root& earlier, const Root& later, TableHistory& history);

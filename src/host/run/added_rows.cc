@@ -2,6 +2,7 @@
 
 #include "format/new_table.h"
 #include "format/tree/added_files.h"
+#include "format/tree/appended.h"
 #include "format/tree/page_rewrite.h"
 
 namespace lacuna::host {
@@ -65,7 +66,10 @@ Result<AddedRows::RootPtr> AddedRows::Between(const Pinned& earlier, const Pinne
   if (!format::SameTable(*earlier.root, *later.root)) return later.root;
   HostsHistory history(heads_, stop_, later.token.table, reader);
   const auto parent_of = [&](const format::Root& child) { return history.ParentOf(child); };
-  LACUNA_ASSIGN(auto files, format::FindAddedFiles(*earlier.root, *later.root, history, parent_of));
+  LACUNA_ASSIGN(auto files,
+                format::OnlyAppendedSince(*later.root, earlier.token.number)
+                    ? format::FindAppendedFiles(*earlier.root, *later.root, history)
+                    : format::FindAddedFiles(*earlier.root, *later.root, history, parent_of));
   return MakeUp(*later.root, std::move(files));
 }
 
