@@ -1,0 +1,49 @@
+# The rows that came and went
+
+## The problem
+
+`rows_since` gives the rows of new files. A busted trade is never reported, so a desk's running position stays wrong. It
+also infers which rows are new from names, ids, dates and counts, and fails as `rows_mixed` where those can't tell. Five
+files in `bugs/hosts/` are about it. Marks, upserts and live merges would each have added cases.
+
+## The options
+
+| Option | For | Against |
+|---|---|---|
+| Each commit records its changed rows, as Delta's change feed does | Reading is a plain scan | Every writer must do it, and stored tables have no such record. The cost follows the number of commits, which is 20 a second on a live table. It needs every version in between. |
+| More cases in `rows_since` | Little new code | It can only be as right as its inferences, and must refuse the rest |
+| `EXCEPT ALL` of the two versions | Right by definition, and needs only the two ends | It reads every column of the table twice |
+| That definition, with metadata cancelling what it can first | The same answer, whatever the metadata manages | Rows that may be equal are compared in all their columns |
+
+We chose the last. What decided it was that an answer names only its two versions. If it depended on which versions in
+between had expired, two hosts could give different rows under the same tokens.
+
+## How it works
+
+A *balance* has the rows that went and those that came, each as a file and a set of its rows. It starts as the files under
+the pages that the two trees don't share. No step changes the difference between its sides, so any step may be left out.
+
+1. The same rows of the same file cancel. That settles appends, marks and most rollbacks.
+2. A merge's inputs and outputs have the same rows, so they can be added to opposite sides. The old inputs and the output
+   then cancel, and the new inputs are left. This reads the roots in between, one after another. It is skipped when
+   there are more than 32 of them and one for each 4,096 rows in doubt. That rate is an estimate, and not a measurement.
+3. A file whose bounds meet none on the other side, in some column, is certainly a change. New ticks beside old deletions
+   end here, by their times.
+4. Row groups with the same chunks cancel. That settles erasing deletions, and plain compactions whose versions are gone.
+5. The engine compares what is left, with `EXCEPT ALL`.
+
+The host hands each set to the engine as a made-up version, in which marks hide the other rows. So the scan, its pruning,
+fills, pins and kept answers needed no new code. `rows_since` shares the comparison of trees, the made-up versions and the
+shortcut for a table that was only appended to. It keeps its own rule of what is new, since programs rely on getting a
+replaced file in full.
+
+## What we dropped
+
+- **Finding merges by bisection on version numbers.** It needs about log n roots for each merge, where the walk needs n. But a
+  pin finds its roots by following parents, so it would have lost them, and each number costs a question to an origin.
+  On live tables, where n is large, a remark in the root already says that rows were only appended.
+- **Reporting an upsert's unchanged rows as a delete and an insert.** That would spare step 5 for upserts. But whether a pair
+  is reported would then depend on whether its files had been merged since.
+- **Trusting a merged file's list of parts.** A part keeps its id when a deletion erases some of its rows.
+- **Bounds of row groups in step 3.** At 120 columns they would take gigabytes for a large rewrite. Those of files are
+  already in memory.
