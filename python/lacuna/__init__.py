@@ -22,6 +22,7 @@ from lacuna._errors import (
 from lacuna._host import Host, connect
 from lacuna._result import Result
 from lacuna._snapshot import Snapshot
+from lacuna._subscription import Subscription, Update
 from lacuna._writer import Writer, writer
 
 __all__ = [
@@ -38,6 +39,8 @@ __all__ = [
     "ShutOut",
     "Snapshot",
     "Stale",
+    "Subscription",
+    "Update",
     "Writer",
     "connect",
     "writer",
