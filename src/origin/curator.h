@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "format/live.h"
 #include "net/moment_wire.h"
 #include "net/tls/identity.h"
 #include "net/wire.h"
@@ -26,6 +27,9 @@ class Curator {
       : catalog_(catalog), ledger_(ledger), peers_(peers) {}
 
   Result<net::ExpireReply> Expire(const std::string& table, const net::ExpireRequest& request);
+  // Expires what a live table no longer keeps, as its version `head` says. It does nothing if that
+  // may have changed since.
+  Status ExpireLive(const format::Root& head, const format::Live& live);
   Result<net::Version> Keep(const std::string& table, const net::KeepRequest& request);
   // It settles no receipt of a commit. A batch does.
   Result<net::ReceiptsReply> Receipts(const std::string& table,

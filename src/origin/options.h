@@ -15,6 +15,7 @@
 #include "net/tls/tls.h"
 #include "net/wire.h"
 #include "origin/bucket_options.h"
+#include "origin/merger.h"
 
 namespace lacuna::origin {
 
@@ -50,6 +51,7 @@ struct Options {
   BucketOptions bucket;
 
   net::AppendDrafter draft_append;  // The rules of publishing, which lie above this folder.
+  MergerStarter start_merger;       // If it is empty, this origin merges nothing.
 
   bool lone() const { return catalog.empty(); }
 };

@@ -17,6 +17,7 @@
 #include "origin/fleet/metric_family.h"
 #include "origin/server/router.h"
 #include "origin/store/spare_room.h"
+#include "origin/tender.h"
 
 namespace lacuna::origin {
 namespace {
@@ -77,12 +78,24 @@ Result<Options> Complete(FileSystem& file_system, Options options) {
   return options;
 }
 
+std::string LocalAddress(net::Address listen, uint16_t port) {
+  if (listen.host == "0.0.0.0") listen.host = "127.0.0.1";
+  if (listen.host == "::") listen.host = "::1";
+  listen.port = port;
+  return listen.ToString();
+}
+
 // Reads the parts' own counters at each scrape.
 class Metrics final : public prometheus::Collectable {
  public:
   Metrics(Core& core, const Steward& steward, const Scrubber& scrubber, const Router& router,
-          const net::HttpServer& server)
-      : core_(core), steward_(steward), scrubber_(scrubber), router_(router), server_(server) {}
+          const net::HttpServer& server, const Tender& tender)
+      : core_(core),
+        steward_(steward),
+        scrubber_(scrubber),
+        router_(router),
+        server_(server),
+        tender_(tender) {}
 
   std::vector<prometheus::MetricFamily> Collect() const override {
     const net::OriginStatus status = steward_.status();
@@ -135,6 +148,7 @@ class Metrics final : public prometheus::Collectable {
         One("scrubs_total", "Passes of the scrub that have ended", scrubber_.passes()),
         One("scrub_late_seconds", "By how much the scrub misses its interval", status.scrub_late_s),
         One("freed_bytes_total", "Bytes freed by sweeps", steward_.freed_bytes()),
+        One("failed_merges_total", "Mergers of live tables that failed", tender_.failed_merges()),
     };
   }
 
@@ -166,6 +180,7 @@ class Metrics final : public prometheus::Collectable {
   const Scrubber& scrubber_;
   const Router& router_;
   const net::HttpServer& server_;
+  const Tender& tender_;
 };
 
 class RunningOrigin final : public Origin {
@@ -192,9 +207,12 @@ class RunningOrigin final : public Origin {
                                     .blocking_threads_max = router_.blocking_threads_needed()};
     const net::AsyncHandler handler{[this](auto& exchange) { return router_.Serve(exchange); }};
     LACUNA_ASSIGN(server_, net::HttpServer::Start(server, handler));
+    tender_ = std::make_unique<Tender>(*core_, LocalAddress(options.listen, port()),
+                                       options.start_merger);
     if (options.metrics_listen) LACUNA_TRY(StartMetrics(options));
     Repeat(kTickInterval, [this] { steward_.Tick(); });
     Repeat(kTickInterval, [this] { scrubber_.Tick(); });
+    Repeat(kTickInterval, [this] { tender_->Tick(); });
     Repeat(kChoreInterval, [this] {
       router_.notices().Tick();
       router_.transfers().uploads().fronts().DropOld();
@@ -229,7 +247,8 @@ class RunningOrigin final : public Origin {
 
  private:
   Status StartMetrics(const Options& options) {
-    const auto metrics = std::make_shared<Metrics>(*core_, steward_, scrubber_, router_, *server_);
+    const auto metrics =
+        std::make_shared<Metrics>(*core_, steward_, scrubber_, router_, *server_, *tender_);
     const auto fleet = std::make_shared<FleetMetrics>(core_->fleet());
     LACUNA_ASSIGN(metrics_server_,
                   net::StartMetricsServer({.listen = *options.metrics_listen,
@@ -318,6 +337,7 @@ class RunningOrigin final : public Origin {
   Scrubber scrubber_;
   Steward steward_;
   Router router_;
+  std::unique_ptr<Tender> tender_;
   bool flush_failing_ = false;
   bool told_of_refusal_ = false;
   std::unique_ptr<net::HttpServer> server_;

@@ -6,9 +6,12 @@
 
 #include "base/parallel.h"
 #include "format/new_table.h"
+#include "format/tree/live_merge.h"
 #include "format/tree/tree.h"
 #include "format/tree/tree_edit.h"
 #include "publish/change/removals.h"
+#include "publish/input/filter_upload.h"
+#include "publish/merge/deletion.h"
 #include "publish/merge/footer_kinds.h"
 #include "publish/merge/merge_files.h"
 #include "publish/merge/sort_files.h"
@@ -27,7 +30,14 @@ struct Merge {
   std::vector<FileEntry> inputs;
   uint64_t bytes = 0;
   bool sorts = false;
-  FileEntry output;
+  bool erases_all = false;
+  FileEntry output;  // without marks
+
+  // Whether the input's marked rows are left out. Otherwise the output carries its marks.
+  bool Erases(const FileEntry& input) const {
+    return !input.marks.empty() && (erases_all || input.IsWorthErasing());
+  }
+  bool only_erases() const { return inputs.size() == 1 && !sorts; }
 };
 
 // The key of the files that are to be left alone. They still keep others from passing a correction.
@@ -126,24 +136,33 @@ Result<std::vector<Merge>> PlanMerges(Table& table, const format::Root& root,
       merge.bytes += files[place].size;
       merge.sorts = merge.sorts || (sorting && files[place].live_rows() > 0);
     }
-    if (group.size() > 1 || (merge.sorts && found.sorted[group.front()] == 0))
-      merges.push_back(std::move(merge));
+    if (group.size() == 1 && (!merge.sorts || found.sorted[group.front()] != 0)) continue;
+    merge.erases_all = merge.sorts || !JoinedMarks(merge.inputs).Fit();
+    for (const FileEntry& input : merge.inputs) names.erase(input.name);
+    merges.push_back(std::move(merge));
   }
   return merges;
 }
 
-// Parts go by the ids of the user's files, which differ from those of files that were sorted or
-// have lost rows.
-Result<std::vector<FileEntry>> AsPublished(Table& table, const format::Tree& tree,
-                                           std::vector<FileEntry> files) {
-  std::vector<std::string> names;
-  names.reserve(files.size());
-  for (const FileEntry& file : files) names.push_back(file.name);
-  LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table, names));
-  for (size_t i = 0; i < files.size(); ++i) {
-    if (const auto& named = found[i]) files[i].id = named->id;
+Result<FileEntry> RunMerge(Table& table, const format::Root& root, const Merge& merge,
+                           const SortOrder& order, RowEditor& editor, RowRemover& remover,
+                           size_t threads, const Workspace& workspace) {
+  std::vector<FileEntry> files = merge.inputs;
+  for (FileEntry& file : files) {
+    LACUNA_CHECK(!merge.Erases(file));
   }
-  return files;
+  if (merge.only_erases()) return files.front();
+  LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(files));
+  LACUNA_ASSIGN(const std::vector<FileEntry> parts, AsPublished(table, root.tree, files));
+  LACUNA_ASSIGN(const EditedFile merged,
+                merge.sorts
+                    ? SortFiles(table, root, parts, footers, order, editor, threads, workspace)
+                    : MakeMerged(table, footers, JoinParts(parts, footers), threads, workspace));
+  LACUNA_ASSIGN(const StoredFile stored,
+                UploadWithFilters(table, merged.sealed, threads, workspace));
+  FileEntry output = DescribeMerged(files, *stored.footer, root);
+  output.filters = stored.filters;
+  return output;
 }
 
 Status RunMerges(Table& table, const format::Root& root, std::vector<Merge>& merges,
@@ -152,21 +171,18 @@ Status RunMerges(Table& table, const format::Root& root, std::vector<Merge>& mer
   const size_t at_once =
       FilesAtOnce(merges.size(), largest * (order.keys.empty() ? 1 : 2), workspace.jobs);
   RowEditor editor(workspace);
+  RowRemover remover(table, workspace);
   std::atomic<uint64_t> done_bytes = 0;
   return ParallelFor(merges.size(), at_once, [&](size_t i) -> Status {
     Merge& merge = merges[i];
-    LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(merge.inputs));
-    LACUNA_ASSIGN(const std::vector<FileEntry> parts, AsPublished(table, root.tree, merge.inputs));
-    const size_t threads = workspace.jobs / at_once;
-    const auto merged =
-        merge.sorts ? SortFiles(table, root, parts, footers, order, editor, threads, workspace)
-                    : MergeFiles(table, footers, JoinParts(parts, footers), threads, workspace);
-    if (!merged.ok()) {
+    Result<FileEntry> output =
+        RunMerge(table, root, merge, order, editor, remover, workspace.jobs / at_once, workspace);
+    if (!output.ok()) {
       return WithContext(
           std::format("merging {} to {}", merge.inputs.front().name, merge.inputs.back().name),
-          merged.error());
+          output.error());
     }
-    merge.output = DescribeMerged(merge.inputs, **merged, root);
+    merge.output = *std::move(output);
     workspace.progress(done_bytes += merge.bytes, total_bytes);
     return {};
   });
@@ -180,24 +196,42 @@ bool OldColumnReturned(const format::Root& read, const format::Root& head) {
   });
 }
 
-Result<std::vector<const Merge*>> MergesThatStillApply(Table& table, const format::Root& read,
-                                                       const format::Root& head,
-                                                       std::span<const Merge> merges) {
-  std::vector<const Merge*> valid;
+// The marks that the output needs, given what its inputs' names stand for by now. Nothing, if it
+// can't take their place.
+std::optional<format::Marks> MarksToCarry(const Merge& merge,
+                                          std::span<const std::optional<format::NamedFile>> now) {
+  std::vector<FileEntry> pieces;
+  for (size_t i = 0; i < now.size(); ++i) {
+    const FileEntry& input = merge.inputs[i];
+    const std::optional<format::NamedFile>& named = now[i];
+    if (!named) return std::nullopt;
+    FileEntry& piece = pieces.emplace_back(named->entry);
+    const format::Marks marks = std::exchange(piece.marks, input.marks);
+    const format::Marks erased = merge.Erases(input) ? input.marks : format::Marks();
+    if (piece != input || !erased.Without(marks).empty()) return std::nullopt;
+    piece.marks = marks.AfterErasing(erased);
+    piece.stored_rows -= erased.count();
+  }
+  format::Marks carried = JoinedMarks(pieces);
+  if (merge.sorts ? !carried.empty() : !carried.Fit()) return std::nullopt;
+  return carried;
+}
+
+// Their outputs have their marks.
+Result<std::vector<Merge>> MergesThatStillApply(Table& table, const format::Root& read,
+                                                const format::Root& head,
+                                                std::span<const Merge> merges) {
+  std::vector<Merge> valid;
   if (!format::SameTable(read, head) || OldColumnReturned(read, head)) return valid;
   std::vector<std::string> names;
   for (const Merge& merge : merges) {
     for (const FileEntry& input : merge.inputs) names.push_back(input.name);
   }
   LACUNA_ASSIGN(const auto found, format::FindFiles(head.tree, table, names));
-  auto now = found.begin();
-  for (const Merge& merge : merges) {
-    bool intact = true;
-    for (const FileEntry& input : merge.inputs) {
-      const std::optional<format::NamedFile>& named = *now++;
-      intact = intact && named && named->entry == input;
-    }
-    if (intact) valid.push_back(&merge);
+  for (std::span rest(found); const Merge& merge : merges) {
+    if (auto marks = MarksToCarry(merge, rest.first(merge.inputs.size())))
+      valid.emplace_back(merge).output.marks = *std::move(marks);
+    rest = rest.subspan(merge.inputs.size());
   }
   return valid;
 }
@@ -214,11 +248,15 @@ Result<std::optional<Draft>> DraftMerges(Table& table, const Snapshot& read,
   }
   counts = {.outputs = valid.size(), .groups_overtaken = merges.size() - valid.size()};
   format::TreeEdit edit;
-  for (const Merge* merge : valid) {
-    edit.compact.push_back({{}, merge->output});
-    for (const FileEntry& input : merge->inputs) edit.compact.back().inputs.push_back(input.name);
-    counts.inputs += merge->inputs.size();
-    counts.bytes += merge->bytes;
+  for (const Merge& merge : valid) {
+    counts.inputs += merge.inputs.size();
+    counts.bytes += merge.bytes;
+    if (merge.only_erases()) {
+      edit.update.push_back(merge.output);
+      continue;
+    }
+    edit.compact.push_back({{}, merge.output});
+    for (const FileEntry& input : merge.inputs) edit.compact.back().inputs.push_back(input.name);
   }
   LACUNA_ASSIGN(auto edited, format::EditTree(draft.root.tree, draft.root.columns, edit, table));
   draft.root.operation = "compact";

@@ -11,7 +11,7 @@
 
 namespace lacuna::cli {
 
-Result<Child> Child::Start(const std::vector<std::string>& argv, const Path& log) {
+Result<Child> Child::Start(const std::vector<std::string>& argv, const Path& log, Errors errors) {
   if (::access(argv[0].c_str(), X_OK) != 0) return SystemError(errno, "run", argv[0]);
   std::vector<const char*> pointers;
   pointers.reserve(argv.size() + 1);
@@ -19,6 +19,7 @@ Result<Child> Child::Start(const std::vector<std::string>& argv, const Path& log
   pointers.push_back(nullptr);
 
   // Unlike fork, it runs no handlers. Those of the allocators would take hundreds of locks.
+  const pid_t parent = ::getpid();
   const pid_t pid = ::_Fork();
   if (pid < 0) return SystemError(errno, "start", argv[0]);
   if (pid > 0) return Child(pid);
@@ -26,16 +27,17 @@ Result<Child> Child::Start(const std::vector<std::string>& argv, const Path& log
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (::getppid() != parent) ::_exit(EXIT_FAILURE);
   const int output = ::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, S_IRUSR | S_IWUSR);
   ::dup2(output, STDOUT_FILENO);
-  ::dup2(output, STDERR_FILENO);
-  ::close(output);
+  if (errors == Errors::kToLog) ::dup2(output, STDERR_FILENO);
+  ::closefrom(STDERR_FILENO + 1);  // A daemon's sockets and locks must end when it closes them.
   ::execv(pointers[0], const_cast<char* const*>(pointers.data()));
   ::_exit(EXIT_FAILURE);
 }
 
 Child::Child(Child&& other) noexcept
-    : pid_(other.pid_), running_(std::exchange(other.running_, false)) {}
+    : pid_(other.pid_), running_(std::exchange(other.running_, false)), status_(other.status_) {}
 
 void Child::Kill() {
   if (!std::exchange(running_, false)) return;
@@ -44,7 +46,7 @@ void Child::Kill() {
 }
 
 bool Child::Running() {
-  running_ = running_ && ::waitpid(pid_, nullptr, WNOHANG) == 0;
+  running_ = running_ && ::waitpid(pid_, &status_, WNOHANG) == 0;
   return running_;
 }
 

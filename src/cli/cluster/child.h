@@ -13,8 +13,11 @@ namespace lacuna::cli {
 // A process that we started. It is killed if this object, or the thread that made it, ends first.
 class Child {
  public:
+  enum class Errors : uint8_t { kToLog, kShared };
+
   // Its output is appended to `log`.
-  static Result<Child> Start(const std::vector<std::string>& argv, const Path& log);
+  static Result<Child> Start(const std::vector<std::string>& argv, const Path& log,
+                             Errors errors = Errors::kToLog);
   Child(Child&& other) noexcept;
   Child& operator=(Child&&) = delete;
   ~Child() { Kill(); }
@@ -22,6 +25,8 @@ class Child {
   pid_t pid() const { return pid_; }
   // Reaps the process if it has ended.
   bool Running();
+  // Whether Running() has found that it exited with 0.
+  bool succeeded() const { return status_ == 0; }
   // Sends SIGTERM, and wakes the process if it is paused.
   void AskToStop();
   void Kill();
@@ -31,6 +36,7 @@ class Child {
 
   pid_t pid_;
   bool running_ = true;
+  int status_ = -1;
 };
 
 }  // namespace lacuna::cli

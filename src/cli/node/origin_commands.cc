@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/connection.h"
 #include "cli/node/fleet_commands.h"
+#include "cli/node/merge_process.h"
 #include "cli/node/origin_tier_commands.h"
 #include "cli/node/setting_checks.h"
 #include "cli/tier_options.h"
@@ -14,6 +15,7 @@
 #include "net/transport/socket.h"
 #include "origin/origin.h"
 #include "publish/command/append.h"
+#include "publish/live.h"
 
 namespace lacuna::cli {
 namespace {
@@ -25,6 +27,7 @@ struct OriginArguments {
   std::string metrics_listen;
   std::vector<std::string> catalog;
   std::vector<std::string> catalog_labels;
+  bool merge = true;
 };
 
 Result<origin::Options> ToOptions(const OriginArguments& arguments) {
@@ -53,7 +56,9 @@ Status RunOrigin(const OriginArguments& arguments) {
   LACUNA_TRY(RequireSetting(!connection.key.empty(), "key"));
   LACUNA_ASSIGN(options.tls,
                 net::TlsContext::Load({connection.ca, connection.cert, connection.key}));
-  options.draft_append = publish::MakeAppendDrafter(options.tls);
+  options.draft_append =
+      publish::WithLiveMerges(publish::MakeAppendDrafter(options.tls), options.tls);
+  if (arguments.merge) options.start_merger = MergeInChildren(connection, options.data / "merging");
   LACUNA_ASSIGN(const auto origin, origin::Origin::Start(PosixFileSystem(), options));
   spdlog::info("serving {} on port {}, {}", options.data.string(), origin->port(),
                options.lone() ? "as a lone origin" : "in a tier");
@@ -113,6 +118,9 @@ void AddOriginSettings(CLI::App& command, OriginArguments& arguments) {
   Setting(command, "metadata-cache", options.metadata_cache_bytes,
           "Memory for compressed footers and pages (default: 256 MiB)")
       ->transform(AsSize());
+  Setting(
+      command, "merge", arguments.merge,
+      "Whether it merges live tables' files; if not, run `lacuna merge` elsewhere (default: true)");
   AddUpkeepSettings(command, options);
 }
 

@@ -3,6 +3,7 @@
 
 #include "base/text.h"
 #include "cli/command.h"
+#include "cli/publisher/live_commands.h"
 #include "cli/publisher/output.h"
 #include "publish/compact.h"
 #include "publish/export.h"
@@ -248,6 +249,7 @@ void AddTableUpkeepCommands(CLI::App& app) {
   AddIndex(app);
   AddExpire(app);
   AddKeep(app);
+  AddLiveCommands(app);
   AddExport(app);
 }
 

@@ -6,7 +6,7 @@
 
 #include "base/bytes.h"
 #include "format/merge.h"
-#include "publish/rows/parts.h"
+#include "publish/merge/merge_files.h"
 
 namespace lacuna::publish {
 namespace {
@@ -45,7 +45,7 @@ Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& foo
   // Only the name tells `p=` from a null while p is no text, so the output's must have that folder.
   const size_t empty_value = file.name.rfind("=/");
   out.String(empty_value == std::string::npos ? "" : file.name.substr(0, empty_value));
-  out.String(IsMixed(footer) ? file.name : "");
+  out.String(IsResorted(footer) ? file.name : "");
   // An output has one `written_at`, so each of its columns must mean the same in all of its rows.
   for (const format::Column& column : columns) {
     const std::optional<uint32_t> supplier = format::SupplyingColumn(file, footer, column);

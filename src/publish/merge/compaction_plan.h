@@ -24,8 +24,8 @@ struct CompactionLimits {
 bool IsSmall(const format::FileEntry& file, const CompactionLimits& limits);
 
 // Equal for files that can be merged without changing any answer: their Parquet schemas and
-// folder values are the same, and the same ones of their columns are in the table. A file whose
-// parts' rows are mixed merges with no other.
+// folder values are the same, and the same ones of their columns are in the table. A file that
+// was re-sorted merges with no other.
 Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& footer,
                         std::span<const format::Column> columns);
 

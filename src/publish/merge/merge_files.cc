@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/temporary.h"
 #include "format/seal.h"
+#include "format/tree/tree.h"
 #include "format/value_set.h"
 #include "publish/input/stage.h"
 #include "publish/rows/parts.h"
@@ -60,7 +61,7 @@ std::string OutputName(std::span<const FileEntry> inputs, const format::Footer& 
   }
   return std::format(
       "{}{}{}.parquet", common.substr(0, common.rfind('/') + 1),
-      IsMixed(footer) ? SortedNamePrefix(FindKeyValue(footer, kOrderKey)) : "compacted-",
+      IsResorted(footer) ? SortedNamePrefix(FindKeyValue(footer, kOrderKey)) : "compacted-",
       Sha256(identity.view()).Hex().substr(0, 16));
 }
 
@@ -140,8 +141,24 @@ FileEntry DescribeMerged(std::span<const FileEntry> inputs, const format::Footer
   return entry;
 }
 
+Result<std::vector<FileEntry>> AsPublished(Table& table, const format::Tree& tree,
+                                           std::vector<FileEntry> files) {
+  std::vector<std::string> names;
+  names.reserve(files.size());
+  for (const FileEntry& file : files) names.push_back(file.name);
+  LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table, names));
+  for (size_t i = 0; i < files.size(); ++i) {
+    if (const auto& named = found[i]) files[i].id = named->id;
+  }
+  return files;
+}
+
 size_t FilesAtOnce(size_t count, uint64_t bytes_each, size_t jobs) {
   return std::max<size_t>(std::min({kTemporaryBytesMax / bytes_each, jobs, count}), 1);
+}
+
+bool IsResorted(const format::Footer& footer) {
+  return IsMixed(footer) && !FindKeyValue(footer, kOrderKey).empty();
 }
 
 std::string SortedNamePrefix(std::string_view order) {

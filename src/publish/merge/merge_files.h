@@ -27,9 +27,16 @@ Result<EditedFile> MakeMerged(Table& table, std::span<const format::FooterPtr> i
                               const format::MergeOptions& options, size_t threads_max,
                               const Workspace& workspace);
 
+// Parts go by the ids of the user's files, which differ from those of files that were sorted or
+// have lost rows.
+Result<std::vector<format::FileEntry>> AsPublished(Table& table, const format::Tree& tree,
+                                                   std::vector<format::FileEntry> files);
+
 // How many of `count` files to work on side by side, if each may take that much temporary space.
 size_t FilesAtOnce(size_t count, uint64_t bytes_each, size_t jobs);
 
+// Whether its parts' rows were sorted together. Those of a live merge only share row groups.
+bool IsResorted(const format::Footer& footer);
 // How the names of files that were merged and sorted start, given SortOrder::Text().
 std::string SortedNamePrefix(std::string_view order);
 

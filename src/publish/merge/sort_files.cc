@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "publish/input/stage.h"
+#include "publish/merge/join_files.h"
 #include "publish/merge/merge_files.h"
 #include "publish/rows/parts.h"
 
@@ -35,11 +35,10 @@ bool IsSorted(const format::Footer& footer, const SortOrder& order) {
          (IsMixed(footer) || PartsOf(footer).empty());
 }
 
-Result<format::FooterPtr> SortFiles(Table& table, const format::Root& root,
-                                    std::span<const format::FileEntry> files,
-                                    std::span<const format::FooterPtr> footers,
-                                    const SortOrder& order, RowEditor& editor, size_t threads_max,
-                                    const Workspace& workspace) {
+Result<EditedFile> SortFiles(Table& table, const format::Root& root,
+                             std::span<const format::FileEntry> files,
+                             std::span<const format::FooterPtr> footers, const SortOrder& order,
+                             RowEditor& editor, size_t threads_max, const Workspace& workspace) {
   const format::Footer& first = *footers.front();
   const bool mixed = IsMixed(first);
   if (!mixed && first.FindColumn(kPartColumn)) {
@@ -47,23 +46,22 @@ Result<format::FooterPtr> SortFiles(Table& table, const format::Root& root,
                 kPartColumn);
   }
   const format::MergeOptions options = mixed ? format::MergeOptions() : JoinParts(files, footers);
+  const bool joins = mixed && files.size() > 1;  // Their parts must be numbered afresh.
   LACUNA_ASSIGN(const EditedFile merged,
-                MakeMerged(table, footers, options, threads_max, workspace));
+                joins ? JoinFiles(table, root, files, footers, {}, workspace)
+                      : MakeMerged(table, footers, options, threads_max, workspace));
   std::vector<Part> parts = PartsOf(*merged.sealed.footer);
   AddedColumn added;
-  if (mixed) {
+  if (mixed && !joins) {
     uint32_t end = 0;
     for (const Part& part : parts) end = std::max(end, part.first_row_group + part.row_groups);
     parts.insert(parts.begin(), {files.front().name, files.front().id, 0, end});
-  } else {
+  } else if (!mixed) {
     added = NumberParts(*merged.sealed.footer, parts);
   }
-  LACUNA_ASSIGN(
-      const EditedFile sorted,
-      editor.Sort(merged.sealed, order, format::ColumnsOfFile(root.columns, files.front(), &first),
-                  {{kPartsKey, EncodeParts(parts, PartLayout::kMixed)}}, added));
-  LACUNA_TRY(Upload(table, sorted.sealed.bytes, *sorted.sealed.footer));
-  return sorted.sealed.footer;
+  return editor.Sort(merged.sealed, order,
+                     format::ColumnsOfFile(root.columns, files.front(), &first),
+                     {{kPartsKey, EncodeParts(parts, PartLayout::kMixed)}}, added);
 }
 
 }  // namespace lacuna::publish

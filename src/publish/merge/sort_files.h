@@ -15,11 +15,10 @@ bool IsNamedAsSorted(const format::FileEntry& file, const SortOrder& order);
 bool IsSorted(const format::Footer& footer, const SortOrder& order);
 
 // The files' compatibility keys are equal, they have some rows, and each entry's id is the one that
-// it was published under. The output, which is uploaded, knows which part each row came from.
-Result<format::FooterPtr> SortFiles(Table& table, const format::Root& root,
-                                    std::span<const format::FileEntry> files,
-                                    std::span<const format::FooterPtr> footers,
-                                    const SortOrder& order, RowEditor& editor, size_t threads_max,
-                                    const Workspace& workspace);
+// it was published under. The output knows which part each row came from.
+Result<EditedFile> SortFiles(Table& table, const format::Root& root,
+                             std::span<const format::FileEntry> files,
+                             std::span<const format::FooterPtr> footers, const SortOrder& order,
+                             RowEditor& editor, size_t threads_max, const Workspace& workspace);
 
 }  // namespace lacuna::publish

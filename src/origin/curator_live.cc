@@ -1,0 +1,58 @@
+// The expiry of a live table's versions.
+#include <algorithm>
+
+#include "origin/curator.h"
+
+namespace lacuna::origin {
+namespace {
+
+// The version that was the latest at that time, but no earlier than `first` or later than `last`.
+Result<uint64_t> LatestAt(const History& history, int64_t time_ms, uint64_t first, uint64_t last) {
+  while (first < last) {
+    const uint64_t middle = last - ((last - first) / 2);
+    LACUNA_ASSIGN(const Record record, history.At(middle));
+    if (record.since_ms() <= time_ms) {
+      first = middle;
+    } else {
+      last = middle - 1;
+    }
+  }
+  return first;
+}
+
+// The versions from `first` and before `end` that nothing keeps.
+std::set<uint64_t> Unkept(const History& history, uint64_t first, uint64_t end) {
+  const Retention& retention = history.state().retention;
+  std::set<uint64_t> due(retention.spared.lower_bound(first), retention.spared.lower_bound(end));
+  for (uint64_t number = std::max(first, retention.expired_below); number < end; ++number)
+    due.insert(due.end(), number);
+  for (const uint64_t number : retention.kept) due.erase(number);
+  for (const uint64_t number : history.Tagged()) due.erase(number);
+  std::erase_if(due, [&](uint64_t number) { return retention.Dropped(number); });
+  return due;
+}
+
+}  // namespace
+
+// Any commit defeats the compare-and-set, so the versions' times are read before it begins.
+Status Curator::ExpireLive(const format::Root& head, const format::Live& live) {
+  const History seen = ledger_.Of(head.table);
+  const uint64_t first = std::max<uint64_t>(live.since, 1);
+  if (first >= head.number || head.number > seen.state().head) return {};
+  LACUNA_ASSIGN(const int64_t cutoff_ms,
+                SurelyAgoMs(static_cast<uint64_t>(live.keep_versions.count())));
+  LACUNA_ASSIGN(const uint64_t end, LatestAt(seen, cutoff_ms, first, head.number));
+  if (Unkept(seen, first, end).empty()) return {};
+
+  const Tip tip{head.number, head.token().root};
+  return ChangeRetention(head.table, [&](const History& history, Retention& retention) -> Status {
+    LACUNA_ASSIGN(const bool descends, history.Contains(tip));
+    LACUNA_ASSIGN(const Record latest, history.At(history.state().head));
+    if (!descends || !latest.OnlyGainsSince(tip.number)) return {};
+    retention.Expire(Unkept(history, first, end));
+    retention.Shorten();
+    return {};
+  });
+}
+
+}  // namespace lacuna::origin

@@ -1,0 +1,261 @@
+#include "publish/merge/join_files.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/bytes.h"
+#include "base/parallel.h"
+#include "base/temporary.h"
+#include "format/writers.h"
+#include "mend/metadata.h"
+#include "publish/merge/export_metadata.h"
+#include "publish/merge/merge_files.h"
+#include "publish/rows/join_rows.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::FileEntry;
+using format::Footer;
+using format::FooterPtr;
+using format::SealedFile;
+
+std::span<const format::FileColumn> OwnColumns(const Footer& footer) {
+  return std::span(footer.columns()).first(footer.columns().size() - (IsMixed(footer) ? 1 : 0));
+}
+
+// Copies of files, one after another in a single temporary file. Thread-safe.
+class Spool {
+ public:
+  explicit Spool(std::unique_ptr<File> file) : file_(std::move(file)) {}
+
+  Result<std::vector<SealedFile>> Fetch(Table& table, std::span<const FooterPtr> footers) {
+    std::vector<SealedFile> copies;
+    std::vector<uint64_t> starts;
+    for (const FooterPtr& footer : footers) {
+      const uint64_t start = starts.emplace_back(size_.fetch_add(footer->file_size()));
+      LACUNA_TRY(file_->Write(start, format::kParquetMagic));
+      LACUNA_TRY(file_->Write(start + footer->footer_offset(), footer->bytes()));
+      copies.push_back({At(start, footer->file_size()), footer});
+    }
+    LACUNA_TRY(table.ReadChunks(footers, [&](size_t i, const format::VerifiedChunk& chunk) {
+      return file_->Write(starts[i] + chunk.chunk().offset, chunk.bytes());
+    }));
+    return copies;
+  }
+
+  Result<format::ByteSource> Add(const Path& path) {
+    LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(path, OpenMode::kRead));
+    LACUNA_ASSIGN(const format::ByteSource bytes, format::ByteSource::Of(*file));
+    const uint64_t start = size_.fetch_add(bytes.size);
+    LACUNA_TRY(bytes.Stream(bytes.size, [&, at = start](std::string_view piece) mutable {
+      return file_->Write(std::exchange(at, at + piece.size()), piece);
+    }));
+    return At(start, bytes.size);
+  }
+
+ private:
+  format::ByteSource At(uint64_t start, uint64_t size) const {
+    return {size, [this, start](uint64_t offset, std::span<char> buffer) {
+              return file_->Read(start + offset, buffer);
+            }};
+  }
+
+  const std::unique_ptr<File> file_;
+  std::atomic<uint64_t> size_ = 0;
+};
+
+struct Parts {
+  std::vector<Part> list;
+  std::vector<PartRun> runs;
+};
+
+// Each entry's id is the one that it was published under.
+Result<Parts> NumberParts(std::span<const FileEntry> files, std::span<const SealedFile> copies) {
+  Parts all;
+  uint32_t first = 0;
+  for (size_t i = 0; i < files.size(); ++i) {
+    const Footer& footer = *copies[i].footer;
+    const std::vector<Part> inner = PartsOf(footer);
+    std::vector<PartRun> runs;
+    if (IsMixed(footer)) {
+      LACUNA_ASSIGN(runs, ReadPartRuns(copies[i]));
+    } else {
+      for (uint32_t group = 0; group < footer.row_group_count(); ++group)
+        runs.push_back({inner.empty() ? 0 : group, footer.rows(group)});
+    }
+    uint32_t count = footer.rows() == 0 ? 0 : 1;
+    for (const Part& part : inner) count = std::max(count, part.first_row_group + part.row_groups);
+    all.list.push_back({files[i].name, files[i].id, first, count});
+    for (const Part& part : inner) {
+      all.list.push_back({part.name, part.id, first + part.first_row_group,
+                          HasNoRows(footer, part) ? 0 : part.row_groups});
+    }
+    for (const PartRun& run : runs) all.runs.push_back({first + run.value, run.rows});
+    first += count;
+  }
+  return all;
+}
+
+// Equal for files whose columns are stored alike, and mean the same to the table.
+Digest KindOf(const FileEntry& file, const Footer& footer, const format::Root& root) {
+  ByteWriter out;
+  for (uint32_t place = 0; place < OwnColumns(footer).size(); ++place) {
+    out.String(footer.columns()[place].name);
+    out.String(footer.columns()[place].type);
+    for (const std::string_view element : footer.column_schema_thrift(place)) out.String(element);
+  }
+  out.String(FindKeyValue(footer, "geo"));
+  for (const format::Column& column : root.columns)
+    out.Varint(format::SupplyingColumn(file, footer, column).value_or(UINT32_MAX));
+  return Sha256(out.view());
+}
+
+// The version's columns as a file that was written in version `written_at` would store them.
+std::vector<format::ExportColumn> ColumnsAsOf(uint64_t written_at, const format::Root& root,
+                                              const FileEntry& file, const Footer& footer) {
+  std::vector<format::ExportColumn> all = format::ColumnsOfFile(root.columns, file, &footer);
+  std::vector<format::ExportColumn> stored;
+  for (size_t i = 0; i < all.size(); ++i) {
+    const format::Column& column = root.columns[i];
+    if (column.added_at > written_at || file.PartitionValueOf(column) != nullptr) continue;
+    for (const format::StoredColumnName& name : column.stored_names) {
+      if (column.IsStoredAs(name.name, written_at)) all[i].name = name.name;
+    }
+    stored.push_back(std::move(all[i]));
+  }
+  return stored;
+}
+
+Error Mismatch() {
+  return Fail(Code::kCorrupt, Reason::kRewriteMismatch,
+              "the file that was made of them does not read as the same rows, so it was not used");
+}
+
+// Whether `copy`, as a part of a file like `newest`, gives the table all that `file` did.
+bool SuppliesTheSame(const format::Root& root, const FileEntry& file, const Footer& footer,
+                     const FileEntry& newest, const Footer& copy) {
+  return copy.rows() == footer.rows() &&
+         std::ranges::all_of(root.columns, [&](const format::Column& column) {
+           const bool in_folder = file.PartitionValueOf(column) != nullptr;
+           if (in_folder != (newest.PartitionValueOf(column) != nullptr)) return false;
+           if (in_folder || !format::SupplyingColumn(file, footer, column)) return true;
+           const std::optional<uint32_t> place = format::SupplyingColumn(newest, copy, column);
+           return place && (&copy == &footer || copy.columns()[*place].type == column.type);
+         });
+}
+
+// Replaces each copy with one that has the version's columns, unless they are all alike.
+Status MakeAlike(const format::Root& root, std::span<const FileEntry> files,
+                 std::span<SealedFile> copies, const Rewriter& rewrite, Spool& spool,
+                 const Workspace& workspace) {
+  const FileEntry& newest = *std::ranges::max_element(files, {}, &FileEntry::written_at);
+  std::set<Digest> kinds;
+  bool suit_newest = true;
+  for (size_t i = 0; i < files.size(); ++i) {
+    const Footer& footer = *copies[i].footer;
+    kinds.insert(KindOf(files[i], footer, root));
+    suit_newest = suit_newest && SuppliesTheSame(root, files[i], footer, newest, footer);
+  }
+  if (kinds.size() == 1 && suit_newest) return {};
+
+  LACUNA_CHECK(rewrite != nullptr);
+  ExportMetadata metadata(workspace);
+  std::vector<std::vector<format::ExportColumn>> columns;
+  for (size_t i = 0; i < files.size(); ++i) {
+    columns.push_back(ColumnsAsOf(newest.written_at, root, files[i], *copies[i].footer));
+    metadata.Survey(*copies[i].footer, columns.back());
+  }
+  return ParallelFor(files.size(), workspace.jobs, [&](size_t i) -> Status {
+    const Path path =
+        std::filesystem::absolute(workspace.temp_dir) / ("lacuna-" + HexEncode(RandomBytes(16)));
+    const Result<format::ByteSource> bytes = [&]() -> Result<format::ByteSource> {
+      LACUNA_TRY(rewrite(&copies[i].bytes, columns[i], path, ""));
+      LACUNA_TRY(metadata.Carry(copies[i].footer.get(), columns[i], path));
+      return spool.Add(path);
+    }();
+    std::ignore = PosixFileSystem().Remove(path);
+    LACUNA_TRY(bytes);
+    LACUNA_ASSIGN(const format::FileFacts facts, workspace.inspect(*bytes, 1, {}));
+    LACUNA_ASSIGN(FooterPtr footer, format::Seal(*bytes, facts));
+    if (!SuppliesTheSame(root, files[i], *copies[i].footer, newest, *footer)) return Mismatch();
+    copies[i] = {*bytes, std::move(footer)};
+    return {};
+  });
+}
+
+// For FileBuilder::Finish, which starts from the first file's. What only some of the files say is
+// not true of the whole, and nor is what Lacuna has recorded of any one.
+std::map<std::string, std::string> JoinedEntries(std::span<const SealedFile> copies,
+                                                 std::span<const Part> parts) {
+  std::vector<FooterPtr> footers;
+  std::vector<const Footer*> pointers;
+  for (const SealedFile& copy : copies) pointers.push_back(footers.emplace_back(copy.footer).get());
+  std::map<std::string, std::string> entries = mend::MergedEntries(footers);
+  for (const Footer::KeyValue& pair : footers.front()->key_values()) {
+    const auto differs = [&](const FooterPtr& footer) {
+      return FindKeyValue(*footer, pair.key) != format::ValueOf(pair);
+    };
+    if (pair.key.starts_with("lacuna.")) entries[std::string(pair.key)] = "";
+    if (std::ranges::any_of(footers, differs)) entries.try_emplace(std::string(pair.key));
+  }
+  for (auto& [key, value] : mend::FindOrderedCategories(*footers.front()).without_order) {
+    if (!entries.contains(key) || !entries[key].empty()) entries[key] = std::move(value);
+  }
+  for (const std::string_view key : {format::kLowestTimeKey, format::kNotATimeKey})
+    entries[std::string(key)] = "";
+  for (auto& [key, value] : format::LowestTimeEntries(pointers)) entries[key] = std::move(value);
+  entries[kPartsKey] = EncodeParts(parts, PartLayout::kMixed);
+  return entries;
+}
+
+// A fingerprint is a sum over rows.
+Status CheckSameRows(std::span<const SealedFile> inputs, const SealedFile& output,
+                     const Workspace& workspace) {
+  const std::span<const format::FileColumn> columns = OwnColumns(*inputs.front().footer);
+  std::atomic<uint64_t> expected = 0;
+  LACUNA_TRY(ParallelFor(inputs.size(), workspace.jobs, [&](size_t i) -> Status {
+    LACUNA_ASSIGN(const uint64_t one,
+                  workspace.evaluator->Fingerprint(inputs[i].bytes, columns, {}, 1));
+    expected += one;
+    return {};
+  }));
+  LACUNA_ASSIGN(const uint64_t found,
+                workspace.evaluator->Fingerprint(output.bytes, columns, {}, workspace.jobs));
+  const auto same_column = [](const format::FileColumn& a, const format::FileColumn& b) {
+    return a.name == b.name && a.type == b.type;
+  };
+  const bool same = found == expected && !PartsOf(*output.footer).empty() &&
+                    std::ranges::equal(columns, OwnColumns(*output.footer), same_column);
+  return same ? Status() : Mismatch();
+}
+
+}  // namespace
+
+Result<EditedFile> JoinFiles(Table& table, const format::Root& root,
+                             std::span<const FileEntry> files, std::span<const FooterPtr> footers,
+                             const Rewriter& rewrite, const Workspace& workspace) {
+  if (format::FindColumn(root.columns, kPartColumn) != nullptr) {
+    return Fail(Code::kInvalid, Reason::kReservedColumn, "a merge needs the name '{}' for itself",
+                kPartColumn);
+  }
+  LACUNA_ASSIGN(auto spool_file, OpenTemporary(workspace.temp_dir));
+  Spool spool(std::move(spool_file));
+  LACUNA_ASSIGN(std::vector<SealedFile> copies, spool.Fetch(table, footers));
+  LACUNA_ASSIGN(const Parts parts, NumberParts(files, copies));
+  LACUNA_TRY(MakeAlike(root, files, copies, rewrite, spool, workspace));
+
+  EditedFile joined;
+  LACUNA_ASSIGN(joined.file, OpenTemporary(workspace.temp_dir));
+  LACUNA_TRY(WriteJoined(copies, parts.runs, {JoinedEntries(copies, parts.list), workspace.jobs},
+                         *joined.file));
+  auto& [bytes, footer] = joined.sealed;
+  LACUNA_ASSIGN(bytes, format::ByteSource::Of(*joined.file));
+  LACUNA_ASSIGN(joined.facts,
+                workspace.inspect(bytes, workspace.jobs, OwnColumns(*copies.front().footer)));
+  LACUNA_ASSIGN(footer, format::Seal(bytes, joined.facts, workspace.jobs));
+  LACUNA_TRY(CheckSameRows(copies, joined.sealed, workspace));
+  return joined;
+}
+
+}  // namespace lacuna::publish

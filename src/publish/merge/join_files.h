@@ -1,0 +1,23 @@
+// Making one file of the rows of others, in their order, with small row groups joined.
+#pragma once
+
+#include <span>
+
+#include "base/result.h"
+#include "publish/export.h"
+#include "publish/head/table.h"
+#include "publish/rows/row_editor.h"
+#include "publish/workspace.h"
+
+namespace lacuna::publish {
+
+// `files` are of `root`, have the same folder values, and some rows between them. Each entry's id
+// is the one that it was published under. Marked rows stay. If their schemas differ, `rewrite`
+// first gives them all the version's columns. The output knows which part each row came from. The
+// engine must read the same rows from it, or this fails with kCorrupt (rewrite_mismatch).
+Result<EditedFile> JoinFiles(Table& table, const format::Root& root,
+                             std::span<const format::FileEntry> files,
+                             std::span<const format::FooterPtr> footers, const Rewriter& rewrite,
+                             const Workspace& workspace);
+
+}  // namespace lacuna::publish

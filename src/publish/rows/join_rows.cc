@@ -1,0 +1,191 @@
+#include "publish/rows/join_rows.h"
+
+#include <parquet/schema.h>
+
+#include <algorithm>
+#include <cmath>
+#include <deque>
+
+#include "base/parallel.h"
+#include "format/parquet/relocate.h"
+#include "format/parts.h"
+#include "mend/cells.h"
+#include "publish/rows/file_builder.h"
+#include "publish/rows/leaf_rows.h"
+
+namespace lacuna::publish {
+namespace {
+
+// A full row group has one or the other.
+constexpr double kRowGroupRows = 1U << 18U;
+constexpr double kRowGroupBytes = 32U << 20U;
+constexpr double kLargeShare = 0.4;
+
+// A row group of an input.
+struct Source {
+  size_t input = 0;
+  uint32_t row_group = 0;
+  uint64_t rows = 0;
+  double share = 0;  // of a full row group
+};
+
+std::vector<Source> SourcesOf(std::span<const format::SealedFile> inputs) {
+  std::vector<Source> sources;
+  for (size_t input = 0; input < inputs.size(); ++input) {
+    const format::Footer& footer = *inputs[input].footer;
+    for (uint32_t group = 0; group < footer.row_group_count(); ++group) {
+      const uint64_t rows = footer.rows(group);
+      if (rows == 0) continue;
+      uint64_t bytes = 0;
+      for (uint32_t leaf = 0; leaf < footer.leaf_count(); ++leaf)
+        bytes += footer.chunk_range(footer.chunk_index(group, leaf)).length;
+      sources.push_back({input, group, rows,
+                         std::max(static_cast<double>(rows) / kRowGroupRows,
+                                  static_cast<double>(bytes) / kRowGroupBytes)});
+    }
+  }
+  return sources;
+}
+
+// Each large source stays alone. The small ones between them are shared out evenly.
+std::vector<std::span<const Source>> PlanRowGroups(std::span<const Source> sources) {
+  const auto is_large = [](const Source& source) { return source.share >= kLargeShare; };
+  std::vector<std::span<const Source>> groups;
+  for (; !sources.empty(); sources = sources.subspan(groups.back().size())) {
+    const std::span small(sources.begin(), std::ranges::find_if(sources, is_large));
+    double total = 0;
+    for (const Source& source : small) total += source.share;
+    size_t count = 1;
+    for (double taken = sources.front().share;
+         count < small.size() && taken < total / std::ceil(total); ++count) {
+      taken += small[count].share;
+    }
+    groups.push_back(sources.first(count));
+  }
+  return groups;
+}
+
+// Gives kPartColumn's chunks, one row group after another.
+class PartChunks {
+ public:
+  explicit PartChunks(std::span<const PartRun> runs) : runs_(runs) {}
+
+  EncodedChunk Next(uint64_t rows) {
+    std::vector<LeafRows> values;
+    std::vector<format::RowRef> refs;
+    while (refs.size() < rows) {
+      LACUNA_CHECK(!runs_.empty());
+      const PartRun& run = runs_.front();
+      const uint64_t count = std::min(run.rows - used_, rows - refs.size());
+      refs.insert(refs.end(), count, format::RefTo(values.size(), 0));
+      values.push_back(LeafRows::Repeat(leaf_, static_cast<int32_t>(run.value), 1));
+      used_ += count;
+      if (used_ < run.rows) continue;
+      runs_ = runs_.subspan(1);
+      used_ = 0;
+    }
+    return LeafRows::Gather(values, refs).Encode();
+  }
+
+ private:
+  const parquet::ColumnDescriptor leaf_{
+      parquet::schema::Int32(format::kPartColumn, parquet::Repetition::REQUIRED), 0, 0};
+  std::span<const PartRun> runs_;
+  uint64_t used_ = 0;  // of the first run
+};
+
+class Inputs {
+ public:
+  explicit Inputs(std::span<const format::SealedFile> files) : files_(files) {
+    for (const format::SealedFile& file : files) readers_.emplace_back(file.bytes);
+  }
+
+  Result<EncodedChunk> Chunk(std::span<const Source> sources, uint32_t leaf) const {
+    if (sources.size() == 1) return Copy(sources.front(), leaf);
+    std::vector<LeafRows> groups;
+    groups.reserve(sources.size());  // Growing would copy them, away from their texts.
+    std::vector<format::RowRef> refs;
+    for (const Source& source : sources) {
+      for (uint64_t row = 0; row < source.rows; ++row)
+        refs.push_back(format::RefTo(groups.size(), row));
+      groups.push_back(Read(source, static_cast<int>(leaf)));
+    }
+    return LeafRows::Gather(groups, refs).Encode();
+  }
+
+ private:
+  LeafRows Read(const Source& source, int leaf) const {
+    const mend::Input& reader = readers_[source.input];
+    const auto group = static_cast<int>(source.row_group);
+    const uint64_t cells = reader.leaf(leaf).max_repetition_level() == 0
+                               ? source.rows
+                               : reader.metadata().RowGroup(group)->ColumnChunk(leaf)->num_values();
+    return LeafRows::Read(*reader.Column(group, leaf), cells);
+  }
+
+  Result<EncodedChunk> Copy(const Source& source, uint32_t leaf) const {
+    const format::SealedFile& file = files_[source.input];
+    const uint32_t index = file.footer->chunk_index(source.row_group, leaf);
+    const format::ByteRange range = file.footer->chunk_range(index);
+    EncodedChunk chunk;
+    LACUNA_ASSIGN(chunk.bytes, file.bytes.ReadString(range.offset, range.length));
+    format::AppendMovedChunk(*file.footer, index, format::kParquetMagic.size(), chunk.thrift);
+    return chunk;
+  }
+
+  const std::span<const format::SealedFile> files_;
+  std::deque<mend::Input> readers_;
+};
+
+Status Join(std::span<const format::SealedFile> files, std::span<const PartRun> parts,
+            const MoveOptions& options, File& out) {
+  const std::vector<Source> sources = SourcesOf(files);
+  const std::vector<std::span<const Source>> groups = PlanRowGroups(sources);
+  std::vector<uint64_t> rows(groups.size());
+  for (size_t group = 0; group < groups.size(); ++group) {
+    for (const Source& source : groups[group]) rows[group] += source.rows;
+  }
+  const format::Footer& model = *files.front().footer;
+  const bool is_mixed = format::IsMixed(model);
+  const uint32_t leaves = model.leaf_count() - (is_mixed ? 1 : 0);
+  FileBuilder builder(model, rows, is_mixed ? "" : format::kPartColumn, out);
+  const Inputs inputs(files);
+  PartChunks part_chunks(parts);
+  for (size_t group = 0; group < groups.size(); ++group) {
+    std::vector<EncodedChunk> chunks(leaves + 1);
+    LACUNA_TRY(ParallelFor(chunks.size(), options.threads_max, [&](size_t leaf) {
+      return mend::Catch([&]() -> Status {
+        LACUNA_ASSIGN(chunks[leaf], leaf < leaves
+                                        ? inputs.Chunk(groups[group], static_cast<uint32_t>(leaf))
+                                        : part_chunks.Next(rows[group]));
+        return {};
+      });
+    }));
+    for (size_t leaf = 0; leaf < chunks.size(); ++leaf)
+      LACUNA_TRY(builder.Add(group, leaf, chunks[leaf]));
+  }
+  return builder.Finish(options.key_values);
+}
+
+}  // namespace
+
+Result<std::vector<PartRun>> ReadPartRuns(const format::SealedFile& mixed) {
+  std::vector<PartRun> runs;
+  LACUNA_TRY(mend::Catch([&] {
+    const auto last_leaf = static_cast<int>(mixed.footer->leaf_count() - 1);
+    mend::Input(mixed.bytes).ForEachValue(last_leaf, [&](std::string_view bytes) {
+      const auto value = mend::Load<uint32_t>(bytes);
+      if (runs.empty() || runs.back().value != value) runs.push_back({value});
+      ++runs.back().rows;
+    });
+    return Status();
+  }));
+  return runs;
+}
+
+Status WriteJoined(std::span<const format::SealedFile> inputs, std::span<const PartRun> parts,
+                   const MoveOptions& options, File& out) {
+  return mend::Catch([&] { return Join(inputs, parts, options, out); });
+}
+
+}  // namespace lacuna::publish
