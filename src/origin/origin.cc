@@ -11,6 +11,7 @@
 #include "net/http/client.h"
 #include "net/http/metrics_server.h"
 #include "net/revocation_feed.h"
+#include "origin/bucket_service.h"
 #include "origin/catalog/seating.h"
 #include "origin/fleet/fleet_metrics.h"
 #include "origin/fleet/gossip.h"
@@ -196,11 +197,14 @@ class RunningOrigin final : public Origin {
     core_->peers().Shutdown();
     metrics_server_.reset();
     server_.reset();
+    bucket_service_.reset();
     threads_.clear();
     FlushLedger();
   }
 
   Status Serve(FileSystem& file_system, const Options& options) {
+    LACUNA_ASSIGN(bucket_service_,
+                  StartBucketService(options, *core_, steward_, stop_.get_token()));
     const net::ServerOptions server{.listen = options.listen,
                                     .tls = options.tls,
                                     .io_threads = options.threads,
@@ -252,7 +256,7 @@ class RunningOrigin final : public Origin {
     const auto fleet = std::make_shared<FleetMetrics>(core_->fleet());
     LACUNA_ASSIGN(metrics_server_,
                   net::StartMetricsServer({.listen = *options.metrics_listen,
-                                           .sources = {metrics},
+                                           .sources = {metrics, bucket_service_},
                                            .sources_for_operators = {fleet},
                                            .health = [this] { return core_->catalog().health(); },
                                            .tls = options.tls}));
@@ -340,6 +344,7 @@ class RunningOrigin final : public Origin {
   std::unique_ptr<Tender> tender_;
   bool flush_failing_ = false;
   bool told_of_refusal_ = false;
+  std::shared_ptr<prometheus::Collectable> bucket_service_;
   std::unique_ptr<net::HttpServer> server_;
   std::unique_ptr<net::HttpServer> metrics_server_;
   std::vector<std::jthread> threads_;

@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/connection.h"
+#include "cli/node/bucket_settings.h"
 #include "cli/node/fleet_commands.h"
 #include "cli/node/merge_process.h"
 #include "cli/node/origin_tier_commands.h"
@@ -122,6 +123,7 @@ void AddOriginSettings(CLI::App& command, OriginArguments& arguments) {
       command, "merge", arguments.merge,
       "Whether it merges live tables' files; if not, run `lacuna merge` elsewhere (default: true)");
   AddUpkeepSettings(command, options);
+  AddBucketSettings(command, options.bucket);
 }
 
 }  // namespace
