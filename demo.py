@@ -50,6 +50,28 @@ def has_followed(host: Node, token: str) -> bool:
     return not following["busy"] and versions == [number_of(token)]
 
 
+def show_live_table(cluster: Cluster) -> None:
+    """A feed is any program that writes an Arrow stream. Here the host stands in for one."""
+    host, commits = cluster.host, 40
+    some_rows = "SELECT ts, symbol, price, size FROM ticks LIMIT 500"
+    stream = host.run("query", some_rows, "--format=arrow", text=False).stdout
+    for _ in range(commits):
+        cluster.run("feed", "today", "--channel=demo", input=stream, text=False)
+
+    def files() -> int:
+        return len(cluster.run("files", "today", "--names").stdout.splitlines())
+
+    wait_until(lambda: files() < commits / 2, "the origins to merge", 240)
+    reply = host.query("SELECT count(*), sum(size) FROM today")
+    assert reply["rows"][0][0] == commits * 500
+    print(
+        f"\n6. A live table: a feed made {commits} commits, and the origins merged them meanwhile"
+    )
+    print(f"  version  {reply['versions']['today']}")
+    print("  rows    ", *reply["rows"])
+    print(f"  files    {files()}")
+
+
 def show(cluster: Cluster, scratch: Path) -> None:
     host = cluster.host
     history = generate(scratch / "history", first_hour=0, hours=6)
@@ -74,11 +96,13 @@ def show(cluster: Cluster, scratch: Path) -> None:
     compacted = ask(host, "5. After a compaction: every offset moved, and no chunk is fetched")
     assert compacted["rows"] == appended["rows"] != cold["rows"]
 
+    show_live_table(cluster)
+
     for origin in cluster.origins:
         origin.stop()
-    named = ask(host, "6. With the origins stopped, a named version is still answered", (token,))
+    named = ask(host, "7. With the origins stopped, a named version is still answered", (token,))
     assert named["rows"] == compacted["rows"]
-    latest = ask(host, "7. But nobody can vouch for the latest one")
+    latest = ask(host, "8. But nobody can vouch for the latest one")
     assert latest["refused"] == "stale"
 
 
