@@ -136,15 +136,21 @@ Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& foo
   for (const Part& part : PartsOf(footer)) {
     if (HasNoRows(footer, part)) seen.insert({part.name, part.id});
   }
+  // An earlier merged file that a correction cut into pieces is in none of them. Its parts tell.
+  for (const Ancestor& part : parts) {
+    if (part.role == Ancestor::Role::kEarlier && !descents_.contains({part.name, part.id}))
+      seen.insert({part.name, part.id});
+  }
   const auto is_cut = [&](const rules::Published& one) {
     const auto known = descents_.find(one);
     return known != descents_.end() && known->second.is_cut;
   };
   // Its sources then don't tell which rows it has. Earlier releases left no note of a deletion.
-  const bool lost_rows =
-      is_cut(published) || (stored != published && FindKeyValue(footer, kOrderKey).empty()) ||
-      std::ranges::any_of(parts,
-                          [&](const Ancestor& part) { return is_cut({part.name, part.id}); });
+  const bool lost_rows = !file.marks.empty() || is_cut(published) ||
+                         (stored != published && FindKeyValue(footer, kOrderKey).empty()) ||
+                         std::ranges::any_of(parts, [&](const Ancestor& part) {
+                           return is_cut({part.name, part.id});
+                         });
   add(stored, Ancestor::Role::kWhole, "", false);
   add(published, lost_rows ? Ancestor::Role::kEarlier : Ancestor::Role::kWhole, "", lost_rows);
   for (const Ancestor& part : parts)

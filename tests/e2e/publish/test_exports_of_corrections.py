@@ -178,3 +178,17 @@ def test_a_correction_that_was_rolled_back_does_not_stay_in_a_copy(
     cluster.run(*job, "--replace-all")
     cluster.run(*job)
     assert values(cluster, "copy") == [1, 2, 3]
+
+
+def test_an_export_of_a_split_compaction_makes_a_new_table(shared_cluster, tmp_path):
+    for numbers in (range(5), [5]):
+        for x in numbers:
+            write(tmp_path / f"lake/{x}.parquet", x=[x])
+        shared_cluster.publish("pieces", tmp_path / "lake")
+        shared_cluster.run("compact", "pieces")
+    fixed = write(tmp_path / "2.parquet", x=[22])
+    shared_cluster.publish("pieces", fixed, "--replace=2.parquet", "--split-compacted")
+    shared_cluster.run("export", "pieces", tmp_path / "out")
+    done = shared_cluster.run("publish", "pieces_again", tmp_path / "out", check=False)
+    assert done.returncode == 0, done.stderr
+    assert shared_cluster.host.rows("FROM pieces_again") == [[0], [1], [22], [3], [4], [5]]
