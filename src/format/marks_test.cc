@@ -18,19 +18,19 @@ Marks Of(const Rows& rows) { return Marks::OfRows(std::vector(rows.rbegin(), row
 
 Rows Draw(std::mt19937& random) {
   Rows rows;
-  for (uint64_t left = random() % 400; left > 0; --left) rows.insert(random() % 300);
+  for (uint64_t left = random() % 300; left > 0; --left) rows.insert(random() % 200);
   return rows;
 }
 
 TEST(Marks, BehaveAsSetsOfRows) {
   const FooterPtr footer = MakeTestFile().footer;
-  ASSERT_EQ(footer->rows(), 300U);
+  ASSERT_EQ(footer->rows(), 200U);
   for (unsigned seed = 0; seed < 500; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     const Rows ours = Draw(random);
     const Rows theirs = Draw(random);
-    const Marks::Run range{random() % 300, random() % 100};
+    const Marks::Run range{random() % 200, random() % 100};
     Rows with = theirs;
     Rows without;
     Rows renumbered;
@@ -50,7 +50,7 @@ TEST(Marks, BehaveAsSetsOfRows) {
     EXPECT_EQ(marks.AfterErasing(Of(theirs)), Of(renumbered));
     EXPECT_EQ(marks.Slice(range), Of(slice));
     EXPECT_EQ(marks.CountIn(range), slice.size());
-    EXPECT_EQ(marks.Shifted(7).Slice({7, 300}), marks);
+    EXPECT_EQ(marks.Shifted(7).Slice({7, 200}), marks);
     EXPECT_EQ(Marks::OfRowGroups(marks.ByRowGroup(*footer), *footer), marks);
     EXPECT_EQ(Marks::Decode(marks.Encode()), marks);
   }

@@ -26,8 +26,8 @@
 #include "mend/reencode.h"
 #include "publish/export/ancestry.h"
 #include "publish/export/export_paths.h"
+#include "publish/export/live_files.h"
 #include "publish/export/wide_differences.h"
-#include "publish/head/download.h"
 #include "publish/input/input_files.h"
 #include "publish/input/provenance.h"
 #include "publish/merge/export_metadata.h"
@@ -43,7 +43,6 @@ constexpr std::string_view kWarningFile = "0-unfinished-export.parquet";
 // A new volume has it.
 constexpr std::string_view kFileSystemsFolder = "lost+found";
 constexpr std::string_view kEmptyFile = "empty.parquet";
-constexpr uint64_t kCopyPieceBytes = uint64_t{1} << 20U;
 
 // Polars takes a date64 for a time, and the milliseconds that stand for seconds for seconds. It
 // fails on a list view, and on a zone that is no whole number of hours.
@@ -175,20 +174,22 @@ class Exporter {
         rewrite_(rewrite),
         workspace_(workspace),
         keep_folders_(!target.values_in_files && FoldersSuffice(root, files)),
-        metadata_(workspace) {}
+        metadata_(workspace),
+        live_(table, files, folder_, workspace) {}
 
   Status WriteAll() {
     if (files_.empty()) return WriteEmpty();
     const std::vector<std::string> paths = ExportPaths(files_, keep_folders_);
     if (const auto note = keep_folders_ ? NoteOnFolders(root_, files_, paths) : std::nullopt)
       workspace_.note(*note);
+    LACUNA_TRY(live_.Prepare());
     LACUNA_ASSIGN(const std::vector<bool> copied, ChooseCopies());
     LACUNA_ASSIGN(const Ancestry ancestry, Ancestry::Load(root_, table_, files_));
     uint64_t total_bytes = 0;
     for (const FileEntry& file : files_) total_bytes += file.size;
     std::atomic<uint64_t> done_bytes = 0;
     LACUNA_TRY(ParallelFor(files_.size(), workspace_.jobs, [&](size_t i) -> Status {
-      if (const Status written = Write(files_[i], paths[i], copied[i], ancestry); !written.ok())
+      if (const Status written = Write(i, paths[i], copied[i], ancestry); !written.ok())
         return WithContext(files_[i].name, written.error());
       workspace_.progress(done_bytes += files_[i].size, total_bytes);
       return {};
@@ -216,12 +217,12 @@ class Exporter {
   Result<std::vector<bool>> ChooseCopies() {
     std::vector<std::optional<Digest>> types(files_.size());
     LACUNA_TRY(ParallelFor(files_.size(), workspace_.jobs, [&](size_t i) -> Status {
-      LACUNA_ASSIGN(const auto footers, table_.Footers(files_.subspan(i, 1)));
-      const format::Footer& footer = *footers.front();
+      LACUNA_ASSIGN(const format::FooterPtr live, live_.FooterOf(i));
+      const format::Footer& footer = *live;
       const std::vector<format::ExportColumn> columns = ColumnsOf(files_[i], &footer);
       metadata_.Survey(footer, columns);
       if (!AreTheFilesOwn(columns, footer) || MayHaveFarInt96(footer)) return {};
-      LACUNA_ASSIGN(const bool is_wide, HasWideDifferences(footers.front(), i));
+      LACUNA_ASSIGN(const bool is_wide, HasWideDifferences(live, i));
       if (is_wide) return {};
       if (const auto seen = TypesForOthers(footer.file_metadata_thrift())) types[i] = Sha256(*seen);
       return {};
@@ -240,7 +241,7 @@ class Exporter {
     if (known != WideDifferences::kUnknown) return known == WideDifferences::kLikely;
     const Path path = folder_ / std::format(".{}.tried", index);
     LACUNA_ASSIGN(const auto copy, Create(path));
-    LACUNA_TRY(Download(table_, footer, *copy));
+    LACUNA_TRY(live_.Copy(index, footer, *copy));
     const bool is_wide = !ArrowReadsDifferences(path);
     LACUNA_TRY(PosixFileSystem().Remove(path));
     return is_wide;
@@ -257,13 +258,14 @@ class Exporter {
     return Sha256(TypesForOthers(whole.substr(whole.size() - 8 - length, length)).value_or(""));
   }
 
-  Status Write(const FileEntry& file, const std::string& name, bool as_it_is,
-               const Ancestry& ancestry) {
-    LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers({&file, 1}));
-    const format::Footer& footer = *footers.front();
+  Status Write(size_t index, const std::string& name, bool as_it_is, const Ancestry& ancestry) {
+    const FileEntry& file = files_[index];
+    LACUNA_ASSIGN(const format::FooterPtr live, live_.FooterOf(index));
+    const format::Footer& footer = *live;
     const Path path = folder_ / name;
     LACUNA_ASSIGN(std::unique_ptr<File> copy, Create(path));
-    LACUNA_TRY(Download(table_, footers.front(), *copy));
+    LACUNA_TRY(live_.Copy(index, live, *copy));
+    LACUNA_TRY(live_.Release(index));
     const Provenance provenance = ancestry.Of(file, footer);
     if (!as_it_is) {
       LACUNA_TRY(PosixFileSystem().Remove(path));
@@ -272,7 +274,7 @@ class Exporter {
       LACUNA_TRY(rewrite_(&input, columns, path, EncodeProvenance(provenance)));
       return metadata_.Carry(&footer, columns, path);
     }
-    LACUNA_ASSIGN(const format::FooterPtr own, Unsplit(footers.front(), path, copy));
+    LACUNA_ASSIGN(const format::FooterPtr own, Unsplit(live, path, copy));
     if (!TellsAll(provenance, name, *own)) {
       LACUNA_ASSIGN(
           const std::string tail,
@@ -295,14 +297,7 @@ class Exporter {
     LACUNA_ASSIGN(const auto plain, mend::WithoutSplits(stored, *footer, replace));
     if (!plain) return footer;
     LACUNA_ASSIGN(std::unique_ptr<File> file, replace());
-    const uint64_t end = plain->footer->footer_offset();
-    std::string piece;
-    for (uint64_t offset = 0; offset < end; offset += piece.size()) {
-      piece.resize(std::min(end - offset, kCopyPieceBytes));
-      LACUNA_TRY(plain->bytes.read(offset, piece));
-      LACUNA_TRY(file->Write(offset, piece));
-    }
-    LACUNA_TRY(file->Write(end, plain->footer->bytes()));
+    LACUNA_TRY(WriteSealed({plain->bytes, plain->footer}, *file));
     copy = std::move(file);
     return plain->footer;
   }
@@ -344,6 +339,7 @@ class Exporter {
   const Workspace& workspace_;
   const bool keep_folders_;
   ExportMetadata metadata_;
+  LiveFiles live_;
 };
 
 }  // namespace

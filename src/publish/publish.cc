@@ -59,9 +59,11 @@ Result<Rehearsal> Rehearse(Table& table, const PublishRequest& request,
   Problems problems;
   const auto never = [](const StagedFile&) { return false; };
   LACUNA_TRY(publication.StageInputs({.should_upload = never, .keep_going = true}, problems));
+  publication.ReadKeysFromDisk();
   Rehearsal rehearsal;
   rehearsal.verdict = publication.DraftOn(publication.head(), problems).status();
   rehearsal.files_read = publication.files().size();
+  if (!rehearsal.verdict.ok() && !request.keys.upsert_by.empty()) return rehearsal;
   LACUNA_ASSIGN(const std::vector<const StagedFile*> added, publication.NewFiles());
   for (const StagedFile* file : added) {
     ++rehearsal.files_new;

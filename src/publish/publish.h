@@ -39,6 +39,9 @@ struct PublishRequest {
   std::map<std::string, std::optional<Digest>> resolved_removals;
   bool split_compacted = false;  // remove a merged file's rows by copying the rest
   std::string delete_where;      // see Change
+  Change::Keys keys;
+  std::optional<bool>
+      mark;  // Whether deleted rows are marked or erased, which the table then remembers.
   // In place of the table's order, which it then becomes. With no keys, the table has none.
   std::optional<std::string> sort_by;
   uint64_t row_group_rows = 0;  // likewise, unless it is 0

@@ -73,6 +73,8 @@ Result<bool> HasRemovedNameAgain(const Ask& ask, const Snapshot& head,
 // Whether the command, taken as a new one, would find nothing left to do. It may be refused for
 // that, as when a file that it removes is gone.
 Result<bool> IsDone(const Ask& ask, const Snapshot& head, const net::Version& earlier) {
+  LACUNA_ASSIGN(const bool stands, ask.still_stands ? ask.still_stands(head) : false);
+  if (stands) return true;
   const Result<std::optional<Draft>> again = ask.part.drafter(head);
   if (again.ok()) return !again->has_value();
   if (!IsRefusal(again.error())) return again.error();

@@ -34,6 +34,8 @@ struct Ask {
   bool reaches_later_rows = false;
   // The names that its removals stand for in that version. Optional.
   std::function<Result<std::set<std::string>>(const format::Root&)> removed_names;
+  // Whether a head still has what an earlier run did, where the drafter can't tell. Optional.
+  std::function<Result<bool>(const Snapshot&)> still_stands;
   // Whether its run may have been in an earlier table of this name, whose drop was undone.
   bool crosses_drops = false;
 };

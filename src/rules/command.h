@@ -42,11 +42,12 @@ struct Intent {
   bool replaces = false;  // --replace
   bool rewrites = false;  // --based-on
   bool doubles = false;   // --allow-duplicates
+  bool upserts = false;   // --upsert-by
 
   bool is_stated() const { return appends || replaces; }
   Intent operator|(const Intent& other) const {
     return {appends || other.appends, replaces || other.replaces, rewrites || other.rewrites,
-            doubles || other.doubles};
+            doubles || other.doubles, upserts || other.upserts};
   }
   bool operator==(const Intent&) const = default;
 };
@@ -74,7 +75,7 @@ struct File {
 
 struct Command {
   std::vector<Term> terms;
-  bool deletes = false;       // --delete-where
+  bool deletes = false;       // --delete-where, --delete-keys or --upsert-by
   bool replaces_all = false;  // --replace-all
   std::vector<File> files;
 };

@@ -65,6 +65,9 @@ class Judging {
   }
 
   Verdict Of(const File& file) const {
+    // JudgeUpsert has chosen it, and whatever it might double is deleted.
+    if (file.intent.upserts)
+      return file.name == Name::kSame || file.name == Name::kOther ? kNameInUse : kTake;
     if (file.name == Name::kSame) return kPresent;
     if (const std::optional<Verdict> verdict = AsRepeat(file)) return *verdict;
     if (file.name == Name::kOther) {

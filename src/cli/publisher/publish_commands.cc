@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/publisher/column_options.h"
+#include "cli/publisher/erase_command.h"
 #include "cli/publisher/output.h"
 #include "cli/publisher/spread_options.h"
 #include "cli/user_file.h"
@@ -26,6 +27,7 @@ struct PublishArguments : TableArguments {
   publish::PublishRequest request;
   Path remove_list;
   Path replace_list;
+  Path key_list;
   std::vector<std::string> partition_types;
   Path stage;
   publish::SortOrder sort;
@@ -79,6 +81,13 @@ Status ReadRemoveList(publish::Table& table, const Path& path, std::vector<std::
   if (names.size() > before) return CheckBlanksAreStray(table, with_blanks);
   return Fail(Code::kInvalid, Reason::kEmptyRemoveList,
               "{} names no file; leave out the list to only add files", path.string());
+}
+
+Result<std::string> ReadKeyList(const Path& path) {
+  LACUNA_ASSIGN(std::string bytes, ReadUserFile(path));
+  if (!bytes.empty()) return bytes;
+  return Fail(Code::kInvalid, Reason::Named("bad_key"),
+              "{} is empty; even a list of no keys must name its columns [bad_key]", path.string());
 }
 
 Status ReadPartitionType(const std::string& choice, std::map<std::string, std::string>& types) {
@@ -164,14 +173,18 @@ Status RunPublish(PublisherSession& session, PublishArguments& arguments) {
   if (!arguments.replace_list.empty()) {
     LACUNA_TRY(ReadRemoveList(session.table(), arguments.replace_list, request.replace));
   }
+  if (!arguments.key_list.empty()) {
+    LACUNA_ASSIGN(request.keys.list, ReadKeyList(arguments.key_list));
+  }
   if (arguments.no_sort || !arguments.sort.keys.empty()) request.sort_by = arguments.sort.keys;
   request.row_group_rows = arguments.sort.row_group_rows;
   const bool needs_no_file =
-      !request.replace_all && (request.replace.empty() || !arguments.stage.empty()) &&
+      !request.replace_all && request.keys.upsert_by.empty() &&
+      (request.replace.empty() || !arguments.stage.empty()) &&
       !(request.remove.empty() && request.replace.empty() && request.columns.empty() &&
         arguments.partition_types.empty() && request.delete_where.empty() && !request.sort_by &&
         request.row_group_rows == 0 && (!request.spread || !arguments.stage.empty()) &&
-        !request.keep_encoding);
+        !request.keep_encoding && request.keys.list.empty() && !request.mark);
   if (request.paths.empty() && request.staged_lists.empty() && !needs_no_file) {
     throw CLI::RequiredError("PATH");  // CLI11 turns this into a usage error.
   }
@@ -187,6 +200,37 @@ template <typename T>
 CLI::Option* AddValue(CLI::App& command, const std::string& flag, const std::string& type_name,
                       T& value, const std::string& help) {
   return command.add_option(flag, value, help)->type_name(type_name)->allow_extra_args(false);
+}
+
+// Gives the three ways to choose the rows, of which a command may have one.
+std::array<CLI::Option*, 3> AddDeletions(CLI::App& command, PublishArguments& arguments) {
+  publish::PublishRequest& request = arguments.request;
+  const CLI::Validator given(
+      [](const std::string& text) { return text.empty() ? "it is empty" : ""; }, "");
+  CLI::Option* where =
+      AddValue(command, "--delete-where", "SQL", request.delete_where,
+               "Delete the rows for which this condition holds, before adding any file");
+  CLI::Option* list = AddValue(command, "--delete-keys", "FILE", arguments.key_list,
+                               "Delete the rows whose keys a CSV or Parquet file lists")
+                          ->check(given)
+                          ->excludes(where);
+  AddValue(command, "--key-columns", "KEY,KEY", request.keys.columns,
+           "The columns of that file that are keys (default: all)")
+      ->check(given)
+      ->needs(list);
+  CLI::Option* upsert = AddValue(command, "--upsert-by", "KEY,KEY", request.keys.upsert_by,
+                                 "Add the files, and delete the rows that have their rows' keys")
+                            ->check(given)
+                            ->excludes(where, list);
+  CLI::Option* mark = command.add_flag_callback(
+      "--mark", [&request] { request.mark = true; },
+      "Mark deleted rows and write no file again, now and in later commands");
+  command
+      .add_flag_callback(
+          "--no-mark", [&request] { request.mark = false; },
+          "Erase deleted rows, even an upsert's, now and in later commands")
+      ->excludes(mark);
+  return {where, list, upsert};
 }
 
 void AddOperations(CLI::App& command, PublishArguments& arguments) {
@@ -210,14 +254,14 @@ void AddOperations(CLI::App& command, PublishArguments& arguments) {
           .add_flag("--replace-all", request.replace_all,
                     "Take out every file first, and start the columns afresh")
           ->excludes(append, before);
-  CLI::Option* delete_where =
-      AddValue(command, "--delete-where", "SQL", request.delete_where,
-               "Delete the rows for which this condition holds, before adding any file")
-          ->excludes(replace_all);
-  for (CLI::Option* scope : scopes) scope->excludes(replace_all, delete_where);
-  AddValue(command, "--based-on", "VERSION", request.based_on,
-           "Fail if what is being replaced has changed since this version")
-      ->excludes(delete_where);
+  const auto deletions = AddDeletions(command, arguments);
+  CLI::Option* based_on = AddValue(command, "--based-on", "VERSION", request.based_on,
+                                   "Fail if what is being replaced has changed since this version");
+  for (CLI::Option* scope : scopes) scope->excludes(replace_all);
+  for (CLI::Option* deletion : deletions) {
+    deletion->excludes(replace_all, based_on);
+    for (CLI::Option* scope : scopes) deletion->excludes(scope);
+  }
 }
 
 publish::TypedCommand AsTyped(const CLI::App& command, const std::string& table) {
@@ -291,6 +335,8 @@ void AddPublish(CLI::App& app) {
       "lacuna publish ticks lake/ --append --remove day=1/\n"
       "lacuna publish ticks 2027-01-05T10.parquet --sort-by sym,ts\n"
       "lacuna publish ticks --delete-where \"sym = 'TEST'\"\n"
+      "lacuna publish ticks --delete-keys busted.csv --mark\n"
+      "lacuna publish ticks fixes.parquet --upsert-by trade_id\n"
       "lacuna publish ticks sorted/ --replace-list old.txt --based-on ticks@41\n"
       "lacuna publish ticks lake/2026 --base lake --stage 2026.staged",
       *arguments, [arguments, &app](PublisherSession& session) {
@@ -326,6 +372,7 @@ void AddRollback(CLI::App& app) {
 void AddWritingCommands(CLI::App& app) {
   AddPublish(app);
   AddRollback(app);
+  AddErase(app);
 }
 
 }  // namespace lacuna::cli

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -16,6 +17,8 @@
 #include "format/tree/tree.h"
 
 namespace lacuna::format {
+
+class KeySet;
 
 // A file, and the footer that sealing gives it.
 struct SealedFile {
@@ -50,6 +53,8 @@ class Evaluator {
   // The rows for which the condition is true.
   virtual Result<RowMarks> Match(const SealedFile& file, const Clause& condition,
                                  size_t threads_max) = 0;
+  // An empty set of keys of those columns.
+  virtual std::unique_ptr<KeySet> NewKeySet(std::span<const Column> columns) = 0;
   // Gives `sink` every row in that order, and ties in the file's. It spills to disk if need be.
   virtual Status Order(const SealedFile& file, const Clause& order, size_t threads_max,
                        const std::function<Status(std::span<const RowRef>)>& sink) = 0;

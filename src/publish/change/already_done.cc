@@ -6,6 +6,7 @@
 
 #include "format/rows/evaluator.h"
 #include "publish/change/removals.h"
+#include "publish/change/row_chooser.h"
 #include "publish/change/sift.h"
 #include "publish/merge/deletion.h"
 #include "publish/record/extent.h"
@@ -76,10 +77,10 @@ Result<bool> AreWhole(Table& table, const format::Root& root, const Change& chan
 
 // What the condition matches in `root`, unless its columns have changed too much for that.
 Result<std::optional<Deletion>> MatchAgain(Table& table, const format::Root& root,
-                                           const std::string& condition,
-                                           const Workspace& workspace) {
-  if (!workspace.evaluator->FilterFiles(condition, root.columns).ok()) return std::nullopt;
-  LACUNA_ASSIGN(Deletion found, RowRemover(table, workspace).DeleteWhere(root, condition));
+                                           const Change& change, const Workspace& workspace) {
+  const Result<RowChoice> choice = change.chooser->Choose(root, change);
+  if (!choice.ok()) return std::nullopt;
+  LACUNA_ASSIGN(Deletion found, RowRemover(table, workspace).Delete(root, *choice, Means::kMark));
   return std::optional(std::move(found));
 }
 
@@ -90,7 +91,7 @@ Result<bool> MatchesOnlyOwnRows(Table& table, const format::Root& root, const Ch
   names.reserve(change.files.size());
   for (const StagedFile& file : change.files) names.push_back(file.entry.name);
   LACUNA_ASSIGN(const Lookups own, format::FindFiles(root.tree, table, names));
-  LACUNA_ASSIGN(auto found, MatchAgain(table, root, change.delete_where, workspace));
+  LACUNA_ASSIGN(auto found, MatchAgain(table, root, change, workspace));
   if (!found) return false;
   Deletion& now = *found;
   bool merged = false;
@@ -108,7 +109,7 @@ Result<bool> MatchesOnlyOwnRows(Table& table, const format::Root& root, const Ch
   if (!made.ok()) return made.error().code == Code::kStale ? Result<bool>(false) : made.error();
   LACUNA_ASSIGN(const bool whole,
                 AreWhole(table, root, change, {names.begin(), names.end()}, made_at, last));
-  LACUNA_ASSIGN(const auto then, MatchAgain(table, made->root, change.delete_where, workspace));
+  LACUNA_ASSIGN(const auto then, MatchAgain(table, made->root, change, workspace));
   return whole && then && then->rows == now.rows;
 }
 
@@ -132,7 +133,7 @@ Result<bool> ReplacementWasApplied(Table& table, const format::Root& head, const
     // Of a merged file the entry can't tell.
     if (others.erase(names[i]) == 0 || !named) continue;
     if (change.files[i].intent.appends || named->absorbed ||
-        named->entry.id != change.files[i].entry.id ||
+        named->entry.state() != change.files[i].entry.state() ||
         GivesMore(head, change.columns, change.files[i], named->entry)) {
       return false;
     }
@@ -170,9 +171,9 @@ Result<bool> DeletionWasApplied(Table& table, const format::Root& head, const Ch
   const uint64_t came_at = found.front().value_or(NamedFile()).entry.written_at;
   const Result<Snapshot> came = table.Open(std::to_string(came_at));
   if (!came.ok()) return came.error().code == Code::kStale ? Result<bool>(false) : came.error();
-  const auto condition = came->root.remarks.find(kWhereRemark);
-  if (condition == came->root.remarks.end() || condition->second != change.delete_where)
-    return false;
+  const auto [key, text] = change.RemarkOnDeletion();
+  const auto condition = came->root.remarks.find(key);
+  if (condition == came->root.remarks.end() || condition->second != text) return false;
   return MatchesOnlyOwnRows(table, head, change, came_at, head.number - 1, workspace);
 }
 
@@ -180,8 +181,25 @@ Result<bool> DeletionWasApplied(Table& table, const format::Root& head, const Ch
 
 Result<bool> WasApplied(Table& table, const format::Root& head, const Change& change,
                         const Workspace& workspace) {
-  return change.delete_where.empty() ? ReplacementWasApplied(table, head, change)
-                                     : DeletionWasApplied(table, head, change, workspace);
+  if (change.upserts()) return change.files.empty();  // It has been narrowed.
+  return change.deletes() ? DeletionWasApplied(table, head, change, workspace)
+                          : ReplacementWasApplied(table, head, change);
+}
+
+Result<bool> ReplacementStands(Table& table, const format::Root& head, const Change& change,
+                               const Workspace& workspace) {
+  if (change.files.empty() || change.removals.empty() || !change.columns.empty()) return false;
+  const auto is_only_removed = [](const Removal& each) { return each.id && !each.is_replaced; };
+  const bool removes = std::ranges::any_of(change.removals, is_only_removed);
+  for (const StagedFile& file : change.files) {
+    if (file.intent.appends || (removes && file.intent.replaces)) return false;
+    LACUNA_ASSIGN(const Lookups found, format::FindFiles(head.tree, table, {&file.entry.name, 1}));
+    const std::optional<NamedFile>& named = found.front();
+    if (!named || GivesMore(head, change.columns, file, named->entry)) return false;
+    LACUNA_ASSIGN(const auto rows, CountRowsOf(table, file.entry.name, *named, workspace));
+    if (rows != file.entry.live_rows()) return false;
+  }
+  return HasFiles(table, head, change);
 }
 
 }  // namespace lacuna::publish

@@ -11,4 +11,9 @@ namespace lacuna::publish {
 Result<bool> WasApplied(Table& table, const format::Root& head, const Change& change,
                         const Workspace& workspace);
 
+// For a change that is known to have been made: whether it put its files in the place of others,
+// and `head` has all their rows, even if merged, and none of those others.
+Result<bool> ReplacementStands(Table& table, const format::Root& head, const Change& change,
+                               const Workspace& workspace);
+
 }  // namespace lacuna::publish

@@ -226,9 +226,11 @@ class Arranger {
       outputs.push_back(merged);
       return {};
     }
-    LACUNA_ASSIGN(const format::FooterPtr footer, change_.split(merged, without));
-    if (!footer) return {};
-    FileEntry piece = DescribeMerged({&merged, 1}, *footer, draft_);
+    LACUNA_ASSIGN(const Remnant left, change_.split(merged, without));
+    if (!left.file.footer) return {};
+    FileEntry piece = DescribeMerged({&merged, 1}, *left.file.footer, draft_);
+    piece.marks = left.marks;
+    piece.filters = left.file.filters;
     if (!outputs.empty())
       piece.name.insert(piece.name.rfind('.'), std::format("-{}", outputs.size()));
     for (const std::string& name : absorbed) edit_.absorb.emplace(name, piece.name);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "format/rows/evaluator.h"
+#include "format/tree/appended.h"
 #include "format/tree/name_prefix.h"
 #include "format/tree/notes.h"
 #include "format/tree/tree_edit.h"
@@ -12,9 +13,11 @@
 #include "publish/change/arrangement.h"
 #include "publish/change/column_changes.h"
 #include "publish/change/folders_above.h"
+#include "publish/change/marking.h"
 #include "publish/change/refit.h"
 #include "publish/change/removals.h"
 #include "publish/change/sift.h"
+#include "publish/change/upsert.h"
 #include "publish/input/second_reading.h"
 #include "rules/record/contents.h"
 
@@ -99,7 +102,7 @@ Result<std::vector<format::FileEntry>> AdmitFiles(Table& table, format::Root& ro
 
 std::string OperationOf(const Change& change, bool adds) {
   if (!change.operation.empty()) return change.operation;
-  if (!change.delete_where.empty()) return kDeleteOperation;
+  if (change.deletes()) return kDeleteOperation;
   if (change.replace_all) return "replace-all";
   const auto is_inserted = [](const StagedFile& file) { return !file.before.empty(); };
   const auto is_appended = [](const StagedFile& file) { return file.intent.appends; };
@@ -118,7 +121,7 @@ void SetProperties(const Change& change, format::Root& root) {
     if (value.empty()) root.properties.erase(key);
   }
   root.remarks.insert(change.remarks.begin(), change.remarks.end());
-  if (!change.delete_where.empty()) root.remarks[kWhereRemark] = change.delete_where;
+  if (change.deletes()) root.remarks.insert(change.RemarkOnDeletion());
 }
 
 bool SameSettings(const format::Root& a, const format::Root& b) {
@@ -172,40 +175,57 @@ Result<format::TreeEdit> BeginEdit(Table& table, const format::Root& head, const
   return edit;
 }
 
-}  // namespace
+// What a change takes out of the head.
+struct Departures {
+  bool applied = false;  // The head has the change already.
+  std::vector<Removal> removals;
+  Removed removed;
+  Status basis;  // of --based-on
+};
 
-Result<bool> IsSynced(Table& table, const format::Tree& tree) {
-  LACUNA_ASSIGN(const auto notes,
-                format::NamesWithPrefix(tree, table, format::NoteName(rules::kSyncNotePrefix)));
-  return !notes.empty();
+Result<Departures> FindDepartures(Table& table, const format::Root& before, format::Root draft,
+                                  const Change& change, const Workspace& workspace,
+                                  Problems& problems) {
+  Departures found;
+  LACUNA_TRY(CheckListsAgree(table, before.tree, change.lists));
+  LACUNA_ASSIGN(found.applied, WasApplied(table, draft, change, workspace));
+  if (!found.applied) {
+    if (!problems.Check("the command", CheckOptionsKeepColumns(table, before, change, workspace)))
+      return problems.ToStatus().error();
+    found.removals = change.removals;
+    found.basis = CheckBasedOn(table, draft, change);
+  }
+  if (found.basis.ok()) {
+    LACUNA_TRY(CheckNotPublishedAgain(table, before, found.removals, problems));
+    if (problems.empty())
+      LACUNA_TRY(CheckNoRowsReturn(table, before, change, found.removals, workspace, problems));
+  }
+  LACUNA_TRY(CheckScopesAreStillEmpty(table, draft, change, problems));
+  if (change.replace_all) draft.tree = {};
+  SetProperties(change, draft);
+  // An upsert's keys are checked even if it makes the table.
+  const bool deletes =
+      change.deletes() && !found.applied && (before.number > 0 || change.upserts());
+  LACUNA_ASSIGN(found.removed,
+                deletes ? DeleteRows(table, draft, change, workspace, found.removals)
+                        : FindRemoved(table, draft.tree, change, found.removals, problems));
+  LACUNA_TRY(SetMarks(table, draft.tree, change, found.removed));
+  return found;
 }
 
-Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snapshot>& head,
-                                         const Change& change, const Workspace& workspace,
-                                         Problems& problems) {
-  Draft draft = DraftAfter(table, head);
+// Takes that out of `draft`, and puts the change's files in.
+Result<std::optional<Draft>> Complete(Table& table, const std::optional<Snapshot>& head,
+                                      Draft draft, const Change& change, Departures departures,
+                                      const Workspace& workspace, Problems& problems) {
+  auto& [applied, removals, removed, basis] = departures;
   format::Root& root = draft.root;
   const format::Root before = head ? head->root : format::Root();
-  LACUNA_TRY(CheckListsAgree(table, before.tree, change.lists));
-  const bool deletes = head && !change.delete_where.empty();
-  LACUNA_ASSIGN(const bool applied, WasApplied(table, root, change, workspace));
-  if (!applied &&
-      !problems.Check("the command", CheckOptionsKeepColumns(table, before, change, workspace))) {
-    return problems.ToStatus().error();
-  }
-  std::vector<Removal> removals = applied ? std::vector<Removal>() : change.removals;
-  const Status basis = applied ? Status() : CheckBasedOn(table, root, change);
-  if (basis.ok()) LACUNA_TRY(CheckNotPublishedAgain(table, before, removals, problems));
-  LACUNA_TRY(CheckScopesAreStillEmpty(table, root, change, problems));
   if (change.replace_all) root.tree = {};
-  LACUNA_ASSIGN(Removed removed, deletes && !applied
-                                     ? DeleteRows(table, root, change, removals)
-                                     : FindRemoved(table, root.tree, change, removals, problems));
   root.files_removed = change.replace_all ? before.tree.summary.files : removals.size();
   LACUNA_ASSIGN(Arrivals arrivals, applied ? Arrivals() : SiftFiles(table, root, change, removals));
   for (const auto& [file, error] : arrivals.refused) problems.Check(file->source.native(), error);
-  const bool same_files =
-      arrivals.files.empty() && removals.empty() && removed.rows == 0 && !change.replace_all;
+  const bool same_files = arrivals.files.empty() && removals.empty() && removed.rows == 0 &&
+                          removed.thinned.empty() && !change.replace_all;
   if (change.based_on && (!same_files || change.files.empty())) {
     problems.Check(std::format("--based-on {}", change.based_on->number), basis);
   }
@@ -233,9 +253,6 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   LACUNA_TRY(CheckColumns(root, head, workspace));
   for (const auto& notes : {arrivals.notes, schema.Notes(), changes})
     std::ranges::for_each(notes, workspace.note);
-  if (deletes && !applied) {
-    workspace.note(std::format("rows that match --delete-where: {}", removed.rows));
-  }
   if (head && same_files && SameSettings(root, head->root)) return std::nullopt;
 
   root.files_added = entries.size();
@@ -247,7 +264,41 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   LACUNA_ASSIGN(format::EditedTree edited, format::EditTree(root.tree, root.columns, edit, table));
   root.tree = std::move(edited.tree);
   draft.pages = std::move(edited.pages);
+  if (head && !change.replace_all && edit.replace.empty() && edit.update.empty())
+    format::MarkOnlyAppended(root, before);
   return draft;
+}
+
+}  // namespace
+
+std::pair<std::string, std::string> Change::RemarkOnDeletion() const {
+  constexpr size_t kHashDigits = 16;
+  if (upserts()) return {"upsert_by", keys.upsert_by};
+  if (keys.list.empty()) return {"where", delete_where};
+  return {"keys", Sha256(Sha256(keys.list).Hex() + keys.columns).Hex().substr(0, kHashDigits)};
+}
+
+Result<bool> IsSynced(Table& table, const format::Tree& tree) {
+  LACUNA_ASSIGN(const auto notes,
+                format::NamesWithPrefix(tree, table, format::NoteName(rules::kSyncNotePrefix)));
+  return !notes.empty();
+}
+
+Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snapshot>& head,
+                                         const Change& change, const Workspace& workspace,
+                                         Problems& problems) {
+  Draft draft = DraftAfter(table, head);
+  std::optional<Change> upsert;
+  if (change.upserts()) {
+    LACUNA_ASSIGN(upsert, NarrowUpsert(table, draft.root, change, workspace));
+  }
+  const Change& made = upsert ? *upsert : change;
+  const format::Root none;
+  LACUNA_ASSIGN(Departures departures, FindDepartures(table, head ? head->root : none, draft.root,
+                                                      made, workspace, problems));
+  if (upsert)
+    LACUNA_TRY(GiveFreeNames(table, draft.root.tree, departures.removals, *upsert, workspace));
+  return Complete(table, head, std::move(draft), made, std::move(departures), workspace, problems);
 }
 
 }  // namespace lacuna::publish

@@ -14,6 +14,7 @@
 #include "publish/head/problems.h"
 #include "publish/head/table.h"
 #include "publish/head/used_lists.h"
+#include "publish/input/filter_upload.h"
 #include "publish/input/schema_change.h"
 #include "publish/input/staged_file.h"
 #include "publish/rows/parts.h"
@@ -22,10 +23,8 @@
 
 namespace lacuna::publish {
 
+class RowChooser;
 class RowRemover;
-
-// The key in a root's remarks for the condition of a deletion.
-inline constexpr const char* kWhereRemark = "where";
 
 struct Removal {
   std::string name;
@@ -39,20 +38,35 @@ struct Removal {
   std::string AsTyped() const { return (is_replaced ? "--replace " : "--remove ") + name; }
 };
 
-// Gives the footer of a copy of a merged file that lacks some of its parts, or null if no row group
-// would be left.
-using Splitter =
-    std::function<Result<format::FooterPtr>(const format::FileEntry&, std::span<const Part>)>;
+// A copy of a merged file that lacks some of its parts.
+struct Remnant {
+  StoredFile file;  // with no footer if no row group would be left
+  format::Marks marks;
+};
+using Splitter = std::function<Result<Remnant>(const format::FileEntry&, std::span<const Part>)>;
 
 struct Change {
+  // Another way than a condition to say which rows are deleted. Columns are given as "KEY,KEY".
+  struct Keys {
+    std::string upsert_by;  // The files have the keys, in these columns.
+    std::string list;       // Or else these bytes of a user's file do: see deletion/key_list.h.
+    std::string columns;    // of that file, unless all are keys
+  };
+  struct NewMarks {
+    Digest state;  // of the file, when they were made for it
+    format::Marks marks;
+  };
+
   std::vector<StagedFile> files;  // with distinct names
   std::vector<Removal> removals;  // likewise
   // What `removals` stand for, as it was typed, and whether --replace gave it. A folder ends in
   // '/'.
   std::map<std::string, bool> terms;
   Splitter split;  // if empty, a file that was merged can't be removed
-  // Rows to delete before the files are added. It goes with no removal, and needs `remover`.
+  // Rows to delete before the files are added. It goes with no removal, and needs the next two.
   std::string delete_where;
+  Keys keys;
+  RowChooser* chooser = nullptr;
   RowRemover* remover = nullptr;
   bool replace_all = false;
   ColumnEdits columns;
@@ -73,12 +87,18 @@ struct Change {
   std::map<std::string, std::string> index_notes;  // written only if a version is made
   // By the name of a new file: the leaving one that it is known to be another state of.
   std::map<std::string, std::string> predecessors;
-  std::string operation;  // in place of the usual name
+  std::map<std::string, NewMarks> marks;  // by name, in place of those that a file has
+  std::string operation;                  // in place of the usual name
 
   // The files are a channel's, whose offset keeps rows from coming twice. So all are taken, and the
   // table keeps no notes on them.
   bool is_fed = false;
   bool is_of_one_file = false;  // It comes from Only().
+
+  bool upserts() const { return !keys.upsert_by.empty(); }
+  bool deletes() const { return !delete_where.empty() || !keys.list.empty() || upserts(); }
+  // The entry in a root's remarks that says which rows it deletes.
+  std::pair<std::string, std::string> RemarkOnDeletion() const;
 
   // The change with only this file, for asking SiftFiles about it. It removes nothing. Where the
   // other files would decide, this one is then taken.

@@ -6,6 +6,7 @@
 #include "format/columns/widening.h"
 #include "format/rows/evaluator.h"
 #include "publish/change/refit.h"
+#include "publish/change/row_chooser.h"
 #include "publish/columns/drift.h"
 #include "publish/columns/passed_names.h"
 
@@ -180,6 +181,9 @@ Status CheckOptionsKeepColumns(Table& table, const format::Root& head, const Cha
                                    KeyColumns(head, {}, {})};
     LACUNA_ASSIGN(const auto used, workspace.evaluator->ColumnsUsed(condition));
     for (const size_t place : used) names.push_back(condition.columns[place].name);
+  } else if (change.deletes()) {
+    LACUNA_ASSIGN(const std::vector<std::string> keys, change.chooser->KeyNames(change));
+    std::ranges::copy(keys, std::back_inserter(names));
   }
   const auto uses = [&](const std::string& name) {
     return std::ranges::any_of(names, std::bind_front(format::SameColumnName, name));
@@ -194,7 +198,7 @@ Result<std::vector<std::string>> JudgeColumnChanges(Table& table, const format::
                                                     std::span<const StagedFile* const> files,
                                                     Problems& problems) {
   if (change.columns.allow_changes && change.files.empty() && change.operation.empty() &&
-      change.removals.empty() && change.delete_where.empty()) {
+      change.removals.empty() && !change.deletes()) {
     Accept(draft, Accepted::kAllSoFar);
   }
   std::vector<std::string> notes;

@@ -62,13 +62,13 @@ class Gatherer {
     }
     LACUNA_TRY(contents_.Load(ids));
     LACUNA_ASSIGN(whole_, CountFamilies(contents_, change.files));
-    facts_.command = {terms_.all(), !change.delete_where.empty(), change.replace_all};
+    facts_.command = {terms_.all(), change.deletes(), change.replace_all};
     for (const size_t i : ByPreference(change.files, all)) {
       auto& [file, more] = all[i];
       // A sync has compared each file with the table.
       if (file.name != Name::kSame && change.operation != kSyncOperation) {
         LACUNA_TRY(AddBytes(file, more));
-        LACUNA_TRY(AddNamesakes(file, more));
+        if (!file.intent.upserts) LACUNA_TRY(AddNamesakes(file, more));
       }
       AddEqual(file, more);
       facts_.command.files.push_back(file);

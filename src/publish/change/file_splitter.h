@@ -4,6 +4,7 @@
 #include <span>
 #include <unordered_map>
 
+#include "publish/change/change.h"
 #include "publish/head/table.h"
 #include "publish/merge/deletion.h"
 #include "publish/rows/parts.h"
@@ -17,9 +18,8 @@ class FileSplitter {
   FileSplitter(Table& table, const Workspace& workspace, RowRemover& remover)
       : table_(table), workspace_(workspace), remover_(remover) {}
 
-  // The footer of `merged` without `parts`, or null if nothing is left. Results are kept, since a
-  // commit may be drafted many times.
-  Result<format::FooterPtr> Split(const format::FileEntry& merged, std::span<const Part> parts);
+  // A Splitter. Results are kept, since a commit may be drafted many times.
+  Result<Remnant> Split(const format::FileEntry& merged, std::span<const Part> parts);
   // Until this is called, the footers are of files that nobody has written.
   void StartWriting() { writing_ = true; }
 
@@ -28,7 +28,7 @@ class FileSplitter {
   const Workspace& workspace_;
   RowRemover& remover_;
   bool writing_ = false;
-  std::unordered_map<Digest, format::FooterPtr> splits_;  // by what was planned
+  std::unordered_map<Digest, StoredFile> splits_;  // by what was planned
 };
 
 }  // namespace lacuna::publish

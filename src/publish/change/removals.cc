@@ -3,9 +3,14 @@
 #include <algorithm>
 #include <set>
 
+#include "base/text.h"
 #include "format/rollback.h"
 #include "format/tree/added_files.h"
+#include "format/tree/notes.h"
+#include "publish/change/marking.h"
+#include "publish/change/row_chooser.h"
 #include "publish/merge/deletion.h"
+#include "publish/record/extent.h"
 
 namespace lacuna::publish {
 namespace {
@@ -39,6 +44,65 @@ Result<bool> IsEmpty(Table& table, const std::string& name, const NamedFile& nam
   const Part wanted{name, named.id};
   const auto parts = FindParts(*footers.front(), {&wanted, 1});
   return parts.ok() && HasNoRows(*footers.front(), parts->front());
+}
+
+// Without the earlier version, any deletion from the file may have come since.
+Result<bool> HasLostRows(Table& table, const format::Tree& tree, const std::string& name,
+                         const std::optional<NamedFile>& then, const NamedFile& now,
+                         const Workspace& workspace) {
+  if (!then) {
+    const std::array keys = {rules::NoteOnCut(name).first, rules::NoteOnCut(now.entry.name).first};
+    LACUNA_ASSIGN(const auto notes, format::FindNotes(tree, table, keys));
+    return !std::ranges::all_of(notes, &std::string::empty);
+  }
+  if (then->entry.state() == now.entry.state()) return false;
+  if (then->entry.id == now.entry.id && !now.absorbed)
+    return !now.entry.marks.Without(then->entry.marks).empty();
+  LACUNA_ASSIGN(const auto before, CountRowsOf(table, name, *then, workspace));
+  LACUNA_ASSIGN(const auto after, CountRowsOf(table, name, now, workspace));
+  return !before || !after || *after < *before;
+}
+
+// A key that is not unique would replace rows that the user never thought of.
+Status CheckOneRowEach(const format::KeySet& keys, std::vector<uint32_t> matched) {
+  std::ranges::sort(matched);
+  const auto twice = std::ranges::adjacent_find(matched);
+  if (twice == matched.end()) return {};
+  return Fail(
+      Code::kConflict, Reason::Named("duplicate_key"),
+      "the table has {} rows with {}, so nothing was committed; add a key that tells them "
+      "apart, or --allow-duplicates to put one row in the place of them all [duplicate_key]",
+      WithCommas(std::ranges::count(matched, *twice)), keys.TextOf(*twice));
+}
+
+void NoteKeysWithoutRows(const format::KeySet& keys, std::span<const uint32_t> matched,
+                         const Workspace& workspace) {
+  std::vector<bool> found(keys.size());
+  for (const uint32_t key : matched) found[key] = true;
+  const auto first = std::ranges::find(found, false);
+  if (first == found.end()) return;
+  workspace.note(std::format("keys that match no row: {}, such as {}",
+                             std::ranges::count(found, false),
+                             keys.TextOf(static_cast<uint32_t>(first - found.begin()))));
+}
+
+Result<Deletion> DeleteChosenRows(Table& table, const format::Root& root, const Change& change,
+                                  const Workspace& workspace) {
+  LACUNA_ASSIGN(const Means means,
+                MeansOf(table, root, change.upserts() ? Means::kMark : Means::kErase));
+  LACUNA_ASSIGN(const RowChoice choice, change.chooser->Choose(root, change));
+  LACUNA_ASSIGN(Deletion deletion, change.remover->Delete(root, choice, means));
+  const auto may_double = [](const StagedFile& file) { return file.intent.doubles; };
+  if (change.upserts() && !std::ranges::all_of(change.files, may_double))
+    LACUNA_TRY(CheckOneRowEach(*choice.keys, deletion.keys));
+  const char* flag = change.upserts() ? "upsert-by" : choice.keys ? "delete-keys" : "delete-where";
+  workspace.note(std::format("rows that match --{}: {}", flag, deletion.rows));
+  if (!change.keys.list.empty()) NoteKeysWithoutRows(*choice.keys, deletion.keys, workspace);
+  const auto has_marks = [](const format::FileEntry& file) { return !file.marks.empty(); };
+  if (!change.upserts() && std::ranges::any_of(deletion.updated, has_marks))
+    workspace.note(
+        std::format("marked rows stay in their files until `lacuna erase {}`", root.table));
+  return deletion;
 }
 
 }  // namespace
@@ -113,6 +177,36 @@ Status CheckNotPublishedAgain(Table& table, const format::Root& head,
   return {};
 }
 
+Status CheckNoRowsReturn(Table& table, const format::Root& head, const Change& change,
+                         std::span<const Removal> removals, const Workspace& workspace,
+                         Problems& problems) {
+  const auto is_unstated = [](const StagedFile& file) { return !file.intent.is_stated(); };
+  const bool may_replace_any = std::ranges::any_of(change.files, is_unstated);
+  std::map<uint64_t, std::vector<Removal>> by_version;
+  for (const Removal& removal : removals) {
+    if (removal.seen_in != 0 && (removal.is_replaced || may_replace_any))
+      by_version[removal.seen_in].push_back(removal);
+  }
+  for (const auto& [number, replaced] : by_version) {
+    LACUNA_ASSIGN(const bool may_have, MayHaveLostRows(table, number, head.number));
+    if (!may_have) continue;
+    const std::vector<std::string> names = NamesOf(replaced);
+    const Result<Snapshot> seen = table.Open(std::to_string(number));
+    if (!seen.ok() && seen.error().code != Code::kStale) return seen.error();
+    LACUNA_ASSIGN(const Lookups then, seen.ok() ? format::FindFiles(seen->root.tree, table, names)
+                                                : Lookups(names.size()));
+    LACUNA_ASSIGN(const Lookups now, format::FindFiles(head.tree, table, names));
+    for (size_t i = 0; i < names.size(); ++i) {
+      const std::optional<NamedFile>& file = now[i];
+      if (!file || file->id != replaced[i].id) continue;
+      LACUNA_ASSIGN(const bool has_lost,
+                    HasLostRows(table, head.tree, names[i], then[i], *file, workspace));
+      if (has_lost) problems.Check(replaced[i].AsTyped(), Changed("deleted rows of"));
+    }
+  }
+  return {};
+}
+
 Status CheckScopesAreStillEmpty(Table& table, const format::Root& head, const Change& change,
                                 Problems& problems) {
   std::set<rules::Published> given;
@@ -144,7 +238,7 @@ Status CheckScopesAreStillEmpty(Table& table, const format::Root& head, const Ch
 }
 
 Result<Removed> DeleteRows(Table& table, const format::Root& root, const Change& change,
-                           std::vector<Removal>& removals) {
+                           const Workspace& workspace, std::vector<Removal>& removals) {
   // A sync goes by names and ids, which stay, so it would call the table equal to its source.
   LACUNA_ASSIGN(const bool synced, IsSynced(table, root.tree));
   if (synced) {
@@ -152,7 +246,7 @@ Result<Removed> DeleteRows(Table& table, const format::Root& root, const Change&
                 "'{}' is a copy that `lacuna sync` keeps; delete the rows at its source",
                 root.table);
   }
-  LACUNA_ASSIGN(Deletion deletion, change.remover->DeleteWhere(root, change.delete_where));
+  LACUNA_ASSIGN(Deletion deletion, DeleteChosenRows(table, root, change, workspace));
   // No condition matches a file with no rows, which must not keep its name from a new one.
   std::vector<std::string> arriving;
   arriving.reserve(change.files.size());
@@ -223,7 +317,8 @@ Status CheckNoRowsDeleted(Table& table, const format::Root& basis, const format:
     const auto& before = then[i];
     const auto& after = now[i];
     if (!before || !after || before->id != after->id) continue;
-    if (before->entry.id == after->entry.id && before->entry.written_at == after->entry.written_at)
+    if (before->entry.state() == after->entry.state() &&
+        before->entry.written_at == after->entry.written_at)
       continue;
     return Fail(Code::kConflict, Reason::kFileReplaced,
                 "the rows of '{}' may have changed since; start again from the latest version",

@@ -41,6 +41,11 @@ Result<Removed> FindRemoved(Table& table, const format::Tree& tree, const Change
 // publisher saw them.
 Status CheckNotPublishedAgain(Table& table, const format::Root& head,
                               std::span<const Removal> removals, Problems& problems);
+// Adds to `problems` the files that have lost rows since the publisher saw them, if others are to
+// take their place: those were made without knowing of it.
+Status CheckNoRowsReturn(Table& table, const format::Root& head, const Change& change,
+                         std::span<const Removal> removals, const Workspace& workspace,
+                         Problems& problems);
 // Adds to `problems` a folder of --replace that had no file when the publisher looked, if it has
 // one by now, or had one that was rewritten into files that stay.
 Status CheckScopesAreStillEmpty(Table& table, const format::Root& head, const Change& change,
@@ -48,7 +53,7 @@ Status CheckScopesAreStillEmpty(Table& table, const format::Root& head, const Ch
 
 // Adds to `removals` the names that no row is left under.
 Result<Removed> DeleteRows(Table& table, const format::Root& root, const Change& change,
-                           std::vector<Removal>& removals);
+                           const Workspace& workspace, std::vector<Removal>& removals);
 
 // Files that were made from `basis` would bring back what has been taken away since. `head` is a
 // draft of the next version.

@@ -118,7 +118,7 @@ Status Record(const Change& change, uint64_t version, const Facts& facts,
     LACUNA_ASSIGN(const bool returns, rewrites ? contents.IsLeaving(published, place) : false);
     if (returns) returning.insert(published);
     const bool has_twin = file.equal || file.fate < Fate::kLeaves;
-    const bool is_asked = syncs || (has_twin && file.intent.doubles);
+    const bool is_asked = syncs || (has_twin && (file.intent.doubles || file.intent.upserts));
     LACUNA_TRY(contents.Add(
         published, place,
         is_asked ? rules::Contents::Intent::kDuplicate : rules::Contents::Intent::kOnce));

@@ -159,7 +159,8 @@ class Teller {
 
   static TypedCommand WithoutScope(const TypedCommand& typed) {
     return typed.Without({"--remove", "--remove-list", "--replace", "--replace-list", "--based-on",
-                          "--replace-all", "--delete-where", "--id", "--if-latest"});
+                          "--replace-all", "--delete-where", "--delete-keys", "--key-columns",
+                          "--id", "--if-latest"});
   }
 
   // A file comes back if its own name is in the scope.

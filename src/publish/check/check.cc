@@ -58,7 +58,7 @@ Status WarnOfDeletions(Table& table, const format::Root& root, std::vector<Findi
     const std::optional<format::NamedFile>& named = found.front();
     if (!named) continue;
     const bool merged = named->absorbed || IsMergedName(name);
-    if (!merged && named->id == named->entry.id) continue;
+    if (!merged && named->id == named->entry.state()) continue;
     if (!newest_first) {
       LACUNA_ASSIGN(newest_first, table.tier().History(table.name(), {root.number, root.number}));
     }

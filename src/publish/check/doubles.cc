@@ -6,8 +6,8 @@
 
 #include "publish/change/change.h"
 #include "publish/check/differences.h"
-#include "publish/merge/deletion.h"
 #include "publish/record/earlier_exports.h"
+#include "publish/record/extent.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
@@ -74,24 +74,6 @@ Status RecallExportedParts(Table& table, const format::Tree& tree, rules::Conten
   return {};
 }
 
-// Nothing if the file that absorbed it does not tell its parts.
-Result<std::optional<uint64_t>> RowsOf(Table& table, const std::string& name,
-                                       const format::NamedFile& named, const Workspace& workspace) {
-  if (!named.absorbed) return std::optional(named.entry.live_rows());
-  LACUNA_ASSIGN(const auto footers, table.Footers({&named.entry, 1}));
-  const std::vector<Part> parts = PartsOf(*footers.front());
-  const auto part = std::ranges::find(parts, name, &Part::name);
-  if (part == parts.end()) return std::nullopt;
-  uint64_t rows = 0;
-  if (IsMixed(*footers.front()) && part->row_groups > 0) {
-    LACUNA_ASSIGN(rows, RowRemover(table, workspace).CountRows(footers.front(), *part));
-    return std::optional(rows);
-  }
-  for (uint32_t i = 0; i < part->row_groups; ++i)
-    rows += footers.front()->rows(part->first_row_group + i);
-  return std::optional(rows);
-}
-
 // The rows of each file that has fewer than another that was published with the same bytes.
 Result<std::map<rules::Published, uint64_t>> FindCut(
     Table& table, std::span<const std::pair<std::string, format::NamedFile>> all,
@@ -105,7 +87,7 @@ Result<std::map<rules::Published, uint64_t>> FindCut(
     uint64_t most = 0;
     for (const size_t place : places) {
       const auto& [name, named] = all[place];
-      LACUNA_ASSIGN(const std::optional<uint64_t> rows, RowsOf(table, name, named, workspace));
+      LACUNA_ASSIGN(const std::optional<uint64_t> rows, CountRowsOf(table, name, named, workspace));
       if (rows) most = std::max(most, known[{name, id}] = *rows);
     }
     std::erase_if(known, [&](const auto& each) { return each.second == most; });
@@ -136,7 +118,7 @@ Result<std::vector<Double>> FindDoubles(Table& table, const Snapshot& snapshot,
   for (const auto& [name, named] : all) {
     LACUNA_ASSIGN(const std::optional<rules::Twin> twin, contents.FindOther({name, named.id}, cut));
     if (!twin) continue;
-    LACUNA_ASSIGN(const std::optional<uint64_t> rows, RowsOf(table, name, named, workspace));
+    LACUNA_ASSIGN(const std::optional<uint64_t> rows, CountRowsOf(table, name, named, workspace));
     if (rows != 0) doubles.push_back({name, named.entry.name, *twin});
   }
   return doubles;

@@ -5,10 +5,13 @@
 #include <ranges>
 #include <utility>
 
+#include "format/live.h"
 #include "format/request.h"
 #include "format/tree/tree.h"
+#include "publish/change/already_done.h"
 #include "publish/change/facts.h"
 #include "publish/change/folder_removals.h"
+#include "publish/change/marking.h"
 #include "publish/command/append.h"
 #include "publish/input/local_state.h"
 #include "publish/input/reencoding.h"
@@ -50,7 +53,8 @@ Publication::Scoped Publication::Scoped::Of(const PublishRequest& request) {
   return {{.appends = request.append || !request.before.empty(),
            .replaces = !request.replace.empty(),
            .rewrites = !request.based_on.empty(),
-           .doubles = request.allow_duplicates},
+           .doubles = request.allow_duplicates,
+           .upserts = !request.keys.upsert_by.empty()},
           request.before,
           request.columns.allow_changes};
 }
@@ -67,7 +71,9 @@ Status Publication::Prepare() {
   if (!change_.options_seen_in) change_.options_seen_in = start_.number - 1;
   change_.lists.insert(change_.lists.end(), request_.other_lists.begin(),
                        request_.other_lists.end());
-  if (request_.split_compacted || !request_.delete_where.empty())
+  LACUNA_TRY(PrepareDeletion());
+  // Nobody can know when the origins merge a live table's file.
+  if (request_.split_compacted || change_.deletes() || format::LiveOf(start_))
     change_.split = std::bind_front(&FileSplitter::Split, &splitter_);
   change_.replace_all = request_.replace_all;
   if (request_.staged_lists.empty()) {
@@ -82,14 +88,27 @@ Status Publication::Prepare() {
   if (request_.spread) request_.properties[kSpreadProperty] = *request_.spread ? "" : "off";
   change_.properties = request_.properties;
   change_.remarks = request_.remarks;
-  change_.delete_where = request_.delete_where;
-  change_.remover = &remover_;
   LACUNA_TRY(ChooseOrder());
   if (request_.keep_encoding)
     change_.properties[kKeepEncodingProperty] = *request_.keep_encoding ? "true" : "";
   change_.partition_types = request_.partition_types;
   LACUNA_TRY(ResolveVersions());
   return ResolveRemovals();
+}
+
+Status Publication::PrepareDeletion() {
+  change_.delete_where = request_.delete_where;
+  change_.keys = request_.keys;
+  change_.chooser = &chooser_;
+  change_.remover = &remover_;
+  if (request_.mark) request_.properties[kMarksProperty] = *request_.mark ? kMarksOn : kMarksOff;
+  const auto upserts = [](const StagedFile& file) { return file.intent.upserts; };
+  if (!change_.upserts() ||
+      (std::ranges::all_of(change_.files, upserts) && (inputs_.empty() || own_.intent.upserts)))
+    return {};
+  return Fail(Code::kInvalid, Reason::kBadStagedList,
+              "only some of the table's files were given with --upsert-by; give it with all, or "
+              "commit them apart");
 }
 
 Status Publication::ResolveVersions() {
@@ -170,11 +189,14 @@ Ask Publication::AsAsk() const {
       .request = change_.remarks.at(format::kRequestRemark),
       .keeps_encoding = request_.keep_encoding,
       .lists = change_.lists,
-      .reaches_later_rows = change_.replace_all || !change_.delete_where.empty() ||
+      .reaches_later_rows = change_.replace_all || change_.deletes() ||
                             (change_.based_on && std::ranges::any_of(asked_removals_, is_folder))};
   for (const StagedFile& file : change_.files) ask.files[file.entry.name] = file.published_id();
+  ask.still_stands = [this](const Snapshot& head) {
+    return ReplacementStands(table_, DraftAfter(table_, head).root, change_, workspace_);
+  };
   // A condition on the head is a race by its nature.
-  if (!required_head_ && !request_.if_absent) {
+  if (!required_head_ && !request_.if_absent && !change_.deletes()) {
     ask.part.as_append = std::bind_front(AsAppend, std::cref(change_));
   }
   // The outputs of a rewrite keep its inputs' names.

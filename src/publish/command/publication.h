@@ -9,6 +9,7 @@
 
 #include "base/mutex.h"
 #include "publish/change/file_splitter.h"
+#include "publish/change/row_chooser.h"
 #include "publish/command/staged_options.h"
 #include "publish/input/stage.h"
 #include "publish/merge/deletion.h"
@@ -70,6 +71,8 @@ class Publication {
 
   // Once the files are staged. Until then, drafts name split files that nobody has written.
   void StartWriting();
+  // For a dry run, which uploads no file.
+  void ReadKeysFromDisk() { chooser_.ReadFromDisk(inputs_); }
 
   // All of the change but its files, as it would be read at any later time.
   StagedOptions Options() const;
@@ -100,6 +103,7 @@ class Publication {
   // The options as they were typed, where Options() has what they stood for.
   StagedOptions AskedOptions() const;
   std::string RequestDigest() const;
+  Status PrepareDeletion();
   Status ChooseOrder();
   Status ResolveVersions();
   Status CheckSchema(const StagedFile& file) const;
@@ -144,6 +148,7 @@ class Publication {
   mutable Mutex stored_mutex_;
   // By id, the table's files that have the rows of the command's.
   std::map<Digest, Stored> stored_ LACUNA_GUARDED_BY(stored_mutex_);
+  RowChooser chooser_{table_, workspace_};
   RowRemover remover_{table_, workspace_};
   FileSplitter splitter_{table_, workspace_, remover_};
   SortOrder order_;

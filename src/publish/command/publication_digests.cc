@@ -26,7 +26,10 @@ Digest Publication::CommandDigest() const {
   if (request_.columns.allow_changes && inputs_.empty() && request_.staged_lists.empty()) {
     out.String("--allow-column-changes");
   }
-  if (!request_.delete_where.empty()) out.String("--delete-where=" + request_.delete_where);
+  if (change_.deletes()) {
+    const auto [by, text] = change_.RemarkOnDeletion();
+    out.String(std::format("--delete-{}={}", by, text));
+  }
   // With no files, these are all that tells one command from another.
   if (inputs_.empty() && request_.staged_lists.empty()) {
     for (const auto& [name, type] : request_.partition_types)
@@ -72,8 +75,9 @@ std::string Publication::RequestDigest() const {
   // A retry may give the lists in another order.
   std::set<std::string> items;
   for (const StagedOption& option : AskedOptions()) {
-    // The table remembers its encoding, which changes no row, so a retry need not say it again.
-    if (option.name != "keep-encoding" && option.name != "re-encode")
+    // The table remembers these, and they change no row, so a retry need not say them again.
+    constexpr std::array kRemembered = {"keep-encoding", "re-encode", "mark", "no-mark"};
+    if (std::ranges::count(kRemembered, option.name) == 0)
       items.insert(StagedListEncoder::Add(option));
   }
   if (request_.spread.value_or(false)) items.insert("--spread");

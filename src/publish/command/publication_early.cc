@@ -5,6 +5,7 @@
 #include "format/tree/tree.h"
 #include "publish/change/held_files.h"
 #include "publish/change/sift.h"
+#include "publish/change/upsert.h"
 #include "publish/command/publication.h"
 
 namespace lacuna::publish {
@@ -44,7 +45,11 @@ Status Publication::CheckEarly() {
 }
 
 Result<bool> Publication::CheckEarly(const StagedFile& file) const {
-  if (change_.replace_all || request_.amend || !change_.delete_where.empty() || !basis_status_.ok())
+  if (change_.upserts()) {
+    LACUNA_ASSIGN(const bool is_old, UpsertPassesOver(table_, start_, file));
+    return !is_old;
+  }
+  if (change_.replace_all || request_.amend || change_.deletes() || !basis_status_.ok())
     return true;
   if (!removed_.contains(file.entry.name)) {
     LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, {&file.entry.name, 1}));
@@ -89,6 +94,7 @@ Result<bool> Publication::Arrives(const StagedFile& file) const {
 }
 
 Result<std::vector<const StagedFile*>> Publication::NewFiles() const {
+  if (change_.upserts()) return FindFilesToUpsert(table_, start_, change_, workspace_);
   format::Root root = start_;
   if (change_.replace_all) root.tree = {};
   LACUNA_ASSIGN(Arrivals arrivals, SiftFiles(table_, root, change_, change_.removals));
@@ -98,8 +104,14 @@ Result<std::vector<const StagedFile*>> Publication::NewFiles() const {
 
 Status Publication::Recall(const FolderMemory& memory) {
   // Other commands take the place of rows, and may need any file.
-  if (!head_ || change_.replace_all || change_.based_on || !change_.delete_where.empty()) return {};
+  if (!head_ || change_.replace_all || change_.based_on ||
+      (change_.deletes() && !change_.upserts()))
+    return {};
   LACUNA_ASSIGN(held_, FindHeldFiles(table_, start_, change_, inputs_, memory));
+  for (auto file = held_.begin(); change_.upserts() && file != held_.end();) {
+    LACUNA_ASSIGN(const bool is_old, UpsertPassesOver(table_, start_, file->second));
+    file = is_old ? std::next(file) : held_.erase(file);
+  }
   return {};
 }
 

@@ -63,7 +63,7 @@ Status Publication::CheckMended() const {
 Result<bool> Publication::HasRowsOf(const StagedFile& file) {
   if (file.entry.live_rows() == 0 || removed_.contains(file.entry.name)) return false;
   // A named file is meant to take the place of the rows that leave.
-  const bool deletes = !change_.delete_where.empty();
+  const bool deletes = change_.deletes();
   if ((change_.based_on || deletes) && !file.from_folder) return false;
   const MutexLock lock(contents_mutex_);
   if (!contents_) {

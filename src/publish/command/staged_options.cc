@@ -25,6 +25,14 @@ constexpr auto kTexts = std::to_array<Named<std::string>>({
     {"delete-where", &PublishRequest::delete_where},
 });
 
+constexpr auto kKeys = std::to_array<std::pair<std::string_view, std::string Change::Keys::*>>({
+    {"upsert-by", &Change::Keys::upsert_by},
+    {"key-columns", &Change::Keys::columns},
+});
+
+constexpr const char* kDeleteKeys = "delete-keys";
+constexpr const char* kMark = "mark";
+constexpr const char* kNoMark = "no-mark";
 constexpr const char* kAllowColumnChanges = "allow-column-changes";
 constexpr const char* kNoSpread = "no-spread";
 constexpr const char* kKeepEncoding = "keep-encoding";
@@ -52,6 +60,13 @@ Status AddOrder(const StagedOption& option, PublishRequest& request) {
   return {};
 }
 
+Status AddKeyList(const StagedOption& option, PublishRequest& request) {
+  if (request.keys.list.empty()) request.keys.list = option.value;
+  if (request.keys.list == option.value) return {};
+  return Fail(Code::kInvalid, Reason::kBadStagedList,
+              "it and another have different --delete-keys");
+}
+
 template <typename Item>
 void AddOnce(std::vector<Item>& items, const Item& item) {
   if (std::ranges::count(items, item) == 0) items.push_back(item);
@@ -66,6 +81,10 @@ Status AddOption(const StagedOption& option, PublishRequest& request) {
   for (const auto& [name, field] : kTexts) {
     if (option.name == name) return Agree(option, option.value, request.*field);
   }
+  for (const auto& [name, field] : kKeys) {
+    if (option.name == name) return Agree(option, option.value, request.keys.*field);
+  }
+  if (option.name == kDeleteKeys) return AddKeyList(option, request);
   if (option.name == kSortBy || option.name == kRowGroupRows) return AddOrder(option, request);
   if (option.name == "remove") {
     request.resolved_removals.emplace(option.value, Digest::FromHex(option.detail));
@@ -77,6 +96,8 @@ Status AddOption(const StagedOption& option, PublishRequest& request) {
     AddOnce(request.columns.add, option.value);
   } else if (option.name == kAllowColumnChanges) {
     request.columns.allow_changes = true;
+  } else if (option.name == kMark || option.name == kNoMark) {
+    request.mark = request.mark.value_or(true) && option.name == kMark;
   } else if (option.name == kNoSpread) {
     request.spread = false;
   } else if (option.name == kKeepEncoding || option.name == kReencode) {
@@ -102,6 +123,11 @@ StagedOptions OptionsOf(const PublishRequest& request) {
   for (const auto& [name, field] : kTexts) {
     if (!(request.*field).empty()) options.push_back({std::string(name), request.*field});
   }
+  for (const auto& [name, field] : kKeys) {
+    if (!(request.keys.*field).empty()) options.push_back({std::string(name), request.keys.*field});
+  }
+  if (!request.keys.list.empty()) options.push_back({kDeleteKeys, request.keys.list});
+  if (request.mark) options.push_back({*request.mark ? kMark : kNoMark});
   for (const auto& [name, id] : request.resolved_removals) {
     options.push_back({"remove", name, id ? id->Hex() : ""});
   }
@@ -127,14 +153,12 @@ Status AddOptions(const StagedOptions& options, PublishRequest& request) {
   for (const StagedOption& option : options) LACUNA_TRY(AddOption(option, request));
   const bool removes =
       !request.remove.empty() || !request.replace.empty() || !request.resolved_removals.empty();
-  const bool deletes = !request.delete_where.empty();
-  if (options.empty() ||
-      ((removes ? 1 : 0) + (deletes ? 1 : 0) + (request.replace_all ? 1 : 0) <= 1)) {
-    return {};
-  }
+  const std::array ways = {removes, !request.delete_where.empty(), !request.keys.list.empty(),
+                           !request.keys.upsert_by.empty(), request.replace_all};
+  if (options.empty() || std::ranges::count(ways, true) <= 1) return {};
   return Fail(Code::kInvalid, Reason::kBadStagedList,
-              "one table's change can have only one of --remove or --replace, --delete-where and "
-              "--replace-all");
+              "one table's change can have only one of --remove or --replace, --delete-where, "
+              "--delete-keys, --upsert-by and --replace-all");
 }
 
 }  // namespace lacuna::publish

@@ -8,6 +8,7 @@
 #include "format/columns/partition.h"
 #include "format/token.h"
 #include "publish/columns/bounds_index.h"
+#include "publish/merge/deletion.h"
 #include "publish/merge/merge_files.h"
 #include "publish/rows/parts.h"
 
@@ -21,6 +22,15 @@ bool IsBelow(const std::optional<format::Value>& a, const std::optional<format::
   const auto* low = a ? std::get_if<format::Int128>(&*a) : nullptr;
   const auto* high = b ? std::get_if<format::Int128>(&*b) : nullptr;
   return low != nullptr && high != nullptr && *low < *high;
+}
+
+// Of a part that has row groups of its own.
+uint64_t LiveRowsOf(const format::FileEntry& merged, const format::Footer& footer,
+                    const Part& part) {
+  format::Marks::Run rows;
+  for (uint32_t group = 0; group < part.first_row_group + part.row_groups; ++group)
+    (group < part.first_row_group ? rows.first : rows.count) += footer.rows(group);
+  return rows.count - merged.marks.CountIn(rows);
 }
 
 // Of the `wanted` parts of one merged file, in their order.
@@ -44,8 +54,8 @@ Result<std::vector<Extent>> ExtentsOfParts(Table& table, const format::Root& bas
       for (uint32_t group = part.first_row_group; group < part.first_row_group + part.row_groups;
            ++group) {
         extents[i].columns[column] = format::Union(extents[i].columns[column], groups[group]);
-        if (column == 0) extents[i].rows += footer.rows(group);
       }
+      if (column == 0) extents[i].rows = LiveRowsOf(merged, footer, part);
     }
   }
   return extents;
@@ -146,6 +156,20 @@ Result<std::vector<Extent>> ExtentsOf(Table& table, const format::Root& basis,
     for (size_t i = 0; i < parts.size(); ++i) extents[absorber.places[i]] = std::move(parts[i]);
   }
   return extents;
+}
+
+Result<std::optional<uint64_t>> CountRowsOf(Table& table, const std::string& name,
+                                            const format::NamedFile& named,
+                                            const Workspace& workspace) {
+  if (!named.absorbed) return std::optional(named.entry.live_rows());
+  LACUNA_ASSIGN(const auto footers, table.Footers({&named.entry, 1}));
+  const format::Footer& footer = *footers.front();
+  const std::vector<Part> parts = PartsOf(footer);
+  const auto part = std::ranges::find(parts, name, &Part::name);
+  if (part == parts.end()) return std::nullopt;
+  if (!IsMixed(footer)) return std::optional(LiveRowsOf(named.entry, footer, *part));
+  LACUNA_ASSIGN(const uint64_t rows, RowRemover(table, workspace).CountRows(named.entry, *part));
+  return std::optional(rows);
 }
 
 Result<std::vector<Extent>> OwnExtentsOf(Table& table, const format::Root& basis,

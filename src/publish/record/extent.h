@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "publish/head/table.h"
 #include "publish/input/staged_file.h"
+#include "publish/workspace.h"
 #include "rules/record/contents.h"
 
 namespace lacuna::publish {
@@ -28,6 +29,12 @@ Extent ExtentOf(const StagedFile& file, const format::Root& basis);
 // Of files of `basis`. Those whose rows were sorted together each get the bounds of them all.
 Result<std::vector<Extent>> ExtentsOf(Table& table, const format::Root& basis,
                                       std::span<const rules::Published> inputs);
+
+// The rows that a version has of the file that was published under that name. Nothing if the file
+// that absorbed it does not tell its parts.
+Result<std::optional<uint64_t>> CountRowsOf(Table& table, const std::string& name,
+                                            const format::NamedFile& named,
+                                            const Workspace& workspace);
 
 // Like ExtentsOf, but takes the bounds of such a file from before the re-sort, unless that version
 // has expired.

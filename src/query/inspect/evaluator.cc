@@ -11,6 +11,7 @@
 #include "query/inspect/compare.h"
 #include "query/inspect/counting_order.h"
 #include "query/inspect/filter.h"
+#include "query/inspect/key_set.h"
 #include "query/spill_files.h"
 
 namespace lacuna::query {
@@ -206,6 +207,10 @@ class EngineEvaluator : public format::Evaluator {
       });
     }));
     return marks;
+  }
+
+  std::unique_ptr<format::KeySet> NewKeySet(std::span<const format::Column> columns) override {
+    return MakeKeySet(columns);
   }
 
   Status Order(const SealedFile& file, const Clause& order, size_t threads_max,

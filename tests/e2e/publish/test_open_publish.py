@@ -4,7 +4,7 @@ import pytest
 
 from harness.program import wait_until
 from harness.tier import blob_paths
-from support.publishing import lose_token, write
+from support.publishing import write
 
 
 @pytest.mark.xfail(strict=True, reason="a folder's publish does not look for damage")
@@ -29,28 +29,3 @@ def test_a_drop_frees_the_files_that_a_list_brought(cluster, tmp_path):
     cluster.run("commit", tmp_path / "list")
     cluster.run("drop", "t", "--grace=0")
     wait_until(lambda: not blob_paths(cluster.origin, "*.file"), "the file's removal", 5)
-
-
-@pytest.mark.xfail(strict=True, reason="a merged file does not show that its part is unchanged")
-def test_a_compaction_does_not_put_a_corrections_retry_in_doubt(shared_cluster, tmp_path):
-    shared_cluster.publish("t", *(write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3)))
-    right = write(tmp_path / "right/1.parquet", x=[10])
-    correction = ["publish", "t", right, "--remove=1.parquet", "--split-compacted"]
-    lose_token(shared_cluster, *correction)
-    shared_cluster.publish("t", "--remove=3.parquet")
-    shared_cluster.run("compact", "t")
-    assert shared_cluster.run(*correction, check=False).returncode == 0
-
-
-@pytest.mark.xfail(strict=True, reason="two pieces name one earlier merged file as their source")
-def test_an_export_of_a_split_compaction_makes_a_new_table(shared_cluster, tmp_path):
-    for numbers in (range(5), [5]):
-        for x in numbers:
-            write(tmp_path / f"lake/{x}.parquet", x=[x])
-        shared_cluster.publish("pieces", tmp_path / "lake")
-        shared_cluster.run("compact", "pieces")
-    fixed = write(tmp_path / "2.parquet", x=[22])
-    shared_cluster.publish("pieces", fixed, "--replace=2.parquet", "--split-compacted")
-    shared_cluster.run("export", "pieces", tmp_path / "out")
-    done = shared_cluster.run("publish", "pieces_again", tmp_path / "out", check=False)
-    assert done.returncode == 0, done.stderr

@@ -162,3 +162,15 @@ def test_a_windows_retry_counts_unless_its_old_day_has_come_back(
     else:
         assert "[retry_undone]" in refusal(cluster, *step)
     assert values(cluster, table) == ([1, 2, 3] if since == "back" else [2, 3, 9])
+
+
+def test_a_compaction_does_not_put_a_corrections_retry_in_doubt(shared_cluster, tmp_path):
+    shared_cluster.publish(
+        "merged_retry", *(write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3))
+    )
+    right = write(tmp_path / "right/1.parquet", x=[10])
+    correction = ["publish", "merged_retry", right, "--remove=1.parquet", "--split-compacted"]
+    lose_token(shared_cluster, *correction)
+    shared_cluster.publish("merged_retry", "--remove=3.parquet")
+    shared_cluster.run("compact", "merged_retry")
+    assert shared_cluster.run(*correction, check=False).returncode == 0

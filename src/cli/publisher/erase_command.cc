@@ -1,0 +1,53 @@
+#include "cli/publisher/erase_command.h"
+
+#include "base/text.h"
+#include "cli/publisher/output.h"
+#include "publish/erase.h"
+
+namespace lacuna::cli {
+namespace {
+
+struct EraseArguments : TableArguments {
+  FileSelection selection;
+  bool dry_run = false;
+};
+
+Status RunErase(PublisherSession& session, const EraseArguments& arguments) {
+  publish::Table& table = session.table();
+  const auto erase = [&]() -> Result<publish::Erased> {
+    LACUNA_ASSIGN(const publish::Snapshot head, table.Open(""));
+    LACUNA_ASSIGN(const auto files, session.Select(head.root, arguments.selection));
+    if (arguments.dry_run) return publish::PlanErasure(head, files);
+    return publish::Erase(table, head, files, session.workspace());
+  };
+  LACUNA_ASSIGN(const publish::Erased done, table.OnLiveHead(erase));
+  const std::string work = std::format("{} from {} of {}", Count(done.rows, "marked row"),
+                                       Count(done.files, "file"), FormatSize(done.bytes));
+  const Json counts = {{"erased_rows", done.rows}, {"files", done.files}, {"bytes", done.bytes}};
+  if (arguments.dry_run)
+    return session.Print(arguments.json ? JsonText(counts) : "would erase " + work);
+  session.Tell(
+      done.files == 0
+          ? "no row is marked, so no version was made"
+          : std::format(
+                "erased {}; earlier versions keep them until `lacuna expire {}` takes those", work,
+                table.name()));
+  return PrintOutcome(session, done.outcome, arguments.json, counts);
+}
+
+}  // namespace
+
+void AddErase(CLI::App& app) {
+  auto arguments = std::make_shared<EraseArguments>();
+  CLI::App& command = AddTableCommand(
+      app, "erase", "Write files again without their marked rows, and print the token",
+      "lacuna erase ticks\nlacuna erase ticks --prefix date=2027-01-05/ --dry-run", *arguments,
+      [arguments](PublisherSession& session) { return RunErase(session, *arguments); });
+  AddFileFilterOptions(command, arguments->selection);
+  command.add_flag("--dry-run", arguments->dry_run, "Only say what would be written again");
+  AddJobsSetting(command, *arguments);
+  AddTempDirSetting(command, *arguments);
+  AddSortMemorySetting(command, *arguments);
+}
+
+}  // namespace lacuna::cli

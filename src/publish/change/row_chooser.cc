@@ -1,0 +1,114 @@
+#include "publish/change/row_chooser.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::Column;
+
+// With the change's renames, and the new columns and wider types that its files bring.
+Result<format::Root> WithColumnsOfFiles(format::Root draft, const Change& change) {
+  SchemaChange schema(draft, [](const Column&) { return true; });
+  Problems judged_later;
+  schema.Edit(change.columns, change.files, judged_later);
+  for (const StagedFile& file : change.files) {
+    if (const Status admitted = schema.Admit(file); !admitted.ok())
+      return WithContext(file.source.native(), admitted.error());
+  }
+  for (const StagedFile& file : change.files) {
+    for (const format::PartitionValue& value : file.entry.partition) {
+      if (format::FindColumn(draft.columns, value.column) == nullptr)
+        draft.columns.push_back({draft.next_column_id++, value.column, "VARCHAR", draft.number});
+    }
+  }
+  return draft;
+}
+
+Error NoSuchKey(const format::Root& root, const std::string& name, const Change::Keys& keys) {
+  std::vector<std::string> names(root.columns.size());
+  std::ranges::transform(root.columns, names.begin(), &Column::name);
+  const bool is_from_list = keys.upsert_by.empty() && keys.columns.empty();
+  return Fail(Code::kInvalid, Reason::kNoSuchColumn, "the table has no column '{}' to be a key{}",
+              Printable(name),
+              is_from_list ? "; the file of --delete-keys must name its columns, and --key-columns "
+                             "chooses among them"
+                           : DidYouMean(name, names));
+}
+
+}  // namespace
+
+void RowChooser::ReadFromDisk(std::span<const InputFile> files) {
+  for (const InputFile& file : files) on_disk_[file.name] = &file;
+}
+
+Result<const KeyList*> RowChooser::ListOf(const Change& change) {
+  if (list_) return &*list_;
+  LACUNA_ASSIGN(KeyList list, KeyList::Read(change.keys.list, workspace_));
+  return &list_.emplace(std::move(list));
+}
+
+Result<std::vector<std::string>> RowChooser::KeyNames(const Change& change) {
+  if (change.keys.list.empty()) return SplitKeyNames(change.keys.upsert_by);
+  if (!change.keys.columns.empty()) return SplitKeyNames(change.keys.columns);
+  LACUNA_ASSIGN(const KeyList* list, ListOf(change));
+  std::vector<std::string> names = list->names();
+  // pandas saves a frame's row numbers too, unless it is told not to.
+  if (names.size() > 1) std::erase(names, names.front().empty() ? "" : "__index_level_0__");
+  return names.empty() ? list->names() : names;
+}
+
+Status RowChooser::AddKeysOf(const StagedFile& file, uint64_t version,
+                             std::span<const Column> columns, format::KeySet& keys) {
+  constexpr auto kAdmitted = format::KeySet::Types::kAdmitted;
+  const format::FileEntry arrived{.written_at = version, .partition = file.entry.partition};
+  if (const auto input = on_disk_.find(file.entry.name); input != on_disk_.end()) {
+    LACUNA_ASSIGN(const FetchedFile fetched, Fetch(*input->second));
+    LACUNA_CHECK(fetched.file != nullptr);
+    LACUNA_ASSIGN(const format::ByteSource bytes, format::ByteSource::Of(*fetched.file));
+    LACUNA_ASSIGN(const MendedFile local, MendAndSeal(bytes, workspace_));
+    const auto own = format::ColumnsOfFile(columns, arrived, local.sealed.footer.get());
+    return keys.Add(file.source, local.sealed, own, kAdmitted);
+  }
+  LACUNA_ASSIGN(PartialCopy copy, PartialCopy::Open(table_, file.entry, workspace_.temp_dir));
+  const auto own = format::ColumnsOfFile(columns, arrived, &copy.footer());
+  LACUNA_TRY(copy.Fetch(own));
+  return keys.Add(file.source, copy.sealed(), own, kAdmitted);
+}
+
+Result<RowChoice> RowChooser::Choose(const format::Root& draft, const Change& change) {
+  if (!change.delete_where.empty())
+    return RowsWhere(change.delete_where, draft.columns, workspace_);
+  LACUNA_ASSIGN(const format::Root typed,
+                change.upserts() ? WithColumnsOfFiles(draft, change) : draft);
+  LACUNA_ASSIGN(const std::vector<std::string> names, KeyNames(change));
+  std::vector<Column> columns;
+  for (const std::string& name : names) {
+    const Column* column = format::FindColumn(typed.columns, name);
+    // No old row would match a column that comes only now, so an upsert would double them all.
+    if (column == nullptr ||
+        (column->added_at == draft.number && draft.tree.summary.rows > 0 && change.upserts()))
+      return NoSuchKey(draft, name, change.keys);
+    columns.push_back(*column);
+  }
+  if (columns.empty()) return NoSuchKey(draft, "", change.keys);
+  std::vector<std::string> files;
+  files.reserve(change.files.size());
+  for (const StagedFile& file : change.files) files.push_back(file.entry.name);
+  if (last_.keys && columns == last_.columns && files == last_files_) return last_;
+
+  const std::shared_ptr<format::KeySet> keys = workspace_.evaluator->NewKeySet(columns);
+  if (change.upserts()) {
+    for (const StagedFile& file : change.files)
+      LACUNA_TRY(AddKeysOf(file, draft.number, columns, *keys));
+  } else {
+    LACUNA_ASSIGN(const KeyList* list, ListOf(change));
+    LACUNA_TRY(list->AddTo(*keys, columns));
+  }
+  last_files_ = std::move(files);
+  return last_ = RowsWithKeys(keys, columns);
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,45 @@
+// From what a change says of the rows that it deletes to the choice of those rows.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "publish/change/change.h"
+#include "publish/deletion/key_list.h"
+#include "publish/deletion/row_choice.h"
+
+namespace lacuna::publish {
+
+// It keeps the keys that it has read, since a commit may be drafted many times. So it serves one
+// command. Not thread-safe.
+class RowChooser {
+ public:
+  RowChooser(Table& table, const Workspace& workspace) : table_(table), workspace_(workspace) {}
+
+  // An upsert's keys are read from the origins, unless the file is one of these, which must outlive
+  // the chooser.
+  void ReadFromDisk(std::span<const InputFile> files);
+  // The columns of the change's keys, as it names them.
+  Result<std::vector<std::string>> KeyNames(const Change& change);
+  // `draft` has the head's columns and files. Keys are compared in the types that the change gives
+  // their columns.
+  Result<RowChoice> Choose(const format::Root& draft, const Change& change);
+
+ private:
+  Result<const KeyList*> ListOf(const Change& change);
+  Status AddKeysOf(const StagedFile& file, uint64_t version,
+                   std::span<const format::Column> columns, format::KeySet& keys);
+
+  Table& table_;
+  const Workspace& workspace_;
+  std::map<std::string, const InputFile*> on_disk_;  // by name
+  std::optional<KeyList> list_;
+  RowChoice last_;
+  std::vector<std::string> last_files_;  // whose keys it has
+};
+
+}  // namespace lacuna::publish

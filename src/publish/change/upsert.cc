@@ -1,0 +1,132 @@
+#include "publish/change/upsert.h"
+
+#include <algorithm>
+#include <set>
+
+#include "publish/change/removals.h"
+#include "publish/change/row_chooser.h"
+#include "publish/merge/deletion.h"
+#include "publish/record/extent.h"
+#include "rules/upserts.h"
+
+namespace lacuna::publish {
+namespace {
+
+using rules::Published;
+using rules::Verdict;
+
+std::string SecondName(const StagedFile& file) {
+  constexpr size_t kIdDigits = 12;
+  Path name = file.entry.name;
+  return name.replace_filename(std::format("{}-{}{}", name.stem().native(),
+                                           file.published_id().Hex().substr(0, kIdDigits),
+                                           name.extension().native()));
+}
+
+// See rules::UpsertedFile::recorded.
+Result<std::optional<Published>> RecordOf(rules::Contents& contents, const StagedFile& file) {
+  const Digest& id = file.published_id();
+  LACUNA_ASSIGN(const std::optional<Published> last, contents.LastFrom(file.source));
+  if (last && last->id != id) return std::nullopt;
+  LACUNA_TRY(contents.Load({&id, 1}));
+  const rules::Place place = rules::Place::Of(file.entry.partition, file.source);
+  for (const std::string& name : {last ? last->name : "", SecondName(file), file.entry.name}) {
+    LACUNA_ASSIGN(const rules::Fate fate, contents.OwnFate({name, id}, place));
+    if (fate != rules::Fate::kNew) return std::optional(Published{name, id});
+  }
+  return std::nullopt;
+}
+
+Change WithFiles(Change change, std::span<const StagedFile* const> files) {
+  change.files.clear();
+  for (const StagedFile* file : files) change.files.push_back(*file);
+  return change;
+}
+
+// Of recorded files, those that are whole. But none is in force if other rows have their keys too.
+Result<std::vector<const StagedFile*>> FindInForce(
+    Table& table, const format::Root& draft, const Change& change,
+    const std::map<const StagedFile*, Published>& records, const Workspace& workspace) {
+  std::vector<const StagedFile*> whole;
+  uint64_t rows = 0;
+  for (const auto& [file, record] : records) {
+    if (file->from_folder) continue;  // It is left out either way.
+    LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&record.name, 1}));
+    if (found.front().value_or(format::NamedFile()).id != record.id) continue;
+    LACUNA_ASSIGN(const std::optional<uint64_t> left,
+                  CountRowsOf(table, record.name, *found.front(), workspace));
+    if (left != file->entry.live_rows()) continue;
+    whole.push_back(file);
+    rows += file->entry.live_rows();
+  }
+  if (whole.empty()) return whole;
+  LACUNA_ASSIGN(const RowChoice choice, change.chooser->Choose(draft, WithFiles(change, whole)));
+  LACUNA_ASSIGN(const Deletion matched,
+                RowRemover(table, workspace).Delete(draft, choice, Means::kMark));
+  if (matched.rows != rows) whole.clear();
+  return whole;
+}
+
+}  // namespace
+
+Result<bool> UpsertPassesOver(Table& table, const format::Root& draft, const StagedFile& file) {
+  if (!file.from_folder) return false;
+  LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(draft, table));
+  LACUNA_ASSIGN(const std::optional<Published> record, RecordOf(contents, file));
+  return record.has_value();
+}
+
+Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const format::Root& draft,
+                                                         const Change& change,
+                                                         const Workspace& workspace) {
+  LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(draft, table));
+  std::map<const StagedFile*, Published> records;
+  for (const StagedFile& file : change.files) {
+    LACUNA_ASSIGN(const std::optional<Published> record, RecordOf(contents, file));
+    if (record) records[&file] = *record;
+  }
+  LACUNA_ASSIGN(const auto in_force, FindInForce(table, draft, change, records, workspace));
+  std::vector<const StagedFile*> taken;
+  for (const StagedFile& file : change.files) {
+    const Verdict verdict =
+        rules::JudgeUpsert({.intent = file.intent,
+                            .named = !file.from_folder,
+                            .recorded = records.contains(&file),
+                            .in_force = std::ranges::binary_search(in_force, &file)},
+                           change.files.size());
+    if (verdict == Verdict::kTake) taken.push_back(&file);
+    if (!rules::Refuses(verdict)) continue;
+    return Fail(Code::kConflict, Reason::kRowsInDoubt,
+                "{} was published before, and the table now has other rows with its keys, or none. "
+                "To leave such files out: `{}`. To apply them again: `{}` [rows_in_doubt]",
+                file.source.string(), change.typed.With("--append").Text(),
+                change.typed.With("--allow-duplicates").Text());
+  }
+  return taken;
+}
+
+Result<Change> NarrowUpsert(Table& table, const format::Root& draft, const Change& change,
+                            const Workspace& workspace) {
+  LACUNA_ASSIGN(const auto taken, FindFilesToUpsert(table, draft, change, workspace));
+  Change narrowed = WithFiles(change, taken);
+  for (StagedFile& file : narrowed.files) file.intent.appends = true;
+  return narrowed;
+}
+
+Status GiveFreeNames(Table& table, const format::Tree& tree, std::span<const Removal> removals,
+                     Change& upsert, const Workspace& workspace) {
+  std::set<std::string_view> leaving;
+  for (const Removal& removal : removals) leaving.insert(removal.name);
+  for (StagedFile& file : upsert.files) {
+    std::string& name = file.entry.name;
+    LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table, {&name, 1}));
+    const std::optional<format::NamedFile>& other = found.front();
+    if (!other || leaving.contains(name) || leaving.contains(other->entry.name)) continue;
+    workspace.note(std::format("the table keeps rows of another '{}', so this one is named '{}'",
+                               name, SecondName(file)));
+    name = SecondName(file);
+  }
+  return {};
+}
+
+}  // namespace lacuna::publish

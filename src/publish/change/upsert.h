@@ -1,0 +1,29 @@
+// An upsert, as a deletion of some files' keys beside which those files are added.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "publish/change/change.h"
+
+namespace lacuna::publish {
+
+// Whether an upsert is sure to leave the file out, whatever its other files are.
+Result<bool> UpsertPassesOver(Table& table, const format::Root& draft, const StagedFile& file);
+
+// The files that rules/upserts.h applies. Fails with kConflict (rows_in_doubt) if it refuses one.
+Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const format::Root& draft,
+                                                         const Change& change,
+                                                         const Workspace& workspace);
+
+// The change with only those files.
+Result<Change> NarrowUpsert(Table& table, const format::Root& draft, const Change& change,
+                            const Workspace& workspace);
+
+// Keys say what an upsert replaces, and names don't. So a file whose name stays in use gets a part
+// of its id after its stem.
+Status GiveFreeNames(Table& table, const format::Tree& tree, std::span<const Removal> removals,
+                     Change& upsert, const Workspace& workspace);
+
+}  // namespace lacuna::publish

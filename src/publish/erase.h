@@ -1,0 +1,29 @@
+// `lacuna erase`: writing files again without their marked rows.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/result.h"
+#include "publish/head/commit.h"
+#include "publish/workspace.h"
+
+namespace lacuna::publish {
+
+struct Erased {
+  Outcome outcome;
+  uint64_t files = 0;
+  uint64_t rows = 0;
+  uint64_t bytes = 0;  // of those files, before
+};
+
+// What Erase would do to these files of the snapshot.
+Erased PlanErasure(const Snapshot& snapshot, std::span<const format::FileEntry> files);
+
+// Makes one version, a compaction, in which those of `files` that have marks keep their names and
+// places and have none. Marks that such a file gets meanwhile go too, as do those of a file that it
+// is merged into.
+Result<Erased> Erase(Table& table, const Snapshot& snapshot,
+                     std::span<const format::FileEntry> files, const Workspace& workspace);
+
+}  // namespace lacuna::publish

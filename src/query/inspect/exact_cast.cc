@@ -1,0 +1,72 @@
+#include "query/inspect/exact_cast.h"
+
+#include <cmath>
+#include <limits>
+
+#include "duckdb/common/exception/conversion_exception.hpp"
+#include "duckdb/common/vector_operations/vector_operations.hpp"
+#include "query/types/exact_numbers.h"
+#include "query/types/file_types.h"
+#include "query/types/time/text.h"
+
+namespace lacuna::query {
+namespace {
+
+using duck::LogicalType;
+using duck::Value;
+
+// Equal for equal numbers.
+std::optional<std::pair<format::Int128, int>> NumberIn(std::string text) {
+  duck::StringUtil::Trim(text);
+  const std::optional<exact::Exact> number = exact::Parse(text);
+  if (!number) return std::nullopt;
+  auto [units, scale] = *number;
+  for (; units != 0 && units % 10 == 0; units /= 10) --scale;
+  return std::pair(units, units == 0 ? 0 : scale);
+}
+
+bool SaysJust(duck::ClientContext& context, const std::string& text, const Value& read) {
+  const LogicalType& type = read.type();
+  if (type.IsNumeric() && !type.IsFloating()) {
+    // A spreadsheet saves a long id as 1.23457E+15.
+    return text.find_first_of("eE") == std::string::npos &&
+           NumberIn(text) == NumberIn(read.ToString());
+  }
+  if (type.id() == duck::LogicalTypeId::DATE) {
+    return Value(text).CastAs(context, LogicalType::TIMESTAMP) ==
+           read.CastAs(context, LogicalType::TIMESTAMP);
+  }
+  return !IsFinerThan(text, type);
+}
+
+// pandas makes floats of a column of ids if it has a gap.
+bool MayBeRoundedInteger(const Value& given) {
+  const int bits = given.type() == LogicalType::FLOAT ? std::numeric_limits<float>::digits
+                                                      : std::numeric_limits<double>::digits;
+  return given.type().IsFloating() && std::abs(given.GetValue<double>()) >= std::ldexp(1.0, bits);
+}
+
+bool IsExact(duck::ClientContext& context, const Value& given, const Value& read) {
+  if (given.IsNull()) return true;
+  if (given.type().id() == duck::LogicalTypeId::VARCHAR)
+    return SaysJust(context, duck::StringValue::Get(given), read);
+  if (MayBeRoundedInteger(given) && !read.type().IsFloating()) return false;
+  return Value::NotDistinctFrom(read.CastAs(context, given.type()), given);
+}
+
+}  // namespace
+
+void CastExactly(duck::ClientContext& context, duck::Vector& given, duck::Vector& out,
+                 size_t count) {
+  if (given.GetType() == out.GetType()) return out.Reference(given);
+  duck::VectorOperations::Cast(context, given, out, count);
+  for (size_t row = 0; row < count; ++row) {
+    const Value value = given.GetValue(row);
+    if (IsExact(context, value, out.GetValue(row))) continue;
+    throw duck::ConversionException("'%s' does not give a value of type %s exactly",
+                                    value.CastAs(context, LogicalType::VARCHAR).ToString(),
+                                    TypeText(out.GetType()));
+  }
+}
+
+}  // namespace lacuna::query

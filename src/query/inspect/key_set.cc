@@ -1,0 +1,269 @@
+#include "query/inspect/key_set.h"
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <set>
+
+#include "base/parallel.h"
+#include "base/text.h"
+#include "duckdb/function/create_sort_key.hpp"
+#include "query/inspect/bounds.h"
+#include "query/inspect/clause.h"
+#include "query/inspect/exact_cast.h"
+#include "query/types/file_types.h"
+
+namespace lacuna::query {
+namespace {
+
+using format::Bounds;
+using format::Clause;
+using format::ExportColumn;
+
+// About 5 GB of short keys.
+constexpr size_t kKeysMax = 50'000'000;
+
+// The values that the keys have in one column: the first ones each by itself, and then a range.
+class ColumnValues {
+ public:
+  void Add(duck::Vector& values, size_t count) {
+    constexpr size_t kListedMax = 100'000;
+    const Bounds all = BoundsOfVector(values, count);
+    if (listed_.size() >= kListedMax || !all.min || all.may_have_nan) {
+      others_ = format::Union(others_, all);
+      return;
+    }
+    for (size_t row = 0; row < count; ++row) {
+      duck::Vector one(values, row, row + 1);
+      if (auto value = BoundsOfVector(one, 1).min) listed_.insert(*std::move(value));
+    }
+  }
+
+  bool MayHaveAny(const Bounds& bounds) const {
+    if (bounds.may_have_nan && others_.may_have_nan) return true;
+    if (!bounds.may_have_value) return false;
+    if (others_.may_have_value && format::MayOverlap(others_, bounds)) return true;
+    if (listed_.empty()) return false;
+    const bool has_min = bounds.min && bounds.min->index() == listed_.begin()->index();
+    const auto next = has_min ? listed_.lower_bound(*bounds.min) : listed_.begin();
+    return next != listed_.end() && format::MayOverlap({*next, *next}, bounds);
+  }
+
+ private:
+  std::set<format::Value> listed_;
+  Bounds others_ = Bounds::NoRows();
+};
+
+// Its values are those of the columns, under names that need no quotes.
+Clause ClauseOf(std::span<const ExportColumn> columns) {
+  Clause clause{Clause::Kind::kOrder, "", {columns.begin(), columns.end()}};
+  for (size_t i = 0; i < columns.size(); ++i) {
+    clause.columns[i].name = std::format("k{}", i);
+    clause.text += (i == 0 ? "" : ", ") + clause.columns[i].name;
+  }
+  return clause;
+}
+
+Status CatchBadKey(const std::string& source, const std::function<Status()>& work) {
+  try {
+    return work();
+  } catch (const std::exception& exception) {
+    return Fail(Code::kInvalid, Reason::Named("bad_key"),
+                "{} has a key that can't be read: {} [bad_key]", source, EngineMessage(exception));
+  }
+}
+
+struct HashOfText : std::hash<std::string_view> {
+  using is_transparent = void;
+};
+
+class EngineKeySet final : public format::KeySet {
+ public:
+  explicit EngineKeySet(std::span<const format::Column> columns)
+      : columns_(columns.begin(), columns.end()),
+        orders_(columns.size(), {duck::OrderType::ASCENDING, duck::OrderByNullType::NULLS_LAST}),
+        values_(columns.size()),
+        connection_(*InputParquet::Context().db) {
+    connection_.BeginTransaction();
+  }
+
+  Status Add(const std::string& source, const format::SealedFile& file,
+             std::span<const ExportColumn> columns, Types types) override {
+    Clause clause = ClauseOf(columns);
+    for (ExportColumn& column : clause.columns) {
+      if (types == Types::kAny) column.type = column.source_type;
+    }
+    return CatchBadKey(source, [&]() -> Status {
+      const BoundClause bound(clause);
+      const InputParquet parquet = OpenSealed(file.bytes, file.footer->columns());
+      for (uint32_t group = 0; group < file.footer->row_group_count(); ++group) {
+        for (ClauseScan scan(bound, parquet, group); scan.Next() > 0;)
+          LACUNA_TRY(AddBatch(source, scan.values()));
+      }
+      return {};
+    });
+  }
+
+  Status Add(const std::string& source, std::span<const Texts> columns) override {
+    return CatchBadKey(source, [&]() -> Status {
+      const size_t rows = columns.front().size();
+      for (size_t first = 0; first < rows; first += STANDARD_VECTOR_SIZE) {
+        duck::DataChunk batch;
+        batch.Initialize(
+            context(), duck::vector<duck::LogicalType>(columns.size(), duck::LogicalType::VARCHAR));
+        batch.SetCardinality(std::min<size_t>(rows - first, STANDARD_VECTOR_SIZE));
+        for (size_t i = 0; i < columns.size(); ++i) {
+          for (size_t row = 0; row < batch.size(); ++row) {
+            const std::optional<std::string>& text = columns[i][first + row];
+            batch.SetValue(i, row, text ? duck::Value(*text) : duck::Value());
+          }
+        }
+        LACUNA_TRY(AddBatch(source, batch));
+      }
+      return {};
+    });
+  }
+
+  uint32_t size() const override { return static_cast<uint32_t>(keys_.size()); }
+
+  std::string TextOf(uint32_t key) const override {
+    const auto found =
+        std::ranges::find_if(keys_, [&](const auto& each) { return each.second == key; });
+    LACUNA_CHECK(found != keys_.end());
+    duck::Connection own(*context().db);
+    own.BeginTransaction();
+    duck::DataChunk values;
+    values.Initialize(*own.context, KeyTypes());
+    duck::CreateSortKeyHelpers::DecodeSortKey(duck::string_t(found->first), values, 0, orders_);
+    std::string text;
+    for (size_t i = 0; i < columns_.size(); ++i) {
+      const duck::Value value = values.data[i].GetValue(0);
+      text +=
+          std::format("{0}{1} = {3}{2}{3}", i == 0 ? "" : ", ", Printable(columns_[i].name),
+                      Printable(value.CastAs(*own.context, duck::LogicalType::VARCHAR).ToString()),
+                      value.type().IsNumeric() ? "" : "'");
+    }
+    return text;
+  }
+
+  bool MayHaveAny(std::span<const Bounds> bounds) const override {
+    return std::ranges::equal(values_, bounds, &ColumnValues::MayHaveAny);
+  }
+
+  Result<std::vector<Hit>> Find(const format::SealedFile& file,
+                                std::span<const ExportColumn> columns,
+                                std::span<const uint32_t> row_groups,
+                                size_t threads_max) const override {
+    std::vector<std::vector<Hit>> by_group(file.footer->row_group_count());
+    const Clause clause = ClauseOf(columns);
+    LACUNA_TRY(CatchUnreadable([&] {
+      const BoundClause bound(clause);
+      const InputParquet parquet = OpenSealed(file.bytes, file.footer->columns());
+      return ParallelFor(row_groups.size(), threads_max, [&](size_t i) {
+        return CatchUnreadable([&] {
+          ClauseScan scan(bound, parquet, row_groups[i]);
+          by_group[row_groups[i]] = FindIn(scan);
+          return Status();
+        });
+      });
+    }));
+    std::vector<Hit> hits;
+    uint64_t first = 0;
+    for (uint32_t group = 0; group < by_group.size(); first += file.footer->rows(group++)) {
+      for (const Hit& hit : by_group[group]) hits.push_back({first + hit.row, hit.key});
+    }
+    return hits;
+  }
+
+ private:
+  duck::ClientContext& context() const { return *connection_.context; }
+
+  duck::vector<duck::LogicalType> KeyTypes() const {
+    duck::vector<duck::LogicalType> types;
+    for (const format::Column& column : columns_) types.push_back(ParseType(column.type));
+    return types;
+  }
+
+  // Bytes for each row that are equal just if the rows' values are.
+  duck::Vector Encode(duck::DataChunk& values) const {
+    duck::Vector encoded(duck::LogicalType::BLOB);
+    duck::CreateSortKeyHelpers::CreateSortKey(values, orders_, encoded);
+    encoded.Flatten(values.size());
+    return encoded;
+  }
+
+  static std::string_view At(duck::Vector& encoded, size_t row) {
+    const duck::string_t& key = duck::FlatVector::GetData<duck::string_t>(encoded)[row];
+    return {key.GetData(), key.GetSize()};
+  }
+
+  std::vector<Hit> FindIn(ClauseScan& scan) const {
+    std::vector<Hit> hits;
+    for (size_t first = 0, count = 0; (count = scan.Next()) > 0; first += count) {
+      duck::Vector encoded = Encode(scan.values());
+      for (size_t row = 0; row < count; ++row) {
+        if (const auto key = keys_.find(At(encoded, row)); key != keys_.end())
+          hits.push_back({first + row, key->second});
+      }
+    }
+    return hits;
+  }
+
+  Status AddBatch(const std::string& source, duck::DataChunk& given) {
+    if (keys_.size() + given.size() > kKeysMax) {
+      return Fail(Code::kInvalid, Reason::Named("bad_key"),
+                  "one commit can have at most {} keys; give fewer at a time [bad_key]",
+                  WithCommas(kKeysMax));
+    }
+    sources_.emplace(size(), source);
+    duck::DataChunk typed;
+    typed.Initialize(context(), KeyTypes());
+    typed.SetCardinality(given.size());
+    for (size_t i = 0; i < columns_.size(); ++i) {
+      if (duck::VectorOperations::HasNull(given.data[i], given.size())) {
+        return Fail(Code::kInvalid, Reason::Named("null_key"),
+                    "{} has a row with no value for the key '{}', and a null equals nothing; fill "
+                    "it in, or choose other keys [null_key]",
+                    source, Printable(columns_[i].name));
+      }
+      CastExactly(context(), given.data[i], typed.data[i], given.size());
+      typed.data[i].Flatten(given.size());
+      values_[i].Add(typed.data[i], given.size());
+    }
+    duck::Vector encoded = Encode(typed);
+    for (size_t row = 0; row < given.size(); ++row) {
+      const auto [key, is_new] = keys_.emplace(At(encoded, row), size());
+      if (!is_new) return Duplicate(source, key->second);
+    }
+    return {};
+  }
+
+  Error Duplicate(const std::string& source, uint32_t key) const {
+    const std::string& earlier = std::prev(sources_.upper_bound(key))->second;
+    if (earlier == source) {
+      return Fail(
+          Code::kInvalid, Reason::Named("duplicate_key"),
+          "{} has two rows with {}; keep one, or add a key that tells them apart [duplicate_key]",
+          source, TextOf(key));
+    }
+    return Fail(Code::kInvalid, Reason::Named("duplicate_key"),
+                "{} and {} both have a row with {}; publish them one after the other, or add a key "
+                "that tells the rows apart [duplicate_key]",
+                earlier, source, TextOf(key));
+  }
+
+  const std::vector<format::Column> columns_;
+  const duck::vector<duck::OrderModifiers> orders_;
+  std::vector<ColumnValues> values_;
+  duck::Connection connection_;
+  boost::unordered_flat_map<std::string, uint32_t, HashOfText, std::equal_to<>> keys_;
+  std::map<uint32_t, std::string> sources_;  // by the first key of each batch
+};
+
+}  // namespace
+
+std::unique_ptr<format::KeySet> MakeKeySet(std::span<const format::Column> columns) {
+  return std::make_unique<EngineKeySet>(columns);
+}
+
+}  // namespace lacuna::query
