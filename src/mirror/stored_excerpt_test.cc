@@ -110,6 +110,35 @@ TEST_F(StoredExcerptTest, AFileWithoutItsFooterGainsColumnsAndLosesNothing) {
   EXPECT_EQ(FetchesByColumn(file_, {1, 5}), 0);
 }
 
+TEST_F(StoredExcerptTest, ItHasAFileOnlyWhileItHasAChunk) {
+  ASSERT_OK(Put(file_, {"c1"}));
+  Restart();
+  ASSERT_NE(Excerpt({"c1"}), nullptr);
+  EXPECT_EQ(mirror_->Verify().value().damaged_files, 0);
+  EXPECT_FALSE(disk_.Stat(PathOf(file_)).ok());
+
+  ASSERT_EQ(FetchesByColumn(file_, {1}), 1);
+  Restart();
+  ASSERT_EQ(FetchesByColumn(file_, {1}), 0);
+  ASSERT_OK(mirror_->Pin("footer", {}, {&file_.footer->id(), 1}));
+  ASSERT_OK(mirror_->Evict({}));
+  EXPECT_FALSE(disk_.Stat(PathOf(file_)).ok());
+  EXPECT_NE(Excerpt({"c1"}), nullptr);
+  EXPECT_EQ(FetchesByColumn(file_, {1}), 1);
+  EXPECT_EQ(mirror_->Verify().value().damaged_files, 0);
+}
+
+TEST_F(StoredExcerptTest, AFileWithOnlyAMarkIsRemovedAndItsExcerptStays) {
+  ASSERT_EQ(FetchesByColumn(file_, {1}), 1);
+  ASSERT_EQ(ChangeDatabase("UPDATE maps SET map = zeroblob(length(map)) WHERE key > 0"), 1);
+  ASSERT_NE(Excerpt({"c1"}), nullptr);
+  ASSERT_OK(mirror_->Tidy());
+  EXPECT_FALSE(disk_.Stat(PathOf(file_)).ok());
+  Restart();
+  EXPECT_NE(Excerpt({"c1"}), nullptr);
+  EXPECT_EQ(mirror_->usage().damaged_files, 0);
+}
+
 TEST_F(StoredExcerptTest, DamageToItsMarkCostsARefetch) {
   ASSERT_EQ(FetchesByColumn(file_, {1, 5}), 2);
   Overwrite(PathOf(file_), file_.bytes.size() - 20, "damage");

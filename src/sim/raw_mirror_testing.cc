@@ -24,16 +24,16 @@ Status CheckFile(FileSystem& disk, const Path& folder, const Row& row,
                  const format::TestFile& source, RawMirror& raw) {
   const Path path = folder / "mirror" / (row.table + "." + row.id.Hex());
   const Result<std::string> bytes = disk.ReadFile(path);
-  if (!bytes.ok()) {
-    return Fail(Code::kCorrupt, Reason::Named("file_gone"), "{} has a row, and is gone",
-                path.string());
-  }
   const format::Footer& footer = *source.footer;
   const bool marked = row.footer_size != footer.size();
   const std::string end = marked ? std::string(row.id.view()) + "LMK1" : footer.bytes();
   const std::string expected = source.bytes.substr(0, source.bytes.size() - end.size()) + end;
   std::set<uint64_t> blocks;
   const auto check = [&](format::ByteRange range, const Digest& hash) -> Status {
+    if (!bytes.ok()) {
+      return Fail(Code::kCorrupt, Reason::Named("file_gone"), "{} has bytes held, and is gone",
+                  path.string());
+    }
     if (bytes->size() < range.end() ||
         bytes->compare(range.offset, range.length, expected, range.offset, range.length) != 0) {
       return Fail(Code::kCorrupt, Reason::Named("bit_without_bytes"),
@@ -45,7 +45,10 @@ Status CheckFile(FileSystem& disk, const Path& folder, const Row& row,
     raw.held.insert(hash);
     return {};
   };
-  LACUNA_TRY(check({footer.file_size() - end.size(), end.size()}, row.id));
+  if (!marked || row.map.find_first_not_of('\0') != std::string::npos) {
+    LACUNA_TRY(check({footer.file_size() - end.size(), end.size()}, row.id));
+  }
+  raw.held.insert(row.id);
   LACUNA_ASSIGN(const format::FooterPtr excerpt, format::ParseExcerpt(row.excerpt, row.id));
   for (const format::FileColumn& column : (marked ? *excerpt : footer).columns()) {
     raw.held.insert(format::ProofName(row.id, {&column.name, 1}));

@@ -144,10 +144,7 @@ void CachedFile::Close() {
   cache_.CloseLocked(*entry_);
 }
 
-Status CachedFile::Create() {
-  LACUNA_TRY(Remove());
-  return cache_.Borrow(entry_, OpenMode::kCreate).status();
-}
+Status CachedFile::Create() { return cache_.Borrow(entry_, OpenMode::kCreate).status(); }
 
 void CachedFile::Reopen() {
   const MutexLock lock(cache_.mutex_);
@@ -155,7 +152,10 @@ void CachedFile::Reopen() {
 }
 
 Status CachedFile::Remove() {
-  Status removed = cache_.file_system_.Remove(entry_->path);
+  // Removing locks the folder against all others, even if there is nothing to remove.
+  const Result<FileInfo> info = cache_.file_system_.Stat(entry_->path);
+  const bool absent = !info.ok() && info.error().code == Code::kNotFound;
+  Status removed = absent ? Status() : cache_.file_system_.Remove(entry_->path);
   Close();
   return removed;
 }

@@ -57,7 +57,7 @@ class CachedFile {
 
   const Path& path() const;
 
-  // Makes the file, empty. No write may be running.
+  // Makes the file, unless it is there.
   Status Create();
   // Closes the file unless it has unsynced writes, so that the next call finds it by name again.
   void Reopen();

@@ -35,11 +35,11 @@ Mutex& FileSet::LoadMutex(const FileName& name) {
 SparseFilePtr FileSet::Peek(const FileName& name) {
   const MutexLock lock(mutex_);
   for (auto [entry, end] = by_id_.equal_range(name.id); entry != end; ++entry) {
-    auto& [place, recent] = entry->second;
-    if ((*place)->name().table != name.table) continue;
-    files_.splice(files_.end(), files_, place);
-    recent = true;
-    return HandOutLocked(*place);
+    Entry& found = entry->second;
+    if (found.file->name().table != name.table) continue;
+    by_age_.splice(by_age_.end(), by_age_, found.place);
+    found.recent = true;
+    return HandOutLocked(found);
   }
   return nullptr;
 }
@@ -49,7 +49,7 @@ std::vector<SparseFilePtr> FileSet::PeekAll(std::span<const Digest> ids) {
   std::vector<SparseFilePtr> found;
   for (const Digest& id : ids) {
     for (auto [entry, end] = by_id_.equal_range(id); entry != end; ++entry) {
-      found.push_back(HandOutLocked(*entry->second.place));
+      found.push_back(HandOutLocked(entry->second));
     }
   }
   return found;
@@ -60,13 +60,15 @@ SparseFilePtr FileSet::Insert(SparseFilePtr file) {
   LACUNA_CHECK(!Peek(file->name()));
   const MutexLock lock(mutex_);
   unplaced_.erase(file->name());
-  by_id_.emplace(file->name().id, Entry{files_.insert(files_.end(), file)});
-  return HandOutLocked(files_.back());
+  const Digest id = file->name().id;
+  Entry& entry = by_id_.emplace(id, Entry{std::move(file)})->second;
+  entry.place = by_age_.insert(by_age_.end(), &entry);
+  return HandOutLocked(entry);
 }
 
-SparseFilePtr FileSet::HandOutLocked(const SparseFilePtr& listed) {
-  handed_out_.insert(&listed);
-  return listed;
+SparseFilePtr FileSet::HandOutLocked(Entry& entry) {
+  if (!std::exchange(entry.handed_out, true)) handed_out_.insert(&entry);
+  return entry.file;
 }
 
 void FileSet::Remember(const format::FooterPtr& whole) {
@@ -116,13 +118,16 @@ Status FileSet::RemoveDamaged(const FileRow& row, const Error& cause) {
 }
 
 // Null if it is damaged or an earlier release wrote the row, or if the file is gone or cut short.
-format::FooterPtr FileSet::StoredExcerpt(const FileRow& row) const {
+SparseFilePtr FileSet::FromStoredExcerpt(const FileRow& row) const {
   const Result<format::FooterPtr> stored = format::ParseExcerpt(row.excerpt, row.name.id);
   if (!stored.ok()) return nullptr;
+  const std::vector<uint32_t> held = row.HeldChunks((*stored)->chunk_count());
+  const bool needs_file = !held.empty() || row.footer_size == (*stored)->size();
   const Result<FileInfo> info = disk_.file_system.Stat(disk_.folder / row.name.ToString());
-  const bool sound = info.ok() && info->size == (*stored)->file_size() &&
-                     format::CoversChunks(**stored, row.HeldChunks((*stored)->chunk_count()));
-  return sound ? *stored : nullptr;
+  const bool whole = info.ok() && info->size == (*stored)->file_size();
+  if ((needs_file && !whole) || !format::CoversChunks(**stored, held)) return nullptr;
+  return std::make_shared<SparseFile>(disk_, row.name, row.key, *stored, &row,
+                                      info.ok() ? std::optional(*info) : std::nullopt);
 }
 
 bool FileSet::EndsInMark(const FileRow& row) const {
@@ -144,9 +149,7 @@ Result<SparseFilePtr> FileSet::LoadLocked(const FileName& name, format::FooterPt
   LACUNA_ASSIGN(const std::optional<FileRow> row, presence_.FindFile(name));
   if (!row) return nullptr;
   LACUNA_TRY(format::CheckTableName(name.table));
-  if (format::FooterPtr stored = StoredExcerpt(*row)) {
-    return Insert(std::make_shared<SparseFile>(disk_, name, row->key, std::move(stored), &*row));
-  }
+  if (SparseFilePtr file = FromStoredExcerpt(*row)) return Insert(std::move(file));
   format::FooterPtr whole = given && given->whole() ? given : nullptr;
   if (!whole && EndsInMark(*row)) {
     if (given && format::CoversChunks(*given, row->HeldChunks(given->chunk_count()))) {
@@ -229,18 +232,22 @@ Status FileSet::RemoveIfStray(const std::string& entry) {
 
 std::vector<SparseFilePtr> FileSet::Loaded() {
   const MutexLock lock(mutex_);
-  for (const SparseFilePtr& file : files_) handed_out_.insert(&file);
-  return {files_.begin(), files_.end()};
+  std::vector<SparseFilePtr> loaded;
+  loaded.reserve(by_age_.size());
+  for (Entry* entry : by_age_) loaded.push_back(HandOutLocked(*entry));
+  return loaded;
 }
 
 std::vector<SparseFilePtr> FileSet::Active() {
   const MutexLock lock(mutex_);
-  std::erase_if(handed_out_, [](const SparseFilePtr* file) {
-    return file->use_count() == 1 && (*file)->chores() == SparseFile::Chores();
+  std::erase_if(handed_out_, [](Entry* entry) {
+    entry->handed_out =
+        entry->file.use_count() > 1 || entry->file->chores() != SparseFile::Chores();
+    return !entry->handed_out;
   });
   std::vector<SparseFilePtr> active;
   active.reserve(handed_out_.size());
-  for (const SparseFilePtr* file : handed_out_) active.push_back(*file);
+  for (const Entry* entry : handed_out_) active.push_back(entry->file);
   return active;
 }
 
@@ -252,13 +259,14 @@ std::vector<SparseFilePtr> FileSet::Surplus() {
   std::vector<SparseFilePtr> surplus;
   uint64_t kept_bytes = 0;
   uint64_t unused_bytes = 0;
-  for (const SparseFilePtr& file : std::views::reverse(files_)) {
+  for (Entry* entry : std::views::reverse(by_age_)) {
+    const SparseFilePtr& file = entry->file;
     if (file.use_count() > 1) continue;
     unused_bytes += file->memory_bytes();
     if (unused_bytes <= cache_bytes_ / 4 * 3) {
       kept_bytes = unused_bytes;
     } else {
-      surplus.push_back(HandOutLocked(file));
+      surplus.push_back(HandOutLocked(*entry));
     }
   }
   if (unused_bytes - kept_bytes <= cache_bytes_ / 4) surplus.clear();
@@ -269,9 +277,9 @@ std::vector<SparseFilePtr> FileSet::Surplus() {
 std::vector<SparseFilePtr> FileSet::Unused(const std::string& table) {
   const MutexLock lock(mutex_);
   std::vector<SparseFilePtr> unused;
-  for (auto& [place, recent] : std::views::values(by_id_)) {
-    if ((*place)->name().table != table || place->use_count() > 1) continue;
-    if (!std::exchange(recent, false)) unused.push_back(HandOutLocked(*place));
+  for (Entry& entry : std::views::values(by_id_)) {
+    if (entry.file->name().table != table || entry.file.use_count() > 1) continue;
+    if (!std::exchange(entry.recent, false)) unused.push_back(HandOutLocked(entry));
   }
   return unused;
 }
@@ -287,14 +295,14 @@ void FileSet::Unload(std::vector<SparseFilePtr> files) {
       continue;
     const auto [first, end] = by_id_.equal_range(file->name().id);
     const auto entry =
-        std::find_if(first, end, [&](const auto& other) { return *other.second.place == file; });
+        std::find_if(first, end, [&](const auto& other) { return other.second.file == file; });
     if (!file->Held(file->footer_slot())) {
       const std::string heat = file->SaveHeat();
       evicted_heat_.Put(file->name(), heat, kEvictedFileBytes + heat.size());
     }
     whole_footers_.Erase(file->name().id);
-    handed_out_.erase(&*entry->second.place);
-    files_.erase(entry->second.place);
+    handed_out_.erase(&entry->second);
+    by_age_.erase(entry->second.place);
     by_id_.erase(entry);
   }
 }

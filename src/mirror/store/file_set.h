@@ -10,6 +10,7 @@
 #include <span>
 #include <string>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "base/hash.h"
@@ -64,14 +65,16 @@ class FileSet {
 
  private:
   struct Entry {
-    std::list<SparseFilePtr>::iterator place;
+    SparseFilePtr file;
+    std::list<Entry*>::iterator place;
     bool recent = true;  // looked up since the last Unused
+    bool handed_out = false;
   };
 
   Mutex& LoadMutex(const FileName& name);
   Result<format::FooterPtr> ReadFooter(const FileName& name, uint64_t file_size,
                                        uint64_t footer_size);
-  format::FooterPtr StoredExcerpt(const FileRow& row) const;
+  SparseFilePtr FromStoredExcerpt(const FileRow& row) const;
   bool EndsInMark(const FileRow& row) const;
   void Remember(const format::FooterPtr& whole);
   // These two need the LoadMutex of the name. `given` may be null, or an excerpt.
@@ -79,7 +82,7 @@ class FileSet {
                                    Unplaced unplaced);
   Result<SparseFilePtr> MakeLocked(const FileName& name, const format::FooterPtr& footer);
   Status RemoveDamaged(const FileRow& row, const Error& cause);
-  SparseFilePtr HandOutLocked(const SparseFilePtr& listed) LACUNA_REQUIRES(mutex_);
+  SparseFilePtr HandOutLocked(Entry& entry) LACUNA_REQUIRES(mutex_);
   SparseFilePtr Insert(SparseFilePtr file);
 
   Disk& disk_;
@@ -90,10 +93,10 @@ class FileSet {
   std::array<Mutex, 16> load_mutexes_;
 
   Mutex mutex_;
-  std::list<SparseFilePtr> files_ LACUNA_GUARDED_BY(mutex_);  // least recently used first
+  std::list<Entry*> by_age_ LACUNA_GUARDED_BY(mutex_);  // least recently used first
   std::unordered_multimap<Digest, Entry> by_id_ LACUNA_GUARDED_BY(mutex_);
-  // Only a file that has been handed out can gain a chore. These point into files_.
-  std::set<const SparseFilePtr*> handed_out_ LACUNA_GUARDED_BY(mutex_);
+  // Only a file that has been handed out can gain a chore. These point into by_id_.
+  std::unordered_set<Entry*> handed_out_ LACUNA_GUARDED_BY(mutex_);
   std::set<FileName> unplaced_ LACUNA_GUARDED_BY(mutex_);
   std::atomic<uint64_t> next_look_bytes_ = 0;
   // Those last fetched or read, for peers, the follower and the next column that a query asks for.

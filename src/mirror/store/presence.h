@@ -33,7 +33,8 @@ struct FileName {
   auto operator<=>(const FileName&) const = default;
 };
 
-// A file has a row exactly when its footer, or its mark, is held.
+// A file has a row exactly when its footer, or its mark, is held. With a mark and no chunk, it has
+// nothing else.
 struct FileRow {
   int64_t key = 0;  // grows in the order in which files were first seen
   FileName name;

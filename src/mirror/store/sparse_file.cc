@@ -28,7 +28,7 @@ void Charge(std::atomic<int64_t>& total, int64_t& charged, uint64_t now) {
 std::string MarkOf(const Digest& id) { return std::string(id.view()).append(kMarkTag); }
 
 SparseFile::SparseFile(Disk& disk, FileName name, int64_t key, format::FooterPtr excerpt,
-                       const FileRow* row)
+                       const FileRow* row, std::optional<FileInfo> found)
     : disk_(disk),
       name_(std::move(name)),
       key_(key),
@@ -36,7 +36,7 @@ SparseFile::SparseFile(Disk& disk, FileName name, int64_t key, format::FooterPtr
       footer_range_{excerpt->footer_offset(), excerpt->size()},
       file_(disk.descriptors, disk.folder / name_.ToString()),
       excerpt_(std::move(excerpt)) {
-  if (row != nullptr) Load(*row);
+  if (row != nullptr) Load(*row, found);
   const MutexLock lock(mutex_);
   LACUNA_CHECK(excerpt_->id() == name_.id);
   ChargeMemoryLocked();
@@ -127,7 +127,8 @@ void SparseFile::Reserve(std::span<const uint32_t> indexes) {
 }
 
 void SparseFile::MeasureLocked() {
-  const Result<FileInfo> info = disk_.file_system.Stat(file_.path());
+  const bool absent = marked_ && !ended_ && !dirty_holes_;
+  const Result<FileInfo> info = absent ? FileInfo() : disk_.file_system.Stat(file_.path());
   if (!info.ok() && info.error().code != Code::kNotFound) return;
   allocated_bytes_ = info.ok() ? info->allocated_bytes : 0;
   for (Slot& slot : std::views::values(slots_)) {
@@ -148,6 +149,7 @@ void SparseFile::ChargeLocked() {
     reserved += RoundUp(range.end()) - start + kChunkOverheadBytes;
     last = range;
   }
+  if (reserved > 0 && !ended_ && !footer_.reserved) reserved += kBlockBytes;  // for the mark
   if (reserved > 0)
     reserved += kBlockBytes + (excerpt_stale_ ? excerpt_->excerpt_bytes().size() : 0);
   Charge(disk_.unrecorded_bytes, charged_unrecorded_, allocated_bytes_ - recorded_bytes_);
@@ -165,21 +167,44 @@ Status SparseFile::WriteFooter() {
   if (Readable(footer_slot())) return {};
   const format::FooterPtr whole = WholeFooter();
   if (whole) Offer(whole);
-  const std::string mark = Mark();
-  const std::string_view end = whole ? whole->bytes() : mark;
-  Status status = file_.Create();
-  if (!status.ok() && status.error().code == Code::kNotFound) {
-    LACUNA_TRY(disk_.file_system.MakeDirectories(disk_.folder));
-    status = file_.Create();
-  }
-  if (status.ok()) status = file_.Write(footer_range_.end() - end.size(), end);
+  Status status = file_.Remove();
+  if (status.ok() && whole) status = WriteEnd(whole->bytes());
   const MutexLock lock(mutex_);
   marked_ = !whole;
+  ended_ = new_name_ = whole && status.ok();
   dirty_holes_ = !status.ok();
   footer_lost_ = footer_lost_ && !status.ok();
   if (status.ok()) SetLocked(footer_slot(), State::kWritten);
   MeasureLocked();
   return status;
+}
+
+Status SparseFile::WriteEnd(std::string_view end) {
+  Status made = file_.Create();
+  if (!made.ok() && made.error().code == Code::kNotFound) {
+    LACUNA_TRY(disk_.file_system.MakeDirectories(disk_.folder));
+    made = file_.Create();
+  }
+  return made.ok() ? file_.Write(footer_range_.end() - end.size(), end) : made;
+}
+
+Status SparseFile::WriteMark() {
+  const std::scoped_lock exclusive(sync_mutex_, layout_mutex_);
+  MutexLock lock(mutex_);
+  if (ended_ || footer_.state == State::kHole) return {};
+  LACUNA_CHECK(marked_ && !HasChunksLocked());
+  lock.unlock();
+  Status status = WriteEnd(Mark());
+  lock.lock();
+  ended_ = new_name_ = status.ok();
+  dirty_holes_ = dirty_holes_ || !status.ok();
+  return status;
+}
+
+bool SparseFile::HasChunksLocked() const {
+  return std::ranges::any_of(slots_, [this](const auto& slot) {
+    return slot.first != footer_slot_ && slot.second.state != State::kHole;
+  });
 }
 
 Status SparseFile::Write(const format::VerifiedChunk& chunk) {
@@ -193,11 +218,12 @@ Status SparseFile::Write(const format::VerifiedChunk& chunk) {
     std::shared_lock layout(layout_mutex_);
     MutexLock lock(mutex_);
     if (!wanted()) break;
-    if (footer_.state == State::kHole) {
+    if (footer_.state == State::kHole || !ended_) {
       lock.unlock();
       layout.unlock();
       if (chunk.footer()->whole()) Offer(chunk.footer());
       LACUNA_TRY(WriteFooter());
+      LACUNA_TRY(WriteMark());
       continue;
     }
     const uint64_t discards_before = discards_;
@@ -239,6 +265,8 @@ Status SparseFile::Sync() {
   footer_lost_ = footer_lost_ || footer_.state == State::kSyncing;
   ReplaceLocked(State::kSyncing, State::kHole);
   ReplaceLocked(State::kWritten, State::kHole);
+  // A chunk that is durable was synced with the mark, or after it.
+  if (marked_ && !HasChunksLocked()) ended_ = false;
   ++discards_;
   ++disk_.failed_syncs;
   dirty_holes_ = true;
@@ -278,8 +306,9 @@ Status SparseFile::PunchHoles() {
   {
     const MutexLock lock(mutex_);
     if (!std::exchange(dirty_holes_, false)) return {};
+    if (marked_ && !HasChunksLocked()) ended_ = false;
     for (const auto& [index, slot] : slots_) {
-      if (slot.state != State::kHole) kept.push_back(RangeLocked(index));
+      if (ended_ && slot.state != State::kHole) kept.push_back(RangeLocked(index));
     }
   }
   std::ranges::sort(kept, {}, &format::ByteRange::offset);
@@ -306,14 +335,22 @@ Status SparseFile::PunchHoles() {
 }
 
 bool SparseFile::SizeIntact() const {
-  const Result<FileInfo> info = disk_.file_system.Stat(file_.path());
-  return info.ok() ? info->size == footer_range_.end() : info.error().code != Code::kNotFound;
+  const auto intact = [this] {
+    const Result<FileInfo> info = disk_.file_system.Stat(file_.path());
+    return info.ok() ? info->size == footer_range_.end() : info.error().code != Code::kNotFound;
+  };
+  if (intact()) return true;
+  // Its first chunk may have made it since.
+  const MutexLock lock(mutex_);
+  return (marked_ && !ended_) || intact();
 }
 
 Result<bool> SparseFile::FooterIntact() {
+  const std::shared_lock no_removal(layout_mutex_);
   if (!SizeIntact()) return false;
   file_.Reopen();
   MutexLock lock(mutex_);
+  if (marked_ && !ended_) return true;
   const bool marked = MarkedLocked();
   const format::ByteRange range = RangeLocked(footer_slot_);
   lock.unlock();

@@ -68,11 +68,14 @@ std::string MarkOf(const Digest& id);
 // and covers every chunk that is claimed or readable. It keeps the whole footer until that is held.
 //
 // A file that is made without the whole footer ends in a *mark* with its id instead, which takes
-// the footer's slot. Its excerpt is then all that the host knows of it.
+// the footer's slot. Its excerpt is then all that the host knows of it. The mark needs no file
+// until there is a chunk, so the first chunk makes that, and one sync serves both.
 class SparseFile {
  public:
   // With no `row`, nothing of it is on disk yet. `excerpt` covers the chunks that the row holds.
-  SparseFile(Disk& disk, FileName name, int64_t key, format::FooterPtr excerpt, const FileRow* row);
+  // `found` spares it a look at the file.
+  SparseFile(Disk& disk, FileName name, int64_t key, format::FooterPtr excerpt, const FileRow* row,
+             std::optional<FileInfo> found = {});
   SparseFile(const SparseFile&) = delete;
   SparseFile& operator=(const SparseFile&) = delete;
   ~SparseFile();
@@ -108,7 +111,7 @@ class SparseFile {
 
   // Charges the budget for the holes among these claimed slots.
   void Reserve(std::span<const uint32_t> indexes);
-  // Makes the file, unless its footer is readable.
+  // Makes its footer readable. For a whole one, that makes the file.
   Status WriteFooter();
   // Does nothing if the chunk is readable or nobody claims it.
   Status Write(const format::VerifiedChunk& chunk);
@@ -202,8 +205,11 @@ class SparseFile {
   format::ByteRange RangeLocked(uint32_t index) const LACUNA_REQUIRES(mutex_);
   bool MarkedLocked() const LACUNA_REQUIRES(mutex_);
   std::string Mark() const;
+  bool HasChunksLocked() const LACUNA_REQUIRES(mutex_);
+  Status WriteEnd(std::string_view end);
+  Status WriteMark();
   State StateLocked(uint32_t index) const LACUNA_REQUIRES(mutex_);
-  void Load(const FileRow& row);
+  void Load(const FileRow& row, std::optional<FileInfo> found);
   void AddClaims(std::span<const uint32_t> indexes);
   void RemoveClaims(std::span<const uint32_t> indexes);
   void SetLocked(uint32_t index, State state) LACUNA_REQUIRES(mutex_);
@@ -240,6 +246,10 @@ class SparseFile {
   Deadline leftovers_since_ LACUNA_GUARDED_BY(mutex_);
   bool dirty_holes_ LACUNA_GUARDED_BY(mutex_) = false;  // holes may have allocated blocks
   bool marked_ LACUNA_GUARDED_BY(mutex_) = false;       // if the footer is no hole
+  bool ended_ LACUNA_GUARDED_BY(mutex_) = false;     // The file is there, with its footer or mark.
+  bool new_name_ LACUNA_GUARDED_BY(mutex_) = false;  // No transaction has synced the folder for it.
+  bool staged_name_ LACUNA_GUARDED_BY(mutex_) = false;
+  bool has_row_ LACUNA_GUARDED_BY(mutex_) = false;
   bool footer_evicted_ LACUNA_GUARDED_BY(mutex_) = false;
   // To a failed sync, after a query may have used it.
   bool footer_lost_ LACUNA_GUARDED_BY(mutex_) = false;

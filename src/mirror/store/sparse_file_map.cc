@@ -45,7 +45,7 @@ std::string SparseFile::SaveHeat() const {
   return HeatLocked();
 }
 
-void SparseFile::Load(const FileRow& row) {
+void SparseFile::Load(const FileRow& row, std::optional<FileInfo> found) {
   RestoreHeat(row.heat);
   const MutexLock lock(mutex_);
   for (const uint32_t index : row.HeldChunks(footer_slot_)) slots_[index].state = State::kHeld;
@@ -55,9 +55,17 @@ void SparseFile::Load(const FileRow& row) {
   marked_ = row.footer_size != footer_range_.length;
   retired_ = row.retired;
   recorded_bytes_ = allocated_bytes_ = row.allocated_bytes;
-  MeasureLocked();
+  has_row_ = ended_ = true;
+  if (found) {
+    allocated_bytes_ = found->allocated_bytes;
+  } else {
+    MeasureLocked();
+  }
+  // A mark that no held chunk vouches for may not be durable.
+  ended_ = !marked_ || HasChunksLocked();
   // A crash left bytes of a fill that never committed, or of an eviction that never punched.
-  dirty_holes_ = row.loose || allocated_bytes_ != recorded_bytes_;
+  dirty_holes_ = row.loose || allocated_bytes_ != (ended_ ? recorded_bytes_ : 0);
+  row_stale_ = row_stale_ || allocated_bytes_ != recorded_bytes_;
 }
 
 FileRow SparseFile::RowLocked() const {
@@ -213,20 +221,21 @@ Status SparseFile::Stage(const MapChange& change, Update& update) {
   for (const uint32_t index : change.release) MoveLocked(index, State::kMoving, update);
   if (change.spared == nullptr || !change.spared->Has(name_.id)) EvictLocked(change.evict, update);
 
-  const bool changed = std::exchange(row_stale_, false) || heat_stale_;
-  heat_stale_ = false;
-  if (footer_.recorded() && changed) {
-    MeasureLocked();
+  const bool changed = std::exchange(row_stale_, false);
+  const bool used = std::exchange(heat_stale_, false);
+  if (footer_.recorded() && (changed || used)) {
+    if (changed) MeasureLocked();
     update.files.push_back(RowLocked());
     if (std::exchange(excerpt_stale_, false)) staged_excerpt_ = excerpt_;
     staged_bytes_ = allocated_bytes_;
-  } else if (!footer_.recorded() && recorded_bytes_ > 0) {
+  } else if (!footer_.recorded() && has_row_) {
     update.removed_files.push_back(key_);
     recorded_excerpt_.reset();
     excerpt_stale_ = true;
     staged_bytes_ = 0;
   }
-  update.new_names = update.new_names || footer_.state == State::kEntering;
+  staged_name_ = new_name_ && !(marked_ ? change.hold : hold).empty();
+  update.new_names = update.new_names || staged_name_;
   return {};
 }
 
@@ -242,6 +251,7 @@ void SparseFile::Finish(bool committed) {
   const std::optional<uint64_t> staged_bytes = std::exchange(staged_bytes_, std::nullopt);
   if (committed && staged_excerpt_) recorded_excerpt_ = staged_excerpt_;
   staged_excerpt_.reset();
+  if (std::exchange(staged_name_, false) && committed) new_name_ = false;
   if (footer_.state == State::kHeld) unheld_whole_.reset();
   ChargeMemoryLocked();
   if (!committed) {
@@ -249,8 +259,8 @@ void SparseFile::Finish(bool committed) {
     row_stale_ = row_stale_ || staged_bytes.has_value() || unheld_before != unheld_chunks_;
     footer_evicted_ = footer_evicted_ && footer_.state != State::kHeld;
   } else if (staged_bytes) {
-    // Never zero for a file that has a row, even on a file system that reports no blocks.
-    recorded_bytes_ = footer_.state == State::kHeld ? std::max(*staged_bytes, uint64_t{1}) : 0;
+    has_row_ = footer_.state == State::kHeld;
+    recorded_bytes_ = has_row_ ? *staged_bytes : 0;
     ChargeLocked();
   }
 }
@@ -259,6 +269,7 @@ void SparseFile::Unrecord() {
   const MutexLock lock(mutex_);
   ReplaceLocked(State::kHeld, State::kDurable);
   leftovers_since_ = Clock::now();
+  has_row_ = false;
   recorded_bytes_ = 0;
   recorded_excerpt_.reset();
   excerpt_stale_ = true;
@@ -271,9 +282,9 @@ SparseFile::Chores SparseFile::chores() const {
   const bool footer_unheld = footer != State::kHole && footer != State::kHeld;
   Chores chores;
   chores.hold_footer = footer_lost_ || (footer_unheld && !footer_evicted_);
-  chores.save_row = row_stale_ && recorded_bytes_ > 0;
+  chores.save_row = row_stale_ && has_row_;
   chores.save_excerpt = marked_ && footer == State::kHeld && (excerpt_stale_ || staged_excerpt_);
-  chores.save_heat = heat_stale_ && recorded_bytes_ > 0;
+  chores.save_heat = heat_stale_ && has_row_;
   if (unheld_chunks_ > 0) chores.leftovers_since = leftovers_since_;
   chores.punch = dirty_holes_;
   if (footer_unheld && footer_evicted_) chores.leftovers_since = Deadline();

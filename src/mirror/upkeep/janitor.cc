@@ -132,7 +132,8 @@ Status Janitor::Scan() {
   if (entries.ok()) strays.insert(entries->begin(), entries->end());
   for (const FileRow& row : rows) {
     const std::string entry = row.name.ToString();
-    strays.erase(entry);
+    const bool needs_no_file = row.held.chunks == 0 && row.allocated_bytes == 0;
+    if (strays.erase(entry) == 0 && needs_no_file) continue;
     const Result<FileInfo> info = disk_.file_system.Stat(disk_.folder / entry);
     if (row.loose || !info.ok() || info->size != row.file_size ||
         info->allocated_bytes != row.allocated_bytes) {
