@@ -22,6 +22,8 @@ constexpr std::string_view kPresenceMagic = "LPR1";
 constexpr std::string_view kItemMagic = "LMI1";
 
 constexpr int kCompressionLevel = 3;
+// Making a context costs more than compressing a small item, so each thread keeps a small one.
+constexpr size_t kKeptContextBytesMax = 512 << 10;
 
 enum class Scope : uint8_t { kCluster, kTable, kFile };
 
@@ -214,8 +216,12 @@ Result<std::vector<MetadataItem>> DecodeMetadataItems(std::string_view message) 
 
 std::string Compress(std::string_view bytes) {
   std::string compressed(ZSTD_compressBound(bytes.size()), '\0');
-  const size_t size = ZSTD_compress(compressed.data(), compressed.size(), bytes.data(),
-                                    bytes.size(), kCompressionLevel);
+  thread_local std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(nullptr, ZSTD_freeCCtx);
+  if (!context) context.reset(ZSTD_createCCtx());
+  LACUNA_CHECK(context != nullptr);
+  const size_t size = ZSTD_compressCCtx(context.get(), compressed.data(), compressed.size(),
+                                        bytes.data(), bytes.size(), kCompressionLevel);
+  if (ZSTD_sizeof_CCtx(context.get()) > kKeptContextBytesMax) context.reset();
   LACUNA_CHECK(ZSTD_isError(size) == 0);
   compressed.resize(size);
   compressed.shrink_to_fit();
@@ -230,7 +236,11 @@ Result<std::string> Decompress(std::string_view compressed, uint64_t bytes_max) 
                 "compressed metadata is malformed, or larger than {} bytes", bytes_max);
   }
   std::string bytes(size, '\0');
-  if (ZSTD_decompress(bytes.data(), size, compressed.data(), compressed.size()) != size) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> kContext(
+      ZSTD_createDCtx(), ZSTD_freeDCtx);
+  LACUNA_CHECK(kContext != nullptr);
+  if (ZSTD_decompressDCtx(kContext.get(), bytes.data(), size, compressed.data(),
+                          compressed.size()) != size) {
     return Fail(Code::kCorrupt, Reason::kBadMessage, "compressed metadata is damaged");
   }
   return bytes;
