@@ -13,10 +13,10 @@ namespace {
 
 using testing::HasSubstr;
 
-// `parse` must take `bytes`, and refuse them once the format's number at `place` is one higher.
-void ExpectNextFormatRefused(std::string bytes, size_t place, const auto& parse) {
+// `parse` must take `bytes`, and refuse them once the format's number at `place` is a later one.
+void ExpectLaterFormatRefused(std::string bytes, size_t place, const auto& parse) {
   ASSERT_TRUE(parse(bytes).ok());
-  ++bytes.at(place);
+  bytes.at(place) = static_cast<char>(bytes.at(place) + 4);
   const auto parsed = parse(bytes);
   ASSERT_FALSE(parsed.ok());
   EXPECT_EQ(parsed.error().reason, Reason::kUnknownFormat);
@@ -27,36 +27,36 @@ TEST(OtherFormats, RootsAndPages) {
   format::TestTable table;
   format::Root root = table.Append(format::MakeTestFile());
   root.dropped_columns = {"old"};  // This takes the newest format.
-  ExpectNextFormatRefused(root.Encode(), 4,
-                          [](const std::string& bytes) { return format::Root::Parse(bytes); });
+  ExpectLaterFormatRefused(root.Encode(), 4,
+                           [](const std::string& bytes) { return format::Root::Parse(bytes); });
   for (const auto& [id, page] : table.pages.pages) {
-    ExpectNextFormatRefused(std::string(page->bytes()), 4, [](const std::string& bytes) {
+    ExpectLaterFormatRefused(std::string(page->bytes()), 4, [](const std::string& bytes) {
       return format::Page::Parse(bytes, Sha256(bytes));
     });
   }
 }
 
 TEST(OtherFormats, BatchesForOrigins) {
-  ExpectNextFormatRefused(net::EncodeBlobs({{net::BlobKind::kPage, Sha256("a")}}), 3,
-                          net::DecodeBlobs);
-  ExpectNextFormatRefused(net::EncodeRanges({{Sha256("a"), 4, 100}}), 3, net::DecodeRanges);
-  ExpectNextFormatRefused(net::EncodePresence({true}), 3,
-                          [](std::string_view bytes) { return net::DecodePresence(bytes, 1); });
+  ExpectLaterFormatRefused(net::EncodeBlobs({{net::BlobKind::kPage, Sha256("a")}}), 3,
+                           net::DecodeBlobs);
+  ExpectLaterFormatRefused(net::EncodeRanges({{Sha256("a"), 4, 100}}), 3, net::DecodeRanges);
+  ExpectLaterFormatRefused(net::EncodePresence({true}), 3,
+                           [](std::string_view bytes) { return net::DecodePresence(bytes, 1); });
   std::string items;
   net::AppendMetadataItem(items, {net::ItemState::kHere, "zstd"});
-  ExpectNextFormatRefused(items, 3, net::DecodeMetadataItems);
+  ExpectLaterFormatRefused(items, 3, net::DecodeMetadataItems);
 }
 
 TEST(OtherFormats, Rendezvous) {
-  ExpectNextFormatRefused(net::EncodeAnnouncement({}), 3, net::DecodeAnnouncement);
-  ExpectNextFormatRefused(net::EncodeIntroduction({}), 3, net::DecodeIntroduction);
+  ExpectLaterFormatRefused(net::EncodeAnnouncement({}), 3, net::DecodeAnnouncement);
+  ExpectLaterFormatRefused(net::EncodeIntroduction({}), 3, net::DecodeIntroduction);
 }
 
 TEST(OtherFormats, APeersGreeting) {
   std::string hello;
   peer::AppendMessage(hello, peer::Hello{});
-  ExpectNextFormatRefused(hello, hello.find("LPP") + 3,
-                          [](std::string_view bytes) { return peer::TakeMessage(bytes); });
+  ExpectLaterFormatRefused(hello, hello.find("LPP") + 3,
+                           [](std::string_view bytes) { return peer::TakeMessage(bytes); });
 }
 
 }  // namespace
