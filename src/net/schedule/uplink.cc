@@ -25,11 +25,21 @@ constexpr int kIdlePeriodsToWiden = 2;
 constexpr int kIdlePeriodsToOpen = 8;
 constexpr double kWidening = 1.25;
 
+double AllowedQueue(double least_seconds) {
+  return std::max(kQueueSecondsMin, kQueuePart * least_seconds);
+}
+
 }  // namespace
 
 std::optional<double> Uplink::Report(const Flow& flow, Deadline now) {
-  if (now < unpaced_until_) return std::nullopt;
-  if (now - reported_at_ > kForgottenAfter) {
+  const bool begins = now - std::exchange(reported_at_, now) > kForgottenAfter;
+  if (unpaced_until_) {
+    // Only before a download has built a queue of its own can it see that the other has gone.
+    const double least = Seconds(flow.least_round_trip);
+    const bool gone = begins && Seconds(flow.round_trip) - least < AllowedQueue(least);
+    if (now < *unpaced_until_ || !gone) return std::nullopt;
+  }
+  if (begins) {
     *this = {};
     period_.began = now;
   }
@@ -48,7 +58,7 @@ void Uplink::EndPeriod(Deadline now) {
   const Period period = std::exchange(period_, {.began = now});
   const double seconds = period.byte_seconds / period.bytes;
   const double least = period.byte_seconds_least / period.bytes;
-  const double allowed = std::max(kQueueSecondsMin, kQueuePart * least);
+  const double allowed = AllowedQueue(least);
   const double queued = seconds - least;
   const double weight = queued > 1.5 * allowed ? 1 : -kForgivenPart;
   long_seconds_ = std::max(0.0, long_seconds_ + (weight * Seconds(now - period.began)));

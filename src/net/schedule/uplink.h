@@ -4,7 +4,8 @@
 // Every flow over the uplink sees the same queue. So each host narrows its large flows' receive
 // windows while that is longer than a small part of the round trip, and widens them while it is
 // shorter. Hosts need not know of each other, nor the uplink's rate.
-// A queue that this does not shorten is other traffic's, and the host then stops yielding to it.
+// A queue that this does not shorten is other traffic's, and the host then stops yielding to it
+// until a later download begins with no such queue.
 // journal/uplink-pacing.md has the measurements.
 #pragma once
 
@@ -46,7 +47,7 @@ class Uplink {
   int idle_periods_ = 0;     // In a row, with next to no queue.
   double long_seconds_ = 0;  // For which the queue has been too long in spite of windows.
   int narrowest_periods_ = 0;
-  Deadline unpaced_until_ = Deadline::min();
+  std::optional<Deadline> unpaced_until_;  // At least.
 };
 
 }  // namespace lacuna::net

@@ -18,7 +18,7 @@ class UplinkTest : public testing::Test {
     constexpr Duration kTime = 4s;
     double bytes = 0;
     for (const Deadline end = now_ + kTime; now_ < end; now_ += kStep) {
-      const double under_way = 10 * window_.value_or(2e6);
+      const double under_way = bytes == 0 ? 1e5 : 10 * window_.value_or(2e6);
       queue_seconds_ = std::clamp((under_way / rate) - 0.08, others_seconds, 0.05);
       const double step = std::min(rate, under_way / (0.08 + queue_seconds_)) * Seconds(kStep);
       const Uplink::Flow flow{static_cast<uint64_t>(step / 10), kStep, 80ms,
@@ -49,6 +49,10 @@ TEST_F(UplinkTest, ItYieldsOnlyBrieflyToAQueueThatIsNotItsOwn) {
   EXPECT_GT(Download(50e6, 0.05), 0.65);
   // Such a queue comes and goes.
   for (const double seconds : {0.0, 0.05, 0.02, 0.05}) EXPECT_GT(Download(50e6, seconds), 0.99);
+  for (const Duration pause : {1min, 0min, 1min}) {
+    now_ += pause;
+    EXPECT_GT(Download(50e6, 0.05), 0.99);
+  }
   now_ += 1min;
   Download(50e6);
   EXPECT_TRUE(window_);
