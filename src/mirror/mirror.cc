@@ -411,6 +411,11 @@ std::vector<bool> Mirror::HasByHash(const std::string& table, std::span<const Di
   return held;
 }
 
+bool Mirror::HasWritten(const std::string& table, const Digest& id, uint32_t index) {
+  const SparseFilePtr file = parts_->files.Peek({table, id});
+  return file && file->footer()->ColumnOf(index) && file->Readable(index);
+}
+
 void Mirror::ListHeld(uint64_t first, uint64_t last, size_t count_max,
                       const HeldPrefixesTaker& take) {
   const Status listed = parts_->presence.ListHeld(first, last, count_max, take);

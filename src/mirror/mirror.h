@@ -102,6 +102,8 @@ class Mirror {
   // Whether each hash is that of a held chunk of the table. It reads no footer, so on rare
   // occasions ReadByHash then finds nothing.
   std::vector<bool> HasByHash(const std::string& table, std::span<const Digest> hashes);
+  // Whether a chunk that a recent fill wrote is still there, held or not. It reads only memory.
+  bool HasWritten(const std::string& table, const Digest& id, uint32_t index);
 
   // Hands over the held chunks, roots, pages and whole footers whose prefixes lie from `first` to
   // `last`, about `count_max` at a time, in no order and with no lock held. It is only a hint: some

@@ -167,7 +167,13 @@ void Download::Meet(const LinkPtr& link) {
 
 void Download::OnOffer(Link& link) {
   exchange_.Recognise(link);
-  if (search_) search_->OnOffer(link);
+  if (search_ && search_->OnOffer(link)) Ask();
+}
+
+void Download::OnDecline(const Link& link) {
+  if (!search_ || ended() || !exchange_.HasDeclined(link) || exchange_.AwaitsAny(link)) return;
+  search_->OnDeclined();
+  Ask();
 }
 
 void Download::OnAnswer(const site::Answer& answer) {
@@ -269,6 +275,7 @@ void Download::StoreFromOrigin(uint32_t piece, std::string bytes,
   errand_->Store(piece, std::move(bytes), Source::kOrigin,
                  [this, self = shared_from_this(), piece, then = std::move(then)](const Status& s) {
                    then(s);
+                   if (s.ok() && search_) search_->OnRead(piece);
                    if (s.ok()) Stored(piece);
                  });
 }

@@ -46,6 +46,7 @@ class Download : public std::enable_shared_from_this<Download> {
     LACUNA_TRY(exchange_.On(link, message));
     if constexpr (std::is_same_v<Message, Offer>) OnOffer(link);
     if (!yields_) exchange_.Ask();
+    if constexpr (std::is_same_v<Message, Decline>) OnDecline(link);
     return {};
   }
   // As in Trader.
@@ -78,6 +79,7 @@ class Download : public std::enable_shared_from_this<Download> {
   void OnIntroduction(const net::Introduction& introduction);
   void Meet(const LinkPtr& link);
   void OnOffer(Link& link);
+  void OnDecline(const Link& link);
   void Ask();
   void StoreFromOrigin(uint32_t piece, std::string bytes, std::function<void(const Status&)> then);
   void OnLanesChanged();

@@ -143,6 +143,11 @@ bool Exchange::Awaits(const Link& link, uint32_t piece) const {
   return neighbour != nullptr && std::ranges::count(neighbour->asked, piece, &Asked::piece) > 0;
 }
 
+bool Exchange::AwaitsAny(const Link& link) const {
+  const Neighbour* neighbour = Find(link);
+  return neighbour != nullptr && !neighbour->asked.empty();
+}
+
 bool Exchange::Arrived(const Link& link, uint32_t piece) {
   Neighbour& neighbour = *Find(link);
   const auto asked = std::ranges::find(neighbour.asked, piece, &Asked::piece);

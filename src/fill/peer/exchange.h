@@ -36,6 +36,7 @@ class Exchange {
   Status On(Link& link, const Ready& ready);
   Status On(Link& link, const Closed& closed);
   bool Awaits(const Link& link, uint32_t piece) const;
+  bool AwaitsAny(const Link& link) const;
   // For a whole piece that it awaits. Returns whether that is still needed: if so, it stays in the
   // window until Checked().
   bool Arrived(const Link& link, uint32_t piece);

@@ -51,7 +51,8 @@ std::vector<bool> Shelf::Has(const Listing& listing) {
   for (size_t at = 0; at < hashes.size(); ++at) {
     if (has[at]) continue;
     if (chunks) {
-      has[at] = FindPlace(table, hashes[at]).has_value();
+      const std::optional<Place> place = FindPlace(table, hashes[at]);
+      has[at] = place && mirror_.HasWritten(table, place->file, place->index);
     } else if (listing.kind() == PieceKind::kFooter) {
       // A proof of some columns can be passed on only as it came.
       has[at] = FindCompressed(table, hashes[at]) || mirror_.HasFooter(table, hashes[at]);

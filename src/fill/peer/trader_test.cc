@@ -207,6 +207,9 @@ class FarTraderTest : public TraderTest {
 
   // Says the same of every piece that it has been asked about.
   void AnswerAll(site::Finding::State state) {
+    AnswerEach([&](const site::Ask& /*ask*/) { return state; });
+  }
+  void AnswerEach(const std::function<site::Finding::State(const site::Ask&)>& state) {
     for (const SiteNote& sent : link_->Take<SiteNote>()) {
       const site::Note note = *site::DecodeNote(sent.bytes);
       site::Note reply{site::Signal::kPong};
@@ -214,7 +217,7 @@ class FarTraderTest : public TraderTest {
         reply.body =
             site::Answer{.id = ask->id,
                          .sources = {kOther},
-                         .findings = std::vector(ask->keys.size(), site::Finding{state, 1})};
+                         .findings = std::vector(ask->keys.size(), site::Finding{state(*ask), 1})};
       }
       ASSERT_OK(trader_.OnMessage(link_, SiteNote{site::EncodeNote(reply)}));
     }
@@ -267,10 +270,23 @@ TEST_F(FarTraderTest, AHolderThatHasEvictedIsReportedAtOnce) {
   AnswerAll(site::Finding::State::kHeld);
   now_ += 1ms;
   ASSERT_OK(trader_.OnMessage(link_, Offer{link_->Take<Want>().at(0).stream}));
-  Pass(10ms);
   const site::Note note = *site::DecodeNote(link_->Take<SiteNote>().at(0).bytes);
   EXPECT_EQ(std::get<site::Ask>(note.body).lacking, std::vector{kOther.host});
   EXPECT_EQ(std::get<site::Ask>(note.body).keys.size(), kPieces);
+}
+
+TEST_F(FarTraderTest, SoIsOneThatEvictsAfterItsOffer) {
+  StartAtSite();
+  AnswerAll(site::Finding::State::kHeld);
+  const uint32_t stream = link_->Take<Want>().at(0).stream;
+  ASSERT_OK(trader_.OnMessage(link_, Offer{stream, All()}));
+  for (auto asked = link_->Take<Request>(); !asked.empty(); asked = link_->Take<Request>()) {
+    for (const Request& request : asked) {
+      ASSERT_OK(trader_.OnMessage(link_, Decline{stream, request.piece, false}));
+    }
+  }
+  const site::Note note = *site::DecodeNote(link_->Take<SiteNote>().at(0).bytes);
+  EXPECT_EQ(std::get<site::Ask>(note.body).lacking, std::vector{kOther.host});
 }
 
 TEST_F(FarTraderTest, AHolderThatTurnsItAwayIsOutrunAndNotWaitedForAgain) {
@@ -288,6 +304,18 @@ TEST_F(FarTraderTest, AHolderThatTurnsItAwayIsOutrunAndNotWaitedForAgain) {
   }
   EXPECT_LT(waits[0], 500ms);
   EXPECT_LT(waits[1], 100ms);
+}
+
+TEST_F(FarTraderTest, ItTakesOverClaimsThatBringFarLessThanItsOwnReadsDid) {
+  Finish(StartAtSite(), [&] { AnswerAll(site::Finding::State::kYours); });
+  const auto refer_to_fetcher = [&] {
+    AnswerEach([](const site::Ask& ask) {
+      return ask.overdue_ms > 0 ? site::Finding::State::kYours : site::Finding::State::kComing;
+    });
+  };
+  const Duration wait = Finish(StartAtSite(), refer_to_fetcher);
+  EXPECT_GT(wait, 500ms);
+  EXPECT_LT(wait, 840ms);
 }
 
 TEST_F(FarTraderTest, AKeeperThatHangsCostsAMoment) {

@@ -14,6 +14,7 @@ namespace lacuna::fill::peer::site {
 // What a host remembers from one download to the next.
 struct Speeds {
   std::optional<double> read_bytes_per_second;  // Of its last read from an origin.
+  std::optional<double> fill_bytes_per_second;  // Of all such reads together, while any ran.
   std::map<net::HostId, Deadline> slow_until;
 };
 

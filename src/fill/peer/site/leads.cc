@@ -27,7 +27,7 @@ void Leads::Try(Lead& lead) {
   });
 }
 
-void Leads::OnOffer(const Link& link) {
+bool Leads::OnOffer(const Link& link) {
   // One that was only slow is not gone.
   if (std::erase(gone_, link.host()) > 0) {
     Lead& lead = *leads_.at(link.host());
@@ -38,8 +38,9 @@ void Leads::OnOffer(const Link& link) {
     if (lead->link.get() != &link || lead->state != State::kTrying) continue;
     lead->state = State::kMet;
     lead->since = world_.now();
-    changed_ = true;
+    return changed_ = true;
   }
+  return false;
 }
 
 bool Leads::Tick(Duration patience) {

@@ -35,7 +35,8 @@ class Leads {
   Lead& Add(const net::Contact& contact);
   void Try(Lead& lead);
   void Lose(Lead& lead);
-  void OnOffer(const Link& link);
+  // Returns whether a lead has thus been met.
+  bool OnOffer(const Link& link);
   // Returns whether a lead has been met or lost since the last call.
   bool Tick(Duration patience);
 

@@ -43,10 +43,30 @@ Search::Search(World& world, Site& site, uint32_t stream, const Listing& listing
 
 void Search::Cover(uint32_t piece) { pieces_[piece].covered = accompanied_ = true; }
 
+bool Search::OnOffer(const Link& link) {
+  if (!leads_.OnOffer(link)) return false;
+  Follow();
+  return true;
+}
+
+void Search::OnRead(uint32_t piece) {
+  bytes_read_ += wants_.cost(piece);
+  const double seconds = Seconds(world_.now() - reading_since_);
+  if (bytes_read_ < tuning_.first_batch_bytes || seconds < Seconds(net::kTick)) return;
+  site_.speeds().fill_bytes_per_second = static_cast<double>(bytes_read_) / seconds;
+}
+
 void Search::Tick(bool reading) {
   const Deadline now = world_.now();
   if (std::exchange(missing_, wants_.missing()) != wants_.missing() || reading) moved_at_ = now;
-  if (reading) read_at_ = now;
+  if (reading) {
+    read_at_ = now;
+    missing_at_read_ = missing_;
+  } else {
+    reading_since_ = now;
+    bytes_read_ = 0;
+    if (IsHeldUp()) overdue_before_ = now - ((now - read_at_) / 2);
+  }
   if (std::exchange(generation_, site_.generation()) != site_.generation()) {
     for (const Question& question : questions_ | std::views::values) Forget(question);
     questions_.clear();
@@ -147,17 +167,26 @@ site::Ask Search::NewAsk() {
   const Deadline now = world_.now();
   // After a wave has gone, the index may name thousands of hosts that will never answer.
   const bool wary = leads_.wasted() > tuning_.vain_leads_max;
-  const double rate =
-      site_.speeds().read_bytes_per_second.value_or(tuning_.assumed_bytes_per_second);
-  const Duration alone = tuning_.site_patience +
-                         (tuning_.meeting_round_trips * world_.RoundTrip()) +
-                         Times(1s, static_cast<double>(wants_.total_cost()) / rate);
   return {.fill_bytes = wants_.total_cost(),
           .stalled = now - moved_at_ > tuning_.claim_stall,
           .fresh_ms = wary ? static_cast<uint32_t>((now - started_at_) / 1ms) : 0,
           .gone = leads_.Gone(),
           .lacking = std::exchange(lacking_, {}),
-          .overdue_ms = now - read_at_ > 2 * alone ? static_cast<uint32_t>(alone / 1ms) : 0};
+          .overdue_ms = static_cast<uint32_t>((now - overdue_before_.value_or(now)) / 1ms)};
+}
+
+bool Search::IsHeldUp() const {
+  const std::optional<double> rate = site_.speeds().fill_bytes_per_second;
+  const auto time_for = [&](uint32_t pieces) {
+    return Times(1s, static_cast<double>(pieces * wants_.mean_cost()) /
+                         rate.value_or(tuning_.assumed_bytes_per_second));
+  };
+  const Duration waited = world_.now() - read_at_;
+  const Duration start = tuning_.site_patience + (tuning_.meeting_round_trips * world_.RoundTrip());
+  if (waited > 2 * (start + time_for(missing_at_read_))) return true;
+  // A host that knows its own speed need not wait for the end to see that pieces only trickle in.
+  return rate && waited > std::max(tuning_.refused_min, start + Stake()) &&
+         time_for(missing_at_read_ - missing_) < Times(waited, tuning_.spare_worth);
 }
 
 void Search::On(const Answer& answer) {

@@ -37,7 +37,12 @@ class Search {
 
   static uint32_t StreamOf(const Answer& answer) { return static_cast<uint32_t>(answer.id >> 32U); }
   void On(const Answer& answer);
-  void OnOffer(const Link& link) { leads_.OnOffer(link); }
+  // Returns whether it was a lead's first, which may leave pieces to ask about again.
+  bool OnOffer(const Link& link);
+  // A neighbour has declined the last piece that it was asked for.
+  void OnDeclined() { Follow(); }
+  // A piece has come from an origin.
+  void OnRead(uint32_t piece);
   // A neighbour at the site is fetching this piece too, and will offer it.
   void Cover(uint32_t piece);
   // `reading` is whether the host has a read running.
@@ -86,6 +91,8 @@ class Search {
   // What to ask about: first those that it may claim, the best first, and then the others.
   std::pair<PieceSet, PieceSet> Unsettled(const Appetite& appetite) const;
   site::Ask NewAsk();
+  // Whether it has waited for others' claims for far longer than a read of its own would take.
+  bool IsHeldUp() const;
   void Follow();
   // Whether the lead, which has been met, has had its chance to send the piece.
   bool IsFalseLead(uint32_t number);
@@ -117,6 +124,10 @@ class Search {
   const Deadline started_at_;
   Deadline moved_at_;               // When a piece was last stored, or a read ran.
   Deadline read_at_ = started_at_;  // When a read last ran.
+  uint32_t missing_at_read_ = missing_;
+  Deadline reading_since_ = started_at_;
+  uint64_t bytes_read_ = 0;                 // Since then.
+  std::optional<Deadline> overdue_before_;  // It takes over claims that are older.
   std::optional<Deadline> unanswered_since_;
   Deadline claim_at_;
   Deadline follow_at_;
