@@ -104,12 +104,20 @@ void DescriptorCache::MakeRoom() {
                          [](const EntryPtr& entry) { return entry->idle(); });
     if (written.empty()) return;
     lock.unlock();
+    for (const EntryPtr& entry : written) StartSync(*entry);
     LACUNA_CHECK(ParallelFor(written.size(), sync_threads_max_, [&](size_t i) {
                    Sync(*written[i]);
                    return Status();
                  }).ok());
     lock.lock();
   }
+}
+
+void DescriptorCache::StartSync(const Entry& entry) {
+  MutexLock lock(mutex_);
+  const std::shared_ptr<File> file = entry.written ? entry.file : nullptr;
+  lock.unlock();
+  if (file) file->StartWriteBack(0, format::kFooterOffsetMax);
 }
 
 void DescriptorCache::Sync(Entry& entry) {

@@ -34,6 +34,7 @@ class DescriptorCache {
 
   Result<std::shared_ptr<File>> Borrow(const EntryPtr& entry, OpenMode mode);
   void MakeRoom();
+  void StartSync(const Entry& entry);
   // Leaves a failure in the entry.
   void Sync(Entry& entry);
   void CloseLocked(Entry& entry) LACUNA_REQUIRES(mutex_);
@@ -69,6 +70,8 @@ class CachedFile {
   // Also starts write-back, if the piece is large enough for that to pay.
   Status Write(uint64_t offset, std::string_view bytes);
   Status PunchHole(uint64_t offset, uint64_t length);
+  // Starts write-back of all that is unsynced. Do it for many files before syncing the first.
+  void StartSync() { cache_.StartSync(*entry_); }
   Status Sync();
 
  private:

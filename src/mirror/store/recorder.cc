@@ -62,6 +62,7 @@ Status Recorder::SyncData(const Batch& batch) {
   for (const auto& [key, item] : batch.items()) {
     if (item.change.hold_footer || !item.change.hold.empty()) written.push_back(item.file.get());
   }
+  for (SparseFile* file : written) file->StartSync();
   // All are synced even after a failure, so that one retry learns of everything that was lost.
   std::vector<Status> outcomes(written.size());
   LACUNA_TRY(ParallelFor(written.size(), threads_max_, [&](size_t i) {

@@ -119,6 +119,7 @@ class SparseFile {
   Status Read(uint32_t index, std::span<char> buffer, uint64_t skipped_bytes = 0);
   // Makes all that is written durable. A failure turns what was not yet durable into holes.
   Status Sync();
+  void StartSync() { file_.StartSync(); }
 
   // The two halves of a transaction, which the caller runs one at a time. Stage adds to `update`,
   // and fails if something to hold is not durable. Finish must follow it either way.
