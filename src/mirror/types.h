@@ -31,6 +31,9 @@ struct Options {
   // Allocated bytes of sparse files, the presence database and spill. The default is half of what
   // the disk could give the mirror. Either way a margin of the disk is left free.
   std::optional<uint64_t> budget_bytes;
+  // Past this many files it evicts, however small they are. A folder of ext4 takes about twice as
+  // many, and a live table can bring this many in a day.
+  uint64_t files_max = 4'000'000;
   // Memory for parsed footers and pages that no query is using.
   uint64_t cache_bytes = uint64_t{96} << 20U;
   size_t descriptors_max = 64;

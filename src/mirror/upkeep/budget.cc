@@ -20,6 +20,7 @@ constexpr uint64_t kSlackShare = 64;
 // But no more than so many average chunks or files, or a fill would wait longer in a larger mirror.
 constexpr uint64_t kSlackChunksMax = 1024;
 constexpr uint64_t kSlackFilesMax = 32;
+constexpr uint64_t kFileSlackShare = 1024;
 // The room that is kept ready is at most this share of the budget.
 constexpr uint64_t kReadyShareMax = 3;
 // A scan that is larger than the budget has room made for this many of its fills at once.
@@ -161,6 +162,19 @@ Status Budget::Enforce() {
   Status status = EvictExcess("what is held", {});
   if (!status.ok()) stuck_at_bytes_ = used_bytes();
   return status;
+}
+
+Status Budget::LimitFiles(uint64_t files_max) {
+  const uint64_t files = presence_.totals().files;
+  if (files <= files_max || files == limited_at_files_) return {};
+  survey_.Run(Survey::Reach::kNews);
+  const Turn turn(turn_mutex_);
+  const uint64_t surplus = files - files_max + (files_max / kFileSlackShare);
+  LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(surplus * kBlockBytes, {}));
+  EvictReport report;
+  LACUNA_TRY(evictor_.Apply(std::move(plan), report, Evictor::Punch::kLater));
+  limited_at_files_ = presence_.totals().files;
+  return {};
 }
 
 Error Budget::OverBudget(std::string_view purpose, uint64_t short_bytes) const {

@@ -53,6 +53,8 @@ class Budget {
   Result<EvictReport> Evict(const EvictRequest& request);
   // Evicts if the mirror is over its budget with no fill to blame, as when the budget was lowered.
   Status Enforce();
+  // Past this many files, evicts about a block for each, whatever room the budget has.
+  Status LimitFiles(uint64_t files_max);
 
   // Makes room for a fill that fetches `bytes`. Unless a query waits for it, it takes only what is
   // spare: chunks that have not been used lately, and are no warmer than one use or than what the
@@ -90,7 +92,8 @@ class Budget {
   Survey& survey_;
   const HeatClock& clock_;
   Mutex turn_mutex_;
-  std::atomic<uint64_t> stuck_at_bytes_ = 0;  // what was used when Enforce last gave up
+  std::atomic<uint64_t> stuck_at_bytes_ = 0;    // what was used when Enforce last gave up
+  std::atomic<uint64_t> limited_at_files_ = 0;  // what LimitFiles last left
   // How far the warmest victim was above one use: of the last eviction, and of the last query's.
   // They are used only in a turn.
   std::optional<Rank> last_lead_;

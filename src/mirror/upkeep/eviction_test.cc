@@ -34,6 +34,21 @@ TEST_F(EvictionTest, DefaultBudgetLeavesHalfOfTheFreeSpace) {
   EXPECT_LT(mirror_->usage().budget_bytes, disk_.Space(options_.folder)->free_bytes / 3 * 2);
 }
 
+TEST_F(EvictionTest, TheColdestOfTooManySmallFilesGoThoughTheBudgetHasRoom) {
+  options_.files_max = 8;
+  Restart();
+  const TestFile hot = File(0);
+  for (int use = 0; use < 3; ++use) Fetches(hot);
+  for (uint64_t number = 1; number <= 24; ++number) {
+    const auto row = static_cast<int64_t>(number);
+    Fetches(format::MakeTestFile({.rows_per_row_group = 1, .first_row = 2 * row, .seed = number}));
+    ASSERT_OK(mirror_->Tidy());
+    EXPECT_LE(mirror_->usage().files, options_.files_max + 1);
+  }
+  EXPECT_GE(mirror_->usage().files, options_.files_max - 1);
+  EXPECT_EQ(Lacking(hot), 0);
+}
+
 TEST_F(EvictionTest, HotSetSurvivesASweepOfThreeBudgetsAndARestart) {
   const std::vector<TestFile> hot = {File(0), File(1), File(2), File(3)};
   for (int round = 0; round < 2; ++round) {

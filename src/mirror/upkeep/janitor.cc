@@ -109,6 +109,7 @@ Status Janitor::Tidy(const std::stop_token& stop) {
       return !stop.stop_possible() || SleepFor(last_transaction, stop);
     }));
     LACUNA_TRY(budget_.Enforce());
+    LACUNA_TRY(budget_.LimitFiles(options_.files_max));
     return budget_.KeepRoomReady();
   });
 }
