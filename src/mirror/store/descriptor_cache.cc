@@ -80,7 +80,12 @@ Result<std::shared_ptr<File>> DescriptorCache::Borrow(const EntryPtr& entry, Ope
     }
   }
   MakeRoom();
-  LACUNA_ASSIGN(std::unique_ptr<File> opened, file_system_.Open(entry->path, mode));
+  const auto create = [&] {
+    const MutexLock one_maker(create_mutex_);
+    return file_system_.Open(entry->path, mode);
+  };
+  LACUNA_ASSIGN(std::unique_ptr<File> opened,
+                mode == OpenMode::kCreate ? create() : file_system_.Open(entry->path, mode));
   const MutexLock lock(mutex_);
   if (!entry->file) {
     entry->file = std::move(opened);

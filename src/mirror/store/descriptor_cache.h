@@ -43,6 +43,7 @@ class DescriptorCache {
   const size_t descriptors_max_;
   const size_t sync_threads_max_;
   const bool parts_extents_;
+  Mutex create_mutex_;  // The kernel makes one file in a folder at a time, and the others spin.
   Mutex mutex_;
   std::list<EntryPtr> open_ LACUNA_GUARDED_BY(mutex_);  // least recently used first
 };
