@@ -185,7 +185,8 @@ bool Search::IsHeldUp() const {
   const Duration start = tuning_.site_patience + (tuning_.meeting_round_trips * world_.RoundTrip());
   if (waited > 2 * (start + time_for(missing_at_read_))) return true;
   // A host that knows its own speed need not wait for the end to see that pieces only trickle in.
-  return rate && waited > std::max(tuning_.refused_min, start + Stake()) &&
+  const Duration stake = Stake() * missing_ / wants_.size();
+  return rate && waited > std::max(tuning_.refused_min, start + stake) &&
          time_for(missing_at_read_ - missing_) < Times(waited, tuning_.spare_worth);
 }
 
