@@ -301,6 +301,14 @@ struct OriginStatus {
   // there are no blobs. The second counts those whose copies are all in one failure domain.
   std::optional<uint64_t> fewest_copies;
   uint64_t exposed_blobs = 0;
+  // 0 if `surveyed`. If only tables have changed since the last survey, as live ones always have,
+  // the time since that began. Otherwise -1.
+  int64_t survey_age_ms = -1;
+
+  // A retiring origin takes no new copies, so later commits give it nothing more to hand over.
+  bool retired() const {
+    return retiring && (surveyed || survey_age_ms >= 0) && surplus_copies == 0;
+  }
 };
 
 struct ClusterStatus {

@@ -149,7 +149,7 @@ LACUNA_GROWN_JSON(OriginStatus,
                   (address, retiring, reachable, problem, catalog_ok, blobs, bytes, disk_free_bytes,
                    missing_copies, surplus_copies, unreadable_blobs, membership, surveyed),
                   time_ms, catalog_full, awaited, conflicts, slow, late, scrub_late_s, catalog,
-                  rules, labels, fewest_copies, exposed_blobs)
+                  rules, labels, fewest_copies, exposed_blobs, survey_age_ms)
 LACUNA_INSTANTIATE(OriginStatus);
 LACUNA_GROWN_JSON(ClusterStatus, (copies, origins), catalog, rules, survives)
 LACUNA_INSTANTIATE(ClusterStatus);

@@ -88,9 +88,11 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
     origin.labels = member.labels;
     // One that has yet to hear of its retirement has no surplus, and would look retired.
     if (origin.membership != membership.revision) origin.membership = 0;
-    origin.surveyed = origin.surveyed && origin.membership != 0;
     // Nor does it hand over the copies of a table with two histories.
-    if (origin.retiring && !origin.conflicts.empty()) origin.surveyed = false;
+    if (origin.membership == 0 || (origin.retiring && !origin.conflicts.empty())) {
+      origin.surveyed = false;
+      origin.survey_age_ms = -1;
+    }
   }
   cluster.catalog = CatalogOf(cluster.origins);
   cluster.survives = WhatItSurvives(cluster, steward);
@@ -132,7 +134,7 @@ Result<net::Membership> ChangeStanding(Core& core, const Steward& steward,
   if (request.standing == Standing::kForgotten) {
     for (const net::OriginStatus& origin : GatherStatus(core, steward).origins) {
       if (origin.address != request.address || !origin.reachable) continue;
-      if (origin.retiring && origin.surveyed && origin.surplus_copies == 0) continue;
+      if (origin.retired()) continue;
       return Fail(Code::kConflict, Reason::kOriginInUse,
                   "{0} is running and may have copies that others lack; run `lacuna cluster retire "
                   "{0}` and wait until `lacuna cluster status` shows it as retired",

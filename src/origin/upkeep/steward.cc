@@ -317,6 +317,7 @@ void Steward::PublishSurvey(const Moment& moment) {
   const MutexLock lock(mutex_);
   NoteTotalsLocked();
   last_.moment = moment;
+  last_.began = last_round_;
   last_.complete = seen_ && unheard_.empty() && survey_.complete();
   // While copies are missing, what kept them away stands until the next try has ended.
   if (last_.totals.missing == 0 || !survey_.problem().empty()) last_.problem = Problem();
@@ -355,6 +356,14 @@ Backlog Steward::backlog() const {
   return {.owes = last_.totals.owed > 0,
           .counted = last_.complete && last_.moment.circumstances == now,
           .offers = last_.totals.staged_surplus > 0};
+}
+
+int64_t Steward::Report::AgeMs(const Moment& now) const {
+  if (!complete || moment.circumstances != now.circumstances ||
+      moment.damage_count != now.damage_count)
+    return -1;
+  return moment == now ? 0
+                       : std::chrono::ceil<std::chrono::milliseconds>(Clock::now() - began).count();
 }
 
 std::optional<uint64_t> Steward::Report::FewestCopies(size_t wanted) const {
@@ -437,7 +446,8 @@ net::OriginStatus Steward::status() const {
           .rules = net::kRules,
           .labels = core_.peers().labels(),
           .fewest_copies = last_.FewestCopies(wanted),
-          .exposed_blobs = last_.totals.exposed_blobs};
+          .exposed_blobs = last_.totals.exposed_blobs,
+          .survey_age_ms = last_.AgeMs(now)};
 }
 
 }  // namespace lacuna::origin

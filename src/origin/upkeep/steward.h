@@ -72,6 +72,7 @@ class Steward {
 
   struct Report {
     Moment moment;
+    Deadline began;
     bool complete = false;
     Chores::Totals totals;
     bool needs_blobs = false;
@@ -79,6 +80,7 @@ class Steward {
     bool cannot_store = false;
     std::string problem;
 
+    int64_t AgeMs(const Moment& now) const;  // See net::OriginStatus.
     std::optional<uint64_t> FewestCopies(size_t wanted) const;
   };
 
