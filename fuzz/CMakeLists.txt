@@ -19,7 +19,7 @@ set(patterns base/*.cc format/*.cc mirror/*.cc sim/contents.cc sim/disk.cc sim/t
     net/*wire*.cc net/address.cc net/domains.cc net/percent.cc net/preview.cc net/http/http.cc net/http/codec.cc
     net/tls/authority.cc net/tls/identity.cc net/tls/signing.cc net/tls/x509.cc fill/peer/message.cc
     fill/peer/site/note.cc
-    origin/fleet/fleet.cc origin/fleet/fleet_wire.cc origin/fleet/symptoms.cc
+    origin/fleet/fleet.cc origin/fleet/fleet_wire.cc origin/fleet/symptoms.cc origin/store/stub.cc
     host/wire/request*.cc host/wire/json_outline.cc publish/input/staged_file.cc cli/config_file.cc cli/user_file.cc
     cli/command.cc cli/plan/machine_list.cc postgres/catalog.cc postgres/parameters.cc postgres/session_state.cc
     postgres/settings.cc postgres/spelling.cc postgres/wire.cc postgres/words.cc

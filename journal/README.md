@@ -69,7 +69,7 @@ now.
   [its rendezvous](rendezvous.md)
 - [Tuning the herd on real hosts](herd-tuning.md)
 - [The herd at 10 Gbit/s](fast-herd.md)
-- [Sites behind a narrow uplink](sites.md), [a site as one cache](site-cache.md) and [pacing its uplink](uplink-pacing.md)
+- [Sites behind a narrow uplink](sites.md), [a site as one cache](site-cache.md), [pacing its uplink](uplink-pacing.md), and [a far herd on separate machines](far-herd-on-machines.md)
 - [One scheduler for origins and neighbours](one-scheduler.md)
 - [Round trips](round-trips.md)
 - [Small queries beside a herd](small-queries-first.md)

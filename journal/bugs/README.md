@@ -475,4 +475,5 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 
 - [A test ran three commands inside the head check's five seconds](testing/test-raced-head-check.md)
 - [Tests took each other's ports](testing/tests-took-each-others-ports.md)
+- [Two tests failed rarely, and each hid a fault of the product](testing/two-rare-failures.md)
 - [Two tests did not always stage their fault](testing/two-tests-missed-their-fault.md)
