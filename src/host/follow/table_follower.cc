@@ -10,6 +10,7 @@
 #include "format/live.h"
 #include "format/new_table.h"
 #include "format/tree/tree.h"
+#include "host/follow/pace.h"
 #include "net/notice_wire.h"
 
 namespace lacuna::host::follow {
@@ -93,7 +94,9 @@ TableFollower::TableFollower(const Means& means, const RootPtr& root)
 
 void TableFollower::Observe(const RootPtr& root, std::span<const ChunksRead> reads,
                             Predictor::Trust trust) {
-  if (root->number > this->root().number && Clock::now() >= retry_at_) {
+  // A live table's publishes are its rounds, however often it is queried.
+  const bool resting = format::LiveOf(*root) && Clock::now() < advanced_at_ + Pace::kRest;
+  if (root->number > this->root().number && Clock::now() >= retry_at_ && !resting) {
     const Status advanced = Advance(root);
     if (!advanced.ok()) retry_at_ = After(kRetryPause);
     Log("comparing versions", advanced);
@@ -174,6 +177,7 @@ Status TableFollower::Advance(const RootPtr& root) {
     if (root->files_removed > 0 || root->files_added == 0) newest.clear();
     diff = TreeDiff{std::move(newest), {}};
   }
+  advanced_at_ = Clock::now();
   means_.options.heard_of(root->token(), means_.stop);
   heard_number_ = std::max(heard_number_, root->number);
   HotRows hot(means_.mirror, learned_, diff->removed);

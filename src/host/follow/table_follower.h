@@ -103,6 +103,7 @@ class TableFollower {
   Usefulness usefulness_;
 
   uint64_t heard_number_;  // of the last version that has been looked at
+  Deadline advanced_at_;
   Deadline retry_at_;
   std::deque<Predictor::Publish> publishes_;
   std::map<std::string, Spread> spreads_;

@@ -1,5 +1,6 @@
 """Each new answer, or just the new rows, from Python and from the command line."""
 
+import itertools
 import json
 from concurrent.futures import ThreadPoolExecutor
 
@@ -7,6 +8,8 @@ import pyarrow as pa
 import pytest
 
 import lacuna
+from harness.program import wait_until
+from support.feeding import open_writer
 from support.hosts import publish, started
 
 
@@ -124,3 +127,28 @@ def test_the_command_prints_a_line_for_each_update_and_outlasts_an_outage(cluste
     shown = cluster.host.run("subscribe", "SELECT sum(id) * 1111 FROM t", "--count=1").stdout
     assert "9999" in shown
     assert f"--after '{third}'" in shown
+
+
+def test_a_live_tables_rows_come_once_and_in_order_through_its_merges(cluster):
+    host = lacuna.connect(cluster.host.config)
+    seen, tokens = [], []
+    with open_writer(cluster, "t") as writer:
+        writer.write({"id": [-1]})
+        updates = host.subscribe("FROM t", new_rows=True, after=writer.flush())
+
+        def is_merged():
+            for _ in range(3):
+                writer.write({"id": [next(ids)]})
+                writer.flush()
+            update = next(updates)
+            assert not update.correction
+            seen.extend(ids_of(update))
+            tokens.append(update.token)
+            return any("compacted" in file["name"] for file in host.files("t")["files"])
+
+        ids = itertools.count()
+        wait_until(is_merged, "a merge", 180)
+        is_merged()
+    assert seen == list(range(next(ids)))
+    update = next(host.subscribe("FROM t", new_rows=True, after=tokens[1]))
+    assert (ids_of(update), update.correction) == (seen[6:], False)

@@ -1,0 +1,60 @@
+"""A cluster with a live table, and processes that feed it."""
+
+import contextlib
+import multiprocessing
+import time
+from concurrent.futures import Future, ProcessPoolExecutor
+from pathlib import Path
+
+from bench.live.feeds import OPEN_US, Load, Write, make_batch, publish, run_channels, totals_of
+from harness.cluster import Cluster
+from harness.tier import wait_settled
+
+SITES = 3
+FEEDERS = 4
+DAY_US = 86_400 * 10**6
+OPENING_S = 5  # For the processes to start, and the channels to open.
+
+
+class Stage(contextlib.ExitStack):
+    """The table starts with one batch of the day before, as a channel after the others."""
+
+    def __init__(
+        self, folder: Path, load: Load, hosts: int, *, sites: bool = False, old_rows: int = 1000
+    ) -> None:
+        super().__init__()
+        self.load = load
+        self.cluster = self.enter_context(
+            Cluster(folder, 2 * SITES if sites else 3, hosts, threads=2)
+        )
+        for index, origin in enumerate(self.cluster.origins if sites else []):
+            origin.restart(site=f"site-{index % SITES}")
+        wait_settled(self.cluster)
+        old = make_batch(load.seed, load.channels, 0, old_rows, OPEN_US - DAY_US)
+        publish(self.cluster.publisher_config, "yesterday", old)
+        self.cluster.run("live", "ticks")
+        self._old = {load.channels: [Write(0, totals_of(old))]}
+        self.processes = self.enter_context(
+            ProcessPoolExecutor(FEEDERS + hosts, multiprocessing.get_context("spawn"))
+        )
+        self.start = 0.0
+        self._feeders: list[Future[dict[int, list[Write]]]] = []
+
+    def begin(self) -> None:
+        self.start = time.monotonic() + OPENING_S
+        config, channels = self.cluster.publisher_config, range(self.load.channels)
+        self._feeders = [
+            self.processes.submit(run_channels, config, self.load, channels[i::FEEDERS], self.start)
+            for i in channels[:FEEDERS]
+        ]
+
+    def await_share(self, share: float) -> None:
+        """Returns when that much of the load's time has passed."""
+        time.sleep(max(0, self.start + share * self.load.seconds - time.monotonic()))
+
+    def feeding(self) -> bool:
+        return not all(feeder.done() for feeder in self._feeders)
+
+    def writes(self) -> dict[int, list[Write]]:
+        """By channel, once all are committed."""
+        return self._old | {k: v for feeder in self._feeders for k, v in feeder.result().items()}
