@@ -1,4 +1,6 @@
-// Some columns of a footer, as an origin or a peer sends them.
+// Some columns of a footer, as an origin or a peer sends them, and a piece of Bloom filters.
+#include "format/bloom.h"
+#include "format/filter_file.h"
 #include "format/outline.h"
 #include "fuzzer.h"
 #include "use_footer.h"
@@ -11,4 +13,7 @@ void lacuna::Fuzz(std::string_view input) {
   if (const auto excerpt = format::CheckProof(input, id, outline, {&name, 1}); excerpt.ok()) {
     format::UseExcerpts(*excerpt);
   }
+  std::ignore = format::FilterFile::Decode(input);
+  const Digest file = Digest::FromBytes(input.substr(0, Digest::kSize)).value_or(Digest());
+  std::ignore = format::BloomPiece(input, file, 2).MayHave(1, format::BloomKey(input));
 }

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "format/bloom.h"
 #include "format/excerpt.h"
 #include "format/parts.h"
 #include "host/freshness/pins.h"
@@ -78,7 +79,23 @@ class PinWalk {
     for (const format::Page::File& file : page->files()) {
       if (IsNew(file.entry.id)) files.push_back(file.entry);
     }
-    return files.empty() ? Status() : VisitFiles(files);
+    if (files.empty()) return {};
+    if (filler_ != nullptr) LACUNA_TRY(FetchListsOfParts(files));
+    LACUNA_TRY(VisitFiles(files, columns_));
+    return VisitFilters(files);
+  }
+
+  Status VisitFilters(std::span<const format::FileEntry> files) {
+    std::vector<format::FileEntry> kept;
+    std::set<std::string> names;
+    for (const format::FileEntry& file : files) {
+      if (!file.filters || !IsNew(file.filters->id)) continue;
+      kept.push_back({.id = file.filters->id, .footer_size = file.filters->footer_size});
+      for (const std::string& column : file.filters->columns) {
+        if (filler_ != nullptr) names.insert(format::FilterColumnName(column));
+      }
+    }
+    return kept.empty() ? Status() : VisitFiles(kept, std::vector(names.begin(), names.end()));
   }
 
   // The pin's queries may read `_file`. Only a whole footer has its names.
@@ -93,12 +110,11 @@ class PinWalk {
     return {};
   }
 
-  Status VisitFiles(std::span<const format::FileEntry> files) {
-    if (filler_ != nullptr) LACUNA_TRY(filler_->Footers(table_, files, columns_, stop_));
-    if (filler_ != nullptr) LACUNA_TRY(FetchListsOfParts(files));
+  Status VisitFiles(std::span<const format::FileEntry> files, format::ColumnNames columns) {
+    if (filler_ != nullptr) LACUNA_TRY(filler_->Footers(table_, files, columns, stop_));
     std::vector<format::FileChunks> needs;
     for (const format::FileEntry& file : files) {
-      format::FileChunks kept{table_, mirror_.GetExcerpt(table_, file.id, columns_), {}};
+      format::FileChunks kept{table_, mirror_.GetExcerpt(table_, file.id, columns), {}};
       if (!kept.footer) return Lacking();
       metadata_.push_back(file.id);
       for (uint32_t index = 0; index < kept.footer->chunk_count(); ++index) {

@@ -20,6 +20,9 @@
 
 namespace lacuna::query {
 
+class KnownMisses;
+struct ScanShape;
+
 // The version of a published table that this query has pinned.
 struct Table {
   std::string name;  // as given to Source::Resolve
@@ -96,6 +99,8 @@ class QueryState : public duck::ClientContextState {
   Mode mode = Mode::kRun;
   Dialect dialect;
   ReuseStore* reuse = nullptr;
+  // See scan/trial.h. It is given what a trial reads, and may return null.
+  std::shared_ptr<KnownMisses> (*known_misses)(duck::ClientContext&, const ScanShape&) = nullptr;
   bool answering = false;                  // the sink has been called
   std::atomic<uint64_t> proven_bytes = 0;  // for ListNeedsToAwait
   Foresight foresight = Foresight::kExact;

@@ -57,9 +57,10 @@ Status WorkerCalls::Answer(Kind kind, std::string_view body, CallReply& reply) {
     case Kind::kFooters:
       return Footers(in, &reply);
     case Kind::kRepeat:
-      return Repeat(in);
+      return Repeat(in, reply);
     case Kind::kStartFill:
     case Kind::kMissingBytes:
+    case Kind::kLacking:
     case Kind::kDefer:
     case Kind::kExplain:
       return AboutNeeds(kind, in, reply);
@@ -131,7 +132,8 @@ Status WorkerCalls::Footers(ByteReader& in, CallReply* reply) {
   return {};
 }
 
-Status WorkerCalls::Repeat(ByteReader& in) {
+Status WorkerCalls::Repeat(ByteReader& in, CallReply& reply) {
+  bool chosen_by_presence = false;
   while (!in.rest().empty()) {
     const auto kind = static_cast<Kind>(in.U8());
     ByteReader body(in.String());
@@ -140,15 +142,23 @@ Status WorkerCalls::Repeat(ByteReader& in) {
       LACUNA_TRY(Pages(body, unused));
     } else if (kind == Kind::kFooters) {
       LACUNA_TRY(Footers(body, nullptr));
+    } else if (kind == Kind::kLacking) {
+      chosen_by_presence = true;
     } else {
-      LACUNA_TRY(kind == Kind::kStartFill ? RepeatFill(body) : Garbled());
+      if (kind != Kind::kStartFill) return Garbled();
+      LACUNA_ASSIGN(std::vector<format::FileChunks> needs, Needs(body));
+      if (chosen_by_presence) {  // A run might do with less.
+        LACUNA_ASSIGN(const auto lacking, source_.Lacking(needs));
+        if (!std::ranges::all_of(lacking, std::ranges::empty)) return {};
+      }
+      LACUNA_TRY(RepeatFill(std::move(needs)));
     }
   }
+  reply.head.U8(1);
   return {};
 }
 
-Status WorkerCalls::RepeatFill(ByteReader& in) {
-  LACUNA_ASSIGN(std::vector<format::FileChunks> needs, Needs(in));
+Status WorkerCalls::RepeatFill(std::vector<format::FileChunks> needs) {
   std::optional<Timeline::Wait> wait(std::in_place, timeline_, Phase::kRoom);
   LACUNA_ASSIGN(const auto fill, source_.StartFill(std::move(needs), stop_));
   while (fill->Progress().chunks_arrived < fill->Progress().chunks_missing) {
@@ -216,6 +226,14 @@ Status WorkerCalls::AboutNeeds(Kind kind, ByteReader& in, CallReply& reply) {
     return {};
   }
   if (kind == Kind::kExplain) return source_.Explain(needs);
+  if (kind == Kind::kLacking) {
+    LACUNA_ASSIGN(const auto lacking, source_.Lacking(needs));
+    for (const std::vector<uint32_t>& chunks : lacking) {
+      reply.head.Varint(chunks.size());
+      for (const uint32_t chunk : chunks) reply.head.U32(chunk);
+    }
+    return {};
+  }
   if (kind == Kind::kMissingBytes) {
     LACUNA_ASSIGN(const uint64_t bytes, source_.MissingBytes(needs));
     reply.head.U64(bytes);

@@ -52,8 +52,9 @@ class WorkerCalls {
   Status Pages(ByteReader& in, CallReply& reply);
   // With no `reply`, it only loads them.
   Status Footers(ByteReader& in, CallReply* reply);
-  Status Repeat(ByteReader& in);
-  Status RepeatFill(ByteReader& in);
+  // The reply is empty if it stops short, since the query should run instead.
+  Status Repeat(ByteReader& in, CallReply& reply);
+  Status RepeatFill(std::vector<format::FileChunks> needs);
   Result<query::LoadedFooters> LoadFooters(const query::FooterRequest& request);
   Result<std::vector<format::FileChunks>> Needs(ByteReader& in);
   Status AboutNeeds(Kind kind, ByteReader& in, CallReply& reply);

@@ -114,6 +114,20 @@ Result<uint64_t> RemoteSource::MissingBytes(std::span<const format::FileChunks> 
   return ByteReader(reply).U64();
 }
 
+Result<std::vector<std::vector<uint32_t>>> RemoteSource::Lacking(
+    std::span<const format::FileChunks> needs) {
+  ByteWriter out;
+  WriteNeeds(needs, out);
+  LACUNA_ASSIGN(const std::string reply, daemon_.Call(Kind::kLacking, out.view()));
+  ByteReader in(reply);
+  std::vector<std::vector<uint32_t>> lacking(needs.size());
+  for (std::vector<uint32_t>& chunks : lacking) {
+    chunks.resize(in.Count());
+    for (uint32_t& chunk : chunks) chunk = in.U32();
+  }
+  return lacking;
+}
+
 Status RemoteSource::CheckSize(const query::ScanSize& size) {
   ByteWriter out;
   out.String(size.table);

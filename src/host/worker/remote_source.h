@@ -41,6 +41,8 @@ class RemoteSource final : public query::Source {
   Result<std::unique_ptr<fill::Fill>> StartFill(std::vector<format::FileChunks> needs,
                                                 std::stop_token stop) override;
   Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) override;
+  Result<std::vector<std::vector<uint32_t>>> Lacking(
+      std::span<const format::FileChunks> needs) override;
   Status CheckSize(const query::ScanSize& size) override;
   Result<uint64_t> BeginSeries() override;
   Result<bool> Defer(std::span<const format::FileChunks> needs) override;

@@ -56,6 +56,12 @@ Result<std::vector<std::string>> TrailingSource::ListTables() {
   return inner_.ListTables();
 }
 
+Result<std::vector<std::vector<uint32_t>>> TrailingSource::Lacking(
+    std::span<const format::FileChunks> needs) {
+  Use(Kind::kLacking, {});
+  return inner_.Lacking(needs);
+}
+
 Result<uint64_t> TrailingSource::BeginSeries() {
   Lose();
   return inner_.BeginSeries();
@@ -96,7 +102,9 @@ Result<query::LoadedFooters> TrailingSource::Footers(const query::FooterRequest&
   step.U8(request.sample ? 1 : 0);
   WriteFiles(request.files, step);
   Use(Kind::kFooters, step);
-  return inner_.Footers(request);
+  auto footers = inner_.Footers(request);
+  if (!footers.ok()) Lose();
+  return footers;
 }
 
 Result<std::unique_ptr<fill::Fill>> TrailingSource::StartFill(std::vector<format::FileChunks> needs,
@@ -129,9 +137,9 @@ Result<bool> HasSameVersions(std::string_view trail, query::Source& source) {
 Result<bool> FollowTrail(std::string_view trail, Daemon& daemon) {
   ByteReader in(trail);
   in.String();
-  const Status status = daemon.Call(Kind::kRepeat, in.rest()).status();
-  if (!status.ok() && status.error().reason != Reason::kOverBudget) return status.error();
-  return status.ok();
+  const Result<std::string> reply = daemon.Call(Kind::kRepeat, in.rest());
+  if (!reply.ok() && reply.error().reason != Reason::kOverBudget) return reply.error();
+  return reply.ok() && !reply->empty();
 }
 
 }  // namespace lacuna::host

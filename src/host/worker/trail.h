@@ -38,6 +38,8 @@ class TrailingSource final : public query::Source {
   Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) override {
     return inner_.MissingBytes(needs);
   }
+  Result<std::vector<std::vector<uint32_t>>> Lacking(
+      std::span<const format::FileChunks> needs) override;
   Status CheckSize(const query::ScanSize& size) override { return inner_.CheckSize(size); }
   Result<uint64_t> BeginSeries() override;
   Result<bool> Defer(std::span<const format::FileChunks> needs) override {
@@ -62,8 +64,9 @@ class TrailingSource final : public query::Source {
 
 // Pins the trail's tables, and returns whether they are at the same versions.
 Result<bool> HasSameVersions(std::string_view trail, query::Source& source);
-// After that. Returns once the fills are durable, or false if the disk budget is now too small. The
-// daemon does it all, so that no footer need come to the worker.
+// After that. Returns once the fills are durable, or false if the disk budget is now too small, or
+// if fills that were chosen by what was held would now fetch. The daemon does it all, so that no
+// footer need come to the worker.
 Result<bool> FollowTrail(std::string_view trail, Daemon& daemon);
 
 }  // namespace lacuna::host

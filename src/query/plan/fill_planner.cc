@@ -25,6 +25,8 @@
 #include "query/plan/window_join_prevailing.h"
 #include "query/plan/window_order.h"
 #include "query/reuse/repeatable.h"
+#include "query/reuse/stored_misses.h"
+#include "query/scan/sift.h"
 #include "query/scan/table_scan.h"
 #include "query/series/bars.h"
 #include "query/series/nan_quantiles.h"
@@ -78,17 +80,23 @@ void Explain(duck::ClientContext& context, std::deque<Foreseen>& scans) {
   for (Foreseen& scan : scans) {
     query.foresight = std::max(query.foresight, scan.foresight);
     OrderAdvisor advisor(context, scan.shape);
+    const auto sift = [&] {
+      if (!Sift(context, scan.shape, scan.row_groups))
+        query.foresight = std::max(query.foresight, Foresight::kAtMost);
+    };
     if (!scan.listed) {
       TreeWalk walk(context, scan.shape);
       walk.TakeSample();
       const TreeWalk::Amount amount = {.footer_bytes = query.options().scan_footer_bytes_max};
       for (scan.row_groups = walk.Next(amount).row_groups; !walk.done();) {
+        sift();
         query.Check(query.source().Explain(ListNeedsToAwait(query, scan.shape, scan.row_groups)));
         advisor.Add(scan.row_groups);
         scan.row_groups.clear();
         scan.row_groups = walk.Next(amount).row_groups;
       }
     }
+    sift();
     advisor.Add(scan.row_groups);
     if (const auto advice = advisor.Advice()) query.advice.push_back(*advice);
     parts.push_back({&scan.shape, scan.row_groups});
@@ -101,15 +109,25 @@ void Explain(duck::ClientContext& context, std::deque<Foreseen>& scans) {
 }
 
 // Returns whether that was all that the query needs.
-bool StartKnownFill(QueryState& query, std::deque<Foreseen>& scans) {
+bool StartKnownFill(duck::ClientContext& context, std::deque<Foreseen>& scans) {
   const size_t unknown = std::erase_if(scans, [](const Foreseen& scan) {
     return !scan.listed || scan.foresight != Foresight::kExact;
   });
   std::vector<ScanPart> parts;
   parts.reserve(scans.size());
-  for (Foreseen& scan : scans) parts.push_back({&scan.shape, scan.row_groups});
+  for (Foreseen& scan : scans) {
+    Sift(context, scan.shape, scan.row_groups);
+    parts.push_back({&scan.shape, scan.row_groups});
+  }
+  QueryState& query = QueryState::Of(context);
   const auto fill = query.StartFillIfItFits(ListNeedsToAwait(query, parts));
-  if (!fill) return false;  // Each scan then makes its own series of fills.
+  if (!fill) {  // Each scan then makes its own series of fills.
+    for (Foreseen& scan : scans) {
+      ReleaseEarlyFills(query, scan.row_groups);
+      scan.plan->sifted = std::make_shared<std::vector<RowGroup>>(std::move(scan.row_groups));
+    }
+    return false;
+  }
   for (Foreseen& scan : scans) {
     scan.plan->wave = std::make_shared<Wave>(std::move(scan.row_groups), *fill, scans.size() > 1);
   }
@@ -124,6 +142,7 @@ bool WillExecute(const duck::LogicalOperator& plan) {
 void PlanFills(duck::OptimizerExtensionInput& input,
                duck::unique_ptr<duck::LogicalOperator>& plan) {
   QueryState& query = QueryState::Of(input.context);
+  query.known_misses = StoredMissesFor;
   PlanExistsAsJoins(input.context, *plan);
   const auto gets = AnalyzePlan(input.optimizer.binder, plan);
   if (!WillExecute(*plan)) return;
@@ -133,15 +152,15 @@ void PlanFills(duck::OptimizerExtensionInput& input,
     Explain(input.context, scans);
     if (query.reuse != nullptr) MergeAggregates(input.optimizer.binder, plan);
   } else if (query.mode == Mode::kRun) {
-    StartKnownFill(query, scans);
+    StartKnownFill(input.context, scans);
     // EXPLAIN ANALYZE shows the work of the engine's own operators.
     if (plan->type == duck::LogicalOperatorType::LOGICAL_EXPLAIN) return;
     MergeAggregates(input.optimizer.binder, plan);
     return;
   } else if (query.mode == Mode::kPrecompute) {
-    StartKnownFill(query, scans);
+    StartKnownFill(input.context, scans);
     MergeAggregates(input.optimizer.binder, plan);
-  } else if (!StartKnownFill(query, scans)) {
+  } else if (!StartKnownFill(input.context, scans)) {
     // So that it fetches all that a run would.
     MergeAggregates(input.optimizer.binder, plan);
     return;

@@ -12,6 +12,7 @@
 #include "query/plan/small_side.h"
 #include "query/reuse/merge_run.h"
 #include "query/reuse/partial.h"
+#include "query/scan/sift.h"
 #include "query/scan/table_scan.h"
 
 namespace lacuna::query {
@@ -63,7 +64,9 @@ std::shared_ptr<const Wave> StartJoinedScan(duck::ClientContext& context,
   }
   auto row_groups = ListRowGroups(context, shape);
   if (!row_groups || row_groups->size() <= 1) return nullptr;
+  Sift(context, shape, *row_groups);
   auto fill = query.StartFillIfItFits(ListNeedsToAwait(query, shape, *row_groups));
+  if (!fill) ReleaseEarlyFills(query, *row_groups);
   return fill ? std::make_shared<Wave>(*std::move(row_groups), *std::move(fill)) : nullptr;
 }
 
@@ -75,6 +78,7 @@ std::shared_ptr<const Wave> StartRankedScan(duck::ClientContext& context, ScanPl
   if (query.mode == Mode::kExplain) return nullptr;
   auto row_groups = DecidingRowGroups(context, shape, plan.goals);
   if (!row_groups) return nullptr;
+  Sift(context, shape, *row_groups);
   auto fill = query.StartFillIfItFits(ListNeeds(shape, *row_groups));
   if (fill) plan.wave = std::make_shared<Wave>(*std::move(row_groups), *std::move(fill));
   return plan.wave;
@@ -112,7 +116,7 @@ Rows Compute(duck::ClientContext& context, duck::LogicalOperator& root, duck::Lo
     const std::optional<std::string> partial = reused ? run.Finish() : std::nullopt;
     if (!partial) {
       // The scan will start a fill of its own, which must not count these chunks as missing too.
-      if (!plan.wave) query.FinishFill(wave->fill);
+      if (!plan.wave) query.FinishFills();
       return nullptr;
     }
     rows = recipe->top ? TopRows(*recipe).Finalize(context, *partial)

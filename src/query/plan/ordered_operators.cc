@@ -99,8 +99,9 @@ void ListPartsOfSeries(duck::ClientContext& context, LogicalOperator& op) {
   if (plan == nullptr || plan->wave || plan->unfetched || plan->many_waves ||
       !plan->late_conditions.empty())
     return;
-  if (auto all = ListRowGroups(context, ShapeOf(op.Cast<duck::LogicalGet>())))
-    plan->unfetched = std::make_shared<Wave>(*std::move(all));
+  auto all =
+      plan->sifted ? *plan->sifted : ListRowGroups(context, ShapeOf(op.Cast<duck::LogicalGet>()));
+  if (all) plan->unfetched = std::make_shared<Wave>(*std::move(all));
 }
 
 Used UsedBelow(LogicalOperator& op, Used used) {

@@ -106,6 +106,18 @@ bool KeySet::MayHaveBetween(format::Int128 least, format::Int128 most) const {
   return false;
 }
 
+std::optional<std::vector<int64_t>> KeySet::List() const {
+  if (hash_shift_ != 0) return sorted_.empty() ? std::nullopt : std::optional(sorted_);
+  std::vector<int64_t> keys;
+  for (uint64_t word = 0; word < bits_.size(); ++word) {
+    for (uint64_t rest = bits_[word]; rest != 0; rest &= rest - 1) {
+      keys.push_back(least_ + static_cast<int64_t>((word * kWordBits) + std::countr_zero(rest)));
+    }
+    if (keys.size() > kListedKeysMax) return std::nullopt;
+  }
+  return keys;
+}
+
 size_t KeySet::Select(duck::Vector& values, size_t size, const duck::SelectionVector& rows,
                       size_t count, duck::SelectionVector& kept) const {
   duck::UnifiedVectorFormat column;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -27,6 +28,8 @@ class KeySet {
   explicit KeySet(std::span<const std::vector<int64_t>> pieces);
 
   bool MayHaveBetween(format::Int128 least, format::Int128 most) const;
+  // In order, unless there are over kListedKeysMax.
+  std::optional<std::vector<int64_t>> List() const;
   // Of the `count` rows in `rows`, writes those that may match to `kept`. Returns their number.
   size_t Select(duck::Vector& values, size_t size, const duck::SelectionVector& rows, size_t count,
                 duck::SelectionVector& kept) const;

@@ -1,4 +1,4 @@
-// Conditions that hold only where a text column has one of a few values.
+// Conditions that hold only where a column has one of a few values.
 #pragma once
 
 #include <cstdint>
@@ -10,13 +10,25 @@
 
 namespace lacuna::query {
 
+struct EqualValues {
+  size_t slot = 0;
+  duck::vector<duck::Value> values;  // none is null
+};
+
+// Whether values of the two types may stand for each other. A cast between them changes no value.
+using TypesAgree = bool (*)(const duck::LogicalType&, const duck::LogicalType&);
+
+// For `column = 'a'`, `column IN (...)`, a join's keys, and ANDs and ORs of those. The condition
+// can be true only for a listed value.
+std::optional<EqualValues> FindEqualValues(duck::ClientContext& context,
+                                           const duck::Expression& condition, TypesAgree agree);
+
 struct ListedValues {
   size_t slot = 0;
   std::vector<uint32_t> hashes;  // for a format::ValueSet
 };
 
-// For `column = 'a'`, `column IN (...)`, and ANDs and ORs of those. The condition can be true only
-// for a listed value.
+// The same, for text.
 std::optional<ListedValues> FindListedValues(duck::ClientContext& context,
                                              const duck::Expression& condition);
 

@@ -100,11 +100,14 @@ bool ChunkDecoders::OpenFile(std::shared_ptr<const ScanFile> file) {
 
 void ChunkDecoders::OpenRowGroup(const RowGroup& row_group, SharedFill* fill) {
   row_group_ = row_group.index;
-  fill_file_ = row_group.fill_file;
-  fill_ = fill;
   // A decoder that has skipped to the end of a row group can't start another, so make new ones.
   if (row_group.file && reader_) reader_->InitializeScan(context_, decoders_, {});
-  for (Column& column : columns_) column.protocol.reset();
+  for (size_t slot = 0; slot < columns_.size(); ++slot) {
+    const EarlyFill* early = row_group.EarlyFillOf(slot);
+    columns_[slot].fill = early != nullptr ? early->fill.get() : fill;
+    columns_[slot].fill_file = early != nullptr ? early->file : row_group.fill_file;
+    columns_[slot].protocol.reset();
+  }
 }
 
 duck::LogicalType ChunkDecoders::TypeOf(size_t slot) const {
@@ -193,17 +196,19 @@ duck::ColumnReader& ChunkDecoders::Load(size_t slot) {
   auto transport = std::make_shared<duck::ThriftFileTransport>(*decoders_.file_handle, false);
   duck::data_ptr_t next = column.bytes.get();
   shape_.ForEachLeaf(*file_, slot, [&](uint32_t leaf) {
-    next += LoadChunk(first + leaf, column.first_chunk + leaf - first_leaf, next, *transport);
+    next +=
+        LoadChunk(column, first + leaf, column.first_chunk + leaf - first_leaf, next, *transport);
   });
   column.protocol = std::make_unique<ChunkProtocol>(std::move(transport));
   decoder.InitializeRead(0, chunks_, *column.protocol);
   return decoder;
 }
 
-size_t ChunkDecoders::LoadChunk(uint32_t index, size_t place, duck::data_ptr_t buffer,
-                                duck::ThriftFileTransport& transport) {
+size_t ChunkDecoders::LoadChunk(const Column& column, uint32_t index, size_t place,
+                                duck::data_ptr_t buffer, duck::ThriftFileTransport& transport) {
   const size_t length = file_->footer->chunk_range(index).length;
-  query_.Check(fill_->fill->Read(fill_file_, index, {reinterpret_cast<char*>(buffer), length}));
+  query_.Check(
+      column.fill->fill->Read(column.fill_file, index, {reinterpret_cast<char*>(buffer), length}));
   const idx_t address = query_.NextSerial() * kChunkSpacing;
   transport.RegisterPrefetch(address, length, false);
   if (auto held = transport.GetReadHead(address)) {

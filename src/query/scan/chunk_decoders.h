@@ -51,6 +51,8 @@ class ChunkDecoders {
     std::optional<size_t> field;  // among the reader's columns; empty if the file lacks it
     size_t first_chunk = 0;       // in chunks_
     // For the present row group.
+    SharedFill* fill = nullptr;
+    size_t fill_file = 0;
     std::unique_ptr<ChunkProtocol> protocol;  // null until its chunks are read
     duck::AllocatedData bytes;
   };
@@ -58,7 +60,7 @@ class ChunkDecoders {
   void MakeReader();
   duck::ColumnReader& Load(size_t slot);
   // Returns the chunk's length.
-  size_t LoadChunk(uint32_t index, size_t place, duck::data_ptr_t buffer,
+  size_t LoadChunk(const Column& column, uint32_t index, size_t place, duck::data_ptr_t buffer,
                    duck::ThriftFileTransport& transport);
 
   duck::ClientContext& context_;
@@ -74,8 +76,6 @@ class ChunkDecoders {
   std::vector<Column> columns_;  // by slot
 
   uint32_t row_group_ = 0;  // in the file
-  size_t fill_file_ = 0;
-  SharedFill* fill_ = nullptr;
 };
 
 }  // namespace lacuna::query

@@ -11,6 +11,7 @@
 #include "duckdb/execution/expression_executor.hpp"
 #include "query/scan/row_group_reader.h"
 #include "query/scan/side_tasks.h"
+#include "query/scan/sift.h"
 #include "query/scan/wave_queue.h"
 #include "query/types/expressions.h"
 
@@ -77,6 +78,7 @@ Examiner::Examiner(duck::ClientContext& context, ScanShape shape, std::vector<Co
 void Examiner::Examine(std::vector<RowGroup> row_groups, const Visitor& visit,
                        const std::vector<bool>& unread) const {
   QueryState& query = QueryState::Of(context_);
+  Sift(context_, shape_, row_groups);
   WaveQueue waves(query, shape_);
   waves.Add(std::move(row_groups));
   for (size_t first_place = 0; !waves.empty();) {
@@ -94,25 +96,35 @@ void Examiner::ExamineWave(const Wave& wave, size_t first_place, const Visitor& 
   for (size_t i = 0; i < wave.row_groups.size(); ++i) {
     if (unread.empty() || !unread[first_place + i]) read.push_back(i);
   }
-  const size_t count = read.size();
-  const size_t threads = std::min<size_t>(count, ThreadsBesideEngine(context_));
   std::atomic<size_t> next = 0;
+  RunBesideEngine(context_, read.size(), [&] {
+    try {
+      MatchReader reader(context_, shape_, values_);
+      for (size_t i = next++; i < read.size(); i = next++) {
+        reader.Read(wave.row_groups[read[i]], wave.fill, first_place + read[i], visit);
+      }
+    } catch (const std::exception&) {
+      next = read.size();
+      throw;
+    }
+  });
+}
+
+void RunBesideEngine(duck::ClientContext& context, size_t threads_max,
+                     const std::function<void()>& work) {
+  const size_t threads = std::min(threads_max, ThreadsBesideEngine(context));
   Mutex mutex;
   std::exception_ptr failure;
   const Status status = ParallelFor(threads, threads, [&](size_t) {
     try {
-      MatchReader reader(context_, shape_, values_);
-      for (size_t i = next++; i < count; i = next++) {
-        reader.Read(wave.row_groups[read[i]], wave.fill, first_place + read[i], visit);
-      }
+      work();
     } catch (const std::exception&) {
-      next = count;
       const MutexLock lock(mutex);
       if (!failure) failure = std::current_exception();
     }
     return Status();
   });
-  QueryState::Of(context_).Check(status);
+  QueryState::Of(context).Check(status);
   if (failure) std::rethrow_exception(failure);
 }
 

@@ -13,6 +13,10 @@ namespace lacuna::query {
 // Waves start with one row group, and double up to this many.
 inline constexpr uint64_t kWaveRowGroupsMax = 2048;
 
+// Calls `work` on each of at most so many threads, and throws what any call threw.
+void RunBesideEngine(duck::ClientContext& context, size_t threads_max,
+                     const std::function<void()>& work);
+
 class Examiner {
  public:
   // Given the values on some matching rows of row group `place`. Returns whether to go on with it.

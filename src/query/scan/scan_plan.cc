@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "duckdb/planner/expression/bound_comparison_expression.hpp"
 #include "duckdb/planner/filter/constant_filter.hpp"
+#include "query/scan/sift.h"
 #include "query/types/bound_values.h"
+#include "query/types/expressions.h"
 
 namespace lacuna::query {
 namespace {
@@ -19,15 +22,34 @@ constexpr uint64_t kRowGroupCostInRows = 512;
 constexpr uint64_t kMemoryPerChunkByte = 6;
 constexpr size_t kRowGroupsSampled = 16;
 
+// It holds for nulls too.
+Condition IsNotAfter(const SortKey& key, const duck::Value& last) {
+  using duck::ExpressionType;
+  auto is_after = duck::make_uniq<duck::BoundComparisonExpression>(
+      key.ranking.descending ? ExpressionType::COMPARE_LESSTHAN
+                             : ExpressionType::COMPARE_GREATERTHAN,
+      key.value->Copy(), Constant(last));
+  return std::make_shared<duck::BoundComparisonExpression>(ExpressionType::COMPARE_DISTINCT_FROM,
+                                                           std::move(is_after),
+                                                           Constant(duck::Value::BOOLEAN(true)));
+}
+
 }  // namespace
 
 RowGroupFeed::RowGroupFeed(duck::ClientContext& context, const ScanShape& shape,
                            const ScanPlan& plan)
-    : query_(QueryState::Of(context)), shape_(shape), plan_(plan), waves_(query_, shape) {
+    : context_(context),
+      query_(QueryState::Of(context)),
+      shape_(shape),
+      plan_(plan),
+      waves_(query_, shape) {
   std::optional<std::vector<RowGroup>> all;
-  if (!plan.wave && !plan.on_demand && !plan.many_waves) {
+  if (plan.sifted) {
+    all = *plan.sifted;
+  } else if (!plan.wave && !plan.on_demand && !plan.many_waves) {
     all = plan.goals.empty() ? ListRowGroups(context, shape)
                              : DecidingRowGroups(context, shape, plan.goals);
+    if (all) Sift(context, shape, *all);
   }
   if (plan.wave) {
     threads_ = UsefulThreads(query_, shape_, plan.wave->row_groups);
@@ -58,6 +80,7 @@ void RowGroupFeed::Adopt(std::shared_ptr<const Wave> wave) {
   wave_ = std::move(wave);
   given_ = 0;
   awaited_.clear();
+  needing_nothing_.clear();
   if (!plan_.any_order || wave_->shares_fill || !wave_->fill) return;
   if (wave_->fill->fill->Progress().chunks_missing == 0) return;
   std::vector<uint32_t> chunks;
@@ -66,7 +89,9 @@ void RowGroupFeed::Adopt(std::shared_ptr<const Wave> wave) {
     chunks.clear();
     shape_.AppendChunks(row_group, chunks);
     // The fill won't announce a row group that needs no chunk, nor a file's second name.
-    if (chunks.empty() || !awaited_.try_emplace({row_group.fill_file, row_group.index}, i).second) {
+    if (chunks.empty()) {
+      needing_nothing_.push_back(i);
+    } else if (!awaited_.try_emplace({row_group.fill_file, row_group.index}, i).second) {
       awaited_.clear();
       return;
     }
@@ -76,11 +101,13 @@ void RowGroupFeed::Adopt(std::shared_ptr<const Wave> wave) {
 void RowGroupFeed::Walk() {
   waves_.FinishAll();
   TreeWalk::Amount amount = {.footer_bytes = query_.options().scan_footer_bytes_max / 2};
+  ScanShape wanted = shape_;
   if (plan_.on_demand) {
-    ApplyCutOff();
+    ApplyCutOff(wanted);
     amount.row_groups = std::exchange(wave_size_, std::min(2 * wave_size_, kOnDemandWaveMax));
   }
   std::vector<RowGroup> row_groups = walk_->Next(amount).row_groups;
+  Sift(context_, wanted, row_groups);
   if (!std::exchange(has_walked_, true)) threads_ = UsefulThreads(query_, shape_, row_groups);
   waves_.Add(std::move(row_groups));
 }
@@ -95,13 +122,15 @@ bool RowGroupFeed::NextWave() {
   return !wave_->row_groups.empty();
 }
 
-void RowGroupFeed::ApplyCutOff() {
+void RowGroupFeed::ApplyCutOff(ScanShape& wanted) {
   if (!plan_.on_demand->cut_off) return;
   duck::DynamicFilterData& cut_off = *plan_.on_demand->cut_off;
   const std::scoped_lock lock(cut_off.lock);
   if (!cut_off.initialized) return;
-  const format::Bounds last = BoundsOfValue(cut_off.filter->Cast<duck::ConstantFilter>().constant);
-  walk_->StopAt(plan_.on_demand->key->ranking.LastIn(last), /*keep_ties=*/true);
+  const duck::Value& last = cut_off.filter->Cast<duck::ConstantFilter>().constant;
+  const SortKey& key = *plan_.on_demand->key;
+  walk_->StopAt(key.ranking.LastIn(BoundsOfValue(last)), /*keep_ties=*/true);
+  if (last.type() == key.value->return_type) wanted.conditions.push_back(IsNotAfter(key, last));
 }
 
 std::optional<RowGroupFeed::Task> RowGroupFeed::Next() {
@@ -115,13 +144,15 @@ std::optional<RowGroupFeed::Task> RowGroupFeed::Next() {
 }
 
 size_t RowGroupFeed::NextArrival() {
+  if (given_ < needing_nothing_.size()) return needing_nothing_[given_];
+  const size_t next = given_ - needing_nothing_.size();
   std::vector<fill::RowGroupRef>& arrivals = wave_->fill->arrivals;
-  if (given_ == arrivals.size()) {
+  if (next == arrivals.size()) {
     const auto arrived = query_.Take(wave_->fill->fill->NextComplete());
     LACUNA_CHECK(arrived.has_value());
     arrivals.push_back(*arrived);
   }
-  const auto found = awaited_.find({arrivals[given_].file, arrivals[given_].row_group});
+  const auto found = awaited_.find({arrivals[next].file, arrivals[next].row_group});
   LACUNA_CHECK(found != awaited_.end());
   return awaited_.extract(found).mapped();
 }
@@ -129,19 +160,24 @@ size_t RowGroupFeed::NextArrival() {
 size_t UsefulThreads(const QueryState& query, const ScanShape& shape,
                      std::span<const RowGroup> row_groups) {
   uint64_t work = 0;
-  for (const RowGroup& row_group : row_groups) work += row_group.rows + kRowGroupCostInRows;
+  std::vector<const RowGroup*> read;
+  for (const RowGroup& row_group : row_groups) {
+    if (row_group.ruled_out) continue;
+    read.push_back(&row_group);
+    work += row_group.rows + kRowGroupCostInRows;
+  }
   uint64_t bytes_max = 1;
-  for (size_t i = 0; i < row_groups.size(); i += 1 + (row_groups.size() / kRowGroupsSampled)) {
+  for (size_t i = 0; i < read.size(); i += 1 + (read.size() / kRowGroupsSampled)) {
+    RowGroup sampled = *read[i];
+    sampled.early_fills.clear();
     std::vector<uint32_t> chunks;
-    shape.AppendChunks(row_groups[i], chunks);
+    shape.AppendChunks(sampled, chunks);
     uint64_t bytes = 0;
-    for (const uint32_t chunk : chunks) {
-      bytes += row_groups[i].file->footer->chunk_range(chunk).length;
-    }
+    for (const uint32_t chunk : chunks) bytes += sampled.file->footer->chunk_range(chunk).length;
     bytes_max = std::max(bytes_max, bytes);
   }
   const uint64_t by_memory = query.options().memory_bytes_max / 2 / kMemoryPerChunkByte / bytes_max;
-  return std::max<uint64_t>(1, std::min({row_groups.size(), work / kRowsPerThreadMin, by_memory}));
+  return std::max<uint64_t>(1, std::min({read.size(), work / kRowsPerThreadMin, by_memory}));
 }
 
 }  // namespace lacuna::query

@@ -41,6 +41,8 @@ struct ScanPlan {
   std::shared_ptr<const Wave> wave;
   // Instead, all the row groups, for an operator that fetches each as it reads it.
   std::shared_ptr<const Wave> unfetched;
+  // All the row groups, if planning has sifted them and then found them too large for one fill.
+  std::shared_ptr<const std::vector<RowGroup>> sifted;
   // Planning has checked the scan's size, and found its footers too many for one wave.
   bool many_waves = false;
 };
@@ -71,9 +73,10 @@ class RowGroupFeed {
   void Adopt(std::shared_ptr<const Wave> wave) LACUNA_REQUIRES(mutex_);
   void Walk() LACUNA_REQUIRES(mutex_);
   bool NextWave() LACUNA_REQUIRES(mutex_);
-  void ApplyCutOff() LACUNA_REQUIRES(mutex_);
+  void ApplyCutOff(ScanShape& wanted) LACUNA_REQUIRES(mutex_);
   size_t NextArrival() LACUNA_REQUIRES(mutex_);
 
+  duck::ClientContext& context_;
   QueryState& query_;
   const ScanShape& shape_;
   const ScanPlan& plan_;
@@ -89,6 +92,7 @@ class RowGroupFeed {
   uint64_t sequence_ LACUNA_GUARDED_BY(mutex_) = 0;
   // By (file in the fill, index), if the wave's row groups are taken as their chunks arrive.
   std::map<std::pair<size_t, uint32_t>, size_t> awaited_ LACUNA_GUARDED_BY(mutex_);
+  std::vector<size_t> needing_nothing_ LACUNA_GUARDED_BY(mutex_);  // They then go first.
 };
 
 }  // namespace lacuna::query

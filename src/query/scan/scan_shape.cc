@@ -35,6 +35,13 @@ void ForEachUsedLeaf(const LogicalType& type, const duck::vector<duck::ColumnInd
 
 }  // namespace
 
+const EarlyFill* RowGroup::EarlyFillOf(size_t slot) const {
+  const auto found = std::ranges::find_if(early_fills, [&](const EarlyFill& early) {
+    return std::ranges::binary_search(*early.slots, slot);
+  });
+  return found == early_fills.end() ? nullptr : &*found;
+}
+
 void SortAndDeduplicate(std::vector<RowGroup>& row_groups) {
   std::ranges::sort(row_groups, {}, &RowGroup::first_row);
   row_groups.erase(std::ranges::unique(row_groups, {}, &RowGroup::first_row).begin(),
@@ -104,12 +111,13 @@ void ScanShape::ForEachLeaf(const ScanFile& file, size_t slot,
 }
 
 void ScanShape::AppendChunks(const RowGroup& row_group, std::vector<uint32_t>& chunks) const {
-  if (!row_group.file) return;
+  if (!row_group.file || row_group.ruled_out) return;
   const uint32_t first = row_group.file->footer->chunk_index(row_group.index, 0);
   const std::function<void(uint32_t)> append = [&](uint32_t leaf) {
     chunks.push_back(first + leaf);
   };
   for (size_t slot = 0; slot < slots.size(); ++slot) {
+    if (row_group.EarlyFillOf(slot) != nullptr) continue;
     if ((fetches_proven_filters && !row_group.defers_proven) || Decodes(row_group, slot)) {
       ForEachLeaf(*row_group.file, slot, append);
     }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "format/excerpt.h"
+#include "query/scan/sift.h"
 
 namespace lacuna::query {
 namespace {
@@ -17,6 +18,8 @@ constexpr double kEstimateMargin = 4;
 // Less is not worth a second fill, with its requests and syncs. It counts what is held too, so that
 // a query which was answered without these chunks never comes to need them.
 constexpr uint64_t kDeferredBytesMin = 1'000'000;
+// A second fill writes and syncs each file again, which costs more than fetching this much at once.
+constexpr uint64_t kDeferredChunkBytesMin = 2048;
 
 uint64_t ProvenBytes(const ScanShape& shape, const RowGroup& row_group) {
   if (!row_group.file || row_group.proven_filters == 0 || !shape.fetches_proven_filters) return 0;
@@ -28,7 +31,7 @@ uint64_t ProvenBytes(const ScanShape& shape, const RowGroup& row_group) {
       bytes += footer.chunk_range(footer.chunk_index(row_group.index, leaf)).length;
     });
   }
-  return bytes;
+  return bytes < kDeferredChunkBytesMin ? 0 : bytes;
 }
 
 ScanSize Scaled(ScanSize size, double factor) {
@@ -39,11 +42,14 @@ ScanSize Scaled(ScanSize size, double factor) {
 
 class SizeCheck {
  public:
-  SizeCheck(QueryState& query, const ScanShape& shape)
-      : query_(query), shape_(shape), size_{.table = shape.table->root->table} {}
+  SizeCheck(duck::ClientContext& context, const ScanShape& shape)
+      : context_(context),
+        query_(QueryState::Of(context)),
+        shape_(shape),
+        size_{.table = shape.table->root->table} {}
 
   void Add(std::span<RowGroup> row_groups, uint64_t certain_rows_left) {
-    const auto needs = ListNeeds(shape_, row_groups);
+    const auto needs = ListLeastNeeds(context_, shape_, row_groups);
     if (needs.empty()) return;
     for (const format::FileChunks& file : needs) {
       for (const uint32_t chunk : file.chunks) {
@@ -61,6 +67,7 @@ class SizeCheck {
   }
 
  private:
+  duck::ClientContext& context_;
   QueryState& query_;
   const ScanShape& shape_;
   ScanSize size_;
@@ -125,6 +132,12 @@ std::vector<format::FileChunks> ListNeedsToAwait(QueryState& query, const ScanSh
   return ListNeedsToAwait(query, {&part, 1});
 }
 
+void ReleaseEarlyFills(QueryState& query, std::span<RowGroup> row_groups) {
+  const auto came_early = [](const RowGroup& one) { return !one.early_fills.empty(); };
+  if (std::ranges::any_of(row_groups, came_early)) query.FinishFills();
+  for (RowGroup& row_group : row_groups) row_group.early_fills.clear();
+}
+
 std::optional<std::vector<RowGroup>> ListRowGroups(duck::ClientContext& context,
                                                    const ScanShape& shape) {
   QueryState& query = QueryState::Of(context);
@@ -134,7 +147,7 @@ std::optional<std::vector<RowGroup>> ListRowGroups(duck::ClientContext& context,
   std::optional all = walk.Next({.footer_bytes = step_bytes}).row_groups;
   if (walk.done()) return all;
 
-  SizeCheck check(query, shape);
+  SizeCheck check(context, shape);
   check.Add(*all, walk.CertainRows());
   while (!walk.done()) {
     if (walk.footer_bytes_loaded() > footer_bytes_max) all.reset();

@@ -35,6 +35,9 @@ std::vector<format::FileChunks> ListNeedsToAwait(QueryState& query,
 std::vector<format::FileChunks> ListNeedsToAwait(QueryState& query, const ScanShape& shape,
                                                  std::span<RowGroup> row_groups);
 
+// For a series, which keeps no fill for long. Their waves will then have all their chunks.
+void ReleaseEarlyFills(QueryState& query, std::span<RowGroup> row_groups);
+
 // All the scan's row groups, in order, or nothing if their footers are too many to keep at once.
 // Before it returns, the source has had the chance to refuse a large scan for its size.
 std::optional<std::vector<RowGroup>> ListRowGroups(duck::ClientContext& context,

@@ -24,6 +24,7 @@ constexpr Duration kReleaseWaitMax = std::chrono::seconds(10);
 }  // namespace
 
 uint64_t WaveQueue::BytesOf(const RowGroup& row_group) const {
+  if (row_group.ruled_out) return 0;
   std::vector<uint32_t> chunks;
   shape_.AppendChunks(row_group, chunks);
   // A wave also keeps its files' footers, and records of its chunks. Where chunks are tiny, those
@@ -44,6 +45,7 @@ void WaveQueue::Add(std::vector<RowGroup> row_groups) {
     started_.push_back({std::make_shared<Wave>(std::move(row_groups), *std::move(fill))});
     return;
   }
+  ReleaseEarlyFills(query_, row_groups);
   uint64_t bytes_max = 1;
   for (const RowGroup& row_group : row_groups) bytes_max = std::max(bytes_max, BytesOf(row_group));
   threads_max_ = std::max<uint64_t>(1, kWavesBeingRead * query_.series_fill_bytes() / bytes_max);
