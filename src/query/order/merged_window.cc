@@ -35,6 +35,13 @@ void AddCall(duck::ClientContext& context, const BoundWindowExpression& call, Wi
   }
 }
 
+// Our own operators may give their parts only once, or only while the plan runs.
+bool CanBeSampled(const duck::PhysicalOperator& input) {
+  bool can = input.type != duck::PhysicalOperatorType::EXTENSION && CanReadAsParts(input);
+  for (const duck::PhysicalOperator& child : input.children) can = can && CanBeSampled(child);
+  return can;
+}
+
 class PhysicalMergedWindow : public PartsOperator {
  public:
   PhysicalMergedWindow(duck::PhysicalPlan& plan, duck::vector<duck::LogicalType> output,
@@ -185,7 +192,7 @@ duck::PhysicalOperator& PlanMergedWindow(duck::ClientContext& context,
                                          const duck::vector<ExpressionPtr>& calls,
                                          WindowInput rows) {
   WindowShape shape = {.feeds_answer = rows.feeds_answer,
-                       .decline = std::move(rows.decline),
+                       .decline = rows.may_start_late ? nullptr : rows.decline,
                        .used = std::move(rows.used)};
   const BoundWindowExpression& longest = Longest(calls);
   for (const ExpressionPtr& key : longest.partitions) shape.block.groups.push_back(key->Copy());
@@ -200,6 +207,10 @@ duck::PhysicalOperator& PlanMergedWindow(duck::ClientContext& context,
   for (const ExpressionPtr& call : calls) {
     AddCall(context, call->Cast<BoundWindowExpression>(), shape);
     types.push_back(call->return_type);
+  }
+  if (rows.may_start_late && CanBeSampled(input) &&
+      SampleHasNoRuns(context, shape.block, *PartsOf(context, input))) {
+    rows.decline();
   }
   return planner.Make<PhysicalMergedWindow>(std::move(types), input, std::move(shape),
                                             rows.is_reordered);

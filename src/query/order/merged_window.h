@@ -18,7 +18,9 @@ struct WindowInput {
   ExpressionPtr order;        // as in row_order.h; may be null if no call can tell ties apart
   bool is_reordered = false;  // Its scan does not give row groups in the table's order.
   bool feeds_answer = true;   // The answer may begin before the window has ended.
-  // If set, it is called before any row is given, if the first rows have no runs worth merging.
+  // The answer may have begun when it starts. So it can decline only as it is planned, by a sample.
+  bool may_start_late = false;
+  // It is called before any row is given, if the first rows have no runs worth merging.
   std::function<void()> decline;
   std::vector<bool> used;  // by column: whether anything above the window reads it
 };

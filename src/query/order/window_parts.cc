@@ -22,6 +22,7 @@ constexpr size_t kSpareLoadsMax = 8;
 constexpr size_t kRowsPerRunMin = 10;
 constexpr size_t kFewRunsMax = 10'000;
 constexpr size_t kShuffledRowsMax = 30'000;
+constexpr size_t kSampledPartsMax = 3;
 
 bool IsWorthMerging(const GroupedBlock& rows) {
   return rows.groups.size() <= std::max(kFewRunsMax, rows.block.size() / kRowsPerRunMin) &&
@@ -29,6 +30,23 @@ bool IsWorthMerging(const GroupedBlock& rows) {
 }
 
 }  // namespace
+
+bool SampleHasNoRuns(duck::ClientContext& context, const BlockShape& shape, Parts& input) {
+  if (!input.repeatable) return false;
+  try {
+    BlockBuilder builder(context, shape);
+    const std::unique_ptr<Parts::Reader> reader = input.NewReader();
+    for (size_t part = 0; part < std::min(input.size(), kSampledPartsMax); ++part) {
+      reader->Open(part);
+      while (duck::DataChunk* rows = reader->Next()) builder.Add(*rows);
+      if (builder.size() > 0) return !IsWorthMerging(builder.TakeGrouped());
+    }
+  } catch (const duck::Exception&) {
+    // The plan may end before it needs these rows. If not, it fails in the same way.
+    QueryState::Of(context).ThrowIfStopped();
+  }
+  return false;
+}
 
 WindowParts::Loader::Loader(WindowParts& window)
     : window_(window), builder_(window.context_, window.shape_.block) {}

@@ -11,6 +11,9 @@
 
 namespace lacuna::query {
 
+// Whether a window would decline the first part that has rows. False if that can't be told.
+bool SampleHasNoRuns(duck::ClientContext& context, const BlockShape& shape, Parts& input);
+
 class WindowParts : public Parts {
  public:
   // Makes blocks of a thread's rows.

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "duckdb/main/client_context_state.hpp"
@@ -15,7 +16,7 @@ struct Steps : duck::ClientContextState {
   }
 
   std::map<MemoryStep, bool> is_taken;
-  std::atomic<bool> has_declined = false;
+  std::atomic<std::optional<MemoryStep>> declined_for;
 };
 
 }  // namespace
@@ -24,16 +25,30 @@ bool HasTakenStep(duck::ClientContext& context, MemoryStep step) {
   return Steps::Of(context).is_taken[step];
 }
 
-std::function<void()> WayToDecline(duck::ClientContext& context) {
-  return [&steps = Steps::Of(context)] {
-    steps.has_declined = true;
-    throw duck::OutOfMemoryException("these rows are better sorted than merged");
+std::function<void()> WayToDecline(duck::ClientContext& context, MemoryStep step) {
+  return [&steps = Steps::Of(context), step] {
+    steps.declined_for = step;
+    throw duck::OutOfMemoryException("these rows are better left to the engine's own operator");
   };
 }
 
+BeforeAnswer BeforeAnswerBelow(const duck::LogicalOperator& op, BeforeAnswer own) {
+  if (own != BeforeAnswer::kFirst) return own;
+  switch (op.type) {
+    case duck::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY:
+    case duck::LogicalOperatorType::LOGICAL_TOP_N:
+      return BeforeAnswer::kAll;
+    case duck::LogicalOperatorType::LOGICAL_UNION:
+    case duck::LogicalOperatorType::LOGICAL_RECURSIVE_CTE:
+      return BeforeAnswer::kNone;
+    default:
+      return own;
+  }
+}
+
 bool TakeMemoryStep(duck::ClientContext& context) {
-  if (Steps::Of(context).has_declined.exchange(false))
-    return Steps::Of(context).is_taken[MemoryStep::kUseEnginesSorts] = true;
+  if (const auto step = Steps::Of(context).declined_for.exchange(std::nullopt))
+    return Steps::Of(context).is_taken[*step] = true;
   // The sorts in ASOF and range joins spill only if told to beforehand. That makes them slower,
   // and leaves other sorts more runs to merge.
   bool& spills_all = duck::ClientConfig::GetConfig(context).force_external;

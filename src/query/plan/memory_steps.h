@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 
+#include "duckdb/planner/logical_operator.hpp"
 #include "query/duck.h"
 
 namespace lacuna::query {
@@ -15,6 +16,7 @@ enum class MemoryStep : uint8_t {
   kReorderScansForWindows,
   kSortForLargeTops,
   kUseEnginesSorts,
+  kUseEnginesGroups,
   // Only after the engine has been told to spill all it can, since it may fail once it has begun to
   // answer.
   kStreamAnyAsofJoin,
@@ -24,8 +26,13 @@ enum class MemoryStep : uint8_t {
 bool HasTakenStep(duck::ClientContext& context, MemoryStep step);
 
 // Returns a function for an operator that finds its rows better left to the engine. Any thread may
-// call it, before the answer has begun. It throws, and the next plan takes kUseEnginesSorts.
-std::function<void()> WayToDecline(duck::ClientContext& context);
+// call it, before the answer has begun. It throws, and the next plan takes `step`.
+std::function<void()> WayToDecline(duck::ClientContext& context, MemoryStep step);
+
+// Which of an operator's rows are sure to come before the answer's first.
+enum class BeforeAnswer : uint8_t { kNone, kFirst, kAll };
+// For the operator's children. The root has kFirst.
+BeforeAnswer BeforeAnswerBelow(const duck::LogicalOperator& op, BeforeAnswer own);
 
 // For the context's next plan. Returns false if nothing is left to try.
 bool TakeMemoryStep(duck::ClientContext& context);

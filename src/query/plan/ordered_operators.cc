@@ -215,7 +215,7 @@ void Replace(duck::ClientContext& context, Plan& place) {
 struct Uses {
   Used columns;
   bool feed_answer = true;
-  bool precede_answer = true;  // No row of the answer can come before the first of them.
+  BeforeAnswer before_answer = BeforeAnswer::kFirst;
 };
 
 void DescribeUses(duck::ClientContext& context, LogicalOperator& op, const Uses& uses) {
@@ -223,13 +223,13 @@ void DescribeUses(duck::ClientContext& context, LogicalOperator& op, const Uses&
     for (const duck::ColumnBinding& column : op.children[0]->children[0]->GetColumnBindings())
       window->rows.used.push_back(!uses.columns || uses.columns->contains(column));
     window->rows.feeds_answer = uses.feed_answer;
-    if (uses.precede_answer) window->rows.decline = WayToDecline(context);
+    window->rows.decline = WayToDecline(context, MemoryStep::kUseEnginesSorts);
+    window->rows.may_start_late = uses.before_answer == BeforeAnswer::kNone;
     return DescribeUses(context, *op.children[0], uses);
   }
   const Uses below = {UsedBelow(op, uses.columns),
                       uses.feed_answer && op.type != Type::LOGICAL_AGGREGATE_AND_GROUP_BY,
-                      uses.precede_answer && op.type != Type::LOGICAL_UNION &&
-                          op.type != Type::LOGICAL_RECURSIVE_CTE};
+                      BeforeAnswerBelow(op, uses.before_answer)};
   for (Plan& child : op.children) DescribeUses(context, *child, below);
 }
 

@@ -60,6 +60,7 @@ class BarTable {
   BarTable(duck::ClientContext& context, const BarSpec& spec);
 
   void Add(duck::DataChunk& rows);
+  size_t keys() const { return names_.keys().size(); }
   std::span<Bar* const> Part(size_t part) const { return parts_[part]; }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <functional>
 #include <optional>
 
 #include "base/mutex.h"
@@ -9,6 +10,7 @@
 #include "duckdb/planner/expression/list.hpp"
 #include "duckdb/planner/operator/list.hpp"
 #include "duckdb/planner/operator/logical_extension_operator.hpp"
+#include "query/plan/memory_steps.h"
 #include "query/prune/key_set.h"
 #include "query/series/bar_table.h"
 #include "query/series/fold_aggregate.h"
@@ -23,12 +25,19 @@ using duck::ExpressionClass;
 using duck::LogicalOperator;
 using Type = duck::LogicalOperatorType;
 
+// Each thread numbers the keys for itself, and a new key costs as much as the engine's grouping of
+// several rows.
+constexpr size_t kFewKeysMax = 50'000;
+constexpr size_t kRowsPerKeyMin = 8;
+
 class PhysicalBars : public duck::PhysicalOperator {
  public:
-  PhysicalBars(duck::PhysicalPlan& plan, const LogicalOperator& op, BarSpec spec)
+  PhysicalBars(duck::PhysicalPlan& plan, const LogicalOperator& op, BarSpec spec,
+               std::function<void()> decline)
       : PhysicalOperator(plan, duck::PhysicalOperatorType::EXTENSION, op.types,
                          op.estimated_cardinality),
-        spec_(std::move(spec)) {}
+        spec_(std::move(spec)),
+        decline_(std::move(decline)) {}
 
   std::string GetName() const override { return "BARS"; }
   bool IsSink() const override { return true; }
@@ -58,9 +67,12 @@ class PhysicalBars : public duck::PhysicalOperator {
 
   duck::SinkResultType Sink(duck::ExecutionContext& context, duck::DataChunk& rows,
                             duck::OperatorSinkInput& input) const override {
-    std::unique_ptr<BarTable>& table = input.local_state.Cast<Adding>().table;
+    auto& adding = input.local_state.Cast<Adding>();
+    std::unique_ptr<BarTable>& table = adding.table;
     if (!table) table = std::make_unique<BarTable>(context.client, spec_);
     table->Add(rows);
+    adding.rows += rows.size();
+    if (decline_ && table->keys() > std::max(kFewKeysMax, adding.rows / kRowsPerKeyMin)) decline_();
     return duck::SinkResultType::NEED_MORE_INPUT;
   }
 
@@ -91,6 +103,7 @@ class PhysicalBars : public duck::PhysicalOperator {
   };
   struct Adding : duck::LocalSinkState {
     std::unique_ptr<BarTable> table;
+    size_t rows = 0;
   };
   struct Parts : duck::GlobalSourceState {
     explicit Parts(size_t tables) : threads(std::max<size_t>(tables, 1)) {}
@@ -103,6 +116,7 @@ class PhysicalBars : public duck::PhysicalOperator {
   };
 
   const BarSpec spec_;
+  const std::function<void()> decline_;  // null if the answer may have begun
 };
 
 // The engine's own extremes of doubles make two calls for each row, and branch on its value.
@@ -116,7 +130,8 @@ void UseFold(BoundAggregateExpression& call, std::string_view name) {
 // Stands above an aggregate, so that DuckDB resolves its columns as usual.
 class LogicalBars : public duck::LogicalExtensionOperator {
  public:
-  explicit LogicalBars(size_t bucket) : bucket_(bucket) {}
+  LogicalBars(size_t bucket, std::function<void()> decline)
+      : bucket_(bucket), decline_(std::move(decline)) {}
 
   duck::vector<duck::ColumnBinding> GetColumnBindings() override {
     return children[0]->GetColumnBindings();
@@ -143,7 +158,7 @@ class LogicalBars : public duck::LogicalExtensionOperator {
       spec.bar_bytes += duck::AlignValue(call.function.state_size(call.function));
     }
     auto& input = planner.CreatePlan(*op.children[0]);
-    auto& bars = planner.Make<PhysicalBars>(op, std::move(spec));
+    auto& bars = planner.Make<PhysicalBars>(op, std::move(spec), decline_);
     bars.children.push_back(input);
     return bars;
   }
@@ -153,6 +168,7 @@ class LogicalBars : public duck::LogicalExtensionOperator {
 
  private:
   const size_t bucket_;
+  const std::function<void()> decline_;
 };
 
 // `value` is over the rows of `op`.
@@ -175,13 +191,13 @@ bool IsKnown(const ExpressionPtr& expression) {
          call.function.combine != nullptr;
 }
 
-}  // namespace
-
-void PlanBars(duck::ClientContext& context, duck::unique_ptr<LogicalOperator>& plan) {
+void Replace(duck::ClientContext& context, duck::unique_ptr<LogicalOperator>& plan,
+             BeforeAnswer before_answer) {
   if (plan->type == Type::LOGICAL_RECURSIVE_CTE ||
       duck::ClientConfig::GetConfig(context).force_external)
     return;
-  for (auto& child : plan->children) PlanBars(context, child);
+  for (auto& child : plan->children)
+    Replace(context, child, BeforeAnswerBelow(*plan, before_answer));
   if (plan->type != Type::LOGICAL_AGGREGATE_AND_GROUP_BY) return;
   auto& op = plan->Cast<duck::LogicalAggregate>();
   const auto bucket = std::ranges::find_if(
@@ -192,10 +208,20 @@ void PlanBars(duck::ClientContext& context, duck::unique_ptr<LogicalOperator>& p
       !std::ranges::all_of(op.groups, [](auto& group) { return IsOrdered(group->return_type); })) {
     return;
   }
-  auto bars = duck::make_uniq<LogicalBars>(bucket - op.groups.begin());
+  if (HasTakenStep(context, MemoryStep::kUseEnginesGroups)) return;
+  auto bars = duck::make_uniq<LogicalBars>(
+      bucket - op.groups.begin(), before_answer == BeforeAnswer::kNone
+                                      ? nullptr
+                                      : WayToDecline(context, MemoryStep::kUseEnginesGroups));
   bars->SetEstimatedCardinality(op.EstimateCardinality(context));
   bars->children.push_back(std::move(plan));
   plan = std::move(bars);
+}
+
+}  // namespace
+
+void PlanBars(duck::ClientContext& context, duck::unique_ptr<LogicalOperator>& plan) {
+  Replace(context, plan, BeforeAnswer::kFirst);
 }
 
 }  // namespace lacuna::query
