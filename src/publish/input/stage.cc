@@ -304,9 +304,10 @@ class Stager {
               const format::ByteSource& values, bool spread, StagedFile& staged) {
     return ParallelFor(2, 2, [&](size_t task) -> Status {
       if (task == 0) {
-        return spread ? UploadForFollowers(table_, sealed.bytes, *sealed.footer, *options_.spreader,
-                                           total_bytes_)
-                      : Upload(table_, sealed.bytes, *sealed.footer);
+        return spread
+                   ? UploadForFollowers(table_, sealed.bytes, *sealed.footer, *options_.spreader,
+                                        total_bytes_)
+                   : (options_.are_new ? UploadNew : Upload)(table_, sealed.bytes, *sealed.footer);
       }
       LACUNA_ASSIGN(staged.entry.filters,
                     UploadFilters(table_, {values, sealed.footer},

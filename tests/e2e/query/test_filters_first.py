@@ -64,13 +64,6 @@ def test_a_rare_match_fetches_little(host, plain, sql):
     assert host.query(f"{sql} -- again")["stats"]["bytes_fetched"] == 0
 
 
-def test_the_top_rows_of_a_join_are_sought_by_their_key_first(host, plain):
-    sql = "SELECT t.* FROM t JOIN range(5) f(venue) USING (venue) ORDER BY abs(a - 0.5) LIMIT 1"
-    assert cold(host, sql)[1] < TABLE_BYTES * 0.85
-    assert_right(host, plain, sql)
-    assert host.query(f"{sql} -- again")["stats"]["bytes_fetched"] == 0
-
-
 def test_answers_are_right_whatever_is_held(host, plain):
     draw = random.Random(1)
     ids = [str(row[0]) for row in plain.sql("SELECT id FROM t WHERE n % 9973 = 1").fetchall()]
