@@ -31,9 +31,9 @@ SELECTIVE = {
     "id": "FROM t WHERE order_id = {id}",
     "no id": "FROM t WHERE order_id = {id} + 1",
     "5 ids": "FROM t WHERE order_id IN ({ids})",
-    "rare": "FROM t WHERE flag = 'H'",
+    "rare": "FROM t WHERE flag = 7",
     "join": "SELECT t.* FROM t JOIN (SELECT unnest([{ids}]) AS order_id) USING (order_id)",
-    "top": "SELECT t.* FROM t JOIN (VALUES ('H')) f(flag) USING (flag) ORDER BY ask DESC LIMIT 3",
+    "top": "SELECT t.* FROM t JOIN range(6) v(venue) USING (venue) ORDER BY signal LIMIT 3",
 }
 UNSELECTIVE = {
     "range": f"SELECT {TOTALS} FROM t WHERE size > 100",
@@ -43,11 +43,11 @@ UNSELECTIVE = {
 
 
 def write_hour(path: Path, hour: int, rows: int, seed: int) -> None:
-    """One row group in every fourth hour has a few rows with the flag H."""
+    """One row group in every fourth hour has a few rows with the flag 7."""
     random = numpy.random.default_rng([seed, hour])
-    flags = random.choice(["A", "O", "Z"], rows, p=[0.9, 0.07, 0.03])
+    flags = random.choice([0, 3, 9], rows, p=[0.9, 0.07, 0.03])
     if hour % 4 == 1:
-        flags[random.integers(rows // GROUP_ROWS) * GROUP_ROWS + random.integers(0, 999, 5)] = "H"
+        flags[random.integers(rows // GROUP_ROWS) * GROUP_ROWS + random.integers(0, 999, 5)] = 7
     price = 100 + random.standard_normal(rows).cumsum() / 100
     columns = {
         "ts": hour * HOUR + numpy.sort(random.integers(0, HOUR, rows)),
@@ -125,7 +125,8 @@ def main() -> None:
             write_hour(folder / f"lake/{hour:02}.parquet", hour, 1_000_000, options.seed)
         plain = duckdb.connect(config={"threads": 4})
         plain.read_parquet(f"{folder}/lake/*.parquet").create_view("t")
-        ids = [str(row[0]) for row in plain.sql("SELECT order_id FROM t USING SAMPLE 5").fetchall()]
+        chosen = plain.sql("SELECT order_id FROM t ORDER BY hash(order_id) LIMIT 5").fetchall()
+        ids = [str(row[0]) for row in chosen]
         clusters = [
             start(stack, folder / f"cluster{i}", program, options)
             for i, program in enumerate(options.programs)

@@ -10,6 +10,7 @@
 #include "duckdb/planner/operator/logical_explain.hpp"
 #include "query/plan/asof_ties.h"
 #include "query/plan/asof_tolerance.h"
+#include "query/plan/bars.h"
 #include "query/plan/exists_join.h"
 #include "query/plan/guarded_arguments.h"
 #include "query/plan/large_tops.h"
@@ -28,7 +29,6 @@
 #include "query/reuse/stored_misses.h"
 #include "query/scan/sift.h"
 #include "query/scan/table_scan.h"
-#include "query/series/bars.h"
 #include "query/series/nan_quantiles.h"
 #include "query/types/time/bound_casts.h"
 

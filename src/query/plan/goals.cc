@@ -9,6 +9,7 @@
 #include "duckdb/function/function_binder.hpp"
 #include "duckdb/planner/expression/bound_aggregate_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
+#include "duckdb/planner/filter/constant_filter.hpp"
 #include "query/order/extremes.h"
 #include "query/plan/plain_ctes.h"
 #include "query/reuse/stored_ranks.h"
@@ -130,7 +131,7 @@ void PlanLimit(duck::LogicalLimit& limit, const Lineage& lineage) {
   }
 }
 
-void PlanTopN(duck::ClientContext& context, const duck::LogicalTopN& top, const Lineage& lineage) {
+void PlanTopN(duck::ClientContext& context, duck::LogicalTopN& top, const Lineage& lineage) {
   const duck::BoundOrderByNode& order = top.orders[0];
   const uint64_t rows = top.limit + top.offset;
   if (rows > kRankedRowsMax || !IsSmallLimit(lineage, rows)) return;
@@ -141,9 +142,15 @@ void PlanTopN(duck::ClientContext& context, const duck::LogicalTopN& top, const 
   if (!key.value) return;
   if (lineage.exact) {
     lineage.plan().goals.push_back({rows, key, top.orders.size() > 1, nullptr, StoredRanksFor});
-  } else if (top.dynamic_filter) {
-    lineage.plan().on_demand = {key, top.dynamic_filter};
+    return;
   }
+  if (!top.dynamic_filter) {
+    // The optimizer has a top-N publish its last key only if that is a column of integers or text.
+    top.dynamic_filter = duck::make_shared_ptr<duck::DynamicFilterData>();
+    top.dynamic_filter->filter = duck::make_uniq<duck::ConstantFilter>(
+        duck::ExpressionType::COMPARE_EQUAL, duck::Value::BIGINT(0));
+  }
+  lineage.plan().on_demand = {key, top.dynamic_filter};
 }
 
 void PlanAggregate(duck::ClientContext& context, duck::LogicalAggregate& op,

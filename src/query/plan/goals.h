@@ -10,7 +10,7 @@
 namespace lacuna::query {
 
 void PlanLimit(duck::LogicalLimit& limit, const Lineage& lineage);
-void PlanTopN(duck::ClientContext& context, const duck::LogicalTopN& top, const Lineage& lineage);
+void PlanTopN(duck::ClientContext& context, duck::LogicalTopN& top, const Lineage& lineage);
 // May replace a count(*) with a constant.
 void PlanAggregate(duck::ClientContext& context, duck::LogicalAggregate& op,
                    const Lineage& lineage);

@@ -34,10 +34,18 @@ struct Keys : duck::FunctionData {
 
 void Test(duck::DataChunk& in, duck::ExpressionState& state, duck::Vector& out) {
   duck::SelectionVector kept(in.size());
-  const size_t count = KeySetOf(state.expr)->Select(in.data[0], in.size(), {}, in.size(), kept);
+  const std::shared_ptr<const KeySet> set = KeySetOf(state.expr);
+  const size_t count = set->Select(in.data[0], in.size(), {}, in.size(), kept);
   bool* passes = duck::FlatVector::GetData<bool>(out);
   std::fill_n(passes, in.size(), false);
-  for (size_t i = 0; i < count; ++i) passes[kept.get_index(i)] = true;
+  // A row group is kept for one row, and hashing lets some row of each through.
+  duck::Vector admitted(in.data[0], kept, count);
+  duck::UnifiedVectorFormat values;
+  admitted.ToUnifiedFormat(count, values);
+  std::vector<int64_t> keys(count);
+  KeySet::Widen(values, admitted.GetType().InternalType(), count, keys.data());
+  for (size_t i = 0; i < count; ++i)
+    passes[kept.get_index(i)] = set->MayHaveBetween(keys[i], keys[i]);
 }
 
 }  // namespace

@@ -107,7 +107,8 @@ void RowGroupFeed::Walk() {
     amount.row_groups = std::exchange(wave_size_, std::min(2 * wave_size_, kOnDemandWaveMax));
   }
   std::vector<RowGroup> row_groups = walk_->Next(amount).row_groups;
-  Sift(context_, wanted, row_groups);
+  Sift(context_, wanted, row_groups,
+       plan_.on_demand && has_walked_ ? Matches::kRare : Matches::kUnknown);
   if (!std::exchange(has_walked_, true)) threads_ = UsefulThreads(query_, shape_, row_groups);
   waves_.Add(std::move(row_groups));
 }

@@ -19,6 +19,7 @@ namespace {
 // part of all that the scan lacks.
 constexpr uint64_t kSparedBytesMin = 4'000'000;
 constexpr uint64_t kLackingPerSparedByteMax = 4;
+constexpr uint64_t kLikelySparedBytesMin = 500'000;
 // Where bounds have left fewer, those are mostly the ends of a range, and have matches.
 constexpr size_t kDoubtfulRowGroupsMin = 3;
 // The first trial takes the cheapest tests, up to this part of what is lacking. The second takes
@@ -39,8 +40,13 @@ uint64_t BytesOf(const ScanShape& shape, const RowGroup& row_group) {
 
 class Sifter {
  public:
-  Sifter(duck::ClientContext& context, const ScanShape& shape, std::span<RowGroup> row_groups)
-      : context_(context), query_(QueryState::Of(context)), shape_(shape), all_(row_groups) {}
+  Sifter(duck::ClientContext& context, const ScanShape& shape, std::span<RowGroup> row_groups,
+         Matches matches)
+      : context_(context),
+        query_(QueryState::Of(context)),
+        shape_(shape),
+        all_(row_groups),
+        matches_(matches) {}
 
   bool Run() {
     FindLacking();
@@ -57,7 +63,7 @@ class Sifter {
     TryHeldColumns();
     for (const RowTest& test : tests_) TryBlooms(test);
     std::erase_if(open_, [&](const RowGroup* one) { return IsOnlyPlaceForValue(*one); });
-    if (searched_ || open_.size() >= kDoubtfulRowGroupsMin) TryFetchedColumns();
+    if (matches_ == Matches::kRare || open_.size() >= kDoubtfulRowGroupsMin) TryFetchedColumns();
     return settled_;
   }
 
@@ -167,7 +173,7 @@ class Sifter {
     });
     if (searched.empty()) return;
     settled_ &= SearchBlooms(query_, shape_, test, searched);
-    searched_ = true;
+    matches_ = Matches::kRare;
     DropRuledOut();
   }
 
@@ -198,9 +204,10 @@ class Sifter {
   }
 
   void TryFetchedColumns() {
-    if (Lacking(*decoded_) < kSparedBytesMin) return;
+    const uint64_t bytes_min = matches_ == Matches::kRare ? kLikelySparedBytesMin : kSparedBytesMin;
+    if (Lacking(*decoded_) < bytes_min) return;
     const uint64_t total = query_.Take(query_.source().MissingBytes(ListNeeds(*decoded_, all_)));
-    const uint64_t spared_min = std::max(kSparedBytesMin, total / kLackingPerSparedByteMax);
+    const uint64_t spared_min = std::max(bytes_min, total / kLackingPerSparedByteMax);
     for (const RowTests& tests : {CheapestTests(), AllTests()}) {
       const uint64_t cost = CostOf(tests);
       if (cost == 0 || Lacking(*decoded_) < cost + spared_min) return;
@@ -217,19 +224,20 @@ class Sifter {
   QueryState& query_;
   const ScanShape& shape_;
   const std::span<RowGroup> all_;
+  Matches matches_;
   std::optional<ScanShape> decoded_;  // fetches only what it decodes
   std::vector<RowTest> tests_;
   std::vector<RowGroup*> open_;  // still in doubt, and lacking some chunk
   std::unordered_map<Digest, std::vector<uint32_t>> lacking_;  // by file, as it was at the start
   std::unordered_map<const ScanFile*, FileTotals> files_;      // of all the row groups
-  bool searched_ = false;
   bool settled_ = true;
 };
 
 }  // namespace
 
-bool Sift(duck::ClientContext& context, const ScanShape& shape, std::span<RowGroup> row_groups) {
-  return Sifter(context, shape, row_groups).Run();
+bool Sift(duck::ClientContext& context, const ScanShape& shape, std::span<RowGroup> row_groups,
+          Matches matches) {
+  return Sifter(context, shape, row_groups, matches).Run();
 }
 
 std::vector<format::FileChunks> ListLeastNeeds(duck::ClientContext& context, const ScanShape& shape,

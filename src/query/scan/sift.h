@@ -14,8 +14,14 @@
 
 namespace lacuna::query {
 
+enum class Matches : uint8_t {
+  kUnknown,
+  kRare,  // as when a limit's first wave has not ended the scan
+};
+
 // In Mode::kExplain it fetches no chunk, and returns false if a run could therefore rule more out.
-bool Sift(duck::ClientContext& context, const ScanShape& shape, std::span<RowGroup> row_groups);
+bool Sift(duck::ClientContext& context, const ScanShape& shape, std::span<RowGroup> row_groups,
+          Matches matches = Matches::kUnknown);
 
 // The chunks that are fetched for these row groups even if none has a match.
 std::vector<format::FileChunks> ListLeastNeeds(duck::ClientContext& context, const ScanShape& shape,

@@ -50,6 +50,7 @@ def assert_right(host, plain, sql):
         "FROM t WHERE flag = 'H' OR venue + length(flag) > 99",
         "SELECT t.* FROM t JOIN (VALUES ('H'), ('Q')) f(flag) USING (flag) ORDER BY n",
         "FROM t WHERE flag IN (SELECT flag FROM t WHERE n = 123456) ORDER BY n",
+        "FROM t WHERE id IN (SELECT id FROM t WHERE n IN (5, 200000)) ORDER BY n",
         "FROM t WHERE flag = 'H' ORDER BY a * b * c LIMIT 2",
         "SELECT t.* FROM t JOIN (VALUES ('H')) f(flag) USING (flag) ORDER BY a LIMIT 2",
         f"SELECT *, lag(a) OVER (PARTITION BY flag ORDER BY n) {RARE} ORDER BY n",
@@ -58,8 +59,16 @@ def assert_right(host, plain, sql):
 )
 def test_a_rare_match_fetches_little(host, plain, sql):
     _, fetched = cold(host, sql)
-    # A limit's first waves are too small to be worth sifting.
+    # A limit's first wave is fetched whole, and so are the keys of the first few.
     assert fetched < TABLE_BYTES / (2 if "LIMIT" in sql else 10)
+    assert_right(host, plain, sql)
+    assert host.query(f"{sql} -- again")["stats"]["bytes_fetched"] == 0
+
+
+@pytest.mark.parametrize("key", ["id DESC", "id NULLS FIRST, n", "abs(a - 0.5)", "round(a, 5), n"])
+def test_the_top_rows_of_a_join_are_sought_by_their_key_first(host, plain, key):
+    sql = f"SELECT t.* FROM t JOIN range(5) f(venue) USING (venue) ORDER BY {key} LIMIT 2"
+    assert cold(host, sql)[1] < TABLE_BYTES * (1.1 if "NULLS" in key else 0.75)
     assert_right(host, plain, sql)
     assert host.query(f"{sql} -- again")["stats"]["bytes_fetched"] == 0
 

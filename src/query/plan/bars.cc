@@ -1,4 +1,4 @@
-#include "query/series/bars.h"
+#include "query/plan/bars.h"
 
 #include <algorithm>
 #include <atomic>
