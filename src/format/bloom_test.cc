@@ -60,7 +60,8 @@ TEST(Bloom, APieceThatIsCutShortOrOfAnotherFileRulesOutNothing) {
 
 TEST(Bloom, StoredFiltersKeepTheirMeaning) {
   const std::vector keys = {BloomKey(Int128{-5}), BloomKey(Int128{1} << 100), BloomKey("id")};
-  EXPECT_EQ(Sha256(EncodeBloomPiece({}, {{MakeBloom(keys, 2)}}, 0, 1)).Hex().substr(0, 16), "GOLD");
+  EXPECT_EQ(Sha256(EncodeBloomPiece({}, {{MakeBloom(keys, 2)}}, 0, 1)).Hex().substr(0, 16),
+            "ca9e6da4112d57c3");
 }
 
 TEST(FilterFile, IsReadBackOnlyIfWhole) {

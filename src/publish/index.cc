@@ -8,6 +8,8 @@
 #include "format/outline.h"
 #include "format/tree/tree.h"
 #include "format/tree/tree_edit.h"
+#include "publish/deletion/partial_copy.h"
+#include "publish/input/filter_upload.h"
 
 namespace lacuna::publish {
 namespace {
@@ -32,19 +34,50 @@ Result<Outlines> ReadOutlines(Table& table, std::span<const format::FileEntry* c
   return outlines;
 }
 
+using Filters = std::map<Digest, format::FilterFile>;  // by file
+
+Result<Filters> MakeFilters(Table& table, std::span<const format::FileEntry> files,
+                            const Workspace& workspace) {
+  uint64_t total_bytes = 0;
+  for (const format::FileEntry& file : files) total_bytes += file.filters ? 0 : file.size;
+  Filters made;
+  uint64_t done_bytes = 0;
+  for (const format::FileEntry& file : files) {
+    if (file.filters) continue;
+    LACUNA_ASSIGN(PartialCopy copy, PartialCopy::Open(table, file, workspace.temp_dir));
+    LACUNA_TRY(copy.FetchAll());
+    LACUNA_ASSIGN(const auto filters,
+                  UploadFilters(table, copy.sealed(), workspace.jobs, workspace));
+    if (filters) made[file.id] = *filters;
+    workspace.progress(done_bytes += file.size, total_bytes);
+  }
+  return made;
+}
+
+// Returns whether it gained anything.
+bool Complete(format::FileEntry& entry, const Outlines& outlines, const Filters& filters) {
+  const bool outlined = !entry.outline && outlines.contains(entry.id);
+  if (outlined) entry.outline = outlines.at(entry.id);
+  const bool filtered = !entry.filters && filters.contains(entry.id);
+  if (filtered) entry.filters = filters.at(entry.id);
+  return outlined || filtered;
+}
+
 }  // namespace
 
 Result<Indexed> Index(Table& table, const Snapshot& snapshot,
-                      std::span<const format::FileEntry> files, const Workspace& workspace) {
+                      std::span<const format::FileEntry> files, const Workspace& workspace,
+                      bool filters) {
+  LACUNA_ASSIGN(const Filters made, filters ? MakeFilters(table, files, workspace) : Filters());
   std::vector<const format::FileEntry*> lacking;
   std::vector<std::string> names;
   for (const format::FileEntry& file : files) {
-    if (file.outline || file.footer_size < format::kOutlinedFooterBytesMin) continue;
-    lacking.push_back(&file);
-    names.push_back(file.name);
+    const bool lacks = !file.outline && file.footer_size >= format::kOutlinedFooterBytesMin;
+    if (lacks) lacking.push_back(&file);
+    if (lacks || made.contains(file.id)) names.push_back(file.name);
   }
   Indexed done{.outcome = {Outcome::Kind::kUnchanged, snapshot.version}};
-  if (lacking.empty()) return done;
+  if (names.empty()) return done;
   LACUNA_ASSIGN(const Outlines outlines, ReadOutlines(table, lacking, workspace));
   const auto drafter = [&](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {
     if (!head) {
@@ -54,10 +87,7 @@ Result<Indexed> Index(Table& table, const Snapshot& snapshot,
     LACUNA_ASSIGN(auto found, format::FindFiles(draft.root.tree, table, names));
     format::TreeEdit edit;
     for (std::optional<format::NamedFile>& file : found) {
-      if (!file || file->absorbed || file->entry.outline || !outlines.contains(file->entry.id)) {
-        continue;
-      }
-      file->entry.outline = outlines.at(file->entry.id);
+      if (!file || file->absorbed || !Complete(file->entry, outlines, made)) continue;
       edit.update.push_back(std::move(file->entry));
     }
     done.files = edit.update.size();

@@ -1,4 +1,4 @@
-// `lacuna index`: giving outlines (format/outline.h) to the files that earlier releases published.
+// `lacuna index`: giving outlines (format/outline.h) and filter files to the files that lack them.
 #pragma once
 
 #include <cstdint>
@@ -15,9 +15,11 @@ struct Indexed {
   uint64_t files = 0;
 };
 
-// Reads only the footers of those of `files` that lack one, and commits new entries for those that
-// the head still has. No file changes, so hosts keep all that they hold.
+// Reads the footers of those of `files` that lack an outline, and with `filters` the whole of those
+// that lack filters. It commits new entries for those that the head still has. No file changes, so
+// hosts keep all that they hold.
 Result<Indexed> Index(Table& table, const Snapshot& snapshot,
-                      std::span<const format::FileEntry> files, const Workspace& workspace);
+                      std::span<const format::FileEntry> files, const Workspace& workspace,
+                      bool filters = false);
 
 }  // namespace lacuna::publish

@@ -78,6 +78,24 @@ def test_values_that_are_equal_in_other_ways_are_found(shared_cluster, tmp_path)
         assert cold(shared_cluster.host, f"SELECT count(*) FROM {source}")[0] == [[1]], source
 
 
+def test_filters_outlast_changes_to_the_table(shared_cluster, orders):
+    cluster, (lake, ids) = shared_cluster, orders
+    token = cluster.publish("changed", lake)
+    assert cluster.publish("changed", lake) == token
+    for command in (
+        ("publish", "changed", lake, "--replace-all"),
+        ("publish", "changed", "--delete-where=n < 15000 OR n = 250001"),
+        ("compact", "changed"),
+        ("publish", "changed", "--remove=1.parquet"),
+        ("compact", "changed", "--sort-by=venue", "--row-group-rows=10000"),
+    ):
+        cluster.run(*command)
+        for n in (15_000, 250_002):
+            assert_found_cheaply(cluster.host, "changed", ids, n)
+    cluster.publish("changed", "--rename-column=id=key")
+    assert_found_cheaply(cluster.host, "changed", ids, 399_999, "key")
+
+
 def test_a_widened_column_keeps_its_filters(shared_cluster, tmp_path):
     ids = np.random.default_rng(0).integers(-(2**31), 2**31, ROWS)
     narrow = pa.table({"id": ids.astype("int32")})
