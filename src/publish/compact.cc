@@ -61,7 +61,7 @@ Result<Candidates> FindCandidates(Table& table, const format::Root& root,
                                                    : !IsNamedAsSorted(files[i], options.order);
     if (!chosen.contains(files[i].name)) {
       found.keys[i] = kNotChosen;
-    } else if (wanted && files[i].marks.empty()) {
+    } else if (wanted) {
       places.push_back(i);
     }
   }
@@ -141,6 +141,9 @@ Result<std::vector<Merge>> PlanMerges(Table& table, const format::Root& root,
     for (const FileEntry& input : merge.inputs) names.erase(input.name);
     merges.push_back(std::move(merge));
   }
+  for (const FileEntry& file : chosen) {
+    if (file.IsWorthErasing() && names.contains(file.name)) merges.push_back({{file}, file.size});
+  }
   return merges;
 }
 
@@ -149,7 +152,8 @@ Result<FileEntry> RunMerge(Table& table, const format::Root& root, const Merge& 
                            size_t threads, const Workspace& workspace) {
   std::vector<FileEntry> files = merge.inputs;
   for (FileEntry& file : files) {
-    LACUNA_CHECK(!merge.Erases(file));
+    if (!merge.Erases(file)) continue;
+    LACUNA_ASSIGN(file, remover.Erase(root, file));
   }
   if (merge.only_erases()) return files.front();
   LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(files));

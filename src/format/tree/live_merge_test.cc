@@ -120,6 +120,7 @@ TEST_F(LiveTableTest, ADayKeepsItsOrderInFewFilesAndPlansReadNoMoreAsItGoesOn) {
     for (const std::vector<FileEntry>& inputs : plan.merges) {
       const LiveMerge merge = Make(inputs, level);
       Append(NewFile(1));
+      for (auto& [each, from] : since) from = Plan(each, from).since;
       ASSERT_OK(Apply(merge));
       for (const uint64_t row : RowsOf(inputs)) ASSERT_LE(++times_merged[row], 2);
     }

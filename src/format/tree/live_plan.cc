@@ -150,9 +150,17 @@ class Planner {
 
 Result<LivePlan> PlanLiveMerges(const Root& root, MergeLevel level, uint64_t since,
                                 PageSource& pages) {
-  Planner planner(level, since, root.number);
-  if (root.tree.files) LACUNA_TRY(planner.Walk(*root.tree.files, UINT8_MAX, pages));
-  return std::move(planner).Finish();
+  const auto plan_at = [&](MergeLevel wanted) -> Result<LivePlan> {
+    Planner planner(wanted, since, root.number);
+    if (root.tree.files) LACUNA_TRY(planner.Walk(*root.tree.files, UINT8_MAX, pages));
+    return std::move(planner).Finish();
+  };
+  LACUNA_ASSIGN(LivePlan first, plan_at(MergeLevel::kFirst));
+  if (level == MergeLevel::kFirst) return first;
+  LACUNA_ASSIGN(LivePlan second, plan_at(level));
+  // An output of the first level that is still to come will be as old as its inputs.
+  second.since = std::min(second.since, first.since);
+  return second;
 }
 
 // In the deepest folder that has all the inputs, so that a folder never gains rows from outside it.

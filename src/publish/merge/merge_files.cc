@@ -9,7 +9,6 @@
 #include "format/seal.h"
 #include "format/tree/tree.h"
 #include "format/value_set.h"
-#include "publish/input/stage.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
@@ -177,15 +176,6 @@ Result<EditedFile> MakeMerged(Table& table, std::span<const format::FooterPtr> i
   LACUNA_ASSIGN(merged.sealed.footer, format::Seal(merged.sealed.bytes, merged.facts));
   LACUNA_TRY(CheckMerged(inputs, options, *merged.sealed.footer));
   return merged;
-}
-
-Result<format::FooterPtr> MergeFiles(Table& table, std::span<const format::FooterPtr> inputs,
-                                     const format::MergeOptions& options, size_t threads_max,
-                                     const Workspace& workspace) {
-  LACUNA_ASSIGN(const EditedFile merged,
-                MakeMerged(table, inputs, options, threads_max, workspace));
-  LACUNA_TRY(Upload(table, merged.sealed.bytes, *merged.sealed.footer));
-  return merged.sealed.footer;
 }
 
 }  // namespace lacuna::publish

@@ -16,13 +16,8 @@
 
 namespace lacuna::publish {
 
-// Fetches the inputs into a temporary file, decodes and seals that as a publish would, checks it
-// against the inputs, and uploads it. Returns its footer.
-Result<format::FooterPtr> MergeFiles(Table& table, std::span<const format::FooterPtr> inputs,
-                                     const format::MergeOptions& options, size_t threads_max,
-                                     const Workspace& workspace);
-
-// The same, but for the upload.
+// Fetches the inputs into a temporary file, decodes and seals that as a publish would, and checks
+// it against the inputs.
 Result<EditedFile> MakeMerged(Table& table, std::span<const format::FooterPtr> inputs,
                               const format::MergeOptions& options, size_t threads_max,
                               const Workspace& workspace);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bitset>
+#include <cmath>
 #include <cstring>
 #include <memory>
 #include <unordered_map>
@@ -63,6 +64,19 @@ void GatherSlots(std::span<const char* const> groups, std::span<const format::Ro
   }
 }
 
+// Arrow's dictionary would take them all for one value.
+template <typename Float>
+bool HasUnlikeNans(const std::vector<char>& values) {
+  std::string_view first;
+  for (size_t place = 0; place < values.size() / sizeof(Float); ++place) {
+    if (!std::isnan(At<Float>(values, place))) continue;
+    const std::string_view bits = BytesOf(values).substr(place * sizeof(Float), sizeof(Float));
+    if (first.empty()) first = bits;
+    if (bits != first) return true;
+  }
+  return false;
+}
+
 // A dictionary pays where values repeat. Rising integers, such as times, take a few bits each as
 // differences.
 void ChooseEncoding(const parquet::ColumnDescriptor& leaf, const std::vector<char>& values,
@@ -80,7 +94,14 @@ void ChooseEncoding(const parquet::ColumnDescriptor& leaf, const std::vector<cha
       rises += static_cast<size_t>(At<int64_t>(values, place) >= At<int64_t>(values, place - 1));
     }
   }
-  if (seen.count() * 3 < sampled) return;
+  // What repeats a little in a sample repeats much in the whole.
+  const bool repeats =
+      count >= 4 * sampled ? seen.count() * 4 < sampled * 3 : seen.count() * 3 < sampled;
+  const parquet::Type::type type = leaf.physical_type();
+  if (repeats && !(type == parquet::Type::DOUBLE && HasUnlikeNans<double>(values)) &&
+      !(type == parquet::Type::FLOAT && HasUnlikeNans<float>(values))) {
+    return;
+  }
   builder.disable_dictionary();
   if (rises * 4 > sampled * 3) builder.encoding(parquet::Encoding::DELTA_BINARY_PACKED);
 }

@@ -1,6 +1,7 @@
 """The origins merge a live table's small files, and expire its versions."""
 
 import decimal
+import math
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -58,8 +59,9 @@ def test_the_second_merge_is_the_last_and_hosts_keep_its_large_row_groups(shared
             write(tmp_path / f"{turn}/{turn:02}-{number:02}.parquet", x=values)
             rows += count
         cluster.publish("twice", tmp_path / str(turn))
-        cluster.run("merge", "twice")  # It races the origin's own.
+        cluster.run("merge", "twice", "--level=1")  # It races the origin's own.
 
+    wait_for_files(cluster, "twice", 2)
     assert [name[:15] for name in names(cluster, "twice")] == ["first.parquet", "compacted-live2"]
     again = cluster.host.query("SELECT bit_or(x) FROM twice")["stats"]["bytes_fetched"]
     assert again < fetched / 10
@@ -78,7 +80,8 @@ def assert_merge_changes_no_answer(cluster, table, before):
 def odd_values(n):
     return {
         "x": [n, None],
-        "zero": [-0.0, float("nan")],
+        "zero": [-0.0, 0.0],
+        "nan": [math.copysign(math.nan, (-1) ** n), 1],
         "text": pa.array([f"é{n}", None]).dictionary_encode(),
         "ts": pa.array([10**18 + n, None], pa.timestamp("ns", "Asia/Tokyo")),
         "wait": pa.array([n, -1], pa.duration("ns")),
@@ -172,3 +175,25 @@ def test_a_table_states_whether_it_is_live_and_a_rollback_leaves_that(shared_clu
     assert stated() == 600
     cluster.run("live", "stating", "--off")
     assert stated() is None
+
+
+def test_marks_last_through_merges_and_a_re_sort_takes_merged_files_together(
+    shared_cluster, tmp_path
+):
+    cluster = shared_cluster
+    make_live(cluster, "marked", tmp_path)
+    files = small_files(tmp_path, range(1, 2 * MERGED_AT + 1))
+    cluster.publish("marked", *files[:10])
+    cluster.publish("marked", "--delete-where", "x IN (5, 12)", "--mark")
+    cluster.publish("marked", *files[10:MERGED_AT])
+    wait_for_files(cluster, "marked", 2)
+    cluster.publish("marked", *files[MERGED_AT:])
+    wait_for_files(cluster, "marked", 3)
+    rows = [[x, f"{x // 2:05}.parquet"] for x in range(2 * len(files) + 2) if x not in (5, 12)]
+    assert cluster.host.rows("SELECT x, _file FROM marked") == rows
+
+    cluster.run("compact", "marked", "--sort-by", "x DESC", "--where", "x > 1")
+    assert len(names(cluster, "marked")) == 2
+    assert cluster.host.rows("SELECT x, _file FROM marked") == rows[:2] + rows[:1:-1]
+    cluster.publish("marked", "--remove", "00040.parquet")
+    assert cluster.host.rows("SELECT x FROM marked WHERE x BETWEEN 79 AND 82") == [[82], [79]]
