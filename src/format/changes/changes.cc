@@ -9,6 +9,7 @@
 #include "format/changes/merges.h"
 #include "format/changes/value_ranges.h"
 #include "format/columns/widening.h"
+#include "format/rollback.h"
 #include "format/tree/appended.h"
 
 namespace lacuna::format {
@@ -20,7 +21,16 @@ std::vector<Column> ColumnsOfRowsThatWent(const Root& earlier, const Root& later
   std::vector<Column> columns = later.columns;
   for (Column& column : columns) {
     const Column* before = FindSameColumn(earlier.columns, column);
-    if (before == nullptr || before->type == column.type ||
+    // After a rollback, the files of one that was dropped and added again supply the first.
+    if (before == nullptr) before = FindColumn(earlier.columns, column.name);
+    if (before == nullptr || before->added_at < column.added_at) continue;
+    // A rollback of a rename forgets the name under which the files since then store the column.
+    if (LastPossibleRollback(later) > earlier.number &&
+        before->stored_names != column.stored_names) {
+      column.stored_names = before->stored_names;
+      if (column.stored_names.empty()) column.stored_names = {{before->name, before->added_at}};
+    }
+    if (before->type == column.type ||
         HoldsWithoutLoss(column.type, before->type, earlier.tree.summary.BoundsOf(*before))) {
       continue;
     }
@@ -134,7 +144,7 @@ Result<VersionChanges> FindChanges(const Root& earlier, const Root& later, Table
   }
   Balance certain;
   SetApartByBounds(changes, doubtful, certain);
-  LACUNA_ASSIGN(const auto went, ListRowGroups(doubtful.went, later.columns, history));
+  LACUNA_ASSIGN(const auto went, ListRowGroups(doubtful.went, changes.went.columns, history));
   LACUNA_ASSIGN(const auto came, ListRowGroups(doubtful.came, later.columns, history));
   Cancel(went, came, doubtful);
   SetApartByBounds(changes, doubtful, certain);

@@ -34,7 +34,7 @@ struct ChangedFiles {
 };
 
 // Both sides have the later version's columns. But those that went keep a column's earlier type if
-// its later one may not hold them.
+// its later one may not hold them, and the names that their files have for it.
 struct VersionChanges {
   ChangedFiles went;
   ChangedFiles came;

@@ -4,6 +4,7 @@
 #include "format/tree/added_files.h"
 #include "format/tree/appended.h"
 #include "format/tree/page_rewrite.h"
+#include "host/freshness/verdicts.h"
 
 namespace lacuna::host {
 namespace {
@@ -33,7 +34,9 @@ class HostsHistory final : public format::TableHistory {
   }
 
   bool HasExpired(const format::Root& version) override {
-    return !heads_.inquiries().CheckStillServed(version.token(), stop_).ok();
+    const format::Token token = version.token();
+    const auto known = heads_.inquiries().AskBriefly(token, stop_, BriefAsks::Stake::kVersion);
+    return !CheckServedIfKnown(token, known).ok();
   }
 
  private:
