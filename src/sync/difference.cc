@@ -28,6 +28,20 @@ std::string NoteOn(const publish::FileStamp& stamp, const Digest& id) {
   return Base64Encode(Sha256(out.view()).view().substr(0, kNoteBytes));
 }
 
+// In a stored note, this comes before the word for the rows that the file has lost, if it has.
+constexpr char kBeforeLoss = ' ';
+
+void WriteNote(const std::string& name, const std::string& note, const std::string& loss,
+               publish::Change& change) {
+  change.index_notes[std::string(rules::kSyncNotePrefix) + name] =
+      loss.empty() ? note : note + kBeforeLoss + loss;
+}
+
+std::pair<std::string, std::string> SplitNote(const std::string& stored) {
+  const size_t end = stored.find(kBeforeLoss);
+  return {stored.substr(0, end), end == std::string::npos ? "" : stored.substr(end + 1)};
+}
+
 }  // namespace
 
 Result<Difference> Difference::Load(format::PageSource& table, const format::Tree& tree) {
@@ -63,8 +77,9 @@ Result<Difference> Difference::Load(format::PageSource& table, const format::Tre
       holder = known != holders.end() ? known->second : absorber_of(*holder);
     }
     for (const Record* absorbed : passed) holders[absorbed] = holder;
+    const auto [note, loss] = SplitNote(note_on(record));
     if (holder != nullptr)
-      difference.files_[record.name] = {record.id, holder->name, holder->id, note_on(record)};
+      difference.files_[record.name] = {record.id, holder->name, holder->id, note, loss};
     else
       difference.former_parts_[record.name] = {record.id, passed.back()->absorber_name,
                                                passed.back()->absorber_id};
@@ -94,8 +109,20 @@ std::map<std::string, Digest> Difference::Leaving() const {
   return holders;
 }
 
+std::string Difference::Losses::Of(const std::string& name) const {
+  const auto found = by_name.find(name);
+  return found == by_name.end() ? "" : found->second;
+}
+
+bool Difference::DiffersOnlyInLoss(const publish::InputFile& wanted, const Losses& losses) const {
+  const auto known = files_.find(wanted.name);
+  return known != files_.end() && known->second.loss != losses.Of(wanted.name) &&
+         known->second.note == NoteOn(wanted.stamp, known->second.id);
+}
+
 std::vector<publish::InputFile> Difference::Compare(std::vector<publish::InputFile> wanted,
-                                                    bool trust_notes) {
+                                                    Losses losses, bool trust_notes) {
+  losses_ = std::move(losses);
   std::unordered_set<std::string_view> stems;
   for (const publish::InputFile& input : wanted) {
     stems.insert(StemOf(input.name));
@@ -104,7 +131,8 @@ std::vector<publish::InputFile> Difference::Compare(std::vector<publish::InputFi
     File& file = known->second;
     file.wanted = true;
     file.untouched = file.note == NoteOn(input.stamp, file.id);
-    file.stays = trust_notes && file.untouched;
+    file.stays = trust_notes && file.untouched &&
+                 (file.loss == losses_.Of(input.name) || losses_.marked_anew.contains(input.name));
   }
   for (const auto& [name, file] : files_) among_sources_ += stems.count(StemOf(name));
   const std::map<std::string, Digest> leaving = Leaving();
@@ -170,17 +198,20 @@ Status Difference::CheckNoneIsHeldTwice(const publish::Change& change) const {
 Result<bool> Difference::Complete(publish::Table& table, publish::Change& change,
                                   const KeepTest& may_keep) {
   LACUNA_TRY(CheckNoneIsHeldTwice(change));
+  for (const std::string& name : losses_.marked_anew)
+    WriteNote(name, files_.at(name).note, losses_.Of(name), change);
   std::unordered_map<std::string, uint64_t> source_rows;
   std::vector<std::string> names;
   std::vector<publish::StagedFile*> copies;
   for (publish::StagedFile& file : change.files) {
     const std::string& name = file.entry.name;
     const Digest& id = file.published_id();
-    change.index_notes[std::string(rules::kSyncNotePrefix) + name] = NoteOn(file.stamp, id);
+    WriteNote(name, NoteOn(file.stamp, id), losses_.Of(name), change);
     const auto known = files_.find(name);
     if (known == files_.end()) continue;
     source_rows[known->second.holder] += file.entry.live_rows();
-    if (!known->second.stays && known->second.id != id) continue;
+    if (!known->second.stays && (known->second.id != id || known->second.loss != losses_.Of(name)))
+      continue;
     names.push_back(name);
     copies.push_back(&file);
   }

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <utility>
@@ -23,10 +24,22 @@ class Difference {
   // Names that cut the table's own into runs that each fit one page of an S3 listing.
   std::vector<std::string> Landmarks() const;
 
+  // What the source has deleted beside its files.
+  struct Losses {
+    std::map<std::string, std::string> by_name;  // a word that differs if the rows may
+    std::set<std::string> marked_anew;           // files that stay, and are given those as marks
+
+    std::string Of(const std::string& name) const;
+  };
+  bool Has(const std::string& name) const { return files_.contains(name); }
+  // Whether the table has a copy of just that file, but with other rows lost.
+  bool DiffersOnlyInLoss(const publish::InputFile& wanted, const Losses& losses) const;
+
   // Call once. `wanted` are all the source's files, each with a stamp that differs if its bytes
   // may. Returns those that must be read. A file that was merged with one that leaves is among
   // them.
-  std::vector<publish::InputFile> Compare(std::vector<publish::InputFile> wanted, bool trust_notes);
+  std::vector<publish::InputFile> Compare(std::vector<publish::InputFile> wanted, Losses losses,
+                                          bool trust_notes);
 
   // Whether a file of the table may stay, given a new copy that has the same id.
   using KeepTest = std::function<bool(const format::NamedFile&, const publish::StagedFile&)>;
@@ -57,6 +70,7 @@ class Difference {
     std::string holder;  // the file that has its rows: itself, or one that it was merged into
     Digest holder_id;
     std::string note;
+    std::string loss;  // as in Losses, when it was last synced
     bool wanted = false;
     bool untouched = false;  // in the source, since it was copied
     bool stays = false;      // unless it was merged with one that does not
@@ -66,6 +80,7 @@ class Difference {
   Status CheckNoneIsHeldTwice(const publish::Change& change) const;
 
   format::Tree tree_;
+  Losses losses_;
   size_t among_sources_ = 0;
   std::unordered_map<std::string, File> files_;
   // The parts of merged files that the source itself has come to hold.

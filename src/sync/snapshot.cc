@@ -15,10 +15,6 @@ namespace {
 
 constexpr size_t kAbbreviationLetters = 16;
 
-std::string Abbreviation(std::string_view text) {
-  return Sha256(text).Hex().substr(0, kAbbreviationLetters);
-}
-
 // Java writes 1E-8 and 0E-8. Text that is no number of this type stays, for the table to refuse.
 std::string PlainDecimal(const std::string& text, const std::string& type) {
   const int scale = std::stoi(type.substr(type.find(',') + 1));
@@ -41,13 +37,19 @@ std::string PlainDecimal(const std::string& text, const std::string& type) {
 
 }  // namespace
 
-std::string NameOf(std::string_view root, std::string_view url, std::string_view deletes) {
+std::string Abbreviation(std::string_view text) {
+  return Sha256(text).Hex().substr(0, kAbbreviationLetters);
+}
+
+std::string NameOf(std::string_view root, std::string_view url) {
   const bool below = url.size() > root.size() && url.starts_with(root) && url[root.size()] == '/';
   const size_t slash = url.rfind('/');
   std::string name = below ? std::string(url.substr(root.size() + 1))
                            : "elsewhere-" + Abbreviation(url.substr(0, slash)) += url.substr(slash);
-  name = FileNameOfKey(name);
-  if (deletes.empty()) return name;
+  return FileNameOfKey(name);
+}
+
+std::string FormerName(std::string name, std::string_view deletes) {
   if (name.ends_with(".parquet")) name.erase(name.rfind('.'));
   return std::format("{}.less-{}.parquet", name, Abbreviation(deletes));
 }

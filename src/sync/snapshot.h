@@ -21,16 +21,15 @@ struct SourceColumn {
   bool partition = false;  // the files' partition values give it, whatever they store
 };
 
-// A file that has lost rows has another name.
 struct SourceFile {
   std::string name;
   Object object;
   std::vector<format::PartitionValue> partition;
   std::function<Result<std::vector<uint64_t>>()> deleted_rows;  // may be empty
-  std::string added;  // tells it from an earlier file at the same address
+  std::string added;    // tells it from an earlier file at the same address
+  std::string deletes;  // identifies `deleted_rows`, or is empty if there are none
 };
 
-// Its data files are named as if they had lost no rows.
 struct SourceCommit {
   enum class Kind : uint8_t {
     kAppend,
@@ -52,9 +51,12 @@ struct SourceSnapshot {
   std::function<Result<std::optional<std::vector<SourceCommit>>>(const std::string&)> commits_since;
 };
 
-// The name in the table of a file of the source at `root`. `deletes` identifies the rows that it
-// has lost, if any.
-std::string NameOf(std::string_view root, std::string_view url, std::string_view deletes);
+// The name in the table of a file of the source at `root`.
+std::string NameOf(std::string_view root, std::string_view url);
+// The name that releases up to 0.3.0 gave to their copy of that file without some rows.
+std::string FormerName(std::string name, std::string_view deletes);
+// A few letters of its hash.
+std::string Abbreviation(std::string_view text);
 // What a file's names have in common, whichever rows it has lost.
 std::string_view StemOf(std::string_view name);
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "publish/change/marking.h"
 #include "publish/input/folder_values.h"
 #include "publish/share.h"
 #include "sync/delta/delta.h"
@@ -11,6 +12,7 @@
 #include "sync/folder.h"
 #include "sync/iceberg/committed.h"
 #include "sync/iceberg/iceberg.h"
+#include "sync/lost_rows.h"
 #include "sync/misreadings.h"
 #include "sync/places.h"
 #include "sync/rewrites.h"
@@ -89,9 +91,7 @@ class Attempt {
     const std::optional<Lineage>& lineage = target_.lineage;
     if (lineage) request.declared_columns = lineage->columns;
     if (MayHaveMisreadFolder()) workspace_.note(kReadingAgain);
-    request.inputs = difference_.Compare(
-        std::move(target_.files),
-        lineage ? lineage->files_serve : HasSameFolders() && !MayHaveMisreadFolder());
+    LACUNA_ASSIGN(request.inputs, FindFilesToRead());
     AwaitNextStamps(request.inputs, listed);
     if (!request.inputs.empty() || !difference_.Unwanted().empty()) LACUNA_TRY(CheckListing());
     if (!options_.take_over) takeover_ = JudgeTakeover(root_, difference_, before_, target_.record);
@@ -129,7 +129,8 @@ class Attempt {
   std::string state() const { return target_.lineage ? target_.description : ""; }
 
   Result<Preview> Describe(publish::Rehearsal added) const {
-    Preview preview{target_.description, std::move(added), removed_.size()};
+    Preview preview{target_.description, std::move(added), removed_.size(), lost_.rows_marked()};
+    preview.added.rows += lost_.rows_restored();
     LACUNA_ASSIGN(const auto files, format::FindFiles(root_.tree, table_, removed_));
     for (const auto& file : files) preview.rows_removed += file ? file->entry.live_rows() : 0;
     return preview;
@@ -138,6 +139,22 @@ class Attempt {
  private:
   bool Follows(const std::string& identity) const {
     return before_ && before_->identity == identity;
+  }
+
+  Result<std::vector<publish::InputFile>> FindFilesToRead() {
+    const std::string order =
+        options_.settings.sort_by.value_or(publish::SortOrder::Of(root_.properties).keys);
+    if (!lost_.empty() && order.empty()) {
+      LACUNA_ASSIGN(const auto means, publish::MeansOf(table_, root_, publish::Means::kMark));
+      if (means == publish::Means::kMark) lost_.AllowMarks();
+    }
+    const bool files_serve = target_.lineage ? target_.lineage->files_serve
+                                             : HasSameFolders() && !MayHaveMisreadFolder();
+    const auto may_stay = std::span(target_.files).first(files_serve ? target_.files.size() : 0);
+    LACUNA_ASSIGN(auto losses, lost_.Survey(table_, root_.tree, difference_, may_stay));
+    auto inputs = difference_.Compare(std::move(target_.files), std::move(losses), files_serve);
+    LACUNA_TRY(lost_.Prepare(inputs));
+    return inputs;
   }
 
   bool HasSameFolders() const {
@@ -182,6 +199,7 @@ class Attempt {
       LACUNA_ASSIGN(const bool unread, HasUnreadValues(table_, root_));
       lineage.files_serve = !unread;
     }
+    lost_.Adopt(source->files, difference_);
     Target target = TargetOf(store_, *std::move(source), std::move(lineage));
     target.record.partition_zone = zone;
     target.record.columns_checked = true;
@@ -252,6 +270,7 @@ class Attempt {
       return false;
     };
     LACUNA_ASSIGN(const bool some_stay, difference_.Complete(table_, change, may_keep));
+    lost_.AddMarks(change);
     LACUNA_TRY(takeover_.Check(difference_.CountEqual()));
     LACUNA_TRY(values_stay);
     LACUNA_ASSIGN(const bool some_moved, lineage || had_schema ? false : FollowMoves(change));
@@ -265,7 +284,8 @@ class Attempt {
       record.fitted_at = number_;
     }
     // A folder's file that was only touched makes no version, and so its note is not written.
-    if (IsNews(record) || !change.files.empty() || !removed_.empty() || (lineage && has_read)) {
+    if (IsNews(record) || !change.files.empty() || !removed_.empty() || !change.marks.empty() ||
+        (lineage && has_read)) {
       record.columns_at = number_;
       change.properties[kRecordProperty] = record.Encode();
     }
@@ -356,6 +376,7 @@ class Attempt {
   std::optional<Record> before_;
   Difference difference_;
   Target target_;
+  LostRows lost_{store_};
   Stamps listed_;  // if the source is a plain folder
   Takeover takeover_;
   std::vector<std::string> removed_;

@@ -39,6 +39,15 @@ uint64_t HashOf(const Target& target, const Lineage& lineage) {
 
 }  // namespace
 
+format::ByteSource BytesOf(Store& store, const Object& object) {
+  const auto read = [&](uint64_t offset, std::span<char> buffer) -> Status {
+    LACUNA_ASSIGN(const std::string bytes, store.ReadRange(object, offset, buffer.size()));
+    bytes.copy(buffer.data(), buffer.size());
+    return {};
+  };
+  return {object.size, read};
+}
+
 void FieldSurvey::Expect(const std::string& name, const Object& object) {
   const MutexLock lock(mutex_);
   unseen_[name] = object;
@@ -62,12 +71,7 @@ Result<StoredFields> FieldSurvey::Finish(Store& store, std::span<const publish::
     }
   }
   LACUNA_TRY(ParallelFor(objects.size(), store.jobs(), [&](size_t i) -> Status {
-    const auto read = [&](uint64_t offset, std::span<char> buffer) -> Status {
-      LACUNA_ASSIGN(const std::string bytes, store.ReadRange(objects[i], offset, buffer.size()));
-      bytes.copy(buffer.data(), buffer.size());
-      return {};
-    };
-    LACUNA_ASSIGN(const StoredFields found, ReadStoredFields({objects[i].size, read}));
+    LACUNA_ASSIGN(const StoredFields found, ReadStoredFields(BytesOf(store, objects[i])));
     const MutexLock lock(mutex_);
     AddStoredFields(found, stored_);
     return {};
@@ -86,16 +90,11 @@ Target TargetOf(Store& store, SourceSnapshot source, Lineage lineage) {
   target.files.reserve(source.files.size());
   for (SourceFile& file : source.files) {
     target.survey->Expect(file.name, file.object);
-    const auto fetch = [&store, name = file.name, object = file.object,
-                        deleted_rows = std::move(file.deleted_rows), columns,
+    const auto fetch = [&store, name = file.name, object = file.object, columns,
                         survey = target.survey]() -> Result<publish::FetchedFile> {
-      mend::Edits edits{*columns};
-      if (deleted_rows) {
-        LACUNA_ASSIGN(edits.deleted_rows, deleted_rows());
-      }
       LACUNA_ASSIGN(publish::FetchedFile fetched, store.Fetch(object));
       survey->Look(name, *fetched.file);
-      fetched.edits = std::move(edits);
+      fetched.edits = {*columns};
       return fetched;
     };
     // An interrupted run's copy serves only under the same name and columns.

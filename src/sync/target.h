@@ -18,6 +18,9 @@
 
 namespace lacuna::sync {
 
+// Both must outlive the result.
+format::ByteSource BytesOf(Store& store, const Object& object);
+
 // Learns what a source's files store as they are fetched. Thread-safe.
 class FieldSurvey {
  public:
@@ -44,7 +47,7 @@ struct Target {
   decltype(SourceSnapshot::commits_since) commits_since;
 };
 
-// `store` must outlive the result.
+// `store` must outlive the result. Its files are fetched with all their rows: see lost_rows.h.
 Target TargetOf(Store& store, SourceSnapshot source, Lineage lineage);
 
 }  // namespace lacuna::sync

@@ -112,11 +112,11 @@ Result<std::vector<format::PartitionValue>> PartitionOf(const Json& add,
 Result<SourceFile> FileOf(Store& store, const std::string& root, const Json& add,
                           std::span<const SourceColumn> columns, PartitionTimes& times) {
   LACUNA_ASSIGN(std::string url, DeltaUrl(root, add.at("path")));
-  const std::string deletes = DeletionVectorId(add);
-  SourceFile file{NameOf(root, url, deletes), {url, add.at("size")}};
+  SourceFile file{NameOf(root, url), {url, add.at("size")}};
   LACUNA_ASSIGN(file.partition, PartitionOf(add, columns, times));
   file.added = add.value("modificationTime", Json()).dump();
-  if (deletes.empty()) return file;
+  file.deletes = DeletionVectorId(add);
+  if (file.deletes.empty()) return file;
   file.deleted_rows = [&store, root,
                        descriptor = add["deletionVector"]]() -> Result<std::vector<uint64_t>> {
     std::vector<uint64_t> rows;

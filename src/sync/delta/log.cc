@@ -252,7 +252,7 @@ Status AddCommit(const std::string& root, std::span<const Json> actions,
       const bool thinned = &commit == &change && adds && thinning.Covers(file);
       if (&commit == &change && (thinned || !adds)) change.kind = SourceCommit::Kind::kOther;
       LACUNA_ASSIGN(const std::string url, DeltaUrl(root, file.at("path")));
-      if (!thinned) (adds ? commit.added : commit.removed).push_back(NameOf(root, url, ""));
+      if (!thinned) (adds ? commit.added : commit.removed).push_back(NameOf(root, url));
     }
   }
   commits.push_back(std::move(rewrite));

@@ -38,10 +38,9 @@ Status Describe(Store& store, const IcebergPlace& place, const Json& snapshot,
   if (operation == "replace") commit.kind = SourceCommit::Kind::kRewrite;
   LACUNA_ASSIGN(const ChangedFiles changed, ReadChangedFiles(store, place, snapshot));
   for (const std::string& url : changed.removed) {
-    commit.removed.push_back(NameOf(place.root(), url, ""));
+    commit.removed.push_back(NameOf(place.root(), url));
   }
-  for (const std::string& url : changed.added)
-    commit.added.push_back(NameOf(place.root(), url, ""));
+  for (const std::string& url : changed.added) commit.added.push_back(NameOf(place.root(), url));
   return {};
 }
 

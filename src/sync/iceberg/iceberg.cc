@@ -30,11 +30,12 @@ Result<std::vector<SourceFile>> FilesOf(Store& store, const IcebergMetadata& met
         lost == deleted.end() ? std::vector<uint64_t>() : lost->second;
     const std::string_view deletes(reinterpret_cast<const char*>(rows.data()),
                                    rows.size() * sizeof(uint64_t));
-    files.push_back({NameOf(place.root(), file.object.url, deletes),
+    files.push_back({NameOf(place.root(), file.object.url),
                      file.object,
                      implied.For(file),
                      {},
-                     std::to_string(file.added_by)});
+                     std::to_string(file.added_by),
+                     std::string(deletes)});
     if (!rows.empty()) files.back().deleted_rows = [rows] { return std::vector(rows); };
   }
   return files;

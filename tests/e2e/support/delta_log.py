@@ -80,3 +80,20 @@ def roaring(*containers):
         else:
             data += struct.pack(f"<{len(rows)}H", *(row & 0xFFFF for row in rows))
     return data, sum(map(len, containers))
+
+
+class Thinning:
+    """Gives a log's files inline deletion vectors, of rows below 65,536."""
+
+    def __init__(self, log):
+        self.log, self.vectors = log, {}
+
+    def set(self, name, rows):
+        old, new = self.vectors.get(name, {}), {}
+        if rows:
+            data, count = roaring(sorted(rows))
+            vector = {"storageType": "i", "pathOrInlineDv": z85(data)}
+            new = {"deletionVector": vector | {"sizeInBytes": len(data), "cardinality": count}}
+        removal = {"remove": {"path": name, "dataChange": True} | old}
+        self.log.commit(removal, self.log.add(name, **new))
+        self.vectors[name] = new
