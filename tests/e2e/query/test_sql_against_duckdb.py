@@ -50,6 +50,15 @@ def load(rows, table, zone):
     return oracle
 
 
+def mark_some(cluster, oracle, table, seed):
+    """For odd seeds. Constants are still drawn from all rows."""
+    oracle.execute(f"CREATE TABLE all_of_{table} AS FROM {table}")
+    if seed % 2:
+        condition = f"id % 11 = {seed % 11} OR id // 60 % 5 = {seed % 5}"
+        cluster.publish(table, "--delete-where", condition, "--mark")
+        oracle.execute(f"DELETE FROM {table} WHERE {condition}")
+
+
 def sampler(rng, oracle, table, rows):
     def sample(expression):
         sql = f"FROM (SELECT {expression} v FROM {table} WHERE id = ?) SELECT v::VARCHAR, typeof(v)"
@@ -104,7 +113,8 @@ def test_answers_equal_plain_duckdb(shared_cluster, tmp_path, seed):
     for some in (paths[:2], paths[2:]):
         shared_cluster.publish(table, *some)
     oracle = load(rows, table, zone)
-    queries = Queries(rng, sampler(rng, oracle, table, len(rows)))
+    mark_some(shared_cluster, oracle, table, seed)
+    queries = Queries(rng, sampler(rng, oracle, f"all_of_{table}", len(rows)))
     compared, pruned = compare(shared_cluster.host, oracle, queries, table, zone, QUERIES_PER_SEED)
     assert compared > 0.8 * QUERIES_PER_SEED
     assert pruned > 0.3 * compared
@@ -122,7 +132,8 @@ def test_odd_types_and_late_bounds_equal_plain_duckdb(shared_cluster, tmp_path, 
     pq.write_table(in_microseconds(rows), tmp_path / "all.parquet")
     oracle = plain_duckdb(zone)
     oracle.read_parquet(str(tmp_path / "all.parquet")).create(table)
-    queries = Shapes(rng, sampler(rng, oracle, table, len(rows)))
+    mark_some(shared_cluster, oracle, table, seed)
+    queries = Shapes(rng, sampler(rng, oracle, f"all_of_{table}", len(rows)))
     compared, _ = compare(shared_cluster.host, oracle, queries, table, zone, SHAPES_PER_SEED)
     assert compared > 0.6 * SHAPES_PER_SEED
 

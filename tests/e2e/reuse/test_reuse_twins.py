@@ -16,7 +16,8 @@ from harness.cluster import Cluster
 from harness.host_client import HostConnection
 from harness.postgres import postgres_for
 from harness.program import LACUNA, ROOT
-from support.reuse import hour_of_ticks, reusing_and_afresh, save
+from support.publishing import heads
+from support.reuse import FIRST_HOUR, ROW_GROUP_ROWS, hour_of_ticks, reusing_and_afresh, save
 from support.tiers import SANITIZED
 
 KEY_PARTS = re.findall(r"^  k(\w+),", (ROOT / "src/query/reuse/key.h").read_text(), re.MULTILINE)
@@ -85,6 +86,13 @@ def ask(host, query):
     return (result.to_arrow(), result.versions), result.stats["reuse"]
 
 
+def minute_of(hour, number):
+    """About a minute, and always as many rows."""
+    step = 3600 * 10**6 // (2 * ROW_GROUP_ROWS)
+    first = (FIRST_HOUR + hour) * 3600 * 10**6 + number * 500 * step
+    return f"epoch_us(ts) BETWEEN {first} AND {first + 499 * step}"
+
+
 class Table:
     """Each change keeps as much as it can of what a careless key would go by."""
 
@@ -142,6 +150,16 @@ class Table:
         path = save(self.folder / "venue=X/new.parquet", hour_of_ticks(50, unit="us"))
         self.publish(path, f"--base={self.folder}", "--add-column=seen")
 
+    def mark_rows(self):
+        hour = 20 + self.hours
+        self.put(hour, venue="X", unit="us", seed=0)
+        self.unmarked = heads(self.cluster)["ticks"]
+        self.publish(f"--delete-where={minute_of(hour, 0)}", "--mark")
+
+    def mark_as_many_others(self):
+        self.cluster.run("rollback", "ticks", self.unmarked)
+        self.publish(f"--delete-where={minute_of(20 + self.hours, 1)}", "--mark")
+
     def changes(self):
         """Those that go by a file's name come first."""
         first = [
@@ -157,7 +175,8 @@ class Table:
             self.start_a_column_afresh,
             lambda: self.publish("--delete-where=size = 7 AND ts < '2027-01-05 02:00:00+00'"),
         ]
-        return self.draw.sample(first, len(first)) + self.draw.sample(then, len(then))
+        drawn = self.draw.sample(first, len(first)) + self.draw.sample(then, len(then))
+        return [*drawn, self.mark_rows, self.mark_as_many_others]
 
 
 class WrongReuseError(AssertionError):
