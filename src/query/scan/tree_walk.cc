@@ -162,6 +162,13 @@ uint64_t TreeWalk::CertainRows() const {
   return rows;
 }
 
+double TreeWalk::GrowthOfFiles() const {
+  uint64_t left = 0;
+  for (const auto& [place, item] : queue_) left += item.node ? item.node->files() : 0;
+  return 1 +
+         (static_cast<double>(left) / static_cast<double>(std::max<uint64_t>(files_opened_, 1)));
+}
+
 const std::vector<size_t>& TreeWalk::SlotsToJudge(uint64_t proven_tests) {
   const auto [known, is_new] = slots_to_judge_.try_emplace(proven_tests);
   if (!is_new) return known->second;
@@ -342,6 +349,7 @@ void TreeWalk::LoadFooters(std::span<const Item> files, bool with_parts) {
   auto [footers, cost_bytes] =
       query_.Take(query_.source().Footers({shape_.table->root->table, entries, names, sample_}));
   footer_bytes_loaded_ += cost_bytes;
+  files_opened_ += files.size();
   for (size_t i = 0; i < files.size(); ++i) {
     if (!footers[i]) continue;
     CheckRows(files[i], footers[i]->rows() - files[i].node->file()->marks.count());

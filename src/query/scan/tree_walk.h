@@ -61,6 +61,8 @@ class TreeWalk {
   bool MostMayBeat(const Rank& rank) const;
   // The rows yet to be given that are certain to be read, as far as the tree has been opened.
   uint64_t CertainRows() const;
+  // The files that it has opened or may yet open, over those that it has opened.
+  double GrowthOfFiles() const;
   uint64_t footer_bytes_loaded() const { return footer_bytes_loaded_; }
 
  private:
@@ -114,6 +116,7 @@ class TreeWalk {
   std::optional<Rank> stop_;
   uint64_t ties_kept_before_ = 0;
   bool sample_ = false;
+  uint64_t files_opened_ = 0;
   uint64_t footer_bytes_loaded_ = 0;
   uint64_t footer_bytes_given_ = 0;  // what had been loaded when the queue last had no row group
 };
