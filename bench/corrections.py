@@ -76,7 +76,7 @@ def measure(cluster: Cluster, lake: Path, rounds: int) -> list[dict[str, object]
             fetched.append(cluster.host.chunk_bytes_fetched())
         figures[table] = {
             "table": table,
-            "delete s": seconds,
+            "delete s": round(seconds, 2),
             "stored +KB": (stored[2] - stored[1]) // 1000,
             "refetched KB": (fetched[2] - fetched[1]) // 1000,
         }
@@ -97,7 +97,7 @@ def main() -> None:
     add = parser.add_argument
     add("--files", type=int, default=24)
     add("--rows", type=int, default=1 << 20, help="in each file")
-    add("--rounds", type=int, default=40, help="of each warm scan, on each table in turn")
+    add("--rounds", type=int, default=100, help="of each warm scan, on each table in turn")
     add("--seed", type=int, default=secrets.randbelow(10**9))
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="lacuna-corrections-") as scratch:

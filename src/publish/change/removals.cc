@@ -9,6 +9,7 @@
 #include "format/tree/notes.h"
 #include "publish/change/marking.h"
 #include "publish/change/row_chooser.h"
+#include "publish/change/upsert.h"
 #include "publish/merge/deletion.h"
 #include "publish/record/extent.h"
 
@@ -63,18 +64,6 @@ Result<bool> HasLostRows(Table& table, const format::Tree& tree, const std::stri
   return !before || !after || *after < *before;
 }
 
-// A key that is not unique would replace rows that the user never thought of.
-Status CheckOneRowEach(const format::KeySet& keys, std::vector<uint32_t> matched) {
-  std::ranges::sort(matched);
-  const auto twice = std::ranges::adjacent_find(matched);
-  if (twice == matched.end()) return {};
-  return Fail(
-      Code::kConflict, Reason::Named("duplicate_key"),
-      "the table has {} rows with {}, so nothing was committed; add a key that tells them "
-      "apart, or --allow-duplicates to put one row in the place of them all [duplicate_key]",
-      WithCommas(std::ranges::count(matched, *twice)), keys.TextOf(*twice));
-}
-
 void NoteKeysWithoutRows(const format::KeySet& keys, std::span<const uint32_t> matched,
                          const Workspace& workspace) {
   std::vector<bool> found(keys.size());
@@ -92,9 +81,8 @@ Result<Deletion> DeleteChosenRows(Table& table, const format::Root& root, const 
                 MeansOf(table, root, change.upserts() ? Means::kMark : Means::kErase));
   LACUNA_ASSIGN(const RowChoice choice, change.chooser->Choose(root, change));
   LACUNA_ASSIGN(Deletion deletion, change.remover->Delete(root, choice, means));
-  const auto may_double = [](const StagedFile& file) { return file.intent.doubles; };
-  if (change.upserts() && !std::ranges::all_of(change.files, may_double))
-    LACUNA_TRY(CheckOneRowEach(*choice.keys, deletion.keys));
+  if (change.upserts())
+    LACUNA_TRY(CheckUpsertLosesNothing(table, root, change, *choice.keys, deletion));
   const char* flag = change.upserts() ? "upsert-by" : choice.keys ? "delete-keys" : "delete-where";
   workspace.note(std::format("rows that match --{}: {}", flag, deletion.rows));
   if (!change.keys.list.empty()) NoteKeysWithoutRows(*choice.keys, deletion.keys, workspace);

@@ -1,11 +1,13 @@
 #include "publish/change/upsert.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
+#include "base/text.h"
+#include "format/columns/widening.h"
 #include "publish/change/removals.h"
 #include "publish/change/row_chooser.h"
-#include "publish/merge/deletion.h"
 #include "publish/record/extent.h"
 #include "rules/upserts.h"
 
@@ -67,6 +69,30 @@ Result<std::vector<const StagedFile*>> FindInForce(
   return whole;
 }
 
+// A key that is not unique would replace rows that the user never thought of.
+Status CheckOneRowEach(const format::KeySet& keys, std::vector<uint32_t> matched) {
+  std::ranges::sort(matched);
+  const auto twice = std::ranges::adjacent_find(matched);
+  if (twice == matched.end()) return {};
+  return Fail(
+      Code::kConflict, Reason::Named("duplicate_key"),
+      "the table has {} rows with {}, so nothing was committed; add a key that tells them "
+      "apart, or --allow-duplicates to put one row in the place of them all [duplicate_key]",
+      WithCommas(std::ranges::count(matched, *twice)), keys.TextOf(*twice));
+}
+
+bool Supplies(const StagedFile& file, const format::Column& column, uint64_t version) {
+  const auto is_it = [&](const std::string& name) { return column.IsStoredAs(name, version); };
+  return std::ranges::any_of(file.schema->columns, is_it, &format::FileFacts::Column::name) ||
+         std::ranges::any_of(file.entry.partition, is_it, &format::PartitionValue::column);
+}
+
+bool IsEdited(const format::Column& column, const ColumnEdits& edits) {
+  const auto is_it = std::bind_front(format::SameColumnName, column.name);
+  return std::ranges::any_of(edits.drop, is_it) ||
+         std::ranges::any_of(std::views::keys(edits.rename), is_it);
+}
+
 }  // namespace
 
 Result<bool> UpsertPassesOver(Table& table, const format::Root& draft, const StagedFile& file) {
@@ -111,6 +137,32 @@ Result<Change> NarrowUpsert(Table& table, const format::Root& draft, const Chang
   Change narrowed = WithFiles(change, taken);
   for (StagedFile& file : narrowed.files) file.intent.appends = true;
   return narrowed;
+}
+
+Status CheckUpsertLosesNothing(Table& table, const format::Root& draft, const Change& upsert,
+                               const format::KeySet& keys, const Deletion& deletion) {
+  const auto may_double = [](const StagedFile& file) { return file.intent.doubles; };
+  if (!std::ranges::all_of(upsert.files, may_double))
+    LACUNA_TRY(CheckOneRowEach(keys, deletion.keys));
+  const std::vector names(deletion.matching_files.begin(), deletion.matching_files.end());
+  LACUNA_ASSIGN(const auto holders, format::FindFiles(draft.tree, table, names));
+  for (const format::Column& column : draft.columns) {
+    const auto lacking = std::ranges::find_if(upsert.files, [&](const StagedFile& file) {
+      return !file.allow_column_changes && file.entry.live_rows() > 0 &&
+             !Supplies(file, column, draft.number);
+    });
+    const auto has_values = [&](const std::optional<format::NamedFile>& holder) {
+      return holder && format::HasValues(holder->entry.BoundsOf(column));
+    };
+    if (lacking == upsert.files.end() || IsEdited(column, upsert.columns) ||
+        std::ranges::none_of(holders, has_values))
+      continue;
+    return Fail(Code::kConflict, Reason::kColumnsChanged,
+                "{} lacks the column '{}', and an upsert replaces whole rows; add that column, or "
+                "--allow-column-changes to make it null in those rows [columns_changed]",
+                lacking->source.string(), Printable(column.name));
+  }
+  return {};
 }
 
 Status GiveFreeNames(Table& table, const format::Tree& tree, std::span<const Removal> removals,

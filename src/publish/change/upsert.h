@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "publish/change/change.h"
+#include "publish/merge/deletion.h"
 
 namespace lacuna::publish {
 
@@ -20,6 +21,11 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
 // The change with only those files.
 Result<Change> NarrowUpsert(Table& table, const format::Root& draft, const Change& change,
                             const Workspace& workspace);
+
+// Fails with kConflict if one row would replace several, or would lack a column in which the old
+// rows may have values, unless a flag allows that.
+Status CheckUpsertLosesNothing(Table& table, const format::Root& draft, const Change& upsert,
+                               const format::KeySet& keys, const Deletion& deletion);
 
 // Keys say what an upsert replaces, and names don't. So a file whose name stays in use gets a part
 // of its id after its stem.

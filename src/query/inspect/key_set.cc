@@ -8,6 +8,7 @@
 #include "base/parallel.h"
 #include "base/text.h"
 #include "duckdb/function/create_sort_key.hpp"
+#include "format/columns/widening.h"
 #include "query/inspect/bounds.h"
 #include "query/inspect/clause.h"
 #include "query/inspect/exact_cast.h"
@@ -91,7 +92,9 @@ class EngineKeySet final : public format::KeySet {
              std::span<const ExportColumn> columns, Types types) override {
     Clause clause = ClauseOf(columns);
     for (ExportColumn& column : clause.columns) {
-      if (types == Types::kAny) column.type = column.source_type;
+      // A table takes whole floats as integers, however large they are.
+      if (types == Types::kAny || format::IsFloating(column.source_type))
+        column.type = column.source_type;
     }
     return CatchBadKey(source, [&]() -> Status {
       const BoundClause bound(clause);

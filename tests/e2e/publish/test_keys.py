@@ -85,6 +85,7 @@ def test_bad_keys_of_an_upsert_change_nothing(cluster, table, tmp_path):
         ([a, b, "--upsert-by=id"], f"{a} and {b} both have a row with id = 7"),
         ([null, "--upsert-by=id"], "no value for the key 'id'"),
         ([write(tmp_path / "v.parquet", v=["x"]), "--upsert-by=id"], "no value for the key 'id'"),
+        ([write(tmp_path / "id.parquet", id=[1]), "--upsert-by=id"], "lacks the column 'v'"),
         ([a, "--upsert-by=idd"], "no column 'idd'"),
         ([write(tmp_path / "k.parquet", id=[1], v=["x"], k=[1]), "--upsert-by=k"], "no column 'k'"),
     ]:
@@ -100,6 +101,13 @@ def test_a_key_that_the_table_has_twice_needs_a_flag(cluster, table, tmp_path):
     assert "2 rows with id = 2" in refusal(cluster, "publish", table, fix, "--upsert-by=id")
     cluster.publish(table, fix, "--upsert-by=id", "--allow-duplicates")
     assert rows(cluster, table) == "1a 3c 2B"
+
+
+def test_a_float_that_may_be_a_rounded_id_is_no_key(cluster, tmp_path):
+    cluster.publish("long_ids", write(tmp_path / "a.parquet", id=[2**60, 2**60 + 1]))
+    fix = write(tmp_path / "fix.parquet", id=[float(2**60 + 1)])
+    assert "bad_key" in refusal(cluster, "publish", "long_ids", fix, "--upsert-by=id")
+    assert "bad_key" in refusal(cluster, "publish", "long_ids", "--delete-keys", fix)
 
 
 def test_a_folders_value_may_be_a_key(cluster, tmp_path):
