@@ -1,6 +1,7 @@
-"""Steps on the user's host: the latest, numbers, times, tags, pins, `watch` and `rows_since`."""
+"""Steps on the user's host: the latest, numbers, times, tags, pins, `watch` and changes."""
 
 import time
+from collections import Counter
 from datetime import UTC, datetime, timedelta
 
 from harness.tokens import number_of
@@ -96,6 +97,7 @@ def since(world, table):
     head, history = world.tier.head(table), world.tier.history(table)
     only_if(head)
     for base in filter(lambda version: version.readable, history):
+        _judge_changes(world, table, base, head)
         sql = f"SELECT id, revision FROM rows_since('{table}', '{base.token}') ORDER BY id"
         reply = world.call(world.user, "query", sql=sql, at=[head.token])
         if "rows" not in reply:
@@ -111,6 +113,19 @@ def since(world, table):
         later = {row for part in parts for row in part.rows}
         rule = "`rows_since` has only rows that were published since, once each"
         world.require(rule, sorted(later & set(found)) == found, detail)
+
+
+def _judge_changes(world, table, base, head):
+    sql = f"SELECT _change, id, revision FROM changes_since('{table}', '{base.token}') ORDER BY ALL"
+    reply = world.call(world.user, "query", sql=sql, at=[head.token])
+    if "rows" not in reply:
+        world.require("`changes_since` is answered", "dropped" in reply["message"], summary(reply))
+        return
+    old, new = Counter(base.contents.rows), Counter(head.contents.rows)
+    sides = ("delete", old - new), ("insert", new - old)
+    changes = sorted([kind, *row] for kind, rows in sides for row in rows.elements())
+    detail = f"since {base.token}: {reply['rows']}"
+    world.require("`changes_since` has just the changes", reply["rows"] == changes, detail)
 
 
 def _may_refuse_since(history, base, reason):
