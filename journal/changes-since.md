@@ -39,6 +39,10 @@ replaced file in full.
 
 ## What we dropped
 
+- **Reading the rows that went with the later version's columns,** as `rows_since` reads its files. It took a special case
+  for a rollback of a rename, and another for a column that was added again. Then the model of version sequences showed that
+  after `--replace-all`, which makes every column anew, all the deleted rows were null. Now the earlier version is read as it
+  was, and its columns are matched to the later ones. Where a shared file may read differently, steps 1 and 2 are skipped.
 - **Finding merges by bisection on version numbers.** It needs about log n roots for each merge, where the walk needs n. But a
   pin finds its roots by following parents, so it would have lost them, and each number costs a question to an origin.
   On live tables, where n is large, a remark in the root already says that rows were only appended.

@@ -6,10 +6,9 @@
 
 #include "base/bytes.h"
 #include "format/changes/balance.h"
+#include "format/changes/earlier_columns.h"
 #include "format/changes/merges.h"
 #include "format/changes/value_ranges.h"
-#include "format/columns/widening.h"
-#include "format/rollback.h"
 #include "format/tree/appended.h"
 
 namespace lacuna::format {
@@ -17,35 +16,15 @@ namespace {
 
 constexpr size_t kFootersAtOnce = 256;
 
-std::vector<Column> ColumnsOfRowsThatWent(const Root& earlier, const Root& later) {
-  std::vector<Column> columns = later.columns;
-  for (Column& column : columns) {
-    const Column* before = FindSameColumn(earlier.columns, column);
-    // After a rollback, the files of one that was dropped and added again supply the first.
-    if (before == nullptr) before = FindColumn(earlier.columns, column.name);
-    if (before == nullptr || before->added_at < column.added_at) continue;
-    // A rollback of a rename forgets the name under which the files since then store the column.
-    if (LastPossibleRollback(later) > earlier.number &&
-        before->stored_names != column.stored_names) {
-      column.stored_names = before->stored_names;
-      if (column.stored_names.empty()) column.stored_names = {{before->name, before->added_at}};
-    }
-    if (before->type == column.type ||
-        HoldsWithoutLoss(column.type, before->type, earlier.tree.summary.BoundsOf(*before))) {
-      continue;
-    }
-    column.id = before->id;
-    column.type = before->type;
-  }
-  return columns;
+ValueRanges RangesOf(const Column& column, const std::vector<FileRows>& side) {
+  std::vector<Bounds> bounds;
+  bounds.reserve(side.size());
+  for (const FileRows& some : side) bounds.push_back(some.file.BoundsOf(column));
+  return ValueRanges(std::move(bounds));
 }
 
-void SetApart(const Column& column, const std::vector<FileRows>& others,
-              std::vector<FileRows>& doubtful, std::vector<FileRows>& certain) {
-  std::vector<Bounds> bounds;
-  bounds.reserve(others.size());
-  for (const FileRows& other : others) bounds.push_back(other.file.BoundsOf(column));
-  const ValueRanges ranges(std::move(bounds));
+void SetApart(const ValueRanges& ranges, const Column& column, std::vector<FileRows>& doubtful,
+              std::vector<FileRows>& certain) {
   const auto apart = std::ranges::stable_partition(
       doubtful, [&](const FileRows& some) { return ranges.MayShare(some.file.BoundsOf(column)); });
   std::ranges::move(apart, std::back_inserter(certain));
@@ -55,10 +34,11 @@ void SetApart(const Column& column, const std::vector<FileRows>& others,
 // Moves the files whose bounds show that the other side has none of their rows.
 void SetApartByBounds(const VersionChanges& sides, Balance& doubtful, Balance& certain) {
   for (size_t i = 0; i < sides.came.columns.size() && doubtful.HasBothSides(); ++i) {
-    const Column& column = sides.came.columns[i];
-    if (column != sides.went.columns[i]) continue;
-    SetApart(column, doubtful.went, doubtful.came, certain.came);
-    SetApart(column, doubtful.came, doubtful.went, certain.went);
+    const Column& went = sides.went.columns[i];
+    const Column& came = sides.came.columns[i];
+    if (went.type != came.type) continue;
+    SetApart(RangesOf(went, doubtful.went), came, doubtful.came, certain.came);
+    SetApart(RangesOf(came, doubtful.came), went, doubtful.went, certain.went);
   }
   if (doubtful.HasBothSides()) return;
   std::ranges::move(doubtful.went, std::back_inserter(certain.went));
@@ -119,6 +99,12 @@ Result<std::vector<KeyedRun>> ListRowGroups(const std::vector<FileRows>& side,
   return runs;
 }
 
+Result<Balance> AllRowsOf(const Root& earlier, const Root& later, PageSource& pages) {
+  LACUNA_ASSIGN(Balance before, CompareTrees(earlier.tree, {}, pages));
+  LACUNA_ASSIGN(Balance after, CompareTrees({}, later.tree, pages));
+  return Balance{std::move(before.went), std::move(after.came)};
+}
+
 }  // namespace
 
 Result<std::vector<FileEntry>> FindAppendedFiles(const Root& earlier, const Root& later,
@@ -133,12 +119,15 @@ Result<std::vector<FileEntry>> FindAppendedFiles(const Root& earlier, const Root
 
 // Each step leaves the difference between the sides as it was, and the next with less to do.
 Result<VersionChanges> FindChanges(const Root& earlier, const Root& later, TableHistory& history) {
-  VersionChanges changes{{ColumnsOfRowsThatWent(earlier, later)}, {later.columns}};
+  const EarlierColumns matched = MatchColumns(earlier, later);
+  VersionChanges changes{{matched.columns}, {later.columns}};
   if (OnlyAppendedSince(later, earlier.number)) {
     LACUNA_ASSIGN(changes.came.certain, FindAppendedFiles(earlier, later, history));
     return changes;
   }
-  LACUNA_ASSIGN(Balance doubtful, CompareTrees(earlier.tree, later.tree, history));
+  LACUNA_ASSIGN(Balance doubtful, matched.read_shared_files_alike
+                                      ? CompareTrees(earlier.tree, later.tree, history)
+                                      : AllRowsOf(earlier, later, history));
   if (changes.went.columns == later.columns) {
     LACUNA_TRY(UndoMerges(earlier, later, history, doubtful));
   }

@@ -33,8 +33,7 @@ struct ChangedFiles {
   std::vector<FileEntry> doubtful;  // empty on both sides, or on neither
 };
 
-// Both sides have the later version's columns. But those that went keep a column's earlier type if
-// its later one may not hold them, and the names that their files have for it.
+// Both sides' columns have the later version's names, in its order: see earlier_columns.h.
 struct VersionChanges {
   ChangedFiles went;
   ChangedFiles came;

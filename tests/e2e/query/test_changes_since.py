@@ -119,20 +119,27 @@ def test_rows_have_the_later_columns(table):
     wide = table.append("--add-column=c", rows={"n": [2**40], "c": [True]})
     assert table.changes(since) == [[1, None, "delete"], [2**40, True, "insert"]]
     table.run("rollback", since)
-    assert table.changes(wide) == [[2**40, None, "delete"], [1, "x", "insert"]]
+    went = [[n, None, "delete"] for n in (2, 2**40)]
+    assert table.changes(wide) == [*went, [1, "x", "insert"], [2, "y", "insert"]]
     narrow = table.append(rows={"a": pa.array([2, 3], pa.int8()), "b": ["y", "z"]})
     table.run("rollback", wide)
     went = [[n, None, "delete"] for n in (1, 2, 3)]
     assert sorted(table.changes(narrow)) == [*went, [2**40, True, "insert"]]
 
 
-def test_a_rollback_to_another_column_of_the_same_name(table):
+def test_columns_that_were_made_anew_are_matched_by_name(table):
     table.append(rows={"id": [1], "v": [5]})
-    table.run("publish", "--drop-column=v")
+    dropped = table.run("publish", "--drop-column=v")
     since = table.append("--add-column=v", rows={"id": [2], "v": ["five"]})
-    assert table.changes(1) == [[2, "five", "insert"]]
+    assert table.changes(1) == [[1, "5", "delete"], [1, None, "insert"], [2, "five", "insert"]]
     table.run("rollback", 1)
-    assert table.changes(since) == [[2, "five", "delete"]]
+    went = sorted(table.changes(since)[:-1])
+    assert went == [[1, None, "delete"], [2, "five", "delete"]]
+    assert table.changes(dropped) == [[1, None, "delete"], [1, 5, "insert"]]
+    whole = table.append("--replace-all", rows={"v": [5, 6], "id": [1, 2]})
+    assert table.changes(1) == [[6, 2, "insert"]]
+    table.append("--replace-all", rows={"v": [6.0], "id": [2]})
+    assert table.changes(whole) == [[5, 1, "delete"]]
 
 
 def test_bad_calls_say_what_to_do(table):
@@ -173,6 +180,23 @@ def test_any_two_versions_of_a_random_history(table, seed):
         rows = {name: values[-2:] for name, values in random_rows(draw, table.files).items()}
         return table.append("--upsert-by=id", "--allow-duplicates", rows=rows)
 
+    def roll_back():
+        rollbacks.append(table.run("rollback", draw.randint(1, last)))
+        return rollbacks[-1]
+
+    def check_rows_since(since, until):
+        sql = f"FROM rows_since('{table.name}', {since})"
+        try:
+            rows = rows_of(ask(table.host, sql, at=[f"{table.name}@{until}"]))
+        except QueryFailed as failure:
+            assert "rows_mixed" in str(failure)
+            return
+        found = Counter(map(repr, rows))
+        assert versions[until] - versions[since] <= found <= versions[until], (since, until)
+        if not any(since < number <= until for number in rollbacks):
+            assert not [row for row in rows if row[0] >= 1000 and repr(row) in versions[since]]
+
+    rollbacks = []
     steps = [
         *[lambda: table.append(rows=random_rows(draw, table.files))] * 3,
         *[lambda: table.delete(some())] * 2,
@@ -181,7 +205,7 @@ def test_any_two_versions_of_a_random_history(table, seed):
         lambda: table.run("compact"),
         lambda: table.run("compact", "--sort-by=x"),
         lambda: table.run("erase"),
-        lambda: table.run("rollback", draw.randint(1, last)),
+        roll_back,
     ]
     last = max(steps[0](), steps[0]())
     for _ in range(14):
@@ -192,6 +216,7 @@ def test_any_two_versions_of_a_random_history(table, seed):
     }
     for until, later in versions.items():
         for since in range(1, until + 1):
+            check_rows_since(since, until)
             found = table.changes(since, at=[f"{table.name}@{until}"])
             went, came = versions[since] - later, later - versions[since]
             assert [row.pop() for row in found] == ["delete"] * went.total() + [
