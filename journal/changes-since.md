@@ -30,15 +30,32 @@ the pages that the two trees don't share. No step changes the difference between
 3. A file whose bounds meet none on the other side, in some column, is certainly a change. New ticks beside old deletions
    end here, by their times.
 4. Row groups with the same chunks cancel. That settles erasing deletions, and plain compactions whose versions are gone.
-5. The engine compares what is left, with `EXCEPT ALL`.
+5. The engine compares what is left: it groups both sides by all their columns, and adds up +1 and -1.
 
 The host hands each set to the engine as a made-up version, in which marks hide the other rows. So the scan, its pruning,
 fills, pins and kept answers needed no new code. `rows_since` shares the comparison of trees, the made-up versions and the
 shortcut for a table that was only appended to. It keeps its own rule of what is new, since programs rely on getting a
 replaced file in full.
 
+## What it costs
+
+A count and a sum by `_change`, on 6.3 million generated ticks of 16 columns in 96 row groups, with no chunk held. The machine
+was busy, so these are bytes and the host's processor seconds, of one run each.
+
+| Between the versions | Fetched | Processor |
+|---|---|---|
+| 69 scattered rows were marked, found by `EXCEPT ALL` of the two versions | 153 MB | 14.4 s |
+| The same by `changes_since` | 3.3 MB | 0.05 s |
+| They were marked and then erased | 3.3 MB | 0.09 s |
+| Only the erasing, or a sorting compaction of the whole table | 0 | 0.01 s |
+| They were deleted without marks | 129 MB | 3.9 s |
+
+The last is the weak case. Such a deletion writes most row groups again and records nothing of which rows it took.
+
 ## What we dropped
 
+- **Two `EXCEPT ALL`s for step 5.** The engine numbers equal rows with a window, which sorts each side twice. The last line
+  above took 11.9 s that way. With either form the engine gave inserts before deletes until we added an `ORDER BY`.
 - **Reading the rows that went with the later version's columns,** as `rows_since` reads its files. It took a special case
   for a rollback of a rename, and another for a column that was added again. Then the model of version sequences showed that
   after `--replace-all`, which makes every column anew, all the deleted rows were null. Now the earlier version is read as it

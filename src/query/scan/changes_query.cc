@@ -24,23 +24,21 @@ duck::unique_ptr<duck::TableRef> SelectChanges(duck::ClientContext& context,
         change_column, since.table, kChangeColumnOption);
   }
   const std::string column = KeywordHelper::WriteQuoted(change_column, '"');
-  const bool compares = doubtful->root->tree.files.has_value();
-  const auto scan = [&](ChangesPart part) {
-    return std::format("FROM {}({})", kScanFunction,
+  const auto scan = [&](ChangesPart part, std::string_view value) {
+    return std::format("SELECT *, {} AS {} FROM {}({})", value, column, kScanFunction,
                        KeywordHelper::WriteQuoted(ChangesName(part, version), '\''));
   };
-  const auto side = [&](bool came) {
-    std::string rows = scan({.came = came});
-    if (compares) {
-      rows = std::format("({} EXCEPT ALL {}) UNION ALL {}", scan({.came = came, .doubtful = true}),
-                         scan({.came = !came, .doubtful = true}), rows);
-    }
-    return std::format("SELECT *, '{}' AS {} FROM ({})", came ? "insert" : "delete", column, rows);
-  };
+  std::string sql = scan({}, "'delete'") + " UNION ALL " + scan({.came = true}, "'insert'");
+  // One aggregate does the work of two EXCEPT ALLs. With it, the engine keeps no order unasked.
+  if (doubtful->root->tree.files) {
+    sql = std::format(
+        "SELECT * REPLACE (unnest(repeat([CASE WHEN {0} < 0 THEN 'delete' ELSE 'insert' END], "
+        "abs({0}))) AS {0}) FROM (SELECT * REPLACE (sum({0})::BIGINT AS {0}) FROM ({1} UNION ALL "
+        "{2}) GROUP BY ALL) WHERE {0} <> 0 UNION ALL {3} ORDER BY {0}",
+        column, scan({.doubtful = true}, "-1"), scan({.came = true, .doubtful = true}, "1"), sql);
+  }
   duck::Parser parser(context.GetParserOptions());
-  // With a join anywhere in a plan, the engine keeps no order unless it is told to.
-  parser.ParseQuery(side(/*came=*/false) + " UNION ALL " + side(/*came=*/true) +
-                    (compares ? " ORDER BY " + column : ""));
+  parser.ParseQuery(sql);
   return duck::make_uniq<duck::SubqueryRef>(
       duck::unique_ptr_cast<duck::SQLStatement, duck::SelectStatement>(
           std::move(parser.statements.front())),

@@ -12,9 +12,11 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.host_client import HostConnection
+from harness.program import wait_until
 from harness.tokens import number_of
-from support.publishing import write
+from support.publishing import names, write
 from support.sql import QueryFailed, ask, rows_of
+from support.sql_shapes import write_odd_table
 
 SEEDS = range(*map(int, os.environ.get("LACUNA_SEEDS", "0:2").split(":")))
 
@@ -89,6 +91,36 @@ def test_an_upsert_is_a_delete_and_then_an_insert(table):
     table.append("--upsert-by=id", rows={"id": [1, 2, 500], "x": [7, 99, 0]})
     first, *others = table.changes(since)
     assert first == [2, 1, "delete"] and sorted(others) == [[2, 99, "insert"], [500, 0, "insert"]]
+
+
+def test_live_merges_and_a_correction(table):
+    def feed(ids):
+        paths = [write(table.folder / f"{i}.parquet", id=[i, i + 1]) for i in ids]
+        return table.run("publish", *paths)
+
+    feed([0])
+    table.cluster.run("live", table.name, "--keep-versions=1h")
+    since = feed(range(2, 20, 2))
+    feed(range(20, 80, 2))
+    wait_until(lambda: len(names(table.cluster, table.name)) < 10, "the origin merges the files")
+    assert table.ids(since)[:2] == ([], [*range(20, 80)])
+    table.delete("id IN (7, 70)")
+    went, came, _ = table.ids(since)
+    assert (went, sorted(came)) == ([7], [i for i in range(20, 80) if i != 70])
+
+
+def test_values_of_every_type_are_compared(table):
+    paths, _ = write_odd_table(random.Random(1), table.folder)
+    since = table.run("publish", *paths, "--base", table.folder)
+    expected = ask(
+        table.host, f"SELECT *, 'delete' _change FROM {table.name} WHERE id % 9 = 0 ORDER BY id"
+    )
+    table.delete("id % 9 = 0", "--no-mark")
+    found = ask(table.host, f"FROM changes_since('{table.name}', {since}) ORDER BY id")
+    assert found.schema == expected.schema
+    assert [c.to_string(window=999) for c in found.combine_chunks()] == [
+        c.to_string(window=999) for c in expected.combine_chunks()
+    ]
 
 
 def test_rows_that_went_by_many_marks(table):
