@@ -9,7 +9,6 @@ namespace {
 
 using format::FooterParts;
 
-constexpr uint64_t kFooterBytesMin = 32 << 10;
 constexpr std::string_view kTag = "LFP1";
 // The tag, and the index's length and hash.
 constexpr size_t kStartBytes = kTag.size() + sizeof(uint32_t) + sizeof(uint64_t);
@@ -73,7 +72,7 @@ Result<std::string> ReadProof(const File& file, const Digest& id, format::Column
 }  // namespace
 
 bool StoredParts::Suits(const format::Footer& footer) {
-  return footer.size() >= kFooterBytesMin && footer.row_group_count() > 1;
+  return footer.size() >= format::kOutlinedFooterBytesMin && footer.row_group_count() > 1;
 }
 
 Path StoredParts::PathOf(const std::string& table, const Digest& id) const {

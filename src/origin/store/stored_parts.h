@@ -23,8 +23,8 @@ class StoredParts {
   StoredParts(FileSystem& file_system, Path folder, FileTest is_stored)
       : file_system_(file_system), folder_(std::move(folder)), is_stored_(std::move(is_stored)) {}
 
-  // A small footer is taken apart in about the time that it takes to make a file. A file of one row
-  // group is likely to be merged before any query of history reads it.
+  // A small footer travels whole. A file of one row group is likely to be merged before any query
+  // of history reads it.
   static bool Suits(const format::Footer& footer);
   void Keep(const std::string& table, const format::FooterParts& parts);
   // As FooterParts::Prove.
