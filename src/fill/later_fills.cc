@@ -35,8 +35,20 @@ LaterFills::LaterFills(FileSystem& file_system, Path backlog, mirror::Mirror& mi
   if (chunks_left() > 0) Wake();
 }
 
+void LaterFills::Note(std::span<const format::FileChunks> needs, Wish& wish) const {
+  const std::vector<format::FileChunks> unheld = mirror_.Unheld(needs);
+  wish.lacking_bytes += mirror_.Examine(unheld).lacking.bytes;
+  mirror::Backlog::Merge(unheld, wish.chunks);
+}
+
 void LaterFills::Add(std::span<const format::FileChunks> needs) {
-  Log("can't save the list of chunks to fetch later", backlog_.Add(needs));
+  Wish wish;
+  Note(needs, wish);
+  Add(wish);
+}
+
+void LaterFills::Add(const Wish& wish) {
+  Log("can't save the list of chunks to fetch later", backlog_.Add(wish.chunks));
   Wake();
 }
 

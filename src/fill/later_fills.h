@@ -24,7 +24,15 @@ class LaterFills {
   LaterFills& operator=(const LaterFills&) = delete;
   ~LaterFills() { stop_.request_stop(); }
 
+  // What one query would have fetched later. It keeps no footer in memory.
+  struct Wish {
+    mirror::Backlog::Chunks chunks;
+    uint64_t lacking_bytes = 0;
+  };
+  // Adds those of `needs` that are not held.
+  void Note(std::span<const format::FileChunks> needs, Wish& wish) const;
   // They are in the durable backlog when it returns, unless that is full or can't be written.
+  void Add(const Wish& wish);
   void Add(std::span<const format::FileChunks> needs);
   size_t chunks_left() const { return backlog_.chunk_count(); }
 

@@ -14,6 +14,14 @@ namespace {
 
 constexpr std::string_view kTag = "LBK1";
 
+// Returns how many it added.
+size_t Unite(std::span<const uint32_t> more, std::vector<uint32_t>& indexes) {
+  std::vector<uint32_t> both;
+  std::ranges::set_union(indexes, more, std::back_inserter(both));
+  indexes.swap(both);
+  return indexes.size() - both.size();
+}
+
 }  // namespace
 
 Backlog::Backlog(FileSystem& file_system, Path path)
@@ -54,16 +62,17 @@ Backlog::Chunks Backlog::Decode(std::string_view bytes) {
   return chunks;
 }
 
-Status Backlog::Add(std::span<const format::FileChunks> needs) {
+void Backlog::Merge(std::span<const format::FileChunks> needs, Chunks& into) {
+  for (const auto& [table, footer, chunks] : needs) Unite(chunks, into[{table, footer->id()}]);
+}
+
+Status Backlog::Add(const Chunks& more) {
   MutexLock lock(mutex_);
-  for (const format::FileChunks& file : needs) {
+  for (const auto& [file, indexes] : more) {
     if (count_ >= kChunksMax) break;
-    std::vector<uint32_t>& indexes = chunks_[{file.table, file.footer->id()}];
-    std::vector<uint32_t> both;
-    std::ranges::set_union(indexes, file.chunks, std::back_inserter(both));
-    saved_ = saved_ && both == indexes;
-    count_ += both.size() - indexes.size();
-    indexes = std::move(both);
+    const size_t added = Unite(indexes, chunks_[file]);
+    saved_ = saved_ && added == 0;
+    count_ += added;
   }
   lock.unlock();
   return Save();

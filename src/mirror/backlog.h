@@ -27,7 +27,7 @@ class Backlog {
 
   // Once it has kChunksMax, it leaves further files out. After a failure, these two have changed
   // the list in memory, and perhaps not on disk.
-  Status Add(std::span<const format::FileChunks> needs);
+  Status Add(const Chunks& more);
   // Leaves a file in if it has gained chunks. The disk's list may keep up to as many again that are
   // done, so that working through a long one does not write it again at each step.
   Status Remove(const Chunks& done);
@@ -35,6 +35,7 @@ class Backlog {
   Chunks First(size_t files_max) const;
   size_t chunk_count() const;
 
+  static void Merge(std::span<const format::FileChunks> needs, Chunks& into);
   // As docs/node-formats.md has it, less the tag and the hash.
   static std::string Encode(const Chunks& chunks);
   static Chunks Decode(std::string_view bytes);

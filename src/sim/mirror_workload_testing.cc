@@ -417,7 +417,9 @@ class MirrorWorkload final : public Workload {
       after_.backlog = during_.backlog;
       return backlog.Remove(done);
     }
-    LACUNA_TRY(backlog.Add(Needed(Wishes(random, 0, kSmallFiles))));
+    mirror::Backlog::Chunks more;
+    mirror::Backlog::Merge(Needed(Wishes(random, 0, kSmallFiles)), more);
+    LACUNA_TRY(backlog.Add(more));
     after_.backlog = backlog.First(SIZE_MAX);
     return {};
   }
