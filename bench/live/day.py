@@ -11,7 +11,7 @@ import statistics
 import tempfile
 import time
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass, fields
 from pathlib import Path
 
@@ -46,6 +46,9 @@ class Day:
     origins: int = 1
     keep_versions_s: int = 10
     repeats: int = 5
+    hourly_row_group_rows: int = 1 << 20  # pyarrow's default
+    # For comparison: "none", "first" for that level alone, or "compact" once the day has ended.
+    merging: str = "origins"
 
     def start_us(self, number: int) -> int:
         return number * DAY_US // self.commits
@@ -69,19 +72,24 @@ class Day:
         return pa.table(columns), np.array(totals, dtype=np.int64).T
 
 
-def feed(cluster: Cluster, day: Day, numbers: range) -> Totals:
+def feed(cluster: Cluster, day: Day, numbers: range, waits_s: list[float]) -> Totals:
     def run_channel(channel: int) -> Totals:
         sums = np.zeros((len(SYMBOLS), 3), np.int64)
         with lacuna.writer("live", channel=f"c{channel}", config=cluster.publisher_config) as out:
             for number in numbers[channel :: day.channels]:
                 rows, totals = day.batch(number)
+                began = time.perf_counter()
                 out.write(rows)
                 out.flush()
+                waits_s.append(time.perf_counter() - began)
                 sums += totals
         return sums
 
     with ThreadPoolExecutor(day.channels) as pool:
-        totals: Totals = np.sum(list(pool.map(run_channel, range(day.channels))), axis=0)
+        channels = [pool.submit(run_channel, channel) for channel in range(day.channels)]
+        while day.merging == "first" and wait(channels, timeout=1).not_done:
+            cluster.run("merge", "live", "--level=1")
+        totals: Totals = np.sum([channel.result() for channel in channels], axis=0)
     return totals
 
 
@@ -101,14 +109,19 @@ def play(cluster: Cluster, day: Day, follower: Node) -> tuple[Totals, Figures]:
     )
     totals, figures = day.batch(0)[1], {}
     pids = [follower.pid, *(origin.pid for origin in cluster.origins)]
+    waits_s: list[float] = []
     for third in range(3):
         numbers = range(max(third * day.commits // 3, 1), (third + 1) * day.commits // 3)
         before, began = cpu_seconds(pids), time.monotonic()
-        totals += feed(cluster, day, numbers)
+        totals += feed(cluster, day, numbers, waits_s)
         each_ms = np.subtract(cpu_seconds(pids), before) * 1000 / len(numbers)
         figures[f"commits_per_s_{third + 1}"] = len(numbers) / (time.monotonic() - began)
         figures[f"follower_cpu_ms_per_commit_{third + 1}"] = each_ms[0]
         figures[f"origins_cpu_ms_per_commit_{third + 1}"] = each_ms[1:].sum()
+    for name, share in (("p50", 0.5), ("p99", 0.99), ("max", 1)):
+        figures[f"commit_{name}_s"] = float(np.quantile(waits_s, share))
+    if day.merging == "compact":
+        cluster.run("compact", "live")
     return totals, figures
 
 
@@ -154,7 +167,8 @@ def compare(cluster: Cluster, day: Day, totals: Totals) -> Figures:
 
 def measure(folder: Path, day: Day) -> Figures:
     os.environ["LACUNA_BIN"] = str(LACUNA)
-    with Cluster(folder / "day", origins=day.origins, hosts=2, peers=False) as cluster:
+    merge = {"merge": day.merging == "origins"}
+    with Cluster(folder / "day", day.origins, 2, merge, peers=False) as cluster:
         follower = cluster.hosts[1]
         hours = defaultdict(list)
         for number in range(day.commits):
@@ -183,7 +197,9 @@ def main() -> None:
     parser = argparse.ArgumentParser("bench.live.day", description=__doc__)
     parser.add_argument("--folder", type=Path, help="for the cluster's data")
     for field in fields(Day):
-        parser.add_argument(f"--{field.name.replace('_', '-')}", type=int, default=field.default)
+        parser.add_argument(
+            f"--{field.name.replace('_', '-')}", type=type(field.default), default=field.default
+        )
     options = vars(parser.parse_args())
     with tempfile.TemporaryDirectory(dir=options.pop("folder")) as folder:
         figures = measure(Path(folder), Day(**options))
