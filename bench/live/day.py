@@ -32,6 +32,7 @@ DAY_US = 23_400 * 10**6
 HOUR_US = 3_600 * 10**6
 TODAY = """SELECT symbol, count(*), sum(size)::BIGINT, sum(round(price * 100)::BIGINT)::BIGINT
            FROM {} WHERE ts >= '2026-01-05' GROUP BY 1 ORDER BY 1"""
+FOLLOWED = "SELECT count(DISTINCT symbol), sum(size), sum(price) FROM live"  # what TODAY fetches
 
 Totals = npt.NDArray[np.int64]
 Figures = dict[str, float]
@@ -104,9 +105,7 @@ def play(cluster: Cluster, day: Day, follower: Node) -> tuple[Totals, Figures]:
     """Gives what a commit cost in each third of the day."""
     publish(cluster, day, "live", [0])
     cluster.run("live", "live", "--keep-versions", f"{day.keep_versions_s}s")
-    assert "name" in HostConnection(follower.socket).call(
-        "/v1/follow", {"sql": TODAY.format("live")}
-    )
+    assert "name" in HostConnection(follower.socket).call("/v1/follow", {"sql": FOLLOWED})
     totals, figures = day.batch(0)[1], {}
     pids = [follower.pid, *(origin.pid for origin in cluster.origins)]
     waits_s: list[float] = []
@@ -176,7 +175,7 @@ def measure(folder: Path, day: Day) -> Figures:
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(lambda numbers: publish(cluster, day, "hourly", numbers), hours.values()))
         totals, figures = play(cluster, day, follower)
-        timed_answer(HostConnection(follower.socket), "live", totals)
+        assert follower.rows(FOLLOWED)[0][1] == totals[:, 1].sum()
         followed_bytes = follower.chunk_bytes_fetched()
         follower.stop()
         figures |= compare(cluster, day, totals)

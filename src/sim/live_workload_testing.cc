@@ -1,6 +1,8 @@
 // A live table on a lone origin: merges ride in batches with appends, versions expire, and sweeps
 // free the merges' inputs. A batch's pages are written by several threads, so a seed gives a
 // similar run and not the same one.
+#include "sim/live_workload_testing.h"
+
 #include <string>
 #include <vector>
 
@@ -9,12 +11,11 @@
 #include "format/live.h"
 #include "format/parts.h"
 #include "format/tree/live_merge.h"
+#include "format/tree/live_plan.h"
 #include "format/tree/tree.h"
 #include "format/tree/tree_edit.h"
 #include "origin/commit/batcher.h"
 #include "origin/upkeep/sweep.h"
-#include "publish/live.h"
-#include "sim/workloads_testing.h"
 
 namespace lacuna::sim {
 namespace {
@@ -33,15 +34,21 @@ TestFile FileAt(uint64_t row) {
       {.row_groups = 1, .rows_per_row_group = 1, .first_row = static_cast<int64_t>(row)});
 }
 
-// It appends the file that comes next.
-Result<net::AppendDraft> DraftNextRow(std::string_view /*change*/, const std::string& /*publisher*/,
-                                      const Root& head, net::AppendSource& source) {
+// Any change but a merge appends the file that comes next.
+Result<net::AppendDraft> Draft(std::string_view change, const std::string& /*publisher*/,
+                               const Root& head, net::AppendSource& source) {
   Root root = head;
   root.parent = head.token().root;
+  ++root.number;
+  if (const Result<format::LiveMerge> merge = format::LiveMerge::Parse(change)) {
+    LACUNA_ASSIGN(auto pages, ApplyLiveMerge(*merge, head, source, root));
+    return net::AppendDraft{std::move(root), std::move(pages), {}, merge->output.sealed_ids()};
+  }
   root.operation = "append";
+  root.files_added = 1;
   const uint64_t row = head.tree.summary.rows;
-  const FileEntry entry = DescribeFile(std::format("f{}.parquet", row), *FileAt(row).footer,
-                                       head.columns, ++root.number);
+  const FileEntry entry =
+      DescribeFile(std::format("f{}.parquet", row), *FileAt(row).footer, head.columns, root.number);
   LACUNA_ASSIGN(auto edited, EditTree(head.tree, head.columns, {.append = {entry}}, source));
   root.tree = std::move(edited.tree);
   return net::AppendDraft{std::move(root), std::move(edited.pages)};
@@ -190,7 +197,7 @@ class LiveWorkload final : public Workload {
     return core_->leases().Flush();
   }
 
-  const net::AppendDrafter drafter_ = publish::WithLiveMerges({DraftNextRow}, nullptr);
+  const net::AppendDrafter drafter_{Draft};
   std::unique_ptr<Core> core_;
   std::unique_ptr<origin::Inventory> inventory_;
   uint64_t during_ = 0;  // The newest head that anyone has been told of.

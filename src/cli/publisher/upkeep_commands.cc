@@ -20,6 +20,7 @@ struct CompactArguments : TableArguments {
 
 struct IndexArguments : TableArguments {
   FileSelection selection;
+  bool filters = false;
 };
 
 struct ExpireArguments : TableArguments {
@@ -66,8 +67,9 @@ Status RunCompact(PublisherSession& session, const CompactArguments& arguments) 
 Status RunIndex(PublisherSession& session, const IndexArguments& arguments) {
   LACUNA_ASSIGN(const publish::Snapshot head, session.table().Open(""));
   LACUNA_ASSIGN(const auto files, session.Select(head.root, arguments.selection));
-  LACUNA_ASSIGN(const publish::Indexed done,
-                publish::Index(session.table(), head, files, session.workspace()));
+  LACUNA_ASSIGN(
+      const publish::Indexed done,
+      publish::Index(session.table(), head, files, session.workspace(), arguments.filters));
   session.Tell(done.files == 0 ? "no file needs indexing, so no version was made"
                                : std::format("indexed {}", Count(done.files, "file")));
   return PrintOutcome(session, done.outcome, arguments.json, {{"indexed", done.files}});
@@ -193,9 +195,11 @@ void AddCompact(CLI::App& app) {
 void AddIndex(CLI::App& app) {
   auto arguments = std::make_shared<IndexArguments>();
   CLI::App& command = AddTableCommand(
-      app, "index", "Let hosts fetch the footers of 0.1's files by column; print the token",
+      app, "index", "Add what lets hosts fetch less of files that lack it; print the token",
       "lacuna index ticks\nlacuna index ticks --prefix date=2027-01-05/", *arguments,
       [arguments](PublisherSession& session) { return RunIndex(session, *arguments); });
+  command.add_flag("--filters", arguments->filters,
+                   "Also read the files that have no Bloom filters, and make those");
   AddFileFilterOptions(command, arguments->selection);
   AddJobsSetting(command, *arguments);
 }
