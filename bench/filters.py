@@ -100,7 +100,7 @@ def start(stack: contextlib.ExitStack, folder: Path, program: Path, options: Any
     print(f"stored {stored / 1e6:.0f} MB in {took:.1f} s", flush=True)
     if options.round_trip_ms:
         port = cluster.origin.address.rsplit(":", 1)[1]
-        delay = [ROOT / "build/bin/bench_delay", port, str(options.round_trip_ms)]
+        delay = [str(ROOT / "build/bin/bench_delay"), port, str(options.round_trip_ms)]
         relay = stack.enter_context(running(delay))
         assert relay.stdout
         cluster.host.restart(origins=[f"127.0.0.1:{int(relay.stdout.readline())}"])

@@ -8,8 +8,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from harness.program import wait_until
 from harness.tier import blob_paths
-from support.orders import cold, write_orders
+from support.orders import HALTED, cold, write_orders
 from support.sql import ask, publish_rows
 
 ID_BYTES = 3_200_000  # of the whole column
@@ -121,3 +122,31 @@ def test_filters_are_backed_up_and_a_query_can_do_without_them(make_cluster, ord
     second.host.destroy()
     second.host.start()
     assert second.host.rows(f"SELECT n FROM t WHERE id = {ids[6]}") == [[6]]
+
+
+def test_a_marked_row_is_not_found_until_a_rollback(shared_cluster, orders):
+    cluster, (lake, ids) = shared_cluster, orders
+    token = cluster.publish("marked", lake)
+    queries = [f"FROM marked WHERE {test}" for test in (f"id = {ids[HALTED[2]]}", "flag LIKE '%H'")]
+    cluster.publish("marked", f"--delete-where=n IN (5, {HALTED[0]}, {HALTED[2]})", "--mark")
+    assert [len(cold(cluster.host, sql)[0]) for sql in queries] == [0, 1]
+    assert_found_cheaply(cluster.host, "marked", ids, HALTED[1])
+    cluster.run("rollback", "marked", token)
+    assert [len(cluster.host.rows(sql)) for sql in queries] == [1, 3]
+
+
+def test_a_pin_gets_its_filters_back(cluster, orders):
+    (lake, ids), host = orders, cluster.host
+    cluster.publish("t", lake)
+    sql = f"SELECT n FROM t WHERE id = {ids[5]}"
+    host.run("fetch", sql, "--pin=one")
+    cluster.origin.stop()
+    host.stop()
+    for path in host.data.glob("presence.db*"):
+        path.unlink()
+    host.start()
+    wait_until(lambda: host.status()["pins"][0]["incomplete"], "the loss to show")
+    cluster.origin.start()
+    wait_until(lambda: not host.status()["pins"][0]["incomplete"], "the pin to be whole")
+    cluster.origin.stop()
+    assert host.rows(sql, at="one") == [[5]]
