@@ -66,6 +66,14 @@ class SizeCheck {
     query_.Check(query_.CheckSize(Scaled(size_, growth)));
   }
 
+  // Whether a scan of `growth` times the size so far would pass by a margin, with none of the rest
+  // held. Each of its fills is checked in any case.
+  bool IsFarFromLimits(double growth) const {
+    ScanSize most = Scaled(size_, growth * kEstimateMargin);
+    most.bytes_missing = most.bytes_needed - size_.bytes_needed + size_.bytes_missing;
+    return size_.bytes_needed > 0 && query_.source().CheckSize(most).ok();
+  }
+
  private:
   duck::ClientContext& context_;
   QueryState& query_;
@@ -151,6 +159,7 @@ std::optional<std::vector<RowGroup>> ListRowGroups(duck::ClientContext& context,
   check.Add(*all, walk.CertainRows());
   while (!walk.done()) {
     if (walk.footer_bytes_loaded() > footer_bytes_max) all.reset();
+    if (!all && check.IsFarFromLimits(walk.GrowthOfFiles())) break;
     step_bytes = std::min(2 * step_bytes, footer_bytes_max / 4);
     auto batch = walk.Next({.footer_bytes = step_bytes}).row_groups;
     check.Add(batch, walk.CertainRows());
