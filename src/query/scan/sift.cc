@@ -25,6 +25,9 @@ constexpr size_t kDoubtfulRowGroupsMin = 3;
 // The first trial takes the cheapest tests, up to this part of what is lacking. The second takes
 // all.
 constexpr uint64_t kLackingPerFirstByte = 16;
+// A fill that starts beside another may have to open connections. From far away, that takes longer
+// than waiting for a smaller trial to end.
+constexpr uint64_t kOverlappedBytesMin = 32'000'000;
 
 bool IsInDoubt(const RowGroup& row_group) {
   return row_group.file && !row_group.all_match && !row_group.ruled_out;
@@ -215,7 +218,8 @@ class Sifter {
         settled_ = false;
         return;
       }
-      RunTrial(context_, shape_, tests, open_, Patience::kWhileItPays);
+      RunTrial(context_, shape_, tests, open_,
+               cost < kOverlappedBytesMin ? Patience::kTestAll : Patience::kWhileItPays);
       DropRuledOut();
     }
   }
