@@ -65,7 +65,7 @@ int Main(int argc, char** argv) {
   app.add_option("--seeds", settings.seeds, "How many trials to run on each workload");
   app.add_option("--threads", settings.threads, "How many trials to run at once");
   app.add_option("--only", only, "One workload")
-      ->check(CLI::IsMember({"mirror", "records", "origin", "chain"}));
+      ->check(CLI::IsMember({"mirror", "records", "origin", "channels", "bucket", "chain"}));
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::off);
   // SQLite's count of its memory is one lock for all threads.
@@ -74,6 +74,8 @@ int Main(int argc, char** argv) {
   for (const auto& [name, make] : {std::pair{"mirror", &MakeMirrorWorkload},
                                    {"records", &MakeRecordsWorkload},
                                    {"origin", &MakeOriginWorkload},
+                                   {"channels", &MakeChannelWorkload},
+                                   {"bucket", &MakeBucketWorkload},
                                    {"chain", &MakeChainWorkload}}) {
     if (only.empty() || only == name) passed = Run(name, make, settings) && passed;
   }

@@ -362,6 +362,21 @@ TEST(PowerCutTest, OriginKeepsItsPromises) {
             {"sweep"}});
 }
 
+TEST(PowerCutTest, ChannelsKeepTheirOffsetsWithTheirRows) {
+  spdlog::set_level(spdlog::level::off);
+  uint64_t cuts = 0;
+  for (uint64_t seed = 1; cuts < 300; ++seed) {
+    ASSERT_LT(seed, 50);
+    Result<Tally> trial = RunTrial(*MakeChannelWorkload(), seed);
+    ASSERT_OK(trial);
+    cuts += trial->cuts_by_step["shared commit"];
+  }
+}
+
+TEST(PowerCutTest, AnOriginWithABucketLosesNoFile) {
+  RunSeeds(MakeBucketWorkload, 6, {{"publish"}, {"sweep"}, {"shedding"}, {"recall"}, {"deletion"}});
+}
+
 TEST(PowerCutTest, EachOriginOfAChainKeepsItsOwnPromise) {
   RunSeeds(MakeChainWorkload, 4, {{"chain"}, {"chain that loses a link"}, {"chain with damage"}});
 }

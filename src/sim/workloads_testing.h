@@ -12,6 +12,10 @@ std::unique_ptr<Workload> MakeMirrorWorkload();
 std::unique_ptr<Workload> MakeRecordsWorkload();
 // A lone origin's blob store and catalog.
 std::unique_ptr<Workload> MakeOriginWorkload();
+// The same, as channels write to a table.
+std::unique_ptr<Workload> MakeChannelWorkload();
+// The same with a bucket that fails.
+std::unique_ptr<Workload> MakeBucketWorkload();
 // Three origins that pass a file on.
 std::unique_ptr<Workload> MakeChainWorkload();
 
