@@ -32,6 +32,12 @@ def parse_arguments() -> argparse.Namespace:
     add("--think", type=float, default=0.015, help="a client's mean pause, in seconds")
     add("--publish-think", type=float, default=0.5, help="a publisher's")
     add("--appends", type=float, default=0, help="a second, to one more table, from many feeds")
+    add(
+        "--channels",
+        type=int,
+        default=3,
+        help="that write to a live table, each about every second",
+    )
     add("--faults", type=lambda text: text.split(","), default=[], help="only these kinds")
     add("--refill", action="store_true", help="every second host evicts and fills without rest")
     add("--loopback", action="store_true", help="make no namespaces or mounts")

@@ -57,7 +57,12 @@ class Channels:
 
     def close_books(self, auditor: Caller) -> None:
         offsets = self._machines[0].insist("channels", LIVE)["reply"]["channels"]
-        self._recorder.write("channel_books", offsets=offsets)
+        log = self._machines[0].insist("log", LIVE, "--all")["reply"]
+        upkeep = {
+            "merges": sum(each["operation"] == "compact" for each in log),
+            "expired versions": sum(each["expired"] for each in log),
+        }
+        self._recorder.write("channel_books", offsets=offsets, upkeep=upkeep)
         self._ask(auditor, audit=True)
 
     @contextlib.contextmanager

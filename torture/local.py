@@ -7,7 +7,8 @@ from functools import partial
 from pathlib import Path
 
 from harness.program import wait_until
-from torture import finale
+from torture import finale, subscribers
+from torture.channels import Channels
 from torture.clients import Caller
 from torture.copies import record_copies
 from torture.crew import Crew
@@ -113,6 +114,9 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         ]
         feeds = _make_feeds(rig, list(publishers.values())) if options.appends else None
         jobs += feeds.jobs(options.appends, callers[:FEED_READERS]) if feeds else []
+        channels = Channels(list(publishers.values()), Recorder(rig.records, "channels"))
+        jobs += channels.jobs(options.channels, callers[:FEED_READERS])
+        jobs += subscribers.jobs(callers[:FEED_READERS])
         with Crew([*jobs, *publishing]) as load:
             with Crew(nemesis.lanes()) as faults:
                 faults.work_for(options.seconds or 0)
@@ -132,6 +136,7 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         finale.audit(users.caller(rig.nodes[AUDITOR]), finale.close_books(first))
         if feeds:
             feeds.close_books(users.caller(rig.nodes[AUDITOR]))
+        channels.close_books(users.caller(rig.nodes[AUDITOR]))
         finale.each(finale.sign_off, callers)
         nemesis.note_crashes(rig.everyone)
         finale.rewind(rig, first, callers, recorder)

@@ -279,9 +279,12 @@ class Nemesis:
 
         def repaired() -> bool:
             time.sleep(0.5)
+            waited_ms = 1000 * (time.time() - began)
             status = publisher.command("cluster", "status")[0] or {"origins": []}
             for origin in status["origins"]:
-                if origin.get("surveyed") and origin["missing_copies"] == 0:
+                # Beside feeds, no survey is of the very last commit.
+                is_recent = 0 <= origin.get("survey_age_ms", -1) < waited_ms
+                if (origin.get("surveyed") or is_recent) and origin["missing_copies"] == 0:
                     settled.add(origin["address"])
             return len(settled) == len(self._rig.names["origin"])
 

@@ -14,6 +14,7 @@ from torture.check import (
     names,
     pair,
     progress,
+    subscriptions,
     tally,
     together,
     upgrading,
@@ -28,7 +29,7 @@ def check_records(records: list[Record]) -> Verdict:
     history = History(records)
     verdict = Verdict()
     promises = (answers, freshness, holding, commits, together, names, progress, waits, upgrading)
-    for part in (*promises, pair, depth, feeds, channels, domains, tally):
+    for part in (*promises, pair, depth, feeds, channels, subscriptions, domains, tally):
         part.check(history, verdict)
     return verdict
 

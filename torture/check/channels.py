@@ -110,5 +110,6 @@ def check(history: History, verdict: Verdict) -> None:
         counts["writes a second"] = round(
             len(writes) / max(1, writes[-1]["time"] - writes[0]["time"])
         )
+        counts.update(books.get("upkeep", {}))
         counts["writers"] = len(history["channel_open"])
         counts.update(f"ended as {error['reason']}" for error in history["channel_error"])
