@@ -56,19 +56,23 @@ void Catalog::Enqueue(Waiter waiter) {
   asked_.notify_one();
 }
 
-Status Catalog::Await(Deadline gives_up) {
+std::future<Status> Catalog::BeginRead(Deadline gives_up) {
   const auto outcome = std::make_shared<std::promise<Status>>();
   std::future<Status> future = outcome->get_future();
   Enqueue({.done = [outcome](const Status& status) { outcome->set_value(status); },
            .gives_up = gives_up});
-  return future.get();
+  return future;
 }
+
+std::future<Status> Catalog::BeginRefresh() { return BeginRead(After(kPatience)); }
+
+Status Catalog::Await(Deadline gives_up) { return BeginRead(gives_up).get(); }
 
 void Catalog::WhenFresh(Callback done) {
   Enqueue({.done = std::move(done), .gives_up = After(kPatience), .asked = Clock::now()});
 }
 
-Status Catalog::Refresh() { return Await(After(kPatience)); }
+Status Catalog::Refresh() { return BeginRefresh().get(); }
 
 // A check takes time in proportion to the catalog. With the patience of Refresh(), a command that
 // causes one could fail at every try. Whether it succeeded is for the next question to find.
@@ -93,6 +97,7 @@ void Catalog::Serve(const std::stop_token& stop) {
     // Whoever asks during the read waits for the next: this one may miss a commit before them.
     const auto asked_before = [&](const Waiter& waiter) { return waiter.reads_before < read; };
     const Status status = ReadOnce();
+    last_read_took_ = Clock::now() - began;
     {
       const MutexLock lock(mutex_);
       failure_ = status ? "" : status.error().message;
@@ -109,7 +114,7 @@ void Catalog::Serve(const std::stop_token& stop) {
     Answer({}, asked_before);
     MutexLock lock(mutex_);
     asked_.wait_for(lock, stop,
-                    began < last_news_ + kStaysBusyFor ? kBusyPollInterval : kPollInterval,
+                    began < last_news_.load() + kStaysBusyFor ? kBusyPollInterval : kPollInterval,
                     [&]() LACUNA_REQUIRES(mutex_) { return !waiters_.empty(); });
   }
 }
@@ -208,7 +213,8 @@ Result<bool> Catalog::Follow(const CatalogStore::Position& position) {
 void Catalog::NoteRead(const Contents& catalog) {
   if (std::exchange(followed_.revision, catalog.revision) != catalog.revision) {
     const Deadline now = Clock::now();
-    ended_pause_ = now > std::exchange(last_news_, now) + (kStaysBusyFor / 2);
+    ended_pause_ = now > last_news_.load() + kPause;
+    last_news_ = now;
   }
   if (ledger_.current()) ledger_.MarkWhole();
   const MutexLock lock(mutex_);

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <functional>
+#include <future>
 #include <map>
 #include <memory>
 #include <string>
@@ -101,6 +102,7 @@ class Catalog {
  private:
   static constexpr Duration kRetryPause = std::chrono::milliseconds(100);
   static constexpr Duration kWatchInterval = std::chrono::milliseconds(250);
+  static constexpr Duration kPause = std::chrono::seconds(1);  // Between news in the catalog.
   static constexpr Duration kWitnessTimeout = std::chrono::seconds(10);
 
   struct Waiter {
@@ -115,6 +117,8 @@ class Catalog {
   void Serve(const std::stop_token& stop);
   void Watch(const std::stop_token& stop);
   void Enqueue(Waiter waiter);
+  std::future<Status> BeginRead(Deadline gives_up);
+  std::future<Status> BeginRefresh();
   Status Await(Deadline gives_up);
   void AwaitCheck();
   void Answer(const Status& status, const std::function<bool(const Waiter&)>& which);
@@ -137,10 +141,13 @@ class Catalog {
   void Doubt();
 
   // In catalog_confirm.cc.
+  Status CheckLedgerHas(const Mark& mark) const;
   Status Reached(const Mark& mark);
   Status WitnessIfNeeded(const Mark& mark);
   std::set<std::string> WhomToAsk(const Quorum& quorum, const Mark& mark) const;
-  Status GatherWitnesses(const Mark& mark, const Status& own);
+  Status GatherWitnesses(const Mark& mark, const Roster& roster, const Status& own,
+                         std::function<void()> on_enough);
+  Result<bool> TryConfirm(const Mark& mark, bool overlaps);
   Status Join(StoreSession session);
 
   const std::unique_ptr<CatalogStore> store_;
@@ -153,7 +160,8 @@ class Catalog {
   std::atomic<bool> recovery_wanted_ = false;
   std::atomic<bool> full_ = false;
   std::atomic<bool> ended_pause_ = true;  // The last news in the catalog came after a quiet time.
-  Deadline last_news_;                    // Only for the thread that reads.
+  std::atomic<Deadline> last_news_;
+  std::atomic<Duration> last_read_took_;
   std::atomic<uint64_t> reads_ = 0;
   std::atomic<uint64_t> versions_restored_ = 0;
 

@@ -1,6 +1,10 @@
 // Catalog's part that confirms changes, and that changes the roster.
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <utility>
+
+#include "base/parallel.h"
 #include "origin/catalog/catalog.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/recovery.h"
@@ -11,7 +15,8 @@ namespace lacuna::origin {
 namespace {
 
 constexpr int kRosterAttempts = 20;
-constexpr int kConfirmAttempts = 4;
+constexpr int kConfirmAttempts = 5;
+constexpr Duration kLingerMax = std::chrono::milliseconds(500);
 constexpr Duration kRecallTimeout = std::chrono::seconds(1);
 // More than the changes of the roster that the origin may have, and the catalog have lost.
 constexpr uint64_t kRevisionsInDoubt = 100;
@@ -85,6 +90,10 @@ Result<bool> Reseat(const StandingRequest& request, const Peers& peers, bool con
 
 Status Catalog::Reached(const Mark& mark) {
   LACUNA_TRY(Refresh());
+  return CheckLedgerHas(mark);
+}
+
+Status Catalog::CheckLedgerHas(const Mark& mark) const {
   const History history = ledger_.Of(mark.table);
   LACUNA_TRY(history.current());
   LACUNA_ASSIGN(const bool contained, history.Contains({mark.number, mark.root}));
@@ -119,11 +128,14 @@ Status Catalog::WitnessIfNeeded(const Mark& mark) {
 std::set<std::string> Catalog::WhomToAsk(const Quorum& quorum, const Mark& mark) const {
   std::set<std::string> well = quorum.voters();
   std::erase_if(well, [&](const std::string& voter) { return !peers_.IsWell(voter); });
-  return !ended_pause_ && quorum.Confirms(well, KindOf(mark)) ? quorum.voters() : quorum.active();
+  // This origin may not have read the change yet.
+  const bool ends_pause = Clock::now() > last_news_.load() + kPause || ended_pause_;
+  return !ends_pause && quorum.Confirms(well, KindOf(mark)) ? quorum.voters() : quorum.active();
 }
 
-Status Catalog::GatherWitnesses(const Mark& mark, const Status& own) {
-  const Quorum quorum(ledger_.roster());
+Status Catalog::GatherWitnesses(const Mark& mark, const Roster& roster, const Status& own,
+                                std::function<void()> on_enough) {
+  const Quorum quorum(roster);
   std::set<std::string> instances;
   std::set<std::string> witnesses;
   const auto note = [&](const std::string& address, const std::string& instance) {
@@ -134,29 +146,67 @@ Status Catalog::GatherWitnesses(const Mark& mark, const Status& own) {
   std::string cause = own ? "" : own.error().message;
   if (own) note(peers_.self(), peers_.instance());
   const auto questions = peers_.ToOthers(WhomToAsk(quorum, mark), kWitnessPath, net::ToJson(mark));
+  const auto confirm = [&] {
+    if (!quorum.Confirms(witnesses, KindOf(mark))) return false;
+    if (on_enough) std::exchange(on_enough, nullptr)();
+    return true;
+  };
   const auto are_enough = [&](size_t question, const Result<std::string>& answer) {
     if (const auto reply = ParseReply<WitnessReply>(answer)) {
       note(questions[question].address, reply->instance);
     } else {
       cause = reply.error().message;
     }
-    return quorum.Confirms(witnesses, KindOf(mark));
+    return confirm();
   };
-  peers_.Ask(questions, {kWitnessTimeout, are_enough});
-  if (quorum.Confirms(witnesses, KindOf(mark))) return {};
+  Peers::Patience patience{kWitnessTimeout, are_enough};
+  // The read that follows takes as long anyway.
+  patience.linger = std::clamp(2 * last_read_took_.load(), patience.linger, kLingerMax);
+  peers_.Ask(questions, patience);
+  if (confirm()) return {};
   const char* const what = mark.table.empty() ? "catalog's latest change" : "commit record";
   return Fail(Code::kUnavailable, Reason::kTooFewLedgers, "{} ({})",
               quorum.Shortfall(witnesses, KindOf(mark), what), cause);
 }
 
+// False: try again, without `overlaps`. With that, this origin witnesses beside the others and not
+// before them. It then counts on itself and on its roster, and checks both afterwards.
+Result<bool> Catalog::TryConfirm(const Mark& mark, bool overlaps) {
+  const StoreSession session = trusted_;
+  const Status counted = overlaps ? Status() : WitnessIfNeeded(mark);
+  const Roster roster = ledger_.roster();
+  // If the catalog was lost meanwhile, it may have been vouched for without what they stored. So it
+  // is read again, once enough of them have stored the change.
+  std::future<Status> read_again;
+  const size_t parts = overlaps ? 2 : 1;
+  std::atomic<size_t> parts_left = parts;
+  const auto on_stored = [&] {
+    if (--parts_left == 0) read_again = BeginRefresh();
+  };
+  Status gathered;
+  Status own;
+  std::ignore = ParallelFor(parts, parts, [&](size_t part) {
+    if (part == 0) {
+      gathered = GatherWitnesses(mark, roster, counted, on_stored);
+    } else {
+      own = Witness(mark);
+      on_stored();
+    }
+    return Status();
+  });
+  if (overlaps && (!own || ledger_.roster() != roster)) return false;
+  LACUNA_TRY(gathered);
+  LACUNA_TRY(read_again.get());
+  LACUNA_TRY(CheckLedgerHas(mark));
+  return session == trusted_;
+}
+
 Status Catalog::Confirm(const Mark& mark) {
   if (peers_.lone()) return Witness(mark);
   for (int attempt = 0; attempt < kConfirmAttempts; ++attempt) {
-    const StoreSession session = trusted_;
-    LACUNA_TRY(GatherWitnesses(mark, WitnessIfNeeded(mark)));
-    // If the catalog was lost meanwhile, it may have been vouched for without what they stored.
-    LACUNA_TRY(Reached(mark));
-    if (session != trusted_) continue;
+    const bool overlaps = attempt == 0 && !mark.table.empty() && !peers_.HasSlowDisk();
+    LACUNA_ASSIGN(const bool confirmed, TryConfirm(mark, overlaps));
+    if (!confirmed) continue;
     const MutexLock lock(mutex_);
     if (mark.number > 0) confirmed_[mark.table] = mark.number;
     return {};
@@ -222,7 +272,7 @@ Status Catalog::Join(StoreSession session) {
   if (ledger_.current()) ledger_.MarkWhole();
   LACUNA_TRY(ledger_.Flush());
   const Roster from = ledger_.roster();
-  if (const Status known = GatherWitnesses({.roster = from}, {}); !known) {
+  if (const Status known = GatherWitnesses({.roster = from}, from, {}, {}); !known) {
     return Fail(Code::kUnavailable, known.error().reason,
                 "this origin can't join yet: {}; start them, or `lacuna cluster forget` those that "
                 "are gone for good",

@@ -113,6 +113,7 @@ class CatalogStore {
   // Asks every member, and holds up no other call. For one thread.
   virtual Condition Survey(const std::stop_token& /*stop*/) { return {}; }
   // For the same thread. Takes the lead, and the session, away from members that keep stalling.
+  // Otherwise it takes the session to a member at this site.
   virtual void LeaveSlowMembers(const std::stop_token& /*stop*/) {}
   // Whether most members are among `processes`, and the session has all that they have. Members
   // that came back on old or empty disks have then voted away no write that any origin has read.

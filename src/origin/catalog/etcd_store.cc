@@ -39,6 +39,9 @@ constexpr Duration kDialSilence = std::chrono::milliseconds(200);
 constexpr Duration kCallSilence = std::chrono::seconds(2);
 constexpr Duration kSilenceMax = std::chrono::seconds(4);
 constexpr Duration kTimeout = std::chrono::seconds(5);
+// A near member may answer surveys and no reads, and each new session is checked against the
+// ledgers.
+constexpr Duration kMoveInterval = std::chrono::minutes(5);
 constexpr size_t kPageEntriesMax = 2'000;  // Fewer, if they pass the gateway's 4 MiB.
 constexpr std::string_view kChangeKey = "lacuna/1/change";
 constexpr size_t kChangeBytesMax = 256 << 10;
@@ -222,7 +225,7 @@ class EtcdStore final : public CatalogStore {
 
   void LeaveSlowMembers(const std::stop_token& stop) override {
     const std::optional<size_t> relief = survey_.Relief();
-    if (!relief) return;
+    if (!relief) return LeaveFarMember();
     survey_.RelieveLeader(*relief, stop);
     const MutexLock reading(reading_);
     const Session session = current();
@@ -286,6 +289,18 @@ class EtcdStore final : public CatalogStore {
     const std::stop_source ending = session_.ending;
     lock.unlock();
     ending.request_stop();
+  }
+
+  // Each call to a far member takes a round trip more. For the thread of Survey().
+  void LeaveFarMember() {
+    const Session session = current();
+    if (!session.link || Clock::now() < next_move_) return;
+    const std::optional<size_t> nearer = survey_.Nearer(session.link->member());
+    if (!nearer) return;
+    next_move_ = After(kMoveInterval);
+    const MutexLock reading(reading_);
+    End(session.id);
+    next_member_ = *nearer;
   }
 
   etcd::Reign ReignOfLastRead() const {
@@ -366,6 +381,7 @@ class EtcdStore final : public CatalogStore {
   const std::shared_ptr<net::TlsContext> tls_;
   const std::vector<net::Address> members_;
   etcd::Survey survey_;
+  Deadline next_move_;
   etcd::RollCall roll_call_;
   std::atomic<uint64_t> cluster_ = 0;
 

@@ -89,6 +89,16 @@ std::optional<size_t> Survey::Relief() const {
   return relief - members_.begin();
 }
 
+std::optional<size_t> Survey::Nearer(const net::Address& member) const {
+  const std::optional<std::string> nearer = punctuality_.Nearer(member.ToString());
+  for (size_t i = 0; i < members_.size(); ++i) {
+    const net::CatalogMemberStatus status = StatusOf(members_[i]);
+    if (status.address == nearer && status.state == "ok" && !members_[i].status.leader.empty())
+      return i;
+  }
+  return std::nullopt;
+}
+
 void Survey::RelieveLeader(size_t relief, const std::stop_token& stop) {
   const Member& next = members_.at(relief);
   for (const Member& member : members_) {

@@ -24,6 +24,8 @@ class Survey {
   bool IsSlow(const net::Address& member) const { return punctuality_.IsSlow(member.ToString()); }
   // The index of a member that is fit to stand in for a slow one. Absent if none is slow.
   std::optional<size_t> Relief() const;
+  // The index of a fit member that is much nearer than this one.
+  std::optional<size_t> Nearer(const net::Address& member) const;
   // Asks a leader that is slow to hand over to `relief`. The next survey tells whether it has.
   void RelieveLeader(size_t relief, const std::stop_token& stop);
 

@@ -21,8 +21,8 @@ namespace {
 constexpr Duration kPingTimeout = std::chrono::seconds(2);
 // One that has only restarted may be back before the next ping, and should get its own copies.
 constexpr Duration kRestartMax = std::chrono::seconds(30);
+constexpr Duration kWellnessInterval = std::chrono::milliseconds(100);
 constexpr Duration kRestartedReplyMax = std::chrono::milliseconds(500);
-constexpr Duration kLinger = std::chrono::milliseconds(100);
 constexpr Duration kSilenceOfAnyWork = std::chrono::seconds(20);
 constexpr Duration kSilencePerBlob = std::chrono::milliseconds(10);  // A hard disk's seek.
 constexpr uint64_t kErrorBytesMax = 64 << 10;
@@ -526,7 +526,7 @@ net::Task<Result<std::string>> Peers::CallWhileWell(const Question& question,
     over.request_stop();
   };
   const auto watch = [&]() -> net::Task<> {
-    while (co_await net::SleepUntil(After(kLinger), over.get_token())) {
+    while (co_await net::SleepUntil(After(kWellnessInterval), over.get_token())) {
       if (!IsWell(question.address)) over.request_stop();
     }
   };
@@ -564,7 +564,7 @@ net::Task<> Peers::Gather(const std::vector<Question>& questions, const Patience
     voters.push_back({.expected = IsWell(questions[i].address), .ask = std::bind_front(ask, i)});
   }
   net::Race race(co_await boost::asio::this_coro::executor);
-  co_await race.Gather(std::move(voters), kLinger);
+  co_await race.Gather(std::move(voters), patience.linger);
 }
 
 Status Peers::Download(const std::string& address, const std::string& target,

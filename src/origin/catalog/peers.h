@@ -82,6 +82,8 @@ class Peers {
     Duration silence = kLongestSilence;
     // The caller has others to ask, so an origin that was well is given up once it no longer is.
     bool while_well = false;
+    // For the others, once there are enough. A call that is given up takes its connection with it.
+    Duration linger = std::chrono::milliseconds(100);
   };
 
   // For work that reads the disk once for each blob. An origin whose reads hang still answers

@@ -7,6 +7,7 @@ namespace lacuna::origin {
 namespace {
 
 constexpr Duration kLatenessMin = std::chrono::milliseconds(100);
+constexpr Duration kNearerMin = std::chrono::milliseconds(15);
 constexpr int kTimesTheOthers = 4;
 constexpr size_t kLateRoundsOfSlow = 4;
 constexpr size_t kLateRoundsOfCured = 1;
@@ -55,6 +56,19 @@ bool Punctuality::MostAreSteady() const {
     return server.second.delayed.count() <= kDelayedRoundsOfSteady;
   });
   return 2 * steady > servers_.size();
+}
+
+std::optional<std::string> Punctuality::Nearer(const std::string& server) const {
+  const auto own = servers_.find(server);
+  if (own == servers_.end() || own->second.rounds < kRounds) return std::nullopt;
+  std::optional<std::string> nearest;
+  Duration to_beat = own->second.quickest - kNearerMin;
+  for (const auto& [other, conduct] : servers_) {
+    if (conduct.rounds < kRounds || conduct.delayed.any() || conduct.quickest >= to_beat) continue;
+    nearest = other;
+    to_beat = conduct.quickest;
+  }
+  return nearest;
 }
 
 }  // namespace lacuna::origin

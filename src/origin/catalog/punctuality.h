@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/clock.h"
@@ -26,6 +27,8 @@ class Punctuality {
   // Most servers have mostly answered about as fast as they can. An asker whose own link loses
   // packets finds that they don't, and should blame nobody.
   bool MostAreSteady() const;
+  // The nearest server, if it is steady, and nearer than this one by the way between two sites.
+  std::optional<std::string> Nearer(const std::string& server) const;
 
  private:
   static constexpr size_t kRounds = 8;

@@ -74,5 +74,22 @@ TEST(EtcdVersion, OnlyThoseThatCanGiveStaleReadsAreRefused) {
   }
 }
 
+TEST(NearnessTest, OnlyASteadyServerAtAnotherSiteIsWorthAMove) {
+  using std::chrono::milliseconds;
+  Punctuality servers;
+  const auto note = [&](int near_ms) {
+    servers.Note(
+        {{"far", milliseconds(60)}, {"near", milliseconds(near_ms)}, {"next", milliseconds(9)}});
+  };
+  for (int round = 0; round < 8; ++round) {
+    EXPECT_EQ(servers.Nearer("far"), std::nullopt);
+    note(1);
+  }
+  EXPECT_EQ(servers.Nearer("far"), "near");
+  EXPECT_EQ(servers.Nearer("next"), std::nullopt);
+  note(500);
+  EXPECT_EQ(servers.Nearer("far"), "next");
+}
+
 }  // namespace
 }  // namespace lacuna::origin
