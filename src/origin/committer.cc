@@ -101,6 +101,10 @@ Result<Record> Committer::Prepare(const net::JointCommitRequest::Part& part, con
                 "table {} has UUID {}, and the new version has {}", token.table, head.uuid,
                 root.uuid);
   }
+  if (root.tree.summary.marked_rows > 0 && !peers_.switched()) {
+    return Fail(Code::kConflict, Reason::kUnknownFormat,
+                "a version with marked rows needs every origin upgraded");
+  }
   Record record = RecordAfter(head, root, token.root);
   record.stage = part.stage;
   // A dropped table's blobs may be gone already, so they can't be counted on.
