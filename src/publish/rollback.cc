@@ -4,7 +4,9 @@
 #include "format/rollback.h"
 #include "format/rows/evaluator.h"
 #include "format/tree/tree_edit.h"
+#include "publish/change/marking.h"
 #include "publish/columns/passed_names.h"
+#include "publish/command/channel_step.h"
 #include "publish/head/used_lists.h"
 #include "publish/input/reencoding.h"
 #include "publish/retries.h"
@@ -21,6 +23,7 @@ void KeepSettings(const format::Root& head, format::Root& draft, const Workspace
     if (head.properties.contains(key)) draft.properties[key] = head.properties.at(key);
   };
   keep(kKeepEncodingProperty);
+  keep(kMarksProperty);
   const SortOrder order = SortOrder::Of(head.properties);
   if (order == SortOrder::Of(draft.properties)) return;
   if (!order.keys.empty() &&
@@ -45,10 +48,12 @@ Result<Outcome> Rollback(Table& table, const std::string& version, const std::st
   LACUNA_ASSIGN(const net::Version target, ResolveForRetry(table, version, named));
   const auto drafter = [&](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {
     LACUNA_TRY(named);
-    if (!head || head->version.token != seen.token) {
+    LACUNA_ASSIGN(const bool only_fed,
+                  head ? OnlyFedBetween(table, seen.token, head->version.token) : false);
+    if (!head || !only_fed) {
       return Fail(Code::kConflict, Reason::kTableChanged,
                   "another commit landed meanwhile, so nothing was rolled back; look at `lacuna "
-                  "log {}` and try again, with any feeds of the table stopped",
+                  "log {}` and try again, with the table's other publishers stopped",
                   table.name());
     }
     LACUNA_ASSIGN(const Snapshot earlier, table.Open(target));

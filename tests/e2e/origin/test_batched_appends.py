@@ -11,25 +11,10 @@ import pytest
 
 from harness.appender import Appender
 from harness.program import wait_until
-from harness.tier import OriginConnection, blob_paths, metric, tls_context
+from harness.tier import blob_paths
 from harness.tokens import number_of
+from support.caught_appends import Catcher, outcomes, send, send_together
 from support.publishing import heads, listing, start, values, write
-from support.step_relay import StepRelay
-
-APPEND = "/v1/append/commit"
-
-
-class Catcher(StepRelay):
-    """Keeps a publisher's append, and never passes it on."""
-
-    request = None
-
-    def _ask(self, call, request, handler):
-        if handler.path != APPEND:
-            return super()._ask(call, request, handler)
-        self.request = json.loads(request)
-        handler.close_connection = True
-        return None
 
 
 def catch(cluster, table, *arguments):
@@ -40,35 +25,6 @@ def catch(cluster, table, *arguments):
         process.kill()
         process.communicate()
         return catcher.request
-
-
-def send(cluster, request, config=None):
-    link = OriginConnection(cluster.origin, tls_context(config or cluster.publisher_config))
-    return link.post(APPEND, **request)
-
-
-def send_together(cluster, table, requests):
-    """They wait behind a turn, and so mostly share a batch."""
-    link = OriginConnection(cluster.origin, tls_context(cluster.publisher_config))
-
-    def turn(end):
-        body = json.dumps({"table": table, "ticket": "t", "end": end, "needs_ms": 60000}).encode()
-        assert link.call("POST", "/v1/commit-turn", body)[0].status == 200
-
-    def count():
-        return metric(cluster.origin, "requests_total", role="publisher")
-
-    turn(end=False)
-    before = count()
-    with ThreadPoolExecutor(len(requests)) as pool:
-        replies = [pool.submit(send, cluster, request) for request in requests]
-        wait_until(lambda: count() >= before + len(requests), "the requests")
-        turn(end=True)
-    return [reply.result() for reply in replies]
-
-
-def outcomes(replies):
-    return sorted(reply.get("reason", "committed") for reply in replies)
 
 
 @pytest.fixture
@@ -174,7 +130,7 @@ def test_a_connected_publisher_follows_what_others_do_to_its_table(shared_cluste
         append("e", x=[6, 5])
         append("f", x=[7], y=["new"])
         assert values(cluster, "fed") == [1, 2, 3, 4, 5, 6, 7]
-        with pytest.raises(RuntimeError, match="name_in_use"):
+        with pytest.raises(RuntimeError, match=r"name_in_use.*Use `lacuna publish`"):
             append("f", x=[8], y=["other"])
 
 

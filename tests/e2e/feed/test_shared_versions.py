@@ -1,0 +1,73 @@
+"""Channels' writes that meet at an origin share a version, and each is judged by itself."""
+
+import base64
+import contextlib
+import subprocess
+
+from harness.program import command_line, wait_until
+from harness.tier import blob_paths
+from support.caught_appends import Catcher, outcomes, send, send_together
+from support.feeding import in_order, offsets, open_writer, stream
+from support.publishing import listing
+from support.step_relay import held_at_step
+
+
+class WriteCatcher(Catcher):
+    """It lets the channel be opened."""
+
+    passes = 1
+
+
+def catch_write(cluster, table, channel, value):
+    with contextlib.closing(WriteCatcher(cluster)) as catcher:
+        flags = (f"--channel={channel}", f"--origins={catcher.address}")
+        line = command_line("feed", table, *flags, config=cluster.publisher_config)
+        with subprocess.Popen(line, stdin=subprocess.PIPE, bufsize=0) as process:
+            process.stdin.write(stream([value]))
+            wait_until(lambda: catcher.request, "the write")
+            process.kill()
+        return catcher.request
+
+
+def create(cluster, table):
+    cluster.run("feed", table, "--channel=first", input=stream([0]), text=False)
+
+
+def test_each_lands_once_and_only_if_it_may(shared_cluster):
+    cluster = shared_cluster
+    create(cluster, "t")
+    before = set(blob_paths(cluster.origin, "*.file"))
+    lost = catch_write(cluster, "t", "lost", 9)
+    for path in set(blob_paths(cluster.origin, "*.file")) - before:
+        path.unlink()
+    ousted, a, b = (catch_write(cluster, "t", *each) for each in (("a", 8), ("a", 1), ("b", 2)))
+    replies = send_together(cluster, "t", [lost, ousted, a, a, b])
+    assert [reply["reason"] for reply in replies[:2]] == ["blobs_missing", "head_moved"]
+    assert "committed" in outcomes(replies[2:4]) and "version" in replies[4]
+    head = listing(cluster, "log", "t")[0]["token"]
+    assert send(cluster, a)["version"]["token"] == head
+    assert sorted(in_order(cluster, "t")) == [0, 1, 2]
+    assert offsets(cluster, "t") == {"first": 1, "lost": None, "a": 1, "b": 1}
+
+
+def test_a_malformed_write_changes_nothing(shared_cluster):
+    create(shared_cluster, "cut")
+    request = catch_write(shared_cluster, "cut", "a", 1)
+    change = base64.b64decode(request["change"])
+    stamp = request["commit_id"].encode()
+    for bad in (b"", change[:20], change[:-1], change.replace(stamp, b"1 " * 8, 1)):
+        reply = send(shared_cluster, request | {"change": base64.b64encode(bad).decode()})
+        assert "malformed" in reply["message"]
+    assert in_order(shared_cluster, "cut") == [0]
+
+
+def test_a_rollback_lands_beside_a_writer(shared_cluster):
+    create(shared_cluster, "back")
+    writer = open_writer(shared_cluster, "back")
+    writer.write({"x": [1]})
+    with held_at_step(shared_cluster, 0, "rollback", "back", 1, only="pages") as rollback:
+        assert rollback.held
+        writer.write({"x": [2]})
+        writer.close()
+    assert rollback.returncode == 0, rollback.errors
+    assert in_order(shared_cluster, "back") == [0]
