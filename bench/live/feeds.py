@@ -1,6 +1,8 @@
 """Channels that each write a batch of ticks every second."""
 
 import contextlib
+import logging
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -74,18 +76,22 @@ def _channel(config: Path, load: Load, channel: int) -> Iterator[Callable[[pa.Ta
             yield writer.write
 
 
-def run_channels(config: Path, load: Load, channels: range, start: float) -> dict[int, list[Write]]:
+def run_channels(
+    config: Path, load: Load, channels: range, all_open: threading.Barrier
+) -> dict[int, list[Write]]:
     def feed(channel: int) -> list[Write]:
         writes = []
-        phase = np.random.default_rng([load.seed, channel]).random()
         with _channel(config, load, channel) as write:
+            all_open.wait()
+            start = time.monotonic() + np.random.default_rng([load.seed, channel]).random()
             for number in range(load.seconds):
                 rows = load.rows * (6 if number in load.burst else 1)
                 batch = make_batch(load.seed, channel, number, rows, OPEN_US)
-                writes.append(Write(start + number + phase, totals_of(batch)))
+                writes.append(Write(start + number, totals_of(batch)))
                 time.sleep(max(0, writes[-1].due - time.monotonic()))
                 write(batch, number)
         return writes
 
+    logging.getLogger("lacuna").setLevel(logging.ERROR)  # Each would warn of a lost origin.
     with ThreadPoolExecutor(len(channels)) as pool:
         return dict(zip(channels, pool.map(feed, channels), strict=True))

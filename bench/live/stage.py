@@ -13,7 +13,7 @@ from harness.tier import wait_settled
 SITES = 3
 FEEDERS = 4
 DAY_US = 86_400 * 10**6
-OPENING_S = 5  # For the processes to start, and the channels to open.
+OPENING_MAX_S = 120
 
 
 class Stage(contextlib.ExitStack):
@@ -34,19 +34,24 @@ class Stage(contextlib.ExitStack):
         publish(self.cluster.publisher_config, "yesterday", old)
         self.cluster.run("live", "ticks")
         self._old = {load.channels: [Write(0, totals_of(old))]}
-        self.processes = self.enter_context(
-            ProcessPoolExecutor(FEEDERS + hosts, multiprocessing.get_context("spawn"))
+        spawn = multiprocessing.get_context("spawn")
+        self._all_open = self.enter_context(spawn.Manager()).Barrier(
+            load.channels + 1, timeout=OPENING_MAX_S
         )
+        self.processes = self.enter_context(ProcessPoolExecutor(FEEDERS + hosts, spawn))
         self.start = 0.0
         self._feeders: list[Future[dict[int, list[Write]]]] = []
 
     def begin(self) -> None:
-        self.start = time.monotonic() + OPENING_S
         config, channels = self.cluster.publisher_config, range(self.load.channels)
         self._feeders = [
-            self.processes.submit(run_channels, config, self.load, channels[i::FEEDERS], self.start)
+            self.processes.submit(
+                run_channels, config, self.load, channels[i::FEEDERS], self._all_open
+            )
             for i in channels[:FEEDERS]
         ]
+        self._all_open.wait()
+        self.start = time.monotonic()
 
     def await_share(self, share: float) -> None:
         """Returns when that much of the load's time has passed."""
