@@ -104,6 +104,8 @@ std::optional<std::vector<Filter>> LearnFilters(std::span<const format::Column> 
     best_score = score;
     best = &key;
   }
+  // As where a filter is tested first, and has a match in a good part of the row groups.
+  if (best == nullptr && best_score > kScoreMin) return std::vector<Filter>();
   if (best == nullptr) return std::nullopt;
   return std::vector<Filter>{{*best, LearnValues(partial, *best, footers)}};
 }

@@ -101,6 +101,15 @@ TEST_F(PredictorTest, ReadsOfOldDataAndOfPartsThatNoColumnExplainsAreNoHabit) {
   }
 }
 
+TEST_F(PredictorTest, AllIsFetchedIfNoColumnExplainsTheHalfThatIsRead) {
+  for (uint32_t publish = 0; publish < 8; ++publish) {
+    Append();
+    const uint32_t first = (publish % 2 * 3) + 2;
+    Read(newest_, {first, first + 6});
+  }
+  EXPECT_THAT(Append(), ElementsAre(2, 5, 8, 11));
+}
+
 TEST_F(PredictorTest, CompactionIsNoPublishAndOnlyRowsWithinReachAreHot) {
   std::vector<TestFile> files;
   for (int publish = 0; publish < 12; ++publish) {
