@@ -67,6 +67,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} can't reach the catalog, or enough other origins."
+      - alert: LacunaBadObject
+        expr: max(lacuna_origin_bucket_bad_objects) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: An object in the bucket is changed, missing or archived. `lacuna cluster status` names it.
+      - alert: LacunaBucketFailing
+        expr: lacuna_origin_bucket_up == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} can't read, write or delete objects. `lacuna cluster status` says why."
       - alert: LacunaBlobsUnreadable
         expr: lacuna_origin_unreadable_blobs > 0
         for: 10m

@@ -1,0 +1,156 @@
+"""An object is deleted only when nobody can need it, be that this tier or another."""
+
+import datetime
+import shutil
+
+from harness.program import wait_until
+from support.buckets import bucket as bucket
+from support.buckets import copies, total, wait_until_cold
+from support.buckets import s3_server as s3_server
+from support.tier_table import Ticks
+from support.tiers import lose_tier, start_all, wait_for_head
+
+
+def replace_all(ticks, *files):
+    """With new files if none are given. It expires the rest."""
+    ticks.publish(*files or [ticks.new_file()], replace=True)
+    ticks.cluster.run("expire", "ticks", "--keep-last=1", "--older-than=0")
+
+
+def part_ways(bucket, ticks, first, copied, second):
+    """Of two files that a tier shares with its copy, each keeps one."""
+    replace_all(ticks, first)
+    replace_all(copied, second)
+    wait_until(lambda: len(bucket.urls(".released")) == 1, "the original to let one go")
+    wait_until(lambda: len(bucket.urls("")) == 4, "the copy to end its loan of the other")
+    ticks.assert_reads_whole(ticks.head)
+    copied.assert_reads_whole(copied.head)
+
+
+def test_only_what_has_expired_is_deleted_and_only_once_every_origin_agrees(bucket, make_tier):
+    cluster, ticks = make_tier(4, **bucket.settings())
+    kept = ticks.new_file()
+    ticks.publish(kept, ticks.new_file(), ticks.new_file())
+    wait_until_cold(cluster)
+    before = bucket.urls()
+    cluster.origin.kill()
+    replace_all(ticks, kept)
+    wait_until(lambda: len({path.name for path in copies(cluster, "stub")}) == 1, "the sweep")
+    wait_until(lambda: total(cluster, "idle_files") >= 4, "the objects to be idle")
+    assert bucket.urls("") == before
+    cluster.origin.start()
+    wait_until(lambda: len({url.split("/")[-2] for url in bucket.urls("")}) == 1, "the deletions")
+    ticks.assert_reads_whole(ticks.head)
+
+
+def test_a_grace_outlasts_the_sweep_and_a_restart_does_not_forget_the_object(bucket, make_tier):
+    cluster, ticks = make_tier(1, **bucket.settings(bucket_grace="1h"))
+    ticks.append()
+    wait_until_cold(cluster)
+    [old] = bucket.urls()
+    replace_all(ticks)
+    wait_until_cold(cluster)
+    wait_until(lambda: total(cluster, "idle_files") == 1, "the sweep")
+    assert old in bucket.urls()
+    cluster.origin.restart(bucket_grace="1s")
+    wait_until(lambda: old not in bucket.urls(), "the deletion")
+
+
+def test_a_deletion_that_arrives_after_the_file_is_published_again_finds_nothing(bucket, make_tier):
+    cluster, ticks = make_tier(1, **bucket.settings())
+    file = ticks.new_file()
+    ticks.publish(file)
+    wait_until_cold(cluster)
+    [old] = bucket.urls()
+    bucket.gate.delays_deletions = True
+    replace_all(ticks)
+    wait_until(lambda: bucket.gate.late_deletions, "the deletion to be sent")
+    ticks.publish(file, replace=True)
+    wait_until_cold(cluster)
+    bucket.gate.deliver_deletions()
+    assert old not in bucket.urls()
+    ticks.assert_reads_whole(ticks.head)
+
+
+def test_two_tiers_with_the_same_file_in_one_folder_keep_apart(bucket, make_tier):
+    (one, ticks), (other, others) = (make_tier(1, **bucket.settings()) for _ in range(2))
+    ticks.append()
+    wait_until_cold(one)
+    [own] = bucket.urls()
+    others.append()
+    wait_until_cold(other)
+    assert len({url.rsplit("/", 1)[0] for url in bucket.urls()}) == 1
+    replace_all(ticks)
+    wait_until(lambda: own not in bucket.urls(), "the deletion")
+    others.assert_reads_whole()
+
+
+def test_a_tier_and_its_restored_copy_share_objects_until_neither_needs_them(
+    bucket, make_tier, tmp_path
+):
+    (original, ticks), (copy, copied) = (make_tier(1, **bucket.settings()) for _ in range(2))
+    first, second = (ticks.new_file() for _ in range(2))
+    token = ticks.publish(first, second)
+    wait_until_cold(original)
+    shared = bucket.urls()
+    original.run("backup", tmp_path / "backup")
+    copy.run("restore", tmp_path / "backup")
+    copied.record(token, [copied.new_file(), copied.new_file()])
+    assert (bucket.urls(), copies(copy, "file")) == (shared, [])
+    part_ways(bucket, ticks, first, copied, second)
+    replace_all(ticks)
+    replace_all(copied)
+    wait_until(
+        lambda: not any(url.startswith(tuple(shared)) for url in bucket.urls("")), "the deletions"
+    )
+
+
+def test_an_origin_on_a_copy_of_anothers_folder_only_borrows_its_objects(bucket, make_tier):
+    (original, ticks), (copy, copied) = (make_tier(1, **bucket.settings()) for _ in range(2))
+    first, second = (ticks.new_file() for _ in range(2))
+    copied.record(ticks.publish(first, second), [copied.new_file(), copied.new_file()])
+    wait_until_cold(original)
+    original.origin.stop()
+    copy.origin.destroy()
+    shutil.copytree(original.origin.data, copy.origin.data)
+    start_all([original.origin, copy.origin])
+    wait_until(lambda: not (copy.origin.data / "bucket/moved").exists(), "the loans")
+    part_ways(bucket, ticks, first, copied, second)
+
+
+def test_a_tier_that_lost_every_disk_copies_only_what_its_bucket_lacks(bucket, make_tier, tmp_path):
+    cluster, ticks = make_tier(3, **bucket.settings())
+    ticks.append(files=6)
+    wait_until_cold(cluster)
+    cluster.run("backup", tmp_path / "backup")
+    inherited = bucket.urls()
+    for origin in cluster.origins:
+        origin.kill()
+    for url in inherited:
+        if url.startswith(min(inherited).rsplit("/", 1)[0]):
+            bucket.server.delete(url)
+    lost_at = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
+    for origin in cluster.origins:
+        origin.configure(bucket_taken_over=lost_at)
+    lose_tier(cluster)
+    restored = cluster.run("restore", tmp_path / "backup")
+    assert "1 file" in restored.stdout + restored.stderr
+    wait_for_head(cluster, ticks.head)
+    ticks.assert_reads_whole()
+    replace_all(ticks)
+    doubles = len(inherited) - 6  # Owners that can't hear each other may each write one.
+    wait_until(
+        lambda: len(bucket.urls() & inherited) <= doubles, "the lost tier's objects to be deleted"
+    )
+
+
+def test_a_backup_is_whole_without_the_bucket(bucket, make_tier, make_cluster, tmp_path):
+    cluster, ticks = make_tier(1, **bucket.settings())
+    ticks.append(files=3)
+    wait_until_cold(cluster)
+    cluster.run("backup", tmp_path / "backup")
+    bucket.gate.down = True
+    plain = Ticks(make_cluster(), tmp_path)
+    plain.answers = ticks.answers
+    plain.cluster.run("restore", tmp_path / "backup")
+    plain.assert_latest()
