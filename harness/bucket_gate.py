@@ -67,7 +67,7 @@ class BucketGate:
     def serve(self, request: "_Handler") -> None:
         method, path = request.command, request.path
         body = request.rfile.read(int(request.headers.get("Content-Length", 0)))
-        del request.headers["Expect"]
+        headers = {name: value for name, value in request.headers.items() if name != "Expect"}
         reads = method == "GET" and "?" not in path
         with self._lock:
             self.requests[method] += 1
@@ -76,7 +76,7 @@ class BucketGate:
         time.sleep(self.delay_s)
 
         def send(upstream: http.client.HTTPConnection) -> http.client.HTTPResponse:
-            upstream.request(method, path, body, dict(request.headers))
+            upstream.request(method, path, body, headers)
             return upstream.getresponse()
 
         if self.down or self._closed:
