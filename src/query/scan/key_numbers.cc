@@ -10,10 +10,6 @@ namespace {
 
 constexpr uint32_t kNotSeen = kNoKey - 1;
 
-duck::string_t AsText(std::string_view key) {
-  return {key.data(), static_cast<uint32_t>(key.size())};
-}
-
 }  // namespace
 
 uint32_t KeyNumbers::Add(std::string_view key) {
@@ -21,11 +17,11 @@ uint32_t KeyNumbers::Add(std::string_view key) {
   if (keys_.size() >= kNotSeen) throw duck::OutOfMemoryException("a join has too many keys");
   auto* copy = reinterpret_cast<char*>(bytes_.Allocate(key.size() + 1));
   keys_.emplace_back(copy, key.copy(copy, key.size()));
-  return numbers_[AsText(keys_.back())] = static_cast<uint32_t>(keys_.size() - 1);
+  return numbers_[keys_.back()] = static_cast<uint32_t>(keys_.size() - 1);
 }
 
 uint32_t KeyNumbers::Find(std::string_view key) const {
-  const auto known = numbers_.find(AsText(key));
+  const auto known = numbers_.find(key);
   return known == numbers_.end() ? kNoKey : known->second;
 }
 

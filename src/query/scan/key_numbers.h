@@ -10,7 +10,6 @@
 #include <string_view>
 #include <vector>
 
-#include "duckdb/common/types/hash.hpp"
 #include "duckdb/storage/arena_allocator.hpp"
 #include "query/duck.h"
 
@@ -30,13 +29,8 @@ class KeyNumbers {
   const std::vector<std::string_view>& keys() const { return keys_; }
 
  private:
-  struct Hash {
-    size_t operator()(const duck::string_t& key) const { return duck::Hash(key); }
-  };
-
   duck::ArenaAllocator bytes_;
-  // A string_t holds up to 12 bytes in itself, so most keys cost one miss of the cache.
-  boost::unordered_flat_map<duck::string_t, uint32_t, Hash> numbers_;
+  boost::unordered_flat_map<std::string_view, uint32_t> numbers_;
   std::vector<std::string_view> keys_;
 };
 
