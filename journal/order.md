@@ -129,4 +129,4 @@ A user can get the same with a second table that holds only the ids and their ti
 | The day sorted by `compact --sort-by`, in row groups of 16,384 | **0.43%** | 4.1% |
 
 That is as little as the best filter, with no new format, so we built none. It stores two columns again, where a filter
-would add two bytes a row. **A plain lookup on a table that is not sorted by the id still misses the target.**
+would add two bytes a row. A plain lookup missed the target until [filters in pieces](filters-first.md) were built after all.

@@ -48,7 +48,20 @@ Rows never leave their part, so the result is in the table's order without a sor
 | TPC-DS 51, over groups | 0.9 | 1.3 |
 
 So a window over groups is left to the engine. Any other *declines* if an early block has tiny runs or a large shuffled partition, and the query is planned again. It
-then takes 1.0 to 1.7 times what the engine alone did. It can't decline under a `UNION`, where the answer may have begun, and is then as slow as above.
+then takes 1.0 to 1.7 times what the engine alone did.
+
+Under a `UNION` the answer may have begun, unless an aggregate stands above. There the planner reads the first row group as a sample. Bars decline too, once a thread has 50,000 keys with under eight rows each.
+`python -m bench.many_keys` gave these processor seconds for a million keys in 4 million rows, in three alternate runs:
+
+| | 0.3.0 | Never declining | Now |
+|---|--:|--:|--:|
+| A sum over a union with a window | 1.1-1.2 | 8.7-12.0 | 2.0-2.1 |
+| Such a union as the answer | 1.1-1.3 | 5.5-8.9 | 1.7-1.9 |
+| Bars | 0.7 | 4.2-4.8 | 0.8-0.9 |
+| A window join | 2.0-2.1 | 5.7-6.1 | The same |
+
+A third of the window join's time goes on numbering keys. Holding short keys in the hash table itself made it no quicker (6.5-6.7). It does not decline, because its first rows can't show that no
+later key is busy, and the engine's join takes the square of such a key's rows.
 
 ## ORDER BY
 

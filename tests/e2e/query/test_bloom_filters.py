@@ -10,6 +10,7 @@ import pytest
 
 from harness.program import wait_until
 from harness.tier import blob_paths
+from support.feeding import open_writer
 from support.orders import HALTED, cold, write_orders
 from support.sql import ask, publish_rows
 
@@ -150,3 +151,15 @@ def test_a_pin_gets_its_filters_back(cluster, orders):
     wait_until(lambda: not host.status()["pins"][0]["incomplete"], "the pin to be whole")
     cluster.origin.stop()
     assert host.rows(sql, at="one") == [[5]]
+
+
+def test_index_adds_the_filters_that_a_file_lacks(shared_cluster, orders):
+    cluster, (lake, ids) = shared_cluster, orders
+    with open_writer(cluster, "late") as writer:  # A small batch gets none.
+        writer.write(pq.read_table(lake / "0.parquet", columns=["n", "id"]).combine_chunks())
+    absent = f"SELECT n FROM late WHERE id = {ids[-1]}"
+    assert cold(cluster.host, absent)[1] > ID_BYTES / 5
+    token = cluster.run("index", "late", "--filters").stdout
+    assert cold(cluster.host, absent)[1] < ID_BYTES / 100
+    assert cluster.host.rows(f"SELECT n FROM late WHERE id = {ids[5]}") == [[5]]
+    assert cluster.run("index", "late", "--filters").stdout == token

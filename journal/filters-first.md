@@ -1,0 +1,78 @@
+# Filters first
+
+## The problem
+
+A scan fetched every column that it used, in every row group that bounds could not rule out. Bounds say nothing of an id or a rare code that lies
+between others, so `SELECT *` for one order fetched a whole table. But a scan that looks first pays a round trip for it, and a host must still answer offline
+whatever it has answered once.
+
+`python -m bench.filters` gave these bytes, metadata included, on 545 MB in 96 row groups.
+
+| Query | Before, MB | Now, MB | What does it |
+|---|--:|--:|---|
+| A rare flag | 545 | 18.5 | Testing first |
+| One id | 545 | 7.0 | Bloom filters. Testing first would fetch its column, some 100 MB. |
+| An id that is absent | 545 | 0.3 to 1.3 | Both: a false hit costs only the id's chunk |
+| Five ids, in a list or from a join | 545 | 31.5 | Both |
+| The top 3 of a join, by a double | 545 | 35 | Testing against the last key so far |
+
+## When to look first
+
+We first thought that what a query fetches must not depend on what is held, as with [proven filters](proven-filters.md). Less will do. A query that is about to fetch
+would be refused offline anyway, so from there on it may fetch any superset of what it needs. Only the steps that use held chunks must always be taken. So a row group that
+lacks something is always tested on those of its filters' columns that are held, and a *trial* that fetches is made only if it seems to pay. A row group that lacks nothing is never tested, so
+a warm scan decodes nothing twice. That takes a list of lacking chunks from the daemon, where a total had been enough.
+
+| Option | Verdict |
+|---|---|
+| One threshold on what the scan needs, held or not | A narrower query falls below it, wants every column, and is refused offline |
+| Test only if all the filters' columns are held | The same, for a query that adds a condition |
+| **Test each row group on whatever it holds** | Chosen |
+| Drop row groups without a match from the list | Partials are merged in a tree over that list, so sums would round by what was held. They stay, and give no rows. |
+
+A row group that a join's keys rule out may have rows for the aggregate below the join. So being ruled out is part of a partial's key.
+A known answer repeats its first run's fills, which may have been the whole table. If those would now fetch, the query runs instead, or a pin of the few chunks would be of no use.
+
+## What it costs where nothing is ruled out
+
+No trial is made for row groups that bounds prove, or whose least or greatest value passes, since those occur in the data. That covers ranges of time, as in the main herd, and `size > 100`.
+A trial's chunks are not fetched twice, so what is left is one round trip. With 400 MB at 1 Gbit/s and 80 ms, on a busy machine, the median and worst of three alternate runs:
+
+| Filter | Before, s | Now, s | |
+|---|--:|--:|--:|
+| `size > 100` | 3.55, 3.62 | 3.56, 3.70 | +0.4% |
+| `venue = 5` | 3.56, 3.67 | 3.63, 3.69 | +2.0% |
+| Two symbols and a size | 3.66, 3.67 | 3.74, 3.79 | +2.2% |
+
+**So such a query that took under 33 round trips loses more than 3%.** Two warm queries took 5.55 and 9.34 ms before, and 5.64 and 9.42 now.
+
+**A wrong guess was that overlap always helps.** A trial stopped once a quarter of its row groups had nearly all matched, and the main fill started beside it. With 200 MB that took
+2.17 s against 1.92, three round trips where we expected under one. The second fill itself took two round trips longer, which is what a new connection costs. Now only a trial of 32 MB stops early.
+
+Two ways to hide the last round trip were not built. Fetching a fiftieth of the rest on the chance hides 2% at most, and takes a rare filter from a twentieth of its bytes to under the goal of a fifteenth.
+Guessing from a chunk's size that all its values are common is unsound, since one rare code among twelve does not change the size. A recorded fact that a column has no rare value would work.
+
+## Where Bloom filters live
+
+| Place | Verdict |
+|---|---|
+| In the seal | It changes every file's id, and a footer would grow by megabytes |
+| Hidden columns of the stored file | Origins need know nothing. But exports, deletions and sorts must strip them, and files with other filters could not be merged. |
+| Between the chunks and the footer | Hosts, peers and the mirror would need a second unit beside the chunk |
+| Made by origins on demand | The first search would read the whole column there |
+| A third kind of blob | [Turned down before](order.md#an-id-that-does-not-exist), as everything would have to know it |
+| **A sealed file of its own, which the entry names** | Chosen. Its pieces are chunks, so fills, peers, pins, eviction, repair and scrubs work as they are. Only what lists a version's files had to learn of it. |
+
+Whole filters of 12 bits a row are 18 MB here, which with the row group and the false hits is over a thirtieth. So a key's bits lie in the same piece of every row group's filter, and a search fetches one piece
+of 16 KB for each file. They added 3.5% to what origins store, and a publish took 3.0 to 3.3 processor seconds against 2.8 to 3.1.
+
+Each piece has its file's id, so a filter that is attached to the wrong file rules out nothing. A query goes on without filters that the origins have lost. None is written before the tier has switched, since an
+origin of 0.3.0 would sweep it. Hosts of 0.3.0 pass over the entry.
+
+## Joins
+
+A join's hashed set of keys admits one other value in 13,000, even for five keys. That is fine for rows, but lets every row group of 125,000 through: the join fetched 41 MB where the same list fetched 13.
+What passes is now looked up in the sorted keys.
+
+The engine has a top-N publish its last key only for a column of integers or text, so the top rows of a join by a price read everything. The planner now asks for it for any key that has bounds. That made a join to a
+rare key fetch more, since the first, small waves were not worth a trial. A scan that needs a second wave has shown that matches are rare, so from then on 500 KB are worth one.
