@@ -53,8 +53,7 @@ def test_the_table_remembers_its_choice_even_through_a_rollback(cluster, table):
     token = mark(cluster, table, 1)
     assert mark(cluster, table, 1) == token
     cluster.run("rollback", table, "1")
-    mark(cluster, table, 2)
-    cluster.publish(table, "--delete-where=x = 12")
+    cluster.publish(table, "--delete-where=x IN (2, 12)")
     assert files(cluster, table, "marked_rows") == [1, 1, 0]
     cluster.publish(table, "--no-mark")
     cluster.publish(table, "--delete-where=x IN (2, 22)")
