@@ -1,5 +1,9 @@
 #include "publish/live.h"
 
+#include <algorithm>
+
+#include "base/mutex.h"
+#include "base/parallel.h"
 #include "format/live.h"
 #include "format/tree/appended.h"
 #include "format/tree/live_merge.h"
@@ -33,20 +37,60 @@ Result<bool> CommitMerge(Table& table, const LiveMerge& merge) {
   }
 }
 
-Result<bool> Merge(Table& table, const format::Root& root, std::span<const FileEntry> inputs,
-                   format::MergeLevel level, const Rewriter& rewrite, const Workspace& workspace) {
-  table.tier().BeginPublish();
-  LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(inputs));
-  LACUNA_ASSIGN(const auto parts, AsPublished(table, root.tree, {inputs.begin(), inputs.end()}));
-  LACUNA_ASSIGN(const EditedFile joined,
-                JoinFiles(table, root, parts, footers, rewrite, workspace));
-  LACUNA_ASSIGN(const StoredFile stored,
-                UploadWithFilters(table, joined.sealed, workspace.jobs, workspace));
-  FileEntry output = DescribeMerged(inputs, *stored.footer, root);
-  output.filters = stored.filters;
-  output.name = LiveMergeName(inputs, level);
-  return CommitMerge(table, LiveMerge::Of(root, inputs, std::move(output)));
-}
+// Thread-safe. What it is given must outlive it.
+class Merging {
+ public:
+  Merging(Table& table, format::MergeLevel level, const Rewriter& rewrite,
+          const Workspace& workspace)
+      : table_(table), level_(level), rewrite_(rewrite), workspace_(workspace) {}
+
+  void Run(std::span<const FileEntry> inputs, size_t threads_max) {
+    const Result<bool> merged = Merge(inputs, threads_max);
+    const MutexLock lock(mutex_);
+    if (!outcome_) return;
+    if (!merged) {
+      outcome_ = WithContext(
+          std::format("merging {} to {}", inputs.front().name, inputs.back().name), merged.error());
+    } else if (*merged) {
+      outcome_->inputs += inputs.size();
+      ++outcome_->outputs;
+    }
+  }
+
+  Result<LiveMerged> outcome() {
+    const MutexLock lock(mutex_);
+    return outcome_;
+  }
+
+ private:
+  Result<bool> Merge(std::span<const FileEntry> inputs, size_t threads_max) {
+    // The version of the plan may have expired by now.
+    LACUNA_ASSIGN(const Snapshot head, table_.Open(""));
+    LACUNA_ASSIGN(const std::vector<FileEntry> parts,
+                  AsPublished(table_, head.root.tree, {inputs.begin(), inputs.end()}));
+    LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers(inputs));
+    Workspace share = workspace_;
+    share.jobs = threads_max;
+    LACUNA_ASSIGN(const EditedFile joined,
+                  JoinFiles(table_, head.root, parts, footers, rewrite_, share));
+
+    const MutexLock lock(mutex_);  // A commit ends the leases of all that the Tier has uploaded.
+    table_.tier().BeginPublish();
+    LACUNA_ASSIGN(const StoredFile stored,
+                  UploadWithFilters(table_, joined.sealed, workspace_.jobs, workspace_));
+    FileEntry output = DescribeMerged(inputs, *stored.footer, head.root);
+    output.filters = stored.filters;
+    output.name = LiveMergeName(inputs, level_);
+    return CommitMerge(table_, LiveMerge::Of(head.root, inputs, std::move(output)));
+  }
+
+  Table& table_;
+  const format::MergeLevel level_;
+  const Rewriter& rewrite_;
+  const Workspace& workspace_;
+  Mutex mutex_;
+  Result<LiveMerged> outcome_ LACUNA_GUARDED_BY(mutex_) = LiveMerged();
+};
 
 }  // namespace
 
@@ -79,19 +123,19 @@ Result<LiveMerged> MergeLive(Table& table, format::MergeLevel level, uint64_t si
   }
   LACUNA_ASSIGN(const format::LivePlan plan,
                 PlanLiveMerges(head.root, level, std::max(since, live->since), table));
-  LiveMerged done;
-  Status first_failure;
+  uint64_t largest = 1;
   for (const std::vector<FileEntry>& inputs : plan.merges) {
-    // The version of the plan may have expired by now.
-    LACUNA_ASSIGN(const Snapshot now, done.outputs == 0 ? head : table.Open(""));
-    const Result<bool> merged = Merge(table, now.root, inputs, level, rewrite, workspace);
-    if (merged && *merged) done = {done.inputs + inputs.size(), done.outputs + 1};
-    if (merged || !first_failure) continue;
-    first_failure = WithContext(
-        std::format("merging {} to {}", inputs.front().name, inputs.back().name), merged.error());
+    uint64_t bytes = 0;
+    for (const FileEntry& input : inputs) bytes += input.size;
+    largest = std::max(largest, bytes);
   }
-  LACUNA_TRY(first_failure);
-  return done;
+  const size_t at_once = FilesAtOnce(plan.merges.size(), 2 * largest, workspace.jobs);
+  Merging merging(table, level, rewrite, workspace);
+  LACUNA_TRY(ParallelFor(plan.merges.size(), at_once, [&](size_t i) {
+    merging.Run(plan.merges[i], (workspace.jobs + at_once - 1) / at_once);
+    return Status();
+  }));
+  return merging.outcome();
 }
 
 net::AppendDrafter WithLiveMerges(net::AppendDrafter draft, std::shared_ptr<net::TlsContext> tls) {
