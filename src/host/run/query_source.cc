@@ -307,17 +307,24 @@ Result<bool> QuerySource::Defer(std::span<const format::FileChunks> needs) {
   std::vector<format::FileChunks> lacking = parts_.mirror.Unheld(needs);
   if (lacking.empty()) return false;
   const MutexLock lock(mutex_);
+  // Or a scan of many waves would keep all their footers.
+  if (const auto observed = static_cast<ptrdiff_t>(std::exchange(deferred_observed_, 0))) {
+    parts_.later_fills.Note(std::span(deferred_).first(observed), later_);
+    deferred_.erase(deferred_.begin(), deferred_.begin() + observed);
+  }
   if (!in_series_) std::ranges::move(lacking, std::back_inserter(deferred_));
   return true;
 }
 
 void QuerySource::StartLaterFill() {
   MutexLock lock(mutex_);
-  const std::vector<format::FileChunks> later = parts_.mirror.Unheld(std::exchange(deferred_, {}));
+  const std::vector<format::FileChunks> last = std::exchange(deferred_, {});
+  fill::LaterFills::Wish later = std::exchange(later_, {});
   deferred_observed_ = 0;
   lock.unlock();
-  if (later.empty() || in_series_) return;
-  const uint64_t bytes = BytesCounted() + parts_.mirror.Examine(later).lacking.bytes;
+  parts_.later_fills.Note(last, later);
+  if (later.chunks.empty() || in_series_) return;
+  const uint64_t bytes = BytesCounted() + later.lacking_bytes;
   if (bytes <= options_.fetch_limit_bytes) parts_.later_fills.Add(later);
 }
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "fill/later_fills.h"
 #include "host/freshness/versions.h"
 #include "host/json.h"
 #include "host/parts.h"
@@ -137,6 +138,7 @@ class QuerySource final : public query::Source {
   // What Defer() found lacking. That from `deferred_observed_` on is news to the follower.
   std::vector<format::FileChunks> deferred_ LACUNA_GUARDED_BY(mutex_);
   size_t deferred_observed_ LACUNA_GUARDED_BY(mutex_) = 0;
+  fill::LaterFills::Wish later_ LACUNA_GUARDED_BY(mutex_);  // What has left `deferred_`.
   std::vector<Digest> metadata_ LACUNA_GUARDED_BY(mutex_);
   mirror::Mirror::ColumnsByTable columns_ LACUNA_GUARDED_BY(mutex_);
   size_t metadata_flushed_ LACUNA_GUARDED_BY(mutex_) = 0;
