@@ -40,6 +40,11 @@ class BucketService final : public prometheus::Collectable {
       bucket_.Mend();
       return false;
     });
+    // Something else may have taken the disk space that the budget counts on.
+    Repeat(kChoreInterval, [this] {
+      bucket_.cache().Free(bucket_.mover().LackingBytes());
+      return false;
+    });
     Repeat(kChoreInterval, [&objects = bucket.objects(), due = Deadline()]() mutable {
       if (objects.health() && Clock::now() < due) return false;
       objects.Probe();

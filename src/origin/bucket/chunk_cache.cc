@@ -80,6 +80,14 @@ Result<std::unique_ptr<ChunkCache>> ChunkCache::Open(FileSystem& file_system, co
   return std::unique_ptr<ChunkCache>(new ChunkCache(std::move(mirror), store, stubs, objects));
 }
 
+void ChunkCache::Free(uint64_t bytes) {
+  const mirror::Usage usage = mirror_->usage();
+  if (bytes == 0 || usage.held.bytes == 0) return;
+  const auto evicted =
+      mirror_->Evict({.keep_bytes = usage.used_bytes - std::min(usage.used_bytes, bytes)});
+  if (!evicted) spdlog::debug("can't free the cache: {}", evicted.error().message);
+}
+
 uint64_t ChunkCache::held_bytes() const { return mirror_->usage().held.bytes; }
 
 ColdFilePtr ChunkCache::Find(const TableFile& file) {

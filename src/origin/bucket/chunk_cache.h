@@ -56,6 +56,9 @@ class ChunkCache {
   void Read(const ColdFilePtr& file, const std::vector<ColdFile::Extent>& extents,
             const Done& done);
 
+  // Evicts about so much, the coldest first.
+  void Free(uint64_t bytes);
+
   uint64_t held_bytes() const;
   uint64_t hit_bytes() const { return hit_bytes_; }
 

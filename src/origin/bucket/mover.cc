@@ -46,6 +46,7 @@ Mover::Mover(BlobStore& store, Peers& peers, Stubs& stubs, const BucketOptions& 
       write_after_(std::min<Duration>(options.write_after, std::chrono::years(1))),
       leaving_(options.leaving),
       share_bytes_(static_cast<int64_t>(std::min<uint64_t>(share_bytes, INT64_MAX))),
+      room_for_pages_bytes_(std::min(kRoomForPagesBytes, share_bytes_ / 8)),
       totals_{.files_to_recall = leaving_ ? 1U : 0U} {}
 
 Status Mover::Count() {
@@ -186,11 +187,17 @@ Mover::Totals Mover::totals() const {
   return totals_;
 }
 
+uint64_t Mover::LackingBytes() const {
+  const Result<int64_t> room_bytes = store_.RoomBytes();
+  if (!room_bytes) return 0;
+  const int64_t most_room = *room_bytes + static_cast<int64_t>(totals().whole_bytes);
+  return std::max<int64_t>(0, awaited_bytes_ + room_for_pages_bytes_ - most_room);
+}
+
 Result<std::unique_ptr<BlobStore::Upload>> Mover::BeginUpload(uint64_t size,
                                                               const std::stop_token& stop) {
   if (leaving_ || size > format::kFooterOffsetMax) return store_.BeginUpload(size);
-  const int64_t wanted =
-      static_cast<int64_t>(size) + std::min(kRoomForPagesBytes, share_bytes_ / 8);
+  const int64_t wanted = static_cast<int64_t>(size) + room_for_pages_bytes_;
   const auto begin = [&]() -> Result<std::unique_ptr<BlobStore::Upload>> {
     const MutexLock lock(admitting_);
     LACUNA_TRY(store_.CheckRoom(wanted));

@@ -36,6 +36,8 @@ class Mover {
   Result<std::unique_ptr<BlobStore::Upload>> BeginUpload(uint64_t size,
                                                          const std::stop_token& stop);
   Totals totals() const;
+  // The room that uploads would still lack if every whole file had left.
+  uint64_t LackingBytes() const;
 
  private:
   struct Copy {
@@ -63,6 +65,7 @@ class Mover {
   const Duration write_after_;
   const bool leaving_;
   const int64_t share_bytes_;
+  const int64_t room_for_pages_bytes_;
   std::atomic<int64_t> awaited_bytes_ = 0;  // By uploads.
   std::atomic<uint64_t> files_shed_ = 0;
 

@@ -143,7 +143,8 @@ std::optional<std::string> ColdRead::OtherReader(const Digest& file) const {
   for (const size_t member : placement->Rank(file)) {
     const std::string& address = placement->members()[member].address;
     if (address == peers_.self()) break;
-    if (peers_.IsWell(address)) return address;
+    const bool is_near = placement->members()[member].labels.site == peers_.labels().site;
+    if (is_near && peers_.IsWell(address)) return address;
   }
   return std::nullopt;
 }

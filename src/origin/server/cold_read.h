@@ -15,8 +15,8 @@
 namespace lacuna::origin {
 
 // It reads ahead of the reply, in slices, and takes no thread while it waits. Each file has a
-// *reader*, its best owner that is well. The others ask that one, so that the bucket is read once
-// and one cache has the chunks. For the tasks of one executor.
+// *reader* at each site, its best owner there that is well. The others ask that one, so that the
+// bucket is read once and one cache has the chunks. For the tasks of one executor.
 class ColdRead {
  public:
   // What all of an origin's replies have under way.

@@ -94,6 +94,18 @@ def test_a_publish_that_is_larger_than_the_disk_goes_through(bucket, make_tier):
     ticks.assert_latest()
 
 
+def test_the_cache_gives_way_to_a_publish_when_the_budget_is_larger_than_the_disk(
+    bucket, make_tier
+):
+    cluster, ticks = make_tier(1, bucket=bucket.url, data_budget="1G")
+    give_small_disk(cluster.origin)
+    ticks.append(files=30, rows=ROWS_PER_MB)
+    ticks.assert_latest()
+    ticks.assert_reads_whole()
+    ticks.append(rows=18 * ROWS_PER_MB)
+    ticks.assert_latest()
+
+
 def test_repair_and_rebalancing_copy_only_stubs_and_need_no_bucket(bucket, make_tier):
     cluster, ticks = make_tier(3, **bucket.settings())
     wait_for_head(cluster, ticks.append(files=12))
