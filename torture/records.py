@@ -21,8 +21,10 @@ class Recorder:
 
     def write(self, kind: str, **fields: Any) -> Record:
         record = {"kind": kind, "time": time.time(), **fields}
-        with self._lock, self.path.open("a") as file:
-            file.write(json.dumps(record, separators=(",", ":")) + "\n")
+        # One appending write needs no lock, behind which many threads would queue for seconds.
+        with self.path.open("ab", buffering=0) as file:
+            file.write(json.dumps(record, separators=(",", ":")).encode() + b"\n")
+        with self._lock:
             self.written += 1
         return record
 
