@@ -1,5 +1,6 @@
 #include "publish/feed/batch_file.h"
 
+#include <arrow/compute/cast.h>
 #include <arrow/io/memory.h>
 #include <arrow/table.h>
 #include <arrow/util/key_value_metadata.h>
@@ -19,14 +20,48 @@ constexpr int64_t kRowGroupRows = 128 << 10;
 // A smaller file is soon merged, so it is worth neither re-encoding nor filters.
 constexpr int64_t kLastingBytesMin = 8 << 20;
 
+// Arrow can't write a dictionary of views, which is what Polars makes of its categories. And
+// the dictionaries of several batches together may need wider codes than any one.
+std::shared_ptr<arrow::DataType> Storable(const std::shared_ptr<arrow::DataType>& type) {
+  arrow::FieldVector parts = type->fields();
+  for (auto& part : parts) part = part->WithType(Storable(part->type()));
+  switch (type->id()) {
+    case arrow::Type::STRING_VIEW:
+      return arrow::large_utf8();
+    case arrow::Type::BINARY_VIEW:
+      return arrow::large_binary();
+    case arrow::Type::DICTIONARY: {
+      const auto& coded = dynamic_cast<const arrow::DictionaryType&>(*type);
+      return arrow::dictionary(arrow::int32(), Storable(coded.value_type()), coded.ordered());
+    }
+    case arrow::Type::STRUCT:
+      return arrow::struct_(parts);
+    case arrow::Type::LIST:
+      return arrow::list(parts[0]);
+    case arrow::Type::LARGE_LIST:
+      return arrow::large_list(parts[0]);
+    case arrow::Type::FIXED_SIZE_LIST:
+      return arrow::fixed_size_list(
+          parts[0], dynamic_cast<const arrow::FixedSizeListType&>(*type).list_size());
+    default:
+      return type;
+  }
+}
+
 arrow::Result<std::shared_ptr<arrow::Buffer>> AsParquet(
     const std::vector<std::shared_ptr<arrow::Table>>& parts, const std::string& stamp) {
   ARROW_ASSIGN_OR_RAISE(auto rows, arrow::ConcatenateTables(parts));
   // Files are merged only if their schemas agree. So all columns may be null, and the schema loses
   // its metadata, in which pandas describes each frame's index.
   arrow::FieldVector fields = rows->fields();
-  for (auto& field : fields) field = field->WithNullable(true);
-  rows = arrow::Table::Make(arrow::schema(std::move(fields)), rows->columns());
+  arrow::ChunkedArrayVector columns = rows->columns();
+  for (size_t i = 0; i < fields.size(); ++i) {
+    fields[i] = fields[i]->WithNullable(true)->WithType(Storable(fields[i]->type()));
+    if (fields[i]->type()->Equals(columns[i]->type())) continue;
+    ARROW_ASSIGN_OR_RAISE(const auto cast, arrow::compute::Cast(columns[i], fields[i]->type()));
+    columns[i] = cast.chunked_array();
+  }
+  rows = arrow::Table::Make(arrow::schema(std::move(fields)), std::move(columns));
   ARROW_ASSIGN_OR_RAISE(const auto sink, arrow::io::BufferOutputStream::Create());
   parquet::WriterProperties::Builder properties;
   properties.compression(arrow::Compression::ZSTD)->disable_write_page_index();

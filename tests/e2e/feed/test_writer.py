@@ -62,6 +62,16 @@ def test_its_types_are_those_of_a_published_file(shared_cluster, table, tmp_path
     assert shared_cluster.host.rows(sql) == shared_cluster.host.rows(sql + "_file")
 
 
+def test_categories_may_differ_from_batch_to_batch(shared_cluster, table):
+    kinds = {"s": pl.Categorical, "l": pl.List(pl.Categorical)}
+    with open_writer(shared_cluster, table) as writer:
+        for text in "abc":
+            writer.write(pl.DataFrame({"s": [text], "l": [[text]]}, kinds))
+        for text in "def":
+            writer.write(pd.DataFrame({"s": pd.Categorical([text]), "l": [[text]]}))
+    assert in_order(shared_cluster, table, "s || l[1]") == [2 * text for text in "abcdef"]
+
+
 def test_equal_batches_all_go_in_and_an_empty_one_moves_the_offset(shared_cluster, table, tmp_path):
     with open_writer(shared_cluster, table) as writer:
         writer.write({"x": []}, offset=-1)
