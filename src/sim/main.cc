@@ -10,6 +10,7 @@
 #include "base/clock.h"
 #include "base/mutex.h"
 #include "base/parallel.h"
+#include "sim/live_workload_testing.h"
 #include "sim/workloads_testing.h"
 
 namespace lacuna::sim {
@@ -65,7 +66,8 @@ int Main(int argc, char** argv) {
   app.add_option("--seeds", settings.seeds, "How many trials to run on each workload");
   app.add_option("--threads", settings.threads, "How many trials to run at once");
   app.add_option("--only", only, "One workload")
-      ->check(CLI::IsMember({"mirror", "records", "origin", "channels", "bucket", "chain"}));
+      ->check(
+          CLI::IsMember({"mirror", "records", "origin", "channels", "live", "bucket", "chain"}));
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::off);
   // SQLite's count of its memory is one lock for all threads.
@@ -75,6 +77,7 @@ int Main(int argc, char** argv) {
                                    {"records", &MakeRecordsWorkload},
                                    {"origin", &MakeOriginWorkload},
                                    {"channels", &MakeChannelWorkload},
+                                   {"live", &MakeLiveWorkload},
                                    {"bucket", &MakeBucketWorkload},
                                    {"chain", &MakeChainWorkload}}) {
     if (only.empty() || only == name) passed = Run(name, make, settings) && passed;
