@@ -35,7 +35,7 @@ struct AppendRequest {
   std::string stage;   // As in kStageHeader. Tier fills it in.
   std::string change;  // For the AppendDrafter.
   // It is a channel's, and shares one version with the others of its batch. The change itself then
-  // keeps it from landing twice, so `after` only names the table, and no hand-back is for good.
+  // keeps it from landing twice, whatever came since `after`, and no hand-back is for good.
   bool shares = false;
 };
 

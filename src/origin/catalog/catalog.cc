@@ -50,23 +50,23 @@ Catalog::~Catalog() = default;
 void Catalog::Enqueue(Waiter waiter) {
   {
     const MutexLock lock(mutex_);
-    waiter.reads_before = reads_;
+    waiter.reads_before = waiter.takes_running_read ? 0 : reads_.load();
     waiters_.push_back(std::move(waiter));
   }
   asked_.notify_one();
 }
 
-std::future<Status> Catalog::BeginRead(Deadline gives_up) {
+std::future<Status> Catalog::BeginRead(Waiter waiter) {
   const auto outcome = std::make_shared<std::promise<Status>>();
   std::future<Status> future = outcome->get_future();
-  Enqueue({.done = [outcome](const Status& status) { outcome->set_value(status); },
-           .gives_up = gives_up});
+  waiter.done = [outcome](const Status& status) { outcome->set_value(status); };
+  Enqueue(std::move(waiter));
   return future;
 }
 
-std::future<Status> Catalog::BeginRefresh() { return BeginRead(After(kPatience)); }
+std::future<Status> Catalog::BeginRefresh() { return BeginRead({.gives_up = After(kPatience)}); }
 
-Status Catalog::Await(Deadline gives_up) { return BeginRead(gives_up).get(); }
+Status Catalog::Await(Deadline gives_up) { return BeginRead({.gives_up = gives_up}).get(); }
 
 void Catalog::WhenFresh(Callback done) {
   Enqueue({.done = std::move(done), .gives_up = After(kPatience), .asked = Clock::now()});
@@ -303,6 +303,13 @@ Status Catalog::Import(const Summary& summary) {
 Result<StoreSession> Catalog::Begin() {
   LACUNA_TRY(Refresh());
   return trusted_.load();
+}
+
+Result<StoreSession> Catalog::BeginAt(const std::string& table, uint64_t number) {
+  const auto has_it = [&] { return health().ok() && ledger_.Of(table).state().head >= number; };
+  if (!has_it())
+    LACUNA_TRY(BeginRead({.gives_up = After(kPatience), .takes_running_read = true}).get());
+  return has_it() ? trusted_.load() : Begin();
 }
 
 Result<Catalog::Snapshot> Catalog::Read(const std::string& table) {

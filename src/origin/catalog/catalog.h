@@ -66,6 +66,9 @@ class Catalog {
 
   // Refresh(), then the session in which to change what the ledger says from now on.
   Result<StoreSession> Begin();
+  // Like Begin(), but it reads only until the ledger has that version, and so may miss a later
+  // change. For a caller that rests nothing on the ledger but a compare-and-set.
+  Result<StoreSession> BeginAt(const std::string& table, uint64_t number);
   // Begin(), then the table's state.
   Result<Snapshot> Read(const std::string& table);
   // Returns false, having changed nothing, if a condition fails or the session has ended. After an
@@ -110,6 +113,7 @@ class Catalog {
     uint64_t reads_before = 0;  // How many had begun when it asked.
     Deadline gives_up;
     Deadline asked = Deadline::max();  // Unless the ledgers can't stand in for the catalog.
+    bool takes_running_read = false;
   };
 
   static Error Unavailable(std::string_view cause);
@@ -117,7 +121,7 @@ class Catalog {
   void Serve(const std::stop_token& stop);
   void Watch(const std::stop_token& stop);
   void Enqueue(Waiter waiter);
-  std::future<Status> BeginRead(Deadline gives_up);
+  std::future<Status> BeginRead(Waiter waiter);
   std::future<Status> BeginRefresh();
   Status Await(Deadline gives_up);
   void AwaitCheck();

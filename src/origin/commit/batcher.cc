@@ -63,7 +63,8 @@ std::vector<BlobId> FilesAddedBy(const net::AppendDraft& draft, const format::Ro
 class Batcher::Batch {
  public:
   Batch(Batcher& batcher, const std::string& table, std::span<Rider* const> riders)
-      : core_(batcher.core_),
+      : batcher_(batcher),
+        core_(batcher.core_),
         draft_(batcher.draft_),
         table_(table),
         source_(batcher.pages_, table) {
@@ -76,6 +77,7 @@ class Batcher::Batch {
     const Deadline written = Clock::now();
     if (status) {
       source_.KeepDrafted();
+      NoteWritten();
       on_written();
       // 4. Store the records. Even with nothing written, a verdict rests on the head.
       status = core_.catalog().Confirm(mark_);
@@ -128,11 +130,28 @@ class Batcher::Batch {
     Record record;
   };
 
+  void NoteWritten() {
+    const MutexLock lock(batcher_.mutex_);
+    batcher_.written_[table_] = mark_.number;
+  }
+
+  // No verdict on a channel's write is for good, so those may first be tried on the last head that
+  // is known here.
+  Result<StoreSession> Begin(int attempt) {
+    const auto shares = [](const Slot& slot) { return slot.rider->shares(); };
+    if (attempt > 0 || !std::ranges::all_of(slots_, shares)) return core_.catalog().Begin();
+    MutexLock lock(batcher_.mutex_);
+    uint64_t known = batcher_.written_[table_];
+    lock.unlock();
+    for (const Slot& slot : slots_) known = std::max(known, slot.append().after.number);
+    return core_.catalog().BeginAt(table_, known);
+  }
+
   Status Write() {
     std::optional<TableState> basis;  // Of the drafts.
     for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
       // 1. Read the head and the collection epoch. The ledger then has every id up to that head.
-      LACUNA_ASSIGN(const StoreSession session, core_.catalog().Begin());
+      LACUNA_ASSIGN(const StoreSession session, Begin(attempt));
       const History history = core_.ledger().Of(table_);
       LACUNA_TRY(CheckOneHistory(history));
       const TableState& state = history.state();
@@ -375,6 +394,7 @@ class Batcher::Batch {
     return change;
   }
 
+  Batcher& batcher_;
   Core& core_;
   const net::AppendDrafter& draft_;
   const std::string& table_;

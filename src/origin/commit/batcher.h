@@ -3,11 +3,13 @@
 
 #include <cstddef>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "net/append.h"
 #include "origin/commit/page_cache.h"
 #include "origin/core.h"
@@ -50,6 +52,8 @@ class Batcher {
   Core& core_;
   const net::AppendDrafter draft_;
   PageCache pages_;
+  Mutex mutex_;
+  std::map<std::string, uint64_t> written_ LACUNA_GUARDED_BY(mutex_);  // Heads, by table.
 };
 
 }  // namespace lacuna::origin

@@ -167,8 +167,10 @@ Result<net::Version> Feeder::Land(const ChannelStep& step, const SortOrder& orde
 Result<std::optional<net::Version>> Feeder::Send(const ChannelStep& step, const Snapshot& head) {
   std::string change = AsSharedAppend(step, head.root);
   if (change.empty()) return std::nullopt;
-  Result<net::AppendReply> reply = table_.tier().Append(
-      {head.version.token, step.to.stamp, "", std::move(change), /*shares=*/true});
+  const bool has_later = version_ && version_->token.number > head.root.number;
+  Result<net::AppendReply> reply =
+      table_.tier().Append({has_later ? version_->token : head.version.token, step.to.stamp, "",
+                            std::move(change), /*shares=*/true});
   if (reply.ok()) return std::move(reply->version);
   if (reply.error().reason == Reason::kHeadMoved) return std::nullopt;
   return reply.error();
