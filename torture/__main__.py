@@ -38,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
         default=3,
         help="that write to a live table, each about every second",
     )
+    add("--bucket", action="store_true", help="the origins keep their files in a MinIO that fails")
     add("--faults", type=lambda text: text.split(","), default=[], help="only these kinds")
     add("--refill", action="store_true", help="every second host evicts and fills without rest")
     add("--loopback", action="store_true", help="make no namespaces or mounts")

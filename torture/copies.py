@@ -15,12 +15,16 @@ def record_copies(origins: list[Node], publisher: Publisher, intent: Record, tok
     # Twice, since a copy that moves between origins can slip through one listing.
     listings = [holders(origins) for _ in range(2)]
     table = token.split("@")[0]
+
+    def holding(blob: str) -> set[str]:
+        return set().union(*(each.get(f"{table}/{blob}", ()) for each in listings))
+
     if version := publisher.command("files", table, f"--at={token}")[0]:
         sources = map(Source.parse, intent["add"])
         added = {file_name(source.hour) for source in sources if source.table == table}
         blobs = [f"{file['id']}.file" for file in version["files"] if file["name"] in added]
         held = {
-            blob: sorted(set().union(*(each.get(f"{table}/{blob}", ()) for each in listings)))
+            blob: sorted(holding(blob) | holding(blob.replace(".file", ".stub")))
             for blob in [*blobs, f"{token.split('-')[1]}.page"]
         }
         copies = {blob: len(names) for blob, names in held.items()}

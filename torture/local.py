@@ -8,6 +8,7 @@ from pathlib import Path
 
 from harness.program import wait_until
 from torture import finale, subscribers
+from torture.bucket import Bucket
 from torture.channels import Channels
 from torture.clients import Caller
 from torture.copies import record_copies
@@ -65,6 +66,7 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
     with Rig(folder, counts, isolated, options.far_hosts) as rig:
         rig.divide(options.label, options.domains)
         rig.start()
+        bucket_lanes = [Bucket(rig, options.seed, options.faults).lane] if options.bucket else []
         rig.enter_context(gauging(rig.records, "here", folder))
         recorder = Recorder(rig.records, "run")
         machines = dict.fromkeys(rig.everyone, "here")
@@ -118,7 +120,7 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         jobs += channels.jobs(options.channels, callers[:FEED_READERS])
         jobs += subscribers.jobs(callers[:FEED_READERS])
         with Crew([*jobs, *publishing]) as load:
-            with Crew(nemesis.lanes()) as faults:
+            with Crew(nemesis.lanes() + bucket_lanes) as faults:
                 faults.work_for(options.seconds or 0)
                 deadline = time.time() + LONGEST_S
                 while not options.seconds and not _is_enough(callers, nemesis):

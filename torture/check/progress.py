@@ -3,6 +3,7 @@
 from collections import defaultdict
 
 from harness.tokens import number_of
+from torture.check import bucket
 from torture.check.commits import Expiry
 from torture.check.domains import is_alone
 from torture.check.history import History, is_answer, latest_tables
@@ -19,7 +20,8 @@ KINDS = {
     "stale": {"latest_unconfirmed", "overtaken", "version_expired", "time_not_settled"},
     "missing": {"fetch_limit", "over_budget", "disk_full", "origins_unreachable", "timeout"}
     | {"overloaded", "not_here", "copies_damaged", "bad_reply", "disk_error", "damaged_database"}
-    | {"chunk_damaged", "chunk_absent", "fill_incomplete", "worker_lost", "no_worker"},
+    | {"chunk_damaged", "chunk_absent", "fill_incomplete", "worker_lost", "no_worker"}
+    | set(bucket.EXCUSED_BY),
 }
 TIMEOUTS = {"latest_unconfirmed", "origins_unreachable", "timeout", "overloaded", None}
 ENDS_PROCESS = {"kill", "power_cut", "empty_disk", "old_disk", "damage_database", "damage_floor"}
@@ -64,6 +66,8 @@ class Causes:
             return "host down" if history.faults(host, sent, done, ENDS_PROCESS) else None
         if reason in ("version_expired", "overtaken", "fetch_limit"):
             return reason if self._is_so(reason, query) else None
+        if bucket.excuses(history, query):
+            return "fault of the bucket"
         if reason == "over_budget":  # Every budget has room for many row groups.
             return None
         if reason in ("worker_lost", "no_worker"):

@@ -42,6 +42,8 @@ def _tally_faults(history: History, verdict: Verdict) -> None:
         if query.get("probe") in lacking or query["reply"].get("bytes_fetched"):
             fills[query["host"]].append(query)
     totals = verdict.tallies["faults"]
+    for fault in history["bucket_fault"]:
+        verdict.tallies["faults of the bucket"][fault["fault"]] += 1
     for fault in history["site_fault"]:
         verdict.tallies["faults of the far site"][fault["fault"]] += 1
     for fault in (fault for fault in history["fault"] if fault["fault"] != "backup"):
