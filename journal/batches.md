@@ -65,7 +65,7 @@ The goal was 1.5 times the cost on three. Syncs meet it everywhere. Requests mee
 
 Beside 24 feeds at 170 to 360 appends a second, `tag`, `keep`, `--remove`, a commit across tables, `expire` and `drop` each took
 0.1 to 0.3 s. A compaction of 6,600 files held no append up for over 0.27 s. `rollback` refuses there, as it does after any commit
-that it has not seen.
+that it has not seen, but for those of [channels](channels.md) and compactions.
 
 ## Wrong guesses
 
@@ -78,13 +78,20 @@ that it has not seen.
   then could have left a head without its history. We found it by reading. An origin now erases only what it has seen confirmed.
 - **`append` first drew a random id,** and knew a retry by the file being in the table. A tester had it die before its token, took
   the file out, and retried, which put the file back. The id is now a hash of the file's name and bytes.
+- **We blamed the machine's load for the history checker's 27 to 47 commits a second.** Its own feeds queued for one lock, which was held while a
+  record's file was opened, written and closed. In a trial with 150 threads beside two busy ones, that allowed 83 records a second, and 667
+  without the lock.
+- **A run with 150 feeds seemed to hang.** After a lost disk it waited for every origin to say that it had surveyed the latest commit, which beside
+  feeds none ever has. Each wait ran out after 120 s. For the same reason, a retiring origin never showed as retired. Both now go by the survey's age.
+- **`--origin-wait` was not the only wait.** Each attempt asked for 15 s by itself after an unknown outcome, and two were always made. Now it is 1 s.
+- **A deletion did its work in its turn,** on all the files that had come during its first draft. It now drafts again without a turn for as long as
+  that gets quicker. Beside 16 channels whose every file matched, three deletions held a write up for 0.3 to 0.9 s.
 
 ## Not done
 
-The history checker passed six runs with feeds, four of them under all its faults. But on a machine with a load of 40 to 140
-they averaged only 27 to 47 commits a second, and 71 at best, where the goal is 100. We have not shown that the load was the only cause.
+The history checker passes with 150 feeds, but has run only on a machine with a load of 60 to 170, where they stayed under 100 commits a second.
 
-With three sites 60 ms apart, one append takes 1.2 s. Confirming reads etcd three times in a row, and two of those could overlap.
+With three sites 60 ms apart, one commit still takes about a second. [Channels](channels.md#round-trips) counts the round trips.
 
 The catalog has fewer writers, but no fewer mechanisms: following, the check against ledgers, standing in, verdicts and imports
 all remain, and batches and [packs](catalog-growth.md#expired-records) are new. Batches of different tables share nothing.
