@@ -72,7 +72,10 @@ class Channels:
         flags = ["--calls", f"--channel={channel}", f"--keep-versions={KEEP_VERSIONS}", "--jobs=1"]
         line = command_line("feed", LIVE, *flags, config=machine.bundle / "config.toml")
         sent = time.time()
-        writer = lacuna.Writer(machine.prefix + line)
+        try:
+            writer = lacuna.Writer(machine.prefix + line)
+        except lacuna.Error as error:
+            raise lacuna.Error(error.message, "not_opened") from error
         self._recorder.write("channel_open", channel=channel, sent=sent, offset=writer.offset or 0)
         machine.running.append(writer._process)
         try:

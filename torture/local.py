@@ -120,7 +120,7 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         jobs += channels.jobs(options.channels, callers[:FEED_READERS])
         jobs += subscribers.jobs(callers[:FEED_READERS])
         with Crew([*jobs, *publishing]) as load:
-            with Crew(nemesis.lanes() + bucket_lanes) as faults:
+            with Crew([*nemesis.lanes(), *bucket_lanes]) as faults:
                 faults.work_for(options.seconds or 0)
                 deadline = time.time() + LONGEST_S
                 while not options.seconds and not _is_enough(callers, nemesis):

@@ -11,16 +11,8 @@ from torture.check.progress import Causes
 from torture.check.verdict import Verdict
 from torture.records import Record
 
-# Why a writer may fail to open, or die. Once it is open, it waits out any fault of the tier.
-PASSING = {
-    "writer_died",
-    "timeout",
-    "origins_unreachable",
-    "catalog_unavailable",
-    "too_few_origins",
-    "outcome_unknown",
-    "disk_full",
-}
+# Once a writer is open, it waits out any fault but its own death.
+PASSING = {"not_opened", "writer_died"}
 
 
 def _high_waters(records: list[Record], when: Callable[[Record], float]) -> dict[str, HighWater]:
@@ -100,7 +92,11 @@ def check(history: History, verdict: Verdict) -> None:
         offsets, causes = Offsets(history), Causes(history)
         _check_writers(history, verdict, offsets)
         for query in history["channel_query"]:
-            causes.judge(verdict, query)
+            # Its windows leave no partials, and subscribers on its host keep overtaking it.
+            if query["reply"].get("reason") == "overtaken":
+                verdict.tallies["channels"]["queries overtaken"] += 1
+            else:
+                causes.judge(verdict, query)
             if query["audit"]:
                 verdict.require("6: every fed row can be read at the end", is_answer(query), query)
             if is_answer(query):

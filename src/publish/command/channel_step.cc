@@ -35,8 +35,6 @@ Result<bool> HasStep(const format::Root& head, const ChannelStep& step) {
               step.channel, cause);
 }
 
-bool IsShutOut(const Error& error) { return error.reason == Reason::Named("shut_out"); }
-
 Result<std::optional<Draft>> DraftSteps(Table& table, const std::optional<Snapshot>& head,
                                         std::span<const ChannelStep> steps,
                                         const Workspace& workspace, Problems& problems) {

@@ -27,7 +27,6 @@ struct ChannelStep {
 // Whether `head` has the step already. Fails with kConflict (shut_out) if it neither has it nor can
 // take it, and then no later version can. A table that does not exist has an empty root.
 Result<bool> HasStep(const format::Root& head, const ChannelStep& step);
-bool IsShutOut(const Error& error);
 
 // One version with all the steps. They are of different channels, and `head` can take each.
 // Otherwise as DraftChange().

@@ -129,8 +129,10 @@ Result<std::vector<StagedFile>> StageBatches(Table& table, const std::optional<S
   LACUNA_TRY(publication.Prepare());
   const auto always = [](const StagedFile&) { return true; };
   LACUNA_TRY(publication.StageInputs({.should_upload = always, .are_new = true}, problems));
-  LACUNA_TRY(problems.ToStatus());
-  return publication.files();
+  if (problems.empty()) return publication.files();
+  Error fault = problems.ToStatus().error();
+  if (fault.code == Code::kCorrupt) fault.code = Code::kInvalid;  // It would be so each time.
+  return fault;
 }
 
 }  // namespace lacuna::publish

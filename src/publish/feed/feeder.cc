@@ -21,14 +21,14 @@ constexpr int kSendsMax = 4;
 
 bool MayPass(const Error& error) {
   constexpr std::array kCodes = {Code::kUnavailable, Code::kOverloaded, Code::kMissing,
-                                 Code::kStale, Code::kNoSpace};
+                                 Code::kStale,       Code::kNoSpace,    Code::kCorrupt,
+                                 Code::kIo};
   return std::ranges::count(kCodes, error.code) > 0 || error.reason == Reason::kContended;
 }
 
-// Staging blames a file for a failure of the temporary folder too.
+// A file's problems also include a failure of the temporary folder, or to read a page.
 bool BlamesRows(const Error& error) {
-  return error.code == Code::kInvalid || error.code == Code::kConflict ||
-         error.code == Code::kCorrupt;
+  return error.code == Code::kInvalid || error.code == Code::kConflict;
 }
 
 std::string NewFedId() { return std::string(net::kFedIdPrefix) + NewCommitId(); }

@@ -15,7 +15,8 @@ from support.step_relay import held_at_step
 class WriteCatcher(Catcher):
     """It lets the channel be opened."""
 
-    passes = 1
+    def wants(self, append):
+        return b".parquet" in base64.b64decode(append["change"])
 
 
 def catch_write(cluster, table, channel, value):

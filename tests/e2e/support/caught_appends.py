@@ -14,11 +14,12 @@ class Catcher(StepRelay):
     """Keeps a publisher's append, and never passes it on."""
 
     request = None
-    passes = 0  # So many go through first.
+
+    def wants(self, append):
+        return True
 
     def _ask(self, call, request, handler):
-        self.passes -= handler.path == APPEND
-        if handler.path != APPEND or self.passes >= 0:
+        if handler.path != APPEND or not self.wants(json.loads(request)):
             return super()._ask(call, request, handler)
         self.request = json.loads(request)
         handler.close_connection = True
