@@ -41,12 +41,6 @@ void LaterFills::Note(std::span<const format::FileChunks> needs, Wish& wish) con
   mirror::Backlog::Merge(unheld, wish.chunks);
 }
 
-void LaterFills::Add(std::span<const format::FileChunks> needs) {
-  Wish wish;
-  Note(needs, wish);
-  Add(wish);
-}
-
 void LaterFills::Add(const Wish& wish) {
   Log("can't save the list of chunks to fetch later", backlog_.Add(wish.chunks));
   Wake();

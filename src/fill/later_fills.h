@@ -33,7 +33,6 @@ class LaterFills {
   void Note(std::span<const format::FileChunks> needs, Wish& wish) const;
   // They are in the durable backlog when it returns, unless that is full or can't be written.
   void Add(const Wish& wish);
-  void Add(std::span<const format::FileChunks> needs);
   size_t chunks_left() const { return backlog_.chunk_count(); }
 
  private:
