@@ -252,8 +252,8 @@ class OriginWorkload final : public Workload {
     const BlobId blob = SourceOf(kTable).versions.at(std::max<uint64_t>(after_, 1)).blobs.front();
     const origin::TableFile file{kTable, blob.digest};
     const uint64_t choice = random.Below(100);
-    Step step = choice < 55   ? Step{"shedding", Shed(file)}
-                : choice < 70 ? Step{"recall", core_->bucket()->stubs().Recall(file)}
+    Step step = choice < 40   ? Step{"shedding", Shed(file)}
+                : choice < 62 ? Step{"recall", ShedAndRecall(file)}
                               : Reap();
     // Only the disk's failures need an excuse.
     const Code code = step.outcome ? Code::kIo : step.outcome.error().code;
@@ -265,6 +265,11 @@ class OriginWorkload final : public Workload {
     origin::Stubs& stubs = core_->bucket()->stubs();
     if (!core_->store().ReadStub(file.table, file.id)) LACUNA_TRY(stubs.Make(file));
     return stubs.Shed(file);
+  }
+
+  Status ShedAndRecall(const origin::TableFile& file) {
+    LACUNA_TRY(Shed(file));
+    return core_->bucket()->stubs().Recall(file);
   }
 
   // It takes no file to be wanted, so that only the stubs keep the objects.
