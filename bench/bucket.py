@@ -161,13 +161,14 @@ def measure(folder: Path, options: argparse.Namespace, stack: contextlib.ExitSta
     report("herd over no bucket", herds)
 
     copies = []
-    for file in history[:runs]:
-        question, before = Question((file,), columns), gate.read_bytes
+    for run in range(runs):  # One column of six hours.
+        question = Question(tuple(history[6 * run : 6 * run + 6]), columns[-1:])
+        before = gate.read_bytes
         tier.ask(question, hosts)
         copies.append((gate.read_bytes - before) / question.needed_bytes)
     report(f"copies read for {hosts} hosts", copies)
 
-    large = Question(tuple(history[runs:-ORIGINS]), columns)
+    large = Question(tuple(history[:-ORIGINS]), columns)
     floor_s = large.needed_bytes * 8 / (options.link_mbit_s * 1e6)
     for file in large.files:
         server.put(f"s3://{BUCKET}/plain/{file.name}", file.read_bytes())

@@ -29,6 +29,9 @@ enum class Flaw : uint8_t {
   kOneRound,
   kLoansAreHidden,
   kReleaseIsHidden,
+  // A known limit, and no part of the rules. A claimed stub is freed only once its publisher has
+  // been silent for the staging grace. If an old disk then brings it back, the commit counts it.
+  kOldDiskMeetsALapsedClaim,
 };
 
 class Model {
@@ -56,6 +59,7 @@ class Model {
     bool busy = false;
     std::optional<Stub> stub;
     std::optional<Stub> on_old_disk;
+    int claims = 0;  // That have yet to commit.
     std::map<ObjectName, int64_t> idle_since_ms;
   };
   struct Tier {
@@ -129,9 +133,13 @@ class Model {
   }
 
   // The table's epoch makes sure that the copy is still there at the commit.
-  void Claim(Tier& tier, const Origin& origin) {
+  void Claim(Tier& tier, Origin& origin) {
     if (!origin.stub || !MayRelyOn(*origin.stub, StateOf(origin.stub->object.url))) return;
-    Later([&, stub = origin.stub] { tier.wanted = tier.wanted || origin.stub == stub; });
+    ++origin.claims;
+    Later([&, stub = origin.stub] {
+      --origin.claims;
+      tier.wanted = tier.wanted || origin.stub == stub;
+    });
   }
 
   void Write(Origin& origin) {
@@ -162,7 +170,8 @@ class Model {
     });
   }
 
-  static void ReturnOldDisk(const Tier& tier, Origin& origin) {
+  void ReturnOldDisk(const Tier& tier, Origin& origin) const {
+    if (origin.claims > 0 && flaw_ != Flaw::kOldDiskMeetsALapsedClaim) return;
     if (!tier.wanted && !origin.stub && !origin.busy) origin.stub = origin.on_old_disk;
   }
 
@@ -260,7 +269,8 @@ INSTANTIATE_TEST_SUITE_P(Each, BucketFlawTest,
                          testing::Values(Flaw::kNamesAreReused, Flaw::kNoListingBeforeADrop,
                                          Flaw::kSilenceIsConsent, Flaw::kBusyIsHidden,
                                          Flaw::kIdleTimeIsHidden, Flaw::kOneRound,
-                                         Flaw::kLoansAreHidden, Flaw::kReleaseIsHidden));
+                                         Flaw::kLoansAreHidden, Flaw::kReleaseIsHidden,
+                                         Flaw::kOldDiskMeetsALapsedClaim));
 
 TEST(BucketRulesTest, ATakeoverEndsOnlyTheClaimsFromBeforeIt) {
   const std::string url = ObjectIn("s3://bucket/file", UniqueName(100, "a"));
