@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <optional>
+#include <string>
 
 #include "base/result.h"
 #include "format/filter_file.h"
@@ -26,5 +27,10 @@ struct StoredFile {
 // For a file that a command has made: uploads both.
 Result<StoredFile> UploadWithFilters(Table& table, const format::SealedFile& file,
                                      size_t threads_max, const Workspace& workspace);
+
+// The bytes of the filter file `filters`, from the sealed file `id` that it was made of. Fails with
+// kCorrupt if they come out otherwise.
+Result<std::string> RemakeFilterFile(const Digest& filters, const File& file, const Digest& id,
+                                     const Workspace& workspace);
 
 }  // namespace lacuna::publish
