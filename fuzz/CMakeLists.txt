@@ -27,7 +27,7 @@ set(patterns base/*.cc format/*.cc mirror/*.cc sim/contents.cc sim/disk.cc sim/t
     host/reuse/shelf_format.cc query/postgres/zone_names.cc
     mend/calendar.cc mend/variant_json.cc sync/delta/roaring.cc sync/iceberg/avro.cc
     sync/spark/batch.cc sync/metadata_json.cc publish/input/table_formats.cc
-    publish/input/input_files.cc
+    publish/input/input_files.cc publish/head/channel.cc
     publish/input/provenance_text.cc origin/catalog/messages.cc)
 list(TRANSFORM patterns PREPEND ${root}/src/)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${patterns})
