@@ -14,6 +14,7 @@ from bench.ticks import generate
 from harness.cluster import Cluster
 from harness.host_client import HostConnection
 from harness.node import Node, cpu_seconds
+from harness.program import wait_until
 
 FILE_SPAN_S = 3600
 ROW_GROUPS = 16
@@ -55,19 +56,21 @@ def question_about(source: Path, files: int) -> Question:
     return Question(source.name, where, [list(row) for row in truth])
 
 
-def ask(host: Node, origin: Node, question: Question, run: int) -> Cost:
-    """Each run has another constant, so that none can reuse an earlier one's result."""
-    sql = f"{SELECT} {question.table} WHERE {question.where} AND size > -{run + 1}"
+def ask(host: Node, origin: Node, question: Question) -> Cost:
+    """It also counts what the host fetches after the answer."""
+    sql = f"{SELECT} {question.table} WHERE {question.where}"
     with contextlib.closing(HostConnection(host.socket, 3600)) as connection:
         before, began = cpu_seconds([host.pid, origin.pid]), time.perf_counter()
         assert connection.query(sql)["rows"] == question.answer
-        wait_s, after = time.perf_counter() - began, cpu_seconds([host.pid, origin.pid])
+        wait_s = time.perf_counter() - began
+    wait_until(lambda: host.status()["chunks_to_fetch_later"] == 0, "the later fills", 3600)
+    after = cpu_seconds([host.pid, origin.pid])
     return Cost(after[0] - before[0], after[1] - before[1], wait_s)
 
 
 def measure(host: Node, origin: Node, question: Question, rounds: int) -> str:
-    cold = ask(host, origin, question, 0)
-    warm = [ask(host, origin, question, run + 1) for run in range(rounds)]
+    cold = ask(host, origin, question)
+    warm = [ask(host, origin, question) for _ in range(rounds)]
     return (
         f"cold {cold.host_s:.2f} + origin {cold.origin_s:.2f} (wait {cold.wait_s:.2f}), "
         f"warm {statistics.median(cost.host_s for cost in warm):.2f} "
@@ -80,13 +83,13 @@ def main() -> None:
     parser = argparse.ArgumentParser("bench.history", description=__doc__)
     parser.add_argument("--files", type=int, nargs="+", default=[2000, 8000, 32000])
     parser.add_argument("--columns", type=int, default=120, help="each takes 4 KB of disk a file")
-    parser.add_argument("--memory-limit", default="8G", help="the host's")
+    parser.add_argument("--memory-limit", default="1G", help="the host's")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--folder", type=Path)
     options = parser.parse_args()
     with (
         tempfile.TemporaryDirectory(dir=options.folder) as name,
-        Cluster(Path(name) / "cluster", memory_limit=options.memory_limit) as cluster,
+        Cluster(Path(name) / "cluster", memory_limit=options.memory_limit, reuse=False) as cluster,
     ):
         source = Path(name) / "ticks"
         publish(cluster, source, max(options.files), options.columns)

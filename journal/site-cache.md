@@ -98,8 +98,29 @@ untried. And a holder that had been met was waited for, though it had already de
 the holder, and one that has declined gets no wait. The wait fell to 0.2 s, and the slowest query from 3 s to 1 s, in single runs on a busy
 machine. That is still twice the twin's time.
 
+A third cause was that a download looked at its leads only every 40 ms, and a host went on offering what it had lately fetched though it
+had evicted that. A download now follows up a holder's first offer, and its last refusal, at once. Over the twin's time, the hosts' medians
+went from 2.3 to between 1.5 and 2.5, and their wait for peers from 0.4 to 1.0 of it to 0.4 to 0.6, in single runs at a load of 80. On one
+machine the origin costs no more than a neighbour, so sharing can only lose there.
+
 ## A holder that restarts
 
 The test of restarts failed in 6 of 300 runs under load. We suspected a lost note, or a holder that was wrongly struck out. A trace showed
 that the holder had listed no chunks. Its newest were still in the log of places, and the listing read only the index, so they went untold
 for an hour. The listing now applies the log first, and 300 of 300 runs passed.
+
+## A weak fetcher, again
+
+A host judged how long its own fetch would take by its last *request*, which is one of about five that run at once. So it waited several
+times too long. Our first change, going by the bytes still missing, again did nothing by itself (4.8 to 7.0 s for 41 MB). It now remembers the
+speed of all its reads together, and takes over once it gets under a quarter of that for as long as a second copy of the rest would cost. It
+then takes all claims of that age, where it used to wait afresh after each batch.
+
+| Behind a fetcher at 5 Mbit/s, s | Before | Now | 0.3.0 |
+|---|---|---|---|
+| 41 MB | 4.0 to 10.4 | 4.2 to 5.8 | 4 |
+| 5 MB | 1.4 to 2.0 | 1.7 to 2.0 | 0.8 |
+
+A real wave still takes 1.04 copies, in three seeds, and five scenes of the simulator are within 0.01 copies of what they took. A small fill
+gains nothing: its pieces all arrive near the end even from a good fetcher, so a host can't tell sooner. That would need fetchers to report
+their progress.

@@ -24,6 +24,10 @@ the estimate followed its bottom, and a fill of 4 s took 23 to 33. One upload di
 the queue has been long for 1.5 s in all, or its windows are at their least. That fill took 10.4, 5.2 and 4.4 s, against 4.4, 4.0 and
 5.3 unpaced. Beside the upload it took 9.0, 5.4 and 6.0, against about 4.1.
 
+The trial then came again each minute, and cost up to 6 s each time. Now only a download that begins with a short queue starts pacing
+again, since at no other moment can a host see the queue without its own part. The first trial still costs as much. Only the unit test's model
+shows this: three real runs beside two downloads lost nothing even before the change.
+
 ## What it gained
 
 `bench.site --scenes herd`: 400 MB, 80 ms and one origin. These are single runs on a busy machine, so only large differences count.
