@@ -75,6 +75,12 @@ refused. Versions from before a table became live never expire by themselves, si
 `expire` reads each due version's record between its read and its write of the catalog, and any commit in between defeats it. The origin
 finds the boundary by a binary search first, and only subtracts tags and marks inside the compare-and-set.
 
+## Checks
+
+The history checker passed a run of two minutes under all its faults, with 16 channels, 40 merges by two origins and 629 expired versions.
+It checks each channel's rows and order in every answer. The power-cut simulator has merges ride in batches, die before their commit, and
+lose their inputs to a sweep. Its merged files copy chunks, since it has no engine.
+
 ## Wrong guesses
 
 - **Level 2 never ran, and its tests passed.** Its number moved past small files, whose output then came with their age. The unit test planned

@@ -21,17 +21,23 @@ using format::LiveMerge;
 // An origin hands a merge back if rows were taken out anywhere since the head that it names.
 constexpr int kAttemptsMax = 16;
 
-// False if another commit has changed its files.
+// Empty if another commit has changed the merge's files.
+Result<std::optional<format::Token>> HeadThatTakes(Table& table, const LiveMerge& merge) {
+  LACUNA_ASSIGN(const std::optional<Snapshot> head, table.Head());
+  if (!head) return std::nullopt;
+  format::Root trial = head->root;
+  const Status applies = ApplyLiveMerge(merge, head->root, table, trial).status();
+  if (!applies && applies.error().reason == Reason::kTableChanged) return std::nullopt;
+  LACUNA_TRY(applies);
+  return head->version.token;
+}
+
+// False in that case.
 Result<bool> CommitMerge(Table& table, const LiveMerge& merge) {
   for (int attempt = 1;; ++attempt) {
-    LACUNA_ASSIGN(const std::optional<Snapshot> head, table.Head());
+    LACUNA_ASSIGN(const std::optional<format::Token> head, HeadThatTakes(table, merge));
     if (!head) return false;
-    format::Root trial = head->root;
-    const Status applies = ApplyLiveMerge(merge, head->root, table, trial).status();
-    if (!applies && applies.error().reason == Reason::kTableChanged) return false;
-    LACUNA_TRY(applies);
-    const Status sent =
-        table.tier().Append({head->version.token, NewCommitId(), "", merge.Encode()}).status();
+    const Status sent = table.tier().Append({*head, NewCommitId(), "", merge.Encode()}).status();
     if (sent) return true;
     if (sent.error().reason != Reason::kHeadMoved || attempt == kAttemptsMax) return sent.error();
   }
@@ -74,14 +80,19 @@ class Merging {
     LACUNA_ASSIGN(const EditedFile joined,
                   JoinFiles(table_, head.root, parts, footers, rewrite_, share));
 
+    LiveMerge merge =
+        LiveMerge::Of(head.root, inputs, DescribeMerged(inputs, *joined.sealed.footer, head.root));
+    merge.output.name = LiveMergeName(inputs, level_);
+
     const MutexLock lock(mutex_);  // A commit ends the leases of all that the Tier has uploaded.
+    // An upload in vain would take space until its stage lapses.
+    LACUNA_ASSIGN(const std::optional<format::Token> taker, HeadThatTakes(table_, merge));
+    if (!taker) return false;
     table_.tier().BeginPublish();
     LACUNA_ASSIGN(const StoredFile stored,
                   UploadWithFilters(table_, joined.sealed, workspace_.jobs, workspace_));
-    FileEntry output = DescribeMerged(inputs, *stored.footer, head.root);
-    output.filters = stored.filters;
-    output.name = LiveMergeName(inputs, level_);
-    return CommitMerge(table_, LiveMerge::Of(head.root, inputs, std::move(output)));
+    merge.output.filters = stored.filters;
+    return CommitMerge(table_, merge);
   }
 
   Table& table_;
