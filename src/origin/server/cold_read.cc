@@ -11,6 +11,10 @@ using Bytes = ChunkCache::Bytes;
 
 constexpr uint64_t kSliceBytes = uint64_t{1} << 20;
 constexpr size_t kSliceExtentsMax = 256;
+// The window widens only while the client is kept waiting. If all replies began with the widest,
+// their first bytes would queue behind the rest, and hosts would ask other origins as well.
+constexpr uint64_t kFirstWindowBytes = uint64_t{4} << 20;
+constexpr Duration kWaitThatWidens = std::chrono::milliseconds(20);
 // At 100 ms for a request, one reply can then fill 2.5 Gbit/s.
 constexpr uint64_t kAheadBytesMax = uint64_t{32} << 20;
 constexpr size_t kAheadExtentsMax = 512;
@@ -108,7 +112,8 @@ ColdRead::ColdRead(ChunkCache& cache, Peers& peers, Load& load, Route route,
       executor_(executor),
       board_(std::make_shared<Board>(executor)),
       client_gone_(client_gone),
-      is_admitted_(++load.replies <= kRepliesMax) {}
+      is_admitted_(++load.replies <= kRepliesMax),
+      window_bytes_(kFirstWindowBytes) {}
 
 ColdRead::~ColdRead() {
   board_->Close();
@@ -151,7 +156,7 @@ std::optional<std::string> ColdRead::OtherReader(const Digest& file) const {
 
 void ColdRead::ReadAhead() {
   const auto has_room = [&] {
-    return slices_.size() < kAheadSlicesMax && ahead_bytes_ < kAheadBytesMax &&
+    return slices_.size() < kAheadSlicesMax && ahead_bytes_ < window_bytes_ &&
            ahead_extents_ < kAheadExtentsMax && load_.bytes < kAllAheadBytesMax;
   };
   while (!ranges_.empty() && (slices_.empty() || has_room())) {
@@ -179,12 +184,16 @@ net::Task<Status> ColdRead::Ready() {
   const SlicePtr slice = slices_.front();
   const net::Signal changed = board_->changed();
   const std::stop_callback on_gone(client_gone_, [this] { board_->Notify(); });
-  const Deadline deadline = After(kWaitMax);
+  const Deadline began = Clock::now();
+  const Deadline deadline = began + kWaitMax;
   std::optional<Result<Bytes>> outcome = board_->Take(*slice, next_part_);
   for (; !outcome; outcome = board_->Take(*slice, next_part_)) {
     if (client_gone_.stop_requested()) co_return net::Closed();
     if (Clock::now() >= deadline) co_return BucketTooSlow();
     co_await changed.Wait(deadline);
+  }
+  if (Clock::now() - began > kWaitThatWidens) {
+    window_bytes_ = std::min(kAheadBytesMax, window_bytes_ / 4 * 5);
   }
   LACUNA_CO_ASSIGN(current_, *std::move(outcome));
   const format::ByteRange part = slice->parts[next_part_];

@@ -63,6 +63,7 @@ class ColdRead {
   std::deque<SlicePtr> slices_;                                   // That have been asked for.
   uint64_t ahead_bytes_ = 0;                                      // Theirs.
   size_t ahead_extents_ = 0;
+  uint64_t window_bytes_;
   size_t next_part_ = 0;  // Of the first.
   ChunkCache::Bytes current_;
   std::string_view ready_;  // In that.
