@@ -233,6 +233,7 @@ Result<Blobs> BackupFolder::Walk(const std::vector<net::Version>& versions, cons
       for (const auto& child : page->children()) note(child.page, blobs.pages);
       for (const auto& file : page->files()) {
         for (const Digest& id : file.entry.sealed_ids()) note(id, blobs.files);
+        if (file.entry.filters) blobs.made_of[file.entry.filters->id] = file.entry.id;
       }
     }
   }

@@ -41,6 +41,7 @@ struct BackupTally {
 struct Blobs {
   std::vector<Digest> pages;  // With the roots.
   std::vector<Digest> files;
+  std::map<Digest, Digest> made_of;  // For each of those that is a filter file.
 };
 
 // Thread-safe. A blob gets its name only once it is whole, and the index is replaced in one step,

@@ -13,6 +13,7 @@
 #include "net/restore_wire.h"
 #include "net/wire_json.h"
 #include "publish/head/table.h"
+#include "publish/input/filter_upload.h"
 
 namespace lacuna::backup {
 namespace {
@@ -130,12 +131,20 @@ Status Upload(net::Tier& tier, const BackupFolder& folder, const Blobs& blobs,
   std::atomic<uint64_t> bytes = 0;
   LACUNA_TRY(ParallelFor(files.size(), workspace.jobs, [&](size_t i) -> Status {
     if (present[i]) return {};
-    LACUNA_ASSIGN(const publish::FetchedFile opened, folder.OpenFile(table, files[i].digest));
-    const File& file = *opened.file;
-    LACUNA_ASSIGN(const FileInfo info, file.Stat());
-    bytes += info.size;
-    const auto read = [&](uint64_t offset, std::span<char> to) { return file.Read(offset, to); };
-    const Status sent = tier.PutFile(table, files[i].digest, info.size, read);
+    const Digest& id = files[i].digest;
+    const Result<publish::FetchedFile> opened = folder.OpenFile(table, id);
+    std::string remade;
+    if (!opened.ok()) {
+      // A backup by 0.3.0 has no filter files.
+      const auto of = blobs.made_of.find(id);
+      if (of == blobs.made_of.end()) return opened.error();
+      LACUNA_ASSIGN(const publish::FetchedFile data, folder.OpenFile(table, of->second));
+      LACUNA_ASSIGN(remade, publish::RemakeFilterFile(id, *data.file, of->second, workspace));
+    }
+    LACUNA_ASSIGN(const format::ByteSource file, opened.ok() ? format::ByteSource::Of(*opened->file)
+                                                             : format::ByteSource::Of(remade));
+    bytes += file.size;
+    const Status sent = tier.PutFile(table, id, file.size, file.read);
     return sent ? sent : WithContext(folder.PathOf(table, files[i]), sent.error());
   }));
   tally.files_copied = std::ranges::count(present, false);
@@ -265,6 +274,7 @@ Status Mend(net::Tier& tier, const BackupFolder& folder, const Versions& version
     for (const Digest& id : blobs.files) spare.erase(id);
     LACUNA_ASSIGN(const std::set<Digest> later, FilesAfter(tier, tally.head, counterpart.head));
     std::ranges::set_intersection(spare, later, std::back_inserter(blobs.files));
+    blobs.made_of.insert(saved.made_of.begin(), saved.made_of.end());
   }
   LACUNA_TRY(Upload(tier, folder, blobs, workspace, tally));
   if (tally.files_copied > 0) {
