@@ -3,7 +3,8 @@
 Each scene has a cluster of its own. The first five give the time from a write to a subscriber's
 answer on each host: at a steady rate, with a sixfold burst, when etcd's leader or its whole site
 is killed, and with 16 feeds that run `lacuna publish`. `idle` meters a follower that is asked
-nothing, `day` queries a whole day's commits, and the others race slow queries with a dashboard.
+nothing, and `idle_late` one at the day's end. `day` queries a whole day's commits, and the others
+race slow queries with a dashboard.
 """
 
 import argparse
@@ -18,16 +19,31 @@ from bench.live.feeds import Load
 from bench.live.stage import Stage
 from harness.program import LACUNA
 
-SCENES = ["steady", "burst", "leader", "site", "publish", "idle", *overtaking.KINDS, "day"]
+SCENES = [
+    "steady",
+    "burst",
+    "leader",
+    "site",
+    "publish",
+    "idle",
+    "idle_late",
+    *overtaking.KINDS,
+    "day",
+]
 VICTIMS = {"leader": following.leader, "site": following.leaders_site}
 PUBLISHERS = 16
+# What 6.5 hours of 100 commits a second are merged into.
+DAYS_FILES = 2300
+DAYS_ROW_GROUPS = 5  # in each
 
 
 def play(scene: str, folder: Path, load: Load, hosts: int) -> dict[str, float]:
     if scene == "day":
         return day.run(folder, load.seed)
-    if scene == "idle":
+    if scene.startswith("idle"):
         with Stage(folder, load, 1) as stage:
+            if scene == "idle_late":
+                stage.add_morning(DAYS_FILES, DAYS_ROW_GROUPS)
             return following.meter_idle_follower(stage)
     if scene in overtaking.KINDS:
         with Stage(folder, load, 1, old_rows=overtaking.OLD_ROWS) as stage:

@@ -45,6 +45,7 @@ def time_writes(stage: Stage, victims: Victims | None = None) -> dict[str, float
 def meter_idle_follower(stage: Stage) -> dict[str, float]:
     cluster = stage.cluster
     host = lacuna.connect(socket=cluster.host.socket)
+    host.sql(DAY_SO_FAR)
     host.follow(DAY_SO_FAR)
 
     def read_meters(share: float) -> tuple[float, float, float]:

@@ -6,6 +6,8 @@ import time
 from concurrent.futures import Future, ProcessPoolExecutor
 from pathlib import Path
 
+import pyarrow.parquet as pq
+
 from bench.live.feeds import OPEN_US, Load, Write, make_batch, publish, run_channels, totals_of
 from harness.cluster import Cluster
 from harness.tier import wait_settled
@@ -41,6 +43,18 @@ class Stage(contextlib.ExitStack):
         self.processes = self.enter_context(ProcessPoolExecutor(FEEDERS + hosts, spawn))
         self.start = 0.0
         self._feeders: list[Future[dict[int, list[Write]]]] = []
+
+    def add_morning(self, files: int, row_groups: int) -> None:
+        """Gives today as many chunks as hours of merged commits leave, with a row in each."""
+        channel, folder = self.load.channels + 1, self.cluster.directory / "morning"
+        folder.mkdir()
+        for number in range(files):
+            batch = make_batch(self.load.seed, channel, number, row_groups, OPEN_US)
+            pq.write_table(batch, folder / f"{number:05}.parquet", row_group_size=1)
+            self._old.setdefault(channel, []).append(Write(0, totals_of(batch)))
+        self.cluster.run("live", "ticks", "--off")
+        self.cluster.run("publish", "ticks", folder, "--keep-encoding", timeout=600)
+        self.cluster.run("live", "ticks")
 
     def begin(self) -> None:
         config, channels = self.cluster.publisher_config, range(self.load.channels)

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Self
 
-from lacuna._errors import Missing
+from lacuna._errors import Missing, Stale
 from lacuna._result import Result
 from lacuna._transport import Json, Reply, call_json
 
@@ -60,9 +60,11 @@ class Subscription:
             request = {**self._next, "after": self.token, "wait_seconds": seconds}
             step = call_json(self._socket, "next", request)
             if step["token"] is None:
-                if time.monotonic() >= deadline:
-                    raise StopIteration
-                continue
+                if time.monotonic() < deadline:
+                    continue
+                if step["problem"]:
+                    raise Stale(step["problem"], "latest_unconfirmed")
+                raise StopIteration
             try:
                 update = self._read(step)
             except Missing as refusal:

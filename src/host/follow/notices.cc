@@ -149,6 +149,12 @@ void Notices::SetLive(const std::string& table, bool live) {
   if (found != state_->tables.end()) found->second.live = live;
 }
 
+bool Notices::IsLive(const std::string& table) const {
+  const MutexLock lock(mutex_);
+  const auto found = state_->tables.find(table);
+  return found != state_->tables.end() && found->second.live;
+}
+
 std::vector<net::SpreadNews> Notices::Spreads(const std::string& table) const {
   std::vector<net::SpreadNews> spreads;
   const MutexLock lock(mutex_);

@@ -50,6 +50,7 @@ class Notices {
   // Moves on those that are due. Returns when the next one is, short of news.
   Deadline AdvancePacedHeads();
   void SetLive(const std::string& table, bool live);
+  bool IsLive(const std::string& table) const;
 
   std::vector<net::SpreadNews> Spreads(const std::string& table) const;
   // This host has what it wants of the spread's first `files`.

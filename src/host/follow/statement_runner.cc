@@ -14,6 +14,11 @@ constexpr Duration kTurnMax = std::chrono::milliseconds(500);
 // Each takes the place of a query. If another waits, the oldest is stopped once it has had so long.
 constexpr size_t kRunsMax = 8;
 constexpr Duration kCrowdedRunMax = std::chrono::minutes(1);
+// A run's work grows with the day, and so does the rest after it. Meanwhile a live table's follower
+// fetches of each new file what the last run read of the newest.
+constexpr int kLiveRestPerRun = 100;
+constexpr Duration kLiveRestMin = std::chrono::seconds(8);
+constexpr Duration kLiveRestMax = std::chrono::minutes(5);
 
 }  // namespace
 
@@ -47,6 +52,8 @@ std::map<StatementKey, Status> StatementRunner::TakeEnded() {
     if (!run->ended) return false;
     const auto followed = std::ranges::find(followed_, run->statement, &Followed::statement);
     if (followed == followed_.end()) return true;
+    followed->rested_at = After(
+        std::clamp(kLiveRestPerRun * (Clock::now() - run->started_at), kLiveRestMin, kLiveRestMax));
     Status& outcome = outcomes[KeyOf(run->statement)] = run->status;
     if (outcome.ok()) return true;
     followed->retry_at = After(kRetryPause);
@@ -66,20 +73,26 @@ Deadline StatementRunner::Step() {
   for (Followed& followed : followed_) {
     const auto is_its = [&](const auto& run) { return run->statement == followed.statement; };
     if (std::ranges::any_of(runs_, is_its)) continue;
-    std::vector<std::optional<format::Token>> heads;
-    heads.reserve(followed.statement.tables.size());
-    for (const std::string& name : followed.statement.tables)
-      heads.push_back(notices_.PacedHead(name));
-    if (heads == followed.heads && Clock::now() < followed.retry_at) {
-      next = std::min(next, followed.retry_at);
+    if (const Deadline due_at = DueAt(followed); due_at > Clock::now()) {
+      next = std::min(next, due_at);
     } else if (const Deadline room_at = MakeRoom(); room_at > Clock::now()) {
       return std::min(next, room_at);
     } else {
-      followed.heads = std::move(heads);
       Start(followed);
     }
   }
   return next;
+}
+
+Deadline StatementRunner::DueAt(const Followed& followed) const {
+  if (followed.heads.empty()) return {};
+  Deadline due_at = followed.retry_at;
+  for (size_t i = 0; i < followed.heads.size(); ++i) {
+    const std::string& table = followed.statement.tables[i];
+    if (notices_.PacedHead(table) == followed.heads[i]) continue;
+    due_at = std::min(due_at, notices_.IsLive(table) ? followed.rested_at : Deadline());
+  }
+  return due_at;
 }
 
 // Returns when another run may start.
@@ -94,6 +107,9 @@ Deadline StatementRunner::MakeRoom() {
 
 void StatementRunner::Start(Followed& followed) {
   Run& run = *runs_.emplace_back(std::make_unique<Run>(followed.statement));
+  followed.heads.clear();
+  for (const std::string& name : followed.statement.tables)
+    followed.heads.push_back(notices_.PacedHead(name));
   followed.started_at = run.started_at;
   followed.retry_at = Deadline::max();
   run.job.emplace([this, &run](const std::stop_token&) {

@@ -48,8 +48,10 @@ class StatementRunner {
     std::vector<std::optional<format::Token>> heads;  // when its last run began
     Deadline retry_at = Deadline::max();
     Deadline started_at;
+    Deadline rested_at;  // Until then, it does not run for a live table's sake.
   };
 
+  Deadline DueAt(const Followed& followed) const;
   Deadline MakeRoom();
   void Start(Followed& followed);
 

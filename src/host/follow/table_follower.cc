@@ -95,7 +95,8 @@ TableFollower::TableFollower(const Means& means, const RootPtr& root)
 void TableFollower::Observe(const RootPtr& root, std::span<const ChunksRead> reads,
                             Predictor::Trust trust) {
   // A live table's publishes are its rounds, however often it is queried.
-  const bool resting = format::LiveOf(*root) && Clock::now() < advanced_at_ + Pace::kRest;
+  const bool resting = trust == Predictor::Trust::kLearned && format::LiveOf(*root) &&
+                       Clock::now() < advanced_at_ + Pace::kRest;
   if (root->number > this->root().number && Clock::now() >= retry_at_ && !resting) {
     const Status advanced = Advance(root);
     if (!advanced.ok()) retry_at_ = After(kRetryPause);
@@ -106,6 +107,7 @@ void TableFollower::Observe(const RootPtr& root, std::span<const ChunksRead> rea
   if (trust == Predictor::Trust::kStated) {
     if (!stated_) stated_.emplace(StartPredictor(means_.mirror, trust, learned_.root()));
     stated_->Observe(reads, Clock::now());
+    if (format::LiveOf(*root)) stated_forecast_ = stated_->Expect(Clock::now());
     return;
   }
   learned_.Observe(reads, Clock::now());
@@ -184,6 +186,8 @@ Status TableFollower::Advance(const RootPtr& root) {
   if (stated_) stated_->Advance(root, *diff, Clock::now());
   Predictor::Change change = learned_.Advance(root, *diff, Clock::now());
   for (Predictor::Publish& publish : change.publishes) publishes_.push_back(std::move(publish));
+  if (format::LiveOf(*root) && !stated_forecast_.empty())
+    publishes_.push_back({diff->added, stated_forecast_});
   while (publishes_.size() > kPublishesWaitingMax) publishes_.pop_front();
 
   // What was spread is now alive, and what a rewrite has removed is no longer wanted.

@@ -48,7 +48,10 @@ class TableFollower {
   void Observe(const RootPtr& root, std::span<const ChunksRead> reads, Predictor::Trust trust);
   Usefulness& usefulness() { return usefulness_; }
   // For when the statements have changed.
-  void ForgetStated() { stated_.reset(); }
+  void ForgetStated() {
+    stated_.reset();
+    stated_forecast_.clear();
+  }
   // What it has learnt from queries, as for Predictor::Save and Predictor::Restore.
   std::string SaveHabits() const { return learned_.Save(); }
   bool RestoreHabits(std::string_view saved, Deadline visited_at);
@@ -100,6 +103,7 @@ class TableFollower {
   const std::string table_;
   Predictor learned_;
   std::optional<Predictor> stated_;
+  Forecast stated_forecast_;  // Of a live table, as of the last run of a statement.
   Usefulness usefulness_;
 
   uint64_t heard_number_;  // of the last version that has been looked at

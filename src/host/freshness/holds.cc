@@ -18,6 +18,7 @@ Holds::Hold::~Hold() {
 
 void Holds::Hold::Set(NumbersByTable above, Duration lasts) {
   const MutexLock lock(holds_.mutex_);
+  if (own_->above == above && own_->lasts == lasts) return;
   *own_ = {.above = std::move(above), .lasts = lasts};
   holds_.changed_.notify_all();
 }
@@ -30,12 +31,14 @@ void Holds::Hold::AwaitOthers(std::span<const format::Token> versions,
       return number != entry.above.end() && number->second < version.number;
     });
   };
-  const Deadline give_up_at = After(kLongHold);
+  const Deadline came = Clock::now();
+  Deadline give_up_at = came + kLongHold;
   MutexLock lock(holds_.mutex_);
   while (!stop.stop_requested()) {
     Deadline until;
     for (Entry& other : holds_.entries_) {
       if (&other == &*own_ || !holds_back(other)) continue;
+      give_up_at = std::max(give_up_at, came + other.lasts);
       other.ends_at = std::min(other.ends_at, After(other.lasts));
       until = std::max(until, other.waiting ? give_up_at : std::min(other.ends_at, give_up_at));
     }

@@ -19,7 +19,8 @@ namespace lacuna::host {
 // How long a hold lasts from when it first makes an answer wait. See journal/overtaking.md.
 inline constexpr Duration kHoldToFirstByte = std::chrono::milliseconds(250);
 inline constexpr Duration kBriefHold = std::chrono::seconds(1);
-inline constexpr Duration kLongHold = std::chrono::seconds(5);  // No answer waits longer in all.
+inline constexpr Duration kLongHold = std::chrono::seconds(5);
+inline constexpr Duration kLastHold = std::chrono::seconds(20);
 
 // Thread-safe.
 class Holds {
@@ -49,8 +50,10 @@ class Holds::Hold {
   ~Hold();
 
   // Holds back the answers from higher versions than these, in place of any earlier call's.
+  // Repeating a call does not make the hold last longer.
   void Set(NumbersByTable above, Duration lasts);
   // Returns once no other query holds back an answer from these versions, or `stop` fires.
+  // It waits for kLongHold at most in all, or for the longest hold that it meets.
   void AwaitOthers(std::span<const format::Token> versions, const std::stop_token& stop);
 
  private:

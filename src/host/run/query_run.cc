@@ -157,6 +157,7 @@ Failure Attempt::Diagnose(Error error) {
           .query_age = activity_.timeline.Read().total,
           .run_time = Clock::now() - began_,
           .versions_behind = found.versions_behind,
+          .has_partials = activity_.reused.row_groups > 0,
           .answering = found.answering,
           .guess_wrong = found.guess_wrong,
           .latest_expired = found.latest_expired,
@@ -203,6 +204,11 @@ Json Attempt::Stats(uint64_t rows) const {
 
 namespace {
 
+Duration HoldOf(Step step) {
+  if (step == Step::kHoldBriefly) return kBriefHold;
+  return step == Step::kHoldLong ? kLongHold : kLastHold;
+}
+
 // What one run of a query leaves for the next.
 struct Course {
   Hindsight hindsight;
@@ -231,7 +237,8 @@ struct Course {
         return;
       case Step::kHoldBriefly:
       case Step::kHoldLong:
-        hindsight.hold = step == Step::kHoldLong ? kLongHold : kBriefHold;
+      case Step::kHoldLast:
+        hindsight.hold = HoldOf(step);
         Take(Step::kAskAgain, metrics);
         return;
       case Step::kOlderPin:

@@ -12,8 +12,9 @@ constexpr Duration kHolderPatience = std::chrono::seconds(15);
 constexpr Duration kHolderPauseFirst = std::chrono::milliseconds(250);
 constexpr Duration kHolderPauseMax = std::chrono::seconds(2);
 constexpr int kOvertakenRunsMax = 4;
-// A run of this length would end within kLongHold.
+// Runs of these lengths would end within kLongHold and kLastHold.
 constexpr Duration kQuickRunMax = std::chrono::seconds(4);
+constexpr Duration kLastRunMax = std::chrono::seconds(16);
 // A table that gains only so many versions during a run may gain none during the next.
 constexpr uint64_t kFewVersions = 2;
 // For a rule whose condition can't hold for ever.
@@ -112,9 +113,13 @@ std::optional<Step> NextStep(const Failure& failure, TimesUsed& used) {
 class Chase {
  public:
   std::optional<Step> NextStep(const Failure& failure) {
-    const bool catching_up = 2 * failure.run_time <= std::exchange(run_time_, failure.run_time);
+    const bool shorter = failure.run_time < std::exchange(run_time_, failure.run_time);
     if (++runs_ == kOvertakenRunsMax) return std::nullopt;
-    if (catching_up || failure.run_time <= kQuickRunMax) return Step::kHoldLong;
+    // A merge takes its rows' partials away, so a query that catches up may have a longer run.
+    if (runs_ > 1 && failure.has_partials && (shorter || failure.run_time <= kLastRunMax)) {
+      return runs_ + 1 == kOvertakenRunsMax ? Step::kHoldLast : Step::kHoldLong;
+    }
+    if (failure.run_time <= kQuickRunMax) return Step::kHoldLong;
     // The first run may have been slow only for lack of chunks or partials.
     if (runs_ == 1 || failure.versions_behind <= kFewVersions) return Step::kHoldBriefly;
     return std::nullopt;

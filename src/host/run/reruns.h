@@ -15,7 +15,8 @@ struct Failure {
   Error error;
   Duration query_age{};
   Duration run_time{};
-  uint64_t versions_behind = 0;          // If an answer from a newer version has overtaken it.
+  uint64_t versions_behind = 0;  // If an answer from a newer version has overtaken it.
+  bool has_partials = false;
   bool answering = false;                // The answer has begun to leave.
   bool guess_wrong = false;              // It ran ahead of its head check, on other versions.
   bool latest_expired = false;           // A version that it read as the latest has expired.
@@ -39,6 +40,7 @@ enum class Step : uint8_t {
   kAskAgain,      // It has a new head check.
   kHoldBriefly,   // Likewise, and answers from newer versions wait for it, for kBriefHold at most.
   kHoldLong,      // The same, for kLongHold.
+  kHoldLast,      // The same, for kLastHold.
   kOlderPin,      // It takes the pin's next choice.
   kRedefined,     // It has other definitions, and so perhaps other tables.
   kAfterPause,    // It has a new head check, after a wait for origins that are down.

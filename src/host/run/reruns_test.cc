@@ -104,8 +104,9 @@ TEST(Reruns, AnOvertakenQueryGoesOnOnlyWhileItMayGetThrough) {
   EXPECT_EQ(RunsUntilRefused(Passed(1s)), 4);
 
   FakeWorker catching_up{{Passed(600s), Passed(30s), Passed(6s)}};
+  for (Failure& failure : catching_up.script) failure.has_partials = true;
   EXPECT_TRUE(catching_up.Run().ok());
-  EXPECT_EQ(catching_up.steps, (Steps{kFirst, kHoldBriefly, kHoldLong, kHoldLong}));
+  EXPECT_EQ(catching_up.steps, (Steps{kFirst, kHoldBriefly, kHoldLong, kHoldLast}));
 }
 
 TEST(Reruns, AQueryThatIsCrowdedOutAgainAndAgainWaitsForTheCrowdToEnd) {
