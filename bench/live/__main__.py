@@ -34,7 +34,7 @@ VICTIMS = {"leader": following.leader, "site": following.leaders_site}
 PUBLISHERS = 16
 # What 6.5 hours of 100 commits a second are merged into.
 DAYS_FILES = 2300
-DAYS_ROW_GROUPS = 5  # in each
+DAYS_ROW_GROUPS = 20  # in each
 
 
 def play(scene: str, folder: Path, load: Load, hosts: int) -> dict[str, float]:

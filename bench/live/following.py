@@ -9,6 +9,7 @@ from bench.live.answers import DAY_SO_FAR, Answer, check, follow_day, waits_s
 from bench.live.stage import SITES, Stage
 from harness.cluster import Cluster
 from harness.node import Node
+from harness.program import wait_until
 from harness.tier import catalog_leader, metric
 
 Victims = Callable[[Cluster], list[Node]]
@@ -47,6 +48,7 @@ def meter_idle_follower(stage: Stage) -> dict[str, float]:
     host = lacuna.connect(socket=cluster.host.socket)
     host.sql(DAY_SO_FAR)
     host.follow(DAY_SO_FAR)
+    wait_until(lambda: not (host.status()["following"]["busy"] or host.ps()["running"]), "a round")
 
     def read_meters(share: float) -> tuple[float, float, float]:
         stage.await_share(share)

@@ -5,13 +5,17 @@
 namespace lacuna::host::follow {
 
 format::FileChunks Lacking(mirror::Mirror& mirror, const format::FileChunks& needs) {
+  // Looking up a hash costs far more than looking at the file's own map.
+  const std::vector<format::FileChunks> unheld = mirror.Unheld({&needs, 1});
+  if (unheld.empty()) return {needs.table, needs.footer, {}};
+  const std::vector<uint32_t>& chunks = unheld.front().chunks;
   std::vector<Digest> hashes;
-  hashes.reserve(needs.chunks.size());
-  for (const uint32_t index : needs.chunks) hashes.push_back(needs.footer->chunk(index).sha256);
+  hashes.reserve(chunks.size());
+  for (const uint32_t index : chunks) hashes.push_back(needs.footer->chunk(index).sha256);
   const std::vector<bool> held = mirror.HasByHash(needs.table, hashes);
   format::FileChunks lacking{needs.table, needs.footer, {}};
   for (size_t i = 0; i < held.size(); ++i) {
-    if (!held[i]) lacking.chunks.push_back(needs.chunks[i]);
+    if (!held[i]) lacking.chunks.push_back(chunks[i]);
   }
   return lacking;
 }
