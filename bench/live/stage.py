@@ -34,7 +34,7 @@ class Stage(contextlib.ExitStack):
         wait_settled(self.cluster)
         old = make_batch(load.seed, load.channels, 0, old_rows, OPEN_US - DAY_US)
         publish(self.cluster.publisher_config, "yesterday", old)
-        self.cluster.run("live", "ticks")
+        self.cluster.run("live", "ticks", "--keep-versions=1h")
         self._old = {load.channels: [Write(0, totals_of(old))]}
         spawn = multiprocessing.get_context("spawn")
         self._all_open = self.enter_context(spawn.Manager()).Barrier(
@@ -54,7 +54,7 @@ class Stage(contextlib.ExitStack):
             self._old.setdefault(channel, []).append(Write(0, totals_of(batch)))
         self.cluster.run("live", "ticks", "--off")
         self.cluster.run("publish", "ticks", folder, "--keep-encoding", timeout=600)
-        self.cluster.run("live", "ticks")
+        self.cluster.run("live", "ticks", "--keep-versions=1h")
 
     def begin(self) -> None:
         config, channels = self.cluster.publisher_config, range(self.load.channels)
