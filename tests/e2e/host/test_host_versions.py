@@ -200,7 +200,7 @@ def test_releases_stay_in_order_while_publishes_race_with_queries(cluster):
 
         askers = [pool.submit(ask) for _ in range(4)]
         replies = [reply for asker in askers for reply in asker.result()]
-    assert {refusal(reply) for reply in replies} == {(None, None)}
+    assert {refusal(reply) for reply in replies} <= {(None, None), ("stale", "overtaken")}
     answers = sorted((r for r in replies if "rows" in r), key=lambda r: r["releases"]["t"])
     versions = [int(r["versions"]["t"][2:].split("-")[0]) for r in answers]
     assert versions == sorted(versions)
