@@ -1,5 +1,6 @@
 // What origins say to each other, and keep in the catalog. Each decoder is given every input.
 #include "fuzzer.h"
+#include "origin/bucket/use_wire.h"
 #include "origin/catalog/messages.h"
 
 namespace lacuna::origin {
@@ -26,5 +27,7 @@ void CheckEach(std::string_view input) {
 void lacuna::Fuzz(std::string_view input) {
   using namespace origin;
   CheckEach<LedgerReply, RecordsRequest, RecordsReply, Mark, WitnessReply, HoldRequest, HoldReply,
-            Record, TableState, Roster, LedgerRequest, Tag, Verdict>(input);
+            Record, TableState, Roster, LedgerRequest, Tag, Verdict, FileUsesRequest,
+            FileUsesReply>(input);
+  std::ignore = DecodeStubHead({}, input);
 }

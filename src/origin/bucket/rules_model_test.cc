@@ -25,7 +25,6 @@ enum class Flaw : uint8_t {
   kNoListingBeforeADrop,
   kSilenceIsConsent,
   kBusyIsHidden,
-  kIdleTimeIsHidden,
   kOneRound,
   kLoansAreHidden,
   kReleaseIsHidden,
@@ -39,7 +38,7 @@ class Model {
   // An old disk's stub can't warn another tier, so a run has either old disks or a second tier.
   Model(uint64_t seed, Flaw flaw) : random_(seed), flaw_(flaw), has_old_disks_(seed % 2 == 0) {}
 
-  // Returns false if a tier has lost the file.
+  // Returns false if a tier has lost the file, or without old disks, a stub has lost its object.
   bool Run() {
     for (; now_ms_ < kSteps; ++now_ms_) {
       if (Below(3) > 0) Begin(tiers_.at(has_old_disks_ ? 0 : Below(2)));
@@ -51,7 +50,7 @@ class Model {
     return true;
   }
 
-  uint64_t deletions() const { return deletions_; }
+  uint64_t deletions() const { return deleted_.size(); }
 
  private:
   struct Origin {
@@ -59,7 +58,7 @@ class Model {
     bool busy = false;
     std::optional<Stub> stub;
     std::optional<Stub> on_old_disk;
-    int claims = 0;  // That have yet to commit.
+    uint64_t stub_changes = 0;
     std::map<ObjectName, int64_t> idle_since_ms;
   };
   struct Tier {
@@ -89,6 +88,10 @@ class Model {
   }
 
   bool IsSafe(const Tier& tier) const {
+    for (const Origin& origin : tier.origins) {
+      if (!has_old_disks_ && origin.stub && deleted_.contains(origin.stub->object.url))
+        return false;
+    }
     return !tier.wanted || std::ranges::any_of(tier.origins, [&](const Origin& origin) {
       return origin.whole || (origin.stub && bucket_.contains(origin.stub->object.url));
     });
@@ -99,6 +102,7 @@ class Model {
     if (origin.stub) origin.on_old_disk = origin.stub;
     if (stub) origin.idle_since_ms.erase(stub->object);
     origin.stub = std::move(stub);
+    ++origin.stub_changes;
   }
 
   void Free(Origin& origin) {
@@ -133,11 +137,10 @@ class Model {
   }
 
   // The table's epoch makes sure that the copy is still there at the commit.
-  void Claim(Tier& tier, Origin& origin) {
+  void Claim(Tier& tier, const Origin& origin) {
     if (!origin.stub || !MayRelyOn(*origin.stub, StateOf(origin.stub->object.url))) return;
-    ++origin.claims;
-    Later([&, stub = origin.stub] {
-      --origin.claims;
+    Later([&, stub = origin.stub, changes = origin.stub_changes] {
+      if (origin.stub_changes != changes && flaw_ != Flaw::kOldDiskMeetsALapsedClaim) return;
       tier.wanted = tier.wanted || origin.stub == stub;
     });
   }
@@ -170,8 +173,7 @@ class Model {
     });
   }
 
-  void ReturnOldDisk(const Tier& tier, Origin& origin) const {
-    if (origin.claims > 0 && flaw_ != Flaw::kOldDiskMeetsALapsedClaim) return;
+  static void ReturnOldDisk(const Tier& tier, Origin& origin) {
     if (!tier.wanted && !origin.stub && !origin.busy) origin.stub = origin.on_old_disk;
   }
 
@@ -198,7 +200,7 @@ class Model {
                 .stubbed = origin.stub.has_value(),
                 .stub = origin.stub};
     for (const auto& [object, since_ms] : origin.idle_since_ms) {
-      if (flaw_ != Flaw::kIdleTimeIsHidden) use.formers.push_back({object, now_ms_ - since_ms});
+      use.formers.push_back({object, now_ms_ - since_ms});
     }
     return use;
   }
@@ -221,7 +223,7 @@ class Model {
       if (!state.object) origin.idle_since_ms.erase(object);
       if (!MayDelete(object.url, state, 0)) return;
       Later([this, object] {
-        deletions_ += bucket_.erase(object.url);
+        if (bucket_.erase(object.url) > 0) deleted_.insert(object.url);
         Later([this, object] { bucket_.erase(ReleaseMark(object.url)); });
       });
     };
@@ -238,7 +240,7 @@ class Model {
   const bool has_old_disks_;
   int64_t now_ms_ = 0;
   uint64_t names_ = 0;
-  uint64_t deletions_ = 0;
+  std::set<std::string> deleted_;
   std::multimap<int64_t, Then> steps_;
   std::set<std::string> bucket_;
   std::array<Tier, 2> tiers_;
@@ -268,9 +270,20 @@ TEST_P(BucketFlawTest, LosesAFile) {
 INSTANTIATE_TEST_SUITE_P(Each, BucketFlawTest,
                          testing::Values(Flaw::kNamesAreReused, Flaw::kNoListingBeforeADrop,
                                          Flaw::kSilenceIsConsent, Flaw::kBusyIsHidden,
-                                         Flaw::kIdleTimeIsHidden, Flaw::kOneRound,
-                                         Flaw::kLoansAreHidden, Flaw::kReleaseIsHidden,
-                                         Flaw::kOldDiskMeetsALapsedClaim));
+                                         Flaw::kOneRound, Flaw::kLoansAreHidden,
+                                         Flaw::kReleaseIsHidden, Flaw::kOldDiskMeetsALapsedClaim));
+
+TEST(BucketRulesTest, AnObjectOutlastsTheGraceAtEveryOriginAndARoundThatTookAsLong) {
+  const ObjectName object{"s3://bucket/file/1-a.parquet"};
+  const auto fate = [&](int64_t idle_ms, int64_t took_ms, bool wanted = false) {
+    return FateOf(object, {wanted, {FileUse(), FileUse{.formers = {{object, idle_ms}}}}, took_ms},
+                  kGraceMs);
+  };
+  EXPECT_EQ(fate(kGraceMs, 0), ObjectFate::kLetGo);
+  EXPECT_EQ(fate(kGraceMs - 1, 0), ObjectFate::kKeep);
+  EXPECT_EQ(fate(kGraceMs, kGraceMs), ObjectFate::kKeep);
+  EXPECT_EQ(fate(kGraceMs, 0, /*wanted=*/true), ObjectFate::kKeep);
+}
 
 TEST(BucketRulesTest, ATakeoverEndsOnlyTheClaimsFromBeforeIt) {
   const std::string url = ObjectIn("s3://bucket/file", UniqueName(100, "a"));
