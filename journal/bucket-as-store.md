@@ -72,11 +72,18 @@ delete what next year's trial restore has borrowed.
 The first version let a copy of an origin's folder delete the original's objects, since the log came with it. The log now
 counts only at the address and path where it was written, and a stub without an entry is borrowed like any other tier's.
 
-`rules_model_test.cc` runs these rules for two tiers, with every activity cut into steps in random order. To show that each part
-of the rule is needed, and that the search can see a loss, it also runs with one part left out at a time. All eight lose the
-file: reused names, no listing before a drop, silence as consent, no busy flag, no idle time, one round of questions in place of two,
-unseen loans and an unseen release. The model leaves one combination out, which the rule does not cover: an old disk brings back a
-stub, that file is published again between the first round and the release, and a borrower lets go at that moment.
+`rules_model_test.cc` runs these rules for two tiers, with every activity cut into steps in random order. To show
+that the search can see a loss, it also runs with one part left out at a time. All seven lose the
+file, or delete an object that a stub names: reused names, no listing before a drop, silence as consent, no busy flag,
+one round of questions in place of two, unseen loans and an unseen release. Hiding the idle time lost nothing in 20,000 seeds,
+since a stub would have to slip through both rounds.
+
+The first 3,000 seeds passed, and a longer search found a hole about once in 3,000. A publisher's claim examines a stub's object, but
+a commit only counts stubs. So a file is lost if its publisher claims it, stays silent for the staging grace and the bucket's (8 days),
+and commits just as an old disk has brought the stub back. Examining at the commit would close that, and would stop every rollback
+while the bucket is down. It is left open, and the model names it. A better way may be to examine only the stubs that an origin started
+with and no version needs. The model also leaves out old disks together with a second tier, where a borrower may delete an object that
+was published again from an old stub between the first round and the release.
 
 The power-cut simulator's `bucket` workload runs the shipped code over a bucket that fails, garbles, forgets writes and acts
 late. Its only failures were its own: it judged a cut from before an expiry beside the bucket from after the deletion.
@@ -106,20 +113,34 @@ in the cache is made only after the bytes have come, or a bucket that is down wo
 first cold bytes. A later failure can only cut the reply, but the host then asks for the rest, in which the bad range is first, and so
 gets an error that names the object. That needed no change to the protocol.
 
+## Reading ahead
+
+Each reply first read 32 MB ahead from its start. Five origins then asked for 160 MB at once, the first bytes queued behind the rest,
+and the host, it seems, took the silence for a slow origin and asked others. The delay was not the cause, and nor was the small cache.
+Now the window begins at 4 MB, and widens by a quarter whenever the client has waited 20 ms. For 0.35 GB at 1 Gbit/s:
+
+| | Floors | Copies read |
+|---|---|---|
+| No bucket | 1.06-1.08 | |
+| All in the cache | 1.09 | 0 |
+| 32 MB ahead | 1.65, 1.91 | 1.29, 1.16 |
+| The same with no delay, or with room for all in the cache | 1.68, 2.01 | 1.22, 0.94 |
+| A window that widens | 1.14-1.19 | 0.99-1.00 |
+
+A cold byte costs the origins six times the processor time of a hot one: 10 s for each GB.
+
 ## Figures
 
-`python -m bench.bucket` has five origins, hosts at 1 Gbit/s, and MinIO behind 50 ms. [The manual](../docs/performance.md)
-has the figures of a quiet machine. These are of a small run, 0.57 GB and 8 hosts, on a machine with a load of 70 on 32
-cores, so the times say little.
+`python -m bench.bucket` has five origins, hosts at 1 Gbit/s, and MinIO behind 50 ms. All figures here are from a machine with a
+load of over 80 on 32 cores, and a table of 1 GB at most.
 
-| | Median (range) of 3 | Goal |
+| | Found | Goal |
 |---|---|---|
-| The table over the origins' disks | 8.0 | 10 |
-| The herd on the newest hour, over that without a bucket | 1.18 (1.08-1.22); 0.96 (0.92-1.26) in a smaller run | 1.03 |
-| A cold query of 0.4 GB, in floors | 1.42 (1.42-1.61) | 1.25 |
-| Copies read from the bucket for a herd on history | 1.14 (1.12-1.15) | 1.1 |
-| The cold query over Polars' on the same bytes | 1.04 (1.01-1.16) | 0.7 |
+| The table over the origins' disks | 12.1 | 10 |
+| The herd on the newest hour, over that without a bucket | 0.86 (0.63-1.29), which is noise | 1.03 |
+| A cold query, in floors | 1.14-1.19 | 1.25 |
+| Copies read from the bucket for 50 hosts | 0.99 | 1.1 |
+| The cold query over Polars' on the same bytes | About 0.85, from separate runs | 0.7 |
 
-At that size the budget can't be under one hour's file for each origin, which bounds the first row, and a cache of 4.9 MB is smaller than
-the 7.7 MB that the herd wants, which is the likely cause of the fourth. The last goal can't be met on the same bytes while Polars
-itself is within 1.43 floors, as it was here (1.37). Only fewer bytes, from re-encoding or pruning, can do that.
+A herd that wanted 7.7 MB of a file whose reader had a cache of 4.9 MB read 1.14 copies. The last goal can't be met on the same bytes
+while Polars itself is within 1.43 floors, and here it took 1.3 to 1.5. Only fewer bytes, from re-encoding or pruning, can do that.
