@@ -28,9 +28,11 @@ of our 120 columns has 2.93 MB, of which a follower of the first five needs 65 K
 also go through the one origin that orders the table, and the flush is D's first level anyway.
 
 The whole day, 23,400 commits of 2,000 rows, at a load of 90: cold 0.89, warm 0.82, after a commit 1.54, in 15 files. That run happened
-to end just after a merge of each level. Up to 31 files may wait at each.
+to end just after a merge of each level. Up to 31 files may wait at each. On three origins, with commits of 1,000 rows and hourly row groups
+of 122,880, it ended with 39: cold 1.02, warm 0.67, after a commit 1.86. Its follower fetched 1.67 times the bytes of a cold query.
 
-What is left in the last figure goes with the number of row groups: 228, against 58 in pyarrow's hourly files. Level 2 could encode them
+So the query with partials misses the goal of 1.5, by 6 to 10 ms in all. We first blamed the number of row groups, 228 against 58, but in the
+second run the hourly files had more. The waiting files are the other suspect, and we have not profiled it. Level 2 could encode its row groups
 again into larger ones. Every follower would then fetch 16 million rows again each half minute, and lose their partials, in the middle of
 a budget of one second. So it copies large row groups as they are.
 
@@ -38,7 +40,8 @@ a budget of one second. So it copies large row groups as they are.
 
 Only neighbours are merged, and nothing is sorted. We first thought of merging each kind of schema by itself, as `compact` does. But a
 pandas feed sends integers, then floats when it has a null, and that would reorder its channel. Files that differ are converted to the
-table's columns first, by the export's code.
+table's columns first, by the export's code. A tester then showed that `compact` itself reordered such a channel, so it now moves no file of a
+table that is or was live.
 
 Since no row moves, the rows since version N are those after N's count, for as long as the table is only appended to and merged. A remark
 in each root says since when that holds, so a host needs no version in between. Marks move by an offset, so they are joined when the merge

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/parallel.h"
+#include "format/live.h"
 #include "format/new_table.h"
 #include "format/tree/live_merge.h"
 #include "format/tree/tree.h"
@@ -101,6 +102,11 @@ Result<std::set<uint64_t>> FindCorrections(Table& table, const format::Root& roo
   }
   std::set<uint64_t> corrections;
   if (keys.size() < 2) return corrections;
+  // A table that is or was live has channels' files, which keep their places just as firmly.
+  if (root.properties.contains(format::kLiveProperty)) {
+    for (const FileEntry& file : files) corrections.insert(file.written_at);
+    return corrections;
+  }
   LACUNA_ASSIGN(const auto versions,
                 table.tier().History(table.name(), {root.number, root.number - first + 1}));
   for (const net::Version& version : versions) {

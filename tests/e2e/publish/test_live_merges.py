@@ -197,3 +197,15 @@ def test_marks_last_through_merges_and_a_re_sort_takes_merged_files_together(
     assert cluster.host.rows("SELECT x, _file FROM marked") == rows[:2] + rows[:1:-1]
     cluster.publish("marked", "--remove", "00040.parquet")
     assert cluster.host.rows("SELECT x FROM marked WHERE x BETWEEN 79 AND 82") == [[82], [79]]
+
+
+def test_a_compaction_keeps_a_live_tables_order(shared_cluster, tmp_path):
+    cluster = shared_cluster
+    make_live(cluster, "compacted", tmp_path)
+    for x in range(2, 10):
+        kind = pa.int32() if x % 4 < 2 else pa.int64()
+        cluster.publish("compacted", write(tmp_path / f"{x}.parquet", x=pa.array([x], kind)))
+    cluster.run("live", "compacted", "--off")
+    cluster.run("compact", "compacted")
+    assert len(names(cluster, "compacted")) == 4
+    assert in_order(cluster, "compacted") == list(range(10))
