@@ -67,7 +67,10 @@ Whole filters of 12 bits a row are 18 MB here, which with the row group and the 
 of 16 KB for each file. They added 3.5% to what origins store, and a publish took 3.0 to 3.3 processor seconds against 2.8 to 3.1.
 
 Each piece has its file's id, so a filter that is attached to the wrong file rules out nothing. A query goes on without filters that the origins have lost. None is written before the tier has switched, since an
-origin of 0.3.0 would sweep it. Hosts of 0.3.0 pass over the entry.
+origin of 0.3.0 would sweep it. Hosts of 0.3.0 pass over the entry. So does its `backup`, which then succeeded with a backup that could not be restored. A restore now makes such a file again
+from its data. **So the choice of columns, too, must stay as it is for files that have filters.**
+
+The first version held a file's filters in memory, and so a publisher's memory grew with the file. Past 4 MB they now go to a temporary file.
 
 ## Joins
 

@@ -78,14 +78,12 @@ std::string MakeBloom(std::span<const uint64_t> keys, uint64_t pieces) {
   return bloom;
 }
 
-std::string EncodeBloomPiece(const Digest& file, std::span<const std::string> blooms,
-                             uint64_t piece, uint64_t pieces) {
+std::string EncodeBloomPiece(const Digest& file, std::span<const std::string> slices,
+                             uint64_t pieces) {
   ByteWriter out;
   out.Hash(file);
   out.Varint(pieces);
-  for (const std::string_view bloom : blooms) {
-    out.String(bloom.substr(bloom.size() / pieces * piece, bloom.size() / pieces));
-  }
+  for (const std::string_view slice : slices) out.String(slice);
   out.U32(static_cast<uint32_t>(out.size()));
   return out.Take();
 }

@@ -34,9 +34,9 @@ uint32_t BloomPieceOf(uint64_t key, uint64_t pieces);
 // One row group's filter. Keys may repeat. About 1 in 200 other keys passes for one of them.
 std::string MakeBloom(std::span<const uint64_t> keys, uint64_t pieces);
 
-// `blooms` has one for each row group of the file.
-std::string EncodeBloomPiece(const Digest& file, std::span<const std::string> blooms,
-                             uint64_t piece, uint64_t pieces);
+// `slices` has the same one of `pieces` equal parts of each row group's filter.
+std::string EncodeBloomPiece(const Digest& file, std::span<const std::string> slices,
+                             uint64_t pieces);
 
 class BloomPiece {
  public:

@@ -21,7 +21,9 @@ size_t Admitted(const std::vector<std::string>& blooms, uint64_t pieces, size_t 
                 const std::vector<uint64_t>& keys) {
   size_t admitted = 0;
   for (uint64_t i = 0; i < pieces; ++i) {
-    const std::string bytes = "a page's header" + EncodeBloomPiece(Sha256("f"), blooms, i, pieces);
+    std::vector<std::string> slices = blooms;
+    for (std::string& all : slices) all = all.substr(all.size() / pieces * i, all.size() / pieces);
+    const std::string bytes = "a page's header" + EncodeBloomPiece(Sha256("f"), slices, pieces);
     const BloomPiece piece(bytes, Sha256("f"), blooms.size());
     for (const uint64_t key : keys) {
       admitted += BloomPieceOf(key, pieces) == i && piece.MayHave(row_group, key) ? 1 : 0;
@@ -48,7 +50,7 @@ TEST(Bloom, RepeatsTakeNoRoom) {
 }
 
 TEST(Bloom, APieceThatIsCutShortOrOfAnotherFileRulesOutNothing) {
-  const std::string bytes = EncodeBloomPiece(Sha256("f"), {{MakeBloom(KeysOf(0, 9), 1)}}, 0, 1);
+  const std::string bytes = EncodeBloomPiece(Sha256("f"), {{MakeBloom(KeysOf(0, 9), 1)}}, 1);
   const uint64_t absent = BloomKey("absent");
   EXPECT_FALSE(BloomPiece(bytes, Sha256("f"), 1).MayHave(0, absent));
   EXPECT_TRUE(BloomPiece(bytes, Sha256("g"), 1).MayHave(0, absent));
@@ -60,7 +62,7 @@ TEST(Bloom, APieceThatIsCutShortOrOfAnotherFileRulesOutNothing) {
 
 TEST(Bloom, StoredFiltersKeepTheirMeaning) {
   const std::vector keys = {BloomKey(Int128{-5}), BloomKey(Int128{1} << 100), BloomKey("id")};
-  EXPECT_EQ(Sha256(EncodeBloomPiece({}, {{MakeBloom(keys, 2)}}, 0, 1)).Hex().substr(0, 16),
+  EXPECT_EQ(Sha256(EncodeBloomPiece({}, {{MakeBloom(keys, 2)}}, 1)).Hex().substr(0, 16),
             "ca9e6da4112d57c3");
 }
 

@@ -104,15 +104,23 @@ std::string TailOf(std::span<const FileFacts::Column> columns, std::span<const C
 
 }  // namespace
 
-Result<WrittenFilters> WriteFilterFile(const Footer& of, std::span<const ColumnBlooms> columns) {
+Result<WrittenFilters> WriteFilterFile(const Footer& of, std::span<const ColumnBlooms> columns,
+                                       const KeepBytes& keep) {
   const uint64_t pieces = BloomPiecesFor(of.rows(), of.row_group_count());
-  WrittenFilters written{.bytes = std::string(kParquetMagic)};
+  LACUNA_TRY(keep(kParquetMagic));
+  uint64_t offset = kParquetMagic.size();
   std::vector<Chunk> chunks;
   for (uint64_t piece = 0; piece < pieces; ++piece) {
     for (const ColumnBlooms& column : columns) {
-      const std::string page = PageOf(EncodeBloomPiece(of.id(), column.blooms, piece, pieces));
-      chunks.push_back({written.bytes.size(), page.size(), Sha256(page), FastHash(page)});
-      written.bytes += page;
+      std::vector<std::string> slices;
+      for (const ByteSource& bloom : column.blooms) {
+        const uint64_t size = bloom.size / pieces;
+        LACUNA_ASSIGN(slices.emplace_back(), bloom.ReadString(size * piece, size));
+      }
+      const std::string page = PageOf(EncodeBloomPiece(of.id(), slices, pieces));
+      chunks.push_back({offset, page.size(), Sha256(page), FastHash(page)});
+      offset += page.size();
+      LACUNA_TRY(keep(page));
     }
   }
   FileFacts facts;
@@ -121,6 +129,7 @@ Result<WrittenFilters> WriteFilterFile(const Footer& of, std::span<const ColumnB
     facts.columns.push_back({FilterColumnName(column.name), "BLOB"});
     names.push_back(column.name);
   }
+  WrittenFilters written;
   LACUNA_ASSIGN(written.footer, SealChunks(TailOf(facts.columns, chunks), chunks, facts));
   const Footer& footer = *written.footer;
   written.described = {footer.id(), footer.file_size(), footer.size(), pieces, std::move(names)};

@@ -26,8 +26,8 @@ struct Workspace {
   // Fails unless hosts can query a table with these columns: see query/inspect/bind.h.
   std::function<Status(std::span<const format::Column>)> bind;
   // See query/inspect/blooms.h. Without it, files get no filters.
-  std::function<Result<std::vector<format::ColumnBlooms>>(const format::SealedFile&,
-                                                          size_t threads_max)>
+  std::function<Result<std::vector<format::ColumnBlooms>>(
+      const format::SealedFile&, size_t threads_max, const format::KeepBytes&)>
       make_blooms;
   std::shared_ptr<format::Evaluator> evaluator;
   std::function<void(uint64_t done_bytes, uint64_t total_bytes)> progress = [](uint64_t, uint64_t) {

@@ -1,25 +1,84 @@
 #include "publish/input/filter_upload.h"
 
+#include <algorithm>
+#include <functional>
+#include <memory>
 #include <utility>
 
+#include "base/mutex.h"
+#include "base/temporary.h"
 #include "format/file_check.h"
 #include "format/filter_writer.h"
 #include "publish/input/upload.h"
 
 namespace lacuna::publish {
+namespace {
+
+// Bytes one after another: the first few megabytes in memory, and the rest in a file. Thread-safe.
+class Spool {
+ public:
+  explicit Spool(Path folder) : folder_(std::move(folder)) {}
+
+  format::KeepBytes Keeper() { return std::bind_front(&Spool::Add, this); }
+  format::ByteSource Part(uint64_t start, uint64_t size) {
+    return {size, [this, start](uint64_t at, std::span<char> to) { return Read(start + at, to); }};
+  }
+
+ private:
+  static constexpr size_t kMemoryBytesMax = size_t{4} << 20;
+
+  Result<format::ByteSource> Add(std::string_view bytes) {
+    const MutexLock lock(mutex_);
+    if (!rest_ && first_.size() + bytes.size() <= kMemoryBytesMax) {
+      first_ += bytes;
+    } else {
+      if (!rest_) {
+        LACUNA_ASSIGN(rest_, OpenTemporary(folder_));
+      }
+      LACUNA_TRY(rest_->Write(size_ - first_.size(), bytes));
+    }
+    return Part(std::exchange(size_, size_ + bytes.size()), bytes.size());
+  }
+
+  Status Read(uint64_t offset, std::span<char> to) {
+    const MutexLock lock(mutex_);
+    const size_t copied = offset < first_.size() ? first_.copy(to.data(), to.size(), offset) : 0;
+    if (copied == to.size()) return {};
+    return rest_->Read(offset + copied - first_.size(), to.subspan(copied));
+  }
+
+  const Path folder_;
+  Mutex mutex_;
+  std::string first_ LACUNA_GUARDED_BY(mutex_);
+  std::unique_ptr<File> rest_ LACUNA_GUARDED_BY(mutex_);
+  uint64_t size_ LACUNA_GUARDED_BY(mutex_) = 0;
+};
+
+// Its footer is null if no column is worth it.
+Result<format::WrittenFilters> Make(const format::SealedFile& file, size_t threads_max,
+                                    const Workspace& workspace, Spool& out) {
+  Spool blooms(workspace.temp_dir);
+  LACUNA_ASSIGN(const auto columns, workspace.make_blooms(file, threads_max, blooms.Keeper()));
+  if (columns.empty()) return format::WrittenFilters();
+  return format::WriteFilterFile(*file.footer, columns, out.Keeper());
+}
+
+}  // namespace
 
 Result<std::optional<format::FilterFile>> UploadFilters(Table& table,
                                                         const format::SealedFile& file,
                                                         size_t threads_max,
                                                         const Workspace& workspace) {
   if (!workspace.make_blooms) return std::nullopt;
-  LACUNA_ASSIGN(const auto columns, workspace.make_blooms(file, threads_max));
-  if (columns.empty()) return std::nullopt;
+  Spool bytes(workspace.temp_dir);
+  const Result<format::WrittenFilters> written = Make(file, threads_max, workspace, bytes);
+  if (!written.ok()) workspace.note("a file gets no Bloom filters: " + written.error().message);
+  if (!written.ok() || !written->footer) return std::nullopt;
   LACUNA_ASSIGN(const net::Membership tier, table.tier().GetMembership());
   if (!tier.switched()) return std::nullopt;
-  LACUNA_ASSIGN(format::WrittenFilters written, format::WriteFilterFile(*file.footer, columns));
-  LACUNA_TRY(Upload(table, format::ByteSource::Of(written.bytes), *written.footer));
-  return std::move(written.described);
+  const format::Footer& footer = *written->footer;
+  LACUNA_TRY(Upload(table, bytes.Part(0, footer.footer_offset()), footer));
+  return written->described;
 }
 
 Result<StoredFile> UploadWithFilters(Table& table, const format::SealedFile& file,
@@ -33,10 +92,12 @@ Result<std::string> RemakeFilterFile(const Digest& filters, const File& file, co
                                      const Workspace& workspace) {
   LACUNA_ASSIGN(const format::ByteSource bytes, format::ByteSource::Of(file));
   LACUNA_ASSIGN(const format::FooterPtr footer, format::ReadFooter(bytes, id));
-  LACUNA_ASSIGN(const auto columns, workspace.make_blooms({bytes, footer}, 1));
-  if (!columns.empty()) {
-    LACUNA_ASSIGN(const format::WrittenFilters written, format::WriteFilterFile(*footer, columns));
-    if (written.footer->id() == filters) return written.bytes + written.footer->bytes();
+  Spool out(workspace.temp_dir);
+  LACUNA_ASSIGN(const format::WrittenFilters written, Make({bytes, footer}, 1, workspace, out));
+  if (written.footer && written.footer->id() == filters) {
+    const uint64_t size = written.footer->footer_offset();
+    LACUNA_ASSIGN(const std::string data, out.Part(0, size).ReadString(0, size));
+    return data + written.footer->bytes();
   }
   return Fail(Code::kCorrupt, Reason::kHashMismatch,
               "file {} does not give its filter file {} again", id.Hex(), filters.Hex());

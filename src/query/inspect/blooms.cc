@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <bit>
 #include <ranges>
 #include <utility>
 
@@ -28,7 +29,7 @@ constexpr size_t kColumnsTriedMax = 6;
 constexpr size_t kColumnsMax = 4;
 // Beyond the first column's, filters may add no more than this part of the file.
 constexpr uint64_t kFileBytesPerFilterByte = 10;
-constexpr uint64_t kKeysPerSample = 64;
+constexpr uint64_t kSamplesMax = 16'384;
 
 uint64_t StoredBytes(const format::Footer& footer, const format::FileColumn& column) {
   uint64_t bytes = 0;
@@ -81,24 +82,27 @@ bool AreEverywhere(const std::vector<std::vector<uint64_t>>& samples) {
 }
 
 // Empty if the values turn out not to be worth it.
-Result<std::vector<std::string>> BloomsOf(const InputParquet& file, const format::Footer& footer,
-                                          uint32_t column, size_t threads_max) {
+Result<std::vector<format::ByteSource>> BloomsOf(const InputParquet& file,
+                                                 const format::Footer& footer, uint32_t column,
+                                                 size_t threads_max,
+                                                 const format::KeepBytes& keep) {
   const size_t row_groups = footer.row_group_count();
   const uint64_t pieces = format::BloomPiecesFor(footer.rows(), row_groups);
-  std::vector<std::string> blooms(row_groups);
+  std::vector<format::ByteSource> blooms(row_groups);
   std::vector<std::vector<uint64_t>> samples(row_groups);
+  const uint64_t keys_per_sample = std::bit_ceil((footer.rows() / kSamplesMax) + 1);
   std::atomic<uint64_t> values = 0;
   LACUNA_TRY(ParallelFor(row_groups, threads_max, [&](size_t i) {
-    return CatchUnreadable([&] {
+    return CatchUnreadable([&]() -> Status {
       // Only its rows can show that the values of a lone row group rise or fall.
       auto [keys, batches] = Decode(file, i, column, /*with_bounds=*/row_groups == 1);
-      if (Drifts(std::move(batches))) return Status();
+      if (Drifts(std::move(batches))) return {};
       values += keys.size();
-      blooms[i] = format::MakeBloom(keys, pieces);
-      std::erase_if(keys, [](uint64_t key) { return key % kKeysPerSample != 0; });
+      LACUNA_ASSIGN(blooms[i], keep(format::MakeBloom(keys, pieces)));
+      std::erase_if(keys, [&](uint64_t key) { return (key & (keys_per_sample - 1)) != 0; });
       std::ranges::sort(keys);
       std::ranges::unique_copy(keys, std::back_inserter(samples[i]));
-      return Status();
+      return {};
     });
   }));
   const uint64_t bytes = StoredBytes(footer, footer.columns()[column]);
@@ -109,7 +113,8 @@ Result<std::vector<std::string>> BloomsOf(const InputParquet& file, const format
 }  // namespace
 
 Result<std::vector<format::ColumnBlooms>> MakeBlooms(const format::SealedFile& file,
-                                                     size_t threads_max) {
+                                                     size_t threads_max,
+                                                     const format::KeepBytes& keep) {
   const format::Footer& footer = *file.footer;
   std::vector<format::ColumnBlooms> chosen;
   LACUNA_TRY(CatchUnreadable([&]() -> Status {
@@ -130,8 +135,8 @@ Result<std::vector<format::ColumnBlooms>> MakeBlooms(const format::SealedFile& f
     });
     uint64_t total = 0;
     for (const uint32_t column : candidates | std::views::take(kColumnsTriedMax)) {
-      LACUNA_ASSIGN(auto blooms, BloomsOf(parquet, footer, column, threads_max));
-      for (const std::string& bloom : blooms) total += bloom.size();
+      LACUNA_ASSIGN(auto blooms, BloomsOf(parquet, footer, column, threads_max, keep));
+      for (const format::ByteSource& bloom : blooms) total += bloom.size;
       if (!chosen.empty() && total * kFileBytesPerFilterByte > footer.file_size()) break;
       if (!blooms.empty()) chosen.push_back({footer.columns()[column].name, std::move(blooms)});
       if (chosen.size() == kColumnsMax) break;

@@ -15,6 +15,7 @@ namespace lacuna::query {
 // The bytes may be those of another encoding of the file. Thread-safe. Each thread holds eight
 // bytes for each row of a row group.
 Result<std::vector<format::ColumnBlooms>> MakeBlooms(const format::SealedFile& file,
-                                                     size_t threads_max);
+                                                     size_t threads_max,
+                                                     const format::KeepBytes& keep);
 
 }  // namespace lacuna::query

@@ -49,14 +49,17 @@ class SizeCheck {
         size_{.table = shape.table->root->table} {}
 
   void Add(std::span<RowGroup> row_groups, uint64_t certain_rows_left) {
-    const auto needs = ListLeastNeeds(context_, shape_, row_groups);
+    auto needs = ListNeeds(shape_, row_groups);
+    // What is held is read without a trial.
+    const bool held = needs.empty() || query_.Take(query_.source().MissingBytes(needs)) == 0;
+    if (!held) needs = ListLeastNeeds(context_, shape_, row_groups);
     if (needs.empty()) return;
     for (const format::FileChunks& file : needs) {
       for (const uint32_t chunk : file.chunks) {
         size_.bytes_needed += file.footer->chunk_range(chunk).length;
       }
     }
-    size_.bytes_missing += query_.Take(query_.source().MissingBytes(needs));
+    if (!held) size_.bytes_missing += query_.Take(query_.source().MissingBytes(needs));
     for (const RowGroup& row_group : row_groups) rows_ += row_group.file ? row_group.rows : 0;
 
     const double growth = 1 + (static_cast<double>(certain_rows_left) / static_cast<double>(rows_));

@@ -41,14 +41,14 @@ def test_a_bucket_gets_only_what_is_new_and_restores_the_same_tokens(
     cluster.publish("big", write(tmp_path / "big.parquet", x=noise))
     append("t", 1)
     cluster.run("tag", "eod", "t")
-    assert vault.copied("backup") == {"big": 1, "t": 1}
+    assert vault.copied("backup") == {"big": 2, "t": 1}  # with its filter file
     append("t", 2, "--replace-all")
     append("t", 3, "--replace-all")
     assert vault.copied("backup") == {"big": 0, "t": 2}
     cluster.run("expire", "t", *EXPIRE_ALL)
-    assert vault.copied("backup") == {"big": 0, "t": 0} and len(vault.names(".file")) == 4
+    assert vault.copied("backup") == {"big": 0, "t": 0} and len(vault.names(".file")) == 5
     vault.run("backup", "--prune")
-    assert len(vault.names(".file")) == 3
+    assert len(vault.names(".file")) == 4
 
     cluster.run("backup", tmp_path / "on disk")
     assert vault.read("backup.doomed") == b""
@@ -56,7 +56,7 @@ def test_a_bucket_gets_only_what_is_new_and_restores_the_same_tokens(
         assert vault.read(name) == (tmp_path / "on disk" / name).read_bytes(), name
     before = heads(cluster), listing(cluster, "log", "t", "--all"), listing(cluster, "tags")
     lose_tier(cluster)
-    assert vault.copied("restore") == {"big": 1, "t": 2}
+    assert vault.copied("restore") == {"big": 2, "t": 2}
     assert before == (
         heads(cluster),
         listing(cluster, "log", "t", "--all"),

@@ -72,14 +72,14 @@ def test_a_compaction_costs_no_chunk_and_no_second_copy(make_cluster):
 
 
 def expire_all_but_latest(cluster):
-    """Returns once the origin has freed the old file."""
+    """Returns once the origin has freed the old file, and its filter file."""
 
     def stored():
         return len(blob_paths(cluster.origin, "*.file"))
 
-    assert stored() == 2
+    assert stored() == 4
     cluster.run("expire", "t", "--keep-last=1", "--older-than=0")
-    wait_until(lambda: stored() == 1, "the origin's sweep")
+    wait_until(lambda: stored() == 2, "the origin's sweep")
 
     # Until its sweep ends, it can still serve a removed file that it has open.
     def has_one_open():
@@ -134,7 +134,7 @@ def test_an_expired_version_is_not_taken_for_a_lost_one(make_cluster, down):
     root = first.split("-")[1]
     wait_until(lambda: not holders(cluster.origins, f"{root}.*"), "the sweep of the root")
     # The origin that has no copy of the root may not have swept yet.
-    wait_until(lambda: len(holders(cluster.origins, "*.file")) == 1, "the sweep of the file")
+    wait_until(lambda: len(holders(cluster.origins, "*.file")) == 2, "the sweep of the files")
 
     for node in [cluster.origin] if down == "origin" else cluster.catalogs:
         node.kill()

@@ -112,6 +112,10 @@ def test_filters_are_backed_up_and_a_query_can_do_without_them(make_cluster, ord
     (lake, ids), first, second = orders, make_cluster(), make_cluster()
     first.publish("t", lake)
     first.run("backup", tmp_path / "backup")
+    # As in a backup that 0.3.0 has made. A restore makes it again.
+    saved = [path for path in tmp_path.glob("backup/blobs/t/*.file") if path.stat().st_size < 10**6]
+    assert len(saved) == 4
+    saved[0].unlink()
     second.run("restore", tmp_path / "backup")
     assert_found_cheaply(second.host, "t", ids, 5)
     paths = filter_files(second.origin)
@@ -163,3 +167,13 @@ def test_index_adds_the_filters_that_a_file_lacks(shared_cluster, orders):
     assert cold(cluster.host, absent)[1] < ID_BYTES / 100
     assert cluster.host.rows(f"SELECT n FROM late WHERE id = {ids[5]}") == [[5]]
     assert cluster.run("index", "late", "--filters").stdout == token
+
+
+def test_filters_that_pass_through_the_disk_have_every_id(shared_cluster, tmp_path):
+    ids = np.random.default_rng(0).integers(0, 2**62, 3_500_000)
+    options = {"row_group_size": 500_000, "use_dictionary": False, "compression": "none"}
+    rows = pa.table({"id": ids})
+    publish_rows(shared_cluster, tmp_path, "large", rows, "--keep-encoding", **options)
+    assert cold(shared_cluster.host, f"FROM large WHERE id = {ids[-1]}")[1] < ids.nbytes / 3
+    for wanted in ids[::250_001].tolist():
+        assert shared_cluster.host.rows(f"FROM large WHERE id = {wanted}") == [[wanted]]

@@ -8,6 +8,7 @@ import numpy as np
 from support.publishing import write
 
 SQL = "SELECT count(*), sum(x)::BIGINT FROM ticks"
+GROUP_ROWS = 1 << 20  # pyarrow's
 
 
 class Ticks:
@@ -19,9 +20,11 @@ class Ticks:
         self._sums = {}
 
     def new_file(self, rows=2000):
-        """About 8 bytes a row."""
+        """About 8 bytes a row, which are stored as one blob."""
         number = next(self._numbers)
         x = np.random.default_rng(number).integers(0, 1 << 40, rows)
+        if rows > 20_000:  # Values that rise from the first rows to the last get no filter file.
+            x.partition(GROUP_ROWS if rows > GROUP_ROWS else rows // 2)
         path = write(self.folder / f"{number}.parquet", x=x)
         self._sums[path] = np.array([rows, x.sum()])
         return path
