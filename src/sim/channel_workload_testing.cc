@@ -38,6 +38,7 @@ format::TestFile FileAt(size_t channel, int64_t offset) {
 // It is the same each time, as a writer's is until it has been confirmed.
 publish::ChannelStep StepTo(size_t channel, int64_t offset, const format::Root& head) {
   std::vector<format::FileFacts::Column> columns;
+  columns.reserve(head.columns.size());
   for (const format::Column& column : head.columns) columns.push_back({column.name, column.type});
   const publish::StagedFile file{
       format::DescribeFile("batch", *FileAt(channel, offset).footer, head.columns, 0),

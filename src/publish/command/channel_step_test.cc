@@ -25,6 +25,7 @@ class SharedDraftTest : public testing::Test, public net::AppendSource {
   // The first of a new channel, with a file that has the table's columns and perhaps one more.
   ChannelStep FirstStep(const std::string& channel, bool adds_column = false) {
     std::vector<format::FileFacts::Column> columns;
+    columns.reserve(head_.columns.size());
     for (const format::Column& each : head_.columns) columns.push_back({each.name, each.type});
     if (adds_column) columns.push_back({"new", "BIGINT"});
     const StagedFile file{format::DescribeFile("batch", *file_.footer, head_.columns, 0),
