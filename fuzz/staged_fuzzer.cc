@@ -1,6 +1,7 @@
 // The lists of `publish --stage`. The input is tried as it is, and with its checksums mended.
 #include "base/bytes.h"
 #include "fuzzer.h"
+#include "publish/head/channel.h"
 #include "publish/input/staged_file.h"
 
 namespace lacuna::publish {
@@ -30,10 +31,18 @@ void Check(std::string_view bytes) {
                list.files.size());
 }
 
+void CheckChannel(std::string_view value) {
+  format::Root root{.properties = {{ChannelProperty("a"), std::string(value)}}};
+  const Channel channel = FindChannel(root, "a");
+  root.properties[ChannelProperty("a")] = channel.Encode();
+  LACUNA_CHECK(FindChannel(root, "a") == channel);
+}
+
 }  // namespace
 }  // namespace lacuna::publish
 
 void lacuna::Fuzz(std::string_view input) {
   publish::Check(input);
+  publish::CheckChannel(input);
   publish::Check(publish::MendChecksums(input));
 }
