@@ -31,8 +31,11 @@ The whole day, 23,400 commits of 2,000 rows, at a load of 90: cold 0.89, warm 0.
 to end just after a merge of each level. Up to 31 files may wait at each. On three origins, with commits of 1,000 rows and hourly row groups
 of 122,880, it ended with 39: cold 1.02, warm 0.67, after a commit 1.86. Its follower fetched 1.67 times the bytes of a cold query.
 
-So the query with partials misses the goal of 1.5, by 6 to 10 ms in all. We first blamed the number of row groups, 228 against 58, but in the
-second run the hourly files had more. The waiting files are the other suspect, and we have not profiled it. Level 2 could encode its row groups
+Those figures after a commit were unfair, and we first blamed the number of row groups. The queries' own statistics showed that the host had
+fetched each new file of the hourly table ahead, by habit, and none of the live one. With following off for both, one run of the whole day, at a
+load of 130, gave cold 0.94, warm 0.73 and after a commit 1.13, in 20 files.
+
+Level 2 could encode its row groups
 again into larger ones. Every follower would then fetch 16 million rows again each half minute, and lose their partials, in the middle of
 a budget of one second. So it copies large row groups as they are.
 

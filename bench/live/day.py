@@ -138,7 +138,7 @@ def compare(cluster: Cluster, day: Day, totals: Totals) -> Figures:
     """`warm` scans held chunks. `after_commit` is a dashboard's query, which has partials."""
     host, tables = cluster.host, ("live", "hourly")
     seconds, figures = defaultdict(list), {}
-    host.configure(reuse=False)
+    host.configure(reuse=False, follow=False)
     for table in tables * day.repeats:
         host.destroy()
         host.start()
