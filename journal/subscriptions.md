@@ -45,3 +45,5 @@ subscription is to the totals of the day so far.
 
 Early runs had a p99 of 2 to 3 s, which I took for the cost of fetching merged files again. Printing the waits by second showed them all
 in the first three: the benchmark started its clock before 100 writers had opened. In a sixfold burst, no write waited over 0.3 s.
+
+With 16 hosts and 100,000 rows a second, at a load of 140, p99 was 1.65 s with a burst and 3.2 s through the loss of a site.
