@@ -104,7 +104,11 @@ class Probe {
   FirstWave Start() {
     TreeWalk::Batch batch = NextBatch(goal_.rows);
     Count(batch);
-    const bool outranks_the_rest = !goal_.key || !walk_.MayBeat(batch.last, goal_.keep_ties);
+    // A row that only ties still wins if it comes earlier in the table.
+    uint64_t ties_kept_before = goal_.keep_ties ? UINT64_MAX : 0;
+    for (const RowGroup& row_group : batch.row_groups)
+      ties_kept_before = std::max(ties_kept_before, row_group.first_row);
+    const bool outranks_the_rest = !goal_.key || !walk_.MayBeat(batch.last, ties_kept_before);
     unordered_ = goal_.key && walk_.MostMayBeat(batch.last);
     return {std::move(batch.row_groups),
             !blind_ && (walk_.done() || (certain_rows_ >= goal_.rows && outranks_the_rest))};

@@ -134,8 +134,10 @@ bool TreeWalk::FootersFit(uint64_t bytes_max) {
   }
 }
 
-bool TreeWalk::MayBeat(const Rank& rank, bool keep_ties) const {
-  return !queue_.empty() && Beats(queue_.begin()->first.first, rank, keep_ties);
+bool TreeWalk::MayBeat(const Rank& rank, uint64_t ties_kept_before) const {
+  if (queue_.empty()) return false;
+  const Place& next = queue_.begin()->first;
+  return Beats(next.first, rank, next.first_row < ties_kept_before);
 }
 
 bool TreeWalk::MostMayBeat(const Rank& rank) const {

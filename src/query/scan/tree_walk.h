@@ -55,8 +55,8 @@ class TreeWalk {
   bool FootersFit(uint64_t bytes_max);
 
   bool done() const { return queue_.empty(); }
-  // Whether a row that is yet to be given may come before `rank`, or tie with it if `keep_ties`.
-  bool MayBeat(const Rank& rank, bool keep_ties) const;
+  // Whether a row that is yet to be given may come before `rank`, or tie with it and lie before that row of the table.
+  bool MayBeat(const Rank& rank, uint64_t ties_kept_before) const;
   // Whether that is so of most of the rows that are yet to be given.
   bool MostMayBeat(const Rank& rank) const;
   // The rows yet to be given that are certain to be read, as far as the tree has been opened.

@@ -92,3 +92,21 @@ def test_an_aggregate_takes_the_order_of_a_sorted_subquery(shared_cluster, trade
         FROM (FROM tied ORDER BY make_timestamp(ts)) GROUP BY sym ORDER BY sym"""
     right = by_time(trades).group_by("sym").agg(a=mark.first(), b=mark.last(), c=mark)
     assert ask(shared_cluster.host, sql).to_pylist() == right.sort("sym").drop("sym").to_dicts()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_every_limit_cuts_the_same_order(shared_cluster, tmp_path, seed):
+    """Each file's first times tie with the last of the one before."""
+    draw, table, parts = np.random.default_rng(seed), f"touching_{seed}", []
+    times = np.sort(draw.integers(0, 8, 24))[:: 1 if seed % 2 else -1]
+    for rows in np.split(np.arange(24), np.sort(draw.choice(np.arange(1, 24), 4, replace=False))):
+        parts.append(pa.table({"ts": times[rows], "mark": rows}))
+        publish_rows(shared_cluster, tmp_path, table, parts[-1], row_group_size=4)
+    for word in ("ASC", "DESC"):
+        for step in (1, 2):
+            kept = pl.from_arrow(pa.concat_tables(parts)).filter(mark % step == 0)
+            right = by_time(kept, word == "DESC")["mark"].to_list()
+            where = "WHERE mark % 2 = 0" if step == 2 else ""
+            for limit in range(1, len(right)):
+                sql = f"SELECT mark FROM {table} {where} ORDER BY ts {word} LIMIT {limit}"
+                assert [row for (row,) in shared_cluster.host.rows(sql)] == right[:limit], sql
