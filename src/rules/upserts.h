@@ -13,7 +13,8 @@ struct UpsertedFile {
   // The table has taken these bytes from this path or under this name, and no others from the path
   // since.
   bool recorded = false;
-  bool in_force = false;  // The table's rows with its keys are just its own, and all of those.
+  bool other_path = false;  // It is recorded only by its name, so it may be a new correction.
+  bool in_force = false;    // The table's rows with its keys are just its own, and all of those.
 };
 
 // kTake, kPresent, kRecorded or kMayComeBack, for one of a command's `files`. An upsert doubles no
@@ -21,10 +22,11 @@ struct UpsertedFile {
 inline Verdict JudgeUpsert(const UpsertedFile& file, size_t files) {
   if (!file.recorded) return Verdict::kTake;
   if (file.in_force) return Verdict::kPresent;
-  if (file.named && file.intent.doubles) return Verdict::kTake;
-  if (!file.named || file.intent.appends) return Verdict::kRecorded;
+  if (!file.named && !file.other_path) return Verdict::kRecorded;
+  if (file.intent.doubles) return Verdict::kTake;
+  if (file.intent.appends) return Verdict::kRecorded;
   // A shell's `*` names files that nobody has chosen.
-  return files == 1 ? Verdict::kTake : Verdict::kMayComeBack;
+  return file.named && files == 1 ? Verdict::kTake : Verdict::kMayComeBack;
 }
 
 }  // namespace lacuna::rules

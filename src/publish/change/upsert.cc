@@ -39,6 +39,11 @@ Result<std::optional<Published>> RecordOf(rules::Contents& contents, const Stage
   return std::nullopt;
 }
 
+Result<bool> IsFromNewPath(rules::Contents& contents, const StagedFile& file) {
+  LACUNA_ASSIGN(const std::optional<Published> last, contents.LastFrom(file.source));
+  return !last;
+}
+
 Change WithFiles(Change change, std::span<const StagedFile* const> files) {
   change.files.clear();
   for (const StagedFile* file : files) change.files.push_back(*file);
@@ -52,7 +57,6 @@ Result<std::vector<const StagedFile*>> FindInForce(
   std::vector<const StagedFile*> whole;
   uint64_t rows = 0;
   for (const auto& [file, record] : records) {
-    if (file->from_folder) continue;  // It is left out either way.
     LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&record.name, 1}));
     if (found.front().value_or(format::NamedFile()).id != record.id) continue;
     LACUNA_ASSIGN(const std::optional<uint64_t> left,
@@ -99,7 +103,8 @@ Result<bool> UpsertPassesOver(Table& table, const format::Root& draft, const Sta
   if (!file.from_folder) return false;
   LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(draft, table));
   LACUNA_ASSIGN(const std::optional<Published> record, RecordOf(contents, file));
-  return record.has_value();
+  LACUNA_ASSIGN(const bool other_path, IsFromNewPath(contents, file));
+  return record && !other_path;
 }
 
 Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const format::Root& draft,
@@ -107,9 +112,16 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
                                                          const Workspace& workspace) {
   LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(draft, table));
   std::map<const StagedFile*, Published> records;
+  std::set<const StagedFile*> passed_over;
   for (const StagedFile& file : change.files) {
     LACUNA_ASSIGN(const std::optional<Published> record, RecordOf(contents, file));
-    if (record) records[&file] = *record;
+    if (!record) continue;
+    LACUNA_ASSIGN(const bool other_path, IsFromNewPath(contents, file));
+    if (file.from_folder && !other_path) {
+      passed_over.insert(&file);
+    } else {
+      records[&file] = *record;
+    }
   }
   LACUNA_ASSIGN(const auto in_force, FindInForce(table, draft, change, records, workspace));
   std::vector<const StagedFile*> taken;
@@ -117,7 +129,8 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
     const Verdict verdict =
         rules::JudgeUpsert({.intent = file.intent,
                             .named = !file.from_folder,
-                            .recorded = records.contains(&file),
+                            .recorded = records.contains(&file) || passed_over.contains(&file),
+                            .other_path = file.from_folder && records.contains(&file),
                             .in_force = std::ranges::binary_search(in_force, &file)},
                            change.files.size());
     if (verdict == Verdict::kTake) taken.push_back(&file);
@@ -134,6 +147,8 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
 Result<Change> NarrowUpsert(Table& table, const format::Root& draft, const Change& change,
                             const Workspace& workspace) {
   LACUNA_ASSIGN(const auto taken, FindFilesToUpsert(table, draft, change, workspace));
+  if (taken.empty() && !change.files.empty())
+    workspace.note("each file was published before; to apply one again, name it alone");
   Change narrowed = WithFiles(change, taken);
   for (StagedFile& file : narrowed.files) file.intent.appends = true;
   return narrowed;
