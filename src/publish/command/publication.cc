@@ -283,7 +283,8 @@ Status Publication::ReadList(const Path& path) {
     for (const GivenList& other : request_.other_lists)
       change_.typed.committed.push_back(other.path);
   }
-  const bool names_columns = !alone.delete_where.empty() || !alone.columns.drop.empty() ||
+  const bool names_columns = !alone.delete_where.empty() || !alone.keys.list.empty() ||
+                             !alone.keys.upsert_by.empty() || !alone.columns.drop.empty() ||
                              !alone.columns.rename.empty() || !alone.partition_types.empty();
   if (names_columns && list.staged_at != 0)
     change_.options_seen_in =
