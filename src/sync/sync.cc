@@ -145,7 +145,10 @@ class Attempt {
     const std::string order =
         options_.settings.sort_by.value_or(publish::SortOrder::Of(root_.properties).keys);
     if (!lost_.empty() && order.empty()) {
-      LACUNA_ASSIGN(const auto means, publish::MeansOf(table_, root_, publish::Means::kMark));
+      format::Root asked = root_;
+      if (const std::optional<bool> mark = options_.settings.mark)
+        asked.properties[publish::kMarksProperty] = *mark ? publish::kMarksOn : publish::kMarksOff;
+      LACUNA_ASSIGN(const auto means, publish::MeansOf(table_, asked, publish::Means::kMark));
       if (means == publish::Means::kMark) lost_.AllowMarks();
     }
     const bool files_serve = target_.lineage ? target_.lineage->files_serve

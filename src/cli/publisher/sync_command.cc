@@ -235,6 +235,15 @@ void AddSyncCommand(CLI::App& app) {
   command.add_option(
       "--partition-time-zone", arguments->options.partition_zone,
       "The writer's zone, for Delta's partition times without an offset; the table remembers it");
+  std::optional<bool>& marks = arguments->options.settings.mark;
+  CLI::Option* mark = command.add_flag_callback(
+      "--mark", [&marks] { marks = true; },
+      "Mark the rows that the source deletes, now and in later syncs (the default)");
+  command
+      .add_flag_callback(
+          "--no-mark", [&marks] { marks = false; },
+          "Copy a file again when it loses rows, now and in later syncs")
+      ->excludes(mark);
   AddSpreadOptions(command, arguments->options.settings);
   AddColumnChangeOptions(command, arguments->options.settings.columns);
   AddSortOptions(command, arguments->sort,
