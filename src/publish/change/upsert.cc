@@ -17,11 +17,11 @@ namespace {
 using rules::Published;
 using rules::Verdict;
 
-std::string SecondName(const StagedFile& file) {
+std::string SecondName(const StagedFile& file, std::string_view more = {}) {
   constexpr size_t kIdDigits = 12;
   Path name = file.entry.name;
-  return name.replace_filename(std::format("{}-{}{}", name.stem().native(),
-                                           file.published_id().Hex().substr(0, kIdDigits),
+  return name.replace_filename(std::format("{}-{}{}{}", name.stem().native(),
+                                           file.published_id().Hex().substr(0, kIdDigits), more,
                                            name.extension().native()));
 }
 
@@ -184,14 +184,22 @@ Status GiveFreeNames(Table& table, const format::Tree& tree, std::span<const Rem
                      Change& upsert, const Workspace& workspace) {
   std::set<std::string_view> leaving;
   for (const Removal& removal : removals) leaving.insert(removal.name);
-  for (StagedFile& file : upsert.files) {
-    std::string& name = file.entry.name;
+  const auto is_free = [&](const std::string& name) -> Result<bool> {
     LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table, {&name, 1}));
     const std::optional<format::NamedFile>& other = found.front();
-    if (!other || leaving.contains(name) || leaving.contains(other->entry.name)) continue;
+    return !other || leaving.contains(name) || leaving.contains(other->entry.name);
+  };
+  for (StagedFile& file : upsert.files) {
+    std::string& name = file.entry.name;
+    LACUNA_ASSIGN(const bool keeps_name, is_free(name));
+    if (keeps_name) continue;
+    // The same bytes stay if they have no rows, or other values from their folders.
+    LACUNA_ASSIGN(const bool id_suffices, is_free(SecondName(file)));
+    const std::string second =
+        SecondName(file, id_suffices ? "" : std::format("-{}", tree.next_position));
     workspace.note(std::format("the table keeps rows of another '{}', so this one is named '{}'",
-                               name, SecondName(file)));
-    name = SecondName(file);
+                               name, second));
+    name = second;
   }
   return {};
 }
