@@ -50,9 +50,10 @@ class Evaluator {
                                          std::span<const Column> columns) = 0;
   // Places in clause.columns. The calls below read no other column of a file.
   virtual Result<std::vector<size_t>> ColumnsUsed(const Clause& clause) = 0;
-  // The rows for which the condition is true.
+  // The rows for which the condition is true. It can't fail on those that are `gone`, which may
+  // then count as matches.
   virtual Result<RowMarks> Match(const SealedFile& file, const Clause& condition,
-                                 size_t threads_max) = 0;
+                                 const RowMarks& gone, size_t threads_max) = 0;
   // An empty set of keys of those columns.
   virtual std::unique_ptr<KeySet> NewKeySet(std::span<const Column> columns) = 0;
   // Gives `sink` every row in that order, and ties in the file's. It spills to disk if need be.

@@ -38,7 +38,9 @@ Result<RowChoice> RowsWhere(const std::string& condition,
     used.reserve(places.size());
     for (const size_t place : places) used.push_back(clause.columns[place]);
     LACUNA_TRY(copy.Fetch(used));
-    LACUNA_ASSIGN(const format::RowMarks rows, evaluator.Match(copy.sealed(), clause, threads_max));
+    const format::RowMarks gone = file.marks.ByRowGroup(copy.footer());
+    LACUNA_ASSIGN(const format::RowMarks rows,
+                  evaluator.Match(copy.sealed(), clause, gone, threads_max));
     return Chosen{format::Marks::OfRowGroups(rows, copy.footer())};
   };
   return choice;

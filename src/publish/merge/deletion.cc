@@ -181,7 +181,7 @@ Result<Marks> RowRemover::RowsOfParts(PartialCopy& mixed, std::span<const Part> 
                                  {PartColumnOf(mixed.footer())}};
   LACUNA_TRY(mixed.Fetch(condition.columns));
   LACUNA_ASSIGN(const format::RowMarks rows,
-                workspace_.evaluator->Match(mixed.sealed(), condition, workspace_.jobs));
+                workspace_.evaluator->Match(mixed.sealed(), condition, {}, workspace_.jobs));
   return Marks::OfRowGroups(rows, mixed.footer());
 }
 

@@ -136,16 +136,26 @@ ClauseScan::ClauseScan(const BoundClause& bound, const InputParquet& file, size_
   values_.Initialize(bound.context(), types);
 }
 
-size_t ClauseScan::Next() {
+size_t ClauseScan::Next() { return Next(nullptr); }
+
+size_t ClauseScan::Next(const std::function<bool(size_t)>& skipped) {
   if (rows_given_ == columns_.size() && !ReadBatch()) return 0;
   const size_t first = rows_given_;
   rows_given_ = EndOfPart(columns_, first);
   const size_t count = rows_given_ - first;
-  const bool is_whole = count == columns_.size();
+  const bool is_whole = count == columns_.size() && !skipped;
   for (size_t i = 0; !is_whole && i < part_.ColumnCount(); ++i)
     part_.data[i].Slice(columns_.data[i], first, rows_given_);
   part_.SetCardinality(count);
   values_.Reset();
+  if (skipped) {
+    size_t stand_in = 0;
+    while (stand_in < count && skipped(stand_in)) ++stand_in;
+    if (stand_in == count) return count;
+    duck::SelectionVector rows(count);
+    for (size_t row = 0; row < count; ++row) rows.set_index(row, skipped(row) ? stand_in : row);
+    part_.Slice(rows, count);
+  }
   executor_.Execute(is_whole ? columns_ : part_, values_);
   return count;
 }

@@ -2,6 +2,7 @@
 // throws what the engine throws.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -48,6 +49,8 @@ class ClauseScan {
 
   // Returns the number of rows in values(), which is 0 at the end.
   size_t Next();
+  // The values of the batch's rows that are `skipped` are not computed, and may be anything.
+  size_t Next(const std::function<bool(size_t)>& skipped);
   duck::DataChunk& values() { return values_; }
 
  private:

@@ -133,13 +133,18 @@ struct Keys {
   }
 };
 
-std::vector<bool> MatchGroup(const BoundClause& bound, const InputParquet& file, size_t group) {
-  std::vector<bool> marks;
+std::vector<bool> MatchGroup(const BoundClause& bound, const InputParquet& file, size_t group,
+                             const std::vector<bool>& gone = {}) {
+  std::vector<bool> marks = gone;
   ClauseScan scan(bound, file, group);
-  for (size_t first = 0, count = 0; (count = scan.Next()) > 0; first += count) {
+  size_t first = 0;
+  std::function<bool(size_t)> is_gone;
+  if (!gone.empty()) is_gone = [&](size_t row) { return gone[first + row]; };
+  for (size_t count = 0; (count = scan.Next(is_gone)) > 0; first += count) {
     duck::Vector& values = scan.values().data[0];
     values.Flatten(count);
     for (size_t row = 0; row < count; ++row) {
+      if (is_gone && is_gone(row)) continue;
       if (duck::FlatVector::IsNull(values, row) || !duck::FlatVector::GetData<bool>(values)[row])
         continue;
       marks.resize(static_cast<size_t>(file.metadata().row_groups[group].num_rows));
@@ -193,7 +198,7 @@ class EngineEvaluator : public format::Evaluator {
     return used;
   }
 
-  Result<RowMarks> Match(const SealedFile& file, const Clause& condition,
+  Result<RowMarks> Match(const SealedFile& file, const Clause& condition, const RowMarks& gone,
                          size_t threads_max) override {
     RowMarks marks(file.footer->row_group_count());
     LACUNA_TRY(CatchBadSql(condition, [&] {
@@ -201,7 +206,12 @@ class EngineEvaluator : public format::Evaluator {
       const InputParquet parquet = OpenSealed(file.bytes, file.footer->columns());
       return ParallelFor(marks.size(), threads_max, [&](size_t group) {
         return CatchBadSql(condition, [&] {
-          marks[group] = MatchGroup(bound, parquet, group);
+          try {
+            marks[group] = MatchGroup(bound, parquet, group);
+          } catch (const std::exception&) {
+            if (gone.empty() || gone[group].empty()) throw;
+            marks[group] = MatchGroup(bound, parquet, group, gone[group]);
+          }
           return Status();
         });
       });
