@@ -28,8 +28,9 @@ std::optional<std::pair<format::Int128, int>> NumberIn(std::string text) {
 bool SaysJust(duck::ClientContext& context, const std::string& text, const Value& read) {
   const LogicalType& type = read.type();
   if (type.IsNumeric() && !type.IsFloating()) {
-    // A spreadsheet saves a long id as 1.23457E+15.
-    return text.find_first_of("eE") == std::string::npos &&
+    // A spreadsheet saves a long id as 1.23457E+15. Arrow writes a decimal zero as 0E-8.
+    const size_t exponent = text.find_first_of("eE");
+    return (exponent == std::string::npos || text[exponent + 1] == '-') &&
            NumberIn(text) == NumberIn(read.ToString());
   }
   if (type.id() == duck::LogicalTypeId::DATE) {
