@@ -1,7 +1,9 @@
 #include "publish/erase.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "format/tree/tree.h"
@@ -38,6 +40,21 @@ RowChoice MarkedRowsOf(std::span<const FileEntry> files) {
   return choice;
 }
 
+// A file as it was read, and its copy without the rows that were marked then.
+struct Rewritten {
+  FileEntry input;
+  FileEntry output;
+
+  // The copy that can take the place of `now`, with the marks that have come since.
+  std::optional<FileEntry> InPlaceOf(FileEntry now) const {
+    const format::Marks marks = std::exchange(now.marks, input.marks);
+    if (now != input || !input.marks.Without(marks).empty()) return std::nullopt;
+    FileEntry copy = output;
+    copy.marks = marks.AfterErasing(input.marks);
+    return copy.marks.Fit() ? std::optional(copy) : std::nullopt;
+  }
+};
+
 }  // namespace
 
 Erased PlanErasure(const Snapshot& snapshot, std::span<const FileEntry> files) {
@@ -61,6 +78,9 @@ Result<Erased> Erase(Table& table, const Snapshot& snapshot, std::span<const Fil
   }
   RowRemover remover(table, workspace);
   remover.StartWriting();
+  // Starting again for each new mark would never end beside a job that marks rows.
+  std::map<std::string, Rewritten> rewritten;
+  std::vector<format::Column> columns;
   const auto drafter = [&](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {
     if (!head) {
       return Fail(Code::kConflict, Reason::kTableChanged, "{} was dropped meanwhile", table.name());
@@ -70,9 +90,23 @@ Result<Erased> Erase(Table& table, const Snapshot& snapshot, std::span<const Fil
     LACUNA_ASSIGN(const std::vector<FileEntry> holders, HoldersOf(table, root.tree, names));
     done = PlanErasure(*head, holders);
     if (done.files == 0) return std::optional<Draft>();
-    LACUNA_ASSIGN(Deletion erased, remover.Delete(root, MarkedRowsOf(holders), Means::kErase));
-    const format::TreeEdit edit{.remove = std::move(erased.emptied),
-                                .update = std::move(erased.updated)};
+    if (std::exchange(columns, root.columns) != root.columns) rewritten.clear();
+    format::TreeEdit edit;
+    std::vector<FileEntry> unwritten;
+    for (const FileEntry& file : holders) {
+      if (std::optional<FileEntry> copy = rewritten[file.name].InPlaceOf(file)) {
+        done.rows -= copy->marks.count();
+        edit.update.push_back(*std::move(copy));
+      } else if (!file.marks.empty()) {
+        unwritten.push_back(file);
+      }
+    }
+    LACUNA_ASSIGN(Deletion erased, remover.Delete(root, MarkedRowsOf(unwritten), Means::kErase));
+    edit.remove = std::move(erased.emptied);
+    for (const FileEntry& copy : erased.updated) {
+      rewritten[copy.name] = {*std::ranges::find(unwritten, copy.name, &FileEntry::name), copy};
+      edit.update.push_back(copy);
+    }
     LACUNA_ASSIGN(auto edited, format::EditTree(root.tree, root.columns, edit, table));
     root.operation = "compact";
     root.remarks["erased_rows"] = std::to_string(done.rows);
