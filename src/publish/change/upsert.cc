@@ -154,6 +154,12 @@ Result<Change> NarrowUpsert(Table& table, const format::Root& draft, const Chang
   return narrowed;
 }
 
+Result<std::string> NameInTable(Table& table, const format::Root& draft, const StagedFile& file) {
+  LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(draft, table));
+  LACUNA_ASSIGN(const std::optional<Published> record, RecordOf(contents, file));
+  return record ? record->name : file.entry.name;
+}
+
 Status CheckUpsertLosesNothing(Table& table, const format::Root& draft, const Change& upsert,
                                const format::KeySet& keys, const Deletion& deletion) {
   const auto may_double = [](const StagedFile& file) { return file.intent.doubles; };

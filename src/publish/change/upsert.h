@@ -32,4 +32,7 @@ Status CheckUpsertLosesNothing(Table& table, const format::Root& draft, const Ch
 Status GiveFreeNames(Table& table, const format::Tree& tree, std::span<const Removal> removals,
                      Change& upsert, const Workspace& workspace);
 
+// The name under which the table has recorded the file, or else its own.
+Result<std::string> NameInTable(Table& table, const format::Root& draft, const StagedFile& file);
+
 }  // namespace lacuna::publish

@@ -110,7 +110,9 @@ Status Publication::Recall(const FolderMemory& memory) {
   LACUNA_ASSIGN(held_, FindHeldFiles(table_, start_, change_, inputs_, memory));
   for (auto file = held_.begin(); change_.upserts() && file != held_.end();) {
     LACUNA_ASSIGN(const bool is_old, UpsertPassesOver(table_, start_, file->second));
-    file = is_old ? std::next(file) : held_.erase(file);
+    // Only under its own name has it been found not to be lost.
+    LACUNA_ASSIGN(const std::string name, NameInTable(table_, start_, file->second));
+    file = is_old && name == file->first ? std::next(file) : held_.erase(file);
   }
   return {};
 }

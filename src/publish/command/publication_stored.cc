@@ -1,6 +1,7 @@
 // Publication's part that finds which of its files the table and the origins have already.
 
 #include "format/tree/tree.h"
+#include "publish/change/upsert.h"
 #include "publish/command/publication.h"
 
 namespace lacuna::publish {
@@ -23,7 +24,9 @@ Result<bool> Publication::ShouldReencode(const StagedFile& file) const {
 // It may be removed and freed before the commit. That is too rare to pay for sorting or re-encoding
 // a whole lake again, and an origin then refuses the commit.
 Result<bool> Publication::UploadsAgain(const StagedFile& file) {
-  LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, {&file.entry.name, 1}));
+  LACUNA_ASSIGN(const std::string name,
+                change_.upserts() ? NameInTable(table_, start_, file) : file.entry.name);
+  LACUNA_ASSIGN(const auto found, format::FindFiles(start_.tree, table_, {&name, 1}));
   const std::optional<format::NamedFile>& named = found.front();
   if (!named) return false;
   const Digest& holder = named->entry.id;
