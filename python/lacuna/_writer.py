@@ -7,9 +7,11 @@ import operator
 import os
 import subprocess
 import threading
+import time
 from collections import deque
 from contextlib import suppress
 from datetime import timedelta
+from multiprocessing.util import Finalize
 from typing import IO, Any, Self
 
 from lacuna._errors import BadBatch, BadValue, Cancelled, Error, ShutOut
@@ -66,7 +68,7 @@ class Writer:
                 "no_program",
             ) from None
         self._owner = os.getpid()
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._ended: Error | None = None
         self._offset: int | None = None
         self._last_words: deque[str] = deque(maxlen=_LAST_WORDS_MAX)
@@ -74,6 +76,8 @@ class Writer:
             target=self._listen, args=[self._process.stderr], daemon=True
         )
         self._listener.start()
+        # A worker of multiprocessing ends without `atexit`.
+        self._at_workers_end = Finalize(None, self.close, exitpriority=0)
         self._call()
         atexit.register(self.close)
 
@@ -107,7 +111,14 @@ class Writer:
         After `timeout` seconds it raises `Cancelled`, and the writer goes on trying.
         """
         seconds = timeout.total_seconds() if isinstance(timeout, timedelta) else timeout
-        reply = self._call({"flush": None if seconds is None else int(min(seconds, 1e9) * 1000)})
+        wait_s = 1e9 if seconds is None else max(0, min(seconds, 1e9))
+        end = time.monotonic() + wait_s
+        reply: dict[str, Any] = {"flushed": False}
+        if self._lock.acquire(timeout=wait_s):
+            try:
+                reply = self._call({"flush": int((end - time.monotonic()) * 1000)})
+            finally:
+                self._lock.release()
         if not reply["flushed"]:
             raise Cancelled(f"some batches are not committed after {seconds} s", "timed_out")
         token: str | None = reply["token"]
@@ -183,6 +194,7 @@ class Writer:
         if self._ended is None:
             self._ended = cause
             atexit.unregister(self.close)
+            self._at_workers_end.cancel()
             self._process.kill()
             self._listener.join()
             with suppress(BrokenPipeError), self._process:
