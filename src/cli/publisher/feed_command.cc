@@ -6,6 +6,7 @@
 
 #include "cli/command.h"
 #include "cli/publisher/feed_stream.h"
+#include "cli/publisher/foreign_advice.h"
 #include "cli/publisher/output.h"
 
 namespace lacuna::cli {
@@ -30,6 +31,7 @@ Status RunFeed(PublisherSession& session, const FeedArguments& arguments) {
   }
   publish::WriterOptions options = arguments.options;
   if (arguments.calls) return ServeCalls(session, options);
+  options.on_refusal = [](const Error& error) { PrintError(WithAdviceForPublish(error)); };
   options.on_commit = [&](const net::Version& version, std::optional<int64_t> offset) {
     if (!arguments.json) return session.Print(version.token.ToString());
     return session.Print(

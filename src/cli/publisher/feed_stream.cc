@@ -55,7 +55,7 @@ class StreamFeed {
   }
 
   uint64_t skipped_rows() const { return skipped_rows_; }
-  uint64_t bad_batches() const { return bad_batches_; }
+  uint64_t bad_batches() const { return bad_batches_ + writer_.progress().refusals; }
 
  private:
   Status ReadOne() {

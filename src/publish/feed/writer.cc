@@ -95,7 +95,8 @@ Writer::Report Writer::Flush(Deadline deadline) {
 
 Writer::Progress Writer::progress() const {
   const MutexLock lock(mutex_);
-  return {committed_.version, committed_.offset, waiting_.empty() && !unreported_};
+  return {committed_.version, committed_.offset, waiting_.empty() && !unreported_,
+          committed_.refusals};
 }
 
 std::vector<RowBatch> Writer::NextGroup() const {
@@ -111,7 +112,8 @@ std::vector<RowBatch> Writer::NextGroup() const {
 }
 
 void Writer::Settle(size_t count, const Result<Feeder::Fed>& fed) {
-  committed_ = {feeder_.version(), feeder_.offset()};
+  committed_.version = feeder_.version();
+  committed_.offset = feeder_.offset();
   if (!fed) {
     health_ = fed.error();
     return;
@@ -125,7 +127,12 @@ void Writer::Settle(size_t count, const Result<Feeder::Fed>& fed) {
   }
   if (!fed->verdict) {
     fitting_schemas_.erase(first.schema);
-    unreported_ = {fed->verdict.error(), first.batch.offset};
+    if (options_.on_refusal) {
+      options_.on_refusal(fed->verdict.error());
+      ++committed_.refusals;
+    } else {
+      unreported_ = {fed->verdict.error(), first.batch.offset};
+    }
   }
   for (; count > 0; --count) {
     waiting_bytes_ -= waiting_.front().bytes;

@@ -26,6 +26,9 @@ struct WriterOptions {
   uint64_t waiting_bytes_max = uint64_t{64} << 20;
   // Hears of each commit of batches, on the writer's thread. A failure ends the writer.
   std::function<Status(const net::Version&, std::optional<int64_t> offset)> on_commit;
+  // If set, it hears of each batch that the table refuses, on the writer's thread, and no call
+  // does.
+  std::function<void(const Error&)> on_refusal;
 };
 
 // A batch of which the table has no row. The writer goes on with the others.
@@ -45,6 +48,7 @@ class Writer {
     std::optional<net::Version> version;  // Empty while there is no table.
     std::optional<int64_t> offset;
     bool is_flushed = false;
+    uint64_t refusals = 0;  // That `on_refusal` has heard of.
   };
 
   // Shuts out any other writer of the channel. See Feeder for what `table` must be.
