@@ -37,8 +37,14 @@ std::vector<Source> SourcesOf(std::span<const format::SealedFile> inputs) {
       const uint64_t rows = footer.rows(group);
       if (rows == 0) continue;
       uint64_t bytes = 0;
-      for (uint32_t leaf = 0; leaf < footer.leaf_count(); ++leaf)
-        bytes += footer.chunk_range(footer.chunk_index(group, leaf)).length;
+      for (uint32_t leaf = 0; leaf < footer.leaf_count(); ++leaf) {
+        const uint32_t chunk = footer.chunk_index(group, leaf);
+        // A chunk is joined in memory, however well it compresses.
+        const format::ChunkEncoding encoding = footer.chunk_encoding(chunk);
+        const uint64_t items = std::max<uint64_t>(encoding.values, rows) - rows;
+        const uint64_t decoded = encoding.uncompressed_bytes + (items * sizeof(uint64_t));
+        bytes += std::max<uint64_t>(footer.chunk_range(chunk).length, decoded / 4);
+      }
       sources.push_back({input, group, rows,
                          std::max(static_cast<double>(rows) / kRowGroupRows,
                                   static_cast<double>(bytes) / kRowGroupBytes)});
