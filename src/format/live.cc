@@ -23,7 +23,18 @@ void MakeLive(Root& draft, std::chrono::seconds keep_versions) {
       "{} {}", std::clamp(keep_versions, std::chrono::seconds(1), kKeepVersionsMax).count(), since);
 }
 
-void EndLive(Root& draft) { draft.properties[kLiveProperty] = "off"; }
+std::chrono::seconds StatedKeepVersions(const Root& root) {
+  if (const std::optional<Live> live = LiveOf(root)) return live->keep_versions;
+  const auto property = root.properties.find(kLiveProperty);
+  std::istringstream in(property == root.properties.end() ? "" : property->second);
+  std::string off;
+  int64_t seconds = 0;
+  return in >> off >> seconds ? std::chrono::seconds(seconds) : kUsualKeepVersions;
+}
+
+void EndLive(Root& draft) {
+  draft.properties[kLiveProperty] = std::format("off {}", StatedKeepVersions(draft).count());
+}
 
 void MakeLiveUnlessSaid(Root& draft) {
   if (!draft.properties.contains(kLiveProperty)) MakeLive(draft, kUsualKeepVersions);

@@ -34,4 +34,7 @@ void EndLive(Root& draft);
 // For a writer that was told nothing: it overrules no user.
 void MakeLiveUnlessSaid(Root& draft);
 
+// It lasts while the table is not live.
+std::chrono::seconds StatedKeepVersions(const Root& root);
+
 }  // namespace lacuna::format

@@ -110,8 +110,7 @@ Result<Outcome> SetLive(Table& table, const LiveSetting& setting) {
     if (!head) return net::NoSuchTable(table.tier(), table.name());
     Draft draft = DraftAfter(table, head);
     if (setting.live) {
-      const format::Live before = LiveOf(head->root).value_or(format::Live());
-      MakeLive(draft.root, setting.keep_versions.value_or(before.keep_versions));
+      MakeLive(draft.root, setting.keep_versions.value_or(StatedKeepVersions(head->root)));
     } else {
       EndLive(draft.root);
     }

@@ -55,7 +55,7 @@ Result<std::optional<Draft>> DraftSteps(Table& table, const std::optional<Snapsh
   LACUNA_CHECK(draft.has_value());
   format::MakeLiveUnlessSaid(draft->root);
   for (const ChannelStep& step : steps) {
-    if (step.keep_versions)
+    if (step.keep_versions && format::LiveOf(draft->root))
       format::MakeLive(draft->root, std::chrono::ceil<std::chrono::seconds>(*step.keep_versions));
   }
   if (head) format::MarkOnlyAppended(draft->root, head->root);
