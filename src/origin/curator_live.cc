@@ -41,6 +41,8 @@ Status Curator::ExpireLive(const format::Root& head, const format::Live& live) {
   if (first >= head.number || head.number > seen.state().head) return {};
   LACUNA_ASSIGN(const int64_t cutoff_ms,
                 SurelyAgoMs(static_cast<uint64_t>(live.keep_versions.count())));
+  // Restored versions stay for as long again, so that they can be exported or tagged.
+  if (static_cast<int64_t>(seen.state().restored) > cutoff_ms) return {};
   LACUNA_ASSIGN(const uint64_t end, LatestAt(seen, cutoff_ms, first, head.number));
   if (Unkept(seen, first, end).empty()) return {};
 
