@@ -200,10 +200,13 @@ Status Objects::LetGo(const ObjectName& object) {
   return Change([&] { return store_->PutEmpty(ReleaseMark(object.url)); });
 }
 
-Result<bool> Objects::DeleteUnlessKept(const std::string& url) {
+Result<bool> Objects::DeleteUnlessKept(const ObjectName& object) {
+  const std::string& url = object.url;
+  // A later borrower may have the setting only because its config is a copy of the live tier's.
+  const bool has_taken_over = object.loan.empty() || NamedAtMs(object.loan) < taken_over_ms_;
   LACUNA_ASSIGN(const ObjectState state, StateOf(url));
   if (state.object) {
-    if (!MayDelete(url, state, taken_over_ms_)) return false;
+    if (!MayDelete(url, state, has_taken_over ? taken_over_ms_ : 0)) return false;
     LACUNA_TRY(Remove(url));
     ++deletions_;
   }

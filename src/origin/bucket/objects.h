@@ -49,7 +49,7 @@ class Objects {
   // Marks that this tier no longer keeps it.
   Status LetGo(const ObjectName& object);
   // Returns false, having done nothing, if another tier keeps it.
-  Result<bool> DeleteUnlessKept(const std::string& url);
+  Result<bool> DeleteUnlessKept(const ObjectName& object);
 
   // Fails while calls would at once.
   Status CheckAnswering() const;

@@ -44,7 +44,7 @@ Status Reaper::Reap(const Entries& idle) {
   for (const ObjectLog::Entry& entry : free) LACUNA_TRY(objects_.LetGo(entry.object));
   LACUNA_ASSIGN(const Entries still_free, Judge(free));
   for (const ObjectLog::Entry& entry : still_free) {
-    LACUNA_ASSIGN(const bool is_gone, objects_.DeleteUnlessKept(entry.object.url));
+    LACUNA_ASSIGN(const bool is_gone, objects_.DeleteUnlessKept(entry.object));
     if (is_gone) LACUNA_TRY(log_.Forget(entry, grace_));
   }
   return {};

@@ -95,7 +95,7 @@ Result<Stub> Stubs::Write(const TableFile& file, const File& whole, const format
   if (stub) return stub;
   std::ignore = UseOf(file);
   if (IsBadObject(stub.error())) {
-    if (objects_.LetGo(object)) std::ignore = objects_.DeleteUnlessKept(object.url);
+    if (objects_.LetGo(object)) std::ignore = objects_.DeleteUnlessKept(object);
     const auto checked = format::CheckFile(bytes, file.id);
     if (!checked) store_.MarkDamaged(file.table, BlobOf(file), checked.error());
   }

@@ -129,12 +129,12 @@ def test_a_tier_that_lost_every_disk_copies_only_what_its_bucket_lacks(bucket, m
     for url in inherited:
         if url.startswith(min(inherited).rsplit("/", 1)[0]):
             bucket.server.delete(url)
-    lost_at = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
-    for origin in cluster.origins:
-        origin.configure(bucket_taken_over=lost_at)
     lose_tier(cluster)
     restored = cluster.run("restore", tmp_path / "backup")
     assert "1 file" in restored.stdout + restored.stderr
+    now = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
+    for origin in cluster.origins:
+        origin.restart(bucket_taken_over=now)
     wait_for_head(cluster, ticks.head)
     ticks.assert_reads_whole()
     replace_all(ticks)
