@@ -202,6 +202,37 @@ Status Stubs::Shed(const TableFile& file) {
   return Busy(file);
 }
 
+bool Stubs::OthersCanGive(const TableFile& file) {
+  const FileUse own = UseOfCopy(store_, file);
+  if (!own.whole && !own.stub) return true;
+  const auto placement = peers_.placement();
+  std::set<std::string> others;
+  for (const size_t member : placement->Rank(file.id)) {
+    const std::string& address = placement->members()[member].address;
+    if (others.size() < placement->copies() && address != peers_.self() && peers_.IsUp(address)) {
+      others.insert(address);
+    }
+  }
+  Result<std::string> tail = store_.ReadMetadata(file.table, BlobOf(file));
+  const auto footer = tail ? format::Footer::Parse(*std::move(tail), file.id) : tail.error();
+  if (!footer) return false;
+  const auto can_give = [&](const std::string& address) {
+    const Result<Uses> uses = Ask({address}, {file.table, {file.id}}).front();
+    if (!uses) return !peers_.switched();
+    const FileUse& use = uses->front();
+    if (use.whole || !use.stub) return use.whole;
+    if (!own.whole && own.stub && own.stub->object.url == use.stub->object.url) return true;
+    const Result<Stub> examined = objects_.Examine(*use.stub, **footer, Depth::kPresence);
+    if (!examined && IsBadObject(examined.error())) {
+      const std::string body = net::EncodeBlobs({BlobOf(file)});
+      peers_.Ask({{address, net::PathOf(net::Call::kSuspect, file.table), body}},
+                 Peers::ForBlobs(1));
+    }
+    return examined.ok();
+  };
+  return std::ranges::any_of(others, can_give);
+}
+
 Status Stubs::Recall(const TableFile& file) {
   LACUNA_ASSIGN(const Stub stub, store_.ReadStub(file.table, file.id));
   LACUNA_ASSIGN(const auto upload, store_.BeginUpload(stub.size));

@@ -41,6 +41,8 @@ class Stubs {
   void Distrust(const TableFile& file, const ObjectName& object, const Error& fault);
   // Examines the stub, and then drops the whole file.
   Status Shed(const TableFile& file);
+  // Whether the others' copies will do without this one. Bad stubs are reported to their origins.
+  bool OthersCanGive(const TableFile& file);
   // Puts the whole file in the place of its stub.
   Status Recall(const TableFile& file);
 

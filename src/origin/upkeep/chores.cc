@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "origin/bucket/bucket.h"
+
 namespace lacuna::origin {
 namespace {
 
@@ -243,6 +245,10 @@ Result<int64_t> Chores::TryToDrop(const std::set<Copy>& copies,
   BlobStore::Collector collector(core_.store());
   int64_t dropped = 0;
   for (const BlobId& blob : core_.copies().HeldAbove(table, blobs)) {
+    if (core_.bucket() != nullptr && blob.kind == BlobKind::kFile &&
+        !core_.bucket()->stubs().OthersCanGive({table, blob.digest})) {
+      continue;
+    }
     LACUNA_ASSIGN(const bool removed, collector.Remove(table, blob));
     if (!removed) continue;
     Note(table, blob, {});
