@@ -197,6 +197,10 @@ Result<size_t> Fetcher::Pull(const std::string& table, std::span<const BlobId> b
     if (!pulled) {
       LACUNA_ASSIGN(pulled, Rebuild(table, blob.digest, damaged));
     }
+    // Its object may have outlasted every stub. Bucket::Mend() sees to a copy that is damaged.
+    if (!pulled && stubs_ != nullptr && !store_.Find(table, blob)) {
+      pulled = stubs_->Borrow({table, blob.digest}).ok();
+    }
     copied += pulled ? 1 : 0;
   }
   for (const std::span<const Digest> batch : Batches(pages, kPagesAtOnce)) {
