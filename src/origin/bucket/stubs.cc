@@ -88,6 +88,15 @@ Result<std::optional<Stub>> Stubs::FindWritten(const TableFile& file,
 Result<Stub> Stubs::Write(const TableFile& file, const File& whole, const format::Footer& footer) {
   LACUNA_ASSIGN(const auto bytes, format::ByteSource::Of(whole));
   LACUNA_TRY(objects_.CheckAnswering());
+  // An earlier try may have written one, and failed only to read it back.
+  LACUNA_ASSIGN(const FileUse use, UseOf(file));
+  const std::optional<BlobStore::Stored> own = store_.Find(file.table, BlobOf(file));
+  for (const FileUse::Former& former : use.formers) {
+    if (!own || NamedAtMs(former.object.url) < own->stored_ms) continue;
+    Result<Stub> earlier = objects_.Examine({.object = former.object, .size = footer.file_size()},
+                                            footer, Depth::kEveryByte);
+    if (earlier || !IsBadObject(earlier.error())) return earlier;
+  }
   const ObjectName object{ObjectIn(FolderOfFile(bucket_, file.table, file.id), NewName())};
   // A crash from here on leaves an object that the log has and no stub names.
   LACUNA_TRY(log_.Add({file, object}));
