@@ -14,6 +14,9 @@ constexpr const char* kInUseName = "in-use";  // There may be stubs for as long 
 constexpr const char* kPlaceName = "place";
 constexpr const char* kMovedName = "moved";  // There may be strangers for as long as it is there.
 constexpr size_t kClaimsAtOnce = 32;
+// Less than it would take to upload the file again.
+constexpr Duration kPatiencePerClaim = std::chrono::milliseconds(100);
+constexpr Duration kClaimPatienceMax = std::chrono::minutes(10);
 // A bad object is tried ever less often, and so that reading it takes a small part of the time.
 constexpr Duration kMendPauseMin = std::chrono::seconds(1);
 constexpr Duration kMendPauseMax = std::chrono::minutes(10);
@@ -88,15 +91,27 @@ Status Bucket::OpenCache() {
 void Bucket::Vouch(const std::string& table, const std::vector<BlobId>& blobs, bool borrows,
                    std::vector<bool>& present) {
   std::vector<uint8_t> vouched(present.begin(), present.end());
+  const Deadline deadline =
+      After(std::min(kClaimPatienceMax, kPatiencePerClaim * std::ssize(blobs)));
+  const auto insist = [&](const auto& call) -> uint8_t {
+    for (;;) {
+      const Status outcome = call();
+      if (outcome) return 1;
+      if (outcome.error().reason != Reason::Named("bucket_unreachable") ||
+          Clock::now() >= deadline || !SleepFor(kPatiencePerClaim, objects_.stopping())) {
+        return 0;
+      }
+    }
+  };
   std::ignore = ParallelFor(blobs.size(), kClaimsAtOnce, [&](size_t i) {
     const TableFile file{table, blobs[i].digest};
     const std::optional<BlobStore::Stored> copy = store_.Find(table, blobs[i]);
     if (copy && !copy->whole && present[i]) {
       // As with a whole file, one that is claimed alone may be meant to be mended.
       const Depth depth = blobs.size() == 1 ? Depth::kEveryByte : Depth::kPresence;
-      vouched[i] = stubs_.Examine(file, depth) ? 1 : 0;
+      vouched[i] = insist([&] { return stubs_.Examine(file, depth); });
     } else if (!copy && borrows && !leaving_ && blobs[i].kind == BlobKind::kFile) {
-      vouched[i] = stubs_.Borrow(file) ? 1 : 0;
+      vouched[i] = insist([&] { return stubs_.Borrow(file); });
     }
     return Status();
   });

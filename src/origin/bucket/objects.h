@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -54,7 +55,11 @@ class Objects {
   // Fails while calls would at once.
   Status CheckAnswering() const;
   void Probe();
-  void Shutdown() { store_->Shutdown(); }
+  void Shutdown() {
+    stop_.request_stop();
+    store_->Shutdown();
+  }
+  std::stop_token stopping() const { return stop_.get_token(); }
 
   // These never wait. The first has the last call's failure, of reading or else of changing.
   Status health() const;
@@ -74,6 +79,7 @@ class Objects {
   const std::shared_ptr<ObjectStore> store_;
   const std::string url_;
   const int64_t taken_over_ms_;
+  std::stop_source stop_;
   std::atomic<uint64_t> requests_ = 0;
   std::atomic<uint64_t> read_bytes_ = 0;
   std::atomic<uint64_t> written_bytes_ = 0;
