@@ -32,8 +32,10 @@ class Search {
   Search(QueryState& query, const ScanShape& shape, const RowTest& test)
       : query_(query), table_(shape.table->root->table), test_(test) {}
 
-  bool Run(std::span<const FileRun> files, bool frees_room) {
+  bool Run(std::span<const FileRun> files, Pieces pieces, bool frees_room) {
     if (!ListPieces(files)) return true;
+    if (pieces == Pieces::kIfHeld && query_.Take(query_.source().MissingBytes(needs_)) > 0)
+      return true;
     if (query_.mode == Mode::kExplain) {
       query_.Check(query_.source().Explain(needs_));
       if (query_.Take(query_.source().MissingBytes(needs_)) > 0) return false;
@@ -139,7 +141,7 @@ uint64_t BloomBytesFor(const RowTest& test, const ScanFile& file) {
 }
 
 bool SearchBlooms(QueryState& query, const ScanShape& shape, const RowTest& test,
-                  std::span<RowGroup* const> row_groups) {
+                  std::span<RowGroup* const> row_groups, Pieces pieces) {
   const uint64_t series_bytes = query.series_fill_bytes();
   bool complete = true;
   std::vector<FileRun> batch;
@@ -153,7 +155,8 @@ bool SearchBlooms(QueryState& query, const ScanShape& shape, const RowTest& test
     bytes += BloomBytesFor(test, *file);
     const bool last = row_groups.empty();
     if (!last && bytes < (series_bytes > 0 ? series_bytes : kBatchBytesMax)) continue;
-    complete &= Search(query, shape, test).Run(batch, /*frees_room=*/!last || series_bytes > 0);
+    const bool frees_room = !last || series_bytes > 0;
+    complete &= Search(query, shape, test).Run(batch, pieces, frees_room);
     batch.clear();
     bytes = 0;
   }

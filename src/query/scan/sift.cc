@@ -59,23 +59,20 @@ class Sifter {
     if (open_.empty()) return true;
     decoded_.emplace(shape_).fetches_proven_filters = false;
     for (const RowGroup& row_group : all_) {
-      if (!row_group.file) continue;
-      ++files_[row_group.file.get()].row_groups;
-      files_[row_group.file.get()].bytes += BytesOf(shape_, row_group);
+      if (row_group.file) ++listed_[row_group.file.get()];
     }
     TryHeldColumns();
-    for (const RowTest& test : tests_) TryBlooms(test);
+    // An added condition must not need its filters where the held ones of another would do.
+    if (std::ranges::count_if(tests_, [](const RowTest& one) { return bool(one.keys); }) > 1) {
+      for (const RowTest& test : tests_) TryBlooms(test, Pieces::kIfHeld);
+    }
+    for (const RowTest& test : tests_) TryBlooms(test, Pieces::kFetched);
     std::erase_if(open_, [&](const RowGroup* one) { return IsOnlyPlaceForValue(*one); });
     if (matches_ == Matches::kRare || open_.size() >= kDoubtfulRowGroupsMin) TryFetchedColumns();
     return settled_;
   }
 
  private:
-  struct FileTotals {
-    size_t row_groups = 0;
-    uint64_t bytes = 0;
-  };
-
   void FindLacking() {
     std::vector<RowGroup> asked;
     for (RowGroup& row_group : all_ | std::views::filter(IsInDoubt)) {
@@ -126,7 +123,7 @@ class Sifter {
 
   // As in a file that is sorted by symbol: its value set has the text, and bounds left one place.
   bool IsOnlyPlaceForValue(const RowGroup& row_group) const {
-    if (files_.at(row_group.file.get()).row_groups > 1) return false;
+    if (listed_.at(row_group.file.get()) > 1) return false;
     const auto is_open = [&](const RowTest& test) { return test.IsOpenIn(row_group); };
     if (std::ranges::count_if(tests_, is_open) != 1) return false;
     const RowTest& test = *std::ranges::find_if(tests_, is_open);
@@ -166,16 +163,15 @@ class Sifter {
   }
 
   // Whether a file is searched depends on what is held only in that a held column needs no search.
-  void TryBlooms(const RowTest& test) {
+  void TryBlooms(const RowTest& test, Pieces pieces) {
     if (!test.keys) return;
     const ScanShape tested = ShapeForTests(shape_, {&test});
     std::vector<RowGroup*> searched;
     std::ranges::copy_if(open_, std::back_inserter(searched), [&](const RowGroup* one) {
-      return HasBloomsFor(shape_, test, *one->file) && Lacking(tested, *one) > 0 &&
-             2 * BloomBytesFor(test, *one->file) <= files_.at(one->file.get()).bytes;
+      return HasBloomsFor(shape_, test, *one->file) && Lacking(tested, *one) > 0;
     });
     if (searched.empty()) return;
-    settled_ &= SearchBlooms(query_, shape_, test, searched);
+    settled_ &= SearchBlooms(query_, shape_, test, searched, pieces);
     matches_ = Matches::kRare;
     DropRuledOut();
   }
@@ -233,7 +229,7 @@ class Sifter {
   std::vector<RowTest> tests_;
   std::vector<RowGroup*> open_;  // still in doubt, and lacking some chunk
   std::unordered_map<Digest, std::vector<uint32_t>> lacking_;  // by file, as it was at the start
-  std::unordered_map<const ScanFile*, FileTotals> files_;      // of all the row groups
+  std::unordered_map<const ScanFile*, size_t> listed_;         // how many of its row groups
   bool settled_ = true;
 };
 
