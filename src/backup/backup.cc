@@ -243,14 +243,19 @@ class Backer {
       }
       if (sound) return {};
       const format::FileEntry entry{.id = blob.digest};
+      // A restore makes a filter file again from its data.
+      const auto may_skip = [&](const Status& status) {
+        if (!blobs.made_of.contains(blob.digest)) return if_gone == IfGone::kSkip && IsGone(status);
+        return IsGone(status) || (!status && status.error().reason == Reason::kCopiesDamaged);
+      };
       auto fetched = table.Footers({&entry, 1});
-      if (if_gone == IfGone::kSkip && IsGone(fetched.status())) return {};
+      if (may_skip(fetched.status())) return {};
       LACUNA_ASSIGN(const auto footers, std::move(fetched));
       const uint64_t size = footers.front()->footer_offset() + footers.front()->bytes().size();
       const Status written = folder_.WriteBlob(table.name(), blob, size, [&](File& out) {
         return publish::Download(table, footers.front(), out);
       });
-      if (!written) return if_gone == IfGone::kSkip && IsGone(written) ? Status() : written;
+      if (!written) return may_skip(written) ? Status() : written;
       ++copied.files;
       copied.bytes += size;
       return {};

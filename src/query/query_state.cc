@@ -120,6 +120,11 @@ void QueryState::FinishFill(const std::shared_ptr<SharedFill>& shared) {
   std::erase(unfinished_, shared);
 }
 
+void QueryState::AbandonFill(const std::shared_ptr<SharedFill>& shared) {
+  const MutexLock lock(mutex_);
+  std::erase(unfinished_, shared);
+}
+
 void QueryState::FinishFills() {
   MutexLock lock(mutex_);
   std::vector<std::shared_ptr<SharedFill>> fills = unfinished_;

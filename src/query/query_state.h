@@ -89,6 +89,8 @@ class QueryState : public duck::ClientContextState {
   std::optional<std::shared_ptr<SharedFill>> StartFillIfItFits(
       const std::vector<format::FileChunks>& needs);
   void FinishFill(const std::shared_ptr<SharedFill>& shared);
+  // For a fill that failed, and that the query can do without.
+  void AbandonFill(const std::shared_ptr<SharedFill>& shared);
   // Returns once every fill started so far is durable.
   void FinishFills();
   // Of the fills of all its scans' series that have not been let go of.

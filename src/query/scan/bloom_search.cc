@@ -26,6 +26,12 @@ const format::FileColumn& StoredColumn(const RowTest& test, const ScanFile& file
 
 const format::FilterFile& FiltersOf(const ScanFile& file) { return *file.node.file()->filters; }
 
+// A query can do without filters that the origins have lost.
+bool AreLost(const Status& status) {
+  return !status.ok() && (status.error().reason == Reason::kNotHere ||
+                          status.error().reason == Reason::kCopiesDamaged);
+}
+
 // Searches some files with one fill.
 class Search {
  public:
@@ -43,7 +49,14 @@ class Search {
     auto started = query_.TryStartFill(needs_);
     if (IsOverBudget(started.status())) return true;
     const std::shared_ptr<SharedFill> fill = query_.Take(std::move(started));
-    for (const FileRun run : files) RuleOut(run, *fill->fill);
+    for (const FileRun run : files) {
+      const Status read = RuleOut(run, *fill->fill);
+      if (AreLost(read)) {
+        query_.AbandonFill(fill);
+        return true;
+      }
+      query_.Check(read);
+    }
     if (frees_room) query_.FinishFill(fill);
     return true;
   }
@@ -65,10 +78,7 @@ class Search {
     }
     const std::vector columns(names.begin(), names.end());
     auto loaded = query_.source().Footers({table_, entries, columns});
-    if (!loaded.ok() && (loaded.error().reason == Reason::kNotHere ||
-                         loaded.error().reason == Reason::kCopiesDamaged)) {
-      return false;
-    }
+    if (AreLost(loaded.status())) return false;
     LoadedFooters footers = query_.Take(std::move(loaded));
     for (format::FooterPtr& footer : footers.footers) needs_.push_back({table_, std::move(footer)});
     for (const FileRun run : files) {
@@ -97,14 +107,14 @@ class Search {
     return keys;
   }
 
-  void RuleOut(FileRun run, fill::Fill& fill) const {
+  Status RuleOut(FileRun run, fill::Fill& fill) const {
     const ScanFile& file = *run.front()->file;
     const size_t place = places_.at(FiltersOf(file).id);
     std::vector<RowGroup*> without(run.begin(), run.end());
     std::string bytes;
     for (const auto& [chunk, keys] : KeysByChunk(file)) {
       bytes.resize(needs_[place].footer->chunk_range(chunk).length);
-      query_.Check(fill.Read(place, chunk, bytes));
+      LACUNA_TRY(fill.Read(place, chunk, bytes));
       const format::BloomPiece piece(bytes, file.footer->id(), file.footer->row_group_count());
       std::erase_if(without, [&](const RowGroup* one) {
         return std::ranges::any_of(keys,
@@ -112,6 +122,7 @@ class Search {
       });
     }
     for (RowGroup* row_group : without) row_group->ruled_out = true;
+    return {};
   }
 
   QueryState& query_;
