@@ -17,6 +17,8 @@ namespace {
 // With more, half of all row groups would pass by chance.
 constexpr size_t kKeysMax = 128;
 constexpr uint64_t kBatchBytesMax = uint64_t{64} << 20;
+// A smaller fill keeps its room until the query ends, rather than have it wait for a sync.
+constexpr uint64_t kKeptBytesMax = uint64_t{1} << 20;
 
 using FileRun = std::span<RowGroup* const>;
 
@@ -166,7 +168,7 @@ bool SearchBlooms(QueryState& query, const ScanShape& shape, const RowTest& test
     bytes += BloomBytesFor(test, *file);
     const bool last = row_groups.empty();
     if (!last && bytes < (series_bytes > 0 ? series_bytes : kBatchBytesMax)) continue;
-    const bool frees_room = !last || series_bytes > 0;
+    const bool frees_room = !last || series_bytes > 0 || bytes > kKeptBytesMax;
     complete &= Search(query, shape, test).Run(batch, pieces, frees_room);
     batch.clear();
     bytes = 0;

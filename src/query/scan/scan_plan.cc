@@ -100,6 +100,7 @@ void RowGroupFeed::Adopt(std::shared_ptr<const Wave> wave) {
 
 void RowGroupFeed::Walk() {
   waves_.FinishAll();
+  if (has_walked_) query_.FinishFills();  // Or the last wave's trials would keep their room.
   TreeWalk::Amount amount = {.footer_bytes = query_.options().scan_footer_bytes_max / 2};
   ScanShape wanted = shape_;
   if (plan_.on_demand) {
