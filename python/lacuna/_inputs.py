@@ -51,11 +51,21 @@ def encode_params(params: Params) -> pa.Buffer:
 def encode_table(name: str, data: Any) -> pa.Buffer:
     """Takes an Arrow, pandas or Polars table, a dict of columns, or any Arrow stream."""
     with _blaming(f"the table {name!r}"):
+        _refuse_polars_objects(data)
         if isinstance(data, Mapping):
             return _encode(pa.table({key: _column(values) for key, values in data.items()}))
         pandas = sys.modules.get("pandas")
         is_frame = pandas is not None and isinstance(data, pandas.DataFrame)
         return _encode(_from_pandas(data) if is_frame else pa.table(data))
+
+
+def _refuse_polars_objects(data: Any) -> None:
+    """Polars would hand over their addresses."""
+    if polars := sys.modules.get("polars"):
+        columns = data.to_dict() if isinstance(data, polars.DataFrame) else data
+        for name, values in columns.items() if isinstance(columns, Mapping) else ():
+            if isinstance(values, polars.Series) and values.dtype == polars.Object:
+                raise TypeError(f"{name!r} holds Python objects; give it a type")
 
 
 @contextmanager

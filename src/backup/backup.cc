@@ -69,7 +69,7 @@ Result<bool> ShowDropsInGrace(const Found& table, Versions& versions) {
 
 // A table may have been dropped for having lost a file, which must not stop every backup.
 bool IsBeyondCopying(const Error& error) {
-  if (error.reason == Reason::Named("bucket_unreachable")) return false;
+  if (error.reason == Reason::kBucketUnreachable) return false;
   return error.code == Code::kMissing || error.code == Code::kCorrupt;
 }
 

@@ -43,8 +43,7 @@ Error Exhausted(const std::vector<Error>& failures, size_t answered) {
   if (2 * refusals >= failures.size() + answered) return *std::ranges::find_if(failures, refused);
   for (const Error& failure : failures) {
     // It is about some files, and others can still be read.
-    if (failure.reason == Reason::Named("bad_object") ||
-        failure.reason == Reason::Named("bucket_unreachable")) {
+    if (failure.reason == Reason::kBadObject || failure.reason == Reason::kBucketUnreachable) {
       return {Code::kMissing, failure.reason, failure.message};
     }
     if (failure.code == Code::kOverloaded || failure.code == Code::kNoSpace ||

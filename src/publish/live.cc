@@ -127,7 +127,7 @@ Result<LiveMerged> MergeLive(Table& table, format::MergeLevel level, uint64_t si
   LACUNA_ASSIGN(const Snapshot head, table.Open(""));
   const std::optional<format::Live> live = LiveOf(head.root);
   if (!live) {
-    return Fail(Code::kInvalid, Reason::Named("not_live"),
+    return Fail(Code::kInvalid, Reason::kNotLive,
                 "{0} is not a live table; run `lacuna live {0}`, or `lacuna compact {0}`",
                 table.name());
   }

@@ -65,7 +65,7 @@ Status Send(PublisherSession& session, const Json& reply) {
 }
 
 Status Reply(PublisherSession& session, const publish::Writer& writer, const Report& report) {
-  const auto [version, offset, is_flushed] = writer.progress();
+  const auto [version, offset, is_flushed, refusals] = writer.progress();
   Json reply = {{"token", version ? Json(version->token.ToString()) : Json()},
                 {"offset", OrNull(offset)},
                 {"flushed", is_flushed}};

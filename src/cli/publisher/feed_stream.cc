@@ -33,7 +33,7 @@ class StreamFeed {
 
   Status ReadAll() {
     if (position_ > committed_.value_or(0)) {
-      return Fail(Code::kInvalid, Reason::Named("offset_ahead"),
+      return Fail(Code::kInvalid, Reason::kOffsetAhead,
                   "the stream starts at row {}, but the channel has only {}, so rows would be "
                   "missing; start it from there",
                   position_, committed_.value_or(0));
@@ -128,7 +128,7 @@ Status FeedStreams(PublisherSession& session, publish::Writer& writer,
     session.Tell("the channel already had " + Count(feed.skipped_rows(), "row") + " of the stream");
   LACUNA_TRY(read);
   if (feed.bad_batches() == 0) return {};
-  return Fail(Code::kInvalid, Reason::Named("bad_batch"),
+  return Fail(Code::kInvalid, Reason::kBadBatch,
               "the table refused {} of the batches, and has all the others", feed.bad_batches());
 }
 

@@ -86,7 +86,7 @@ Status ReadRemoveList(publish::Table& table, const Path& path, std::vector<std::
 Result<std::string> ReadKeyList(const Path& path) {
   LACUNA_ASSIGN(std::string bytes, ReadUserFile(path));
   if (!bytes.empty()) return bytes;
-  return Fail(Code::kInvalid, Reason::Named("bad_key"),
+  return Fail(Code::kInvalid, Reason::kBadKey,
               "{} is empty; even a list of no keys must name its columns [bad_key]", path.string());
 }
 

@@ -61,7 +61,8 @@ bool CannotFetch(Reason reason) {
       Reason::kOriginsUnreachable, Reason::kHoldersDown,    Reason::kTimeout,
       Reason::kOverloaded,         Reason::kNotHere,        Reason::kCopiesDamaged,
       Reason::kBadReply,           Reason::kVersionExpired, Reason::kFetchLimit,
-      Reason::kOverBudget,         Reason::kDiskFull};
+      Reason::kOverBudget,         Reason::kDiskFull,       Reason::kBadObject,
+      Reason::kBucketUnreachable};
   return std::ranges::any_of(kReasons, [&](Reason::Known known) { return reason == known; });
 }
 

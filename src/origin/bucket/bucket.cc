@@ -97,8 +97,8 @@ void Bucket::Vouch(const std::string& table, const std::vector<BlobId>& blobs, b
     for (;;) {
       const Status outcome = call();
       if (outcome) return 1;
-      if (outcome.error().reason != Reason::Named("bucket_unreachable") ||
-          Clock::now() >= deadline || !SleepFor(kPatiencePerClaim, objects_.stopping())) {
+      if (outcome.error().reason != Reason::kBucketUnreachable || Clock::now() >= deadline ||
+          !SleepFor(kPatiencePerClaim, objects_.stopping())) {
         return 0;
       }
     }

@@ -15,8 +15,8 @@ constexpr uint64_t kPartBytes = uint64_t{8} << 20;
 constexpr uint64_t kPartsAtOnce = 4;
 
 Error Unreachable(const Error& cause) {
-  return Fail(Code::kUnavailable, Reason::Named("bucket_unreachable"),
-              "the origins' bucket fails: {}", cause.message);
+  return Fail(Code::kUnavailable, Reason::kBucketUnreachable, "the origins' bucket fails: {}",
+              cause.message);
 }
 
 Error Changed(const std::string& url) { return BadObject(url, "has been changed"); }
@@ -25,12 +25,12 @@ Error Changed(const std::string& url) { return BadObject(url, "has been changed"
 
 Error BadObject(const std::string& url, std::string_view fault) {
   return Fail(
-      Code::kUnavailable, Reason::Named("bad_object"),
+      Code::kUnavailable, Reason::kBadObject,
       "the object {} {}; put it back as it was, restore a backup, or publish its file again",
       Printable(url), fault);
 }
 
-bool IsBadObject(const Error& error) { return error.reason == Reason::Named("bad_object"); }
+bool IsBadObject(const Error& error) { return error.reason == Reason::kBadObject; }
 
 Error BucketTooSlow() { return Unreachable({.message = "it is too slow, so try again later"}); }
 

@@ -79,7 +79,7 @@ Status CheckOneRowEach(const format::KeySet& keys, std::vector<uint32_t> matched
   const auto twice = std::ranges::adjacent_find(matched);
   if (twice == matched.end()) return {};
   return Fail(
-      Code::kConflict, Reason::Named("duplicate_key"),
+      Code::kConflict, Reason::kDuplicateKey,
       "the table has {} rows with {}, so nothing was committed; add a key that tells them "
       "apart, or --allow-duplicates to put one row in the place of them all [duplicate_key]",
       WithCommas(std::ranges::count(matched, *twice)), keys.TextOf(*twice));

@@ -14,7 +14,7 @@ constexpr size_t kIdDigits = 8;
 Status CheckRoom(const std::optional<Snapshot>& head, std::span<const ChannelStep> steps) {
   const size_t added = std::ranges::count(steps, "", &ChannelStep::from);
   if (added == 0 || !head || ChannelsOf(head->root).size() + added <= kChannelsMax) return {};
-  return Fail(Code::kInvalid, Reason::Named("too_many_channels"),
+  return Fail(Code::kInvalid, Reason::kTooManyChannels,
               "a table has at most {} channels; reuse one, or free its place with `lacuna channels "
               "{} --forget NAME`",
               kChannelsMax, head->root.table);
@@ -29,7 +29,7 @@ Result<bool> HasStep(const format::Root& head, const ChannelStep& step) {
                             : stamp.empty()  ? "the table no longer has it"
                                              : "another writer has opened it, or the table was "
                                                "rolled back";
-  return Fail(Code::kConflict, Reason::Named("shut_out"),
+  return Fail(Code::kConflict, Reason::kShutOut,
               "this writer has lost the channel '{}', since {}; to go on, open the channel again "
               "and continue from its offset",
               step.channel, cause);

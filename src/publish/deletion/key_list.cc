@@ -23,7 +23,7 @@ std::string Trimmed(std::string text) {
 }
 
 Error BadList(std::string_view cause) {
-  return Fail(Code::kInvalid, Reason::Named("bad_key"),
+  return Fail(Code::kInvalid, Reason::kBadKey,
               "{} must be Parquet, or CSV whose first line names its columns: {} [bad_key]",
               kSource, Printable(cause));
 }

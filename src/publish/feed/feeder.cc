@@ -191,7 +191,7 @@ Result<Outcome> ForgetChannel(Table& table, const std::string& name, const Works
     if (!head) return Dropped(table);
     const ChannelStep step{name, FindChannel(head->root, name).stamp};
     if (step.from.empty()) {
-      return Fail(Code::kNotFound, Reason::Named("no_such_channel"),
+      return Fail(Code::kNotFound, Reason::kNoSuchChannel,
                   "the table has no channel '{}'; `lacuna channels {}` lists those that it has",
                   Printable(name), table.name());
     }

@@ -51,7 +51,7 @@ Status Writer::Check(const RowBatch& batch) const {
   const std::optional<int64_t> last =
       newest == newest_first.end() ? committed_.offset : newest->batch.offset;
   if (!batch.offset || !last || *batch.offset > *last) return {};
-  return Fail(Code::kInvalid, Reason::Named("offset_behind"),
+  return Fail(Code::kInvalid, Reason::kOffsetBehind,
               "the channel '{}' has reached offset {} already; offsets must rise, so go on after "
               "that one",
               options_.channel, *last);

@@ -34,7 +34,7 @@ Status CheckChannelName(std::string_view name) {
   };
   if (!name.empty() && name.size() <= kNameBytesMax && std::ranges::all_of(name, is_allowed))
     return {};
-  return Fail(Code::kInvalid, Reason::Named("bad_channel_name"),
+  return Fail(Code::kInvalid, Reason::kBadChannelName,
               "'{:.100}' can't name a channel: use 1 to {} letters, digits, '_', '-' and '.'",
               Printable(name), kNameBytesMax);
 }

@@ -69,8 +69,8 @@ Status CatchBadKey(const std::string& source, const std::function<Status()>& wor
   try {
     return work();
   } catch (const std::exception& exception) {
-    return Fail(Code::kInvalid, Reason::Named("bad_key"),
-                "{} has a key that can't be read: {} [bad_key]", source, EngineMessage(exception));
+    return Fail(Code::kInvalid, Reason::kBadKey, "{} has a key that can't be read: {} [bad_key]",
+                source, EngineMessage(exception));
   }
 }
 
@@ -214,7 +214,7 @@ class EngineKeySet final : public format::KeySet {
 
   Status AddBatch(const std::string& source, duck::DataChunk& given) {
     if (keys_.size() + given.size() > kKeysMax) {
-      return Fail(Code::kInvalid, Reason::Named("bad_key"),
+      return Fail(Code::kInvalid, Reason::kBadKey,
                   "one commit can have at most {} keys; give fewer at a time [bad_key]",
                   WithCommas(kKeysMax));
     }
@@ -224,7 +224,7 @@ class EngineKeySet final : public format::KeySet {
     typed.SetCardinality(given.size());
     for (size_t i = 0; i < columns_.size(); ++i) {
       if (duck::VectorOperations::HasNull(given.data[i], given.size())) {
-        return Fail(Code::kInvalid, Reason::Named("null_key"),
+        return Fail(Code::kInvalid, Reason::kNullKey,
                     "{} has a row with no value for the key '{}', and a null equals nothing; fill "
                     "it in, or choose other keys [null_key]",
                     source, Printable(columns_[i].name));
@@ -245,11 +245,11 @@ class EngineKeySet final : public format::KeySet {
     const std::string& earlier = std::prev(sources_.upper_bound(key))->second;
     if (earlier == source) {
       return Fail(
-          Code::kInvalid, Reason::Named("duplicate_key"),
+          Code::kInvalid, Reason::kDuplicateKey,
           "{} has two rows with {}; keep one, or add a key that tells them apart [duplicate_key]",
           source, TextOf(key));
     }
-    return Fail(Code::kInvalid, Reason::Named("duplicate_key"),
+    return Fail(Code::kInvalid, Reason::kDuplicateKey,
                 "{} and {} both have a row with {}; publish them one after the other, or add a key "
                 "that tells the rows apart [duplicate_key]",
                 earlier, source, TextOf(key));
