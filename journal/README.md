@@ -28,6 +28,9 @@ now.
 - [Wide files and long texts](wide-and-long-inputs.md)
 - [Syncing from a lake](sync.md), [which of its files are committed](committed-snapshots.md) and
   [what a synced table must remember](sync-state.md)
+- [Channels: each row once, from a writer that stays connected](channels.md), and [the day's tail](days-tail.md)
+- [Marks, upserts and deletions by key](marks.md), and [reading a file that has marks](reading-marks.md)
+- [Sharing a first sync among machines](sharing-a-sync.md)
 
 ## Origins
 
@@ -77,6 +80,9 @@ now.
 - [One heartbeat](heartbeat.md)
 - [Going round slow origins](slow-origins.md)
 - [Following](following.md), and [keeping its habits over a restart](habits.md)
+- [Filters first](filters-first.md)
+- [Long histories](long-histories.md)
+- [Following a live table](following-live-tables.md)
 
 ## SQL and results
 
@@ -98,6 +104,8 @@ now.
 - Speed: [warm queries](warm-speed.md), [one host's gaps](one-host-speed.md), [public suites](suites.md) and
   [scans against the newest DuckDB and Polars](scan-speed.md)
 - [Kept results, splits and the shell](analyst-tools.md)
+- [The rows that came and went](changes-since.md), and [subscriptions](subscriptions.md)
+- [Slow queries on a table that keeps changing](overtaking.md)
 
 ## The code
 

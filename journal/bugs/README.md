@@ -7,6 +7,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 ## Publishing
 
 - [A refusal's advice brought deleted rows back](publishing/advised-flag-brings-rows-back.md)
+- [Two clear commands were refused after a compaction](publishing/after-a-compaction.md)
 - [`--base` repeated a credential](publishing/base-repeats-credential.md)
 - [A month was taken for a minute](publishing/capital-m.md)
 - [A changed file went in beside its old self from another base](publishing/changed-file-from-another-base.md)
