@@ -80,4 +80,7 @@ class Subscription:
         if step["removed"]:
             removed = Result(self._ask("query", step["removed"] | _ARROW))
             removed.to_arrow()  # Or it would keep a worker from the next query.
-        return Update(self._ask("query", step["query"] | _ARROW), step, removed)
+        update = Update(self._ask("query", step["query"] | _ARROW), step, removed)
+        if "since" in step["query"]:
+            update.to_arrow()  # The token must not pass rows that may yet fail to arrive.
+        return update
