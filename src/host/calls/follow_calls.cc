@@ -86,6 +86,7 @@ Json Describe(const Update& update, const Subscription& subscription) {
                 {"problem", update.problem.empty() ? Json() : Json(update.problem)}};
   if (update.versions.empty()) return reply;
   reply["token"] = JoinTokens(update.versions);
+  reply["query"]["is_update"] = true;
   for (const format::Token& token : update.versions)
     reply["query"]["at"].push_back(token.ToString());
   const auto since =

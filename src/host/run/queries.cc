@@ -121,7 +121,12 @@ Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const Answer
     Outbox& outbox = last_outbox.emplace(parts, asker.observer);
     outbox.EvictOnlyIf([&attempt] { return attempt.source().CheckMayEvictForSpill(); });
     Json stats;
-    const auto release = [&] { return Release(attempt); };
+    const auto release = [&]() -> Result<Json> {
+      if (!spec.is_update || !attempt.versions().ReadsLatest()) return Release(attempt);
+      return Fail(Code::kInvalid, Reason::kBadRequest,
+                  "the SQL now reads a table that it did not when the subscription began, as after "
+                  "an edit of a view; subscribe again");
+    };
     const auto find_newer = [&] { return attempt.FindNewer(); };
     const auto move_on = [&] { return attempt.MoveOn(); };
     const auto begin = [&](const Json& head) -> Status {
