@@ -5,10 +5,12 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
+import pyarrow as pa
+
 from lacuna import _environment
 from lacuna._discovery import find_socket
 from lacuna._errors import QueryError
-from lacuna._inputs import Params
+from lacuna._inputs import Params, encode_table
 from lacuna._kept import Kept
 from lacuna._queries import At, Queries, Tables, Timeout, Versioned
 from lacuna._snapshot import Snapshot, read_versions
@@ -71,6 +73,12 @@ class Host(Queries):
         Raises:
             Stale: The version to go on from has expired.
         """
+
+        # A stream can be read only once, and every update sends it.
+        tables = {
+            name: pa.ipc.open_stream(encode_table(name, data)).read_all()
+            for name, data in (tables or {}).items()
+        }
 
         def ask(call: str, keys: Json) -> Reply:
             request = self._request(query, at, time_zone, None, fetch_limit=fetch_limit)
