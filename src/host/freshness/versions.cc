@@ -399,8 +399,8 @@ Result<Json> Versions::Release() {
   LACUNA_TRY(AwaitLocked(Standing::kVouched));
   const std::vector<Pinned> latest = ToReleaseLocked();
   Json releases = Json::object();
+  LACUNA_TRY(CheckUnusedNamesLocked());
   if (!latest.empty()) {
-    LACUNA_TRY(CheckUnusedNamesLocked());
     LACUNA_ASSIGN(const uint64_t sequence, ReleaseLocked(latest));
     for (const Pinned& pinned : latest) releases[pinned.token.table] = sequence;
   }
@@ -490,9 +490,15 @@ Status Versions::BeginAnswer() {
   return {};
 }
 
+Status Versions::CheckUnusedNames() {
+  const MutexLock lock(mutex_);
+  return CheckUnusedNamesLocked();
+}
+
 // A version may be named for a table that the query does not read. But with a mistyped table, as
 // in "tick@3", the user would be given the latest without noticing. Tokens are never typed.
 Status Versions::CheckUnusedNamesLocked() {
+  if (LatestLocked().empty()) return {};
   for (const auto& [table, name] : named_.by_table) {
     if (pinned_.contains(table) || name.root) continue;
     Wanted wanted{table, name};

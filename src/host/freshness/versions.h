@@ -85,6 +85,8 @@ class Versions {
   // For an answer that has its first rows. Returns the sequence number of each table that is read
   // at its latest. A run that is repeated calls it again.
   Result<Json> Release();
+  // Fails if a version was named for a mistyped table. Release checks that too.
+  Status CheckUnusedNames();
   // For when that was refused. Holds back newer answers, asks for the latest versions again, and
   // returns those that have changed. Empty if the run can't move on to them.
   Result<std::vector<Pinned>> FindNewer();

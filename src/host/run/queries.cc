@@ -175,6 +175,7 @@ Result<std::vector<format::Token>> BindQuery(const Parts& parts, const QuerySpec
   std::vector<format::Token> latest;
   LACUNA_TRY(RunAttempts({"subscribe", parts, spec, asker}, [&](Attempt& attempt) -> Result<Json> {
     LACUNA_TRY(attempt.Execute(query::Mode::kBind));
+    LACUNA_TRY(attempt.versions().CheckUnusedNames());
     latest = attempt.versions().Latest();
     return HeadOf(attempt);
   }));
