@@ -49,10 +49,39 @@ Frame FrameOf(const Json& step, bool json) {
           std::format("To go on from here: --after '{}'\n\n", TextAt(step, "token"))};
 }
 
+// Waits out the failures that pass, and tells the user of the first in a row.
+class Patience {
+ public:
+  explicit Patience(Json passing_reasons) : passing_(std::move(passing_reasons)) {}
+
+  void Note(const std::string& problem) {
+    if (!std::exchange(troubled_, !problem.empty()) && troubled_) {
+      std::cerr << "lacuna: still subscribed, but " << problem << '\n';
+    }
+  }
+
+  // Fails with `error` unless it is worth trying again.
+  Status WaitOut(const Error& error) {
+    const Json reason = error.reason.name();
+    if (std::count(passing_.begin(), passing_.end(), reason) == 0) return error;
+    Note(Printable(error.message));
+    SleepFor(kRetryPause, {});
+    return {};
+  }
+
+ private:
+  const Json passing_;
+  bool troubled_ = false;
+};
+
 class UpdatePrinter {
  public:
-  UpdatePrinter(const SubscribeArguments& arguments, const Json& request)
-      : link_(arguments.link), request_(request), format_(arguments.format), output_(format_) {}
+  UpdatePrinter(const SubscribeArguments& arguments, const Json& request, Patience& patience)
+      : link_(arguments.link),
+        request_(request),
+        patience_(patience),
+        format_(arguments.format),
+        output_(format_) {}
 
   Status Print(const Json& step) {
     const Frame frame = FrameOf(step, format_ == "json");
@@ -64,8 +93,6 @@ class UpdatePrinter {
     return output_.Write(frame.end);
   }
 
-  bool begun() const { return output_.begun(); }
-
  private:
   Status PrintAnswer(const Json& keys, std::string before) {
     Json query = request_;
@@ -73,16 +100,23 @@ class UpdatePrinter {
     query["at"].insert(query["at"].end(), request_.at("at").begin(), request_.at("at").end());
     query["format"] = format_;
     query["max_width"] = TerminalWidth();
+    bool begun = false;
     const auto write = [&](std::string_view piece) {
+      begun = true;
       std::string text = std::exchange(before, {}).append(piece);
       if (format_ == "json") std::erase(text, '\n');
       return output_.Write(text);
     };
-    return link_.Call("query", std::move(query), {.on_data = write}).status();
+    while (true) {
+      Status status = link_.Call("query", query, {.on_data = write}).status();
+      if (status.ok() || begun) return status;
+      LACUNA_TRY(patience_.WaitOut(status.error()));
+    }
   }
 
   const HostLink& link_;
   const Json& request_;
+  Patience& patience_;
   const std::string format_;
   ResultOutput output_;
 };
@@ -94,29 +128,21 @@ Status RunSubscribe(const SubscribeArguments& arguments) {
                   {"new_rows", arguments.new_rows},
                   {"new_rows_of", arguments.new_rows_of}});
   LACUNA_ASSIGN(const Json opened, arguments.link.Call("subscribe", std::move(opening)));
-  const Json& passing = opened.at("passing_reasons");
+  Patience patience(opened.at("passing_reasons"));
   Json next = opened.at("next");
-  bool troubled = false;
-  const auto note = [&](const std::string& problem) {
-    if (!std::exchange(troubled, !problem.empty()) && troubled) {
-      std::cerr << "lacuna: still subscribed, but " << problem << '\n';
-    }
-  };
   for (uint64_t printed = 0; arguments.count == 0 || printed < arguments.count;) {
-    LACUNA_ASSIGN(const Json step, arguments.link.Call("next", next));
+    const Result<Json> reply = arguments.link.Call("next", next);
+    if (!reply.ok()) {
+      LACUNA_TRY(patience.WaitOut(reply.error()));
+      continue;
+    }
+    const Json& step = *reply;
     if (step.at("token").is_null()) {
-      note(step.at("problem").is_null() ? "" : TextAt(step, "problem"));
+      patience.Note(step.at("problem").is_null() ? "" : TextAt(step, "problem"));
       continue;
     }
-    UpdatePrinter printer(arguments, request);
-    if (Status status = printer.Print(step); !status.ok()) {
-      const Json reason = status.error().reason.name();
-      if (printer.begun() || std::count(passing.begin(), passing.end(), reason) == 0) return status;
-      note(Printable(status.error().message));
-      SleepFor(kRetryPause, {});
-      continue;
-    }
-    note("");
+    LACUNA_TRY(UpdatePrinter(arguments, request, patience).Print(step));
+    patience.Note("");
     next["after"] = step.at("token");
     ++printed;
   }
