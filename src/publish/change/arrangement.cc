@@ -127,6 +127,15 @@ class Arranger {
         if (const auto& named = found[i])
           leaving[named->entry.name].insert(removed_.emptied_parts[i]);
       }
+      // The parts of a merged file that leaves whole have places too.
+      std::vector<std::string> asked;
+      for (const Removal& removal : change_.removals) asked.push_back(removal.name);
+      LACUNA_ASSIGN(const auto parts, format::FindFiles(head_.tree, table_, asked));
+      for (size_t i = 0; i < parts.size(); ++i) {
+        const auto& part = parts[i];
+        if (part && part->absorbed && leaving.contains(part->entry.name))
+          leaving[part->entry.name].insert(asked[i]);
+      }
     }
     const auto keys = std::views::keys(leaving);
     const std::vector<std::string> names(keys.begin(), keys.end());
@@ -175,6 +184,7 @@ class Arranger {
       edit_.published_ids[name] = holder.record.id;
       LACUNA_TRY(Cut(holder, thinned, {}, outputs));
     }
+    for (const Part& part : holder.layout.parts) TakeArrivals(part.name, outputs);
     TakeArrivals(name, outputs);
     edit_.replace.push_back({{name}, std::move(outputs)});
     return {};
