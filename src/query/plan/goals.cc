@@ -144,6 +144,7 @@ void PlanTopN(duck::ClientContext& context, duck::LogicalTopN& top, const Lineag
     lineage.plan().goals.push_back({rows, key, top.orders.size() > 1, nullptr, StoredRanksFor});
     return;
   }
+  if (!top.dynamic_filter && lineage.plan().in_union) return;
   if (!top.dynamic_filter) {
     // The optimizer has a top-N publish its last key only if that is a column of integers or text.
     top.dynamic_filter = duck::make_shared_ptr<duck::DynamicFilterData>();

@@ -28,6 +28,7 @@ Lineages Union(duck::LogicalSetOperation& op, std::vector<Lineages>& inputs) {
     const auto columns = op.children[i]->GetColumnBindings();
     for (Lineage& lineage : inputs[i]) {
       for (size_t c = 0; c < columns.size(); ++c) lineage.Alias({op.table_index, c}, columns[c]);
+      lineage.plan().in_union = true;
       all.push_back(std::move(lineage));
     }
   }

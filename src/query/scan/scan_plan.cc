@@ -132,7 +132,8 @@ void RowGroupFeed::ApplyCutOff(ScanShape& wanted) {
   const duck::Value& last = cut_off.filter->Cast<duck::ConstantFilter>().constant;
   const SortKey& key = *plan_.on_demand->key;
   walk_->StopAt(key.ranking.LastIn(BoundsOfValue(last)), /*keep_ties=*/true);
-  if (last.type() == key.value->return_type) wanted.conditions.push_back(IsNotAfter(key, last));
+  if (!plan_.in_union && last.type() == key.value->return_type)
+    wanted.conditions.push_back(IsNotAfter(key, last));
 }
 
 std::optional<RowGroupFeed::Task> RowGroupFeed::Next() {

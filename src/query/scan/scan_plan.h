@@ -34,6 +34,7 @@ struct ScanPlan {
   Watchers watchers;        // on which those depend
   std::vector<Goal> goals;  // if there are any, only the rows that some goal wants are needed
   std::optional<OnDemand> on_demand;
+  bool in_union = false;     // so how far a top-N above it has come depends on timing
   uint64_t unused_rows = 0;  // at the table's start, which an OFFSET passes over
   bool counts_only = false;  // no column's values are used
   bool any_order = false;
