@@ -50,7 +50,7 @@ now.
 - [Seeing the fleet](fleet-view.md)
 - [Machines that are sick and not dead](sick-machines.md)
 - [Which etcd](etcd-version.md)
-- [Origins as a cache of a bucket](bucket-as-store.md), a study that was not built
+- [History in a bucket, and origins as its cache](bucket-as-store.md)
 
 ## A host's mirror
 
