@@ -81,7 +81,8 @@ since a stub would have to slip through both rounds.
 The first 3,000 seeds passed, and a longer search found a hole about once in 3,000. A publisher's claim examines a stub's object, but
 a commit only counts stubs. So a file is lost if its publisher claims it, stays silent for the staging grace and the bucket's (8 days),
 and commits just as an old disk has brought the stub back. Examining at the commit would close that, and would stop every rollback
-while the bucket is down. It is left open, and the model names it. A better way may be to examine only the stubs that an origin started
+while the bucket is down. So a commit examines a stub only before it copies it to make up its three holders. That closes the hole unless
+three old disks return together, and the model names that rest. A better way may be to examine only the stubs that an origin started
 with and no version needs. The model also leaves out old disks together with a second tier, where a borrower may delete an object that
 was published again from an old stub between the first round and the release.
 

@@ -137,7 +137,8 @@ Status Stubs::Borrow(const TableFile& file) {
   return Fail(Code::kMissing, Reason::kNotHere, "the bucket lacks file {}", file.id.Hex());
 }
 
-Result<Stubs::Copied> Stubs::CopyFrom(const std::string& address, const TableFile& file) {
+Result<Stubs::Copied> Stubs::CopyFrom(const std::string& address, const TableFile& file,
+                                      bool examines) {
   const auto engaged = Engage(file);
   const Result<Uses> uses = Ask({address}, {file.table, {file.id}}).front();
   // An earlier release does not know the question, and has only whole files.
@@ -161,6 +162,10 @@ Result<Stubs::Copied> Stubs::CopyFrom(const std::string& address, const TableFil
   if (!items || items->size() != 1) return Copied::kNo;
   const Result<std::string> footer = net::Decompress(items->front().compressed);
   if (!footer || Sha256(*footer) != file.id) return Copied::kNo;
+  if (examines) {
+    const auto parsed = format::Footer::Parse(*footer, file.id);
+    if (!parsed || !objects_.Examine(*theirs, **parsed, Depth::kPresence)) return Copied::kNo;
+  }
   LACUNA_TRY(store_.CheckRoom(footer->size()));
   LACUNA_TRY(Put(file, *theirs, *footer));
   return Copied::kYes;

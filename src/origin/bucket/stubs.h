@@ -30,9 +30,10 @@ class Stubs {
   Status Make(const TableFile& file);
   // For a file that this origin lacks, from an object that some tier has left in the bucket.
   Status Borrow(const TableFile& file);
-  // For repair. It does not wait for the bucket, and an error is this origin's own.
+  // An error is this origin's own. Repair does not wait for the bucket. A commit `examines`, since
+  // the stub may have come back with an old disk after its object was deleted.
   enum class Copied : uint8_t { kYes, kNo, kNoForItIsWhole };
-  Result<Copied> CopyFrom(const std::string& address, const TableFile& file);
+  Result<Copied> CopyFrom(const std::string& address, const TableFile& file, bool examines);
 
   // Succeeds if the stub may stand for its file. The store is told what is found, and a stranger
   // (object_log.h) becomes a loan.

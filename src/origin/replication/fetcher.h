@@ -32,7 +32,7 @@ class Fetcher {
                                          std::span<const Digest> ids);
 
   // Copies blobs from other origins to this disk, and returns how many. An error is this origin's
-  // own, such as a full disk. `throttle` may be null.
+  // own, such as a full disk. `throttle` is null for a commit, which takes no stub on trust.
   Result<size_t> Pull(const std::string& table, std::span<const BlobId> blobs, Throttle* throttle);
 
   // For a blob that was not found. If so many origins are silent that they may have all its copies,

@@ -72,6 +72,28 @@ def test_a_deletion_that_arrives_after_the_file_is_published_again_finds_nothing
     ticks.assert_reads_whole(ticks.head)
 
 
+def test_a_lapsed_list_is_not_committed_on_the_word_of_an_old_disk(bucket, make_tier, tmp_path):
+    cluster, ticks = make_tier(3, **bucket.settings())
+    ticks.append()
+    wait_until_cold(cluster)
+    needed = {url.rsplit("/", 1)[0] for url in bucket.urls()}
+    cluster.run("publish", "ticks", ticks.new_file(), "--stage", tmp_path / "list")
+    wait_until_cold(cluster)
+    cluster.origin.stop()
+    shutil.copytree(cluster.origin.data, tmp_path / "old")
+    for origin in cluster.origins:
+        origin.restart(staging_grace="1s")
+    wait_until(lambda: {url.rsplit("/", 1)[0] for url in bucket.urls()} == needed, "the deletion")
+    cluster.origin.stop()
+    shutil.rmtree(cluster.origin.data)
+    shutil.copytree(tmp_path / "old", cluster.origin.data)
+    cluster.origin.restart(staging_grace="7d")
+    wait_for_head(cluster, ticks.head)
+    refused = cluster.run("commit", tmp_path / "list", "--origin-wait=3s", check=False)
+    assert refused.returncode != 0
+    ticks.assert_reads_whole()
+
+
 def test_two_tiers_with_the_same_file_in_one_folder_keep_apart(bucket, make_tier):
     (one, ticks), (other, others) = (make_tier(1, **bucket.settings()) for _ in range(2))
     ticks.append()
