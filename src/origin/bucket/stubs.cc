@@ -80,6 +80,10 @@ Result<std::optional<Stub>> Stubs::FindWritten(const TableFile& file,
         objects_.Examine(*theirs, footer, is_fresh ? Depth::kPresence : Depth::kEveryByte);
     if (examined) return std::optional(*examined);
     if (!IsBadObject(examined.error())) return examined.error();
+    // Otherwise the stubs that name it would count as copies until the next scrub.
+    peers_.Ask(peers_.ToOthers(likely, net::PathOf(net::Call::kSuspect, file.table),
+                               net::EncodeBlobs({BlobOf(file)})),
+               Peers::ForBlobs(1));
   }
   if (is_busy) return Busy(file);
   return std::optional<Stub>();
