@@ -6,6 +6,8 @@ import itertools
 import json
 import os
 import signal
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pyarrow as pa
@@ -16,6 +18,7 @@ from harness.host_client import HostConnection
 from harness.program import wait_until
 from support.hosts import SUM, numbers, publish, refusal, relay_for, sum_of
 
+COUNT = "SELECT count(*) FROM t"
 OLD = "id < 500_000"
 INLINED = "WITH h AS NOT MATERIALIZED (FROM t)"
 UNCHANGED = [
@@ -38,10 +41,11 @@ CHANGED = [
 def overtaken(cluster, relay, sql, commit, table="t", **options):
     """The reply, and the token that an answer had while the query waited for its chunks."""
     with ThreadPoolExecutor() as pool:
-        relay.hold("ranges")
+        relay.calls.clear()
+        relay.drip("ranges")  # A host gives a silent origin up after 10 seconds.
         slow = pool.submit(cluster.host.query, sql, **options)
         try:
-            assert relay.holding.wait(60)
+            wait_until(lambda: "ranges" in relay.calls, "its fill")
             token = commit()
             assert cluster.host.query(f"SELECT count(*) FROM {table}")["versions"] == {table: token}
         finally:
@@ -105,36 +109,70 @@ def test_a_query_at_its_start_is_never_overtaken(cluster):
         )
 
 
+def drip_each_fill(relay):
+    """Each waits for its own `resume`. Returns a function that waits for the fill of a number."""
+    fills, lock = set(), threading.Lock()
+
+    def drip(reply):
+        with lock:
+            if reply.body not in fills:  # A host repeats a request that is slow.
+                relay.drip("ranges")
+                fills.add(reply.body)
+        return reply
+
+    relay.spoil["ranges"] = drip
+    return lambda number: wait_until(lambda: len(fills) == number, f"fill {number}")
+
+
+def test_a_query_that_is_always_overtaken_ends_as_stale(make_cluster):
+    cluster = make_cluster(follow=False)
+    publish(cluster, numbers(1))
+    with ThreadPoolExecutor() as pool, relay_for(cluster) as relay:
+        await_fill = drip_each_fill(relay)
+        slow = pool.submit(cluster.host.query, SUM)
+        for run in range(1, 5):
+            await_fill(run)
+            publish(cluster, numbers(1, seed=run))
+            cluster.host.rows(COUNT)
+            relay.resume()
+        assert refusal(slow.result(60)) == ("stale", "overtaken")
+    assert cluster.host.status()["queries"]["rerun"] == 3
+
+
 def test_newer_answers_wait_for_a_query_that_runs_again(make_cluster):
     cluster = make_cluster(follow=False)
     parts = [numbers(1, seed=seed) for seed in range(3)]
     publish(cluster, parts[0])
-    quick = []
-    fills = itertools.count(1)
 
     def is_held_back():
         with contextlib.closing(HostConnection(cluster.host.socket)) as link:
             running = link.call("/v1/ps", {})["running"]
         return any(each["time"]["queue"] > 0.2 and each["sql"] != SUM for each in running)
 
-    def overtake(reply):
-        if (fill := next(fills)) < len(parts):
-            publish(cluster, parts[fill])
-            quick.append(pool.submit(cluster.host.query, "SELECT count(*) FROM t"))
-            wait_until(lambda: quick[-1].done() or (fill == 2 and is_held_back()), "a quick query")
-        return reply
-
-    with relay_for(cluster) as relay, ThreadPoolExecutor() as pool:
-        relay.spoil["ranges"] = overtake
-        slow = cluster.host.query(SUM)
-        answers = [slow, *(each.result() for each in quick)]
+    with ThreadPoolExecutor() as pool, relay_for(cluster) as relay:
+        await_fill = drip_each_fill(relay)
+        began = time.monotonic()
+        asked = pool.submit(cluster.host.query, SUM)
+        await_fill(1)
+        publish(cluster, parts[1])
+        overtaking = cluster.host.query(COUNT)
+        relay.resume()
+        await_fill(2)
+        relay.spoil.clear()
+        least_hold_s = 5 if time.monotonic() - began < 4 else 1
+        publish(cluster, parts[2])
+        quick = pool.submit(cluster.host.query, COUNT)
+        wait_until(lambda: quick.done() or is_held_back(), "a quick query")
+        relay.resume()
+        answers = [slow := asked.result(), overtaking, quick.result()]
     assert refusal(slow) == (None, None)
     answers.sort(key=lambda answer: answer["releases"]["t"])
     versions = [int(answer["versions"]["t"][2]) for answer in answers]
     assert versions == sorted(versions)
     assert slow["rows"] == sum_of(*parts[: int(slow["versions"]["t"][2])])
     # Either it went first, or the other had waited for as long as any answer does.
-    assert slow["stats"]["attempts"] == 2 or quick[1].result()["stats"]["time"]["queue"] > 4.9
+    waited_s = quick.result()["stats"]["time"]["queue"]
+    assert slow["stats"]["attempts"] == 2 or waited_s > least_hold_s - 0.1
 
 
 @pytest.mark.release_only
@@ -176,7 +214,8 @@ def test_an_answer_that_has_some_rows_still_moves_on_to_the_newer_version(make_c
                 # If the slow query has ended, this one may be given the worker that is stopped.
                 wait([pool.submit(host.query, SUM)], timeout=20)
                 for worker in workers:
-                    os.kill(worker, signal.SIGCONT)
+                    with contextlib.suppress(ProcessLookupError):  # The host may have ended it.
+                        os.kill(worker, signal.SIGCONT)
             response = slow.getresponse()
             versions = json.loads(response.headers["Lacuna-Versions"])
             assert readers[form](response.read()) == versions
