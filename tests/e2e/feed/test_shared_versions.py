@@ -4,6 +4,8 @@ import base64
 import contextlib
 import subprocess
 
+import pytest
+
 from harness.program import command_line, wait_until
 from harness.tier import blob_paths
 from support.caught_appends import Catcher, outcomes, send, send_together
@@ -62,6 +64,7 @@ def test_a_malformed_write_changes_nothing(shared_cluster):
     assert in_order(shared_cluster, "cut") == [0]
 
 
+@pytest.mark.release_only
 def test_a_rollback_lands_beside_a_writer(shared_cluster):
     create(shared_cluster, "back")
     writer = open_writer(shared_cluster, "back")
