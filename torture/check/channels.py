@@ -92,11 +92,10 @@ def check(history: History, verdict: Verdict) -> None:
         offsets, causes = Offsets(history), Causes(history)
         _check_writers(history, verdict, offsets)
         for query in history["channel_query"]:
-            # Its windows leave no partials, and subscribers on its host keep overtaking it.
-            if query["reply"].get("reason") == "overtaken":
-                verdict.tallies["channels"]["queries overtaken"] += 1
-            else:
-                causes.judge(verdict, query)
+            # A host has one reader of the latest. Its others are subscribers, or name versions.
+            is_overtaken = query["reply"].get("reason") == "overtaken"
+            verdict.require("subscriptions: they overtake no query", not is_overtaken, query)
+            causes.judge(verdict, query)
             if query["audit"]:
                 verdict.require("6: every fed row can be read at the end", is_answer(query), query)
             if is_answer(query):

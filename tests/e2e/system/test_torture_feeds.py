@@ -7,6 +7,7 @@ from support.forged_records import token
 from torture import channels, feeds
 
 REFUSED = {"refused": "missing", "reason": "origins_unreachable"}
+OVERTAKEN = {"refused": "stale", "reason": "overtaken"}
 
 
 class Feeds:
@@ -95,6 +96,7 @@ FORGERIES = [
     ("sees every batch flushed", lambda f: f.ask_live(30, 1, range(3))),
     ("a flush's token", lambda f: f.ask_live(19.5, 2, range(3))),
     ("committed with their rows", an_offset_without_its_rows),
+    ("overtake no query", lambda f: f.ask_live(30, 2, []).update(reply=OVERTAKEN)),
     ("every fed row", lambda f: f.ask_live(801, 2, [], audit=True).update(reply=REFUSED)),
 ]
 
