@@ -15,7 +15,9 @@ GRACE_S = 3  # For which a fault may still cause refusals after it has ended.
 LONGEST_WAIT_S = 30
 LONGEST_SCAN_S = 120  # It fetches over 10 MB, some of it from origins that send 250 KB a second.
 STARVED_SHARE = 0.4  # Of a query's time.
-RUNS_BEFORE_OVERTAKEN = 2
+RUNS_BEFORE_OVERTAKEN = 4
+SLOW_RUNS_BEFORE_OVERTAKEN = 2
+QUICK_RUN_MAX_S = 4
 KINDS = {
     "stale": {"latest_unconfirmed", "overtaken", "version_expired", "time_not_settled"},
     "missing": {"fetch_limit", "over_budget", "disk_full", "origins_unreachable", "timeout"}
@@ -99,7 +101,9 @@ class Causes:
             at, time = query["at"], query["time"] + self._history.skew_s
             expiry = self._expiry.get((at or "").split("@")[0])
             return bool(expiry and expiry.allows(number_of(at), time))
-        return len(self._versions_answered_during(query)) >= RUNS_BEFORE_OVERTAKEN
+        is_slow = query["time"] - query["sent"] > QUICK_RUN_MAX_S
+        runs = SLOW_RUNS_BEFORE_OVERTAKEN if is_slow else RUNS_BEFORE_OVERTAKEN
+        return len(self._versions_answered_during(query)) >= runs
 
     def _versions_answered_during(self, query: Record) -> set[str]:
         return {

@@ -260,6 +260,12 @@ def an_overtaken_query_that_is_released(story):
     story.answer(19, 1, release=2, took=0.8)
 
 
+def a_quick_query_that_gives_up_after_two_runs(story):
+    story.answer(19.1, 1)
+    story.answer(19.5, 2)
+    story.refusal(19, reason="overtaken", took=1)
+
+
 def a_late_answer_with_an_early_release_number(story):
     story.answer(21, 2, release=2)
     story.answer(19, 1, release=1, took=9)
@@ -450,6 +456,7 @@ def a_node_that_crashes(story):
         (a_commit_dated_before_a_time_that_was_answered, "versions: a time names"),
         (a_deletion_that_left_rows, "1: sorting, deleting"),
         (an_answer_from_a_dropped_table, "versions: a dropped table"),
+        (a_quick_query_that_gives_up_after_two_runs, "progress: a query is answered"),
         (a_query_refused_for_its_size, "progress: a query is answered"),
         (half_of_a_commit_in_one_answer, "9: an answer has all"),
         (the_other_half_from_before_the_commit, "9: having shown part"),
