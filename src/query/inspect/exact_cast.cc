@@ -33,6 +33,13 @@ bool SaysJust(duck::ClientContext& context, const std::string& text, const Value
     return (exponent == std::string::npos || text[exponent + 1] == '-') &&
            NumberIn(text) == NumberIn(read.ToString());
   }
+  // The engine would take 01/02/27 for a day in the year 1.
+  const bool has_year =
+      type.id() == duck::LogicalTypeId::DATE || type.ToString().starts_with("TIMESTAMP");
+  const size_t year = text.find_first_of("0123456789");
+  if (has_year && year != std::string::npos &&
+      text.find_first_not_of("0123456789", year) < year + 4)
+    return false;
   if (type.id() == duck::LogicalTypeId::DATE) {
     return Value(text).CastAs(context, LogicalType::TIMESTAMP) ==
            read.CastAs(context, LogicalType::TIMESTAMP);
