@@ -46,6 +46,11 @@ class PinWalk {
     return {};
   }
 
+  bool Lacks(const mirror::PinInfo& pin) {
+    return std::ranges::any_of(pin.versions,
+                               [&](const format::Token& version) { return !Visit(version).ok(); });
+  }
+
   uint64_t chunks_found() const { return chunks_.size(); }
 
  private:
@@ -158,9 +163,12 @@ PinKeeper::PinKeeper(mirror::Mirror& mirror, fill::Filler& filler, Heads& heads)
       heads_(heads),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
-bool PinKeeper::IsIncomplete(const std::string& pin) const {
+bool PinKeeper::IsIncomplete(const mirror::PinInfo& pin) const {
+  if (surveyed_at_ != DamageSeen(mirror_.usage()) &&
+      PinWalk(mirror_, pin.name, nullptr, {}).Lacks(pin))
+    return true;
   const MutexLock lock(mutex_);
-  return incomplete_.contains(pin);
+  return incomplete_.contains(pin.name);
 }
 
 void PinKeeper::SetIncomplete(const std::string& pin, bool incomplete) {
@@ -195,6 +203,12 @@ void PinKeeper::Run(const std::stop_token& stop) {
         return std::ranges::count(pins, name, &mirror::PinInfo::name) == 0;
       });
     }
+    for (const mirror::PinInfo& pin : pins) {
+      if (surveyed_at_ != damage && PinWalk(mirror_, pin.name, nullptr, stop).Lacks(pin) &&
+          !stop.stop_requested())
+        SetIncomplete(pin.name, true);
+    }
+    surveyed_at_ = damage;
     bool all_mended = true;
     for (const mirror::PinInfo& pin : pins) {
       const Status mended = Mend(pin, stop);
@@ -208,8 +222,7 @@ void PinKeeper::Run(const std::stop_token& stop) {
 
 Status PinKeeper::Mend(const mirror::PinInfo& pin, const std::stop_token& stop) {
   PinWalk held(mirror_, pin.name, nullptr, stop);
-  const bool lacks = std::ranges::any_of(
-      pin.versions, [&](const format::Token& version) { return !held.Visit(version).ok(); });
+  const bool lacks = held.Lacks(pin);
   if (stop.stop_requested()) return {};
   // An excerpt that was fetched since the damage may not show all of the pin's chunks.
   if (!lacks && held.chunks_found() >= pin.pinned.chunks) {

@@ -1,6 +1,8 @@
 // Fetches again what pins have lost to damage, while the host is still online.
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <set>
 #include <stop_token>
 #include <string>
@@ -19,8 +21,8 @@ class PinKeeper {
  public:
   PinKeeper(mirror::Mirror& mirror, fill::Filler& filler, Heads& heads);
 
-  // Whether it has found that the pin lacks something, and has yet to get that back.
-  bool IsIncomplete(const std::string& pin) const;
+  // Whether the pin lacks something, as far as the mirror has seen any damage.
+  bool IsIncomplete(const mirror::PinInfo& pin) const;
 
  private:
   void Run(const std::stop_token& stop);
@@ -32,6 +34,7 @@ class PinKeeper {
   Heads& heads_;
   mutable Mutex mutex_;
   std::set<std::string> incomplete_ LACUNA_GUARDED_BY(mutex_);
+  std::atomic<uint64_t> surveyed_at_ = UINT64_MAX;  // The damage that `incomplete_` allows for.
   std::jthread thread_;
 };
 

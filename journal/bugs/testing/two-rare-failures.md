@@ -11,3 +11,6 @@ The folder that pytest keeps of a failed test named the first. The second showed
 
 We first suspected the mock origins, which also sleep for an hour. Looping every test with such a wait under load, with a stack trace
 of any that took over 200 s, gave the answer in six minutes. A unit test now has a time limit, and CI's output ends with its failure.
+
+A third came up under load. For a moment after its database was rebuilt, a host's `status` called a pin complete, since nobody had yet looked.
+Until the keeper of pins has looked, `status` now does so itself.

@@ -53,7 +53,7 @@ Json DescribePins(const Parts& parts) {
                          {"versions", versions},
                          {"chunks", pin.pinned.chunks},
                          {"bytes", pin.pinned.bytes},
-                         {"incomplete", parts.pin_keeper.IsIncomplete(pin.name)},
+                         {"incomplete", parts.pin_keeper.IsIncomplete(pin)},
                          {"made", FormatWallMicros(pin.made_unix_us)}});
   }
   return described;

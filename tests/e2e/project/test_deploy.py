@@ -11,6 +11,8 @@ import pytest
 from harness.deployment import Placement, node_of_bundle, write_bundles
 from harness.program import LACUNA, ROOT, run, wait_until
 from harness.tier import OriginConnection, blob_paths, metrics_page, tls_context
+from support.buckets import bucket as bucket
+from support.buckets import s3_server as s3_server
 from support.operating import ADDRESS, ALERTS, prometheus, start_unit, wait_for_alert
 from support.publishing import write
 
@@ -140,11 +142,12 @@ def test_prometheus_notices_a_file_that_no_origin_has(make_tier, tmp_path):
         wait_for_alert(call, "LacunaBlobsUnreadable")
 
 
-def test_the_rules_and_the_manual_name_real_metrics(cluster, tmp_path):
+def test_the_rules_and_the_manual_name_real_metrics(bucket, make_cluster, tmp_path):
+    cluster = make_cluster(origin_settings=bucket.settings())
     cluster.publish("t", write(tmp_path / "a.parquet", x=[1]))
     # A metric with labels appears with its first sample.
     assert "refused" in cluster.host.query("FROM t", "--fetch-limit=0")
     pages = metrics_page(cluster.host) + metrics_page(cluster.origin)
     text = ALERTS.read_text() + (ROOT / "docs/monitoring.md").read_text()
-    used = set(re.findall(r"\blacuna_\w+", text))
+    used = set(re.findall(r"\blacuna_\w+\b(?!\*)", text))
     assert len(used) > 10 and used <= set(re.findall(r"^# TYPE (\w+)", pages, re.M))

@@ -110,10 +110,10 @@ def test_a_float_that_may_be_a_rounded_id_is_no_key(cluster, tmp_path):
     assert "bad_key" in refusal(cluster, "publish", "long_ids", "--delete-keys", fix)
 
 
-def test_a_date_without_its_century_is_no_key(cluster, table, tmp_path):
-    cluster.publish(table, write(tmp_path / "a.parquet", day=pa.array([1, 2], pa.date32())))
+def test_a_date_without_its_century_is_no_key(cluster, tmp_path):
+    cluster.publish("dated", write(tmp_path / "a.parquet", day=pa.array([1, 2], pa.date32())))
     (keys := tmp_path / "keys.csv").write_text("day\n01/02/27\n")
-    assert "bad_key" in refusal(cluster, "publish", table, "--delete-keys", keys)
+    assert "bad_key" in refusal(cluster, "publish", "dated", "--delete-keys", keys)
 
 
 def test_a_folders_value_may_be_a_key(cluster, tmp_path):
