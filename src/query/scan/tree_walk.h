@@ -55,7 +55,8 @@ class TreeWalk {
   bool FootersFit(uint64_t bytes_max);
 
   bool done() const { return queue_.empty(); }
-  // Whether a row that is yet to be given may come before `rank`, or tie with it and lie before that row of the table.
+  // Whether a row that is yet to be given may come before `rank`, or tie with it and lie before
+  // that row of the table.
   bool MayBeat(const Rank& rank, uint64_t ties_kept_before) const;
   // Whether that is so of most of the rows that are yet to be given.
   bool MostMayBeat(const Rank& rank) const;
