@@ -1,0 +1,66 @@
+"""Filters only save bytes: no query or backup fails for want of one."""
+
+import pyarrow.parquet as pq
+import pytest
+
+from harness.tier import blob_paths
+from support.orders import GROUP_ROWS, order_rows, write_orders
+
+
+@pytest.fixture(scope="module")
+def orders(tmp_path_factory):
+    """The folder, and the id of each row."""
+    folder = tmp_path_factory.mktemp("lake")
+    return folder, write_orders(folder, hours=1)["id"].to_pylist()
+
+
+def narrowed_offline(cluster, token, sql, *narrower):
+    cluster.host.run("fetch", sql, "--pin=first")
+    cluster.origin.kill()
+    return [cluster.host.rows(each, at=token) for each in narrower]
+
+
+def test_a_search_is_narrowed_offline_by_another_id(cluster, tmp_path):
+    for hour in range(2):
+        rows = order_rows(hour).add_column(2, "parent", order_rows(hour + 4)["id"])
+        pq.write_table(rows, tmp_path / f"{hour}.parquet", GROUP_ROWS)
+    token = cluster.publish("t", *sorted(tmp_path.glob("*.parquet")))
+    [row] = rows.slice(23_456, 1).to_pylist()
+    sql = f"FROM t WHERE parent = {row['parent']}"
+    narrower = sql.replace("WHERE", f"WHERE id = {row['id']} AND")
+    [[found]] = narrowed_offline(cluster, token, sql, narrower)
+    assert found[0] == row["n"]
+
+
+def test_a_search_for_many_ids_is_narrowed_offline_to_few_row_groups(cluster, tmp_path):
+    ids = write_orders(tmp_path / "lake")["id"].to_pylist()
+    token = cluster.publish("t", tmp_path / "lake")
+    sql = f"SELECT n, id FROM t WHERE id IN {tuple(ids[3456::40_000])}"
+    early, some = narrowed_offline(cluster, token, sql, f"{sql} AND n < 115000", f"{sql} LIMIT 3")
+    assert sorted(n for n, _ in early) == [3456, 43_456, 83_456]
+    assert [n % 40_000 for n, _ in some] == [3456] * 3
+
+
+@pytest.mark.parametrize("fault", ["lost", "damaged"])
+def test_a_search_and_a_backup_do_without_a_bad_filter_file(make_cluster, orders, tmp_path, fault):
+    cluster, spare = make_cluster(), make_cluster()
+    folder, ids = orders
+    cluster.publish("t", folder)
+    # The host then has the filters' footer, and goes straight for their pieces.
+    assert cluster.host.rows(f"SELECT n FROM t WHERE id = {ids[5]}") == [[5]]
+    cluster.origin.kill()
+    [path] = [p for p in blob_paths(cluster.origin) if b"\x01filter/id" in p.read_bytes()[-9000:]]
+    content = bytearray(path.read_bytes())
+    path.unlink()
+    if fault == "damaged":
+        footer_start = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
+        content[4:footer_start] = bytes(footer_start - 4)
+        path.write_bytes(content)
+    cluster.origin.start()
+    cluster.host.restart()
+    search = f"SELECT n FROM t WHERE id = {ids[56_789]}"
+    assert cluster.host.rows(search) == [[56_789]]
+    cluster.run("backup", tmp_path / "backup")
+    spare.run("restore", tmp_path / "backup")
+    assert blob_paths(spare.origin, path.name)
+    assert spare.host.rows(search) == [[56_789]]
