@@ -94,7 +94,7 @@ def test_an_object_that_cannot_be_read_back_is_not_written_again(bucket, make_ti
             serve(request)
 
     monkeypatch.setattr(bucket.gate, "serve", deny_first_reads)
-    cluster, ticks = make_tier(1, **bucket.settings())
+    cluster, ticks = make_tier(1, **bucket.settings(bucket_grace="1h"))
     ticks.append()
     wait_until_cold(cluster)
     assert len(bucket.urls()) == 1
