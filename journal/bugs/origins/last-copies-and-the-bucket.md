@@ -9,6 +9,7 @@
 | A trial restore with a copy of the live tier's config deleted 3 of 3 live objects | The config had `bucket_taken_over` from an earlier drill, and that applied whoever asked | It counts only for a loan that is older than it |
 | Objects were deleted while one origin had the files whole. Retiring that origin lost 10 of 10. | A hand-over counted stubs as copies | Another owner must have the file whole, or a stub whose object is there |
 | Three of six origins lost their disks, and files were "lost" though their objects were intact | A repair asked only other origins | It then borrows the object |
+| After a lost object had been written again, one lost disk lost the file | The other owners' stubs still named the old object | They are told, and mend their stubs |
 
 ## Wasted space
 

@@ -12,10 +12,11 @@ exit 0.
 | A job's second empty file failed as `name_in_use`, and so did the same correction for a third partition | The second name was not checked for being free | It takes a free one |
 | `--delete-where "code::INT <> 7"` failed on the value of a deleted row | The condition saw marked rows | A row group that fails is tried again without them |
 | `--delete-keys` refused `0E-8`, which is how our own CSV spells a decimal zero | Exponents were refused | An exact negative exponent is taken |
+| `--delete-keys` took `01/02/27` for a day in the year 1 | The engine reads it so | A year needs four digits |
 | `sync` refused `--mark` and `--no-mark` | Only the manual had them | It takes both |
 
 **Cost.** A job whose folder has moved needs `--append` from then on, if one of its files has been overridden.
 
-**Tests.** tests/e2e/publish/test_correction_jobs.py has a case for each.
+**Tests.** tests/e2e/publish/test_correction_jobs.py, and test_keys.py beside it for the year.
 
 **Limits.** An erasing `--delete-where` still starts again for each mark that comes to its file meanwhile.

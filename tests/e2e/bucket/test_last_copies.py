@@ -1,5 +1,6 @@
 """With a bucket, nothing deletes or overlooks a file's last copy, and no fault doubles it."""
 
+import contextlib
 import datetime
 import itertools
 
@@ -65,6 +66,21 @@ def test_a_retiring_origin_hands_over_whole_files_whose_objects_are_gone(bucket,
     keeper = leave_one_whole_copy(bucket, ticks)
     cluster.run("cluster", "retire", keeper.address)
     wait_until(lambda: not blob_paths(keeper, "*.file"), "the hand-over")
+    wait_until_readable(ticks)
+
+
+def test_every_owner_learns_of_an_object_that_is_written_again(bucket, make_tier):
+    cluster, ticks = make_tier(3, **bucket.settings(data_budget="1G"))
+    keeper = leave_one_whole_copy(bucket, ticks)
+    stale = {stub: stub.read_bytes() for stub in copies(cluster, "stub")}
+    keeper.restart(data_budget=0)
+
+    def all_replaced():
+        with contextlib.suppress(FileNotFoundError):
+            return all(stub.read_bytes() != content for stub, content in stale.items())
+
+    wait_until(all_replaced, "every stub to name a new object")
+    keeper.destroy()
     wait_until_readable(ticks)
 
 
