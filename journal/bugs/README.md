@@ -19,6 +19,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [The later files of a correction went to the table's end](publishing/correction-in-several-files.md)
 - [A correction lost its place](publishing/correction-loses-place.md)
 - [A correction went in beside its file under another spelling of the name](publishing/correction-under-another-spelling.md)
+- [Corrections by key went wrong in daily jobs](publishing/corrections-in-daily-jobs.md)
 - [A part of a merged file that lists no parts was doubled after a deletion](publishing/cut-part-of-untold-file.md)
 - [`..` after a link led to another folder](publishing/dots-after-a-link.md)
 - [`expire --dry-run` said that it may have changed something](publishing/dry-run-needs-witnesses.md)
@@ -31,6 +32,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A guarded correction was refused for another hour's old file](publishing/guarded-correction-after-resort.md)
 - [A waiting list went into other columns after a rollback or `--replace-all`](publishing/list-misses-passed-name.md)
 - [A staged list was refused after a second rollback](publishing/list-refused-after-second-rollback.md)
+- [Live tables changed order, and writers left rows behind](publishing/live-tables-and-writers.md)
 - [A merged empty hour stopped `--delete-where` from replacing its day](publishing/merged-empty-hour-blocks-replacement.md)
 - [A removed file stopped a job once its folder had moved](publishing/moved-folder-stops-job.md)
 - [A named file lost its folder's value](publishing/named-file-loses-folder.md)
@@ -226,6 +228,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [One bad byte lost every table as a lone origin became a tier](origins/growth-ignored-catalog.md)
 - [An origin cut an idle connection after 20 seconds](origins/idle-connection-cut.md)
 - [`--keep-last` counted the versions of a table that was gone](origins/keep-last-counted-dropped.md)
+- [With a bucket, last copies were deleted or overlooked](origins/last-copies-and-the-bucket.md)
 - [A late or failed request changed newer data](origins/late-requests.md)
 - [A table that both sides had dropped came back](origins/later-change-revives-versions.md)
 - [A time from the log named the version before](origins/log-time-names-earlier-version.md)
@@ -287,6 +290,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A damaged excerpt cost all the chunks of its file](hosts/damaged-excerpt-costs-chunks.md)
 - [A dropped table hid the view of its name from pins and tags](hosts/dropped-table-hides-view.md)
 - [A fetch that failed left its version in the pin](hosts/failed-fetch-moves-pin.md)
+- [Filters that should only save bytes caused refusals](hosts/filters-became-a-need.md)
 - [A host's first watch let an older answer out](hosts/first-watch-lets-old-answer-out.md)
 - [A query that fits was refused, and should have waited](hosts/fits-but-refused.md)
 - [A host could not start on a full disk](hosts/host-cannot-start-on-full-disk.md)
@@ -471,6 +475,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Some results lost values in Python and JSON](clients/results-changed-in-clients.md)
 - [Polars' threads and an early process left the snapshot](clients/snapshot-misses-foreign-threads.md)
 - [A streamed slice of two lazy frames ran to the end](clients/streamed-slice-ran-to-the-end.md)
+- [Subscriptions missed rows, repeated them or ended](clients/subscriptions-missed-rows.md)
 
 ## The tests themselves
 
