@@ -129,6 +129,7 @@ class Arranger {
       }
       // The parts of a merged file that leaves whole have places too.
       std::vector<std::string> asked;
+      asked.reserve(change_.removals.size());
       for (const Removal& removal : change_.removals) asked.push_back(removal.name);
       LACUNA_ASSIGN(const auto parts, format::FindFiles(head_.tree, table_, asked));
       for (size_t i = 0; i < parts.size(); ++i) {
