@@ -135,6 +135,7 @@ now.
 
 These files keep earlier measurements in full, with their commits, targets and misses.
 
+- [Live tables, filters, corrections and the bucket](runs/live-filters-bucket.md)
 - [The fixes since 0.2.0 against it](runs/against-4b03eac.md)
 - [0.2.0 and f2a52a7 against the release c472ea5, with the targets](runs/against-c472ea5.md)
 - [Herds on one machine](runs/herds.md)
