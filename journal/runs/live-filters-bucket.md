@@ -20,3 +20,20 @@ these benchmarks, so nothing ran in turn with them.
 
 The history checker passed twice at 51 and 43 appends a second, averaged over its faults. Its third run was cut off at 130 s with no verdict.
 So it has not been shown at 100 a second.
+
+## On a noisier machine
+
+The same commit ran again where the processors waited 547, 700 and 81 s for their hypervisor.
+
+| Case | Goal | Three runs | |
+|---|---|---|---|
+| Write to answer, steady, p99 in s | 1 | 0.27, 3.79, 0.35 | **Missed once** |
+| The same with 16 feeds that run `publish` | 2 | 0.33, 0.34, 0.33 | |
+| A day of 23,400 commits over hourly files, cold | 1.5 | 0.83, 0.83, 0.85 | |
+| Warm | 1.5 | 0.81, 0.91, 0.82 | |
+| Just after a commit | 1.5 | 1.68, 1.43, 1.79 | **Missed twice** |
+| An idle follower's cores, and its requests a second | 0.1 and 5 | 0.031 to 0.037, and 2.4 to 2.7 | |
+| A filter that rules nothing out, 80 ms away | 1.03 | 1.042, 1.041, 1.042 | **Missed** |
+| 32,000 files of 8 columns, cold, in processor s | 13 | 27.2, 37.4, 28.6 | **Missed** |
+| Warm | 1.9 | 3.8, 5.3, 3.8 | **Missed** |
+| A host's MB at 2,000, 8,000 and 32,000 files | Level | About 195, 380 and 445 | **Missed** |
