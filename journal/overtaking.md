@@ -25,6 +25,18 @@ There are two proofs. If the table has only been appended to and merged, the fil
 holds even when the rows that the query read have been merged. Otherwise the two trees are compared, leaving out the pages that
 they share and what the filters rule out, and the same entries must remain.
 
+**The first proof was too strong.** The same rows in the same order need not give the same answer: partials of floats are added
+by row groups, and a seeded sample draws by them. A tester got the newer version's name with the older one's last digits.
+
+| Option | Verdict |
+|---|---|
+| Drop that proof | Every query of the last minutes would run again at each merge, even a count |
+| Make sums independent of row groups | Exact sums would slow every scan, and do nothing for variances or samples |
+| **Ask the bound plan what it depends on** | Chosen. Any aggregate that is not listed as exact, and any seeded sample, gets only the second proof. History is not merged again, so that one holds for it. |
+
+Looking for more of the kind found one with no merge. An append that the filters rule out can make a table the larger side of a join, and
+then the sums go by its row groups and not the other's. So partials that round over a join get no proof, and run again, which is cheap. Nor does a seeded sample of a join.
+
 My first version required filters of every scan in the bound plan. A CTE that is used twice was then never proven, since inlining
 leaves copies behind that are in no plan. The proof was also tried on about 150 queries, made of 20 shapes with random filters:
 outer, ASOF and lateral joins, windows, recursive CTEs, pivots and set operations. Each was overtaken, and its rows equalled those of

@@ -27,6 +27,7 @@
 #include "query/plan/window_order.h"
 #include "query/reuse/repeatable.h"
 #include "query/reuse/stored_misses.h"
+#include "query/scan/reach.h"
 #include "query/scan/sift.h"
 #include "query/scan/table_scan.h"
 #include "query/series/nan_quantiles.h"
@@ -178,6 +179,7 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
   extension.pre_optimize_function = [](duck::OptimizerExtensionInput& input,
                                        duck::unique_ptr<duck::LogicalOperator>& plan) {
     CheckPlanRepeats(input.context, *plan);
+    NoteDependence(input.context, DependenceOf(*plan));
     MendTimeCasts(input.context, *plan);
     ApplyTolerancesAfterAsofJoins(input.optimizer.binder, plan);
     InlinePlainCtes(*plan);

@@ -12,6 +12,7 @@
 #include "query/plan/small_side.h"
 #include "query/reuse/merge_run.h"
 #include "query/reuse/partial.h"
+#include "query/scan/reach.h"
 #include "query/scan/sift.h"
 #include "query/scan/table_scan.h"
 
@@ -132,6 +133,9 @@ void Visit(duck::Binder& binder, const duck::unique_ptr<duck::LogicalOperator>& 
   for (auto& child : plan->children | std::views::reverse) Visit(binder, root, child);
   try {
     if (Rows rows = Compute(binder.context, *root, *plan)) {
+      if (HasJoin(*plan) && DependenceOf(*plan) != Dependence::kRows) {
+        NoteDependence(binder.context, Dependence::kVersion);
+      }
       plan = duck::make_uniq<KnownRows>(binder, plan->GetColumnBindings(), std::move(rows));
     }
   } catch (const duck::Exception& exception) {

@@ -32,12 +32,15 @@ struct Scans : duck::ClientContextState {
   // The optimizer is about to learn something of the scan's version.
   void NoteLook(const duck::FunctionData* bound) { missed_one |= unvisited.contains(bound); }
 
+  bool MayProve() const { return !missed_one && dependence != Dependence::kVersion; }
+
   std::map<std::string, std::vector<Filters>> by_table;  // by Table::name
   // Those of the present statement to which no filters have been pushed yet. Some leave the plan.
   std::set<const duck::FunctionData*> unvisited;
   // A scan that is copied before that is another scan, with filters of its own.
   bool before_pushdown = false;
   bool missed_one = false;
+  Dependence dependence = Dependence::kRows;
 };
 
 void AddScans(duck::LogicalOperator& op, Scans& scans) {
@@ -216,23 +219,29 @@ void RegisterReach(duck::DatabaseInstance& database) {
   };
 }
 
+void NoteDependence(duck::ClientContext& context, Dependence dependence) {
+  Dependence& most = Scans::Of(context).dependence;
+  most = std::max(most, dependence);
+}
+
 bool HasLimitedReach(duck::ClientContext& context) {
   const Scans& scans = Scans::Of(context);
   const auto is_limited = [](const auto& table) {
     return std::ranges::none_of(table.second, &Filters::empty);
   };
-  return !scans.missed_one && std::ranges::any_of(scans.by_table, is_limited);
+  return scans.MayProve() && std::ranges::any_of(scans.by_table, is_limited);
 }
 
 bool HasSameReach(duck::ClientContext& context, const format::Root& later) {
   QueryState& query = QueryState::Of(context);
   Scans& scans = Scans::Of(context);
   const std::shared_ptr<const format::Root> earlier = query.FindTable(later.table)->root;
-  if (scans.missed_one || earlier->columns != later.columns) return false;
+  if (!scans.MayProve() || earlier->columns != later.columns) return false;
   bool same = false;
   context.RunFunctionInTransaction([&] {
     Reach reach(context, later, scans.by_table[later.table]);
-    same = ReachesNoNewRow(reach, *earlier, later, query.source()) ||
+    same = (scans.dependence == Dependence::kRows &&
+            ReachesNoNewRow(reach, *earlier, later, query.source())) ||
            ReachesSameFiles(reach, *earlier, later, query.source());
   });
   return same;

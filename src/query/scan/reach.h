@@ -7,11 +7,15 @@
 
 #include "format/root.h"
 #include "query/duck.h"
+#include "query/scan/dependence.h"
 
 namespace lacuna::query {
 
 // Once for each database, after all other steps of the optimizer.
 void RegisterReach(duck::DatabaseInstance& database);
+
+// The greatest that is noted decides which proofs hold.
+void NoteDependence(duck::ClientContext& context, Dependence dependence);
 
 // Whether the statements planned so far have a table that they never scan without a filter.
 bool HasLimitedReach(duck::ClientContext& context);

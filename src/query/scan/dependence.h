@@ -1,0 +1,23 @@
+// What an answer depends on, apart from its SQL.
+#pragma once
+
+#include <cstdint>
+
+#include "duckdb/planner/logical_operator.hpp"
+#include "query/duck.h"
+
+namespace lacuna::query {
+
+enum class Dependence : uint8_t {
+  kRows,       // those that pass its filters, and their order
+  kRowGroups,  // also how they are divided, which decides how sums round and what a sample draws
+  kVersion,    // also the tables' sizes, which decide the side of a join that is so divided
+};
+
+// Of a plan as it was bound.
+Dependence DependenceOf(duck::LogicalOperator& plan);
+
+// One whose sides the optimizer may choose.
+bool HasJoin(const duck::LogicalOperator& plan);
+
+}  // namespace lacuna::query
