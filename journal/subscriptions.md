@@ -30,7 +30,15 @@ away. Whether any went is found from metadata: at once if the root says that the
 by comparing trees. A file that was replaced by one with the same rows may so count as a correction, whose `removed` is empty.
 Asking the rows instead would fetch every column of both files for a dashboard that reads two.
 
-The tables are found by binding the SQL. `explain` would have listed every file of `FROM ticks`.
+The tables are found by binding the SQL. `explain` would have listed every file of `FROM ticks`. For new rows it is bound a
+second time, as an update would be, so that what no update could run fails at once. `rows_since` of that table is refused. Reading it as
+"since the last update" would have ignored its argument, and `--after` says the same.
+
+## Edited views
+
+An update must read just the tables that the token has. That check alone missed a view that was pointed at another table: the old one
+never changed again, so no update came to fail. So `next` also carries a hash of the definitions that the SQL mentions, and a change
+of it makes an update. Fixing the definitions at the start would have been simpler, but a dashboard would then keep a mistaken view for good, with no sign.
 
 ## What it gives
 

@@ -73,6 +73,7 @@ class Subscription:
                 time.sleep(_RETRY_SECONDS)
                 continue
             self.token = update.token
+            self._next["edition"] = step["edition"]
             return update
 
     def _read(self, step: Json) -> Update:

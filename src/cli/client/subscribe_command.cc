@@ -144,6 +144,7 @@ Status RunSubscribe(const SubscribeArguments& arguments) {
     LACUNA_TRY(UpdatePrinter(arguments, request, patience).Print(step));
     patience.Note("");
     next["after"] = step.at("token");
+    next["edition"] = step.at("edition");
     ++printed;
   }
   return {};

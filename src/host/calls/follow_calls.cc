@@ -86,7 +86,8 @@ Json Describe(const Update& update, const Subscription& subscription) {
                 {"problem", update.problem.empty() ? Json() : Json(update.problem)}};
   if (update.versions.empty()) return reply;
   reply["token"] = JoinTokens(update.versions);
-  reply["query"]["is_update"] = true;
+  reply["edition"] = update.edition;
+  reply["query"]["subscribed"] = subscription.tables;
   for (const format::Token& token : update.versions)
     reply["query"]["at"].push_back(token.ToString());
   const auto since =
@@ -172,17 +173,21 @@ Status Subscribe(const Call& call) {
   }
   const Json next = {{"tables", opened.tables},
                      {"after", JoinTokens(opened.after)},
-                     {"new_rows_of", opened.new_rows_of}};
+                     {"new_rows_of", opened.new_rows_of},
+                     {"uses", opened.uses},
+                     {"edition", opened.edition}};
   return call.reply.EndWith({{"next", next}, {"passing_reasons", passing}});
 }
 
 Status NextUpdate(const Call& call) {
   Subscription subscription{.tables = call.request.Texts("tables"),
-                            .new_rows_of = call.request.Text("new_rows_of")};
+                            .new_rows_of = call.request.Text("new_rows_of"),
+                            .uses = call.request.Text("uses"),
+                            .edition = call.request.Text("edition")};
   LACUNA_ASSIGN(subscription.after, SplitTokens(call.request.Text("after")));
   const Deadline deadline = EndOfWait(call.request);
   LACUNA_TRY(call.request.Check());
-  const auto& [tables, after, new_rows_of] = subscription;
+  const auto& [tables, after, new_rows_of, uses, edition] = subscription;
   const bool in_step =
       after.empty() || std::ranges::equal(after, tables, {}, &format::Token::table);
   if (tables.empty() || !in_step ||
@@ -191,7 +196,8 @@ Status NextUpdate(const Call& call) {
     return BadRequest("give the keys that `subscribe` returned, with the last token as 'after'");
   }
   LACUNA_ASSIGN(const std::shared_ptr<void> counted, CountWatcher());
-  LACUNA_ASSIGN(const Update update, AwaitUpdate(call.parts, subscription, deadline, call.stop));
+  LACUNA_ASSIGN(const Update update, AwaitUpdate(call.parts, subscription, deadline,
+                                                 {call.reply, call.stop, call.user}));
   return call.reply.EndWith(Describe(update, subscription));
 }
 

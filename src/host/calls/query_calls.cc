@@ -82,7 +82,7 @@ Result<QuerySpec> ReadQuerySpec(const Call& call) {
                  .progress = request.Flag("progress")};
   spec.definitions = request.Text("definitions");
   spec.changed = {request.Text("since"), request.Flag("removed")};
-  spec.is_update = request.Flag("is_update");
+  spec.subscribed = request.Texts("subscribed");
   spec.connection = request.Text("connection");
   LACUNA_ASSIGN(spec.dialect, ReadDialect(request));
   const std::vector<std::string> at = request.Texts("at");

@@ -104,6 +104,16 @@ Result<Json> Release(Attempt& attempt) {
   return head;
 }
 
+Status CheckReadsJust(const std::vector<std::string>& subscribed, const Versions& versions) {
+  if (subscribed.empty()) return {};
+  const TokensByTable read = versions.NamedBy("");
+  const auto is_read = [&](const std::string& table) { return read.contains(table); };
+  if (!versions.ReadsLatest() && std::ranges::all_of(subscribed, is_read)) return {};
+  return Fail(Code::kInvalid, Reason::kBadRequest,
+              "the SQL now reads other tables than when the subscription began, as after an edit "
+              "of a view; subscribe again");
+}
+
 std::set<std::string> TablesOf(const Json& versions) {
   std::set<std::string> tables;
   for (const auto& [name, token] : versions.items()) tables.insert(name.substr(0, name.find('@')));
@@ -122,10 +132,8 @@ Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const Answer
     outbox.EvictOnlyIf([&attempt] { return attempt.source().CheckMayEvictForSpill(); });
     Json stats;
     const auto release = [&]() -> Result<Json> {
-      if (!spec.is_update || !attempt.versions().ReadsLatest()) return Release(attempt);
-      return Fail(Code::kInvalid, Reason::kBadRequest,
-                  "the SQL now reads a table that it did not when the subscription began, as after "
-                  "an edit of a view; subscribe again");
+      LACUNA_TRY(CheckReadsJust(spec.subscribed, attempt.versions()));
+      return Release(attempt);
     };
     const auto find_newer = [&] { return attempt.FindNewer(); };
     const auto move_on = [&] { return attempt.MoveOn(); };

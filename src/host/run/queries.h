@@ -41,7 +41,7 @@ struct QuerySpec {
   std::optional<uint64_t> fetch_limit_bytes;  // The default is the host's.
   std::optional<Duration> timeout;            // Likewise. Zero means none.
   bool progress = false;
-  bool is_update = false;  // of a subscription, which names the version of each table that it knows
+  std::vector<std::string> subscribed;  // In an update, the tables whose versions it names.
   query::ChangedRows changed;
   bool ahead = false;  // Nobody waits for it: see FetchAhead.
 };

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/hash.h"
 #include "base/text.h"
 #include "format/new_table.h"
 #include "format/tree/appended.h"
+#include "host/define/store.h"
 #include "host/follow/notices.h"
 #include "host/freshness/verdicts.h"
 #include "host/run/added_rows.h"
@@ -54,6 +56,28 @@ Result<std::string> ChooseTable(const std::vector<std::string>& tables, const st
               "say whose new rows are wanted: {}; other tables are read whole", listed);
 }
 
+// So that SQL which no update could run fails at the start.
+Status BindOverNewRows(const Parts& parts, QuerySpec spec, const Subscription& subscription,
+                       const Asker& asker) {
+  for (const format::Token& token : subscription.after) {
+    spec.named.by_table[token.table] = {token.table, token.number, token.root};
+    if (token.table == subscription.new_rows_of) spec.changed = {token.ToString()};
+  }
+  const auto bound = BindQuery(parts, spec, asker);
+  if (bound.ok() || bound.error().reason != Reason::kBadSql) return bound.status();
+  return WithContext("the SQL can't run over new rows, which have no _file", bound.error());
+}
+
+std::string EditionOf(const Library& library, std::string_view uses) {
+  return Sha256(JoinDefinitions(library.Mentioned({&uses, 1}))).Hex();
+}
+
+void NoteDefinitions(const Library& library, std::string_view sql, Subscription& subscription) {
+  for (const query::Definition& one : library.Mentioned({&sql, 1}))
+    subscription.uses += one.name + ' ';
+  if (!subscription.uses.empty()) subscription.edition = EditionOf(library, subscription.uses);
+}
+
 // It reads only metadata, so a file that was replaced by one with the same rows may count.
 Result<bool> HasLostRows(const Parts& parts, const format::Token& after, const Pinned& head,
                          const std::stop_token& stop) {
@@ -78,14 +102,16 @@ Result<bool> HasLostRows(const Parts& parts, const format::Token& after, const P
   return false;
 }
 
-Result<Update> FindUpdate(const Parts& parts, const Subscription& subscription,
+Result<Update> FindUpdate(const Parts& parts, const Subscription& subscription, const User& user,
                           const std::stop_token& stop) {
-  const auto& [tables, after, new_rows_of] = subscription;
+  const auto& [tables, after, new_rows_of, uses, edition] = subscription;
   const std::vector<std::string> no_columns;
   LACUNA_ASSIGN(const std::vector<Pinned> heads,
                 parts.heads.PinLatest(tables, {After(kConfirmTimeout), stop}, &no_columns, after));
   Update update;
-  if (std::ranges::equal(heads, after, {}, &Pinned::token)) return update;
+  if (!uses.empty()) update.edition = EditionOf(*parts.definitions.Read(user), uses);
+  if (update.edition == edition && std::ranges::equal(heads, after, {}, &Pinned::token))
+    return update;
   for (size_t i = 0; i < heads.size(); ++i) {
     update.versions.push_back(heads[i].token);
     const bool counts = !after.empty() && (new_rows_of.empty() || new_rows_of == tables[i]);
@@ -112,9 +138,12 @@ Result<Subscription> OpenSubscription(const Parts& parts, const QuerySpec& spec,
   }
   Subscription subscription;
   for (const format::Token& token : latest) subscription.tables.push_back(token.table);
+  if (spec.definitions.empty())
+    NoteDefinitions(*parts.definitions.Known(asker.user), spec.sql, subscription);
   if (options.new_rows || !options.new_rows_of.empty()) {
     LACUNA_ASSIGN(subscription.new_rows_of, ChooseTable(subscription.tables, options.new_rows_of));
     subscription.after = std::move(latest);
+    LACUNA_TRY(BindOverNewRows(parts, spec, subscription, asker));
   }
   if (options.after.empty()) return subscription;
   LACUNA_ASSIGN(subscription.after, OneForEach(subscription.tables, options.after));
@@ -125,12 +154,13 @@ Result<Subscription> OpenSubscription(const Parts& parts, const QuerySpec& spec,
 }
 
 Result<Update> AwaitUpdate(const Parts& parts, const Subscription& subscription, Deadline deadline,
-                           const std::stop_token& stop) {
+                           const Asker& asker) {
+  const std::stop_token& stop = asker.stop;
   while (true) {
     // A notice only says when to ask.
     follow::Notices::HeadsByTable noticed;
     for (const std::string& table : subscription.tables) noticed[table] = parts.notices.Head(table);
-    Result<Update> update = FindUpdate(parts, subscription, stop);
+    Result<Update> update = FindUpdate(parts, subscription, asker.user, stop);
     if (update.ok() ? !update->versions.empty() : !MayPass(update.error())) return update;
     parts.notices.AwaitHeads(noticed,
                              update.ok() ? deadline : std::min(deadline, After(kRetryPause)), stop);

@@ -2,7 +2,6 @@
 // last update, and reads each update by a query at named versions. See journal/subscriptions.md.
 #pragma once
 
-#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -17,6 +16,8 @@ struct Subscription {
   std::vector<std::string> tables;   // that its SQL reads at their latest
   std::vector<format::Token> after;  // One for each of those, or none before the first answer.
   std::string new_rows_of;           // One of the tables, or empty for whole answers.
+  std::string uses;     // The names of the views and macros that it may use, with spaces between.
+  std::string edition;  // A hash of what those were at the last update.
 };
 
 struct SubscriptionOptions {
@@ -32,11 +33,13 @@ Result<Subscription> OpenSubscription(const Parts& parts, const QuerySpec& spec,
 struct Update {
   std::vector<format::Token> versions;  // of one moment; empty if there were no new ones in time
   bool correction = false;              // Rows have been deleted or replaced.
-  std::string problem;                  // Why the latest versions could not be confirmed.
+  std::string edition;
+  std::string problem;  // Why the latest versions could not be confirmed.
 };
 
-// It moves no version floor. Fails if the origins' history does not have `after`.
+// An edit of its definitions makes an update too, though not before the call's next look at the
+// tables. It moves no version floor. Fails if the origins' history does not have `after`.
 Result<Update> AwaitUpdate(const Parts& parts, const Subscription& subscription, Deadline deadline,
-                           const std::stop_token& stop);
+                           const Asker& asker);
 
 }  // namespace lacuna::host

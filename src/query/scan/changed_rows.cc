@@ -4,20 +4,21 @@
 #include <utility>
 
 #include "duckdb/parser/parser.hpp"
+#include "duckdb/parser/query_node/select_node.hpp"
 #include "duckdb/parser/tableref/subqueryref.hpp"
 #include "format/token.h"
 #include "query/scan/changes_query.h"
 #include "query/scan/table_scan.h"
-#include "query/scan/version_syntax.h"
 
 namespace lacuna::query {
 namespace {
 
 constexpr const char* kStateKey = "lacuna_changed_rows";
+constexpr const char* kChangeColumn = "__lacuna_change";
 
 struct StandIn : duck::ClientContextState {
-  std::string table;
-  std::string sql;
+  format::VersionName since;
+  bool removed = false;
 };
 
 duck::unique_ptr<duck::TableRef> LookUpName(
@@ -25,15 +26,17 @@ duck::unique_ptr<duck::TableRef> LookUpName(
     duck::optional_ptr<duck::ReplacementScanData> /*data*/) {
   const auto stand_in = context.registered_state->Get<StandIn>(kStateKey);
   if (!stand_in || !IsSchemaOfTables(input.schema_name) ||
-      format::FoldCase(input.table_name) != stand_in->table) {
+      format::FoldCase(input.table_name) != stand_in->since.table) {
     return nullptr;
   }
   duck::Parser parser;
-  parser.ParseQuery(stand_in->sql);
-  return duck::make_uniq<duck::SubqueryRef>(
-      duck::unique_ptr_cast<duck::SQLStatement, duck::SelectStatement>(
-          std::move(parser.statements.front())),
-      input.table_name);
+  parser.ParseQuery(std::format("SELECT * EXCLUDE ({0}) FROM changes WHERE {0} = '{1}'",
+                                kChangeColumn, stand_in->removed ? "delete" : "insert"));
+  auto select = duck::unique_ptr_cast<duck::SQLStatement, duck::SelectStatement>(
+      std::move(parser.statements.front()));
+  select->node->Cast<duck::SelectNode>().from_table =
+      SelectChanges(context, stand_in->since, kChangeColumn);
+  return duck::make_uniq<duck::SubqueryRef>(std::move(select), input.table_name);
 }
 
 }  // namespace
@@ -44,15 +47,20 @@ void RegisterChangedRows(duck::DatabaseInstance& database) {
 }
 
 void ReadOnlyChangedRows(duck::ClientContext& context, const ChangedRows& rows) {
-  // A token that parses has no quote.
-  const format::Token since = QueryState::Of(context).Take(format::Token::Parse(rows.since));
+  const auto [table, number, root] = QueryState::Of(context).Take(format::Token::Parse(rows.since));
   StandIn& stand_in = *context.registered_state->GetOrCreate<StandIn>(kStateKey);
-  stand_in.table = since.table;
-  stand_in.sql = std::format(
-      "SELECT * EXCLUDE (__lacuna_change) FROM system.main.{}('{}', '{}', {} := '__lacuna_change') "
-      "WHERE __lacuna_change = '{}'",
-      kChangesSinceFunction, since.table, since.ToString(), kChangeColumnOption,
-      rows.removed ? "delete" : "insert");
+  stand_in.since = {table, number, root};
+  stand_in.removed = rows.removed;
+}
+
+void CheckIsReadWhole(duck::ClientContext& context, const std::string& table) {
+  const auto stand_in = context.registered_state->Get<StandIn>(kStateKey);
+  if (!stand_in || stand_in->since.table != table) return;
+  QueryState::Of(context).Check(
+      Fail(Code::kInvalid, Reason::kBadRequest,
+           "rows_since and changes_since would repeat rows of {} in every update; write just the "
+           "table's name, and subscribe after the token to start from",
+           table));
 }
 
 }  // namespace lacuna::query

@@ -2,6 +2,8 @@
 // subscriptions.
 #pragma once
 
+#include <string>
+
 #include "query/duck.h"
 #include "query/engine.h"
 
@@ -12,5 +14,8 @@ void RegisterChangedRows(duck::DatabaseInstance& database);
 
 // For all statements of this context, and the views that they use.
 void ReadOnlyChangedRows(duck::ClientContext& context, const ChangedRows& rows);
+
+// For rows_since and changes_since, which would give a row of that table again in every update.
+void CheckIsReadWhole(duck::ClientContext& context, const std::string& table);
 
 }  // namespace lacuna::query

@@ -16,6 +16,7 @@
 #include "format/token.h"
 #include "query/definition_catalog.h"
 #include "query/query_state.h"
+#include "query/scan/changed_rows.h"
 #include "query/scan/changes_query.h"
 #include "query/scan/table_scan.h"
 
@@ -84,12 +85,15 @@ Ref BindVersion(duck::ClientContext& context, duck::TableFunctionBindInput& call
 
 Ref BindRowsSince(duck::ClientContext& context, duck::TableFunctionBindInput& call) {
   const format::VersionName name = NameOf(context, call);
+  CheckIsReadWhole(context, name.table);
   return CallOf(kScanFunction, kAddedSince + name.ToString(), name.table);
 }
 
 Ref BindChangesSince(duck::ClientContext& context, duck::TableFunctionBindInput& call) {
+  const format::VersionName name = NameOf(context, call);
+  CheckIsReadWhole(context, name.table);
   const auto column = call.named_parameters.find(kChangeColumnOption);
-  return SelectChanges(context, NameOf(context, call),
+  return SelectChanges(context, name,
                        column == call.named_parameters.end() || column->second.IsNull()
                            ? "_change"
                            : column->second.ToString());

@@ -46,6 +46,54 @@ def test_a_view_that_gains_a_table_fails_its_subscription(cluster, tmp_path, new
     assert sorted(ids_of(next(host.subscribe("FROM v")))) == [1, 2, 100]
 
 
+@pytest.mark.parametrize("edited", ["FROM b", "FROM c"])
+@pytest.mark.parametrize("new_rows", [False, "a"])
+def test_a_view_that_loses_a_table_fails_its_subscription(cluster, tmp_path, new_rows, edited):
+    host, views = lacuna.connect(cluster.host.config), tmp_path / "views.sql"
+    tokens = [add(cluster, table, 1) for table in "abc"]
+    views.write_text("CREATE VIEW v AS FROM a UNION ALL FROM b;")
+    host.define(views)
+    updates = host.subscribe("FROM v", new_rows=new_rows, after=" ".join(tokens[:2]), timeout=0)
+    views.write_text(f"CREATE VIEW v AS {edited};")
+    host.define(views)
+    if edited == "FROM b":  # Otherwise none of its old tables ever changes again.
+        add(cluster, "a", 2)
+    for _ in range(2):
+        with pytest.raises(lacuna.Error, match="subscribe again"):
+            next(updates, None)
+
+
+def test_an_edit_of_a_view_gives_one_update(cluster, tmp_path):
+    host, views = lacuna.connect(cluster.host.config), tmp_path / "views.sql"
+    add(cluster, "t", 1, 2)
+    views.write_text("CREATE VIEW v AS FROM w; CREATE VIEW w AS FROM t;")
+    host.define(views)
+    whole, new = (host.subscribe("FROM v", new_rows=flag, timeout=0) for flag in (False, True))
+    assert [ids_of(update) for update in whole] == [[1, 2]]
+    views.write_text("CREATE VIEW v AS FROM w; CREATE VIEW w AS FROM t WHERE id > 1;")
+    host.define(views)
+    assert [ids_of(update) for update in whole] == [[2]]
+    assert [(ids_of(update), update.correction) for update in new] == [([], False)]
+
+
+def test_sql_that_cannot_give_new_rows_is_refused_at_the_start(shared_cluster):
+    host = lacuna.connect(shared_cluster.host.config)
+    for table in ("fed", "listed"):
+        add(shared_cluster, table, 1)
+    for sql, words in [
+        ("FROM rows_since('fed', 1)", "would repeat rows of fed"),
+        ("FROM fed JOIN changes_since('FED', 1) c USING (id)", "would repeat rows of fed"),
+        ("SELECT _file FROM fed", "have no _file"),
+    ]:
+        with pytest.raises(lacuna.QueryError, match=words):
+            host.subscribe(sql, new_rows=True)
+        next(host.subscribe(sql)).to_arrow()
+    updates = host.subscribe("FROM fed JOIN rows_since('listed', 1) USING (id)", new_rows="fed")
+    add(shared_cluster, "listed", 2)
+    add(shared_cluster, "fed", 1, 2)
+    assert ids_of(next(updates)) == [2]
+
+
 def test_each_update_joins_a_table_that_was_given_as_a_stream(shared_cluster):
     add(shared_cluster, "joined", 1, 2)
     updates = lacuna.connect(shared_cluster.host.config).subscribe(
