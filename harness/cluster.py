@@ -40,6 +40,7 @@ class Cluster:
         try:
             wait_until(lambda: listing.exists() or self._process.poll() is not None, "nodes", 180)
             self._adopt(json.loads(listing.read_text()))
+            wait_until(self.origins_have_met, "the origins to meet")
         except BaseException:
             self.close()
             raise
@@ -64,6 +65,11 @@ class Cluster:
     @property
     def origin(self) -> Node:
         return self.origins[0]
+
+    def origins_have_met(self) -> bool:
+        """Those that run. Until then, one may go round another, or keep copies in its place."""
+        running = [origin for origin in self.origins if origin.running()]
+        return not any(origin.misses(other) for origin in running for other in running)
 
     def run(self, *arguments: Argument, **options: Any) -> subprocess.CompletedProcess[Any]:
         """Runs a command as the publisher."""

@@ -174,6 +174,12 @@ class Node:
         """Runs a command with this node's config."""
         return run(*arguments, config=self.config, **options)
 
+    def misses(self, other: "Node") -> bool:
+        """Whether this origin counts the other as down, by what it has logged since its start."""
+        log = self.log.read_text(errors="replace").rpartition('"serving ')[2]
+        subject = f'"origin {other.address}'
+        return log.rfind(f'{subject} does not answer"') > log.rfind(f'{subject} answers again"')
+
     # The rest is for hosts.
 
     @property

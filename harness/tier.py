@@ -79,6 +79,8 @@ def wait_settled(cluster: Cluster) -> None:
     running = [origin.address for origin in cluster.origins if origin.running()]
 
     def settled() -> bool:
+        if not cluster.origins_have_met():
+            return False
         status = tier_status(cluster)
         origins = [status.get(address, {}) for address in running]
         return all(
@@ -104,11 +106,20 @@ def etcdctl(member: Node, *arguments: str | Path) -> str:
 
 
 def catalog_leader(cluster: Cluster) -> Node:
-    for member in cluster.catalogs:
+    """It waits out an election."""
+
+    def leads(member: Node) -> bool:
         status = json.loads(etcdctl(member, "endpoint", "status", "-w", "json"))[0]["Status"]
-        if status["leader"] == status["header"]["member_id"]:
-            return member
-    raise RuntimeError("etcd has no leader")
+        return bool(status.get("leader") == status["header"]["member_id"])
+
+    leaders: list[Node] = []
+
+    def has_leader() -> bool:
+        leaders[:] = filter(leads, filter(Node.running, cluster.catalogs))
+        return len(leaders) == 1
+
+    wait_until(has_leader, "etcd to have one leader")
+    return leaders[0]
 
 
 def etcd_flag(member: Node, name: str) -> str:
