@@ -5,7 +5,7 @@ import json
 import pytest
 
 from harness.program import wait_until
-from harness.tier import OriginConnection, tls_context
+from harness.tier import OriginConnection, tls_context, wait_settled
 from support.tiers import ask_head, replace_catalog, start_all, wait_for_head
 
 pytestmark = pytest.mark.release_only
@@ -29,6 +29,7 @@ def label(cluster, sites, without_votes=0):
         return named and roster.count('"votes": false') == without_votes
 
     wait_until(is_recorded, "the labels and the votes")
+    wait_settled(cluster)
     return by_site
 
 
@@ -96,18 +97,10 @@ def test_a_site_that_has_fallen_silent_can_be_forgotten(make_tier):
     ticks.append()
     for lost in sites["b"]:
         lost.pause()
-
-    def is_noticed():
-        # One may have counted as down ever since its restart.
-        logs = [origin.log.read_text() for origin in sites["a"]]
-        return all(
-            log.rfind(f"{lost.address} does not answer")
-            > log.rfind(f"{lost.address} answers again")
-            for lost in sites["b"]
-            for log in logs
-        )
-
-    wait_until(is_noticed, "the others to notice")
+    wait_until(
+        lambda: all(origin.misses(lost) for origin in sites["a"] for lost in sites["b"]),
+        "the others to notice",
+    )
     failed = cluster.run("publish", "ticks", ticks.new_file(), "--origin-wait=0s", check=False)
     assert "needs a copy outside site a" in failed.stderr
     assert "may or may not" not in failed.stderr

@@ -8,7 +8,7 @@ from harness.program import wait_until
 from harness.tier import blob_paths, holders, tier_status, wait_settled
 from support.full_disks import give_small_disk
 from support.tier_table import Repeating
-from support.tiers import add_origin, start_all
+from support.tiers import add_origin, start_all, wait_for_head
 
 
 def copies_by_domain(domains, pattern):
@@ -50,6 +50,7 @@ def test_commits_go_on_without_one_of_three_sites_which_then_refills(make_tier):
     cluster, ticks = make_tier(6, repair_after="1s")
     lost, *others = sites = give_labels(cluster, "site", 3)
     ticks.append(files=20, rows=50)
+    wait_settled(cluster)
     for origin in lost:
         origin.destroy()
     ticks.append(files=20, rows=50)
@@ -98,6 +99,8 @@ def test_no_commit_is_confirmed_while_the_other_rack_takes_no_copies(make_tier):
     first = ticks.append()
     for origin in full:
         origin.restart(disk_reserve="1000T")
+    wait_for_head(cluster, first)
+    wait_until(cluster.origins_have_met, "the origins to meet")
     done = cluster.run("publish", "ticks", ticks.new_file(), "--origin-wait=0s", check=False)
     assert done.returncode == 1 and "is full" in done.stderr
     assert cluster.host.query("SELECT count(*) FROM ticks")["versions"] == {"ticks": first}
@@ -142,12 +145,9 @@ def test_repair_leaves_a_survivor_room_for_publishes(make_tier):
 
 
 def test_repair_takes_an_origins_capacity_for_its_room(make_tier):
-    cluster, ticks = make_tier(4, repair_after="1s", capacity="1T")
-    ticks.append(files=40, rows=25_000)
+    cluster, ticks = make_tier(4, repair_after="1s", capacity="3M")
+    ticks.append(files=40, rows=25_000)  # About 6 MB for each.
     wait_settled(cluster)
-    stored = max(status["bytes"] for status in tier_status(cluster).values())
-    for origin in cluster.origins:
-        origin.restart(capacity=stored // 2)
     cluster.origins[-1].destroy()
     wait_until(
         lambda: any(

@@ -6,7 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.program import wait_until
-from harness.tier import blob_paths, holders
+from harness.tier import blob_paths, holders, wait_settled
 from support.publishing import write
 
 FILES = 80  # More than a page holds.
@@ -140,6 +140,7 @@ def test_replace_all_mends_a_table_that_has_lost_both_records_of_a_file(lake):
 def test_files_on_three_destroyed_origins_are_listed_and_then_mended(make_tier, tmp_path):
     cluster, _ = make_tier(7)
     lake = Lake(cluster, tmp_path / "lake")
+    wait_settled(cluster)
     pages = holders(cluster.origins, "*.page").values()
     doomed = next(on for on in holders(cluster.origins, "*.file").values() if on not in pages)
     gone = [origin for origin in cluster.origins if origin.name in doomed]

@@ -113,15 +113,10 @@ def state_of(cluster, origin):
 def restart_and_meet(cluster, origin):
     """Until the others have pinged it, since its pauses leave no time for a handshake."""
     others = [each for each in cluster.origins if each is not origin]
-
-    def last_words():
-        pattern = rf"origin {re.escape(origin.address)} (does not answer|answers again)"
-        return {("", *re.findall(pattern, each.log.read_text()))[-1] for each in others}
-
     origin.kill()
-    wait_until(lambda: last_words() == {"does not answer"}, "the others to miss it")
+    wait_until(lambda: all(each.misses(origin) for each in others), "the others to miss it")
     origin.start()
-    wait_until(lambda: last_words() == {"answers again"}, "the others to reach it")
+    wait_until(cluster.origins_have_met, "the others to reach it")
 
 
 def test_an_origin_that_stalls_or_scrubs_too_slowly_is_named(cluster, ticks, tmp_path):

@@ -59,15 +59,7 @@ def test_an_origin_that_has_just_returned_causes_no_fourth_copy(make_tier):
     *others, returning = cluster.origins
     paths = [ticks.new_file() for _ in range(20)]
     returning.kill()
-    gone = f"origin {returning.address} does not answer"
-
-    def all_have_noticed():
-        return all(
-            log.rfind(gone) > log.rfind(f"{returning.address} answers again")
-            for log in (origin.log.read_text() for origin in others)
-        )
-
-    wait_until(all_have_noticed, "the others to miss it")
+    wait_until(lambda: all(each.misses(returning) for each in others), "the others to miss it")
     returning.start()
     ticks.publish(*paths)
     assert copy_counts(cluster.origins) == {3}

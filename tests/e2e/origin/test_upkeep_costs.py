@@ -157,7 +157,7 @@ def test_space_is_freed_and_copies_are_repaired_while_appends_never_pause(make_c
             def is_tended():
                 expire()
                 copies = holders(left, "*.file")
-                return old not in copies and all(len(copies[name]) >= 3 for name in earlier)
+                return old not in copies and all(len(copies.get(name, ())) >= 3 for name in earlier)
 
             wait_until(is_tended, "the sweep and the repair")
         finally:
