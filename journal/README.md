@@ -83,6 +83,7 @@ now.
 - [Filters first](filters-first.md)
 - [Long histories](long-histories.md)
 - [Following a live table](following-live-tables.md)
+- [A source that dies inside a batch](cut-streams.md)
 
 ## SQL and results
 

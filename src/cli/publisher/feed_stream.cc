@@ -1,23 +1,22 @@
 #include "cli/publisher/feed_stream.h"
 
-#include <arrow/io/stdio.h>
 #include <arrow/ipc/reader.h>
 #include <arrow/table.h>
 #include <arrow/util/key_value_metadata.h>
 
 #include <algorithm>
 #include <charconv>
-#include <iostream>
 
 #include "base/text.h"
 #include "cli/command.h"
+#include "cli/publisher/feed_input.h"
 #include "cli/publisher/foreign_advice.h"
 
 namespace lacuna::cli {
 namespace {
 
 constexpr const char* kOffsetKey = "lacuna.offset";
-constexpr int kFirstByteOfStream = 0xFF;
+constexpr std::string_view kFirstByteOfStream = "\xFF";
 
 Error Unreadable(std::string_view cause) {
   return Fail(Code::kInvalid, Reason::kBadArrowData,
@@ -38,8 +37,8 @@ class StreamFeed {
                   "missing; start it from there",
                   position_, committed_.value_or(0));
     }
-    for (int first = 0; (first = std::cin.peek()) != EOF;) {
-      if (first != kFirstByteOfStream) {
+    while (!input_.Ahead(1).empty()) {
+      if (input_.Ahead(1) != kFirstByteOfStream) {
         return Unreadable(
             "it does not start as one. Write it with pyarrow.ipc.new_stream or the like, and give "
             "Parquet files to `lacuna publish`");
@@ -59,13 +58,16 @@ class StreamFeed {
 
  private:
   Status ReadOne() {
-    arrow::io::StdinStream input;
-    const auto reader = arrow::ipc::RecordBatchStreamReader::Open(&input);
+    input_.BeginOpening();
+    const auto reader = arrow::ipc::RecordBatchStreamReader::Open(&input_);
     if (!reader.ok()) return Unreadable(reader.status().message());
+    input_.EndOpening();
     while (true) {
       const auto next = (*reader)->ReadNext();
       if (!next.ok()) return Unreadable(next.status().message());
       if (!next->batch) return {};
+      if (!input_.IsBetweenMessages())
+        return Unreadable("no message follows the last batch, so that may have been cut short");
       LACUNA_TRY(Write(*next));
     }
   }
@@ -110,6 +112,7 @@ class StreamFeed {
     return {};
   }
 
+  FeedInput input_;
   publish::Writer& writer_;
   std::optional<int64_t> committed_;  // Until the stream has got past it.
   int64_t position_;

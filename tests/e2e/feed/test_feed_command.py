@@ -61,6 +61,26 @@ def test_a_stream_that_is_cut_short_keeps_its_whole_batches(shared_cluster, cut)
     assert in_order(shared_cluster, f"cut{cut}") == [1, 2]
 
 
+OPENING = 8 + int.from_bytes(stream([7])[4:8], "little")
+
+
+@pytest.mark.parametrize(
+    ("lacks", "value"),
+    [(1, 7), (4, 7), (100, 7), (OPENING, 7), (len(stream([7])), 7), (100, "other columns")],
+)
+def test_the_next_stream_does_not_fill_up_a_batch_that_was_cut_short(shared_cluster, lacks, value):
+    table = f"filled_{lacks}_{type(value).__name__}"
+    cut = stream([-1], list(range(100)))[: -8 - lacks]
+    code, _, errors = feed(shared_cluster, table, cut + stream([value]))
+    assert in_order(shared_cluster, table) == [-1]
+    assert code == 1 and "not a whole Arrow IPC stream" in errors
+
+
+def test_a_value_may_be_an_arrow_stream(shared_cluster):
+    assert feed(shared_cluster, "nested", stream([stream([1])]))[0] == 0
+    assert in_order(shared_cluster, "nested", "octet_length(x)") == [len(stream([1]))]
+
+
 def test_other_formats_are_named_as_the_cause(shared_cluster, tmp_path):
     for data in (write(tmp_path / "a.parquet", x=[1]).read_bytes(), b"x\n1\n"):
         code, tokens, errors = feed(shared_cluster, "other", data)
