@@ -79,3 +79,18 @@ What passes is now looked up in the sorted keys.
 
 The engine has a top-N publish its last key only for a column of integers or text, so the top rows of a join by a price read everything. The planner now asks for it for any key that has bounds. That made a join to a
 rare key fetch more, since the first, small waves were not worth a trial. A scan that needs a second wave has shown that matches are rare, so from then on 500 KB are worth one.
+
+## Narrowing a join offline
+
+The engine keeps a fifth of a table's estimate for the filters in its scan, and a fifth again for those above it. With `a < 0.9 AND a + b < 1`, a tester's pinned table went from 400,000 rows to 16,000, under
+the other side's 80,000. It was then read first, with no keys to sift it by, and the query was refused. 0.3.0 answered that one, but refuses the same with a sorted key, where bounds do the pruning.
+
+| Option | Verdict |
+|---|---|
+| Choose sides without regard to filters, or count them once | It changes the plans of queries that are fine. Not built. |
+| Sift by keys only where no condition could swap the sides | A table that is joined to its own rare rows is fetched whole again, and the sorted key still fails |
+| Choose sides by what is held | A cold small table would make a warm large one the hash table |
+| Sift the first side by the held keys of the second | It needs the second to be a plain scan, and the first one's footers |
+| **Plan again once the query would be refused** | Chosen. Each run multiplies one scan's estimate by 25, and ends at its first hole with no wait for an origin. No query that was answered changes. |
+
+It undoes the fall of one estimate at a time, so a join of three or more tables that is narrowed on two of them may find no plan.

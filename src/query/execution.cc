@@ -275,6 +275,7 @@ Outcome Attempt(duck::ClientContext& context, const Request& request, Parameters
 Outcome Execute(duck::ClientContext& context, const Request& request, Sink& sink) {
   QueryState& query = QueryState::Of(context);
   query.dialect = request.dialect;
+  query.read_last = request.read_last;
   query.reuse = request.reuse;
   if (request.definitions != nullptr) OfferDefinitions(context, *request.definitions);
   if (request.mode == Mode::kCheck) return {.advice = CheckDefinitions(context)};

@@ -58,6 +58,7 @@ Versions::Versions(Heads& heads, const NamedVersions& named, Hindsight& hindsigh
       hindsight_(hindsight),
       tables_foreseen_(hindsight.TableCount()),
       waited_(std::exchange(hindsight.silence, {})) {
+  if (hindsight.read_last > 0) return;  // It has the same choices, which still lack as much.
   for (auto& [name, used] : hindsight.pins) used.may_fall_back = false;
 }
 

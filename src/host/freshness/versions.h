@@ -40,6 +40,9 @@ struct Hindsight {
   Duration silence{};
   Duration hold{};                        // For how long the next run may hold back newer answers.
   std::vector<std::string> names_in_sql;  // See preview_columns.h.
+  // For a run with other sides of its joins: query::Request::read_last, and why it may not fetch.
+  uint64_t read_last = 0;
+  Status refusal;
 
   size_t TableCount() const;
   void TakeOlderChoices();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 
@@ -16,6 +17,7 @@ namespace lacuna::host {
 namespace {
 
 constexpr Duration kProgressInterval = std::chrono::milliseconds(100);
+constexpr uint64_t kOtherSidesMax = 8;
 // A cancelled query normally ends at once, and frees what it has before its client hears of it.
 constexpr Duration kEndingTimeMax = std::chrono::seconds(2);
 
@@ -92,7 +94,7 @@ Attempt::Attempt(const Run& run, Activity& activity, Hindsight& hindsight,
       source_(run.parts, versions_, activity,
               {run.spec.fetch_limit_bytes.value_or(run.parts.fetch_limit_bytes), run.will_pin,
                run.asker.stop, run.spec.ahead ? mirror::Purpose::kAhead : mirror::Purpose::kQuery,
-               series}) {}
+               series, hindsight.refusal}) {}
 
 Result<WorkerPool::Loan> Attempt::AwaitWorker() {
   run_.parts.trimmer.TrimIfNearLimit();  // What the daemon keeps, no worker can have.
@@ -108,6 +110,7 @@ Result<query::Outcome> Attempt::Execute(query::Mode mode, const AnswerFormat& fo
   if (!may_use_series_) source_.NeedWholeFills();
   Job job = JobOf(run_.spec, mode, format);
   job.definitions = definitions_.offered();
+  job.read_last = hindsight_.read_last;
   std::vector<std::string_view> texts = {job.sql};
   for (const query::Definition& definition : job.definitions) texts.emplace_back(definition.text);
   kept_ = MentionedIn(texts, run_.spec.kept);
@@ -153,21 +156,24 @@ Failure Attempt::Diagnose(Error error) {
   if (found.guess_wrong) activity_.fills.DropWarm(fills_before_);
   Error explained = definitions_.Explain(error, definitions_used_);
   const bool other_definitions = definitions_.Reconsider(error);
-  return {.error = std::move(explained),
-          .query_age = activity_.timeline.Read().total,
-          .run_time = Clock::now() - began_,
-          .versions_behind = found.versions_behind,
-          .has_partials = activity_.reused.row_groups > 0,
-          .answering = found.answering,
-          .guess_wrong = found.guess_wrong,
-          .latest_expired = found.latest_expired,
-          .met_more_tables = found.met_more_tables,
-          .pin_has_more = found.pin_has_more,
-          .worker_was_used = worker_was_used_,
-          .worker_crowded = worker_crowded_,
-          .spill_refused = spill_refused_,
-          .series_would_be_smaller = may_use_series_ && source_.had_large_fill(),
-          .other_definitions = other_definitions};
+  return {
+      .error = std::move(explained),
+      .query_age = activity_.timeline.Read().total,
+      .run_time = Clock::now() - began_,
+      .versions_behind = found.versions_behind,
+      .has_partials = activity_.reused.row_groups > 0,
+      .answering = found.answering,
+      .guess_wrong = found.guess_wrong,
+      .latest_expired = found.latest_expired,
+      .met_more_tables = found.met_more_tables,
+      .pin_has_more = found.pin_has_more,
+      .worker_was_used = worker_was_used_,
+      .worker_crowded = worker_crowded_,
+      .spill_refused = spill_refused_,
+      .series_would_be_smaller = may_use_series_ && source_.had_large_fill(),
+      .other_definitions = other_definitions,
+      .has_other_sides = may_use_series_ &&
+                         hindsight_.read_last < std::min(source_.joined_scans(), kOtherSidesMax)};
 }
 
 Result<Json> Attempt::Release() {
@@ -216,9 +222,16 @@ struct Course {
   WorkerPool::Turn turn = WorkerPool::Turn::kShared;
   bool series = false;
 
+  void ChooseSides(Step step, const Status& last) {
+    const bool others = step == Step::kOtherSides;
+    hindsight.read_last = others ? hindsight.read_last + 1 : 0;
+    hindsight.refusal = others ? last : Status();
+  }
+
   void Take(Step step, HostMetrics& metrics) {
     switch (step) {
       case Step::kFirst:
+      case Step::kOtherSides:
       case Step::kCorrectGuess:
         return;
       case Step::kSeries:
@@ -279,6 +292,7 @@ Result<Json> RepeatAttempts(const Run& run, Activity& activity, const AttemptTas
   const auto once = [&](Step step) -> std::optional<Failure> {
     attempt.reset();
     course.Take(step, run.parts.metrics);
+    course.ChooseSides(step, reply.status());
     attempt = std::make_unique<Attempt>(run, activity, course.hindsight, definitions, course.number,
                                         course.turn, course.series);
     reply = task(*attempt);

@@ -78,6 +78,7 @@ Result<Standing> QuerySource::Await(Standing least) {
 template <typename Lacks>
 Result<Standing> QuerySource::AwaitLeaveToFetch(const Lacks& lacks) {
   LACUNA_ASSIGN(const Standing standing, Await(Standing::kAssumed));
+  if (!options_.refusal.ok() && lacks()) return options_.refusal.error();
   if (standing != Standing::kAssumed || !lacks()) return standing;
   return Await(Standing::kAnnounced);
 }
@@ -360,6 +361,7 @@ Result<std::vector<std::vector<uint32_t>>> QuerySource::Lacking(
 
 Status QuerySource::CheckSize(const query::ScanSize& size) {
   if (size.bytes_missing == 0) return {};
+  LACUNA_TRY(options_.refusal);
   const uint64_t budget = parts_.mirror.usage().budget_bytes;
   if (size.bytes_needed > budget && !in_series_) {
     return Fail(Code::kMissing, Reason::kOverBudget,

@@ -33,6 +33,7 @@ struct SourceOptions {
   mirror::Purpose purpose = mirror::Purpose::kQuery;
   // Has the engine scan in a series of small fills, even if one fill would fit the budget.
   bool series = false;
+  Status refusal;  // If it is an error, whatever would fetch fails with it at once.
 };
 
 // While the versions are only assumed, it gives what is held, and waits before it fetches.
@@ -54,8 +55,11 @@ class QuerySource final : public query::Source {
       std::span<const format::FileChunks> needs) override;
   Status CheckSize(const query::ScanSize& size) override;
   Result<uint64_t> BeginSeries() override;
+  void NoteJoinedScans(uint64_t count) override { joined_scans_ = count; }
   Result<bool> Defer(std::span<const format::FileChunks> needs) override;
   Status Explain(std::span<const format::FileChunks> needs) override;
+
+  uint64_t joined_scans() const { return joined_scans_; }
 
   // As Versions::Await. The follower learns of the fills only once their versions are vouched for.
   Result<Standing> Await(Standing least);
@@ -123,6 +127,7 @@ class QuerySource final : public query::Source {
   FooterLoader footers_{parts_.mirror, filler_, options_.fetch_limit_bytes, options_.stop};
 
   std::atomic<bool> in_series_ = false;
+  std::atomic<uint64_t> joined_scans_ = 0;
   std::atomic<bool> had_large_fill_ = false;
   YieldingFills yielding_{
       [this](format::FileChunks part) { return StartBriefFill(std::move(part)); }};

@@ -70,6 +70,11 @@ bool PinnedVersionLacking(const Failure& failure) {
   return CannotFetch(failure.error.reason) && failure.pin_has_more && !Overtaken(failure);
 }
 
+bool JoinLacking(const Failure& failure) {
+  return failure.has_other_sides && (failure.error.reason == Reason::kOriginsUnreachable ||
+                                     failure.error.reason == Reason::kFetchLimit);
+}
+
 bool HoldersDown(const Failure& failure) {
   return failure.error.reason == Reason::kHoldersDown && failure.query_age < kHolderPatience;
 }
@@ -95,6 +100,7 @@ constexpr std::array kRules = {
     Rule{OvertakenWithMoreTables, Step::kAskAgain, kEndsByItself},
     Rule{Overtaken, Step::kAskAgain, 4},
     Rule{HoldersDown, Step::kAfterPause, kEndsByItself},
+    Rule{JoinLacking, Step::kOtherSides, kEndsByItself},
     Rule{PinnedVersionLacking, Step::kOlderPin, kEndsByItself},
 };
 using TimesUsed = std::array<int, kRules.size()>;

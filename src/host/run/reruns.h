@@ -27,6 +27,7 @@ struct Failure {
   bool spill_refused = false;            // The disk budget had no room for its spill.
   bool series_would_be_smaller = false;  // Than one of its fills.
   bool other_definitions = false;        // It would now be offered other views or macros.
+  bool has_other_sides = false;          // Its joins may need other chunks if planned otherwise.
 };
 
 // How a run differs from the one before.
@@ -41,6 +42,7 @@ enum class Step : uint8_t {
   kHoldBriefly,   // Likewise, and answers from newer versions wait for it, for kBriefHold at most.
   kHoldLong,      // The same, for kLongHold.
   kHoldLast,      // The same, for kLastHold.
+  kOtherSides,    // It reads the next of its joined scans last, and only what is held.
   kOlderPin,      // It takes the pin's next choice.
   kRedefined,     // It has other definitions, and so perhaps other tables.
   kAfterPause,    // It has a new head check, after a wait for origins that are down.

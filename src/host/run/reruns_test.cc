@@ -43,6 +43,14 @@ size_t RunsUntilRefused(const Failure& failure) {
   return worker.steps.size();
 }
 
+TEST(Reruns, AJoinTriesItsOtherSidesBeforeAnOlderVersionOfItsPin) {
+  const Error offline = Missing(Reason::kOriginsUnreachable);
+  FakeWorker worker{{{.error = offline, .pin_has_more = true, .has_other_sides = true},
+                     {.error = offline, .pin_has_more = true}}};
+  EXPECT_TRUE(worker.Run().ok());
+  EXPECT_EQ(worker.steps, (Steps{kFirst, kOtherSides, kOlderPin}));
+}
+
 TEST(Reruns, AQueryWhoseOwnFillsHadTheRoomRunsOnceAsASeries) {
   EXPECT_EQ(RunsUntilRefused({.error = Missing(Reason::kOverBudget)}), 1U);
   EXPECT_EQ(

@@ -66,6 +66,9 @@ Status WorkerCalls::Answer(Kind kind, std::string_view body, CallReply& reply) {
       return AboutNeeds(kind, in, reply);
     case Kind::kCheckSize:
       return source_.CheckSize({std::string(in.String()), in.U64(), in.U64()});
+    case Kind::kNoteJoinedScans:
+      source_.NoteJoinedScans(in.U64());
+      return {};
     case Kind::kBeginSeries: {
       LACUNA_ASSIGN(const uint64_t bytes, source_.BeginSeries());
       reply.head.U64(bytes);

@@ -208,7 +208,8 @@ Result<query::Outcome> Execute(const Job& job, JobInputs inputs, query::Engine& 
                          .dialect = job.dialect,
                          .reuse = reuse,
                          .definitions = sink.definitions(),
-                         .changed = job.changed};
+                         .changed = job.changed,
+                         .read_last = job.read_last};
   std::vector<std::shared_ptr<ArrowArrayStream>> streams;
   UserData params;
   if (!inputs.params_json.empty()) {

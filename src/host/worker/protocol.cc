@@ -48,6 +48,7 @@ std::string Job::Encode() const {
   out.U64(dialect.now_micros);
   out.String(changed.since);
   out.U8(changed.removed ? 1 : 0);
+  out.U64(read_last);
   out.Varint(definitions.size());
   for (const query::Definition& one : definitions) {
     out.U8(static_cast<uint8_t>(one.kind));
@@ -73,6 +74,7 @@ Job Job::Decode(std::string_view bytes) {
                       .describes = in.U8() != 0,
                       .now_micros = in.U64()}};
   job.changed = {std::string(in.String()), in.U8() != 0};
+  job.read_last = in.U64();
   job.definitions.resize(in.Count());
   for (query::Definition& one : job.definitions) {
     one.kind = static_cast<query::Definition::Kind>(in.U8());

@@ -43,6 +43,7 @@ enum class Kind : uint8_t {
   kLacking,
   kCheckSize,
   kBeginSeries,
+  kNoteJoinedScans,
   kDefer,
   kExplain,
   kTakeComplete,
@@ -113,6 +114,7 @@ struct Job {
   query::Dialect dialect;
   std::vector<query::Definition> definitions;
   query::ChangedRows changed;
+  uint64_t read_last = 0;
 
   std::string Encode() const;
   static Job Decode(std::string_view bytes);

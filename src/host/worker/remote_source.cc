@@ -141,6 +141,12 @@ Result<uint64_t> RemoteSource::BeginSeries() {
   return ByteReader(reply).U64();
 }
 
+void RemoteSource::NoteJoinedScans(uint64_t count) {
+  ByteWriter out;
+  out.U64(count);
+  daemon_.Note(Kind::kNoteJoinedScans, out.view());
+}
+
 Result<bool> RemoteSource::Defer(std::span<const format::FileChunks> needs) {
   ByteWriter out;
   WriteNeeds(needs, out);

@@ -45,6 +45,7 @@ class RemoteSource final : public query::Source {
       std::span<const format::FileChunks> needs) override;
   Status CheckSize(const query::ScanSize& size) override;
   Result<uint64_t> BeginSeries() override;
+  void NoteJoinedScans(uint64_t count) override;
   Result<bool> Defer(std::span<const format::FileChunks> needs) override;
   Status Explain(std::span<const format::FileChunks> needs) override;
 

@@ -42,6 +42,7 @@ class TrailingSource final : public query::Source {
       std::span<const format::FileChunks> needs) override;
   Status CheckSize(const query::ScanSize& size) override { return inner_.CheckSize(size); }
   Result<uint64_t> BeginSeries() override;
+  void NoteJoinedScans(uint64_t count) override { inner_.NoteJoinedScans(count); }
   Result<bool> Defer(std::span<const format::FileChunks> needs) override {
     return inner_.Defer(needs);
   }

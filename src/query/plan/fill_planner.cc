@@ -13,6 +13,7 @@
 #include "query/plan/bars.h"
 #include "query/plan/exists_join.h"
 #include "query/plan/guarded_arguments.h"
+#include "query/plan/join_sides.h"
 #include "query/plan/large_tops.h"
 #include "query/plan/merged_aggregates.h"
 #include "query/plan/order_advice.h"
@@ -183,6 +184,7 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
     MendTimeCasts(input.context, *plan);
     ApplyTolerancesAfterAsofJoins(input.optimizer.binder, plan);
     InlinePlainCtes(*plan);
+    WeighJoinedScans(input.context, *plan);
     NoteAsofOrders(input.optimizer.binder, *plan);
     KeepOrdersOfGroupKeys(*plan);
     GuardFilteredArguments(*plan);

@@ -127,13 +127,19 @@ Rows Compute(duck::ClientContext& context, duck::LogicalOperator& root, duck::Lo
   return rows;
 }
 
+// A join above it may then prune its scan.
+bool HasGroups(const duck::LogicalOperator& aggregate) {
+  return !aggregate.Cast<duck::LogicalAggregate>().groups.empty();
+}
+
 // A join's right side goes first, since its result may be what the left side is joined with.
 void Visit(duck::Binder& binder, const duck::unique_ptr<duck::LogicalOperator>& root,
-           duck::unique_ptr<duck::LogicalOperator>& plan) {
-  for (auto& child : plan->children | std::views::reverse) Visit(binder, root, child);
+           duck::unique_ptr<duck::LogicalOperator>& plan, bool joined) {
+  joined = joined || IsJoin(*plan);
+  for (auto& child : plan->children | std::views::reverse) Visit(binder, root, child, joined);
   try {
     if (Rows rows = Compute(binder.context, *root, *plan)) {
-      if (HasJoin(*plan) && DependenceOf(*plan) != Dependence::kRows) {
+      if (MayRound(*plan) && (HasJoin(*plan) || (joined && HasGroups(*plan)))) {
         NoteDependence(binder.context, Dependence::kVersion);
       }
       plan = duck::make_uniq<KnownRows>(binder, plan->GetColumnBindings(), std::move(rows));
@@ -151,7 +157,7 @@ void Visit(duck::Binder& binder, const duck::unique_ptr<duck::LogicalOperator>& 
 }  // namespace
 
 void MergeAggregates(duck::Binder& binder, duck::unique_ptr<duck::LogicalOperator>& plan) {
-  Visit(binder, plan, plan);
+  Visit(binder, plan, plan, /*joined=*/false);
 }
 
 }  // namespace lacuna::query

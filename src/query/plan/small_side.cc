@@ -18,9 +18,6 @@ namespace {
 
 using Type = duck::LogicalOperatorType;
 
-// Each query reads and hashes them again, in about a millisecond.
-constexpr uint64_t kRowsMax = 16'384;
-
 KnownValues NoRows(duck::ClientContext& context, const duck::vector<duck::LogicalType>& types) {
   return duck::make_uniq<duck::ColumnDataCollection>(context, types);
 }
@@ -31,7 +28,7 @@ KnownValues ReadScan(duck::ClientContext& context, duck::LogicalGet& scan) {
   if (wave == nullptr || QueryState::Of(context).mode == Mode::kExplain) return nullptr;
   uint64_t count = 0;
   for (const RowGroup& row_group : wave->row_groups) count += row_group.rows;
-  if (count > kRowsMax) return nullptr;
+  if (count > SmallSide::kRowsMax) return nullptr;
   const ScanShape shape = ShapeOf(scan);
   duck::vector<duck::LogicalType> types;
   for (const Slot& slot : shape.slots) types.push_back(slot.type);
@@ -63,7 +60,7 @@ KnownValues ReadValues(duck::ClientContext& context, const duck::LogicalExpressi
 
 KnownValues CopyRows(duck::ClientContext& context, const duck::LogicalOperator& op) {
   const duck::ColumnDataCollection& given = *op.Cast<duck::LogicalColumnDataGet>().collection;
-  if (given.Count() > kRowsMax) return nullptr;
+  if (given.Count() > SmallSide::kRowsMax) return nullptr;
   KnownValues rows = NoRows(context, given.Types());
   for (duck::DataChunk& batch : given.Chunks()) rows->Append(batch);
   return rows;

@@ -13,6 +13,9 @@ using KnownValues = duck::unique_ptr<duck::ColumnDataCollection>;
 
 class SmallSide {
  public:
+  // Each query reads and hashes them again, in about a millisecond.
+  static constexpr uint64_t kRowsMax = 16'384;
+
   // Empty unless `op` only filters and projects a few rows, in a pure way. They may be a client's,
   // those of VALUES or of a merged aggregate, or those of a scan whose fill has been started.
   static std::optional<SmallSide> Of(duck::ClientContext& context, duck::LogicalOperator& op);

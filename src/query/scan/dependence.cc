@@ -30,7 +30,7 @@ bool IsExact(const duck::AggregateFunction& function) {
           std::ranges::none_of(function.arguments, &duck::LogicalType::IsFloating));
 }
 
-bool MayRound(const ExpressionPtr& expression) {
+bool IsInexact(const ExpressionPtr& expression) {
   switch (expression->GetExpressionClass()) {
     case duck::ExpressionClass::BOUND_AGGREGATE:
       return !IsExact(expression->Cast<duck::BoundAggregateExpression>().function);
@@ -43,11 +43,19 @@ bool MayRound(const ExpressionPtr& expression) {
   }
 }
 
+bool IsLongInList(const duck::LogicalOperator& join) {
+  return join.Cast<duck::LogicalJoin>().join_type == duck::JoinType::MARK &&
+         join.children[1]->type == Type::LOGICAL_CHUNK_GET;
+}
+
 }  // namespace
 
+bool MayRound(const duck::LogicalOperator& op) {
+  return std::ranges::any_of(op.expressions, IsInexact);
+}
+
 Dependence DependenceOf(duck::LogicalOperator& plan) {
-  Dependence most =
-      std::ranges::any_of(plan.expressions, MayRound) ? Dependence::kRowGroups : Dependence::kRows;
+  Dependence most = MayRound(plan) ? Dependence::kRowGroups : Dependence::kRows;
   if (plan.type == Type::LOGICAL_SAMPLE &&
       plan.Cast<duck::LogicalSample>().sample_options->seed.IsValid()) {
     most = HasJoin(plan) ? Dependence::kVersion : Dependence::kRowGroups;
@@ -56,11 +64,15 @@ Dependence DependenceOf(duck::LogicalOperator& plan) {
   return most;
 }
 
+bool IsJoin(const duck::LogicalOperator& op) {
+  if (op.type == Type::LOGICAL_CROSS_PRODUCT) return true;
+  return (op.type == Type::LOGICAL_COMPARISON_JOIN || op.type == Type::LOGICAL_DELIM_JOIN ||
+          op.type == Type::LOGICAL_ANY_JOIN) &&
+         !IsLongInList(op);
+}
+
 bool HasJoin(const duck::LogicalOperator& plan) {
-  // A long IN list becomes a MARK join, whose sides are fixed.
-  const bool marks = plan.type == Type::LOGICAL_COMPARISON_JOIN &&
-                     plan.Cast<duck::LogicalJoin>().join_type == duck::JoinType::MARK;
-  return (plan.children.size() > 1 && plan.type != Type::LOGICAL_UNION && !marks) ||
+  return IsJoin(plan) ||
          std::ranges::any_of(plan.children, [](const auto& child) { return HasJoin(*child); });
 }
 

@@ -17,7 +17,11 @@ enum class Dependence : uint8_t {
 // Of a plan as it was bound.
 Dependence DependenceOf(duck::LogicalOperator& plan);
 
-// One whose sides the optimizer may choose.
+// Whether its own aggregates depend on row groups.
+bool MayRound(const duck::LogicalOperator& op);
+
+// Only one whose sides the optimizer may choose counts, so an ASOF join does not.
+bool IsJoin(const duck::LogicalOperator& op);
 bool HasJoin(const duck::LogicalOperator& plan);
 
 }  // namespace lacuna::query

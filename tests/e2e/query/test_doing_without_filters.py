@@ -4,6 +4,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.tier import blob_paths
+from support.hosts import refusal
 from support.orders import GROUP_ROWS, order_rows, write_orders
 
 
@@ -39,6 +40,29 @@ def test_a_search_for_many_ids_is_narrowed_offline_to_few_row_groups(cluster, tm
     early, some = narrowed_offline(cluster, token, sql, f"{sql} AND n < 115000", f"{sql} LIMIT 3")
     assert sorted(n for n, _ in early) == [3456, 43_456, 83_456]
     assert [n % 40_000 for n, _ in some] == [3456] * 3
+
+
+def test_a_join_is_narrowed_offline_though_the_engine_swaps_its_sides(cluster, tmp_path):
+    rows = write_orders(tmp_path / "lake")
+    pq.write_table(rows.select(["n", "id", "flag"]), tmp_path / "u.parquet")
+    tokens = [cluster.publish("t", tmp_path / "lake"), cluster.publish("u", tmp_path / "u.parquet")]
+    joins = [
+        "FROM t WHERE id IN (SELECT id FROM u WHERE flag = 'H')",
+        "FROM t WHERE id IN (SELECT id FROM t WHERE flag = 'H')",
+        "FROM u JOIN t USING (n) WHERE u.flag = 'H'",
+    ]
+    narrower = [f"{sql} AND t.a < 0.999 AND t.a + t.b < 1.99 ORDER BY t.n" for sql in joins]
+    cluster.host.run("fetch", "FROM t")
+    # With other text, so that these answers are not remembered for the same queries.
+    expected = [cluster.host.rows(f"{sql} -- online") for sql in narrower]
+    assert all(expected)
+    for sql in joins:
+        cluster.host.run("evict", "--all")
+        cluster.host.run("fetch", sql, "--pin=joins")
+    cluster.origin.kill()
+    assert [cluster.host.rows(sql, at=tokens) for sql in narrower] == expected
+    wider = cluster.host.query(narrower[0].replace("'H'", "'A'"), at=tokens)
+    assert refusal(wider) == ("missing", "origins_unreachable")
 
 
 @pytest.mark.parametrize("fault", ["lost", "damaged"])
