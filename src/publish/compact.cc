@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "format/live.h"
 #include "format/new_table.h"
+#include "format/tree/appended.h"
 #include "format/tree/live_merge.h"
 #include "format/tree/tree.h"
 #include "format/tree/tree_edit.h"
@@ -296,10 +297,28 @@ Result<Compacted> Compact(Table& table, const Snapshot& snapshot, std::span<cons
   }
   if (merges.empty() || options.dry_run) return result;
   LACUNA_TRY(RunMerges(table, snapshot.root, merges, result.bytes, options.order, workspace));
-  LACUNA_ASSIGN(result.outcome,
-                Commit(table, NewCommitId(), [&](const std::optional<Snapshot>& head) {
-                  return DraftMerges(table, snapshot, head, merges, result);
-                }));
+  bool lost_to_live_merges = false;
+  const Result<Outcome> outcome =
+      Commit(table, NewCommitId(), [&](const std::optional<Snapshot>& head) {
+        auto draft = DraftMerges(table, snapshot, head, merges, result);
+        lost_to_live_merges = !draft.ok() && draft.error().reason == Reason::kTableChanged &&
+                              head && OnlyAppendedSince(head->root, snapshot.root.number);
+        return draft;
+      });
+  // The origins are merging the newer files, and would overtake every further try at those.
+  if (const auto live = LiveOf(snapshot.root);
+      live && lost_to_live_merges && options.order.keys.empty()) {
+    std::vector<FileEntry> older;
+    std::ranges::copy_if(files, std::back_inserter(older),
+                         [&](const FileEntry& file) { return file.written_at < live->since; });
+    if (older.size() < files.size()) {
+      LACUNA_ASSIGN(const Snapshot head, table.Open(""));
+      LACUNA_ASSIGN(result, Compact(table, head, older, options, workspace));
+      result.groups_overtaken += merges.size();
+      return result;
+    }
+  }
+  LACUNA_ASSIGN(result.outcome, outcome);
   return result;
 }
 

@@ -108,6 +108,7 @@ Result<Deletion> RowRemover::DeleteFrom(const FileEntry& file, const format::Roo
   }
   LACUNA_ASSIGN(const EditedFile edited, Without(copy, gone));
   LACUNA_ASSIGN(deletion.updated.emplace_back(), UploadInstead(root, file, edited));
+  deletion.erased = gone;
   // A file that was exported and published again lists parts that this table never merged.
   LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, table_, emptied_parts));
   for (size_t i = 0; i < found.size(); ++i) {
@@ -115,6 +116,27 @@ Result<Deletion> RowRemover::DeleteFrom(const FileEntry& file, const format::Roo
     if (named && named->absorbed && named->entry.name == file.name)
       deletion.emptied_parts.push_back(emptied_parts[i]);
   }
+  return deletion;
+}
+
+// Starting again for each new mark would never end beside a job that marks rows.
+Result<std::optional<Deletion>> RowRemover::Recall(const FileEntry& file) const {
+  const auto known = known_.find(file.name);
+  if (known == known_.end()) return std::nullopt;
+  auto [read, deletion] = known->second;
+  if (read == file) return deletion;
+  const Marks before = std::exchange(read.marks, file.marks);
+  const Marks& erased = deletion.erased;
+  // No mark may have gone, and a new one on its own rows would change its counts.
+  if (erased.empty() || read != file || file.marks.Without(erased).With(before) != file.marks) {
+    return std::nullopt;
+  }
+  const Marks gone = file.marks.With(erased);
+  const Marks& carried = deletion.updated.front().marks = gone.AfterErasing(erased);
+  if (gone.count() == file.stored_rows || !carried.Fit()) return std::nullopt;
+  LACUNA_ASSIGN(PartialCopy copy, PartialCopy::Open(table_, file, workspace_.temp_dir));
+  LACUNA_ASSIGN(const std::vector<std::string> emptied, PartsEmptied(copy, gone));
+  if (emptied != deletion.emptied_parts) return std::nullopt;
   return deletion;
 }
 
@@ -139,10 +161,9 @@ Result<Deletion> RowRemover::Delete(const format::Root& root, const RowChoice& c
   const size_t at_once = FilesAtOnce(files.size(), 2 * largest, workspace_.jobs);
   std::atomic<uint64_t> done_bytes = 0;
   LACUNA_TRY(ParallelFor(files.size(), at_once, [&](size_t i) -> Status {
-    const auto known = known_.find(files[i].name);
-    Result<Deletion> deletion = known != known_.end() && known->second.first == files[i]
-                                    ? known->second.second
-                                    : DeleteFrom(files[i], root, workspace_.jobs / at_once);
+    LACUNA_ASSIGN(std::optional<Deletion> known, Recall(files[i]));
+    Result<Deletion> deletion =
+        known ? *std::move(known) : DeleteFrom(files[i], root, workspace_.jobs / at_once);
     if (!deletion.ok()) return WithContext(files[i].name, deletion.error());
     each[i] = *std::move(deletion);
     workspace_.progress(done_bytes += files[i].size, total_bytes);

@@ -34,6 +34,7 @@ struct Deletion {
   std::vector<format::FileEntry> updated;  // under their old names
   std::vector<std::string> emptied;        // files that have no row left
   std::vector<std::string> emptied_parts;  // likewise, of files that were merged into the updated
+  format::Marks erased;                    // Of one file: the stored rows that its new copy lacks.
 };
 
 // Until StartWriting() it only counts rows, and makes no file.
@@ -44,7 +45,8 @@ class RowRemover {
 
   void StartWriting() { writing_ = true; }
   // Results are kept, since a commit may be drafted many times. Erasing takes all of a file's
-  // marked rows with it, and does so even if only such rows are chosen.
+  // marked rows with it, and does so even if only such rows are chosen. Rows that are marked after
+  // a file was written again stay marked in its copy.
   Result<Deletion> Delete(const format::Root& root, const RowChoice& choice, Means means);
   // Whether the condition holds for some row of one of the version's files. It makes no file.
   Result<bool> HasRow(const format::Root& root, const format::FileEntry& file,
@@ -63,6 +65,8 @@ class RowRemover {
  private:
   Result<Deletion> DeleteFrom(const format::FileEntry& file, const format::Root& root,
                               size_t threads_max);
+  // An earlier draft's result, if it still holds with any marks that have come since.
+  Result<std::optional<Deletion>> Recall(const format::FileEntry& file) const;
   Result<format::Marks> RowsOfParts(PartialCopy& mixed, std::span<const Part> parts) const;
   Result<EditedFile> Without(PartialCopy& copy, const format::Marks& rows);
   Result<format::FileEntry> UploadInstead(const format::Root& root, const format::FileEntry& file,
