@@ -86,8 +86,7 @@ struct Request {
   ReuseStore* reuse = nullptr;  // With none, everything is computed afresh, to the same bits.
   Definitions* definitions = nullptr;  // Run notes which of them it uses.
   ChangedRows changed;
-  uint64_t read_last =
-      0;  // If not 0, the joined scan that is taken for larger: see plan/join_sides.h.
+  uint64_t read_last = 0;  // A bit for each joined scan: see plan/join_sides.h.
 };
 
 // Tells whether the answer is also that of other versions than the query has pinned.

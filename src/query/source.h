@@ -90,7 +90,7 @@ class Source {
   // budget. Returns how large each should be, or 0 if the refusal stands.
   virtual Result<uint64_t> BeginSeries() { return 0; }
 
-  // Should the query lack chunks, a run with Request::read_last up to this may do without them.
+  // Should the query lack chunks, a run with another Request::read_last may do without them.
   virtual void NoteJoinedScans(uint64_t /*count*/) {}
 
   // Offers to do without those of these chunks that no scan will read. If it returns true, the next

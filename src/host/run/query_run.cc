@@ -17,7 +17,8 @@ namespace lacuna::host {
 namespace {
 
 constexpr Duration kProgressInterval = std::chrono::milliseconds(100);
-constexpr uint64_t kOtherSidesMax = 8;
+// Each subset of so many joined scans may be read last, in a run of its own.
+constexpr uint64_t kReorderedScansMax = 4;
 // A cancelled query normally ends at once, and frees what it has before its client hears of it.
 constexpr Duration kEndingTimeMax = std::chrono::seconds(2);
 
@@ -156,24 +157,23 @@ Failure Attempt::Diagnose(Error error) {
   if (found.guess_wrong) activity_.fills.DropWarm(fills_before_);
   Error explained = definitions_.Explain(error, definitions_used_);
   const bool other_definitions = definitions_.Reconsider(error);
-  return {
-      .error = std::move(explained),
-      .query_age = activity_.timeline.Read().total,
-      .run_time = Clock::now() - began_,
-      .versions_behind = found.versions_behind,
-      .has_partials = activity_.reused.row_groups > 0,
-      .answering = found.answering,
-      .guess_wrong = found.guess_wrong,
-      .latest_expired = found.latest_expired,
-      .met_more_tables = found.met_more_tables,
-      .pin_has_more = found.pin_has_more,
-      .worker_was_used = worker_was_used_,
-      .worker_crowded = worker_crowded_,
-      .spill_refused = spill_refused_,
-      .series_would_be_smaller = may_use_series_ && source_.had_large_fill(),
-      .other_definitions = other_definitions,
-      .has_other_sides = may_use_series_ &&
-                         hindsight_.read_last < std::min(source_.joined_scans(), kOtherSidesMax)};
+  const uint64_t plans = uint64_t{1} << std::min(source_.joined_scans(), kReorderedScansMax);
+  return {.error = std::move(explained),
+          .query_age = activity_.timeline.Read().total,
+          .run_time = Clock::now() - began_,
+          .versions_behind = found.versions_behind,
+          .has_partials = activity_.reused.row_groups > 0,
+          .answering = found.answering,
+          .guess_wrong = found.guess_wrong,
+          .latest_expired = found.latest_expired,
+          .met_more_tables = found.met_more_tables,
+          .pin_has_more = found.pin_has_more,
+          .worker_was_used = worker_was_used_,
+          .worker_crowded = worker_crowded_,
+          .spill_refused = spill_refused_,
+          .series_would_be_smaller = may_use_series_ && source_.had_large_fill(),
+          .other_definitions = other_definitions,
+          .has_other_sides = may_use_series_ && hindsight_.read_last + 1 < plans};
 }
 
 Result<Json> Attempt::Release() {

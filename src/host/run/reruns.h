@@ -42,7 +42,7 @@ enum class Step : uint8_t {
   kHoldBriefly,   // Likewise, and answers from newer versions wait for it, for kBriefHold at most.
   kHoldLong,      // The same, for kLongHold.
   kHoldLast,      // The same, for kLastHold.
-  kOtherSides,    // It reads the next of its joined scans last, and only what is held.
+  kOtherSides,    // It reads others of its joined scans last, and only what is held.
   kOlderPin,      // It takes the pin's next choice.
   kRedefined,     // It has other definitions, and so perhaps other tables.
   kAfterPause,    // It has a new head check, after a wait for origins that are down.

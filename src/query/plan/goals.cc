@@ -1,6 +1,7 @@
 #include "query/plan/goals.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -10,6 +11,7 @@
 #include "duckdb/planner/expression/bound_aggregate_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "duckdb/planner/filter/constant_filter.hpp"
+#include "duckdb/planner/operator/logical_set_operation.hpp"
 #include "query/order/extremes.h"
 #include "query/plan/plain_ctes.h"
 #include "query/reuse/stored_ranks.h"
@@ -152,6 +154,18 @@ void PlanTopN(duck::ClientContext& context, duck::LogicalTopN& top, const Lineag
         duck::ExpressionType::COMPARE_EQUAL, duck::Value::BIGINT(0));
   }
   lineage.plan().on_demand = {key, top.dynamic_filter};
+}
+
+void PlanTurns(const std::vector<Lineage>& branches) {
+  const auto stops = [](const Lineage& branch) { return branch.plan().on_demand.has_value(); };
+  if (std::ranges::none_of(branches, stops)) return;
+  std::shared_ptr<const LaterScan> later;
+  for (const Lineage& branch : branches | std::views::reverse) {
+    for (LogicalOperator* op : branch.unions)
+      op->Cast<duck::LogicalSetOperation>().allow_out_of_order = false;
+    if (!branch.grouped) branch.plan().later = later;
+    if (stops(branch)) later = std::make_shared<LaterScan>(ShapeOf(branch.scan()), later);
+  }
 }
 
 void PlanAggregate(duck::ClientContext& context, duck::LogicalAggregate& op,

@@ -11,6 +11,9 @@ namespace lacuna::query {
 
 void PlanLimit(duck::LogicalLimit& limit, const Lineage& lineage);
 void PlanTopN(duck::ClientContext& context, duck::LogicalTopN& top, const Lineage& lineage);
+// After that, for all the scans below one top-N. Where they stop at its last key, they run in turn.
+// Otherwise what each fetches would depend on how far the others had come.
+void PlanTurns(const std::vector<Lineage>& branches);
 // May replace a count(*) with a constant.
 void PlanAggregate(duck::ClientContext& context, duck::LogicalAggregate& op,
                    const Lineage& lineage);

@@ -32,9 +32,10 @@ void WeighJoinedScans(duck::ClientContext& context, duck::LogicalOperator& plan)
   if (scans.empty() || DependenceOf(plan) == Dependence::kVersion) return;
   const QueryState& query = QueryState::Of(context);
   query.source().NoteJoinedScans(scans.size());
-  if (query.read_last == 0 || query.read_last > scans.size()) return;
-  duck::LogicalOperator& scan = *scans[query.read_last - 1];
-  scan.SetEstimatedCardinality(RowsOf(scan) * kEstimateFallMax);
+  for (uint64_t bits = query.read_last; duck::LogicalOperator* scan : scans) {
+    if (bits % 2 == 1) scan->SetEstimatedCardinality(RowsOf(*scan) * kEstimateFallMax);
+    bits /= 2;
+  }
 }
 
 }  // namespace lacuna::query

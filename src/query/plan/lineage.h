@@ -47,6 +47,8 @@ class Lineage {
   // known, says which of them are needed.
   bool grouped = false;
 
+  std::vector<duck::LogicalOperator*> unions;  // that the rows have passed
+
   // A join that has paired each row with those of a side that is complete before the scan starts.
   struct Side {
     duck::LogicalOperator* join = nullptr;

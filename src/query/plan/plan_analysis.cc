@@ -29,6 +29,7 @@ Lineages Union(duck::LogicalSetOperation& op, std::vector<Lineages>& inputs) {
     for (Lineage& lineage : inputs[i]) {
       for (size_t c = 0; c < columns.size(); ++c) lineage.Alias({op.table_index, c}, columns[c]);
       lineage.plan().in_union = true;
+      lineage.unions.push_back(&op);
       all.push_back(std::move(lineage));
     }
   }
@@ -94,6 +95,7 @@ class Analyzer {
     for (Lineage& lineage : inputs[0]) {
       if (Pass(op, lineage)) passed.push_back(std::move(lineage));
     }
+    if (op.type == Type::LOGICAL_TOP_N) PlanTurns(inputs[0]);
     return passed;
   }
 

@@ -34,6 +34,27 @@ Condition IsNotAfter(const SortKey& key, const duck::Value& last) {
                                                            Constant(duck::Value::BOOLEAN(true)));
 }
 
+// Empty unless all that the scan could need is held.
+std::optional<size_t> ThreadsIfHeld(duck::ClientContext& context, const ScanShape& shape) {
+  QueryState& query = QueryState::Of(context);
+  TreeWalk walk(context, shape);
+  if (!walk.FootersFit(kOnDemandFooterBytesMax)) return std::nullopt;
+  auto all = walk.Next({.footer_bytes = kOnDemandFooterBytesMax}).row_groups;
+  if (query.Take(query.source().MissingBytes(ListNeeds(shape, all))) > 0) return std::nullopt;
+  return UsefulThreads(query, shape, all);
+}
+
+// It always looks at them all, so that no run needs footers that an earlier one did without.
+bool AreAllHeld(duck::ClientContext& context, const LaterScan* later) {
+  bool all = true;
+  for (; later != nullptr; later = later->next.get()) {
+    if (!later->is_held.load().has_value())
+      later->is_held = ThreadsIfHeld(context, later->shape).has_value();
+    all = all && *later->is_held.load();
+  }
+  return all;
+}
+
 }  // namespace
 
 RowGroupFeed::RowGroupFeed(duck::ClientContext& context, const ScanShape& shape,
@@ -64,16 +85,9 @@ RowGroupFeed::RowGroupFeed(duck::ClientContext& context, const ScanShape& shape,
   // Its room would be idle until then.
   const bool in_series = query_.series_fill_bytes() > 0;
   Adopt(plan.wave ? plan.wave : in_series ? std::make_shared<Wave>() : waves_.Next());
-  if (plan.on_demand) threads_ = OnDemandThreads(context);
+  if (plan.on_demand) threads_ = ThreadsIfHeld(context, shape).value_or(1);
+  if (!AreAllHeld(context, plan.later.get())) threads_ = 1;
   threads_ = std::min(threads_, waves_.threads_max());
-}
-
-size_t RowGroupFeed::OnDemandThreads(duck::ClientContext& context) const {
-  TreeWalk walk(context, shape_);
-  if (!walk.FootersFit(kOnDemandFooterBytesMax)) return 1;
-  auto all = walk.Next({.footer_bytes = kOnDemandFooterBytesMax}).row_groups;
-  const bool held = query_.Take(query_.source().MissingBytes(ListNeeds(shape_, all))) == 0;
-  return held ? UsefulThreads(query_, shape_, all) : 1;
 }
 
 void RowGroupFeed::Adopt(std::shared_ptr<const Wave> wave) {

@@ -1,6 +1,7 @@
 // What the plan around a scan says about the rows that it needs, and the handing out of those.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -24,6 +25,13 @@ struct OnDemand {
   duck::shared_ptr<duck::DynamicFilterData> cut_off;  // where the top-N publishes its last key
 };
 
+// A later branch of a union, which stops at the last key that the earlier ones have left.
+struct LaterScan {
+  ScanShape shape;
+  std::shared_ptr<const LaterScan> next;
+  mutable std::atomic<std::optional<bool>> is_held;  // once an earlier one has looked
+};
+
 // A condition that is known only when the scan starts, given its shape so far. May give null.
 using LateCondition = std::function<ExpressionPtr(duck::ClientContext&, const ScanShape&)>;
 
@@ -34,7 +42,9 @@ struct ScanPlan {
   Watchers watchers;        // on which those depend
   std::vector<Goal> goals;  // if there are any, only the rows that some goal wants are needed
   std::optional<OnDemand> on_demand;
-  bool in_union = false;     // so how far a top-N above it has come depends on timing
+  // Each thread has its own last key, so this scan has only one unless all of those are held.
+  std::shared_ptr<const LaterScan> later;
+  bool in_union = false;     // so other branches move the last key of a top-N above it
   uint64_t unused_rows = 0;  // at the table's start, which an OFFSET passes over
   bool counts_only = false;  // no column's values are used
   bool any_order = false;
@@ -70,7 +80,6 @@ class RowGroupFeed {
   size_t threads() const { return threads_; }
 
  private:
-  size_t OnDemandThreads(duck::ClientContext& context) const;
   void Adopt(std::shared_ptr<const Wave> wave) LACUNA_REQUIRES(mutex_);
   void Walk() LACUNA_REQUIRES(mutex_);
   bool NextWave() LACUNA_REQUIRES(mutex_);

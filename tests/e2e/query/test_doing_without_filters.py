@@ -1,5 +1,7 @@
 """Filters only save bytes: no query or backup fails for want of one."""
 
+import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -63,6 +65,25 @@ def test_a_join_is_narrowed_offline_though_the_engine_swaps_its_sides(cluster, t
     assert [cluster.host.rows(sql, at=tokens) for sql in narrower] == expected
     wider = cluster.host.query(narrower[0].replace("'H'", "'A'"), at=tokens)
     assert refusal(wider) == ("missing", "origins_unreachable")
+
+
+def test_the_top_rows_of_a_union_need_no_more_when_repeated(make_cluster, tmp_path):
+    cluster = make_cluster(threads=4, follow=False, reuse=False)
+    for seed, table in enumerate("tu"):
+        n = np.arange(40_000) * 2 + seed
+        # The first matches of `u` come late, but long before those of `t`.
+        kind = np.random.default_rng(seed).choice([0, 2], len(n))
+        kind[[35_000, 1000][seed] :: 700] = 1
+        pq.write_table(pa.table({"n": n, "kind": kind}), tmp_path / f"{table}.parquet", 500)
+        cluster.publish(table, tmp_path / f"{table}.parquet")
+    sql = "FROM (FROM t UNION ALL FROM u) JOIN (VALUES (1)) k(kind) USING (kind) ORDER BY n LIMIT 3"
+    for quick in "tuuu":  # The branch that is held would get ahead, but only in the first run.
+        cluster.host.run("evict", "--all")
+        cluster.host.run("fetch", f"FROM {quick}")
+        first, *repeats = (cluster.host.query(sql) for _ in range(4))
+        assert first["rows"] == [[2001, 1], [3401, 1], [4801, 1]]
+        for reply in repeats:
+            assert (reply["rows"], reply["stats"]["bytes_fetched"]) == (first["rows"], 0)
 
 
 @pytest.mark.parametrize("fault", ["lost", "damaged"])
