@@ -91,6 +91,14 @@ the other side's 80,000. It was then read first, with no keys to sift it by, and
 | Sift by keys only where no condition could swap the sides | A table that is joined to its own rare rows is fetched whole again, and the sorted key still fails |
 | Choose sides by what is held | A cold small table would make a warm large one the hash table |
 | Sift the first side by the held keys of the second | It needs the second to be a plain scan, and the first one's footers |
-| **Plan again once the query would be refused** | Chosen. Each run multiplies one scan's estimate by 25, and ends at its first hole with no wait for an origin. No query that was answered changes. |
+| **Plan again once the query would be refused** | Chosen. Each run multiplies some scans' estimates by 25, and ends at its first hole with no wait for an origin. No query that was answered changes. |
 
-It undoes the fall of one estimate at a time, so a join of three or more tables that is narrowed on two of them may find no plan.
+Eight joins were run with 66 sets of conditions, with nothing to be fetched. 0.3.0 refused 1, and had fetched 5 to 14 times the bytes for all but that join. Sifting made it 27. Raising one estimate at a time
+left 4, and raising every subset of up to four leaves 2, both of the one join of three tables. Why no subset gives their old plan was not looked into.
+
+## The top rows of a union
+
+The branches of a `UNION ALL` under a join share the top-N's last key, and each stopped fetching when it saw that. So what a branch needed depended on how far the others had come, and a repeat
+could need more. Not sifting by that key had mended this only for keys that bounds say nothing of. Without the key, `ORDER BY ts LIMIT 3` would fetch every table whole. So the branches now run in turn. Each thread
+has its own heap, and so its own last key, so a branch gets one thread unless all the later ones are held. The price is that a first branch without matches is searched to its end.
+A branch that is grouped still feeds the top-N from several threads.

@@ -35,7 +35,7 @@ by row groups, and a seeded sample draws by them. A tester got the newer version
 | **Ask the bound plan what it depends on** | Chosen. Any aggregate that is not listed as exact, and any seeded sample, gets only the second proof. History is not merged again, so that one holds for it. |
 
 Looking for more of the kind found one with no merge. An append that the filters rule out can make a table the larger side of a join, and
-then the sums go by its row groups and not the other's. So partials that round over a join get no proof, and run again, which is cheap. Nor does a seeded sample of a join.
+then the sums go by its row groups and not the other's. So partials that round over a join, or by groups below one, get no proof, and run again, which is cheap. Nor does a seeded sample of a join.
 
 My first version required filters of every scan in the bound plan. A CTE that is used twice was then never proven, since inlining
 leaves copies behind that are in no plan. The proof was also tried on about 150 queries, made of 20 shapes with random filters:
