@@ -7,6 +7,7 @@
 #include <set>
 
 #include "format/new_table.h"
+#include "format/rollback.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/receipts.h"
 #include "origin/catalog/versions.h"
@@ -32,6 +33,12 @@ Error WithheldOrContended(Catalog& catalog, const std::vector<std::string>& tabl
                 "a restore of table {} has not finished; wait for it, or run it again", table);
   }
   return Contended("table " + tables.front());
+}
+
+Copies::Files FilesAddedBy(const format::Root& root, const TableState& state) {
+  const std::optional<uint64_t> target = format::RollbackTarget(root.operation);
+  const bool is_kept = target && !state.dropped() && !state.retention.Expired(*target);
+  return is_kept ? Copies::Files::kOfAnUnexpiredVersion : Copies::Files::kAny;
 }
 
 }  // namespace
@@ -110,7 +117,7 @@ Result<Record> Committer::Prepare(const net::JointCommitRequest::Part& part, con
   // A dropped table's blobs may be gone already, so they can't be counted on.
   LACUNA_ASSIGN(const auto added, graph_.Added(token.table, token.root,
                                                state.dropped() ? std::nullopt : root.parent));
-  LACUNA_TRY(copies_.Ensure(token.table, added, part.stage));
+  LACUNA_TRY(copies_.Ensure(token.table, added, part.stage, {}, FilesAddedBy(root, state)));
   return record;
 }
 

@@ -80,7 +80,10 @@ Result<std::unique_ptr<Core>> Core::Open(FileSystem& file_system, const Options&
   std::unique_ptr<Core> core(new Core(options, std::move(store), std::move(leases),
                                       std::move(ledger), std::move(catalog_store)));
   LACUNA_ASSIGN(core->bucket_, Bucket::Open(file_system, options, core->store(), core->peers()));
-  if (core->bucket_) core->fetcher_.CopyStubsWith(core->bucket_->stubs());
+  if (core->bucket_) {
+    core->fetcher_.CopyStubsWith(core->bucket_->stubs());
+    core->copies_.ExamineWith(core->bucket_->stubs());
+  }
   return core;
 }
 

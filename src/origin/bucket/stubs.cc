@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/parallel.h"
 #include "format/file_check.h"
 #include "origin/bucket/use_wire.h"
 
@@ -14,6 +15,7 @@ namespace {
 using Depth = Objects::Depth;
 
 constexpr size_t kRandomNameBytes = 12;
+constexpr size_t kExaminedAtOnce = 32;
 // The copies of one upload arrive within this of each other.
 constexpr int64_t kSameUploadMs = 60'000;
 
@@ -45,10 +47,23 @@ Result<std::shared_ptr<void>> Stubs::Engage(const TableFile& file) {
   });
 }
 
+std::shared_ptr<std::atomic<Stubs::Examined>> Stubs::ExaminedFlag(const TableFile& file) {
+  const MutexLock lock(mutex_);
+  auto& flag = examined_[file];
+  if (!flag) flag = std::make_shared<std::atomic<Examined>>(Examined::kNo);
+  return flag;
+}
+
 // The caller has engaged the file, and did so before it learnt of the object.
-Status Stubs::Put(const TableFile& file, const Stub& stub, std::string_view footer) {
+Status Stubs::Put(const TableFile& file, const Stub& stub, std::string_view footer,
+                  Examined examined) {
   LACUNA_TRY(log_.Add({file, stub.object}));
+  if (examined == Examined::kNo) {
+    const MutexLock lock(mutex_);
+    examined_.erase(file);
+  }
   LACUNA_TRY(store_.PutStub(file.table, file.id, stub, footer));
+  if (examined == Examined::kYes) *ExaminedFlag(file) = examined;
   return log_.Review(file, stub.object).status();
 }
 
@@ -171,7 +186,7 @@ Result<Stubs::Copied> Stubs::CopyFrom(const std::string& address, const TableFil
     if (!parsed || !objects_.Examine(*theirs, **parsed, Depth::kPresence)) return Copied::kNo;
   }
   LACUNA_TRY(store_.CheckRoom(footer->size()));
-  LACUNA_TRY(Put(file, *theirs, *footer));
+  LACUNA_TRY(Put(file, *theirs, *footer, examines ? Examined::kYes : Examined::kNo));
   return Copied::kYes;
 }
 
@@ -181,6 +196,7 @@ void Stubs::Distrust(const TableFile& file, const ObjectName& object, const Erro
 }
 
 Status Stubs::Examine(const TableFile& file, Depth depth) {
+  const auto examined = ExaminedFlag(file);
   LACUNA_ASSIGN(const Stub stub, store_.ReadStub(file.table, file.id));
   LACUNA_ASSIGN(const auto footer, FooterOf(file));
   const std::optional<BlobStore::Stored> copy = store_.Find(file.table, BlobOf(file));
@@ -190,7 +206,29 @@ Status Stubs::Examine(const TableFile& file, Depth depth) {
   if (!found && IsBadObject(found.error())) Distrust(file, stub.object, found.error());
   LACUNA_TRY(found);
   LACUNA_ASSIGN(const bool is_own, log_.Has({file, stub.object}));
-  return *found == stub && !is_distrusted && is_own ? Status() : Replace(file, *found, *footer);
+  if (*found != stub || is_distrusted || !is_own) return Replace(file, *found, *footer);
+  *examined = Examined::kYes;
+  return {};
+}
+
+Result<std::vector<bool>> Stubs::OnlyExamined(const std::string& table,
+                                              const std::vector<BlobId>& blobs,
+                                              const std::vector<bool>& held) {
+  std::vector<size_t> in_doubt;
+  for (size_t i = 0; i < blobs.size(); ++i) {
+    if (!held[i] || blobs[i].kind != BlobKind::kFile) continue;
+    const std::optional<BlobStore::Stored> copy = store_.Find(table, blobs[i]);
+    if (copy && copy->whole) continue;
+    if (*ExaminedFlag({table, blobs[i].digest}) == Examined::kNo) in_doubt.push_back(i);
+  }
+  if (in_doubt.empty()) return held;
+  std::vector<uint8_t> counts(held.begin(), held.end());
+  LACUNA_TRY(ParallelFor(in_doubt.size(), kExaminedAtOnce, [&](size_t i) {
+    const Status found = Examine({table, blobs[in_doubt[i]].digest}, Depth::kPresence);
+    counts[in_doubt[i]] = found ? 1 : 0;
+    return !found && found.error().reason == Reason::kBucketUnreachable ? found : Status();
+  }));
+  return std::vector<bool>(counts.begin(), counts.end());
 }
 
 Status Stubs::Replace(const TableFile& file, Stub found, const format::Footer& footer) {
@@ -272,6 +310,10 @@ Result<FileUse> Stubs::UseOf(const TableFile& file) {
   lock.unlock();
   FileUse use = UseOfCopy(store_, file);
   use.busy = is_busy;
+  if (!is_busy && !use.stubbed) {
+    const MutexLock forgetting(mutex_);
+    examined_.erase(file);
+  }
   const Result<Stub> stub = use.stubbed ? store_.ReadStub(file.table, file.id) : Error();
   LACUNA_ASSIGN(use.formers, log_.Review(file, stub ? std::optional(stub->object) : std::nullopt));
   if (!use.stub) return use;

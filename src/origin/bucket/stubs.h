@@ -1,6 +1,8 @@
 // The only maker of stubs, and this origin's word on them to the others.
 #pragma once
 
+#include <atomic>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -30,14 +32,17 @@ class Stubs {
   Status Make(const TableFile& file);
   // For a file that this origin lacks, from an object that some tier has left in the bucket.
   Status Borrow(const TableFile& file);
-  // An error is this origin's own. Repair does not wait for the bucket. A commit `examines`, since
-  // the stub may have come back with an old disk after its object was deleted.
+  // An error is this origin's own. Repair does not wait for the bucket. A commit `examines`.
   enum class Copied : uint8_t { kYes, kNo, kNoForItIsWhole };
   Result<Copied> CopyFrom(const std::string& address, const TableFile& file, bool examines);
 
   // Succeeds if the stub may stand for its file. The store is told what is found, and a stranger
   // (object_log.h) becomes a loan.
   Status Examine(const TableFile& file, Objects::Depth depth);
+  // For a commit: which of the copies that are `held` count. A stub that this process found on its
+  // disk, or copied in a repair, may have outlived its object, so it is examined first.
+  Result<std::vector<bool>> OnlyExamined(const std::string& table, const std::vector<BlobId>& blobs,
+                                         const std::vector<bool>& held);
   // For whoever has read something wrong from the object.
   void Distrust(const TableFile& file, const ObjectName& object, const Error& fault);
   // Examines the stub, and then drops the whole file.
@@ -61,7 +66,11 @@ class Stubs {
 
   // While the result lives, the file counts as FileUse::busy.
   Result<std::shared_ptr<void>> Engage(const TableFile& file);
-  Status Put(const TableFile& file, const Stub& stub, std::string_view footer);
+  enum class Examined : uint8_t { kNo, kYes };
+  Status Put(const TableFile& file, const Stub& stub, std::string_view footer,
+             Examined examined = Examined::kYes);
+  // Of the stub that the file has now. A later one has another.
+  std::shared_ptr<std::atomic<Examined>> ExaminedFlag(const TableFile& file);
   Result<Stub> Write(const TableFile& file, const File& whole, const format::Footer& footer);
   // Fails with kConflict if another origin may be writing the file's object.
   Result<std::optional<Stub>> FindWritten(const TableFile& file, const format::Footer& footer);
@@ -77,6 +86,7 @@ class Stubs {
   const std::string bucket_;
   Mutex mutex_;
   std::set<TableFile> busy_ LACUNA_GUARDED_BY(mutex_);
+  std::map<TableFile, std::shared_ptr<std::atomic<Examined>>> examined_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::origin

@@ -100,6 +100,7 @@ struct HoldRequest {
   std::string fetch_for_stage;
   std::vector<std::string> pages;  // Roots and pages among `blobs` to store first.
   std::string stage_of_pages;
+  bool examines = false;  // A stub counts only once its origin has examined the object.
 };
 
 // The JSON and then each page, as byte strings.
@@ -161,7 +162,7 @@ LACUNA_GROWN_JSON(Mark, (table, number, root, retention_revision), roster, settl
 void to_json(nlohmann::json& out, const Verdict& verdict);
 void from_json(const nlohmann::json& in, Verdict& verdict);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WitnessReply, instance)
-LACUNA_GROWN_JSON(HoldRequest, (table, blobs, fetch_for_stage), stage_of_pages)
+LACUNA_GROWN_JSON(HoldRequest, (table, blobs, fetch_for_stage), stage_of_pages, examines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HoldReply, instance, present)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StageRequest, table, records)
 LACUNA_GROWN_JSON(StandingRequest, (address, standing), revision)

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/parallel.h"
+#include "origin/bucket/stubs.h"
 #include "origin/catalog/messages.h"
 
 namespace lacuna::origin {
@@ -31,6 +32,8 @@ class Copies::Tally {
       if (page != pages.end() && entry.blob.kind == BlobKind::kPage) entry.page = &page->second;
     }
   }
+
+  void ExamineStubs() { examines_ = true; }
 
   // Asks members that are fit, and then others in place of those that lack a blob, until each blob
   // has the holders of the goal or nobody is left to ask.
@@ -72,7 +75,7 @@ class Copies::Tally {
       if (worst == nullptr || entry.holders.size() < worst->holders.size()) worst = &entry;
     }
     if (worst == nullptr) return {};
-    if (failure_ && failure_->code == Code::kNoSpace) return *failure_;
+    if (HasPlainCause()) return *failure_;
     const std::string blob =
         std::format("{} {} of table {}", worst->blob.kind == BlobKind::kFile ? "file" : "page",
                     worst->blob.digest.Hex(), table_);
@@ -95,6 +98,12 @@ class Copies::Tally {
     const std::string* page = nullptr;
   };
   using Batches = std::map<size_t, std::vector<Entry*>>;  // By member.
+
+  // Such a failure says more than a count of copies would.
+  bool HasPlainCause() const {
+    return failure_ &&
+           (failure_->code == Code::kNoSpace || failure_->reason == Reason::kBucketUnreachable);
+  }
 
   std::vector<Entry*> AllEntries() {
     std::vector<Entry*> all;
@@ -135,7 +144,7 @@ class Copies::Tally {
 
   HoldRequest RequestFor(const std::vector<Entry*>& entries,
                          const std::string& fetch_for_stage) const {
-    HoldRequest request{table_, {}, fetch_for_stage};
+    HoldRequest request{.table = table_, .fetch_for_stage = fetch_for_stage, .examines = examines_};
     for (const Entry* entry : entries) {
       request.blobs.push_back(entry->blob);
       if (entry->page == nullptr) continue;
@@ -178,7 +187,7 @@ class Copies::Tally {
   }
 
   void Note(size_t member, const std::vector<Entry*>& entries, const Result<HoldReply>& reply) {
-    if (!reply && (!failure_ || failure_->code != Code::kNoSpace)) failure_ = reply.error();
+    if (!reply && !HasPlainCause()) failure_ = reply.error();
     for (size_t i = 0; i < entries.size(); ++i) {
       Entry& entry = *entries[i];
       const bool holds = reply && i < reply->present.size() && reply->present[i];
@@ -196,15 +205,17 @@ class Copies::Tally {
   const std::shared_ptr<const net::Placement> placement_;
   std::vector<Entry> entries_;
   std::string stage_;  // Of the pages that are carried.
+  bool examines_ = false;
   std::optional<Error> failure_;
 };
 
 Status Copies::Ensure(const std::string& table, const std::vector<BlobId>& blobs,
-                      const std::string& stage, const Pages& made) {
+                      const std::string& stage, const Pages& made, Files files) {
   peers_.PingRestarting();  // The publisher may have given one of them its copies.
   for (const std::span<const BlobId> batch : Batches(blobs, net::kBatchItemsMax)) {
     Tally tally(*this, table, batch, Tally::Goal::kConfirm);
     tally.Carry(made, stage);
+    if (files == Files::kAny) tally.ExamineStubs();
     tally.Count(&Peers::IsWell);
     tally.Count(&Peers::IsWell, stage);
     tally.Count(&Peers::IsUp, stage);
@@ -272,7 +283,12 @@ Result<HoldReply> Copies::Hold(const HoldRequest& request) {
     LACUNA_TRY(leases_.Add(request.table, request.stage_of_pages, given));
     LACUNA_TRY(store_.PutPages(request.table, request.pages));
   }
-  std::vector<bool> present = store_.Hold(request.table, request.blobs);
+  const auto hold = [&]() -> Result<std::vector<bool>> {
+    std::vector<bool> held = store_.Hold(request.table, request.blobs);
+    if (!request.examines || stubs_ == nullptr) return held;
+    return stubs_->OnlyExamined(request.table, request.blobs, held);
+  };
+  LACUNA_ASSIGN(std::vector<bool> present, hold());
   std::vector<BlobId> absent;
   for (size_t i = 0; i < present.size(); ++i) {
     if (!present[i]) absent.push_back(request.blobs[i]);
@@ -280,7 +296,7 @@ Result<HoldReply> Copies::Hold(const HoldRequest& request) {
   if (!request.fetch_for_stage.empty() && !absent.empty()) {
     LACUNA_TRY(leases_.Add(request.table, request.fetch_for_stage, absent));
     LACUNA_TRY(fetcher_.Pull(request.table, absent, nullptr));
-    present = store_.Hold(request.table, request.blobs);
+    LACUNA_ASSIGN(present, hold());
   }
   return HoldReply{peers_.instance(), std::move(present)};
 }

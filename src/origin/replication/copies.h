@@ -10,6 +10,7 @@
 
 namespace lacuna::origin {
 
+class Stubs;
 struct HoldRequest;
 struct HoldReply;
 
@@ -21,15 +22,21 @@ class Copies {
  public:
   using Pages = std::map<Digest, std::string>;
 
+  // A stub that no version needs may have come back with an old disk after its object was deleted.
+  enum class Files : uint8_t { kAny, kOfAnUnexpiredVersion };
+
   Copies(BlobStore& store, Leases& leases, Peers& peers, Fetcher& fetcher)
       : store_(store), leases_(leases), peers_(peers), fetcher_(fetcher) {}
 
+  // Before any other use.
+  void ExamineWith(Stubs& stubs) { stubs_ = &stubs; }
+
   // Succeeds once each blob is durable on origins that suffice (Placement::Suffice). Origins
   // fetch from each other what the publisher could not give them. Fails with kBlobsMissing,
-  // kTooFewOrigins or kNoSpace. `made` has those of the blobs that this origin has just made, which
-  // go to all their owners.
+  // kTooFewOrigins, kBucketUnreachable or kNoSpace. `made` has those of the blobs that this origin
+  // has just made, which go to all their owners.
   Status Ensure(const std::string& table, const std::vector<BlobId>& blobs,
-                const std::string& stage, const Pages& made = {});
+                const std::string& stage, const Pages& made = {}, Files files = Files::kAny);
 
   // Those of `blobs` that have all their copies, in domains that suffice, on active origins that
   // rank above this one.
@@ -50,6 +57,7 @@ class Copies {
   Leases& leases_;
   Peers& peers_;
   Fetcher& fetcher_;
+  Stubs* stubs_ = nullptr;
 };
 
 }  // namespace lacuna::origin

@@ -3,6 +3,8 @@
 import datetime
 import shutil
 
+import pytest
+
 from harness.program import wait_until
 from support.buckets import bucket as bucket
 from support.buckets import copies, total, wait_until_cold
@@ -72,26 +74,57 @@ def test_a_deletion_that_arrives_after_the_file_is_published_again_finds_nothing
     ticks.assert_reads_whole(ticks.head)
 
 
-def test_a_lapsed_list_is_not_committed_on_the_word_of_an_old_disk(bucket, make_tier, tmp_path):
+@pytest.mark.parametrize("disks", [1, 3])
+def test_a_lapsed_list_is_not_committed_on_the_word_of_old_disks(
+    bucket, make_tier, tmp_path, disks
+):
     cluster, ticks = make_tier(3, **bucket.settings())
+    old = {tmp_path / f"old{i}": origin for i, origin in enumerate(cluster.origins[:disks])}
     ticks.append()
     wait_until_cold(cluster)
     needed = {url.rsplit("/", 1)[0] for url in bucket.urls()}
     cluster.run("publish", "ticks", ticks.new_file(), "--stage", tmp_path / "list")
     wait_until_cold(cluster)
-    cluster.origin.stop()
-    shutil.copytree(cluster.origin.data, tmp_path / "old")
+    for disk, origin in old.items():
+        origin.stop()
+        shutil.copytree(origin.data, disk)
     for origin in cluster.origins:
         origin.restart(staging_grace="1s")
     wait_until(lambda: {url.rsplit("/", 1)[0] for url in bucket.urls()} == needed, "the deletion")
-    cluster.origin.stop()
-    shutil.rmtree(cluster.origin.data)
-    shutil.copytree(tmp_path / "old", cluster.origin.data)
-    cluster.origin.restart(staging_grace="7d")
+    for disk, origin in old.items():
+        origin.stop()
+        shutil.rmtree(origin.data)
+        shutil.copytree(disk, origin.data)
+        origin.configure(staging_grace="7d")
+    bucket.gate.down = True  # Or the scrub at the start would find the object gone.
+    start_all(list(old.values()))
     wait_for_head(cluster, ticks.head)
-    refused = cluster.run("commit", tmp_path / "list", "--origin-wait=3s", check=False)
-    assert refused.returncode != 0
+    commit = ("commit", tmp_path / "list", "--origin-wait=2s")
+    assert cluster.run(*commit, check=False).returncode != 0
+    bucket.gate.heal()
+    wait_until(lambda: total(cluster, "up") == 3, "the origins to reach the bucket")
+    assert cluster.run(*commit, check=False).returncode != 0
     ticks.assert_reads_whole()
+
+
+def test_after_a_restart_a_list_waits_for_the_bucket_and_a_rollback_does_not(
+    bucket, make_tier, tmp_path
+):
+    cluster, ticks = make_tier(1, **bucket.settings())
+    first = ticks.append()
+    ticks.publish(ticks.new_file(), replace=True)
+    for name in ("before", "after"):
+        cluster.run("publish", "ticks", ticks.new_file(), "--stage", tmp_path / name)
+    wait_until_cold(cluster)
+    bucket.gate.down = True
+    cluster.run("commit", tmp_path / "before")
+    cluster.origin.restart()
+    cluster.run("rollback", "ticks", first)
+    refused = cluster.run("commit", tmp_path / "after", "--origin-wait=1s", check=False)
+    assert refused.returncode != 0 and "bucket fails" in refused.stderr
+    bucket.gate.heal()
+    wait_until(lambda: total(cluster, "up") == 1, "the origin to reach the bucket")
+    cluster.run("commit", tmp_path / "after")
 
 
 def test_two_tiers_with_the_same_file_in_one_folder_keep_apart(bucket, make_tier):
