@@ -27,6 +27,7 @@ from support.publishing import heads, listing, write
 
 ARCHIVES = sorted(STORES.glob("*.tar.xz"))
 TIER_ARCHIVES = sorted(STORES.glob("tiers/*.tar.xz"))
+WITH_BACKUPS = [STORES / "4b03eac.tar.xz", STORES / "0.3.0.tar.xz"]
 assert ARCHIVES and TIER_ARCHIVES
 
 
@@ -137,7 +138,7 @@ def test_an_origin_serves_every_version_and_takes_more(cluster, store, seen, tmp
     assert_serves_every_version_and_takes_more(cluster, store, seen, tmp_path)
 
 
-@pytest.mark.parametrize("store", [STORES / "4b03eac.tar.xz"], indirect=True)
+@pytest.mark.parametrize("store", WITH_BACKUPS, ids=lambda path: path.name, indirect=True)
 @pytest.mark.parametrize("origins", [1, 3])
 def test_a_backup_restores_every_version(make_cluster, store, seen, origins):
     cluster = make_cluster(origins=origins)

@@ -109,6 +109,7 @@ def write_store(cluster, store, sources):
     for node in (cluster.host, cluster.origin):
         node.kill()
         node.data.rename(store / node.role)
+    (store / "origin/spare-room").unlink()  # It has only random bytes, which don't compress.
 
 
 if __name__ == "__main__":

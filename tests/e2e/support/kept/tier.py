@@ -92,7 +92,7 @@ if __name__ == "__main__":
             store / "fleet",
             ignore=shutil.ignore_patterns("data", "log", "socket", "authority"),
         )
-        for preallocated in store.glob("catalog/member/wal/*.tmp"):
+        for preallocated in [*store.glob("catalog/member/wal/*.tmp"), *store.glob("*/spare-room")]:
             preallocated.unlink()
         with tarfile.open(STORES / sys.argv[1], "w:xz") as archive:
             archive.add(store, ".")
