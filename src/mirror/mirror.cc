@@ -5,10 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/parallel.h"
-#include "base/spare_buffers.h"
 #include "base/text.h"
-#include "mirror/carry.h"
 #include "mirror/parts.h"
 #include "mirror/seated_admission.h"
 
@@ -22,7 +19,6 @@ constexpr uint64_t kBudgetBytesMax = uint64_t{1} << 60U;
 constexpr uint64_t kLogShare = 64;
 constexpr uint64_t kLogBytesMin = uint64_t{128} << 10U;
 constexpr uint64_t kLogBytesMax = uint64_t{4} << 20U;
-constexpr uint64_t kPendingPageBytesMax = uint64_t{8} << 20U;
 // The share of the cache's memory that goes to pages. Footers get the rest.
 constexpr uint64_t kPageCacheShare = 4;
 
@@ -68,123 +64,6 @@ Result<OpenFolder> OpenStores(FileSystem& file_system, const Options& options) {
   LACUNA_TRY(opened.presence->LimitLog(
       std::clamp(opened.budget_bytes / kLogShare, kLogBytesMin, kLogBytesMax)));
   return opened;
-}
-
-// For lookups, to which a failure is the same as absence.
-template <typename Action>
-auto OrNothing(Parts& parts, const Action& action) {
-  auto outcome = parts.recorder.Healing(action);
-  using Value = std::remove_cvref_t<decltype(*outcome)>;
-  if (outcome.ok()) return Value(std::move(*outcome));
-  spdlog::warn("{}", outcome.error().message);
-  return Value();
-}
-
-// A query has its metadata in memory, so a budget that other queries have filled is no obstacle.
-Status UnlessOverBudget(const Status& room) {
-  return !room.ok() && room.error().reason == Reason::kOverBudget ? Status() : room;
-}
-
-Status AfterPuttingPages(Parts& parts) {
-  if (parts.pages.pending_bytes() > kPendingPageBytesMax) {
-    LACUNA_TRY(parts.recorder.Commit({}));
-  }
-  return parts.recorder.Healing([&] {
-    return UnlessOverBudget(parts.budget.MakeRoom(parts.budget.TakeTurn(0, Budget::Dead::kAsKnown),
-                                                  "the list of a version's files"));
-  });
-}
-
-Status StoreFooters(Parts& parts, const std::string& table,
-                    std::span<const format::FooterPtr> footers) {
-  std::vector<Claim> claims;
-  std::vector<std::pair<SparseFilePtr, format::FooterPtr>> excerpts;
-  for (const format::FooterPtr& footer : footers) {
-    LACUNA_ASSIGN(const SparseFilePtr file, parts.files.Obtain(table, footer));
-    if (!footer->whole()) excerpts.emplace_back(file, footer);
-    parts.clock.Advance(footer->whole() ? footer->size() : footer->excerpt_bytes().size());
-    file->Warm(file->footer_slot(), static_cast<float>(parts.clock.now()));
-    claims.emplace_back(file, std::vector<uint32_t>());
-  }
-  {
-    const Budget::Turn turn = parts.budget.TakeTurn(0, Budget::Dead::kAsKnown);
-    for (const Claim& claim : claims) claim.file()->Reserve({});
-    const Status room = parts.budget.MakeRoom(turn, "footers of " + table);
-    if (!room.ok()) claims.clear();
-    LACUNA_TRY(UnlessOverBudget(room));
-  }
-  // Not on a full disk, where every later query of the file would fail to store its wider excerpt.
-  for (const auto& [file, excerpt] : excerpts) file->Widen(excerpt);
-  for (const Claim& claim : claims) LACUNA_TRY(claim.file()->WriteFooter());
-  return {};
-}
-
-// Null unless its footer is readable.
-SparseFilePtr LookUp(Parts& parts, const FileName& name) {
-  SparseFilePtr file = OrNothing(parts, [&] { return parts.files.Find(name); });
-  if (!file || !file->Readable(file->footer_slot())) return nullptr;
-  // Not a use, or a footer that one scan looked up thrice would outlast all that is fetched later.
-  file->Warm(file->footer_slot(), static_cast<float>(parts.clock.now()));
-  parts.recorder.TrimCache();
-  return file;
-}
-
-// Returns the chunks that it counted as lacking.
-Result<std::vector<uint32_t>> ExamineFile(Parts& parts, const format::FileChunks& needed,
-                                          Coverage& coverage) {
-  LACUNA_ASSIGN(const SparseFilePtr file,
-                parts.files.Obtain(needed.table, needed.footer, needed.chunks));
-  // A move is recorded under that lock, and a query that holds its chunks must not wait for the
-  // disk.
-  std::shared_lock<std::shared_mutex> no_moves;
-  std::vector<uint32_t> unheld = file->Unheld(needed.chunks);
-  if (!unheld.empty()) {
-    no_moves = parts.recorder.HoldOffMoves();
-    unheld = file->Unheld(needed.chunks);
-  }
-  LACUNA_ASSIGN(const std::vector<Donor> sources,
-                FindDonors(parts.presence, parts.files, *file, unheld));
-  std::vector<uint32_t> lacking;
-  for (const uint32_t index : needed.chunks) {
-    const uint64_t length = needed.footer->chunk_range(index).length;
-    if (length == 0) continue;
-    if (!std::ranges::binary_search(unheld, index)) {
-      coverage.held.Add(length);
-    } else if (std::ranges::binary_search(sources, index, {}, &Donor::wanted)) {
-      coverage.elsewhere.Add(length);
-    } else {
-      coverage.lacking.Add(length);
-      lacking.push_back(index);
-    }
-  }
-  return lacking;
-}
-
-// The chunks that `choose` lists, and all those of a file that can't be loaded.
-std::vector<format::FileChunks> Select(
-    Parts& parts, std::span<const format::FileChunks> needed,
-    std::vector<uint32_t> (SparseFile::*choose)(std::span<const uint32_t>) const) {
-  std::vector<format::FileChunks> chosen;
-  for (const auto& [table, footer, chunks] : needed) {
-    const SparseFilePtr file =
-        OrNothing(parts, [&] { return parts.files.Obtain(table, footer, chunks); });
-    chosen.push_back({table, footer, file ? (*file.*choose)(chunks) : chunks});
-    if (chosen.back().chunks.empty()) chosen.pop_back();
-    parts.recorder.TrimCache();
-  }
-  return chosen;
-}
-
-Result<std::optional<std::string>> ReadPlace(Parts& parts, const Place& place,
-                                             const Digest& sha256) {
-  LACUNA_ASSIGN(const SparseFilePtr file, ConfirmPlace(parts.files, place, sha256));
-  if (!file) return std::nullopt;
-  const Claim claim(file, {place.index});
-  const uint64_t length = file->footer()->chunk_range(place.index).length;
-  std::string bytes = TakeBuffer(length);
-  bytes.resize(length);
-  if (!parts.recorder.ReadChecked(file, place.index, bytes).ok()) return std::nullopt;
-  return bytes;
 }
 
 class Reservation {
@@ -257,88 +136,6 @@ Floor& Mirror::floor() { return *parts_->folder.floor; }
 
 void Mirror::SetVersionSource(VersionSource* source) { parts_->survey.SetSource(source); }
 
-std::shared_ptr<const format::Root> Mirror::GetRoot(const std::string& table, const Digest& id) {
-  return OrNothing(*parts_, [&] { return parts_->pages.GetRoot({table, id}); });
-}
-
-format::PagePtr Mirror::GetPage(const std::string& table, const Digest& id) {
-  return OrNothing(*parts_, [&] { return parts_->pages.GetPage({table, id}); });
-}
-
-format::FooterPtr Mirror::GetFooter(const std::string& table, const Digest& id) {
-  const SparseFilePtr file = LookUp(*parts_, {table, id});
-  return file ? OrNothing(*parts_, [&] { return parts_->recorder.WholeFooter(file); }) : nullptr;
-}
-
-bool Mirror::HasFooter(const std::string& table, const Digest& id) {
-  const SparseFilePtr file = LookUp(*parts_, {table, id});
-  return file && !file->marked();
-}
-
-format::FooterPtr Mirror::GetExcerpt(const std::string& table, const Digest& id,
-                                     std::span<const std::string> columns) {
-  const SparseFilePtr file = LookUp(*parts_, {table, id});
-  return file ? OrNothing(*parts_, [&] { return parts_->recorder.Excerpt(file, columns); })
-              : nullptr;
-}
-
-bool Mirror::NeedsWholeFooter(const std::string& table, const Digest& id) {
-  return parts_->files.IsUnplaced({table, id});
-}
-
-Status Mirror::PutRoot(const format::Root& root) {
-  if (parts_->pages.Put(root)) parts_->janitor.NoteNewVersion(root.table);
-  parts_->survey.NoteNews(root.table);
-  return AfterPuttingPages(*parts_);
-}
-
-Status Mirror::PutPages(const std::string& table, std::span<const format::PagePtr> pages) {
-  for (const format::PagePtr& page : pages) parts_->pages.Put(table, page);
-  return AfterPuttingPages(*parts_);
-}
-
-Status Mirror::PutFooters(const std::string& table, std::span<const format::FooterPtr> footers) {
-  Status status = parts_->recorder.Healing([&] { return StoreFooters(*parts_, table, footers); });
-  parts_->survey.NoteNews(table);
-  parts_->recorder.TrimCache();
-  return status;
-}
-
-Status Mirror::Flush(std::span<const Digest> ids, const ColumnsByTable& columns) {
-  Batch batch;
-  std::vector<Claim> claims;
-  for (const SparseFilePtr& file : parts_->files.PeekAll(ids)) {
-    const SparseFile::Chores chores = file->chores();
-    if (!chores.hold_footer && !chores.save_excerpt) continue;
-    const auto used = columns.find(file->name().table);
-    if (!chores.hold_footer && used != columns.end() && file->HasRecorded(used->second)) continue;
-    claims.emplace_back(file, std::vector<uint32_t>());
-    batch[file].hold_footer = chores.hold_footer;
-  }
-  if (batch.empty() && !parts_->pages.AnyPending(ids)) return parts_->presence.SettleRemovals();
-  return parts_->recorder.Commit(batch);
-}
-
-Result<std::vector<format::Token>> Mirror::HeldVersions(const std::string& table) {
-  LACUNA_TRY(parts_->recorder.Commit({}));
-  return parts_->recorder.Healing([&] { return parts_->presence.ListRoots(table); });
-}
-
-std::optional<format::Token> Mirror::Recall(const std::string& table, uint64_t number) {
-  const std::optional<Digest> id =
-      OrNothing(*parts_, [&] { return parts_->pages.FindRoot(table, number); });
-  if (!id) return std::nullopt;
-  // The root vouches for the row, which has no checksum of its own.
-  const auto root = GetRoot(table, *id);
-  if (!root || root->table != table || root->number != number) return std::nullopt;
-  return format::Token{table, number, *id};
-}
-
-Status Mirror::ForgetNumbers(const std::string& table) {
-  LACUNA_TRY(parts_->recorder.Commit({}));
-  return parts_->recorder.Healing([&] { return parts_->presence.ForgetNumbers(table); });
-}
-
 Result<std::unique_ptr<Admission>> Mirror::Begin(std::vector<format::FileChunks> needed,
                                                  const std::stop_token& stop, Tenant tenant) {
   return SeatAdmission(*parts_, std::move(needed), stop, tenant);
@@ -347,89 +144,6 @@ Result<std::unique_ptr<Admission>> Mirror::Begin(std::vector<format::FileChunks>
 Status Mirror::Write(const std::string& table, const format::VerifiedChunk& chunk) {
   const SparseFilePtr file = parts_->files.Peek({table, chunk.footer()->id()});
   return file ? parts_->recorder.Write(file, chunk) : Status();
-}
-
-Coverage Mirror::Examine(std::span<const format::FileChunks> needed) {
-  Coverage coverage;
-  for (const format::FileChunks& file : needed) {
-    if (!parts_->recorder.Healing([&] { return ExamineFile(*parts_, file, coverage); }).ok()) {
-      for (const uint32_t index : file.chunks) {
-        coverage.lacking.Add(file.footer->chunk_range(index).length);
-      }
-    }
-    parts_->recorder.TrimCache();
-  }
-  return coverage;
-}
-
-std::vector<format::FileChunks> Mirror::Holes(std::span<const format::FileChunks> needed) {
-  return Select(*parts_, needed, &SparseFile::Holes);
-}
-
-std::vector<format::FileChunks> Mirror::Lacking(std::span<const format::FileChunks> needed) {
-  std::vector<format::FileChunks> holes = Holes(needed);
-  for (format::FileChunks& file : holes) {
-    Coverage unused;
-    auto lacking = parts_->recorder.Healing([&] { return ExamineFile(*parts_, file, unused); });
-    if (lacking.ok()) file.chunks = *std::move(lacking);
-    parts_->recorder.TrimCache();
-  }
-  std::erase_if(holes, [](const format::FileChunks& file) { return file.chunks.empty(); });
-  return holes;
-}
-
-std::vector<format::FileChunks> Mirror::Unheld(std::span<const format::FileChunks> needed) {
-  return Select(*parts_, needed, &SparseFile::Unheld);
-}
-
-Result<std::string> Mirror::ReadByHash(const std::string& table, const Digest& sha256,
-                                       const Digest& id, uint32_t index) {
-  std::optional<std::string> bytes;
-  if (id != Digest()) {
-    LACUNA_ASSIGN(bytes, ReadPlace(*parts_, {{table, id}, index}, sha256));
-  }
-  if (!bytes) {
-    LACUNA_ASSIGN(const auto places, parts_->presence.FindPlaces({&sha256, 1}));
-    for (const Place& place : places.front()) {
-      if (bytes || place.file.table != table) continue;
-      LACUNA_ASSIGN(bytes, ReadPlace(*parts_, place, sha256));
-    }
-  }
-  parts_->recorder.TrimCache();
-  if (bytes) return std::move(*bytes);
-  return Fail(Code::kNotFound, Reason::kChunkAbsent, "this host has no chunk {} of {}",
-              sha256.Hex(), Printable(table));
-}
-
-std::vector<bool> Mirror::HasByHash(const std::string& table, std::span<const Digest> hashes) {
-  const auto places = OrNothing(*parts_, [&] { return parts_->presence.FindPlaces(hashes); });
-  std::vector<bool> held(hashes.size());
-  for (size_t i = 0; i < places.size(); ++i) {
-    held[i] = std::ranges::any_of(places[i],
-                                  [&](const Place& place) { return place.file.table == table; });
-  }
-  return held;
-}
-
-bool Mirror::HasWritten(const std::string& table, const Digest& id, uint32_t index) {
-  const SparseFilePtr file = parts_->files.Peek({table, id});
-  return file && file->footer()->ColumnOf(index) && file->Readable(index);
-}
-
-void Mirror::ListHeld(uint64_t first, uint64_t last, size_t count_max,
-                      const HeldPrefixesTaker& take) {
-  const Status listed = parts_->presence.ListHeld(first, last, count_max, take);
-  if (!listed.ok()) spdlog::warn("{}", listed.error().message);
-}
-
-FileUses Mirror::Uses(const std::string& table, const Digest& id) {
-  const SparseFilePtr file = OrNothing(*parts_, [&] { return parts_->files.Find({table, id}); });
-  parts_->recorder.TrimCache();
-  if (!file) return {};
-  // In this order, since the excerpt only grows.
-  FileUses uses{.chunks = file->Uses(parts_->clock.now())};
-  uses.footer = file->footer();
-  return uses;
 }
 
 void Mirror::Revive(const std::string& table, const Digest& id) {

@@ -14,9 +14,13 @@
 //   8. [Tenancy::mutex_], [FileSet::mutex_], [SparseFile::mutex_], then all others
 #pragma once
 
+#include <spdlog/spdlog.h>
+
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <type_traits>
+#include <utility>
 
 #include "base/file.h"
 #include "mirror/floor.h"
@@ -72,5 +76,15 @@ struct Parts {
 
   Errands errands;  // They use all of the above.
 };
+
+// For lookups, to which a failure is the same as absence.
+template <typename Action>
+auto OrNothing(Parts& parts, const Action& action) {
+  auto outcome = parts.recorder.Healing(action);
+  using Value = std::remove_cvref_t<decltype(*outcome)>;
+  if (outcome.ok()) return Value(std::move(*outcome));
+  spdlog::warn("{}", outcome.error().message);
+  return Value();
+}
 
 }  // namespace lacuna::mirror
