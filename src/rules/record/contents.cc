@@ -1,7 +1,6 @@
 #include "rules/record/contents.h"
 
 #include <algorithm>
-#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -9,6 +8,7 @@
 #include "format/token.h"
 #include "format/tree/name_prefix.h"
 #include "format/tree/notes.h"
+#include "rules/record/note_keys.h"
 
 namespace lacuna::rules {
 namespace {
@@ -17,53 +17,6 @@ namespace {
 const char* const kIndexedKey = "indexed";
 // Its value if the tree then had files, which an earlier release must have added.
 const char* const kIndexedLate = "late";
-// Present once the parts of merged files that 0.2.0 took from exports have their notes. It lists
-// those that have no parts.
-const char* const kUntoldKey = "untold";
-// A note can't be taken out, so this stands for the list of a file that is back as itself.
-const char* const kNoSuccessors = "-";
-const char* const kEmptied = "x";
-const char* const kWholly = "-";
-// Whether a file's rows were deleted or rewritten before an export brought them.
-const char* const kChangedElsewhere = "1";
-const char* const kUnchanged = "-";
-// So much of the key of a list of successors names their family.
-constexpr size_t kFamilyBytes = 12;
-// And so much of the hash of a path or a name stands for it.
-constexpr size_t kSourceBytes = 12;
-// If a rewrite had more inputs and more outputs than this, an export shares the inputs out.
-constexpr size_t kLinksEachMax = 16;
-
-// The files that one list of successors speaks of.
-struct Succession {
-  size_t inputs = 0;
-  size_t next_input = 0;
-  std::optional<std::vector<Published>> outputs;
-};
-
-std::string CopiesKey(const Digest& id) { return "c" + std::string(id.view()); }
-
-std::string SuccessorsKey(const Published& file) {
-  return "s" + std::string(Sha256(std::string(file.id.view()) + file.name).view());
-}
-
-std::string FamilyKey(const Published& file) { return "f" + SuccessorsKey(file).substr(1); }
-
-std::string CameCutKey(const Published& file) { return "a" + SuccessorsKey(file).substr(1); }
-
-// It sorts beside the note of the file's copies, so that an append reads one page for both.
-std::string CameKey(const Published& file) {
-  return CopiesKey(file.id) + std::string(Sha256(file.name).view().substr(0, kSourceBytes));
-}
-
-// A block of its own would part the few notes that every publish reads, and so cost it more pages.
-std::string SourceKey(const Path& source) {
-  return "c" + std::string(Sha256(source.native()).view().substr(0, kSourceBytes));
-}
-
-std::string PartKey(const std::string& family) { return "p" + family; }
-
-std::string FormerKey(const std::string& name) { return "n" + name; }
 
 }  // namespace
 
@@ -377,129 +330,6 @@ void Contents::Replace(std::span<const Published> inputs, std::span<const Publis
     notes_[SuccessorsKey(input)] = unchanged == by_id.end() ? all : NoteList(unchanged->second);
     notes_[FormerKey(input.name)] = input.id.Hex();
   }
-}
-
-Result<std::optional<std::vector<Published>>> Contents::Untold() {
-  LACUNA_ASSIGN(const std::string list_key, Note(kUntoldKey));
-  if (list_key.empty()) return std::nullopt;
-  LACUNA_ASSIGN(std::vector<Published> files, SuccessorsIn(list_key));
-  return std::optional(std::move(files));
-}
-
-void Contents::SetUntold(std::span<const Published> files) {
-  notes_[kUntoldKey] = files.empty() ? kNoSuccessors : NoteList(files);
-}
-
-Result<std::string> Contents::FamilyOf(const Published& file) { return Note(FamilyKey(file)); }
-
-Result<bool> Contents::HasOnlyPartOf(const Published& file) {
-  LACUNA_ASSIGN(const std::string family, FamilyOf(file));
-  if (family.empty() || family == kNoSuccessors) return false;
-  LACUNA_ASSIGN(const std::string known, Note(PartKey(family)));
-  return !known.empty() && known != kWholly;
-}
-
-Result<bool> Contents::CameCut(const Published& file) {
-  LACUNA_ASSIGN(const std::string note, Note(CameCutKey(file)));
-  return note == kChangedElsewhere;
-}
-
-void Contents::NoteCameCut(const Published& file) {
-  if (std::ranges::count(copies_.at(file.id), file.name, &Copy::name) == 0)
-    notes_[CameCutKey(file)] = kChangedElsewhere;
-}
-
-Result<bool> Contents::NoteShare(const std::string& family, uint64_t set, uint32_t place,
-                                 uint32_t count) {
-  LACUNA_ASSIGN(const std::string note, Note(PartKey(family)));
-  if (note == kWholly) return true;
-  ByteReader in(note);
-  in.U8();
-  std::set<uint32_t> places = {place};
-  for (const bool is_same = in.U64() == set; is_same && in.ok() && !in.rest().empty();)
-    places.insert(in.U32());
-  ByteWriter out;
-  out.U8(0);
-  out.U64(set);
-  for (const uint32_t each : places) out.U32(each);
-  notes_[PartKey(family)] = places.size() == count ? kWholly : out.Take();
-  return places.size() == count;
-}
-
-Status Contents::Adopt(const Published& file, std::vector<Published> heirs,
-                       const std::string& family) {
-  LACUNA_ASSIGN(const std::string earlier_family, FamilyOf(file));
-  if (!family.empty() && family == earlier_family) {
-    LACUNA_ASSIGN(const std::string fate, Note(SuccessorsKey(file)));
-    LACUNA_ASSIGN(const std::vector<Published> earlier, SuccessorsIn(fate));
-    std::set<Published> all(earlier.begin(), earlier.end());
-    all.insert(heirs.begin(), heirs.end());
-    heirs.assign(all.begin(), all.end());
-  } else if (family != earlier_family) {
-    notes_[FamilyKey(file)] = family.empty() ? kNoSuccessors : family;
-  }
-  Replace({&file, 1}, heirs);
-  return {};
-}
-
-Result<std::map<Published, Descent>> Contents::Descents() {
-  LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(tree_, pages_, ""));
-  std::map<Published, Descent> descents;
-  std::map<std::string, std::string_view> notes;
-  std::map<std::string, Succession> successions;
-  std::vector<Digest> ids;
-  for (const format::Page::Name& record : records) {
-    if (format::IsNoteName(record.name)) {
-      const std::string key = record.name.substr(format::NoteName("").size());
-      notes.emplace(key, record.absorber_name);
-      const bool has_hash = key.size() == 1 + Digest::kSize;
-      if (has_hash && key.starts_with('s')) ++successions[record.absorber_name].inputs;
-      if (has_hash && key.starts_with('c'))
-        ids.push_back(ByteReader(std::string_view(key).substr(1)).Hash());
-      continue;
-    }
-    Descent& descent = descents[{record.name, record.id}];
-    descent.is_present = record.absorber_name.empty();
-    if (!descent.is_present) descent.heirs.push_back({record.absorber_name, record.absorber_id});
-  }
-  LACUNA_TRY(Load(ids));
-  for (const auto& [id, copies] : copies_) {
-    for (const Copy& copy : copies) descents[{copy.name, id}].place = copy.place;
-  }
-  const auto note = [&](const std::string& key) {
-    const auto found = notes.find(key);
-    return std::string(found == notes.end() ? "" : found->second);
-  };
-  const auto known = std::views::keys(descents);
-  std::vector<Published> ahead(known.begin(), known.end());
-  while (!ahead.empty()) {
-    const Published file = std::move(ahead.back());
-    ahead.pop_back();
-    Descent& descent = descents[file];
-    descent.is_cut = notes.contains(NoteOnCut(file.name).first);
-    if (descent.is_present) continue;
-    const std::string fate = note(SuccessorsKey(file));
-    Succession& succession = successions[fate];
-    if (!succession.outputs) {
-      LACUNA_ASSIGN(succession.outputs, SuccessorsIn(fate));
-    }
-    const std::vector<Published>& outputs = succession.outputs.value();
-    const size_t fewer = std::min(succession.inputs, outputs.size());
-    const size_t stride = fewer > kLinksEachMax ? fewer : 1;
-    for (size_t i = succession.next_input++ % stride; i < outputs.size(); i += stride)
-      descent.heirs.push_back(outputs[i]);
-    descent.family = note(FamilyKey(file));
-    if (descent.family == kNoSuccessors) descent.family.clear();
-    descent.came_cut = note(CameCutKey(file)) == kChangedElsewhere;
-    const std::string gathered = note(PartKey(descent.family));
-    descent.in_part = !gathered.empty() && gathered != kWholly;
-    if (descent.family.empty() && (descent.heirs.size() > 1 || outputs.size() > 1))
-      descent.family = fate.substr(0, kFamilyBytes);
-    for (const Published& heir : descent.heirs) {
-      if (descents.try_emplace(heir).second) ahead.push_back(heir);
-    }
-  }
-  return descents;
 }
 
 Result<std::vector<Published>> Contents::Inherit(const format::Root& old) {
