@@ -17,6 +17,7 @@
 #include "mend/mend.h"
 #include "mend/reencode.h"
 #include "publish/columns/case_twins.h"
+#include "publish/input/description.h"
 #include "publish/input/filter_upload.h"
 #include "publish/input/folder_values.h"
 #include "publish/input/reencoding.h"
@@ -34,59 +35,6 @@ constexpr size_t kNotesMax = 20;
 constexpr uint64_t kBytesPerThread = 8 << 20;
 // With this much each, threads seldom wait for each other, so one file may have them all.
 constexpr uint64_t kBytesPerBusyThread = 32 << 20;
-
-format::FileEntry DescribeByPlace(const format::Footer& footer, const format::FileFacts& facts) {
-  std::vector<format::Column> own;
-  for (const format::FileColumn& column : footer.columns()) {
-    own.push_back({static_cast<uint32_t>(own.size()), column.name, column.type});
-  }
-  format::FileEntry entry = format::DescribeFile("", footer, own, 0);
-  auto all = entry.bounds.All();
-  for (auto& [place, bounds] : all) bounds.value_set = facts.value_sets.at(place);
-  entry.bounds = format::BoundsSet(std::move(all));
-  return entry;
-}
-
-// For a file that is stored in place of the one that `staged` describes.
-void DescribeInstead(const format::Footer& footer, const format::FileFacts& facts,
-                     StagedFile& staged) {
-  format::FileEntry entry = DescribeByPlace(footer, facts);
-  entry.name = std::move(staged.entry.name);
-  entry.partition = std::move(staged.entry.partition);
-  staged.source_id = Digest(staged.published_id());
-  staged.entry = std::move(entry);
-  AddSecondReadings(footer, facts, staged);
-}
-
-Status AddEntries(const mend::Entries& entries, const format::FileFacts& facts,
-                  format::SealedFile& sealed, StagedFile& staged) {
-  if (entries.empty()) return {};
-  LACUNA_ASSIGN(std::string footer, mend::WithEntries(*sealed.footer, entries));
-  LACUNA_ASSIGN(sealed.footer, format::Footer::Parse(std::move(footer)));
-  DescribeInstead(*sealed.footer, facts, staged);
-  return {};
-}
-
-Result<bool> EndsWith(const format::ByteSource& file, const format::Footer& footer) {
-  if (file.size != footer.footer_offset() + footer.bytes().size()) return false;
-  std::string tail(footer.bytes().size(), '\0');
-  LACUNA_TRY(file.read(footer.footer_offset(), tail));
-  return tail == footer.bytes();
-}
-
-// `footer` is that of `original`, or of its mended copy, which has lost the writer's name.
-Status NoteIfExported(const format::ByteSource& original, bool is_mended,
-                      const format::Footer& footer, StagedFile& staged) {
-  if (is_mended) {
-    LACUNA_ASSIGN(staged.parts, ProvenanceOfRewritten(original));
-    staged.exported = !staged.parts.empty();
-    return {};
-  }
-  LACUNA_ASSIGN(const bool came_sealed, EndsWith(original, footer));
-  staged.exported = came_sealed || ListsItsProvenance(footer);
-  if (staged.exported) staged.parts = ProvenanceOf(footer);
-  return {};
-}
 
 struct Inspected {
   format::FooterPtr footer;

@@ -1,0 +1,68 @@
+#include "publish/input/description.h"
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "format/tree/tree.h"
+#include "mend/reencode.h"
+#include "publish/input/second_reading.h"
+#include "publish/rows/parts.h"
+
+namespace lacuna::publish {
+namespace {
+
+Result<bool> EndsWith(const format::ByteSource& file, const format::Footer& footer) {
+  if (file.size != footer.footer_offset() + footer.bytes().size()) return false;
+  std::string tail(footer.bytes().size(), '\0');
+  LACUNA_TRY(file.read(footer.footer_offset(), tail));
+  return tail == footer.bytes();
+}
+
+}  // namespace
+
+format::FileEntry DescribeByPlace(const format::Footer& footer, const format::FileFacts& facts) {
+  std::vector<format::Column> own;
+  for (const format::FileColumn& column : footer.columns()) {
+    own.push_back({static_cast<uint32_t>(own.size()), column.name, column.type});
+  }
+  format::FileEntry entry = format::DescribeFile("", footer, own, 0);
+  auto all = entry.bounds.All();
+  for (auto& [place, bounds] : all) bounds.value_set = facts.value_sets.at(place);
+  entry.bounds = format::BoundsSet(std::move(all));
+  return entry;
+}
+
+void DescribeInstead(const format::Footer& footer, const format::FileFacts& facts,
+                     StagedFile& staged) {
+  format::FileEntry entry = DescribeByPlace(footer, facts);
+  entry.name = std::move(staged.entry.name);
+  entry.partition = std::move(staged.entry.partition);
+  staged.source_id = Digest(staged.published_id());
+  staged.entry = std::move(entry);
+  AddSecondReadings(footer, facts, staged);
+}
+
+Status AddEntries(const mend::Entries& entries, const format::FileFacts& facts,
+                  format::SealedFile& sealed, StagedFile& staged) {
+  if (entries.empty()) return {};
+  LACUNA_ASSIGN(std::string footer, mend::WithEntries(*sealed.footer, entries));
+  LACUNA_ASSIGN(sealed.footer, format::Footer::Parse(std::move(footer)));
+  DescribeInstead(*sealed.footer, facts, staged);
+  return {};
+}
+
+Status NoteIfExported(const format::ByteSource& original, bool is_mended,
+                      const format::Footer& footer, StagedFile& staged) {
+  if (is_mended) {
+    LACUNA_ASSIGN(staged.parts, ProvenanceOfRewritten(original));
+    staged.exported = !staged.parts.empty();
+    return {};
+  }
+  LACUNA_ASSIGN(const bool came_sealed, EndsWith(original, footer));
+  staged.exported = came_sealed || ListsItsProvenance(footer);
+  if (staged.exported) staged.parts = ProvenanceOf(footer);
+  return {};
+}
+
+}  // namespace lacuna::publish
