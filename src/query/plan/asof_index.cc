@@ -6,6 +6,7 @@
 
 #include "duckdb/storage/buffer_manager.hpp"
 #include "query/scan/side_tasks.h"
+#include "query/series/widths.h"
 
 namespace lacuna::query {
 namespace {
@@ -16,23 +17,6 @@ constexpr size_t kDealTasksMax = 16;
 // So that the tasks' counts stay small beside the rows.
 constexpr size_t kRowsPerPlace = 8;
 constexpr size_t kRowsPerSortTask = 65'536;
-
-// Calls `use` with a zero of a C++ type as wide as the vector's values.
-template <typename Use>
-void WithWidth(const duck::Vector& values, const Use& use) {
-  switch (duck::GetTypeIdSize(values.GetType().InternalType())) {
-    case sizeof(uint8_t):
-      return use(uint8_t{});
-    case sizeof(uint16_t):
-      return use(uint16_t{});
-    case sizeof(uint32_t):
-      return use(uint32_t{});
-    case sizeof(uint64_t):
-      return use(uint64_t{});
-    default:
-      return use(duck::hugeint_t{});
-  }
-}
 
 template <typename T>
 const T& OrderOf(const AsofRows::Block& block, uint32_t row) {
@@ -58,7 +42,7 @@ AsofRows::Column AsofRows::Copy(duck::Vector& values, size_t count) {
   duck::UnifiedVectorFormat source;
   values.ToUnifiedFormat(count, source);
   Column column;
-  WithWidth(values, [&]<typename T>(T) {
+  WithWidthOf(values.GetType(), [&]<typename T>(T) {
     const std::span<T> copy = Allocate<T>(count);
     const duck::sel_t* const rows = source.sel->data();
     const duck::const_data_ptr_t bytes = source.data;
@@ -210,7 +194,7 @@ const AsofIndex::Entry* AsofIndex::Latest(uint32_t key, int64_t time, size_t& hi
 
 void AsofIndex::Gather(size_t column, std::span<const Entry* const> entries,
                        duck::Vector& out) const {
-  WithWidth(out, [&]<typename T>(T) {
+  WithWidthOf(out.GetType(), [&]<typename T>(T) {
     const duck::data_ptr_t values = out.GetData();
     for (size_t i = 0; i < entries.size(); ++i) {
       const Entry* entry = entries[i];
