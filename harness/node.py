@@ -54,6 +54,7 @@ class Node:
     address: str  # "host:port", or a host's socket
     pid: int = 0
     _handle: int | None = field(default=None, repr=False)
+    _earlier_log_bytes: int = field(default=0, repr=False)
     child: subprocess.Popen[bytes] | None = field(default=None, repr=False)
 
     def adopt(self, pid: int) -> None:
@@ -65,6 +66,7 @@ class Node:
         """Starts a node that is down. `options` go to Popen."""
         assert self._handle is None, f"{self.name} was not stopped"
         with self.log.open("ab") as log:
+            self._earlier_log_bytes = log.tell()
             options = {"stdout": log, "stderr": log, **options}
             self.child = subprocess.Popen(self.argv, **options)
         self.adopt(self.child.pid)
@@ -176,7 +178,7 @@ class Node:
 
     def misses(self, other: "Node") -> bool:
         """Whether this origin counts the other as down, by what it has logged since its start."""
-        log = self.log.read_text(errors="replace").rpartition('"serving ')[2]
+        log = self.log.read_bytes()[self._earlier_log_bytes :].decode(errors="replace")
         subject = f'"origin {other.address}'
         return log.rfind(f'{subject} does not answer"') > log.rfind(f'{subject} answers again"')
 

@@ -41,6 +41,13 @@ class Tier:
         wait_until(lambda: self.run("publish", "t", file).returncode == 0, "the tier")
         self.host.wait_ready()
         wait_until(self.all_know_etcd, "the origins to have met every member of etcd")
+        # Only members whose processes are noted in the catalog can stand in for it.
+        note = ("get", "--print-value-only", "lacuna/1/state/vouched")
+        wait_until(lambda: self.etcdctl(*note).count(" ") == 3, "etcd's processes to be noted")
+        for place in places:
+            if place.role == "origin":
+                read = ("tables", f"--origins={self.nodes[place.name].address}")
+                wait_until(lambda read=read: self.run(*read).returncode == 0, "it to read that")
 
     def command(self, *line):
         command = command_line(*line, config=self._folder / "publisher/config.toml")
@@ -55,7 +62,7 @@ class Tier:
         flags = [f"--{flag}={member.config.parent / name}.pem" for flag, name in files.items()]
         program = LACUNA.with_name("etcd").resolve().with_name("etcdctl")
         command = [program, f"--endpoints=https://{member.address}", *flags, *line]
-        subprocess.run([*self._network.machines["host"].enter, *command], check=True)
+        return subprocess.check_output([*self._network.machines["host"].enter, *command], text=True)
 
     def drop_connections(self, name):
         """So that nothing which was sent to it earlier arrives."""
