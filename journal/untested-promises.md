@@ -70,9 +70,9 @@ checker does. etcd's clock still never jumps, since libfaketime can't move a Go 
 catalog through appends, a deletion, a rename and a rollback. All held. That catalog is asked without signing in, so tokens are still
 tested only against the mock. Amazon's own S3 is untested, and so is version 3 of Iceberg from a real writer.
 
-## The brief's count of files
+## The target's count of files
 
 At 3c4d17b8, one origin took 37,500 files with 600,000 row groups, of four rows and six columns each. A host with `memory_limit = "1G"`
 then answered an aggregate that prunes nothing and reads 1.8 million chunks: cold, warm, and offline after a kill. Each answer
 equalled DuckDB's on the source files, and the host counted at most 571 MB. They took 292, 40 and 31 s, on a machine so overloaded that
-the times say little. The brief's 40 TB, 120 columns and 4,000 hosts were not run.
+the times say little. The target's 40 TB, 120 columns and 4,000 hosts were not run.
