@@ -49,11 +49,6 @@ void Exchange::Recognise(const Link& link) {
   if (neighbour != nullptr && !neighbour->local) neighbour->local = place_.Shares(link, tuning_);
 }
 
-bool Exchange::IsLocal(const Link& link) const {
-  const Neighbour* neighbour = Find(link);
-  return neighbour != nullptr && neighbour->local;
-}
-
 void Exchange::NoteCompanion(const Link& link) {
   for (Neighbour& neighbour : neighbours_) {
     if (neighbour.link->host() == link.host()) neighbour.companion = true;

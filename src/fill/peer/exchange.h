@@ -51,7 +51,6 @@ class Exchange {
   bool Has(const Link& link) const { return Find(link) != nullptr; }
   // Call it when a neighbour has spoken, to find whether it is *local*: behind the same uplink.
   void Recognise(const Link& link);
-  bool IsLocal(const Link& link) const;
   bool HasLocals() const { return std::ranges::any_of(neighbours_, &Neighbour::local); }
   // The neighbour is fetching some of these pieces too.
   void NoteCompanion(const Link& link);

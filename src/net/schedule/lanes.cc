@@ -472,12 +472,6 @@ bool Lanes::IsLong(const Lane& lane) const {
          seconds_left > tuning_.reads_max * batch_seconds();
 }
 
-void Lanes::ForEachAlive(const std::function<void(const PieceSet&)>& take) const {
-  for (const Lane& lane : lanes_) {
-    if (lane.received_bytes > 0 && !lane.silent && !lane.owed.empty()) take(lane.owed);
-  }
-}
-
 bool Lanes::slow() const {
   return std::ranges::any_of(
       lanes_, [&](const Lane& lane) { return IsLong(lane) || Age(lane) > batch_seconds(); });

@@ -64,8 +64,6 @@ class Lanes {
 
   // Those of `pieces` that the origin which it would rather ask has, in the same order.
   PieceSet FromOneOrigin(PieceSet pieces);
-  // Gives what each lane owes that has begun to flow, and is not silent.
-  void ForEachAlive(const std::function<void(const PieceSet&)>& take) const;
   bool due(uint32_t piece) const { return due_[piece]; }
   size_t size() const { return lanes_.size(); }
   // Whether some piece is due that no origin can be asked for now.
