@@ -81,10 +81,33 @@ since a stub would have to slip through both rounds.
 The first 3,000 seeds passed, and a longer search found a hole about once in 3,000. A publisher's claim examines a stub's object, but
 a commit only counts stubs. So a file is lost if its publisher claims it, stays silent for the staging grace and the bucket's (8 days),
 and commits just as an old disk has brought the stub back. Examining at the commit would close that, and would stop every rollback
-while the bucket is down. So a commit examines a stub only before it copies it to make up its three holders. That closes the hole unless
-three old disks return together, and the model names that rest. A better way may be to examine only the stubs that an origin started
-with and no version needs. The model also leaves out old disks together with a second tier, where a borrower may delete an object that
-was published again from an old stub between the first round and the release.
+while the bucket is down. So at first a commit examined a stub only before it copied it, and we thought that the rest took three old disks.
+One was enough: while the bucket is down, the scrub at the start finds nothing, and repair spreads the stub unexamined.
+
+| Option | |
+|---|---|
+| `commit LIST` claims its files again | Leaves the same gap after that claim, and for every other client |
+| Examine the stubs that a process started with | Misses those that repair has copied from them |
+| Examine every stub at every commit | A publish that is larger than the disks would wait for the bucket twice |
+| Count a stub once this process has written or examined its object | Chosen. A flag in memory for each stub, and no request in an ordinary commit. A rollback to an unexpired version is exempt. |
+
+### An old disk and a second tier
+
+The model had either, and never both. With both it loses the file, and so did the program. The release was written between the two rounds of
+questions. The second round stopped this tier's deletion, but not a borrower's, who had seen the release. One mark had two jobs. Now
+`.ending-` warns the tier's own origins, and the release follows the second round. An origin that finds the mark on an object that it needs
+takes a loan. That costs a PUT, a DELETE and about ten listings for each deletion. A loan for every stub after each restart would also
+have done, but is a PUT for each file that exists.
+
+### A copy at the same address and path
+
+Nothing on a disk tells a copy from a restart. A machine's id or an inode catches only some copies, and takes a container's
+restart for one. A counter in the bucket that each origin advances would show the fork, but is a second protocol. Instead the ending mark stands
+for a grace, in which the original's scrub sees it. Two scrubs of one file are under two intervals apart, so the grace went from one day to three.
+No rule can protect an original that is stopped for that long: the bucket and the copy then see exactly what they would after a restart,
+and a restarted tier must be able to delete.
+
+### Power cuts
 
 The power-cut simulator's `bucket` workload runs the shipped code over a bucket that fails, garbles, forgets writes and acts
 late. Its only failures were its own: it judged a cut from before an expiry beside the bucket from after the deletion.

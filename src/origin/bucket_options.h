@@ -21,7 +21,7 @@ struct BucketOptions {
 
   std::optional<uint64_t> budget_bytes;  // Absent: half of the origin's capacity.
   Duration write_after = std::chrono::minutes(1);
-  Duration grace = std::chrono::hours(24);
+  Duration grace = std::chrono::hours(72);  // Over twice the usual scrub_interval.
   bool leaving = false;
   int64_t taken_over_ms = 0;  // Since 1970. Other tiers that used an object by then are gone.
 };

@@ -283,8 +283,10 @@ class OriginWorkload final : public Workload {
     const auto reap = [&]() -> Status {
       LACUNA_TRY(Sweep());
       LACUNA_TRY(reaper.Step());
-      now_ += options_.grace;
-      LACUNA_TRY(reaper.Step());
+      for (int graces = 0; graces < 2; ++graces) {
+        now_ += options_.grace;
+        LACUNA_TRY(reaper.Step());
+      }
       // For the next time. Each cut is judged beside the bucket as the step leaves it.
       return Expire();
     };

@@ -132,7 +132,9 @@ Result<Stub> Objects::Examine(Stub stub, const format::Footer& footer, Depth dep
   const std::string& url = stub.object.url;
   LACUNA_ASSIGN(const ObjectState state, StateOf(url));
   if (!state.object) return BadObject(url, "is missing");
-  if (!IsKeptFor(stub.object, state)) return BadObject(url, "is marked for deletion");
+  if (!IsKeptFor(stub.object, state) || IsEnding(stub.object, state)) {
+    return BadObject(url, "is marked for deletion");
+  }
   if (depth == Depth::kPresence && MayRelyOn(stub, state)) {
     LACUNA_TRY(Read(stub, {0, 1}));  // Only a read tells whether it is archived.
     return stub;
@@ -195,23 +197,41 @@ Status Objects::Remove(const std::string& url) {
   return Change([&] { return store_->Remove(url); });
 }
 
+// A later borrower may have the setting only because its config is a copy of the live tier's.
+int64_t Objects::TakenOverMs(const ObjectName& object) const {
+  return object.loan.empty() || NamedAtMs(object.loan) < taken_over_ms_ ? taken_over_ms_ : 0;
+}
+
+Status Objects::BeginToEnd(const ObjectName& object) {
+  LACUNA_ASSIGN(const ObjectState state, StateOf(object.url));
+  for (const ObjectName& name : ToEnd(object, state, TakenOverMs(object))) {
+    LACUNA_TRY(Change([&] { return store_->PutEmpty(EndingMark(name)); }));
+  }
+  return {};
+}
+
+Result<bool> Objects::HasBegunToEnd(const ObjectName& object) {
+  LACUNA_ASSIGN(const ObjectState state, StateOf(object.url));
+  return IsEnding(object, state);
+}
+
 Status Objects::LetGo(const ObjectName& object) {
-  if (!object.loan.empty()) return Remove(LoanMark(object));
-  return Change([&] { return store_->PutEmpty(ReleaseMark(object.url)); });
+  LACUNA_TRY(object.loan.empty() ? Change([&] { return store_->PutEmpty(ReleaseMark(object.url)); })
+                                 : Remove(LoanMark(object)));
+  return Remove(EndingMark(object));
 }
 
 Result<bool> Objects::DeleteUnlessKept(const ObjectName& object) {
   const std::string& url = object.url;
-  // A later borrower may have the setting only because its config is a copy of the live tier's.
-  const bool has_taken_over = object.loan.empty() || NamedAtMs(object.loan) < taken_over_ms_;
   LACUNA_ASSIGN(const ObjectState state, StateOf(url));
   if (state.object) {
-    if (!MayDelete(url, state, has_taken_over ? taken_over_ms_ : 0)) return false;
+    if (!MayDelete(url, state, TakenOverMs(object))) return false;
     LACUNA_TRY(Remove(url));
     ++deletions_;
   }
   // The marks go last, so that nobody takes up an object whose deletion is on its way.
   for (const std::string& loan : state.loans) LACUNA_TRY(Remove(LoanMark({url, loan})));
+  for (const std::string& loan : state.ending) LACUNA_TRY(Remove(EndingMark({url, loan})));
   if (state.released) LACUNA_TRY(Remove(ReleaseMark(url)));
   return true;
 }

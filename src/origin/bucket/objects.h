@@ -47,6 +47,10 @@ class Objects {
   Result<std::string> Read(const Stub& stub, format::ByteRange range);
   Status ReadAll(const Stub& stub, const std::function<Status(std::string_view)>& consume);
 
+  // Marks that this tier is about to let it go, so that no stub of that name is relied on again.
+  Status BeginToEnd(const ObjectName& object);
+  // Whether it has got that far and no further, so that BorrowBeside() can still save the object.
+  Result<bool> HasBegunToEnd(const ObjectName& object);
   // Marks that this tier no longer keeps it.
   Status LetGo(const ObjectName& object);
   // Returns false, having done nothing, if another tier keeps it.
@@ -73,6 +77,7 @@ class Objects {
   Status Change(const std::function<Status()>& change);
   Result<std::vector<ListedObject>> List(const std::string& folder);
   Result<ObjectState> StateOf(const std::string& url);
+  int64_t TakenOverMs(const ObjectName& object) const;
   Status Remove(const std::string& url);
   Status CheckEveryByte(const Stub& stub, const format::Footer& footer);
 

@@ -38,14 +38,32 @@ Result<Reaper::Entries> Reaper::Judge(const Entries& entries) {
   return free;
 }
 
+Result<Reaper::Entries> Reaper::GiveNotice(const Entries& idle, const Entries& free) {
+  for (const ObjectLog::Entry& entry : idle) {
+    if (std::ranges::count(free, entry.object, &ObjectLog::Entry::object) == 0) {
+      marked_since_.erase(entry.object);
+    }
+  }
+  Entries due;
+  for (const ObjectLog::Entry& entry : free) {
+    LACUNA_TRY(objects_.BeginToEnd(entry.object));
+    const Deadline since = marked_since_.try_emplace(entry.object, log_.now()).first->second;
+    if (log_.now() - since >= grace_) due.push_back(entry);
+  }
+  return due;
+}
+
 // An entry stays in the log until its object is gone, so after a crash it all begins again.
 Status Reaper::Reap(const Entries& idle) {
   LACUNA_ASSIGN(const Entries free, Judge(idle));
-  for (const ObjectLog::Entry& entry : free) LACUNA_TRY(objects_.LetGo(entry.object));
-  LACUNA_ASSIGN(const Entries still_free, Judge(free));
+  LACUNA_ASSIGN(const Entries due, GiveNotice(idle, free));
+  LACUNA_ASSIGN(const Entries still_free, Judge(due));
   for (const ObjectLog::Entry& entry : still_free) {
+    LACUNA_TRY(objects_.LetGo(entry.object));
     LACUNA_ASSIGN(const bool is_gone, objects_.DeleteUnlessKept(entry.object));
-    if (is_gone) LACUNA_TRY(log_.Forget(entry, grace_));
+    if (!is_gone) continue;
+    marked_since_.erase(entry.object);
+    LACUNA_TRY(log_.Forget(entry, grace_));
   }
   return {};
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,9 @@ class Reaper {
   // Finds the objects that were idle when the last process ended.
   Result<bool> ReviewSome();
   Status Reap(const Entries& idle);
+  // Marks the `free` ones among `idle`, and returns those whose marks have stood for the grace. If
+  // this tier is a copy of another's disks, that one's scrub can borrow them meanwhile.
+  Result<Entries> GiveNotice(const Entries& idle, const Entries& free);
   // Returns those to let go.
   Result<Entries> Judge(const Entries& entries);
 
@@ -38,6 +42,7 @@ class Reaper {
   ObjectLog& log_;
   const Duration grace_;
   const Wanted wanted_;
+  std::map<ObjectName, Deadline> marked_since_;
   std::optional<TableFile> reviewed_through_ = TableFile();  // Absent once all are.
 };
 

@@ -24,12 +24,16 @@ std::string FolderOfFile(const std::string& bucket, const std::string& table, co
 
 ObjectState ObjectState::Of(const std::string& url, std::span<const ListedObject> listing) {
   const std::string loan_prefix = LoanMark({url, ""});
+  const std::string ending_prefix = EndingMark({url, ""});
   ObjectState state;
   for (const ListedObject& listed : listing) {
     if (listed.url == url) state.object = listed;
     if (listed.url == ReleaseMark(url)) state.released = true;
     if (listed.url.starts_with(loan_prefix)) {
       state.loans.insert(listed.url.substr(loan_prefix.size()));
+    }
+    if (listed.url.starts_with(ending_prefix)) {
+      state.ending.insert(listed.url.substr(ending_prefix.size()));
     }
   }
   return state;
@@ -40,9 +44,13 @@ bool IsKeptFor(const ObjectName& object, const ObjectState& state) {
          (object.loan.empty() ? !state.released : state.loans.contains(object.loan));
 }
 
+bool IsEnding(const ObjectName& object, const ObjectState& state) {
+  return IsKeptFor(object, state) && state.ending.contains(object.loan);
+}
+
 bool MayRelyOn(const Stub& stub, const ObjectState& state) {
-  return IsKeptFor(stub.object, state) && state.object && state.object->size == stub.size &&
-         state.object->tag == stub.tag;
+  return IsKeptFor(stub.object, state) && !IsEnding(stub.object, state) && state.object &&
+         state.object->size == stub.size && state.object->tag == stub.tag;
 }
 
 bool IsLent(const ObjectName& object, const ObjectState& state) {
@@ -65,6 +73,19 @@ ObjectFate FateOf(const ObjectName& object, const TierUse& use, int64_t grace_ms
   const bool is_free =
       !use.wanted && use.took_ms < grace_ms && std::ranges::all_of(use.origins, is_done_with_it);
   return is_free ? ObjectFate::kLetGo : ObjectFate::kKeep;
+}
+
+std::set<ObjectName> ToEnd(const ObjectName& object, const ObjectState& state,
+                           int64_t taken_over_ms) {
+  std::set names{object};
+  if (NamedAtMs(object.url) < taken_over_ms) names.insert(ObjectName{object.url, ""});
+  for (const std::string& loan : state.loans) {
+    if (NamedAtMs(loan) < taken_over_ms) names.insert(ObjectName{object.url, loan});
+  }
+  std::erase_if(names, [&](const ObjectName& name) {
+    return !IsKeptFor(name, state) || IsEnding(name, state);
+  });
+  return names;
 }
 
 bool MayDelete(const std::string& url, const ObjectState& state, int64_t taken_over_ms) {

@@ -8,6 +8,10 @@
 // OBJECT.released, and a tier that borrows it keeps it for as long as OBJECT.loan-NAME is there.
 // Each side writes its mark and then lists the folder, so at least one sees the other's.
 //
+// An old disk can bring a stub back all the same, and the same exchange guards against it. Before a
+// tier lets an object go, it writes OBJECT.ending-LOAN and asks its origins again. An origin lists
+// the folder before it relies on a stub.
+//
 // journal/bucket-as-store.md gives the reasons, and rules_model_test.cc searches for a flaw.
 #pragma once
 
@@ -37,18 +41,24 @@ inline std::string ReleaseMark(const std::string& url) { return url + ".released
 inline std::string LoanMark(const ObjectName& object) {
   return object.url + ".loan-" + object.loan;
 }
+inline std::string EndingMark(const ObjectName& object) {
+  return object.url + ".ending-" + object.loan;
+}
 
 // What a listing of its folder shows of one object.
 struct ObjectState {
   std::optional<ListedObject> object;
   bool released = false;
   std::set<std::string> loans;
+  std::set<std::string> ending;  // Loans, and "" for the tier that wrote it.
 
   static ObjectState Of(const std::string& url, std::span<const ListedObject> listing);
 };
 
 // Whether the object is there, and nobody can have begun to delete it.
 bool IsKeptFor(const ObjectName& object, const ObjectState& state);
+// Whether its tier may yet let it go, for want of knowing of a stub.
+bool IsEnding(const ObjectName& object, const ObjectState& state);
 // Whether a stub may stand for its file, so that the whole copy can go or needs no upload. The
 // listing must have begun after the stub was durable.
 bool MayRelyOn(const Stub& stub, const ObjectState& state);
@@ -82,9 +92,12 @@ enum class ObjectFate : uint8_t {
   kLetGo,
 };
 
-// To delete an object takes kLetGo, then the tier's mark in the bucket, kLetGo once more, and then
-// MayDelete(). The second time is for an old disk that has come back with a stub.
+// To delete an object takes kLetGo, then the marks of ToEnd(), kLetGo once more, the release or the
+// removal of the loan, and then MayDelete().
 ObjectFate FateOf(const ObjectName& object, const TierUse& use, int64_t grace_ms);
+// The object's name, and its others that MayDelete() would pass over. They may be this tier's too.
+std::set<ObjectName> ToEnd(const ObjectName& object, const ObjectState& state,
+                           int64_t taken_over_ms);
 // Whether no other tier keeps it. Those that began to before `taken_over_ms` are gone.
 bool MayDelete(const std::string& url, const ObjectState& state, int64_t taken_over_ms);
 

@@ -16,7 +16,7 @@ namespace {
 constexpr int64_t kGraceMs = 12;
 constexpr int kSteps = 1'000;
 constexpr uint64_t kSeeds = 500;
-constexpr uint64_t kSeedsToFindAFlaw = 20'000;
+constexpr uint64_t kSeedsToFindAFlaw = 60'000;
 
 // Each hides one fact from the rules, or leaves out one step.
 enum class Flaw : uint8_t {
@@ -28,20 +28,23 @@ enum class Flaw : uint8_t {
   kOneRound,
   kLoansAreHidden,
   kReleaseIsHidden,
-  // A known limit, and no part of the rules. A claimed stub is freed only once its publisher has
-  // been silent for the staging grace. If an old disk then brings it back, the commit counts it.
-  kOldDiskMeetsALapsedClaim,
+  kACommitTrustsAnyStub,
+  kReleaseBetweenTheRounds,
 };
 
 class Model {
  public:
-  // An old disk's stub can't warn another tier, so a run has either old disks or a second tier.
-  Model(uint64_t seed, Flaw flaw) : random_(seed), flaw_(flaw), has_old_disks_(seed % 2 == 0) {}
+  // A run has old disks, a second tier, or both.
+  Model(uint64_t seed, Flaw flaw)
+      : random_(seed),
+        flaw_(flaw),
+        has_old_disks_(seed % 3 != 0),
+        tier_count_(seed % 3 == 1 ? 1 : 2) {}
 
   // Returns false if a tier has lost the file, or without old disks, a stub has lost its object.
   bool Run() {
     for (; now_ms_ < kSteps; ++now_ms_) {
-      if (Below(3) > 0) Begin(tiers_.at(has_old_disks_ ? 0 : Below(2)));
+      if (Below(3) > 0) Begin(tiers_.at(Below(tier_count_)));
       while (!steps_.empty() && steps_.begin()->first <= now_ms_) {
         steps_.extract(steps_.begin()).mapped()();
       }
@@ -58,7 +61,7 @@ class Model {
     bool busy = false;
     std::optional<Stub> stub;
     std::optional<Stub> on_old_disk;
-    uint64_t stub_changes = 0;
+    bool examined = false;
     std::map<ObjectName, int64_t> idle_since_ms;
   };
   struct Tier {
@@ -102,7 +105,7 @@ class Model {
     if (origin.stub) origin.on_old_disk = origin.stub;
     if (stub) origin.idle_since_ms.erase(stub->object);
     origin.stub = std::move(stub);
-    ++origin.stub_changes;
+    origin.examined = false;
   }
 
   void Free(Origin& origin) {
@@ -115,13 +118,16 @@ class Model {
     Origin& other = tier.origins.at(Below(3));
     const uint64_t choice = Below(100);
     if (choice < 2) return Upload(tier);
-    if (choice < 14) return Claim(tier, origin);
+    if (choice < 14) return Commit(tier, origin);
     if (choice < 22) tier.wanted = false;
     if (choice < 40) return tier.wanted ? void() : Free(origin);
     if (choice < 48) return Write(origin);
     if (choice < 58) return Shed(origin);
     if (choice < 74) return HandOver(other, origin);
-    if (choice < 80) return has_old_disks_ ? ReturnOldDisk(tier, origin) : Borrow(tier, origin);
+    if (choice < 80) {
+      const bool borrows = !has_old_disks_ || (tier_count_ > 1 && choice < 77);
+      return borrows ? Borrow(tier, origin) : ReturnOldDisk(tier, origin);
+    }
     if (!origin.idle_since_ms.empty()) {
       const auto place = static_cast<int64_t>(Below(origin.idle_since_ms.size()));
       Reap(tier, origin, std::next(origin.idle_since_ms.begin(), place)->first);
@@ -136,12 +142,16 @@ class Model {
     tier.wanted = true;
   }
 
-  // The table's epoch makes sure that the copy is still there at the commit.
-  void Claim(Tier& tier, const Origin& origin) {
-    if (!origin.stub || !MayRelyOn(*origin.stub, StateOf(origin.stub->object.url))) return;
-    Later([&, stub = origin.stub, changes = origin.stub_changes] {
-      if (origin.stub_changes != changes && flaw_ != Flaw::kOldDiskMeetsALapsedClaim) return;
-      tier.wanted = tier.wanted || origin.stub == stub;
+  // Of a list whose claim may have lapsed long ago. The table's epoch makes sure that a copy which
+  // it counts is still there when the head moves.
+  void Commit(Tier& tier, Origin& origin) {
+    if (origin.stub && MayRelyOn(*origin.stub, StateOf(origin.stub->object.url))) {
+      origin.examined = true;
+    }
+    Later([&] {
+      if (origin.stub && (origin.examined || flaw_ == Flaw::kACommitTrustsAnyStub)) {
+        tier.wanted = true;
+      }
     });
   }
 
@@ -216,6 +226,12 @@ class Model {
     if (FateOf(object, use, kGraceMs) == ObjectFate::kLetGo) Later(then);
   }
 
+  void LetGo(const ObjectName& object) {
+    if (object.loan.empty()) bucket_.insert(ReleaseMark(object.url));
+    bucket_.erase(LoanMark(object));
+    Later([this, object] { bucket_.erase(EndingMark(object)); });
+  }
+
   void Reap(Tier& tier, Origin& origin, const ObjectName& object) {
     const Then finish = [this, &origin, object] {
       ObjectState state = StateOf(object.url);
@@ -227,17 +243,24 @@ class Model {
         Later([this, object] { bucket_.erase(ReleaseMark(object.url)); });
       });
     };
-    Judge(tier, object, {tier.wanted}, now_ms_, [this, &tier, object, finish] {
-      if (object.loan.empty()) bucket_.insert(ReleaseMark(object.url));
-      bucket_.erase(LoanMark(object));
-      if (flaw_ == Flaw::kOneRound) return finish();
-      Judge(tier, object, {tier.wanted}, now_ms_, finish);
+    const Then let_go = [this, object, finish] {
+      LetGo(object);
+      Later(finish);
+    };
+    Judge(tier, object, {tier.wanted}, now_ms_, [this, &tier, object, let_go] {
+      for (const ObjectName& name : ToEnd(object, StateOf(object.url), 0)) {
+        bucket_.insert(EndingMark(name));
+      }
+      if (flaw_ == Flaw::kReleaseBetweenTheRounds) LetGo(object);
+      if (flaw_ == Flaw::kOneRound) return let_go();
+      Judge(tier, object, {tier.wanted}, now_ms_, let_go);
     });
   }
 
   std::mt19937_64 random_;
   const Flaw flaw_;
   const bool has_old_disks_;
+  const uint64_t tier_count_;
   int64_t now_ms_ = 0;
   uint64_t names_ = 0;
   std::set<std::string> deleted_;
@@ -261,8 +284,11 @@ TEST(BucketRulesTest, NoOrderOfStepsLosesAFile) {
 class BucketFlawTest : public testing::TestWithParam<Flaw> {};
 
 TEST_P(BucketFlawTest, LosesAFile) {
-  uint64_t seed = 1;
-  while (seed <= kSeedsToFindAFlaw && Model(seed, GetParam()).Run()) ++seed;
+  const bool needs_old_disks =
+      std::set{Flaw::kOneRound, Flaw::kACommitTrustsAnyStub, Flaw::kReleaseBetweenTheRounds}
+          .contains(GetParam());
+  uint64_t seed = needs_old_disks ? 2 : 3;
+  while (seed <= kSeedsToFindAFlaw && Model(seed, GetParam()).Run()) seed += 3;
   EXPECT_LE(seed, kSeedsToFindAFlaw);
   RecordProperty("seed", std::to_string(seed));
 }
@@ -271,7 +297,8 @@ INSTANTIATE_TEST_SUITE_P(Each, BucketFlawTest,
                          testing::Values(Flaw::kNamesAreReused, Flaw::kNoListingBeforeADrop,
                                          Flaw::kSilenceIsConsent, Flaw::kBusyIsHidden,
                                          Flaw::kOneRound, Flaw::kLoansAreHidden,
-                                         Flaw::kReleaseIsHidden, Flaw::kOldDiskMeetsALapsedClaim));
+                                         Flaw::kReleaseIsHidden, Flaw::kACommitTrustsAnyStub,
+                                         Flaw::kReleaseBetweenTheRounds));
 
 TEST(BucketRulesTest, AnObjectOutlastsTheGraceAtEveryOriginAndARoundThatTookAsLong) {
   const ObjectName object{"s3://bucket/file/1-a.parquet"};
@@ -291,6 +318,12 @@ TEST(BucketRulesTest, ATakeoverEndsOnlyTheClaimsFromBeforeIt) {
   EXPECT_TRUE(MayDelete(url, {.loans = {UniqueName(150, "b")}}, 200));
   EXPECT_FALSE(MayDelete(url, {.loans = {UniqueName(250, "b")}}, 200));
   EXPECT_FALSE(MayDelete(url, {.released = true, .loans = {"by-hand"}}, 200));
+  const ObjectName own{url, UniqueName(150, "b")};
+  const ObjectName older{url, UniqueName(160, "c")};
+  const ObjectState state{.object = ListedObject{url},
+                          .loans = {own.loan, older.loan, UniqueName(250, "d")}};
+  EXPECT_EQ(ToEnd(own, state, 0), std::set{own});
+  EXPECT_EQ(ToEnd(own, state, 200), (std::set{ObjectName{url}, own, older}));
 }
 
 }  // namespace

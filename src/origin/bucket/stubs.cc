@@ -203,10 +203,19 @@ Status Stubs::Examine(const TableFile& file, Depth depth) {
   const bool is_distrusted = copy && copy->damaged;
   const Result<Stub> found =
       objects_.Examine(stub, *footer, is_distrusted ? Depth::kEveryByte : depth);
-  if (!found && IsBadObject(found.error())) Distrust(file, stub.object, found.error());
+  if (!found && IsBadObject(found.error())) {
+    LACUNA_ASSIGN(const bool can_be_saved, objects_.HasBegunToEnd(stub.object));
+    if (can_be_saved) {
+      LACUNA_TRY(Replace(file, stub, *footer, Loan::kNew));
+      return Examine(file, is_distrusted ? Depth::kEveryByte : depth);
+    }
+    Distrust(file, stub.object, found.error());
+  }
   LACUNA_TRY(found);
   LACUNA_ASSIGN(const bool is_own, log_.Has({file, stub.object}));
-  if (*found != stub || is_distrusted || !is_own) return Replace(file, *found, *footer);
+  if (*found != stub || is_distrusted || !is_own) {
+    return Replace(file, *found, *footer, Loan::kIfStranger);
+  }
   *examined = Examined::kYes;
   return {};
 }
@@ -231,12 +240,12 @@ Result<std::vector<bool>> Stubs::OnlyExamined(const std::string& table,
   return std::vector<bool>(counts.begin(), counts.end());
 }
 
-Status Stubs::Replace(const TableFile& file, Stub found, const format::Footer& footer) {
+Status Stubs::Replace(const TableFile& file, Stub found, const format::Footer& footer, Loan loan) {
   LACUNA_ASSIGN(const auto engaged, Engage(file));
   LACUNA_ASSIGN(const Stub now, store_.ReadStub(file.table, file.id));
   if (now.object != found.object) return Busy(file);
   LACUNA_ASSIGN(const bool is_own, log_.Has({file, now.object}));
-  if (!is_own) {
+  if (!is_own || loan == Loan::kNew) {
     found.object.loan = NewName();
     LACUNA_TRY(log_.Add({file, found.object}));
     LACUNA_TRY(objects_.BorrowBeside(now.object, found.object));

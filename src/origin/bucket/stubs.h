@@ -75,7 +75,8 @@ class Stubs {
   // Fails with kConflict if another origin may be writing the file's object.
   Result<std::optional<Stub>> FindWritten(const TableFile& file, const format::Footer& footer);
   // Puts `found` in the place of the stub that it came of, unless that has gone.
-  Status Replace(const TableFile& file, Stub found, const format::Footer& footer);
+  enum class Loan : uint8_t { kIfStranger, kNew };
+  Status Replace(const TableFile& file, Stub found, const format::Footer& footer, Loan loan);
   Result<Uses> Answer(const Request& request);
   std::vector<Result<Uses>> Ask(const std::set<std::string>& addresses, const Request& request);
 

@@ -1,7 +1,10 @@
 """An object is deleted only when nobody can need it, be that this tier or another."""
 
+import contextlib
 import datetime
+import http.client
 import shutil
+import time
 
 import pytest
 
@@ -160,6 +163,56 @@ def test_a_tier_and_its_restored_copy_share_objects_until_neither_needs_them(
     )
 
 
+def test_a_borrower_spares_an_object_that_was_published_again_from_an_old_disk(
+    bucket, make_tier, tmp_path, monkeypatch
+):
+    (original, ticks), (copy, copied) = (make_tier(1, **bucket.settings()) for _ in range(2))
+    file = ticks.new_file()
+    ticks.publish(file)
+    wait_until_cold(original)
+    [shared] = bucket.urls()
+    original.run("backup", tmp_path / "backup")
+    copy.run("restore", tmp_path / "backup")
+    [loan] = bucket.urls("") - {shared}
+    ticks.publish(ticks.new_file(), replace=True)
+    original.origin.stop()
+    shutil.copytree(original.origin.data, tmp_path / "old")
+    original.origin.start()
+    serve, late = bucket.gate.serve, []
+
+    def delay_marks(request):
+        if request.command == "PUT" and ".parquet." in request.path:
+            body = request.rfile.read(int(request.headers.get("Content-Length", 0)))
+            late.append((request.path, body, dict(request.headers)))
+            request.refuse(504, "GatewayTimeout")
+        else:
+            serve(request)
+
+    monkeypatch.setattr(bucket.gate, "serve", delay_marks)
+    original.run("expire", "ticks", "--keep-last=1", "--older-than=0")
+    wait_until(lambda: late, "the original to begin to let the object go")
+    original.origin.kill()
+    shutil.rmtree(original.origin.data)
+    shutil.copytree(tmp_path / "old", original.origin.data)
+    original.origin.start()
+    ticks.publish(file, replace=True)
+    monkeypatch.setattr(bucket.gate, "serve", serve)
+    with contextlib.closing(http.client.HTTPConnection(bucket.server.address)) as direct:
+        direct.request("PUT", *late[0])
+        assert direct.getresponse().status == 200
+    copied.new_file()  # It is the same as `file`.
+    copy.publish("ticks", copied.new_file(), "--replace-all")
+    copy.run("expire", "ticks", "--keep-last=1", "--older-than=0")
+    wait_until(lambda: loan not in bucket.urls(""), "the copy's loan to end")
+    original.origin.restart()
+    wait_until(
+        lambda: shared not in bucket.urls() or any(".loan-" in url for url in bucket.urls("")),
+        "the scrub to borrow the object",
+    )
+    assert shared in bucket.urls()
+    ticks.assert_reads_whole(ticks.head)
+
+
 def test_an_origin_on_a_copy_of_anothers_folder_only_borrows_its_objects(bucket, make_tier):
     (original, ticks), (copy, copied) = (make_tier(1, **bucket.settings()) for _ in range(2))
     first, second = (ticks.new_file() for _ in range(2))
@@ -171,6 +224,44 @@ def test_an_origin_on_a_copy_of_anothers_folder_only_borrows_its_objects(bucket,
     start_all([original.origin, copy.origin])
     wait_until(lambda: not (copy.origin.data / "bucket/moved").exists(), "the loans")
     part_ways(bucket, ticks, first, copied, second)
+
+
+def test_a_tier_saves_the_objects_that_a_perfect_copy_of_it_would_delete(
+    bucket, make_tier, monkeypatch
+):
+    original, ticks = make_tier(1, **bucket.settings(scrub_interval="1s"))
+    copy, copied = make_tier(1, **bucket.settings())
+    copied.record(ticks.append(), [copied.new_file()])
+    wait_until_cold(original)
+    [shared] = bucket.urls()
+    original.origin.stop()
+    copy.origin.destroy()
+    shutil.copytree(original.origin.data, copy.origin.data)
+    (copy.origin.data / "bucket/place").unlink()  # So it can't tell that it has moved.
+    start_all([original.origin, copy.origin])
+    serve, first_put = bucket.gate.serve, {}
+
+    def allow_for_a_slow_scrub(request):
+        mark = request.path.partition(".parquet.")[2] if request.command == "PUT" else ""
+        first_put.setdefault(mark, time.monotonic())
+        if mark == "released" and not saved:
+            request.rfile.read(int(request.headers.get("Content-Length", 0)))
+            request.refuse(403, "AccessDenied")
+        else:
+            serve(request)
+
+    saved = False
+    [stub] = copies(original, "stub")
+    before = stub.read_bytes()
+    monkeypatch.setattr(bucket.gate, "serve", allow_for_a_slow_scrub)
+    replace_all(copied)
+    wait_until(lambda: "released" in first_put, "the copy to let the object go")
+    assert first_put["released"] - first_put["ending-"] >= 1
+    wait_until(lambda: stub.read_bytes() != before, "the original to borrow it")
+    saved = True
+    wait_until(lambda: bucket.urls(".released"), "the release")
+    assert shared in bucket.urls()
+    ticks.assert_reads_whole()
 
 
 def test_a_tier_that_lost_every_disk_copies_only_what_its_bucket_lacks(bucket, make_tier, tmp_path):
