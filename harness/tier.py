@@ -61,15 +61,15 @@ def tier_status(cluster: Cluster) -> dict[str, dict[str, Any]]:
     return {origin["address"]: origin for origin in origins}
 
 
-def blob_paths(origin: Node, pattern: str = "*") -> list[Path]:
-    return sorted(origin.data.glob(f"blobs/*/{pattern}"))
+def blob_paths(origin: Node, pattern: str = "*", table: str = "*") -> list[Path]:
+    return sorted(origin.data.glob(f"blobs/{table}/{pattern}"))
 
 
-def holders(origins: Iterable[Node], pattern: str = "*") -> dict[str, set[str]]:
+def holders(origins: Iterable[Node], pattern: str = "*", table: str = "*") -> dict[str, set[str]]:
     """The names of the origins that have each blob on disk."""
     found = defaultdict(set)
     for origin in origins:
-        for path in blob_paths(origin, pattern):
+        for path in blob_paths(origin, pattern, table):
             found[f"{path.parent.name}/{path.name}"].add(origin.name)
     return dict(found)
 

@@ -12,9 +12,9 @@ from torture.sources import Source, file_name
 
 
 def record_copies(origins: list[Node], publisher: Publisher, intent: Record, token: str) -> None:
-    # Twice, since a copy that moves between origins can slip through one listing.
-    listings = [holders(origins) for _ in range(2)]
     table = token.split("@")[0]
+    # Twice, since a copy that moves between origins can slip through one listing.
+    listings = [holders(origins, table=table) for _ in range(2)]
 
     def holding(blob: str) -> set[str]:
         return set().union(*(each.get(f"{table}/{blob}", ()) for each in listings))

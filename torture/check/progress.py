@@ -18,6 +18,7 @@ STARVED_SHARE = 0.4  # Of a query's time.
 RUNS_BEFORE_OVERTAKEN = 4
 SLOW_RUNS_BEFORE_OVERTAKEN = 2
 QUICK_RUN_MAX_S = 4
+CALLS = ("query", "feed_query", "channel_query", "depth_query", "side_query", "pair_call")
 KINDS = {
     "stale": {"latest_unconfirmed", "overtaken", "version_expired", "time_not_settled"},
     "missing": {"fetch_limit", "over_budget", "disk_full", "origins_unreachable", "timeout"}
@@ -33,13 +34,18 @@ LOSES_CATALOG = {"empty_disk", "old_disk", "old_witness", "old_roster"}
 HARMLESS = {"damage", "lying_peer", "kill_workers", "retire"}
 
 
+def _latest_of(query: Record) -> list[str]:
+    return latest_tables({"tables": [query.get("table")], "at": None} | query)
+
+
 class Causes:
     def __init__(self, history: History) -> None:
         self._history = history
         self._expiry = {table: Expiry(history, table) for table in TABLES}
         self._answers = defaultdict(list)
-        for answer in history.answers:
-            self._answers[answer["host"]].append(answer)
+        for kind in CALLS:
+            for call in history[kind]:
+                self._answers[call["host"]].append(call)
         self._created = min((each["time"] for each in history["version"]), default=0)
 
     def judge(self, verdict: Verdict, query: Record) -> None:
@@ -103,15 +109,19 @@ class Causes:
             return bool(expiry and expiry.allows(number_of(at), time))
         is_slow = query["time"] - query["sent"] > QUICK_RUN_MAX_S
         runs = SLOW_RUNS_BEFORE_OVERTAKEN if is_slow else RUNS_BEFORE_OVERTAKEN
-        return len(self._versions_answered_during(query)) >= runs
+        return sum(self._overtakers(query, table) for table in _latest_of(query)) >= runs
 
-    def _versions_answered_during(self, query: Record) -> set[str]:
-        return {
-            answer["reply"]["versions"][table]
-            for answer in self._answers[query["host"]]
-            if query["sent"] <= answer["time"] and answer["sent"] <= query["time"]
-            for table in latest_tables(answer)
-        }
+    def _overtakers(self, query: Record, table: str) -> int:
+        """How many versions of the table its host first answered from while the query ran."""
+        before, during = 0, set()
+        for answer in self._answers[query["host"]]:
+            if table in (answer["reply"].get("releases") or {}) and answer["sent"] <= query["time"]:
+                number = number_of(answer["reply"]["versions"][table])
+                if answer["time"] < query["sent"]:
+                    before = max(before, number)
+                else:
+                    during.add(number)
+        return sum(number > before for number in during)
 
     def _awaits_origin(self, sent: float, done: float) -> bool:
         """Whether the catalog was lost, and at no time until `sent` were all origins back."""
