@@ -99,7 +99,7 @@ void CatchUp(std::span<const JointPart> parts) {
 
 // It may leave the drafting to an origin, once: `may_append` is cleared then.
 Result<std::vector<Outcome>> Attempt(std::span<const JointPart> parts, const std::string& commit_id,
-                                     const Recall& recall, bool& may_append) {
+                                     const Recall& recall, bool has_turns, bool& may_append) {
   std::vector<std::optional<Snapshot>> heads(parts.size());
   for (size_t i = 0; i < parts.size(); ++i) {
     LACUNA_ASSIGN(heads[i], parts[i].table.Head());
@@ -150,6 +150,10 @@ Result<std::vector<Outcome>> Attempt(std::span<const JointPart> parts, const std
       return outcomes;
     }
   }
+  // A live table stands still only in someone's turn, so just then would this win the race.
+  const auto is_live = [](const auto& head) { return head && format::LiveOf(head->root); };
+  std::vector<std::shared_ptr<void>> turns;
+  if (!has_turns && std::ranges::any_of(heads, is_live)) turns = AwaitTurns(parts, {});
   LACUNA_TRY(SendDrafts(parts, commit_id, std::move(drafts), outcomes));
   return outcomes;
 }
@@ -237,7 +241,8 @@ Result<std::vector<Outcome>> CommitJointly(std::span<const JointPart> parts,
   for (Duration wait = kBackOffMin; Clock::now() < deadline;
        wait = std::min(wait * 2, kBackOffMax)) {
     const Deadline began = Clock::now();
-    Result<std::vector<Outcome>> outcome = Attempt(parts, commit_id, recall, may_append);
+    Result<std::vector<Outcome>> outcome =
+        Attempt(parts, commit_id, recall, !turns.empty(), may_append);
     if (!outcome.ok() && outcome.error().reason == Reason::kOutcomeUnknown) {
       return InDoubt(outcome.error(), commit_id);
     }
