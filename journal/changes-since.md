@@ -68,3 +68,18 @@ The last is the weak case. Such a deletion writes most row groups again and reco
 - **Trusting a merged file's list of parts.** A part keeps its id when a deletion erases some of its rows.
 - **Bounds of row groups in step 3.** At 120 columns they would take gigabytes for a large rewrite. Those of files are
   already in memory.
+
+## The order of a subscription's new rows
+
+An independent check found a channel's rows out of order in 35 updates of 12 minutes, each of which also had a correction. Files whose bounds
+showed them to be new came after those that had to be compared, and the comparing aggregate keeps no order.
+
+| Option | Result |
+|---|---|
+| Compare every new file | Reads all columns of all new rows |
+| Keep each value's last place, with `max` | Moves equal rows together |
+| Number the rows in the scan, across both lists | The least to read, but the scan has no such column. Not built. |
+| **Compare the files up to the last doubtful one, number the rows, and list each value's places** | Chosen, for subscriptions |
+
+The numbering keeps a filter from pruning, and the lists don't spill. An update is small, but `changes_since` may span a month. It promises
+no order after a correction, so it does without.

@@ -46,6 +46,15 @@ void SetApartByBounds(const VersionChanges& sides, Balance& doubtful, Balance& c
   doubtful = {};
 }
 
+void DoubtEarlierFiles(std::vector<FileRows>& doubtful, std::vector<FileRows>& certain) {
+  if (doubtful.empty()) return;
+  const uint64_t last = std::ranges::max_element(doubtful, {}, &FileRows::position)->position;
+  const auto earlier = std::ranges::stable_partition(
+      certain, [&](const FileRows& some) { return some.position > last; });
+  std::ranges::move(earlier, std::back_inserter(doubtful));
+  certain.erase(earlier.begin(), earlier.end());
+}
+
 // All that a row group's values depend on, but for its chunks. It adds the leaves that have those.
 Digest DescribeColumns(const FileEntry& file, const Footer& footer, std::span<const Column> columns,
                        std::vector<uint32_t>& leaves) {
@@ -118,7 +127,8 @@ Result<std::vector<FileEntry>> FindAppendedFiles(const Root& earlier, const Root
 }
 
 // Each step leaves the difference between the sides as it was, and the next with less to do.
-Result<VersionChanges> FindChanges(const Root& earlier, const Root& later, TableHistory& history) {
+Result<VersionChanges> FindChanges(const Root& earlier, const Root& later, TableHistory& history,
+                                   bool in_order) {
   const EarlierColumns matched = MatchColumns(earlier, later);
   VersionChanges changes{{matched.columns}, {later.columns}};
   if (OnlyAppendedSince(later, earlier.number)) {
@@ -137,6 +147,7 @@ Result<VersionChanges> FindChanges(const Root& earlier, const Root& later, Table
   LACUNA_ASSIGN(const auto came, ListRowGroups(doubtful.came, later.columns, history));
   Cancel(went, came, doubtful);
   SetApartByBounds(changes, doubtful, certain);
+  if (in_order) DoubtEarlierFiles(doubtful.came, certain.came);
   changes.went.certain = ToEntries(std::move(certain.went));
   changes.came.certain = ToEntries(std::move(certain.came));
   changes.went.doubtful = ToEntries(std::move(doubtful.went));

@@ -45,6 +45,9 @@ Result<std::vector<FileEntry>> FindAppendedFiles(const Root& earlier, const Root
 
 // The two are of the same table. It reads the pages that they don't share, and the footers of files
 // that may have rows of the other side. Versions between them only spare work, and may be gone.
-Result<VersionChanges> FindChanges(const Root& earlier, const Root& later, TableHistory& history);
+// With `in_order`, the doubtful rows that came all lie before the certain ones, so more are
+// doubtful.
+Result<VersionChanges> FindChanges(const Root& earlier, const Root& later, TableHistory& history,
+                                   bool in_order);
 
 }  // namespace lacuna::format

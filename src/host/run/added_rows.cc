@@ -86,12 +86,13 @@ Result<AddedRows::RootPtr> AddedRows::Changes(const Pinned& earlier, const Pinne
         "the whole table, and ask for changes since that answer's token",
         later.token.table, earlier.token.number, later.token.number);
   }
-  const std::pair key(earlier.token.root, later.token.root);
+  const std::tuple key(earlier.token.root, later.token.root, part.in_order);
   MutexLock lock(mutex_);
   if (!changes_.contains(key)) {
     lock.unlock();
     HostsHistory history(heads_, stop_, later.token.table, reader);
-    LACUNA_ASSIGN(auto found, format::FindChanges(*earlier.root, *later.root, history));
+    LACUNA_ASSIGN(auto found,
+                  format::FindChanges(*earlier.root, *later.root, history, part.in_order));
     lock.lock();
     changes_.emplace(key, std::move(found));
   }

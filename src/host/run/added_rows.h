@@ -8,6 +8,7 @@
 #include <span>
 #include <stop_token>
 #include <string>
+#include <tuple>
 #include <unordered_map>
 #include <vector>
 
@@ -52,8 +53,9 @@ class AddedRows {
   const std::stop_token stop_;
   Mutex mutex_;
   std::unordered_map<Digest, format::PagePtr> made_up_ LACUNA_GUARDED_BY(mutex_);
-  // By the two roots. Entries never change.
-  std::map<std::pair<Digest, Digest>, format::VersionChanges> changes_ LACUNA_GUARDED_BY(mutex_);
+  // By the two roots and `in_order`. Entries never change.
+  std::map<std::tuple<Digest, Digest, bool>, format::VersionChanges> changes_
+      LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::host

@@ -35,7 +35,7 @@ duck::unique_ptr<duck::TableRef> LookUpName(
   auto select = duck::unique_ptr_cast<duck::SQLStatement, duck::SelectStatement>(
       std::move(parser.statements.front()));
   select->node->Cast<duck::SelectNode>().from_table =
-      SelectChanges(context, stand_in->since, kChangeColumn);
+      SelectChanges(context, stand_in->since, kChangeColumn, /*in_order=*/true);
   return duck::make_uniq<duck::SubqueryRef>(std::move(select), input.table_name);
 }
 

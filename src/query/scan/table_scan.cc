@@ -15,6 +15,7 @@
 #include "duckdb/parser/tableref/subqueryref.hpp"
 #include "duckdb/parser/tableref/table_function_ref.hpp"
 #include "format/token.h"
+#include "query/changes_name.h"
 #include "query/scan/information_schema.h"
 #include "query/scan/row_group_reader.h"
 #include "query/scan/statistics.h"
@@ -111,8 +112,9 @@ std::string TableName(ClientContext& context, const std::string& typed) {
 
 // `name` is a table's, or one that version_syntax.h has made.
 std::shared_ptr<const Table> FindTable(ClientContext& context, const std::string& name) {
-  const size_t prefix = name.starts_with(kAddedSince) ? name.find_first_not_of("+<>?") : 0;
-  const auto version = format::VersionName::Parse(name.substr(std::min(prefix, name.size())));
+  const size_t prefix =
+      name.starts_with(kAddedSince) ? name.size() - SplitChangesName(name).second.size() : 0;
+  const auto version = format::VersionName::Parse(name.substr(prefix));
   return QueryState::Of(context).FindTable(
       version.ok() ? name.substr(0, prefix) + version->ToString() : TableName(context, name));
 }

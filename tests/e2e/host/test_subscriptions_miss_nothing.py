@@ -129,3 +129,14 @@ def test_the_command_outlasts_an_outage_between_a_corrections_two_answers(make_c
             assert command.wait() == 0
     assert update["removed"]["rows"] == sum_of(old.slice(3, 1))
     assert update["answer"]["rows"] == sum_of(new)
+
+
+@pytest.mark.parametrize("flag", ["--mark", "--no-mark"])
+def test_new_rows_keep_their_order_beside_a_correction(cluster, flag):
+    first = add(cluster, "t", 100, 103, 110)
+    batches = [[120], [105, 101, 105], [130, 125], list(range(5000, 103, -1)) + [0], [7, 5, 6]]
+    for batch in batches:
+        add(cluster, "t", *batch)
+    cluster.publish("t", "--delete-where", "id = 103", flag)
+    updates = lacuna.connect(cluster.host.config).subscribe("FROM t", new_rows=True, after=first)
+    assert ids_of(next(updates)) == [each for batch in batches for each in batch]
