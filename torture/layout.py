@@ -95,7 +95,8 @@ def make_node(bundle: Path, prefix: list[str]) -> Node:
     if role == "catalog":
         node.argv.append(f"--data-dir={node.data}")
     elif role == "origin":
-        node.configure(data=node.data, threads=2, **ORIGIN_SETTINGS)
+        # With unequal capacities, the small disks, which get most faults, would have few files.
+        node.configure(data=node.data, threads=2, capacity="1T", **ORIGIN_SETTINGS)
         if index_of(node.name) % 2 == 1:
             node.configure(send_rate=SLOW_ORIGIN_RATE)
     else:
