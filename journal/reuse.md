@@ -47,7 +47,7 @@ worst case is a key that rises through the table and has no bounds, so that ever
 |---|---|---|
 | What is written? | The most recently used 128 MiB, as one file, at exit and after a pause of 10 s and 4 s for each MiB | A log writes less, but needs segments and cleaning. Rows in `presence.db` would be synced with every fill. |
 | What survives a crash? | Whatever does. Nothing is synced, and each entry has its own checksum. | |
-| Which build? | A hash of the inode, size and time of change of the program and each library, which also seeds the checksums | The version number misses a rebuilt engine or new zone rules. The libraries have no build ids, and hashing them would read hundreds of megabytes at each start. |
+| Which build? | A hash of the inode, size and times of modification and change of the program and each library, which also seeds the checksums. A file with several links gives its time of birth in place of the last, since each new environment that linked it cost the host its partials. | The version number misses a rebuilt engine or new zone rules. The libraries have no build ids, and hashing them would read hundreds of megabytes at each start. |
 | Whose room? | Free room in the disk budget, up to a thirty-second. A fill that can't otherwise fit removes the file. | As a reservation it would evict chunks, and fills would wait for it to end |
 | Dropped tables | Evicting a table erases the file, and nothing computed before that is saved again | Keys name no table, so there is no finer way. If the table's chunks had all gone already, its results stay until they are the least used. |
 

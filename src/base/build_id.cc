@@ -1,5 +1,6 @@
 #include "base/build_id.h"
 
+#include <fcntl.h>
 #include <link.h>
 #include <sys/stat.h>
 
@@ -8,16 +9,20 @@
 namespace lacuna {
 namespace {
 
-// No program can set a file's time of change, as it can that of modification.
 void AddFile(const char* path, ByteWriter& out) {
-  struct stat file = {};
-  if (::stat(path, &file) != 0) {
+  struct statx file = {};
+  if (::statx(AT_FDCWD, path, 0, STATX_BASIC_STATS | STATX_BTIME, &file) != 0) {
     out.String(RandomBytes(sizeof(Digest)));
     return;
   }
-  out.U64(file.st_ino);
-  for (const int64_t number : {file.st_size, file.st_ctim.tv_sec, file.st_ctim.tv_nsec}) {
-    out.U64(static_cast<uint64_t>(number));
+  out.U64(file.stx_ino);
+  out.U64(file.stx_size);
+  // No program can set a file's time of change or birth, as it can that of modification. But the
+  // first moves with each hard link, as when a package manager makes another environment.
+  const statx_timestamp unsettable = file.stx_nlink > 1 ? file.stx_btime : file.stx_ctime;
+  for (const statx_timestamp& time : {file.stx_mtime, unsettable}) {
+    out.U64(static_cast<uint64_t>(time.tv_sec));
+    out.U64(time.tv_nsec);
   }
 }
 

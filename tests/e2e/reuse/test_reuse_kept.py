@@ -84,6 +84,17 @@ def test_another_build_reuses_none(asked, tmp_path):
     (tmp_path / "lacuna-core").unlink()
 
 
+def test_another_hard_link_makes_no_other_build(asked, tmp_path):
+    _, host, afresh = asked
+    program = host.argv[0] = shutil.copy(LACUNA.with_name("lacuna-core"), tmp_path / "lacuna-core")
+    (tmp_path / "lacuna-cached").hardlink_to(program)
+    host.restart()
+    host.rows(VWAP)
+    (tmp_path / "lacuna-elsewhere").hardlink_to(program)
+    host.restart()
+    assert reuse_of(host, afresh, VWAP)["answer"]
+
+
 def test_evicting_a_table_leaves_nothing_of_it_on_the_disk(asked):
     _, host, afresh = asked
     host.restart()
