@@ -1,5 +1,7 @@
 #include "net/tier/mock_origin_testing.h"
 
+#include <sys/socket.h>
+
 #include <algorithm>
 
 #include "net/chain_wire.h"
@@ -61,6 +63,17 @@ MockOrigin::MockOrigin(std::shared_ptr<TlsContext> tls)
     : server_(*HttpServer::Start(LoopbackOptions(std::move(tls)),
                                  [this](BlockingExchange& exchange) { Serve(exchange); })),
       address_(AddressOf(*server_)) {}
+
+void MockOrigin::Kill() {
+  const Endpoint endpoint = Resolve(address_)->front();
+  dead_port_ = Socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int on = 1;
+  ::setsockopt(dead_port_.fd(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  server_.reset();
+  // NOLINTNEXTLINE(*-reinterpret-cast)
+  const auto* const raw = reinterpret_cast<const sockaddr*>(&endpoint.storage);
+  if (::bind(dead_port_.fd(), raw, endpoint.size) != 0) dead_port_ = {};
+}
 
 void MockOrigin::Set(Faults faults) {
   const std::scoped_lock lock(mutex_);

@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "net/http/server.h"
+#include "net/transport/socket.h"
 #include "net/wire.h"
 
 namespace lacuna::net {
@@ -45,7 +46,8 @@ class MockOrigin {
   explicit MockOrigin(std::shared_ptr<TlsContext> tls);
 
   const Address& address() const { return address_; }
-  void Kill() { server_.reset(); }
+  // It keeps its port, so that no other test comes to answer there.
+  void Kill();
   void Set(Faults faults);
   void Set(Membership membership);
   // What it says of the others from now on, as in net/wellness_wire.h.
@@ -72,6 +74,7 @@ class MockOrigin {
   std::map<Call, std::vector<Deadline>> calls_;
   std::unique_ptr<HttpServer> server_;
   Address address_;
+  Socket dead_port_;
 };
 
 }  // namespace lacuna::net

@@ -52,14 +52,11 @@ def test_a_crash_costs_only_its_own_query(cluster):
     sql, digest = stream_of(1_000_000)
     beside = start(host, sql, format="csv")
     wait_until(lambda: any(each["bytes_sent"] for each in running(host)), "its first bytes")
-    (streaming,) = (each["worker"] for each in running(host))
     with concurrent.futures.ThreadPoolExecutor() as pool:
         query = pool.submit(host.run, "query", SPIN, check=False)
-        workers = set()
 
         def has_started():
-            workers.update(each["worker"] for each in running(host))
-            return workers - {streaming, None}
+            return {each["worker"] for each in running(host) if each["sql"] == SPIN} - {None}
 
         wait_until(has_started, "the query to have a worker")
         os.kill(has_started().pop(), signal.SIGSEGV)
@@ -165,7 +162,10 @@ def test_a_worker_has_no_key_no_secret_and_nothing_open_for_writing(cluster):
         folder = Path(f"/proc/{worker_of(host)}")
 
         def open_files():
-            links = {each: each.readlink() for each in (folder / "fd").iterdir()}
+            links = {}
+            for each in (folder / "fd").iterdir():
+                with contextlib.suppress(FileNotFoundError):  # It was closed meanwhile.
+                    links[each] = each.readlink()
             return {each: file for each, file in links.items() if host.data in file.parents}
 
         wait_until(open_files, "it to read the mirror")
