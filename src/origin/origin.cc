@@ -110,6 +110,8 @@ class Metrics final : public prometheus::Collectable {
         Labelled("failures_total", "Requests refused or failed", "reason", router_.failures()),
         Labelled("sent_bytes_total", "Bytes of chunks, files and metadata", "role",
                  transfers.sent_bytes()),
+        Labelled("metadata_reads_total", "Requests for roots, pages and footers", "role",
+                 transfers.metadata_reads()),
         One("head_checks_total", "Questions about the latest version", router_.head_checks()),
         One("announcements_total", "Times that a host asked to be introduced to others",
             router_.relay().announcements()),

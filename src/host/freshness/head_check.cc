@@ -70,7 +70,7 @@ void HeadCheck::Watch(const std::stop_token& stop) {
 
 void HeadCheck::AskWhatIsAnnounced() {
   Result<std::vector<Pinned>> heads =
-      heads_.Announced(tables_, {limit_.deadline, ended_.get_token()});
+      heads_.Announced(tables_, {limit_.deadline, ended_.get_token()}, names_);
   const MutexLock lock(mutex_);
   if (!heads.ok() || took_) return;
   best_ = Outlook{Standing::kAnnounced, *std::move(heads)};

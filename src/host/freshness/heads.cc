@@ -139,11 +139,14 @@ std::optional<Pinned> Heads::Likeliest(const std::string& table) const {
 }
 
 Result<std::vector<Pinned>> Heads::Announced(std::span<const std::string> tables,
-                                             const net::Limit& limit) {
+                                             const net::Limit& limit,
+                                             std::span<const std::string> preview) {
   net::HeadsRequest request{.unvouched = true};
   for (const std::string& table : tables) {
     LACUNA_ASSIGN(const std::optional<format::Token> floor, releases_.FloorOf(table));
     request.tables.push_back({table, floor, NewestNumber(table)});
+    request.tables.back().preview_columns =
+        ColumnsToPreview(preview, Likeliest(table).value_or(Pinned()).root.get());
   }
 
   LACUNA_ASSIGN(const net::HeadsReply reply, tier_.Heads(request, limit));

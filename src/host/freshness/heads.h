@@ -58,7 +58,8 @@ class Heads {
   // needs no catalog, and fails if that is behind this host or of another history.
   std::optional<Pinned> Likeliest(const std::string& table) const;
   Result<std::vector<Pinned>> Announced(std::span<const std::string> tables,
-                                        const net::Limit& limit);
+                                        const net::Limit& limit,
+                                        std::span<const std::string> preview);
   // How long origins have lately taken to vouch.
   Duration UsualCheckTime() const { return usual_check_time_; }
 

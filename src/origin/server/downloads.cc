@@ -129,6 +129,7 @@ net::Task<Status> Downloads::WritePaced(net::AsyncExchange& exchange, std::strin
 }
 
 net::Task<Status> Downloads::GetMetadata(net::AsyncExchange& exchange, const net::Route& route) {
+  metadata_reads_.Add(net::RoleName(exchange.peer()->role), 1);
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kBatchBytesMax));
   LACUNA_CO_ASSIGN(const std::vector<BlobId> blobs, net::DecodeBlobs(body));
   const auto header = exchange.request().headers.Find(net::kColumnsHeader);

@@ -56,6 +56,7 @@ class Downloads {
   ProofCache& proofs() { return proofs_; }
   Uploads& uploads() { return uploads_; }
   const Counts& sent_bytes() const { return sent_bytes_; }  // By the client's role.
+  const Counts& metadata_reads() const { return metadata_reads_; }
   uint64_t bytes_received() const { return bytes_received_ + uploads_.bytes_received(); }
 
  private:
@@ -119,6 +120,7 @@ class Downloads {
   Deadline paid_until_ LACUNA_GUARDED_BY(pace_mutex_);
   ColdRead::Load cold_load_;
   Counts sent_bytes_;
+  Counts metadata_reads_;
   std::atomic<uint64_t> bytes_received_ = 0;
 };
 

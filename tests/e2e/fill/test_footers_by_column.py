@@ -4,6 +4,7 @@ import contextlib
 import json
 import sqlite3
 from datetime import datetime, timedelta
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -13,10 +14,10 @@ import pytest
 from harness.program import wait_until
 from harness.relay import Reply
 from harness.tier import OriginConnection, tls_context
-from support.hosts import GROUP_ROWS, SUM, publish, relay_for, sparse_files
+from support.hosts import GROUP_ROWS, SUM, publish, relay_for, sparse_files, started
 from support.kept.faults import cluster_of, unpack
 from support.kept.wide import GROUPS, write_wide
-from support.traffic import bytes_read_from
+from support.traffic import reading_only_chunks
 
 ROWS = 64
 
@@ -76,23 +77,39 @@ def test_four_of_120_columns_cost_a_fifteenth_and_whole_footers_still_serve(make
     assert json.loads(host.run("verify", "--json").stdout)["damaged_files"] == 0
 
 
-def test_a_head_check_brings_the_columns_that_the_query_names(make_cluster):
-    cluster = make_cluster(origins=4, follow=False)
-
-    def previewed(origin, since):
-        wanted = {"table": "t", "preview_since": since, "preview_columns": ["c1"]}
+def await_previews(cluster, since):
+    def preview_bytes(origin, columns):
+        wanted = {"table": "t", "preview_since": since, "preview_columns": columns}
         link = OriginConnection(origin, tls_context(cluster.host.config))
         _, body = link.call("POST", "/v1/heads", json.dumps({"tables": [wanted]}).encode())
-        return len(body.partition(b"\0")[2]) > 2 * ROWS * 40 + 4000 * (since > 0)
+        return len(body.partition(b"\0")[2])
 
+    def has_columns(origin):
+        # The larger is asked for first, so the footer was apart by then.
+        return preview_bytes(origin, ["c1", "c2"]) > preview_bytes(origin, ["c1"])
+
+    for origin in cluster.origins:
+        wait_until(partial(has_columns, origin), "a preview")
+
+
+def test_a_head_check_brings_the_columns_that_the_query_names(make_cluster):
+    cluster = make_cluster(origins=4, follow=False)
     for number in range(3):
         append(cluster, number)
-        for origin in cluster.origins:
-            wait_until(lambda o=origin, n=number: previewed(o, n), "a preview")
-        before = bytes_read_from(cluster.origins)
-        stats = check(cluster.host, [number], number, 100)["stats"]
-        # Each read of chunks begins with a few bytes that say which are there.
-        assert bytes_read_from(cluster.origins) - before - stats["bytes_fetched"] < 1000
+        await_previews(cluster, number)
+        ask = partial(check, cluster.host, [number], number, 100)
+        reading_only_chunks(cluster, ask, spare_bytes=1000)
+
+
+def test_so_does_the_question_that_follows_a_late_head_check(make_cluster):
+    cluster = make_cluster(follow=False)
+    append(cluster, 0)
+    await_previews(cluster, 0)
+    with relay_for(cluster) as relay:
+        relay.hold("heads")
+        with started(cluster.host, "query", "SELECT sum(c1) FROM t"):
+            wait_until(lambda: "ranges" in relay.calls, "its fill")
+        assert "announced" in relay.calls and "metadata" not in relay.calls
 
 
 def test_a_damaged_proof_is_never_used(make_cluster):

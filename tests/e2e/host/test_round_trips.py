@@ -1,6 +1,7 @@
 """What comes with a head check, and what a query does while its check is out."""
 
 import json
+from functools import partial
 
 import pyarrow as pa
 import pytest
@@ -11,7 +12,7 @@ from harness.tier import OriginConnection, tls_context, wait_settled
 from support.hosts import CHUNK_BYTES, SUM, numbers, publish, refusal, relay_for, sum_of
 from support.sql import publish_rows
 from support.tiers import wait_for_head
-from support.traffic import bytes_read_from
+from support.traffic import reading_only_chunks
 
 ENDLESS = "SELECT sum(hash(a, range)) FROM t, range(1000000000000)"
 
@@ -39,11 +40,9 @@ def test_a_join_after_appends_asks_for_nothing_but_heads_and_chunks(make_cluster
         for table in "tu":
             publish(cluster, rows, table=table)
             await_previews(cluster, version, table)
-        before = bytes_read_from(cluster.origins)
-        reply = cluster.host.query(join.format(version * 10_000))
+        ask = partial(cluster.host.query, join.format(version * 10_000))
+        reply = reading_only_chunks(cluster, ask, spare_bytes=50)
         assert reply["rows"] == sum_of(rows)
-        # Each read of chunks begins with a few bytes that say which are there.
-        assert bytes_read_from(cluster.origins) - before - reply["stats"]["bytes_fetched"] < 50
 
     # What came in a preview is as durable as what was fetched.
     for origin in cluster.origins:
