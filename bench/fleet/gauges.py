@@ -15,7 +15,7 @@ from typing import Any
 from bench.fleet.machine import Machine, sleep_until
 from harness.host_client import HostConnection
 from harness.metrics import metric_sum
-from harness.node import Node
+from harness.node import Node, cpu_seconds
 
 FLOOR_PORT = 7600
 FLOOR_STREAMS = 8  # One alone would measure the path between two machines, and not their links.
@@ -80,6 +80,22 @@ def sample(machine: Machine, load: str, moment: str, others: list[Node] | None =
     traffic = {direction: interface_bytes(machine, direction) for direction in ("rx", "tx")}
     whole = {"local": _local_links(machine), "processors": _processor_seconds(), **traffic}
     machine.record("samples", load=load, moment=moment, nodes=nodes, **whole)
+
+
+def totals(machine: Machine) -> dict[str, Any]:
+    """Sums over the machine's nodes. It asks no host, so it is cheap enough for hundreds."""
+    pids = machine.running_pids()
+    whole = _processor_seconds()
+    counts = {
+        "cpu_s": sum(cpu_seconds(pids.values())),
+        "busy_s": sum(whole.values()) - whole["idle"] - whole["iowait"],
+        "stolen_s": whole["stolen"],
+    }
+    if machine.role == "origin" and pids:
+        counts |= _counters(machine, machine.nodes()[0])
+    free_kib = int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0])
+    sizes = {"nodes": len(pids), "cores": os.cpu_count(), "free_bytes": free_kib * 1024}
+    return {**sizes, "counts": counts}
 
 
 def verify(machine: Machine) -> None:

@@ -1,5 +1,6 @@
 """Which nodes each machine runs, and the files that a step on one machine uses."""
 
+import contextlib
 import functools
 import json
 import shutil
@@ -9,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from harness.config import read_config, write_config
 from harness.deployment import Placement, node_of_bundle, write_bundles
 from harness.node import Node
 from harness.program import LACUNA
@@ -60,9 +62,9 @@ class Machine:
 
     @property
     def origin_metrics(self) -> str:
-        """On loopback, where it needs no TLS. Addresses of one loopback each have their own."""
+        """On loopback, where it needs no TLS. Origins that share one each have their own."""
         own = self.address if self.address.startswith("127.") else "127.0.0.1"
-        return f"{own}:{METRICS_PORT}"
+        return f"{own}:{METRICS_PORT + self.addresses('origin').index(self.address)}"
 
     def addresses(self, role: str) -> list[str]:
         return [address for address, names in self.fleet.items() if names[0].startswith(role)]
@@ -81,23 +83,34 @@ class Machine:
             node_of_bundle(self.bundle(name), self.role, LACUNA.resolve(), []) for name in names
         ]
 
+    def running_pids(self) -> dict[str, int]:
+        """By the node's name."""
+        pids = {}
+        for name in self.fleet[self.address]:
+            with contextlib.suppress(OSError, ValueError):
+                pid = int((self.out / name / "pid").read_text())
+                if Path(f"/proc/{pid}/cwd").samefile(self.out / name):
+                    pids[name] = pid
+        return pids
+
     def running_nodes(self) -> list[Node]:
-        running = []
+        pids, running = self.running_pids(), []
         for node in self.nodes():
-            try:
-                pid = int(node.config.with_name("pid").read_text())
-                if Path(f"/proc/{pid}/cwd").resolve() == node.config.parent.resolve():
-                    node.adopt(pid)
+            if node.name in pids:
+                with contextlib.suppress(OSError):
+                    node.adopt(pids[node.name])
                     running.append(node)
-            except OSError:
-                continue
         return running
 
     def start(self, settings: dict[str, Any]) -> None:
         """Starts the nodes that are down, and leaves them running."""
         running = {node.name for node in self.running_nodes()}
         nodes = [node for node in self.nodes() if node.name not in running]
+        if self.role == "publisher":
+            config = self.bundle(self.fleet[self.address][0]) / "config.toml"
+            write_config(config, read_config(config) | {"site": settings.get("site")})
         for node in nodes:
+            (self.data / node.name).mkdir(mode=0o700, parents=True, exist_ok=True)
             if self.role == "origin":
                 node.configure(metrics_listen=self.origin_metrics, **settings)
             elif self.role == "host":

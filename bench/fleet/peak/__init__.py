@@ -1,0 +1,1 @@
+"""A day at several sites, with live feeds, a wave of hosts, and faults at its peak."""
