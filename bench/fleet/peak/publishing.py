@@ -15,8 +15,6 @@ from bench.live.feeds import OPEN_US, make_batch, totals_of
 from harness.program import run
 from harness.tokens import number_of
 
-COMPACTED_HOURS = 4
-
 
 def _config(machine: Machine) -> Path:
     return machine.bundle(machine.fleet[machine.address][0]) / "config.toml"
@@ -73,8 +71,8 @@ def publish(machine: Machine, script: Script, start: float) -> None:
             if scene.herd_at is not None:
                 jobs.append(pool.submit(commit_herd, scene))
             if scene.mend:
-                newest = range(script.history.count)[-COMPACTED_HOURS:]
-                jobs.append(pool.submit(Publisher(machine, TICKS, at).compact, newest))
+                hours = range(*scene.mend)
+                jobs.append(pool.submit(Publisher(machine, TICKS, at).compact, hours))
                 jobs.append(pool.submit(_correct, machine, script, at, scene.start_s // 2))
         for job in jobs:
             job.result()

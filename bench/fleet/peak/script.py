@@ -33,7 +33,7 @@ class Scene:
     seconds: int
     wave: str | None = None
     herd_at: float | None = None
-    mend: bool = False
+    mend: tuple[int, int] | None = None
     faults: list[tuple[float, str, str]] = field(default_factory=list)
 
 
