@@ -28,7 +28,9 @@ def stock(machine: Machine, script: Script) -> None:
     for scene in script.scenes:
         if scene.herd_at is not None:
             publisher = Publisher(machine, script.herd_table(scene), 0)
-            publisher.make(hours, script.herd.shape(TICKS, lean=True))
+            # A host would not fetch chunks again that an earlier herd's table had too.
+            seed = f"--seed={random.getrandbits(31)}"
+            publisher.make(hours, [*script.herd.shape(TICKS, lean=True), seed])
             publisher.upload(hours)
 
 
