@@ -44,6 +44,7 @@ class TrailingSource final : public query::Source {
   Result<uint64_t> BeginSeries() override;
   void NoteJoinedScans(uint64_t count) override { inner_.NoteJoinedScans(count); }
   Result<bool> Defer(std::span<const format::FileChunks> needs) override {
+    Use(Kind::kLacking, {});  // Its reply, too, depends on what is held.
     return inner_.Defer(needs);
   }
   Status Explain(std::span<const format::FileChunks> needs) override {

@@ -119,3 +119,12 @@ def test_past_the_fetch_limit_a_narrower_query_is_refused_offline_unless_it_was_
     assert day.host.run("fetch", DAY, "--fetch-limit=1M", check=False).returncode == 3
     day.origin.kill()
     assert day.host.query(HOUR, at=day.token)["reason"] == "origins_unreachable"
+
+
+def test_a_known_answer_needs_no_proven_column_that_merely_was_held(day):
+    host = day.host
+    host.run("fetch", "SELECT sum(ts), sum(size) FROM t")
+    assert host.rows(DAY, at=day.token) == DAY_ROWS
+    host.run("evict", "t")
+    host.run("fetch", "SELECT max(size % 7) FROM t")
+    assert host.rows(DAY, "--fetch-limit=0", at=day.token) == DAY_ROWS
