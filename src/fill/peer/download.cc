@@ -11,8 +11,6 @@ namespace {
 
 // A request and a slice's framing are worth this much, however small the piece.
 constexpr uint64_t kPieceCostMin = 256;
-// Meeting other hosts costs more than reading this much, in a crowd of any size.
-constexpr uint64_t kTinyBytes = uint64_t{64} << 10U;
 // Far longer than any rest between turns.
 constexpr Duration kIdleMax = std::chrono::minutes(2);
 
@@ -70,7 +68,6 @@ Download::Download(World& world, Uploader& uploader, site::Site& site, uint32_t 
       turns_(world, wants_, lanes_, exchange_, search_.get(), place, random_),
       state_(trail ? State::kUnannounced : State::kPrivate),
       trail_(std::move(trail).value_or(Trail())),
-      tiny_(!place.far() && bytes() <= kTinyBytes),
       small_(errand_->listing()->chunks() && !errand_->ahead() &&
              std::max(trail_.rank, tuning_.front_ranks) * bytes() <
                  SmallCrowdBytes(tuning_, place)) {
@@ -155,7 +152,7 @@ void Download::OnInterest(const LinkPtr& link, const Listing& wanted) {
     for (uint32_t piece = 0; piece < own.size(); ++piece) {
       if (wanted.id() == own.id() || wanted.Find(own.hashes()[piece])) search_->Cover(piece);
     }
-  } else if ((small_ || tiny_) && state_ == State::kUnannounced) {
+  } else if (small_ && state_ == State::kUnannounced) {
     trail_.neighbours.push_back(link);
   } else {
     Meet(link);
@@ -192,7 +189,7 @@ Turns::Company Download::company() const {
           std::max(tuning_.meeting_max, tuning_.meeting_round_trips * place_.distance);
   const bool proven = exchange_.neighbours() > 0 && (accompanied_ || helped_at_);
   return {
-      .rank = tiny_ ? 0 : trail_.rank,
+      .rank = trail_.rank,
       .hopeful = proven || meeting || exchange_.expectant() || (search_ && search_->expectant()),
       .proven = proven,
       .local = exchange_.HasLocals(),
@@ -206,7 +203,6 @@ bool Download::ShouldAnnounce() const {
     return state_ == State::kUnannounced && (failure_ || (lanes_.slow() && !exchange_.HasLocals()));
   }
   if (state_ == State::kUnannounced) {
-    if (tiny_) return failure_.has_value();
     // Even the first few of a crowd would clog the origins by each reading a whole list.
     const bool crowd = trail_.rank >= (wants_.size() > 1 ? 1 : tuning_.front_ranks);
     // Meeting takes a far host as long as a whole step, so it begins at the first.

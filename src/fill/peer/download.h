@@ -105,7 +105,6 @@ class Download : public std::enable_shared_from_this<Download> {
 
   State state_;
   Trail trail_;
-  const bool tiny_;   // It ignores other hosts unless the origins fail.
   const bool small_;  // It ignores other hosts unless the origins prove slow.
   bool yields_ = false;
   bool ahead_ = false;
