@@ -83,6 +83,7 @@ now.
 - [Filters first](filters-first.md)
 - [Long histories](long-histories.md)
 - [Following a live table](following-live-tables.md)
+- [A thousand subscribers on separate machines](ten-thousand-hosts.md)
 - [A source that dies inside a batch](cut-streams.md)
 
 ## SQL and results
@@ -136,6 +137,8 @@ now.
 
 These files keep earlier measurements in full, with their commits, targets and misses.
 
+- [0.4.0 against 0.3.0](runs/release-0.4.0.md)
+- [An independent check of the promises, for 0.4.0](runs/promise-check-0.4.0.md)
 - [Live tables, filters, corrections and the bucket](runs/live-filters-bucket.md)
 - [The fixes since 0.2.0 against it](runs/against-4b03eac.md)
 - [0.2.0 and f2a52a7 against the release c472ea5, with the targets](runs/against-c472ea5.md)

@@ -479,7 +479,9 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 
 ## The tests themselves
 
+- [Races in the tests of hosts, and how we looked for them](testing/races-in-tests-of-hosts.md)
 - [A test ran three commands inside the head check's five seconds](testing/test-raced-head-check.md)
+- [Tests raced the origins' upkeep](testing/tests-raced-the-origins-upkeep.md)
 - [Tests took each other's ports](testing/tests-took-each-others-ports.md)
 - [Two tests failed rarely, and each hid a fault of the product](testing/two-rare-failures.md)
 - [Two tests did not always stage their fault](testing/two-tests-missed-their-fault.md)
