@@ -4,9 +4,10 @@ Someone who wrote none of the product listed its promises, recorded real clients
 record with a checker of their own. They also ran the [history checker](../../docs/history-checker.md) with new seeds.
 
 No answer had wrong rows, and no confirmed commit was lost. Two bugs of the product and three of the history checker were
-found and fixed. Five of the history checker's runs failed, and one of those failures is not explained.
+found and fixed. Six of the history checker's 14 runs failed, among them all five with a bucket. In four of those, queries were
+refused or kept waiting, for causes that are not established.
 
-The last commit that was checked is `253e81f7`. Two later commits change the product, `fb12541d` and `d387d481`, and were not checked.
+Both checks were repeated after the last fixes, on `ad7e00b6`.
 
 The machine had 32 cores and a load of 17 to 260, so the times below say nothing of speed.
 
@@ -75,9 +76,13 @@ One fault of the tier and one of a host ran at a time:
 
 ### Planted faults
 
-Seven falsifications of a real record each broke the rule that they should: a value off by one, a row more, old rows under a new
-token, an old answer as the latest (for promise 6 and for 3), a forked token, and an append that was applied though said to have
-failed. Fifteen more were written and not run.
+Each of 22 falsifications of a real record broke the rule that it should:
+
+- A value off by one, a row more, old rows under a new token, and rows out of order.
+- An old answer as the latest (for promise 6 and for 3), a forked token, half of a joint commit, and a tag or a time that moved.
+- An append, an upsert or a deletion that was applied though said to have failed, and an offset that went back.
+- An update that was lost, came twice, or left a correction out.
+- A damaged chunk, a held chunk fetched again, a latest answer while cut off, a file lost with a site, and a refusal with no cause.
 
 ## Runs of that recorder
 
@@ -90,9 +95,14 @@ failed. Fifteen more were written and not run.
 | 6 | `989d1c6c` | 2, 2, 1 | 300 | 10,438 | 621 | 1,672 | 842 | 80 | Order |
 | 7 | `989d1c6c` | 4, 4, 3, no bucket | 420 | 16,012 | 933 | 2,469 | 1,488 | 102 | Order |
 | 8 | `253e81f7` | 2, 2, 2 | 120 | 5,320 | 350 | 1,019 | 530 | 29 | Nothing |
+| 9 | `ad7e00b6` | 2, 2, 2 | 400 | 16,172 | 1,139 | 3,048 | 1,609 | 91 | Nothing |
+| 10 | `ad7e00b6` | 3, 2, 2 | 119 | 5,753 | 333 | 955 | 496 | 31 | Nothing |
 
 Seed 1 ended on a fault of the recorder's own disks. In seed 2 the recorder also waited in vain for `surveyed`, which is seldom true
 under feeds. It then went by the survey's age.
+
+On `ad7e00b6`, two tiers also shared a bucket through restores, copied and emptied disks, kills and late deletions, for 400 s with one
+origin each and with three (seeds 841 and 842). All 454 cold answers were right.
 
 ## Finds
 
@@ -126,6 +136,9 @@ files that it counted on three of its seven origins. `b4263009` and `5c5de983` a
 | 84109 | `989d1c6c` | 180 | `--hosts 8 --appends 30 --channels 20 --think 0.08` | 4,799 | 188 | Passed |
 | 84110 | `989d1c6c` | 240 | `--hosts 8 --refill --think 0.05` | 16,592 | 298 | Passed |
 | 84111 | `253e81f7` | 90 | `--hosts 8 --bucket --think 0.08` | 5,263 | 97 | Failed |
+| 84112 | `ad7e00b6` | 120 | `--hosts 6 --bucket --think 0.08` | 4,967 | 85 | Failed |
+| 84113 | `ad7e00b6` | 120 | `--hosts 6 --domains 3,2,2 --think 0.1` | 5,800 | 86 | Passed |
+| 84114 | `ad7e00b6` | 120 | `--hosts 6 --appends 20 --channels 10 --think 0.08` | 5,240 | 102 | Passed |
 
 Every answer equalled plain DuckDB's. No run with `--bucket` passed.
 
@@ -133,14 +146,16 @@ Every answer equalled plain DuckDB's. No run with `--bucket` passed.
 |---|---|---|
 | 84101 | No commit while a site was away | None was tried, since all publishers were counting copies |
 | 84103 | Promise 10: a median of 0.58 s with peers and 0.21 s without | A real miss of that goal, for fills of about 150 KB, mostly beside faulty neighbours |
-| 84105, 84107 | `bucket_unreachable` with no such fault | Probably the bucket's gate, which runs in the checker's busy Python process. Not proven. The other recorder reaches MinIO directly, and saw none. |
+| 84105, 84107 | `bucket_unreachable` with no such fault | **Not explained.** It may be the bucket's gate, which runs in the checker's busy Python process. But each came within a minute of a restart of all origins, as in 84112. The other recorder reaches MinIO directly, and saw none. |
 | 84107 | Promise 3: an older answer was recorded 1.7 s after a newer one | The two overlapped, and their release numbers were in order. The run had a low priority and the load rose to 240, so the reply was most likely read late. |
 | 84111 | One answer took 43.8 s | **Not explained.** It began 5 s after the whole tier came back with one old disk, as objects were being changed for 8 s. It ended 2 s after the repair did. |
+| 84112 | `bucket_unreachable` went on for 30 s after the bucket was back, until its next outage | **Not explained.** All origins had restarted while it was down. |
+| 84112 | A member of etcd ended | It got SIGHUP while paused, probably because the shell that started the run ended just then |
 
 ## Not checked
 
 - This recorder has no rollback, drop, backup, `sync`, pin, view, column change, `lacuna append` or PostgreSQL client. It makes no full
   disks, clock jumps or silent damage. The history checker has most of those.
 - Racks were lost only in the history checker, and tiers of two sites not at all.
-- The bucket lost no power, and no two tiers shared it.
+- The bucket lost no power. In this recorder, no origin started while the bucket was down.
 - Upgrades, older stores, memory limits, access, and any goal of speed or scale.
