@@ -140,3 +140,14 @@ timed with an empty cache.
 
 In that run a fuzzer found a floor's file whose sequence wrapped round, which the new loop in `Floor::Release` saved again for ever. Such a
 file now counts as damaged.
+
+## Tests that fail now and then, at 0.4.0
+
+Three runs in a row each failed on one or two different tests. We then ran the suites in a loop beside other work, at a load of up to 250,
+and slowed tests on purpose ([origins](bugs/testing/tests-raced-the-origins-upkeep.md), [hosts](bugs/testing/races-in-tests-of-hosts.md)).
+Of five runs of the release tests three passed, and all three under TSan did.
+
+- The history checker's short run failed once in eight for a real bug. A known answer demanded a column that it had read only because it
+  was held, so after an eviction its repeat was refused. The trail now notes that such a read depended on what was held.
+- `test_large_batches_wait_for_each_others_room_on_the_disk` failed once, on a crowded machine, when one of its twelve answers was cut as
+  `out_of_memory`. We take that for the known issue of answers that outgrow the limit together. It is not fixed, and the test is unchanged.
