@@ -167,7 +167,6 @@ Failure Attempt::Diagnose(Error error) {
           .guess_wrong = found.guess_wrong,
           .latest_expired = found.latest_expired,
           .met_more_tables = found.met_more_tables,
-          .pin_has_more = found.pin_has_more,
           .worker_was_used = worker_was_used_,
           .worker_crowded = worker_crowded_,
           .spill_refused = spill_refused_,
@@ -254,9 +253,6 @@ struct Course {
         hindsight.hold = HoldOf(step);
         Take(Step::kAskAgain, metrics);
         return;
-      case Step::kOlderPin:
-        hindsight.TakeOlderChoices();
-        [[fallthrough]];
       case Step::kAskAgain:
         metrics.QueryRanAgain();
         [[fallthrough]];
