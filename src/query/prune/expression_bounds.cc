@@ -108,15 +108,13 @@ class MonotoneStep {
   std::optional<ZoneShifts> shifts_;
 };
 
-// `argument` is a part of `function`.
+// `function` takes `argument` from reference 0.
 BoundsFunction CompileStep(duck::ClientContext& context, ExpressionPtr function,
-                           ExpressionPtr& argument, Rule rule) {
+                           const duck::Expression& argument, Rule rule) {
   if (!IsOrdered(function->return_type) && !rule.is_difference) return {};
-  BoundsFunction inner = CompileBounds(context, *argument);
+  BoundsFunction inner = CompileBounds(context, argument);
   if (!inner) return {};
-  LogicalType input = argument->return_type;
-  argument = Reference(input, 0);
-  auto step = std::make_shared<MonotoneStep>(context, std::move(function), std::move(input),
+  auto step = std::make_shared<MonotoneStep>(context, std::move(function), argument.return_type,
                                              std::move(rule));
   return [inner = std::move(inner), step](SlotBounds slots) { return step->Apply(inner(slots)); };
 }
@@ -125,8 +123,8 @@ BoundsFunction CompileCast(duck::ClientContext& context, const duck::BoundCastEx
   auto rule = CastRule(cast.child->return_type, cast.return_type);
   if (!rule) return {};
   ExpressionPtr copy = cast.Copy();
-  ExpressionPtr& argument = copy->Cast<duck::BoundCastExpression>().child;
-  BoundsFunction step = CompileStep(context, std::move(copy), argument, *std::move(rule));
+  copy->Cast<duck::BoundCastExpression>().child = Reference(cast.child->return_type, 0);
+  BoundsFunction step = CompileStep(context, std::move(copy), *cast.child, *std::move(rule));
   if (!step || !cast.try_cast) return step;
   // It can fail between two ends that it converts, such as 0 and infinity.
   return [step = std::move(step)](SlotBounds slots) {
@@ -163,6 +161,13 @@ BoundsFunction CompileAbs(duck::ClientContext& context, const duck::Expression& 
   };
 }
 
+// The optimizer drops the check for overflow where no row that passes the query's other conditions
+// needs it. A bound may come from any row.
+bool MayHaveLostItsCheck(const duck::BoundFunctionExpression& call) {
+  const std::string& name = call.function.name;
+  return (name == "+" || name == "-" || name == "*") && call.return_type.IsNumeric();
+}
+
 BoundsFunction CompileCall(duck::ClientContext& context,
                            const duck::BoundFunctionExpression& call) {
   // The binder puts this around intervals that are compared. It keeps their length and sign.
@@ -171,7 +176,10 @@ BoundsFunction CompileCall(duck::ClientContext& context,
   auto rule = FunctionRule(context, call);
   if (!rule) return {};
   ExpressionPtr copy = call.Copy();
-  ExpressionPtr& argument = copy->Cast<duck::BoundFunctionExpression>().children[rule->argument];
+  const duck::Expression& argument = *call.children[rule->argument];
+  auto& arguments = copy->Cast<duck::BoundFunctionExpression>().children;
+  arguments[rule->argument] = Reference(argument.return_type, 0);
+  if (MayHaveLostItsCheck(call)) copy = Call(context, call.function.name, std::move(arguments));
   return CompileStep(context, std::move(copy), argument, *std::move(rule));
 }
 
