@@ -200,10 +200,16 @@ def test_no_row_is_lost_where_a_function_steps_backwards(
     rows = pa.concat_tables([rows, rows])
     oracle = load(rows, table, zone)
     for expression in expressions:
-        values = oracle.execute(f"SELECT DISTINCT ({expression})::VARCHAR FROM {table}").fetchall()
+        # Plain DuckDB starts the day at the second of two midnights.
+        day, sooner = "date_trunc('day', ts)", "(date_trunc('day', ts) - INTERVAL 1 HOUR)"
+        right = expression.replace(
+            day, f"if({sooner}::TIMESTAMP = {day}::TIMESTAMP, {sooner}, {day})"
+        )
+        values = oracle.execute(f"SELECT DISTINCT ({right})::VARCHAR FROM {table}").fetchall()
         for (value,), operator in itertools.product(values, ["=", "<", ">="]):
             sql = f"SELECT count(*) FROM {table} WHERE ({expression}) {operator} '{value}'"
-            expected = rows_of(oracle.execute(for_plain_duckdb(sql)).fetch_arrow_table())
+            theirs = for_plain_duckdb(sql.replace(expression, right))
+            expected = rows_of(oracle.execute(theirs).fetch_arrow_table())
             answer = answer_of(shared_cluster.host, sql, zone)
             assert answer == expected, sql
 

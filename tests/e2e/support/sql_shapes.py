@@ -248,7 +248,10 @@ def for_plain_duckdb(sql):
     """The same query, in words that plain DuckDB gets right.
 
     It miscompares an interval whose fields differ in sign, and merges an hour that comes twice.
+    It rounds a cast to seconds.
     """
+    sql = sql.replace("millis AS TIMESTAMP_S", "date_trunc('second', millis) AS TIMESTAMP_S")
+    sql = sql.replace("far_ts AS TIMESTAMP_S", "date_trunc('second', far_ts) AS TIMESTAMP_S")
     hour = r"(date_trunc('minute', \1) - to_minutes(minute(\1)))"
     sql = re.sub(r"date_trunc\('hour', (\w+)\)", hour, sql)
     sql = re.sub(r"date_diff\('hour', (\w+),", f"date_sub('hour', {hour},", sql)
