@@ -1,16 +1,17 @@
 #include "query/plan/asof_tolerance.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <string_view>
 #include <utility>
 
-#include "duckdb/optimizer/column_binding_replacer.hpp"
 #include "duckdb/planner/expression/list.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/operator/logical_filter.hpp"
-#include "duckdb/planner/operator/logical_projection.hpp"
+#include "query/plan/column_origins.h"
 #include "query/plan/join_conditions.h"
+#include "query/plan/projections.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
@@ -180,31 +181,38 @@ const Expression* CutIn(const Expression& value) {
   return cuts ? &value : CutIn(child);
 }
 
-// Whether the two say `q.ts BETWEEN f(t.ts) AND t.ts`.
-bool SpanLooksBack(const duck::JoinCondition& start, const duck::JoinCondition& end) {
-  const Expression* cut = CutIn(*end.left);
-  const Expression& time = cut != nullptr ? *cut : Bare(*end.left);
-  return IsLess(start.comparison) && IsGreater(end.comparison) && !start.left->Equals(time) &&
-         IsComputedFrom(*start.left, time) && Bare(*start.right).Equals(Bare(*end.right));
+bool StartFollowsEnd(const Expression& start, const Expression& end) {
+  const Expression* cut = CutIn(end);
+  const Expression& time = cut != nullptr ? *cut : Bare(end);
+  return !start.Equals(time) && IsComputedFrom(start, time);
+}
+
+// Whether the two say `q.ts BETWEEN f(t.ts) AND t.ts`, wherever in `left` that f is computed.
+bool SpanLooksBack(LogicalOperator& root, LogicalOperator& left, const duck::JoinCondition& start,
+                   const duck::JoinCondition& end) {
+  return IsLess(start.comparison) && IsGreater(end.comparison) &&
+         Bare(*start.right).Equals(Bare(*end.right)) &&
+         HoldsWhereComputed(root, left, *start.left, *end.left, StartFollowsEnd);
 }
 
 // The first inequality chooses the row, unless it is the start of a span that looks back.
-const duck::JoinCondition* TimeCondition(const duck::LogicalComparisonJoin& join) {
+const duck::JoinCondition* TimeCondition(LogicalOperator& root, duck::LogicalComparisonJoin& join) {
   const duck::JoinCondition* first = nullptr;
   for (const duck::JoinCondition& condition : join.conditions) {
     if (IsEquality(condition)) continue;
     if (first == nullptr) first = &condition;
-    if (SpanLooksBack(*first, condition)) return &condition;
+    if (SpanLooksBack(root, *join.children[0], *first, condition)) return &condition;
   }
   return first;
 }
 
 // Leaves the join its keys and its time, which comes last, and returns its other conditions.
-duck::vector<ExpressionPtr> TakeOtherConditions(duck::LogicalComparisonJoin& join) {
+duck::vector<ExpressionPtr> TakeOtherConditions(LogicalOperator& root,
+                                                duck::LogicalComparisonJoin& join) {
   duck::vector<ExpressionPtr> others;
   duck::vector<duck::JoinCondition> kept;
   duck::JoinCondition time;
-  const duck::JoinCondition* chosen = TimeCondition(join);
+  const duck::JoinCondition* chosen = TimeCondition(root, join);
   for (duck::JoinCondition& condition : join.conditions) {
     if (&condition == chosen) {
       time = std::move(condition);
@@ -233,32 +241,19 @@ ExpressionPtr Either(ExpressionPtr condition, ExpressionPtr then, duck::Value ot
 
 // Turns the right side's columns to nulls where `matched` is not true.
 void BlankRightSide(duck::Binder& binder, Plan& root, Plan& place, const Expression& matched) {
-  place->ResolveOperatorTypes();
-  const size_t left_columns = place->children[0]->types.size();
-  const duck::idx_t table = binder.GenerateTableIndex();
-  duck::ColumnBindingReplacer replacer;
-  duck::vector<ExpressionPtr> columns;
-  for (const duck::ColumnBinding& binding : place->GetColumnBindings()) {
-    const size_t index = columns.size();
-    const duck::LogicalType& type = place->types[index];
-    ExpressionPtr column = duck::make_uniq<duck::BoundColumnRefExpression>(type, binding);
-    if (index >= left_columns)
-      column = Either(matched.Copy(), std::move(column), duck::Value(type));
-    columns.push_back(std::move(column));
-    replacer.replacement_bindings.emplace_back(binding, duck::ColumnBinding(table, index));
+  const size_t left_columns = place->children[0]->GetColumnBindings().size();
+  ProjectAllColumns(binder, root, place);
+  for (ExpressionPtr& column : place->expressions | std::views::drop(left_columns)) {
+    const duck::Value null(column->return_type);
+    column = Either(matched.Copy(), std::move(column), null);
   }
-  auto projection = duck::make_uniq<duck::LogicalProjection>(table, std::move(columns));
-  projection->AddChild(std::move(place));
-  place = std::move(projection);
-  replacer.stop_operator = place.get();
-  replacer.VisitOperator(*root);
 }
 
 void Rewrite(duck::Binder& binder, Plan& root, Plan& place) {
   for (Plan& child : place->children) Rewrite(binder, root, child);
   if (place->type != duck::LogicalOperatorType::LOGICAL_ASOF_JOIN) return;
   auto& join = place->Cast<duck::LogicalComparisonJoin>();
-  duck::vector<ExpressionPtr> conditions = TakeOtherConditions(join);
+  duck::vector<ExpressionPtr> conditions = TakeOtherConditions(*root, join);
   if (conditions.empty()) return;
   const duck::JoinCondition& time = join.conditions.back();
   const Trends trends(binder.context, join, time);

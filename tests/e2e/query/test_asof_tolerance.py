@@ -119,3 +119,24 @@ def test_the_first_inequality_as_written_chooses(host, tmp_path, condition, bid)
     assert rows_of(ask(host, f"SELECT q.ts FROM {orders} ASOF JOIN {quotes} ON {condition}")) == [
         [bid]
     ]
+
+
+SINCE = "SELECT ts, ts - 30 AS since FROM (SELECT 35 AS ts)"
+
+
+@pytest.mark.parametrize(
+    ("orders", "time"),
+    [
+        (f"({SINCE})", 30),
+        (f"(WITH w AS ({SINCE}) SELECT a.* FROM w a, w b)", 30),
+        (f"(SELECT since - 1 AS since, ts FROM ({SINCE}), range(1) WHERE ts > 0 LIMIT 5)", 30),
+        (f"(FROM ({SINCE} UNION ALL {SINCE}) GROUP BY ALL)", 30),
+        ("(SELECT max(x) AS ts, max(x) - 30 AS since FROM range(36) r(x))", 30),
+        ("(SELECT x + 5 AS ts, ts - 30 AS since FROM (SELECT 30 AS x))", 30),
+        ("(SELECT since, since + 30 AS ts FROM (SELECT 5 AS since))", 10),
+        ("(FROM (VALUES (5, 35)) v(since, ts))", 10),
+    ],
+)
+def test_a_span_has_one_direction_wherever_its_start_is_computed(host, orders, time):
+    sql = f"SELECT q.ts FROM {orders} o ASOF JOIN range(10, 60, 10) q(ts) ON q.ts BETWEEN o.since AND o.ts"
+    assert rows_of(ask(host, sql)) == [[time]]
