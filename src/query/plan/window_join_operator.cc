@@ -159,9 +159,11 @@ class Prober {
     const Entries entries = index_.EntriesOf(key);
     Hint& hint = hints_[key % kHints];
     int64_t before = start;
-    const bool from_first = !spec_.ends.open_start && __builtin_sub_overflow(start, 1, &before);
+    // A window that holds no time has only its prevailing row, as (start, start] has.
+    const bool open_start = spec_.ends.open_start || last < start;
+    const bool from_first = !open_start && __builtin_sub_overflow(start, 1, &before);
     hint = {from_first ? 0 : CountUpTo(entries, before, hint.begin),
-            CountUpTo(entries, last, hint.end)};
+            CountUpTo(entries, std::max(start, last), hint.end)};
     size_t begin = hint.begin;
     if (spec_.ends.prevailing && begin > 0 && (begin == hint.end || entries[begin].time > start))
       --begin;

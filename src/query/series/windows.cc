@@ -42,7 +42,7 @@ void WindowReader::Read(duck::DataChunk& values, WindowEnds ends, const KeyReade
   for (size_t row = 0; row < values.size(); ++row) {
     if (!end.validity.RowIsValid(end.sel->get_index(row)) ||
         (ends.open_end && __builtin_sub_overflow(lasts_[row], 1, &lasts_[row])) ||
-        lasts_[row] < rows_.times[row]) {
+        (lasts_[row] < rows_.times[row] && !ends.prevailing)) {
       rows_.keys[row] = kNoKey;
     }
   }
@@ -59,7 +59,8 @@ bool WindowCover::Observe(duck::DataChunk& values) {
   share.spans.resize(share.keys.keys().size());
   for (size_t row = 0; row < values.size(); ++row) {
     if (reader.keys()[row] == kNoKey) continue;
-    const Span span = {ends_.prevailing ? kEarliest : reader.starts()[row], reader.lasts()[row]};
+    const int64_t start = reader.starts()[row];
+    const Span span = {ends_.prevailing ? kEarliest : start, std::max(start, reader.lasts()[row])};
     std::vector<Span>& known = share.spans[reader.keys()[row]];
     if (roughly && !known.empty()) {
       known.back() = {std::min(known.back().first, span.first),

@@ -197,3 +197,10 @@ def test_the_prevailing_row_may_be_long_before(history):
 def test_any_other_use_of_prevailing_is_refused(history, join):
     with pytest.raises(QueryFailed, match="marks the start of a window"):
         ask(history, f"SELECT count(*) FROM plain_history t {join}")
+
+
+@pytest.mark.parametrize("after", [">=", ">"])
+def test_a_window_that_holds_no_time_has_its_prevailing_row(history, after):
+    sql = f"""SELECT x FROM (VALUES (1, 90000), (0, 90000), (2, 90000), (1, 2), (1, 5)) t(k, ts)
+        JOIN plain_history q ON t.k = q.k AND q.ts {after} prevailing(t.ts) AND q.ts < t.ts ORDER BY x"""
+    assert history.rows(sql) == [[5], [5], [90000]]
