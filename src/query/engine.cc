@@ -13,6 +13,7 @@
 #include "query/execution.h"
 #include "query/memory_cap.h"
 #include "query/plan/fill_planner.h"
+#include "query/plan/row_counts.h"
 #include "query/postgres/dialect.h"
 #include "query/query_state.h"
 #include "query/reuse/repeatable.h"
@@ -86,6 +87,7 @@ std::unique_ptr<duck::DuckDB> OpenDatabase(const EngineOptions& options) {
   RegisterTableScan(instance);
   RegisterViewLookup(instance);
   RegisterChangedRows(instance);
+  RegisterRowCounts(instance);
   RegisterFillPlanner(instance);
   postgres::RegisterDialect(instance);
   RegisterReach(instance);

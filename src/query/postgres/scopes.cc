@@ -10,6 +10,7 @@
 #include "duckdb/parser/parsed_expression_iterator.hpp"
 #include "duckdb/parser/query_node/list.hpp"
 #include "duckdb/parser/tableref/list.hpp"
+#include "query/plan/row_counts.h"
 #include "query/postgres/formulas.h"
 #include "query/postgres/relations.h"
 #include "query/postgres/tokens.h"
@@ -66,6 +67,15 @@ bool MayRepeatNames(duck::TableRef& from, const WithItem* with) {
   return with != nullptr || std::ranges::any_of(TablesIn(from), [](const duck::TableRef* table) {
            return table->type == TableReferenceType::SUBQUERY;
          });
+}
+
+// The t of an argument `t.*`, or else nothing.
+std::string TableOfStar(duck::ParsedExpression& argument) {
+  if (const duck::StarExpression* star = AsPlainStar(argument)) return star->relation_name;
+  const duck::FunctionExpression* counted = AsCall(argument, kRowOfFunction);
+  if (counted == nullptr || counted->children.size() != 1) return "";
+  const duck::Value* name = UntypedValue(*counted->children[0]);
+  return name != nullptr ? name->ToString() : "";
 }
 
 // A star's column that is the second of its name gets an alias, which ORDER BY would prefer.
@@ -338,16 +348,16 @@ class Resolver {
     if (place->GetExpressionClass() == ExpressionClass::SUBQUERY)
       Query(*place->Cast<duck::SubqueryExpression>().subquery->node, &scope, scope.with);
     if (place->GetExpressionClass() == ExpressionClass::FUNCTION)
-      RestoreRow(place->Cast<duck::FunctionExpression>(), scope);
+      PassRow(place->Cast<duck::FunctionExpression>(), scope);
     if (place->GetExpressionClass() == ExpressionClass::WINDOW)
-      RestoreRow(place->Cast<duck::WindowExpression>(), scope);
+      PassRow(place->Cast<duck::WindowExpression>(), scope);
   }
 
-  // The parser makes count(*) of count(t.*).
+  // For f(t.*).
   template <typename Call>
-  void RestoreRow(Call& call, const Scope& scope) {
-    if (!call.children.empty()) return;
-    const std::string name = tokens_.TableOfStarArgument(call.GetQueryLocation());
+  void PassRow(Call& call, const Scope& scope) {
+    if (call.children.size() != 1) return;
+    const std::string name = TableOfStar(*call.children[0]);
     if (name.empty()) return;
     const Row row = FindRow(name, call.GetQueryLocation(), scope);
     if (row.table == nullptr)
@@ -357,8 +367,7 @@ class Resolver {
           std::move(Fields("row", row)->template Cast<duck::FunctionExpression>().children);
       return;
     }
-    call.children.push_back(WholeRow(row));
-    if (call.function_name == "count_star") call.function_name = "count";
+    call.children[0] = WholeRow(row);
   }
 
   std::vector<const Scope*> InSight(const Scope& scope, duck::optional_idx location) {

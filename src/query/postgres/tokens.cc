@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "duckdb/parser/expression/star_expression.hpp"
 #include "duckdb/parser/parser.hpp"
 
 namespace lacuna::query::postgres {
@@ -40,19 +39,6 @@ bool Tokens::HasKeyword(std::string_view keyword) const {
     return token.type == duck::SimplifiedTokenType::SIMPLIFIED_TOKEN_KEYWORD &&
            ToLower(std::string_view(sql_).substr(token.start, keyword.size())) == keyword;
   });
-}
-
-std::string Tokens::TableOfStarArgument(duck::optional_idx location) {
-  size_t open = IndexAt(location) + 1;
-  while (From(open).starts_with('.')) open += 2;  // The function has a schema.
-  if (!From(open).starts_with('(')) return "";
-  size_t first = open + 1;
-  if (ToLower(From(first).substr(0, 3)) == "all" && !From(first + 1).starts_with('.')) ++first;
-  if (!From(first + 1).starts_with('.') || !From(first + 2).starts_with('*')) return "";
-  const size_t start = tokens_[first].start;
-  const auto star =
-      duck::Parser::ParseExpressionList(sql_.substr(start, tokens_[first + 2].start + 1 - start));
-  return star.at(0)->Cast<duck::StarExpression>().relation_name;
 }
 
 }  // namespace lacuna::query::postgres

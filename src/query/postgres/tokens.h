@@ -19,8 +19,6 @@ class Tokens {
   bool IsInLateral(duck::optional_idx location);
   // Whether some keyword starts so. `keyword` is in lower case.
   bool HasKeyword(std::string_view keyword) const;
-  // The t of a call f(t.*) that starts there, or else nothing.
-  std::string TableOfStarArgument(duck::optional_idx location);
 
  private:
   struct Token {

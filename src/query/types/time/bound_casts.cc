@@ -27,6 +27,7 @@
 #include "query/types/expressions.h"
 #include "query/types/file_types.h"
 #include "query/types/rounded_text.h"
+#include "query/types/row_lists.h"
 #include "query/types/time/digits.h"
 #include "query/types/time/parts.h"
 #include "query/types/time/text.h"
@@ -150,6 +151,11 @@ class Mender : public duck::LogicalOperatorVisitor {
       duck::ExpressionIterator::EnumerateChildren(
           expression, [&](ExpressionPtr& side) { sides.push_back(&side); });
       CompareExactly(sides);
+      if (!IsRowInList(expression)) return;
+      for (ExpressionPtr* side : sides) {
+        if ((*side)->IsVolatile()) *side = DrawnOnce(std::move(*side));
+      }
+      *place = ComparedByFields(context_, std::move(*place));
     }
   }
 
@@ -313,15 +319,16 @@ class Mender : public duck::LogicalOperatorVisitor {
 
   void MendCast(BoundCastExpression& cast, ExpressionPtr& place) {
     const LogicalType type = cast.return_type;
+    const auto has = [&](auto part) {
+      return duck::TypeVisitor::Contains(cast.child->return_type, part);
+    };
     if (IsNanos(type) && IsRoundedConstant(*cast.child)) {
       CastUp(cast.child, type);
       place = std::move(cast.child);
-    } else if (!duck::TypeVisitor::Contains(cast.child->return_type, IsNanos)) {
-      return;
-    } else if (type.IsJSONType()) {
-      // DuckDB has no such cast for a type under an alias, and would give the bare text.
+    } else if (type.IsJSONType() && (has(IsNanos) || has(LogicalTypeId::TIMESTAMP_TZ))) {
+      // DuckDB's cast ignores the query's zone, and gives bare text for a type under an alias.
       place = Call(context_, "to_json", std::move(cast.child));
-    } else if (type.id() == LogicalTypeId::VARIANT) {
+    } else if (type.id() == LogicalTypeId::VARIANT && has(IsNanos)) {
       place = BoundCastExpression::AddCastToType(
           context_, WithAliasesAsText(context_, std::move(cast.child)), type);
     }
