@@ -739,6 +739,29 @@ CASES = {
         for call in ("rank(ORDER BY {})", "percent_rank(ORDER BY {})", "row_number(ORDER BY {})", "lag(x ORDER BY {})", "lead(x ORDER BY {})")
         for ends in ("3 PRECEDING AND 2 PRECEDING", "2 FOLLOWING AND 4 FOLLOWING")
     ],
+    "cast-to-seconds": [
+        (f"SELECT '{day} 23:59:59.9996'::{source}::{kind}", [f"{day} 23:59:59{rest}"])
+        for day in ("2027-01-05", "1969-12-31")
+        for source in ("VARCHAR", "TIMESTAMP", "TIMESTAMP_NS", "TIMESTAMPTZ_NS")
+        for kind, rest in (("TIMESTAMP_S", ""), ("TIMESTAMP_MS", ".999"))
+    ],
+    "wrong-guards": [
+        (f"SELECT {item} FROM (VALUES ('7'), ('N/A')) v(code)", right)
+        for item, right in [
+            ("[try(code::INT), try(code::INT + 1)]", ["[7, 8]", "[NULL, NULL]"]),
+            ("CASE WHEN code <> 'N/A' THEN code::INT IN (2, 3, 4, 5, 6, 7) END", ["true", None]),
+            ("try(code::INT NOT IN (2, 3, 4, 5, 6, 7))", ["false", None]),
+        ]
+    ],
+    "wrong-values-at-edges": [
+        ("SELECT [atanh(-1), atanh(1)]", ["[-inf, inf]"]),
+        ("SELECT avg(t::TIMESTAMP) FROM unnest(['2027-01-01', 'infinity']) u(t)", Refused("isfinite")),
+        ("SELECT avg(t) FILTER (isfinite(t)) FROM unnest(['2027-01-01', '-infinity']::TIMESTAMP_NS[]) u(t)", ["2027-01-01 00:00:00"]),
+        ("SELECT struct_contains(row(7.5::FLOAT, 9::DOUBLE), 7.5::FLOAT)", ["true"]),
+        ("""SELECT '{"*": 3, "a": 1}'->>'$."*"'""", ["3"]),
+        ("SELECT json_valid(['1'::JSON, NULL]::JSON::VARCHAR)", ["true"]),
+        ("SELECT greatest(*COLUMNS([c FOR c IN (q.*) IF c LIKE 'px%'])) FROM (SELECT 1 AS id, 99 AS px) t, (SELECT 1 AS id, 10 AS px, 11 AS px2) q", ["11"]),
+    ],
 }  # fmt: skip
 TESTED_ELSEWHERE = {
     "asof-order-of-conditions": "test_asof_tolerance.py",
@@ -786,6 +809,11 @@ TESTED_ELSEWHERE = {
     "deliminator-keeps-few-keys": "test_late_bounds.py",
     "wrong-question-marks": "test_question_marks_are_numbered_as_written",
     "scheduler-per-query": "test_small_queries.py",
+    "rows-after-limit": "test_limits_and_unions.py",
+    "union-order": "test_limits_and_unions.py",
+    "star-of-a-table": "test_whole_rows.py",
+    "wrong-fills": "test_fill.py",
+    "wrong-rows-of-macros": "test_a_macro_never_counts_its_own_rows_for_the_callers",
 }
 
 
@@ -829,6 +857,45 @@ def test_days_are_counted_where_clocks_change_at_midnight(shared_cluster):
     hours = "range(TIMESTAMPTZ '2026-11-01 04:21:00+00', TIMESTAMPTZ '2026-11-02', INTERVAL 1 HOUR) r(t)"
     sql = f"SELECT DISTINCT time_bucket(INTERVAL 1 MONTH, t, 'America/Havana')::TEXT FROM {hours}"
     assert ask(shared_cluster.host, sql)[0].to_pylist() == ["2026-11-01 04:00:00+00"]
+
+
+@pytest.mark.parametrize("zone", ["Atlantic/Azores", "America/Havana", "America/Santiago"])
+def test_a_day_starts_at_its_first_moment(shared_cluster, zone):
+    hours = "range(TIMESTAMPTZ '1999-01-01', TIMESTAMPTZ '2028-01-01', INTERVAL 1 HOUR) r(t)"
+    starts = f"SELECT t, min(t) OVER (PARTITION BY t::DATE) AS first FROM {hours} WHERE year(t) IN (1999, 2027)"
+    sql = f"FROM ({starts}) WHERE date_trunc('day', t) <> first OR time_bucket(INTERVAL 1 DAY, t, '{zone}') <> first"
+    assert ask(shared_cluster.host, sql, time_zone=zone).to_pylist() == []
+
+
+@pytest.mark.parametrize(
+    "item, right",
+    [
+        ("timezone(INTERVAL 0 HOUR, t::TIMETZ)", "14:30:00+00"),
+        ("to_json(t::TIMESTAMPTZ)", '"2027-01-05 09:30:00-05"'),
+        ("[t::TIMESTAMPTZ]::JSON", '["2027-01-05 09:30:00-05"]'),
+    ],
+)
+def test_the_querys_zone_applies_once(shared_cluster, item, right):
+    sql = f"SELECT ({item})::VARCHAR FROM (SELECT '2027-01-05 09:30:00-05' AS t)"
+    assert ask(shared_cluster.host, sql, time_zone="America/New_York")[0].to_pylist() == [right]
+
+
+def test_a_macro_never_counts_its_own_rows_for_the_callers(shared_cluster, tmp_path):
+    host, rows = shared_cluster.host, "unnest([1, 1, 1, 2]) u(k)"
+    (tmp_path / "shares.sql").write_text(
+        "CREATE MACRO inside(n) AS (SELECT n / count(*) FROM range(4));"
+        "CREATE MACRO outside(n) AS n / (SELECT count(*) FROM range(4));"
+    )
+    host.run("define", tmp_path / "shares.sql")
+    for argument in ("count(*)", "sum(1) + 0", "row_number() OVER ()"):
+        with pytest.raises(QueryFailed, match="pass its column"):
+            ask(host, f"SELECT inside({argument}) FROM {rows} GROUP BY k")
+    for sql in (
+        f"SELECT inside(n) FROM (SELECT count(*) AS n FROM {rows} GROUP BY k)",
+        f"SELECT inside(count(k)) FROM {rows} GROUP BY k",
+        f"SELECT outside(count(*)) FROM {rows} GROUP BY k",
+    ):
+        assert sorted(ask(host, sql)[0].to_pylist()) == [0.25, 0.75]
 
 
 def test_all_of_a_null_list_with_a_parameter_is_null(shared_cluster):
