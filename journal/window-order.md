@@ -4,7 +4,7 @@
 
 `lag(price) OVER (PARTITION BY sym ORDER BY ts)` gave another answer on each run of one version if trades shared a time, since
 the engine's sort is not stable and threads feed it. A window also gave its rows in the order of its sort, and of its hash
-partitions. Polars keeps the table's order in both, and so did [our ASOF join](asof-ties.md), whose `OrderOfRows` is used again here.
+partitions. Polars keeps the table's order in both, and so did [our ASOF join](asof-ties.md), whose `RowOrder` is used again here.
 
 ## Options for ties
 
@@ -51,6 +51,6 @@ The last could be cheaper where the right side is known to have one match.
 
 ## What had to change
 
-`OrderOfRows` put the items of `unnest` in the order of their values. That was good enough for a join, but here it would have
+`RowOrder` put the items of `unnest` in the order of their values. That was good enough for a join, but here it would have
 renumbered `row_number() OVER (PARTITION BY id)` over a list, which had been right by luck. Items now go by their places. A
 streamed `row_number()` above the `unnest` would have given those too, but no filter could have passed it to prune the scan.

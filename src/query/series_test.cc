@@ -27,6 +27,14 @@ TEST(SeriesSpillTest, BarsThatDoNotFitAreGroupedByTheEngine) {
   EXPECT_THAT(trace.rows, ElementsAre("2100000,2100000"));
 }
 
+TEST(SeriesSpillTest, DistinctOnSortsIfItsKeysDoNotFit) {
+  const Trace trace = RunInLittleMemory(
+      "SELECT count(*), min(i) FROM (SELECT DISTINCT ON (i // 2) i FROM range(1200000) t(i) "
+      "ORDER BY repeat('x', 100 + i % 2) DESC)",
+      96);
+  EXPECT_THAT(trace.rows, ElementsAre("600000,1"));
+}
+
 TEST(SeriesSpillTest, AGroupThatDoesNotFitIsSortedByTheEngine) {
   const Trace trace =
       RunInLittleMemory("SELECT time_weighted_avg(i % 2, -i) FROM range(2500001) t(i)");

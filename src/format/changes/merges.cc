@@ -134,4 +134,15 @@ Status UndoMerges(const Root& earlier, const Root& later, TableHistory& history,
   return {};
 }
 
+Status UndoMergesInOrder(const Root& earlier, const Root& later, TableHistory& history,
+                         Balance& balance) {
+  Balance undone = balance;
+  LACUNA_TRY(UndoMerges(earlier, later, history, undone));
+  std::unordered_set<Digest> of_earlier;
+  for (const FileRows& some : balance.went) of_earlier.insert(some.file.id);
+  const auto is_of_earlier = [&](const auto& some) { return of_earlier.contains(some.file.id); };
+  if (std::ranges::all_of(undone.went, is_of_earlier)) balance = std::move(undone);
+  return {};
+}
+
 }  // namespace lacuna::format

@@ -15,5 +15,9 @@ Result<Balance> CompareTrees(const Tree& earlier, const Tree& later, PageSource&
 // adding one to each side of a balance changes nothing. This does so for each such version that
 // makes one of the files that went cancel. It reads no more roots than those files' rows are worth.
 Status UndoMerges(const Root& earlier, const Root& later, TableHistory& history, Balance& balance);
+// The same, but it does nothing if a merge's output has lost rows since. The rows that came could
+// then lie partly in its inputs and partly in its successor, whose positions can't be compared.
+Status UndoMergesInOrder(const Root& earlier, const Root& later, TableHistory& history,
+                         Balance& balance);
 
 }  // namespace lacuna::format

@@ -20,10 +20,29 @@ uint64_t AppendedSince(const Root& root) {
 
 uint64_t StoredRows(const TreeNode& node) { return node.rows() + node.marked_rows(); }
 
+// A new column is null in them, and a wider type holds what they had. Neither is so of a column
+// that comes from folders.
+bool KeepsValuesOfOldRows(const Root& draft, const Root& parent) {
+  const auto is_kept = [&](const Column& old) {
+    const Column* now = FindColumn(draft.columns, old.name);
+    if (now == nullptr || old.partition) return now != nullptr && *now == old;
+    Column widened = old;
+    widened.id = now->id;
+    widened.type = now->type;
+    return *now == widened;
+  };
+  const auto is_old_or_null = [&](const Column& column) {
+    return FindColumn(parent.columns, column.name) != nullptr ||
+           (!column.partition && column.added_at > parent.number);
+  };
+  return draft.columns == parent.columns || (std::ranges::all_of(parent.columns, is_kept) &&
+                                             std::ranges::all_of(draft.columns, is_old_or_null));
+}
+
 }  // namespace
 
 void MarkOnlyAppended(Root& draft, const Root& parent) {
-  if (draft.columns != parent.columns) return;
+  if (!KeepsValuesOfOldRows(draft, parent)) return;
   draft.remarks[kAppendedRemark] = std::to_string(AppendedSince(parent));
 }
 

@@ -17,11 +17,12 @@ namespace lacuna::format {
 inline constexpr const char* kAppendedRemark = "appended_since";
 
 // For a finished draft that has all of its parent's rows and marks in their order, and perhaps more
-// rows after them. It records nothing if the columns differ.
+// rows after them. It records nothing if columns have changed, other than by being added or
+// widened.
 void MarkOnlyAppended(Root& draft, const Root& parent);
 
-// Whether `root` has the columns of its ancestor with that number, and begins with just its rows.
-// It reads no other version.
+// Whether `root` has all the columns of its ancestor with that number, and begins with just its
+// rows. It reads no other version.
 bool OnlyAppendedSince(const Root& root, uint64_t number);
 
 struct AppendedRows {

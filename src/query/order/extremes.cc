@@ -31,7 +31,8 @@ enum Tier : uint8_t { kNoRow, kLosingNull, kValue, kWinningNull };
 
 struct Rule : duck::FunctionData {
   std::string Name() const {
-    return std::format("extreme_{:d}{:d}{:d}{}", least, last_tie, skips_null_values, +null_tier);
+    return std::format("{}{:d}{:d}{:d}{}", kOwnExtremePrefix, least, last_tie, skips_null_values,
+                       +null_tier);
   }
   duck::unique_ptr<FunctionData> Copy() const override { return duck::make_uniq<Rule>(*this); }
   bool Equals(const FunctionData& other) const override {
@@ -203,7 +204,7 @@ bool UseOwnFunction(duck::ClientContext& context, BoundAggregateExpression& call
                     const duck::Expression* place) {
   auto rule = duck::make_uniq<Rule>();
   rule->least = SeeksLeast(call);
-  rule->last_tie = TakesLastTie(call);
+  rule->last_tie = call.order_bys && call.order_bys->orders[0].type == duck::OrderType::DESCENDING;
   rule->skips_null_values = !call.function.name.ends_with("_null");
   const duck::Expression* key = call.children[1].get();
   // A short sort key is a number already.
@@ -234,14 +235,14 @@ bool UseOwnFunction(duck::ClientContext& context, BoundAggregateExpression& call
       },
       UpdateOf(type), Combine, Finalize, duck::FunctionNullHandling::SPECIAL_HANDLING);
   call.bind_info = std::move(rule);
+  call.order_bys.reset();
   if (place != nullptr)
     call.function.order_dependent = duck::AggregateOrderDependent::NOT_ORDER_DEPENDENT;
   return true;
 }
 
 // A BLOB in which no two rows tie.
-ExpressionPtr LongerKey(duck::ClientContext& context, const BoundAggregateExpression& call,
-                        std::span<const duck::BoundOrderByNode> ties) {
+ExpressionPtr LongerKey(duck::ClientContext& context, const BoundAggregateExpression& call) {
   duck::vector<ExpressionPtr> parts;
   const auto add = [&](const duck::Expression& key, bool descending, bool nulls_first) {
     parts.push_back(key.Copy());
@@ -254,8 +255,8 @@ ExpressionPtr LongerKey(duck::ClientContext& context, const BoundAggregateExpres
   } else {
     for (const ExpressionPtr& part : *order) parts.push_back(part->Copy());
   }
-  const bool turned = !SeeksLeast(call) && !TakesLastTie(call);
-  for (const duck::BoundOrderByNode& tie : ties) {
+  const bool turned = !SeeksLeast(call);
+  for (const duck::BoundOrderByNode& tie : call.order_bys->orders) {
     add(*tie.expression, turned != (tie.type == duck::OrderType::DESCENDING),
         turned != (tie.null_order == duck::OrderByNullType::NULLS_FIRST));
   }
@@ -272,35 +273,34 @@ ExpressionPtr LongerKey(duck::ClientContext& context, const BoundAggregateExpres
 bool IsExtreme(const BoundAggregateExpression& call) {
   static const std::set<std::string_view> kNames = {"arg_min", "argmin", "min_by", "arg_min_null",
                                                     "arg_max", "argmax", "max_by", "arg_max_null"};
-  return kNames.contains(call.function.name) && !call.order_bys && !call.IsDistinct();
+  return kNames.contains(call.function.name) && !call.IsDistinct();
 }
 
-bool TakesLastTie(const BoundAggregateExpression& call) {
-  return call.function.name == "arg_max_null";
+bool SettleTiesByArrival(duck::ClientContext& context, BoundAggregateExpression& call) {
+  return duck::TypeIsConstantSize(call.return_type.InternalType()) &&
+         UseOwnFunction(context, call, nullptr);
 }
 
-void SettleTiesByArrival(duck::ClientContext& context, BoundAggregateExpression& call) {
-  if (IsExtreme(call)) UseOwnFunction(context, call, nullptr);
-}
-
-void SettleTiesByKeys(duck::ClientContext& context, ExpressionPtr& extreme,
-                      std::span<const duck::BoundOrderByNode> ties) {
-  auto& call = extreme->Cast<BoundAggregateExpression>();
-  if (call.children[1]->IsVolatile()) return;
+void SettleTiesByKeys(duck::ClientContext& context, ExpressionPtr& aggregate) {
+  auto& call = aggregate->Cast<BoundAggregateExpression>();
+  if (!IsExtreme(call) || !call.order_bys) return;
+  if (call.children[1]->IsVolatile()) return call.order_bys.reset();
+  const auto& ties = call.order_bys->orders;
+  // A null place counts as the highest.
   const bool by_place = ties.size() == 1 &&
                         ties[0].expression->return_type == LogicalType::BIGINT &&
-                        ties[0].type == duck::OrderType::ASCENDING &&
-                        ties[0].null_order == duck::OrderByNullType::NULLS_LAST;
+                        (ties[0].type == duck::OrderType::DESCENDING) ==
+                            (ties[0].null_order == duck::OrderByNullType::NULLS_FIRST);
   if (by_place && UseOwnFunction(context, call, ties[0].expression.get())) return;
-  call.children[1] = LongerKey(context, call, ties);
+  call.children[1] = LongerKey(context, call);
   auto& entry = duck::Catalog::GetEntry<duck::AggregateFunctionCatalogEntry>(
       context, SYSTEM_CATALOG, DEFAULT_SCHEMA, call.function.name);
   duck::FunctionBinder binder(context);
   duck::ErrorData error;
   const auto found = binder.BindFunction(entry.name, entry.functions, call.children, error);
   if (!found.IsValid()) error.Throw();
-  extreme = binder.BindAggregateFunction(entry.functions.GetFunctionByOffset(found.GetIndex()),
-                                         std::move(call.children), std::move(call.filter));
+  aggregate = binder.BindAggregateFunction(entry.functions.GetFunctionByOffset(found.GetIndex()),
+                                           std::move(call.children), std::move(call.filter));
 }
 
 }  // namespace lacuna::query

@@ -1,24 +1,22 @@
 // Aggregates that take their value from one row: arg_min and arg_max, and first, last and any_value
-// with an ORDER BY, which the optimizer has made into those. Of rows that tie, `last` takes the
-// last, and the others the first.
+// once they have been made into those. Of rows that tie, each takes the first in its ORDER BY.
 #pragma once
-
-#include <span>
 
 #include "duckdb/planner/expression/bound_aggregate_expression.hpp"
 #include "query/duck.h"
 
 namespace lacuna::query {
 
+// Of the names of the functions that take their place here.
+inline constexpr const char* kOwnExtremePrefix = "extreme_";
+
 bool IsExtreme(const duck::BoundAggregateExpression& call);
-bool TakesLastTie(const duck::BoundAggregateExpression& call);
 
-// For a call that will be given its rows, and will merge its states, in their order. It leaves
-// alone all but extremes whose value and key have a fixed size. The state is plain bytes.
-void SettleTiesByArrival(duck::ClientContext& context, duck::BoundAggregateExpression& call);
+// For an extreme that will be given its rows, and will merge its states, in the rising order of the
+// first key of its ORDER BY. Returns false unless its types let its state be plain bytes.
+bool SettleTiesByArrival(duck::ClientContext& context, duck::BoundAggregateExpression& call);
 
-// For an extreme whose rows come in any order, and have the order of `ties`.
-void SettleTiesByKeys(duck::ClientContext& context, ExpressionPtr& extreme,
-                      std::span<const duck::BoundOrderByNode> ties);
+// If the call is an extreme, takes its ORDER BY into its state, so that rows may come in any order.
+void SettleTiesByKeys(duck::ClientContext& context, ExpressionPtr& aggregate);
 
 }  // namespace lacuna::query

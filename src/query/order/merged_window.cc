@@ -198,10 +198,11 @@ duck::PhysicalOperator& PlanMergedWindow(duck::ClientContext& context,
   for (const ExpressionPtr& key : longest.partitions) shape.block.groups.push_back(key->Copy());
   for (const duck::BoundOrderByNode& key : longest.orders) shape.block.order.push_back(key.Copy());
   // Parts have their rows in order, and merging keeps it.
-  if (shape.block.order.empty() || (rows.order && (rows.is_reordered || !CanReadAsParts(input)))) {
-    shape.block.order.emplace_back(
-        duck::OrderType::ASCENDING, duck::OrderByNullType::NULLS_LAST,
-        rows.order ? std::move(rows.order) : Constant(duck::Value::BIGINT(0)));
+  if (rows.order && (shape.block.order.empty() || rows.is_reordered || !CanReadAsParts(input))) {
+    shape.block.order.push_back(*std::move(rows.order));
+  } else if (shape.block.order.empty()) {
+    shape.block.order.emplace_back(duck::OrderType::ASCENDING, duck::OrderByNullType::NULLS_LAST,
+                                   Constant(duck::Value::BIGINT(0)));
   }
   duck::vector<duck::LogicalType> types = input.types;
   for (const ExpressionPtr& call : calls) {

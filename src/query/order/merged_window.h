@@ -4,9 +4,11 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "duckdb/execution/physical_plan_generator.hpp"
+#include "duckdb/planner/bound_result_modifier.hpp"
 #include "query/duck.h"
 
 namespace lacuna::query {
@@ -15,7 +17,8 @@ namespace lacuna::query {
 bool CanMergeWindow(duck::ClientContext& context, const duck::vector<ExpressionPtr>& calls);
 
 struct WindowInput {
-  ExpressionPtr order;        // as in row_order.h; may be null if no call can tell ties apart
+  // Settles ties as row_order.h does, or backwards. May be empty if no call can tell them apart.
+  std::optional<duck::BoundOrderByNode> order;
   bool is_reordered = false;  // Its scan does not give row groups in the table's order.
   bool feeds_answer = true;   // The answer may begin before the window has ended.
   // The answer may have begun when it starts. So it can decline only as it is planned, by a sample.

@@ -115,7 +115,8 @@ bool AsofIndex::ComesBefore(const Entry& one, const Entry& other) const {
 // Each task takes a run of blocks, and has its own place among the entries of each key.
 void AsofIndex::Deal(duck::ClientContext& context) {
   std::ranges::sort(blocks_, [this](const AsofRows::Block& one, const AsofRows::Block& other) {
-    return IsEarlier(ties_, one, 0, other, 0);
+    if (IsEarlier(ties_, other, 0, one, 0)) return false;
+    return IsEarlier(ties_, one, 0, other, 0) || one.times[0] < other.times[0];
   });
   size_t rows = 0;
   for (const AsofRows::Block& block : blocks_) rows += block.keys.size();

@@ -6,7 +6,6 @@
 #include "duckdb/planner/expression/bound_case_expression.hpp"
 #include "duckdb/planner/expression/bound_operator_expression.hpp"
 #include "query/plan/join_conditions.h"
-#include "query/plan/row_order.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
@@ -15,28 +14,28 @@ namespace {
 using duck::ExpressionType;
 using duck::LogicalOperator;
 
-void Note(duck::Binder& binder, LogicalOperator& root, LogicalOperator& op) {
-  for (auto& child : op.children) Note(binder, root, *child);
+void Note(RowOrder& order, LogicalOperator& op) {
+  for (auto& child : op.children) Note(order, *child);
   if (op.type != duck::LogicalOperatorType::LOGICAL_ASOF_JOIN) return;
   auto& join = op.Cast<duck::LogicalComparisonJoin>();
-  join.predicate = IsNotNull(OrderOfRows(binder, root, join.children[1]));
+  join.predicate = IsNotNull(order.ValueOf(join.children[1]));
 }
 
 // Sorts by `time`, then by `side`, then by `order`. It is null where the time is.
 ExpressionPtr Moment(duck::ClientContext& context, ExpressionPtr time, int8_t side,
                      ExpressionPtr order) {
-  duck::vector<ExpressionPtr> parts;
-  parts.push_back(time->Copy());
-  parts.push_back(Constant(duck::Value::TINYINT(side)));
-  if (order) parts.push_back(std::move(order));
+  OrderKeys parts;
+  parts.push_back(Ascending(time->Copy()));
+  parts.push_back(Ascending(Constant(duck::Value::TINYINT(side))));
+  if (order) parts.push_back(Ascending(std::move(order)));
   return duck::make_uniq<duck::BoundCaseExpression>(IsNotNull(std::move(time)),
-                                                    AscendingKey(context, std::move(parts)),
+                                                    Encoded(context, parts),
                                                     Constant(duck::Value(duck::LogicalType::BLOB)));
 }
 
 }  // namespace
 
-void NoteAsofOrders(duck::Binder& binder, LogicalOperator& plan) { Note(binder, plan, plan); }
+void NoteAsofOrders(RowOrder& order) { Note(order, *order.root()); }
 
 ExpressionPtr TakeAsofOrder(duck::LogicalComparisonJoin& join) {
   const ExpressionPtr note = std::move(join.predicate);

@@ -2,15 +2,14 @@
 // order (row_order.h) if it looks back, and the first if it looks ahead.
 #pragma once
 
-#include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
-#include "query/duck.h"
+#include "query/plan/row_order.h"
 
 namespace lacuna::query {
 
 // Before optimization, once tolerances are out of the joins. Gives each ASOF join the order of its
 // right side, in a form that the optimizer carries along.
-void NoteAsofOrders(duck::Binder& binder, duck::LogicalOperator& plan);
+void NoteAsofOrders(RowOrder& order);
 
 // After optimization, one of these must be called for each ASOF join.
 // Returns that order, over the right side's columns.

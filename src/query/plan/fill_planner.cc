@@ -8,6 +8,7 @@
 #include "duckdb/optimizer/optimizer_extension.hpp"
 #include "duckdb/planner/operator/logical_empty_result.hpp"
 #include "duckdb/planner/operator/logical_explain.hpp"
+#include "query/plan/aggregate_order.h"
 #include "query/plan/asof_ties.h"
 #include "query/plan/asof_tolerance.h"
 #include "query/plan/bars.h"
@@ -22,12 +23,12 @@
 #include "query/plan/plan_analysis.h"
 #include "query/plan/series_order.h"
 #include "query/plan/sort_ties.h"
-#include "query/plan/tie_keys.h"
 #include "query/plan/window_join_gaps.h"
 #include "query/plan/window_join_prevailing.h"
 #include "query/plan/window_order.h"
 #include "query/reuse/repeatable.h"
 #include "query/reuse/stored_misses.h"
+#include "query/scan/changed_rows.h"
 #include "query/scan/reach.h"
 #include "query/scan/sift.h"
 #include "query/scan/table_scan.h"
@@ -185,26 +186,27 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
     ApplyTolerancesAfterAsofJoins(input.optimizer.binder, plan);
     InlinePlainCtes(*plan);
     WeighJoinedScans(input.context, *plan);
-    NoteAsofOrders(input.optimizer.binder, *plan);
-    KeepOrdersOfGroupKeys(*plan);
     GuardFilteredArguments(*plan);
-    OrderWeightedWindows(input.optimizer.binder, *plan);
+    RowOrder order(input.optimizer.binder, plan);
+    if (ReadsOnlyChangedRows(input.context)) SortAnswer(order);
+    NoteAsofOrders(order);
+    OrderWeightedAggregates(order);
+    SettleTies(order);
     // PostgreSQL, too, gives rows as a window has sorted them.
-    KeepOrderInWindows(input.optimizer.binder, plan,
+    KeepOrderInWindows(order,
                        /*restores=*/!QueryState::Of(input.context).dialect.postgres);
     TurnGapsIntoBounds(input.context, plan);
-    HidePrevailingJoins(input.context, plan);
+    HidePrevailingJoins(order, plan);
   };
   extension.optimize_function = [](duck::OptimizerExtensionInput& input,
                                    duck::unique_ptr<duck::LogicalOperator>& plan) {
     RestorePrevailingJoins(*plan);
-    NoteRootForTies(input.context, plan);
     LetQuantilesTakeNan(*plan);
-    OrderWeightedAggregates(input.optimizer.binder, *plan);
-    SettleTies(input.optimizer.binder, plan, TieStage::kBeforePartials);
+    GatherWeightedAggregates(input.context, *plan);
+    ShowKeysOfExtremes(*plan);
     PlanFills(input, plan);
-    SettleTies(input.optimizer.binder, plan, TieStage::kAfterPartials);
-    PlanLargeTops(input.context, plan);
+    CompareTiesInExtremes(input.context, *plan);
+    PlanLargeTops(input.optimizer.binder, plan);
     PlanOrderedOperators(input.context, plan);
     PlanBars(input.context, plan);
   };

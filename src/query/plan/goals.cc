@@ -13,7 +13,7 @@
 #include "duckdb/planner/filter/constant_filter.hpp"
 #include "duckdb/planner/operator/logical_set_operation.hpp"
 #include "query/order/extremes.h"
-#include "query/plan/plain_ctes.h"
+#include "query/plan/sort_keys.h"
 #include "query/reuse/stored_ranks.h"
 #include "query/scan/table_scan.h"
 #include "query/types/bound_values.h"
@@ -52,6 +52,16 @@ bool StreamsOnlyScan(LogicalOperator& op) {
                                              : PlanOf(op) != nullptr;
 }
 
+// Whether it only passes on a scan's columns, so that no stand-in for a row can make it fail.
+bool ComputesNothing(LogicalOperator& op) {
+  if (op.type != Type::LOGICAL_PROJECTION) return PlanOf(op) != nullptr;
+  const auto is_bare = [](const ExpressionPtr& value) {
+    return value->GetExpressionClass() == duck::ExpressionClass::BOUND_COLUMN_REF ||
+           value->IsFoldable();
+  };
+  return std::ranges::all_of(op.expressions, is_bare) && ComputesNothing(*op.children[0]);
+}
+
 ExpressionPtr MaxOf(duck::ClientContext& context, duck::Value constant) {
   duck::vector<ExpressionPtr> arguments;
   arguments.push_back(Constant(std::move(constant)));
@@ -67,8 +77,11 @@ Condition KeyToReadFirst(const duck::Expression& key, uint64_t rows, const Linea
   std::set<size_t> used;
   ForEachReference(*value, [&](size_t slot) { used.insert(slot); });
   const size_t first = used.size() + lineage.scan().table_filters.filters.size();
-  const bool pays = 2 * first < lineage.scan().GetColumnIds().size() &&
-                    2 * rows < TableOf(lineage.scan()).root->tree.summary.row_groups;
+  const auto& slots = lineage.scan().GetColumnIds();
+  const size_t columns = slots.size() - std::ranges::count(slots, kRowNumberColumn,
+                                                           &duck::ColumnIndex::GetPrimaryIndex);
+  const bool pays =
+      2 * first < columns && 2 * rows < TableOf(lineage.scan()).root->tree.summary.row_groups;
   return pays ? value : nullptr;
 }
 
@@ -91,7 +104,7 @@ SortKey ExtremeKey(duck::ClientContext& context, const duck::Expression& key, bo
 }
 
 // For min(key), max(key), arg_min(value, key), arg_max(value, key), and for first, last and
-// any_value with ORDER BY, which the optimizer has made into those.
+// any_value once they have been made into those.
 std::optional<Goal> ExtremeGoal(duck::ClientContext& context,
                                 const duck::BoundAggregateExpression& aggregate,
                                 const Lineage& lineage) {
@@ -102,7 +115,9 @@ std::optional<Goal> ExtremeGoal(duck::ClientContext& context,
                              name.find("max") != std::string::npos, lineage)};
   if (!goal.key->value) return {};
   goal.recall = StoredRanksFor;
-  goal.keep_ties = TakesLastTie(aggregate);
+  // Of the rows that tie, it may want another than the table's first.
+  const auto* tie = aggregate.order_bys ? aggregate.order_bys->orders.data() : nullptr;
+  goal.keep_ties = tie != nullptr && (!IsTieKey(*tie) || tie->type == duck::OrderType::DESCENDING);
   if (arguments == 1 || name.ends_with("_null")) return goal;
   ExpressionPtr value = lineage.Translate(*aggregate.children[0]);
   if (!value) return {};
@@ -121,10 +136,8 @@ void PlanLimit(duck::LogicalLimit& limit, const Lineage& lineage) {
   }
   const uint64_t passed = offset == LimitNodeType::UNSET ? 0 : limit.offset_val.GetConstantValue();
   const uint64_t rows = limit.limit_val.GetConstantValue() + passed;
-  if (!IsFiltered(lineage) && StreamsOnlyScan(*limit.children[0]) &&
-      IsPlainScan(*limit.children[0])) {
+  if (!IsFiltered(lineage) && ComputesNothing(*limit.children[0]))
     lineage.plan().unused_rows = passed;
-  }
   if (!IsSmallLimit(lineage, rows - lineage.plan().unused_rows)) return;
   if (lineage.exact) {
     lineage.plan().goals.push_back({.rows = rows});
@@ -143,7 +156,8 @@ void PlanTopN(duck::ClientContext& context, duck::LogicalTopN& top, const Lineag
   if (!key.value && lineage.exact) key.value = KeyToReadFirst(*order.expression, rows, lineage);
   if (!key.value) return;
   if (lineage.exact) {
-    lineage.plan().goals.push_back({rows, key, top.orders.size() > 1, nullptr, StoredRanksFor});
+    const bool has_more_keys = top.orders.size() > 1 && !IsTieKey(top.orders[1]);
+    lineage.plan().goals.push_back({rows, key, has_more_keys, nullptr, StoredRanksFor});
     return;
   }
   if (!top.dynamic_filter && lineage.plan().in_union) return;

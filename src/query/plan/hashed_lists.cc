@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
-#include "query/order/key_columns.h"
 #include "query/plan/joins.h"
 #include "query/plan/substitute.h"
 #include "query/reuse/lookup.h"
@@ -19,9 +18,7 @@ ExpressionPtr MarkOf(const duck::LogicalOperator& op) {
   if (op.type != Type::LOGICAL_COMPARISON_JOIN) return nullptr;
   const auto& join = op.Cast<duck::LogicalComparisonJoin>();
   const auto items = ItemsOfLongInList(join);
-  if (!items || join.conditions[0].left->IsVolatile() ||
-      !IsKeyType(join.conditions[0].left->return_type))
-    return nullptr;
+  if (!items || join.conditions[0].left->return_type.IsNested()) return nullptr;
   ExpressionPtr mark = IsIn(join.conditions[0].left->Copy(), *items);
   return HashLongLists(mark) ? std::move(mark) : nullptr;
 }
@@ -39,13 +36,9 @@ class HashedList : public Substitute {
 }  // namespace
 
 void HashLongInLists(duck::ClientContext& context, duck::unique_ptr<duck::LogicalOperator>& plan) {
-  if (CanHashList(*plan)) {
-    HashLongInLists(context, plan->children[0]);
-    Substitute::Put(context, duck::make_uniq<HashedList>(), plan);
-  } else if (plan->type == Type::LOGICAL_FILTER || plan->type == Type::LOGICAL_PROJECTION ||
-             plan->type == Type::LOGICAL_UNION) {
-    for (auto& child : plan->children) HashLongInLists(context, child);
-  }
+  if (IsHashedList(*plan)) return;
+  for (auto& child : plan->children) HashLongInLists(context, child);
+  if (CanHashList(*plan)) Substitute::Put(context, duck::make_uniq<HashedList>(), plan);
 }
 
 bool CanHashList(const duck::LogicalOperator& join) { return MarkOf(join) != nullptr; }

@@ -1,4 +1,5 @@
-// The engine makes a join of a long IN list, and rows that pass a join can't be read as parts.
+// The engine makes a join of a long IN list, and rows that pass a join lose their order, and
+// can't be read as parts.
 #pragma once
 
 #include "duckdb/planner/logical_operator.hpp"
@@ -6,8 +7,7 @@
 
 namespace lacuna::query {
 
-// Has a projection look values up instead, in the joins that only filters, projections and unions
-// stand above.
+// Has a projection look values up instead, in all such joins but those of nested values.
 void HashLongInLists(duck::ClientContext& context, duck::unique_ptr<duck::LogicalOperator>& plan);
 
 bool CanHashList(const duck::LogicalOperator& join);

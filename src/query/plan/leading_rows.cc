@@ -11,7 +11,6 @@
 #include "query/order/leaders_sieve.h"
 #include "query/order/ordinals.h"
 #include "query/order/parts.h"
-#include "query/plan/hashed_lists.h"
 #include "query/plan/scan_order.h"
 #include "query/types/expressions.h"
 
@@ -57,7 +56,6 @@ void Sieve(duck::ClientContext& context, duck::unique_ptr<LogicalOperator>& inpu
     return IsKeyType(one->return_type) && !one->IsVolatile();
   };
   if (!std::ranges::all_of(values, suits) || !HasOrdinals(key.expression->return_type)) return;
-  HashLongInLists(context, input);
   auto sieve = duck::make_uniq<LeadersSieve>(std::move(values), RankingOf(key), rows);
   sieve->SetEstimatedCardinality(input->EstimateCardinality(context));
   sieve->children.push_back(std::move(input));

@@ -18,7 +18,7 @@
 #include "query/plan/leading_rows.h"
 #include "query/plan/memory_steps.h"
 #include "query/plan/scan_order.h"
-#include "query/plan/sort_ties.h"
+#include "query/plan/sort_keys.h"
 #include "query/plan/substitute.h"
 #include "query/plan/window_order.h"
 #include "query/scan/table_scan.h"
@@ -34,8 +34,6 @@ using Type = duck::LogicalOperatorType;
 // The columns that are read above an operator. Empty if any may be.
 using Used = std::optional<duck::column_binding_set_t>;
 
-bool IsTieKey(const duck::BoundOrderByNode& key) { return key.expression->GetAlias() == kTieAlias; }
-
 // Takes off the call that window_order.h may have added.
 ExpressionPtr TakeTieBreaker(LogicalOperator& window) {
   if (window.expressions.back()->GetAlias() != kTieAlias) return nullptr;
@@ -50,8 +48,7 @@ class MergedWindow : public Substitute {
                                duck::PhysicalPlanGenerator& planner) override {
     LogicalOperator& window = *children[0];
     const ExpressionPtr breaker = TakeTieBreaker(window);
-    if (breaker)
-      rows.order = std::move(breaker->Cast<duck::BoundWindowExpression>().orders.back().expression);
+    if (breaker) rows.order = std::move(breaker->Cast<duck::BoundWindowExpression>().orders.back());
     PhysicalOperator& merged =
         PlanMergedWindow(context, planner, planner.CreatePlan(*window.children[0]),
                          window.expressions, std::move(rows));
@@ -136,12 +133,7 @@ void TurnLeadsRound(LogicalOperator& window) {
   if (!std::ranges::all_of(window.expressions, can_turn)) return;
   for (ExpressionPtr& call : window.expressions) {
     if (is_lead(call)) call->SetExpressionTypeUnsafe(duck::ExpressionType::WINDOW_LAG);
-    for (duck::BoundOrderByNode& key : call->Cast<duck::BoundWindowExpression>().orders) {
-      const Ranking old = RankingOf(key);
-      key.type = old.descending ? duck::OrderType::ASCENDING : duck::OrderType::DESCENDING;
-      key.null_order =
-          old.nulls_first ? duck::OrderByNullType::NULLS_LAST : duck::OrderByNullType::NULLS_FIRST;
-    }
+    Reverse(call->Cast<duck::BoundWindowExpression>().orders);
   }
 }
 
@@ -159,7 +151,6 @@ void PlanWindow(duck::ClientContext& context, Plan& place) {
   if (!can_merge || IsOfGroups(*place) || ShowsItsSort(*place) ||
       HasTakenStep(context, MemoryStep::kUseEnginesSorts))
     return;
-  HashLongInLists(context, place->children[0]);
   if (ComesInOrder(*place->children[0])) ListPartsOfSeries(context, *place);
   auto merged = duck::make_uniq<MergedWindow>();
   const auto& order = place->expressions[0]->Cast<duck::BoundWindowExpression>().orders;
@@ -174,7 +165,6 @@ void PlanWindow(duck::ClientContext& context, Plan& place) {
 
 void PlanSort(duck::ClientContext& context, Plan& place) {
   auto& sort = place->Cast<duck::LogicalOrder>();
-  HashLongInLists(context, sort.children[0]);
   if (sort.orders.empty() || !ComesInOrder(*sort.children[0])) return;
   if (IsTieKey(sort.orders[0])) {
     auto columns = duck::make_uniq<duck::LogicalFilter>();
@@ -236,6 +226,7 @@ void DescribeUses(duck::ClientContext& context, LogicalOperator& op, const Uses&
 }  // namespace
 
 void PlanOrderedOperators(duck::ClientContext& context, Plan& plan) {
+  HashLongInLists(context, plan);
   Replace(context, plan);
   DescribeUses(context, *plan, {});
 }

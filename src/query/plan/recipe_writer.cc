@@ -86,6 +86,8 @@ class RecipeWriter {
     if (!Descend(input) || !AreFew(top.rows, *recipe_.scan)) return std::nullopt;
     key_.Add(KeyPart::kLimit, top.rows);
     for (const duck::BoundOrderByNode& order : op.orders) {
+      // Rows that tie so far stay in the table's order anyway.
+      if (IsRowNumber(*order.expression) && !top.order.empty()) break;
       // Intervals that compare as equal have different sort keys.
       const duck::LogicalType& type = order.expression->return_type;
       if (!IsFlat(type) || type.id() == duck::LogicalTypeId::INTERVAL) return std::nullopt;
@@ -98,7 +100,12 @@ class RecipeWriter {
     const auto columns = input.GetColumnBindings();
     for (size_t i = 0; i < columns.size(); ++i) {
       const duck::BoundColumnRefExpression column(input.types[i], columns[i]);
-      if (!IsFlat(input.types[i]) || !Add(KeyPart::kOutput, column, recipe_.inputs)) return {};
+      ExpressionPtr value = column.Copy();
+      if (IsRowNumber(column)) {
+        top.numbered.push_back(i);
+        value = Constant(duck::Value(column.return_type));
+      }
+      if (!IsFlat(input.types[i]) || !Add(KeyPart::kOutput, *value, recipe_.inputs)) return {};
     }
     return Finish();
   }
@@ -116,14 +123,20 @@ class RecipeWriter {
     if (IsWholeScan(op) || (recipe_.top && IsRankedScan(op))) {
       recipe_.scan = &op.Cast<duck::LogicalGet>();
       lineage_.emplace(*recipe_.scan);
+      const auto& slots = recipe_.scan->GetColumnIds();
+      for (size_t slot = 0; slot < slots.size(); ++slot) {
+        if (slots[slot].GetPrimaryIndex() == kRowNumberColumn)
+          row_numbers_.emplace(recipe_.scan->table_index, slot);
+      }
       return true;
     }
     if (op.children.empty() || !Descend(*op.children[0])) return false;
     switch (op.type) {
       case Type::LOGICAL_PROJECTION:
         for (size_t i = 0; i < op.expressions.size(); ++i) {
-          lineage_->Define({op.Cast<duck::LogicalProjection>().table_index, i},
-                           lineage_->Translate(*op.expressions[i]));
+          const duck::ColumnBinding column(op.Cast<duck::LogicalProjection>().table_index, i);
+          lineage_->Define(column, lineage_->Translate(*op.expressions[i]));
+          if (IsRowNumber(*op.expressions[i])) row_numbers_.insert(column);
         }
         return true;
       case Type::LOGICAL_FILTER:
@@ -176,14 +189,25 @@ class RecipeWriter {
     return true;
   }
 
+  bool IsRowNumber(const duck::Expression& value) const {
+    return value.GetExpressionClass() == duck::ExpressionClass::BOUND_COLUMN_REF &&
+           row_numbers_.contains(value.Cast<duck::BoundColumnRefExpression>().binding);
+  }
+
   bool AddAggregate(const duck::Expression& expression) {
-    ExpressionPtr translated = lineage_->Translate(expression);
+    const ExpressionPtr call = expression.Copy();
+    // Partials take rows in the order of the scanned table, which must be the one that is wanted.
+    if (const auto& order = call->Cast<duck::BoundAggregateExpression>().order_bys) {
+      if (!IsRowNumber(*order->orders[0].expression)) return false;
+      for (auto& key : order->orders) key.expression = Constant(duck::Value::BIGINT(0));
+    }
+    ExpressionPtr translated = lineage_->Translate(*call);
     if (!translated) return false;
     const auto& aggregate = recipe_.aggregates.emplace_back(
         duck::unique_ptr_cast<duck::Expression, duck::BoundAggregateExpression>(
             std::move(translated)));
+    if (IsExtreme(*aggregate) && !SettleTiesByArrival(context_, *aggregate)) return false;
     if (!IsMergeable(*aggregate)) return false;
-    SettleTiesByArrival(context_, *aggregate);
     key_.Add(KeyPart::kAggregate, Fingerprint(*aggregate));
     for (const ExpressionPtr& child : aggregate->children) recipe_.inputs.push_back(child->Copy());
     return true;
@@ -193,6 +217,7 @@ class RecipeWriter {
   Recipe recipe_;
   KeyWriter key_;
   std::optional<Lineage> lineage_;
+  duck::column_binding_set_t row_numbers_;  // The scan's own, which `lineage_` does not know.
 };
 
 }  // namespace

@@ -2,21 +2,22 @@
 
 #include <algorithm>
 #include <functional>
-#include <map>
 #include <utility>
+#include <vector>
 
-#include "duckdb/planner/expression/bound_case_expression.hpp"
-#include "duckdb/planner/expression/bound_columnref_expression.hpp"
-#include "duckdb/planner/expression/bound_operator_expression.hpp"
-#include "duckdb/planner/expression/bound_unnest_expression.hpp"
-#include "duckdb/planner/expression/bound_window_expression.hpp"
+#include "duckdb/planner/expression/list.hpp"
+#include "duckdb/planner/expression_binder.hpp"
+#include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/operator/list.hpp"
+#include "query/plan/order_rules.h"
 #include "query/scan/table_scan.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
 namespace {
 
+using duck::BoundColumnRefExpression;
+using duck::BoundOrderByNode;
 using duck::idx_t;
 using duck::JoinType;
 using duck::LogicalOperator;
@@ -25,10 +26,17 @@ using Expressions = duck::vector<ExpressionPtr>;
 using Plan = duck::unique_ptr<LogicalOperator>;
 using Type = duck::LogicalOperatorType;
 
-constexpr char kAscending[] = "ASC NULLS LAST";
+// Of a key that every row has. It is null only on the absent side of an outer join.
+constexpr const char* kNumberAlias = "__lacuna_number";
+// Of a key that Packed has made. Its bytes show where it ends.
+constexpr const char* kPackedAlias = "__lacuna_packed";
+// The engine's name for the rank by which it applies the LIMIT of a correlated subquery.
+constexpr const char* kLimitRankAlias = "limit_rownum";
+// A union or a CTE packs more into one. Otherwise a chain of them would double its keys at each.
+constexpr size_t kLooseKeysMax = 4;
 
 ExpressionPtr Column(const LogicalType& type, idx_t table, idx_t index) {
-  return duck::make_uniq<duck::BoundColumnRefExpression>(type, duck::ColumnBinding(table, index));
+  return duck::make_uniq<BoundColumnRefExpression>(type, duck::ColumnBinding(table, index));
 }
 
 void ForEachOperator(LogicalOperator& op, const std::function<void(LogicalOperator&)>& visit) {
@@ -36,219 +44,356 @@ void ForEachOperator(LogicalOperator& op, const std::function<void(LogicalOperat
   for (Plan& child : op.children) ForEachOperator(*child, visit);
 }
 
-class Orderer {
- public:
-  Orderer(duck::Binder& binder, LogicalOperator& root) : binder_(binder), root_(root) {}
+void AddWindow(duck::Binder& binder, Plan& place, ExpressionPtr call) {
+  auto window = duck::make_uniq<duck::LogicalWindow>(binder.GenerateTableIndex());
+  window->expressions.push_back(std::move(call));
+  window->AddChild(std::move(place));
+  place = std::move(window);
+}
 
-  ExpressionPtr Of(Plan& place) {
-    LogicalOperator& op = *place;
-    switch (op.type) {
-      case Type::LOGICAL_GET:
-        return PlanOf(op) != nullptr ? RowNumbersOf(op.Cast<duck::LogicalGet>()) : ByArrival(place);
-      case Type::LOGICAL_EXPRESSION_GET:
-      case Type::LOGICAL_CHUNK_GET:
-        return ByArrival(place);
-      case Type::LOGICAL_DUMMY_SCAN:
-        return Constant(duck::Value::BIGINT(0));
-      case Type::LOGICAL_FILTER:
-      case Type::LOGICAL_WINDOW:
-      case Type::LOGICAL_LIMIT:
-      case Type::LOGICAL_SAMPLE:
-      case Type::LOGICAL_MATERIALIZED_CTE:
-        return Of(op.children.back());
-      case Type::LOGICAL_PROJECTION:
-        op.expressions.push_back(Of(op.children[0]));
-        return std::move(ColumnsOf(op).back());
-      case Type::LOGICAL_ORDER_BY:
-        return OfSorted(op.Cast<duck::LogicalOrder>());
-      case Type::LOGICAL_DISTINCT:
-        return OfDistinct(op.Cast<duck::LogicalDistinct>());
-      case Type::LOGICAL_UNNEST:
-        return OfUnnest(op);
-      case Type::LOGICAL_UNION:
-        return OfUnion(op.Cast<duck::LogicalSetOperation>());
-      case Type::LOGICAL_CTE_REF:
-        return OfReference(op.Cast<duck::LogicalCTERef>());
-      case Type::LOGICAL_AGGREGATE_AND_GROUP_BY:
-        return OfGroups(op.Cast<duck::LogicalAggregate>());
-      case Type::LOGICAL_CROSS_PRODUCT:
-        return OfPairs(op);
-      case Type::LOGICAL_ANY_JOIN:
-      case Type::LOGICAL_ASOF_JOIN:
-      case Type::LOGICAL_COMPARISON_JOIN:
-      case Type::LOGICAL_DELIM_JOIN:
-        return OfJoin(op.Cast<duck::LogicalJoin>());
-      default:
-        return ByValues(op);
+// Adds `value` to the list unless it is there, and returns its place.
+idx_t PlaceIn(Expressions& list, const duck::Expression& value) {
+  const auto is_same = [&](const ExpressionPtr& one) { return one->Equals(value); };
+  const idx_t place = std::ranges::find_if(list, is_same) - list.begin();
+  if (place == list.size()) list.push_back(value.Copy());
+  return place;
+}
+
+// For a key whose value that column has.
+void PointAt(BoundOrderByNode& key, idx_t table, idx_t index) {
+  key.expression = duck::make_uniq<BoundColumnRefExpression>(
+      key.expression->GetAlias(), key.expression->return_type, duck::ColumnBinding(table, index));
+}
+
+OrderKeys Only(ExpressionPtr value) {
+  OrderKeys keys;
+  keys.push_back(Ascending(std::move(value)));
+  return keys;
+}
+
+OrderKeys ByNumber(ExpressionPtr number) {
+  number->SetAlias(kNumberAlias);
+  return Only(std::move(number));
+}
+
+OrderKeys Then(OrderKeys first, OrderKeys second) {
+  std::ranges::move(second, std::back_inserter(first));
+  return first;
+}
+
+bool IsPacked(const BoundOrderByNode& key) { return key.expression->GetAlias() == kPackedAlias; }
+
+bool SortAlike(const BoundOrderByNode& one, const BoundOrderByNode& other) {
+  return one.expression->return_type == other.expression->return_type && one.type == other.type &&
+         one.null_order == other.null_order && IsPacked(one) == IsPacked(other);
+}
+
+// One BLOB that sorts as the keys do. It does not encode a packed key again, which would double its
+// size each time. Where such a key is null, earlier keys have set its row apart.
+ExpressionPtr Packed(duck::ClientContext& context, const OrderKeys& keys) {
+  ExpressionPtr all;
+  for (auto next = keys.begin(); next != keys.end();) {
+    ExpressionPtr part;
+    if (IsPacked(*next)) {
+      auto bytes = duck::make_uniq<duck::BoundOperatorExpression>(
+          duck::ExpressionType::OPERATOR_COALESCE, LogicalType::BLOB);
+      bytes->children.push_back(next++->expression->Copy());
+      bytes->children.push_back(Constant(duck::Value::BLOB_RAW("")));
+      part = std::move(bytes);
+    } else {
+      const auto first = std::exchange(next, std::find_if(next, keys.end(), IsPacked));
+      part = Encoded(context, {first, next});
     }
+    all = all ? Call(context, "||", std::move(all), std::move(part)) : std::move(part);
+  }
+  all->SetAlias(kPackedAlias);
+  return all;
+}
+
+OrderKeys RowNumbersOf(duck::LogicalGet& scan) {
+  const auto& columns = scan.GetColumnIds();
+  const idx_t index =
+      std::ranges::find(columns, kRowNumberColumn, &duck::ColumnIndex::GetPrimaryIndex) -
+      columns.begin();
+  if (index == columns.size()) scan.AddColumnId(kRowNumberColumn);
+  return ByNumber(Column(LogicalType::BIGINT, scan.table_index, index));
+}
+
+// Null unless `op` is what the engine has made of a correlated ORDER BY and LIMIT.
+ExpressionPtr RankOfCorrelatedLimit(LogicalOperator& op) {
+  if (op.type != Type::LOGICAL_FILTER || op.children[0]->type != Type::LOGICAL_WINDOW ||
+      op.expressions.empty()) {
+    return nullptr;
+  }
+  ExpressionPtr rank;
+  duck::ExpressionIterator::VisitExpression<BoundColumnRefExpression>(
+      *op.expressions[0], [&](const BoundColumnRefExpression& column) {
+        if (column.GetAlias() == kLimitRankAlias) rank = column.Copy();
+      });
+  if (rank) op.Cast<duck::LogicalFilter>().projection_map.clear();
+  return rank;
+}
+
+}  // namespace
+
+class RowOrder::Walk {
+ public:
+  Walk(RowOrder& order, DistinctRows distinct)
+      : order_(order), binder_(order.binder_), distinct_(distinct) {}
+
+  OrderKeys Of(Plan& place) {
+    LogicalOperator& op = *place;
+    switch (OrderRuleOf(op)) {
+      case OrderRule::kTable:
+        return RowNumbersOf(op.Cast<duck::LogicalGet>());
+      case OrderRule::kArrival:
+        return ByArrival(place);
+      case OrderRule::kOneRow:
+        return {};
+      case OrderRule::kKeeps:
+        if (NumbersRows(op)) return ByNumber(std::move(ColumnsOf(op).back()));
+        if (ExpressionPtr rank = RankOfCorrelatedLimit(op)) return ByNumber(std::move(rank));
+        return Of(op.children.back());
+      case OrderRule::kProjects:
+        return Once(op, [&] { return OfProjection(op.Cast<duck::LogicalProjection>()); });
+      case OrderRule::kUnnests:
+        return Then(Of(op.children[0]),
+                    Once(op, [&] { return OfItems(op.Cast<duck::LogicalUnnest>()); }));
+      case OrderRule::kSorts:
+        return OfSorted(op.Cast<duck::LogicalOrder>());
+      case OrderRule::kAppends:
+        return Once(op, [&] { return OfUnion(op.Cast<duck::LogicalSetOperation>()); });
+      case OrderRule::kReadsCte:
+        return OfReference(op.Cast<duck::LogicalCTERef>());
+      case OrderRule::kJoins:
+        return OfJoin(op);
+      case OrderRule::kGroups:
+        return OfGroups(op);
+      case OrderRule::kDistinct:
+        return OfDistinct(op.Cast<duck::LogicalDistinct>());
+      case OrderRule::kByValues:
+        break;
+    }
+    return ByValues(ColumnsOf(op));
   }
 
  private:
-  ExpressionPtr Key(Expressions values) const {
-    if (values.empty()) return Constant(duck::Value::BIGINT(0));
-    return AscendingKey(binder_.context, std::move(values));
+  OrderKeys Once(const LogicalOperator& op, const std::function<OrderKeys()>& add_columns) {
+    const std::pair name(op.GetTableIndex()[0], distinct_);
+    if (!order_.known_.contains(name)) order_.known_.emplace(name, add_columns());
+    return CopyOf(order_.known_.at(name));
   }
 
-  // Each of the two is a number or a key. A key shows where it ends, so it is not encoded again,
-  // which would double its size at each join. It is null on the absent side of an outer join, so a
-  // byte says whether it is there.
-  ExpressionPtr Joined(ExpressionPtr first, ExpressionPtr second) const {
-    const auto bytes = [&](ExpressionPtr order) -> ExpressionPtr {
-      Expressions parts;
-      parts.push_back(std::move(order));
-      if (parts[0]->return_type != LogicalType::BLOB) return Key(std::move(parts));
-      auto present = duck::make_uniq<duck::BoundOperatorExpression>(
-          duck::ExpressionType::OPERATOR_COALESCE, LogicalType::BLOB);
-      present->children.push_back(Call(
-          binder_.context, "||", Constant(duck::Value::BLOB_RAW("\x01")), std::move(parts[0])));
-      present->children.push_back(Constant(duck::Value::BLOB_RAW("\xFF")));
-      return present;
-    };
-    return Call(binder_.context, "||", bytes(std::move(first)), bytes(std::move(second)));
+  OrderKeys FewOf(Plan& place) {
+    OrderKeys keys = Of(place);
+    return keys.size() > kLooseKeysMax ? Only(Packed(binder_.context, keys)) : std::move(keys);
   }
 
-  ExpressionPtr ByValues(LogicalOperator& op) const { return Key(ColumnsOf(op)); }
+  OrderKeys ByValues(const Expressions& values) const {
+    OrderKeys keys;
+    for (const ExpressionPtr& value : values) {
+      keys.push_back(Ascending(value->Copy()));
+      duck::ExpressionBinder::PushCollation(binder_.context, keys.back().expression,
+                                            value->return_type);
+    }
+    return keys;
+  }
 
   // A window with no order runs on one thread, and takes a source's rows as they are stored.
-  ExpressionPtr ByArrival(Plan& place) const {
-    auto number = duck::make_uniq<duck::BoundWindowExpression>(
-        duck::ExpressionType::WINDOW_ROW_NUMBER, LogicalType::BIGINT, nullptr, nullptr);
-    number->start = duck::WindowBoundary::UNBOUNDED_PRECEDING;
-    number->end = duck::WindowBoundary::CURRENT_ROW_ROWS;
-    auto window = duck::make_uniq<duck::LogicalWindow>(binder_.GenerateTableIndex());
-    window->expressions.push_back(std::move(number));
-    window->AddChild(std::move(place));
-    place = std::move(window);
-    return std::move(ColumnsOf(*place).back());
+  OrderKeys ByArrival(Plan& place) {
+    AddWindow(binder_, place, RowNumberOver({}, {}));
+    place->expressions[0]->SetAlias(kNumberAlias);
+    return Of(place);
   }
 
-  ExpressionPtr OfSorted(duck::LogicalOrder& op) {
-    Expressions arguments;
-    for (const duck::BoundOrderByNode& key : op.orders) {
-      arguments.push_back(key.expression->Copy());
-      arguments.push_back(Constant(duck::Value(key.GetOrderModifier())));
+  OrderKeys OfProjection(duck::LogicalProjection& op) {
+    OrderKeys keys = Of(op.children[0]);
+    for (BoundOrderByNode& key : keys)
+      PointAt(key, op.table_index, PlaceIn(op.expressions, *key.expression));
+    return keys;
+  }
+
+  OrderKeys OfSorted(duck::LogicalOrder& op) {
+    OrderKeys keys;
+    for (const BoundOrderByNode& key : op.orders) {
+      if (!IsTieKey(key)) keys.push_back(key.Copy());
     }
-    // This may be computed above an outer join, where NULLS FIRST must not meet an absent row.
-    ExpressionPtr earlier = Of(op.children[0]);
-    ExpressionPtr is_present = IsNotNull(earlier->Copy());
-    return duck::make_uniq<duck::BoundCaseExpression>(
-        std::move(is_present),
-        Joined(Call(binder_.context, "create_sort_key", std::move(arguments)), std::move(earlier)),
-        Constant(duck::Value(LogicalType::BLOB)));
+    for (BoundOrderByNode& key : Of(op.children[0])) {
+      if (!HasKey(keys, *key.expression)) keys.push_back(std::move(key));
+    }
+    return keys;
   }
 
-  // Equal rows take the place of the last of them. DISTINCT ON keeps the first that it may.
-  ExpressionPtr OfDistinct(duck::LogicalDistinct& op) {
-    ExpressionPtr order = Of(op.children[0]);
-    const bool whole_rows = op.distinct_type == duck::DistinctType::DISTINCT;
+  // DISTINCT ON keeps the first row that it may, which stays in its place. For SELECT DISTINCT to
+  // keep the place of the last of its equal rows, it becomes a DISTINCT ON.
+  OrderKeys OfDistinct(duck::LogicalDistinct& op) {
+    if (op.distinct_type == duck::DistinctType::DISTINCT) order_.of_whole_rows_.insert(&op);
+    const bool whole_rows = order_.of_whole_rows_.contains(&op);
+    if (whole_rows && distinct_ == DistinctRows::kByValues) return ByValues(op.distinct_targets);
+    OrderKeys keys = Of(op.children[0]);
     if (whole_rows || !op.order_by) op.order_by = duck::make_uniq<duck::BoundOrderModifier>();
-    op.order_by->orders.emplace_back(
-        whole_rows ? duck::OrderType::DESCENDING : duck::OrderType::ASCENDING,
-        duck::OrderByNullType::NULLS_LAST, order->Copy());
+    AddTieKeys(op.order_by->orders, keys);
+    if (whole_rows) Reverse(op.order_by->orders);
+    if (op.order_by->orders.empty()) op.order_by.reset();
     op.distinct_type = duck::DistinctType::DISTINCT_ON;
-    return order;
+    return keys;
   }
 
   // A row's items go by their places, which are unnested beside them. A list that depends on chance
   // can't be computed twice, and goes by its values.
-  ExpressionPtr OfUnnest(LogicalOperator& op) {
-    const size_t lists = op.expressions.size();
-    for (size_t i = 0; i < lists; ++i) {
-      ExpressionPtr list = op.expressions[i]->Cast<duck::BoundUnnestExpression>().child->Copy();
-      if (list->IsVolatile() || list->return_type.id() != duck::LogicalTypeId::LIST) continue;
-      auto places = duck::make_uniq<duck::BoundUnnestExpression>(LogicalType::BIGINT);
-      places->child = Call(binder_.context, "range", Call(binder_.context, "len", std::move(list)));
-      op.expressions.push_back(std::move(places));
+  OrderKeys OfItems(duck::LogicalUnnest& op) const {
+    OrderKeys places;
+    Expressions drawn;
+    for (size_t i = 0, lists = op.expressions.size(); i < lists; ++i) {
+      const auto& call = op.expressions[i]->Cast<duck::BoundUnnestExpression>();
+      if (call.child->IsVolatile()) {
+        drawn.push_back(Column(call.return_type, op.unnest_index, i));
+      } else if (call.child->return_type.id() != duck::LogicalTypeId::SQLNULL) {
+        places.push_back(Ascending(PlacesOfItems(op, *call.child)));
+      }
     }
-    Expressions values = ColumnsOf(op);
-    const bool has_places = op.expressions.size() == 2 * lists;
-    values.erase(values.begin(),
-                 values.end() - static_cast<ptrdiff_t>(has_places ? lists : op.expressions.size()));
-    return Joined(Of(op.children[0]), Key(std::move(values)));
+    return Then(std::move(places), ByValues(drawn));
   }
 
-  // For an input whose columns count by position. Returns the type of the one that it adds.
-  LogicalType AppendOrder(Plan& place, const std::function<ExpressionPtr(ExpressionPtr)>& wrap) {
-    Expressions columns = ColumnsOf(*place);
-    columns.push_back(wrap(Of(place)));
-    LogicalType type = columns.back()->return_type;
-    auto projection =
-        duck::make_uniq<duck::LogicalProjection>(binder_.GenerateTableIndex(), std::move(columns));
-    projection->AddChild(std::move(place));
-    place = std::move(projection);
-    return type;
+  ExpressionPtr PlacesOfItems(duck::LogicalUnnest& op, const duck::Expression& list) const {
+    duck::BoundUnnestExpression places(LogicalType::BIGINT);
+    places.child = Call(binder_.context, "range", Call(binder_.context, "len", list.Copy()));
+    return Column(LogicalType::BIGINT, op.unnest_index, PlaceIn(op.expressions, places));
   }
 
-  ExpressionPtr OfUnion(duck::LogicalSetOperation& op) {
-    if (!op.setop_all) return ByValues(op);
-    for (int part = 0; std::cmp_less(part, op.children.size()); ++part) {
-      AppendOrder(op.children[part], [&](ExpressionPtr order) {
-        return Joined(Constant(duck::Value::INTEGER(part)), std::move(order));
-      });
+  // The part's number, and then its keys. Parts share the columns of keys that sort alike.
+  OrderKeys OfUnion(duck::LogicalSetOperation& op) {
+    OrderKeys shared;
+    std::vector<Expressions> parts;
+    for (Plan& part : op.children) {
+      Expressions columns = ColumnsOf(*part);
+      const auto number = duck::Value::INTEGER(static_cast<int32_t>(parts.size()));
+      size_t next = 0;
+      for (BoundOrderByNode& key : Then(Only(Constant(number)), FewOf(part))) {
+        for (; next < shared.size() && !SortAlike(shared[next], key); ++next)
+          columns.emplace_back();
+        if (next++ == shared.size()) shared.push_back(key.Copy());
+        columns.push_back(std::move(key.expression));
+      }
+      parts.push_back(std::move(columns));
     }
-    return Column(LogicalType::BLOB, op.table_index, op.column_count++);
+    for (size_t part = 0; part < parts.size(); ++part) {
+      parts[part].resize(op.column_count + shared.size());
+      for (size_t i = 0; i < shared.size(); ++i) {
+        ExpressionPtr& column = parts[part][op.column_count + i];
+        if (!column) column = Constant(duck::Value(shared[i].expression->return_type));
+      }
+      Project(binder_, op.children[part], std::move(parts[part]));
+    }
+    for (BoundOrderByNode& key : shared) PointAt(key, op.table_index, op.column_count++);
+    return shared;
   }
 
-  // All references to a CTE share one column, or a chain of CTEs would double the work at each.
-  ExpressionPtr OfReference(duck::LogicalCTERef& reference) {
-    if (const auto known = order_columns_.find(reference.cte_index); known != order_columns_.end())
-      return std::move(ColumnsOf(reference)[known->second]);
-    duck::LogicalCTE* cte = nullptr;
-    ForEachOperator(root_, [&](LogicalOperator& op) {
-      if (op.type != Type::LOGICAL_MATERIALIZED_CTE) return;
-      auto& candidate = op.Cast<duck::LogicalMaterializedCTE>();
-      if (candidate.table_index == reference.cte_index) cte = &candidate;
-    });
-    if (cte == nullptr) return ByValues(reference);  // It is recursive.
-    const LogicalType type = AppendOrder(cte->children[0], std::identity());
-    order_columns_[reference.cte_index] = reference.chunk_types.size();
-    ++cte->column_count;
-    ForEachOperator(root_, [&](LogicalOperator& op) {
+  OrderKeys OfReference(duck::LogicalCTERef& reference) {
+    duck::LogicalCTE* cte = CteOf(*order_.root_, reference);
+    if (cte == nullptr) return ByValues(ColumnsOf(reference));
+    OrderKeys keys = Once(*cte, [&] { return OfCte(*cte); });
+    for (BoundOrderByNode& key : keys)
+      key.expression->Cast<BoundColumnRefExpression>().binding.table_index = reference.table_index;
+    return keys;
+  }
+
+  // All its references get the new columns.
+  OrderKeys OfCte(duck::LogicalCTE& cte) {
+    Expressions columns = ColumnsOf(*cte.children[0]);
+    const size_t own = columns.size();
+    OrderKeys keys = FewOf(cte.children[0]);
+    for (BoundOrderByNode& key : keys)
+      PointAt(key, cte.table_index, PlaceIn(columns, *key.expression));
+    cte.column_count += columns.size() - own;
+    ForEachOperator(*order_.root_, [&](LogicalOperator& op) {
       if (op.type != Type::LOGICAL_CTE_REF) return;
       auto& use = op.Cast<duck::LogicalCTERef>();
-      if (use.cte_index != reference.cte_index) return;
-      use.chunk_types.push_back(type);
-      use.bound_columns.emplace_back("order");
+      for (size_t i = own; use.cte_index == cte.table_index && i < columns.size(); ++i) {
+        use.chunk_types.push_back(columns[i]->return_type);
+        use.bound_columns.emplace_back("order");
+      }
     });
-    return std::move(ColumnsOf(reference).back());
+    Project(binder_, cte.children[0], std::move(columns));
+    return keys;
   }
 
-  ExpressionPtr OfGroups(duck::LogicalAggregate& op) const {
+  OrderKeys OfGroups(LogicalOperator& op) const {
     Expressions columns = ColumnsOf(op);
-    // With ROLLUP and the like, two groups may have the same keys.
-    if (op.grouping_sets.size() <= 1) columns.resize(op.groups.size());
-    return Key(std::move(columns));
+    if (op.type == Type::LOGICAL_PIVOT) {
+      columns.resize(op.Cast<duck::LogicalPivot>().bound_pivot.group_count);
+    } else if (const auto& groups = op.Cast<duck::LogicalAggregate>();
+               groups.grouping_sets.size() <= 1) {  // With ROLLUP, two may have the same keys.
+      columns.resize(groups.groups.size());
+    }
+    return ByValues(columns);
   }
 
-  ExpressionPtr OfPairs(LogicalOperator& op) {
-    ExpressionPtr left = Of(op.children[0]);
-    return Joined(std::move(left), Of(op.children[1]));
-  }
-
-  ExpressionPtr OfJoin(duck::LogicalJoin& join) {
-    switch (join.join_type) {
+  OrderKeys OfJoin(LogicalOperator& join) {
+    Plan& left = join.children[0];
+    Plan& right = join.children[1];
+    const auto pairs = [&](OrderKeys first, Plan& second) {
+      return Then(std::move(first), Of(second));
+    };
+    switch (join.type == Type::LOGICAL_CROSS_PRODUCT ? JoinType::INNER
+                                                     : join.Cast<duck::LogicalJoin>().join_type) {
       case JoinType::SEMI:
       case JoinType::ANTI:
       case JoinType::MARK:
       case JoinType::SINGLE:
-        return Of(join.children[0]);
+        return Of(left);
       case JoinType::RIGHT_SEMI:
       case JoinType::RIGHT_ANTI:
-        return Of(join.children[1]);
+        return Of(right);
       case JoinType::INNER:
       case JoinType::LEFT:
-        return join.type == Type::LOGICAL_ASOF_JOIN ? Of(join.children[0]) : OfPairs(join);
-      default:
-        return OfPairs(join);
+        return join.type == Type::LOGICAL_ASOF_JOIN ? Of(left) : pairs(Of(left), right);
+      case JoinType::RIGHT:
+        return pairs(Of(right), left);
+      case JoinType::OUTER:
+        return pairs(WithAbsentLast(left), right);
+      case JoinType::INVALID:
+        break;
     }
+    throw duck::InternalException("a join has no type");
   }
 
+  // For the left side of a FULL JOIN, whose own keys may be null or put nulls first.
+  OrderKeys WithAbsentLast(Plan& side) {
+    if (PlanOf(*side) != nullptr) return Of(side);
+    if (side->type != Type::LOGICAL_UNNEST || side->expressions[0]->GetAlias() != kNumberAlias) {
+      // Unlike a projection, the unnest of one item adds a column and renames no other.
+      auto item = duck::make_uniq<duck::BoundUnnestExpression>(LogicalType::BOOLEAN);
+      item->child = Constant(duck::Value::LIST({duck::Value::BOOLEAN(true)}));
+      item->SetAlias(kNumberAlias);
+      auto marked = duck::make_uniq<duck::LogicalUnnest>(binder_.GenerateTableIndex());
+      marked->expressions.push_back(std::move(item));
+      marked->AddChild(std::move(side));
+      side = std::move(marked);
+    }
+    return Then(Only(Column(LogicalType::BOOLEAN, side->GetTableIndex()[0], 0)),
+                Of(side->children[0]));
+  }
+
+  RowOrder& order_;
   duck::Binder& binder_;
-  LogicalOperator& root_;
-  std::map<idx_t, size_t> order_columns_;  // By CTE.
+  const DistinctRows distinct_;
 };
 
-}  // namespace
+OrderKeys RowOrder::KeysOf(Plan& place, DistinctRows distinct) {
+  return Walk(*this, distinct).Of(place);
+}
+
+ExpressionPtr RowOrder::ValueOf(Plan& place) {
+  OrderKeys keys = KeysOf(place, DistinctRows::kAtLastEqualRow);
+  if (keys.empty()) return Constant(duck::Value::BIGINT(0));
+  const bool is_number = keys.size() == 1 && keys[0].expression->GetAlias() == kNumberAlias;
+  return is_number ? std::move(keys[0].expression) : Packed(binder_.context, keys);
+}
+
+bool NumbersRows(const LogicalOperator& op) {
+  return op.type == Type::LOGICAL_WINDOW && op.expressions[0]->GetAlias() == kNumberAlias;
+}
 
 Expressions ColumnsOf(LogicalOperator& op) {
   op.ResolveOperatorTypes();
@@ -259,33 +404,19 @@ Expressions ColumnsOf(LogicalOperator& op) {
   return columns;
 }
 
-ExpressionPtr RowNumbersOf(duck::LogicalGet& scan) {
-  const auto& columns = scan.GetColumnIds();
-  const idx_t index =
-      std::ranges::find(columns, kRowNumberColumn, &duck::ColumnIndex::GetPrimaryIndex) -
-      columns.begin();
-  if (index == columns.size()) scan.AddColumnId(kRowNumberColumn);
-  return Column(LogicalType::BIGINT, scan.table_index, index);
+void Project(duck::Binder& binder, Plan& place, Expressions columns) {
+  auto projection =
+      duck::make_uniq<duck::LogicalProjection>(binder.GenerateTableIndex(), std::move(columns));
+  projection->AddChild(std::move(place));
+  place = std::move(projection);
 }
 
-duck::BoundOrderByNode Ascending(ExpressionPtr key) {
-  return {duck::OrderType::ASCENDING, duck::OrderByNullType::NULLS_LAST, std::move(key)};
-}
-
-ExpressionPtr OrderOfRows(duck::Binder& binder, LogicalOperator& root, Plan& place) {
-  return Orderer(binder, root).Of(place);
-}
-
-ExpressionPtr AscendingKey(duck::ClientContext& context, Expressions values) {
-  Expressions arguments;
-  for (ExpressionPtr& value : values) {
-    arguments.push_back(std::move(value));
-    arguments.push_back(Constant(duck::Value(kAscending)));
-  }
-  // The engine gives a short key as a BIGINT, unless one of its parts has no fixed size.
-  arguments.push_back(Constant(duck::Value("")));
-  arguments.push_back(Constant(duck::Value(kAscending)));
-  return Call(context, "create_sort_key", std::move(arguments));
+ExpressionPtr IsFirstAmongEquals(duck::Binder& binder, Plan& place, const Expressions& values,
+                                 OrderKeys order) {
+  AddWindow(binder, place, RowNumberOver(values, std::move(order)));
+  return duck::make_uniq<duck::BoundComparisonExpression>(duck::ExpressionType::COMPARE_EQUAL,
+                                                          std::move(ColumnsOf(*place).back()),
+                                                          Constant(duck::Value::BIGINT(1)));
 }
 
 }  // namespace lacuna::query

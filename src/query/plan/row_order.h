@@ -1,4 +1,5 @@
-// Gives the rows of any part of a plan an order that no thread or optimization can change.
+// The order of the rows of any part of a query. It follows from the query as it is written, so it
+// is worked out only here, before the optimizer runs, and then travels through the plan as columns.
 //
 // A table's rows are in the table's order, and so are those of VALUES and of a client's table.
 // Filters, projections, windows, CTEs and unnest keep it. ORDER BY comes before it, UNION ALL puts
@@ -6,25 +7,55 @@
 // several, such as groups, go by their values.
 #pragma once
 
+#include <cstdint>
+#include <map>
+#include <set>
+#include <utility>
+
 #include "duckdb/planner/binder.hpp"
-#include "duckdb/planner/bound_result_modifier.hpp"
-#include "duckdb/planner/operator/logical_get.hpp"
-#include "query/duck.h"
+#include "query/plan/sort_keys.h"
 
 namespace lacuna::query {
 
-// Before optimization. Returns a BIGINT or a BLOB that sorts the rows of `place` in that order. It
-// adds the columns which that needs, at the end, to `place` and to the CTEs in `root` that it
-// reads.
-ExpressionPtr OrderOfRows(duck::Binder& binder, duck::LogicalOperator& root,
-                          duck::unique_ptr<duck::LogicalOperator>& place);
+// Where a row stands after SELECT DISTINCT.
+enum class DistinctRows : uint8_t { kByValues, kAtLastEqualRow };
 
-// The column of a published table's scan that has its row numbers. It is added if need be.
-ExpressionPtr RowNumbersOf(duck::LogicalGet& scan);
+// For one plan that has not been optimized.
+class RowOrder {
+ public:
+  RowOrder(duck::Binder& binder, duck::unique_ptr<duck::LogicalOperator>& root)
+      : binder_(binder), root_(root) {}
+
+  // Keys that sort the rows of `place`, and in which only equal rows can tie. A single row has
+  // none. It adds the columns that they need, at the end, to `place` and to the CTEs that it reads.
+  OrderKeys KeysOf(duck::unique_ptr<duck::LogicalOperator>& place, DistinctRows distinct);
+  // The same order as one BIGINT or BLOB, with DistinctRows::kAtLastEqualRow.
+  ExpressionPtr ValueOf(duck::unique_ptr<duck::LogicalOperator>& place);
+
+  duck::Binder& binder() const { return binder_; }
+  duck::unique_ptr<duck::LogicalOperator>& root() const { return root_; }
+
+ private:
+  class Walk;
+
+  duck::Binder& binder_;
+  duck::unique_ptr<duck::LogicalOperator>& root_;
+  // By the table index of each projection, union and CTE that has been given columns for them.
+  std::map<std::pair<duck::idx_t, DistinctRows>, OrderKeys> known_;
+  std::set<const duck::LogicalOperator*> of_whole_rows_;  // Each was a SELECT DISTINCT.
+};
+
+// Whether `op` is a window that RowOrder has added to number its input's rows from 1.
+bool NumbersRows(const duck::LogicalOperator& op);
+
 duck::vector<ExpressionPtr> ColumnsOf(duck::LogicalOperator& op);
-duck::BoundOrderByNode Ascending(ExpressionPtr key);
-
-// A BLOB that sorts by the first of the values, then by the second, and so on, with nulls last.
-ExpressionPtr AscendingKey(duck::ClientContext& context, duck::vector<ExpressionPtr> values);
+// Puts a projection of `columns` above `place`.
+void Project(duck::Binder& binder, duck::unique_ptr<duck::LogicalOperator>& place,
+             duck::vector<ExpressionPtr> columns);
+// Puts a window above `place`. Returns the test that a row is the first, by `order`, of those that
+// have its `values`.
+ExpressionPtr IsFirstAmongEquals(duck::Binder& binder,
+                                 duck::unique_ptr<duck::LogicalOperator>& place,
+                                 const duck::vector<ExpressionPtr>& values, OrderKeys order);
 
 }  // namespace lacuna::query

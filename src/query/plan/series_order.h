@@ -1,15 +1,14 @@
 // The aggregates of series/functions.h get their rows in order without being told to: by their time
-// if they have one, and then as row_order.h says.
+// if they have one, and then as row_order.h says. In a window, window_order.h sees to that.
 #pragma once
 
-#include "duckdb/planner/binder.hpp"
-#include "query/duck.h"
+#include "query/plan/row_order.h"
 
 namespace lacuna::query {
 
-// Before optimization. The engine adds up a frame that is a whole partition in any order.
-void OrderWeightedWindows(duck::Binder& binder, duck::LogicalOperator& plan);
-// After optimization, and before ties are settled.
-void OrderWeightedAggregates(duck::Binder& binder, duck::LogicalOperator& plan);
+// Before optimization.
+void OrderWeightedAggregates(RowOrder& order);
+// After it. Spares those that it can their sort: see series/gathered.h.
+void GatherWeightedAggregates(duck::ClientContext& context, duck::LogicalOperator& plan);
 
 }  // namespace lacuna::query

@@ -7,6 +7,7 @@
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/operator/logical_column_data_get.hpp"
 #include "duckdb/planner/operator/logical_expression_get.hpp"
+#include "query/plan/row_order.h"
 #include "query/reuse/purity.h"
 #include "query/reuse/recipe.h"
 #include "query/scan/row_group_reader.h"
@@ -66,6 +67,21 @@ KnownValues CopyRows(duck::ClientContext& context, const duck::LogicalOperator& 
   return rows;
 }
 
+KnownValues Numbered(duck::ClientContext& context, const duck::ColumnDataCollection& given) {
+  duck::vector<duck::LogicalType> types = given.Types();
+  types.emplace_back(duck::LogicalType::BIGINT);
+  KnownValues rows = NoRows(context, types);
+  for (duck::DataChunk& batch : given.Chunks()) {
+    duck::DataChunk wider;
+    for (duck::Vector& column : batch.data) wider.data.emplace_back(column);
+    wider.data.emplace_back(types.back());
+    wider.data.back().Sequence(static_cast<int64_t>(rows->Count()) + 1, 1, batch.size());
+    wider.SetCardinality(batch.size());
+    rows->Append(wider);
+  }
+  return rows;
+}
+
 }  // namespace
 
 std::optional<SmallSide> SmallSide::OfLeaf(duck::ClientContext& context,
@@ -92,7 +108,7 @@ std::optional<SmallSide> SmallSide::OfLeaf(duck::ClientContext& context,
 
 std::optional<SmallSide> SmallSide::Of(duck::ClientContext& context, duck::LogicalOperator& op) {
   if (PassesRowsOn(op)) return Of(context, *op.children[0]);
-  if (op.type != Type::LOGICAL_PROJECTION && op.type != Type::LOGICAL_FILTER) {
+  if (op.type != Type::LOGICAL_PROJECTION && op.type != Type::LOGICAL_FILTER && !NumbersRows(op)) {
     return OfLeaf(context, op);
   }
   std::optional<SmallSide> input = Of(context, *op.children[0]);
@@ -101,7 +117,8 @@ std::optional<SmallSide> SmallSide::Of(duck::ClientContext& context, duck::Logic
     const auto apply = [&](const ExpressionPtr& condition) { return input->Filter(*condition); };
     return std::ranges::all_of(op.expressions, apply) ? std::move(input) : std::nullopt;
   }
-  KnownValues rows = input->Evaluate(op.expressions);
+  KnownValues rows =
+      NumbersRows(op) ? Numbered(context, *input->rows_) : input->Evaluate(op.expressions);
   if (!rows) return std::nullopt;
   return SmallSide(context, op.GetColumnBindings(), std::move(rows));
 }

@@ -6,10 +6,9 @@
 
 #include "duckdb/planner/expression/bound_columnref_expression.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
+#include "duckdb/planner/operator/logical_filter.hpp"
 #include "query/plan/asof_join.h"
 #include "query/plan/join_conditions.h"
-#include "query/plan/row_order.h"
-#include "query/plan/tie_keys.h"
 #include "query/plan/window_join_prevailing.h"
 #include "query/prune/key_set.h"
 #include "query/scan/asof_keys.h"
@@ -74,30 +73,6 @@ bool IfFlipped(LogicalComparisonJoin& join, const auto& test) {
   return holds;
 }
 
-// The index is built faster from rows whose order it knows. Only prevailing rows need it.
-ExpressionPtr OrderOfRight(duck::Binder& binder, WindowJoin& join) {
-  const auto before = join.children[1]->GetColumnBindings();
-  TieKeys ties = TieKeysOf(binder, join.children[1]);
-  const auto after = join.children[1]->GetColumnBindings();
-  for (duck::idx_t& place : join.right_projection_map)
-    place = std::ranges::find(after, before[place]) - after.begin();
-  if (!ties.complete) {
-    for (ExpressionPtr& column : ColumnsOf(*join.children[1]))
-      ties.keys.push_back(Ascending(std::move(column)));
-  }
-  if (ties.keys.size() == 1 && ties.keys[0].type == duck::OrderType::ASCENDING &&
-      ties.keys[0].expression->return_type == duck::LogicalType::BIGINT) {
-    return std::move(ties.keys[0].expression);
-  }
-  if (!join.ends.prevailing || ties.keys.empty()) return Constant(duck::Value::BIGINT(0));
-  duck::vector<ExpressionPtr> parts;
-  for (duck::BoundOrderByNode& key : ties.keys) {
-    parts.push_back(std::move(key.expression));
-    parts.push_back(Constant(duck::Value(key.GetOrderModifier())));
-  }
-  return Call(binder.context, "create_sort_key", std::move(parts));
-}
-
 Plan AsWindowJoin(duck::Binder& binder, LogicalComparisonJoin& old, Band band) {
   auto join = duck::make_uniq<WindowJoin>(old.join_type);
   join->SetEstimatedCardinality(old.EstimateCardinality(binder.context));
@@ -106,6 +81,8 @@ Plan AsWindowJoin(duck::Binder& binder, LogicalComparisonJoin& old, Band band) {
   join->right_projection_map = std::move(old.right_projection_map);
   JoinCondition& start = old.conditions[band.start];
   JoinCondition& end = old.conditions[band.end];
+  join->order = OrderOfPrevailing(*start.left);
+  if (!join->order) join->order = Constant(duck::Value::BIGINT(0));
   join->ends = {.open_start = start.comparison == ExpressionType::COMPARE_LESSTHAN,
                 .open_end = end.comparison == ExpressionType::COMPARE_GREATERTHAN,
                 .prevailing = TakeOutPrevailing(start.left)};
@@ -132,15 +109,18 @@ void Find(duck::Binder& binder, Plan& place, bool is_aggregated) {
   };
   const bool as_it_stands = gains();
   if (!as_it_stands && !IfFlipped(join, gains)) return;
-  KeepingColumns(place, [&] {
-    if (!as_it_stands) Flip(join);
-    const std::optional<Band> band = IndexedBand(join);
-    if (!band) RefusePrevailing();
-    place = AsWindowJoin(binder, join, *band);
-    // It must be in the plan by the time that a CTE below it is widened.
-    auto& made = dynamic_cast<WindowJoin&>(*place);
-    made.order = OrderOfRight(binder, made);
-  });
+  const auto columns = join.GetColumnBindings();
+  if (!as_it_stands) Flip(join);
+  const std::optional<Band> band = IndexedBand(join);
+  if (!band) RefusePrevailing();
+  place = AsWindowJoin(binder, join, *band);
+  const auto flipped = place->GetColumnBindings();
+  if (flipped == columns) return;
+  auto as_before = duck::make_uniq<duck::LogicalFilter>();
+  for (const duck::ColumnBinding& column : columns)
+    as_before->projection_map.push_back(std::ranges::find(flipped, column) - flipped.begin());
+  as_before->AddChild(std::move(place));
+  place = std::move(as_before);
 }
 
 // Shows an ASOF join's watcher both ends of each window, as if they were two left rows.
@@ -194,12 +174,6 @@ void PruneByWindows(duck::ClientContext& context, WindowJoin& join, const Lineag
 }
 
 }  // namespace
-
-bool MayBeWindowJoin(LogicalOperator& op) {
-  if (op.type != Type::LOGICAL_COMPARISON_JOIN) return false;
-  auto& join = op.Cast<LogicalComparisonJoin>();
-  return BandOf(join) || IfFlipped(join, [&] { return BandOf(join).has_value(); });
-}
 
 void FindWindowJoins(duck::Binder& binder, Plan& plan) { Find(binder, plan, false); }
 

@@ -21,12 +21,9 @@ struct WindowJoin : duck::LogicalComparisonJoin {
 
   size_t keys = 0;
   WindowEnds ends;
-  ExpressionPtr order;  // of the right rows
+  ExpressionPtr order;  // of the right rows, or a constant if none of them prevails
   std::shared_ptr<WindowCover> cover;
 };
-
-// Whether FindWindowJoins might take `op`.
-bool MayBeWindowJoin(duck::LogicalOperator& op);
 
 // These are for an optimized plan, in this order.
 // Makes a WindowJoin of each join that gains by it.

@@ -69,7 +69,7 @@ void MoveUnderProjection(Plan& filter) {
   filter = std::move(projection);
 }
 
-void Hide(duck::ClientContext& context, LogicalComparisonJoin& join) {
+void Hide(RowOrder& order, LogicalComparisonJoin& join) {
   if (!HasPrevailingStart(join) && duck::HasInverseJoinType(join.join_type)) Flip(join);
   const std::optional<Band> band = BandOf(join);
   // Of a product, one row would prevail before the conditions had made it a join.
@@ -84,8 +84,11 @@ void Hide(duck::ClientContext& context, LogicalComparisonJoin& join) {
   join.type = Type::LOGICAL_ASOF_JOIN;
   const duck::Value is_open =
       duck::Value::BOOLEAN(start.comparison == ExpressionType::COMPARE_LESSTHAN);
-  join.predicate =
-      IsNotNull(Call(context, kHiddenStartFunction, std::move(start.left), Constant(is_open)));
+  duck::vector<ExpressionPtr> hidden;
+  hidden.push_back(std::move(start.left));
+  hidden.push_back(Constant(is_open));
+  hidden.push_back(order.ValueOf(join.children[1]));
+  join.predicate = IsNotNull(Call(order.binder().context, kHiddenStartFunction, std::move(hidden)));
 }
 
 }  // namespace
@@ -116,16 +119,18 @@ std::optional<Band> BandOf(const LogicalComparisonJoin& join) {
   return std::nullopt;
 }
 
-void HidePrevailingJoins(duck::ClientContext& context, Plan& plan) {
+void HidePrevailingJoins(RowOrder& order, Plan& plan) {
   if (plan->type == Type::LOGICAL_FILTER && HasMarker(*plan)) {
     const Type below = plan->children[0]->type;
     if (below == Type::LOGICAL_PROJECTION) MoveUnderProjection(plan);
-    if (below == Type::LOGICAL_CROSS_PRODUCT) MakeJoinOfProduct(context, plan);
+    if (below == Type::LOGICAL_CROSS_PRODUCT) MakeJoinOfProduct(order.binder().context, plan);
   }
-  for (Plan& child : plan->children) HidePrevailingJoins(context, child);
-  if (!HasMarker(*plan)) return;
-  if (plan->type != Type::LOGICAL_COMPARISON_JOIN) RefusePrevailing();
-  Hide(context, plan->Cast<LogicalComparisonJoin>());
+  // A join goes before those below it, whose rows it would otherwise order as an ASOF join's.
+  if (HasMarker(*plan)) {
+    if (plan->type != Type::LOGICAL_COMPARISON_JOIN) RefusePrevailing();
+    Hide(order, plan->Cast<LogicalComparisonJoin>());
+  }
+  for (Plan& child : plan->children) HidePrevailingJoins(order, child);
 }
 
 void RestorePrevailingJoins(duck::LogicalOperator& plan) {
@@ -153,6 +158,10 @@ void RestorePrevailingJoins(duck::LogicalOperator& plan) {
 
 bool HasPrevailingStart(const LogicalComparisonJoin& join) {
   return std::ranges::any_of(join.conditions, [](const auto& one) { return HasMarker(*one.left); });
+}
+
+ExpressionPtr OrderOfPrevailing(const duck::Expression& start) {
+  return IsMarker(start) ? start.Cast<BoundFunctionExpression>().children[2]->Copy() : nullptr;
 }
 
 bool TakeOutPrevailing(ExpressionPtr& start) {

@@ -205,6 +205,7 @@ void TakeOverAggregates(duck::Binder& binder, duck::LogicalAggregate& op) {
   Expressions states;
   const idx_t table = binder.GenerateTableIndex();
   for (ExpressionPtr& place : calls) {
+    SettleTiesByKeys(binder.context, place);
     auto& call = place->Cast<duck::BoundAggregateExpression>();
     const Rows needed = RowsNeededBy(join, call);
     if (needed != Rows::kPairs || !HasPlainStates(call)) {

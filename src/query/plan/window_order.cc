@@ -9,8 +9,8 @@
 #include "duckdb/optimizer/column_binding_replacer.hpp"
 #include "duckdb/planner/expression/bound_window_expression.hpp"
 #include "duckdb/planner/operator/list.hpp"
-#include "query/plan/row_order.h"
-#include "query/plan/sort_ties.h"
+#include "query/plan/order_rules.h"
+#include "query/series/functions.h"
 
 namespace lacuna::query {
 namespace {
@@ -36,68 +36,64 @@ bool HasDrawnKey(const BoundWindowExpression& call) {
          std::ranges::any_of(call.orders, [](auto& key) { return key.expression->IsVolatile(); });
 }
 
-// Whether its values depend on the order of rows that have the same keys.
-bool TellsTiesApart(const BoundWindowExpression& call) {
+// Whether its function can tell in which order the rows of a frame stand.
+bool HeedsOrder(const BoundWindowExpression& call) {
   using enum duck::ExpressionType;
-  using Bound = duck::WindowBoundary;
-  static const std::set<Bound> kOfRows = {Bound::CURRENT_ROW_ROWS, Bound::EXPR_PRECEDING_ROWS,
-                                          Bound::EXPR_FOLLOWING_ROWS};
   static const std::set<duck::ExpressionType> kByPeers = {WINDOW_RANK, WINDOW_RANK_DENSE,
                                                           WINDOW_PERCENT_RANK, WINDOW_CUME_DIST};
   static const std::vector<std::string_view> kStarts = {
       "any_value", "arbitrary", "arg",  "array_agg",  "first", "group_concat", "last", "list",
       "max_by",    "min_by",    "mode", "string_agg", "ema",   "time_weighted"};
-  if (kOfRows.contains(call.start) || kOfRows.contains(call.end)) return true;
   if (!call.aggregate) return !kByPeers.contains(call.GetExpressionType());
   return std::ranges::any_of(
       kStarts, [&](std::string_view start) { return call.aggregate->name.starts_with(start); });
 }
 
-// Whether the manual promises an order for the rows of `op`.
-bool HasOrder(const LogicalOperator& op) {
-  switch (op.type) {
-    case Type::LOGICAL_GET:
-    case Type::LOGICAL_EXPRESSION_GET:
-    case Type::LOGICAL_CHUNK_GET:
-    case Type::LOGICAL_DUMMY_SCAN:
-    case Type::LOGICAL_CTE_REF:
-    case Type::LOGICAL_ORDER_BY:
-      return true;
-    case Type::LOGICAL_FILTER:
-    case Type::LOGICAL_PROJECTION:
-    case Type::LOGICAL_WINDOW:
-    case Type::LOGICAL_LIMIT:
-    case Type::LOGICAL_SAMPLE:
-    case Type::LOGICAL_UNNEST:
-    case Type::LOGICAL_MATERIALIZED_CTE:
-      return HasOrder(*op.children.back());
-    case Type::LOGICAL_UNION:
-      return op.Cast<duck::LogicalSetOperation>().setop_all &&
-             std::ranges::all_of(op.children, [](const Plan& part) { return HasOrder(*part); });
-    default:
-      return false;
-  }
+// Whether its values depend on the order of rows that have the same keys.
+bool TellsTiesApart(const BoundWindowExpression& call) {
+  using Bound = duck::WindowBoundary;
+  static const std::set<Bound> kOfRows = {Bound::CURRENT_ROW_ROWS, Bound::EXPR_PRECEDING_ROWS,
+                                          Bound::EXPR_FOLLOWING_ROWS};
+  return kOfRows.contains(call.start) || kOfRows.contains(call.end) || HeedsOrder(call);
+}
+
+bool HasWholePartition(const BoundWindowExpression& call) {
+  using enum duck::WindowBoundary;
+  const auto is_open = [&](duck::WindowBoundary edge) {
+    return edge == UNBOUNDED_PRECEDING || edge == UNBOUNDED_FOLLOWING ||
+           (call.orders.empty() && (edge == CURRENT_ROW_RANGE || edge == CURRENT_ROW_GROUPS));
+  };
+  return is_open(call.start) && is_open(call.end) &&
+         call.exclude_clause == duck::WindowExcludeMode::NO_OTHER;
 }
 
 // The engine sorts once for all of an operator's calls whose keys start alike, by the longest keys,
 // and each call still has its own peers. So this call, whose value nothing reads, settles the ties.
 ExpressionPtr TieBreaker(const BoundWindowExpression& like, const duck::Expression& order) {
-  auto call = duck::make_uniq<BoundWindowExpression>(duck::ExpressionType::WINDOW_ROW_NUMBER,
-                                                     duck::LogicalType::BIGINT, nullptr, nullptr);
-  call->start = duck::WindowBoundary::UNBOUNDED_PRECEDING;
-  call->end = duck::WindowBoundary::CURRENT_ROW_ROWS;
-  for (const ExpressionPtr& key : like.partitions) call->partitions.push_back(key->Copy());
-  for (const duck::BoundOrderByNode& key : like.orders) call->orders.push_back(key.Copy());
-  call->orders.push_back(Ascending(order.Copy()));
+  OrderKeys keys = CopyOf(like.orders);
+  keys.push_back(Ascending(order.Copy()));
+  ExpressionPtr call = RowNumberOver(like.partitions, std::move(keys));
   call->SetAlias(kTieAlias);
   return call;
 }
 
-bool PicksByOwnOrder(const ExpressionPtr& call) {
-  using enum duck::ExpressionType;
-  const duck::ExpressionType type = call->GetExpressionType();
-  return (type == WINDOW_FIRST_VALUE || type == WINDOW_LAST_VALUE || type == WINDOW_NTH_VALUE) &&
-         !AsWindow(call).arg_orders.empty();
+// The window's sort does not settle ties in a call's own ORDER BY. And the engine adds up a frame
+// that is a whole partition in any order. The one key of `fill` is a position, and no order.
+bool NeedsOwnOrder(const ExpressionPtr& expression) {
+  const BoundWindowExpression& call = AsWindow(expression);
+  return HeedsOrder(call) && call.GetExpressionType() != duck::ExpressionType::WINDOW_FILL &&
+         (!call.arg_orders.empty() || (call.aggregate && HasWholePartition(call)));
+}
+
+void CompleteOwnOrder(BoundWindowExpression& call, const duck::Expression& order) {
+  if (call.distinct) return;
+  if (call.arg_orders.empty()) {
+    call.arg_orders = CopyOf(call.orders);
+    const Weighting* weighting = Weighting::Of(call.bind_info.get());
+    if (weighting != nullptr && weighting->by_time())
+      call.arg_orders.insert(call.arg_orders.begin(), Ascending(call.children[1]->Copy()));
+  }
+  call.arg_orders.push_back(Ascending(order.Copy()));
 }
 
 bool NeedsTieBreaker(const ExpressionPtr& call) {
@@ -114,8 +110,8 @@ bool Serves(const BoundWindowExpression& leader, const ExpressionPtr& call) {
 
 class Keeper {
  public:
-  Keeper(duck::Binder& binder, Plan& root, bool restores)
-      : binder_(binder), root_(root), restores_(restores) {}
+  Keeper(RowOrder& order, bool restores)
+      : order_(order), binder_(order.binder()), root_(order.root()), restores_(restores) {}
 
   // `is_seen` says whether the query could tell in which order the rows of `place` come.
   void Visit(Plan& place, bool is_seen) {
@@ -151,19 +147,21 @@ class Keeper {
   void Window(Plan& place, bool is_seen) {
     auto& op = place->Cast<duck::LogicalWindow>();
     const bool sorts_back = restores_ && is_seen && std::ranges::any_of(op.expressions, Sorts) &&
-                            HasOrder(*op.children[0]);
+                            PromisedOrderOf(*root_, *op.children[0]) != PromisedOrder::kNone;
     const bool sees_input = !std::ranges::all_of(op.expressions, Sorts);
     const bool breaks_ties = std::ranges::any_of(op.expressions, NeedsTieBreaker);
-    if (is_seen && !sorts_back) {
+    if (is_seen && !sorts_back && !NumbersRows(op)) {
       for (ExpressionPtr& call : op.expressions) call->SetAlias(kShownAlias);
     }
-    ExpressionPtr order;
-    if (sorts_back || breaks_ties || std::ranges::any_of(op.expressions, PicksByOwnOrder))
-      order = OrderOfRows(binder_, *root_, op.children[0]);
     Visit(op.children[0], sees_input);
-    for (const ExpressionPtr& call : op.expressions) {
-      if (PicksByOwnOrder(call))
-        call->Cast<BoundWindowExpression>().arg_orders.push_back(Ascending(order->Copy()));
+    ExpressionPtr order;
+    if (sorts_back || breaks_ties || std::ranges::any_of(op.expressions, NeedsOwnOrder))
+      order = order_.ValueOf(op.children[0]);
+    for (const ExpressionPtr& expression : op.expressions) {
+      auto& call = expression->Cast<BoundWindowExpression>();
+      if (call.distinct && Weighting::Of(call.bind_info.get()) != nullptr)
+        throw duck::BinderException("%s can't take DISTINCT", call.aggregate->name);
+      if (NeedsOwnOrder(expression)) CompleteOwnOrder(call, *order);
     }
     if (breaks_ties) Split(place, *order);
     if (!sorts_back) return;
@@ -209,6 +207,7 @@ class Keeper {
     replacer.VisitOperator(*root_);
   }
 
+  RowOrder& order_;
   duck::Binder& binder_;
   Plan& root_;
   const bool restores_;
@@ -221,8 +220,8 @@ bool ShowsItsSort(const LogicalOperator& window) {
   return window.expressions[0]->GetAlias() == kShownAlias;
 }
 
-void KeepOrderInWindows(duck::Binder& binder, Plan& plan, bool restores) {
-  Keeper(binder, plan, restores).Visit(plan, true);
+void KeepOrderInWindows(RowOrder& order, bool restores) {
+  Keeper(order, restores).Visit(order.root(), true);
 }
 
 }  // namespace lacuna::query

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "duckdb/common/operator/comparison_operators.hpp"
 #include "duckdb/planner/expression/bound_constant_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "duckdb/planner/expression/bound_operator_expression.hpp"
@@ -58,7 +59,7 @@ class Index {
  private:
   size_t SlotOf(const T& key) const {
     size_t slot = duck::Hash(key) & (rows_.size() - 1);
-    while (rows_[slot] != missing_ && keys_[rows_[slot]] != key) {
+    while (rows_[slot] != missing_ && !duck::Equals::Operation(keys_[rows_[slot]], key)) {
       slot = (slot + 1) & (rows_.size() - 1);
     }
     return slot;
@@ -81,10 +82,34 @@ duck::scalar_function_t BodyFor(const Pairs& pairs, bool repeats) {
 
 duck::scalar_function_t BodyFor(const Pairs& pairs, bool repeats) {
   switch (pairs->data[0].GetType().InternalType()) {
+    case duck::PhysicalType::BOOL:
+      return BodyFor<bool>(pairs, repeats);
+    case duck::PhysicalType::INT8:
+      return BodyFor<int8_t>(pairs, repeats);
+    case duck::PhysicalType::INT16:
+      return BodyFor<int16_t>(pairs, repeats);
     case duck::PhysicalType::INT32:
       return BodyFor<int32_t>(pairs, repeats);
     case duck::PhysicalType::INT64:
       return BodyFor<int64_t>(pairs, repeats);
+    case duck::PhysicalType::UINT8:
+      return BodyFor<uint8_t>(pairs, repeats);
+    case duck::PhysicalType::UINT16:
+      return BodyFor<uint16_t>(pairs, repeats);
+    case duck::PhysicalType::UINT32:
+      return BodyFor<uint32_t>(pairs, repeats);
+    case duck::PhysicalType::UINT64:
+      return BodyFor<uint64_t>(pairs, repeats);
+    case duck::PhysicalType::INT128:
+      return BodyFor<duck::hugeint_t>(pairs, repeats);
+    case duck::PhysicalType::UINT128:
+      return BodyFor<duck::uhugeint_t>(pairs, repeats);
+    case duck::PhysicalType::FLOAT:
+      return BodyFor<float>(pairs, repeats);
+    case duck::PhysicalType::DOUBLE:
+      return BodyFor<double>(pairs, repeats);
+    case duck::PhysicalType::INTERVAL:
+      return BodyFor<duck::interval_t>(pairs, repeats);
     case duck::PhysicalType::VARCHAR:
       return BodyFor<duck::string_t>(pairs, repeats);
     default:

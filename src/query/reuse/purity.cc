@@ -8,6 +8,7 @@
 #include "duckdb/common/serializer/memory_stream.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
+#include "query/order/extremes.h"
 #include "query/reuse/lookup.h"
 
 namespace lacuna::query {
@@ -72,15 +73,6 @@ bool HasFixedSize(const ExpressionPtr& value) {
   return duck::TypeIsConstantSize(value->return_type.InternalType());
 }
 
-// The engine may keep such a value as a sort key. One of a word fits in the state itself.
-bool IsOneWord(const ExpressionPtr& value) {
-  if (HasFixedSize(value)) return duck::GetTypeIdSize(value->return_type.InternalType()) <= 8;
-  if (value->GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return false;
-  const auto& call = value->Cast<duck::BoundFunctionExpression>();
-  return call.function.name == "create_sort_key" && call.children.size() == 2 &&
-         HasFixedSize(call.children[0]) && IsOneWord(call.children[0]);
-}
-
 // Merged states of last() give the earlier one's value, so it is not among these.
 bool HasPlainState(const duck::BoundAggregateExpression& aggregate) {
   // clang-format off
@@ -90,13 +82,11 @@ bool HasPlainState(const duck::BoundAggregateExpression& aggregate) {
       "bit_or", "bit_xor", "stddev", "stddev_samp", "stddev_pop", "variance", "var_samp",
       "var_pop", "covar_pop", "covar_samp", "corr", "__pg_sum", "__pg_avg", "__pg_stddev",
       "__pg_stddev_samp", "__pg_stddev_pop", "__pg_variance", "__pg_var_samp", "__pg_var_pop"};
-  static const Names kOfWords = {
-      "arg_min", "argmin", "min_by", "arg_min_null", "arg_max", "argmax", "max_by", "arg_max_null"};
   // clang-format on
   const std::string& name = aggregate.function.name;
   if (name == "count" || name == "count_star") return true;
   if (!duck::TypeIsConstantSize(aggregate.return_type.InternalType())) return false;
-  if (kOfWords.contains(name)) return std::ranges::all_of(aggregate.children, IsOneWord);
+  if (name.starts_with(kOwnExtremePrefix)) return true;
   return kOfFixedSizes.contains(name) && aggregate.function.destructor == nullptr &&
          std::ranges::all_of(aggregate.children, HasFixedSize);
 }

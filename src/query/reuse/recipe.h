@@ -18,6 +18,9 @@ struct Recipe {
     uint64_t rows = 0;  // with the offset
     uint64_t offset = 0;
     duck::vector<duck::OrderModifiers> order;
+    // Columns that stand for row numbers, which a partial can't hold. They only settle later ties
+    // among the result's rows, so each row's place in the result serves as well.
+    duck::vector<size_t> numbered;
   };
 
   duck::LogicalGet* scan = nullptr;

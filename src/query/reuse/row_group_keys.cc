@@ -27,7 +27,6 @@ KeyWriter KeyOfSession(duck::ClientContext& context) {
 std::optional<RowGroupKeys> RowGroupKeys::For(const ScanShape& shape) {
   RowGroupKeys keys(shape);
   for (const Slot& slot : shape.slots) {
-    if (slot.row_numbers) return std::nullopt;
     KeyWriter& key = keys.slots_.emplace_back();
     key.Add(KeyPart::kColumn, keys.slots_.size());
     key.Add(KeyPart::kColumn, Fingerprint(slot.type));

@@ -18,6 +18,7 @@ KeyWriter KeyOfSession(duck::ClientContext& context);
 class RowGroupKeys {
  public:
   // Empty if the scan's rows may depend on anything else. `shape` must outlive the result.
+  // Row numbers are in no key, so nothing that is stored may be computed from them.
   static std::optional<RowGroupKeys> For(const ScanShape& shape);
 
   // Adds the values of the columns that are decoded. Returns the size of their chunks.

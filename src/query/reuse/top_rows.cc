@@ -143,6 +143,7 @@ duck::unique_ptr<duck::ColumnDataCollection> TopRows::Finalize(duck::ClientConte
     for (duck::Vector& column : batch.data) ReadCell(cells, row - top_.offset, column);
     LACUNA_CHECK(cells.done());
   }
+  for (const size_t column : top_.numbered) batch.data[column].Sequence(0, 1, batch.size());
   result->Append(batch);
   return result;
 }

@@ -53,6 +53,10 @@ void ReadOnlyChangedRows(duck::ClientContext& context, const ChangedRows& rows) 
   stand_in.removed = rows.removed;
 }
 
+bool ReadsOnlyChangedRows(duck::ClientContext& context) {
+  return context.registered_state->Get<StandIn>(kStateKey) != nullptr;
+}
+
 void CheckIsReadWhole(duck::ClientContext& context, const std::string& table) {
   const auto stand_in = context.registered_state->Get<StandIn>(kStateKey);
   if (!stand_in || stand_in->since.table != table) return;

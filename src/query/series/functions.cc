@@ -165,7 +165,8 @@ void RegisterSeriesFunctions(duck::DatabaseInstance& database) {
   Register<EmaFold>(loader, "ema_stddev", BindEma<kDeviation>);
   Register<TimeWeightedFold>(loader, "time_weighted_avg", BindTimeWeighted);
   loader.RegisterFunction(Marker(kPrevailingFunction, {LogicalType::ANY}));
-  loader.RegisterFunction(Marker(kHiddenStartFunction, {LogicalType::ANY, LogicalType::BOOLEAN}));
+  loader.RegisterFunction(
+      Marker(kHiddenStartFunction, {LogicalType::ANY, LogicalType::BOOLEAN, LogicalType::ANY}));
 }
 
 bool IsSeriesFunction(const std::string& name) {

@@ -58,6 +58,13 @@ def test_a_window(host, step):
     assert host.rows(sql) == [[ROWS - SYMBOLS, SYMBOLS, SYMBOLS, True]]
 
 
+def test_lead_keeps_the_order_of_ties(host):
+    """The late tick is the second of its pair anyway."""
+    sql = """SELECT min(step), max(step), max(noise) > 0 FROM (
+        SELECT noise, lead(id) OVER (PARTITION BY sym ORDER BY ts // 2) - id AS step FROM ticks)"""
+    assert host.rows(sql) == [[SYMBOLS, SYMBOLS, True]]
+
+
 def test_a_markout(host):
     sql = """SELECT count(*) FILTER (q.id - t.id = 5 * 50), count(*), max(q.noise - t.noise) > 0
         FROM ticks t ASOF JOIN ticks q ON t.sym = q.sym AND t.ts + 5 >= q.ts"""

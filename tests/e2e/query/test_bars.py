@@ -17,7 +17,7 @@ QUERIES = [
     f"SELECT time_bucket(INTERVAL 2 DAY, DATE '2000-01-01' + id::INT), {OHLC} FROM ticks GROUP BY 1",
     f"SELECT {SECOND}, venue || sym FROM ticks GROUP BY 1, 2",
     f"""SELECT sym, {SECOND}, count(*) FILTER (x > 100), avg(x) FILTER (venue = 'N'), stddev(x),
-    sum(x::DECIMAL(9, 2)), list_sum(list(size)) FROM ticks GROUP BY 1, 2""",
+    sum(x::DECIMAL(9, 2)), list(7) FROM ticks GROUP BY 1, 2""",
 ]
 
 

@@ -1,0 +1,43 @@
+# The order of rows is derived once
+
+## The problem
+
+Independent testers (models) found some twenty ways in which ties went wrong, all in silence. The order was worked out twice:
+before the optimizer for windows and ASOF joins, and after it for sorts, `DISTINCT ON` and aggregates. By then joins had been
+swapped and reordered, CTEs shared, and aggregates replaced by their partials. The second derivation guessed what the query had
+said, and where it could not, it sorted by value. Two more functions had their own lists of the operators that keep an order.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Mend each case of the second derivation | Not built. The order of joins as written is no longer in an optimized plan. |
+| Derive early over joins, CTEs, sorts and groups, and late over a plain scan | Not built. It spares partials any change, but keeps two paths and a test between them. |
+| Give every sort one encoded key, as windows have | Not built. Partials could not tell that the key is the table's own order, and it needs 20 bytes a row where a number needs 8. |
+| **Add a list of keys before the optimizer, and let shortcuts recognize the ones that they keep anyway** | Chosen |
+
+`order_rules.cc` says what each operator does with the order, and fails for one that it does not know. `row_order.cc` makes keys
+of that. They become part of the query's own `ORDER BY`, so a plan that knows nothing of them is still right.
+
+An aggregate carries them in the same way. `last(x ORDER BY ts)` becomes `arg_max_null(x, ts ORDER BY row DESC)`. The optimizer
+leaves that alone, and the row then moves into the aggregate's state, so nothing is sorted. A call that nothing reads, as
+[windows use](window-order.md), would not do: the optimizer removes such aggregates.
+
+Row numbers had been kept from partials, since they change when an earlier file goes. Now the scan has them and the partial
+ignores them. Where a later sort wants the row numbers of a top-N, it gets the rows' places in that result, which sort alike.
+
+## What stayed, and what changed
+
+After `SELECT DISTINCT`, a sort goes by values, and a window or an ASOF join by the last of the equal rows. The manual promised
+both, and the first is much cheaper, so the caller says which it wants. The items of `unnest` had gone by value in a sort. They
+now go by their places everywhere, since `list` over `unnest` must give the list back.
+
+A recursive CTE goes by its values. But programs rely on `list` taking its rows step by step, so in such a query an aggregate
+without an `ORDER BY` gets one only where the manual promises its input an order. So does `any_value`, which is the cheap way to
+carry a column through a join.
+
+## The test
+
+`src/query/row_order_test.cc` generates queries together with their answers, from plain lists of rows. It forces the memory steps
+by having reads fail as out of memory, so the engine needs no switch for it. On its first run it found only the engine's nested
+unions, which were known.

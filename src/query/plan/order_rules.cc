@@ -1,0 +1,131 @@
+#include "query/plan/order_rules.h"
+
+#include <algorithm>
+#include <map>
+
+#include "duckdb/planner/operator/logical_set_operation.hpp"
+#include "query/scan/table_scan.h"
+
+namespace lacuna::query {
+namespace {
+
+using duck::LogicalOperator;
+using Type = duck::LogicalOperatorType;
+
+class Promises {
+ public:
+  explicit Promises(LogicalOperator& root) : root_(root) {}
+
+  PromisedOrder Of(LogicalOperator& op) {
+    switch (OrderRuleOf(op)) {
+      case OrderRule::kTable:
+      case OrderRule::kArrival:
+      case OrderRule::kOneRow:
+        return PromisedOrder::kStored;
+      case OrderRule::kKeeps:
+      case OrderRule::kProjects:
+      case OrderRule::kUnnests:
+        return Of(*op.children.back());
+      case OrderRule::kSorts:
+        return PromisedOrder::kSorted;
+      case OrderRule::kAppends:
+        return OfUnion(op);
+      case OrderRule::kReadsCte:
+        return OfCte(CteOf(root_, op.Cast<duck::LogicalCTERef>()));
+      case OrderRule::kJoins:
+      case OrderRule::kGroups:
+      case OrderRule::kDistinct:
+      case OrderRule::kByValues:
+        break;
+    }
+    return PromisedOrder::kNone;
+  }
+
+ private:
+  PromisedOrder OfUnion(LogicalOperator& op) {
+    PromisedOrder all = PromisedOrder::kStored;
+    for (const auto& part : op.children) {
+      const PromisedOrder own = Of(*part);
+      if (own == PromisedOrder::kNone) return own;
+      all = std::max(all, own);
+    }
+    return all;
+  }
+
+  PromisedOrder OfCte(duck::LogicalCTE* cte) {
+    if (cte == nullptr) return PromisedOrder::kNone;
+    if (!ctes_.contains(cte->table_index)) ctes_.emplace(cte->table_index, Of(*cte->children[0]));
+    return ctes_.at(cte->table_index);
+  }
+
+  LogicalOperator& root_;
+  std::map<duck::idx_t, PromisedOrder> ctes_;
+};
+
+}  // namespace
+
+OrderRule OrderRuleOf(LogicalOperator& op) {
+  switch (op.type) {
+    case Type::LOGICAL_GET:
+      return PlanOf(op) != nullptr ? OrderRule::kTable : OrderRule::kArrival;
+    case Type::LOGICAL_EXPRESSION_GET:
+    case Type::LOGICAL_CHUNK_GET:
+    case Type::LOGICAL_POSITIONAL_JOIN:
+      return OrderRule::kArrival;
+    case Type::LOGICAL_DUMMY_SCAN:
+    case Type::LOGICAL_EMPTY_RESULT:
+    case Type::LOGICAL_DELIM_GET:
+      return OrderRule::kOneRow;
+    case Type::LOGICAL_FILTER:
+    case Type::LOGICAL_WINDOW:
+    case Type::LOGICAL_LIMIT:
+    case Type::LOGICAL_SAMPLE:
+    case Type::LOGICAL_MATERIALIZED_CTE:
+      return OrderRule::kKeeps;
+    case Type::LOGICAL_PROJECTION:
+      return OrderRule::kProjects;
+    case Type::LOGICAL_UNNEST:
+      return OrderRule::kUnnests;
+    case Type::LOGICAL_ORDER_BY:
+      return OrderRule::kSorts;
+    case Type::LOGICAL_UNION:
+      return op.Cast<duck::LogicalSetOperation>().setop_all ? OrderRule::kAppends
+                                                            : OrderRule::kByValues;
+    case Type::LOGICAL_CTE_REF:
+      return OrderRule::kReadsCte;
+    case Type::LOGICAL_CROSS_PRODUCT:
+    case Type::LOGICAL_ANY_JOIN:
+    case Type::LOGICAL_ASOF_JOIN:
+    case Type::LOGICAL_COMPARISON_JOIN:
+    case Type::LOGICAL_DELIM_JOIN:
+      return OrderRule::kJoins;
+    case Type::LOGICAL_AGGREGATE_AND_GROUP_BY:
+    case Type::LOGICAL_PIVOT:
+      return OrderRule::kGroups;
+    case Type::LOGICAL_DISTINCT:
+      return OrderRule::kDistinct;
+    case Type::LOGICAL_EXCEPT:
+    case Type::LOGICAL_INTERSECT:
+    case Type::LOGICAL_RECURSIVE_CTE:
+      return OrderRule::kByValues;
+    default:
+      throw duck::InternalException("the order of the rows of %s is not known", op.GetName());
+  }
+}
+
+duck::LogicalCTE* CteOf(LogicalOperator& root, const duck::LogicalCTERef& reference) {
+  if (root.type == Type::LOGICAL_MATERIALIZED_CTE &&
+      root.Cast<duck::LogicalCTE>().table_index == reference.cte_index) {
+    return &root.Cast<duck::LogicalCTE>();
+  }
+  for (const auto& child : root.children) {
+    if (duck::LogicalCTE* found = CteOf(*child, reference)) return found;
+  }
+  return nullptr;
+}
+
+PromisedOrder PromisedOrderOf(LogicalOperator& root, LogicalOperator& op) {
+  return Promises(root).Of(op);
+}
+
+}  // namespace lacuna::query

@@ -1,0 +1,38 @@
+// What each of the binder's operators does with the order of rows.
+#pragma once
+
+#include <cstdint>
+
+#include "duckdb/planner/operator/logical_cte.hpp"
+#include "duckdb/planner/operator/logical_cteref.hpp"
+#include "query/duck.h"
+
+namespace lacuna::query {
+
+enum class OrderRule : uint8_t {
+  kTable,     // A published table has row numbers.
+  kArrival,   // One thread gets the rows in their order.
+  kOneRow,    // or one for each outer row of a correlated subquery
+  kKeeps,     // the order of its last input
+  kProjects,  // likewise, but it has columns of its own
+  kUnnests,
+  kSorts,
+  kAppends,
+  kReadsCte,
+  kJoins,
+  kGroups,
+  kDistinct,
+  kByValues,
+};
+
+// Throws for an operator that it does not know.
+OrderRule OrderRuleOf(duck::LogicalOperator& op);
+
+// Null if the reference is a recursion's own.
+duck::LogicalCTE* CteOf(duck::LogicalOperator& root, const duck::LogicalCTERef& reference);
+
+// In which order the manual says that rows come, without a further ORDER BY.
+enum class PromisedOrder : uint8_t { kNone, kStored, kSorted };
+PromisedOrder PromisedOrderOf(duck::LogicalOperator& root, duck::LogicalOperator& op);
+
+}  // namespace lacuna::query

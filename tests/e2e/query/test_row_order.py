@@ -1,0 +1,148 @@
+"""Ties follow from the query as it is written. src/query/row_order_test.cc generates more forms."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from support.sql import ask, publish_rows
+
+ROWS = 300_000
+IDS = np.arange(ROWS)
+TIMES = IDS * 7919 % ROWS
+VENUES = [2, 4, 1, 3, 0]
+
+
+@pytest.fixture(scope="module")
+def host(shared_cluster, tmp_path_factory):
+    """`deals` is large enough for several threads, and its times are shuffled."""
+    folder = tmp_path_factory.mktemp("order")
+    deals = {"id": IDS, "ts": TIMES, "half": IDS * 2 // ROWS, "venue": (IDS % 5).astype("int16")}
+    deals["price"] = IDS * IDS % 997 / 7
+    publish_rows(shared_cluster, folder, "deals", pa.table(deals), row_group_size=5000)
+    publish_rows(shared_cluster, folder, "places", pa.table({"venue": pa.array(VENUES, "int16")}))
+    return shared_cluster.host
+
+
+def column(host, sql):
+    return ask(host, sql)[0].to_pylist()
+
+
+SORTED = "(FROM deals ORDER BY ts)"
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        f"WITH w AS MATERIALIZED {SORTED} FROM w",
+        f"WITH w AS {SORTED} FROM w WHERE id < (SELECT count(*) FROM w)",
+        f"FROM {SORTED} QUALIFY count(*) OVER (PARTITION BY venue) > 0",
+        f"SELECT *, unnest([1]) FROM {SORTED}",
+        f"FROM {SORTED} JOIN places USING (venue)",
+        f"(FROM {SORTED} WHERE ts < 999) UNION ALL (FROM {SORTED} WHERE ts >= 999)",
+        "FROM deals ORDER BY to_seconds(ts)",
+        "FROM deals ORDER BY (if(ts % 2 = 0, 'a', 'A') || lpad(ts::VARCHAR, 6, '0')) COLLATE NOCASE",
+    ],
+)
+def test_an_aggregate_takes_the_order_of_a_subquery(host, rows):
+    found = ask(host, f"SELECT first(ts) AS a, last(ts) AS b, list(ts) AS c FROM ({rows})")
+    assert found.to_pylist() == [{"a": 0, "b": ROWS - 1, "c": list(range(ROWS))}]
+
+
+@pytest.mark.parametrize(
+    "sql", ["SELECT list(ts) FROM deals", "SELECT ARRAY(SELECT ts FROM deals)"]
+)
+def test_a_list_is_in_the_tables_order(host, sql):
+    assert column(host, sql) == [TIMES.tolist()]
+
+
+def test_distinct_items_stand_at_their_first_rows_in_a_sorted_subquery(host):
+    sql = "SELECT list(DISTINCT id % 300) FILTER (ts % 7 > 0) FROM {}"
+    ids = np.argsort(TIMES)[IDS % 7 > 0]
+    assert column(host, sql.format(SORTED)) == [list(dict.fromkeys((ids % 300).tolist()))]
+    assert column(host, sql.format("deals")) == [list(range(300))]
+
+
+SUMS = "(SELECT venue, sum(price) AS total FROM deals GROUP BY venue HAVING total > 0)"
+JOINS = {
+    "WITH v AS (FROM places) FROM deals JOIN v USING (venue)": ([0, 1, 2], ROWS - 1),
+    "FROM places RIGHT JOIN deals USING (venue)": ([0, 1, 2], ROWS - 1),
+    "FROM places JOIN deals USING (venue)": ([2, 7, 12], ROWS - 5),
+    f"FROM {SUMS} JOIN deals USING (venue)": ([0, 5, 10], ROWS - 1),
+    "FROM places JOIN deals USING (venue) JOIN range(10) ON range % 5 = places.venue": ([2, 2, 7], ROWS - 5),
+    "SELECT half, ts AS id FROM (SELECT half FROM deals) POSITIONAL JOIN (SELECT ts FROM deals)": (TIMES[:3].tolist(), TIMES[-1]),
+}  # fmt: skip
+
+
+@pytest.mark.parametrize("rows", JOINS)
+def test_a_join_goes_by_its_sides_as_they_are_written(host, rows):
+    firsts, last = JOINS[rows]
+    assert column(host, f"SELECT id FROM ({rows}) ORDER BY half LIMIT 3") == firsts
+    ends = f"SELECT [first(id ORDER BY half), last(id ORDER BY half)] FROM ({rows})"
+    assert column(host, ends) == [[firsts[0], last]]
+
+
+def test_a_correlated_limit_keeps_its_order(host):
+    latest = "SELECT id FROM deals d WHERE d.venue = p.venue ORDER BY id DESC LIMIT 2"
+    found = column(host, f"SELECT id FROM places p, LATERAL ({latest}) ORDER BY venue")
+    assert found == [ROWS - back + venue for venue in range(5) for back in (5, 10)]
+
+
+def test_a_shared_union_keeps_its_order(host):
+    parts = " UNION ALL ".join(["FROM places"] * 6)
+    sql = f"WITH q AS MATERIALIZED ({parts}) FROM q ORDER BY venue // 9"
+    assert column(host, sql) == VENUES * 6
+
+
+def test_items_tie_by_their_places_and_distinct_rows_by_their_values(host):
+    assert column(host, "SELECT unnest([3, 1, 2]) FROM places ORDER BY venue") == [3, 1, 2] * 5
+    sql = "FROM (SELECT DISTINCT venue FROM places) ORDER BY venue // 9"
+    assert column(host, sql) == sorted(VENUES)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "SELECT DISTINCT venue FROM places",
+        "SELECT p.venue FROM range(5) RIGHT JOIN places p ON range = p.venue",
+        f"WITH b AS MATERIALIZED (SELECT {VENUES}[venue + 1] AS venue FROM deals GROUP BY deals.venue ORDER BY deals.venue) FROM b",
+    ],
+)
+def test_a_weighted_mean_takes_its_rows_in_order(host, rows):
+    assert column(host, f"SELECT ema(venue, 0.5) FROM ({rows})") == [pytest.approx(1.25)]
+
+
+def test_ties_in_the_own_order_of_a_windows_call(host):
+    rows = "(FROM deals LIMIT 40)"
+    lags = column(host, f"SELECT lag(id ORDER BY id // 20 DESC) OVER () FROM {rows}")
+    assert lags == [{0: 39, 20: None}.get(i, i - 1) for i in range(40)]
+    sql = f"SELECT list(id ORDER BY id // 20) OVER (ORDER BY id ROWS 29 PRECEDING) FROM {rows}"
+    assert column(host, sql)[-1] == list(range(10, 40))
+
+
+@pytest.mark.parametrize("function", ["arg_max", "arg_max_null"])
+def test_an_extreme_takes_the_first_tie_in_a_group_and_in_a_partition(host, function):
+    assert column(host, f"SELECT {function}(id, half) FROM deals") == [ROWS // 2]
+    for run in range(10):
+        call = f"{function}(id, id // 500 % 60 + {run}) OVER (PARTITION BY id % 500)"
+        found = column(host, f"SELECT DISTINCT {call} FROM deals ORDER BY 1")
+        assert found == list(range(59 * 500, 60 * 500))
+
+
+@pytest.mark.parametrize("kind", ["SMALLINT", "DOUBLE", "VARCHAR", "DECIMAL(30, 1)"])
+def test_a_long_list_of_values_keeps_the_order(host, kind):
+    items = ", ".join(f"{n}::{kind}" for n in (0, 1, 2, 3, 8, 9))
+    found = column(host, f"SELECT id FROM deals WHERE (id % 7)::{kind} IN ({items})")
+    assert found == IDS[IDS % 7 < 4].tolist()
+
+
+@pytest.mark.parametrize(
+    "rest", ["JOIN places USING (venue)", "WHERE venue / 2 IN (0.5, 1, 1.5, 2, 2.5, 4)"]
+)
+def test_a_sum_of_floats_repeats_whatever_the_type_of_a_key(host, rest):
+    sums = {column(host, f"SELECT sum(price) FROM deals {rest} -- {run}")[0] for run in range(12)}
+    assert len(sums) == 1
+
+
+def test_nothing_is_computed_from_stand_ins_for_the_rows_before_an_offset(host):
+    sql = "SELECT json_object(id::VARCHAR, half) FROM deals LIMIT 10000 OFFSET 20000"
+    assert column(host, sql) == [f'{{"{i}":0}}' for i in range(20_000, 30_000)]
