@@ -18,7 +18,7 @@ void UseSql(std::string_view sql) {
     std::ignore = state.Allow(words);
     std::ignore = state.Run(words);
     state.Show(words);
-    ForHost(statement, state.settings());
+    std::ignore = ForHost(statement, state.settings());
     std::ignore = RespellTypes(statement);
   }
   const std::string quoted = SqlString(sql);

@@ -9,7 +9,9 @@ import pyarrow.dataset as ds
 import pyarrow.fs
 
 from lacuna._arrow_filter import Filter
+from lacuna._duckdb_filter import as_duckdb_means
 from lacuna._inputs import quoted
+from lacuna._lasting import Lasting
 from lacuna._result import Result
 
 # Arrow's C++ never calls `scanner`. What it finds instead must fail, and not pass for no rows.
@@ -44,7 +46,7 @@ class Scan:
         self._needed = self._needed_columns()
 
     def to_batches(self) -> Iterator[pa.RecordBatch]:
-        return self._batches("")
+        return Lasting(self._batches(""))
 
     def to_reader(self) -> pa.RecordBatchReader:
         return pa.RecordBatchReader.from_batches(self.projected_schema, self.to_batches())
@@ -105,6 +107,16 @@ class Scan:
         return shown + needed_among([name for name in names if name not in shown]) or names[:1]
 
 
+class _ScannerOfCaller:
+    """DuckDB takes `scanner` from a dataset's class, and pyarrow from the dataset.
+
+    Nothing else tells whose rules a filter is written by.
+    """
+
+    def __get__(self, dataset: "Dataset | None", kind: "type[Dataset]") -> Callable[..., Scan]:
+        return kind._scan_for_duckdb if dataset is None else dataset._scan
+
+
 class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
     """One version of a table. Each scan is a query of the columns and rows that it needs.
 
@@ -119,9 +131,14 @@ class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
         form, files = ds.IpcFileFormat(), pyarrow.fs.LocalFileSystem()
         super().__init__([form.make_fragment(_NO_FILE, files)], source.schema, form, files)
 
-    def scanner(
+    scanner = _ScannerOfCaller()
+
+    def _scan_for_duckdb(
         self, columns: Columns = None, filter: ds.Expression | None = None, **_: Any
     ) -> Scan:
+        return self._scan(columns, None if filter is None else as_duckdb_means(filter, self.schema))
+
+    def _scan(self, columns: Columns = None, filter: ds.Expression | None = None, **_: Any) -> Scan:
         """Takes pyarrow's other options, and ignores them."""
         return Scan(self._source, columns, self._keep if filter is None else self._keep & filter)
 

@@ -32,7 +32,7 @@ class ConnectionLost(Error):
 
 
 class BadBatch(Error, ValueError):
-    """A table has none of the rows of the batch with this `offset`. Its writer goes on."""
+    """A table has none of the rows of the batch with this `offset`. Write it again to go on."""
 
     def __init__(self, message: str, reason: str = "", offset: int | None = None) -> None:
         super().__init__(message, reason)

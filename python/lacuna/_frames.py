@@ -24,8 +24,7 @@ def to_pandas(table: pa.Table, options: dict[str, Any]) -> "pandas.DataFrame":
     """Arrow alone would make floats of integers that have nulls among them, and so round them."""
     import pandas  # noqa: PLC0415 (only those who call this need it)
 
-    table = with_plain_sums(with_durations(table))
-    check_times(table)
+    table = for_python(table)
     replaced: dict[int, Any] = {}
     for index, field in enumerate(table.schema):
         column = table[index]
@@ -39,7 +38,9 @@ def to_pandas(table: pa.Table, options: dict[str, Any]) -> "pandas.DataFrame":
             with converting("pandas"):
                 replaced[index] = pandas.Series(column.to_pylist(), dtype=object).array
     with converting("pandas"):
-        frame: pandas.DataFrame = table.to_pandas(**{"integer_object_nulls": True, **options})
+        # The result keeps its table, which Arrow would leave as a null pointer.
+        options = {"integer_object_nulls": True, **options, "self_destruct": False}
+        frame: pandas.DataFrame = table.to_pandas(**options)
     for index, values in replaced.items():
         frame.isetitem(index, values)
     return frame
@@ -61,6 +62,45 @@ def to_polars(table: pa.Table, *later: pa.Table) -> "polars.DataFrame":
             return cast("polars.DataFrame", polars.from_arrow(table, rechunk=False))
         except polars.exceptions.PolarsError as error:
             raise ValueError(str(error)) from error
+
+
+def with_whole_sums(frame: "polars.DataFrame") -> "polars.DataFrame":
+    """Polars would round a quotient of decimals to their scale, which is 0 for these sums."""
+    import polars  # noqa: PLC0415 (only those who call this need it)
+
+    for name, kind in frame.schema.items():
+        if kind == polars.Decimal(38, 0):
+            try:
+                frame = frame.with_columns(frame[name].cast(polars.Int64))
+            except polars.exceptions.PolarsError:
+                frame = frame.with_columns(frame[name].cast(polars.Int128))
+    return frame
+
+
+def for_python(table: pa.Table) -> pa.Table:
+    """The same values in types that pandas and numpy have. Raises for one that they lack."""
+    table = with_plain_sums(with_durations(table))
+    check_times(table)
+    for index, field in enumerate(table.schema):
+        is_inside = pa.types.is_nested(field.type) and "time64[ns]" in str(field.type)
+        inner = leaves(table[index]) if is_inside else ()
+        if any(leaf.type == pa.time64("ns") and _has_nanoseconds(leaf) for leaf in inner):
+            with converting("Python"):
+                texts = table[index].cast(_with_times_as_text(field.type))
+            table = table.set_column(index, field.name, texts)
+    return table
+
+
+def _with_times_as_text(kind: pa.DataType) -> pa.DataType:
+    fields = map(kind.field, range(kind.num_fields))
+    parts = [field.with_type(_with_times_as_text(field.type)) for field in fields]
+    if pa.types.is_struct(kind):
+        return pa.struct(parts)
+    if pa.types.is_map(kind):
+        return pa.map_(*parts[0].type)
+    if parts:
+        return pa.list_(parts[0], getattr(kind, "list_size", -1))
+    return pa.string() if kind == pa.time64("ns") else kind
 
 
 @contextmanager

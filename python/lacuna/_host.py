@@ -5,12 +5,10 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
-import pyarrow as pa
-
 from lacuna import _environment
 from lacuna._discovery import find_socket
 from lacuna._errors import QueryError
-from lacuna._inputs import Params, encode_table
+from lacuna._inputs import Params
 from lacuna._kept import Kept
 from lacuna._queries import At, Queries, Tables, Timeout, Versioned
 from lacuna._snapshot import Snapshot, read_versions
@@ -73,12 +71,7 @@ class Host(Queries):
         Raises:
             Stale: The version to go on from has expired.
         """
-
-        # A stream can be read only once, and every update sends it.
-        tables = {
-            name: pa.ipc.open_stream(encode_table(name, data)).read_all()
-            for name, data in (tables or {}).items()
-        }
+        params, at, tables = self._repeatable(params, at, tables)
 
         def ask(call: str, keys: Json) -> Reply:
             request = self._request(query, at, time_zone, None, fetch_limit=fetch_limit)

@@ -2,8 +2,10 @@
 
 import itertools
 import sys
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections import deque
+from collections.abc import Iterable, Iterator, Mapping, Sequence, ValuesView
 from contextlib import contextmanager
+from dataclasses import dataclass
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from enum import Flag
@@ -15,6 +17,8 @@ from lacuna._errors import BadValue
 
 Params = Sequence[Any] | Mapping[str, Any]
 
+# An index of greater integers holds times or ids, since no frame has so many rows.
+_ROW_NUMBER_MAX = 10**9
 _PANDAS_NULLS = ("NAType", "NaTType")
 _UNITS_OF_OFFSETS = {
     "DateOffset": "days",
@@ -39,24 +43,66 @@ def quoted(name: str) -> str:
     return '"' + name.replace('"', '""') + '"'
 
 
-def encode_params(params: Params) -> pa.Buffer:
-    """One row, with a column for each parameter."""
+@dataclass(frozen=True)
+class _Frozen:
+    value: (
+        pa.Array
+    )  # Of one row. A scalar would pickle through Python's types, without nanoseconds.
+
+
+def freeze_params(params: Params) -> dict[str, _Frozen]:
+    """Parameters that can be sent many times, though an iterator is used up or a list changes."""
     with _blaming("the parameters"):
         if isinstance(params, str | bytes):
             raise TypeError(f"params must be a list or a dict, not {params!r}; try [{params!r}]")
         named = params if isinstance(params, Mapping) else dict(enumerate(params, start=1))
-        return _encode(pa.table({str(name): _array([value]) for name, value in named.items()}))
+        return {
+            str(name): value if isinstance(value, _Frozen) else _Frozen(_array([value]))
+            for name, value in named.items()
+        }
 
 
-def encode_table(name: str, data: Any) -> pa.Buffer:
-    """Takes an Arrow, pandas or Polars table, a dict of columns, or any Arrow stream."""
+def encode_params(params: Params) -> pa.Buffer:
+    """One row, with a column for each parameter."""
+    frozen = freeze_params(params)
+    with _blaming("the parameters"):
+        return _encode(pa.table({name: one.value for name, one in frozen.items()}))
+
+
+def encode_table(name: str, data: Any, *, keeps_labels: bool = False) -> pa.Buffer:
+    """Takes an Arrow, pandas or Polars table, a dict of columns, or any Arrow stream.
+
+    With `keeps_labels`, a pandas index without a name is a column too, unless it numbers the rows.
+    """
     with _blaming(f"the table {name!r}"):
         _refuse_polars_objects(data)
         if isinstance(data, Mapping):
-            return _encode(pa.table({key: _column(values) for key, values in data.items()}))
-        pandas = sys.modules.get("pandas")
-        is_frame = pandas is not None and isinstance(data, pandas.DataFrame)
-        return _encode(_from_pandas(data) if is_frame else pa.table(data))
+            return _encode(_from_columns(data))
+        return _encode(
+            _from_pandas(data, keeps_labels) if _is_of_pandas(data, "DataFrame") else pa.table(data)
+        )
+
+
+def _is_of_pandas(value: Any, kind: str) -> bool:
+    return isinstance(value, getattr(sys.modules.get("pandas"), kind, ()))
+
+
+def _from_columns(columns: Mapping[str, Any]) -> pa.Table:
+    for name, values in columns.items():
+        # Arrow would take a dict's or a frame's keys, a text's letters, and a set in any order.
+        is_other = isinstance(values, Mapping | set | frozenset | str | bytes | bytearray)
+        if is_other or hasattr(type(values), "columns"):
+            raise TypeError(
+                f"the column {name!r} is a {type(values).__name__}; give a list with a value for "
+                'each row, as pandas\' to_dict("list") does'
+            )
+    indexes = [one.index for one in columns.values() if _is_of_pandas(one, "Series")]
+    if not all(index.equals(indexes[0]) for index in indexes[1:]):
+        raise ValueError(
+            "its Series have different indexes; give pandas.DataFrame(columns) to match their rows "
+            "by label, or each one's `array` to match them by place"
+        )
+    return pa.table({name: _column(values) for name, values in columns.items()})
 
 
 def _refuse_polars_objects(data: Any) -> None:
@@ -102,10 +148,13 @@ def _parts(kind: pa.DataType) -> Iterator[pa.DataType]:
         yield from _parts(kind.field(index).type)
 
 
-def _from_pandas(frame: Any) -> pa.Table:
+def _from_pandas(frame: Any, keeps_labels: bool) -> pa.Table:
     # Left to choose, Arrow would keep any index but evenly spaced integers, whatever its name.
     names = list(frame.index.names)
     index = frame.index.set_names(list(range(len(names))))
+    for level, name in enumerate(names):
+        if keeps_labels and name is None and _has_labels(frame, index.get_level_values(level)):
+            names[level] = f"__index_level_{level}__"  # As in a file that pandas writes.
     keys = [level for level, name in enumerate(names) if _is_key(frame, name, index, level)]
     if keys:
         others = [level for level in range(len(names)) if level not in keys]
@@ -116,6 +165,21 @@ def _from_pandas(frame: Any) -> pa.Table:
     for place, source in enumerate(sources):
         table = table.set_column(place, table.field(place).name, _exact(table[place], source))
     return table
+
+
+def _has_labels(frame: Any, level: Any) -> bool:
+    """Whether a level of the index has more than row numbers, or a copy of a column."""
+    if (
+        level.inferred_type in ("integer", "empty")
+        and ((level >= 0) & (level < _ROW_NUMBER_MAX)).all()
+    ):
+        return False
+    columns = (
+        sys.modules["pandas"].Index(values)
+        for _, values in frame.items()
+        if values.dtype == level.dtype
+    )
+    return not any(map(level.equals, columns))
 
 
 def _is_key(frame: Any, name: Any, index: Any, level: int) -> bool:
@@ -135,8 +199,10 @@ def _are_same(left: Any, right: Any) -> bool:
 
 
 def _column(values: Any) -> Any:
-    if isinstance(values, list | tuple):
+    if isinstance(values, list | tuple | deque | Iterator | ValuesView):
         return _array(list(values))
+    if fields := getattr(getattr(values, "dtype", None), "names", None):
+        return pa.table({name: _column(values[name]) for name in fields}).to_struct_array()
     return _exact(pa.table({"": _plain(values)})[0], values)
 
 
@@ -158,7 +224,10 @@ def _plain(value: Any) -> Any:
 
 def _exact(column: pa.ChunkedArray, source: Any) -> Any:
     """`column` is what Arrow made of `source`. Of objects, it cuts times and half floats."""
-    if str(getattr(source, "dtype", "")) != "object":
+    dtype = getattr(source, "dtype", "")
+    if getattr(dtype, "char", "") in ("S", "U"):  # It ends each of NumPy's texts at a zero.
+        return pa.array(source.tolist(), column.type)
+    if str(dtype) != "object":
         return column
     parts = list(_parts(column.type))
     has_numbers = any(pa.types.is_integer(part) or pa.types.is_floating(part) for part in parts)

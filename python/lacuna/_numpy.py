@@ -6,14 +6,13 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from lacuna._frames import check_times, converting, with_durations, with_plain_sums
+from lacuna._frames import converting, for_python
 
 Array = np.ndarray[Any, Any]
 
 
 def to_numpy(table: pa.Table, writable: bool) -> dict[str, Array]:
-    table = with_plain_sums(with_durations(table))
-    check_times(table)
+    table = for_python(table)
     arrays: dict[str, Array] = {}
     with converting("numpy"):
         for name, column in zip(table.column_names, table.columns, strict=True):

@@ -27,7 +27,7 @@ def scan(
             f"scan_polars needs Polars {least} or later, and this is {pl.__version__}; "
             "upgrade it, or use host.sql(...).to_polars()"
         )
-    schema = ask(f"FROM {quoted(table)} LIMIT 0", []).to_polars().schema
+    schema = to_polars(ask(f"FROM {quoted(table)} LIMIT 0", []).to_arrow()).schema
 
     def read(
         columns: list[str] | None, predicate: pl.Expr | None, rows_max: int | None, _: int | None

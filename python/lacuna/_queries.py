@@ -8,7 +8,10 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Protocol, runtime_checkable
 
-from lacuna._inputs import Params, encode_params, encode_table, quoted
+import pyarrow as pa
+
+from lacuna._errors import QueryError
+from lacuna._inputs import Params, encode_params, encode_table, freeze_params, quoted
 from lacuna._kept import Kept
 from lacuna._progress import Progress, ProgressCallback, showing
 from lacuna._result import Result
@@ -80,7 +83,7 @@ class Queries(ABC):
             fetch_limit=fetch_limit,
             definitions=definitions,
         )
-        with showing(progress) as callback:
+        with self._kept.reopening(self.socket), showing(progress) as callback:
             return Result(self._start("query", request, params, tables, callback))
 
     def scan_polars(
@@ -120,7 +123,8 @@ class Queries(ABC):
     ) -> Json:
         """Says, for each table, what `sql` would need, what is held and what it would fetch."""
         request = self._request(query, at, time_zone, timeout, definitions=definitions)
-        return self._start("explain", request, params, tables, None).finish()
+        with self._kept.reopening(self.socket):
+            return self._start("explain", request, params, tables, None).finish()
 
     def fetch(
         self,
@@ -143,7 +147,7 @@ class Queries(ABC):
         request = self._request(
             query, at, time_zone, timeout, pin=pin, fetch_limit=fetch_limit, definitions=definitions
         )
-        with showing(progress) as callback:
+        with self._kept.reopening(self.socket), showing(progress) as callback:
             return self._start("fetch", request, params, tables, callback).finish()
 
     def keep(
@@ -160,6 +164,7 @@ class Queries(ABC):
         timeout: Timeout = None,
     ) -> Json:
         """Leaves what `sql` would give on the host, as a table for this client's later queries."""
+        params, at, tables = self._repeatable(params, at, tables)
 
         def run() -> Json:
             request = self._request(
@@ -200,9 +205,33 @@ class Queries(ABC):
             **{key: value for key, value in options.items() if value is not None},
         }
 
+    def _repeatable(
+        self, params: Params | None, at: At, tables: Tables
+    ) -> tuple[Params, At, Tables]:
+        """For a query that is sent more than once, since a stream or an iterator is used up."""
+        whole = {
+            name: pa.ipc.open_stream(encode_table(name, data)).read_all()
+            for name, data in (tables or {}).items()
+        }
+        return freeze_params([] if params is None else params), _version_names(at), whole
+
     def _resolve(self, tables: Sequence[str], at: At) -> dict[str, str]:
         request = {"tables": tables, "at": self._versions(at)}
-        return dict(call_json(self.socket, "resolve", request)["versions"])
+        try:
+            return dict(call_json(self.socket, "resolve", request)["versions"])
+        except QueryError as error:
+            if error.reason == "no_such_table":
+                self._refuse_views(tables)
+            raise
+
+    def _refuse_views(self, tables: Sequence[str]) -> None:
+        for one in call_json(self.socket, "definitions", {})["definitions"]:
+            if one["kind"] == "view" and one["name"] in map(str.lower, tables):
+                raise QueryError(
+                    f"{one['name']!r} is a view, and this call takes only tables; name the tables "
+                    "that it reads, or query it with sql()",
+                    "no_such_table",
+                )
 
     def _sql_types(self, table: str, at: At) -> dict[str, str]:
         return {column["name"]: column["type"] for column in self.schema(table, at=at)["columns"]}

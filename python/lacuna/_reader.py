@@ -2,12 +2,13 @@
 
 import threading
 from collections.abc import Iterator
-from functools import cached_property
 from typing import Any, Self
 
 import pyarrow as pa
 
 from lacuna._errors import Error
+from lacuna._frames import to_pandas
+from lacuna._lasting import Lasting
 
 _ONLY_ONCE = (
     "a reader gives its rows only once. For a query that scans a table twice, use "
@@ -26,7 +27,9 @@ class Reader:
         self.schema = schema
         self._batches = batches
         self._taken = threading.Lock()
+        self._reading_all = threading.Lock()
         self._ended = False
+        self._own = self._stream()
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         return self._stream().__arrow_c_stream__(requested_schema)
@@ -51,10 +54,11 @@ class Reader:
             raise
 
     def read_all(self) -> pa.Table:
-        return pa.Table.from_batches(list(self), self.schema)
+        with self._reading_all:  # Or two threads would each take a part for the whole.
+            return pa.Table.from_batches(list(self), self.schema)
 
     def read_pandas(self, **options: Any) -> Any:
-        return self.read_all().to_pandas(**options)
+        return to_pandas(self.read_all(), options)
 
     def __enter__(self) -> Self:
         return self
@@ -66,12 +70,9 @@ class Reader:
         if self._ended:
             raise Error(_ONLY_ONCE, "streamed")
 
-    @cached_property
-    def _own(self) -> pa.RecordBatchReader:
-        return self._stream()
-
     def _stream(self) -> pa.RecordBatchReader:
-        return pa.RecordBatchReader.from_batches(self.schema, _once(self._batches, self._taken))
+        batches = Lasting(_once(self._batches, self._taken))
+        return pa.RecordBatchReader.from_batches(self.schema, batches)
 
 
 def _once(batches: Iterator[pa.RecordBatch], taken: "threading.Lock") -> Iterator[pa.RecordBatch]:

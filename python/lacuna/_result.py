@@ -3,6 +3,7 @@
 import html
 import itertools
 import json
+import threading
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -13,7 +14,8 @@ import pyarrow as pa
 
 from lacuna._chutes import Chutes
 from lacuna._errors import Error
-from lacuna._frames import to_pandas, to_polars
+from lacuna._frames import to_pandas, to_polars, with_whole_sums
+from lacuna._lasting import Lasting, lasting_error
 from lacuna._parcels import Layout
 from lacuna._reader import Reader
 from lacuna._transport import Json, Reply
@@ -38,7 +40,7 @@ class Result:
 
     Take it whole any number of times (`to_arrow`, `to_pandas`, `to_polars`, `to_numpy`, or by
     handing it to DuckDB or Polars), or stream it once with `batches` or `reader`. A result that is
-    cut short raises an error. Not thread-safe.
+    cut short raises an error each time that it is read. Threads may share it.
 
     Attributes:
         versions: The token of each table that the query read.
@@ -54,7 +56,8 @@ class Result:
         self._stats: Json | None = None
         self._chutes: Chutes | None = None
         self._close: Callable[[], object] = reply.close
-        self._closed = False
+        self._lock = threading.RLock()  # Only `close` does without it.
+        self._failure: Exception | None = None
         self._rows_received = 0
         self._bytes_received = 0
         # All the rows, once they are taken whole. Some parts may have their text as views.
@@ -71,29 +74,32 @@ class Result:
     @property
     def stats(self) -> Json:
         """Rows, time and fills. They come last, so this reads whatever has not arrived yet."""
-        if self._stats is None and not self._streamed:
-            self._take_whole()
-        while self._stats is None:
-            self._receive()
-        return self._stats
+        with self._lock:
+            if self._stats is None and not self._streamed:
+                self._take_whole()
+            while self._stats is None:
+                self._receive()
+            return self._stats
 
     def batches(self) -> Iterator[pa.RecordBatch]:
         """Streams the rows in bounded memory."""
-        if self._parts:
-            return iter(self.to_arrow().to_batches(_GATHERED_ROWS_MIN))
-        self._check_not_streamed()
-        self._streamed = True
-        return self._drain()
+        with self._lock:
+            if self._parts:
+                return iter(self.to_arrow().to_batches(_GATHERED_ROWS_MIN))
+            self._check_not_streamed()
+            self._streamed = True
+            return Lasting(self._drain())
 
     def reader(self) -> Reader:
         """`batches` as an Arrow stream. A second scan of it raises."""
         return Reader(self.schema, self.batches())
 
     def to_arrow(self) -> pa.Table:
-        parts = self._take_whole()
-        if len(parts) > 1 or parts[0].schema != self.schema:
-            self._parts = [pa.concat_tables(part.cast(self.schema) for part in parts)]
-        return self._parts[0]
+        with self._lock:
+            parts = self._take_whole()
+            if len(parts) > 1 or parts[0].schema != self.schema:
+                self._parts = [pa.concat_tables(part.cast(self.schema) for part in parts)]
+            return self._parts[0]
 
     def to_pandas(self, **options: Any) -> "pandas.DataFrame":
         """Takes the options of `pyarrow.Table.to_pandas`. `attrs` keeps the versions."""
@@ -105,7 +111,7 @@ class Result:
 
     def to_polars(self) -> "polars.DataFrame":
         self._prefer_views()
-        return to_polars(*self._take_whole())
+        return with_whole_sums(to_polars(*self._take_whole()))
 
     def to_numpy(self, *, writable: bool = False) -> "dict[str, Array]":
         """An array for each column, by name. One that has nulls is a masked array.
@@ -119,7 +125,8 @@ class Result:
 
     def close(self) -> None:
         """Cancels the query if it is still running."""
-        self._closed, self._chutes = True, None
+        self._failure = self._failure or lasting_error()
+        self._chutes = None
         self._close()
 
     def __enter__(self) -> Self:
@@ -153,7 +160,8 @@ class Result:
         )
 
     def _preview(self) -> pa.Table:
-        table = self._parts[0] if self._parts else self._unread_parts()[0]
+        with self._lock:
+            table = self._parts[0] if self._parts else self._unread_parts()[0]
         return table.slice(0, _PREVIEW_ROWS)
 
     def _summary(self) -> str:
@@ -163,28 +171,34 @@ class Result:
 
     def _drain(self) -> Iterator[pa.RecordBatch]:
         with self:
-            while self._unread or self._receive():
-                yield self._unread.popleft()
+            while (batch := self._next_batch()) is not None:
+                yield batch
+
+    def _next_batch(self) -> pa.RecordBatch | None:
+        with self._lock:
+            return self._unread.popleft() if self._unread or self._receive() else None
 
     def _prefer_views(self) -> None:
         """From now on, text may come as string views, which Polars need not convert."""
-        if self._chutes:
-            self._chutes.views = _MAY_ASK_FOR_VIEWS
+        if chutes := self._chutes:
+            chutes.views = _MAY_ASK_FOR_VIEWS
 
     def _take_whole(self) -> list[pa.Table]:
-        if self._parts:
+        with self._lock:
+            if self._parts:
+                return self._parts
+            self._check_not_streamed()
+            while self._stats is None:
+                chutes = self._chutes
+                if chutes and self._rows_received >= _GATHERED_ROWS_MIN:
+                    with self._receiving():
+                        self._parts = chutes.gather(self._unread)
+                        self._end_chutes(chutes)
+                else:
+                    self._receive()
+            self._parts = self._parts or self._unread_parts()
+            self._unread.clear()
             return self._parts
-        self._check_not_streamed()
-        while (not self._chutes or self._rows_received < _GATHERED_ROWS_MIN) and self._receive():
-            pass
-        if self._chutes:
-            with self._receiving():
-                self._parts = self._chutes.gather(self._unread)
-                self._end_chutes(self._chutes)
-        else:
-            self._parts = self._unread_parts()
-        self._unread.clear()
-        return self._parts
 
     def _unread_parts(self) -> list[pa.Table]:
         runs = itertools.groupby(self._unread, lambda batch: batch.schema)
@@ -194,8 +208,9 @@ class Result:
     def _receive(self) -> bool:
         """Appends some batches to the unread ones. Returns False at the end."""
         while self._stats is None:
+            chutes = self._chutes
             with self._receiving():
-                batches = self._from_chutes(self._chutes) if self._chutes else self._from_reply()
+                batches = self._from_chutes(chutes) if chutes else self._from_reply()
                 self._unread += batches
                 self._rows_received += sum(map(len, batches))
             if batches:
@@ -212,9 +227,9 @@ class Result:
             self._bytes_received += batch.get_total_buffer_size()
             return [batch]
         layout = Layout(self.schema, json.loads(notes["lacuna.widths"]))
-        self._chutes = Chutes(self._reply, self._reader, layout, self._rows_received)
-        self._close = weakref.finalize(self, self._chutes.close)
-        if not self._chutes.start():
+        self._chutes = chutes = Chutes(self._reply, self._reader, layout, self._rows_received)
+        self._close = weakref.finalize(self, chutes.close)
+        if not chutes.start():
             self._chutes = None
         return []
 
@@ -231,12 +246,13 @@ class Result:
 
     @contextmanager
     def _receiving(self) -> Iterator[None]:
-        if self._closed:
-            raise Error("this result was closed before its end. Run the query again.", "closed")
+        if self._failure:
+            raise self._failure
         try:
             yield
-        except BaseException:
+        except BaseException as cause:
             # An interrupt can lose a batch that was already read, so nothing may follow it.
+            self._failure = self._failure or lasting_error(cause)
             self.close()
             raise
 

@@ -12,7 +12,8 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from lacuna._inputs import quoted
+from lacuna._inputs import freeze_params, quoted
+from lacuna._lasting import Lasting
 from lacuna._queries import Queries
 from lacuna._result import Result
 from lacuna._snapshot import Snapshot
@@ -50,6 +51,9 @@ class Part:
         """Batches of so many rows, but for the last. A seed shuffles each million rows."""
         if rows < 1:
             raise ValueError(f"a batch can't have {rows} rows")
+        return Lasting(self._batches(rows, seed))
+
+    def _batches(self, rows: int, seed: int | None) -> Iterator[pa.RecordBatch]:
         draws = random.Random(f"{seed}/{self.index}")
         block_rows = rows if seed is None else max(1, _SHUFFLE_ROWS // rows) * rows
         for block in _blocks(self.sql().batches(), block_rows):
@@ -97,7 +101,7 @@ def split(
 def _named(params: Mapping[str, Any] | None) -> dict[str, Any]:
     if params is not None and not isinstance(params, Mapping):
         raise TypeError("a split's parameters must have names: write $name, and give a dict")
-    return dict(params or {})
+    return freeze_params(params or {})
 
 
 def _cuts(

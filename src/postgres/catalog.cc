@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "postgres/relations.h"
+#include "postgres/wire.h"
 #include "postgres/words.h"
 
 namespace lacuna::postgres {
@@ -94,7 +95,7 @@ class Rewriter {
     constexpr size_t kDepthMax = 4;
     std::string sql;
     const char* last_end = nullptr;
-    for (WordReader reader(words); !reader.rest().empty();) {
+    for (WordReader reader(words); !reader.rest().empty() && !is_overworked();) {
       const Word& first = reader.rest()[0];
       if (first.text.data() != last_end) sql += ' ';
       const bool is_field =
@@ -104,11 +105,15 @@ class Rewriter {
       const Word& last = words[words.size() - reader.rest().size() - 1];
       sql += other ? ' ' + *other + ' ' : std::string(first.text);
       if (other && depth == 0 && IsWholeColumn(words, first, last)) sql += "AS " + first.Meaning();
+      if (other) words_read_ += words.size();
       changed = changed || other;
       last_end = last.text.data() + last.text.size();
     }
     return sql;
   }
+
+  // Each name that is replaced can take a pass over the whole statement.
+  bool is_overworked() const { return words_read_ > kWordsReadMax; }
 
   bool changed = false;
 
@@ -132,6 +137,7 @@ class Rewriter {
     if (auto value = Setting(reader)) return value;
     const auto function = FunctionSql(words[0].Meaning());
     if (!function) return std::nullopt;
+    words_read_ += words.size();
     std::vector<std::string> arguments;
     for (size_t i = 2, start = 2, open = 0; i < words.size(); ++i) {
       if (open == 0 && (words[i].Is(",") || words[i].Is(")"))) {
@@ -196,7 +202,10 @@ class Rewriter {
     return SqlString(*value);
   }
 
+  static constexpr size_t kWordsReadMax = size_t{1} << 27;
+
   const Settings& settings_;
+  size_t words_read_ = 0;
 };
 
 // The relations that `sql` names, for a WITH.
@@ -217,9 +226,7 @@ std::string Definitions(std::string_view sql, const Settings& settings) {
 
 }  // namespace
 
-std::optional<std::string> ForHost(std::string_view sql, const Settings& settings) {
-  constexpr size_t kCatalogQueryBytesMax = size_t{64} << 10;
-  if (sql.size() > kCatalogQueryBytesMax) return std::string(sql);
+Result<std::optional<std::string>> ForHost(std::string_view sql, const Settings& settings) {
   std::vector<Word> words;
   bool qualified = false;
   for (const Word& word : CutIntoWords(sql)) {
@@ -240,11 +247,16 @@ std::optional<std::string> ForHost(std::string_view sql, const Settings& setting
                             : reader.Take("with")         ? "WITH"
                                                           : "";
   std::string body = rewriter.Rewrite(reader.rest());
+  if (rewriter.is_overworked())
+    return SqlError(
+        "54001",
+        "this SQL asks about the session or the catalog too often for its length; split it");
   if (NeedsOrderOfColumns(words)) body += " ORDER BY attrelid, attnum";
   const std::string with = Definitions(body, settings);
-  if (with.empty()) return rewriter.changed || qualified ? start + body : std::string(sql);
-  return start.empty() ? std::format("WITH {}{}", with, body)
-                       : std::format("{} {},{}", start, with, body);
+  if (with.empty())
+    return std::optional(rewriter.changed || qualified ? start + body : std::string(sql));
+  return std::optional(start.empty() ? std::format("WITH {}{}", with, body)
+                                     : std::format("{} {},{}", start, with, body));
 }
 
 }  // namespace lacuna::postgres

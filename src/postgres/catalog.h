@@ -6,12 +6,13 @@
 #include <string>
 #include <string_view>
 
+#include "base/result.h"
 #include "postgres/settings.h"
 
 namespace lacuna::postgres {
 
 // SQL that the host can answer. It is unchanged unless it uses PostgreSQL's catalog or asks about
 // the session. Nothing means that it lists what Lacuna never has, such as indexes.
-std::optional<std::string> ForHost(std::string_view sql, const Settings& settings);
+Result<std::optional<std::string>> ForHost(std::string_view sql, const Settings& settings);
 
 }  // namespace lacuna::postgres

@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "net/tls/x509.h"
 #include "postgres/wire.h"
 
 namespace lacuna::postgres {
@@ -70,6 +71,10 @@ Status Connection::StartTls(const TlsServer& server) {
 bool Connection::has_certificate() const {
   return tls_ && SSL_get0_peer_certificate(tls_.get()) != nullptr &&
          SSL_get_verify_result(tls_.get()) == X509_V_OK;
+}
+
+std::string Connection::certificate_serial() const {
+  return has_certificate() ? net::SerialOf(*SSL_get0_peer_certificate(tls_.get())) : "";
 }
 
 Status Connection::Need(size_t bytes) {

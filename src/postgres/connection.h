@@ -38,6 +38,7 @@ class Connection {
   Status StartTls(const TlsServer& server);
   bool is_encrypted() const { return tls_ != nullptr; }
   bool has_certificate() const;
+  std::string certificate_serial() const;  // Empty if it has none.
   bool HungUp() const { return stop_.stop_requested() || socket_.HungUp(); }
 
   // A connection's first messages have no kind.

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <chrono>
 #include <limits>
+#include <set>
 #include <vector>
 
 #include "base/bytes.h"
@@ -173,9 +174,11 @@ Result<std::string> Use(const std::string& name, uint32_t oid) {
 
 void FindWrittenTypes(std::string_view sql, std::span<uint32_t> types) {
   const std::vector<Word> words = CutIntoWords(sql);
+  std::set<size_t> used;
   for (size_t i = 0; i + 2 < words.size(); ++i) {
-    if (words[i].kind != Word::Kind::kParameter || !words[i + 1].Is("::")) continue;
+    if (words[i].kind != Word::Kind::kParameter) continue;
     const size_t index = NumberOf(words[i]) - 1;
+    if (!used.insert(index).second || !words[i + 1].Is("::")) continue;
     for (const Oid oid : {kBool, kInt2, kInt4, kInt8, kJson, kObjectId, kUuid}) {
       const Type& type = *FindType(oid);
       if (index >= types.size() || types[index] != kUnspecified ||

@@ -21,8 +21,8 @@ struct BoundSql {
 // The highest n of the $n in `sql`.
 Result<size_t> CountParameters(std::string_view sql);
 
-// Notes plain types that a cast names, as in $1::oid[]. The host has no type for some of them, and
-// never sees some parts of a query of the catalog.
+// Notes plain types that a cast names at a parameter's first use, as in $1::oid[]. The host has no
+// type for some of them, and never sees some parts of a query of the catalog.
 void FindWrittenTypes(std::string_view sql, std::span<uint32_t> types);
 
 // `types` has an entry for each parameter, as the client declared it or kUnspecified. An

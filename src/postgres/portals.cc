@@ -17,6 +17,7 @@
 #include "base/parallel.h"
 #include "base/text.h"
 #include "host/output/formats.h"
+#include "postgres/advice.h"
 #include "postgres/arrows.h"
 #include "postgres/catalog.h"
 #include "postgres/spelling.h"
@@ -106,7 +107,9 @@ Result<Portal*> Portals::Open(const std::string& name, BoundSql bound, Formats f
     return SqlError("42P03", "cursor \"{}\" already exists", name);
   if (!name.empty() && portals_.size() - portals_.count("") >= kPortalsMax)
     return SqlError("54000", "a session may have {} cursors open; close one", kPortalsMax);
-  return &(portals_[name] = {.bound = std::move(bound), .formats = std::move(formats)});
+  return &(portals_[name] = {.bound = std::move(bound),
+                             .formats = std::move(formats),
+                             .savepoints_before = state_.savepoints_made()});
 }
 
 Result<Portal*> Portals::Find(const std::string& name) {
@@ -121,7 +124,13 @@ void Portals::CloseUnheld() {
 }
 
 void Portals::EndCursors(const Portal& statement) {
-  if (state_.in_transaction()) return;
+  if (state_.in_transaction()) {
+    std::erase_if(portals_, [&](const auto& entry) {
+      return statement.tag == "ROLLBACK" && &entry.second != &statement &&
+             entry.second.savepoints_before >= state_.innermost_savepoint();
+    });
+    return;
+  }
   if (statement.tag == "COMMIT") {
     for (auto& [name, portal] : portals_) portal.committed = true;
   }
@@ -197,20 +206,25 @@ Status Portals::TakeSnapshot(Json request, const Snapshot::Names& names) {
 }
 
 Result<std::shared_ptr<Answer>> Portals::Ask(const BoundSql& bound, bool describes) {
-  const std::optional<std::string> sql = ForHost(bound.sql, state_.settings());
+  LACUNA_ASSIGN(const std::optional<std::string> sql, ForHost(bound.sql, state_.settings()));
   if (!sql) return NoRows();
-  const Snapshot::Names names = NamedVersions(state_.settings());
+  Snapshot::Names names = NamedVersions(state_.settings());
+  // Where queries share a snapshot, they share their start.
+  if (state_.wants_snapshot())
+    std::erase_if(names, [](const std::string& name) { return ToLower(name).ends_with(":start"); });
   LACUNA_ASSIGN(Json request, RequestFor(*sql));
   request["params"] = UsedIn(*sql, bound.params);
   request["describe"] = describes;
   if (state_.wants_snapshot() && !state_.snapshot) LACUNA_TRY(TakeSnapshot(request, names));
   request["at"] = state_.snapshot ? state_.snapshot->With(names) : names;
-  LACUNA_ASSIGN(std::shared_ptr<Answer> answer,
-                Answer::Start(call_host_, std::move(request), patience_));
+  auto started = Answer::Start(call_host_, std::move(request), patience_);
+  if (!started.ok()) return WithTrueAdvice(started.error());
+  std::shared_ptr<Answer> answer = *std::move(started);
   if (!state_.snapshot) return answer;
   for (const auto& [table, token] : answer->versions().items()) {
     // A list of tables may show those that are newer than the snapshot.
-    const Status checked = state_.snapshot->Check(table, names);
+    Status checked = state_.snapshot->Check(table, names);
+    if (checked.ok()) checked = state_.snapshot->CheckRepeats(table, token, names);
     if (!checked.ok() && !OnlyLists(*sql, table)) return checked.error();
   }
   return answer;

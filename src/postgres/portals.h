@@ -39,6 +39,7 @@ struct Portal {
   int64_t rows_left = INT64_MAX;  // of a FETCH
   bool held = false;              // by DECLARE ... WITH HOLD
   bool committed = false;         // and so a ROLLBACK no longer closes it
+  uint64_t savepoints_before = 0;
 };
 
 class Portals {

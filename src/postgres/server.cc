@@ -45,7 +45,7 @@ class Server {
     for (Client& client : clients_) client.thread = {};
   }
 
-  void Accept(const net::Socket& listener, const Door* door) {
+  void Accept(const net::Socket& listener, bool is_guest) {
     net::Socket socket(::accept4(listener.fd(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (socket.fd() < 0) return;
     const int on = 1;
@@ -56,9 +56,9 @@ class Server {
     if (clients_.size() >= options_.connections_max + kArrivalsMax) return;
     Client& client = clients_.emplace_back();
     try {
-      client.thread = std::jthread([this, &client, door, socket = std::move(socket)]() mutable {
+      client.thread = std::jthread([this, &client, is_guest, socket = std::move(socket)]() mutable {
         Connection connection(std::move(socket), stop_);
-        if (const Status status = Talk(connection, client, door); !status.ok()) {
+        if (const Status status = Talk(connection, client, is_guest); !status.ok()) {
           AppendError(connection.out(), "FATAL", status.error());
           connection.SetDeadline(After(kLoginWaitMax));
           std::ignore = connection.Flush();
@@ -73,9 +73,15 @@ class Server {
   }
 
  private:
-  Status Talk(Connection& connection, Client& self, const Door* door) {
+  Status Talk(Connection& connection, Client& self, bool is_guest) {
     connection.SetDeadline(After(kLoginWaitMax));
-    LACUNA_ASSIGN(const Login login, LogIn(connection, door, options_.settings));
+    const Result<Door> door = is_guest ? options_.load_door() : Door();
+    if (!door.ok()) {
+      spdlog::warn("turned a client away: {}", door.error().message);
+      return SqlError("57P03", "this server can admit nobody now; its log has the cause");
+    }
+    LACUNA_ASSIGN(const Login login,
+                  LogIn(connection, is_guest ? &*door : nullptr, options_.settings));
     {
       const MutexLock lock(mutex_);
       if (login.cancel_key) {
@@ -91,8 +97,21 @@ class Server {
       self.in_session = true;
     }
     connection.SetDeadline(Deadline::max());
+    const std::string serial = connection.certificate_serial();
+    const CallHost call_host = [&](HostRequest request) {
+      if (is_guest && request.call == "query")
+        request.body.update({{"guest", true}, {"certificate", serial}});
+      return options_.call_host(std::move(request));
+    };
+    if (!serial.empty()) {
+      // Only the host hears of revocations. It checks each query too, so other errors can pass.
+      const auto patience = [&] { return connection.HungUp() ? Status(net::Closed()) : Status(); };
+      const Status asked = Answer::Start(call_host, {{"sql", "SELECT 1"}}, patience).status();
+      if (!asked.ok() && asked.error().reason == Reason::kRevoked)
+        return SqlError("28000", "{}", asked.error().message);
+    }
     Message(connection.out(), 'K').Bytes(self.key);
-    return RunSession(connection, login.settings, options_.call_host, self.cancelled);
+    return RunSession(connection, login.settings, call_host, self.cancelled);
   }
 
   const ServerOptions& options_;
@@ -119,8 +138,8 @@ Status Serve(const ServerOptions& options, const std::stop_token& stop) {
     std::array<pollfd, 2> listeners = {
         {{.fd = local.fd(), .events = POLLIN}, {.fd = tcp.fd(), .events = POLLIN}}};
     ::poll(listeners.data(), listeners.size(), kStopCheckMillis);
-    if (listeners[0].revents != 0) server.Accept(local, nullptr);
-    if (listeners[1].revents != 0) server.Accept(tcp, &options.door);
+    if (listeners[0].revents != 0) server.Accept(local, /*is_guest=*/false);
+    if (listeners[1].revents != 0) server.Accept(tcp, /*is_guest=*/true);
   }
   ::unlink(options.socket.c_str());
   return {};

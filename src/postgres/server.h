@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <optional>
 #include <stop_token>
 
@@ -16,7 +17,8 @@ namespace lacuna::postgres {
 struct ServerOptions {
   Path socket;
   std::optional<net::Address> listen;
-  Door door;  // for `listen`
+  // For each client of `listen`, so that an edit of its files counts at once. Thread-safe.
+  std::function<Result<Door>()> load_door;
   size_t connections_max = 100;
   Settings settings;  // with which each session starts
   CallHost call_host;

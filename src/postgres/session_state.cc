@@ -145,7 +145,7 @@ Result<std::string> SessionState::RunSavepoint(const std::string& verb, WordRead
     if (savepoints_.size() == kSavepointsMax)
       return SqlError("54000", "a transaction may have {} savepoints; release some",
                       kSavepointsMax);
-    savepoints_.push_back({name, now_});
+    savepoints_.push_back({name, now_, ++savepoints_made_});
     return "SAVEPOINT";
   }
   const auto found = std::ranges::find(savepoints_ | std::views::reverse, name, &Savepoint::name);

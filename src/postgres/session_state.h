@@ -41,6 +41,11 @@ class SessionState {
 
   const Settings& settings() const { return now_.settings; }
   bool in_transaction() const { return open_; }
+  // Savepoints are numbered through the session, from 1.
+  uint64_t savepoints_made() const { return savepoints_made_; }
+  uint64_t innermost_savepoint() const {
+    return savepoints_.empty() ? 0 : savepoints_.back().number;
+  }
   // As ReadyForQuery gives it.
   char status() const {
     if (!open_) return 'I';
@@ -60,6 +65,7 @@ class SessionState {
   struct Savepoint {
     std::string name;
     Level level;
+    uint64_t number = 0;
   };
 
   void End(bool commits);
@@ -73,6 +79,7 @@ class SessionState {
   Level now_;
   Settings before_;  // What a rollback restores.
   std::vector<Savepoint> savepoints_;
+  uint64_t savepoints_made_ = 0;
   std::optional<std::chrono::system_clock::time_point> start_;
   std::string last_versions_;
   std::string last_definitions_;

@@ -69,6 +69,13 @@ Snapshot::Names Snapshot::With(Names names) const {
   return names;
 }
 
+Status Snapshot::CheckRepeats(const std::string& table, const std::string& token,
+                              const Names& names) {
+  if (first_read_.try_emplace({names, table}, token).first->second == token) return {};
+  return SqlError("40001", "lacuna.at now gives another version of {}; start another transaction",
+                  table);
+}
+
 Status Snapshot::Check(const std::string& table, const Names& names) const {
   // A name with @ is a version that the SQL itself asked for.
   if (IsNamed(table, names) || table.find('@') != std::string::npos) return {};

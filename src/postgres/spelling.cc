@@ -74,11 +74,11 @@ Result<std::string> RespellTypes(std::string_view sql) {
   const std::vector<Word> words = CutIntoWords(sql);
   std::string respelled;
   auto copied = sql.begin();
-  std::vector<bool> in_cast = {false};  // for each open bracket
+  std::vector<Word> callers(1);  // the word before each open bracket
   for (size_t i = 1; i < words.size(); ++i) {
     const Word& before = words[i - 1];
-    if (before.Is("(")) in_cast.push_back(i > 1 && words[i - 2].Is("cast"));
-    if (before.Is(")") && in_cast.size() > 1) in_cast.pop_back();
+    if (before.Is("(")) callers.push_back(i > 1 ? words[i - 2] : Word());
+    if (before.Is(")") && callers.size() > 1) callers.pop_back();
     const bool is_name =
         words[i].kind == Word::Kind::kName || words[i].kind == Word::Kind::kQuotedName;
     if (!is_name || words[i].text.begin() < copied) continue;
@@ -87,9 +87,17 @@ Result<std::string> RespellTypes(std::string_view sql) {
     // As in NUMERIC '1.5'.
     const bool makes_literal =
         !reader.rest().empty() && !before.Is("as") && reader.rest()[0].kind == Word::Kind::kString;
-    if (!before.Is("::") && !(before.Is("as") && in_cast.back()) && !makes_literal) continue;
+    const bool is_tried = before.Is("as") && callers.back().Is("try_cast");
+    const bool is_cast = before.Is("::") || (before.Is("as") && callers.back().Is("cast"));
+    if (!is_cast && !is_tried && !makes_literal) continue;
     LACUNA_TRY(spelling);
     if (!*spelling) continue;
+    if (is_tried && spelling->value_or("").starts_with("pg_")) {
+      return SqlError(
+          "0A000",
+          "TRY_CAST to {} would not give what CAST does; use TEXT, BLOB, BIGINT or NUMERIC(p, s)",
+          words[i].text);
+    }
     respelled.append(copied, words[i].text.begin()).append(**spelling).append(" ");
     copied = words[words.size() - reader.rest().size() - 1].text.end();
   }

@@ -54,6 +54,7 @@ enum class Mode : uint8_t {
 struct UserTable {
   std::string name;  // hides a published table of the same name
   ArrowArrayStream* rows = nullptr;
+  bool is_kept = false;  // It is the answer to a request with `keeps`.
 };
 
 enum class IntegerDivision : uint8_t { kRefused, kWhole, kFractional };
@@ -87,6 +88,7 @@ struct Request {
   Definitions* definitions = nullptr;  // Run notes which of them it uses.
   ChangedRows changed;
   uint64_t read_last = 0;  // A bit for each joined scan: see plan/join_sides.h.
+  bool keeps = false;      // The schema records the SQL types, which Arrow would lose.
 };
 
 // Tells whether the answer is also that of other versions than the query has pinned.

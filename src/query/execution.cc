@@ -8,6 +8,7 @@
 #include "duckdb/planner/planner.hpp"
 #include "query/definition_catalog.h"
 #include "query/io/arrow_output.h"
+#include "query/io/kept_types.h"
 #include "query/io/result_queue.h"
 #include "query/memory_cap.h"
 #include "query/plan/memory_steps.h"
@@ -51,9 +52,9 @@ void SetTimeZone(duck::ClientContext& context, const std::string& zone) {
 }
 
 InputTable ReadInput(duck::ClientContext& context, ArrowArrayStream& stream, Reason::Known reason,
-                     const std::string& what) {
+                     const std::string& what, bool is_kept = false) {
   try {
-    return ReadArrow(context, stream);
+    return ReadArrow(context, stream, is_kept);
   } catch (const duck::OutOfMemoryException&) {
     throw;
   } catch (const duck::Exception& exception) {
@@ -65,9 +66,9 @@ InputTable ReadInput(duck::ClientContext& context, ArrowArrayStream& stream, Rea
 
 void ReadUserTables(duck::ClientContext& context, const std::vector<UserTable>& tables) {
   QueryState& query = QueryState::Of(context);
-  for (const auto& [name, rows] : tables) {
+  for (const auto& [name, rows, is_kept] : tables) {
     InputTable table =
-        ReadInput(context, *rows, Reason::kBadTable, std::format("table \"{}\"", name));
+        ReadInput(context, *rows, Reason::kBadTable, std::format("table \"{}\"", name), is_kept);
     if (query.user_tables.emplace(name, std::move(table)).second) continue;
     query.Check(
         Fail(Code::kInvalid, Reason::kBadTable, "two tables are named \"{}\"; rename one", name));
@@ -107,11 +108,12 @@ void CheckParameters(QueryState& query, const duck::SQLStatement& statement,
 class Sender final : public Prover {
  public:
   Sender(duck::ClientContext& context, const duck::vector<duck::LogicalType>& types,
-         const duck::vector<std::string>& names, Sink& sink)
+         const duck::vector<std::string>& names, Sink& sink, bool keeps = false)
       : context_(context), query_(QueryState::Of(context)), sink_(sink), loose_(context, types) {
     sink.TakeProver(*this);
     ExportSchema(context, types, names, schema_.arrow_schema);
     if (query_.dialect.postgres) postgres::MarkJson(types, schema_.arrow_schema);
+    if (keeps) metadata_ = RecordTypes(types, schema_.arrow_schema);
   }
 
   bool MayProve() override { return HasLimitedReach(context_); }
@@ -160,6 +162,7 @@ class Sender final : public Prover {
   duck::ClientContext& context_;
   QueryState& query_;
   Sink& sink_;
+  KeptMetadata metadata_;
   duck::ArrowSchemaWrapper schema_;
   BatchBuilder loose_;
   SteadyClock::time_point loose_since_;
@@ -265,7 +268,7 @@ Outcome Attempt(duck::ClientContext& context, const Request& request, Parameters
     query.FinishFills();
     return {.foresight = query.foresight, .advice = query.advice};
   }
-  Sender sender(context, run.result().types, run.result().names, sink);
+  Sender sender(context, run.result().types, run.result().names, sink, request.keeps);
   run.Run(&sender);
   return {.rows = sender.Finish()};
 }

@@ -61,7 +61,8 @@ Status RunPostgres(const PostgresArguments& arguments) {
   LACUNA_TRY(options.settings.Set("lacuna.integer_division", arguments.integer_division));
   if (!arguments.listen.empty()) {
     LACUNA_ASSIGN(options.listen, net::Address::Parse(arguments.listen));
-    LACUNA_ASSIGN(options.door, LoadDoor(arguments));
+    LACUNA_TRY(LoadDoor(arguments));
+    options.load_door = [&arguments] { return LoadDoor(arguments); };
   }
   if (::mkdir(arguments.socket_dir.c_str(), S_IRWXU) != 0 && errno != EEXIST)
     return SystemError(errno, "create", arguments.socket_dir);

@@ -72,15 +72,18 @@ Shell::Shell(const ShellOptions& options) : options_(options), at_(options.at) {
 }
 
 Status Shell::Take(const std::string& line) {
-  const std::string first = SplitWord(line).first;
-  if (unfinished_.empty() && first.starts_with('.') && first != ".keep")
-    return Run(boost::trim_right_copy_if(line, boost::is_any_of("; \t\r\n")));
-  std::string rest = std::exchange(unfinished_, "") + line;
   const bool may_end = line.find(';') != std::string::npos;
-  while (const auto end = may_end ? query::FindStatementEnd(rest) : std::nullopt) {
+  bool is_at_start = unfinished_.empty();
+  std::string rest = std::exchange(unfinished_, "") + line;
+  for (;; is_at_start = true) {
+    const auto end = may_end ? query::FindStatementEnd(rest) : std::nullopt;
+    if (!end) break;
     LACUNA_TRY(Run(rest.substr(0, *end)));
     rest.erase(0, *end + 1);
   }
+  // Any other command also ends with its line.
+  const std::string first = is_at_start ? SplitWord(rest).first : "";
+  if (first.starts_with('.') && first != ".keep") return Run(rest);
   if (!query::IsBlankSql(rest)) unfinished_ = std::move(rest);
   return {};
 }
@@ -111,6 +114,7 @@ Status Shell::Run(const std::string& text) {
 }
 
 Status Shell::Query(const std::string& sql) {
+  if (!kept_.empty()) LACUNA_TRY(Connect());
   const uint64_t width = TerminalWidth();
   Json request = RequestFor(sql);
   request.update(
@@ -123,7 +127,7 @@ Status Shell::Query(const std::string& sql) {
 }
 
 Status Shell::Keep(const std::string& name, const std::string& sql) {
-  if (kept_.empty()) LACUNA_TRY(Connect());
+  LACUNA_TRY(Connect());
   Json request = RequestFor(sql);
   request.update({{"name", name}, {"connection", connection_}});
   LACUNA_ASSIGN(const Json reply, Call("keep", request, {.progress_label = "Fetching"}));
@@ -137,7 +141,7 @@ Status Shell::Keep(const std::string& name, const std::string& sql) {
 }
 
 Status Shell::Forget(const std::string& name) {
-  if (kept_.empty()) LACUNA_TRY(Connect());
+  LACUNA_TRY(Connect());
   LACUNA_ASSIGN(const Json reply, Call("forget", {{"connection", connection_}, {"name", name}}));
   kept_.erase(TextAt(reply, "name"));
   return {};
@@ -157,20 +161,27 @@ Status Shell::ReadAt(const std::string& names) {
 }
 
 Status Shell::Connect() {
+  if (is_connected_ && !kept_.empty()) return {};
+  const Json request = kept_.empty() ? Json::object() : Json{{"lost", kept_}};
   std::promise<Result<Json>> opening;
   std::future<Result<Json>> opened = opening.get_future();
-  holder_ = std::jthread([this, opening = std::move(opening)](std::stop_token stop) mutable {
-    bool is_open = false;
-    const auto on_head = [&](const Json& head) {
-      is_open = true;
-      opening.set_value(head);
-    };
-    const Result<Json> end = options_.link.Call("connect", Json::object(),
-                                                {.on_head = on_head, .stop = std::move(stop)});
-    if (!is_open) opening.set_value(end);
-  });
+  holder_ = {};
+  holder_ =
+      std::jthread([this, request, opening = std::move(opening)](std::stop_token stop) mutable {
+        bool is_open = false;
+        const auto on_head = [&](const Json& head) {
+          is_open = true;
+          is_held_ = true;
+          opening.set_value(head);
+        };
+        const Result<Json> end =
+            options_.link.Call("connect", request, {.on_head = on_head, .stop = std::move(stop)});
+        is_held_ = false;
+        if (!is_open) opening.set_value(end);
+      });
   LACUNA_ASSIGN(const Json head, AwaitOrCancel(opened, holder_.get_stop_source()));
   connection_ = TextAt(head, "connection");
+  is_connected_ = true;
   return {};
 }
 
@@ -199,7 +210,7 @@ std::set<std::string> Shell::NamesFor(const std::string& line) {
       return Status();
     };
     const Json request = RequestFor(std::format("FROM \"{}\" LIMIT 0", word));
-    // Not by Call(), which would forget lost results with nobody told.
+    // Not by Call(), which would take the user for told of lost results.
     if (!CallUntilInterrupted(options_.link, "query", request, {.on_data = gather}).ok()) continue;
     const Json described = Json::parse(answer);
     for (const std::string column : described.at("columns")) names.insert(column);
@@ -215,7 +226,9 @@ Json Shell::RequestFor(const std::string& sql) const {
 
 Result<Json> Shell::Call(std::string_view name, const Json& request, ReplyHandlers handlers) {
   Result<Json> reply = CallUntilInterrupted(options_.link, name, request, std::move(handlers));
-  if (!reply.ok() && reply.error().reason == Reason::kNoSuchConnection) kept_.clear();
+  // A lost name is refused for the same reason on a connection that is still open.
+  if (!reply.ok() && reply.error().reason == Reason::kNoSuchConnection && !is_held_)
+    is_connected_ = false;
   return reply;
 }
 

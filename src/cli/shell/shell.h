@@ -1,6 +1,7 @@
 // What `lacuna shell` does with the lines that it is given. docs/shell.md is the manual.
 #pragma once
 
+#include <atomic>
 #include <set>
 #include <string>
 #include <thread>
@@ -50,8 +51,10 @@ class Shell {
   std::vector<std::string> at_;
   std::string unfinished_;
   bool has_quit_ = false;
-  std::set<std::string> kept_;
+  std::set<std::string> kept_;  // With those that are lost, which the host refuses.
   std::string connection_;
+  bool is_connected_ = false;  // Until the user has been told that the connection is lost.
+  std::atomic<bool> is_held_ = false;
   std::jthread holder_;  // of that connection
 };
 

@@ -31,9 +31,10 @@ class Keeper final : public QueryObserver {
 }  // namespace
 
 Status Connect(const Call& call) {
+  const std::vector<std::string> lost = call.request.Texts("lost");
   LACUNA_TRY(call.request.Check());
   if (!call.reply.framed()) return BadRequest("connect replies only in frames");
-  LACUNA_ASSIGN(const KeptResults::Connection connection, call.parts.kept.Open(call.user.id));
+  LACUNA_ASSIGN(const KeptResults::Connection connection, call.parts.kept.Open(call.user.id, lost));
   call.reply.BeginAnswer("", {{"connection", connection.id}});
   call.reply.Progress(0, 0);  // It is sent at once, and the head with it.
   while (SleepFor(std::chrono::hours(1), call.stop)) {
@@ -44,9 +45,12 @@ Status Connect(const Call& call) {
 
 Status Keep(const Call& call) {
   const std::string name = format::FoldCase(call.request.Text("name"));
-  LACUNA_ASSIGN(const QuerySpec spec, ReadQuerySpec(call));
+  LACUNA_ASSIGN(QuerySpec spec, ReadQuerySpec(call));
   LACUNA_TRY(format::CheckTableName(name));
   if (spec.connection.empty()) return BadRequest("give the 'connection' to keep it for");
+  spec.keeps = true;
+  // A lost result is made again from what its name meant before it was first kept.
+  if (spec.kept.contains(name) && !spec.kept.at(name)) spec.kept.erase(name);
   Keeper keeper(call);
   LACUNA_ASSIGN(const Json stats,
                 AnswerQuery(call.parts, spec, {"arrow"}, {keeper, call.stop, call.user}));

@@ -84,6 +84,9 @@ Result<QuerySpec> ReadQuerySpec(const Call& call) {
   spec.changed = {request.Text("since"), request.Flag("removed")};
   spec.subscribed = request.Texts("subscribed");
   spec.connection = request.Text("connection");
+  spec.is_of_guest = request.Flag("guest");
+  if (call.parts.heads.tier().options().tls->IsRevoked(request.Text("certificate")))
+    return Fail(Code::kDenied, Reason::kRevoked, "your certificate is revoked; ask for a new one");
   LACUNA_ASSIGN(spec.dialect, ReadDialect(request));
   const std::vector<std::string> at = request.Texts("at");
   const std::vector<std::string> table_names = request.Texts("tables");

@@ -38,6 +38,9 @@ class DefinitionStore {
   // As they are now. A file that can't be read is one of the library's problems.
   std::shared_ptr<const Library> Read(const User& user);
 
+  // No account has this number, so it has no files of its own.
+  static constexpr auto kGuestId = static_cast<uid_t>(-1);
+
   // The name under which a user's file is kept.
   static Result<std::string> OwnName(std::string_view name);
   // Both are durable, and all or nothing.

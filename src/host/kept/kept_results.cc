@@ -13,6 +13,11 @@ namespace {
 
 constexpr size_t kNamesEachMax = 1000;
 
+Error TooManyNames() {
+  return Fail(Code::kInvalid, Reason::kTooLarge, "a client may keep {} results; forget some",
+              kNamesEachMax);
+}
+
 }  // namespace
 
 KeptByName MentionedIn(std::span<const std::string_view> texts, const KeptByName& kept) {
@@ -24,6 +29,17 @@ KeptByName MentionedIn(std::span<const std::string_view> texts, const KeptByName
     }
   }
   return mentioned;
+}
+
+Status CheckNoneIsLost(const KeptByName& kept) {
+  for (const auto& [name, result] : kept) {
+    if (result) continue;
+    return Fail(Code::kInvalid, Reason::kNoSuchConnection,
+                "the result that was kept as '{}' is gone, as after the host's restart; keep it "
+                "again, or forget it",
+                Printable(name));
+  }
+  return {};
 }
 
 Status NameVersionsOf(const KeptByName& kept, Json& versions) {
@@ -45,7 +61,9 @@ Status NameVersionsOf(const KeptByName& kept, Json& versions) {
   return {};
 }
 
-Result<KeptResults::Connection> KeptResults::Open(uid_t user) {
+Result<KeptResults::Connection> KeptResults::Open(uid_t user, std::span<const std::string> lost) {
+  if (lost.size() > kNamesEachMax) return TooManyNames();
+  for (const std::string& name : lost) LACUNA_TRY(format::CheckTableName(name));
   std::random_device random;
   Connection connection{user, std::format("{:08x}{:08x}{:08x}", random(), random(), random())};
   const MutexLock lock(mutex_);
@@ -53,7 +71,8 @@ Result<KeptResults::Connection> KeptResults::Open(uid_t user) {
     return Fail(Code::kMissing, Reason::kHostBusy,
                 "{} clients keep results on this host already; end some", kConnectionsMax);
   }
-  connections_[connection];
+  KeptByName& kept = connections_[connection];
+  for (const std::string& name : lost) kept[format::FoldCase(name)] = nullptr;
   return connection;
 }
 
@@ -84,10 +103,7 @@ Result<KeptByName> KeptResults::Of(const Connection& connection) {
 Status KeptResults::Put(const Connection& connection, const std::string& name, KeptResult result) {
   const MutexLock lock(mutex_);
   LACUNA_ASSIGN(KeptByName* const kept, FindLocked(connection));
-  if (kept->size() == kNamesEachMax && !kept->contains(name)) {
-    return Fail(Code::kInvalid, Reason::kTooLarge, "a client may keep {} results; forget some",
-                kNamesEachMax);
-  }
+  if (kept->size() == kNamesEachMax && !kept->contains(name)) return TooManyNames();
   (*kept)[name] = std::make_shared<const KeptResult>(std::move(result));
   return {};
 }

@@ -26,11 +26,13 @@ struct KeptResult {
   Json versions;       // as its answer named them
   std::vector<std::shared_ptr<void>> memory;
 };
-// By name, in lower case.
+// By name, in lower case. Null stands for one that went with an earlier connection.
 using KeptByName = std::map<std::string, std::shared_ptr<const KeptResult>>;
 
 // Those whose names are words of `texts`.
 KeptByName MentionedIn(std::span<const std::string_view> texts, const KeptByName& kept);
+// Or else its name would come to mean the table that it hid.
+Status CheckNoneIsLost(const KeptByName& kept);
 // Adds the versions that they came from to those of an answer.
 Status NameVersionsOf(const KeptByName& kept, Json& versions);
 
@@ -46,7 +48,7 @@ class KeptResults {
 
   explicit KeptResults(uint64_t bytes_max) : memory_(bytes_max) {}
 
-  Result<Connection> Open(uid_t user);
+  Result<Connection> Open(uid_t user, std::span<const std::string> lost);
   void Close(const Connection& connection);
 
   // Fails if all results together would pass the limit.

@@ -44,6 +44,9 @@ struct QuerySpec {
   std::vector<std::string> subscribed;  // In an update, the tables whose versions it names.
   query::ChangedRows changed;
   bool ahead = false;  // Nobody waits for it: see FetchAhead.
+  bool keeps = false;  // Its answer becomes a kept result.
+  bool is_of_guest =
+      false;  // The user asks for someone else, who gets only the team's definitions.
 };
 
 struct AnswerFormat {

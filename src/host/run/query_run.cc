@@ -69,6 +69,7 @@ Job JobOf(const QuerySpec& spec, query::Mode mode, const AnswerFormat& format) {
   Job job{spec.sql, spec.time_zone, mode, {}, format.name, format.rows_max, format.width_max};
   job.dialect = spec.dialect;
   job.changed = spec.changed;
+  job.keeps = spec.keeps;
   for (const NamedStream& table : spec.tables) job.table_names.push_back(table.name);
   return job;
 }
@@ -115,7 +116,9 @@ Result<query::Outcome> Attempt::Execute(query::Mode mode, const AnswerFormat& fo
   std::vector<std::string_view> texts = {job.sql};
   for (const query::Definition& definition : job.definitions) texts.emplace_back(definition.text);
   kept_ = MentionedIn(texts, run_.spec.kept);
+  LACUNA_TRY(CheckNoneIsLost(kept_));
   for (const auto& [name, result] : kept_) job.table_names.push_back(name);
+  job.kept_tables = kept_.size();
   return RunJob(std::move(job), answer);
 }
 
@@ -277,8 +280,9 @@ Result<Json> RepeatAttempts(const Run& run, Activity& activity, const AttemptTas
       ReportProgress(stop, activity.fills, run.asker.observer);
     });
   }
+  const User definer = run.spec.is_of_guest ? User{DefinitionStore::kGuestId} : run.asker.user;
   DefinitionChoice definitions(run.parts.definitions, run.parts.heads,
-                               {run.spec.sql, run.spec.named, run.asker.user, run.asker.stop});
+                               {run.spec.sql, run.spec.named, definer, run.asker.stop});
   LACUNA_TRY(definitions.Choose(run.spec.definitions));
   Course course;
   course.hindsight.silence = run.silence;

@@ -209,7 +209,8 @@ Result<query::Outcome> Execute(const Job& job, JobInputs inputs, query::Engine& 
                          .reuse = reuse,
                          .definitions = sink.definitions(),
                          .changed = job.changed,
-                         .read_last = job.read_last};
+                         .read_last = job.read_last,
+                         .keeps = job.keeps};
   std::vector<std::shared_ptr<ArrowArrayStream>> streams;
   UserData params;
   if (!inputs.params_json.empty()) {
@@ -226,7 +227,8 @@ Result<query::Outcome> Execute(const Job& job, JobInputs inputs, query::Engine& 
     const Result<UserData> rows = ReadUserData(std::move(inputs.tables[i]));
     if (!rows.ok()) return WithContext(std::format("table '{}'", name), rows.error());
     LACUNA_ASSIGN(streams.emplace_back(), OpenStream(*rows));
-    request.tables.push_back({name, streams.back().get()});
+    request.tables.push_back(
+        {name, streams.back().get(), i + job.kept_tables >= inputs.tables.size()});
   }
   // The daemon cancels a query by ending the process.
   Result<query::Outcome> outcome = engine.Run(request, source, sink, {});

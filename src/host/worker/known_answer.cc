@@ -36,6 +36,8 @@ std::optional<Digest> KeyOf(const Job& job, const JobInputs& inputs) {
   }
   key.Add(KeyPart::kParameters, job.changed.since);
   key.Add(KeyPart::kParameters, job.changed.removed ? 1 : 0);
+  key.Add(KeyPart::kParameters, job.keeps ? 1 : 0);
+  key.Add(KeyPart::kParameters, job.kept_tables);
   key.Add(KeyPart::kTimeZone, job.time_zone);
   key.Add(KeyPart::kDialect, job.dialect.postgres ? 1 : 0);
   key.Add(KeyPart::kDialect, static_cast<uint64_t>(job.dialect.integer_division));

@@ -49,6 +49,8 @@ std::string Job::Encode() const {
   out.String(changed.since);
   out.U8(changed.removed ? 1 : 0);
   out.U64(read_last);
+  out.U8(keeps ? 1 : 0);
+  out.U64(kept_tables);
   out.Varint(definitions.size());
   for (const query::Definition& one : definitions) {
     out.U8(static_cast<uint8_t>(one.kind));
@@ -75,6 +77,8 @@ Job Job::Decode(std::string_view bytes) {
                       .now_micros = in.U64()}};
   job.changed = {std::string(in.String()), in.U8() != 0};
   job.read_last = in.U64();
+  job.keeps = in.U8() != 0;
+  job.kept_tables = in.U64();
   job.definitions.resize(in.Count());
   for (query::Definition& one : job.definitions) {
     one.kind = static_cast<query::Definition::Kind>(in.U8());

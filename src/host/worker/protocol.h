@@ -115,6 +115,8 @@ struct Job {
   std::vector<query::Definition> definitions;
   query::ChangedRows changed;
   uint64_t read_last = 0;
+  bool keeps = false;
+  uint64_t kept_tables = 0;  // So many at the end of `table_names` are kept results.
 
   std::string Encode() const;
   static Job Decode(std::string_view bytes);

@@ -1,12 +1,15 @@
 #include "query/io/arrow_input.h"
 
+#include <algorithm>
 #include <numeric>
 #include <string_view>
 #include <utility>
 #include <vector>
 
 #include "duckdb/common/type_visitor.hpp"
+#include "duckdb/common/vector_operations/vector_operations.hpp"
 #include "duckdb/function/table/arrow.hpp"
+#include "query/io/kept_types.h"
 #include "query/types/file_types.h"
 
 namespace lacuna::query {
@@ -35,9 +38,26 @@ void CheckCall(ArrowArrayStream& stream, int code) {
   throw duck::InvalidInputException(message != nullptr ? message : "its Arrow stream failed");
 }
 
+std::unique_ptr<duck::ColumnDataCollection> CastRows(duck::ClientContext& context,
+                                                     const duck::ColumnDataCollection& rows,
+                                                     const duck::vector<duck::LogicalType>& types) {
+  auto all = std::make_unique<duck::ColumnDataCollection>(context, types);
+  duck::DataChunk cast;
+  cast.Initialize(context, types);
+  for (duck::DataChunk& some : rows.Chunks()) {
+    cast.Reset();
+    cast.SetCardinality(some);
+    // Not by the session's casts, which would give a time of day the session's zone.
+    for (size_t i = 0; i < types.size(); ++i)
+      duck::VectorOperations::DefaultCast(some.data[i], cast.data[i], some.size());
+    all->Append(cast);
+  }
+  return all;
+}
+
 }  // namespace
 
-InputTable ReadArrow(duck::ClientContext& context, ArrowArrayStream& stream) {
+InputTable ReadArrow(duck::ClientContext& context, ArrowArrayStream& stream, bool is_kept) {
   duck::ArrowSchemaWrapper schema;
   CheckCall(stream, stream.get_schema(&stream, &schema.arrow_schema));
   std::vector<duck::LogicalType> nano_types;
@@ -62,7 +82,7 @@ InputTable ReadArrow(duck::ClientContext& context, ArrowArrayStream& stream) {
   while (true) {
     auto batch = duck::make_uniq<duck::ArrowArrayWrapper>();
     CheckCall(stream, stream.get_next(&stream, &batch->arrow_array));
-    if (batch->arrow_array.release == nullptr) return table;
+    if (batch->arrow_array.release == nullptr) break;
     const auto length = static_cast<duck::idx_t>(batch->arrow_array.length);
     duck::ArrowScanLocalState scan(std::move(batch), context);
     for (; scan.chunk_offset < length; scan.chunk_offset += rows.size()) {
@@ -72,6 +92,16 @@ InputTable ReadArrow(duck::ClientContext& context, ArrowArrayStream& stream) {
       table.rows->Append(rows);
     }
   }
+  const auto true_types = is_kept ? RecordedTypes(schema.arrow_schema) : types;
+  // Types that differ only in their collation compare as equal.
+  const auto has_collation = [](const duck::LogicalType& type) {
+    return duck::TypeVisitor::Contains(type, [](const duck::LogicalType& part) {
+      return !duck::StringType::GetCollation(part).empty();
+    });
+  };
+  if (true_types != types || std::ranges::any_of(true_types, has_collation))
+    table.rows = CastRows(context, *table.rows, true_types);
+  return table;
 }
 
 }  // namespace lacuna::query

@@ -16,7 +16,7 @@ struct InputTable {
   std::unique_ptr<duck::ColumnDataCollection> rows;  // counts towards the memory cap, and can spill
 };
 
-// Reads the stream to its end.
-InputTable ReadArrow(duck::ClientContext& context, ArrowArrayStream& stream);
+// Reads the stream to its end. A kept result gets back its types: see kept_types.h.
+InputTable ReadArrow(duck::ClientContext& context, ArrowArrayStream& stream, bool is_kept);
 
 }  // namespace lacuna::query

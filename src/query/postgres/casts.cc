@@ -12,9 +12,11 @@
 #include "duckdb/planner/expression/bound_constant_expression.hpp"
 #include "query/postgres/input.h"
 #include "query/postgres/numeric.h"
+#include "query/postgres/spans.h"
 #include "query/postgres/text_forms.h"
 #include "query/types/exact_numbers.h"
 #include "query/types/expressions.h"
+#include "query/types/file_types.h"
 #include "query/types/time/digits.h"
 #include "query/types/time/text.h"
 
@@ -182,6 +184,8 @@ ExpressionPtr CastAs(ClientContext& context, ExpressionPtr value, const LogicalT
   if (source == type) return PlainCast(context, std::move(value), type);
   if (source == LogicalType::VARCHAR) return FromText(context, std::move(value), type);
   if (type == LogicalType::VARCHAR) return ToText(context, std::move(value));
+  if (source == DurationType() && type == LogicalType::INTERVAL && IsDifferenceOfTimes(*value))
+    return Call(context, "__pg_in_days", PlainCast(context, std::move(value), type));
   if (type.id() == LogicalTypeId::DECIMAL && source.IsFloating())
     return ToDecimal(context, std::move(value), type, /*rounds=*/true);
   // These two then differ from the casts that the binder adds by itself, which plan.h mends.

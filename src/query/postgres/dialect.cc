@@ -329,10 +329,11 @@ class Translation {
     for (const auto& [place, type] : written_types_) types[place] = type;
     std::map<std::string, LogicalType> first_types;
     TypesByPlace casts;
-    for (const auto& [place, type] : types) {
-      const auto name = parameter_at_.find(place);
-      if (name == parameter_at_.end() || arrays_.contains(place)) continue;
-      const LogicalType& first = first_types.emplace(name->second, type).first->second;
+    for (const auto& [place, name] : parameter_at_) {
+      const bool has_type = types.contains(place);
+      if (arrays_.contains(place) || (!has_type && !first_types.contains(name))) continue;
+      const LogicalType type = has_type ? types.at(place) : LogicalType(LogicalType::VARCHAR);
+      const LogicalType& first = first_types.emplace(name, type).first->second;
       if (first == type || first == LogicalType::VARCHAR || first.IsNested()) continue;
       if (!IsNumeric(first) || !IsNumeric(type))
         casts[place] = IsNumeric(first) ? BareNumeric() : first;

@@ -313,7 +313,8 @@ class Rewriter {
         auto& window = expression.Cast<duck::WindowExpression>();
         PlaceNulls(window.orders);
         PlaceNulls(window.arg_orders);
-        if (window.function_name != "ntile") return Aggregate(window, window.function_name);
+        if (window.function_name != "ntile")
+          return Aggregate(window, window.function_name, window.children);
         for (Parsed& count : window.children) ApplyRule("as buckets", count);
         return RuleCall("as count", ListOf(window.Copy()));
       }
@@ -362,7 +363,10 @@ class Rewriter {
     return fields != nullptr ? TestRow(operation, *fields) : nullptr;
   }
 
-  static Parsed Aggregate(const duck::ParsedExpression& call, std::string& name) {
+  static Parsed Aggregate(const duck::ParsedExpression& call, std::string& name,
+                          ParsedList& arguments) {
+    if (name == "string_agg" && !arguments.empty()) ApplyRule("joined parts", arguments[0]);
+    if (name == "string_agg" && arguments.size() == 2) ApplyRule("as joiner", arguments[1]);
     if (name == "sum" || name == "avg" || IsSpread(name)) name = "__pg_" + name;
     // Of values that don't vary, the engine's is NaN.
     if (name == "corr") return Fill("nullif(a, 'NaN'::DOUBLE)", ListOf(call.Copy()));
@@ -378,13 +382,11 @@ class Rewriter {
     PlaceNulls(call.order_bys->orders);
     // With another schema it is a method, as in price.round(2), which PostgreSQL does not have.
     if (!call.schema.empty() && call.schema != DEFAULT_SCHEMA) return nullptr;
-    if (Parsed other = Aggregate(call, call.function_name)) return other;
+    if (Parsed other = Aggregate(call, call.function_name, call.children)) return other;
     const bool is_in = (name == "contains" || name == "list_contains") && word != name;
     if (is_in && UntypedValue(*call.children[0]) != nullptr)
       throw duck::NotImplementedException("IN needs a list in brackets; for an array, use = ANY");
     if (word == "percentile_cont" && !call.order_bys->orders.empty()) return Percentile(call);
-    if (name == "string_agg" && !call.children.empty()) ApplyRule("joined parts", call.children[0]);
-    if (name == "string_agg" && call.children.size() == 2) ApplyRule("as joiner", call.children[1]);
     if (word == "percentile_disc" && !call.order_bys->orders.empty() && call.children.size() == 1)
       ApplyRule("as fractions", call.children[0]);
     if (word == "unnest" && call.children.size() == 1) ApplyRule("as flat", call.children[0]);

@@ -20,6 +20,8 @@
 #include "query/postgres/use.h"
 #include "query/query_state.h"
 #include "query/types/expressions.h"
+#include "query/types/file_types.h"
+#include "query/types/time/digits.h"
 
 namespace lacuna::query::postgres {
 namespace {
@@ -102,8 +104,19 @@ ExpressionPtr ArrayOperator(Use& use) {
                                                     Constant(Value::BOOLEAN(false)), use.Plain());
 }
 
+bool IsTimeOrSpan(const LogicalType& type) {
+  return type.IsTemporal() || type == LogicalType::INTERVAL || IsNanos(type) ||
+         type == DurationType();
+}
+
 ExpressionPtr Concatenation(Use& use) {
   if (use.name == "||" && (HasList(use) || use.arguments.size() != 2)) return ArrayOperator(use);
+  // A tool that has been told that a column of nanoseconds is text writes this for +.
+  if (use.name == "||" && IsTimeOrSpan(use.Type(0)) && IsTimeOrSpan(use.Type(1))) {
+    throw duck::BinderException(
+        "|| needs text on one side; to add to a time in nanoseconds, write +, or have your tool "
+        "cast it to TIMESTAMPTZ");
+  }
   const bool has_bytes =
       use.name == "||" && (use.Type(0) == LogicalType::BLOB || use.Type(1) == LogicalType::BLOB);
   for (ExpressionPtr& argument : use.arguments) {

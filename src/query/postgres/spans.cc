@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "duckdb/common/vector_operations/unary_executor.hpp"
+#include "duckdb/planner/expression/bound_function_expression.hpp"
+#include "query/types/file_types.h"
 
 namespace lacuna::query::postgres {
 namespace {
@@ -127,6 +129,14 @@ void RunWithoutMonths(duck::DataChunk& rows, duck::ExpressionState&, duck::Vecto
 
 interval_t Multiplied(interval_t span, double factor) { return Scaled<false>(span, factor); }
 interval_t Divided(interval_t span, double divisor) { return Scaled<true>(span, divisor); }
+
+bool IsDifferenceOfTimes(const duck::Expression& span) {
+  if (span.GetExpressionClass() != duck::ExpressionClass::BOUND_FUNCTION) return false;
+  const auto& call = span.Cast<duck::BoundFunctionExpression>();
+  if (call.function.name != "-" || call.children.size() != 2) return false;
+  const LogicalType& taken = call.children[1]->return_type;
+  return taken != DurationType() && taken != LogicalType::INTERVAL;
+}
 
 duck::AggregateFunction SumOfSpans() { return Totaller<false>(); }
 duck::AggregateFunction MeanOfSpans() { return Totaller<true>(); }

@@ -10,6 +10,10 @@ namespace lacuna::query::postgres {
 duck::interval_t Multiplied(duck::interval_t span, double factor);
 duck::interval_t Divided(duck::interval_t span, double divisor);
 
+// PostgreSQL makes days of each 24 hours when it subtracts two times, and never afterwards. A
+// DURATION keeps no days apart, so they are known only of such a difference itself.
+bool IsDifferenceOfTimes(const duck::Expression& span);
+
 duck::AggregateFunction SumOfSpans();
 duck::AggregateFunction MeanOfSpans();
 

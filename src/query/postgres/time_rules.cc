@@ -6,6 +6,7 @@
 #include "duckdb/planner/expression/bound_case_expression.hpp"
 #include "query/postgres/checks.h"
 #include "query/postgres/input.h"
+#include "query/postgres/spans.h"
 #include "query/postgres/use.h"
 #include "query/postgres/zone_names.h"
 #include "query/types/file_types.h"
@@ -42,6 +43,18 @@ ExpressionPtr YearOf(duck::ClientContext& context, ExpressionPtr time) {
   return Call(context, "year", std::move(time));
 }
 
+// A difference of nanoseconds has the fields that one of microseconds has.
+void GiveFieldsToDuration(Use& use) {
+  if (use.Type(1) != DurationType()) return;
+  if (!IsDifferenceOfTimes(*use.arguments[1])) {
+    throw duck::NotImplementedException(
+        "this span of nanoseconds does not keep its days apart, so its fields could differ from "
+        "PostgreSQL's; extract its epoch, or cast the times to TIMESTAMP or TIMESTAMPTZ before you "
+        "subtract them. Cast a stored span to INTERVAL");
+  }
+  use.arguments[1] = CastAs(use.context, use.Take(1), LogicalType::INTERVAL);
+}
+
 }  // namespace
 
 // EXTRACT gives a NUMERIC and date_part a float. Seconds keep their fraction.
@@ -51,11 +64,7 @@ ExpressionPtr Part(Use& use) {
   duck::ClientContext& context = use.context;
   if (const auto time = ConstantValue(context, *use.arguments[1]))
     CheckField(use.Text(0).value_or(""), *time);
-  // A difference of nanoseconds has the fields that one of microseconds has.
-  if (use.Type(1) == DurationType() && field != DatePartSpecifier::EPOCH) {
-    use.Cast(1, LogicalType::INTERVAL);
-    use.arguments[1] = Call(context, "__pg_in_days", use.Take(1));
-  }
+  if (field != DatePartSpecifier::EPOCH) GiveFieldsToDuration(use);
   const auto scaled = [&](ExpressionPtr count, uint8_t width, uint8_t scale) {
     return Call(context, "*", PlainCast(context, std::move(count), LogicalType::DECIMAL(width, 0)),
                 Constant(Value::DECIMAL(int64_t{1}, scale, scale)));
@@ -105,6 +114,7 @@ ExpressionPtr Truncation(Use& use) {
   const auto field = FieldOf(use);
   if (field == DatePartSpecifier::CENTURY || field == DatePartSpecifier::MILLENNIUM)
     throw duck::NotImplementedException("date_trunc to a century or a millennium");
+  GiveFieldsToDuration(use);
   if (use.Type(1).id() == LogicalTypeId::DATE) use.Cast(1, LogicalType::TIMESTAMP_TZ);
   if (field == DatePartSpecifier::DECADE && use.Type(1).id() != LogicalTypeId::INTERVAL) {
     ExpressionPtr year = InCommonEra(use.context, YearOf(use.context, CopyOf(*use.arguments[1])));

@@ -134,3 +134,11 @@ def test_an_interrupt_cancels_the_query_and_nothing_else(shared_cluster, tmp_pat
         terminal.prompt()
         terminal.type("FROM one;\n")
         assert "4188" in terminal.prompt()
+
+
+def test_a_command_after_a_statement_ends_with_its_line(shared_cluster, append):
+    for x in (4101, 4102):
+        append(shared_cluster, "one_line", x)
+    text = b"SELECT 1; .at one_line@1\nSELECT sum(x) + 1000 FROM one_line;\n"
+    code, out, _ = script(shared_cluster, text)
+    assert code == 0 and "5101" in out

@@ -515,3 +515,84 @@ def test_jdbc_gets_the_same(servers, mode):
     url = "jdbc:postgresql://127.0.0.1:{}/lacuna?user=me&password=secret&preferQueryMode=" + mode
     ours, real = (printed("java", "-cp", JDBC_DRIVER, source, url.format(s.port)) for s in servers)
     assert ours == real
+
+
+def test_spans_of_nanoseconds_have_postgresqls_fields_or_none(pair):
+    def both(value):
+        spans = "VALUES ('2027-01-01', '2027-01-01 20:00'), ('2027-01-02', '2027-01-03 08:00')"
+        sql = f"SELECT {value} AS v FROM (SELECT a::@, b::@ FROM ({spans}) s(a, b)) s(a, b) ORDER BY 1"
+        kinds = zip(pair, ("timestamp_ns", "timestamp"), strict=True)
+        return [answer(db, sql.replace("@", kind)) for db, kind in kinds]
+
+    for span in ("b - a", "(b - a)::interval", "sum(b::timestamp - a::timestamp)"):
+        for value in (f"extract(hour FROM {span})", f"date_trunc('day', {span})"):
+            ours, real = both(value)
+            assert ours == real != REFUSED, value
+    for span in ("sum(b - a)", "(b - a) * 2", "(b - a) - interval '9 hours'"):
+        assert both(f"extract(hour FROM {span})")[0] == REFUSED
+        ours, real = both(f"extract(epoch FROM {span})")
+        assert ours == real != REFUSED, span
+
+
+def test_a_window_joins_texts_as_an_aggregate_does(pair):
+    assert_alike(pair, "SELECT string_agg(id::text, NULL) OVER (ORDER BY id) FROM t ORDER BY id")
+
+
+def test_long_sql_means_what_short_sql_does(pair):
+    assert_alike(pair, f"SELECT current_user, current_schema, length('{'x' * 70_000}')")
+    assert (
+        answer(pair[0], "SELECT 1 WHERE '' IN (" + "(current_user), " * 20_000 + "'')") == REFUSED
+    )
+
+
+def test_try_cast_gives_what_cast_does_or_is_refused(pair):
+    for kind in ("float", "numeric(20, 5)"):
+        tried, cast = (
+            f"SELECT {way}('16777217.25' AS {kind}) AS v" for way in ("TRY_CAST", "CAST")
+        )
+        assert answer(pair[0], tried) == answer(pair[1], cast)
+    for kind in ("numeric", "varchar(2)"):
+        assert answer(pair[0], f"SELECT TRY_CAST('1.23456' AS {kind})") == REFUSED
+
+
+def test_a_time_and_a_span_are_not_joined_as_texts(pair):
+    assert answer(pair[0], "SELECT '2027-01-05'::timestamp_ns || interval '5 s'") == REFUSED
+
+
+def test_a_parameter_has_the_type_of_its_first_use(pair):
+    def described(db):
+        db.pgconn.prepare(b"", b"SELECT 10::float8 * $1, $1::bigint")
+        kind = db.pgconn.describe_prepared(b"").param_type(0)
+        result = db.pgconn.exec_params(b"SELECT $1::int + 0.5, $1", [b"02"])
+        return kind, result.ftype(1), result.get_value(0, 1)
+
+    assert described(pair[0]) == described(pair[1])
+
+
+def test_a_rollback_to_a_savepoint_closes_the_cursors_since(pair):
+    declare = "DECLARE {} CURSOR FOR SELECT id FROM t ORDER BY id".format
+    steps = ["BEGIN", declare("early"), "SAVEPOINT a", "SAVEPOINT b", declare("c"), "RELEASE b"]
+    for sql in [*steps, "ROLLBACK TO a", "FETCH 1 FROM early", declare("c"), "ROLLBACK TO a"]:
+        assert_alike(pair, sql)
+    assert answer(pair[0], "FETCH 1 FROM c") == REFUSED
+
+
+@pytest.mark.parametrize(
+    ("call", "other"),
+    [
+        ("to_char(@, 'YYYY-MM-DD')", "strftime(@, '%Y-%m-%d')"),
+        ("to_date('2027-01-05', 'YYYY-MM-DD')", "strptime('2027-01-05', '%Y-%m-%d')::date"),
+        (
+            "date_bin('5 minutes', @, '2027-01-01')",
+            "time_bucket(INTERVAL '5 minutes', @, TIMESTAMP '2027-01-01')",
+        ),
+        ("width_bucket(3.5, 0, 10, 5)", "floor((3.5 - 0)::float8 / (10 - 0) * 5)::int + 1"),
+    ],
+)
+def test_a_missing_function_gets_advice_that_works(pair, call, other):
+    sql = [
+        f"SELECT {one} AS v".replace("@", "TIMESTAMP '2027-01-05 09:33'") for one in (call, other)
+    ]
+    with pytest.raises(psycopg.errors.UndefinedFunction, match=other.partition("(")[0]):
+        pair[0].execute(sql[0])
+    assert answer(pair[0], sql[1]) == answer(pair[1], sql[0])

@@ -119,3 +119,27 @@ def test_it_is_too_late_for_a_snapshot_once_a_table_was_read(shared_cluster, ser
         db.execute("BEGIN; SELECT 1; SET TRANSACTION READ ONLY; ROLLBACK; BEGIN; FROM early")
         with pytest.raises(psycopg.errors.ActiveSqlTransaction):
             db.execute("SET TRANSACTION READ ONLY")
+
+
+def test_the_queries_of_a_snapshot_share_their_start(shared_cluster, server, append):
+    append(shared_cluster, "started", 1)
+    with psycopg.connect(server.address, autocommit=True) as db:
+        db.execute("SET lacuna.at = ':start'")
+        db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        for x in (2, 3):
+            assert db.execute("SELECT x FROM started").fetchall() == [(1,)]
+            append(shared_cluster, "started", x)
+
+
+def test_a_name_that_moves_fails_a_snapshot(shared_cluster, server, append):
+    def pin(x):
+        append(shared_cluster, "repinned", x)
+        shared_cluster.host.run("fetch", "FROM repinned", "--pin=study")
+
+    pin(1)
+    with psycopg.connect(server.address, autocommit=True) as db:
+        db.execute("SET lacuna.at = 'study'; BEGIN READ ONLY; SELECT x FROM repinned")
+        shared_cluster.host.run("unpin", "study")
+        pin(2)
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            db.execute("SELECT x FROM repinned")

@@ -82,3 +82,50 @@ def test_results_count_against_a_limit_until_their_connection_ends(cluster):
         second.sql("FROM large")
     second.keep("small", "SELECT 7")
     assert rows(second.sql("FROM small")) == [[7]]
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "sum(250)",
+        "[{'total': sum(250), 'ts': make_timestamp_ns(1), 'zoned': '2027-01-05'::TIMESTAMPTZ_NS}]",
+        "MAP {'a': sum(1)}",
+        """'{"a": 1}'::JSON""",
+        "'00000000-0000-0000-0000-000000000001'::UUID",
+        "'b'::ENUM('b', 'a')",
+        "7::UHUGEINT",
+        "7::BIGNUM",
+        "'0101'::BIT",
+        "row(1, 'a')",
+        "union_value(a := sum(1))",
+        "'A' COLLATE nocase",
+    ],
+)
+def test_a_kept_result_has_the_types_of_its_query(shared_cluster, value):
+    host = lacuna.connect(shared_cluster.host.config, time_zone="Asia/Tokyo")
+    query = "FROM typed SELECT " + ("v = 'a'" if "COLLATE" in value else "typeof(v), v::TEXT")
+    right = rows(host.sql(f"WITH typed AS (SELECT {value} AS v) {query}"))
+    host.sql(f"SELECT {value} AS v")  # An answer that the host remembers has no types.
+    for _ in range(2):
+        host.keep("typed", f"SELECT {value} AS v")
+        assert rows(host.sql(query)) == right
+
+
+def test_a_lost_result_does_not_give_way_to_the_table_that_it_hid(cluster, append):
+    host = lacuna.connect(cluster.host.config)
+    for x in (1, 2):
+        append(cluster, "t", x)
+    host.keep("t", "FROM t WHERE x > 1")
+    cluster.host.restart()
+    for _ in range(2):
+        with pytest.raises(lacuna.QueryError, match="gone"):
+            host.keep("copy", "FROM t")
+        host.keep("other", "SELECT 7")
+        with pytest.raises(lacuna.QueryError, match="kept as 't' is gone"):
+            host.sql("FROM t")
+    host.keep("t", "FROM t WHERE x > 1")
+    assert rows(host.sql("FROM t")) == [[2]]
+    host.forget("other")
+    cluster.host.restart()
+    host.forget("t")
+    assert rows(host.sql("FROM t")) == [[1], [2]]

@@ -1,0 +1,163 @@
+"""Every way out of a result gives all its rows exactly, or fails each time that it is read."""
+
+import pickle
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import duckdb
+import polars as pl
+import pyarrow as pa
+import pytest
+
+import lacuna
+from support.publishing import write
+
+ROWS = 6_000_000  # More than is read ahead.
+WHOLE = {
+    "arrow": lambda result: result.to_arrow()["i"],
+    "pandas": lambda result: result.to_pandas(self_destruct=True)["i"],
+    "polars": lambda result: result.to_polars()["i"].to_arrow(),
+    "numpy": lambda result: result.to_numpy()["i"],
+    "capsule": lambda result: pa.table(result)["i"],
+}
+STREAMS = {
+    "batches": lambda host: host.sql("FROM long").batches(),
+    "reader": lambda host: host.sql("FROM long").reader(),
+    "capsule": lambda host: pa.RecordBatchReader.from_stream(host.sql("FROM long").reader()),
+    "dataset": lambda host: host.dataset("long").to_batches(),
+    "scanner": lambda host: host.dataset("long").scanner().to_reader(),
+    "part": lambda host: host.snapshot("long").split("long", 1, by="i")[0].batches(10_000),
+}
+
+
+@pytest.fixture(scope="module")
+def host(shared_cluster):
+    return lacuna.connect(shared_cluster.host.config)
+
+
+@pytest.fixture(scope="module")
+def long(shared_cluster, tmp_path_factory):
+    """It is far larger than what may wait for a client."""
+    text = pa.DictionaryArray.from_arrays(pa.repeat(0, 2_000_000), ["x" * 1000])
+    path = write(tmp_path_factory.mktemp("long") / "a.parquet", i=pa.repeat(7, len(text)), t=text)
+    shared_cluster.publish("long", path, "--keep-encoding")
+
+
+def cut(host):
+    for query in host.ps()["running"]:
+        with suppress(lacuna.QueryError):  # An earlier one may just have ended.
+            host.cancel(query["id"])
+
+
+@pytest.mark.parametrize("way", STREAMS)
+def test_a_stream_that_was_cut_keeps_failing(host, long, way):
+    stream = STREAMS[way](host)
+    next(stream)
+    cut(host)
+    for _ in range(3):
+        with pytest.raises((lacuna.Error, pa.ArrowException, OSError)):
+            sum(map(len, stream))
+
+
+def test_a_result_that_was_cut_fails_in_every_form(host, long):
+    result = host.sql("FROM long")
+    cut(host)
+    for take in [*WHOLE.values(), lambda result: list(result.batches())]:
+        with pytest.raises(lacuna.Error):
+            take(result)
+
+
+def test_threads_that_share_a_result_each_get_all_of_it(host):
+    sql = f"FROM range({ROWS}) t(i)"
+    right, result = host.sql(sql).to_arrow(), host.sql(sql)
+    with ThreadPoolExecutor(len(WHOLE)) as pool:
+        for column in pool.map(lambda take: take(result), [*WHOLE.values()] * 2):
+            assert pa.table({"i": column})["i"].equals(right["i"])
+
+
+def test_threads_that_share_a_stream_get_each_batch_once(host):
+    batches = host.sql(f"FROM range({ROWS})").batches()
+    with ThreadPoolExecutor(4) as pool:
+        assert sum(pool.map(lambda _: sum(map(len, batches)), range(4))) == ROWS
+
+
+def test_a_readers_frame_keeps_large_ids(host):
+    frame = host.sql(f"FROM (VALUES ({2**62 + 1}), (NULL)) t(id)").reader().read_pandas()
+    assert int(frame["id"][0]) == 2**62 + 1
+
+
+def test_nested_times_of_day_keep_their_nanoseconds(host):
+    sql = "SELECT [t] AS list, {'t': t} AS pair, MAP {1: [t]} AS map FROM mine"
+    result = host.sql(sql, tables={"mine": {"t": pa.array([123456789], pa.time64("ns"))}})
+    for columns in (result.to_numpy(), result.to_pandas()):
+        assert all("123456789" in repr(columns[name][0]) for name in result.schema.names)
+
+
+def test_sums_divide_as_integers_in_polars(host):
+    frame = host.sql(f"SELECT sum(300) AS a, sum(1000) AS b, {2**70} AS c").to_polars()
+    assert frame.select(pl.col("a") / pl.col("b"), "c").row(0) == (0.3, 2**70)
+
+
+def test_a_parameter_is_read_once(host, shared_cluster, append):
+    append(shared_cluster, "chosen", 1)
+    updates = host.subscribe("FROM chosen WHERE x IN ?", [map(int, "12")], new_rows=True)
+    append(shared_cluster, "chosen", 2)
+    assert next(updates).to_arrow()["x"].to_pylist() == [2]
+    parts = host.snapshot("chosen").split(
+        "chosen", 2, by="x", where="x IN $xs", params={"xs": map(int, "12")}
+    )
+    assert sum(len(part.sql().to_arrow()) for part in pickle.loads(pickle.dumps(parts))) == 2
+
+
+def test_a_view_is_not_said_to_be_missing(host, tmp_path):
+    (tmp_path / "own.sql").write_text("CREATE VIEW adjusted AS SELECT 1;")
+    host.define(tmp_path / "own.sql")
+    for call in (host.scan_polars, host.dataset, host.snapshot):
+        with pytest.raises(lacuna.QueryError, match="is a view"):
+            call("adjusted")
+
+
+def test_duckdb_finds_what_it_does_in_a_table_of_its_own(host, shared_cluster, tmp_path):
+    floats = [float("nan"), -0.0, 0.0, 0.1, 1.0, float("inf"), -1.0, None]
+    counts = [-1337, -1000, -1, 0, 999, 1000, 1337, None]
+    rows = {
+        "f": pa.array(floats),
+        "g": pa.array(floats, pa.float32()),
+        "ts": pa.array(counts, pa.timestamp("ns", "UTC")),
+        "naive": pa.array(counts, pa.timestamp("ns")),
+        "clock": pa.array([n and abs(n) for n in counts], pa.time64("ns")),
+    }
+    rows |= {"s": pa.table(rows).select(["f", "ts"]).to_struct_array(), "n": range(8)}
+    shared_cluster.publish("odd", write(tmp_path / "a.parquet", rows))
+    duck = duckdb.connect()
+    duck.from_arrow(host.sql("FROM odd").to_arrow()).create("own")
+    queries = []
+    for column in ("f", "g", "ts", "naive", "clock", "s.f", "s.ts"):
+        written = duck.sql(f"SELECT {column}::TEXT, typeof({column}) FROM own").fetchall()
+        values = [f"'{text}'::{kind}" for text, kind in written if text]
+        tests = [
+            f"{sign} {value}" for sign in ("=", "<>", "<", "<=", ">", ">=") for value in values
+        ]
+        tests += [f"IN ({values[0]}, {values[2]}, {values[3]})"]
+        tests += [
+            f"= (SELECT max({column}) FROM @)",
+            f"IN (SELECT {column} FROM @ WHERE n % 2 = 0)",
+        ]
+        queries += [
+            f"SELECT n FROM @ WHERE {column} {test} ORDER BY 1"
+            for test in tests
+            if not test.startswith("<= 'nan'")
+        ]
+    wrong = []
+    duck.register("ours", host.dataset("odd"))
+    for sql in queries:
+        ours, own = (duck.sql(sql.replace("@", name)).fetchall() for name in ("ours", "own"))
+        wrong += [(sql, ours, own)] * (ours != own)
+    assert not wrong, "\n".join(map(str, wrong))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB hands over a bare `true`")
+def test_duckdb_leaves_nulls_out_of_what_is_at_most_nan(host, shared_cluster, tmp_path):
+    shared_cluster.publish("gaps", write(tmp_path / "a.parquet", x=[1.0, None]))
+    duck = duckdb.connect().register("gaps", host.dataset("gaps"))
+    assert duck.sql("FROM gaps WHERE x <= 'nan'::DOUBLE").fetchall() == [(1.0,)]
