@@ -25,3 +25,8 @@ and one that prints a traceback. Only a batch that ends as an opening starts, su
 A batch is still taken if a source with other columns fills it up and one of its messages ends exactly there, or if a source stalls inside its
 opening at exactly the batch's end. A whole batch with junk straight after it is left out, though it is good. The channel's offset says
 where to go on.
+
+No reader can close this gap. A batch that lacks its last 16 bytes, followed by `recorder failed` and a line break, is byte for byte a valid
+stream whose last two integers have those values, and Arrow lets a stream end without its mark. A rule that refuses the one refuses the other.
+Waiting for the next message would only move the gap, and would hold back every quiet feed's last rows. A source that needs more uses
+`--calls`, where its death ends the feed. `test_text_that_fills_up_a_cut_batch_is_not_committed` is expected to fail.

@@ -1,6 +1,7 @@
 """Writing batches to a channel of a table, through a resident `lacuna feed`."""
 
 import atexit
+import ctypes
 import json
 import logging
 import operator
@@ -19,6 +20,7 @@ from lacuna._inputs import encode_table
 
 _BATCH_BYTES_MAX = 1 << 30
 _LAST_WORDS_MAX = 20
+_OFFSETS = range(-(2**63), 2**63)
 _log = logging.getLogger("lacuna")
 
 
@@ -79,7 +81,7 @@ class Writer:
         # A worker of multiprocessing ends without `atexit`.
         self._at_workers_end = Finalize(None, self.close, exitpriority=0)
         self._call()
-        atexit.register(self.close)
+        atexit.register(self._close_at_exit)
 
     @property
     def offset(self) -> int | None:
@@ -91,17 +93,20 @@ class Writer:
         all, together with `offset`, which must be higher than the channel's last.
 
         It waits while 64 MiB are not yet committed, and for the commit of a batch whose columns
-        are new to this writer. `BadBatch` leaves out only the batch whose offset it has.
+        are new to this writer. After a `BadBatch`, the channel does not pass that batch's offset
+        until one is written with it again: the mended batch, or `{}` to leave its rows out.
         """
         try:
             offset = None if offset is None else _as_offset(offset)
-            rows = encode_table("batch", batch)
+            rows = encode_table("batch", batch, keeps_labels=True)
+            if rows.size > _BATCH_BYTES_MAX:
+                raise BadValue("a batch has at most 1 GiB; write it in parts")
         except BadValue as error:
+            if offset is None or (type(offset) is int and offset in _OFFSETS):
+                self._call({"refused": True, "offset": offset})
             raise BadBatch(
                 f"cannot write the batch: {error.__cause__ or error}", "bad_batch", offset
             ) from None
-        if rows.size > _BATCH_BYTES_MAX:
-            raise BadBatch("a batch has at most 1 GiB; write it in parts", "bad_batch", offset)
         self._call({"write": rows.size, "offset": offset}, rows)
 
     def flush(self, timeout: float | timedelta | None = None) -> str | None:
@@ -149,6 +154,15 @@ class Writer:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _close_at_exit(self) -> None:
+        try:
+            self.close()
+        except Error:
+            # Python only prints this. So C sets the status, once Python has cleaned up.
+            libc = ctypes.CDLL(None)
+            libc["__cxa_atexit"](libc["_exit"], ctypes.c_void_p(1), None)
+            raise
+
     def _listen(self, errors: IO[bytes]) -> None:
         for line in errors:
             self._last_words.append(line.decode(errors="replace").strip().removeprefix("lacuna: "))
@@ -193,7 +207,7 @@ class Writer:
     def _end(self, cause: Error) -> Error:
         if self._ended is None:
             self._ended = cause
-            atexit.unregister(self.close)
+            atexit.unregister(self._close_at_exit)
             self._at_workers_end.cancel()
             self._process.kill()
             self._listener.join()
@@ -204,6 +218,6 @@ class Writer:
 
 def _as_offset(offset: Any) -> int:
     with suppress(TypeError):
-        if -(2**63) <= (number := operator.index(offset)) < 2**63:
+        if (number := operator.index(offset)) in _OFFSETS:
             return number
     raise BadValue(f"an offset is a 64-bit integer, not {offset!r}")

@@ -36,8 +36,8 @@ void EndLive(Root& draft) {
   draft.properties[kLiveProperty] = std::format("off {}", StatedKeepVersions(draft).count());
 }
 
-void MakeLiveUnlessSaid(Root& draft) {
-  if (!draft.properties.contains(kLiveProperty)) MakeLive(draft, kUsualKeepVersions);
+void MakeLiveUnlessSaid(Root& draft, std::chrono::seconds keep_versions) {
+  if (!draft.properties.contains(kLiveProperty)) MakeLive(draft, keep_versions);
 }
 
 }  // namespace lacuna::format

@@ -32,7 +32,7 @@ std::optional<Live> LiveOf(const Root& root);
 void MakeLive(Root& draft, std::chrono::seconds keep_versions);
 void EndLive(Root& draft);
 // For a writer that was told nothing: it overrules no user.
-void MakeLiveUnlessSaid(Root& draft);
+void MakeLiveUnlessSaid(Root& draft, std::chrono::seconds keep_versions = kUsualKeepVersions);
 
 // It lasts while the table is not live.
 std::chrono::seconds StatedKeepVersions(const Root& root);

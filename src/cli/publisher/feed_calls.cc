@@ -43,15 +43,20 @@ Report Serve(publish::Writer& writer, const Json& call) {
     return writer.Flush(
         After(std::chrono::milliseconds(std::clamp<int64_t>(wait_ms, 0, kWaitMsMax))));
   }
+  const std::optional<int64_t> offset = NumberIn(call, "offset");
+  if (call.contains("refused")) {
+    writer.NoteBad(offset);
+    return std::nullopt;
+  }
   const int64_t size = NumberIn(call, "write").value_or(0);
   if (size <= 0) return Fail(Code::kInvalid, Reason::kBadMessage, "a call must write or flush");
   LACUNA_ASSIGN(auto bytes, host::FromArrow(arrow::io::StdinStream().Read(size)));
   // A stream that ends between two of its batches would read as whole.
   if (bytes->size() < size) return Fail(Code::kInvalid, Reason::kBadMessage, "a call is cut short");
-  const std::optional<int64_t> offset = NumberIn(call, "offset");
   Result<std::shared_ptr<arrow::Table>> rows = DecodeRows(std::move(bytes));
-  if (!rows) return publish::BadBatch{rows.error(), offset};
-  return writer.Write({*std::move(rows), offset});
+  if (rows) return writer.Write({*std::move(rows), offset});
+  writer.NoteBad(offset);
+  return publish::BadBatch{rows.error(), offset};
 }
 
 Json OrNull(const std::optional<int64_t>& number) { return number ? Json(*number) : Json(); }
@@ -65,7 +70,7 @@ Status Send(PublisherSession& session, const Json& reply) {
 }
 
 Status Reply(PublisherSession& session, const publish::Writer& writer, const Report& report) {
-  const auto [version, offset, is_flushed, refusals] = writer.progress();
+  const auto [version, offset, is_flushed] = writer.progress();
   Json reply = {{"token", version ? Json(version->token.ToString()) : Json()},
                 {"offset", OrNull(offset)},
                 {"flushed", is_flushed}};

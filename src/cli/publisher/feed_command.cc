@@ -6,11 +6,12 @@
 
 #include "cli/command.h"
 #include "cli/publisher/feed_stream.h"
-#include "cli/publisher/foreign_advice.h"
 #include "cli/publisher/output.h"
 
 namespace lacuna::cli {
 namespace {
+
+constexpr const char* kNoOffset = "none";
 
 struct FeedArguments : TableArguments {
   publish::WriterOptions options;
@@ -24,14 +25,24 @@ struct ChannelsArguments : TableArguments {
   std::string forget;
 };
 
+Status PrintOffset(PublisherSession& session, const std::string& channel) {
+  LACUNA_TRY(publish::CheckChannelName(channel));
+  publish::Table& table = session.table();
+  LACUNA_ASSIGN(const auto head, table.OnLiveHead([&] { return table.Head(); }));
+  const auto offset = head ? publish::FindChannel(head->root, channel).offset : std::nullopt;
+  return session.Print(offset ? std::to_string(*offset) : kNoOffset);
+}
+
 Status RunFeed(PublisherSession& session, const FeedArguments& arguments) {
-  if (!arguments.print_offset && isatty(STDIN_FILENO) != 0) {
+  if (arguments.print_offset) return PrintOffset(session, arguments.options.channel);
+  if (isatty(STDIN_FILENO) != 0) {
     return Fail(Code::kInvalid, Reason::kBadArrowData,
                 "standard input is a terminal; pipe an Arrow IPC stream into this command");
   }
   publish::WriterOptions options = arguments.options;
+  options.room_wait = arguments.origin_wait;
   if (arguments.calls) return ServeCalls(session, options);
-  options.on_refusal = [](const Error& error) { PrintError(WithAdviceForPublish(error)); };
+  options.on_refusal = StopAtBadBatch;
   options.on_commit = [&](const net::Version& version, std::optional<int64_t> offset) {
     if (!arguments.json) return session.Print(version.token.ToString());
     return session.Print(
@@ -39,8 +50,6 @@ Status RunFeed(PublisherSession& session, const FeedArguments& arguments) {
   };
   LACUNA_ASSIGN(const auto writer,
                 publish::Writer::Open(session.table(), std::move(options), session.workspace()));
-  if (arguments.print_offset)
-    return session.Print(std::to_string(writer->progress().offset.value_or(0)));
   return FeedStreams(session, *writer, arguments.from_offset);
 }
 
@@ -83,11 +92,12 @@ void AddFeedCommand(CLI::App& app) {
                       "The stream starts after so many of the channel's rows, and those that are "
                       "committed are skipped (default: the channel's offset)")
           ->type_name("ROWS")
+          ->transform([](const std::string& rows) { return rows == kNoOffset ? "0" : rows; })
           ->check(CLI::Range(int64_t{0}, INT64_MAX).description(""));
   CLI::Option* const prints =
       command
           .add_flag("--print-offset", arguments->print_offset,
-                    "Only take the channel, and print the offset from which to go on")
+                    "Only print the channel's offset, or `none`, for --from-offset")
           ->excludes(from);
   command.add_flag("--calls", arguments->calls, "Serve a client library, in place of a stream")
       ->excludes(from)

@@ -6,11 +6,13 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/publisher/feed_input.h"
 #include "cli/publisher/foreign_advice.h"
+#include "publish/feed/range_index.h"
 
 namespace lacuna::cli {
 namespace {
@@ -54,7 +56,6 @@ class StreamFeed {
   }
 
   uint64_t skipped_rows() const { return skipped_rows_; }
-  uint64_t bad_batches() const { return bad_batches_ + writer_.progress().refusals; }
 
  private:
   Status ReadOne() {
@@ -62,12 +63,14 @@ class StreamFeed {
     const auto reader = arrow::ipc::RecordBatchStreamReader::Open(&input_);
     if (!reader.ok()) return Unreadable(reader.status().message());
     input_.EndOpening();
-    while (true) {
+    for (bool had_rows = false;;) {
       const auto next = (*reader)->ReadNext();
       if (!next.ok()) return Unreadable(next.status().message());
       if (!next->batch) return {};
       if (!input_.IsBetweenMessages())
         return Unreadable("no message follows the last batch, so that may have been cut short");
+      if (next->batch->num_rows() > 0 && std::exchange(had_rows, true))
+        LACUNA_TRY(publish::RefuseRangeIndexes(*next->batch->schema()));
       LACUNA_TRY(Write(*next));
     }
   }
@@ -75,7 +78,16 @@ class StreamFeed {
   Status Write(const arrow::RecordBatchWithMetadata& given) {
     const int64_t rows = given.batch->num_rows();
     int64_t new_rows = rows;
-    if (given.custom_metadata && given.custom_metadata->Contains(kOffsetKey)) {
+    const bool has_offset = given.custom_metadata && given.custom_metadata->Contains(kOffsetKey);
+    if (!has_offset && rows == 0) return {};
+    if (std::exchange(have_offsets_, has_offset) == !has_offset) {
+      return Fail(Code::kInvalid, Reason::kBadArrowData,
+                  "only some of the batches have a {}, so the feed has stopped at offset {}; give "
+                  "each batch one{}",
+                  kOffsetKey, position_,
+                  has_offset ? ", and use another channel, since this one now counts rows" : "");
+    }
+    if (has_offset) {
       const std::string text = *given.custom_metadata->Get(kOffsetKey);
       const auto [end, fault] = std::from_chars(text.data(), text.data() + text.size(), position_);
       if (fault != std::errc() || end != text.data() + text.size()) {
@@ -84,7 +96,6 @@ class StreamFeed {
                     Printable(text));
       }
     } else {
-      if (rows == 0) return {};
       if (rows < 0 || __builtin_add_overflow(position_, rows, &position_))
         return Unreadable("its rows can't be counted in 64 bits");
       if (committed_ && position_ > *committed_ && position_ - rows < *committed_)
@@ -103,13 +114,10 @@ class StreamFeed {
         {arrow::Table::Make(batch->schema(), batch->columns(), batch->num_rows()), position_}));
   }
 
-  Status Hear(const publish::Writer::Report& report) {
+  static Status Hear(const publish::Writer::Report& report) {
     LACUNA_TRY(report);
-    if (const std::optional<publish::BadBatch>& bad = *report) {
-      ++bad_batches_;
-      PrintError(WithAdviceForPublish(bad->error));
-    }
-    return {};
+    const std::optional<publish::BadBatch>& bad = *report;
+    return bad ? StopAtBadBatch(bad->error) : Status();
   }
 
   FeedInput input_;
@@ -117,10 +125,17 @@ class StreamFeed {
   std::optional<int64_t> committed_;  // Until the stream has got past it.
   int64_t position_;
   uint64_t skipped_rows_ = 0;
-  uint64_t bad_batches_ = 0;
+  std::optional<bool> have_offsets_;  // Whether the batches so far brought their own.
 };
 
 }  // namespace
+
+Error StopAtBadBatch(const Error& cause) {
+  PrintError(WithAdviceForPublish(cause));  // At once, since the source may be quiet for long.
+  return Fail(Code::kInvalid, Reason::kBadBatch,
+              "the feed has stopped before that batch; mend it or the table, or take it out of the "
+              "stream, and go on from the channel's offset");
+}
 
 Status FeedStreams(PublisherSession& session, publish::Writer& writer,
                    std::optional<int64_t> start) {
@@ -129,10 +144,7 @@ Status FeedStreams(PublisherSession& session, publish::Writer& writer,
   LACUNA_TRY(feed.Flush());
   if (feed.skipped_rows() > 0)
     session.Tell("the channel already had " + Count(feed.skipped_rows(), "row") + " of the stream");
-  LACUNA_TRY(read);
-  if (feed.bad_batches() == 0) return {};
-  return Fail(Code::kInvalid, Reason::kBadBatch,
-              "the table refused {} of the batches, and has all the others", feed.bad_batches());
+  return read;
 }
 
 }  // namespace lacuna::cli

@@ -10,8 +10,12 @@
 
 namespace lacuna::cli {
 
-// Arrow streams, one after another. Batches that bring no offset are counted in rows, from `start`
-// or else from the channel's offset. It commits every good batch that it has read before it fails.
+// What ends a feed of streams, given the cause of a batch's refusal.
+Error StopAtBadBatch(const Error& cause);
+
+// Arrow streams, one after another. If their batches bring no offsets, rows are counted, from
+// `start` or else from the channel's offset. Before it fails, it commits every batch before the
+// fault.
 Status FeedStreams(PublisherSession& session, publish::Writer& writer,
                    std::optional<int64_t> start);
 

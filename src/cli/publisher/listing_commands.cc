@@ -149,6 +149,8 @@ Status RunSchema(const Arguments& arguments) {
   LACUNA_TRY(Print(LayOut(rows, "llrl")));
   for (const std::string name : reply.at("dropped")) Tell("dropped: " + name);
   for (const auto& [key, value] : reply.at("properties").items()) {
+    // `lacuna channels`, `live` and `log` show these in words.
+    if (key.starts_with("channel") || key == "live" || key.starts_with("sync.")) continue;
     Tell(key + ": " + value.get<std::string>());
   }
   return {};

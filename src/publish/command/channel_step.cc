@@ -12,8 +12,11 @@ namespace {
 constexpr size_t kIdDigits = 8;
 
 Status CheckRoom(const std::optional<Snapshot>& head, std::span<const ChannelStep> steps) {
-  const size_t added = std::ranges::count(steps, "", &ChannelStep::from);
-  if (added == 0 || !head || ChannelsOf(head->root).size() + added <= kChannelsMax) return {};
+  if (!head) return {};
+  const size_t added = std::ranges::count_if(steps, [&](const ChannelStep& step) {
+    return FindChannel(head->root, step.channel).stamp.empty();
+  });
+  if (added == 0 || ChannelsOf(head->root).size() + added <= kChannelsMax) return {};
   return Fail(Code::kInvalid, Reason::kTooManyChannels,
               "a table has at most {} channels; reuse one, or free its place with `lacuna channels "
               "{} --forget NAME`",
@@ -23,12 +26,13 @@ Status CheckRoom(const std::optional<Snapshot>& head, std::span<const ChannelSte
 }  // namespace
 
 Result<bool> HasStep(const format::Root& head, const ChannelStep& step) {
-  const std::string stamp = FindChannel(head, step.channel).stamp;
+  const std::string stamp = StampOf(head, step.channel);
   if (stamp == step.to.stamp || stamp == step.from) return stamp == step.to.stamp;
   const char* const cause = head.number == 0 ? "the table has been dropped"
-                            : stamp.empty()  ? "the table no longer has it"
-                                             : "another writer has opened it, or the table was "
-                                               "rolled back";
+                            : FindChannel(head, step.channel).stamp.empty()
+                                ? "the table no longer has it"
+                                : "another writer has opened it, or the table was "
+                                  "rolled back";
   return Fail(Code::kConflict, Reason::kShutOut,
               "this writer has lost the channel '{}', since {}; to go on, open the channel again "
               "and continue from its offset",
@@ -43,6 +47,7 @@ Result<std::optional<Draft>> DraftSteps(Table& table, const std::optional<Snapsh
   Change change{.operation = "append", .is_fed = true};
   for (const ChannelStep& step : steps) {
     LACUNA_CHECK(change.properties.emplace(ChannelProperty(step.channel), step.to.Encode()).second);
+    if (step.to.stamp.empty()) change.properties[kVacancyProperty] = NewStamp();
     for (StagedFile file : step.files) {
       // Names that rise keep all of a version's changes to the name index in one leaf.
       file.entry.name = std::format("{}{:012}-{}-{}.parquet", kFedFolder, number, step.channel,
@@ -53,7 +58,9 @@ Result<std::optional<Draft>> DraftSteps(Table& table, const std::optional<Snapsh
   }
   LACUNA_ASSIGN(std::optional<Draft> draft, DraftChange(table, head, change, workspace, problems));
   LACUNA_CHECK(draft.has_value());
-  format::MakeLiveUnlessSaid(draft->root);
+  // Whoever made a table in another way has not asked for its versions to expire.
+  format::MakeLiveUnlessSaid(draft->root,
+                             head ? format::kKeepVersionsMax : format::kUsualKeepVersions);
   for (const ChannelStep& step : steps) {
     if (step.keep_versions && format::LiveOf(draft->root))
       format::MakeLive(draft->root, std::chrono::ceil<std::chrono::seconds>(*step.keep_versions));

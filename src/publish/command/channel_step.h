@@ -18,7 +18,7 @@ inline constexpr std::string_view kFedFolder = "live/";
 
 struct ChannelStep {
   std::string channel;
-  std::string from;  // The stamp that the channel must have. Empty if it must not exist.
+  std::string from;  // What StampOf() must give for the channel.
   Channel to;
   std::vector<StagedFile> files;  // None if the step only takes the channel, or moves its offset.
   std::optional<Duration> keep_versions;  // To set: see format::Live.

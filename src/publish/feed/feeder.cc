@@ -1,5 +1,7 @@
 #include "publish/feed/feeder.h"
 
+#include <arrow/table.h>
+
 #include <algorithm>
 #include <array>
 #include <chrono>
@@ -70,7 +72,7 @@ Status Feeder::ReadHead() {
 
 ChannelStep Feeder::Taking(const format::Root& head) const {
   const Channel found = FindChannel(head, channel_);
-  return {channel_, found.stamp, {NewStamp(), found.offset}, {}, keep_versions_};
+  return {channel_, StampOf(head, channel_), {NewStamp(), found.offset}, {}, keep_versions_};
 }
 
 Status Feeder::Open() {
@@ -97,6 +99,12 @@ Status Feeder::Open() {
     version = outcome.version;
   }
   NoteLanded(step, *version);
+  if (!step.keep_versions && !head_->root.properties.contains(format::kLiveProperty)) {
+    workspace_.note(std::format(
+        "the small files of {0} are now merged, and all its versions stay; to have old ones "
+        "expire, run `lacuna live {0} --keep-versions 1h`",
+        table_.name()));
+  }
   return {};
 }
 
@@ -111,6 +119,8 @@ Result<Feeder::Fed> Feeder::Feed(std::span<const RowBatch> batches, const std::s
   for (const RowBatch& batch : batches) {
     if (batch.offset) step.to.offset = batch.offset;
   }
+  // It stands in for a bad batch, and has nothing to make a table of.
+  if (!version_ && batches.front().rows->num_columns() == 0) return Fed();
   table_.tier().BeginPublish();
   for (Duration pause = kPauseMin;; pause = std::min(2 * pause, kPauseMax)) {
     Problems problems;

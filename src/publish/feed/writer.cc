@@ -6,6 +6,8 @@
 #include <ranges>
 #include <utility>
 
+#include "publish/feed/range_index.h"
+
 namespace lacuna::publish {
 namespace {
 
@@ -13,6 +15,7 @@ namespace {
 constexpr uint64_t kGroupBytesMax = uint64_t{32} << 20;
 // What Arrow keeps for a column besides its values, which is most of a batch of one row.
 constexpr uint64_t kColumnBytes = 1 << 10;
+constexpr Duration kRoomPause = std::chrono::milliseconds(250);
 
 uint64_t BytesOf(const arrow::Table& rows) {
   return arrow::util::TotalBufferSize(rows) + (kColumnBytes * (rows.num_columns() + 1));
@@ -36,25 +39,68 @@ Writer::Writer(Table& table, WriterOptions options, const Workspace& workspace)
 Result<std::unique_ptr<Writer>> Writer::Open(Table& table, WriterOptions options,
                                              const Workspace& workspace) {
   std::unique_ptr<Writer> writer(new Writer(table, std::move(options), workspace));
-  LACUNA_TRY(writer->feeder_.Open());
+  const Deadline deadline = After(writer->options_.room_wait);
+  Status opened = writer->feeder_.Open();
+  const auto may_wait = [&] {
+    return !opened && opened.error().code == Code::kNoSpace && Clock::now() < deadline;
+  };
+  if (may_wait()) workspace.note("waiting for room: " + opened.error().message);
+  while (may_wait()) {
+    SleepFor(kRoomPause, {});
+    opened = writer->feeder_.Open();
+  }
+  LACUNA_TRY(opened);
   const MutexLock lock(writer->mutex_);
   writer->committed_ = {writer->feeder_.version(), writer->feeder_.offset()};
   writer->thread_ = std::jthread(std::bind_front(&Writer::Run, writer.get()));
   return writer;
 }
 
-Status Writer::Check(const RowBatch& batch) const {
+std::optional<int64_t> Writer::LastOffset() const {
   const auto has_offset = [](const Waiting& each) { return each.batch.offset.has_value(); };
   const auto newest_first = waiting_ | std::views::reverse;
-  const auto newest =
-      batch.offset ? std::ranges::find_if(newest_first, has_offset) : newest_first.end();
-  const std::optional<int64_t> last =
-      newest == newest_first.end() ? committed_.offset : newest->batch.offset;
-  if (!batch.offset || !last || *batch.offset > *last) return {};
+  const auto newest = std::ranges::find_if(newest_first, has_offset);
+  return newest == newest_first.end() ? committed_.offset : newest->batch.offset;
+}
+
+bool Writer::FillsGap(const RowBatch& batch) const {
+  return gaps_.contains(batch.offset) && (!unreported_ || unreported_->offset != batch.offset);
+}
+
+Status Writer::Check(const RowBatch& batch) const {
+  if (!batch.offset || FillsGap(batch)) return {};
+  const std::optional<int64_t> last = LastOffset();
+  if (!last || *batch.offset > *last) return {};
   return Fail(Code::kInvalid, Reason::kOffsetBehind,
               "the channel '{}' has reached offset {} already; offsets must rise, so go on after "
               "that one",
               options_.channel, *last);
+}
+
+void Writer::OpenGap(std::optional<int64_t> offset, std::optional<int64_t> last) {
+  if (!offset || offset > last) gaps_.try_emplace(offset, offset ? offset : last);
+}
+
+void Writer::NoteBad(std::optional<int64_t> offset) {
+  const MutexLock lock(mutex_);
+  OpenGap(offset, LastOffset());
+}
+
+Status Writer::CheckPassesNoGap(std::optional<int64_t> offset) const {
+  for (const auto& [bad, limit] : gaps_) {
+    if (offset <= limit) continue;
+    return Fail(Code::kInvalid, Reason::kOffsetAhead,
+                "{} was refused, so none with a later offset is committed; open the channel again "
+                "and go on from its offset. To pass a bad batch, write it again with its offset, "
+                "mended or with no rows",
+                bad ? RowBatch{.offset = bad}.Name() : "a batch without an offset");
+  }
+  return {};
+}
+
+bool Writer::IsAtRest() const {
+  return waiting_.empty() || unreported_ || !health_ ||
+         !CheckPassesNoGap(waiting_.front().batch.offset);
 }
 
 Writer::Report Writer::TakeReport() {
@@ -65,19 +111,31 @@ Writer::Report Writer::TakeReport() {
 
 Writer::Report Writer::Write(RowBatch batch) {
   Status sound = CheckRows(*batch.rows);
+  if (sound) sound = AddRangeIndexes(batch.rows);
   const uint64_t bytes = BytesOf(*batch.rows);
   std::string schema = batch.rows->schema()->ToString(/*show_metadata=*/false);
   MutexLock lock(mutex_);
   LACUNA_TRY(health_);
   if (sound) sound = Check(batch);
-  if (!sound) return BadBatch{WithContext(batch.Name(), sound.error()), batch.offset};
+  if (!sound) {
+    OpenGap(batch.offset, LastOffset());
+    return BadBatch{WithContext(batch.Name(), sound.error()), batch.offset};
+  }
+  // Before the wait, during which another gap may open.
+  const bool fills_gap = FillsGap(batch);
   changed_.wait(lock, [&]() LACUNA_REQUIRES(mutex_) {
-    return waiting_.empty() || waiting_bytes_ + bytes <= options_.waiting_bytes_max ||
-           unreported_ || !health_;
+    return IsAtRest() || waiting_bytes_ + bytes <= options_.waiting_bytes_max;
   });
+  auto place = waiting_.end();
+  if (fills_gap) {
+    const std::optional<int64_t> limit = gaps_.extract(batch.offset).mapped();
+    place = std::ranges::find_if(waiting_,
+                                 [&](const Waiting& each) { return each.batch.offset > limit; });
+  }
   const bool fits =
-      (batch.rows->num_rows() == 0 && committed_.version) || fitting_schemas_.contains(schema);
-  waiting_.push_back({std::move(batch), std::move(schema), bytes});
+      CheckPassesNoGap(batch.offset) &&
+      ((batch.rows->num_rows() == 0 && committed_.version) || fitting_schemas_.contains(schema));
+  waiting_.insert(place, {std::move(batch), std::move(schema), bytes});
   waiting_bytes_ += bytes;
   changed_.notify_all();
   if (fits) return TakeReport();
@@ -87,16 +145,15 @@ Writer::Report Writer::Write(RowBatch batch) {
 
 Writer::Report Writer::Flush(Deadline deadline) {
   MutexLock lock(mutex_);
-  changed_.wait_until(lock, deadline, [&]() LACUNA_REQUIRES(mutex_) {
-    return waiting_.empty() || unreported_ || !health_;
-  });
+  changed_.wait_until(lock, deadline, [&]() LACUNA_REQUIRES(mutex_) { return IsAtRest(); });
+  if (health_ && !unreported_ && !waiting_.empty())
+    health_ = CheckPassesNoGap(waiting_.front().batch.offset);
   return TakeReport();
 }
 
 Writer::Progress Writer::progress() const {
   const MutexLock lock(mutex_);
-  return {committed_.version, committed_.offset, waiting_.empty() && !unreported_,
-          committed_.refusals};
+  return {committed_.version, committed_.offset, waiting_.empty() && !unreported_};
 }
 
 std::vector<RowBatch> Writer::NextGroup() const {
@@ -105,7 +162,9 @@ std::vector<RowBatch> Writer::NextGroup() const {
   uint64_t bytes = first.bytes;
   for (const Waiting& next : waiting_ | std::views::drop(1)) {
     bytes += next.bytes;
-    if (first.goes_alone || next.schema != first.schema || bytes > kGroupBytesMax) break;
+    if (first.goes_alone || next.schema != first.schema || bytes > kGroupBytesMax ||
+        !CheckPassesNoGap(next.batch.offset))
+      break;
     group.push_back(next.batch);
   }
   return group;
@@ -128,9 +187,10 @@ void Writer::Settle(size_t count, const Result<Feeder::Fed>& fed) {
   if (!fed->verdict) {
     fitting_schemas_.erase(first.schema);
     if (options_.on_refusal) {
-      options_.on_refusal(fed->verdict.error());
-      ++committed_.refusals;
+      health_ = options_.on_refusal(fed->verdict.error());
     } else {
+      gaps_.erase(first.batch.offset);  // That of a later batch, if neither has an offset.
+      OpenGap(first.batch.offset, committed_.offset);
       unreported_ = {fed->verdict.error(), first.batch.offset};
     }
   }
@@ -142,7 +202,7 @@ void Writer::Settle(size_t count, const Result<Feeder::Fed>& fed) {
 
 void Writer::Run(const std::stop_token& stop) {
   MutexLock lock(mutex_);
-  const auto has_work = [&]() LACUNA_REQUIRES(mutex_) { return !waiting_.empty() && !unreported_; };
+  const auto has_work = [&]() LACUNA_REQUIRES(mutex_) { return !IsAtRest(); };
   while (health_ && changed_.wait(lock, stop, has_work) && !stop.stop_requested()) {
     const std::vector<RowBatch> group = NextGroup();
     lock.unlock();

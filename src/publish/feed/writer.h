@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -22,16 +23,18 @@ namespace lacuna::publish {
 struct WriterOptions {
   std::string channel;
   std::optional<Duration> keep_versions;  // See format::Live. The first commit sets it.
+  Duration room_wait{};  // For which opening the channel waits for origins that are full.
   // Of the batches that are not committed yet. A larger batch waits until it is the only one.
   uint64_t waiting_bytes_max = uint64_t{64} << 20;
   // Hears of each commit of batches, on the writer's thread. A failure ends the writer.
   std::function<Status(const net::Version&, std::optional<int64_t> offset)> on_commit;
-  // If set, it hears of each batch that the table refuses, on the writer's thread, and no call
-  // does.
-  std::function<void(const Error&)> on_refusal;
+  // If set, a batch that the table refuses ends the writer, with the error that this makes of the
+  // cause. It is called on the writer's thread.
+  std::function<Error(const Error&)> on_refusal;
 };
 
-// A batch of which the table has no row. The writer goes on with the others.
+// A batch of which the table has no row. The channel's offset does not pass it until a batch, which
+// may be empty, is written with the same `offset`. A call that would need that ends the writer.
 struct BadBatch {
   Error error;
   std::optional<int64_t> offset;
@@ -48,7 +51,6 @@ class Writer {
     std::optional<net::Version> version;  // Empty while there is no table.
     std::optional<int64_t> offset;
     bool is_flushed = false;
-    uint64_t refusals = 0;  // That `on_refusal` has heard of.
   };
 
   // Shuts out any other writer of the channel. See Feeder for what `table` must be.
@@ -58,6 +60,8 @@ class Writer {
   // Waits for room. If the table might refuse the batch for its columns, it waits for the verdict
   // too. It takes a good batch even when it reports an earlier one.
   Report Write(RowBatch batch);
+  // For a bad batch that the caller could not even give to Write.
+  void NoteBad(std::optional<int64_t> offset);
   // Waits until all is committed, a batch is bad, or the deadline has come.
   Report Flush(Deadline deadline = Deadline::max());
   // What is committed.
@@ -73,7 +77,13 @@ class Writer {
 
   Writer(Table& table, WriterOptions options, const Workspace& workspace);
 
+  std::optional<int64_t> LastOffset() const LACUNA_REQUIRES(mutex_);
+  bool FillsGap(const RowBatch& batch) const LACUNA_REQUIRES(mutex_);
   Status Check(const RowBatch& batch) const LACUNA_REQUIRES(mutex_);
+  void OpenGap(std::optional<int64_t> offset, std::optional<int64_t> last) LACUNA_REQUIRES(mutex_);
+  Status CheckPassesNoGap(std::optional<int64_t> offset) const LACUNA_REQUIRES(mutex_);
+  // Whether nothing more can be committed without the caller.
+  bool IsAtRest() const LACUNA_REQUIRES(mutex_);
   Report TakeReport() LACUNA_REQUIRES(mutex_);
   std::vector<RowBatch> NextGroup() const LACUNA_REQUIRES(mutex_);
   void Settle(size_t count, const Result<Feeder::Fed>& fed) LACUNA_REQUIRES(mutex_);
@@ -89,6 +99,8 @@ class Writer {
   std::set<std::string> fitting_schemas_ LACUNA_GUARDED_BY(mutex_);
   Progress committed_ LACUNA_GUARDED_BY(mutex_);
   std::optional<BadBatch> unreported_ LACUNA_GUARDED_BY(mutex_);
+  // For the offset of each bad batch that is not yet written again, the last that may be committed.
+  std::map<std::optional<int64_t>, std::optional<int64_t>> gaps_ LACUNA_GUARDED_BY(mutex_);
   Status health_ LACUNA_GUARDED_BY(mutex_);
 
   std::jthread thread_;

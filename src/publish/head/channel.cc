@@ -60,7 +60,18 @@ std::map<std::string, Channel> ChannelsOf(const format::Root& root) {
   return channels;
 }
 
+std::string StampOf(const format::Root& root, std::string_view name) {
+  const std::string own = FindChannel(root, name).stamp;
+  const auto vacancy = root.properties.find(kVacancyProperty);
+  return own.empty() && vacancy != root.properties.end() ? vacancy->second : own;
+}
+
 void RestampChannels(const format::Root& head, format::Root& draft) {
+  if (head.properties.contains(kVacancyProperty))
+    draft.properties[kVacancyProperty] = head.properties.at(kVacancyProperty);
+  for (const auto& [name, channel] : ChannelsOf(head)) {
+    if (FindChannel(draft, name).stamp.empty()) draft.properties[kVacancyProperty] = NewStamp();
+  }
   for (const auto& [name, channel] : ChannelsOf(draft)) {
     if (channel == FindChannel(head, name)) continue;
     draft.properties[ChannelProperty(name)] = Channel{NewStamp(), channel.offset}.Encode();

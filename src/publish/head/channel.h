@@ -37,6 +37,12 @@ bool IsChannelProperty(std::string_view key);
 Channel FindChannel(const format::Root& root, std::string_view name);
 std::map<std::string, Channel> ChannelsOf(const format::Root& root);
 
+// The stamp of all the channels that a table lacks. It is drawn anew whenever one goes, so that a
+// commit which was made for an absent channel can't land after that has come and gone.
+inline constexpr const char* kVacancyProperty = "channel_vacancy";
+// What the channel's next commit must name.
+std::string StampOf(const format::Root& root, std::string_view name);
+
 // For a rollback, whose `draft` has an earlier version's offsets. Shuts out the writer of each
 // channel that has moved since.
 void RestampChannels(const format::Root& head, format::Root& draft);

@@ -6,14 +6,9 @@ import subprocess
 import pytest
 
 from harness.program import ROOT, command_line
-from support.feeding import in_order, offsets, stream
+from support.feeding import feed, in_order, offsets, stream
 from support.manual import examples, run_script
 from support.publishing import write
-
-
-def feed(cluster, table, data, *flags):
-    done = cluster.run("feed", table, "--channel=a", *flags, input=data, text=False, check=False)
-    return done.returncode, done.stdout.decode().split(), done.stderr.decode()
 
 
 def test_each_batch_is_committed_while_the_stream_is_open(shared_cluster):
@@ -28,7 +23,7 @@ def test_each_batch_is_committed_while_the_stream_is_open(shared_cluster):
 
 
 def test_a_stream_that_is_played_again_adds_only_its_new_rows(shared_cluster):
-    assert feed(shared_cluster, "again", b"", "--print-offset")[:2] == (0, ["0"])
+    assert feed(shared_cluster, "again", b"", "--print-offset")[:2] == (0, ["none"])
     assert feed(shared_cluster, "again", stream([0, 1], [2]))[0] == 0
     assert feed(shared_cluster, "again", b"", "--print-offset")[1] == ["3"]
     _, tokens, errors = feed(shared_cluster, "again", stream([1], [2, 3, 4]), "--from-offset=1")
@@ -48,10 +43,10 @@ def test_batches_may_bring_their_own_offsets(shared_cluster):
     assert offsets(shared_cluster, "own") == {"a": 300}
 
 
-def test_a_bad_batch_fails_the_command_after_the_others_are_in(shared_cluster):
+def test_a_bad_batch_stops_the_command(shared_cluster):
     code, _, errors = feed(shared_cluster, "bad", stream([1]) + stream(["two"]) + stream([3]))
     assert code == 1 and "offset 2: its column 'x' is VARCHAR" in errors
-    assert in_order(shared_cluster, "bad") == [1, 3]
+    assert in_order(shared_cluster, "bad") == [1]
 
 
 @pytest.mark.parametrize("cut", [9, 24, 100])

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 
 import lacuna
-from harness.program import ROOT, command_line, wait_until
+from harness.program import ROOT, command_line
 from support.feeding import in_order, offsets, open_writer
 
 WORKER = """
@@ -34,7 +34,7 @@ def test_a_writer_left_open_in_a_worker_process_is_flushed(shared_cluster):
     assert in_order(shared_cluster, "worker") == list(range(200))
 
 
-def test_a_quiet_feed_commits_the_batches_behind_one_with_a_bad_value(shared_cluster):
+def test_a_quiet_feed_tells_of_a_batch_with_a_bad_value_at_once(shared_cluster):
     def batch(x, text):
         return pa.record_batch({"x": [x], "note": pa.array([text], pa.json_())})
 
@@ -45,14 +45,13 @@ def test_a_quiet_feed_commits_the_batches_behind_one_with_a_bad_value(shared_clu
         stream.write(batch(0, "1"))
         fed.stdin.flush()
         assert fed.stdout.readline()
-        for x, text in ((1, "1"), (2, "{"), (3, "1"), (4, "1")):
+        for x, text in ((1, "1"), (2, "{")):
             stream.write(batch(x, text))
         fed.stdin.flush()
-        wait_until(lambda: offsets(shared_cluster, "quiet") == {"a": 5}, "the last batch")
-        stream.close()
-        errors = fed.communicate()[1].decode()
-    assert fed.returncode == 1 and "JSON" in errors
-    assert in_order(shared_cluster, "quiet") == [0, 1, 3, 4]
+        assert b"JSON" in fed.stderr.readline()
+        fed.communicate(batch(3, "1").serialize().to_pybytes())
+    assert (fed.returncode, offsets(shared_cluster, "quiet")) == (1, {"a": 2})
+    assert in_order(shared_cluster, "quiet") == [0, 1]
 
 
 def test_a_flush_times_out_while_another_thread_waits_in_the_writer(shared_cluster):

@@ -123,9 +123,11 @@ def test_a_batch_whose_values_are_bad_is_found_among_others(shared_cluster, tabl
     writer = open_writer(shared_cluster, table)
     for x in range(1, 12):
         try:
-            writer.close() if x == 11 else writer.write({"x": ["?" if x == 6 else str(x)]}, x)
+            writer.flush() if x == 11 else writer.write({"x": ["?" if x == 6 else str(x)]}, x)
         except lacuna.BadBatch as error:
             refused.append(error.offset)
+            writer.write({}, error.offset)
+    writer.close()
     assert refused == [6]
     assert in_order(shared_cluster, table, "x::INT") == [0, 1, 2, 3, 4, 5, 7, 8, 9, 10]
 

@@ -15,6 +15,11 @@ def open_writer(cluster, table, channel="a", config=None, **options):
     return lacuna.writer(table, channel, config or cluster.publisher_config, **options)
 
 
+def feed(cluster, table, data, *flags):
+    done = cluster.run("feed", table, "--channel=a", *flags, input=data, text=False, check=False)
+    return done.returncode, done.stdout.decode().split(), done.stderr.decode()
+
+
 def offsets(cluster, table, *flags):
     return listing(cluster, "channels", table, *flags)["channels"]
 

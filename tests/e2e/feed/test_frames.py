@@ -1,0 +1,94 @@
+"""A writer commits the values that a frame holds, as `publish` and `feed` do, or refuses it."""
+
+import uuid
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+import lacuna
+from support.feeding import feed, in_order, open_writer
+
+FRAME = pd.DataFrame({"size": [100, 200], "price": [1.5, 2.5]})
+
+
+@pytest.fixture
+def table():
+    return f"t{uuid.uuid4().hex}"
+
+
+def stream_of(*frames):
+    sink, first = pa.BufferOutputStream(), pa.table(frames[0])
+    with pa.ipc.new_stream(sink, first.schema) as out:
+        for frame in frames:
+            out.write(pa.table(frame))
+    return sink.getvalue().to_pybytes()
+
+
+@pytest.mark.parametrize(
+    "index",
+    [
+        pd.date_range("2027-01-05", periods=2, tz="UTC"),
+        pd.Index(["AAPL", "MSFT"]),
+        pd.Index([0.5, 1.5]),
+        pd.Index([1_800_000_000_000, 1_800_000_000_001]),
+        pd.MultiIndex.from_tuples([("A", "x"), ("B", "y")], names=["symbol", None]),
+        pd.RangeIndex(15, 21, 3, name="seq"),
+    ],
+)
+def test_every_way_in_keeps_an_index(shared_cluster, table, tmp_path, index):
+    frame = FRAME.set_axis(index)
+    frame.to_parquet(tmp_path / "a.parquet")
+    shared_cluster.publish(table, tmp_path / "a.parquet")
+    published = shared_cluster.host.arrow(f"FROM {table}").to_pylist()
+    assert len(published[0]) == 2 + index.nlevels
+    assert feed(shared_cluster, table, stream_of(frame))[0] == 0
+    with open_writer(shared_cluster, table) as writer:
+        writer.write(frame)
+        writer.write(pa.table(frame))
+    assert shared_cluster.host.arrow(f"FROM {table}").to_pylist() == published * 4
+
+
+def test_row_numbers_and_a_copy_of_a_column_are_left_out(shared_cluster, table):
+    with open_writer(shared_cluster, table) as writer:
+        writer.write(FRAME.iloc[[1, 0, 1]])
+        writer.write(FRAME.set_axis(FRAME["price"].to_numpy()))
+    assert shared_cluster.host.arrow(f"FROM {table}").shape == (5, 2)
+
+
+def test_a_feed_stops_where_the_schemas_index_is_of_another_frame(shared_cluster, table):
+    frames = [FRAME.set_axis(pd.RangeIndex(n, n + 2, name="seq")) for n in (1, 7)]
+    code, _, errors = feed(shared_cluster, table, stream_of(*frames))
+    assert code == 1 and "preserve_index=True" in errors
+    whole = [pa.Table.from_pandas(frame, preserve_index=True) for frame in frames]
+    assert feed(shared_cluster, table, stream_of(*whole), "--from-offset=0")[0] == 0
+    assert in_order(shared_cluster, table, "seq") == [1, 2, 7, 8]
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        FRAME.to_dict(),
+        {"symbol": "AB", "size": [1, 2]},
+        {"size": {100, 200}},
+        {"size": FRAME[["size"]]},
+        {"size": FRAME["size"], "price": FRAME["price"][::-1]},
+    ],
+)
+def test_columns_with_two_readings_are_refused(shared_cluster, table, columns):
+    with pytest.raises(lacuna.QueryError, match="give"):
+        lacuna.connect(shared_cluster.host.config).sql("FROM mine", tables={"mine": columns})
+    with open_writer(shared_cluster, table) as writer:
+        with pytest.raises(lacuna.BadBatch, match="give"):
+            writer.write(columns)
+        writer.write(FRAME.to_dict("list"))
+    assert in_order(shared_cluster, table, "size") == [100, 200]
+
+
+def test_numpys_texts_are_not_cut_at_a_zero(shared_cluster, table):
+    packet = np.array([(b"\7\0\0\1", "a\0b")], [("id", "S4"), ("text", "U3")])
+    with open_writer(shared_cluster, table) as writer:
+        writer.write({"id": packet["id"], "text": packet["text"], "packet": packet})
+    row = {"id": b"\7\0\0\1", "text": "a\0b"}
+    assert shared_cluster.host.arrow(f"FROM {table}").to_pylist() == [row | {"packet": row}]
