@@ -16,6 +16,7 @@ namespace {
 using Record = format::Page::Name;
 
 constexpr size_t kNoteBytes = 12;
+constexpr std::string_view kByHand = "-";
 
 // With the id in it, a note says nothing of a file that was published under the name by hand.
 std::string NoteOn(const publish::FileStamp& stamp, const Digest& id) {
@@ -155,6 +156,14 @@ std::map<std::string, Digest> Difference::Unwanted() const {
   std::map<std::string, Digest> ids;
   for (const auto& [name, file] : files_) {
     if (!file.wanted) ids[name] = file.id;
+  }
+  return ids;
+}
+
+std::map<std::string, Digest> Difference::Foreign() const {
+  std::map<std::string, Digest> ids;
+  for (const auto& [name, file] : files_) {
+    if (file.note.empty() || file.note == kByHand) ids[name] = file.id;
   }
   return ids;
 }

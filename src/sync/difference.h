@@ -61,6 +61,8 @@ class Difference {
   size_t CountEqual() const;
   // After Compare: the ids of those whose names the source lacks.
   std::map<std::string, Digest> Unwanted() const;
+  // The ids of those that no sync has copied, by name.
+  std::map<std::string, Digest> Foreign() const;
   // The id of one that is as the source has it, or null.
   const Digest* IdOfEqual(const std::string& name) const;
 

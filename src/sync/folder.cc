@@ -62,7 +62,9 @@ publish::InputFile InputOf(Store& store, const Object& object, std::string_view 
     if (!taken) fetched.file.reset();
     return fetched;
   };
-  return {object.url, object.url, FileNameOfKey(name), {FastHash(object.tag), object.size}, fetch};
+  publish::FileStamp stamp{FastHash(object.tag), object.size};
+  if (object.tag.empty()) stamp.modified_nanos = object.modified_ms * 1'000'000;
+  return {object.url, object.url, FileNameOfKey(name), stamp, fetch};
 }
 
 // Some tools mark a folder with an empty object of its name.

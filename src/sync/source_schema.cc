@@ -30,6 +30,8 @@ class SchemaReader {
       LACUNA_ASSIGN(const std::string plain, ReadPrimitive(type, field));
       return field.leaf_types.emplace_back(plain);
     }
+    // One of Spark's user-defined types, which is stored as that.
+    if (type.contains("sqlType")) return ReadType(type["sqlType"], field, depth + 1);
     if (type.contains(dialect_.element)) {
       LACUNA_ASSIGN(const std::string element, ReadType(type[dialect_.element], field, depth + 1));
       return element + "[]";

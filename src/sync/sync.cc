@@ -34,6 +34,7 @@ std::vector<std::string> PlacesOf(const std::string& url) {
 }
 
 using Stamps = std::map<std::string, publish::FileStamp>;  // by name
+using Ids = std::map<std::string, Digest>;                 // likewise
 
 Stamps StampsOf(const std::vector<publish::InputFile>& files) {
   Stamps stamps;
@@ -49,7 +50,8 @@ void AwaitNextStamps(std::span<const publish::InputFile> files, Deadline listed)
   constexpr auto kCoarseStep = std::chrono::seconds(2) + kFineStep;  // FAT's
   Duration step{};
   for (const publish::InputFile& file : files) {
-    if (file.fetch) continue;  // An object's tag follows its bytes.
+    if (file.fetch && file.stamp.modified_nanos == 0)
+      continue;  // An object's tag follows its bytes.
     step = std::max<Duration>(
         step, file.stamp.changed_nanos % std::nano::den == 0 ? kCoarseStep : kFineStep);
   }
@@ -73,8 +75,16 @@ Result<std::string> FoldersAbove(const publish::InputFile& file) {
 class Attempt {
  public:
   Attempt(publish::Table& table, Store& store, const std::string& url, const Options& options,
-          const publish::Workspace& workspace)
-      : table_(table), store_(store), url_(url), options_(options), workspace_(workspace) {}
+          const publish::Workspace& workspace, std::optional<Ids> given_up = {})
+      : table_(table),
+        store_(store),
+        url_(url),
+        options_(options),
+        workspace_(workspace),
+        given_up_(std::move(given_up)) {}
+
+  // The files from elsewhere that --take-over may take out: those that the first attempt saw.
+  const std::optional<Ids>& given_up() const { return given_up_; }
 
   // The request that makes the table equal to the source. This must outlive it.
   Result<publish::PublishRequest> Plan() {
@@ -84,6 +94,7 @@ class Attempt {
     number_ = publish::DraftAfter(table_, head_).root.number;
     before_ = Record::Of(root_);
     LACUNA_ASSIGN(difference_, Difference::Load(table_, root_.tree));
+    if (!given_up_ && options_.take_over) given_up_ = difference_.Foreign();
     publish::PublishRequest request = options_.settings;
     if (options_.is_later_round && head_) request.columns.rename.clear();
     LACUNA_ASSIGN(target_, ReadTarget());
@@ -96,6 +107,9 @@ class Attempt {
     if (!request.inputs.empty() || !difference_.Unwanted().empty()) LACUNA_TRY(CheckListing());
     if (!options_.take_over) takeover_ = JudgeTakeover(root_, difference_, before_, target_.record);
     LACUNA_TRY(takeover_.Check(difference_.CountAmongSources()));
+    Ids leaving = Guarded();
+    for (const publish::InputFile& input : request.inputs) leaving.erase(input.name);
+    LACUNA_TRY(RefuseForeign(root_, leaving));
     request.inputs_source = "sync " + url_;
     request.allow_duplicates = true;
     request.commit_id = publish::NewCommitId();
@@ -137,6 +151,25 @@ class Attempt {
   }
 
  private:
+  // The files that may leave only for their own bytes.
+  Ids Guarded() const {
+    Ids files = difference_.Foreign();
+    std::erase_if(files, [&](const auto& file) {
+      return given_up_ && given_up_->contains(file.first) &&
+             given_up_->at(file.first) == file.second;
+    });
+    return files;
+  }
+
+  Status CheckGuardedStay(const publish::Change& change) const {
+    Ids leaving = Guarded();
+    for (const publish::StagedFile& copy : change.files) {
+      const auto held = leaving.find(copy.entry.name);
+      if (held != leaving.end() && held->second == copy.published_id()) leaving.erase(held);
+    }
+    return RefuseForeign(root_, leaving);
+  }
+
   bool Follows(const std::string& identity) const {
     return before_ && before_->identity == identity;
   }
@@ -214,7 +247,13 @@ class Attempt {
     LACUNA_ASSIGN(FolderFiles folder, FindFolderFiles(store_, url_, difference_.Landmarks(),
                                                       options_.settings.plain_files));
     for (const std::string& note : publish::NotesOn(folder.found)) workspace_.note(note);
-    for (publish::InputFile& file : folder.found.files) file.from_folder = true;
+    for (publish::InputFile& file : folder.found.files) {
+      file.from_folder = true;
+      if (file.fetch && file.stamp == publish::FileStamp{FastHash(""), file.stamp.size}) {
+        return Unsupported(std::format("{}, which has neither an ETag nor a time", file.name),
+                           "nothing would show a change of it, so use `lacuna publish`");
+      }
+    }
     LACUNA_ASSIGN(std::string above, FoldersAbove(folder.found.files.front()));
     if (!folder.is_spark_sink) listed_ = StampsOf(folder.found.files);
     return Target{std::format("{} as listed at {}", url_, FormatWallMicros(listed_at)),
@@ -256,6 +295,7 @@ class Attempt {
   }
 
   Status Complete(publish::Change& change) {
+    LACUNA_TRY(CheckGuardedStay(change));
     change.operation = publish::kSyncOperation;
     const std::optional<Lineage>& lineage = target_.lineage;
     const bool has_read = !change.files.empty();
@@ -267,6 +307,8 @@ class Attempt {
     Status values_stay;
     const auto may_keep = [&](const format::NamedFile& held, const publish::StagedFile& copy) {
       if (lineage) return GivesTheSame(held, copy, root_, lineage->columns);
+      // It may have come from under other column=value folders.
+      if (options_.take_over && held.entry.partition != copy.entry.partition) return false;
       if (!had_schema && HasSameFolders()) return true;
       if (values_stay.ok() && !options_.take_over)
         values_stay = CheckValuesStay(root_, held.entry, copy);
@@ -288,7 +330,7 @@ class Attempt {
     }
     // A folder's file that was only touched makes no version, and so its note is not written.
     if (IsNews(record) || !change.files.empty() || !removed_.empty() || !change.marks.empty() ||
-        (lineage && has_read)) {
+        ((lineage || !difference_.Foreign().empty()) && has_read)) {
       record.columns_at = number_;
       change.properties[kRecordProperty] = record.Encode();
     }
@@ -373,6 +415,7 @@ class Attempt {
   const std::string& url_;
   const Options& options_;
   const publish::Workspace& workspace_;
+  std::optional<Ids> given_up_;
   std::optional<publish::Snapshot> head_;
   format::Root root_;    // the head's, or an empty one
   uint64_t number_ = 0;  // of the version to be made, once the head has been read
@@ -395,8 +438,9 @@ bool SourceHasMoved(const Error& error) {
 Result<publish::Outcome> Sync(publish::Table& table, Store& store, const std::string& url,
                               const Options& options, const publish::Workspace& workspace) {
   std::string last_state;
+  std::optional<Ids> given_up;
   for (int count = 1;; ++count) {
-    Attempt attempt(table, store, url, options, workspace);
+    Attempt attempt(table, store, url, options, workspace, given_up);
     Result<publish::Outcome> outcome = attempt.Run();
     if (outcome.ok()) return outcome;
     const Error& error = outcome.error();
@@ -406,6 +450,7 @@ Result<publish::Outcome> Sync(publish::Table& table, Store& store, const std::st
                        (!last_state.empty() || error.code == Code::kNotFound);
     if ((!SourceHasMoved(error) || stuck) && !attempt.IsOvertaken()) return error;
     last_state = attempt.state();
+    given_up = attempt.given_up();
   }
 }
 

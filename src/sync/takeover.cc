@@ -81,6 +81,15 @@ Takeover JudgeTakeover(const format::Root& head, const Difference& files,
   return {files.size(), refusal};
 }
 
+Status RefuseForeign(const format::Root& head, const std::map<std::string, Digest>& leaving) {
+  if (leaving.empty()) return {};
+  return Fail(Code::kInvalid, Reason::kOtherSource,
+              "a writer or `lacuna publish` gave '{}' {} that its source lacks, such as {}. Save "
+              "any such rows that you need, and add --take-over to take them out; with --dry-run "
+              "it shows what that would do",
+              head.table, Count(leaving.size(), "file"), Printable(leaving.begin()->first));
+}
+
 Status CheckValuesStay(const format::Root& head, const format::FileEntry& held,
                        const publish::StagedFile& copy) {
   for (const auto& stored : copy.schema->columns) {

@@ -26,6 +26,9 @@ struct Takeover {
 Takeover JudgeTakeover(const format::Root& head, const Difference& files,
                        const std::optional<Record>& before, const Record& now);
 
+// Fails with kInvalid unless `leaving`, which are files that no sync has copied, is empty.
+Status RefuseForeign(const format::Root& head, const std::map<std::string, Digest>& leaving);
+
 // `copy` has the bytes of the table's file `held`, and is to replace it. Fails with kInvalid if one
 // of its names has come to mean another column since, which would take that name's values.
 Status CheckValuesStay(const format::Root& head, const format::FileEntry& held,

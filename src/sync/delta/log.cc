@@ -12,6 +12,7 @@
 #include "base/text.h"
 #include "sync/delta/deletion_vector.h"
 #include "sync/metadata_json.h"
+#include "sync/require.h"
 #include "sync/snapshot.h"
 #include "sync/store/parquet_rows.h"
 
@@ -133,6 +134,7 @@ class Replay {
   // A checkpoint's rows have no order, so its files go by when they were written.
   Status FinishCheckpoint() {
     LACUNA_TRY(Apply(std::exchange(sidecars_, {})));
+    is_in_checkpoint_ = false;
     return CatchBadMetadata(root_ + "/_delta_log", [&] {
       std::vector<std::tuple<int64_t, std::string_view, Live*>> all;
       all.reserve(live_.size());
@@ -157,6 +159,7 @@ class Replay {
   struct Live {
     Json add;
     uint64_t turn = 0;
+    uint64_t commit = 0;  // that added it, counted from the checkpoint
   };
 
   static Json* Find(Json& action, const char* kind) {
@@ -164,31 +167,31 @@ class Replay {
     return found == action.end() || found->is_null() ? nullptr : &*found;
   }
 
-  // One path may be escaped in several ways.
-  Result<std::string> KeyOf(const Json& action) const {
-    LACUNA_ASSIGN(const std::string url, DeltaUrl(root_, action.at("path")));
-    return url + '\0' + DeletionVectorId(action);
-  }
-
-  static std::string UrlIn(const std::string& key) { return key.substr(0, key.find('\0')); }
-
   // A commit that adds and removes a file leaves it in its place, whichever action comes first.
   Status ApplyFile(std::vector<Json>& actions) {
     std::unordered_map<std::string, uint64_t> vacated;  // turns, by address
+    if (!is_in_checkpoint_) ++commit_;
     for (Json& action : actions) {
       if (const Json* remove = Find(action, "remove")) {
-        LACUNA_ASSIGN(const std::string key, KeyOf(*remove));
-        if (const auto old = live_.extract(key)) vacated[UrlIn(key)] = old.mapped().turn;
+        LACUNA_ASSIGN(const std::string url, DeltaUrl(root_, remove->at("path")));
+        const auto old = live_.find(url);
+        if (old != live_.end() && DeletionVectorId(old->second.add) == DeletionVectorId(*remove))
+          vacated[url] = live_.extract(old).mapped().turn;
       }
     }
     for (Json& action : actions) {
       if (Json* protocol = Find(action, "protocol")) state_.protocol = std::move(*protocol);
       if (Json* metadata = Find(action, "metaData")) state_.metadata = std::move(*metadata);
       if (Json* add = Find(action, "add")) {
-        LACUNA_ASSIGN(std::string key, KeyOf(*add));
-        const auto place = vacated.extract(UrlIn(key));
-        const auto [file, is_new] = live_.try_emplace(std::move(key));
+        LACUNA_ASSIGN(std::string url, DeltaUrl(root_, add->at("path")));
+        const auto place = vacated.extract(url);
+        const auto [file, is_new] = live_.try_emplace(std::move(url));
         if (is_new) file->second.turn = place ? place.mapped() : turns_++;
+        // Only a file's newest `add` counts.
+        Require(is_new || file->second.commit < commit_ ||
+                    DeletionVectorId(file->second.add) == DeletionVectorId(*add),
+                "it adds one file twice, with different deletion vectors");
+        file->second.commit = commit_;
         file->second.add = std::move(*add);
       }
       if (const Json* sidecar = Find(action, "sidecar")) {
@@ -203,7 +206,10 @@ class Replay {
   Store& store_;
   const std::string& root_;
   DeltaState state_;
-  std::unordered_map<std::string, Live> live_;
+  std::unordered_map<std::string, Live>
+      live_;  // by address, since a path may be escaped in several ways
+  bool is_in_checkpoint_ = true;
+  uint64_t commit_ = 0;
   uint64_t turns_ = 0;
   std::vector<Object> sidecars_;
 };

@@ -17,6 +17,7 @@ using Json = nlohmann::json;
 enum Content : uint8_t { kData, kPositionDeletes, kEqualityDeletes };
 constexpr int kAddedStatus = 1;
 constexpr int kDeletedStatus = 2;
+constexpr const char* kApplyIt = "have the source apply it, as rewrite_data_files does";
 
 int64_t NumberOr(const Json& record, const char* name, int64_t absent) {
   const auto found = record.find(name);
@@ -51,12 +52,9 @@ Result<IcebergFile::Kind> KindOf(const Json& file) {
   LACUNA_TRY(RefuseEncrypted(file, "key_metadata"));
   const int64_t content = NumberOr(file, "content", kData);
   const std::string path = file.at("file_path");
-  if (content > kPositionDeletes || content < kData) {
-    return Unsupported(
-        (content == kEqualityDeletes ? "the equality delete file " : "the unknown kind of file ") +
-            path,
-        "have the source apply it, as rewrite_data_files does");
-  }
+  if (content == kEqualityDeletes) return IcebergFile::Kind::kEqualityDeletes;
+  if (content != kData && content != kPositionDeletes)
+    return Unsupported("the unknown kind of file " + path, kApplyIt);
   const std::string format = file.at("file_format");
   if (ToLower(format) == "parquet") {
     return content == kData ? IcebergFile::Kind::kData : IcebergFile::Kind::kPositionDeletes;
@@ -116,6 +114,28 @@ Result<std::vector<Json>> ListManifests(Store& store, const IcebergPlace& place,
   return manifests;
 }
 
+// They stay listed after a rewrite, but apply only to older files, and to none of another
+// partition. `files` are in the order of their sequence numbers.
+Status DropSpentEqualityDeletes(std::vector<IcebergFile>& files) {
+  using Kind = IcebergFile::Kind;
+  std::map<int, std::map<std::vector<uint8_t>, int64_t>> oldest;  // by spec and partition
+  std::map<int, int64_t> oldest_of_spec;
+  for (const IcebergFile& file : files) {
+    if (file.kind == Kind::kData) {
+      oldest[file.spec].try_emplace(Json::to_cbor(file.partition), file.sequence);
+      oldest_of_spec.try_emplace(file.spec, file.sequence);
+    }
+    if (file.kind != Kind::kEqualityDeletes) continue;
+    const auto own = oldest[file.spec].find(Json::to_cbor(file.partition));
+    bool applies = own != oldest[file.spec].end() && own->second < file.sequence;
+    for (const auto& [spec, sequence] : oldest_of_spec)
+      applies = applies || (spec != file.spec && sequence < file.sequence);
+    if (applies) return Unsupported("the equality delete file " + file.object.url, kApplyIt);
+  }
+  std::erase_if(files, [](const IcebergFile& file) { return file.kind == Kind::kEqualityDeletes; });
+  return {};
+}
+
 }  // namespace
 
 Result<std::vector<IcebergFile>> ReadLiveFiles(Store& store, const IcebergPlace& place,
@@ -136,6 +156,7 @@ Result<std::vector<IcebergFile>> ReadLiveFiles(Store& store, const IcebergPlace&
   std::ranges::stable_sort(files, {}, [&](const IcebergFile& file) {
     return std::pair(file.sequence, -ages.at(file.added_by));
   });
+  LACUNA_TRY(DropSpentEqualityDeletes(files));
   return files;
 }
 

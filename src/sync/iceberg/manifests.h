@@ -13,7 +13,7 @@
 namespace lacuna::sync {
 
 struct IcebergFile {
-  enum class Kind : uint8_t { kData, kPositionDeletes, kDeletionVector };
+  enum class Kind : uint8_t { kData, kPositionDeletes, kDeletionVector, kEqualityDeletes };
 
   // One of the blobs in a Puffin file.
   struct Vector {
@@ -33,7 +33,8 @@ struct IcebergFile {
 };
 
 // Oldest first, and each commit's as it lists them. Fails with kInvalid (unsupported_source) if any
-// is not Parquet, is encrypted, or holds equality deletes. Throws if `snapshot` is malformed.
+// is not Parquet, is encrypted, or holds equality deletes that may apply to a file. Throws if
+// `snapshot` is malformed.
 Result<std::vector<IcebergFile>> ReadLiveFiles(Store& store, const IcebergPlace& place,
                                                const nlohmann::json& snapshot);
 

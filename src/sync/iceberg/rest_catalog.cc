@@ -32,6 +32,11 @@ Status CheckUrl(std::string_view url, std::string_view what) {
               what);
 }
 
+std::string WithVersion(std::string url) {
+  url.erase(url.find_last_not_of('/') + 1);
+  return url.ends_with("/v1") ? url : url + "/v1";
+}
+
 // None of the server's words are passed on, since they can quote a token.
 Result<Json> Ask(const WebRequest& request) {
   LACUNA_ASSIGN(const WebReply reply, CallWeb(request));
@@ -61,9 +66,8 @@ Result<Json> Ask(const WebRequest& request) {
 
 Result<std::shared_ptr<RestCatalog>> RestCatalog::Make(std::string url, std::string warehouse) {
   LACUNA_TRY(CheckUrl(url, "--iceberg-catalog"));
-  url.erase(url.find_last_not_of('/') + 1);
   auto catalog = std::make_shared<RestCatalog>();
-  catalog->url_ = url.ends_with("/v1") ? url : url + "/v1";
+  catalog->url_ = WithVersion(std::move(url));
   catalog->warehouse_ = std::move(warehouse);
   catalog->token_ = Setting("ICEBERG_TOKEN");
   return catalog;
@@ -104,8 +108,11 @@ Status RestCatalog::Configure() {
   // The catalog has escaped both.
   separator_ = settings.value("namespace-separator", "%1F");
   const std::string prefix = settings.value("prefix", "");
-  namespaces_url_ = std::format("{}/{}{}namespaces/", url_, prefix,
-                                prefix.empty() || prefix.ends_with('/') ? "" : "/");
+  // The user's token goes to no other server than the one that was named.
+  const std::string server = url_.substr(0, url_.find('/', url_.find("//") + 2) + 1);
+  const std::string moved = WithVersion(reply.value("/overrides/uri"_json_pointer, url_));
+  namespaces_url_ = std::format("{}/{}{}namespaces/", moved.starts_with(server) ? moved : url_,
+                                prefix, prefix.empty() || prefix.ends_with('/') ? "" : "/");
   return {};
 }
 

@@ -78,7 +78,8 @@ std::optional<Page> PageOf(const model::ListObjectsV2Request& request,
     // Some tools mark a folder with a final '/', and some servers ignore where to start.
     if (key->ends_with('/') || *key <= request.GetStartAfter()) continue;
     page.objects.push_back({std::format("{}{}/{}", kS3Scheme, request.GetBucket(), *key),
-                            static_cast<uint64_t>(found.GetSize()), QuotedTag(found.GetETag())});
+                            static_cast<uint64_t>(found.GetSize()), QuotedTag(found.GetETag()),
+                            found.GetLastModified().Millis()});
   }
   return page;
 }
@@ -272,7 +273,8 @@ Result<Object> S3::Stat(const std::string& url) const {
       client_->HeadObject(model::HeadObjectRequest().WithBucket(place.bucket).WithKey(place.key));
   if (!outcome.IsSuccess()) return client_->ExplainHead(outcome.GetError(), url);
   return Object{url, static_cast<uint64_t>(outcome.GetResult().GetContentLength()),
-                QuotedTag(outcome.GetResult().GetETag())};
+                QuotedTag(outcome.GetResult().GetETag()),
+                outcome.GetResult().GetLastModified().Millis()};
 }
 
 Status S3::Download(const Object& object, File& out) const {

@@ -233,7 +233,9 @@ def test_a_commit_during_a_sync_never_mixes_in(lake, tmp_path):
     (tmp_path / "stray.parquet").write_bytes(parquet(x=[9]))
     strays = [tmp_path / "stray.parquet"]
     lake.spy.before = lambda key: strays and lake.cluster.publish(lake.name, strays.pop())
-    lake.sync()
+    done = lake.cluster.run("sync", lake.name, lake.url, env=lake.env, check=False)
+    assert (done.returncode, xs(lake)) == (1, [0, 9]) and "stray.parquet" in done.stderr
+    lake.sync("--take-over")
     assert xs(lake) == [1]
 
 

@@ -249,3 +249,13 @@ def test_rows_that_the_source_only_rewrote_are_not_new(lake, writer, catalog):
     last.write_text(last.read_text().replace('"operation":"overwrite"', '"operation":"replace"'))
     assert synced(lake, last) == [1, 2, 3]
     assert lake.cluster.host.rows(f"FROM rows_since('{lake.name}', 1)") == [[3]]
+
+
+@on_disk
+@pytest.mark.parametrize("is_same_server", [True, False])
+def test_a_catalog_may_give_another_address_on_its_own_server(lake, catalog, is_same_server):
+    with RestCatalog(catalog.writer) as other:
+        overrides = {"prefix": PREFIX, "uri": f"{(catalog if is_same_server else other).url}/api/"}
+        catalog.faults.append((200, json.dumps({"overrides": overrides}).encode(), {}))
+        *source, address = catalog.source()
+        assert synced(lake, *source, address + "/dev" * is_same_server) == [1] and not other.paths

@@ -261,3 +261,13 @@ def test_variants(lake, step):
         commit([X, field(2, "v", "variant")], [a])
     """
     assert step(code, "typeof(v), v::VARCHAR") == [["JSON", '{"k":7}'], ["JSON", None]]
+
+
+@on_disk
+def test_an_equality_delete_counts_only_while_an_older_file_is_left(lake, step, writer):
+    step("old = data(X, x=[1, 2, 3]); commit([X], [old])")
+    writer.run(
+        "gone = data(X, x=[2]) | {'content': 2, 'equality_ids': [1]}; commit([X], [old, gone])"
+    )
+    assert "rewrite_data_files" in lake.refusal()
+    assert step("commit([X], [data(X, x=[1, 3]) | {'added': 2}, gone])", "x") == [[1], [3]]

@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 import socket
 import subprocess
 import time
@@ -308,3 +309,36 @@ def test_a_role_that_cannot_be_assumed_is_named(bucket, sync, roles, profile, ca
     bucket.env["AWS_PROFILE"] = profile
     message = sync()
     assert f"profile '{profile}'" in message and cause in message
+
+
+def test_without_tags_an_objects_time_shows_its_change(shared_cluster, bucket):
+    def without_tags(request, reply):
+        is_listing = "list-type" in request.path
+        return (
+            reply[0],
+            re.sub(b"<ETag>.*?</ETag>", dated, reply[1]) if is_listing else reply[1],
+            {},
+        )
+
+    bucket.change, dated = without_tags, b""
+    done = shared_cluster.run("sync", "untagged", "s3://b/t", env=bucket.env, check=False)
+    assert done.returncode == 1 and "neither an ETag nor a time" in done.stderr
+    for x in (1, 2):
+        bucket.objects = {"t/a.parquet": parquet(x=[x])}
+        dated = b"<LastModified>2027-01-05T09:0%d:00.000Z</LastModified>" % x
+        shared_cluster.run("sync", "untagged", "s3://b/t", env=bucket.env)
+        assert values(shared_cluster, "untagged") == [x]
+
+
+def test_a_take_over_spares_what_is_committed_while_it_runs(shared_cluster, bucket, append):
+    def publish_once(request, _):
+        if "/7.parquet" in request.path and late:
+            append(shared_cluster, "overtaken", late.pop())
+
+    append(shared_cluster, "overtaken", 100)
+    bucket.change, late = publish_once, [101]
+    done = shared_cluster.run(
+        "sync", "overtaken", "s3://b/t", "--take-over", env=bucket.env, check=False
+    )
+    assert done.returncode == 1 and "101.parquet" in done.stderr
+    assert values(shared_cluster, "overtaken") == [100, 101]

@@ -182,10 +182,11 @@ def test_so_does_one_that_had_found_nothing_to_do(cluster, table, tmp_path):
     folder(tmp_path / "source", 1)
     cluster.run("sync", table, tmp_path / "source")
     stray = write(tmp_path / "stray.parquet", x=[9])
-    sync_overtaken(
-        cluster, table, tmp_path / "source", "metadata", lambda: cluster.publish(table, stray)
-    )
-    assert values(cluster, table) == [1]
+    with pytest.raises(RuntimeError, match=r"such as stray\.parquet"):
+        sync_overtaken(
+            cluster, table, tmp_path / "source", "metadata", lambda: cluster.publish(table, stray)
+        )
+    assert values(cluster, table) == [1, 9]
 
 
 def test_watch_takes_a_new_stage_after_a_commit_whose_reply_was_lost(cluster, table, tmp_path):
