@@ -1,6 +1,7 @@
 """The part of a Polars predicate that SQL can apply with the same meaning."""
 
 import functools
+import io
 import json
 from collections.abc import Mapping
 from datetime import date
@@ -140,6 +141,9 @@ class Filter:
                 "Function": {"function": {"TemporalExpr": str(field)}, "input": [{"Column": name}]}
             } if field in _FIELDS:
                 return _FIELDS[field].format(self._local(name))
+            case _ if _is_written_time(node):
+                value = pl.Expr.deserialize(io.StringIO(json.dumps(node)), format="json")
+                return self._bind(pl.select(value).to_series().to_arrow()[0])
         raise _Untranslatable
 
     def _widened(self, name: str, target: Any) -> str:
@@ -149,6 +153,11 @@ class Filter:
                 return f"CAST({quoted(name)} AS DOUBLE)"
             case "Int64" if source.is_signed_integer():
                 return quoted(name)
+            # Polars compares nanoseconds with `pl.datetime` in microseconds. Both round down.
+            case {"Datetime": ["Microseconds", zone]} if source == pl.Datetime(
+                "ns", zone and zone["inner"]
+            ):
+                return f"CAST({quoted(name)} AS {'TIMESTAMPTZ' if zone else 'TIMESTAMP'})"
             case {"Decimal": [38, scale]} if (
                 isinstance(source, pl.Decimal) and source.scale == scale
             ):
@@ -158,6 +167,20 @@ class Filter:
     def _bind(self, value: object) -> str:
         self.params.append(value)
         return f"${len(self.params)}"
+
+
+def _is_written_time(node: Any) -> bool:
+    """Whether it is `pl.datetime` of numbers, perhaps with a duration added or taken off."""
+    match node:
+        case {"Alias": [inner, _]} | {
+            "BinaryExpr": {"left": inner, "right": {"Literal": {"Scalar": {"Duration": _}}}}
+        }:
+            return _is_written_time(inner)
+        case {"Literal": {"Scalar": {"Datetime": _}}}:
+            return True
+        case {"Function": {"function": {"TemporalExpr": {"DatetimeFunction": _}}, "input": parts}}:
+            return all("Literal" in part and "Series" not in part["Literal"] for part in parts)
+    return False
 
 
 @functools.cache

@@ -15,6 +15,8 @@ from lacuna._result import Result
 
 # Earlier releases panic when they hand a source the filter that they make of `sort().head()`.
 _POLARS_MIN = (1, 44, 1)
+_FRAME_ROWS_MAX = 1 << 16
+_FRAME_BYTES_MAX = 32 << 20
 
 
 def scan(
@@ -45,12 +47,30 @@ def scan(
             sql, params = f"{sql} WHERE {pushed.sql}", pushed.params
         result = ask(sql, params)
         result._prefer_views()
-        for batch in result.batches():
-            frame = to_polars(pa.Table.from_batches([batch]))
-            yield frame if predicate is None else frame.filter(predicate).select(wanted)
+        frames = (to_polars(pa.Table.from_batches([batch])) for batch in result.batches())
+        yield from _of_one_height(
+            frame if predicate is None else frame.filter(predicate).select(wanted)
+            for frame in frames
+        )
 
     # If it may share a source between two uses, Polars lets a later filter overwrite theirs.
     return _keeping_limits(register_io_source(read, schema=schema, is_pure=False), schema)
+
+
+def _of_one_height(frames: Iterator[pl.DataFrame]) -> Iterator[pl.DataFrame]:
+    """If a frame is longer than one before it, a streamed slice from the end gets extra rows."""
+    waiting, rows, height = [], 0, 0
+    for frame in filter(len, frames):
+        fitting = height or len(frame) * _FRAME_BYTES_MAX // (int(frame.estimated_size()) + 1) + 1
+        height = min(fitting, _FRAME_ROWS_MAX)
+        waiting.append(frame)
+        rows += len(frame)
+        if rows >= height:
+            joined, rows = pl.concat(waiting, rechunk=False), rows % height
+            yield from joined.head(len(joined) - rows).iter_slices(height)
+            waiting = [joined.tail(rows)]
+    if rows > 0:
+        yield pl.concat(waiting, rechunk=False)
 
 
 def _keeping_limits(source: pl.LazyFrame, schema: pl.Schema) -> pl.LazyFrame:

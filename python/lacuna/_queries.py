@@ -238,7 +238,7 @@ class Queries(ABC):
 
     def _versions(self, at: At) -> list[str]:
         named = _version_names(at)
-        tables = set(map(_table_of, named))
+        tables = {_table_of(name) for name in named if name != ":start"}  # That is for the rest.
         if "" in tables:
             return named
         return [*named, *(token for table, token in self._fixed().items() if table not in tables)]

@@ -173,6 +173,11 @@ const Digest* Difference::IdOfEqual(const std::string& name) const {
   return known != files_.end() && known->second.stays ? &known->second.id : nullptr;
 }
 
+const Digest* Difference::IdOfUntouched(const std::string& name) const {
+  const auto known = files_.find(name);
+  return known != files_.end() && known->second.untouched ? &known->second.id : nullptr;
+}
+
 // A merged file's name brings back the records of its parts, so a table can't have both.
 Status Difference::CheckNoneIsHeldTwice(const publish::Change& change) const {
   const auto refusal = [](std::string_view merged, std::string_view part) {

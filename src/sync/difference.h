@@ -65,6 +65,9 @@ class Difference {
   std::map<std::string, Digest> Foreign() const;
   // The id of one that is as the source has it, or null.
   const Digest* IdOfEqual(const std::string& name) const;
+  // Likewise, but whichever rows the source has deleted from it.
+  const Digest* IdOfUntouched(const std::string& name) const;
+  bool HadLostRows(const std::string& name) const { return !files_.at(name).loss.empty(); }
 
  private:
   struct File {

@@ -384,11 +384,36 @@ class Attempt {
     return record.Encode() != before_->Encode();
   }
 
+  // The table's ids of the files that are copied again only because they have lost rows.
+  Result<Ids> FindThinned(const publish::Change& change) const {
+    Ids thinned;
+    if (!before_ || !target_.lineage || !target_.lineage->files_serve) return thinned;
+    for (const publish::StagedFile& file : change.files) {
+      const Digest* const id = difference_.IdOfUntouched(file.entry.name);
+      if (id != nullptr && difference_.IdOfEqual(file.entry.name) == nullptr)
+        thinned[file.entry.name] = *id;
+    }
+    // Only the source's commits tell whether rows that one had lost have come back.
+    const auto had_lost = [&](const auto& file) { return difference_.HadLostRows(file.first); };
+    if (std::ranges::none_of(thinned, had_lost)) return thinned;
+    LACUNA_ASSIGN(const auto commits, target_.commits_since(before_->position));
+    std::set<std::string> added;
+    for (const SourceCommit& commit : commits.value_or(std::vector<SourceCommit>()))
+      added.insert(commit.added.begin(), commit.added.end());
+    std::erase_if(thinned, [&](const auto& file) {
+      return had_lost(file) && (!commits || added.contains(file.first));
+    });
+    return thinned;
+  }
+
   Status NoteRewrites(publish::Change& change) const {
+    LACUNA_ASSIGN(const Ids thinned, FindThinned(change));
     std::map<std::string, Digest> arriving;
     format::Rewrite again;  // files that were merged with one that leaves
     for (const publish::StagedFile& file : change.files) {
-      const Digest* old = difference_.IdOfEqual(file.entry.name);
+      const Digest* old = thinned.contains(file.entry.name)
+                              ? &thinned.at(file.entry.name)
+                              : difference_.IdOfEqual(file.entry.name);
       if (old != nullptr) again.inputs[file.entry.name] = *old;
       (old == nullptr ? arriving : again.outputs)[file.entry.name] = file.published_id();
     }

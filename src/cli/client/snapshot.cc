@@ -28,6 +28,7 @@ Result<std::vector<std::string>> WithSnapshot(std::vector<std::string> at, const
   if (text.empty()) return at;
   std::set<std::string> named;
   for (const std::string& name : at) {
+    if (name == ":start") continue;  // It is for the tables that have no other name.
     const size_t end = name.find('@');
     if (end == 0 || end == std::string::npos) return at;  // It holds for all tables.
     named.insert(format::FoldCase(name.substr(0, end)));

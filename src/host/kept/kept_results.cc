@@ -24,8 +24,12 @@ KeptByName MentionedIn(std::span<const std::string_view> texts, const KeptByName
   KeptByName mentioned;
   for (std::string_view text : texts) {
     while (!kept.empty() && !text.empty()) {
-      if (const auto named = kept.find(TakeWord(text)); named != kept.end())
-        mentioned.insert(*named);
+      const std::string word = TakeWord(text);
+      // These take a table's name as text, which may be computed.
+      const size_t next = std::min(text.find_first_not_of("\" \t\r\n"), text.size());
+      if ((word == "query" || word == "query_table") && text.substr(next).starts_with('('))
+        return kept;
+      if (const auto named = kept.find(word); named != kept.end()) mentioned.insert(*named);
     }
   }
   return mentioned;

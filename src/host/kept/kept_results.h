@@ -29,7 +29,7 @@ struct KeptResult {
 // By name, in lower case. Null stands for one that went with an earlier connection.
 using KeptByName = std::map<std::string, std::shared_ptr<const KeptResult>>;
 
-// Those whose names are words of `texts`.
+// Those whose names are words of `texts`, or all if those can compute a name.
 KeptByName MentionedIn(std::span<const std::string_view> texts, const KeptByName& kept);
 // Or else its name would come to mean the table that it hid.
 Status CheckNoneIsLost(const KeptByName& kept);

@@ -32,6 +32,19 @@ void DisguiseNanos(ArrowSchema& schema, std::vector<duck::LogicalType>& nano_typ
   for (int64_t i = 0; i < schema.n_children; ++i) DisguiseNanos(*schema.children[i], nano_types);
 }
 
+// The engine would answer both names with the first one's values.
+void RefuseCaseTwins(const ArrowSchema& schema) {
+  duck::case_insensitive_set_t names;
+  for (int64_t i = 0; i < schema.n_children; ++i) {
+    const ArrowSchema& part = *schema.children[i];
+    if (const std::string& first = *names.insert(part.name).first; first != part.name) {
+      throw duck::InvalidInputException("the names '%s' and '%s' differ only in case; rename one",
+                                        first, part.name);
+    }
+    RefuseCaseTwins(part);
+  }
+}
+
 void CheckCall(ArrowArrayStream& stream, int code) {
   if (code == 0) return;
   const char* message = stream.get_last_error(&stream);
@@ -60,6 +73,7 @@ std::unique_ptr<duck::ColumnDataCollection> CastRows(duck::ClientContext& contex
 InputTable ReadArrow(duck::ClientContext& context, ArrowArrayStream& stream, bool is_kept) {
   duck::ArrowSchemaWrapper schema;
   CheckCall(stream, stream.get_schema(&stream, &schema.arrow_schema));
+  if (!is_kept) RefuseCaseTwins(schema.arrow_schema);
   std::vector<duck::LogicalType> nano_types;
   DisguiseNanos(schema.arrow_schema, nano_types);
   duck::ArrowTableSchema columns;

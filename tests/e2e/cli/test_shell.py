@@ -142,3 +142,18 @@ def test_a_command_after_a_statement_ends_with_its_line(shared_cluster, append):
     text = b"SELECT 1; .at one_line@1\nSELECT sum(x) + 1000 FROM one_line;\n"
     code, out, _ = script(shared_cluster, text)
     assert code == 0 and "5101" in out
+
+
+def test_a_lost_result_is_refused_until_it_is_forgotten(cluster, append, tmp_path):
+    append(cluster, "hidden", 4199)
+    with terminal_on(cluster, tmp_path) as terminal:
+        terminal.type(".keep hidden SELECT 1;\n")
+        terminal.prompt()
+        cluster.host.restart()
+        for _ in range(2):
+            terminal.type("FROM hidden;\n")
+            assert "gone" in terminal.prompt()
+        terminal.type(".forget hidden\n")
+        terminal.prompt()
+        terminal.type("FROM hidden;\n")
+        assert "4199" in terminal.prompt()

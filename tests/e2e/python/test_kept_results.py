@@ -129,3 +129,11 @@ def test_a_lost_result_does_not_give_way_to_the_table_that_it_hid(cluster, appen
     cluster.host.restart()
     host.forget("t")
     assert rows(host.sql("FROM t")) == [[1], [2]]
+
+
+def test_a_name_that_is_computed_finds_it(shared_cluster, append):
+    host = lacuna.connect(shared_cluster.host.config)
+    append(shared_cluster, "computed", 1)
+    host.keep("computed", "SELECT 2")
+    assert rows(host.sql("FROM query_table(?)", ["computed"])) == [[2]]
+    assert rows(host.sql("FROM query('FROM com' || 'puted')")) == [[2]]

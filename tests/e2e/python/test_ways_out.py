@@ -161,3 +161,49 @@ def test_duckdb_leaves_nulls_out_of_what_is_at_most_nan(host, shared_cluster, tm
     shared_cluster.publish("gaps", write(tmp_path / "a.parquet", x=[1.0, None]))
     duck = duckdb.connect().register("gaps", host.dataset("gaps"))
     assert duck.sql("FROM gaps WHERE x <= 'nan'::DOUBLE").fetchall() == [(1.0,)]
+
+
+@pytest.mark.parametrize("zone", ["UTC", None])
+def test_a_time_that_polars_builds_prunes(host, shared_cluster, tmp_path, zone):
+    table, counts = f"built_{zone}".lower(), [-(10**15), -1001, -1000, -1, 0, 999, 1000, 10**15]
+    for place, count in enumerate(counts):
+        write(
+            tmp_path / f"{place}.parquet",
+            ts=pa.array([count], pa.timestamp("ns", zone)),
+            n=[f"{table}{place}"],
+        )
+    shared_cluster.publish(table, tmp_path)
+    lazy, ts, start = host.scan_polars(table), pl.col("ts"), pl.datetime(1970, 1, 1, time_zone=zone)
+    before = start - pl.duration(microseconds=1)
+    tests = [ts == start, ts == before, ts.is_between(before, start, "left")]
+    found = [lazy.filter(test).collect() for test in tests]
+    assert host.explain(f"SELECT n FROM {table}")["tables"][table]["bytes_to_fetch"] > 0
+    for test, rows in zip(tests, found, strict=True):
+        assert rows.equals(lazy.collect().filter(test)) and len(rows) > 0
+
+
+def test_start_leaves_a_snapshots_tables_fixed(host, shared_cluster, append):
+    append(shared_cluster, "study", 1)
+    snapshot, sql = host.snapshot("study"), "SELECT sum(x) FROM study"
+    append(shared_cluster, "study", 10)
+    assert snapshot.sql(sql, at=":start").to_arrow()[0][0].as_py() == 1
+    done = shared_cluster.host.run(
+        "query", sql, "--at=:start", "--format=csv", env=snapshot.environment()
+    )
+    assert done.stdout.split()[-1] == "1"
+
+
+@pytest.mark.parametrize("book", [{"b": [1], "B": [2]}, {"s": [{"b": 1, "B": 2}]}])
+def test_names_that_differ_only_in_case_are_refused(host, book):
+    with pytest.raises(lacuna.QueryError, match="only in case"):
+        host.sql("FROM book", tables={"book": book})
+
+
+def test_a_streamed_slice_from_the_end_has_its_length(host, shared_cluster, tmp_path):
+    ends = [0, 100_000, 100_005, 120_000, 120_005, 140_000]
+    for place, rows in enumerate(map(range, ends, ends[1:])):
+        write(tmp_path / f"{place}.parquet", x=rows)
+    shared_cluster.publish("uneven", tmp_path)
+    for start in (-10, -20_001, -70_000):
+        sliced = host.scan_polars("uneven").slice(start, 3).collect(engine="streaming")
+        assert sliced["x"].to_list() == list(range(ends[-1])[start:][:3])

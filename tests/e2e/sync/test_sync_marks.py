@@ -112,3 +112,17 @@ def test_a_table_that_has_copies_without_the_rows_goes_on(tmp_path):
             states.append(stored(cluster, "t"))
         old, copied_once_more, marked = states
         assert copied_once_more == marked and marked[0][0] == "0.parquet" and marked[1] == old[1]
+
+
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_a_file_that_is_copied_again_for_its_deletions_has_no_new_rows(source, is_merged):
+    first = source.sync()
+    for lost in (1, 2, 30, 40):
+        if is_merged:
+            source.cluster.run("compact", source.table)
+        source.lose(0, range(lost))
+        last = source.sync()
+        assert source.since("rows_since", first) == []
+    source.lose(0, range(39))
+    source.sync()
+    assert [39] in source.since("rows_since", last)
