@@ -101,4 +101,4 @@ left 4, and raising every subset of up to four leaves 2, both of the one join of
 The branches of a `UNION ALL` under a join share the top-N's last key, and each stopped fetching when it saw that. So what a branch needed depended on how far the others had come, and a repeat
 could need more. Not sifting by that key had mended this only for keys that bounds say nothing of. Without the key, `ORDER BY ts LIMIT 3` would fetch every table whole. So the branches now run in turn. Each thread
 has its own heap, and so its own last key, so a branch gets one thread unless all the later ones are held. The price is that a first branch without matches is searched to its end.
-A branch that is grouped still feeds the top-N from several threads.
+A branch that is grouped feeds the top-N from several threads, so [beside one no branch stops early](bugs/hosts/union-top-needs-other-chunks.md).

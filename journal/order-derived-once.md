@@ -32,9 +32,29 @@ After `SELECT DISTINCT`, a sort goes by values, and a window or an ASOF join by 
 both, and the first is much cheaper, so the caller says which it wants. The items of `unnest` had gone by value in a sort. They
 now go by their places everywhere, since `list` over `unnest` must give the list back.
 
-A recursive CTE goes by its values. But programs rely on `list` taking its rows step by step, so in such a query an aggregate
-without an `ORDER BY` gets one only where the manual promises its input an order. So does `any_value`, which is the cheap way to
-carry a column through a join.
+A recursive CTE goes by its values. But programs rely on `list` taking its rows step by step, so over a recursion a call
+without an `ORDER BY` gets none. The first version forgot that for `list(n) OVER ()`, which a comparison with 0.4.0 showed.
+`any_value` gets an order only where the manual promises one, since it is the cheap way to carry a column through a join.
+
+## What it costs
+
+Processor seconds of a host with four threads and no reuse, for 5 million rows of 500 symbols. Each program ran each query three
+times, side by side on a busy machine.
+
+| Query | 0.4.0 | Now |
+|---|--:|--:|
+| `first` and `last` of each symbol, with no `ORDER BY` | 0.06-0.08 | 0.12-0.13 |
+| `list` of each symbol, with no `ORDER BY` | 0.18-0.23 | 3.34-3.41 |
+| The same in groups of three rows | 0.56-0.61 | 1.41-1.47 |
+| `first` and `last` by time, over ticks joined to names | 0.14-0.15 | 0.12-0.16 |
+| The same over names joined to ticks, which has lost its partials | 0.14-0.16 | 0.74-0.75 |
+| The top ten of that join | 0.08-0.09 | 0.09-0.10 |
+| `arg_max` over whole partitions | 2.19-2.23 | 2.73-2.86 |
+| A window join, whose index no longer has row numbers | 0.25-0.28 | 0.25-0.27 |
+| `DISTINCT ON` with no `ORDER BY` | 0.07-0.09 | 0.07-0.08 |
+
+`list`, `string_agg` and `mode` pay most, since the engine now sorts their rows. Joining each thread's runs by their first row
+numbers, as `ema` does, would spare that sort. It was not built.
 
 ## The test
 

@@ -121,9 +121,9 @@ class Generator {
                                    &Generator::Limit,      &Generator::Group,  &Generator::Group,
                                    &Generator::DistinctOn, &Generator::Window, &Generator::Unnest,
                                    &Generator::Lateral};
-    constexpr std::array kOfTwo = {&Generator::Join,      &Generator::Join,  &Generator::Join,
-                                   &Generator::Union,     &Generator::Union, &Generator::In,
-                                   &Generator::Positional};
+    constexpr std::array kOfTwo = {&Generator::Join,       &Generator::Join,  &Generator::Join,
+                                   &Generator::Union,      &Generator::Union, &Generator::In,
+                                   &Generator::Positional, &Generator::Asof};
     const size_t kind = Below(kOfOne.size() + kOfTwo.size());
     if (kind < kOfOne.size()) return (this->*kOfOne[kind])(input);
     const auto combine = kOfTwo[kind - kOfOne.size()];
@@ -153,15 +153,17 @@ class Generator {
   }
 
   Relation Filter(const Relation& in) {
-    const size_t kind = Below(3);
+    const size_t kind = Below(4);
     constexpr std::array kTests = {"c % 3 > 0", "a IN (0, 2, 3, 5, 7, 9)",
-                                   "CASE WHEN b < 100 THEN b * 100 > 50 END"};
+                                   "CASE WHEN b < 100 THEN b * 100 > 50 END",
+                                   "c > (SELECT count(*) * 50 FROM t0)"};
     const auto passes = [&](const Row& row) {
       const auto& [a, b, c] = row;
+      if (kind == 3) return c > std::ssize(tables_[0].rows) * 50;
       return kind == 0 ? c && *c % 3 > 0 : kind == 1 ? a && a != 1 : b > 0 && b < 100;
     };
     return {std::format("FROM ({}) WHERE {}", in.sql, kTests[kind]), Where(in.rows, passes),
-            in.comes_in_order};
+            in.comes_in_order && kind != 3};
   }
 
   Relation Sort(const Relation& in) {
@@ -255,6 +257,9 @@ class Generator {
       call = Scalar(whole.sql + " OVER (PARTITION BY a)");
       for (Row& row : out.rows)
         row[2] = whole.value(Where(in.rows, [&](const Row& other) { return other[0] == row[0]; }));
+    } else if (Below(4) == 0) {
+      call = "lag(c) OVER ()";
+      for (Cell before; Row& row : out.rows) std::swap(before, row[2]);
     } else {
       const Key key = AnyKey();
       const bool leads = Below(2) == 0;
@@ -323,6 +328,16 @@ class Generator {
     }
     for (const Row& row : right.rows) {
       if (kind == "FULL" && Matches(row, left.rows).empty()) out.rows.push_back(Pair({}, row));
+    }
+    return out;
+  }
+
+  Relation Asof(const Relation& left, const Relation& right) {
+    Relation out = {PairSql(left, "ASOF LEFT", right) + " ON l.a = r.a AND l.b >= r.b", {}, false};
+    for (const Row& row : left.rows) {
+      const auto is_earlier = [&](const Row& other) { return other[1] && other[1] <= row[1]; };
+      const Rows earlier = Sorted(Where(Matches(row, right.rows), is_earlier), {1});
+      out.rows.push_back(Pair(row, earlier.empty() ? Row() : earlier.back()));
     }
     return out;
   }

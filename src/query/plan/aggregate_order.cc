@@ -30,8 +30,10 @@ bool PicksOneRow(const BoundAggregateExpression& call) {
   return kNames.contains(call.function.name);
 }
 
-bool ListsRows(const BoundAggregateExpression& call) {
-  static const Names kNames = {"array_agg", "group_concat", "list", "listagg", "string_agg"};
+// Of values that are equally common, `mode` takes the one that it has met first.
+bool ReadsInTurn(const BoundAggregateExpression& call) {
+  static const Names kNames = {"array_agg", "group_concat", "list",
+                               "listagg",   "mode",         "string_agg"};
   return kNames.contains(call.function.name);
 }
 
@@ -41,11 +43,6 @@ bool TellsTiesApart(const BoundAggregateExpression& call) {
          !std::ranges::all_of(call.children, [&](const ExpressionPtr& argument) {
            return argument->IsFoldable() || HasKey(call.order_bys->orders, *argument);
          });
-}
-
-bool HasRecursion(const LogicalOperator& op) {
-  return op.type == Type::LOGICAL_RECURSIVE_CTE ||
-         std::ranges::any_of(op.children, [](const auto& child) { return HasRecursion(*child); });
 }
 
 void AddToOrder(BoundAggregateExpression& call, const OrderKeys& ties) {
@@ -61,8 +58,13 @@ class Orderer {
   void Order(ExpressionPtr& place) {
     auto& call = place->Cast<BoundAggregateExpression>();
     if (Weighting::Of(call.bind_info.get()) != nullptr) return;  // See series_order.h.
+    // Equal rows make no difference to the one that is chosen.
+    if (call.IsDistinct() && call.children.size() == 2) {
+      call.aggr_type = duck::AggregateType::NON_DISTINCT;
+      if (!IsExtreme(call)) call.aggr_type = duck::AggregateType::DISTINCT;
+    }
     if (call.IsDistinct()) {
-      if (!call.order_bys && (PicksOneRow(call) || ListsRows(call))) OrderDistinct(place);
+      if (!call.order_bys && (PicksOneRow(call) || ReadsInTurn(call))) OrderDistinct(place);
     } else if (IsExtreme(call)) {
       if (!call.children[1]->IsVolatile()) AddToOrder(call, Ties());
     } else if (call.order_bys ? TellsTiesApart(call) : TakesOrderOfInput(call)) {
@@ -78,11 +80,10 @@ class Orderer {
 
   PromisedOrder Promised() const { return PromisedOrderOf(*order_.root(), *op_.children[0]); }
 
-  // A recursion's rows come step by step, which says more than their values do.
   bool TakesOrderOfInput(const BoundAggregateExpression& call) {
-    if ((!PicksOneRow(call) && !ListsRows(call)) || call.children[0]->IsFoldable()) return false;
-    const bool needs_promise = call.function.name == "any_value" || HasRecursion(*order_.root());
-    return (!needs_promise || Promised() != PromisedOrder::kNone) && !Ties().empty();
+    if ((!PicksOneRow(call) && !ReadsInTurn(call)) || call.children[0]->IsFoldable()) return false;
+    if (call.function.name == "any_value" && Promised() == PromisedOrder::kNone) return false;
+    return !KeepsStepsOfRecursion(*order_.root(), *op_.children[0]) && !Ties().empty();
   }
 
   // first(x ORDER BY k) becomes arg_min_null(x, k ORDER BY ties), and `last` the opposite.

@@ -173,6 +173,15 @@ void PlanTopN(duck::ClientContext& context, duck::LogicalTopN& top, const Lineag
 void PlanTurns(const std::vector<Lineage>& branches) {
   const auto stops = [](const Lineage& branch) { return branch.plan().on_demand.has_value(); };
   if (std::ranges::none_of(branches, stops)) return;
+  std::set<const LogicalOperator*> unions;
+  for (const Lineage& branch : branches) unions.insert(branch.unions.begin(), branch.unions.end());
+  size_t parts = 1;
+  for (const LogicalOperator* op : unions) parts += op->children.size() - 1;
+  // Only a scan can be held to one thread. What last key another part leaves depends on timing.
+  if (std::cmp_less(std::ranges::count(branches, false, &Lineage::grouped), parts)) {
+    for (const Lineage& branch : branches) branch.plan().on_demand.reset();
+    return;
+  }
   std::shared_ptr<const LaterScan> later;
   for (const Lineage& branch : branches | std::views::reverse) {
     for (LogicalOperator* op : branch.unions)

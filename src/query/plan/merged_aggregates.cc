@@ -49,7 +49,7 @@ class KnownRows : public duck::LogicalExtensionOperator {
 // For a scan that joins prune. Null unless their other sides can all be known now.
 std::shared_ptr<const Wave> StartJoinedScan(duck::ClientContext& context,
                                             duck::LogicalOperator& root, const ScanPlan& plan,
-                                            ScanShape shape) {
+                                            ScanShape shape, bool may_be_series) {
   QueryState& query = QueryState::Of(context);
   if (query.mode == Mode::kExplain) return nullptr;
   const Foreknowledge values_of = [&](duck::LogicalOperator& input, const auto& expressions) {
@@ -68,7 +68,8 @@ std::shared_ptr<const Wave> StartJoinedScan(duck::ClientContext& context,
   Sift(context, shape, *row_groups);
   auto fill = query.StartFillIfItFits(ListNeedsToAwait(query, shape, *row_groups));
   if (!fill) ReleaseEarlyFills(query, *row_groups);
-  return fill ? std::make_shared<Wave>(*std::move(row_groups), *std::move(fill)) : nullptr;
+  if (!fill && !may_be_series) return nullptr;
+  return std::make_shared<Wave>(*std::move(row_groups), fill.value_or(nullptr));
 }
 
 // For a scan that a probe prunes. Null if its row groups are too many for one fill. The engine's
@@ -106,7 +107,14 @@ Rows Compute(duck::ClientContext& context, duck::LogicalOperator& root, duck::Lo
   if (!keys) return nullptr;
   ScanPlan& plan = *PlanOf(*recipe->scan);
   if (!plan.wave && !plan.goals.empty() && !StartRankedScan(context, plan, shape)) return nullptr;
-  const auto wave = plan.wave ? plan.wave : StartJoinedScan(context, root, plan, shape);
+  // In a series, giving up means fetching again. Only repeatable rounding is worth that.
+  const bool may_be_series = query.mode == Mode::kRun && MayRound(op);
+  std::shared_ptr<const Wave> wave = plan.wave;
+  if (plan.sifted) {
+    if (may_be_series) wave = std::make_shared<Wave>(*plan.sifted);
+  } else if (!wave) {
+    wave = StartJoinedScan(context, root, plan, shape, may_be_series);
+  }
   if (!wave || wave->row_groups.empty()) return nullptr;
   // Conditions are in no key, so they only choose row groups. The recipe drops the rows.
   shape.conditions.clear();
@@ -115,11 +123,10 @@ Rows Compute(duck::ClientContext& context, duck::LogicalOperator& root, duck::Lo
   Rows rows;
   if (query.mode != Mode::kExplain) {
     const std::optional<std::string> partial = reused ? run.Finish() : std::nullopt;
-    if (!partial) {
-      // The scan will start a fill of its own, which must not count these chunks as missing too.
-      if (!plan.wave) query.FinishFills();
-      return nullptr;
-    }
+    // The scan's own fill must not count these chunks as missing too, and a series needs their
+    // room.
+    if (!plan.wave && (!partial || !wave->fill)) query.FinishFills();
+    if (!partial) return nullptr;
     rows = recipe->top ? TopRows(*recipe).Finalize(context, *partial)
                        : Accumulator(context, *recipe).Finalize(*partial);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "duckdb/planner/operator/logical_set_operation.hpp"
 #include "query/scan/table_scan.h"
@@ -61,6 +62,17 @@ class Promises {
   LogicalOperator& root_;
   std::map<duck::idx_t, PromisedOrder> ctes_;
 };
+
+bool ReadsRecursion(LogicalOperator& root, const LogicalOperator& op, std::set<duck::idx_t>& seen) {
+  if (op.type == Type::LOGICAL_CTE_REF) {
+    const duck::LogicalCTE* cte = CteOf(root, op.Cast<duck::LogicalCTERef>());
+    return cte == nullptr ||
+           (seen.insert(cte->table_index).second && ReadsRecursion(root, *cte->children[0], seen));
+  }
+  return op.type == Type::LOGICAL_RECURSIVE_CTE ||
+         std::ranges::any_of(op.children,
+                             [&](const auto& child) { return ReadsRecursion(root, *child, seen); });
+}
 
 }  // namespace
 
@@ -126,6 +138,11 @@ duck::LogicalCTE* CteOf(LogicalOperator& root, const duck::LogicalCTERef& refere
 
 PromisedOrder PromisedOrderOf(LogicalOperator& root, LogicalOperator& op) {
   return Promises(root).Of(op);
+}
+
+bool KeepsStepsOfRecursion(LogicalOperator& root, LogicalOperator& op) {
+  std::set<duck::idx_t> seen;
+  return PromisedOrderOf(root, op) == PromisedOrder::kNone && ReadsRecursion(root, op, seen);
 }
 
 }  // namespace lacuna::query

@@ -35,4 +35,8 @@ duck::LogicalCTE* CteOf(duck::LogicalOperator& root, const duck::LogicalCTERef& 
 enum class PromisedOrder : uint8_t { kNone, kStored, kSorted };
 PromisedOrder PromisedOrderOf(duck::LogicalOperator& root, duck::LogicalOperator& op);
 
+// Whether a function that has no ORDER BY, but can tell in which order the rows of `op` come, is to
+// take them as they do. A recursion gives its rows step by step, which says more than their values.
+bool KeepsStepsOfRecursion(duck::LogicalOperator& root, duck::LogicalOperator& op);
+
 }  // namespace lacuna::query

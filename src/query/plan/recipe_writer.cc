@@ -27,6 +27,7 @@ bool IsWholeScan(duck::LogicalOperator& op) {
   const ScanPlan* plan = PlanOf(op);
   if (plan == nullptr || !plan->goals.empty() || plan->on_demand) return false;
   if (plan->wave) return plan->wave->row_groups.size() > 1;
+  if (plan->sifted) return plan->sifted->size() > 1;
   return !plan->watchers.empty() &&
          TableOf(op.Cast<duck::LogicalGet>()).root->tree.summary.row_groups > 1;
 }

@@ -391,6 +391,15 @@ ExpressionPtr RowOrder::ValueOf(Plan& place) {
   return is_number ? std::move(keys[0].expression) : Packed(binder_.context, keys);
 }
 
+void RowOrder::Restore(Plan& place) {
+  OrderKeys keys;
+  AddTieKeys(keys, KeysOf(place, DistinctRows::kAtLastEqualRow));
+  if (keys.empty()) return;
+  auto sort = duck::make_uniq<duck::LogicalOrder>(std::move(keys));
+  sort->AddChild(std::move(place));
+  place = std::move(sort);
+}
+
 bool NumbersRows(const LogicalOperator& op) {
   return op.type == Type::LOGICAL_WINDOW && op.expressions[0]->GetAlias() == kNumberAlias;
 }

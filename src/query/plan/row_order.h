@@ -31,6 +31,8 @@ class RowOrder {
   OrderKeys KeysOf(duck::unique_ptr<duck::LogicalOperator>& place, DistinctRows distinct);
   // The same order as one BIGINT or BLOB, with DistinctRows::kAtLastEqualRow.
   ExpressionPtr ValueOf(duck::unique_ptr<duck::LogicalOperator>& place);
+  // Puts a sort by that order above `place`.
+  void Restore(duck::unique_ptr<duck::LogicalOperator>& place);
 
   duck::Binder& binder() const { return binder_; }
   duck::unique_ptr<duck::LogicalOperator>& root() const { return root_; }

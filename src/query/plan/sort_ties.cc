@@ -55,6 +55,8 @@ bool EndsWithSort(const LogicalOperator& op) {
 
 void Settle(RowOrder& order, Plan& place) {
   LogicalOperator& op = *place;
+  // That of a correlated LIMIT goes by positions, which keys that are added below it would shift.
+  if (op.type == Type::LOGICAL_FILTER) op.Cast<duck::LogicalFilter>().projection_map.clear();
   for (size_t i = 0; i < op.children.size(); ++i) {
     const auto settle = [&] { Settle(order, op.children[i]); };
     CountsColumns(op, i) ? KeepingColumns(order.binder(), op.children[i], settle) : settle();
@@ -80,14 +82,7 @@ void SettleTies(RowOrder& order) {
 void SortAnswer(RowOrder& order) {
   Plan& root = order.root();
   if (root->type == Type::LOGICAL_EXPLAIN || EndsWithSort(*root)) return;
-  KeepingColumns(order.binder(), root, [&] {
-    OrderKeys keys;
-    AddTieKeys(keys, order.KeysOf(root, DistinctRows::kAtLastEqualRow));
-    if (keys.empty()) return;
-    auto sort = duck::make_uniq<duck::LogicalOrder>(std::move(keys));
-    sort->AddChild(std::move(root));
-    root = std::move(sort);
-  });
+  KeepingColumns(order.binder(), root, [&] { order.Restore(root); });
 }
 
 }  // namespace lacuna::query

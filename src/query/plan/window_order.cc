@@ -85,6 +85,13 @@ bool NeedsOwnOrder(const ExpressionPtr& expression) {
          (!call.arg_orders.empty() || (call.aggregate && HasWholePartition(call)));
 }
 
+// Whether it has no key at all, and yet can tell rows apart. The engine numbers the outer rows of
+// some subqueries in that way, and any numbers will do for those.
+bool TakesRowsAsTheyCome(const ExpressionPtr& call) {
+  return !Sorts(call) && AsWindow(call).arg_orders.empty() && TellsTiesApart(AsWindow(call)) &&
+         call->GetAlias() != "delim_index";
+}
+
 void CompleteOwnOrder(BoundWindowExpression& call, const duck::Expression& order) {
   if (call.distinct) return;
   if (call.arg_orders.empty()) {
@@ -146,20 +153,27 @@ class Keeper {
  private:
   void Window(Plan& place, bool is_seen) {
     auto& op = place->Cast<duck::LogicalWindow>();
+    const PromisedOrder promised = PromisedOrderOf(*root_, *op.children[0]);
     const bool sorts_back = restores_ && is_seen && std::ranges::any_of(op.expressions, Sorts) &&
-                            PromisedOrderOf(*root_, *op.children[0]) != PromisedOrder::kNone;
+                            promised != PromisedOrder::kNone;
     const bool sees_input = !std::ranges::all_of(op.expressions, Sorts);
     const bool breaks_ties = std::ranges::any_of(op.expressions, NeedsTieBreaker);
     if (is_seen && !sorts_back && !NumbersRows(op)) {
       for (ExpressionPtr& call : op.expressions) call->SetAlias(kShownAlias);
     }
+    const bool wants_order = !NumbersRows(op) && promised == PromisedOrder::kNone &&
+                             std::ranges::any_of(op.expressions, TakesRowsAsTheyCome);
+    const bool keeps_steps = wants_order && KeepsStepsOfRecursion(*root_, *op.children[0]);
     Visit(op.children[0], sees_input);
+    if (wants_order && !keeps_steps) order_.Restore(op.children[0]);
     ExpressionPtr order;
     if (sorts_back || breaks_ties || std::ranges::any_of(op.expressions, NeedsOwnOrder))
       order = order_.ValueOf(op.children[0]);
     for (const ExpressionPtr& expression : op.expressions) {
       auto& call = expression->Cast<BoundWindowExpression>();
-      if (call.distinct && Weighting::Of(call.bind_info.get()) != nullptr)
+      const bool is_weighted = Weighting::Of(call.bind_info.get()) != nullptr;
+      if (keeps_steps && !is_weighted && TakesRowsAsTheyCome(expression)) continue;
+      if (call.distinct && is_weighted)
         throw duck::BinderException("%s can't take DISTINCT", call.aggregate->name);
       if (NeedsOwnOrder(expression)) CompleteOwnOrder(call, *order);
     }

@@ -21,30 +21,26 @@ LeafScanner::LeafScanner(duck::ClientContext& context, const Recipe& recipe, con
   if (!recipe.inputs.empty()) inputs_.Initialize(context, TypesOf(recipe.inputs));
 }
 
-std::optional<std::string> LeafScanner::Scan(std::span<const RowGroup> row_groups,
-                                             const std::shared_ptr<SharedFill>& fill,
-                                             uint64_t groups_max) {
+std::optional<std::string> LeafScanner::Scan(const RowGroups& next, uint64_t groups_max) {
   if (recipe_.top) {
     TopRows partial(recipe_);
-    const bool whole = Read(row_groups, fill, [&](duck::DataChunk& rows) {
+    const bool whole = Read(next, [&](duck::DataChunk& rows) {
       Compete(rows, partial);
       return partial.bytes() <= kTopBytesMax;
     });
     return whole ? std::optional(partial.Finish()) : std::nullopt;
   }
   Accumulator partial(context_, recipe_);
-  const bool whole = Read(row_groups, fill, [&](duck::DataChunk& rows) {
+  const bool whole = Read(next, [&](duck::DataChunk& rows) {
     Aggregate(rows, partial);
     return partial.groups() <= groups_max;
   });
   return whole ? std::optional(partial.Finish()) : std::nullopt;
 }
 
-bool LeafScanner::Read(std::span<const RowGroup> row_groups,
-                       const std::shared_ptr<SharedFill>& fill,
-                       const std::function<bool(duck::DataChunk&)>& take) {
-  for (const RowGroup& row_group : row_groups) {
-    reader_.Open(row_group, fill);
+bool LeafScanner::Read(const RowGroups& next, const std::function<bool(duck::DataChunk&)>& take) {
+  while (auto task = next()) {
+    reader_.Open(std::move(task->row_group), std::move(task->fill));
     while (duck::DataChunk* rows = reader_.Next()) {
       if (Filter(*rows) && !take(*rows)) return false;
     }

@@ -4,7 +4,6 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -13,6 +12,7 @@
 #include "query/reuse/recipe.h"
 #include "query/reuse/top_rows.h"
 #include "query/scan/row_group_reader.h"
+#include "query/scan/scan_plan.h"
 
 namespace lacuna::query {
 
@@ -21,14 +21,15 @@ class LeafScanner {
  public:
   LeafScanner(duck::ClientContext& context, const Recipe& recipe, const ScanShape& shape);
 
+  // Gives the leaf's row groups in order, and then nothing.
+  using RowGroups = std::function<std::optional<RowGroupFeed::Task>()>;
+
   // Empty if it would have more than `groups_max` groups, or very large rows.
-  std::optional<std::string> Scan(std::span<const RowGroup> row_groups,
-                                  const std::shared_ptr<SharedFill>& fill, uint64_t groups_max);
+  std::optional<std::string> Scan(const RowGroups& next, uint64_t groups_max);
 
  private:
   // Calls `take` with each batch of the rows that pass the filters, for as long as it returns true.
-  bool Read(std::span<const RowGroup> row_groups, const std::shared_ptr<SharedFill>& fill,
-            const std::function<bool(duck::DataChunk&)>& take);
+  bool Read(const RowGroups& next, const std::function<bool(duck::DataChunk&)>& take);
   // Returns whether any of the rows pass.
   bool Filter(duck::DataChunk& rows);
   void Aggregate(duck::DataChunk& rows, Accumulator& partial);

@@ -35,7 +35,7 @@ MergeRun::MergeRun(duck::ClientContext& context, const Recipe& recipe, const Sca
       query_(QueryState::Of(context)),
       recipe_(recipe),
       shape_(shape),
-      plan_{.any_order = true, .wave = std::move(wave)},
+      wave_(std::move(wave)),
       pieces_(std::move(pieces)),
       root_(pieces_.size() - 1),
       progress_(pieces_.size()) {}
@@ -87,6 +87,15 @@ std::optional<Reused> MergeRun::Recall() {
 }
 
 std::optional<std::string> MergeRun::Finish() {
+  if (wave_->fill || query_.series_fill_bytes() == 0) {
+    plan_ = {.any_order = true, .wave = wave_};
+  } else {
+    std::vector<RowGroup> wanted;
+    for (const RowGroup& row_group : wave_->row_groups) {
+      if (progress_[LeafOf(row_group)].wanted) wanted.push_back(row_group);
+    }
+    plan_.sifted = std::make_shared<std::vector<RowGroup>>(std::move(wanted));
+  }
   std::optional<RowGroupFeed> feed;
   if (leaves_wanted_ > 0) feed.emplace(context_, shape_, plan_);
   const auto threads =
@@ -106,36 +115,61 @@ std::optional<std::string> MergeRun::Finish() {
 size_t MergeRun::LeafOf(const RowGroup& row_group) const {
   const auto ends_before = [&](const Piece& piece) {
     return piece.children.empty() &&
-           plan_.wave->row_groups[piece.end - 1].first_row < row_group.first_row;
+           wave_->row_groups[piece.end - 1].first_row < row_group.first_row;
   };
   return std::ranges::partition_point(pieces_, ends_before) - pieces_.begin();
 }
 
-// The feed gives row groups as their chunks arrive. Whoever gets the last of a leaf's scans it.
 void MergeRun::Work(RowGroupFeed* feed) {
   for (size_t i = next_ready_++; i < ready_.size() && !given_up_; i = next_ready_++) {
     Complete(ready_[i], Merge(ready_[i]));
   }
+  if (feed != nullptr) plan_.sifted ? ScanInOrder(*feed) : ScanAsChunksArrive(*feed);
+}
+
+// Whoever gets the last of a leaf's row groups scans it.
+void MergeRun::ScanAsChunksArrive(RowGroupFeed& feed) {
   std::optional<LeafScanner> scanner;
   while (leaves_taken_ < leaves_wanted_ && !given_up_) {
-    const auto task = feed->Next();
+    const auto task = feed.Next();
     if (!task) return;
     const size_t leaf = LeafOf(task->row_group);
     if (!progress_[leaf].wanted || --progress_[leaf].awaited > 0) continue;
     ++leaves_taken_;
     if (!scanner) scanner.emplace(context_, recipe_, shape_);
-    Complete(leaf, Scan(leaf, *scanner));
+    size_t next = pieces_[leaf].first;
+    Scan(leaf, *scanner, [&]() -> std::optional<RowGroupFeed::Task> {
+      if (next == pieces_[leaf].end) return std::nullopt;
+      return RowGroupFeed::Task{wave_->row_groups[next++], wave_->fill};
+    });
   }
 }
 
-std::optional<std::string> MergeRun::Scan(size_t leaf, LeafScanner& scanner) {
-  const Piece& piece = pieces_[leaf];
-  const Wave& wave = *plan_.wave;
-  auto partial =
-      scanner.Scan(std::span(wave.row_groups).subspan(piece.first, piece.end - piece.first),
-                   wave.fill, GroupsMax(leaf));
-  if (!partial && query_.reuse != nullptr) query_.reuse->Keep(piece.key, kTooManyGroups);
-  return partial;
+// The disk may have no room for a whole leaf, so each row group is read before the next is taken.
+void MergeRun::ScanInOrder(RowGroupFeed& feed) {
+  LeafScanner scanner(context_, recipe_, shape_);
+  while (!given_up_) {
+    std::unique_lock turn(turn_);
+    std::optional<RowGroupFeed::Task> first = feed.Next();
+    if (!first) return;
+    const size_t leaf = LeafOf(first->row_group);
+    size_t next = pieces_[leaf].first;
+    // Otherwise another thread has given up in the middle of this leaf.
+    if (first->row_group.first_row != wave_->row_groups[next].first_row) return;
+    Scan(leaf, scanner, [&]() -> std::optional<RowGroupFeed::Task> {
+      if (next == pieces_[leaf].end) return std::nullopt;
+      auto task = first ? std::exchange(first, std::nullopt) : feed.Next();
+      LACUNA_CHECK(task && task->row_group.first_row == wave_->row_groups[next].first_row);
+      if (++next == pieces_[leaf].end) turn.unlock();
+      return task;
+    });
+  }
+}
+
+void MergeRun::Scan(size_t leaf, LeafScanner& scanner, const LeafScanner::RowGroups& row_groups) {
+  auto partial = scanner.Scan(row_groups, GroupsMax(leaf));
+  if (!partial && query_.reuse != nullptr) query_.reuse->Keep(pieces_[leaf].key, kTooManyGroups);
+  Complete(leaf, std::move(partial));
 }
 
 std::string MergeRun::TakePartial(size_t piece) {

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,7 +15,8 @@
 
 namespace lacuna::query {
 
-// It gives up where the partials would be large. Its arguments must outlive it.
+// It gives up where the partials would be large. Its arguments must outlive it. If the query runs
+// as a series, the wave may have no fill. Its row groups are then fetched as they are read.
 class MergeRun {
  public:
   MergeRun(duck::ClientContext& context, const Recipe& recipe, const ScanShape& shape,
@@ -36,7 +38,9 @@ class MergeRun {
   bool IsWorthKeeping(size_t piece) const;
   size_t LeafOf(const RowGroup& row_group) const;
   void Work(RowGroupFeed* feed);
-  std::optional<std::string> Scan(size_t leaf, LeafScanner& scanner);
+  void ScanAsChunksArrive(RowGroupFeed& feed);
+  void ScanInOrder(RowGroupFeed& feed);
+  void Scan(size_t leaf, LeafScanner& scanner, const LeafScanner::RowGroups& row_groups);
   std::optional<std::string> Merge(size_t piece);
   std::string TakePartial(size_t piece);
   // Takes a piece's partial, and merges each piece above that waited only for it.
@@ -46,6 +50,7 @@ class MergeRun {
   QueryState& query_;
   const Recipe& recipe_;
   const ScanShape& shape_;
+  const std::shared_ptr<const Wave> wave_;
   ScanPlan plan_;
   const std::vector<Piece> pieces_;
   const size_t root_;
@@ -57,6 +62,7 @@ class MergeRun {
   std::atomic<size_t> leaves_taken_ = 0;
   std::atomic<uint64_t> bytes_held_ = 0;
   std::atomic<bool> given_up_ = false;
+  std::mutex turn_;  // In a series, held by the thread that is taking a leaf's row groups.
 };
 
 }  // namespace lacuna::query

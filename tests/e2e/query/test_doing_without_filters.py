@@ -86,6 +86,18 @@ def test_the_top_rows_of_a_union_need_no_more_when_repeated(make_cluster, tmp_pa
             assert (reply["rows"], reply["stats"]["bytes_fetched"]) == (first["rows"], 0)
 
 
+def test_no_last_key_of_a_grouped_branch_decides_what_a_union_fetches(shared_cluster, tmp_path):
+    """Threads share the groups out differently on each run, and so leave other last keys."""
+    host, n = shared_cluster.host, np.arange(40_000)
+    for table, rows in {"summed": {"n": n + 7}, "matched": {"n": n * 3, "kind": n % 2}}.items():
+        pq.write_table(pa.table(rows), tmp_path / f"{table}.parquet", 500)
+        shared_cluster.publish(table, tmp_path / f"{table}.parquet")
+    joined = "SELECT n FROM matched JOIN (VALUES (1)) k(kind) USING (kind)"
+    sql = f"SELECT n FROM summed GROUP BY n UNION ALL {joined} ORDER BY n LIMIT 3"
+    assert host.rows(sql) == [[3], [7], [8]]
+    assert host.query(f"SELECT sum(n) FROM ({joined})")["stats"]["bytes_fetched"] == 0
+
+
 @pytest.mark.parametrize("fault", ["lost", "damaged"])
 def test_a_search_and_a_backup_do_without_a_bad_filter_file(make_cluster, orders, tmp_path, fault):
     cluster, spare = make_cluster(), make_cluster()

@@ -55,6 +55,11 @@ def test_a_list_is_in_the_tables_order(host, sql):
     assert column(host, sql) == [TIMES.tolist()]
 
 
+def test_the_first_of_equally_good_values_wins(host):
+    sql = "SELECT [mode(ts), arg_max(DISTINCT ts, half)] FROM deals WHERE half = 1 GROUP BY venue ORDER BY venue"
+    assert column(host, sql) == [[time, time] for time in TIMES[ROWS // 2 :][:5]]
+
+
 def test_distinct_items_stand_at_their_first_rows_in_a_sorted_subquery(host):
     sql = "SELECT list(DISTINCT id % 300) FILTER (ts % 7 > 0) FROM {}"
     ids = np.argsort(TIMES)[IDS % 7 > 0]
@@ -85,6 +90,26 @@ def test_a_correlated_limit_keeps_its_order(host):
     latest = "SELECT id FROM deals d WHERE d.venue = p.venue ORDER BY id DESC LIMIT 2"
     found = column(host, f"SELECT id FROM places p, LATERAL ({latest}) ORDER BY venue")
     assert found == [ROWS - back + venue for venue in range(5) for back in (5, 10)]
+
+
+def test_keys_do_not_shift_the_columns_of_a_correlated_limit(host):
+    latest = "SELECT id FROM deals d WHERE d.venue = p.venue ORDER BY id DESC LIMIT 1"
+    sql = f"""SELECT lag(id) OVER (ORDER BY venue) FROM places p, LATERAL ({latest})
+        WHERE venue > (SELECT avg(venue) FROM places) ORDER BY venue"""
+    assert column(host, sql) == [None, ROWS - 2]
+
+
+def test_a_window_without_keys_takes_a_joins_rows_in_order(host):
+    sql = "SELECT row_number() OVER () - id AS step FROM deals JOIN places USING (venue)"
+    assert column(host, f"SELECT DISTINCT step FROM ({sql})") == [1]
+    sql = "SELECT id FROM places JOIN deals USING (venue) QUALIFY row_number() OVER () <= 3"
+    assert column(host, f"{sql} ORDER BY id") == [2, 7, 12]
+
+
+def test_a_list_takes_a_recursions_rows_step_by_step(host):
+    steps = "WITH RECURSIVE r(n) AS (SELECT 2 UNION ALL SELECT n - 1 FROM r WHERE n > 0)"
+    for call in ("list(n)", "list(n) OVER ()"):
+        assert column(host, f"{steps} SELECT {call} FROM r")[0] == [2, 1, 0]
 
 
 def test_a_shared_union_keeps_its_order(host):
@@ -141,6 +166,29 @@ def test_a_long_list_of_values_keeps_the_order(host, kind):
 def test_a_sum_of_floats_repeats_whatever_the_type_of_a_key(host, rest):
     sums = {column(host, f"SELECT sum(price) FROM deals {rest} -- {run}")[0] for run in range(12)}
     assert len(sums) == 1
+
+
+@pytest.mark.parametrize("group_rows", [3000, 40_000])
+def test_a_sum_of_floats_has_the_same_digits_past_the_disk_budget(
+    shared_cluster, make_cluster, tmp_path, group_rows
+):
+    small, name = make_cluster(disk_budget="12M", threads=4), f"floats_{group_rows}"
+    rows = pa.table({"p": np.random.default_rng(1).normal(size=2_000_000)})
+    for cluster in (shared_cluster, small):
+        publish_rows(cluster, tmp_path, name, rows, "--keep-encoding", row_group_size=group_rows)
+    for rest in ("", "JOIN (VALUES (-1), (0), (1)) k(k) ON k = p::INT"):
+        sql = f"SELECT sum(p), stddev(p) FROM {name} {rest}"
+        right = ask(shared_cluster.host, sql)
+        for run in range(2):
+            assert ask(small.host, f"{sql} -- {run}") == right
+    many = f"SELECT count(*) FROM (SELECT sum(p) AS s FROM {name} GROUP BY hash(p) % 99999) WHERE s < 99"
+    assert column(small.host, many) == [99_999]
+
+
+@pytest.mark.xfail(reason="threads share the rows out differently", strict=False)
+def test_a_sum_of_floats_repeats_without_partials(host):
+    sql = "SELECT sum(price * 1.1 ** (id % 99)), median(id) FROM deals"
+    assert len({column(host, f"{sql} -- {run}")[0] for run in range(12)}) == 1
 
 
 def test_nothing_is_computed_from_stand_ins_for_the_rows_before_an_offset(host):
