@@ -25,6 +25,7 @@ ROWS = 3
 KEEP_VERSIONS = "60s"
 READER_REST_S = 1
 RIVAL_CHANCE = 0.05
+BAD_BATCH_CHANCE = 0.05
 # A batch's offset is the number of the channel's rows up to its end, and `n` counts those rows.
 TOTALS = f"""
 SELECT channel, count(*), sum(value)::BIGINT, count(*) FILTER (n != rank) FROM (
@@ -119,6 +120,10 @@ class Channels:
             for _ in range(random.choice((1, 1, 3))):
                 offset = self._write(writer, channel, offset)
             self._flush(writer, channel)
+            if random.random() < BAD_BATCH_CHANCE and self._is_ended_by_bad_batch(
+                writer, channel, offset
+            ):
+                return
             if stop.wait(random.uniform(0, 2)):
                 return
         offset = self._write(writer, channel, offset)
@@ -128,6 +133,22 @@ class Channels:
         ):
             self._write(writer, channel, offset)
             self._flush(writer, channel, rivalled=True)
+
+    def _is_ended_by_bad_batch(self, writer: "lacuna.Writer", channel: str, offset: int) -> bool:
+        """Either the next batch mends it, or one tries to pass it and the next writer replays."""
+        import lacuna
+
+        with contextlib.suppress(lacuna.BadBatch):
+            writer.write({"channel": [channel], "n": ["text"], "value": [0]}, offset + ROWS)
+        if random.getrandbits(1):
+            return False
+        try:
+            writer.write({}, offset + 2 * ROWS)
+            self._flush(writer, channel)
+        except lacuna.Error as error:
+            if error.reason != "offset_ahead":
+                raise
+        return True
 
     def _read(self, caller: Caller, stop: threading.Event) -> None:
         while not stop.wait(random.uniform(0, 2 * READER_REST_S)):

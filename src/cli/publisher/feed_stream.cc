@@ -17,6 +17,8 @@
 namespace lacuna::cli {
 namespace {
 
+using Counts = publish::Channel::Counts;
+
 constexpr const char* kOffsetKey = "lacuna.offset";
 constexpr std::string_view kFirstByteOfStream = "\xFF";
 
@@ -30,7 +32,8 @@ class StreamFeed {
   StreamFeed(publish::Writer& writer, std::optional<int64_t> start)
       : writer_(writer),
         committed_(writer.progress().offset),
-        position_(start.value_or(committed_.value_or(0))) {}
+        position_(start.value_or(committed_.value_or(0))),
+        counts_(writer.counted_at_first()) {}
 
   Status ReadAll() {
     if (position_ > committed_.value_or(0)) {
@@ -80,13 +83,7 @@ class StreamFeed {
     int64_t new_rows = rows;
     const bool has_offset = given.custom_metadata && given.custom_metadata->Contains(kOffsetKey);
     if (!has_offset && rows == 0) return {};
-    if (std::exchange(have_offsets_, has_offset) == !has_offset) {
-      return Fail(Code::kInvalid, Reason::kBadArrowData,
-                  "only some of the batches have a {}, so the feed has stopped at offset {}; give "
-                  "each batch one{}",
-                  kOffsetKey, position_,
-                  has_offset ? ", and use another channel, since this one now counts rows" : "");
-    }
+    LACUNA_TRY(CheckCounts(has_offset ? Counts::kOwn : Counts::kRows));
     if (has_offset) {
       const std::string text = *given.custom_metadata->Get(kOffsetKey);
       const auto [end, fault] = std::from_chars(text.data(), text.data() + text.size(), position_);
@@ -110,8 +107,20 @@ class StreamFeed {
     const bool is_cut = new_rows < rows && given.batch->Validate().ok();
     skipped_rows_ += rows - new_rows;
     const auto batch = is_cut ? given.batch->Slice(rows - new_rows) : given.batch;
-    return Hear(writer_.Write(
-        {arrow::Table::Make(batch->schema(), batch->columns(), batch->num_rows()), position_}));
+    return Hear(
+        writer_.Write({arrow::Table::Make(batch->schema(), batch->columns(), batch->num_rows()),
+                       position_, !has_offset}));
+  }
+
+  // One kind of offset would stand for rows of the other that never came.
+  Status CheckCounts(Counts counts) {
+    const Counts before = std::exchange(counts_, counts);
+    if (before == counts || before == Counts::kUnknown) return {};
+    const bool has_own = counts == Counts::kOwn;
+    return Fail(
+        Code::kInvalid, Reason::kBadArrowData,
+        "a batch has {} {}, unlike the channel's earlier ones; give {}, or use another channel",
+        has_own ? "a" : "no", kOffsetKey, has_own ? "none" : "each batch one");
   }
 
   static Status Hear(const publish::Writer::Report& report) {
@@ -124,8 +133,8 @@ class StreamFeed {
   publish::Writer& writer_;
   std::optional<int64_t> committed_;  // Until the stream has got past it.
   int64_t position_;
+  Counts counts_;
   uint64_t skipped_rows_ = 0;
-  std::optional<bool> have_offsets_;  // Whether the batches so far brought their own.
 };
 
 }  // namespace

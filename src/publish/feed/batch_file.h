@@ -24,6 +24,7 @@ namespace lacuna::publish {
 struct RowBatch {
   std::shared_ptr<arrow::Table> rows;
   std::optional<int64_t> offset;  // The channel's, once they are. Without one, it stays.
+  bool counts_rows = false;       // The offset is not the source's own.
 
   std::string Name() const;  // For messages.
 };

@@ -72,7 +72,11 @@ Status Feeder::ReadHead() {
 
 ChannelStep Feeder::Taking(const format::Root& head) const {
   const Channel found = FindChannel(head, channel_);
-  return {channel_, StampOf(head, channel_), {NewStamp(), found.offset}, {}, keep_versions_};
+  return {channel_,
+          StampOf(head, channel_),
+          {NewStamp(), found.offset, found.counts},
+          {},
+          keep_versions_};
 }
 
 Status Feeder::Open() {
@@ -115,9 +119,12 @@ void Feeder::NoteLanded(const ChannelStep& step, const net::Version& version) {
 }
 
 Result<Feeder::Fed> Feeder::Feed(std::span<const RowBatch> batches, const std::stop_token& stop) {
-  ChannelStep step{channel_, state_.stamp, {NewStamp(), state_.offset}, {}, keep_versions_};
+  ChannelStep step{
+      channel_, state_.stamp, {NewStamp(), state_.offset, state_.counts}, {}, keep_versions_};
   for (const RowBatch& batch : batches) {
-    if (batch.offset) step.to.offset = batch.offset;
+    if (!batch.offset) continue;
+    step.to.offset = batch.offset;
+    step.to.counts = batch.counts_rows ? Channel::Counts::kRows : Channel::Counts::kOwn;
   }
   // It stands in for a bad batch, and has nothing to make a table of.
   if (!version_ && batches.front().rows->num_columns() == 0) return Fed();

@@ -38,6 +38,7 @@ class Feeder {
   Result<Fed> Feed(std::span<const RowBatch> batches, const std::stop_token& stop);
 
   const std::optional<int64_t>& offset() const { return state_.offset; }
+  Channel::Counts counts() const { return state_.counts; }
   // One that has all that this has committed.
   const std::optional<net::Version>& version() const { return version_; }
 

@@ -52,6 +52,7 @@ Result<std::unique_ptr<Writer>> Writer::Open(Table& table, WriterOptions options
   LACUNA_TRY(opened);
   const MutexLock lock(writer->mutex_);
   writer->committed_ = {writer->feeder_.version(), writer->feeder_.offset()};
+  writer->counted_at_first_ = writer->feeder_.counts();
   writer->thread_ = std::jthread(std::bind_front(&Writer::Run, writer.get()));
   return writer;
 }
@@ -121,13 +122,11 @@ Writer::Report Writer::Write(RowBatch batch) {
     OpenGap(batch.offset, LastOffset());
     return BadBatch{WithContext(batch.Name(), sound.error()), batch.offset};
   }
-  // Before the wait, during which another gap may open.
-  const bool fills_gap = FillsGap(batch);
   changed_.wait(lock, [&]() LACUNA_REQUIRES(mutex_) {
     return IsAtRest() || waiting_bytes_ + bytes <= options_.waiting_bytes_max;
   });
   auto place = waiting_.end();
-  if (fills_gap) {
+  if (FillsGap(batch)) {
     const std::optional<int64_t> limit = gaps_.extract(batch.offset).mapped();
     place = std::ranges::find_if(waiting_,
                                  [&](const Waiting& each) { return each.batch.offset > limit; });

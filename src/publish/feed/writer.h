@@ -66,6 +66,8 @@ class Writer {
   Report Flush(Deadline deadline = Deadline::max());
   // What is committed.
   Progress progress() const;
+  // By the offset that the channel had when it was opened.
+  Channel::Counts counted_at_first() const { return counted_at_first_; }
 
  private:
   struct Waiting {
@@ -90,6 +92,7 @@ class Writer {
   void Run(const std::stop_token& stop);
 
   const WriterOptions options_;
+  Channel::Counts counted_at_first_ = Channel::Counts::kUnknown;
   Feeder feeder_;  // The thread's, once that runs.
 
   mutable Mutex mutex_;

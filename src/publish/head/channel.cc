@@ -11,6 +11,8 @@ namespace lacuna::publish {
 namespace {
 
 constexpr std::string_view kPrefix = "channel/";
+constexpr std::string_view kOfRows = " r";
+constexpr std::string_view kOfSource = " s";
 constexpr size_t kNameBytesMax = 64;
 constexpr size_t kStampBytes = 8;
 
@@ -19,13 +21,18 @@ Channel Decode(std::string_view text) {
   Channel channel{.stamp = std::string(text.substr(0, space))};
   if (space != std::string_view::npos)
     std::from_chars(text.begin() + space + 1, text.end(), channel.offset.emplace());
+  if (text.ends_with(kOfRows)) channel.counts = Channel::Counts::kRows;
+  if (text.ends_with(kOfSource)) channel.counts = Channel::Counts::kOwn;
   return channel;
 }
 
 }  // namespace
 
 std::string Channel::Encode() const {
-  return offset ? std::format("{} {}", stamp, *offset) : stamp;
+  const std::string_view kind = counts == Counts::kRows  ? kOfRows
+                                : counts == Counts::kOwn ? kOfSource
+                                                         : "";
+  return offset ? std::format("{} {}{}", stamp, *offset, kind) : stamp;
 }
 
 Status CheckChannelName(std::string_view name) {
@@ -74,7 +81,8 @@ void RestampChannels(const format::Root& head, format::Root& draft) {
   }
   for (const auto& [name, channel] : ChannelsOf(draft)) {
     if (channel == FindChannel(head, name)) continue;
-    draft.properties[ChannelProperty(name)] = Channel{NewStamp(), channel.offset}.Encode();
+    draft.properties[ChannelProperty(name)] =
+        Channel{NewStamp(), channel.offset, channel.counts}.Encode();
   }
 }
 

@@ -18,10 +18,14 @@ namespace lacuna::publish {
 inline constexpr size_t kChannelsMax = 1000;
 
 struct Channel {
+  // What the offset is: a count of rows, or the source's own number. Steps carry these values.
+  enum class Counts : uint8_t { kUnknown = 1, kRows = 2, kOwn = 3 };
+
   // Drawn anew for each commit to the channel, and known only to its writer. The next commit must
   // name it, so none lands twice, out of order, or after another writer's.
   std::string stamp;
   std::optional<int64_t> offset;
+  Counts counts = Counts::kUnknown;
 
   // As a property's value. Empty without a stamp, which stands for no channel.
   std::string Encode() const;

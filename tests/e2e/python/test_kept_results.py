@@ -137,3 +137,11 @@ def test_a_name_that_is_computed_finds_it(shared_cluster, append):
     host.keep("computed", "SELECT 2")
     assert rows(host.sql("FROM query_table(?)", ["computed"])) == [[2]]
     assert rows(host.sql("FROM query('FROM com' || 'puted')")) == [[2]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any word of the SQL counts")
+def test_a_column_of_its_name_does_not_bring_its_versions(shared_cluster, append):
+    host = lacuna.connect(shared_cluster.host.config)
+    append(shared_cluster, "unread", 1)
+    host.keep("total", "FROM unread")
+    assert host.sql("SELECT 1 AS total").versions == {}

@@ -1,6 +1,8 @@
 """Every way out of a result gives all its rows exactly, or fails each time that it is read."""
 
+import csv
 import pickle
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -10,6 +12,7 @@ import pyarrow as pa
 import pytest
 
 import lacuna
+from harness.program import command_line
 from support.publishing import write
 
 ROWS = 6_000_000  # More than is read ahead.
@@ -207,3 +210,14 @@ def test_a_streamed_slice_from_the_end_has_its_length(host, shared_cluster, tmp_
     for start in (-10, -20_001, -70_000):
         sliced = host.scan_polars("uneven").slice(start, 3).collect(engine="streaming")
         assert sliced["x"].to_list() == list(range(ends[-1])[start:][:3])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a spreadsheet would run it")
+def test_csv_in_a_file_has_the_text_unchanged(shared_cluster, tmp_path):
+    line = command_line(
+        "query", "SELECT '-5 bps' AS x", "--format=csv", config=shared_cluster.host.config
+    )
+    with (tmp_path / "out.csv").open("w+") as file:
+        subprocess.run(line, stdout=file, check=True)
+        file.seek(0)
+        assert list(csv.reader(file))[1:] == [["-5 bps"]]
