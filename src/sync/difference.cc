@@ -91,17 +91,6 @@ Result<Difference> Difference::Load(format::PageSource& table, const format::Tre
   return difference;
 }
 
-std::vector<std::string> Difference::Landmarks() const {
-  constexpr size_t kRunNames = 950;
-  std::vector<std::string_view> names;
-  names.reserve(files_.size());
-  for (const auto& [name, file] : files_) names.emplace_back(name);
-  std::ranges::sort(names);
-  std::vector<std::string> landmarks;
-  for (size_t i = kRunNames; i < names.size(); i += kRunNames) landmarks.emplace_back(names[i]);
-  return landmarks;
-}
-
 std::map<std::string, Digest> Difference::Leaving() const {
   std::map<std::string, Digest> holders;
   for (const auto& [name, file] : files_) {

@@ -21,9 +21,6 @@ class Difference {
   // Reads the tree's name index, and its pages of files only before the first sync.
   static Result<Difference> Load(format::PageSource& table, const format::Tree& tree);
 
-  // Names that cut the table's own into runs that each fit one page of an S3 listing.
-  std::vector<std::string> Landmarks() const;
-
   // What the source has deleted beside its files.
   struct Losses {
     std::map<std::string, std::string> by_name;  // a word that differs if the rows may

@@ -74,10 +74,9 @@ bool MarksFolder(const Object& object, const std::vector<Object>& listing) {
   return next != listing.end() && next->url.starts_with(object.url + "/");
 }
 
-Status AddFolder(Store& store, const std::string& url, const std::vector<std::string>& landmarks,
-                 bool plain_files, publish::FoundFiles& found) {
-  LACUNA_ASSIGN(const std::vector<Object> listing,
-                store.List({.folder = url, .deep = true, .landmarks = landmarks}));
+Status AddFolder(Store& store, const std::string& url, bool plain_files,
+                 publish::FoundFiles& found) {
+  LACUNA_ASSIGN(const std::vector<Object> listing, store.List({.folder = url, .deep = true}));
   bool has_parquet = false;
   std::vector<const Object*> bare_objects;
   for (const Object& object : listing) {
@@ -106,9 +105,7 @@ Status AddFolder(Store& store, const std::string& url, const std::vector<std::st
   return Fail(Code::kInvalid, Reason::kNoFiles, "there is no Parquet file in {}", Printable(url));
 }
 
-Result<publish::FoundFiles> FindObjects(Store& store, const std::string& url,
-                                        const std::vector<std::string>& landmarks,
-                                        bool plain_files) {
+Result<publish::FoundFiles> FindObjects(Store& store, const std::string& url, bool plain_files) {
   publish::FoundFiles found;
   const bool has_key = url.find('/', kS3Scheme.size()) != std::string::npos;
   const Result<Object> one = has_key ? store.Stat(url) : Result<Object>(Error());
@@ -116,7 +113,7 @@ Result<publish::FoundFiles> FindObjects(Store& store, const std::string& url,
   if (is_object) {
     found.files.push_back(InputOf(store, *one, one->base_name(), false));
   } else {
-    LACUNA_TRY(AddFolder(store, url, landmarks, plain_files, found));
+    LACUNA_TRY(AddFolder(store, url, plain_files, found));
   }
   if (!plain_files) {
     LACUNA_TRY(publish::RefuseSignOfTableFormat(url));
@@ -140,9 +137,8 @@ Status NameBelow(const Path& base, std::vector<publish::InputFile>& files) {
   return {};
 }
 
-Result<publish::FoundFiles> FindFiles(Store& store, const std::string& url,
-                                      const std::vector<std::string>& landmarks, bool plain_files) {
-  if (IsS3(url)) return FindObjects(store, url, landmarks, plain_files);
+Result<publish::FoundFiles> FindFiles(Store& store, const std::string& url, bool plain_files) {
+  if (IsS3(url)) return FindObjects(store, url, plain_files);
   const Path path = url;
   LACUNA_ASSIGN(publish::FoundFiles found, publish::FindInputFiles({&path, 1}, {}));
   if (!plain_files) LACUNA_TRY(publish::RefuseTableFormats(found));
@@ -174,13 +170,11 @@ Status KeepCommitted(const std::string& url, SparkFiles committed,
 
 }  // namespace
 
-Result<FolderFiles> FindFolderFiles(Store& store, const std::string& url,
-                                    const std::vector<std::string>& landmarks, bool plain_files) {
+Result<FolderFiles> FindFolderFiles(Store& store, const std::string& url, bool plain_files) {
   // Spark writes a batch's files before its log, so a later listing has them all.
   LACUNA_ASSIGN(std::optional<SparkFiles> committed,
                 plain_files ? std::optional<SparkFiles>() : ReadSparkSink(store, url));
-  LACUNA_ASSIGN(publish::FoundFiles found,
-                FindFiles(store, url, landmarks, plain_files || committed));
+  LACUNA_ASSIGN(publish::FoundFiles found, FindFiles(store, url, plain_files || committed));
   if (!committed && !IsS3(url)) LACUNA_TRY(LeaveOutSecondNames(found.files));
   if (!committed) return FolderFiles{std::move(found)};
   LACUNA_TRY(KeepCommitted(url, *std::move(committed), found.files));
@@ -193,17 +187,22 @@ Status FindObjectsToPublish(Store& store, publish::PublishRequest& request,
     LACUNA_ASSIGN(request.base, NormalUrl(request.base.native()));
   }
   for (const Path& path : std::exchange(request.paths, {})) {
-    if (path.native().find("://") == std::string::npos) {
-      request.paths.push_back(path);
-      continue;
+    std::string url = path.native();
+    if (url.find("://") != std::string::npos) {
+      LACUNA_ASSIGN(url, NormalUrl(url));
     }
-    LACUNA_ASSIGN(const std::string url, NormalUrl(path.native()));
-    if (!IsS3(url)) {
+    publish::FoundFiles found;
+    if (IsS3(url)) {
+      LACUNA_ASSIGN(found, FindObjects(store, url, request.plain_files));
+      if (!request.base.empty()) LACUNA_TRY(NameBelow(request.base, found.files));
+    } else if (request.inputs.empty()) {
       request.paths.emplace_back(url);
       continue;
+    } else {
+      const Path local = url;
+      LACUNA_ASSIGN(found, publish::FindInputFiles({&local, 1}, request.base));
+      if (!request.plain_files) LACUNA_TRY(publish::RefuseTableFormats(found));
     }
-    LACUNA_ASSIGN(publish::FoundFiles found, FindObjects(store, url, {}, request.plain_files));
-    if (!request.base.empty()) LACUNA_TRY(NameBelow(request.base, found.files));
     for (const std::string& note : publish::NotesOn(found)) workspace.note(note);
     std::ranges::move(found.files, std::back_inserter(request.inputs));
     request.inputs_source += url + '\0';

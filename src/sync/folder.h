@@ -2,7 +2,6 @@
 #pragma once
 
 #include <string>
-#include <vector>
 
 #include "base/result.h"
 #include "publish/publish.h"
@@ -17,11 +16,10 @@ struct FolderFiles {
 
 // The files of a folder on disk or in S3, as publish::FindInputFiles gives them. Fails with
 // kInvalid (table_format) if any belongs to another table format than Spark's streaming sink. With
-// `plain_files`, no log counts. `store` must outlive the result. ListRequest explains `landmarks`.
-Result<FolderFiles> FindFolderFiles(Store& store, const std::string& url,
-                                    const std::vector<std::string>& landmarks, bool plain_files);
+// `plain_files`, no log counts. `store` must outlive the result.
+Result<FolderFiles> FindFolderFiles(Store& store, const std::string& url, bool plain_files);
 
-// Turns the request's s3:// paths into inputs.
+// Turns the request's paths into inputs, from the first in S3 on, so that they keep their order.
 Status FindObjectsToPublish(Store& store, publish::PublishRequest& request,
                             const publish::Workspace& workspace);
 

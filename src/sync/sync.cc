@@ -244,8 +244,7 @@ class Attempt {
 
   Result<Target> ReadFolder() {
     const int64_t listed_at = WallMicros();
-    LACUNA_ASSIGN(FolderFiles folder, FindFolderFiles(store_, url_, difference_.Landmarks(),
-                                                      options_.settings.plain_files));
+    LACUNA_ASSIGN(FolderFiles folder, FindFolderFiles(store_, url_, options_.settings.plain_files));
     for (const std::string& note : publish::NotesOn(folder.found)) workspace_.note(note);
     for (publish::InputFile& file : folder.found.files) {
       file.from_folder = true;
@@ -267,8 +266,8 @@ class Attempt {
   // that. Files that have only come since can wait, unless one of them may be one that seems gone.
   Status CheckListing() {
     if (listed_.empty()) return {};
-    LACUNA_ASSIGN(const FolderFiles again, FindFolderFiles(store_, url_, difference_.Landmarks(),
-                                                           options_.settings.plain_files));
+    LACUNA_ASSIGN(const FolderFiles again,
+                  FindFolderFiles(store_, url_, options_.settings.plain_files));
     const Stamps now = StampsOf(again.found.files);
     const bool still_there = std::ranges::all_of(listed_, [&](const auto& file) {
       const auto found = now.find(file.first);

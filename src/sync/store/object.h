@@ -32,8 +32,6 @@ struct ListRequest {
   std::string after;             // only names that sort after this one
   bool deep = false;             // at every depth; only for S3
   bool first_page_only = false;  // the first that has any file
-  // Ascending names at which to cut a long listing, so that its parts come side by side.
-  std::vector<std::string> landmarks;
 };
 
 }  // namespace lacuna::sync

@@ -28,7 +28,6 @@ constexpr uint64_t kPartBytes = uint64_t{16} << 20;
 constexpr size_t kPartsAtOnce = 16;
 // Of all objects together, unless there are more jobs.
 constexpr size_t kAllPartsAtOnce = 32;
-constexpr size_t kListingsAtOnce = 16;
 constexpr size_t kErrorBytesMax = size_t{16} << 10;
 constexpr size_t kWriteBytes = size_t{512} << 10;
 constexpr int kPageAttemptsMax = 3;
@@ -143,14 +142,14 @@ class S3::Client : public S3Link {
  public:
   using S3Link::S3Link;
 
-  // Goes on to the end of the page that reaches `until`, or to the last if that is empty.
-  Result<std::vector<Object>> ListRange(const ListRequest& request, const std::string& after,
-                                        const std::string& until) const {
+  // In one run of pages. Ranges side by side are faster, but MinIO cuts some short and calls them
+  // whole.
+  Result<std::vector<Object>> ListAll(const ListRequest& request) const {
     const Place place(request.folder + "/");
     model::ListObjectsV2Request ask;
     // XML can't hold every key as it is.
     ask.WithBucket(place.bucket).WithPrefix(place.key).SetEncodingType(model::EncodingType::url);
-    if (!after.empty()) ask.SetStartAfter(place.key + after);
+    if (!request.after.empty()) ask.SetStartAfter(place.key + request.after);
     if (!request.deep) ask.SetDelimiter("/");
     if (request.first_page_only) ask.SetMaxKeys(16);
     std::vector<Object> objects;
@@ -158,8 +157,6 @@ class S3::Client : public S3Link {
       LACUNA_ASSIGN(Page page, ListPage(ask, request.folder));
       std::ranges::move(page.objects, std::back_inserter(objects));
       if (!page.next || (request.first_page_only && !objects.empty())) return objects;
-      if (!until.empty() && !objects.empty() && objects.back().url >= request.folder + "/" + until)
-        return objects;
       if (!tokens.insert(*page.next).second) {
         return BadListing(request.folder, "is cut short, with no way to go on");
       }
@@ -241,28 +238,8 @@ S3::S3(size_t jobs, const S3Patience& patience)
 S3::~S3() = default;
 
 Result<std::vector<Object>> S3::List(const ListRequest& request) const {
-  const std::vector<std::string>& marks = request.landmarks;
-  std::vector<std::vector<Object>> parts(marks.size() + 1);
-  LACUNA_TRY(ParallelFor(parts.size(), kListingsAtOnce, [&](size_t i) -> Status {
-    LACUNA_ASSIGN(parts[i], client_->ListRange(request, i == 0 ? request.after : marks[i - 1],
-                                               i == marks.size() ? "" : marks[i]));
-    return {};
-  }));
-  const auto in_order = [](const auto& part) {
-    return std::ranges::is_sorted(part, {}, &Object::url);
-  };
-  // A server that keeps no order can't be asked for ranges.
-  if (!marks.empty() && !std::ranges::all_of(parts, in_order)) {
-    return List({request.folder, request.after, request.deep, request.first_page_only});
-  }
-  std::vector<Object> objects;
-  for (size_t i = 0; i < parts.size(); ++i) {
-    for (Object& object : parts[i]) {
-      const std::string_view name = std::string_view(object.url).substr(request.folder.size() + 1);
-      if (i == marks.size() || name <= marks[i]) objects.push_back(std::move(object));
-    }
-  }
-  if (!in_order(objects)) std::ranges::sort(objects, {}, &Object::url);
+  LACUNA_ASSIGN(std::vector<Object> objects, client_->ListAll(request));
+  std::ranges::sort(objects, {}, &Object::url);
   if (std::ranges::adjacent_find(objects, {}, &Object::url) == objects.end()) return objects;
   return BadListing(request.folder, "has an object twice");
 }

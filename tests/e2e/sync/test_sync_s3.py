@@ -15,7 +15,7 @@ import pytest
 from harness.program import command_line, wait_until
 from support.lakes import parquet
 from support.loopback_server import LoopbackServer
-from support.publishing import heads, values
+from support.publishing import heads, values, write
 
 
 class Bucket(LoopbackServer):
@@ -342,3 +342,33 @@ def test_a_take_over_spares_what_is_committed_while_it_runs(shared_cluster, buck
     )
     assert done.returncode == 1 and "101.parquet" in done.stderr
     assert values(shared_cluster, "overtaken") == [100, 101]
+
+
+def test_a_server_that_cuts_ranges_short_costs_no_file(shared_cluster, bucket):
+    """MinIO does so if a range starts in `sym=BRK/`, and `sym=BRK.B/` has many files."""
+
+    def whole_unless_a_range(request, _):
+        if "list-type" not in request.path or not re.search("prefix=t%2F(&|$)", request.path):
+            return None
+        keys = [] if "start-after" in request.path else sorted(bucket.objects)
+        facts = f"<Size>{len(data)}</Size><ETag>{bucket.tag('t/0.parquet')}</ETag>"
+        items = "".join(f"<Contents><Key>{key}</Key>{facts}</Contents>" for key in keys)
+        return (
+            200,
+            f"<ListBucketResult><IsTruncated>false</IsTruncated>{items}</ListBucketResult>".encode(),
+            {},
+        )
+
+    data = parquet(x=[1])
+    bucket.objects = {f"t/{n}.parquet": data for n in range(1001)}
+    bucket.change = whole_unless_a_range
+    for _ in range(2):
+        shared_cluster.run("sync", "ranges", "s3://b/t", env=bucket.env)
+    assert shared_cluster.host.rows("SELECT count(*) FROM ranges") == [[1001]]
+
+
+def test_objects_and_local_files_are_published_in_the_order_given(shared_cluster, bucket, tmp_path):
+    first, third = (write(tmp_path / f"{x}.parquet", x=[x]) for x in (10, 11))
+    paths = [first, "s3://b/t/5.parquet", third, "s3://b/t/2.parquet"]
+    shared_cluster.run("publish", "given", *paths, env=bucket.env)
+    assert shared_cluster.host.rows("FROM given") == [[10], [5], [11], [2]]
