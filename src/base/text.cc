@@ -4,13 +4,14 @@
 #include <array>
 #include <boost/algorithm/string/erase.hpp>
 #include <boost/algorithm/string/replace.hpp>
-#include <boost/locale/encoding_utf.hpp>
 #include <boost/locale/utf.hpp>
 #include <charconv>
 #include <cmath>
 #include <numeric>
 #include <optional>
 #include <vector>
+
+#include "base/unicode.h"
 
 namespace lacuna {
 namespace {
@@ -174,15 +175,7 @@ std::string FormatDuration(Duration duration) {
 }
 
 std::string DecodeTextFile(std::string_view bytes) {
-  std::string text(bytes);
-  if (const bool little = bytes.starts_with("\xff\xfe"); little || bytes.starts_with("\xfe\xff")) {
-    std::u16string units;
-    for (size_t i = 0; i + 1 < bytes.size(); i += 2) {
-      const auto byte = [&](size_t at) { return static_cast<unsigned char>(bytes[at]); };
-      units += static_cast<char16_t>(byte(little ? i + 1 : i) << 8U | byte(little ? i : i + 1));
-    }
-    text = boost::locale::conv::utf_to_utf<char>(units);
-  }
+  std::string text = ToUtf8(bytes);
   boost::erase_all(text, "\xef\xbb\xbf");  // Joined files have a mark in the middle too.
   boost::replace_all(text, "\r\n", "\n");
   std::ranges::replace(text, '\r', '\n');

@@ -1,6 +1,7 @@
 #include "format/new_table.h"
 
 #include <algorithm>
+#include <charconv>
 
 namespace lacuna::format {
 namespace {
@@ -11,6 +12,13 @@ std::string_view FirstVersionOf(const Root& root) {
 }
 
 }  // namespace
+
+uint64_t FirstVersionNumber(const Root& root) {
+  const std::string_view digits = FirstVersionOf(root);
+  uint64_t number = 0;
+  std::from_chars(digits.begin(), digits.end(), number);
+  return number;
+}
 
 bool SameTable(const Root& one, const Root& other) {
   if (one.number > other.number) return SameTable(other, one);

@@ -14,6 +14,9 @@ inline constexpr const char* kFirstVersionProperty = "first_version";
 
 inline bool FollowsADrop(const Root& root) { return root.remarks.contains(kNewTableRemark); }
 
+// The number of the first version of the table that `root` is of, or 0 for a name's first table.
+uint64_t FirstVersionNumber(const Root& root);
+
 // Whether two versions under one name, in either order, are of the same table.
 bool SameTable(const Root& one, const Root& other);
 

@@ -11,7 +11,6 @@
 #include "format/tree/live_merge.h"
 #include "format/tree/tree.h"
 #include "format/tree/tree_edit.h"
-#include "publish/change/removals.h"
 #include "publish/input/filter_upload.h"
 #include "publish/merge/deletion.h"
 #include "publish/merge/footer_kinds.h"
@@ -42,8 +41,7 @@ struct Merge {
   bool only_erases() const { return inputs.size() == 1 && !sorts; }
 };
 
-// The key of the files that are to be left alone. They still keep others from passing a correction.
-const Digest kNotChosen;
+Passing PassingOf(bool sorts) { return sorts ? Passing::kOtherPartitions : Passing::kNone; }
 
 struct Candidates {
   std::vector<std::optional<Digest>> keys;
@@ -61,11 +59,7 @@ Result<Candidates> FindCandidates(Table& table, const format::Root& root,
   for (size_t i = 0; i < files.size(); ++i) {
     const bool wanted = options.order.keys.empty() ? IsSmall(files[i], options.limits)
                                                    : !IsNamedAsSorted(files[i], options.order);
-    if (!chosen.contains(files[i].name)) {
-      found.keys[i] = kNotChosen;
-    } else if (wanted) {
-      places.push_back(i);
-    }
+    if (wanted && chosen.contains(files[i].name)) places.push_back(i);
   }
   const size_t batches = (places.size() + kFooterBatchMax - 1) / kFooterBatchMax;
   LACUNA_TRY(ParallelFor(batches, workspace.jobs, [&](size_t batch) -> Status {
@@ -88,34 +82,22 @@ Result<Candidates> FindCandidates(Table& table, const format::Root& root,
   return found;
 }
 
-// The versions that wrote these files in the place of others. Only files that can't all be merged
-// together can pass each other.
-Result<std::set<uint64_t>> FindCorrections(Table& table, const format::Root& root,
-                                           std::span<const FileEntry> files,
-                                           const Candidates& found) {
-  std::set<Digest> keys;
-  uint64_t first = root.number;
-  for (size_t i = 0; i < files.size(); ++i) {
-    const std::optional<Digest>& key = found.keys[i];
-    if (!key) continue;
-    keys.insert(*key);
-    first = std::min(first, std::max<uint64_t>(files[i].written_at, 1));
+// Tells of files that are left alone, though others of their kind lie further on or back.
+void NoteParted(std::span<const std::vector<size_t>> groups, std::span<const FileEntry> files,
+                const Candidates& found, const Workspace& workspace) {
+  std::map<std::optional<Digest>, std::vector<size_t>> alone;
+  for (const std::vector<size_t>& group : groups) {
+    if (group.size() == 1) alone[found.keys[group.front()]].push_back(group.front());
   }
-  std::set<uint64_t> corrections;
-  if (keys.size() < 2) return corrections;
-  // A table that is or was live has channels' files, which keep their places just as firmly.
-  if (root.properties.contains(format::kLiveProperty)) {
-    for (const FileEntry& file : files) corrections.insert(file.written_at);
-    return corrections;
+  for (const auto& [key, places] : alone) {
+    if (places.size() < 2 || places[0] + 1 == places[1]) continue;
+    workspace.note(
+        std::format("files such as '{}' and '{}' stay apart, since merging them would move rows "
+                    "past '{}', which "
+                    "has other folder values, Parquet types or metadata, or is not to be merged",
+                    files[places[0]].name, files[places[1]].name, files[places[0] + 1].name));
+    return;
   }
-  LACUNA_ASSIGN(const auto versions,
-                table.tier().History(table.name(), {root.number, root.number - first + 1}));
-  for (const net::Version& version : versions) {
-    if (version.operation == "replace" || version.operation == "insert" ||
-        version.operation == kDeleteOperation)
-      corrections.insert(version.token.number);
-  }
-  return corrections;
 }
 
 Result<std::vector<Merge>> PlanMerges(Table& table, const format::Root& root,
@@ -133,10 +115,10 @@ Result<std::vector<Merge>> PlanMerges(Table& table, const format::Root& root,
                 FindCandidates(table, root, files, names, options, workspace));
   CompactionLimits limits = options.limits;
   if (sorting) limits.row_groups_max = kSortedInputRowGroupsMax;
-  LACUNA_ASSIGN(const auto corrections, FindCorrections(table, root, files, found));
+  const auto groups = PlanCompaction(files, found.keys, limits, PassingOf(sorting));
+  NoteParted(groups, files, found, workspace);
   std::vector<Merge> merges;
-  for (const std::vector<size_t>& group : PlanCompaction(files, found.keys, limits, corrections)) {
-    if (found.keys[group.front()] == kNotChosen) continue;
+  for (const std::vector<size_t>& group : groups) {
     Merge merge;
     for (const size_t place : group) {
       merge.inputs.push_back(files[place]);
@@ -228,6 +210,23 @@ std::optional<format::Marks> MarksToCarry(const Merge& merge,
   return carried;
 }
 
+// Takes out the merges whose inputs are no longer neighbours in `head`, which has them all.
+Status KeepNeighbours(Table& table, const format::Root& head, std::vector<Merge>& merges) {
+  const Passing passing = PassingOf(std::ranges::any_of(merges, &Merge::sorts));
+  LACUNA_ASSIGN(const std::vector<FileEntry> files, format::ListFiles(head.tree, table));
+  std::map<std::string, std::string_view> last_by_lane;
+  std::map<std::string_view, std::string_view> before;
+  for (const FileEntry& file : files)
+    before[file.name] = std::exchange(last_by_lane[LaneOf(file, passing)], file.name);
+  const auto are_parted = [&](const FileEntry& a, const FileEntry& b) {
+    return before.at(b.name) != a.name;
+  };
+  std::erase_if(merges, [&](const Merge& merge) {
+    return std::ranges::adjacent_find(merge.inputs, are_parted) != merge.inputs.end();
+  });
+  return {};
+}
+
 // Their outputs have their marks.
 Result<std::vector<Merge>> MergesThatStillApply(Table& table, const format::Root& read,
                                                 const format::Root& head,
@@ -244,6 +243,7 @@ Result<std::vector<Merge>> MergesThatStillApply(Table& table, const format::Root
       valid.emplace_back(merge).output.marks = *std::move(marks);
     rest = rest.subspan(merge.inputs.size());
   }
+  if (!OnlyAppendedSince(head, read.number)) LACUNA_TRY(KeepNeighbours(table, head, valid));
   return valid;
 }
 
@@ -251,7 +251,8 @@ Result<std::optional<Draft>> DraftMerges(Table& table, const Snapshot& read,
                                          const std::optional<Snapshot>& head,
                                          std::span<const Merge> merges, Compacted& counts) {
   Draft draft = DraftAfter(table, head);
-  LACUNA_ASSIGN(const auto valid, MergesThatStillApply(table, read.root, draft.root, merges));
+  LACUNA_ASSIGN(const auto valid,
+                MergesThatStillApply(table, read.root, head ? head->root : draft.root, merges));
   if (valid.empty()) {
     return Fail(Code::kConflict, Reason::kTableChanged,
                 "other commits changed the files that were being merged, so nothing was "

@@ -106,9 +106,11 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
   std::string bytes = StagedListEncoder::Begin(table.name());
   for (const StagedFile& file : publication.files()) bytes += encoder.Add(file);
   for (const StagedOption& option : publication.Options()) bytes += StagedListEncoder::Add(option);
-  const uint64_t seen = publication.head() ? publication.head()->root.number : 0;
-  bytes += StagedListEncoder::End(NewListId(), seen, publication.files(),
-                                  publication.asked_removals(), publication.typed().words);
+  const std::optional<Snapshot>& head = publication.head();
+  const format::Token seen = head ? head->version.token : format::Token();
+  bytes +=
+      StagedListEncoder::End(NewListId(), seen.number, publication.files(),
+                             publication.asked_removals(), publication.typed().words, seen.root);
   LACUNA_TRY(PosixFileSystem().WriteFile(AbsolutePath(list), bytes));
   publication.HoldForFollowers();
   publication.LeaveSpreadOpen();

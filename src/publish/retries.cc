@@ -1,12 +1,12 @@
 #include "publish/retries.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <ranges>
 #include <utility>
 
 #include "format/new_table.h"
 #include "format/tree/tree.h"
+#include "publish/head/history.h"
 #include "publish/input/reencoding.h"
 
 namespace lacuna::publish {
@@ -17,30 +17,19 @@ using Head = std::optional<Snapshot>;
 // What has become of a table since some version, from the least to the most.
 enum class Since : uint8_t { kUpkeep, kAppends, kOtherCommits };
 
-Since KindOf(const net::Version& version) {
-  if (version.operation == "compact" || version.operation == "index") return Since::kUpkeep;
-  return version.operation == "append" ? Since::kAppends : Since::kOtherCommits;
-}
-
 // It stops looking once it has found `enough`.
 Result<Since> CommitsSince(Table& table, uint64_t number, const net::Version& head, Since enough) {
+  constexpr format::Effects kOfAppends = format::kMergesFiles | format::kAppendsFiles;
   if (head.token.number <= number) return Since::kUpkeep;
-  Since since = KindOf(head);
-  for (uint64_t newest = head.token.number - 1; newest > number && since < enough;) {
-    const uint64_t count = std::min<uint64_t>(newest - number, net::kHistoryPageMax);
-    LACUNA_ASSIGN(const auto page, table.tier().History(table.name(), {newest, count}));
-    for (const net::Version& version : page) since = std::max(since, KindOf(version));
-    newest -= page.size();
+  const format::Effects too_much = ~(enough == Since::kAppends ? format::kMergesFiles : kOfAppends);
+  format::Effects effects = format::EffectsOf(head.operation);
+  if (!format::HasAny(effects, too_much)) {
+    LACUNA_ASSIGN(const auto earlier,
+                  EffectsBetween(table, number, head.token.number - 1, too_much));
+    effects |= earlier;
   }
-  return since;
-}
-
-// An earlier table's versions show again after an undo or a restore, but its runs are not this
-// one's.
-uint64_t FirstVersionOf(const Snapshot& head) {
-  const auto first = head.root.properties.find(format::kFirstVersionProperty);
-  return first == head.root.properties.end() ? 0
-                                             : std::strtoull(first->second.c_str(), nullptr, 10);
+  if (format::HasOnly(effects, format::kMergesFiles)) return Since::kUpkeep;
+  return format::HasOnly(effects, kOfAppends) ? Since::kAppends : Since::kOtherCommits;
 }
 
 // As opposed to a failure to find out.
@@ -136,7 +125,9 @@ Status FindReceipts(std::span<const Ask> asks, std::span<const Head> heads, Run&
                     Receipts& receipts) {
   for (size_t i = 0; i < asks.size(); ++i) {
     if (!heads[i] || receipts[i]) continue;
-    const uint64_t since = asks[i].crosses_drops ? 0 : FirstVersionOf(*heads[i]);
+    // An earlier table's versions show again after an undo or a restore, but its runs are not this
+    // one's.
+    const uint64_t since = asks[i].crosses_drops ? 0 : format::FirstVersionNumber(heads[i]->root);
     LACUNA_ASSIGN(receipts[i], run.FindEarlier(asks[i].part.table, since));
   }
   return {};

@@ -1,16 +1,18 @@
 #include "publish/rollback.h"
 
+#include "format/live.h"
 #include "format/new_table.h"
 #include "format/rollback.h"
 #include "format/rows/evaluator.h"
 #include "format/tree/tree_edit.h"
 #include "publish/change/marking.h"
 #include "publish/columns/passed_names.h"
-#include "publish/command/channel_step.h"
+#include "publish/head/history.h"
 #include "publish/head/used_lists.h"
 #include "publish/input/reencoding.h"
 #include "publish/retries.h"
 #include "publish/rows/sort_order.h"
+#include "rules/record/contents.h"
 
 namespace lacuna::publish {
 
@@ -39,6 +41,31 @@ void KeepSettings(const format::Root& head, format::Root& draft, const Workspace
   for (const auto& [key, value] : order.Properties()) keep(key);
 }
 
+// Whether the head is the version that the user saw, but for merges.
+Result<bool> IsAsSeen(Table& table, const format::Token& seen, const format::Token& head) {
+  if (head.number <= seen.number) return head == seen;
+  LACUNA_ASSIGN(const auto effects,
+                EffectsBetween(table, seen.number, head.number, ~format::kMergesFiles));
+  return format::HasOnly(effects, format::kMergesFiles);
+}
+
+// A table that comes back from a drop expires its versions only if it did so when it was dropped.
+Status KeepOwnExpiry(Table& table, format::Root later, const format::Root& earlier,
+                     format::Root& draft) {
+  while (!format::SameTable(later, earlier) && format::FirstVersionNumber(later) > earlier.number) {
+    LACUNA_ASSIGN(auto last, OpenUnlessExpired(table, format::FirstVersionNumber(later) - 1));
+    later = std::move(last).value_or(earlier);
+  }
+  const format::Root& own = format::SameTable(later, earlier) ? later : earlier;
+  const bool is_turned_off =
+      draft.properties.contains(format::kLiveProperty) && !format::LiveOf(draft);
+  if (is_turned_off) return {};
+  draft.properties.erase(format::kLiveProperty);
+  if (const auto live = own.properties.find(format::kLiveProperty); live != own.properties.end())
+    draft.properties.insert(*live);
+  return {};
+}
+
 }  // namespace
 
 Result<Outcome> Rollback(Table& table, const std::string& version, const std::string& commit_id,
@@ -48,21 +75,31 @@ Result<Outcome> Rollback(Table& table, const std::string& version, const std::st
   LACUNA_ASSIGN(const net::Version target, ResolveForRetry(table, version, named));
   const auto drafter = [&](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {
     LACUNA_TRY(named);
-    LACUNA_ASSIGN(const bool only_fed,
-                  head ? OnlyFedBetween(table, seen.token, head->version.token) : false);
-    if (!head || !only_fed) {
-      return Fail(Code::kConflict, Reason::kTableChanged,
-                  "another commit landed meanwhile, so nothing was rolled back; look at `lacuna "
-                  "log {}` and try again, with the table's other publishers stopped",
-                  table.name());
+    LACUNA_ASSIGN(const bool is_as_seen,
+                  head ? IsAsSeen(table, seen.token, head->version.token) : false);
+    if (!head || !is_as_seen) {
+      return Fail(
+          Code::kConflict, Reason::kTableChanged,
+          "another commit landed meanwhile, so nothing was rolled back; look at `lacuna "
+          "log {}` and try again, with the table's other publishers and its writers stopped",
+          table.name());
     }
     LACUNA_ASSIGN(const Snapshot earlier, table.Open(target));
     Draft draft = DraftRollback(table, head, earlier.root);
-    if (format::SameTable(head->root, earlier.root))
+    const bool is_same_table = format::SameTable(head->root, earlier.root);
+    if (is_same_table) {
       KeepSettings(head->root, draft.root, workspace);
+    } else {
+      LACUNA_TRY(KeepOwnExpiry(table, head->root, earlier.root, draft.root));
+    }
     NoteNamesPassedBack(head->root, draft.root);
     format::TreeEdit edit;
     LACUNA_ASSIGN(edit.notes, RecentNotesOnLists(table, head->root.tree));
+    if (is_same_table) {
+      LACUNA_ASSIGN(auto undone,
+                    rules::Contents::NotesOnRollback(head->root.tree, earlier.root.tree, table));
+      edit.notes.merge(undone);
+    }
     LACUNA_ASSIGN(auto edited, format::EditTree(draft.root.tree, draft.root.columns, edit, table));
     draft.root.tree = std::move(edited.tree);
     draft.pages = std::move(edited.pages);

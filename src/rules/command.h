@@ -18,6 +18,7 @@ enum class Fate : uint8_t {
   kLeaves,     // This command takes them out.
   kDeleted,    // --delete-where took the last of them.
   kRemoved,    // They were taken out with their file, or leave with what they were rewritten into.
+  kUndone,     // A rollback took them out, and left no other record.
   kNew,        // There is no record.
 };
 
@@ -68,7 +69,8 @@ struct File {
   Fate fate = Fate::kNew;      // of its bytes, with its folder values, under any name
   Fate own = Fate::kNew;       // likewise, under its own name or from its own path
   std::optional<size_t> term;  // that its name lies in
-  // If its bytes leave: the term that takes them out, unless that is a deletion.
+  // If its bytes leave: the term that takes them out, unless that is a deletion. If they were
+  // removed before: the term that has the name which they had.
   std::optional<size_t> leaves_by;
   std::optional<Equal> equal;
 };

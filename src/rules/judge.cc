@@ -12,6 +12,8 @@ using enum Verdict;
 
 bool IsHeld(Fate fate) { return fate == Fate::kStays || fate == Fate::kRewritten; }
 
+bool IsUnrecorded(Fate fate) { return fate >= Fate::kUndone; }
+
 bool Stands(const File& file) { return file.name == Name::kSame || IsHeld(file.own); }
 
 class Judging {
@@ -24,22 +26,22 @@ class Judging {
     std::vector<bool> renamed(command.terms.size());
     for (const File& file : command.files) {
       is_listing_ = is_listing_ || (file.named && file.name == Name::kSame);
-      has_news_ = has_news_ || (file.fate == Fate::kNew && file.name != Name::kSame);
-      lists_leavers_ =
-          lists_leavers_ || (file.name == Name::kLeaving && OnlyRemoves(file, file.term));
-      if (file.leaves_by) renamed.at(*file.leaves_by) = true;
+      has_news_ = has_news_ || (IsUnrecorded(file.fate) && file.name != Name::kSame);
+      if (file.leaves_by && file.fate == Fate::kLeaves) renamed.at(*file.leaves_by) = true;
       if (!file.term) continue;
       filled_.at(*file.term) = true;
-      if (file.fate != Fate::kNew) has_recorded_[*file.term] = true;
+      if (!IsUnrecorded(file.fate)) has_recorded_[*file.term] = true;
     }
     const auto all = [](const auto& items, auto test) { return std::ranges::all_of(items, test); };
     const auto is_in_term = [](const File& file) { return file.term.has_value(); };
-    const auto is_renamed = [](const File& file) { return file.leaves_by.has_value(); };
+    const auto is_renamed = [](const File& file) {
+      return file.leaves_by && file.fate == Fate::kLeaves;
+    };
     is_exact_ = (all(command.files, is_in_term) && all(filled_, std::identity())) ||
                 (all(command.files, is_renamed) && all(renamed, std::identity()));
     for (size_t i = 0; i < filled_.size(); ++i) {
       gap_ = gap_ || !filled_[i];
-      replaced_gap_ = replaced_gap_ || (!filled_[i] && command.terms[i].replaces);
+      replaced_gap_ = replaced_gap_ || (!filled_[i] && !renamed[i] && command.terms[i].replaces);
     }
   }
 
@@ -72,11 +74,13 @@ class Judging {
     if (const std::optional<Verdict> verdict = AsRepeat(file)) return *verdict;
     if (file.name == Name::kOther) {
       if (file.fate == Fate::kUnsure) return kPartlyThere;
-      const bool is_old = file.fate != Fate::kNew && file.fate != Fate::kStays && !file.named;
-      return is_old || file.own == Fate::kRewritten ? kRecorded : kNameInUse;
+      const bool is_old = !IsUnrecorded(file.fate) && file.fate != Fate::kStays && !file.named;
+      return is_old || IsHeld(file.own) ? kRecorded : kNameInUse;
     }
-    if (file.fate == Fate::kNew) return AsNew(file);
-    if (command_.replaces_all || (Replaces(file.term) && file.name == Name::kLeaving)) return kTake;
+    if (IsUnrecorded(file.fate)) return AsNew(file);
+    if (command_.replaces_all) return kTake;
+    if (Replaces(file.term) && file.name == Name::kLeaving && file.fate != Fate::kStays)
+      return kTake;
     if (file.fate == Fate::kUnsure) return file.intent.doubles ? kTake : kPartlyThere;
     if (IsHeld(file.fate) && file.own != Fate::kLeaves) return AsHeld(file);
     if (Replaces(file.term)) return TakeBack(file);
@@ -98,18 +102,29 @@ class Judging {
   }
 
   Verdict AsNew(const File& file) const {
-    const bool is_vouched = file.intent.doubles || command_.deletes || file.empty ||
-                            (file.intent.rewrites && Supplants(file));
+    const bool is_vouched =
+        file.intent.doubles || file.empty || (file.intent.rewrites && Supplants(file));
     if (file.name == Name::kReserved && !is_vouched) return kNameReserved;
     const size_t term = file.term.value_or(0);
     if (OnlyRemoves(file, file.term) && command_.terms[term].is_folder && has_recorded_[term])
       return kNewInRemovedFolder;
-    return kTake;
+    return file.fate == Fate::kUndone ? AsUndone(file) : kTake;
+  }
+
+  // A rollback takes good files along with the bad one, and all may still lie in a job's folder.
+  Verdict AsUndone(const File& file) const {
+    const bool fills_scope =
+        file.term ? !OnlyRemoves(file, file.term) : Supplants(file) && replaced_gap_ && !standing_;
+    if (file.own == Fate::kRemoved) return fills_scope ? kTake : kRecorded;
+    return IsMeant(file) || fills_scope ? kTake : kWasRolledBack;
   }
 
   // The table keeps its rows.
   Verdict AsHeld(const File& file) const {
-    if (file.name == Name::kLeaving && !OnlyRemoves(file, file.term)) return kTake;
+    const bool may_double =
+        file.fate == Fate::kStays && !file.intent.rewrites && !file.intent.doubles;
+    if (file.name == Name::kLeaving && !OnlyRemoves(file, file.term))
+      return !may_double ? kTake : standing_ ? kRecorded : kWouldDouble;
     if (file.intent.doubles) {
       const bool was_taken_out = file.own != Fate::kNew && file.own != Fate::kStays;
       return was_taken_out && !IsMeant(file) ? kRecorded : kTake;
@@ -126,7 +141,7 @@ class Judging {
     }
     const bool removes = command_.deletes || !command_.terms.empty();
     if (file.intent.appends && removes && !file.intent.doubles) return kRecorded;
-    if (file.intent.doubles && (IsMeant(file) || file.own == Fate::kNew)) return kTake;
+    if (file.intent.doubles && IsMeant(file)) return kTake;
     if (file.fate == Fate::kDeleted)
       return file.intent.doubles && !file.intent.is_stated() ? kMayComeBack : kRecorded;
     const bool may_be_meant = IsMeant(file) || (file.named && !file.intent.is_stated());
@@ -137,12 +152,15 @@ class Judging {
 
   Verdict AsReplacement(const File& file) const {
     if (OnlyRemoves(file, file.term) || OnlyRemoves(file, file.leaves_by)) return kRecorded;
+    // With no other new file, one that has the scope's bytes has only been renamed.
+    if (IsCopyOfScope(command_, file) && !IsMeant(file) &&
+        (file.fate != Fate::kLeaves || has_news_ || filled_[file.leaves_by.value_or(0)]))
+      return kMayBeBackup;
     if (file.fate == Fate::kLeaves) return kTake;
     if (IsMeant(file) && (replaced_gap_ || file.intent.rewrites)) return TakeBack(file);
-    // A job's folder has such files lying in it, and one that was made for the command has none.
-    if (standing_ || lists_leavers_)
-      return replaced_gap_ || IsMeant(file) ? kMayComeBack : kRecorded;
-    return replaced_gap_ && !has_news_ ? TakeBack(file) : kMayComeBack;
+    // A job's folder has gone files lying in it. But one may be meant for a scope that nothing
+    // fills.
+    return replaced_gap_ || IsMeant(file) ? kMayComeBack : kRecorded;
   }
 
   // --remove beside files, with no flag that says how they belong together.
@@ -186,6 +204,11 @@ class Judging {
 }  // namespace
 
 bool HasStandingFiles(const Command& command) { return std::ranges::any_of(command.files, Stands); }
+
+bool IsCopyOfScope(const Command& command, const File& file) {
+  return !file.term && !file.empty && file.own == Fate::kNew && file.leaves_by &&
+         command.terms[*file.leaves_by].replaces;
+}
 
 std::vector<Verdict> Judge(const Command& command) { return Judging(command).Run(); }
 

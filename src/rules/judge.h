@@ -22,6 +22,8 @@ enum class Verdict : uint8_t {
   kExportedTwice,       // The table that it came from may have had those rows twice.
   kNewInRemovedFolder,  // It may be meant to stay, or to leave with the others.
   kMayComeBack,         // It was taken out, and may be asked for or only be lying there.
+  kWasRolledBack,       // It may be why the table was rolled back, or only have gone along.
+  kMayBeBackup,         // It may be a growing file that was closed, or a copy of what is corrected.
   kTwoReadings,         // --append would leave it out, and --replace would take it.
 };
 
@@ -29,6 +31,9 @@ inline bool Refuses(Verdict verdict) { return verdict >= Verdict::kNameInUse; }
 
 // Whether the command is given files that the table keeps as they are, as is a job's whole folder.
 bool HasStandingFiles(const Command& command);
+
+// Whether the file has a new name outside the scope, and bytes that --replace takes or took out.
+bool IsCopyOfScope(const Command& command, const File& file);
 
 // One verdict for each file. A pure function.
 std::vector<Verdict> Judge(const Command& command);

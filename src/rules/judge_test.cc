@@ -24,6 +24,7 @@ struct Publish {
   bool named = false;
   std::vector<std::string> scope;
   Intent intent;
+  bool takes_copies = false;
 };
 
 // It records each file that it took, as a real one does.
@@ -39,6 +40,7 @@ class Table {
     std::map<int, size_t> firsts;
     for (const auto& [name, bytes] : publish.given) {
       File& file = command.files.emplace_back(FactsOf(publish, name, bytes));
+      if (publish.takes_copies && IsCopyOfScope(command, file)) file.own = file.fate;
       const auto [first, is_first] = firsts.emplace(bytes, command.files.size() - 1);
       if (!is_first) file.equal = {first->second};
     }
@@ -185,7 +187,10 @@ class Month {
     Run({Below(books_, "fixed"), Coin(), {name}, {.replaces = true}});
     Run({folder_});
     books_ = before;
-    Run({Below(books_, name), Coin(), {"fixed"}, {.replaces = true}});
+    // A folder may have a gone file lying in it, so only its name brings one back.
+    if (Coin())
+      EXPECT_FALSE(table_.Run({Below(books_, name), false, {"fixed"}, {.replaces = true}}));
+    Run({Below(books_, name), true, {"fixed"}, {.replaces = true}});
   }
 
   void Close() {
@@ -193,7 +198,8 @@ class Month {
     const std::string closed = std::format("{}.{}", open, ++serial_);
     books_[closed] = folder_[closed] = books_.at(open);
     Write(open);
-    Run({folder_, false, {open}, {.replaces = true}});
+    EXPECT_FALSE(table_.Run({folder_, false, {open}, {.replaces = true}})) << "it may be a backup";
+    Run({folder_, false, {open}, {.replaces = true}, true});
   }
 
   std::mt19937 random_;
@@ -212,6 +218,32 @@ TEST(Judge, OrdinaryJobsLeaveTheRowsOfTheirBooks) {
     unstated_runs += month.unstated_runs;
   }
   EXPECT_GT(unstated_runs, 1000) << "a clear command needs no flag";
+}
+
+// Rules 3 and 4 of the manual, for every command that gives some of four names some of four bytes.
+TEST(Judge, NoCommandDoublesBytesOrBringsBackAFoldersGoneFile) {
+  constexpr int kGone = 3;
+  Table start;
+  ASSERT_TRUE(start.Run({{{"a", 1}, {"b", 2}, {"gone", kGone}}}));
+  ASSERT_TRUE(start.Run({{}, false, {"gone"}}));
+  const std::array<std::string, 4> names = {"a", "b", "gone", "new"};
+  for (int choice = 0; choice < 5 * 5 * 5 * 5; ++choice) {
+    Files given;
+    for (int left = choice; const std::string& name : names) {
+      if (left % 5 != 0) given[name] = left % 5;
+      left /= 5;
+    }
+    for (const std::string& scope : names) {
+      SCOPED_TRACE(std::format("files {}, --replace {}", choice, scope));
+      Table table = start;
+      if (!table.Run({given, false, {scope}, {.replaces = true}})) continue;
+      std::set<int> seen;
+      for (const auto& [name, bytes] : table.files()) {
+        ASSERT_TRUE(seen.insert(bytes).second) << name << " doubles another";
+        ASSERT_TRUE(bytes != kGone || name == scope) << name << " came back";
+      }
+    }
+  }
 }
 
 TEST(Judge, ARewrittenFileStaysOutAndKeepsItsName) {

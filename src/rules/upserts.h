@@ -10,15 +10,13 @@ namespace lacuna::rules {
 struct UpsertedFile {
   Intent intent;
   bool named = false;  // and not just found in a folder
-  // The table has taken these bytes from this path or under this name, and no others from the path
-  // since.
+  // The table has taken these bytes, and no others from this path since.
   bool recorded = false;
-  bool other_path = false;  // It is recorded only by its name, so it may be a new correction.
+  bool other_path = false;  // It is not recorded by its path, so it may be a new correction.
   bool in_force = false;    // The table's rows with its keys are just its own, and all of those.
 };
 
-// kTake, kPresent, kRecorded or kMayComeBack, for one of a command's `files`. An upsert doubles no
-// row, so equal bytes under another name don't matter.
+// kTake, kPresent, kRecorded or kMayComeBack, for one of a command's `files`.
 inline Verdict JudgeUpsert(const UpsertedFile& file, size_t files) {
   if (!file.recorded) return Verdict::kTake;
   if (file.in_force) return Verdict::kPresent;

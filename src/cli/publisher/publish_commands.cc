@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "base/text.h"
+#include "base/unicode.h"
 #include "cli/command.h"
 #include "cli/publisher/column_options.h"
 #include "cli/publisher/erase_command.h"
@@ -13,6 +14,7 @@
 #include "format/columns/partition.h"
 #include "format/token.h"
 #include "format/tree/tree.h"
+#include "publish/deletion/key_list.h"
 #include "publish/loss/mending.h"
 #include "publish/publish.h"
 #include "publish/rollback.h"
@@ -52,7 +54,7 @@ Status Deliver(PublisherSession& session, const Outcome& outcome, bool json) {
   return {};
 }
 
-// Editors leave blanks at a line's end, but a name may end in one too.
+// Editors leave blanks at a line's end, and joined files have byte order marks. But so may a name.
 Status CheckBlanksAreStray(publish::Table& table, std::span<const std::string> lines) {
   if (lines.empty()) return {};
   LACUNA_ASSIGN(const std::optional<publish::Snapshot> head, table.Head());
@@ -61,7 +63,8 @@ Status CheckBlanksAreStray(publish::Table& table, std::span<const std::string> l
   for (size_t i = 0; i < lines.size(); ++i) {
     if (!found[i]) continue;
     return Fail(Code::kConflict, Reason::kRowsInDoubt,
-                "a list drops the blanks at a line's end, but the table has a file named "
+                "a list drops byte order marks and the blanks at a line's end, but the table has a "
+                "file named "
                 "'{}'; take that line out of the list, and give the name to --remove or --replace",
                 Printable(lines[i]));
   }
@@ -70,13 +73,16 @@ Status CheckBlanksAreStray(publish::Table& table, std::span<const std::string> l
 
 Status ReadRemoveList(publish::Table& table, const Path& path, std::vector<std::string>& names) {
   LACUNA_ASSIGN(const std::string text, ReadUserFile(path));
-  std::istringstream lines(DecodeTextFile(text));
+  std::string decoded = ToUtf8(text);
+  std::ranges::replace(decoded, '\r', '\n');
+  std::istringstream lines(decoded);
   const size_t before = names.size();
   std::vector<std::string> with_blanks;
   for (std::string line; std::getline(lines, line);) {
-    if (line.ends_with(' ') || line.ends_with('\t')) with_blanks.push_back(line);
-    line.erase(line.find_last_not_of(" \t") + 1);
-    if (!line.empty()) names.push_back(line);
+    std::string name = DecodeTextFile(line);
+    name.erase(name.find_last_not_of(" \t") + 1);
+    if (name != line) with_blanks.push_back(line);
+    if (!name.empty()) names.push_back(std::move(name));
   }
   if (names.size() > before) return CheckBlanksAreStray(table, with_blanks);
   return Fail(Code::kInvalid, Reason::kEmptyRemoveList,
@@ -143,7 +149,8 @@ Status RunUntilSettled(PublisherSession& session, PublishArguments& arguments) {
   publish::Table& table = session.table();
   std::optional<publish::Snapshot>& start = arguments.request.start;
   // A removal takes only the file that the command saw when it began, however often it starts.
-  if (!arguments.request.remove.empty()) {
+  const publish::PublishRequest& request = arguments.request;
+  if (!request.remove.empty() || !request.replace.empty() || request.replace_all) {
     LACUNA_ASSIGN(start, table.OnLiveHead([&] { return table.Head(); }));
   }
   const auto run = [&] { return RunOnce(session, arguments); };
@@ -175,6 +182,7 @@ Status RunPublish(PublisherSession& session, PublishArguments& arguments) {
   }
   if (!arguments.key_list.empty()) {
     LACUNA_ASSIGN(request.keys.list, ReadKeyList(arguments.key_list));
+    request.keys.folders = publish::KeyFoldersOf(arguments.key_list, request.base);
   }
   if (arguments.no_sort || !arguments.sort.keys.empty()) request.sort_by = arguments.sort.keys;
   request.row_group_rows = arguments.sort.row_group_rows;
@@ -294,6 +302,14 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
   AddColumnChangeOptions(command, request.columns);
   command.add_flag("--allow-duplicates", request.allow_duplicates,
                    "Add a file even if the table has the same bytes under another name");
+  const CLI::IsMember rulings({publish::kTakeThem, publish::kSkipThem});
+  AddValue(command, "--copies", "WHAT", request.rulings.copies,
+           "For a folder's file with a replaced one's bytes: take a growing file that was closed, "
+           "or skip a backup")
+      ->check(rulings);
+  AddValue(command, "--rolled-back", "WHAT", request.rulings.rolled_back,
+           "Take or skip a folder's files that a rollback took out")
+      ->check(rulings);
   command.add_flag(
       "--plain-files", request.plain_files,
       "Take files of a Delta, Iceberg or Hudi table as they are, deleted rows and all");

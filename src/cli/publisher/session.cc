@@ -12,7 +12,9 @@
 #include "cli/publisher/check_command.h"
 #include "cli/tier_options.h"
 #include "format/token.h"
+#include "format/tree/name_prefix.h"
 #include "format/tree/tree.h"
+#include "publish/change/moved_rows.h"
 #include "query/inspect/bind.h"
 #include "query/inspect/blooms.h"
 #include "query/inspect/evaluator.h"
@@ -41,6 +43,23 @@ Result<Path> StateDirOf(const TableArguments& arguments) {
   LACUNA_ASSIGN(const std::string authority, PosixFileSystem().ReadFile(arguments.connection.ca));
   const Path base = arguments.state_dir.empty() ? DefaultStateDir() : arguments.state_dir;
   return std::filesystem::absolute(base) / Sha256(authority).Hex().substr(0, 16);
+}
+
+// `holders` are chosen beside those of the prefix.
+Result<std::vector<format::FileEntry>> SelectWith(std::set<std::string> holders,
+                                                  const format::Root& root,
+                                                  format::PageSource& pages,
+                                                  const FileSelection& selection) {
+  format::NodeFilter keep;
+  if (!selection.where.empty()) {
+    LACUNA_ASSIGN(keep, query::CompileFileFilter(selection.where, root.columns));
+  }
+  LACUNA_ASSIGN(std::vector<format::FileEntry> files, format::ListFiles(root.tree, pages, keep));
+  if (selection.prefix.empty()) return files;
+  LACUNA_ASSIGN(auto own, format::HoldersOfPrefix(root.tree, pages, selection.prefix));
+  holders.merge(own);
+  std::erase_if(files, [&](const auto& file) { return !holders.contains(file.name); });
+  return files;
 }
 
 }  // namespace
@@ -74,19 +93,20 @@ Status PublisherSession::Print(const std::string& text) {
 
 Result<std::vector<format::FileEntry>> PublisherSession::Select(const format::Root& root,
                                                                 const FileSelection& selection) {
-  return SelectFiles(root, table_, selection);
+  std::set<std::string> holders;
+  if (!selection.prefix.empty()) {
+    LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(root, table_));
+    LACUNA_ASSIGN(const auto heirs,
+                  publish::FindHeirsOutside(root, table_, contents, selection.prefix));
+    for (const auto& [name, holder] : heirs) holders.insert(holder);
+  }
+  return SelectWith(std::move(holders), root, table_, selection);
 }
 
 Result<std::vector<format::FileEntry>> SelectFiles(const format::Root& root,
                                                    format::PageSource& pages,
                                                    const FileSelection& selection) {
-  format::NodeFilter keep;
-  if (!selection.where.empty()) {
-    LACUNA_ASSIGN(keep, query::CompileFileFilter(selection.where, root.columns));
-  }
-  LACUNA_ASSIGN(std::vector<format::FileEntry> files, format::ListFiles(root.tree, pages, keep));
-  std::erase_if(files, [&](const auto& file) { return !file.name.starts_with(selection.prefix); });
-  return files;
+  return SelectWith({}, root, pages, selection);
 }
 
 CLI::App& AddTierCommand(CLI::App& app, const std::string& name, const std::string& summary,
@@ -186,7 +206,8 @@ void AddFileFilterOptions(CLI::App& command, FileSelection& selection) {
       .add_option("--where", selection.where,
                   "Only files that may have a row for which this SQL condition holds")
       ->type_name("SQL");
-  command.add_option("--prefix", selection.prefix, "Only files whose names start with this");
+  command.add_option("--prefix", selection.prefix,
+                     "Only files with rows that were published under a name that starts with this");
 }
 
 void AddPublishCommands(CLI::App& app) {

@@ -5,9 +5,11 @@
 #include "cli/command.h"
 #include "cli/publisher/live_commands.h"
 #include "cli/publisher/output.h"
+#include "publish/change/advice.h"
 #include "publish/compact.h"
 #include "publish/export.h"
 #include "publish/index.h"
+#include "publish/rows/parts.h"
 #include "query/inspect/rewrite.h"
 
 namespace lacuna::cli {
@@ -140,10 +142,31 @@ Status RunKeep(PublisherSession& session, const KeepArguments& arguments) {
   return session.Print(arguments.json ? JsonText(VersionJson(version)) : version.token.ToString());
 }
 
+// An export has whole files. Whoever puts it in the place of the prefix would double other rows.
+Status CheckOnlyOfPrefix(publish::Table& table, std::span<const format::FileEntry> files,
+                         const std::string& prefix) {
+  for (const format::FileEntry& file : files) {
+    if (file.name.starts_with(prefix)) continue;
+    LACUNA_ASSIGN(const auto footers, table.Footers({&file, 1}));
+    const std::vector<publish::Part> parts = publish::PartsOf(*footers.front());
+    bool is_inside = !parts.empty();
+    for (size_t i = 0; i < parts.size(); ++i)
+      is_inside = is_inside && (parts[i].name.starts_with(prefix) || publish::WasMerged(parts, i));
+    if (is_inside) continue;
+    return Fail(
+        Code::kConflict, Reason::kFileCompacted,
+        "rows of {} were merged or rewritten into '{}', which may have others too. Export a "
+        "folder above both, or that whole file with `--prefix {}` [file_compacted]",
+        Printable(prefix), file.name, publish::Quoted(file.name));
+  }
+  return {};
+}
+
 Status RunExport(PublisherSession& session, const ExportArguments& arguments) {
   LACUNA_ASSIGN(const publish::Snapshot snapshot,
                 session.table().Open(arguments.selection.version));
   LACUNA_ASSIGN(const auto files, session.Select(snapshot.root, arguments.selection));
+  LACUNA_TRY(CheckOnlyOfPrefix(session.table(), files, arguments.selection.prefix));
   if (!arguments.selection.where.empty()) {
     session.Tell(
         "--where chooses whole files, so the export may also have rows that don't match; "

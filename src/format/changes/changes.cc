@@ -61,7 +61,7 @@ Digest DescribeColumns(const FileEntry& file, const Footer& footer, std::span<co
   ByteWriter key;
   for (const Column& column : columns) {
     const PartitionValue* folder = file.PartitionValueOf(column);
-    key.String(folder != nullptr && folder->text ? '=' + *folder->text : "");
+    key.String(folder != nullptr && folder->text ? column.type + '=' + *folder->text : "");
     const std::optional<uint32_t> supplier = SupplyingColumn(file, footer, column);
     key.U8(supplier ? 1 : 0);
     if (!supplier) continue;

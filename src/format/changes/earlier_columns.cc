@@ -1,5 +1,6 @@
 #include "format/changes/earlier_columns.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "format/columns/widening.h"
@@ -15,6 +16,27 @@ Column UnderName(Column column, const std::string& name) {
   return column;
 }
 
+// --replace-all starts each column anew, with all the names that it had.
+const Column* FindNamesake(const Root& earlier, const Root& later, const Column& column) {
+  std::vector<std::string_view> names = {column.name};
+  for (const StoredColumnName& stored : column.stored_names) names.emplace_back(stored.name);
+  for (const std::string_view name : names) {
+    const Column* before = FindColumn(earlier.columns, name);
+    // One that was renamed has left its name to a new column.
+    if (before == nullptr || FindSameColumn(later.columns, *before) != nullptr) continue;
+    // Of the later columns that have had the name, it is the first.
+    const auto since = [&](const Column& each) {
+      if (each.stored_names.empty())
+        return SameColumnName(each.name, name) ? each.added_at : UINT64_MAX;
+      const auto stored = std::ranges::find_if(
+          each.stored_names, std::bind_front(SameColumnName, name), &StoredColumnName::name);
+      return stored == each.stored_names.end() ? UINT64_MAX : stored->since;
+    };
+    if (std::ranges::min_element(later.columns, {}, since)->id == column.id) return before;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 EarlierColumns MatchColumns(const Root& earlier, const Root& later) {
@@ -23,15 +45,17 @@ EarlierColumns MatchColumns(const Root& earlier, const Root& later) {
   EarlierColumns matched{later.columns};
   for (Column& column : matched.columns) {
     const Column* same = FindSameColumn(earlier.columns, column);
-    const Column* before = same != nullptr ? same : FindColumn(earlier.columns, column.name);
-    // One that was renamed has left its name to a new column.
-    if (before != same && FindSameColumn(later.columns, *before) != nullptr) before = nullptr;
+    const Column* before = same != nullptr ? same : FindNamesake(earlier, later, column);
     if (before == nullptr && column.added_at > earlier.number) continue;
     matched.read_shared_files_alike &= same != nullptr;
     if (before == nullptr) {
       column = {column.id, column.name, column.type, earlier.number + 1};
       continue;
     }
+    // A folder's text is read anew under another type, so that '08' becomes 8.
+    if (before->type != column.type &&
+        (before->partition || column.partition || column.type_chosen))
+      matched.read_shared_files_alike = false;
     Column own = UnderName(*before, column.name);
     if (own.type == column.type ||
         HoldsWithoutLoss(column.type, own.type, earlier.tree.summary.BoundsOf(*before))) {

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "format/tree/notes.h"
 #include "format/tree/page_search.h"
+#include "format/tree/tree.h"
 
 namespace lacuna::format {
 
@@ -37,6 +39,22 @@ Result<std::vector<std::string>> NamesWithPrefix(const Tree& tree, PageSource& s
   names.reserve(records.size());
   for (Page::Name& record : records) names.push_back(std::move(record.name));
   return names;
+}
+
+Result<std::set<std::string>> HoldersOfPrefix(const Tree& tree, PageSource& source,
+                                              const std::string& prefix) {
+  constexpr size_t kNamesAtOnce = 4096;
+  LACUNA_ASSIGN(std::vector<std::string> names, NamesWithPrefix(tree, source, prefix));
+  std::erase_if(names, IsNoteName);
+  std::set<std::string> holders;
+  for (size_t first = 0; first < names.size(); first += kNamesAtOnce) {
+    const auto some = std::span(names).subspan(first, std::min(kNamesAtOnce, names.size() - first));
+    LACUNA_ASSIGN(const auto found, FindFiles(tree, source, some));
+    for (const std::optional<NamedFile>& named : found) {
+      if (named) holders.insert(named->entry.name);
+    }
+  }
+  return holders;
 }
 
 Result<std::vector<std::string>> PrefixesInUse(const Tree& tree, PageSource& source,

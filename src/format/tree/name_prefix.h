@@ -1,6 +1,7 @@
 // Listing a range of the name index.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,10 @@ Result<std::vector<std::string>> NamesWithPrefix(const Tree& tree, PageSource& s
 // Their records, likewise.
 Result<std::vector<Page::Name>> RecordsWithPrefix(const Tree& tree, PageSource& source,
                                                   const std::string& prefix);
+
+// The names of the files that have the rows of such names: their own, or those that merged them.
+Result<std::set<std::string>> HoldersOfPrefix(const Tree& tree, PageSource& source,
+                                              const std::string& prefix);
 
 // Those of `prefixes` that some name starts with, in order. It loads a page a level for each.
 Result<std::vector<std::string>> PrefixesInUse(const Tree& tree, PageSource& source,

@@ -8,6 +8,7 @@
 #include "publish/change/removals.h"
 #include "publish/change/row_chooser.h"
 #include "publish/change/sift.h"
+#include "publish/head/history.h"
 #include "publish/merge/deletion.h"
 #include "publish/record/extent.h"
 #include "rules/record/contents.h"
@@ -61,8 +62,8 @@ Result<bool> HasFiles(Table& table, const format::Root& root, const Change& chan
 // one whose rows were sorted together with others.
 Result<bool> AreWhole(Table& table, const format::Root& root, const Change& change,
                       const std::set<std::string>& names, uint64_t made_at, uint64_t last) {
-  LACUNA_ASSIGN(const bool may_have_lost, MayHaveLostRows(table, made_at, last));
-  if (!may_have_lost) return true;
+  LACUNA_ASSIGN(const auto effects, EffectsBetween(table, made_at, last, format::kCutsFiles));
+  if (!format::HasAny(effects, format::kCutsFiles)) return true;
   std::vector<rules::Published> files;
   std::vector<uint64_t> rows;
   for (const StagedFile& file : change.files) {

@@ -9,12 +9,14 @@
 #include "format/tree/name_prefix.h"
 #include "format/tree/notes.h"
 #include "format/tree/tree_edit.h"
+#include "publish/change/admission.h"
 #include "publish/change/already_done.h"
 #include "publish/change/arrangement.h"
+#include "publish/change/basis.h"
 #include "publish/change/column_changes.h"
 #include "publish/change/folders_above.h"
 #include "publish/change/marking.h"
-#include "publish/change/refit.h"
+#include "publish/change/moved_rows.h"
 #include "publish/change/removals.h"
 #include "publish/change/sift.h"
 #include "publish/change/upsert.h"
@@ -64,42 +66,6 @@ class Staying {
   std::optional<std::vector<format::FileEntry>> files_;
 };
 
-Result<std::vector<format::FileEntry>> AdmitFiles(Table& table, format::Root& root,
-                                                  SchemaChange& schema, const Change& change,
-                                                  std::vector<const StagedFile*> files,
-                                                  Staying& staying, Problems& problems) {
-  schema.Edit(change.columns, change.files, problems);
-  if (change.declared_columns) {
-    if (!change.columns.rename.empty()) {
-      problems.Check("--rename-column",
-                     Fail(Code::kInvalid, Reason::kBadRename,
-                          "the source's schema names the columns; rename it there"));
-    }
-    schema.Declare(*change.declared_columns);
-  } else if (change.replace_all && !files.empty()) {
-    schema.Clear(change.columns);
-  } else if (change.refit_columns || (change.operation == kSyncOperation && !files.empty())) {
-    LACUNA_ASSIGN(const std::span<format::FileEntry> others, staying.List());
-    LACUNA_TRY(schema.Refit([&] { return RefitColumns(table, root, change, files, others); }));
-  }
-  std::erase_if(files, [&](const StagedFile* file) {
-    return !problems.Check(file->source.native(), schema.Admit(*file));
-  });
-  problems.Check("the table's files", schema.CarryBounds([&] { return staying.List(); }));
-  Problems folders;
-  if (!change.declared_columns) {
-    schema.FitPartitionColumns(
-        files, change.partition_types, [&] { return staying.List(); }, folders);
-  }
-  std::vector<format::FileEntry> entries;
-  if (problems.Take(folders)) return entries;
-  for (const StagedFile* file : files) {
-    Result<format::FileEntry> entry = schema.Describe(*file);
-    if (problems.Check(file->source.native(), entry.status())) entries.push_back(*std::move(entry));
-  }
-  return entries;
-}
-
 std::string OperationOf(const Change& change, bool adds) {
   if (!change.operation.empty()) return change.operation;
   if (change.deletes()) return kDeleteOperation;
@@ -143,15 +109,6 @@ Status CheckColumns(const format::Root& root, const std::optional<Snapshot>& hea
       .status();
 }
 
-// Whether a change that was made from an earlier version may still be applied to `draft`.
-Status CheckBasedOn(Table& table, const format::Root& draft, const Change& change) {
-  if (!change.based_on) return {};
-  LACUNA_TRY(CheckBasis(*change.based_on, draft, change.replace_all));
-  std::vector<Removal> removals = change.removals;
-  std::erase_if(removals, std::mem_fn(&Removal::apart_from_rewrite));
-  return CheckNoRowsDeleted(table, *change.based_on, draft, removals);
-}
-
 // The notes and ids of the edit.
 Result<format::TreeEdit> BeginEdit(Table& table, const format::Root& head, const Change& change,
                                    uint64_t number, Arrivals& arrivals) {
@@ -170,8 +127,13 @@ Result<format::TreeEdit> BeginEdit(Table& table, const format::Root& head, const
     LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(head, table));
     LACUNA_TRY(contents.PassOnTakenOut(edit.notes));
   }
-  for (const StagedFile* file : arrivals.files)
+  const bool is_foreign = change.operation != kSyncOperation && !change.is_fed &&
+                          !change.replace_all && head.properties.contains("sync.columns");
+  for (const StagedFile* file : arrivals.files) {
     edit.published_ids[file->entry.name] = file->published_id();
+    if (is_foreign)
+      edit.notes[std::string(rules::kSyncNotePrefix) + file->entry.name] = rules::kNotSynced;
+  }
   return edit;
 }
 
@@ -193,14 +155,14 @@ Result<Departures> FindDepartures(Table& table, const format::Root& before, form
     if (!problems.Check("the command", CheckOptionsKeepColumns(table, before, change, workspace)))
       return problems.ToStatus().error();
     found.removals = change.removals;
-    found.basis = CheckBasedOn(table, draft, change);
+    if (change.based_on)
+      found.basis = CheckRewriteStillFits(*change.based_on, draft, change.replace_all);
+    Problems conflicts;
+    if (found.basis.ok())
+      LACUNA_TRY(CheckBasis(table, before, draft, change, workspace, conflicts));
+    if (conflicts.empty()) LACUNA_TRY(CheckNoMovedRowsStay(table, draft, change, conflicts));
+    if (problems.Take(conflicts)) return problems.ToStatus().error();
   }
-  if (found.basis.ok()) {
-    LACUNA_TRY(CheckNotPublishedAgain(table, before, found.removals, problems));
-    if (problems.empty())
-      LACUNA_TRY(CheckNoRowsReturn(table, before, change, found.removals, workspace, problems));
-  }
-  LACUNA_TRY(CheckScopesAreStillEmpty(table, draft, change, problems));
   if (change.replace_all) draft.tree = {};
   SetProperties(change, draft);
   // An upsert's keys are checked even if it makes the table.
@@ -240,8 +202,8 @@ Result<std::optional<Draft>> Complete(Table& table, const std::optional<Snapshot
     return IsAllInt96(table, files, column);
   });
   const uint32_t first_new_id = root.next_column_id;
-  LACUNA_ASSIGN(auto entries,
-                AdmitFiles(table, root, schema, change, arrivals.files, staying, problems));
+  LACUNA_ASSIGN(auto entries, AdmitFiles(table, root, schema, change, arrivals.files,
+                                         std::bind_front(&Staying::List, &staying), problems));
   SetProperties(change, root);
   if (problems.empty() && change.operation != kSyncOperation) {
     const format::Tree edited = change.replace_all ? format::Tree() : before.tree;
@@ -275,13 +237,16 @@ std::pair<std::string, std::string> Change::RemarkOnDeletion() const {
   constexpr size_t kHashDigits = 16;
   if (upserts()) return {"upsert_by", keys.upsert_by};
   if (keys.list.empty()) return {"where", delete_where};
-  return {"keys", Sha256(Sha256(keys.list).Hex() + keys.columns).Hex().substr(0, kHashDigits)};
+  return {
+      "keys",
+      Sha256(Sha256(keys.list).Hex() + keys.columns + keys.folders).Hex().substr(0, kHashDigits)};
 }
 
 Result<bool> IsSynced(Table& table, const format::Tree& tree) {
   LACUNA_ASSIGN(const auto notes,
-                format::NamesWithPrefix(tree, table, format::NoteName(rules::kSyncNotePrefix)));
-  return !notes.empty();
+                format::RecordsWithPrefix(tree, table, format::NoteName(rules::kSyncNotePrefix)));
+  return std::ranges::any_of(
+      notes, [](const auto& note) { return note.absorber_name != rules::kNotSynced; });
 }
 
 Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snapshot>& head,
@@ -296,8 +261,10 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
   const format::Root none;
   LACUNA_ASSIGN(Departures departures, FindDepartures(table, head ? head->root : none, draft.root,
                                                       made, workspace, problems));
-  if (upsert)
+  if (upsert) {
     LACUNA_TRY(GiveFreeNames(table, draft.root.tree, departures.removals, *upsert, workspace));
+    upsert->corrected = std::move(departures.removed.corrected);
+  }
   return Complete(table, head, std::move(draft), made, std::move(departures), workspace, problems);
 }
 

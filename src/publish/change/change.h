@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,18 @@ struct Removal {
   std::string AsTyped() const { return (is_replaced ? "--replace " : "--remove ") + name; }
 };
 
+// What a change that does more than append has read of its table: see basis.h.
+struct Basis {
+  struct Seen {
+    uint64_t number = 0;
+    std::optional<Digest> root;  // Lists of 0.4.0 and before have only the number.
+  };
+  uint64_t number = 0;     // of the oldest version that it goes by, or 0 if it found no table
+  std::vector<Seen> seen;  // by the command and by each of its lists
+  // Otherwise a condition or a key means the rows that the table has at the commit.
+  bool is_staged = false;
+};
+
 // A copy of a merged file that lacks some of its parts.
 struct Remnant {
   StoredFile file;  // with no footer if no row group would be left
@@ -45,12 +58,22 @@ struct Remnant {
 };
 using Splitter = std::function<Result<Remnant>(const format::FileEntry&, std::span<const Part>)>;
 
+// How the user settles the files that a command may or may not mean: kTakeThem, kSkipThem, or
+// empty.
+struct Rulings {
+  std::string rolled_back;  // those that a rollback took out
+  std::string copies;       // those with the bytes of a replaced file, under a new name
+};
+inline constexpr const char* kTakeThem = "take";
+inline constexpr const char* kSkipThem = "skip";
+
 struct Change {
   // Another way than a condition to say which rows are deleted. Columns are given as "KEY,KEY".
   struct Keys {
     std::string upsert_by;  // The files have the keys, in these columns.
     std::string list;       // Or else these bytes of a user's file do: see deletion/key_list.h.
     std::string columns;    // of that file, unless all are keys
+    std::string folders;    // that it lies in, as KeyFoldersOf gives them
   };
   struct NewMarks {
     Digest state;  // of the file, when they were made for it
@@ -62,10 +85,13 @@ struct Change {
   // What `removals` stand for, as it was typed, and whether --replace gave it. A folder ends in
   // '/'.
   std::map<std::string, bool> terms;
-  Splitter split;  // if empty, a file that was merged can't be removed
+  bool leaves_moved_rows = false;  // --allow-duplicates: see moved_rows.h
+  Splitter split;                  // if empty, a file that was merged can't be removed
   // Rows to delete before the files are added. It goes with no removal, and needs the next two.
   std::string delete_where;
   Keys keys;
+  // Of an upsert, once its rows are found: for each of its files, those whose rows it replaces.
+  std::vector<std::set<rules::Published>> corrected;
   RowChooser* chooser = nullptr;
   RowRemover* remover = nullptr;
   bool replace_all = false;
@@ -73,6 +99,7 @@ struct Change {
   std::map<std::string, std::string> partition_types;  // by folded name
   // The version whose column names those two and `delete_where` go by, if that is known.
   std::optional<uint64_t> options_seen_in;
+  std::optional<Basis> basis;
   // The version from which the new files were made. What they replace must not have changed since.
   std::optional<format::Root> based_on;
   std::map<std::string, std::string> properties;  // to set in the root; an empty value unsets one

@@ -182,7 +182,8 @@ Status CheckOptionsKeepColumns(Table& table, const format::Root& head, const Cha
     LACUNA_ASSIGN(const auto used, workspace.evaluator->ColumnsUsed(condition));
     for (const size_t place : used) names.push_back(condition.columns[place].name);
   } else if (change.deletes()) {
-    LACUNA_ASSIGN(const std::vector<std::string> keys, change.chooser->KeyNames(change));
+    LACUNA_ASSIGN(const std::vector<std::string> keys,
+                  change.chooser->KeyNames(change, head.columns));
     std::ranges::copy(keys, std::back_inserter(names));
   }
   const auto uses = [&](const std::string& name) {

@@ -57,6 +57,7 @@ class Gatherer {
     std::vector<Digest> ids;
     for (size_t i = 0; i < names.size(); ++i) {
       all.push_back(ByName(change.files[i], std::move(found[i])));
+      filled_.insert(all.back().first.term);
       if (!change.files[i].from_folder) given_.insert({names[i], change.files[i].published_id()});
       if (all.back().first.name != Name::kSame) ids.push_back(change.files[i].published_id());
     }
@@ -76,6 +77,8 @@ class Gatherer {
     }
     if (change.operation != kSyncOperation && !change.is_of_one_file && !facts_.command.deletes)
       LACUNA_TRY(AddUntoldHolders(change.remover));
+    if (change.operation != kSyncOperation) LACUNA_TRY(AddRollbacks(change.rulings));
+    ApplyRulingOnCopies(change.rulings);
     return std::move(facts_);
   }
 
@@ -166,8 +169,16 @@ class Gatherer {
       }
     }
     if (twin.fate == Fate::kScattered && file.own == Fate::kRewritten) file.own = twin.fate;
+    // Its rows are in the scope if all that they were rewritten into is.
+    const std::optional<size_t> heirs_term = terms_.Of(twin.leaving_heir);
+    if (twin.fate == Fate::kRemoved && twin.lost_heirs.empty() && heirs_term &&
+        terms_.all()[*heirs_term].replaces && !filled_.contains(heirs_term)) {
+      twin.fate = Fate::kLeaves;
+      twin.leaver = twin.leaving_heir;
+    }
     file.fate = twin.fate;
     if (twin.fate == Fate::kLeaves) file.leaves_by = terms_.Of(twin.leaver);
+    if (twin.fate == Fate::kRemoved) file.leaves_by = terms_.Of(twin.name);
     return {};
   }
 
@@ -215,6 +226,35 @@ class Gatherer {
     if (heirs.files.empty()) return {};
     file.name = Name::kReserved;
     more.twin.successor = heirs.files.front().name;
+    return {};
+  }
+
+  // The user's word stands for the record that would have settled such a file.
+  void ApplyRulingOnCopies(const Rulings& rulings) {
+    for (rules::File& file : facts_.command.files) {
+      if (rulings.copies.empty() || !rules::IsCopyOfScope(facts_.command, file)) continue;
+      if (rulings.copies == kSkipThem) {
+        file.fate = file.own = Fate::kRemoved;
+      } else if (file.fate == Fate::kLeaves) {
+        file.own = Fate::kLeaves;
+      } else {
+        file.fate = Fate::kNew;
+      }
+    }
+  }
+
+  Status AddRollbacks(const Rulings& rulings) {
+    if (rulings.rolled_back == kTakeThem) return {};
+    for (size_t i = 0; i < facts_.files.size(); ++i) {
+      rules::File& file = facts_.command.files[i];
+      FileFacts& more = facts_.files[i];
+      if (file.fate != Fate::kNew || file.name == Name::kSame || file.empty) continue;
+      LACUNA_ASSIGN(const bool was_undone,
+                    contents_.WasUndone(more.file->published_id(), more.place));
+      if (!was_undone) continue;
+      file.fate = more.twin.fate = Fate::kUndone;
+      if (rulings.rolled_back == kSkipThem) file.own = Fate::kRemoved;
+    }
     return {};
   }
 
@@ -276,8 +316,9 @@ class Gatherer {
   rules::Contents& contents_;
   Namesakes namesakes_{root_.tree, table_, places_, contents_};
   std::unordered_map<Digest, std::vector<std::pair<size_t, Ancestor>>> sources_;
-  std::set<rules::Published> given_;  // by name
-  std::set<std::string> whole_;       // families
+  std::set<rules::Published> given_;        // by name
+  std::set<std::optional<size_t>> filled_;  // the terms that some file lies in
+  std::set<std::string> whole_;             // families
   Facts facts_;
 };
 

@@ -68,20 +68,6 @@ Result<Files> FilesBelow(const format::Tree& tree, format::PageSource& pages,
   return files;
 }
 
-// Whether a file may have rows with these values, from its folders or in columns of its own.
-bool MayHaveValues(const format::Root& draft, rules::PlaceComparer& places,
-                   const format::FileEntry& file, std::span<const format::PartitionValue> values) {
-  const rules::Place own = rules::Place::Of(file.partition);
-  return std::ranges::all_of(values, [&](const format::PartitionValue& value) {
-    const rules::Place wanted = rules::Place::Of({&value, 1});
-    if (places.HasColumnsOf(own, wanted)) return places.IsWithin(wanted, own);
-    const format::Column* column = format::FindColumn(draft.columns, value.column);
-    if (column == nullptr || !value.text) return false;
-    const auto typed = format::ReadPartitionValue(value, column->type);
-    return typed.ok() && MayShareValue(typed->bounds, file.BoundsOf(*column));
-  });
-}
-
 // A file that was published from further down has its folders' values, but not in its name. One
 // that another tool wrote may store them.
 Status CheckNoneStays(const format::Tree& tree, format::PageSource& pages,
@@ -114,6 +100,19 @@ Status CheckNoneStays(const format::Tree& tree, format::PageSource& pages,
 }
 
 }  // namespace
+
+bool MayHaveValues(const format::Root& draft, rules::PlaceComparer& places,
+                   const format::FileEntry& file, std::span<const format::PartitionValue> values) {
+  const rules::Place own = rules::Place::Of(file.partition);
+  return std::ranges::all_of(values, [&](const format::PartitionValue& value) {
+    const rules::Place wanted = rules::Place::Of({&value, 1});
+    if (places.HasColumnsOf(own, wanted)) return places.IsWithin(wanted, own);
+    const format::Column* column = format::FindColumn(draft.columns, value.column);
+    if (column == nullptr || !value.text) return false;
+    const auto typed = format::ReadPartitionValue(value, column->type);
+    return typed.ok() && MayShareValue(typed->bounds, file.BoundsOf(*column));
+  });
+}
 
 Result<std::set<std::string>> ExpandRemovals(const format::Tree& tree, format::PageSource& pages,
                                              const format::Root& draft,

@@ -13,6 +13,10 @@
 
 namespace lacuna::publish {
 
+// Whether a file may have rows with these values, from its folders or in columns of its own.
+bool MayHaveValues(const format::Root& draft, rules::PlaceComparer& places,
+                   const format::FileEntry& file, std::span<const format::PartitionValue> values);
+
 // The names that `asked` removes. A folder stands for the files that spell it so, or if there are
 // none, for those that spell it otherwise. One that matches nothing stands for itself. Fails with
 // kConflict if a file that would stay may be meant too. `draft` is that of the next version.

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "format/columns/widening.h"
+#include "publish/change/admission.h"
 
 namespace lacuna::publish {
 namespace {
@@ -10,21 +12,35 @@ namespace {
 using format::Column;
 
 // With the change's renames, and the new columns and wider types that its files bring.
-Result<format::Root> WithColumnsOfFiles(format::Root draft, const Change& change) {
+Result<format::Root> WithColumnsOfFiles(Table& table, format::Root draft, const Change& change) {
   SchemaChange schema(draft, [](const Column&) { return true; });
-  Problems judged_later;
-  schema.Edit(change.columns, change.files, judged_later);
-  for (const StagedFile& file : change.files) {
-    if (const Status admitted = schema.Admit(file); !admitted.ok())
-      return WithContext(file.source.native(), admitted.error());
-  }
-  for (const StagedFile& file : change.files) {
-    for (const format::PartitionValue& value : file.entry.partition) {
-      if (format::FindColumn(draft.columns, value.column) == nullptr)
-        draft.columns.push_back({draft.next_column_id++, value.column, "VARCHAR", draft.number});
+  std::vector<const StagedFile*> files;
+  files.reserve(change.files.size());
+  for (const StagedFile& file : change.files) files.push_back(&file);
+  std::optional<std::vector<format::FileEntry>> listed;
+  const auto staying = [&]() -> Result<std::span<format::FileEntry>> {
+    if (!listed) {
+      LACUNA_ASSIGN(listed, format::ListFiles(draft.tree, table));
     }
-  }
+    return std::span(*listed);
+  };
+  Problems problems;
+  LACUNA_TRY(AdmitFiles(table, draft, schema, change, files, staying, problems));
+  LACUNA_TRY(problems.ToStatus());
   return draft;
+}
+
+// The FLOAT 100.1 does not widen to the DOUBLE 100.1, so a key must be one of the old type's
+// values.
+Column AsKey(const Column& column, const format::Root& before) {
+  const Column* old = format::FindSameColumn(before.columns, column);
+  const bool has_floats = old != nullptr && old->type == "FLOAT" && !old->partition &&
+                          format::HasValues(before.tree.summary.BoundsOf(*old));
+  if (!has_floats) return column;
+  Column narrow = column;
+  narrow.id = old->id;
+  narrow.type = old->type;
+  return narrow;
 }
 
 Error NoSuchKey(const format::Root& root, const std::string& name, const Change::Keys& keys) {
@@ -46,18 +62,16 @@ void RowChooser::ReadFromDisk(std::span<const InputFile> files) {
 
 Result<const KeyList*> RowChooser::ListOf(const Change& change) {
   if (list_) return &*list_;
-  LACUNA_ASSIGN(KeyList list, KeyList::Read(change.keys.list, workspace_));
+  LACUNA_ASSIGN(KeyList list, KeyList::Read(change.keys.list, change.keys.folders, workspace_));
   return &list_.emplace(std::move(list));
 }
 
-Result<std::vector<std::string>> RowChooser::KeyNames(const Change& change) {
+Result<std::vector<std::string>> RowChooser::KeyNames(const Change& change,
+                                                      std::span<const Column> columns) {
   if (change.keys.list.empty()) return SplitKeyNames(change.keys.upsert_by);
   if (!change.keys.columns.empty()) return SplitKeyNames(change.keys.columns);
   LACUNA_ASSIGN(const KeyList* list, ListOf(change));
-  std::vector<std::string> names = list->names();
-  // pandas saves a frame's row numbers too, unless it is told not to.
-  if (names.size() > 1) std::erase(names, names.front().empty() ? "" : "__index_level_0__");
-  return names.empty() ? list->names() : names;
+  return list->Names(columns);
 }
 
 Status RowChooser::AddKeysOf(const StagedFile& file, uint64_t version,
@@ -82,8 +96,8 @@ Result<RowChoice> RowChooser::Choose(const format::Root& draft, const Change& ch
   if (!change.delete_where.empty())
     return RowsWhere(change.delete_where, draft.columns, workspace_);
   LACUNA_ASSIGN(const format::Root typed,
-                change.upserts() ? WithColumnsOfFiles(draft, change) : draft);
-  LACUNA_ASSIGN(const std::vector<std::string> names, KeyNames(change));
+                change.upserts() ? WithColumnsOfFiles(table_, draft, change) : draft);
+  LACUNA_ASSIGN(const std::vector<std::string> names, KeyNames(change, typed.columns));
   std::vector<Column> columns;
   for (const std::string& name : names) {
     const Column* column = format::FindColumn(typed.columns, name);
@@ -91,7 +105,7 @@ Result<RowChoice> RowChooser::Choose(const format::Root& draft, const Change& ch
     if (column == nullptr ||
         (column->added_at == draft.number && draft.tree.summary.rows > 0 && change.upserts()))
       return NoSuchKey(draft, name, change.keys);
-    columns.push_back(*column);
+    columns.push_back(AsKey(*column, draft));
   }
   if (columns.empty()) return NoSuchKey(draft, "", change.keys);
   std::vector<std::string> files;

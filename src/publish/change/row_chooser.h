@@ -23,8 +23,9 @@ class RowChooser {
   // An upsert's keys are read from the origins, unless the file is one of these, which must outlive
   // the chooser.
   void ReadFromDisk(std::span<const InputFile> files);
-  // The columns of the change's keys, as it names them.
-  Result<std::vector<std::string>> KeyNames(const Change& change);
+  // The columns of the change's keys in a table with those columns, as it names them.
+  Result<std::vector<std::string>> KeyNames(const Change& change,
+                                            std::span<const format::Column> columns);
   // `draft` has the head's columns and files. Keys are compared in the types that the change gives
   // their columns.
   Result<RowChoice> Choose(const format::Root& draft, const Change& change);

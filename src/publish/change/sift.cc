@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "publish/change/facts.h"
+#include "publish/change/moved_rows.h"
 #include "publish/change/verdicts.h"
 #include "publish/record/earlier_exports.h"
 #include "publish/record/exported_files.h"
@@ -74,20 +75,15 @@ Arrivals AllOf(std::span<const StagedFile> files) {
   return all;
 }
 
-// The files whose rows pass into the change's: those that --based-on speaks of, unless they are
-// only removed.
+// The files whose rows pass into the change's.
 Result<std::vector<rules::Published>> InputsOf(const format::Root& root, const Change& change,
                                                std::span<const Removal> removals,
                                                rules::Contents& contents) {
   if (!change.based_on) return std::vector<rules::Published>();
   if (change.replace_all && root.tree.summary.files == 0) return contents.Inherit(*change.based_on);
-  const bool is_stated = std::ranges::any_of(change.files, [](const StagedFile& file) {
-    return file.intent.rewrites && file.intent.is_stated();
-  });
   std::vector<rules::Published> inputs;
   for (const Removal& removal : removals) {
-    if (removal.id && !removal.apart_from_rewrite && (!is_stated || removal.is_replaced))
-      inputs.push_back({removal.name, *removal.id});
+    if (removal.id && IsRewritten(change, removal)) inputs.push_back({removal.name, *removal.id});
   }
   return inputs;
 }
@@ -123,6 +119,8 @@ Status Record(const Change& change, uint64_t version, const Facts& facts,
         published, place,
         is_asked ? rules::Contents::Intent::kDuplicate : rules::Contents::Intent::kOnce));
     if (!syncs) contents.NoteComing(published, given->source, version);
+    if (!change.corrected.empty())
+      LACUNA_TRY(contents.NoteUpsert(published, change.corrected.at(given - change.files.data())));
     if (!rewrites) adopting.push_back(given);
     // A sync keeps no other file's rows, so whatever replaced these bytes no longer has them.
     if (has_twin && !rewrites && !syncs) continue;
@@ -133,6 +131,14 @@ Status Record(const Change& change, uint64_t version, const Facts& facts,
 }
 
 }  // namespace
+
+bool IsRewritten(const Change& change, const Removal& removal) {
+  const auto is_stated = [](const StagedFile& file) {
+    return file.intent.rewrites && file.intent.is_stated();
+  };
+  return change.based_on && !change.files.empty() && !removal.apart_from_rewrite &&
+         (removal.is_replaced || std::ranges::none_of(change.files, is_stated));
+}
 
 Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change& change,
                            std::span<const Removal> removals) {
@@ -161,6 +167,7 @@ Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change&
   for (const Removal& removal : removals) {
     if (removal.id && removal.emptied) contents.MarkEmptied({removal.name, *removal.id});
   }
+  if (change.leaves_moved_rows) LACUNA_TRY(ReleaseCorrections(change, terms, contents));
   LACUNA_TRY(Record(change, root.number, facts, verdicts, inputs, contents));
   LACUNA_TRY(NoteUntold(arrivals.files, contents));
   arrivals.index_notes = contents.Notes();

@@ -30,6 +30,10 @@ struct Arrivals {
   std::map<std::string, std::string> index_notes;  // for TreeEdit::notes
 };
 
+// Whether the rows of that file pass into the change's files, as --based-on says unless the file is
+// only removed.
+bool IsRewritten(const Change& change, const Removal& removal);
+
 // Has rules/judge.h judge the files beside `removals`. Fails only if metadata can't be read.
 Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change& change,
                            std::span<const Removal> removals);

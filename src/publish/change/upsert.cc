@@ -8,6 +8,7 @@
 #include "format/columns/widening.h"
 #include "publish/change/removals.h"
 #include "publish/change/row_chooser.h"
+#include "publish/change/verdicts.h"
 #include "publish/record/extent.h"
 #include "rules/upserts.h"
 
@@ -25,23 +26,31 @@ std::string SecondName(const StagedFile& file, std::string_view more = {}) {
                                            name.extension().native()));
 }
 
-// See rules::UpsertedFile::recorded.
-Result<std::optional<Published>> RecordOf(rules::Contents& contents, const StagedFile& file) {
+// See rules::UpsertedFile.
+struct Record {
+  Published file;
+  bool other_path = false;
+  bool was_undone = false;
+};
+
+Result<std::optional<Record>> RecordOf(rules::Contents& contents, const StagedFile& file) {
   const Digest& id = file.published_id();
   LACUNA_ASSIGN(const std::optional<Published> last, contents.LastFrom(file.source));
-  if (last && last->id != id) return std::nullopt;
   LACUNA_TRY(contents.Load({&id, 1}));
   const rules::Place place = rules::Place::Of(file.entry.partition, file.source);
+  const bool is_written_again = last && last->id != id;
   for (const std::string& name : {last ? last->name : "", SecondName(file), file.entry.name}) {
     LACUNA_ASSIGN(const rules::Fate fate, contents.OwnFate({name, id}, place));
-    if (fate != rules::Fate::kNew) return std::optional(Published{name, id});
+    if (fate != rules::Fate::kNew && !is_written_again)
+      return std::optional(Record{{name, id}, !last});
   }
-  return std::nullopt;
-}
-
-Result<bool> IsFromNewPath(rules::Contents& contents, const StagedFile& file) {
-  LACUNA_ASSIGN(const std::optional<Published> last, contents.LastFrom(file.source));
-  return !last;
+  if (file.entry.live_rows() == 0) return std::nullopt;  // Such files all have the same bytes.
+  LACUNA_ASSIGN(const rules::Twin twin, contents.Find({file.entry.name, id}, place));
+  LACUNA_ASSIGN(const bool is_known,
+                twin.fate == rules::Fate::kNew ? contents.WasUndone(id, place) : !is_written_again);
+  if (!is_known) return std::nullopt;
+  return std::optional(Record{
+      {twin.name.empty() ? file.entry.name : twin.name, id}, true, twin.fate == rules::Fate::kNew});
 }
 
 Change WithFiles(Change change, std::span<const StagedFile* const> files) {
@@ -102,9 +111,8 @@ bool IsEdited(const format::Column& column, const ColumnEdits& edits) {
 Result<bool> UpsertPassesOver(Table& table, const format::Root& draft, const StagedFile& file) {
   if (!file.from_folder) return false;
   LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(draft, table));
-  LACUNA_ASSIGN(const std::optional<Published> record, RecordOf(contents, file));
-  LACUNA_ASSIGN(const bool other_path, IsFromNewPath(contents, file));
-  return record && !other_path;
+  LACUNA_ASSIGN(const std::optional<Record> record, RecordOf(contents, file));
+  return record && !record->other_path;
 }
 
 Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const format::Root& draft,
@@ -113,19 +121,26 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
   LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(draft, table));
   std::map<const StagedFile*, Published> records;
   std::set<const StagedFile*> passed_over;
+  std::set<const StagedFile*> skipped;
   for (const StagedFile& file : change.files) {
-    LACUNA_ASSIGN(const std::optional<Published> record, RecordOf(contents, file));
+    LACUNA_ASSIGN(const std::optional<Record> record, RecordOf(contents, file));
     if (!record) continue;
-    LACUNA_ASSIGN(const bool other_path, IsFromNewPath(contents, file));
-    if (file.from_folder && !other_path) {
+    if (record->was_undone) {
+      const std::string& ruling = change.rulings.rolled_back;
+      if (ruling == kSkipThem) skipped.insert(&file);
+      if (!ruling.empty() || (!file.from_folder && change.files.size() == 1)) continue;
+      return WithContext(file.source.native(), WasRolledBack(change.typed, " [rows_in_doubt]"));
+    }
+    if (file.from_folder && !record->other_path) {
       passed_over.insert(&file);
     } else {
-      records[&file] = *record;
+      records[&file] = record->file;
     }
   }
   LACUNA_ASSIGN(const auto in_force, FindInForce(table, draft, change, records, workspace));
   std::vector<const StagedFile*> taken;
   for (const StagedFile& file : change.files) {
+    if (skipped.contains(&file)) continue;
     const Verdict verdict =
         rules::JudgeUpsert({.intent = file.intent,
                             .named = !file.from_folder,
@@ -156,8 +171,8 @@ Result<Change> NarrowUpsert(Table& table, const format::Root& draft, const Chang
 
 Result<std::string> NameInTable(Table& table, const format::Root& draft, const StagedFile& file) {
   LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(draft, table));
-  LACUNA_ASSIGN(const std::optional<Published> record, RecordOf(contents, file));
-  return record ? record->name : file.entry.name;
+  LACUNA_ASSIGN(const std::optional<Record> record, RecordOf(contents, file));
+  return record ? record->file.name : file.entry.name;
 }
 
 Status CheckUpsertLosesNothing(Table& table, const format::Root& draft, const Change& upsert,
@@ -165,7 +180,8 @@ Status CheckUpsertLosesNothing(Table& table, const format::Root& draft, const Ch
   const auto may_double = [](const StagedFile& file) { return file.intent.doubles; };
   if (!std::ranges::all_of(upsert.files, may_double))
     LACUNA_TRY(CheckOneRowEach(keys, deletion.keys));
-  const std::vector names(deletion.matching_files.begin(), deletion.matching_files.end());
+  const auto matching = std::views::keys(deletion.matching_files);
+  const std::vector<std::string> names(matching.begin(), matching.end());
   LACUNA_ASSIGN(const auto holders, format::FindFiles(draft.tree, table, names));
   for (const format::Column& column : draft.columns) {
     const auto lacking = std::ranges::find_if(upsert.files, [&](const StagedFile& file) {
@@ -184,6 +200,34 @@ Status CheckUpsertLosesNothing(Table& table, const format::Root& draft, const Ch
                 lacking->source.string(), Printable(column.name));
   }
   return {};
+}
+
+Result<std::vector<std::set<Published>>> FindCorrected(Table& table, const format::Tree& tree,
+                                                       const Change& upsert,
+                                                       const Deletion& deletion,
+                                                       const Workspace& workspace) {
+  std::vector<uint64_t> ends;  // Keys are numbered through the rows of all the files.
+  for (const StagedFile& file : upsert.files)
+    ends.push_back((ends.empty() ? 0 : ends.back()) + file.entry.stored_rows);
+  std::vector<std::set<Published>> corrected(upsert.files.size());
+  for (const auto& [name, chosen] : deletion.matching_files) {
+    std::map<size_t, std::vector<uint64_t>> rows_by_file;
+    auto key = chosen.keys.begin();
+    for (const format::Marks::Run& run : chosen.rows.runs()) {
+      for (uint64_t row = run.first; row < run.end(); ++row)
+        rows_by_file[std::ranges::upper_bound(ends, *key++) - ends.begin()].push_back(row);
+    }
+    LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table, {&name, 1}));
+    const format::NamedFile holder = found.front().value_or(format::NamedFile());
+    for (const auto& [file, rows] : rows_by_file) corrected.at(file).insert({name, holder.id});
+    if (!IsMergedName(name)) continue;
+    LACUNA_ASSIGN(PartialCopy copy, PartialCopy::Open(table, holder.entry, workspace.temp_dir));
+    for (const auto& [file, rows] : rows_by_file) {
+      LACUNA_ASSIGN(const std::vector<Part> parts, PartsWith(copy, format::Marks::OfRows(rows)));
+      for (const Part& part : parts) corrected[file].insert({part.name, part.id});
+    }
+  }
+  return corrected;
 }
 
 Status GiveFreeNames(Table& table, const format::Tree& tree, std::span<const Removal> removals,

@@ -1,6 +1,7 @@
 // An upsert, as a deletion of some files' keys beside which those files are added.
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -26,6 +27,13 @@ Result<Change> NarrowUpsert(Table& table, const format::Root& draft, const Chang
 // rows may have values, unless a flag allows that.
 Status CheckUpsertLosesNothing(Table& table, const format::Root& draft, const Change& upsert,
                                const format::KeySet& keys, const Deletion& deletion);
+
+// For each of the upsert's files, the published files whose rows it replaces.
+Result<std::vector<std::set<rules::Published>>> FindCorrected(Table& table,
+                                                              const format::Tree& tree,
+                                                              const Change& upsert,
+                                                              const Deletion& deletion,
+                                                              const Workspace& workspace);
 
 // Keys say what an upsert replaces, and names don't. So a file whose name stays in use gets a part
 // of its id after its stem.

@@ -53,7 +53,7 @@ class Teller {
   }
 
   void Note(std::vector<std::string>& notes) const {
-    std::vector<const FileFacts*> removed;
+    std::map<std::string_view, std::vector<const FileFacts*>> removed;  // by what took them out
     size_t doubles = 0;
     for (size_t i = 0; i < verdicts_.size(); ++i) {
       const rules::File& file = facts_.command.files[i];
@@ -66,9 +66,10 @@ class Teller {
       if (verdicts_[i] != Verdict::kRecorded && verdicts_[i] != Verdict::kRepeated) continue;
       const FileFacts& more = facts_.files[i];
       const rules::Twin& twin = more.twin;
-      const bool is_gone = twin.fate == Fate::kRemoved || twin.fate == Fate::kLeaves;
+      const bool is_undone = twin.fate == Fate::kUndone;
+      const bool is_gone = is_undone || twin.fate == Fate::kRemoved || twin.fate == Fate::kLeaves;
       if (verdicts_[i] == Verdict::kRecorded && is_gone) {
-        removed.push_back(&more);
+        removed[is_undone ? "a rollback" : "--remove"].push_back(&more);
       } else if (++doubles <= kDoublesNamedMax) {
         std::string& note = notes.emplace_back(
             std::format("leaving out {}, which has the same {} as '{}'", more.file->source.string(),
@@ -82,12 +83,13 @@ class Teller {
       notes.push_back(std::format("leaving out {} more such files", doubles - kDoublesNamedMax));
     if (doubles > 0)
       notes.emplace_back("to add its rows again, name a file itself with --allow-duplicates");
-    if (removed.empty()) return;
-    notes.push_back(std::format(
-        "leaving out {}{}, which --remove took out of the table; name a file itself to publish it "
-        "again",
-        removed.front()->file->source.string(),
-        removed.size() == 1 ? "" : " and " + Count(removed.size() - 1, "other file")));
+    for (const auto& [cause, files] : removed) {
+      notes.push_back(std::format(
+          "leaving out {}{}, which {} took out of the table; name a file itself to publish it "
+          "again",
+          files.front()->file->source.string(),
+          files.size() == 1 ? "" : " and " + Count(files.size() - 1, "other file"), cause));
+    }
   }
 
  private:
@@ -120,7 +122,8 @@ class Teller {
             "the table had another file of this name, whose rows a rewrite or an export put into "
             "files such as '{}'. If this one corrects it, take those rows out: `{}`. If it is new: "
             "`{}`",
-            twin.successor, Alone(more).With("--delete-where", "CONDITION").Text(),
+            twin.successor,
+            Alone(more).With("--allow-duplicates").With("--delete-where", "CONDITION").Text(),
             Alone(more).With("--allow-duplicates").Text());
       case Verdict::kPartlyThere:
         return InDoubt(
@@ -142,6 +145,15 @@ class Teller {
             twin.name);
       case Verdict::kMayComeBack:
         return MayComeBack(twin);
+      case Verdict::kWasRolledBack:
+        return WasRolledBack(typed_);
+      case Verdict::kMayBeBackup:
+        return InDoubt(
+            "it has the bytes that '{}' had, so it may be a backup, or a growing file that was "
+            "closed "
+            "under this name. To keep such copies out: `{}`. To take them: `{}`",
+            twin.name, typed_.With("--copies", kSkipThem).Text(),
+            typed_.With("--copies", kTakeThem).Text());
       default:
         if (verdicts_[i] == Verdict::kTwoReadings && more.file->intent.appends &&
             !facts_.command.deletes) {
@@ -222,7 +234,11 @@ class Teller {
     if (std::ranges::count(removal.words, "--remove", &TypedCommand::Word::flag) > 0)
       leave += " && " + removal.Text();
 
-    const TypedCommand replacing = BringingBack(plain.Replacing(), Verdict::kTwoReadings);
+    TypedCommand replacing = BringingBack(plain.Replacing(), Verdict::kTwoReadings);
+    if (AnyFile([](const auto& file, Verdict /*verdict*/) {
+          return !file.term && file.fate == Fate::kLeaves;
+        }))
+      replacing = replacing.Without({"--copies"}).With("--copies", kTakeThem);
     const rules::Twin& twin = facts_.files[i].twin;
     const std::string why =
         verdicts_[i] == Verdict::kNewInRemovedFolder ? "it is new in a folder that --remove names"
@@ -258,6 +274,14 @@ class Teller {
 };
 
 }  // namespace
+
+Error WasRolledBack(const TypedCommand& typed, std::string_view end) {
+  return InDoubt(
+      "a rollback took it out of the table, and nothing tells whether it was bad or only went "
+      "along. To keep such files out: `{}`. To bring them back: `{}`{}",
+      typed.With("--rolled-back", kSkipThem).Text(), typed.With("--rolled-back", kTakeThem).Text(),
+      end);
+}
 
 void TellVerdicts(const Change& change, const Terms& terms, const Facts& facts,
                   std::span<const Verdict> verdicts, Arrivals& arrivals) {

@@ -14,4 +14,7 @@ namespace lacuna::publish {
 void TellVerdicts(const Change& change, const Terms& terms, const Facts& facts,
                   std::span<const rules::Verdict> verdicts, Arrivals& arrivals);
 
+// The refusal of a file that a rollback took out. `end` follows its text.
+Error WasRolledBack(const TypedCommand& typed, std::string_view end = {});
+
 }  // namespace lacuna::publish

@@ -9,6 +9,7 @@
 #include "format/request.h"
 #include "format/tree/tree.h"
 #include "publish/change/already_done.h"
+#include "publish/change/basis.h"
 #include "publish/change/facts.h"
 #include "publish/change/folder_removals.h"
 #include "publish/change/marking.h"
@@ -32,6 +33,16 @@ Workspace WithoutRepeatedNotes(Workspace workspace) {
     if (told->notes.insert(note).second) tell(note);
   };
   return workspace;
+}
+
+bool Deletes(const PublishRequest& request) {
+  return !request.delete_where.empty() || !request.keys.list.empty() ||
+         !request.keys.upsert_by.empty();
+}
+
+bool TakesRowsOut(const PublishRequest& request) {
+  return Deletes(request) || request.replace_all || !request.remove.empty() ||
+         !request.replace.empty() || !request.resolved_removals.empty();
 }
 
 }  // namespace
@@ -63,8 +74,10 @@ Status Publication::Prepare() {
   LACUNA_TRY(FindInputs());
   std::ranges::copy(request_.replace, std::back_inserter(request_.remove));
   asked_removals_.insert(request_.remove.begin(), request_.remove.end());
-  for (const Path& list : request_.staged_lists) LACUNA_TRY(ReadList(list));
   LACUNA_ASSIGN(head_, request_.start ? request_.start : table_.Head());
+  AddToBasis(request_,
+             head_ ? Basis::Seen{head_->root.number, head_->version.token.root} : Basis::Seen());
+  for (const Path& list : request_.staged_lists) LACUNA_TRY(ReadList(list));
   if (!head_ && inputs_.empty() && change_.files.empty() && !request_.amend)
     return table_.Resolve("").status();
   start_ = DraftAfter(table_, head_).root;
@@ -76,6 +89,8 @@ Status Publication::Prepare() {
   if (request_.split_compacted || change_.deletes() || format::LiveOf(start_))
     change_.split = std::bind_front(&FileSplitter::Split, &splitter_);
   change_.replace_all = request_.replace_all;
+  change_.rulings = request_.rulings;
+  change_.leaves_moved_rows = request_.allow_duplicates;
   if (request_.staged_lists.empty()) {
     change_.typed = request_.typed;
   } else if (change_.typed.table.empty() && !request_.delete_where.empty()) {
@@ -124,6 +139,8 @@ Status Publication::ResolveVersions() {
     LACUNA_ASSIGN(basis_, resolve(request_.based_on));
     Result<Snapshot> basis = table_.Open(basis_.value());
     if (basis.ok()) change_.based_on = std::move(basis->root);
+    if (change_.basis)
+      change_.basis->number = std::min(change_.basis->number, basis_.value().token.number);
     if (basis_status_.ok()) basis_status_ = basis.status();
     if (!basis.ok() && basis.error().code != Code::kStale) return basis.error();
   }
@@ -170,9 +187,8 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
 Result<std::optional<Draft>> Publication::DraftOn(const std::optional<Snapshot>& head,
                                                   Problems& problems) const {
   LACUNA_TRY(basis_status_);
-  LACUNA_ASSIGN(std::optional<Draft> draft,
-                DraftChange(table_, head, change_, workspace_, problems));
-  if (draft) {
+  Result<std::optional<Draft>> draft = DraftChange(table_, head, change_, workspace_, problems);
+  if (draft.ok() ? draft->has_value() : draft.error().reason == Reason::kTableChanged) {
     LACUNA_TRY(CheckHead(head));
   }
   return draft;
@@ -211,6 +227,12 @@ Ask Publication::AsAsk() const {
 }
 
 Status Publication::CheckFitsOneList() const {
+  if (!request_.staged_lists.empty()) {
+    Problems conflicts;
+    LACUNA_TRY(CheckBasis(table_, head_ ? head_->root : format::Root(), start_, change_, workspace_,
+                          conflicts));
+    LACUNA_TRY(conflicts.ToStatus());
+  }
   const Scoped all = Scoped::Of(request_);
   const auto has_all = [&](const StagedFile& file) {
     return file.intent == all.intent && file.before == all.before &&
@@ -264,6 +286,14 @@ Status Publication::FindInputs() {
   return {};
 }
 
+void Publication::AddToBasis(const PublishRequest& part, const Basis::Seen& seen) {
+  if (!TakesRowsOut(part) && part.columns.drop.empty()) return;
+  Basis& basis = change_.basis ? *change_.basis : change_.basis.emplace(UINT64_MAX);
+  if (seen.number != 0) basis.seen.push_back(seen);
+  if (TakesRowsOut(part)) basis.number = std::min(basis.number, seen.number);
+  basis.is_staged = basis.is_staged || (&part != &request_ && Deletes(part));
+}
+
 Status Publication::ReadList(const Path& path) {
   LACUNA_ASSIGN(StagedList list, ReadStagedList(path));
   if (list.table != table_.name()) {
@@ -289,8 +319,11 @@ Status Publication::ReadList(const Path& path) {
   if (names_columns && list.staged_at != 0)
     change_.options_seen_in =
         std::min(list.staged_at, change_.options_seen_in.value_or(UINT64_MAX));
+  if (list.asked_removals || list.staged_at != 0)
+    AddToBasis(alone, {list.staged_at, list.staged_on});
   for (const auto& [name, id] : alone.resolved_removals) {
-    staged_at_.emplace(name, list.staged_at);
+    uint64_t& oldest = staged_at_.try_emplace(name, list.staged_at).first->second;
+    oldest = std::min(oldest, list.staged_at);
     if (given.intent.rewrites) rewritten_.insert(name);
     if (!list.asked_removals) asked_removals_.insert(name);
   }
@@ -335,6 +368,8 @@ Status Publication::ResolveRemovals() {
   rules::PlaceComparer places(start_.columns, change_.columns.rename);
   LACUNA_ASSIGN(auto expanded,
                 ExpandRemovals(tree, table_, start_, places, request_.remove, request_.replace));
+  // A list has seen its file earlier than this command has.
+  std::erase_if(expanded, [&](const std::string& name) { return staged_at_.contains(name); });
   removed_.merge(expanded);
   for (const std::string& term : asked_removals_) change_.terms[term] = false;
   for (const std::string& term : request_.replace) change_.terms[term] = true;

@@ -57,7 +57,8 @@ class Publication {
   Status CheckHead(const std::optional<Snapshot>& head) const;
   // See retries.h. Call it after StartWriting. Its drafter refers to this publication.
   Ask AsAsk() const;
-  // Fails if its files came with different options, which one list can't say.
+  // Fails if its files came with different options, which one list can't say. So it does if a list
+  // that it takes in could no longer be committed, since the new list has only today's basis.
   Status CheckFitsOneList() const;
 
   // Equal for two runs of the same command on files of the same names.
@@ -116,6 +117,8 @@ class Publication {
   Result<bool> HasRowsOf(const StagedFile& file);
   Status FindInputs();
   Status ReadList(const Path& path);
+  // Of the command itself, or of one of its lists. `seen` has the number 0 if there was no table.
+  void AddToBasis(const PublishRequest& part, const Basis::Seen& seen);
   Status Include(StagedFile file, const Scoped& given);
 
   // A folder stands for every file published below it, even one that is now merged elsewhere.

@@ -28,6 +28,12 @@ constexpr auto kTexts = std::to_array<Named<std::string>>({
 constexpr auto kKeys = std::to_array<std::pair<std::string_view, std::string Change::Keys::*>>({
     {"upsert-by", &Change::Keys::upsert_by},
     {"key-columns", &Change::Keys::columns},
+    {"key-folders", &Change::Keys::folders},
+});
+
+constexpr auto kRulings = std::to_array<std::pair<std::string_view, std::string Rulings::*>>({
+    {"rolled-back", &Rulings::rolled_back},
+    {"copies", &Rulings::copies},
 });
 
 constexpr const char* kDeleteKeys = "delete-keys";
@@ -84,6 +90,9 @@ Status AddOption(const StagedOption& option, PublishRequest& request) {
   for (const auto& [name, field] : kKeys) {
     if (option.name == name) return Agree(option, option.value, request.keys.*field);
   }
+  for (const auto& [name, field] : kRulings) {
+    if (option.name == name) return Agree(option, option.value, request.rulings.*field);
+  }
   if (option.name == kDeleteKeys) return AddKeyList(option, request);
   if (option.name == kSortBy || option.name == kRowGroupRows) return AddOrder(option, request);
   if (option.name == "remove") {
@@ -125,6 +134,10 @@ StagedOptions OptionsOf(const PublishRequest& request) {
   }
   for (const auto& [name, field] : kKeys) {
     if (!(request.keys.*field).empty()) options.push_back({std::string(name), request.keys.*field});
+  }
+  for (const auto& [name, field] : kRulings) {
+    if (!(request.rulings.*field).empty())
+      options.push_back({std::string(name), request.rulings.*field});
   }
   if (!request.keys.list.empty()) options.push_back({kDeleteKeys, request.keys.list});
   if (request.mark) options.push_back({*request.mark ? kMark : kNoMark});

@@ -7,10 +7,17 @@
 #include <arrow/table.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "base/temporary.h"
 #include "base/text.h"
+#include "base/unicode.h"
+#include "format/columns/partition.h"
+#include "format/columns/widening.h"
+#include "format/token.h"
 #include "mend/mend.h"
+#include "publish/columns/passed_names.h"
+#include "publish/input/input_files.h"
 
 namespace lacuna::publish {
 namespace {
@@ -28,7 +35,67 @@ Error BadList(std::string_view cause) {
               kSource, Printable(cause));
 }
 
+// Arrow takes all that follows an open quote for one cell, and with it the later keys.
+Status CheckQuotesClose(std::string_view text, char delimiter) {
+  const std::string ends = {delimiter, '\r', '\n'};
+  for (size_t at = 0; at < text.size(); at = text.find_first_of(ends, at) + 1) {
+    if (text[at] != '"') continue;
+    const size_t opened = at;
+    while (at < text.size() && text[at] == '"')
+      at = std::min(text.find('"', at + 1), text.size()) + 1;
+    if (at < text.size() &&
+        (ends.find(text[at]) != ends.npos || at < text.find_first_of("\r\n", opened)))
+      continue;
+    return BadList(std::format("the quote that opens in line {} is not closed",
+                               std::ranges::count(text.substr(0, opened), '\n') + 1));
+  }
+  return {};
+}
+
+bool IsNumberLike(const std::optional<std::string>& cell, const std::regex& form) {
+  constexpr size_t kNumberBytesMax = 64;
+  return cell && cell->size() <= kNumberBytesMax && std::regex_match(*cell, form);
+}
+
+bool HasDecimalComma(const std::optional<std::string>& cell) {
+  static const std::regex form(R"( *[-+]?[\d.]*\d,\d+ *)");
+  return cell && cell->find(',') != std::string::npos && IsNumberLike(cell, form);
+}
+
+// Where commas mark fractions, 12.000 is twelve thousand. Nobody writes an integer so otherwise.
+Status CheckNotGrouped(const format::KeySet::Texts& keys, const format::Column& column,
+                       bool has_decimal_commas) {
+  static const std::regex grouped(R"( *[-+]?[1-9]\d{0,2}\.\d{3} *)");
+  const bool has_fractions = format::IsFloating(column.type) || column.type.starts_with("DECIMAL");
+  const bool is_whole =
+      format::RangeOf(column.type) || (has_fractions && column.type.ends_with(",0)"));
+  if (!is_whole && !(has_fractions && has_decimal_commas)) return {};
+  const std::string* doubtful = nullptr;
+  for (const std::optional<std::string>& key : keys) {
+    if (!key || key->find('.') == std::string::npos) continue;
+    if (!IsNumberLike(key, grouped)) return {};  // So its points mark fractions.
+    doubtful = &*key;
+  }
+  if (doubtful == nullptr) return {};
+  return Fail(Code::kInvalid, Reason::kBadKey,
+              "{} has '{}' for the key '{}', whose point may mark thousands or a fraction; save it "
+              "without separators of thousands, and with commas between the cells [bad_key]",
+              kSource, *doubtful, Printable(column.name));
+}
+
 }  // namespace
+
+std::string KeyFoldersOf(const Path& list, const Path& base) {
+  const Path top = base.empty() ? Path() : AbsolutePath(base) / "";
+  std::array<std::string, 2> folders;  // above the base, and below it
+  size_t side = 0;
+  Path path;
+  for (const Path& part : AbsolutePath(list).parent_path()) {
+    if (format::ParsePartitionFolder(part.native())) folders.at(side) += part.native() + '/';
+    if ((path /= part) / "" == top) side = 1;
+  }
+  return folders[1].empty() ? folders[0] : folders[0] + '/' + folders[1];
+}
 
 std::vector<std::string> SplitKeyNames(std::string_view text) {
   std::vector<std::string> names(text.empty() ? 0 : 1);
@@ -57,10 +124,19 @@ Result<MendedFile> MendAndSeal(const format::ByteSource& file, const Workspace& 
   return MendedFile{std::move(mended.file), {bytes, footer}};
 }
 
-Result<KeyList> KeyList::Read(std::string_view bytes, const Workspace& workspace) {
+Result<KeyList> KeyList::Read(std::string_view bytes, std::string_view folders,
+                              const Workspace& workspace) {
   KeyList list;
+  list.folders_above_base_ = SIZE_MAX;
+  for (; folders.ends_with('/'); folders.remove_prefix(folders.find('/') + 1)) {
+    if (auto value = format::ParsePartitionFolder(folders.substr(0, folders.find('/')))) {
+      list.folders_.push_back(*std::move(value));
+    } else {
+      list.folders_above_base_ = list.folders_.size();
+    }
+  }
   if (!bytes.starts_with(format::kParquetMagic)) {
-    LACUNA_TRY(list.ReadCsv(DecodeTextFile(bytes)));
+    LACUNA_TRY(list.ReadCsv(ToUtf8(bytes)));
     return list;
   }
   Result<MendedFile> file = MendAndSeal(format::ByteSource::Of(bytes), workspace);
@@ -72,13 +148,15 @@ Result<KeyList> KeyList::Read(std::string_view bytes, const Workspace& workspace
 }
 
 Status KeyList::ReadCsv(std::string text) {
-  text.erase(0, text.find_first_not_of('\n')) += '\n';
+  text.erase(0, text.find_first_not_of("\r\n")) += '\n';
   auto reading = arrow::csv::ReadOptions::Defaults();
   reading.use_threads = false;
   auto parsing = arrow::csv::ParseOptions::Defaults();
   parsing.newlines_in_values = true;
-  if (const char first = text[text.find_first_of(",;\t|\n")]; first != '\n')
+  if (const char first = text[text.find_first_of(",;\t|\r\n")]; first != '\r' && first != '\n')
     parsing.delimiter = first;
+  LACUNA_TRY(CheckQuotesClose(text, parsing.delimiter));
+  has_decimal_commas_ = parsing.delimiter == ';';
   auto converting = arrow::csv::ConvertOptions::Defaults();
   converting.default_column_type = arrow::utf8();
   converting.null_values = {""};  // NA and NULL are symbols too.
@@ -97,8 +175,25 @@ Status KeyList::ReadCsv(std::string text) {
     for (const auto& chunk : (*table)->column(i)->chunks()) {
       for (const auto value : arrow::StringArray(chunk->data())) texts.emplace_back(value);
     }
+    if (parsing.delimiter != ',' && !has_decimal_commas_)
+      has_decimal_commas_ = std::ranges::any_of(texts, HasDecimalComma);
   }
   return {};
+}
+
+std::vector<std::string> KeyList::Names(std::span<const format::Column> columns) const {
+  std::vector<std::string> names = names_;
+  // pandas saves a frame's row numbers too, unless it is told not to.
+  if (names.size() > 1) std::erase(names, names.front().empty() ? "" : "__index_level_0__");
+  if (names.empty()) names = names_;
+  for (size_t i = 0; i < folders_.size(); ++i) {
+    const format::Column* column = ColumnTaking(columns, folders_[i].column);
+    if (column == nullptr && i < folders_above_base_) continue;
+    const std::string& name = column != nullptr ? column->name : folders_[i].column;
+    if (std::ranges::none_of(names, std::bind_front(format::SameColumnName, name)))
+      names.push_back(name);
+  }
+  return names;
 }
 
 Status KeyList::AddTo(format::KeySet& keys, std::span<const format::Column> columns) const {
@@ -107,7 +202,17 @@ Status KeyList::AddTo(format::KeySet& keys, std::span<const format::Column> colu
   std::vector<format::KeySet::Texts> texts;
   for (const format::Column& column : columns) {
     const auto is_it = std::bind_front(format::SameColumnName, column.name);
-    if (const auto count = std::ranges::count_if(names_, is_it); count != 1) {
+    const auto count = std::ranges::count_if(names_, is_it);
+    const auto folder = std::find_if(folders_.rbegin(), folders_.rend(), [&](const auto& value) {
+      return column.IsStoredAs(value.column, format::kVersionNumberMax);
+    });
+    if (count == 0 && folder != folders_.rend()) {
+      LACUNA_ASSIGN(const auto typed, format::ReadPartitionValue(*folder, column.type));
+      stored.emplace_back(column.name, column.type).constant = typed.value.text;
+      if (!footer) texts.emplace_back(texts_.front().size(), typed.value.text);
+      continue;
+    }
+    if (count != 1) {
       return Fail(Code::kInvalid, Reason::kNoSuchColumn, "{} must have one column '{}', and has {}",
                   kSource, Printable(column.name), count);
     }
@@ -115,6 +220,7 @@ Status KeyList::AddTo(format::KeySet& keys, std::span<const format::Column> colu
     if (footer) {
       stored.push_back({column.name, column.type, place, {}, footer->columns()[place].type});
     } else {
+      LACUNA_TRY(CheckNotGrouped(texts_[place], column, has_decimal_commas_));
       texts.push_back(texts_[place]);
     }
   }

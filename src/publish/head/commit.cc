@@ -195,7 +195,8 @@ Draft DraftRollback(const Table& table, const std::optional<Snapshot>& head,
   draft.root.dropped_columns = earlier.dropped_columns;
   // Going back must not let files out that the user has since asked to keep in, nor versions
   // expire.
-  auto later = std::exchange(draft.root.properties, earlier.properties);
+  auto later = head ? head->root.properties : earlier.properties;
+  draft.root.properties = earlier.properties;
   for (const char* const key : {kSpreadProperty, format::kLiveProperty}) {
     draft.root.properties.erase(key);
     draft.root.properties.insert(later.extract(key));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstdlib>
 
 #include "base/bytes.h"
 #include "base/clock.h"
@@ -63,6 +64,14 @@ Status CheckListsAgree(Table& table, const format::Tree& tree, std::span<const G
               "leave it out [list_used]",
               *used, lists[used - users.begin()].path.string(),
               lists[fresh - users.begin()].path.string());
+}
+
+Result<uint64_t> VersionThatUsed(Table& table, const format::Tree& tree,
+                                 std::span<const GivenList> lists) {
+  if (lists.empty()) return uint64_t{0};
+  const std::string key = KeyOf(lists.front().id);
+  LACUNA_ASSIGN(const auto users, format::FindNotes(tree, table, {&key, 1}));
+  return uint64_t{std::strtoull(users.front().c_str(), nullptr, 10)};
 }
 
 Status RecordLists(Table& table, std::span<const GivenList> lists, uint64_t number) {

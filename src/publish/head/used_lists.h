@@ -27,6 +27,10 @@ std::string ListIdOf(std::string_view bytes);
 // If they have used all, the command repeats a commit, which changes nothing by halves.
 Status CheckListsAgree(Table& table, const format::Tree& tree, std::span<const GivenList> lists);
 
+// The number of the version whose commit used the first of them, or 0.
+Result<uint64_t> VersionThatUsed(Table& table, const format::Tree& tree,
+                                 std::span<const GivenList> lists);
+
 // A version notes its lists in its tree. This is for a commit that made none, and found the table
 // as version `number` has it.
 Status RecordLists(Table& table, std::span<const GivenList> lists, uint64_t number);

@@ -113,6 +113,7 @@ class Decoder {
     if (in.rest().empty()) return in.ok();
     list_.typed.resize(in.Count(2));
     for (TypedWord& word : list_.typed) word = {std::string(in.String()), std::string(in.String())};
+    if (!in.rest().empty()) list_.staged_on = in.Hash();
     return in.ok();
   }
 
@@ -191,7 +192,8 @@ std::string StagedListEncoder::Add(const StagedOption& option) {
 std::string StagedListEncoder::End(std::string_view id, uint64_t staged_at,
                                    std::span<const StagedFile> files,
                                    const std::set<std::string>& asked_removals,
-                                   std::span<const TypedWord> typed) {
+                                   std::span<const TypedWord> typed,
+                                   const std::optional<Digest>& staged_on) {
   if (id.empty()) return Frame(Record::kEnd, "");
   ByteWriter out;
   out.String(id);
@@ -205,6 +207,7 @@ std::string StagedListEncoder::End(std::string_view id, uint64_t staged_at,
     out.String(flag);
     out.String(value);
   }
+  if (staged_on) out.Hash(*staged_on);
   return Frame(Record::kEnd, out.view());
 }
 

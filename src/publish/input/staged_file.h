@@ -88,7 +88,8 @@ class StagedListEncoder {
   static std::string End(std::string_view id = {}, uint64_t staged_at = 0,
                          std::span<const StagedFile> files = {},
                          const std::set<std::string>& asked_removals = {},
-                         std::span<const TypedWord> typed = {});
+                         std::span<const TypedWord> typed = {},
+                         const std::optional<Digest>& staged_on = {});
 
  private:
   std::unordered_set<Digest> schemas_written_;
@@ -100,6 +101,7 @@ struct StagedList {
   StagedOptions options;
   std::string id;  // see publish/head/used_lists.h; empty if an earlier release wrote the list
   uint64_t staged_at = 0;  // the number of the version that its removals refer to, if known
+  std::optional<Digest> staged_on;  // that version's root, likewise
   // What --remove was given, with folders as they were typed. Earlier releases did not say.
   std::optional<std::set<std::string>> asked_removals;
   std::vector<TypedWord> typed;  // the command that wrote it, if known

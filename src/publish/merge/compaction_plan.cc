@@ -25,10 +25,7 @@ struct OpenGroup {
   size_t index = 0;
   uint64_t row_groups = 0;
   uint64_t bytes = 0;
-  uint64_t written_at = 0;
-  bool has_correction = false;
-  // The latest of the files since, which it would jump over.
-  std::optional<uint64_t> passed_written_at;
+  std::optional<Digest> key;
 };
 
 }  // namespace
@@ -56,43 +53,30 @@ Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& foo
   return Sha256(out.view());
 }
 
+std::string LaneOf(const format::FileEntry& file, Passing passing) {
+  return passing == Passing::kNone ? "" : PartitionKey(file);
+}
+
 std::vector<std::vector<size_t>> PlanCompaction(std::span<const format::FileEntry> files,
                                                 std::span<const std::optional<Digest>> keys,
-                                                const CompactionLimits& limits,
-                                                const std::set<uint64_t>& corrections) {
+                                                const CompactionLimits& limits, Passing passing) {
   std::vector<std::vector<size_t>> groups;
-  std::map<std::string, std::map<Digest, OpenGroup>> open_by_partition;
+  std::map<std::string, OpenGroup> open_by_lane;
   for (size_t place = 0; place < files.size(); ++place) {
     const format::FileEntry& file = files[place];
-    std::map<Digest, OpenGroup>& open = open_by_partition[PartitionKey(file)];
-    const std::optional<Digest>& key = keys[place];
-    if (!key) {
-      open.clear();
+    OpenGroup& group = open_by_lane[LaneOf(file, passing)];
+    if (!keys[place]) {
+      group = {};
       continue;
     }
-    const bool corrects = corrections.contains(file.written_at);
-    std::erase_if(open, [&](const auto& each) {
-      const auto& [other, group] = each;
-      if (other == *key) return corrects && group.passed_written_at;
-      return corrects || group.has_correction || group.written_at > file.written_at;
-    });
-    for (auto& [other, passed] : open) {
-      if (other != *key)
-        passed.passed_written_at = std::max(passed.passed_written_at.value_or(0), file.written_at);
-    }
-    const bool first = !open.contains(*key);
-    OpenGroup& group = open[*key];
-    if (first || group.passed_written_at > file.written_at ||
-        group.row_groups + file.row_groups > limits.row_groups_max ||
+    if (group.key != keys[place] || group.row_groups + file.row_groups > limits.row_groups_max ||
         group.bytes + file.size > limits.bytes_max) {
-      group = {.index = groups.size()};
+      group = {.index = groups.size(), .key = keys[place]};
       groups.emplace_back();
     }
     groups[group.index].push_back(place);
     group.row_groups += file.row_groups;
     group.bytes += file.size;
-    group.written_at = std::max(group.written_at, file.written_at);
-    group.has_correction = group.has_correction || corrects;
   }
   return groups;
 }

@@ -3,8 +3,8 @@
 
 #include <cstdint>
 #include <optional>
-#include <set>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/hash.h"
@@ -29,13 +29,19 @@ bool IsSmall(const format::FileEntry& file, const CompactionLimits& limits);
 Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& footer,
                         std::span<const format::Column> columns);
 
-// Groups of candidates with equal keys, as ascending places in `files`. A file with no key is no
-// candidate, and no group spans one of its own partition, so that each covers a narrow range of
-// time. Nor does a file jump over a correction: one that was written after a file that follows it,
-// or by one of the versions in `corrections`. A group that has a correction jumps over nothing.
+// Which files the rows of a merge may move past.
+enum class Passing : uint8_t {
+  kNone,             // So every row keeps its place, and every tie its winner.
+  kOtherPartitions,  // For a compaction that was asked to sort.
+};
+
+// Equal for files that must keep their order among each other.
+std::string LaneOf(const format::FileEntry& file, Passing passing);
+
+// Groups of neighbours in a lane that have equal keys, as ascending places in `files`. A file with
+// no key is in no group.
 std::vector<std::vector<size_t>> PlanCompaction(std::span<const format::FileEntry> files,
                                                 std::span<const std::optional<Digest>> keys,
-                                                const CompactionLimits& limits,
-                                                const std::set<uint64_t>& corrections = {});
+                                                const CompactionLimits& limits, Passing passing);
 
 }  // namespace lacuna::publish

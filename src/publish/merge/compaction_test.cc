@@ -19,15 +19,15 @@ Groups Plan(std::string_view letters, uint64_t row_groups_max) {
     files.push_back({.size = 100, .row_groups = letter == '#' ? row_groups_max : 2});
     keys.push_back(letter == '#' ? std::nullopt : std::optional(Sha256({&letter, 1})));
   }
-  return PlanCompaction(files, keys, {.row_groups_max = row_groups_max});
+  return PlanCompaction(files, keys, {.row_groups_max = row_groups_max}, Passing::kNone);
 }
 
 TEST(CompactionPlan, FillsGroupsUpToTheLimit) {
   EXPECT_EQ(Plan("aaaaaaa", 6), (Groups{{0, 1, 2}, {3, 4, 5}, {6}}));
 }
 
-TEST(CompactionPlan, KeepsKeysApartAndNeverSpansALargeFile) {
-  EXPECT_EQ(Plan("abab#aa#a", 100), (Groups{{0, 2}, {1, 3}, {5, 6}, {8}}));
+TEST(CompactionPlan, MergesOnlyNeighbours) {
+  EXPECT_EQ(Plan("abba#aa#a", 100), (Groups{{0}, {1, 2}, {3}, {5, 6}, {8}}));
 }
 
 TEST(CompactionPlan, FilesThatDisagreeOnADroppedColumnStayApart) {

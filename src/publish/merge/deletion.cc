@@ -59,6 +59,16 @@ Result<std::vector<std::string>> PartsEmptied(PartialCopy& copy, const Marks& go
 
 }  // namespace
 
+Result<std::vector<Part>> PartsWith(PartialCopy& merged, const Marks& rows) {
+  uint64_t all = 0;
+  for (uint32_t group = 0; group < merged.footer().row_group_count(); ++group)
+    all += merged.footer().rows(group);
+  LACUNA_ASSIGN(std::vector<Part> parts,
+                PartsLeft(merged, Marks::OfRuns({{0, all}}).Without(rows)));
+  std::erase_if(parts, std::bind_front(HasNoRows, std::cref(merged.footer())));
+  return parts;
+}
+
 Result<EditedFile> RowRemover::Without(PartialCopy& copy, const Marks& rows) {
   const format::Footer& footer = copy.footer();
   LACUNA_TRY(copy.FetchAll());
@@ -97,6 +107,8 @@ Result<Deletion> RowRemover::DeleteFrom(const FileEntry& file, const format::Roo
   LACUNA_ASSIGN(Chosen chosen, choice_.find(file, copy, threads_max));
   const Marks gone = file.marks.With(chosen.rows);
   Deletion deletion{gone.count() - file.marks.count(), std::move(chosen.keys)};
+  if (deletion.rows > 0)
+    deletion.matching_files[file.name] = {gone.Without(file.marks), deletion.keys};
   if (means_ == Means::kMark ? deletion.rows == 0 : chosen.rows.empty()) return deletion;
   if (gone.count() == file.stored_rows) deletion.emptied = {file.name};
   if (!writing_ || !deletion.emptied.empty()) return deletion;
@@ -172,7 +184,7 @@ Result<Deletion> RowRemover::Delete(const format::Root& root, const RowChoice& c
   Deletion all;
   for (size_t i = 0; i < files.size(); ++i) {
     all.rows += each[i].rows;
-    if (each[i].rows > 0) all.matching_files.insert(files[i].name);
+    all.matching_files.insert(each[i].matching_files.begin(), each[i].matching_files.end());
     std::ranges::copy(each[i].keys, std::back_inserter(all.keys));
     std::ranges::copy(each[i].updated, std::back_inserter(all.updated));
     std::ranges::copy(each[i].emptied, std::back_inserter(all.emptied));

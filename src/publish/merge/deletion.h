@@ -28,14 +28,17 @@ enum class Means : uint8_t {
 
 // What a choice of rows does to one version.
 struct Deletion {
-  uint64_t rows = 0;           // that the version had
-  std::vector<uint32_t> keys;  // of each, if keys chose them
-  std::set<std::string> matching_files;
-  std::vector<format::FileEntry> updated;  // under their old names
-  std::vector<std::string> emptied;        // files that have no row left
+  uint64_t rows = 0;                             // that the version had
+  std::vector<uint32_t> keys;                    // of each, if keys chose them
+  std::map<std::string, Chosen> matching_files;  // by name, with just the rows that each loses
+  std::vector<format::FileEntry> updated;        // under their old names
+  std::vector<std::string> emptied;              // files that have no row left
   std::vector<std::string> emptied_parts;  // likewise, of files that were merged into the updated
   format::Marks erased;                    // Of one file: the stored rows that its new copy lacks.
 };
+
+// The parts of a merged file that have some of those rows.
+Result<std::vector<Part>> PartsWith(PartialCopy& merged, const format::Marks& rows);
 
 // Until StartWriting() it only counts rows, and makes no file.
 class RowRemover {

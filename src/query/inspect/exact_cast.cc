@@ -1,6 +1,7 @@
 #include "query/inspect/exact_cast.h"
 
 #include <cmath>
+#include <format>
 #include <limits>
 
 #include "duckdb/common/exception/conversion_exception.hpp"
@@ -25,8 +26,34 @@ std::optional<std::pair<format::Int128, int>> NumberIn(std::string text) {
   return std::pair(units, units == 0 ? 0 : scale);
 }
 
+std::string SignificantDigits(std::string_view number) {
+  std::string digits(number.substr(0, number.find_first_of("eE")));
+  std::erase_if(digits, [](char each) { return each < '0' || each > '9'; });
+  digits.erase(digits.find_last_not_of('0') + 1);
+  return digits.erase(0, digits.find_first_not_of('0'));
+}
+
+// Whether the text is how some program would print the value: in the fewest digits, or in more.
+template <typename Float>
+bool IsPrintOf(const std::string& text, Float value) {
+  const std::string digits = SignificantDigits(text);
+  return digits.empty() || digits == SignificantDigits(std::format("{}", value)) ||
+         digits == SignificantDigits(std::format("{:.{}e}", value, digits.size() - 1));
+}
+
+// The engine would drop a date before it, and an offset after it.
+bool IsOnlyATime(std::string_view text) {
+  const size_t end = std::min(text.find_first_not_of("0123456789:. "), text.size());
+  return text.find_first_not_of("Z+-0: ", end) == std::string_view::npos && text.find(':') < end;
+}
+
 bool SaysJust(duck::ClientContext& context, const std::string& text, const Value& read) {
   const LogicalType& type = read.type();
+  if (type == LogicalType::FLOAT) return IsPrintOf(text, read.GetValue<float>());
+  if (type == LogicalType::DOUBLE) return IsPrintOf(text, read.GetValue<double>());
+  const bool is_time =
+      type.id() == duck::LogicalTypeId::TIME || type.id() == duck::LogicalTypeId::TIME_NS;
+  if (is_time && !IsOnlyATime(text)) return false;
   if (type.IsNumeric() && !type.IsFloating()) {
     // A spreadsheet saves a long id as 1.23457E+15. Arrow writes a decimal zero as 0E-8.
     const size_t exponent = text.find_first_of("eE");
@@ -59,6 +86,9 @@ bool IsExact(duck::ClientContext& context, const Value& given, const Value& read
   if (given.type().id() == duck::LogicalTypeId::VARCHAR)
     return SaysJust(context, duck::StringValue::Get(given), read);
   if (MayBeRoundedInteger(given) && !read.type().IsFloating()) return false;
+  // Whoever wrote the FLOAT 100.1 meant 100.1, which it does not widen to.
+  if (given.type() == LogicalType::FLOAT && read.type() == LogicalType::DOUBLE)
+    return std::format("{}", given.GetValue<float>()) == std::format("{}", read.GetValue<double>());
   return Value::NotDistinctFrom(read.CastAs(context, given.type()), given);
 }
 

@@ -92,9 +92,10 @@ class EngineKeySet final : public format::KeySet {
              std::span<const ExportColumn> columns, Types types) override {
     Clause clause = ClauseOf(columns);
     for (ExportColumn& column : clause.columns) {
-      // A table takes whole floats as integers, however large they are.
-      if (types == Types::kAny || format::IsFloating(column.source_type))
-        column.type = column.source_type;
+      // A table takes whole floats as integers, however large they are, and integers as floats.
+      const bool may_round = types == Types::kAny || format::IsFloating(column.source_type) ||
+                             format::IsFloating(column.type);
+      if (column.source && may_round) column.type = column.source_type;
     }
     return CatchBadKey(source, [&]() -> Status {
       const BoundClause bound(clause);

@@ -42,6 +42,20 @@ Result<std::string> Contents::Note(const std::string& key) {
   return std::move(values.front());
 }
 
+Result<std::vector<Contents::Copy>> Contents::DecodeCopies(std::string_view note) {
+  std::vector<Copy> copies;
+  ByteReader in(note);
+  while (!in.rest().empty()) {
+    Copy& copy = copies.emplace_back();
+    copy.name = in.String();
+    copy.intent = in.U8() == 0 ? Intent::kOnce : Intent::kDuplicate;
+    copy.place.folders.resize(in.Count(2 * sizeof(uint64_t)));
+    for (Place::Folder& folder : copy.place.folders) folder = {in.U64(), in.U64(), in.U8() != 0};
+  }
+  if (!in.ok()) return format::BadTree("a note on a file's copies is malformed");
+  return copies;
+}
+
 Status Contents::Load(std::span<const Digest> ids) {
   std::vector<Digest> wanted;
   std::vector<std::string> keys;
@@ -54,15 +68,8 @@ Status Contents::Load(std::span<const Digest> ids) {
   std::vector<std::string> names;
   for (size_t i = 0; i < values.size(); ++i) {
     if (const auto fresh = notes_.find(keys[i]); fresh != notes_.end()) values[i] = fresh->second;
-    ByteReader in(values[i]);
-    while (!in.rest().empty()) {
-      Copy& copy = copies_[wanted[i]].emplace_back();
-      copy.name = names.emplace_back(in.String());
-      copy.intent = in.U8() == 0 ? Intent::kOnce : Intent::kDuplicate;
-      copy.place.folders.resize(in.Count(2 * sizeof(uint64_t)));
-      for (Place::Folder& folder : copy.place.folders) folder = {in.U64(), in.U64(), in.U8() != 0};
-    }
-    if (!in.ok()) return format::BadTree("a note on a file's copies is malformed");
+    LACUNA_ASSIGN(copies_[wanted[i]], DecodeCopies(values[i]));
+    for (const Copy& copy : copies_[wanted[i]]) names.push_back(copy.name);
   }
   return search_.Find<format::Page::Name>(tree_.names, names).status();
 }
@@ -102,7 +109,7 @@ Result<Contents::Trail> Contents::Follow(const Published& start, const Published
     }
     if ((listed && !stays) || inherited_.contains(file)) {
       trail.some_leave = true;
-      if (successor.empty()) twin.leaver = file.name;
+      (successor.empty() ? twin.leaver : twin.leaving_heir) = file.name;
     }
     if (!listed && !successor.empty()) twin.lost_heirs.push_back(file);
     if (stays) ahead.emplace_back(Published{record->absorber_name, record->absorber_id}, successor);
@@ -162,10 +169,11 @@ Result<Heirs> Contents::HeirsOf(const Published& file) {
       const bool listed = records[i] != nullptr && records[i]->id == files[i].id;
       if (const auto& named = found[i]; listed && named) {
         const bool leaves = leaving_.contains(names[i]) || leaving_.contains(named->entry.name);
-        if (!leaves) heirs.files.push_back(files[i]);
+        (leaves ? heirs.gone : heirs.files).push_back(files[i]);
         heirs.all = heirs.all && !leaves;
         continue;
       }
+      if (files[i] != file) heirs.gone.push_back(files[i]);
       LACUNA_ASSIGN(const std::string fate, Note(SuccessorsKey(files[i])));
       LACUNA_ASSIGN(std::vector<Published> next, SuccessorsIn(fate));
       if (listed) next.push_back({records[i]->absorber_name, records[i]->absorber_id});
@@ -228,6 +236,11 @@ Place Contents::PlaceOf(const Published& file) const {
   const std::vector<Copy>& copies = copies_.at(file.id);
   const auto own = std::ranges::find(copies, file.name, &Copy::name);
   return own == copies.end() ? Place() : own->place;
+}
+
+Result<bool> Contents::LosesRows(const Published& file) {
+  LACUNA_ASSIGN(const Trail trail, Follow(file, nullptr));
+  return trail.some_leave;
 }
 
 Result<bool> Contents::IsLeaving(const Published& file, const Place& place) {

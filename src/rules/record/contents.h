@@ -24,6 +24,8 @@ namespace lacuna::rules {
 
 // `lacuna sync` leaves a note on each file that it copies, under this prefix.
 inline constexpr std::string_view kSyncNotePrefix = "sync/";
+// Takes the place of such a note once another command has written that name.
+inline constexpr std::string_view kNotSynced = "-";
 
 // A user's file, as it was published.
 struct Published {
@@ -41,11 +43,13 @@ struct Twin {
   std::string successor;
   std::string leaver;                 // for kLeaves, the name by which the rows are taken out
   std::vector<Published> lost_heirs;  // files that took its rows, and have left
+  std::string leaving_heir;           // one that took its rows, and is leaving
 };
 
 // The files that have what is left of a file's rows.
 struct Heirs {
   std::vector<Published> files;
+  std::vector<Published> gone;  // that had some of them, and have left or are leaving
   bool all = true;  // No file that took some of the rows has been removed, or is leaving.
 };
 
@@ -94,6 +98,24 @@ class Contents {
   Result<uint64_t> CameAt(const Published& file);
   // Where a file that has been loaded came from, as far as is known.
   Place PlaceOf(const Published& file) const;
+
+  // Whether a rollback has taken out these bytes, with these folder values.
+  Result<bool> WasUndone(const Digest& id, const Place& place);
+  // The notes that say so, for the tree of a rollback from `head` to `earlier`.
+  static Result<std::map<std::string, std::string>> NotesOnRollback(const format::Tree& head,
+                                                                    const format::Tree& earlier,
+                                                                    format::PageSource& pages);
+
+  // For each file that an upsert brought: those whose rows it replaced. Upserts by 0.4.0 and before
+  // left no record.
+  using Upserts = std::map<Published, std::set<Published>>;
+  Result<Upserts> ListUpserts();
+  // It adds to what is known of that file.
+  Status NoteUpsert(const Published& file, std::set<Published> corrected);
+  // It takes the place of that.
+  void SetUpsert(const Published& file, const std::set<Published>& corrected);
+  // Whether some of the file's rows are leaving, wherever merges and rewrites have put them.
+  Result<bool> LosesRows(const Published& file);
 
   // Of every file that the version has or remembers. Reads the whole name index.
   Result<std::map<Published, Descent>> Descents();
@@ -162,6 +184,7 @@ class Contents {
         places_(root.columns, renames),
         leaving_(std::move(leaving)) {}
 
+  static Result<std::vector<Copy>> DecodeCopies(std::string_view note);
   Status IndexAll();
   // Gives the key of the list.
   std::string NoteList(std::span<const Published> files);

@@ -34,6 +34,14 @@ inline std::string CameKey(const Published& file) {
   return CopiesKey(file.id) + std::string(Sha256(file.name).view().substr(0, kSourceBytes));
 }
 
+// The copies of these bytes that rollbacks have taken out. It sorts there too.
+inline std::string UndoneKey(const Digest& id) { return CopiesKey(id) + "r"; }
+
+inline constexpr const char* kUpsertPrefix = "k";
+inline std::string UpsertKey(const Published& file) {
+  return kUpsertPrefix + SuccessorsKey(file).substr(1);
+}
+
 // A block of its own would part the few notes that every publish reads, and so cost it more pages.
 inline std::string SourceKey(const Path& source) {
   return "c" + std::string(Sha256(source.native()).view().substr(0, kSourceBytes));

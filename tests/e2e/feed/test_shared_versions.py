@@ -65,7 +65,7 @@ def test_a_malformed_write_changes_nothing(shared_cluster):
 
 
 @pytest.mark.release_only
-def test_a_rollback_lands_beside_a_writer(shared_cluster):
+def test_a_rollback_takes_out_no_batch_that_it_has_not_seen(shared_cluster):
     create(shared_cluster, "back")
     writer = open_writer(shared_cluster, "back")
     writer.write({"x": [1]})
@@ -73,5 +73,7 @@ def test_a_rollback_lands_beside_a_writer(shared_cluster):
         assert rollback.held
         writer.write({"x": [2]})
         writer.close()
-    assert rollback.returncode == 0, rollback.errors
+    assert rollback.returncode == 1 and "its writers stopped" in rollback.errors
+    assert in_order(shared_cluster, "back") == [0, 1, 2]
+    shared_cluster.run("rollback", "back", 1)
     assert in_order(shared_cluster, "back") == [0]

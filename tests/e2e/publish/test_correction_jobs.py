@@ -27,7 +27,7 @@ def test_a_new_folder_with_an_earlier_corrections_name_and_bytes_is_in_doubt(
 
     cluster.publish("dated", write(tmp_path / "a.parquet", symbol=["A"], state=["open"]))
     cluster.run(*upsert("monday", "halted"))
-    cluster.run(*upsert("tuesday", "open"))
+    cluster.run(*upsert("tuesday", "open"), "--allow-duplicates")
     again = upsert("wednesday", "halted")
     assert "[rows_in_doubt]" in refusal(cluster, *again)
     cluster.run(*again, "--append")

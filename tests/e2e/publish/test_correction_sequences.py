@@ -22,6 +22,7 @@ class Books:
         self.table = f"books{seed}"
         self.serials = itertools.count()
         self.files = {}  # by the name that each was published under
+        self.corrections = frozenset()  # each a file, and one that replaced some of its rows
         self.history = []
         self.staged = []  # for each list, what to do about committing it
         self.log = []
@@ -56,22 +57,42 @@ class Books:
         left = {n: [row for row in rows if row[0] not in keys] for n, rows in self.files.items()}
         self.files = {name: rows for name, rows in left.items() if rows}
 
-    def change(self, arguments, apply, applies=lambda: True):
-        """Publishes now, or stages for some later step."""
+    def change(self, arguments, apply, refusal):
+        """Publishes now, or stages for some later step. `refusal` gives its reason then, if any."""
         if self.random.random() < 0.65:
-            self.run("publish", self.table, *arguments)
-            apply()
+            self.attempt(["publish", self.table, *arguments], apply, refusal)
             return
         self.run("publish", self.table, *arguments, "--stage", staged := self.path(".list"))
-        self.staged.append((staged, apply, applies))
+        self.staged.append((["commit", staged], apply, refusal))
 
     def commit(self):
-        staged, apply, applies = self.staged.pop(self.random.randrange(len(self.staged)))
-        if applies():
-            self.run("commit", staged)
-            apply()
+        self.attempt(*self.staged.pop(self.random.randrange(len(self.staged))))
+
+    def attempt(self, command, apply, refusal):
+        if reason := refusal():
+            assert reason in self.run(*command, check=False).stderr
         else:
-            assert "file_replaced" in self.run("commit", staged, check=False).stderr
+            self.run(*command)
+            apply()
+
+    def is_corrected(self, name):
+        later = (new for old, new in self.corrections if old == name)
+        return any(new in self.files or self.is_corrected(new) for new in later)
+
+    def end_file(self, name, arguments, apply, is_as_seen):
+        """Its corrections stay only if that is allowed, and then stand by themselves."""
+        allowed = ["--allow-duplicates"] * (len(self.log) % 2)
+
+        def release():
+            apply()
+            self.corrections -= {pair for pair in self.corrections if allowed and pair[0] == name}
+
+        def refusal():
+            if not is_as_seen():
+                return "file_replaced"
+            return not allowed and self.is_corrected(name) and "rows_in_doubt"
+
+        self.change([*arguments, "--split-compacted", *allowed], release, refusal)
 
     def means(self):
         return self.random.choices([[], ["--mark"], ["--no-mark"]], [4, 5, 1])[0]
@@ -80,6 +101,8 @@ class Books:
         # Serial numbers must rise with the order, so files are not staged.
         rows = [(key, next(self.serials)) for key in keys]
         self.run("publish", self.table, path := self.write(rows), *flags)
+        cut = (name for name, old in self.files.items() if any(key in keys for key, _ in old))
+        self.corrections |= {(name, path.name) for name in cut}
         self.take_out(keys)
         self.files[path.name] = rows
 
@@ -93,12 +116,18 @@ class Books:
         keys = self.old_keys()
         (listed := self.path(".csv")).write_text("\n".join(map(str, ["key", *keys])))
         choice = self.random.choice([f"--delete-where=key IN {keys}", f"--delete-keys={listed}"])
-        self.change([choice, *self.means()], lambda: self.take_out(keys))
+        seen = set(self.rows())
+
+        def refusal():
+            return any(key in keys for key, _ in set(self.rows()) - seen) and "table_changed"
+
+        self.change([choice, *self.means()], lambda: self.take_out(keys), refusal)
 
     def remove(self):
         name = self.random.choice(list(self.files))
-        flags = [f"--remove={name}", "--split-compacted"]
-        self.change(flags, lambda: self.files.pop(name), lambda: name in self.files)
+        self.end_file(
+            name, [f"--remove={name}"], lambda: self.files.pop(name), lambda: name in self.files
+        )
 
     def replace(self):
         name, seen = self.random.choice(list(self.files.items()))
@@ -109,8 +138,9 @@ class Books:
             places = self.files.items()
             self.files = dict((path.name, rows) if n == name else (n, old) for n, old in places)
 
-        flags = [path, f"--replace={name}", "--split-compacted"]
-        self.change(flags, apply, lambda: self.files.get(name) == seen)
+        self.end_file(
+            name, [path, f"--replace={name}"], apply, lambda: self.files.get(name) == seen
+        )
 
     def compact(self):
         flags = [[], ["--max-row-groups=12"], ["--sort-by=serial"]]
@@ -120,7 +150,7 @@ class Books:
         self.run("erase", self.table)
 
     def rollback(self):
-        token, files = self.random.choice(self.history)
+        token, files, self.corrections = self.random.choice(self.history)
         self.run("rollback", self.table, token)
         self.files, self.staged = dict(files), []
 
@@ -137,7 +167,7 @@ class Books:
         answer = self.cluster.host.query(f"SELECT _file, key, serial FROM {self.table}")
         assert answer["rows"] == [[n, *row] for n, rows in self.files.items() for row in rows]
         assert self.cluster.host.rows(f"SELECT count(*) FROM {self.table}") == [[len(self.rows())]]
-        self.history.append((answer["versions"][self.table], dict(self.files)))
+        self.history.append((answer["versions"][self.table], dict(self.files), self.corrections))
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("LACUNA_SEQUENCES", "3"))))

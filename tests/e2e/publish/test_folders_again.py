@@ -81,7 +81,7 @@ def test_files_that_the_table_no_longer_has_are_read(job):
     job.write("d", 4)
     job.publish()
     job.run("rollback", "1")
-    assert job.publish() == "d"
+    assert job.publish("--rolled-back=take") == "d"
     assert job.publish("--replace-all") == "abcd"
     job.run("drop")
     assert job.publish() == "abcd"

@@ -44,13 +44,13 @@ def recorded(folder, key):
 @pytest.mark.parametrize("flags", [(), ("--sort-by=x",)])
 def test_files_merge_only_with_those_that_record_the_same(shared_cluster, table, tmp_path, flags):
     for x in range(4):
-        put(tmp_path / f"in/{x}.parquet", {"x": [x]}, instrument="AB"[x % 2])
+        put(tmp_path / f"in/{x}.parquet", {"x": [x]}, instrument="AB"[x // 2])
     shared_cluster.publish(table, tmp_path / "in")
     assert "differ in 'instrument' stay" in shared_cluster.run("compact", table, *flags).stderr
     shared_cluster.run("export", table, tmp_path / "out")
     assert recorded(tmp_path / "out", b"instrument") == [b"A", b"B"]
     files = sorted((tmp_path / "out").iterdir())
-    assert [pq.read_table(file)["x"].to_pylist() for file in files] == [[0, 2], [1, 3]]
+    assert [pq.read_table(file)["x"].to_pylist() for file in files] == [[0, 1], [2, 3]]
 
 
 def test_an_entry_is_dropped_only_when_it_is_named(shared_cluster, table, tmp_path):

@@ -42,7 +42,9 @@ def readings(cluster, table, *arguments):
     """The rows that each of a refusal's commands leaves. The table is then as before."""
     before = cluster.host.query(f"FROM {table}")["versions"][table]
     found = []
-    for advice in re.findall(r"`(lacuna .*?)`", refusal(cluster, "publish", table, *arguments)):
+    for advice in re.findall(
+        r"`(lacuna .*?)`", refusal(cluster, "publish", table, *arguments, "--rolled-back=take")
+    ):
         follow(cluster, advice)
         found.append(in_order(cluster, table))
         cluster.run("rollback", table, before)
@@ -216,7 +218,7 @@ def test_a_correction_is_undone_by_replacing_it(cluster, table, lake):
     for flag in ("--remove", "--replace"):
         found = readings(cluster, table, lake, flag, "fixed.parquet")
         assert [sorted(rows) for rows in found] == [[2, 3, 4], [1, 2, 3, 4]]
-    cluster.publish(table, lake / "day=01", "--base", lake, "--replace=fixed.parquet")
+    cluster.publish(table, lake / "day=01/a.parquet", "--base", lake, "--replace=fixed.parquet")
     assert in_order(cluster, table) == [1, 2, 3]
 
 

@@ -136,7 +136,7 @@ def test_an_input_whose_rows_are_partly_gone_is_refused(cluster, table, resorted
 def test_a_corrected_input_does_not_go_in_beside_its_old_rows(cluster, table, resorted):
     fixed = write(resorted / "1.parquet", symbol=["A", "B"], x=[10, 30])
     assert "--delete-where" in refusal(cluster, "publish", table, resorted)
-    cluster.publish(table, fixed, "--delete-where=x IN (1, 3)")
+    cluster.publish(table, fixed, "--delete-where=x IN (1, 3)", "--allow-duplicates")
     cluster.publish(table, resorted)
     assert values(cluster, table) == [2, 4, 10, 30]
 

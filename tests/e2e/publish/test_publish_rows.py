@@ -142,9 +142,11 @@ def test_a_removed_file_can_come_back_and_a_file_can_be_renamed(cluster, table, 
     assert values(cluster, table) == [1, 2]
 
 
-def test_a_correction_is_taken_even_if_another_file_has_its_bytes(cluster, table, tmp_path):
+def test_a_correction_that_has_another_files_bytes_must_be_asked_for(cluster, table, tmp_path):
     cluster.publish(table, *(write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2)))
-    cluster.publish(table, write(tmp_path / "2.parquet", x=[1]), "--remove", "2.parquet")
+    correction = (write(tmp_path / "2.parquet", x=[1]), "--remove", "2.parquet")
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, *correction)
+    cluster.publish(table, *correction, "--allow-duplicates")
     assert values(cluster, table) == [1, 1]
 
 

@@ -29,7 +29,7 @@ def test_a_used_list_of_an_empty_file_deletes_no_later_row(cluster, tmp_path):
     cluster.run("publish", "t", empty, "--delete-where=x < 5", "--stage", tmp_path / "list")
     cluster.run("commit", tmp_path / "list")
     cluster.publish("t", write(tmp_path / "3.parquet", x=[3]))
-    assert "[already_published]" in refusal(cluster, "commit", tmp_path / "list")
+    assert "[table_changed]" in refusal(cluster, "commit", tmp_path / "list")
     assert values(cluster, "t") == [3]
 
 

@@ -1,0 +1,41 @@
+#include "publish/change/admission.h"
+
+#include "publish/change/refit.h"
+
+namespace lacuna::publish {
+
+Result<std::vector<format::FileEntry>> AdmitFiles(Table& table, format::Root& root,
+                                                  SchemaChange& schema, const Change& change,
+                                                  std::vector<const StagedFile*> files,
+                                                  const StayingFiles& staying, Problems& problems) {
+  schema.Edit(change.columns, change.files, problems);
+  if (change.declared_columns) {
+    if (!change.columns.rename.empty()) {
+      problems.Check("--rename-column",
+                     Fail(Code::kInvalid, Reason::kBadRename,
+                          "the source's schema names the columns; rename it there"));
+    }
+    schema.Declare(*change.declared_columns);
+  } else if (change.replace_all && !files.empty()) {
+    schema.Clear(change.columns);
+  } else if (change.refit_columns || (change.operation == kSyncOperation && !files.empty())) {
+    LACUNA_ASSIGN(const std::span<format::FileEntry> others, staying());
+    LACUNA_TRY(schema.Refit([&] { return RefitColumns(table, root, change, files, others); }));
+  }
+  std::erase_if(files, [&](const StagedFile* file) {
+    return !problems.Check(file->source.native(), schema.Admit(*file));
+  });
+  problems.Check("the table's files", schema.CarryBounds(staying));
+  Problems folders;
+  if (!change.declared_columns)
+    schema.FitPartitionColumns(files, change.partition_types, staying, folders);
+  std::vector<format::FileEntry> entries;
+  if (problems.Take(folders)) return entries;
+  for (const StagedFile* file : files) {
+    Result<format::FileEntry> entry = schema.Describe(*file);
+    if (problems.Check(file->source.native(), entry.status())) entries.push_back(*std::move(entry));
+  }
+  return entries;
+}
+
+}  // namespace lacuna::publish

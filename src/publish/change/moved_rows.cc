@@ -1,0 +1,197 @@
+#include "publish/change/moved_rows.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "format/columns/partition.h"
+#include "publish/change/folder_removals.h"
+#include "publish/change/sift.h"
+
+namespace lacuna::publish {
+namespace {
+
+using rules::Published;
+
+std::vector<format::PartitionValue> ValuesIn(const std::string& name) {
+  const auto values = format::PartitionOf(name);
+  return values.ok() ? *values : std::vector<format::PartitionValue>();
+}
+
+bool HasPlainFolder(const std::string& name) {
+  return std::ssize(ValuesIn(name)) < std::ranges::count(name, '/');
+}
+
+// A rewrite puts back the rows that it read, and so leaves their corrections as they are.
+bool EndsRows(const Change& change) {
+  const auto is_rewritten = std::bind_front(IsRewritten, std::cref(change));
+  return !change.terms.empty() &&
+         (change.removals.empty() || !std::ranges::all_of(change.removals, is_rewritten));
+}
+
+// Of the files whose rows upserts have replaced, those in the scope. They may have no row left.
+Result<std::set<Published>> CorrectedInScope(const rules::Contents::Upserts& upserts,
+                                             const Terms& terms, rules::Contents& contents) {
+  std::set<Published> all;
+  for (const auto& [file, corrected] : upserts) all.insert(corrected.begin(), corrected.end());
+  std::set<Published> in_scope;
+  for (const Published& file : all) {
+    LACUNA_ASSIGN(const bool is_meant, terms.Of(file.name) ? true : contents.LosesRows(file));
+    if (is_meant) in_scope.insert(file);
+  }
+  return in_scope;
+}
+
+// The files that have replaced rows of those, or of such files in turn.
+std::set<Published> CorrectionsOf(const std::set<Published>& files,
+                                  const rules::Contents::Upserts& upserts) {
+  std::map<Published, std::vector<Published>> next;
+  for (const auto& [file, corrected] : upserts) {
+    for (const Published& old : corrected) next[old].push_back(file);
+  }
+  std::set<Published> found;
+  for (std::vector<Published> ahead(files.begin(), files.end()); !ahead.empty();) {
+    const std::vector<Published>& corrections = next[ahead.back()];
+    ahead.pop_back();
+    std::ranges::copy_if(corrections, std::back_inserter(ahead),
+                         [&](const Published& file) { return found.insert(file).second; });
+  }
+  return found;
+}
+
+// Keys say where an upsert's rows belong, so those that replaced none go by their values. Only a
+// plain folder, as in nyse/day=1/, can say that such rows are another's.
+bool HasNewRowsOf(const std::string& folder, const format::Root& draft,
+                  rules::PlaceComparer& places, const rules::Contents::Upserts::value_type& upsert,
+                  const format::FileEntry& holder) {
+  const std::vector<format::PartitionValue> values = ValuesIn(folder);
+  if (!folder.ends_with('/') || values.empty()) return false;
+  const bool is_anothers =
+      HasPlainFolder(folder) && (HasPlainFolder(upsert.first.name) || !upsert.second.empty());
+  return !is_anothers && MayHaveValues(draft, places, holder, values);
+}
+
+// As FindHeirsOutside gives them.
+Result<std::map<std::string, std::string>> FindCorrectionsOutside(Table& table,
+                                                                  const format::Root& draft,
+                                                                  const Change& change,
+                                                                  rules::Contents& contents) {
+  LACUNA_ASSIGN(const rules::Contents::Upserts upserts, contents.ListUpserts());
+  rules::PlaceComparer places(draft.columns, change.columns.rename);
+  LACUNA_ASSIGN(const auto corrected,
+                CorrectedInScope(upserts, Terms(change.terms, places), contents));
+  const std::set<Published> corrections = CorrectionsOf(corrected, upserts);
+  std::map<std::string, std::string> outside;
+  for (const auto& upsert : upserts) {
+    LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(upsert.first));
+    const bool corrects = corrections.contains(upsert.first);
+    // One that was rewritten together with the rows that it corrected lies among them again.
+    LACUNA_ASSIGN(const bool goes_along, corrects ? contents.LosesRows(upsert.first) : false);
+    for (const Published& heir : heirs.files) {
+      if (goes_along || (!corrects && heir != upsert.first)) break;
+      LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&heir.name, 1}));
+      const format::FileEntry holder = found.front().value_or(format::NamedFile()).entry;
+      const auto has_rows_of = [&](const std::string& term) {
+        return HasNewRowsOf(term, draft, places, upsert, holder);
+      };
+      if (holder.live_rows() > 0 &&
+          (corrects || std::ranges::any_of(std::views::keys(change.terms), has_rows_of)))
+        outside[heir.name] = holder.name;
+    }
+  }
+  return outside;
+}
+
+Error RowsHaveMoved(const Change& change, std::string_view how,
+                    const std::map<std::string, std::string>& files, std::string_view more) {
+  constexpr size_t kNamesShownMax = 100;
+  TypedCommand taking = change.typed;
+  bool needs_split = false;
+  for (const auto& [name, holder] : files | std::views::take(kNamesShownMax)) {
+    taking = taking.With("--remove", name);
+    needs_split = needs_split || (name != holder && !change.split);
+  }
+  if (needs_split) taking = taking.With("--split-compacted");
+  return Fail(
+      Code::kConflict, Reason::kRowsInDoubt,
+      "some of its rows were {} files such as '{}', which would stay. To take those out too, "
+      "with all that they have: `{}`. To leave them{}: `{}`",
+      how, files.begin()->first, taking.Text(), more,
+      change.typed.With("--allow-duplicates").Text());
+}
+
+}  // namespace
+
+Result<std::map<std::string, std::string>> FindHeirsOutside(const format::Root& root,
+                                                            format::PageSource& pages,
+                                                            rules::Contents& contents,
+                                                            const std::string& folder,
+                                                            const std::set<Published>& ignored) {
+  rules::PlaceComparer places(root.columns);
+  const std::vector<format::PartitionValue> values = ValuesIn(folder);
+  const auto is_inside = [&](const Published& file) { return file.name.starts_with(folder); };
+  LACUNA_ASSIGN(const std::vector<Published> files, contents.FilesBelow(folder));
+  std::set<std::string> outside;
+  for (const Published& file : files) {
+    if (ignored.contains(file)) continue;
+    LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(file));
+    // A rewrite of several folders that gave this one an output is taken to have kept them apart.
+    const bool was_kept =
+        std::ranges::any_of(heirs.files, is_inside) || std::ranges::any_of(heirs.gone, is_inside);
+    for (const Published& heir : heirs.files) {
+      const bool is_above = folder.starts_with(heir.name.substr(0, heir.name.rfind('/') + 1));
+      if (!is_inside(heir) && (is_above || !was_kept)) outside.insert(heir.name);
+    }
+  }
+  const std::vector<std::string> names(outside.begin(), outside.end());
+  LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, pages, names));
+  std::map<std::string, std::string> heirs;
+  for (size_t i = 0; i < names.size(); ++i) {
+    const std::optional<format::NamedFile>& heir = found[i];
+    if (heir && MayHaveValues(root, places, heir->entry, values))
+      heirs[names[i]] = heir->entry.name;
+  }
+  return heirs;
+}
+
+Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Change& change,
+                            Problems& problems) {
+  if (change.leaves_moved_rows || !EndsRows(change)) return {};
+  std::set<std::string> leaving;
+  for (const Removal& removal : change.removals) leaving.insert(removal.name);
+  LACUNA_ASSIGN(auto contents,
+                rules::Contents::Open(draft, table, std::move(leaving), change.columns.rename));
+  // A rewritten file that is given again is left out, so its rows are wanted where they are.
+  std::set<Published> given;
+  for (const StagedFile& file : change.files) given.insert({file.entry.name, file.published_id()});
+  const std::set<Published> none;
+  for (const auto& [term, replaces] : change.terms) {
+    if (!term.ends_with('/')) continue;
+    LACUNA_ASSIGN(const auto heirs,
+                  FindHeirsOutside(draft, table, contents, term, replaces ? given : none));
+    if (heirs.empty()) continue;
+    problems.Check(Removal{.name = term, .is_replaced = replaces}.AsTyped(),
+                   RowsHaveMoved(change, "rewritten or exported into", heirs,
+                                 ", as after --delete-where has taken those rows"));
+  }
+  LACUNA_ASSIGN(const auto corrections, FindCorrectionsOutside(table, draft, change, contents));
+  if (corrections.empty() || !problems.empty()) return {};
+  problems.Check(
+      "the scope",
+      RowsHaveMoved(
+          change, "corrected by upserts of", corrections,
+          change.files.empty() ? "" : ", and upsert them again if the old rows come back"));
+  return {};
+}
+
+Status ReleaseCorrections(const Change& change, const Terms& terms, rules::Contents& contents) {
+  if (!EndsRows(change)) return {};
+  LACUNA_ASSIGN(rules::Contents::Upserts upserts, contents.ListUpserts());
+  LACUNA_ASSIGN(const std::set<Published> in_scope, CorrectedInScope(upserts, terms, contents));
+  for (auto& [file, corrected] : upserts) {
+    if (std::erase_if(corrected, [&](const Published& old) { return in_scope.contains(old); }) > 0)
+      contents.SetUpsert(file, corrected);
+  }
+  return {};
+}
+
+}  // namespace lacuna::publish

@@ -1,0 +1,117 @@
+"""A key matches only if it is exactly a value of its column, as the command leaves that."""
+
+import datetime
+
+import pyarrow as pa
+import pytest
+
+from support.desk import desk as desk
+
+
+def floats(*values):
+    return pa.array(values, pa.float32())
+
+
+def test_a_folder_that_widens_a_key_replaces_no_other_row(desk):
+    for strike in (97, 98):
+        desk.write(f"lake/strike={strike}/a.parquet", id=[1], px=[strike])
+    desk.publish("./lake")
+    desk.write("fixes/strike=97.5/f.parquet", id=[1], px=[1])
+    desk.write("fixes/strike=97/f.parquet", id=[1], px=[2])
+    desk.publish("./fixes --upsert-by strike,id")
+    assert desk.rows("SELECT strike, px FROM @ ORDER BY 1") == [(97, 2), (97.5, 1), (98, 98)]
+
+
+def test_a_first_upsert_compares_keys_in_their_chosen_type(desk):
+    desk.write("fixes/h=9/a.parquet", id=[1], px=[1])
+    desk.write("fixes/h=09/b.parquet", id=[1], px=[2])
+    done = desk.run("publish @ ./fixes --upsert-by h,id --partition-type h=INTEGER", check=False)
+    assert "duplicate_key" in done.stderr
+
+
+@pytest.fixture
+def days(desk):
+    for day in (1, 2):
+        desk.write(f"lake/day={day}/a.parquet", id=[1, 2])
+        desk.write(f"busted/day={day}/k.parquet", id=[1])
+        (desk.folder / f"busted/day={day}/k.csv").write_text("id\n1\n")
+    desk.publish("./lake")
+    return lambda: desk.rows("SELECT day, id FROM @")
+
+
+@pytest.mark.parametrize("name", ["k.parquet", "k.csv"])
+@pytest.mark.parametrize("flags", ["", "--base ./busted", "--key-columns id,day", "--stage ./list"])
+def test_the_folder_of_a_list_of_keys_is_a_key(desk, days, name, flags):
+    desk.publish(f"--delete-keys ./busted/day=1/{name} {flags}")
+    if "stage" in flags:
+        desk.run("commit ./list")
+    assert days() == [(1, 2), (2, 1), (2, 2)]
+
+
+def test_equal_lists_in_two_folders_are_two_commands(desk, days):
+    desk.publish("--delete-keys ./busted/day=1/k.csv --id bust")
+    desk.refused("publish @ --delete-keys ./busted/day=2/k.csv --id bust", "different command")
+
+
+def test_a_folder_below_the_base_must_be_a_column_or_be_left_out(desk, days):
+    desk.write("busted/date=1/k.parquet", id=[1])
+    command = "publish @ --delete-keys ./busted/date=1/k.parquet --base ./busted"
+    desk.refused(command, "no column 'date'")
+    desk.run(f"{command} --key-columns id")
+    assert days() == [(1, 2), (2, 2)]
+
+
+@pytest.mark.parametrize("narrow", ["table", "file"])
+def test_a_float_key_of_another_width_is_refused(desk, narrow):
+    ours, theirs = floats(100.1), pa.array([100.1])
+    if narrow == "file":
+        ours, theirs = theirs, ours
+    desk.publish(desk.write("a.parquet", strike=ours, bid=[1]))
+    desk.write("fix.parquet", strike=theirs, bid=[2])
+    desk.refused("publish @ ./fix.parquet --upsert-by strike", "bad_key")
+    desk.write("fix.parquet", strike=ours, bid=[2])
+    desk.publish("./fix.parquet --upsert-by strike")
+    assert desk.column("bid") == [2]
+
+
+@pytest.mark.parametrize(
+    ("keys", "bad", "good"),
+    [
+        ([2.0**53, 1.0], "k\n9007199254740993", "k\n9007199254740992"),
+        ([0.1, 1.0], "k\n0.10000000000000000001", "k\n0.10000000000000001"),
+        (floats(2**24, 1), "k\n16777217", "k\n16777216"),
+        ([datetime.time(9), datetime.time(10)], "k\n2027-01-05 09:00:00", "k\n09:00"),
+        ([datetime.time(9), datetime.time(10)], "k\n09:00:00+02", "k\n09:00:00"),
+        ([12000, 12], "k;amount\r\n12.000;1,5\r\n", "k;amount\r\n12000;1,5\r\n"),
+        ([12000, 12], "k\n12.000", "k\n12000.0"),
+        ([12.5, 12500.0], "k\tamount\n12.500\t1,5", "k,amount\n12.500,1.5"),
+        ([1, 2], 'k,why\n3,"fat finger\n1,busted', 'k,why\n3,"fat\n""finger"""\n1,5" disk'),
+        ([1, 2], 'k,why\n3,"fat\n1,"busted\n', 'k,why\r3,"fat" finger\r1,""\r'),
+    ],
+)
+def test_a_key_that_may_be_another_is_refused(desk, keys, bad, good):
+    desk.publish(desk.write("a.parquet", k=keys, n=[1, 2]))
+    command = "publish @ --delete-keys ./keys.csv --key-columns k"
+    (desk.folder / "keys.csv").write_bytes(bad.encode())
+    desk.refused(command, "bad_key")
+    (desk.folder / "keys.csv").write_bytes(good.encode())
+    desk.run(command)
+    assert desk.column("n") == [2]
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_a_keys_text_is_not_cleaned(desk, encoding):
+    desk.publish(desk.write("a.parquet", sym=["\ufeffA", "A", "B\r\nC", "B\nC"]))
+    (desk.folder / "keys.csv").write_bytes('sym\r\n\ufeffA\r\n"B\r\nC"\r\n'.encode(encoding))
+    desk.publish("--delete-keys ./keys.csv")
+    assert desk.column("sym") == ["A", "B\nC"]
+
+
+def test_nor_is_a_name_in_a_list_taken_for_another(desk):
+    desk.write("lake/a.parquet", x=[1])
+    desk.write("lake/\ufeffa.parquet", x=[2])
+    desk.publish("./lake")
+    (desk.folder / "old.txt").write_text("\n\ufeffa.parquet\n")
+    desk.refused("publish @ --remove-list ./old.txt", "byte order marks")
+    desk.publish("--remove \ufeffa.parquet")
+    assert desk.column("x") == [1]
