@@ -91,7 +91,12 @@ class Judging {
   std::optional<Verdict> AsRepeat(const File& file) const {
     if (!file.equal || file.empty || file.intent.doubles) return std::nullopt;
     LACUNA_CHECK(file.equal->file < verdicts_.size());
-    const Verdict first = verdicts_[file.equal->file];
+    // The first may stay out for its name alone, and the second be taken.
+    Verdict first = verdicts_[file.equal->file];
+    for (size_t i = file.equal->file; first == kRecorded && i < verdicts_.size(); ++i) {
+      const std::optional<Equal>& other = command_.files[i].equal;
+      if (other && other->file == file.equal->file && verdicts_[i] == kTake) first = kTake;
+    }
     if (file.equal->is_link)
       return first == kTake || first == kRepeated ? std::optional(kRepeated) : std::nullopt;
     if (first == kPresent && file.exported && file.equal->is_beside && file.own == Fate::kNew)

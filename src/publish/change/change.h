@@ -85,6 +85,7 @@ struct Change {
   // What `removals` stand for, as it was typed, and whether --replace gave it. A folder ends in
   // '/'.
   std::map<std::string, bool> terms;
+  Rulings rulings;
   bool leaves_moved_rows = false;  // --allow-duplicates: see moved_rows.h
   Splitter split;                  // if empty, a file that was merged can't be removed
   // Rows to delete before the files are added. It goes with no removal, and needs the next two.

@@ -11,6 +11,7 @@
 #include "publish/record/extent.h"
 #include "publish/record/namesakes.h"
 #include "publish/record/untold.h"
+#include "rules/judge.h"
 
 namespace lacuna::publish {
 namespace {
