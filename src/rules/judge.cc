@@ -158,7 +158,7 @@ class Judging {
   Verdict AsReplacement(const File& file) const {
     if (OnlyRemoves(file, file.term) || OnlyRemoves(file, file.leaves_by)) return kRecorded;
     // With no other new file, one that has the scope's bytes has only been renamed.
-    if (IsCopyOfScope(command_, file) && !IsMeant(file) &&
+    if (IsCopyOfScope(command_, file) && !IsMeant(file) && (!file.intent.rewrites || standing_) &&
         (file.fate != Fate::kLeaves || has_news_ || filled_[file.leaves_by.value_or(0)]))
       return kMayBeBackup;
     if (file.fate == Fate::kLeaves) return kTake;

@@ -150,14 +150,15 @@ Status RunUntilSettled(PublisherSession& session, PublishArguments& arguments) {
   std::optional<publish::Snapshot>& start = arguments.request.start;
   // A removal takes only the file that the command saw when it began, however often it starts.
   const publish::PublishRequest& request = arguments.request;
-  if (!request.remove.empty() || !request.replace.empty() || request.replace_all) {
+  const bool has_scope = !request.remove.empty() || !request.replace.empty() || request.replace_all;
+  if (!request.remove.empty()) {
     LACUNA_ASSIGN(start, table.OnLiveHead([&] { return table.Head(); }));
   }
   const auto run = [&] { return RunOnce(session, arguments); };
   for (int attempt = 1;; ++attempt) {
-    Status done = start ? run() : table.OnLiveHead(run);
+    Status done = has_scope ? run() : table.OnLiveHead(run);
     if (done.ok()) return done;
-    if (start && table.IsHeadFreed(done.error())) {
+    if (has_scope && table.IsHeadFreed(done.error())) {
       return Fail(Code::kConflict, Reason::kTableChanged,
                   "the version in which the command was looking up its removals has expired, so "
                   "nothing was committed; run it again");

@@ -139,7 +139,7 @@ Result<VersionChanges> FindChanges(const Root& earlier, const Root& later, Table
                                       ? CompareTrees(earlier.tree, later.tree, history)
                                       : AllRowsOf(earlier, later, history));
   if (changes.went.columns == later.columns) {
-    LACUNA_TRY(UndoMerges(earlier, later, history, doubtful));
+    LACUNA_TRY((in_order ? UndoMergesInOrder : UndoMerges)(earlier, later, history, doubtful));
   }
   Balance certain;
   SetApartByBounds(changes, doubtful, certain);

@@ -13,7 +13,10 @@ namespace {
 // "rewritten/NAME" has the version that last made the file. "rewrite/VERSION/" has the rows' kind,
 // and goes on with '<' and an input's name, or '>' and an output's, for that file's id.
 std::string KeyOfOutput(const std::string& name) { return "rewritten/" + name; }
-std::string KeyOfVersion(uint64_t version) { return "rewrite/" + std::to_string(version) + "/"; }
+constexpr const char* kVersionsPrefix = "rewrite/";
+std::string KeyOfVersion(uint64_t version) {
+  return kVersionsPrefix + std::to_string(version) + "/";
+}
 
 Result<Rewrite> ReadRewrite(const Tree& tree, PageSource& pages, uint64_t version) {
   const std::string prefix = NoteName(KeyOfVersion(version));
@@ -45,6 +48,21 @@ std::map<std::string, std::string> NotesOf(const Rewrite& rewrite, uint64_t vers
     notes[KeyOfOutput(name)] = std::to_string(version);
   }
   return notes;
+}
+
+bool IsHistoryNote(std::string_view key) { return key.starts_with(kVersionsPrefix); }
+
+Result<std::map<uint64_t, Rewrite>> AllRewrites(const Tree& tree, PageSource& pages) {
+  const std::string prefix = NoteName(kVersionsPrefix);
+  LACUNA_ASSIGN(const std::vector<std::string> keys, NamesWithPrefix(tree, pages, prefix));
+  std::map<uint64_t, Rewrite> rewrites;
+  for (const std::string& key : keys) {
+    uint64_t version = 0;
+    std::from_chars(key.data() + prefix.size(), key.data() + key.size(), version);
+    if (rewrites.contains(version)) continue;
+    LACUNA_ASSIGN(rewrites[version], ReadRewrite(tree, pages, version));
+  }
+  return rewrites;
 }
 
 Result<std::map<uint64_t, Rewrite>> FindRewrites(const Tree& tree, PageSource& pages,

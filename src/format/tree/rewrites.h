@@ -28,9 +28,15 @@ struct Rewrite {
 // For TreeEdit::notes of that version.
 std::map<std::string, std::string> NotesOf(const Rewrite& rewrite, uint64_t version);
 
+// Whether such a note stays true once the files that it speaks of have left.
+bool IsHistoryNote(std::string_view key);
+
 // By version, those after version `after` that made any of these files.
 Result<std::map<uint64_t, Rewrite>> FindRewrites(const Tree& tree, PageSource& pages,
                                                  const std::map<std::string, Digest>& files,
                                                  uint64_t after);
+
+// By version, all that the tree records.
+Result<std::map<uint64_t, Rewrite>> AllRewrites(const Tree& tree, PageSource& pages);
 
 }  // namespace lacuna::format

@@ -1,6 +1,7 @@
 #include "publish/change/change.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -8,6 +9,7 @@
 #include "format/tree/appended.h"
 #include "format/tree/name_prefix.h"
 #include "format/tree/notes.h"
+#include "format/tree/rewrites.h"
 #include "format/tree/tree_edit.h"
 #include "publish/change/admission.h"
 #include "publish/change/already_done.h"
@@ -120,6 +122,17 @@ Result<format::TreeEdit> BeginEdit(Table& table, const format::Root& head, const
     LACUNA_ASSIGN(auto carried, RecentNotesOnLists(table, head.tree));
     edit.notes.merge(carried);
   }
+  // A source may rewrite all its files twice between two exports of the table.
+  if (change.replace_all && change.operation == kSyncOperation) {
+    LACUNA_ASSIGN(const auto rewrites, format::AllRewrites(head.tree, table));
+    constexpr size_t kRewritesCarriedMax = 64;
+    for (const auto& [version, rewrite] :
+         rewrites | std::views::reverse | std::views::take(kRewritesCarriedMax)) {
+      auto notes = format::NotesOf(rewrite, version);
+      std::erase_if(notes, [](const auto& note) { return !format::IsHistoryNote(note.first); });
+      edit.notes.merge(notes);
+    }
+  }
   // An export stands for the table's rows, and its folder's job must still leave the same files
   // out.
   if (change.replace_all && change.operation != kSyncOperation &&
@@ -160,7 +173,6 @@ Result<Departures> FindDepartures(Table& table, const format::Root& before, form
     Problems conflicts;
     if (found.basis.ok())
       LACUNA_TRY(CheckBasis(table, before, draft, change, workspace, conflicts));
-    if (conflicts.empty()) LACUNA_TRY(CheckNoMovedRowsStay(table, draft, change, conflicts));
     if (problems.Take(conflicts)) return problems.ToStatus().error();
   }
   if (change.replace_all) draft.tree = {};
@@ -171,6 +183,10 @@ Result<Departures> FindDepartures(Table& table, const format::Root& before, form
   LACUNA_ASSIGN(found.removed,
                 deletes ? DeleteRows(table, draft, change, workspace, found.removals)
                         : FindRemoved(table, draft.tree, change, found.removals, problems));
+  if (!found.applied && found.basis.ok() && problems.empty()) {
+    LACUNA_TRY(CheckNoMovedRowsStay(table, draft, change, problems));
+    LACUNA_TRY(problems.ToStatus());
+  }
   LACUNA_TRY(SetMarks(table, draft.tree, change, found.removed));
   return found;
 }

@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "format/tree/rewrites.h"
 #include "mend/reencode.h"
 #include "publish/merge/merge_files.h"
 #include "publish/rows/parts.h"
@@ -12,9 +13,48 @@
 
 namespace lacuna::publish {
 
+namespace {
+
+// Rows also pass on by a sync of files that their source rewrote, and by an upsert that empties a
+// file. A copy that has the old files must not take the new ones for other rows.
+Status LinkSyncsAndUpserts(const format::Root& root, format::PageSource& pages,
+                           rules::Contents& contents) {
+  const auto link = [&](const std::vector<rules::Published>& inputs,
+                        const std::vector<rules::Published>& outputs) -> Status {
+    std::vector<rules::Published> ended;
+    for (const rules::Published& input : inputs) {
+      LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(input));
+      if (!heirs.files.empty() || !heirs.gone.empty()) continue;
+      LACUNA_TRY(contents.Load({&input.id, 1}));
+      contents.Recall(ended.emplace_back(input), {});
+    }
+    contents.Replace(ended, outputs);
+    return {};
+  };
+  const auto as_files = [](const std::map<std::string, Digest>& ids) {
+    std::vector<rules::Published> files;
+    files.reserve(ids.size());
+    for (const auto& [name, id] : ids) files.push_back({name, id});
+    return files;
+  };
+  LACUNA_ASSIGN(const auto rewrites, format::AllRewrites(root.tree, pages));
+  for (const auto& [version, rewrite] : rewrites)
+    LACUNA_TRY(link(as_files(rewrite.inputs), as_files(rewrite.outputs)));
+  LACUNA_ASSIGN(const rules::Contents::Upserts upserts, contents.ListUpserts());
+  std::map<rules::Published, std::vector<rules::Published>> corrections;
+  for (const auto& [file, corrected] : upserts) {
+    for (const rules::Published& old : corrected) corrections[old].push_back(file);
+  }
+  for (const auto& [old, files] : corrections) LACUNA_TRY(link({old}, files));
+  return {};
+}
+
+}  // namespace
+
 Result<Ancestry> Ancestry::Load(const format::Root& root, format::PageSource& pages,
                                 std::span<const format::FileEntry> exported) {
   LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(root, pages));
+  LACUNA_TRY(LinkSyncsAndUpserts(root, pages, contents));
   Ancestry ancestry;
   LACUNA_ASSIGN(ancestry.descents_, contents.Descents());
   for (const auto& [file, descent] : ancestry.descents_) {

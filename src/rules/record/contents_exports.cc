@@ -97,6 +97,11 @@ Result<std::map<Published, Descent>> Contents::Descents() {
   std::map<Published, Descent> descents;
   std::map<std::string, std::string_view> notes;
   std::map<std::string, Succession> successions;
+  for (const auto& [key, value] : notes_) {
+    if (!key.starts_with('s')) continue;
+    notes.emplace(key, value);
+    ++successions[value].inputs;
+  }
   std::vector<Digest> ids;
   for (const format::Page::Name& record : records) {
     if (format::IsNoteName(record.name)) {

@@ -39,7 +39,7 @@ def test_a_folders_value_is_as_written_in_a_column_that_was_widened(
     write(tmp_path / f"in/strike={strike}/b.parquet", x=[5])
     cluster.publish(table, tmp_path / "in")
     assert_found([3, 5])
-    cluster.run("compact", table)
+    cluster.run("compact", table, "--sort-by=x")
     assert sum(name.startswith("strike=") for name in names(cluster, table)) == 1
     assert_found([3, 5])
     cluster.run("rollback", table, 4)

@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from support.delta_log import Log, field
 from support.desk import desk as desk
 from support.publishing import names
 
@@ -185,6 +186,40 @@ def test_a_correction_that_was_put_away_is_not_applied_unasked(desk, way, px):
     os.renames(desk.folder / "fixes/mon.parquet", desk.folder / "fixes/done/old.parquet")
     desk.follow(desk.refused("publish @ ./fixes --upsert-by id", "rows_in_doubt")[way])
     assert desk.column("px") == [px]
+
+
+@pytest.mark.parametrize("rounds", [["c"], ["cd"], ["c", "d"]])
+def test_a_copy_by_exports_doubles_no_rows_that_a_source_rewrote(desk, rounds):
+    def export(folder):
+        desk.run(f"export {desk.table}_source ./{folder}")
+        return f"publish @ ./{folder}"
+
+    log, old = Log(desk.folder / "delta", field("x")), "ab"
+    log.commit(log.add("a.parquet", {"x": [1]}), log.add("b.parquet", {"x": [2, 3, 4]}))
+    desk.run(f"sync {desk.table}_source ./delta")
+    desk.run(export("first"))
+    for order, new in zip(([1, 2, 3, 4], [4, 3, 2, 1]), rounds, strict=False):
+        actions = [{"remove": {"path": f"{name}.parquet", "dataChange": False}} for name in old]
+        for first, name in enumerate(old := new):
+            rows = {"x": order[first :: len(new)]}
+            actions.append(log.add(f"{name}.parquet", rows, dataChange=False))
+        log.commit(*actions)
+        desk.run(f"sync {desk.table}_source ./delta")
+    desk.refused(command := export("second"), "--replace-all")
+    desk.run(f"{command} --replace-all")
+    assert sorted(desk.column("x")) == [1, 2, 3, 4]
+
+
+def test_nor_the_row_of_a_file_that_an_upsert_emptied(desk):
+    source = f"{desk.table}_source"
+    for day, price in (("mon", 10), ("tue", 11)):
+        desk.write(f"{day}.parquet", id=[1], px=[price])
+        desk.run(f"publish {source} ./{day}.parquet --upsert-by id")
+        desk.run(f"export {source} ./{day}")
+    desk.publish("./mon")
+    desk.refused("publish @ ./tue", "--replace-all")
+    desk.publish("./tue --replace-all")
+    assert desk.column("px") == [11]
 
 
 def test_a_file_with_a_second_name_is_left_out(desk):

@@ -70,7 +70,7 @@ def test_a_folder_that_has_the_removed_day_can_be_read_in_two_ways(cluster, tabl
 def test_so_can_a_shells_list_of_its_files(cluster, table, lake):
     files = (*sorted(lake.glob("*/*")), "--base", lake)
     assert readings(cluster, table, *files, "--remove=day=01/") == [[2, 3, 4], [1, 2, 3, 4]]
-    cluster.publish(table, *files, "--append", "--remove=day=01/")
+    cluster.publish(table, *files, "--append", "--remove=day=01/", "--rolled-back=take")
     assert readings(cluster, table, *files) == [[2, 3, 4], [2, 3, 4, 1]]
 
 
@@ -136,7 +136,9 @@ def test_a_guarded_window_rewrites_nothing(cluster, table, lake):
 @pytest.mark.parametrize("compacted", [False, True])
 def test_a_job_replaces_its_open_file_at_every_run(cluster, table, tmp_path, compacted):
     def run(*expected):
-        cluster.publish(table, tmp_path, "--replace=open.parquet", "--split-compacted")
+        cluster.publish(
+            table, tmp_path, "--replace=open.parquet", "--copies=take", "--split-compacted"
+        )
         assert in_order(cluster, table) == list(expected)
         if compacted:
             cluster.run("compact", table)
