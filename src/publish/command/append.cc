@@ -122,7 +122,10 @@ Result<net::AppendDraft> DraftAppend(Table& table, std::string_view bytes,
 Result<ChannelStep> DecodeStep(std::string_view bytes, const Digest& settings) {
   ByteReader in(bytes);
   ChannelStep step{std::string(in.String()), std::string(in.String()), {std::string(in.String())}};
-  if (in.U8() != 0) step.to.offset = static_cast<int64_t>(in.U64());
+  if (const uint8_t counts = in.U8(); counts != 0) {
+    step.to.offset = static_cast<int64_t>(in.U64());
+    step.to.counts = static_cast<Channel::Counts>(counts);
+  }
   LACUNA_ASSIGN(Change change, DecodeChange(in.rest(), settings));
   LACUNA_TRY(CheckChannelName(step.channel));
   if (!IsStamp(step.to.stamp)) return Malformed();
@@ -218,7 +221,7 @@ std::string AsSharedAppend(const ChannelStep& step, const format::Root& head) {
   out.String(step.channel);
   out.String(step.from);
   out.String(step.to.stamp);
-  out.U8(step.to.offset ? 1 : 0);
+  out.U8(step.to.offset ? static_cast<uint8_t>(step.to.counts) : 0);
   if (step.to.offset) out.U64(static_cast<uint64_t>(*step.to.offset));
   return IfItRides(out.Take(), {.files = step.files}, head);
 }
