@@ -82,3 +82,25 @@ def test_others_take_over_from_the_first_fetchers(hosts, fault):
         for host in ranked[-2:] if fault == "pause" else ():
             host.resume()
             assert replies[host.name].result()["rows"] == sum_of(DATA)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_others_take_over_from_two_fetchers_that_are_struck_at_once(hosts, fault):
+    def total(host, column):
+        return call(host, "query", {"sql": SUM.replace("(a)", f"({column})")})["rows"]
+
+    struck, others = hosts[:2], hosts[2:]
+    with ThreadPoolExecutor(len(hosts)) as pool:
+        firsts = [pool.submit(total, *each) for each in zip(struck, "ab", strict=True)]
+        wait_until(lambda: all(map(from_origins, struck)), "both to fetch")
+        replies = pool.map(total, others, "aba")
+        assert not any(reply.done() for reply in firsts)
+        for host in struck:
+            getattr(host, fault)()
+        try:
+            assert list(replies) == [sum_of(DATA, column=column) for column in "aba"]
+        finally:
+            for host in struck if fault == "pause" else ():
+                host.resume()
+        for reply, column in zip(firsts, "ab", strict=True) if fault == "pause" else ():
+            assert reply.result() == sum_of(DATA, column=column)

@@ -17,7 +17,7 @@ from harness.tier import OriginConnection, tls_context
 from support.hosts import GROUP_ROWS, SUM, publish, relay_for, sparse_files, started
 from support.kept.faults import cluster_of, unpack
 from support.kept.wide import GROUPS, write_wide
-from support.traffic import reading_only_chunks
+from support.traffic import QUICK_QUERIES, reading_only_chunks, rounds_until_quick
 
 ROWS = 64
 
@@ -92,13 +92,17 @@ def await_previews(cluster, since):
         wait_until(partial(has_columns, origin), "a preview")
 
 
-def test_a_head_check_brings_the_columns_that_the_query_names(make_cluster):
+@pytest.mark.parametrize("quick", QUICK_QUERIES)
+def test_a_head_check_brings_the_columns_that_the_query_names(make_cluster, quick):
     cluster = make_cluster(origins=4, follow=False)
-    for number in range(3):
+
+    def one_round(number):
         append(cluster, number)
         await_previews(cluster, number)
         ask = partial(check, cluster.host, [number], number, 100)
-        reading_only_chunks(cluster, ask, spare_bytes=1000)
+        return reading_only_chunks(cluster, ask, spare_bytes=1000)
+
+    rounds_until_quick(one_round, quick)
 
 
 def test_so_does_the_question_that_follows_a_late_head_check(make_cluster):

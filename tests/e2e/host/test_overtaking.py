@@ -5,6 +5,7 @@ import io
 import itertools
 import json
 import os
+import select
 import signal
 import threading
 import time
@@ -212,14 +213,17 @@ def test_an_answer_that_has_some_rows_still_moves_on_to_the_newer_version(make_c
             second = publish(cluster, numbers(1, start=10**6, seed=next(seeds)))
             with ThreadPoolExecutor() as pool:
                 # If the slow query has ended, this one may be given the worker that is stopped.
-                wait([pool.submit(host.query, SUM)], timeout=20)
+                wait([newer := pool.submit(host.query, SUM)], timeout=20)
+                is_overtaken = newer.done() and not select.select([slow.sock], [], [], 0)[0]
                 for worker in workers:
                     with contextlib.suppress(ProcessLookupError):  # The host may have ended it.
                         os.kill(worker, signal.SIGCONT)
             response = slow.getresponse()
             versions = json.loads(response.headers["Lacuna-Versions"])
             assert readers[form](response.read()) == versions
-        return versions == {"t": second}
+        assert newer.result()["versions"] == {"t": second}
+        assert versions == {"t": second} or not is_overtaken
+        return is_overtaken
 
     for form in readers:
         assert any(moves_on(form) for _ in range(5)), form

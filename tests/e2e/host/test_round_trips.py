@@ -12,7 +12,7 @@ from harness.tier import OriginConnection, tls_context, wait_settled
 from support.hosts import CHUNK_BYTES, SUM, numbers, publish, refusal, relay_for, sum_of
 from support.sql import publish_rows
 from support.tiers import wait_for_head
-from support.traffic import reading_only_chunks
+from support.traffic import QUICK_QUERIES, reading_only_chunks, rounds_until_quick
 
 ENDLESS = "SELECT sum(hash(a, range)) FROM t, range(1000000000000)"
 
@@ -32,10 +32,12 @@ def await_previews(cluster, since, table="t"):
 
 
 @pytest.mark.parametrize("origins", [1, 5])
-def test_a_join_after_appends_asks_for_nothing_but_heads_and_chunks(make_cluster, origins):
+@pytest.mark.parametrize("quick", QUICK_QUERIES)
+def test_a_join_after_appends_asks_for_nothing_but_heads_and_chunks(make_cluster, origins, quick):
     cluster = make_cluster(origins=origins, follow=False)
     join = "SELECT sum(t.a), count(*) FROM t JOIN u USING (id) WHERE id >= {}"
-    for version in range(3):
+
+    def one_round(version):
         rows = numbers(1, start=version * 10_000)
         for table in "tu":
             publish(cluster, rows, table=table)
@@ -43,13 +45,16 @@ def test_a_join_after_appends_asks_for_nothing_but_heads_and_chunks(make_cluster
         ask = partial(cluster.host.query, join.format(version * 10_000))
         reply = reading_only_chunks(cluster, ask, spare_bytes=50)
         assert reply["rows"] == sum_of(rows)
+        return reply | {"sql": ask.args[0]}
+
+    reply = rounds_until_quick(one_round, quick)
 
     # What came in a preview is as durable as what was fetched.
     for origin in cluster.origins:
         origin.kill()
     cluster.host.kill()
     cluster.host.start()
-    assert cluster.host.rows(join.format(20_000), at=reply["versions"].values()) == sum_of(rows)
+    assert cluster.host.rows(reply["sql"], at=reply["versions"].values()) == reply["rows"]
 
 
 def test_a_preview_has_only_what_is_new_and_is_bounded(cluster, tmp_path):

@@ -50,7 +50,6 @@ def test_commits_go_on_without_one_of_three_sites_which_then_refills(make_tier):
     cluster, ticks = make_tier(6, repair_after="1s")
     lost, *others = sites = give_labels(cluster, "site", 3)
     ticks.append(files=20, rows=50)
-    wait_settled(cluster)
     for origin in lost:
         origin.destroy()
     ticks.append(files=20, rows=50)
@@ -155,3 +154,20 @@ def test_repair_takes_an_origins_capacity_for_its_room(make_tier):
         ),
         "repair to stop",
     )
+
+
+def test_lowering_every_capacity_of_a_running_tier_costs_no_copy(make_tier):
+    cluster, ticks = make_tier(4, repair_after="1s", capacity="1T")
+    ticks.append(files=40, rows=25_000)
+    wait_settled(cluster)
+    stored = max(status["bytes"] for status in tier_status(cluster).values())
+    for origin in cluster.origins:
+        origin.restart(capacity=stored // 2)
+    wait_until(cluster.origins_have_met, "the origins to meet")
+    ticks.assert_latest()
+    for origin in cluster.origins:
+        origin.pause()
+    copies = holders(cluster.origins, "*.file")
+    for origin in cluster.origins:
+        origin.resume()
+    assert len(copies) >= 40 and min(map(len, copies.values())) >= 3

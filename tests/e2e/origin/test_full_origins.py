@@ -100,14 +100,14 @@ def test_queries_of_times_go_on_while_the_disk_is_kept_full(cluster, origin, tmp
 
 
 @pytest.mark.release_only
-def test_new_tags_leave_the_room_that_an_expiry_needs(cluster, origin, tmp_path):
+@pytest.mark.parametrize("command", ["tag", "keep"])
+def test_new_tags_and_keeps_leave_the_room_that_an_expiry_needs(cluster, origin, tmp_path, command):
     for value in range(4):
         cluster.publish("t", write(tmp_path / f"{value}.parquet", x=[value]))
     for number in range(40):
         fill(origin)
-        done = cluster.run("tag", f"n{number}", "t", "--origin-wait=0s", check=False)
-        if done.returncode != 0:
-            assert "disk is full" in done.stderr
-            break
+        line = ("tag", f"n{number}", "t") if command == "tag" else ("keep", "t", 4)
+        done = cluster.run(*line, "--origin-wait=0s", check=False)
+        assert done.returncode == 0 or "space" in done.stderr or "full" in done.stderr, done.stderr
     fill(origin)
     cluster.run("expire", "t", "--older-than=0", "--keep-last=1", "--origin-wait=0s")

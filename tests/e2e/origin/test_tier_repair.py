@@ -224,8 +224,9 @@ def test_a_lone_origin_serves_clients_that_list_it_under_two_names(make_tier):
     ticks.assert_latest()
 
 
+@pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_an_address_that_has_gone_to_another_tier_is_not_believed_while_the_others_are_down(
-    make_tier,
+    make_tier, fault
 ):
     cluster, ticks = make_tier(4)
     ticks.append()
@@ -233,7 +234,7 @@ def test_an_address_that_has_gone_to_another_tier_is_not_believed_while_the_othe
     gone.destroy()
     cluster.run("cluster", "forget", gone.address)
     gone.restart(catalog=None, origins=None)
-    stays.kill()
+    getattr(stays, fault)()
     for seeds in ([gone.address, stays.address], by_name(gone, stays)):
         flags = [f"--origins={','.join(seeds)}", "--origin-wait=0s"]
         done = cluster.run("publish", "ticks", ticks.new_file(), *flags, check=False)
