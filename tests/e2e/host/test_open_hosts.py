@@ -1,12 +1,15 @@
 """What hosts still get wrong. journal/bugs/hosts/host-limits-left-open.md says why."""
 
 import contextlib
+import shutil
 import time
 
 import pytest
 
 from harness import memory
 from harness.program import wait_until
+from support.hosts import CHUNK_BYTES, GROUP_ROWS, SUM, numbers, publish
+from support.publishing import write
 from support.workers import LIMIT_BYTES, running, start, worker_of
 
 
@@ -27,3 +30,65 @@ def test_no_answer_is_cut_for_the_memory_of_another(make_cluster):
             while time.monotonic() < deadline:
                 assert [bool(each["worker"]) for each in running(host)] == [True, True]
                 time.sleep(0.1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an offline host can't know of a later tag"
+)
+def test_a_pin_does_not_stand_for_a_tag_that_was_made_while_its_host_was_off(cluster):
+    host = cluster.host
+    pinned = publish(cluster, numbers(1))
+    host.run("fetch", SUM, "--pin=eod")
+    host.stop()
+    publish(cluster, numbers(1, seed=1))
+    cluster.run("tag", "eod", "t")
+    cluster.origin.stop()
+    host.start()
+    assert host.query(SUM, at="eod").get("versions") != {"t": pinned}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no disk is left that knew of the version"
+)
+def test_a_host_that_lost_its_folder_refuses_origins_that_went_back(cluster, tmp_path):
+    host, origin = cluster.host, cluster.origin
+    publish(cluster, numbers(1))
+    origin.stop()
+    copy = shutil.copytree(origin.data, tmp_path / "copy")
+    origin.start()
+    publish(cluster, numbers(1, seed=1))
+    host.rows(SUM)
+    host.destroy()
+    origin.destroy()
+    shutil.copytree(copy, origin.data)
+    origin.start()
+    host.start()
+    assert "refused" in host.query(SUM)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a proven filter's column is given up at the fetch limit",
+)
+def test_an_answer_at_the_fetch_limit_leaves_what_a_narrower_query_needs(make_cluster):
+    cluster = make_cluster(follow=False)
+    token = publish(cluster, numbers(100))
+    cluster.host.rows(f"{SUM} WHERE id >= 0", f"--fetch-limit={110 * CHUNK_BYTES}")
+    wait_until(lambda: cluster.host.status()["chunks_to_fetch_later"] == 0, "the later fill")
+    cluster.origin.stop()
+    assert "rows" in cluster.host.query(f"{SUM} WHERE id >= {GROUP_ROWS // 2}", at=token)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a merged file has no count for each part"
+)
+def test_rows_since_gives_the_file_that_a_rollback_past_a_merge_restored(shared_cluster, tmp_path):
+    for x in (1, 2, 3):
+        shared_cluster.publish("polled", write(tmp_path / f"{x}.parquet", x=[x, x + 10]))
+    shared_cluster.run("compact", "polled")
+    shared_cluster.publish("polled", "--delete-where=x = 13")
+    shared_cluster.run("rollback", "polled", 3)
+    sql = "FROM rows_since('polled', 5)"
+    done = shared_cluster.host.run("query", sql, "--format=csv", check=False)
+    assert done.stdout.split() == ["x", "3", "13"], done.stderr

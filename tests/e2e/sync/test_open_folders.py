@@ -1,0 +1,29 @@
+"""Known bugs of `sync`. Each test asks for what should happen."""
+
+import pytest
+
+from support.lakes import on_disk, parquet, writer_fixture
+from support.publishing import values
+
+pytest_plugins = ["support.lakes"]
+
+writer = writer_fixture("iceberg", "")
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@on_disk
+@open_bug("files that were added to an Iceberg table from elsewhere show no sign of it")
+def test_a_folder_whose_files_a_table_has_taken_in_is_not_plain(lake, writer):
+    for x in (1, 2):
+        lake.put(f"{x}.parquet", parquet(x=[x]))
+    writer.run(f"""
+        schema = pa.schema([("x", pa.int64())])
+        t = catalog.create_table("n.elsewhere", schema, location="{lake.url}-table")
+        t.add_files(["{lake.url}/1.parquet", "{lake.url}/2.parquet"])
+        t.delete("x = 1")
+    """)
+    refused = lake.cluster.run("sync", lake.name, lake.url, check=False).returncode != 0
+    assert refused or values(lake.cluster, lake.name) == [2]
