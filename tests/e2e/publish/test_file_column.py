@@ -141,3 +141,22 @@ def test_a_pin_that_reads_it_is_refilled_after_the_database_is_lost(make_cluster
     wait_until(lambda: not host.status()["pins"][0]["incomplete"], "the refill")
     cluster.origin.stop()
     assert dict(host.rows(sql, at="kept")) == ALL
+
+
+def test_it_never_takes_the_place_of_another_name(shared_cluster, tmp_path):
+    shared_cluster.publish("owner", write(tmp_path / "a.parquet", k=[1], _file=["mine"]))
+    shared_cluster.publish("bare", write(tmp_path / "b.parquet", k=[1]))
+    host = shared_cluster.host
+    for sql in (
+        "SELECT 'mine' AS _file FROM bare WHERE _file = 'mine'",
+        "SELECT 'mine' AS _file, lower(_file) FROM bare",
+        "SELECT 'mine' AS _file FROM bare GROUP BY _file",
+    ):
+        assert "another alias" in host.run("query", sql, check=False).stderr
+        assert host.rows(sql.replace("_file", "name"))[0][-1] == "mine"
+    outer = "SELECT (SELECT {} FROM bare) FROM owner"
+    assert "its table's name" in host.run("query", outer.format("_file"), check=False).stderr
+    assert host.rows(outer.format("owner._file")) == [["mine"]]
+    assert host.rows(outer.format("bare._file")) == [["b.parquet"]]
+    assert host.rows("SELECT _file FROM bare JOIN owner USING (k)") == [["mine"]]
+    assert host.rows("SELECT upper(_file) AS _file FROM bare GROUP BY _file") == [["B.PARQUET"]]

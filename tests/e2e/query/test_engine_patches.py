@@ -812,6 +812,7 @@ TESTED_ELSEWHERE = {
     "rows-after-limit": "test_limits_and_unions.py",
     "union-order": "test_limits_and_unions.py",
     "star-of-a-table": "test_whole_rows.py",
+    "yielding-hidden-columns": "test_file_column.py",
     "wrong-fills": "test_fill.py",
     "wrong-rows-of-macros": "test_a_macro_never_counts_its_own_rows_for_the_callers",
 }

@@ -3,7 +3,6 @@
 import pyarrow as pa
 import pytest
 
-from support.publishing import write
 from support.sql import QueryFailed, ask, publish_rows
 
 
@@ -63,12 +62,3 @@ def test_a_subquery_in_a_branch_that_is_not_taken_is_not_run(shared_cluster):
     rows = "(VALUES ('7'), ('N/A')) v(code)"
     sql = f"SELECT sum(CASE WHEN code <> 'N/A' THEN (SELECT code::INT) END) AS n FROM {rows}"
     assert ask(shared_cluster.host, sql).to_pylist() == [{"n": 7}]
-
-
-@pytest.mark.xfail(strict=True, raises=QueryFailed, reason="the hidden column competes with it")
-def test_a_real_file_column_needs_no_table_beside_a_hidden_one(shared_cluster, tmp_path):
-    shared_cluster.publish("real_file", write(tmp_path / "a.parquet", k=[1], _file=["mine"]))
-    shared_cluster.publish("no_file", write(tmp_path / "b.parquet", k=[1]))
-    assert ask(shared_cluster.host, "SELECT _file FROM real_file JOIN no_file USING (k)")[
-        0
-    ].to_pylist() == ["mine"]
