@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <set>
 
+#include "format/live.h"
 #include "format/new_table.h"
 #include "format/rollback.h"
 #include "origin/catalog/messages.h"
@@ -39,6 +40,20 @@ Copies::Files FilesAddedBy(const format::Root& root, const TableState& state) {
   const std::optional<uint64_t> target = format::RollbackTarget(root.operation);
   const bool is_kept = target && !state.dropped() && !state.retention.Expired(*target);
   return is_kept ? Copies::Files::kOfAnUnexpiredVersion : Copies::Files::kAny;
+}
+
+// A publisher of 0.3.0 rolls the table's settings back with its rows.
+Status CheckExpiresNoSooner(const format::Root& head, const format::Root& rollback) {
+  const auto was = format::LiveOf(head);
+  if (!format::SameTable(head, rollback) ||
+      (was && was->keep_versions <= format::StatedKeepVersions(rollback))) {
+    return {};
+  }
+  return Fail(
+      Code::kInvalid, Reason::kUnknownFormat,
+      "this rollback would make {} expire its versions sooner than it does now; upgrade the "
+      "publisher, and roll back again",
+      head.table);
 }
 
 }  // namespace
@@ -111,6 +126,12 @@ Result<Record> Committer::Prepare(const net::JointCommitRequest::Part& part, con
   if (root.tree.summary.marked_rows > 0 && !peers_.switched()) {
     return Fail(Code::kConflict, Reason::kUnknownFormat,
                 "a version with marked rows needs every origin upgraded");
+  }
+  if (format::RollbackTarget(root.operation) && format::LiveOf(root) && state.head > 0 &&
+      !state.dropped()) {
+    LACUNA_ASSIGN(const format::Root before,
+                  graph_.ReadRoot({token.table, state.head, state.root}));
+    LACUNA_TRY(CheckExpiresNoSooner(before, root));
   }
   Record record = RecordAfter(head, root, token.root);
   record.stage = part.stage;

@@ -150,6 +150,7 @@ class Merger {
       merged.rivals.emplace(from_, theirs.tip());
       return merged;
     }
+    if (theirs.restored > ours.restored) merged.lost_times = theirs.lost_times;
     merged.restored = std::max(ours.restored, theirs.restored);
     if (Replaces(theirs.head, ours.head)) {
       merged.head = theirs.head;

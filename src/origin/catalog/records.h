@@ -131,6 +131,9 @@ struct TableState {
   // Rises when it is restored from a backup. A catalog with less is from the tier that was lost,
   // and may name versions that were lost with it.
   uint64_t restored = 0;
+  // From each restored backup's moment to its restore, in ms. Commits of such a span may be lost,
+  // so a time in it names no version.
+  std::map<int64_t, int64_t> lost_times;
 
   Tip tip() const { return {head, root}; }
   // Whether that version ends one of the histories that conflict.
