@@ -51,6 +51,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The catalog may have gone back, and the tier waits for origins. `lacuna cluster status` names them.
+      - alert: LacunaCatalogFilling
+        expr: max(lacuna_origin_catalog_fill_ratio) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: etcd has taken over half of its quota, past which publishes fail. Defragment it, as for a full etcd.
       - alert: LacunaCatalogFull
         expr: max(lacuna_origin_catalog_full) == 1
         labels: {severity: critical}

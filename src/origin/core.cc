@@ -5,6 +5,7 @@
 #include "format/file_check.h"
 #include "net/restore_wire.h"
 #include "origin/bucket/bucket.h"
+#include "origin/catalog/ledger_copy.h"
 #include "origin/catalog/merge.h"
 #include "origin/catalog/sqlite_store.h"
 #include "origin/fleet/fleet.h"
@@ -26,7 +27,7 @@ Result<std::unique_ptr<CatalogStore>> OpenCatalogStore(FileSystem& file_system,
                 "{} belongs to a tier of origins; set --catalog to the addresses of its etcd",
                 options.data.string());
   }
-  const Path path = options.data / "catalog.db";
+  const Path path = options.data / kCatalogFile;
   auto store = SqliteStore::Open(file_system, path);
   if (!store && store.error().code == Code::kCorrupt && ledger.whole()) {
     LACUNA_TRY(SetAside(file_system, path, store.error()));
@@ -38,7 +39,7 @@ Result<std::unique_ptr<CatalogStore>> OpenCatalogStore(FileSystem& file_system,
 
 // The ledger of a lone origin that has become one of a tier may be damaged, or behind.
 Status TakeInFormerCatalog(FileSystem& file_system, const Options& options, Ledger& ledger) {
-  const Path path = options.data / "catalog.db";
+  const Path path = options.data / kCatalogFile;
   if (const auto info = file_system.Stat(path); !info) {
     return info.error().code == Code::kNotFound ? Status() : info.status();
   }

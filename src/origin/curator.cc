@@ -82,7 +82,6 @@ Result<net::ExpireReply> ApplyRule(const net::ExpireRequest& rule, const History
   for (uint64_t number = std::max<uint64_t>(after.expired_below, 1); number <= head; ++number)
     count(number);
   if (rule.dry_run || due.empty()) return reply;
-  if (rule.only) after.Shorten();  // Publishers are upgraded after the origins.
   retention = std::move(after);
   return reply;
 }

@@ -52,7 +52,6 @@ Status Curator::ExpireLive(const format::Root& head, const format::Live& live) {
     LACUNA_ASSIGN(const Record latest, history.At(history.state().head));
     if (!descends || !latest.OnlyGainsSince(tip.number)) return {};
     retention.Expire(Unkept(history, first, end));
-    retention.Shorten();
     return {};
   });
 }

@@ -12,6 +12,7 @@
 #include "net/http/metrics_server.h"
 #include "net/revocation_feed.h"
 #include "origin/bucket_service.h"
+#include "origin/catalog/ledger_copy.h"
 #include "origin/catalog/seating.h"
 #include "origin/fleet/fleet_metrics.h"
 #include "origin/fleet/gossip.h"
@@ -125,6 +126,8 @@ class Metrics final : public prometheus::Collectable {
         One("received_bytes_total", "Bytes uploaded by publishers", transfers.bytes_received()),
         One("catalog_up", "1 if it can vouch for heads", status.catalog_ok ? 1 : 0),
         One("catalog_full", "1 if etcd has raised its NOSPACE alarm", status.catalog_full ? 1 : 0),
+        One("catalog_fill_ratio", "The largest part of its quota that a member of etcd has taken",
+            core_.catalog().fill()),
         CatalogMembers(status.catalog),
         One("slow", "1 if other origins or a publisher find it slow", !status.slow.empty()),
         One("origins_awaited", "Origins without which it can't vouch", status.awaited.size()),
@@ -202,6 +205,7 @@ class RunningOrigin final : public Origin {
     bucket_service_.reset();
     threads_.clear();
     FlushLedger();
+    if (ledger_copy_) ledger_copy_->Tick();
   }
 
   Status Serve(FileSystem& file_system, const Options& options) {
@@ -230,6 +234,10 @@ class RunningOrigin final : public Origin {
     });
     Repeat(kChoreInterval, [this] { core_->catalog().packer().Tick(); });
     Repeat(kChoreInterval, [this] { steward_.pulse().Beat(); });
+    if (!options.lone()) {
+      ledger_copy_ = std::make_unique<LedgerCopy>(file_system, options.data, core_->ledger());
+      Repeat(kTickInterval, [this] { ledger_copy_->Tick(); });
+    }
     // If the disk fails this, a restart takes more of the time since for a step, and no less.
     const auto keep_files = [this, &file_system, data = options.data] {
       std::ignore = core_->peers().clock().Save(file_system, data / kClockFile);
@@ -344,6 +352,7 @@ class RunningOrigin final : public Origin {
   Steward steward_;
   Router router_;
   std::unique_ptr<Tender> tender_;
+  std::unique_ptr<LedgerCopy> ledger_copy_;
   bool flush_failing_ = false;
   bool told_of_refusal_ = false;
   std::shared_ptr<prometheus::Collectable> bucket_service_;

@@ -99,6 +99,9 @@ class Catalog {
   // As of the last survey.
   std::vector<net::CatalogMemberStatus> members() const;
   bool full() const { return full_; }
+  double fill() const { return fill_; }  // See CatalogStore::Condition.
+  // Fails once etcd is so near its quota that an operator should act.
+  Status CheckRoom() const;
   uint64_t reads() const { return reads_; }
   uint64_t versions_restored() const { return versions_restored_; }
 
@@ -163,6 +166,7 @@ class Catalog {
   std::atomic<uint64_t> cluster_ = 0;  // That the ledger has noted. See LedgerReply::catalog.
   std::atomic<bool> recovery_wanted_ = false;
   std::atomic<bool> full_ = false;
+  std::atomic<double> fill_ = 0;
   std::atomic<bool> ended_pause_ = true;  // The last news in the catalog came after a quiet time.
   std::atomic<Deadline> last_news_;
   std::atomic<Duration> last_read_took_;

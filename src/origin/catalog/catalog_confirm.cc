@@ -215,7 +215,6 @@ Status Catalog::Confirm(const Mark& mark) {
 }
 
 void Catalog::Trim(const std::string& table, uint64_t head, Change& change) const {
-  if (!MayTrim(ledger_.roster())) return;
   const MutexLock lock(mutex_);
   const auto confirmed = confirmed_.find(table);
   if (confirmed == confirmed_.end()) return;

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kStall = std::chrono::milliseconds(500);
 constexpr Duration kSurveyInterval = std::chrono::seconds(1);
 constexpr size_t kProcessesMax = 32;
+constexpr double kFillOfTrouble = 0.5;  // As in deploy/alerts.yml.
 
 Vouched With(Vouched vouched, const std::vector<std::string>& processes) {
   std::vector<std::string>& all = vouched.processes;
@@ -31,6 +32,7 @@ void Catalog::Survey(const std::stop_token& stop) {
     const CatalogStore::Condition condition = store_->Survey(stop);
     if (stop.stop_requested()) return;
     full_ = condition.full;
+    fill_ = condition.fill;
     {
       const MutexLock lock(mutex_);
       members_ = condition.members;
@@ -40,6 +42,13 @@ void Catalog::Survey(const std::stop_token& stop) {
     // origin can't read the catalog is no reason to wait, since a slow leader may be the cause.
     if (noted && peers_.MostAreUp()) store_->LeaveSlowMembers(stop);
   }
+}
+
+Status Catalog::CheckRoom() const {
+  if (fill_ <= kFillOfTrouble) return {};
+  return Fail(Code::kNoSpace, Reason::kCatalogFull,
+              "etcd has taken over half of its quota, past which no table can be changed; make "
+              "room now (docs/catalog.md, \"A full etcd\")");
 }
 
 // A process that ran before a read which this origin trusts serves the same catalog. It may have

@@ -65,6 +65,7 @@ class CatalogStore {
     std::map<std::string, int64_t> processes;
     bool full = false;  // It takes no writes until an operator has made room.
     std::vector<net::CatalogMemberStatus> members;
+    double fill = 0;  // The largest part of its quota that any member has taken.
   };
 
   struct News {
@@ -110,7 +111,7 @@ class CatalogStore {
   virtual uint64_t cluster() const { return 0; }
   // Ends the session, so that the next is with another member.
   virtual void MoveOn() {}
-  // Asks every member, and holds up no other call. For one thread.
+  // Asks every member, and keeps their history short. It holds up no other call. For one thread.
   virtual Condition Survey(const std::stop_token& /*stop*/) { return {}; }
   // For the same thread. Takes the lead, and the session, away from members that keep stalling.
   // Otherwise it takes the session to a member at this site.

@@ -1,5 +1,7 @@
 #include "origin/catalog/etcd_link.h"
 
+#include <algorithm>
+#include <cstdlib>
 #include <nlohmann/json.hpp>
 
 #include "base/bytes.h"
@@ -67,6 +69,8 @@ Result<Reply> Parse(const net::Response& response) {
     reply.leader = json.value("leader", "");
     reply.committed = Number(json.value("raftIndex", Json("0")));
     reply.applied = Number(json.value("raftAppliedIndex", Json("0")));
+    reply.size_bytes = Number(json.value("dbSize", Json("0")));
+    reply.used_bytes = Number(json.value("dbSizeInUse", Json("0")));
     for (const Json& member : json.value("members", Json::array())) {
       reply.members.insert(member.at("ID").get<std::string>());
     }
@@ -144,6 +148,10 @@ Call TransactionCall(const Transaction& transaction) {
   return Post(kTransactionPath, {{"compare", conditions}, {"success", steps}});
 }
 
+Call CompactionCall(int64_t revision) {
+  return Post("/v3/kv/compaction", {{"revision", revision}});
+}
+
 // They repeat a read's question to the leader under the same id, so that a late answer to the first
 // can confirm the second. See journal/etcd-version.md.
 Status CheckVersion(std::string_view version) {
@@ -175,6 +183,8 @@ net::Task<Result<Reply>> EtcdLink::Ask(Call call, net::CallOptions options) {
     // etcd's API says nothing that a restore would not bring back too. Its metrics do.
     started_ = Between(response->body, "\nprocess_start_time_seconds ", '\n');
     version_ = Between(response->body, "\netcd_server_version{server_version=\"", '"');
+    const std::string quota = Between(response->body, "\netcd_server_quota_backend_bytes ", '\n');
+    quota_bytes_ = std::max(0.0, std::strtod(quota.c_str(), nullptr));
     co_return Reply();
   }
   Result<Reply> reply = Parse(*response);

@@ -40,6 +40,8 @@ Call KeyHistoryCall(std::string_view key, int64_t after, int64_t through);
 // from it that all earlier writes are committed.
 Call EmptyWriteCall();
 Call TransactionCall(const Transaction& transaction);
+// Discards the history before `revision`. A full etcd takes it too.
+Call CompactionCall(int64_t revision);
 
 struct Reply {
   // A sound member's answer that it will not do this. Nothing else is then set.
@@ -57,6 +59,9 @@ struct Reply {
   // Likewise: positions in the log, which grows with every write and with the list of members.
   int64_t committed = 0;
   int64_t applied = 0;
+  // Likewise: the size of its database, which the quota limits, and how much of that is not free.
+  int64_t size_bytes = 0;
+  int64_t used_bytes = 0;
   std::set<std::string> members;  // For MembersCall().
   std::vector<Entry> entries;
   std::vector<int64_t> written_at;  // The revision of each entry.
@@ -78,12 +83,14 @@ class EtcdLink {
   std::optional<std::string> process() const;
   // Empty until ProcessCall() has been answered.
   const std::string& version() const { return version_; }
+  double quota_bytes() const { return quota_bytes_; }  // Likewise 0, and also if it has none.
 
  private:
   const net::Address member_;
   net::HttpClient client_;
   std::string member_id_;
   std::string version_;
+  double quota_bytes_ = 0;
   std::optional<std::string> started_;
 };
 

@@ -218,6 +218,7 @@ class EtcdStore final : public CatalogStore {
 
   Condition Survey(const std::stop_token& stop) override {
     Condition condition = survey_.Take(stop);
+    survey_.Compact(stop);
     const MutexLock lock(mutex_);
     if (etcd::Reign reign = survey_.reign(); !reign.id.empty()) surveyed_reign_ = std::move(reign);
     return condition;

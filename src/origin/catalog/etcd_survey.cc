@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kTimeout = std::chrono::seconds(5);
 // Origins that disagree on who is slow must not keep etcd electing.
 constexpr Duration kHandoverInterval = std::chrono::seconds(15);
+// A compaction fails any read of several pages that is under way, so they must not come too often.
+constexpr double kHistoryBytesMax = 32 << 20;
+constexpr double kHistoryShareMax = 0.125;  // Of the quota.
 
 }  // namespace
 
@@ -30,6 +33,10 @@ CatalogStore::Condition Survey::Take(const std::stop_token& stop) {
     condition.members.push_back(StatusOf(member));
     if (!member.link) continue;
     condition.full = condition.full || member.status.full;
+    if (const double quota_bytes = member.link->quota_bytes(); quota_bytes > 0) {
+      condition.fill =
+          std::max(condition.fill, static_cast<double>(member.status.size_bytes) / quota_bytes);
+    }
     const std::string process = member.link->process().value_or("");
     if (!process.empty()) condition.processes[process] = member.status.revision;
   }
@@ -97,6 +104,26 @@ std::optional<size_t> Survey::Nearer(const net::Address& member) const {
       return i;
   }
   return std::nullopt;
+}
+
+// Every origin does this. The first that finds it due spares the others, who see the size fall.
+void Survey::Compact(const std::stop_token& stop) {
+  const Member& member = *std::ranges::max_element(members_, {}, [](const Member& each) {
+    return std::pair(each.status.leads(), !each.status.leader.empty());
+  });
+  const Reply& status = member.status;
+  if (!member.link || status.leader.empty()) return;
+  least_used_bytes_ = std::min(least_used_bytes_, status.used_bytes);
+  const double share_bytes = kHistoryShareMax * member.link->quota_bytes();
+  const double due_bytes =
+      share_bytes > 0 ? std::min(share_bytes, kHistoryBytesMax) : kHistoryBytesMax;
+  const int64_t revision = status.revision - CatalogStore::kChangesMax;
+  if (static_cast<double>(status.used_bytes - least_used_bytes_) < due_bytes || revision <= 0)
+    return;
+  const net::CallOptions options{.deadline = After(kTimeout), .stop = stop};
+  if (net::RunHere(member.link->Ask(CompactionCall(revision), options))) {
+    least_used_bytes_ = status.used_bytes;
+  }
 }
 
 void Survey::RelieveLeader(size_t relief, const std::stop_token& stop) {

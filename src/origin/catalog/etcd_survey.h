@@ -28,6 +28,9 @@ class Survey {
   std::optional<size_t> Nearer(const net::Address& member) const;
   // Asks a leader that is slow to hand over to `relief`. The next survey tells whether it has.
   void RelieveLeader(size_t relief, const std::stop_token& stop);
+  // Has etcd discard its history if that has grown by a small part of the quota. etcd's own
+  // compaction goes by the clock, so some rate of writes would fill it whatever its period.
+  void Compact(const std::stop_token& stop);
 
  private:
   struct Member {
@@ -46,6 +49,7 @@ class Survey {
   std::vector<Member> members_;
   Punctuality punctuality_;
   Deadline next_handover_;
+  int64_t least_used_bytes_ = 0;  // Since this origin last had etcd compacted.
 };
 
 }  // namespace lacuna::origin::etcd

@@ -209,15 +209,9 @@ Change& Change::Set(const Roster& from, const Roster& to) {
 }
 
 Change& Change::Set(const std::string& table, const TableState& from, const TableState& to) {
-  // An entry goes to etcd twice in each change, so it must stay well below half of its limit.
-  constexpr size_t kListedMax = 50'000;
-  Entry entry = EntryOf(table, to);
-  if (!to.retention.in_runs && to.retention.spared.size() > kListedMax) {
-    TableState shorter = to;
-    shorter.retention.in_runs = true;
-    entry = EntryOf(table, shorter);
-  }
-  transaction_.writes.push_back(std::move(entry));
+  TableState shorter = to;  // Every commit writes the whole entry, twice.
+  shorter.retention.Shorten();
+  transaction_.writes.push_back(EntryOf(table, shorter));
   return Expect(table, from);
 }
 

@@ -63,7 +63,7 @@ void Retention::Expire(const std::set<uint64_t>& numbers) {
 }
 
 void Retention::Shorten() {
-  constexpr size_t kListedMax = 2'000;
+  constexpr size_t kListedMax = 16;
   in_runs = spared.size() > kListedMax;
 }
 

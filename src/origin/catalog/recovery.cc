@@ -45,8 +45,6 @@ bool LedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint
          std::ranges::all_of(summaries, [&](const Summary& theirs) { return ours.Covers(theirs); });
 }
 
-bool MayTrim(const Roster& roster) { return roster.With(Standing::kActive).size() >= net::kCopies; }
-
 Recovery::Recovery(const Parts& parts, StoreSession session, Roster vouched)
     : store_(parts.store),
       ledger_(parts.ledger),
@@ -289,8 +287,7 @@ Result<bool> Recovery::RestoreTable(const std::string& table, const TableState& 
   const TableState& from = catalog_.summary.StateOf(table);
   const History history = ledger_.Of(table);
   // Members fetch the older records from each other, and from nobody else.
-  const Roster roster = ledger_.roster();
-  const bool trim = MayTrim(roster) && Members(roster, {}).contains(peers_.self());
+  const bool trim = Members(ledger_.roster(), {}).contains(peers_.self());
   uint64_t first =
       from.verdicts == ours.verdicts && from.restored == ours.restored ? from.head + 1 : 1;
   if (trim) first = std::max(first, ours.head - std::min(ours.head, kRecordsInCatalog) + 1);

@@ -90,7 +90,4 @@ class Recovery {
 // testimony.
 bool LedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint64_t cluster);
 
-// Whether the catalog may let go of old records: only if the ledgers hold them three times.
-bool MayTrim(const Roster& roster);
-
 }  // namespace lacuna::origin

@@ -423,6 +423,7 @@ net::OriginStatus Steward::status() const {
   const MutexLock lock(mutex_);
   if (trouble && !of_bucket.empty()) trouble = Error{.message = of_bucket};
   if (trouble) trouble = disk_;
+  if (trouble && last_.problem.empty()) trouble = core_.catalog().CheckRoom();
   return {.address = core_.peers().self(),
           .reachable = true,
           .problem = trouble ? last_.problem : trouble.error().message,

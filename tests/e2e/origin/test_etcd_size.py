@@ -1,0 +1,106 @@
+"""What etcd holds depends on neither the rate of commits, nor their number, nor the tier's size."""
+
+import json
+
+import pytest
+
+from harness.commits import Committer
+from harness.program import wait_until
+from harness.tier import etcdctl, metric, tier_status
+from support.operating import prometheus, wait_for_alert
+from support.publishing import listing
+from support.tier_faults import etcd_link
+from support.tiers import replace_catalog, start_all, wait_for_head
+
+JUNK = {"key": "anVuaw==", "value": "eHh4" * 3000}
+
+
+def set_quota(cluster, size):
+    for member in cluster.catalogs:
+        member.kill()
+        member.argv.append(f"--quota-backend-bytes={size}")
+    start_all(cluster.catalogs)
+
+
+def records_in_etcd(cluster):
+    keys = etcdctl(cluster.catalogs[0], "get", "--keys-only", "--prefix", "lacuna/1/version/")
+    return len(keys.split())
+
+
+def test_etcd_takes_more_writes_than_its_quota_holds(make_cluster):
+    cluster = make_cluster(origins=3)
+    set_quota(cluster, 16_000_000)
+    committer = Committer(cluster, patience_s=60)
+    committer.commit("t")
+    link = etcd_link(cluster)
+
+    def write_until_compacted():
+        first = json.loads(etcdctl(cluster.catalogs[0], "get", "x", "-w", "json"))["header"]
+        for _ in range(300):
+            link.post("/v3/kv/put", **JUNK)
+
+        def is_compacted():
+            link.post("/v3/kv/put", **JUNK)
+            old = link.post("/v3/kv/range", key="eA==", revision=first["revision"])
+            return "compacted" in str(old)
+
+        wait_until(is_compacted, "the origins to compact etcd")
+
+    for _ in range(6):
+        write_until_compacted()
+    wait_for_head(cluster, committer.commit("t"))
+
+
+def test_an_alert_fires_while_etcd_still_takes_writes(make_cluster, tmp_path):
+    cluster = make_cluster(origins=3)
+    set_quota(cluster, 16_000_000)
+    committer = Committer(cluster, patience_s=60)
+    committer.commit("t")
+    link = etcd_link(cluster)
+    for key in range(45):
+        link.post("/v3/kv/put", key=f"anVu{key:04}", value="eHh4" * 66_000)
+    with prometheus(cluster, tmp_path) as call:
+        wait_for_alert(call, "LacunaCatalogFilling")
+    wait_until(lambda: metric(cluster.origin, "catalog_fill_ratio") > 0.5, "the survey")
+    assert "half of its quota" in tier_status(cluster)[cluster.origin.address]["problem"]
+    committer.commit("t")
+
+
+def test_the_versions_that_an_expiry_spares_do_not_lengthen_each_commit(make_cluster, append):
+    cluster = make_cluster(origins=3)
+    committer = Committer(cluster, patience_s=60)
+    for _ in range(150):
+        committer.commit("t")
+    cluster.run("live", "t", "--keep-versions=1s")
+    for value in range(2):
+        append(cluster, "t", value)
+
+    def entry():
+        return etcdctl(cluster.catalogs[0], "get", "lacuna/1/state/table/t", "--print-value-only")
+
+    wait_until(lambda: json.loads(entry())["retention"]["expired_below"] > 150, "an expiry")
+    assert len(entry()) < 400
+    assert sum(not each["expired"] for each in listing(cluster, "log", "t", "--all")) > 150
+
+
+@pytest.mark.parametrize("origins", [1, 2])
+def test_a_small_tier_keeps_few_records_in_etcd_and_outlives_a_damaged_ledger(
+    make_cluster, origins
+):
+    cluster = make_cluster(origins=2)
+    for origin in cluster.origins[origins:]:
+        origin.kill()
+        cluster.run("cluster", "forget", origin.address)
+    committer = Committer(cluster, patience_s=60)
+    tokens = [committer.commit("t") for _ in range(100)]
+    assert records_in_etcd(cluster) == 64
+    replace_catalog(cluster)
+    wait_for_head(cluster, tokens[-1])
+    assert records_in_etcd(cluster) == 64
+
+    cluster.origin.stop()
+    for path in cluster.origin.data.glob("ledger.db*"):
+        path.write_bytes(b"damaged" * 1000)
+    cluster.origin.start()
+    wait_for_head(cluster, tokens[-1])
+    assert [each["token"] for each in listing(cluster, "log", "t", "--all")] == tokens[::-1]
