@@ -137,6 +137,7 @@ void Tender::Tick() {
   for (const auto placement = peers.placement(); const net::Member& member : placement->members()) {
     if (peers.IsWell(member.address)) well.insert(member.address);
   }
+  for (const std::string& address : peers.Adrift()) well.erase(address);
   const Ledger& ledger = core_.ledger();
   const uint64_t changes_before = std::exchange(ledger_changes_, ledger.changes());
   for (const std::string& table : ledger.ChangedSince(changes_before)) unread_[table] = {};

@@ -136,6 +136,7 @@ void Catalog::Answer(const Status& status, const std::function<bool(const Waiter
     if (status && !health_) spdlog::info("the catalog is up to date");
     if (!status && health_) spdlog::warn("{}", status.error().message);
     health_ = status;
+    peers_.NoteCatalog(status.ok());
   }
   Release(status, which);
 }

@@ -33,6 +33,7 @@ constexpr size_t kPromptPingsOfSound = 4;
 constexpr Duration kPromptDelayMax = std::chrono::milliseconds(100);
 constexpr Duration kCallWaitOfDoubt = std::chrono::milliseconds(300);
 constexpr Duration kShortageOfTrouble = std::chrono::seconds(2);  // Each commit can cause less.
+constexpr Duration kAdriftMin = std::chrono::seconds(2);  // A start or an election takes less.
 
 int64_t MonotonicMs() {
   return std::chrono::floor<std::chrono::milliseconds>(Clock::now().time_since_epoch()).count();
@@ -151,7 +152,8 @@ std::set<std::string> Peers::TroubledLocked() const {
   std::set<std::string> troubled = wellness_.Unwell(now);
   for (const auto& [address, liveness] : liveness_) {
     if (liveness.down_since || liveness.full || liveness.offers || liveness.clock_stepped ||
-        liveness.finds_us_late || now - liveness.short_since.value_or(now) > kShortageOfTrouble) {
+        liveness.adrift_since || liveness.finds_us_late ||
+        now - liveness.short_since.value_or(now) > kShortageOfTrouble) {
       troubled.insert(address);
     }
   }
@@ -263,6 +265,9 @@ void Peers::NotePingReply(const std::string& address, std::string_view reply, De
   const MutexLock lock(mutex_);
   Liveness& liveness = liveness_[address];
   liveness.full = extras->full;
+  liveness.adrift_since = liveness.adrift_since.value_or(asked);
+  liveness.adrift_until = asked;
+  if (status->catalog_ok) liveness.adrift_since.reset();
   wellness_.NoteSyncTime(address, std::chrono::milliseconds(extras->sync_ms));
   liveness.reading = extras->clock->Later(-MonotonicMs());
   liveness.finds_us_late = std::ranges::count(status->late, self_) > 0;
@@ -412,6 +417,29 @@ std::set<std::string> Peers::DownFor(Duration least) const {
   return down;
 }
 
+void Peers::NoteCatalog(bool has_it) {
+  const MutexLock lock(mutex_);
+  has_catalog_since_ = has_catalog_since_.value_or(Clock::now());
+  if (!has_it) has_catalog_since_.reset();
+}
+
+std::set<std::string> Peers::Adrift(Duration least) const {
+  const MutexLock lock(mutex_);
+  std::set<std::string> adrift;
+  for (const auto& [address, liveness] : liveness_) {
+    if (!liveness.adrift_since || !has_catalog_since_) continue;
+    const Deadline since = std::max(*liveness.adrift_since, *has_catalog_since_);
+    if (liveness.adrift_until - since >= std::max(least, kAdriftMin)) adrift.insert(address);
+  }
+  return adrift;
+}
+
+std::set<std::string> Peers::IdleFor(Duration least) const {
+  std::set<std::string> idle = DownFor(least);
+  idle.merge(Adrift(least));
+  return idle;
+}
+
 std::vector<std::string> Peers::OthersUpLocked() const {
   std::vector<std::string> up;
   for (const net::Member& member : placement_->members()) {
@@ -450,7 +478,7 @@ bool Peers::IsLateItself() const {
 }
 
 Ailments Peers::Ailing(Duration patience) const {
-  Ailments ailments{.lost = DownFor(patience)};
+  Ailments ailments{.lost = IdleFor(patience)};
   const MutexLock lock(mutex_);
   for (const auto& [address, liveness] : liveness_) {
     if (liveness.full) ailments.full.insert(address);

@@ -28,7 +28,7 @@ namespace lacuna::origin {
 
 // The other origins that can't be counted on for their share of the copies.
 struct Ailments {
-  std::set<std::string> lost;    // Silent for long.
+  std::set<std::string> lost;    // Silent or adrift for long.
   std::set<std::string> full;    // Unable to store more, for want of space or a working disk.
   std::set<std::string> behind;  // Short of copies for long, as one is that began on an empty disk.
 
@@ -128,6 +128,14 @@ class Peers {
   void NoteSyncTime(Duration time);
   bool HasSlowDisk() const;
   std::set<std::string> DownFor(Duration least) const;
+  // An origin is *adrift* while it answers but lacks the catalog, which this one has. It serves
+  // what it holds, but fetches, frees, tends and witnesses nothing. A moment of that does not
+  // count.
+  std::set<std::string> Adrift(Duration least = {}) const;
+  // Those that have done none of the tier's work for so long: they are down or adrift.
+  std::set<std::string> IdleFor(Duration least) const;
+  // Whether this origin has the catalog.
+  void NoteCatalog(bool has_it);
   bool MostAreUp() const;  // As many as make a majority of the voters.
   bool AllAreUp() const;
   // The members that keep answering pings late.
@@ -172,12 +180,14 @@ class Peers {
  private:
   struct Liveness {
     std::optional<Deadline> down_since;
-    Deadline answered;                    // When a call last succeeded.
-    std::stop_source up;                  // Stopped while it is down.
-    std::optional<int64_t> clock_ms;      // Its wall clock, less this origin's monotonic one.
-    std::optional<ClockReading> reading;  // As of the monotonic clock's zero.
-    std::optional<Deadline> short_since;  // Since when it has been down or has lacked copies.
-    bool refuses = false;                 // Its last ping failed at once.
+    Deadline answered;                     // When a call last succeeded.
+    std::stop_source up;                   // Stopped while it is down.
+    std::optional<int64_t> clock_ms;       // Its wall clock, less this origin's monotonic one.
+    std::optional<ClockReading> reading;   // As of the monotonic clock's zero.
+    std::optional<Deadline> short_since;   // Since when it has been down or has lacked copies.
+    std::optional<Deadline> adrift_since;  // Of the pings in a row that found it without a catalog.
+    Deadline adrift_until;
+    bool refuses = false;  // Its last ping failed at once.
     bool full = false;
     bool finds_us_late = false;
     bool offers = false;
@@ -219,6 +229,7 @@ class Peers {
   uint64_t revision_ LACUNA_GUARDED_BY(mutex_) = 0;
   size_t most_ LACUNA_GUARDED_BY(mutex_) = 1;  // A majority of the voters.
   uint64_t rules_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::optional<Deadline> has_catalog_since_ LACUNA_GUARDED_BY(mutex_);
   std::map<std::string, Liveness> liveness_ LACUNA_GUARDED_BY(mutex_);
   Lookout lookout_ LACUNA_GUARDED_BY(mutex_){self_};
   mutable Wellness wellness_ LACUNA_GUARDED_BY(mutex_){self_};

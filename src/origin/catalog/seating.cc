@@ -48,8 +48,9 @@ Roster Relabelled(Roster roster, const std::string& address, const net::Labels& 
 
 // One origin does it, since several that disagree on who is down would undo each other's work.
 bool MovesVotes(const Roster& roster, const Peers& peers) {
+  const std::set<std::string> idle = peers.IdleFor({});
   for (const std::string& address : roster.With(Standing::kActive)) {
-    if (peers.IsUp(address)) return address == peers.self();
+    if (!idle.contains(address)) return address == peers.self();
   }
   return false;
 }
@@ -110,7 +111,7 @@ Status KeepSeatCurrent(Catalog& catalog, const Ledger& ledger, Peers& peers,
   LACUNA_ASSIGN(Roster to, from.switched() ? Relabelled(from, peers.self(), labels)
                                            : Switched(from, peers, labels));
   if (to == from && MovesVotes(from, peers)) {
-    to = WithNextVote(from, peers.DownFor(kVoterAbsenceMax)).value_or(from);
+    to = WithNextVote(from, peers.IdleFor(kVoterAbsenceMax)).value_or(from);
   }
   if (to == from) return {};
   // As for any change of the roster, the one before it must be safe first.

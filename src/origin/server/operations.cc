@@ -38,10 +38,16 @@ std::vector<net::CatalogMemberStatus> CatalogOf(const std::vector<net::OriginSta
 
 std::string WhatItSurvives(const net::ClusterStatus& cluster, const Steward& steward) {
   std::set<std::string> down;
+  std::set<std::string> adrift;
+  const bool has_catalog = std::ranges::any_of(cluster.origins, &net::OriginStatus::catalog_ok);
   for (const net::OriginStatus& origin : cluster.origins) {
-    if (!origin.reachable) down.insert(origin.address);
+    if (!origin.reachable) {
+      down.insert(origin.address);
+    } else if (has_catalog && !origin.catalog_ok && origin.membership != 0) {
+      adrift.insert(origin.address);
+    }
   }
-  Exposure exposure = steward.exposure(down);
+  Exposure exposure = steward.exposure(down, adrift);
   exposure.catalog = cluster.catalog;
   for (const net::OriginStatus& origin : cluster.origins) {
     if (!origin.reachable) continue;

@@ -18,7 +18,8 @@ class Chores::Reviewer {
   Reviewer(Chores& chores, const Inventory& inventory, const BlobSet& offered)
       : chores_(chores), inventory_(inventory), offered_(offered) {
     for (const net::Member& member : placement_->members()) {
-      is_up_.push_back(chores.core_.peers().IsUp(member.address));
+      reports_.push_back(chores.core_.peers().IsUp(member.address) &&
+                         !chores.conditions_.adrift.contains(member.address));
     }
   }
 
@@ -41,8 +42,8 @@ class Chores::Reviewer {
       if (in_question_.size() == net::kBatchItemsMax) Finish();
       return;
     }
-    // A keeper that lacks it asks the others, and so reports less.
-    std::erase_if(keepers, [&](size_t member) { return !is_up_[member]; });
+    // A keeper that lacks it asks the others, and so reports less. One that can't is not counted.
+    std::erase_if(keepers, [&](size_t member) { return !reports_[member]; });
     NoteProtection(each, keepers, finding);
     if (duty == Duty::kNone) NoteIfSurplus(each, finding);
     chores_.Note(inventory_.table(), blob, finding);
@@ -127,7 +128,7 @@ class Chores::Reviewer {
   const Ailments& ailments_ = chores_.conditions_.ailments;
   const std::string& self_ = chores_.core_.peers().self();
   const std::shared_ptr<const net::Placement> placement_ = chores_.core_.peers().placement();
-  std::vector<bool> is_up_;  // By member.
+  std::vector<bool> reports_;  // By member: whether it would tell of a copy that it lacks.
   std::vector<Case> in_question_;
 };
 

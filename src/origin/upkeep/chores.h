@@ -46,7 +46,8 @@ class Chores {
   // What duties depend on, besides the members and which of them are up.
   struct Conditions {
     Ailments ailments;
-    bool crowded = false;  // It covers for others only where copies are short.
+    bool crowded = false;          // It covers for others only where copies are short.
+    std::set<std::string> adrift;  // See Peers::Adrift().
   };
 
   explicit Chores(Core& core) : core_(core) {}

@@ -47,9 +47,9 @@ class Assessor {
       NoteUnusedLabels();
     }
     const Quorum quorum(tier_.roster);
-    if (quorum.voters() != quorum.active() && !quorum.HasMostVotes(Survivors(""))) {
+    if (quorum.voters() != quorum.active() && !quorum.HasMostVotes(Workers(""))) {
       std::vector<std::string> down;
-      std::ranges::set_intersection(quorum.voters(), tier_.down, std::back_inserter(down));
+      std::ranges::set_difference(quorum.voters(), Workers(""), std::back_inserter(down));
       remarks_.push_back(std::format("Commits need most of the {} voters; start or forget {}",
                                      quorum.voters().size(), Either(down)));
     }
@@ -68,6 +68,13 @@ class Assessor {
       if (!is_lost && !tier_.down.contains(member.address)) survivors.insert(member.address);
     }
     return survivors;
+  }
+
+  // Those of them that can take part in a commit.
+  std::set<std::string> Workers(const std::string& lost) const {
+    std::set<std::string> workers = Survivors(lost);
+    for (const std::string& address : tier_.adrift) workers.erase(address);
+    return workers;
   }
 
   // By its own labels, or by those of the origins on its machine. Empty if neither says.
@@ -99,10 +106,10 @@ class Assessor {
   }
 
   bool AssessCommits() {
-    const std::set<std::string> up = Survivors("");
+    const std::set<std::string> up = Workers("");
     std::vector<std::string> needed;
     for (size_t domain = 0; domain < domains_.count(); ++domain) {
-      const std::set<std::string> left = Survivors(domains_.Name(domain));
+      const std::set<std::string> left = Workers(domains_.Name(domain));
       if (left != up && !(CanConfirm(tier_.roster, left) && HaveRoom(left)))
         needed.push_back(domains_.Name(domain));
     }

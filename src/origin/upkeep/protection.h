@@ -23,7 +23,8 @@ struct Exposure {
   uint64_t exposed_blobs = 0;
   // The origins whose copies those figures may count, though they are down or may have lost them.
   size_t in_doubt = 0;
-  std::set<std::string> full;  // Their ledgers still confirm, but they take no copies.
+  std::set<std::string> full;    // Their ledgers still confirm, but they take no copies.
+  std::set<std::string> adrift;  // They keep their copies, but confirm nothing.
 };
 
 struct Protection {

@@ -82,7 +82,8 @@ Steward::Moment Steward::Now() const {
   const Peers& peers = core_.peers();
   Moment now{core_.ledger().changes(),
              core_.store().damage_count(),
-             {peers.membership_revision(), peers.DownFor({}), peers.Ailing(repair_after_)}};
+             {peers.membership_revision(), peers.DownFor({}), peers.Ailing(repair_after_),
+              peers.Adrift()}};
   const MutexLock lock(mutex_);
   now.circumstances.crowded = crowded_;
   return now;
@@ -188,7 +189,7 @@ void Steward::Round() {
 Status Steward::PlanForNewDuties(const Circumstances& circumstances, Visits& visits) {
   ForgetFailures();
   resting_until_ = After(kRestPerBlob * survey_.needed_blobs());
-  chores_.SetConditions({circumstances.ailments, circumstances.crowded});
+  chores_.SetConditions({circumstances.ailments, circumstances.crowded, circumstances.adrift});
   LACUNA_ASSIGN(const std::set<std::string> tables, survey_.AllTables());
   for (const std::string& table : tables) visits[table] = Depth::kDuties;
   return {};
@@ -371,6 +372,13 @@ std::optional<uint64_t> Steward::Report::FewestCopies(size_t wanted) const {
   return needs_blobs ? std::optional(wanted) : std::nullopt;
 }
 
+size_t Steward::Report::Overlooks(const std::set<std::string>& idle) const {
+  const Circumstances& seen = moment.circumstances;
+  return std::ranges::count_if(idle, [&](const std::string& address) {
+    return !seen.down.contains(address) && !seen.adrift.contains(address);
+  });
+}
+
 std::vector<net::CatalogMemberStatus> Steward::CatalogMembers() const {
   std::vector<net::CatalogMemberStatus> members = core_.catalog().members();
   for (net::CatalogMemberStatus& member : members) {
@@ -380,9 +388,10 @@ std::vector<net::CatalogMemberStatus> Steward::CatalogMembers() const {
   return members;
 }
 
-Exposure Steward::exposure(std::set<std::string> down) const {
+Exposure Steward::exposure(std::set<std::string> down, std::set<std::string> adrift) const {
   Exposure exposure{.roster = core_.ledger().roster(), .catalog = CatalogMembers()};
   down.merge(core_.peers().DownFor({}));
+  adrift.merge(core_.peers().Adrift());
   exposure.full = core_.peers().Ailing({}).full;
   if (full()) exposure.full.insert(core_.peers().self());
   const net::Membership membership = core_.peers().membership();
@@ -390,10 +399,13 @@ Exposure Steward::exposure(std::set<std::string> down) const {
   const MutexLock lock(mutex_);
   for (const net::Member& member : membership.members) {
     exposure.roster.seats.try_emplace(member.address);  // A lone origin has no roster.
-    if (!down.contains(member.address)) continue;
-    exposure.down.insert(member.address);
-    if (!last_.moment.circumstances.down.contains(member.address)) ++exposure.in_doubt;
+    if (down.contains(member.address)) {
+      exposure.down.insert(member.address);
+    } else if (adrift.contains(member.address)) {
+      exposure.adrift.insert(member.address);
+    }
   }
+  exposure.in_doubt = last_.Overlooks(exposure.down) + last_.Overlooks(exposure.adrift);
   exposure.fewest_copies = last_.FewestCopies(wanted);
   exposure.exposed_blobs = last_.totals.exposed_blobs;
   return exposure;

@@ -41,8 +41,8 @@ class Steward {
 
   // Never waits for the disk or the network.
   net::OriginStatus status() const;
-  // As this origin sees it, if it also takes `down` to be down.
-  Exposure exposure(std::set<std::string> down = {}) const;
+  // As this origin sees it, if it also takes those to be down and adrift.
+  Exposure exposure(std::set<std::string> down = {}, std::set<std::string> adrift = {}) const;
   // Whether it lacks room for an upload or to stand in for others, or could not store the last copy
   // that it fetched.
   bool full() const;
@@ -56,6 +56,7 @@ class Steward {
     uint64_t membership = 0;
     std::set<std::string> down;
     Ailments ailments;
+    std::set<std::string> adrift;
     bool crowded = false;
 
     bool operator==(const Circumstances&) const = default;
@@ -82,6 +83,8 @@ class Steward {
 
     int64_t AgeMs(const Moment& now) const;  // See net::OriginStatus.
     std::optional<uint64_t> FewestCopies(size_t wanted) const;
+    // How many of `idle` it took to be at work.
+    size_t Overlooks(const std::set<std::string>& idle) const;
   };
 
   using Visits = std::map<std::string, DiskSurvey::Depth>;  // By table.
