@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 from pyarrow import fs
 
-from harness.bucket_gate import BucketGate
+from harness.bucket_gate_process import BucketGateProcess
 from harness.minio import BUCKET, Minio
 from torture.records import Recorder
 from torture.rig import Rig
@@ -37,7 +37,7 @@ class Bucket:
     def __init__(self, rig: Rig, seed: int, kinds: list[str]) -> None:
         self._server = rig.enter_context(Minio(rig.folder / "minio"))
         machine = rig.network.machines[rig.names["origin"][0]] if rig.network else None
-        self._gate = BucketGate(self._server.address, machine)
+        self._gate = BucketGateProcess(self._server.address, machine)
         rig.callback(self._gate.close)
         self._recorder = Recorder(rig.records, "bucket")
         self._draw = random.Random(f"{seed} bucket")
@@ -64,12 +64,12 @@ class Bucket:
     @contextlib.contextmanager
     def _fault(self, kind: str) -> Iterator[None]:
         if kind in OF_THE_GATE:
-            setattr(self._gate, *OF_THE_GATE[kind])
+            self._gate.set(*OF_THE_GATE[kind])
             yield
             self._gate.heal()
             return
         # Deletions wait, so that putting an object back can't hide one that was wrong.
-        self._gate.delays_deletions = True
+        self._gate.set("delays_deletions", True)
         saved = self._some_objects()
         for path, data in saved.items():
             if kind == "missing_objects":

@@ -342,17 +342,19 @@ void Tier::SetStage(const std::string& table, std::string stage) {
 }
 
 Result<std::vector<bool>> Tier::Claim(std::string_view table, std::span<const BlobId> blobs,
-                                      const Limit& limit) {
+                                      IfUnknown if_unknown, const Limit& limit) {
   std::vector<bool> present(blobs.size());
   for (size_t first = 0; first < blobs.size(); first += kBatchItemsMax) {
     const auto part = blobs.subspan(first, std::min(kBatchItemsMax, blobs.size() - first));
     const auto courier = [&](Address origin, std::vector<size_t> indexes,
                              bool has_stand_in) -> Task<Outcome> {
       const std::string body = EncodeBlobs(Pick(part, indexes));
+      Request request = state_->Staged(table, RequestFor(Call::kClaim, table, body));
+      if (if_unknown == IfUnknown::kPresent)
+        request.headers.Add(std::string(kUnknownIsPresentHeader), "1");
       Response response;
       const Outcome outcome = co_await state_->origins.SendWatched(
-          origin, state_->Staged(table, RequestFor(Call::kClaim, table, body)),
-          CollectInto(response, kRequestBytesMax), limit, has_stand_in);
+          origin, request, CollectInto(response, kRequestBytesMax), limit, has_stand_in);
       if (outcome.kind != Outcome::Kind::kDone) co_return outcome;
       const auto here = DecodePresence(response.body, indexes.size());
       if (!here.ok()) {

@@ -17,6 +17,7 @@
 #include "base/result.h"
 #include "format/token.h"
 #include "net/address.h"
+#include "net/claim_wire.h"
 #include "net/moment_wire.h"
 #include "net/tls/tls.h"
 #include "net/wire.h"
@@ -164,6 +165,7 @@ class Tier {
   void SetStage(const std::string& table, std::string stage);
   // Which blobs need no upload, because a rightful owner has them. Commit() tops up their copies.
   Result<std::vector<bool>> Claim(std::string_view table, std::span<const BlobId> blobs,
+                                  IfUnknown if_unknown = IfUnknown::kPresent,
                                   const Limit& limit = {});
   Status PutFile(std::string_view table, const Digest& file, uint64_t size, const FileReader& read,
                  const Limit& limit = {}, const FileRest* rest = nullptr);

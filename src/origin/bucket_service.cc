@@ -36,18 +36,23 @@ class BucketService final : public prometheus::Collectable {
       return stepped && *stepped;
     });
     Repeat(kChoreInterval, [this] {
-      std::ignore = bucket_.BorrowStrangers();  // The bucket's health shows a failure.
       bucket_.Mend();
+      return false;
+    });
+    Repeat(kChoreInterval, [this] { return bucket_.ExamineStubs(); });
+    Repeat(kChoreInterval, [this] {
+      bucket_.objects().ProbeChanges();
       return false;
     });
     // Something else may have taken the disk space that the budget counts on.
     Repeat(kChoreInterval, [this] {
       bucket_.cache().Free(bucket_.mover().LackingBytes());
+      bucket_.cache().DropFreed(bucket_.mover().TakeFreed());
       return false;
     });
     Repeat(kChoreInterval, [&objects = bucket.objects(), due = Deadline()]() mutable {
       if (objects.health() && Clock::now() < due) return false;
-      objects.Probe();
+      objects.ProbeReads();
       due = After(kProbeIntervalWhileWell);
       return false;
     });

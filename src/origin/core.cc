@@ -129,7 +129,7 @@ Status Core::PutPages(const std::string& table, const std::string& stage,
 }
 
 Result<std::vector<bool>> Core::Claim(const std::string& table, const std::string& stage,
-                                      const std::vector<BlobId>& blobs) {
+                                      const std::vector<BlobId>& blobs, net::IfUnknown if_unknown) {
   LACUNA_TRY(leases_->Add(table, stage, blobs));
   LACUNA_TRY(CheckActive());
   // A publisher asks about one file in place of uploading it, perhaps to mend it. Lists come from
@@ -142,7 +142,8 @@ Result<std::vector<bool>> Core::Claim(const std::string& table, const std::strin
     }
   }
   std::vector<bool> present = store_->Hold(table, blobs);
-  if (bucket_) bucket_->Vouch(table, blobs, /*borrows=*/stage == net::kRestoreStage, present);
+  if (bucket_)
+    bucket_->Vouch(table, blobs, /*borrows=*/stage == net::kRestoreStage, if_unknown, present);
   return present;
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "net/claim_wire.h"
 #include "origin/catalog/catalog.h"
 #include "origin/catalog/ledger.h"
 #include "origin/catalog/peers.h"
@@ -37,7 +38,8 @@ class Core {
   Status PutPages(const std::string& table, const std::string& stage,
                   const std::vector<std::string>& pages);
   Result<std::vector<bool>> Claim(const std::string& table, const std::string& stage,
-                                  const std::vector<BlobId>& blobs);
+                                  const std::vector<BlobId>& blobs,
+                                  net::IfUnknown if_unknown = net::IfUnknown::kAbsent);
 
   // Whether each blob of these versions is on some member that answers.
   bool AreWhole(const std::string& table, const std::vector<Digest>& roots);

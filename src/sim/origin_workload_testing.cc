@@ -248,7 +248,8 @@ class OriginWorkload final : public Workload {
   }
 
   Step UseBucket(Random& random) {
-    core_->bucket()->objects().Probe();
+    core_->bucket()->objects().ProbeReads();
+    core_->bucket()->objects().ProbeChanges();
     const BlobId blob = SourceOf(kTable).versions.at(std::max<uint64_t>(after_, 1)).blobs.front();
     const origin::TableFile file{kTable, blob.digest};
     const uint64_t choice = random.Below(100);

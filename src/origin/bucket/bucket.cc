@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/parallel.h"
+#include "origin/bucket/place.h"
 
 namespace lacuna::origin {
 namespace {
@@ -11,8 +12,7 @@ using Depth = Objects::Depth;
 
 constexpr const char* kFolder = "bucket";
 constexpr const char* kInUseName = "in-use";  // There may be stubs for as long as it is there.
-constexpr const char* kPlaceName = "place";
-constexpr const char* kMovedName = "moved";  // There may be strangers for as long as it is there.
+constexpr const char* kMovedName = "moved";   // There may be strangers for as long as it is there.
 constexpr size_t kClaimsAtOnce = 32;
 // Less than it would take to upload the file again.
 constexpr Duration kPatiencePerClaim = std::chrono::milliseconds(100);
@@ -33,19 +33,20 @@ Status CheckNoneIsNeeded(FileSystem& file_system, const Path& in_use, BlobStore&
               *url);
 }
 
-// A folder that is at another address or path may be a copy, whose original goes on.
+// A folder that is at another place may be a copy, whose original goes on.
 Status DisownIfMoved(FileSystem& file_system, const Options& options, ObjectLog& log) {
   const Path folder = options.data / kFolder;
-  const std::string place = std::format(
-      "{} {}", options.advertise, std::filesystem::absolute(folder).lexically_normal().string());
-  const Result<std::string> noted = file_system.ReadFile(folder / kPlaceName);
-  if (!noted && noted.error().code != Code::kNotFound) return noted.error();
-  if (noted && *noted == place) return {};
-  if (noted) {
+  return NotePlace(file_system, folder, options.advertise, [&]() -> Status {
     LACUNA_TRY(file_system.WriteFile(folder / kMovedName, ""));
-    LACUNA_TRY(log.Clear());
-  }
-  return file_system.WriteFile(folder / kPlaceName, place);
+    return log.Clear();
+  });
+}
+
+// The file may have a sound object under another name, as when it was published again.
+Status MendStub(Stubs& stubs, const TableFile& file) {
+  if (!stubs.FooterOf(file)) return stubs.Borrow(file);
+  const Status examined = stubs.Examine(file, Depth::kEveryByte);
+  return !examined && IsBadObject(examined.error()) && stubs.Borrow(file) ? Status() : examined;
 }
 
 }  // namespace
@@ -89,17 +90,19 @@ Status Bucket::OpenCache() {
 }
 
 void Bucket::Vouch(const std::string& table, const std::vector<BlobId>& blobs, bool borrows,
-                   std::vector<bool>& present) {
+                   net::IfUnknown if_unknown, std::vector<bool>& present) {
   std::vector<uint8_t> vouched(present.begin(), present.end());
-  const Deadline deadline =
-      After(std::min(kClaimPatienceMax, kPatiencePerClaim * std::ssize(blobs)));
+  const bool trusts = if_unknown == net::IfUnknown::kPresent && !borrows;
+  const Deadline deadline = After(
+      trusts ? Duration() : std::min(kClaimPatienceMax, kPatiencePerClaim * std::ssize(blobs)));
   const auto insist = [&](const auto& call) -> uint8_t {
     for (;;) {
       const Status outcome = call();
       if (outcome) return 1;
-      if (outcome.error().reason != Reason::kBucketUnreachable || Clock::now() >= deadline ||
-          !SleepFor(kPatiencePerClaim, objects_.stopping())) {
-        return 0;
+      const Error& error = outcome.error();
+      if (error.reason != Reason::kBucketUnreachable && error.code != Code::kConflict) return 0;
+      if (Clock::now() >= deadline || !SleepFor(kPatiencePerClaim, objects_.stopping())) {
+        return trusts ? 1 : 0;
       }
     }
   };
@@ -108,7 +111,7 @@ void Bucket::Vouch(const std::string& table, const std::vector<BlobId>& blobs, b
     const std::optional<BlobStore::Stored> copy = store_.Find(table, blobs[i]);
     if (copy && !copy->whole && present[i]) {
       // As with a whole file, one that is claimed alone may be meant to be mended.
-      const Depth depth = blobs.size() == 1 ? Depth::kEveryByte : Depth::kPresence;
+      const Depth depth = borrows || blobs.size() == 1 ? Depth::kEveryByte : Depth::kPresence;
       vouched[i] = insist([&] { return stubs_.Examine(file, depth); });
     } else if (!copy && borrows && !leaving_ && blobs[i].kind == BlobKind::kFile) {
       vouched[i] = insist([&] { return stubs_.Borrow(file); });
@@ -127,7 +130,7 @@ void Bucket::Scrub(const TableFile& file, bool is_suspect) {
   const bool is_first =
       !ranking.empty() && placement->members()[ranking.front()].address == peers_.self();
   const bool reads_all = is_suspect || (!stub->checked && is_first);
-  std::ignore = stubs_.Examine(file, reads_all ? Depth::kEveryByte : Depth::kPresence);
+  if (!stubs_.Examine(file, reads_all ? Depth::kEveryByte : Depth::kPresence)) stubs_.Doubt(file);
 }
 
 void Bucket::Mend() {
@@ -141,9 +144,7 @@ void Bucket::Mend() {
       const TableFile file{table, blob.digest};
       Damage damage = damage_[file];
       if (const Deadline began = Clock::now(); began >= damage.next_try) {
-        const Status mended = copy->whole             ? stubs_.Recall(file)
-                              : stubs_.FooterOf(file) ? stubs_.Examine(file, Depth::kEveryByte)
-                                                      : stubs_.Borrow(file);
+        const Status mended = copy->whole ? stubs_.Recall(file) : MendStub(stubs_, file);
         if (mended) continue;
         const Duration pause = std::clamp((began - damage.found) / 8, kMendPauseMin, kMendPauseMax);
         const bool was_read = IsBadObject(mended.error());
@@ -161,21 +162,22 @@ void Bucket::Mend() {
   fault_ = std::move(fault);
 }
 
-Status Bucket::BorrowStrangers() {
-  if (!file_system_.Stat(folder_ / kMovedName)) return {};
-  LACUNA_TRY(objects_.health());
+Status Bucket::DoubtAll(bool has_moved) {
   LACUNA_ASSIGN(const auto tables, store_.Tables());
   for (const std::string& table : tables) {
     LACUNA_ASSIGN(const auto copies, store_.List(table));
-    LACUNA_TRY(ParallelFor(copies.size(), kClaimsAtOnce, [&](size_t i) -> Status {
-      const TableFile file{table, copies[i].id.digest};
-      if (!copies[i].stubbed || copies[i].damaged) return {};  // Mend() has the damaged ones.
-      LACUNA_ASSIGN(const FileUse use, stubs_.UseOf(file));
-      const Status examined = use.stub ? Status() : stubs_.Examine(file, Depth::kPresence);
-      return examined || IsBadObject(examined.error()) ? Status() : examined;
-    }));
+    for (const BlobStore::Stored& copy : copies) {
+      if (copy.stubbed && (has_moved || !copy.whole)) stubs_.Doubt({table, copy.id.digest});
+    }
   }
-  return file_system_.Remove(folder_ / kMovedName);
+  return {};
+}
+
+bool Bucket::ExamineStubs() {
+  const bool has_moved = file_system_.Stat(folder_ / kMovedName).ok();
+  if (!is_listed_) is_listed_ = DoubtAll(has_moved).ok();
+  if (has_moved && !has_doubts()) std::ignore = file_system_.Remove(folder_ / kMovedName);
+  return objects_.CheckAnswering() && stubs_.ExamineDoubted();
 }
 
 size_t Bucket::bad_objects() const {

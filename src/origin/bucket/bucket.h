@@ -1,11 +1,13 @@
 // All that an origin has for its bucket, without the threads. docs/bucket.md says what it does.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "net/claim_wire.h"
 #include "origin/bucket/chunk_cache.h"
 #include "origin/bucket/mover.h"
 #include "origin/bucket/reaper.h"
@@ -21,19 +23,22 @@ class Bucket {
   static Result<std::unique_ptr<Bucket>> Open(FileSystem& file_system, const Options& options,
                                               BlobStore& store, Peers& peers);
 
-  // For a publisher, who will upload what is not `present`. A stub counts only once its object has
-  // been examined. With `borrows`, it also looks in the bucket for the files that are absent.
+  // For a publisher. A stub that is `present` stays so only if its object is found sound. While the
+  // bucket can't tell, it counts as `if_unknown`. With `borrows`, it also looks in the bucket for
+  // the files that are absent.
   void Vouch(const std::string& table, const std::vector<BlobId>& blobs, bool borrows,
-             std::vector<bool>& present);
+             net::IfUnknown if_unknown, std::vector<bool>& present);
   // The scrub of a stub. A suspect's object is read in full.
   void Scrub(const TableFile& file, bool is_suspect);
   // Tries again the damaged copies that the bucket could mend. For one thread.
   void Mend();
 
-  // After a move or a copy of the origin's folder, makes a loan of each stub. For one thread.
-  Status BorrowStrangers();
+  // Examines some stubs that are in doubt, as all are after a start. After a move or a copy of the
+  // origin's folder, that makes a loan of each. Returns whether to go on at once. For one thread.
+  bool ExamineStubs();
 
   // These never wait.
+  bool has_doubts() const { return !is_listed_ || stubs_.has_doubts(); }
   size_t bad_objects() const;
   std::string problem() const;  // Empty if there is none.
 
@@ -55,6 +60,8 @@ class Bucket {
   Bucket(FileSystem& file_system, const Options& options, BlobStore& store, Peers& peers,
          std::unique_ptr<ObjectLog> log);
 
+  Status DoubtAll(bool has_moved);
+
   FileSystem& file_system_;
   BlobStore& store_;
   Peers& peers_;
@@ -66,6 +73,7 @@ class Bucket {
   Stubs stubs_;
   Mover mover_;
   std::unique_ptr<ChunkCache> cache_;
+  std::atomic<bool> is_listed_ = false;
   std::map<TableFile, Damage> damage_;  // Only Mend() uses it.
 
   mutable Mutex mutex_;

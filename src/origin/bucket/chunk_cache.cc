@@ -23,10 +23,14 @@ constexpr uint64_t kSkippedBytesMax = 4 << 10;
 constexpr uint64_t kSkippedShare = 32;
 // Only whoever copies a whole file asks for what lies between its chunks, in thousands of scraps.
 constexpr uint64_t kSkippedBetweenGapsBytesMax = 256 << 10;
-// Whoever asked has given up by then.
+// Whoever asked may have given up by then.
 constexpr Duration kQueueWaitMax = std::chrono::seconds(10);
 // A chunk is not worth keeping a thread from the bucket.
 constexpr Duration kRoomWait = std::chrono::milliseconds(100);
+
+Error WaitedTooLong() {
+  return Fail(Code::kOverloaded, Reason::kOverloaded, "the read waited too long for its turn");
+}
 
 bool Continues(const std::vector<Extent>& run, const Extent& next) {
   const Extent& last = run.back();
@@ -67,7 +71,8 @@ ChunkCache::ChunkCache(std::unique_ptr<mirror::Mirror> mirror, BlobStore& store,
       objects_(objects),
       files_(kFooterMemoryBytesMax),
       fetchers_(kFetchesAtOnce),
-      readers_(kDiskReadsAtOnce) {}
+      readers_(kDiskReadsAtOnce),
+      peekers_(kFetchesAtOnce) {}
 
 ChunkCache::~ChunkCache() = default;
 
@@ -86,6 +91,36 @@ void ChunkCache::Free(uint64_t bytes) {
   const auto evicted =
       mirror_->Evict({.keep_bytes = usage.used_bytes - std::min(usage.used_bytes, bytes)});
   if (!evicted) spdlog::debug("can't free the cache: {}", evicted.error().message);
+}
+
+Result<std::set<TableFile>> ChunkCache::ListHeld() {
+  std::set<TableFile> files;
+  LACUNA_ASSIGN(const auto tables, mirror_->TableNames());
+  for (const std::string& table : tables) {
+    LACUNA_ASSIGN(const auto held, mirror_->Presence(table));
+    for (const mirror::FilePresence& file : held) files.insert({table, file.id});
+  }
+  return files;
+}
+
+void ChunkCache::DropFreed(std::set<TableFile> files) {
+  const auto drop = [&]() -> Status {
+    if (may_have_freed_.exchange(false)) {
+      LACUNA_ASSIGN(files, ListHeld());
+    }
+    std::map<std::string, std::set<Digest>> freed;
+    for (const auto& [table, id] : files) {
+      if (!store_.Find(table, {BlobKind::kFile, id})) freed[table].insert(id);
+    }
+    for (const auto& [table, ids] : freed)
+      LACUNA_TRY(mirror_->Evict({.table = table, .files = ids}));
+    return {};
+  };
+  if (!drop()) may_have_freed_ = true;
+}
+
+void ChunkCache::NoteIfFreed(const TableFile& file) {
+  if (!store_.Find(file.table, {BlobKind::kFile, file.id})) may_have_freed_ = true;
 }
 
 uint64_t ChunkCache::held_bytes() const { return mirror_->usage().held.bytes; }
@@ -124,7 +159,21 @@ void ChunkCache::Read(const ColdFilePtr& file, const Extents& extents, const Don
     }
   }
   for (const auto& [place, bytes] : at_hand) done(place, bytes);
-  if (!unasked.empty()) readers_.Run([this, file, unasked] { ReadHeld(file, unasked); });
+  if (!unasked.empty())
+    readers_.Run([this, file, unasked] {
+      ReadHeld(file, unasked);
+      NoteIfFreed(file->name);
+    });
+}
+
+void ChunkCache::Peek(const ColdFilePtr& file, format::ByteRange range, const Done& done) {
+  peekers_.Run([this, file, range, done, too_late = After(kQueueWaitMax)] {
+    Result<Stub> stub = store_.ReadStub(file->name.table, file->name.id);
+    if (Clock::now() >= too_late) stub = WaitedTooLong();
+    Result<std::string> bytes = stub ? objects_.Read(*stub, range) : stub.error();
+    if (!bytes) return done(0, bytes.error());
+    done(0, std::make_shared<const std::string>(*std::move(bytes)));
+  });
 }
 
 void ChunkCache::ReadHeld(const ColdFilePtr& file, Extents extents) {
@@ -167,9 +216,10 @@ void ChunkCache::QueueFetches(const ColdFilePtr& file, const Extents& extents) {
   }
   for (Extents& run : runs) {
     fetchers_.Run([this, file, run = std::move(run), too_late = After(kQueueWaitMax)] {
-      const Status fetched = Clock::now() < too_late ? Fetch(*file, run) : BucketTooSlow();
+      const Status fetched = Clock::now() < too_late ? Fetch(*file, run) : WaitedTooLong();
       // After a success nobody is waiting.
       for (const Extent& extent : run) End(*file, extent, fetched ? Error() : fetched.error());
+      NoteIfFreed(file->name);
     });
   }
 }

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -53,11 +54,18 @@ class ChunkCache {
   // May wait for the disk. Null unless the file has a stub.
   ColdFilePtr Find(const TableFile& file);
   // Never waits. Calls `done` once for each extent, on any thread, unless it is destroyed first.
+  // An extent that has waited long for its turn fails with kOverloaded: ask again if it is still
+  // wanted.
   void Read(const ColdFilePtr& file, const std::vector<ColdFile::Extent>& extents,
             const Done& done);
+  // The same for a few bytes straight from the bucket, which wait for no turn and are not checked.
+  void Peek(const ColdFilePtr& file, format::ByteRange range, const Done& done);
 
   // Evicts about so much, the coldest first.
   void Free(uint64_t bytes);
+  // Evicts these files, and at the first call all others of which the origin has no copy, since
+  // they may have rows that were erased. What is being read goes at a later call. For one thread.
+  void DropFreed(std::set<TableFile> files);
 
   uint64_t held_bytes() const;
   uint64_t hit_bytes() const { return hit_bytes_; }
@@ -73,6 +81,9 @@ class ChunkCache {
   ChunkCache(std::unique_ptr<mirror::Mirror> mirror, BlobStore& store, Stubs& stubs,
              Objects& objects);
 
+  Result<std::set<TableFile>> ListHeld();
+  // After a read, during which DropFreed() may have passed the file over.
+  void NoteIfFreed(const TableFile& file);
   void ReadHeld(const ColdFilePtr& file, Extents extents);
   void QueueFetches(const ColdFilePtr& file, const Extents& extents);
   // These take extents that lie close together, in order.
@@ -86,6 +97,7 @@ class ChunkCache {
   Stubs& stubs_;
   Objects& objects_;
   std::atomic<uint64_t> hit_bytes_ = 0;
+  std::atomic<bool> may_have_freed_ = true;  // Besides those that DropFreed() is told of.
 
   Mutex mutex_;
   LruMap<TableFile, ColdFilePtr> files_ LACUNA_GUARDED_BY(mutex_);
@@ -93,6 +105,7 @@ class ChunkCache {
 
   ThreadPool fetchers_;
   ThreadPool readers_;
+  ThreadPool peekers_;
 };
 
 }  // namespace lacuna::origin

@@ -24,7 +24,7 @@ constexpr Duration kPauseMin = milliseconds(250);
 constexpr Duration kPauseMax = seconds(10);
 // An upload gives up once no file has left for this long, or for the second if the bucket fails.
 constexpr Duration kUploadWaitMax = std::chrono::minutes(10);
-constexpr Duration kUploadWaitOnFailure = seconds(30);
+constexpr Duration kUploadWaitOnFailure = seconds(90) + kPauseMax;
 constexpr Duration kUploadWaitForNothing = seconds(5);
 constexpr Duration kUploadLookInterval = milliseconds(20);
 // Uploads of files leave this much to the pages of their commits, if they can.
@@ -134,8 +134,7 @@ Status Mover::Carry(const Move& move) {
     LACUNA_ASSIGN(const bool dropped, store_.DropStub(table, id));
     return dropped ? Status() : stubs_.Recall(move.file);
   }
-  if (!stored->stubbed) LACUNA_TRY(stubs_.Make(move.file));
-  if (!move.sheds) return {};
+  if (!move.sheds) return stored->stubbed ? Status() : stubs_.Make(move.file);
   LACUNA_TRY(stubs_.Shed(move.file));
   store_.CloseFiles();
   ++files_shed_;
@@ -146,6 +145,9 @@ bool Mover::Step(size_t threads_max) {
   for (const auto& [table, blob] : store_.TakeChangedFiles()) {
     Note({table, blob.digest});
     std::ignore = stubs_.UseOf({table, blob.digest});  // If this fails, the next start does it.
+    if (store_.Find(table, blob)) continue;
+    const MutexLock lock(mutex_);
+    freed_.insert({table, blob.digest});
   }
   // An origin of an earlier release could not repair a copy from a stub.
   const bool may_move = Clock::now() >= paused_until_ && peers_.switched();
@@ -185,6 +187,11 @@ void Mover::Publish() {
 Mover::Totals Mover::totals() const {
   const MutexLock lock(mutex_);
   return totals_;
+}
+
+std::set<TableFile> Mover::TakeFreed() {
+  const MutexLock lock(mutex_);
+  return std::exchange(freed_, {});
 }
 
 uint64_t Mover::LackingBytes() const {

@@ -36,6 +36,8 @@ class Mover {
   Result<std::unique_ptr<BlobStore::Upload>> BeginUpload(uint64_t size,
                                                          const std::stop_token& stop);
   Totals totals() const;
+  // The files of which this origin has lost its copy since the last call.
+  std::set<TableFile> TakeFreed();
   // The room that uploads would still lack if every whole file had left.
   uint64_t LackingBytes() const;
 
@@ -82,6 +84,7 @@ class Mover {
   Mutex admitting_;  // So that two uploads do not count on the same room.
   mutable Mutex mutex_;
   Totals totals_ LACUNA_GUARDED_BY(mutex_);
+  std::set<TableFile> freed_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::origin

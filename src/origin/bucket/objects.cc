@@ -11,8 +11,10 @@ namespace lacuna::origin {
 namespace {
 
 constexpr int kSilencesMax = 4;
+constexpr Duration kChangeWaitMax = std::chrono::seconds(10);  // Unless it has bytes to send.
 constexpr uint64_t kPartBytes = uint64_t{8} << 20;
 constexpr uint64_t kPartsAtOnce = 4;
+constexpr const char* kProbeFolder = "/.probe";  // No table has such a name.
 
 Error Unreachable(const Error& cause) {
   return Fail(Code::kUnavailable, Reason::kBucketUnreachable, "the origins' bucket fails: {}",
@@ -36,43 +38,71 @@ Error BucketTooSlow() { return Unreachable({.message = "it is too slow, so try a
 
 Status Objects::health() const {
   const MutexLock lock(mutex_);
-  return last_read_ ? last_change_ : last_read_;
+  if (!failures_.empty()) return failures_.begin()->second;
+  for (const auto& [began, kind] : changes_) {
+    if (kind != Kind::kUpload && Clock::now() - began > kChangeWaitMax) {
+      return Unreachable({.message = "it does not answer writes"});
+    }
+  }
+  return {};
 }
 
 Status Objects::CheckAnswering() const {
   const MutexLock lock(mutex_);
-  return silences_ < kSilencesMax ? Status() : last_read_;
+  return silences_ < kSilencesMax ? Status() : silence_;
 }
 
-Status Objects::NoteRead(const Status& outcome) {
+Status Objects::Note(Kind kind, const Status& outcome) {
   ++requests_;
   const MutexLock lock(mutex_);
-  silences_ = !outcome && outcome.error().code == Code::kUnavailable ? silences_ + 1 : 0;
-  return last_read_ = outcome ? Status() : Unreachable(outcome.error());
+  if (kind == Kind::kListing || kind == Kind::kRead) {
+    silences_ = !outcome && outcome.error().code == Code::kUnavailable ? silences_ + 1 : 0;
+    if (silences_ > 0) silence_ = Unreachable(outcome.error());
+  }
+  if (kind == Kind::kUpload) kind = Kind::kMark;  // To the bucket, they are the same.
+  if (!outcome) return failures_[kind] = Unreachable(outcome.error());
+  failures_.erase(kind);
+  return {};
 }
 
-Status Objects::Change(const std::function<Status()>& change) {
+Status Objects::Change(Kind kind, const std::function<Status()>& change) {
   LACUNA_TRY(CheckAnswering());
-  ++requests_;
-  const Status outcome = change();
-  const MutexLock lock(mutex_);
-  return last_change_ = outcome ? Status() : Unreachable(outcome.error());
+  MutexLock lock(mutex_);
+  const auto entry = changes_.emplace(Clock::now(), kind);
+  lock.unlock();
+  Status outcome = Note(kind, change());
+  lock.lock();
+  changes_.erase(entry);
+  return outcome;
 }
 
-// No table has such a name. A change that failed may never be due again, if another origin made it.
-void Objects::Probe() {
-  const std::string probe = url_ + "/.probe";
-  if (!NoteRead(store_->List(probe).status()) || health()) return;
-  std::ignore = Change([&]() -> Status {
-    LACUNA_TRY(store_->PutEmpty(probe + "/empty"));
-    return store_->Remove(probe + "/empty");
-  });
+Status Objects::Mark(const std::string& url) {
+  return Change(Kind::kMark, [&] { return store_->PutEmpty(url); });
+}
+
+void Objects::ProbeReads() {
+  if (!Note(Kind::kListing, store_->List(url_ + kProbeFolder).status())) return;
+  MutexLock lock(mutex_);
+  const std::optional<Stub> stub = last_read_;
+  lock.unlock();
+  if (stub) std::ignore = Read(*stub, {0, 1});
+}
+
+// A change that failed may never be due again, if another origin made it.
+void Objects::ProbeChanges() {
+  MutexLock lock(mutex_);
+  const bool is_due =
+      failures_.contains(Kind::kMark) || failures_.contains(Kind::kRemoval) ||
+      (!changes_.empty() && Clock::now() - changes_.begin()->first > kChangeWaitMax);
+  lock.unlock();
+  const std::string url = url_ + kProbeFolder + "/empty";
+  if (is_due && Mark(url)) std::ignore = Remove(url);
 }
 
 Result<std::vector<ListedObject>> Objects::List(const std::string& folder) {
   LACUNA_TRY(CheckAnswering());
   Result<std::vector<ListedObject>> listing = store_->List(folder);
-  LACUNA_TRY(NoteRead(listing.status()));
+  LACUNA_TRY(Note(Kind::kListing, listing.status()));
   return listing;
 }
 
@@ -83,9 +113,13 @@ Result<ObjectState> Objects::StateOf(const std::string& url) {
 
 Result<std::string> Objects::Read(const Stub& stub, format::ByteRange range) {
   LACUNA_TRY(CheckAnswering());
+  {
+    const MutexLock lock(mutex_);
+    last_read_ = stub;
+  }
   Result<std::string> bytes = store_->Read(stub.object.url, stub.size, range.offset, range.length);
   const bool is_bad = !bytes && bytes.error().code == Code::kCorrupt;
-  LACUNA_TRY(NoteRead(is_bad ? Status() : bytes.status()));
+  LACUNA_TRY(Note(Kind::kRead, is_bad ? Status() : bytes.status()));
   if (is_bad) return BadObject(stub.object.url, bytes.error().message);
   LACUNA_CHECK(bytes->size() == range.length);
   read_bytes_ += range.length;
@@ -149,7 +183,7 @@ Result<Stub> Objects::Examine(Stub stub, const format::Footer& footer, Depth dep
 Result<Stub> Objects::Write(const ObjectName& object, const File& file,
                             const format::Footer& footer) {
   const uint64_t size = footer.file_size();
-  LACUNA_TRY(Change([&] { return store_->Put(object.url, file, size); }));
+  LACUNA_TRY(Change(Kind::kUpload, [&] { return store_->Put(object.url, file, size); }));
   written_bytes_ += size;
   return Examine({.object = object, .size = size}, footer, Depth::kEveryByte);
 }
@@ -167,14 +201,17 @@ Result<std::vector<std::string>> Objects::OnOffer(const std::string& folder) {
   return urls;
 }
 
-Result<std::pair<Stub, format::FooterPtr>> Objects::Borrow(const ObjectName& object,
-                                                           const Digest& file) {
-  LACUNA_TRY(Change([&] { return store_->PutEmpty(LoanMark(object)); }));
+Status Objects::Borrow(const ObjectName& object) {
+  LACUNA_TRY(Mark(LoanMark(object)));
   LACUNA_ASSIGN(const ObjectState state, StateOf(object.url));
-  if (!state.object || !IsLent(object, state)) {
-    return BadObject(object.url, "is marked for deletion");
-  }
-  const Stub stub{object, state.object->size, state.object->tag};
+  return IsLent(object, state) ? Status() : BadObject(object.url, "is marked for deletion");
+}
+
+Result<std::pair<Stub, format::FooterPtr>> Objects::Inspect(const std::string& url,
+                                                            const Digest& file) {
+  LACUNA_ASSIGN(const ObjectState state, StateOf(url));
+  if (!state.object) return BadObject(url, "is missing");
+  const Stub stub{{url}, state.object->size, state.object->tag, /*checked=*/true};
   const auto read = [&](uint64_t offset, std::span<char> out) -> Status {
     if (out.empty()) return {};
     LACUNA_ASSIGN(const std::string bytes, Read(stub, {offset, out.size()}));
@@ -182,19 +219,20 @@ Result<std::pair<Stub, format::FooterPtr>> Objects::Borrow(const ObjectName& obj
     return {};
   };
   const Result<format::FooterPtr> footer = format::ReadFooter({stub.size, read}, file);
-  if (!footer) return footer.error().code == Code::kCorrupt ? Changed(object.url) : footer.error();
+  if (!footer) return footer.error().code == Code::kCorrupt ? Changed(url) : footer.error();
+  LACUNA_TRY(CheckEveryByte(stub, **footer));
   return std::pair(stub, *footer);
 }
 
 Status Objects::BorrowBeside(const ObjectName& held, const ObjectName& object) {
-  LACUNA_TRY(Change([&] { return store_->PutEmpty(LoanMark(object)); }));
+  LACUNA_TRY(Mark(LoanMark(object)));
   LACUNA_ASSIGN(const ObjectState state, StateOf(object.url));
   if (IsKeptFor(held, state) && IsKeptFor(object, state)) return {};
   return BadObject(object.url, "is marked for deletion");
 }
 
 Status Objects::Remove(const std::string& url) {
-  return Change([&] { return store_->Remove(url); });
+  return Change(Kind::kRemoval, [&] { return store_->Remove(url); });
 }
 
 // A later borrower may have the setting only because its config is a copy of the live tier's.
@@ -205,7 +243,7 @@ int64_t Objects::TakenOverMs(const ObjectName& object) const {
 Status Objects::BeginToEnd(const ObjectName& object) {
   LACUNA_ASSIGN(const ObjectState state, StateOf(object.url));
   for (const ObjectName& name : ToEnd(object, state, TakenOverMs(object))) {
-    LACUNA_TRY(Change([&] { return store_->PutEmpty(EndingMark(name)); }));
+    LACUNA_TRY(Mark(EndingMark(name)));
   }
   return {};
 }
@@ -216,21 +254,24 @@ Result<bool> Objects::HasBegunToEnd(const ObjectName& object) {
 }
 
 Status Objects::LetGo(const ObjectName& object) {
-  LACUNA_TRY(object.loan.empty() ? Change([&] { return store_->PutEmpty(ReleaseMark(object.url)); })
-                                 : Remove(LoanMark(object)));
-  return Remove(EndingMark(object));
+  LACUNA_ASSIGN(const ObjectState state, StateOf(object.url));
+  for (const ObjectName& name : ToLetGo(object, state, TakenOverMs(object))) {
+    LACUNA_TRY(name.loan.empty() ? Mark(ReleaseMark(name.url)) : Remove(LoanMark(name)));
+    LACUNA_TRY(Remove(EndingMark(name)));
+  }
+  return {};
 }
 
 Result<bool> Objects::DeleteUnlessKept(const ObjectName& object) {
   const std::string& url = object.url;
   LACUNA_ASSIGN(const ObjectState state, StateOf(url));
+  if (!state.loans.empty()) return false;  // Even if the object is missing: it may be put back.
   if (state.object) {
-    if (!MayDelete(url, state, TakenOverMs(object))) return false;
+    if (!MayDelete(state)) return false;
     LACUNA_TRY(Remove(url));
     ++deletions_;
   }
   // The marks go last, so that nobody takes up an object whose deletion is on its way.
-  for (const std::string& loan : state.loans) LACUNA_TRY(Remove(LoanMark({url, loan})));
   for (const std::string& loan : state.ending) LACUNA_TRY(Remove(EndingMark({url, loan})));
   if (state.released) LACUNA_TRY(Remove(ReleaseMark(url)));
   return true;

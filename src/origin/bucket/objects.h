@@ -4,7 +4,9 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -23,7 +25,7 @@ Error BucketTooSlow();
 
 // Thread-safe. Calls block, and fail with kUnavailable, so that a client tries another origin:
 // "bad_object" if the object is changed, missing or archived, and otherwise "bucket_unreachable".
-// Once several reads in a row have got no answer, all calls fail at once until a Probe() succeeds.
+// Once several reads in a row have got no answer, all calls fail at once until a probe has one.
 class Objects {
  public:
   explicit Objects(const BucketOptions& options)
@@ -33,8 +35,10 @@ class Objects {
   Result<Stub> Write(const ObjectName& object, const File& file, const format::Footer& footer);
   // The objects in a file's folder that may be borrowed.
   Result<std::vector<std::string>> OnOffer(const std::string& folder);
-  // Marks the loan, and reads only the footer.
-  Result<std::pair<Stub, format::FooterPtr>> Borrow(const ObjectName& object, const Digest& file);
+  // Reads all of one of those, and fails unless it is the file.
+  Result<std::pair<Stub, format::FooterPtr>> Inspect(const std::string& url, const Digest& file);
+  // Marks the loan, and fails unless that was in time.
+  Status Borrow(const ObjectName& object);
 
   // The same for an object that is still kept under another name, `held`.
   Status BorrowBeside(const ObjectName& held, const ObjectName& object);
@@ -58,14 +62,17 @@ class Objects {
 
   // Fails while calls would at once.
   Status CheckAnswering() const;
-  void Probe();
+  // Each finds out whether its kinds of request work. A change that hangs must not keep reads
+  // refused, so call them on different threads.
+  void ProbeReads();
+  void ProbeChanges();  // It does nothing unless one has failed, or is taking long.
   void Shutdown() {
     stop_.request_stop();
     store_->Shutdown();
   }
   std::stop_token stopping() const { return stop_.get_token(); }
 
-  // These never wait. The first has the last call's failure, of reading or else of changing.
+  // These never wait. The first fails while the last request of any kind has, or a change hangs.
   Status health() const;
   uint64_t requests() const { return requests_; }
   uint64_t read_bytes() const { return read_bytes_; }
@@ -73,8 +80,11 @@ class Objects {
   uint64_t deletions() const { return deletions_; }
 
  private:
-  Status NoteRead(const Status& outcome);
-  Status Change(const std::function<Status()>& change);
+  enum class Kind : uint8_t { kListing, kRead, kUpload, kMark, kRemoval };
+
+  Status Note(Kind kind, const Status& outcome);
+  Status Change(Kind kind, const std::function<Status()>& change);
+  Status Mark(const std::string& url);
   Result<std::vector<ListedObject>> List(const std::string& folder);
   Result<ObjectState> StateOf(const std::string& url);
   int64_t TakenOverMs(const ObjectName& object) const;
@@ -92,8 +102,10 @@ class Objects {
 
   mutable Mutex mutex_;
   int silences_ LACUNA_GUARDED_BY(mutex_) = 0;  // Reads in a row.
-  Status last_read_ LACUNA_GUARDED_BY(mutex_);
-  Status last_change_ LACUNA_GUARDED_BY(mutex_);
+  Error silence_ LACUNA_GUARDED_BY(mutex_);     // The last of them.
+  std::map<Kind, Error> failures_ LACUNA_GUARDED_BY(mutex_);
+  std::multimap<Deadline, Kind> changes_ LACUNA_GUARDED_BY(mutex_);  // Under way, by their start.
+  std::optional<Stub> last_read_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::origin

@@ -6,6 +6,19 @@
 #include "base/bytes.h"
 
 namespace lacuna::origin {
+namespace {
+
+std::set<ObjectName> WithTakenOver(const ObjectName& object, const ObjectState& state,
+                                   int64_t taken_over_ms) {
+  std::set names{object};
+  if (NamedAtMs(object.url) < taken_over_ms) names.insert(ObjectName{object.url, ""});
+  for (const std::string& loan : state.loans) {
+    if (NamedAtMs(loan) < taken_over_ms) names.insert(ObjectName{object.url, loan});
+  }
+  return names;
+}
+
+}  // namespace
 
 std::string UniqueName(int64_t now_ms, std::string_view random_bytes) {
   return std::format("{}-{}", now_ms, HexEncode(random_bytes));
@@ -77,20 +90,19 @@ ObjectFate FateOf(const ObjectName& object, const TierUse& use, int64_t grace_ms
 
 std::set<ObjectName> ToEnd(const ObjectName& object, const ObjectState& state,
                            int64_t taken_over_ms) {
-  std::set names{object};
-  if (NamedAtMs(object.url) < taken_over_ms) names.insert(ObjectName{object.url, ""});
-  for (const std::string& loan : state.loans) {
-    if (NamedAtMs(loan) < taken_over_ms) names.insert(ObjectName{object.url, loan});
-  }
+  std::set<ObjectName> names = WithTakenOver(object, state, taken_over_ms);
   std::erase_if(names, [&](const ObjectName& name) {
     return !IsKeptFor(name, state) || IsEnding(name, state);
   });
   return names;
 }
 
-bool MayDelete(const std::string& url, const ObjectState& state, int64_t taken_over_ms) {
-  const auto is_gone = [&](const std::string& name) { return NamedAtMs(name) < taken_over_ms; };
-  return (state.released || is_gone(url)) && std::ranges::all_of(state.loans, is_gone);
+std::set<ObjectName> ToLetGo(const ObjectName& object, const ObjectState& state,
+                             int64_t taken_over_ms) {
+  std::set<ObjectName> names = WithTakenOver(object, state, taken_over_ms);
+  std::erase_if(names,
+                [&](const ObjectName& name) { return name != object && !IsEnding(name, state); });
+  return names;
 }
 
 }  // namespace lacuna::origin

@@ -7,6 +7,7 @@
 // Between tiers, the bucket has the facts. The tier that wrote OBJECT keeps it until it writes
 // OBJECT.released, and a tier that borrows it keeps it for as long as OBJECT.loan-NAME is there.
 // Each side writes its mark and then lists the folder, so at least one sees the other's.
+// A tier that has taken over writes and removes those marks for the tiers that are gone.
 //
 // An old disk can bring a stub back all the same, and the same exchange guards against it. Before a
 // tier lets an object go, it writes OBJECT.ending-LOAN and asks its origins again. An origin lists
@@ -93,12 +94,15 @@ enum class ObjectFate : uint8_t {
 };
 
 // To delete an object takes kLetGo, then the marks of ToEnd(), kLetGo once more, the release or the
-// removal of the loan, and then MayDelete().
+// removal of each loan of ToLetGo(), a listing, and MayDelete().
 ObjectFate FateOf(const ObjectName& object, const TierUse& use, int64_t grace_ms);
-// The object's name, and its others that MayDelete() would pass over. They may be this tier's too.
+// The object's name, and those from before `taken_over_ms`. They may be this tier's too.
 std::set<ObjectName> ToEnd(const ObjectName& object, const ObjectState& state,
                            int64_t taken_over_ms);
-// Whether no other tier keeps it. Those that began to before `taken_over_ms` are gone.
-bool MayDelete(const std::string& url, const ObjectState& state, int64_t taken_over_ms);
+// The same names, once they are marked.
+std::set<ObjectName> ToLetGo(const ObjectName& object, const ObjectState& state,
+                             int64_t taken_over_ms);
+// Whether no tier keeps it, and none can begin to.
+inline bool MayDelete(const ObjectState& state) { return state.released && state.loans.empty(); }
 
 }  // namespace lacuna::origin

@@ -237,7 +237,7 @@ class Model {
       ObjectState state = StateOf(object.url);
       if (flaw_ == Flaw::kLoansAreHidden) state.loans.clear();
       if (!state.object) origin.idle_since_ms.erase(object);
-      if (!MayDelete(object.url, state, 0)) return;
+      if (!MayDelete(state)) return;
       Later([this, object] {
         if (bucket_.erase(object.url) > 0) deleted_.insert(object.url);
         Later([this, object] { bucket_.erase(ReleaseMark(object.url)); });
@@ -314,16 +314,19 @@ TEST(BucketRulesTest, AnObjectOutlastsTheGraceAtEveryOriginAndARoundThatTookAsLo
 
 TEST(BucketRulesTest, ATakeoverEndsOnlyTheClaimsFromBeforeIt) {
   const std::string url = ObjectIn("s3://bucket/file", UniqueName(100, "a"));
-  EXPECT_FALSE(MayDelete(url, {}, 100));
-  EXPECT_TRUE(MayDelete(url, {.loans = {UniqueName(150, "b")}}, 200));
-  EXPECT_FALSE(MayDelete(url, {.loans = {UniqueName(250, "b")}}, 200));
-  EXPECT_FALSE(MayDelete(url, {.released = true, .loans = {"by-hand"}}, 200));
+  EXPECT_FALSE(MayDelete({}));
+  EXPECT_FALSE(MayDelete({.released = true, .loans = {"by-hand"}}));
   const ObjectName own{url, UniqueName(150, "b")};
   const ObjectName older{url, UniqueName(160, "c")};
   const ObjectState state{.object = ListedObject{url},
                           .loans = {own.loan, older.loan, UniqueName(250, "d")}};
   EXPECT_EQ(ToEnd(own, state, 0), std::set{own});
   EXPECT_EQ(ToEnd(own, state, 200), (std::set{ObjectName{url}, own, older}));
+  EXPECT_EQ(ToLetGo(own, state, 200), std::set{own});
+  ObjectState marked = state;
+  marked.ending = {"", own.loan, older.loan, UniqueName(250, "d")};
+  EXPECT_EQ(ToLetGo(own, marked, 100), std::set{own});
+  EXPECT_EQ(ToLetGo(own, marked, 200), (std::set{ObjectName{url}, own, older}));
 }
 
 }  // namespace

@@ -16,6 +16,9 @@ using Depth = Objects::Depth;
 
 constexpr size_t kRandomNameBytes = 12;
 constexpr size_t kExaminedAtOnce = 32;
+constexpr size_t kExaminedPerStep = 256;
+constexpr Duration kBusyPause = std::chrono::milliseconds(20);
+constexpr Duration kBusyWaitMax = std::chrono::seconds(5);
 // The copies of one upload arrive within this of each other.
 constexpr int64_t kSameUploadMs = 60'000;
 
@@ -63,6 +66,7 @@ Status Stubs::Put(const TableFile& file, const Stub& stub, std::string_view foot
     examined_.erase(file);
   }
   LACUNA_TRY(store_.PutStub(file.table, file.id, stub, footer));
+  if (examined == Examined::kNo) Doubt(file);
   if (examined == Examined::kYes) *ExaminedFlag(file) = examined;
   return log_.Review(file, stub.object).status();
 }
@@ -72,8 +76,8 @@ Result<format::FooterPtr> Stubs::FooterOf(const TableFile& file) {
   return format::Footer::Parse(std::move(bytes), file.id);
 }
 
-Result<std::optional<Stub>> Stubs::FindWritten(const TableFile& file,
-                                               const format::Footer& footer) {
+Result<std::optional<Stub>> Stubs::FindWritten(const TableFile& file, const format::Footer& footer,
+                                               Depth depth) {
   const auto placement = peers_.placement();
   std::set<std::string> likely;
   for (const size_t member : placement->Rank(file.id)) {
@@ -92,7 +96,7 @@ Result<std::optional<Stub>> Stubs::FindWritten(const TableFile& file,
     const bool is_fresh =
         theirs->checked && own && NamedAtMs(theirs->object.url) > own->stored_ms - kSameUploadMs;
     const Result<Stub> examined =
-        objects_.Examine(*theirs, footer, is_fresh ? Depth::kPresence : Depth::kEveryByte);
+        objects_.Examine(*theirs, footer, is_fresh ? depth : Depth::kEveryByte);
     if (examined) return std::optional(*examined);
     if (!IsBadObject(examined.error())) return examined.error();
     // Otherwise the stubs that name it would count as copies until the next scrub.
@@ -130,12 +134,12 @@ Result<Stub> Stubs::Write(const TableFile& file, const File& whole, const format
   return stub;
 }
 
-Status Stubs::Make(const TableFile& file) {
+Status Stubs::Make(const TableFile& file, Depth depth) {
   LACUNA_ASSIGN(const auto engaged, Engage(file));
   LACUNA_ASSIGN(const auto whole, store_.OpenBlob(file.table, BlobOf(file)));
   LACUNA_ASSIGN(std::string tail, store_.ReadMetadata(file.table, BlobOf(file)));
   LACUNA_ASSIGN(const auto footer, format::Footer::Parse(std::move(tail), file.id));
-  LACUNA_ASSIGN(const std::optional<Stub> written, FindWritten(file, *footer));
+  LACUNA_ASSIGN(const std::optional<Stub> written, FindWritten(file, *footer, depth));
   LACUNA_ASSIGN(const Stub stub, written ? *written : Write(file, *whole->file, *footer));
   // Nothing would explain the stub of a file that has been swept meanwhile.
   if (!store_.Find(file.table, BlobOf(file))) return UseOf(file).status();
@@ -143,21 +147,39 @@ Status Stubs::Make(const TableFile& file) {
 }
 
 Status Stubs::Borrow(const TableFile& file) {
-  LACUNA_ASSIGN(const auto engaged, Engage(file));
-  LACUNA_ASSIGN(const auto urls, objects_.OnOffer(FolderOfFile(bucket_, file.table, file.id)));
-  for (const std::string& url : urls) {
-    const ObjectName object{url, NewName()};
-    LACUNA_TRY(log_.Add({file, object}));
-    const auto lent = objects_.Borrow(object, file.id);
-    if (lent) return Put(file, lent->first, lent->second->bytes());
-    std::ignore = UseOf(file);
-    if (!IsBadObject(lent.error())) return lent.error();
+  const auto borrow = [&, had_copy = store_.Find(file.table, BlobOf(file)).has_value()](
+                          const std::string& url) -> Status {
+    LACUNA_ASSIGN(auto found, objects_.Inspect(url, file.id));
+    LACUNA_ASSIGN(const auto engaged, Engage(file));
+    // It may have been mended or swept meanwhile.
+    const std::optional<BlobStore::Stored> copy = store_.Find(file.table, BlobOf(file));
+    if (copy ? !copy->damaged : had_copy) return {};
+    auto& [stub, footer] = found;
+    stub.object.loan = NewName();
+    LACUNA_TRY(log_.Add({file, stub.object}));
+    LACUNA_TRY(objects_.Borrow(stub.object));
+    return Put(file, stub, footer->bytes());
+  };
+  // Its objects may be from before `bucket` was changed.
+  std::set folders{FolderOfFile(bucket_, file.table, file.id)};
+  LACUNA_ASSIGN(const FileUse use, UseOf(file));
+  for (const FileUse::Former& former : use.formers)
+    folders.insert(FolderOfObject(former.object.url));
+  if (const Result<Stub> own = store_.ReadStub(file.table, file.id)) {
+    folders.insert(FolderOfObject(own->object.url));
+  }
+  for (const std::string& folder : folders) {
+    LACUNA_ASSIGN(const auto urls, objects_.OnOffer(folder));
+    for (const std::string& url : urls) {
+      Status lent = borrow(url);
+      if (!lent) std::ignore = UseOf(file);
+      if (lent || !IsBadObject(lent.error())) return lent;
+    }
   }
   return Fail(Code::kMissing, Reason::kNotHere, "the bucket lacks file {}", file.id.Hex());
 }
 
-Result<Stubs::Copied> Stubs::CopyFrom(const std::string& address, const TableFile& file,
-                                      bool examines) {
+Result<Stubs::Copied> Stubs::CopyFrom(const std::string& address, const TableFile& file) {
   const auto engaged = Engage(file);
   const Result<Uses> uses = Ask({address}, {file.table, {file.id}}).front();
   // An earlier release does not know the question, and has only whole files.
@@ -170,23 +192,21 @@ Result<Stubs::Copied> Stubs::CopyFrom(const std::string& address, const TableFil
     const std::string body = net::EncodeBlobs({BlobOf(file)});
     return peers_.Ask({{address, net::PathOf(what, file.table), body}}, Peers::ForBlobs(1)).front();
   };
-  // If this origin's own stub is in order, it is the object that is bad, and the other must know.
-  if (const Result<Stub> own = store_.ReadStub(file.table, file.id);
-      own && own->object.url == theirs->object.url && FooterOf(file)) {
-    std::ignore = call(net::Call::kSuspect);
-    return Copied::kNo;
+  // This origin has found fault with the same object. If that stands, the other must know.
+  const Result<Stub> own = store_.ReadStub(file.table, file.id);
+  if (const auto footer = own && own->object.url == theirs->object.url ? FooterOf(file) : Error()) {
+    if (own->object == theirs->object || !objects_.Examine(*theirs, **footer, Depth::kEveryByte)) {
+      std::ignore = call(net::Call::kSuspect);
+      return Copied::kNo;
+    }
   }
   const Result<std::string> reply = call(net::Call::kGetMetadata);
   const auto items = reply ? net::DecodeMetadataItems(*reply) : reply.error();
   if (!items || items->size() != 1) return Copied::kNo;
   const Result<std::string> footer = net::Decompress(items->front().compressed);
   if (!footer || Sha256(*footer) != file.id) return Copied::kNo;
-  if (examines) {
-    const auto parsed = format::Footer::Parse(*footer, file.id);
-    if (!parsed || !objects_.Examine(*theirs, **parsed, Depth::kPresence)) return Copied::kNo;
-  }
   LACUNA_TRY(store_.CheckRoom(footer->size()));
-  LACUNA_TRY(Put(file, *theirs, *footer, examines ? Examined::kYes : Examined::kNo));
+  LACUNA_TRY(Put(file, *theirs, *footer, Examined::kNo));
   return Copied::kYes;
 }
 
@@ -220,22 +240,71 @@ Status Stubs::Examine(const TableFile& file, Depth depth) {
   return {};
 }
 
+Result<bool> Stubs::IsGood(const TableFile& file) {
+  for (const Deadline deadline = After(kBusyWaitMax);;) {
+    const std::optional<BlobStore::Stored> copy = store_.Find(file.table, BlobOf(file));
+    if (!copy || copy->damaged || !copy->stubbed) return copy && !copy->damaged;
+    const Status found = Examine(file, Depth::kPresence);
+    if (found || IsBadObject(found.error())) return found.ok();
+    if (found.error().reason == Reason::kBucketUnreachable || Clock::now() >= deadline ||
+        !SleepFor(kBusyPause, objects_.stopping())) {
+      return found.error();
+    }
+  }
+}
+
+void Stubs::Doubt(const TableFile& file) {
+  const MutexLock lock(mutex_);
+  doubted_.insert(file);
+}
+
+bool Stubs::has_doubts() const {
+  const MutexLock lock(mutex_);
+  return !doubted_.empty();
+}
+
+// It goes round, so that some which keep failing hold up no others.
+bool Stubs::ExamineDoubted() {
+  std::vector<TableFile> files;
+  MutexLock lock(mutex_);
+  auto next = doubted_.upper_bound(last_doubted_);
+  if (next == doubted_.end()) next = doubted_.begin();
+  while (next != doubted_.end() && files.size() < kExaminedPerStep) files.push_back(*next++);
+  lock.unlock();
+  if (files.empty()) return false;
+  last_doubted_ = files.back();
+  std::atomic<bool> all_are_told = true;
+  std::ignore = ParallelFor(files.size(), kExaminedAtOnce, [&](size_t i) {
+    const auto flag = ExaminedFlag(files[i]);
+    // Another stub may have taken its place meanwhile.
+    if (IsGood(files[i]).ok() && flag == ExaminedFlag(files[i])) {
+      const MutexLock erasing(mutex_);
+      doubted_.erase(files[i]);
+    } else {
+      all_are_told = false;
+    }
+    return Status();
+  });
+  return all_are_told;
+}
+
 Result<std::vector<bool>> Stubs::OnlyExamined(const std::string& table,
                                               const std::vector<BlobId>& blobs,
-                                              const std::vector<bool>& held) {
+                                              const std::vector<bool>& held, Since since) {
   std::vector<size_t> in_doubt;
   for (size_t i = 0; i < blobs.size(); ++i) {
     if (!held[i] || blobs[i].kind != BlobKind::kFile) continue;
     const std::optional<BlobStore::Stored> copy = store_.Find(table, blobs[i]);
     if (copy && copy->whole) continue;
-    if (*ExaminedFlag({table, blobs[i].digest}) == Examined::kNo) in_doubt.push_back(i);
+    if (since == Since::kNow || *ExaminedFlag({table, blobs[i].digest}) == Examined::kNo)
+      in_doubt.push_back(i);
   }
   if (in_doubt.empty()) return held;
   std::vector<uint8_t> counts(held.begin(), held.end());
-  LACUNA_TRY(ParallelFor(in_doubt.size(), kExaminedAtOnce, [&](size_t i) {
-    const Status found = Examine({table, blobs[in_doubt[i]].digest}, Depth::kPresence);
-    counts[in_doubt[i]] = found ? 1 : 0;
-    return !found && found.error().reason == Reason::kBucketUnreachable ? found : Status();
+  LACUNA_TRY(ParallelFor(in_doubt.size(), kExaminedAtOnce, [&](size_t i) -> Status {
+    LACUNA_ASSIGN(const bool is_good, IsGood({table, blobs[in_doubt[i]].digest}));
+    counts[in_doubt[i]] = is_good ? 1 : 0;
+    return {};
   }));
   return std::vector<bool>(counts.begin(), counts.end());
 }
@@ -253,9 +322,13 @@ Status Stubs::Replace(const TableFile& file, Stub found, const format::Footer& f
   return Put(file, found, footer.bytes());
 }
 
+// A server may keep the size and the tag of an object that has rotted since it was last read.
 Status Stubs::Shed(const TableFile& file) {
+  const std::optional<BlobStore::Stored> copy = store_.Find(file.table, BlobOf(file));
+  const bool is_new = !copy || !copy->stubbed;
+  if (is_new) LACUNA_TRY(Make(file, Depth::kEveryByte));
   LACUNA_ASSIGN(const Stub stub, store_.ReadStub(file.table, file.id));
-  LACUNA_TRY(Examine(file, stub.checked ? Depth::kPresence : Depth::kEveryByte));
+  LACUNA_TRY(Examine(file, is_new ? Depth::kPresence : Depth::kEveryByte));
   LACUNA_ASSIGN(const auto engaged, Engage(file));
   LACUNA_ASSIGN(const Stub now, store_.ReadStub(file.table, file.id));
   if (now.object != stub.object) return Busy(file);
@@ -287,7 +360,8 @@ bool Stubs::OthersCanGive(const TableFile& file) {
     const FileUse& use = uses->front();
     if (use.whole || !use.stub) return use.whole;
     if (!own.whole && own.stub && own.stub->object.url == use.stub->object.url) return true;
-    const Result<Stub> examined = objects_.Examine(*use.stub, **footer, Depth::kPresence);
+    const Result<Stub> examined =
+        objects_.Examine(*use.stub, **footer, own.whole ? Depth::kEveryByte : Depth::kPresence);
     if (!examined && IsBadObject(examined.error())) {
       const std::string body = net::EncodeBlobs({BlobOf(file)});
       peers_.Ask({{address, net::PathOf(net::Call::kSuspect, file.table), body}},

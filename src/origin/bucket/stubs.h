@@ -29,23 +29,30 @@ class Stubs {
       : store_(store), peers_(peers), objects_(objects), log_(log), bucket_(std::move(bucket)) {}
 
   // Gives a whole file a stub: for another owner's object, or else for one that it writes.
-  Status Make(const TableFile& file);
-  // For a file that this origin lacks, from an object that some tier has left in the bucket.
+  Status Make(const TableFile& file, Objects::Depth depth = Objects::Depth::kPresence);
+  // For a file of which this origin has no good copy, from a sound object that some tier has left
+  // in the bucket.
   Status Borrow(const TableFile& file);
-  // An error is this origin's own. Repair does not wait for the bucket. A commit `examines`.
+  // An error is this origin's own. It does not wait for the bucket, and leaves the stub in doubt.
   enum class Copied : uint8_t { kYes, kNo, kNoForItIsWhole };
-  Result<Copied> CopyFrom(const std::string& address, const TableFile& file, bool examines);
+  Result<Copied> CopyFrom(const std::string& address, const TableFile& file);
 
   // Succeeds if the stub may stand for its file. The store is told what is found, and a stranger
   // (object_log.h) becomes a loan.
   Status Examine(const TableFile& file, Objects::Depth depth);
-  // For a commit: which of the copies that are `held` count. A stub that this process found on its
-  // disk, or copied in a repair, may have outlived its object, so it is examined first.
+  // Which of the copies that are `held` count. A stub that this process found on its disk, or
+  // copied, may have outlived its object, so it is examined first. It fails if that can't be told.
+  enum class Since : uint8_t { kStart, kNow };
   Result<std::vector<bool>> OnlyExamined(const std::string& table, const std::vector<BlobId>& blobs,
-                                         const std::vector<bool>& held);
+                                         const std::vector<bool>& held, Since since);
+  // The stub is *in doubt* until it has been examined, with either outcome.
+  void Doubt(const TableFile& file);
+  bool has_doubts() const;
+  // Examines some of those. Returns whether to go on without a pause. For one thread.
+  bool ExamineDoubted();
   // For whoever has read something wrong from the object.
   void Distrust(const TableFile& file, const ObjectName& object, const Error& fault);
-  // Examines the stub, and then drops the whole file.
+  // Drops the whole file, once it has read every byte of an object. It makes the stub if need be.
   Status Shed(const TableFile& file);
   // Whether the others' copies will do without this one. Bad stubs are reported to their origins.
   bool OthersCanGive(const TableFile& file);
@@ -73,7 +80,10 @@ class Stubs {
   std::shared_ptr<std::atomic<Examined>> ExaminedFlag(const TableFile& file);
   Result<Stub> Write(const TableFile& file, const File& whole, const format::Footer& footer);
   // Fails with kConflict if another origin may be writing the file's object.
-  Result<std::optional<Stub>> FindWritten(const TableFile& file, const format::Footer& footer);
+  Result<std::optional<Stub>> FindWritten(const TableFile& file, const format::Footer& footer,
+                                          Objects::Depth depth);
+  // Examine(), as whether the stub is good. It fails if that can't be told.
+  Result<bool> IsGood(const TableFile& file);
   // Puts `found` in the place of the stub that it came of, unless that has gone.
   enum class Loan : uint8_t { kIfStranger, kNew };
   Status Replace(const TableFile& file, Stub found, const format::Footer& footer, Loan loan);
@@ -85,7 +95,9 @@ class Stubs {
   Objects& objects_;
   ObjectLog& log_;
   const std::string bucket_;
-  Mutex mutex_;
+  TableFile last_doubted_;  // That ExamineDoubted() took.
+  mutable Mutex mutex_;
+  std::set<TableFile> doubted_ LACUNA_GUARDED_BY(mutex_);
   std::set<TableFile> busy_ LACUNA_GUARDED_BY(mutex_);
   std::map<TableFile, std::shared_ptr<std::atomic<Examined>>> examined_ LACUNA_GUARDED_BY(mutex_);
 };

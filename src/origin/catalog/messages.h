@@ -101,6 +101,7 @@ struct HoldRequest {
   std::vector<std::string> pages;  // Roots and pages among `blobs` to store first.
   std::string stage_of_pages;
   bool examines = false;  // A stub counts only once its origin has examined the object.
+  bool afresh = false;    // And that must be after this request came.
 };
 
 // The JSON and then each page, as byte strings.
@@ -162,7 +163,7 @@ LACUNA_GROWN_JSON(Mark, (table, number, root, retention_revision), roster, settl
 void to_json(nlohmann::json& out, const Verdict& verdict);
 void from_json(const nlohmann::json& in, Verdict& verdict);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WitnessReply, instance)
-LACUNA_GROWN_JSON(HoldRequest, (table, blobs, fetch_for_stage), stage_of_pages, examines)
+LACUNA_GROWN_JSON(HoldRequest, (table, blobs, fetch_for_stage), stage_of_pages, examines, afresh)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HoldReply, instance, present)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StageRequest, table, records)
 LACUNA_GROWN_JSON(StandingRequest, (address, standing), revision)

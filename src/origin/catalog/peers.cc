@@ -14,7 +14,7 @@
 
 namespace lacuna::origin {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Backlog, owes, counted, offers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Backlog, owes, counted, offers, doubts)
 
 namespace {
 
@@ -83,6 +83,11 @@ std::string EncodePingReply(const net::OriginStatus& status, bool full, const Cl
   nlohmann::json reply = nlohmann::json::parse(net::Encode(status));
   reply.update(Extras{full, clock, sync_time / std::chrono::milliseconds(1), backlog});
   return net::ToJson(reply);
+}
+
+Backlog BacklogIn(std::string_view ping_reply) {
+  const auto extras = net::FromJson<Extras>(ping_reply);
+  return extras ? extras->backlog.value_or(Backlog()) : Backlog();
 }
 
 Peers::Peers(const Options& options, const Roster& roster)

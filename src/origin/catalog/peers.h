@@ -49,11 +49,15 @@ struct Backlog {
   bool owes = false;     // It lacks copies of which it is an owner.
   bool counted = false;  // It knows what it lacks, but for the last few seconds' commits.
   bool offers = false;   // It has staged copies that belong elsewhere.
+  bool doubts = false;   // The others may count on copies of its own that it has yet to examine.
 };
 
 // What an origin answers a ping with: `status`, whether it is full, its clock, and its disk's pace.
 std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock,
                             Duration sync_time = {}, std::optional<Backlog> backlog = {});
+
+// Of such a reply. All is false if it does not say.
+Backlog BacklogIn(std::string_view ping_reply);
 
 // The members that a client should try last. This origin may be among the slow.
 struct Unwell {

@@ -286,7 +286,8 @@ Result<HoldReply> Copies::Hold(const HoldRequest& request) {
   const auto hold = [&]() -> Result<std::vector<bool>> {
     std::vector<bool> held = store_.Hold(request.table, request.blobs);
     if (!request.examines || stubs_ == nullptr) return held;
-    return stubs_->OnlyExamined(request.table, request.blobs, held);
+    return stubs_->OnlyExamined(request.table, request.blobs, held,
+                                request.afresh ? Stubs::Since::kNow : Stubs::Since::kStart);
   };
   LACUNA_ASSIGN(std::vector<bool> present, hold());
   std::vector<BlobId> absent;

@@ -131,8 +131,7 @@ Result<size_t> Fetcher::PullPages(const std::string& table, std::span<const Dige
 Result<bool> Fetcher::PullFile(const std::string& address, const std::string& table,
                                const Digest& id, Throttle* throttle, Damaged& damaged) {
   if (stubs_ != nullptr) {
-    LACUNA_ASSIGN(const Stubs::Copied copied,
-                  stubs_->CopyFrom(address, {table, id}, /*examines=*/throttle == nullptr));
+    LACUNA_ASSIGN(const Stubs::Copied copied, stubs_->CopyFrom(address, {table, id}));
     if (copied != Stubs::Copied::kNoForItIsWhole) return copied == Stubs::Copied::kYes;
   }
   std::unique_ptr<BlobStore::Upload> upload;

@@ -24,6 +24,9 @@ constexpr uint64_t kAllAheadBytesMax = uint64_t{512} << 20;
 constexpr size_t kRepliesMax = 512;
 // A client gives up on a silent origin after 10 s, and would not know that the bucket is to blame.
 constexpr Duration kWaitMax = std::chrono::seconds(8);
+constexpr Duration kWaitBeforePeek = std::chrono::seconds(2);
+constexpr uint64_t kPeekBytesMax = 4 << 10;
+constexpr uint64_t kPeekShare = 16;  // Of what is left of the part.
 constexpr Duration kReaderSilenceMax = std::chrono::seconds(4);
 
 }  // namespace
@@ -67,6 +70,20 @@ class ColdRead::Board : public std::enable_shared_from_this<Board> {
   void ReadHere(ChunkCache& cache, const SlicePtr& slice) {
     cache.Read(slice->file, slice->extents,
                std::bind_front(&Board::Post, shared_from_this(), slice));
+  }
+
+  void ReadAgain(ChunkCache& cache, const SlicePtr& slice, size_t place) {
+    cache.Read(slice->file, {slice->extents[place]},
+               [board = shared_from_this(), slice, place](size_t, const Result<Bytes>& outcome) {
+                 board->Post(slice, place, outcome);
+               });
+  }
+
+  SlicePtr Peek(ChunkCache& cache, const ColdFilePtr& file, format::ByteRange range) {
+    auto slice = std::make_shared<Slice>(file);
+    slice->outcomes.resize(1);
+    cache.Peek(file, range, std::bind_front(&Board::Post, shared_from_this(), slice));
+    return slice;
   }
 
   // Whatever keeps the reader from giving all of it, this origin tries for itself.
@@ -173,6 +190,34 @@ void ColdRead::ReadAhead() {
   }
 }
 
+net::Task<Result<Bytes>> ColdRead::Await(SlicePtr slice) {
+  const net::Signal changed = board_->changed();
+  const std::stop_callback on_gone(client_gone_, [this] { board_->Notify(); });
+  const format::ByteRange part = slice->parts[next_part_];
+  const uint64_t left = part.length - peeked_.size();
+  const Deadline deadline = After(kWaitMax);
+  Deadline peek_due = left > 1 ? After(kWaitBeforePeek) : deadline;
+  for (SlicePtr peek;;) {
+    if (std::optional<Result<Bytes>> outcome = board_->Take(*slice, next_part_)) {
+      if (*outcome || outcome->error().code != Code::kOverloaded) co_return *std::move(outcome);
+      board_->ReadAgain(cache_, slice, next_part_);
+    }
+    if (const auto few = peek ? board_->Take(*peek, 0) : std::nullopt; few && few->ok()) {
+      current_ = **few;
+      co_return Bytes();
+    }
+    if (client_gone_.stop_requested()) co_return net::Closed();
+    const Deadline now = Clock::now();
+    if (now >= deadline) co_return BucketTooSlow();
+    if (now >= peek_due) {
+      const uint64_t length = std::clamp<uint64_t>(left / kPeekShare, 1, kPeekBytesMax);
+      peek = board_->Peek(cache_, slice->file, {part.offset + peeked_.size(), length});
+      peek_due = deadline;
+    }
+    co_await changed.Wait(peek_due);
+  }
+}
+
 net::Task<Status> ColdRead::Ready() {
   if (!is_admitted_) {
     co_return Fail(Code::kOverloaded, Reason::kOverloaded,
@@ -182,22 +227,23 @@ net::Task<Status> ColdRead::Ready() {
   ReadAhead();
   if (slices_.empty()) co_return Status();
   const SlicePtr slice = slices_.front();
-  const net::Signal changed = board_->changed();
-  const std::stop_callback on_gone(client_gone_, [this] { board_->Notify(); });
   const Deadline began = Clock::now();
-  const Deadline deadline = began + kWaitMax;
-  std::optional<Result<Bytes>> outcome = board_->Take(*slice, next_part_);
-  for (; !outcome; outcome = board_->Take(*slice, next_part_)) {
-    if (client_gone_.stop_requested()) co_return net::Closed();
-    if (Clock::now() >= deadline) co_return BucketTooSlow();
-    co_await changed.Wait(deadline);
+  LACUNA_CO_ASSIGN(Bytes extent, co_await Await(slice));
+  if (!extent) {
+    peeked_ += ready_ = *current_;
+    co_return Status();
   }
   if (Clock::now() - began > kWaitThatWidens) {
     window_bytes_ = std::min(kAheadBytesMax, window_bytes_ / 4 * 5);
   }
-  LACUNA_CO_ASSIGN(current_, *std::move(outcome));
+  current_ = std::move(extent);
   const format::ByteRange part = slice->parts[next_part_];
-  ready_ = std::string_view(*current_).substr(part.offset, part.length);
+  const std::string_view bytes = std::string_view(*current_).substr(part.offset, part.length);
+  if (!bytes.starts_with(peeked_)) {
+    co_return Fail(Code::kUnavailable, Reason::kBucketUnreachable,
+                   "the origins' bucket fails: it gave different bytes for one range");
+  }
+  ready_ = bytes.substr(std::exchange(peeked_, {}).size());
   if (++next_part_ == slice->parts.size()) {
     next_part_ = 0;
     ahead_bytes_ -= slice->bytes;

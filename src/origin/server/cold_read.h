@@ -6,6 +6,7 @@
 #include <deque>
 #include <memory>
 #include <stop_token>
+#include <string>
 #include <string_view>
 
 #include "net/transport/task.h"
@@ -17,6 +18,10 @@ namespace lacuna::origin {
 // It reads ahead of the reply, in slices, and takes no thread while it waits. Each file has a
 // *reader* at each site, its best owner there that is well. The others ask that one, so that the
 // bucket is read once and one cache has the chunks. For the tasks of one executor.
+//
+// A client gives up on an origin that is silent. So while a chunk is slow to come, the reply goes
+// on with a few of its bytes at a time. They are checked once it has come, before its last byte is
+// sent.
 class ColdRead {
  public:
   // What all of an origin's replies have under way.
@@ -48,6 +53,9 @@ class ColdRead {
   // Cuts the next slice from the ranges.
   SlicePtr Cut();
   void ReadAhead();
+  // The next part's extent, or null if only the next few bytes of that part have come, into
+  // `current_`.
+  net::Task<Result<ChunkCache::Bytes>> Await(SlicePtr slice);
   std::optional<std::string> OtherReader(const Digest& file) const;
 
   ChunkCache& cache_;
@@ -65,6 +73,7 @@ class ColdRead {
   size_t ahead_extents_ = 0;
   uint64_t window_bytes_;
   size_t next_part_ = 0;  // Of the first.
+  std::string peeked_;    // The start of that part, which has been given out unchecked.
   ChunkCache::Bytes current_;
   std::string_view ready_;  // In that.
 };

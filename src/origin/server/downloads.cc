@@ -17,6 +17,7 @@ namespace lacuna::origin {
 namespace {
 
 constexpr size_t kSendBytes = 256 << 10;
+constexpr Duration kColdSendInterval = std::chrono::seconds(1);
 // The link itself may wait two seconds for its turn.
 constexpr Duration kLinkWaitMax = std::chrono::seconds(3);
 constexpr Duration kPaceSlice = std::chrono::milliseconds(5);
@@ -67,13 +68,12 @@ net::Task<Status> Read(net::AsyncExchange& exchange, const File& file, uint64_t 
   co_return co_await Blocking(exchange, [&] { return file.Read(offset, piece); });
 }
 
-net::Task<Status> Read(ColdRead& cold, std::span<char> piece) {
-  while (!piece.empty()) {
-    LACUNA_CO_TRY(co_await cold.Ready());
-    const std::string_view bytes = cold.Take(piece.size());
-    LACUNA_CHECK(!bytes.empty());
-    piece = piece.subspan(bytes.copy(piece.data(), bytes.size()));
-  }
+// It cuts `piece` down to what has come.
+net::Task<Status> Read(ColdRead& cold, std::span<char>& piece) {
+  LACUNA_CO_TRY(co_await cold.Ready());
+  const std::string_view bytes = cold.Take(piece.size());
+  LACUNA_CHECK(!bytes.empty());
+  piece = piece.first(bytes.copy(piece.data(), bytes.size()));
   co_return Status();
 }
 
@@ -334,6 +334,7 @@ net::Task<Status> Downloads::WriteRanges(net::AsyncExchange& exchange, const std
   size_t filled = preamble.copy(buffer.get(), preamble.size());
   OpenFile open;
   const Digest* opened = nullptr;
+  Deadline send_due;  // Bytes from the bucket may come slowly.
   OpenFiles ahead;
   for (const Located& located : ranges) {
     const net::FileRange& range = located.range;
@@ -345,8 +346,8 @@ net::Task<Status> Downloads::WriteRanges(net::AsyncExchange& exchange, const std
       opened = &range.file;
     }
     for (uint64_t offset = range.offset, end = offset + range.length; offset < end;) {
-      const std::span<char> piece(buffer.get() + filled,
-                                  std::min<uint64_t>(kSendBytes - filled, end - offset));
+      std::span<char> piece(buffer.get() + filled,
+                            std::min<uint64_t>(kSendBytes - filled, end - offset));
       auto reading =
           located.cold ? Read(*cold, piece)
                        : Read(exchange, located.open ? *located.open : *open->file, offset, piece);
@@ -359,7 +360,8 @@ net::Task<Status> Downloads::WriteRanges(net::AsyncExchange& exchange, const std
       }
       offset += piece.size();
       filled += piece.size();
-      if (filled < kSendBytes) continue;
+      if (filled < kSendBytes && !(located.cold && Clock::now() >= send_due)) continue;
+      send_due = After(kColdSendInterval);
       LACUNA_CO_TRY(co_await Write(exchange, {buffer.get(), std::exchange(filled, 0)}));
     }
   }
@@ -469,7 +471,10 @@ net::Task<Status> Downloads::Claim(net::AsyncExchange& exchange, const net::Rout
   LACUNA_CO_ASSIGN(const std::string stage, StageOf(exchange.request()));
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kBatchBytesMax));
   LACUNA_CO_ASSIGN(const std::vector<BlobId> blobs, net::DecodeBlobs(body));
-  const auto claim = [&] { return core_.Claim(route.table, stage, blobs); };
+  const net::IfUnknown if_unknown = exchange.request().headers.Find(net::kUnknownIsPresentHeader)
+                                        ? net::IfUnknown::kPresent
+                                        : net::IfUnknown::kAbsent;
+  const auto claim = [&] { return core_.Claim(route.table, stage, blobs, if_unknown); };
   LACUNA_CO_ASSIGN(const std::vector<bool> present, co_await Blocking(exchange, claim));
   co_return co_await Send(exchange, net::EncodePresence(present));
 }

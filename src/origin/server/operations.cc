@@ -36,7 +36,9 @@ std::vector<net::CatalogMemberStatus> CatalogOf(const std::vector<net::OriginSta
   return members;
 }
 
-std::string WhatItSurvives(const net::ClusterStatus& cluster, const Steward& steward) {
+// `doubting` are the other origins with Backlog::doubts.
+std::string WhatItSurvives(const net::ClusterStatus& cluster, const Steward& steward,
+                           const std::set<std::string>& doubting) {
   std::set<std::string> down;
   std::set<std::string> adrift;
   const bool has_catalog = std::ranges::any_of(cluster.origins, &net::OriginStatus::catalog_ok);
@@ -51,7 +53,8 @@ std::string WhatItSurvives(const net::ClusterStatus& cluster, const Steward& ste
   exposure.catalog = cluster.catalog;
   for (const net::OriginStatus& origin : cluster.origins) {
     if (!origin.reachable) continue;
-    if (origin.membership == 0) ++exposure.in_doubt;  // It may have come back on an empty disk.
+    // It may have come back on an empty or an old disk.
+    if (origin.membership == 0 || doubting.contains(origin.address)) ++exposure.in_doubt;
     if (origin.fewest_copies) {
       exposure.fewest_copies =
           std::min(*origin.fewest_copies, exposure.fewest_copies.value_or(UINT64_MAX));
@@ -73,6 +76,7 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
 
   net::ClusterStatus cluster{.copies = net::Placement(membership.members).copies(),
                              .rules = membership.rules};
+  std::set<std::string> doubting;
   auto answer = answers.begin();  // Members are in order of address too.
   for (const net::Member& member : membership.members) {
     Result<net::OriginStatus> status = steward.status();
@@ -82,6 +86,7 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
       if (status && !net::ParseMessage(**answer).contains("clock")) {
         status->problem = "it is of a release before 0.3.0, and takes no part; upgrade it";
       }
+      if (status && BacklogIn(**answer).doubts) doubting.insert(member.address);
       ++answer;
     } else if (const Status pulse = steward.pulse().health(); !pulse && !core.peers().lone()) {
       status = WithContext("origin " + member.address, pulse.error());  // As the others show it.
@@ -101,7 +106,7 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
     }
   }
   cluster.catalog = CatalogOf(cluster.origins);
-  cluster.survives = WhatItSurvives(cluster, steward);
+  cluster.survives = WhatItSurvives(cluster, steward, doubting);
   return cluster;
 }
 

@@ -33,6 +33,7 @@ Scrubber::Scrubber(BlobStore& store, const Options& options, std::stop_token sto
     : store_(store),
       interval_(options.scrub_interval),
       bytes_per_s_(options.scrub_bytes_per_s),
+      order_seed_(std::random_device()()),
       stop_(std::move(stop)),
       throttle_(bytes_per_s_.value_or(kLeastBytesPerS), stop_) {}
 
@@ -54,8 +55,11 @@ void Scrubber::Tick() {
     spdlog::warn("can't scrub: {}", copies.error().message);
     return;
   }
-  // So that an origin which restarts often does not always check the same ones.
-  std::ranges::shuffle(*copies, std::mt19937_64(std::random_device()()));
+  // Each pass has the same order, so that each copy is read once in any interval. Each process has
+  // another, so that an origin which restarts often does not always check the same ones.
+  std::ranges::sort(*copies, {}, [this](const auto& copy) {
+    return FastHash(copy.first.second.digest.view(), order_seed_);
+  });
   uint64_t bytes_left = 0;
   for (const auto& [copy, cost_bytes] : *copies) bytes_left += cost_bytes;
   if (bytes_per_s_ && std::chrono::seconds(bytes_left / *bytes_per_s_) > interval_) {

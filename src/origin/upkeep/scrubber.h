@@ -56,6 +56,7 @@ class Scrubber {
   Bucket* bucket_ = nullptr;
   const Duration interval_;
   const std::optional<uint64_t> bytes_per_s_;
+  const uint64_t order_seed_;
   const std::stop_token stop_;
   Throttle throttle_;
   Deadline next_pass_;

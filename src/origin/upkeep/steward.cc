@@ -352,11 +352,14 @@ bool Steward::full() const {
 }
 
 Backlog Steward::backlog() const {
-  const Circumstances now = Now().circumstances;
+  // In this order, since a doubt that ends badly adds to the damage first.
+  const bool has_doubts = core_.bucket() != nullptr && core_.bucket()->has_doubts();
+  const Moment now = Now();
   const MutexLock lock(mutex_);
   return {.owes = last_.totals.owed > 0,
-          .counted = last_.complete && last_.moment.circumstances == now,
-          .offers = last_.totals.staged_surplus > 0};
+          .counted = last_.complete && last_.moment.circumstances == now.circumstances,
+          .offers = last_.totals.staged_surplus > 0,
+          .doubts = has_doubts || last_.moment.damage_count != now.damage_count};
 }
 
 int64_t Steward::Report::AgeMs(const Moment& now) const {
@@ -395,6 +398,7 @@ Exposure Steward::exposure(std::set<std::string> down, std::set<std::string> adr
   exposure.full = core_.peers().Ailing({}).full;
   if (full()) exposure.full.insert(core_.peers().self());
   const net::Membership membership = core_.peers().membership();
+  const bool has_doubts = backlog().doubts;
   const size_t wanted = core_.peers().placement()->copies();
   const MutexLock lock(mutex_);
   for (const net::Member& member : membership.members) {
@@ -405,7 +409,8 @@ Exposure Steward::exposure(std::set<std::string> down, std::set<std::string> adr
       exposure.adrift.insert(member.address);
     }
   }
-  exposure.in_doubt = last_.Overlooks(exposure.down) + last_.Overlooks(exposure.adrift);
+  exposure.in_doubt =
+      last_.Overlooks(exposure.down) + last_.Overlooks(exposure.adrift) + (has_doubts ? 1 : 0);
   exposure.fewest_copies = last_.FewestCopies(wanted);
   exposure.exposed_blobs = last_.totals.exposed_blobs;
   return exposure;

@@ -27,7 +27,8 @@ format::ByteSource Sealed(const format::ByteSource& data, const format::Footer& 
 
 Result<bool> Claim(Table& table, const format::Footer& footer) {
   const net::BlobId blob{net::BlobKind::kFile, footer.id()};
-  LACUNA_ASSIGN(const std::vector<bool> present, table.tier().Claim(table.name(), {&blob, 1}));
+  LACUNA_ASSIGN(const std::vector<bool> present,
+                table.tier().Claim(table.name(), {&blob, 1}, net::IfUnknown::kAbsent));
   return static_cast<bool>(present.front());
 }
 

@@ -3,6 +3,7 @@
 #include <type_traits>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "sync/store/s3.h"
 #include "sync/store/s3_writer.h"
 
@@ -19,6 +20,13 @@ constexpr Duration kReadRetryTime = seconds(3);
 constexpr Duration kFirstPause = milliseconds(20);
 constexpr Duration kPauseMax = milliseconds(400);
 constexpr S3Patience kOfWrites{.silence = seconds(20), .retries = 5};
+// Whatever share of requests fails by chance, so many rounds go one way under once in a million.
+constexpr int kRoundsOfOwnFault = 10;
+
+// With a final '/'.
+std::string_view BucketOf(std::string_view url) {
+  return url.substr(0, url.find('/', url.find("//") + 2) + 1);
+}
 
 template <typename Call>
 std::invoke_result_t<Call> Insisting(const std::stop_token& stop, const Call& call) {
@@ -42,9 +50,29 @@ class OriginBucket final : public origin::ObjectStore {
 
   Result<std::string> Read(const std::string& url, uint64_t size, uint64_t offset,
                            uint64_t length) override {
-    Result<std::string> bytes = Insisting(
-        stop_.get_token(), [&] { return reader_.ReadRange({url, size}, offset, length); });
-    if (bytes) return bytes;
+    const Object object{url, size};
+    Deadline began;
+    const auto read = [&] {
+      began = Clock::now();
+      return reader_.ReadRange(object, offset, length);
+    };
+    Result<std::string> bytes = Insisting(stop_.get_token(), read);
+    // The fault is the object's own if it keeps failing while another is read in between. Silence
+    // says nothing of an object.
+    const auto is_in_doubt = [&] {
+      return !bytes && Clock::now() - began < kOfOneRead.silence &&
+             (bytes.error().code == Code::kUnavailable || bytes.error().code == Code::kDenied);
+    };
+    for (int round = 0; is_in_doubt() && reader_.ReadRange(OtherThan(object), 0, 1);
+         bytes = read()) {
+      if (++round < kRoundsOfOwnFault) continue;
+      return Error{Code::kCorrupt, bytes.error().reason, "can't be read, though the bucket works"};
+    }
+    if (bytes) {
+      const MutexLock lock(mutex_);
+      last_read_ = object;
+      return bytes;
+    }
     const Error& error = bytes.error();
     const auto bad = [&](const char* fault) { return Error{Code::kCorrupt, error.reason, fault}; };
     if (error.code == Code::kNotFound) return bad("is missing");
@@ -70,6 +98,14 @@ class OriginBucket final : public origin::ObjectStore {
   }
 
  private:
+  // Or else that one itself, whose first byte may not be the one that fails.
+  Object OtherThan(const Object& object) {
+    const MutexLock lock(mutex_);
+    return last_read_.url.starts_with(BucketOf(object.url)) ? last_read_ : object;
+  }
+
+  Mutex mutex_;
+  Object last_read_ LACUNA_GUARDED_BY(mutex_);
   std::stop_source stop_;
   S3 reader_{kReadsAtOnce, kOfOneRead};
   S3Writer writer_{kOfWrites};

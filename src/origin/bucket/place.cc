@@ -1,0 +1,86 @@
+#include "origin/bucket/place.h"
+
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <netdb.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <iterator>
+#include <memory>
+#include <set>
+#include <sstream>
+
+#include "net/address.h"
+
+namespace lacuna::origin {
+namespace {
+
+constexpr const char* kPlaceName = "place";
+constexpr const char* kMachineName = "machine";
+
+using Names = std::set<std::string>;
+
+bool FitsAnyMachine(const std::string& advertise) {
+  const Result<net::Address> address = net::Address::Parse(advertise);
+  return address && (address->host.starts_with("127.") ||
+                     Names{"0.0.0.0", "::", "::1", "localhost"}.contains(address->host));
+}
+
+// IPv6 addresses are often temporary, so they count only on a machine that has no others.
+Result<Names> NamesOfMachine() {
+  std::array<char, NI_MAXHOST> text{};
+  ifaddrs* first = nullptr;
+  if (gethostname(text.data(), text.size() - 1) != 0 || getifaddrs(&first) != 0) {
+    return Fail(Code::kInvalid, Reason::kBadSetting,
+                "can't tell which machine this is; set `advertise` to an address of its own");
+  }
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
+  Names names{text.data()};
+  for (const int family : {AF_INET, AF_INET6}) {
+    for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
+      if (each->ifa_addr != nullptr && each->ifa_addr->sa_family == family &&
+          (each->ifa_flags & IFF_LOOPBACK) == 0 &&
+          getnameinfo(each->ifa_addr,
+                      family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6), text.data(),
+                      text.size(), nullptr, 0, NI_NUMERICHOST) == 0) {
+        names.insert(text.data());
+      }
+    }
+    if (names.size() > 1) break;
+  }
+  return names;
+}
+
+// Empty if there is none.
+Result<std::string> ReadRecord(FileSystem& file_system, const Path& path) {
+  Result<std::string> text = file_system.ReadFile(path);
+  if (!text && text.error().code == Code::kNotFound) return std::string();
+  return text;
+}
+
+}  // namespace
+
+Status NotePlace(FileSystem& file_system, const Path& folder, const std::string& advertise,
+                 const std::function<Status()>& on_move) {
+  const std::string place = std::format(
+      "{} {}", advertise, std::filesystem::absolute(folder).lexically_normal().string());
+  LACUNA_ASSIGN(const Names names, FitsAnyMachine(advertise) ? NamesOfMachine() : Names());
+  LACUNA_ASSIGN(const std::string noted_place, ReadRecord(file_system, folder / kPlaceName));
+  LACUNA_ASSIGN(const std::string noted_machine, ReadRecord(file_system, folder / kMachineName));
+  std::istringstream words(noted_machine);
+  // A machine that has only gained an address is still the same.
+  const bool is_same =
+      std::ranges::includes(names, Names(std::istream_iterator<std::string>(words), {}));
+  if (!is_same || (!noted_place.empty() && noted_place != place)) LACUNA_TRY(on_move());
+  std::string machine;
+  for (const std::string& name : names) machine += name + "\n";
+  if (machine != noted_machine) {
+    Status written = file_system.WriteFile(folder / kMachineName, machine);
+    if (!written && !is_same) return written;  // Otherwise it must start on a full disk too.
+  }
+  return noted_place == place ? Status() : file_system.WriteFile(folder / kPlaceName, place);
+}
+
+}  // namespace lacuna::origin
