@@ -135,6 +135,8 @@ Result<Record> Committer::Prepare(const net::JointCommitRequest::Part& part, con
   }
   Record record = RecordAfter(head, root, token.root);
   record.stage = part.stage;
+  LACUNA_ASSIGN(record.copies_short,
+                CatchUpCopies(graph_, copies_, peers_, history, head, part.stage));
   // A dropped table's blobs may be gone already, so they can't be counted on.
   LACUNA_ASSIGN(const auto added, graph_.Added(token.table, token.root,
                                                state.dropped() ? std::nullopt : root.parent));
@@ -229,6 +231,7 @@ Result<net::FindCommitReply> Committer::FindCommit(const std::string& table,
                                                    const std::string& commit_id) {
   LACUNA_TRY(CheckCommitId(commit_id));
   LACUNA_TRY(catalog_.Refresh());
+  LACUNA_TRY(catalog_.CheckMember());
   LACUNA_ASSIGN(const auto versions, FindAndConfirm({ledger_.Of(table)}, commit_id));
   return versions.empty() ? net::FindCommitReply() : net::FindCommitReply{versions.front()};
 }

@@ -144,6 +144,11 @@ Result<std::vector<bool>> Core::Claim(const std::string& table, const std::strin
   std::vector<bool> present = store_->Hold(table, blobs);
   if (bucket_)
     bucket_->Vouch(table, blobs, /*borrows=*/stage == net::kRestoreStage, if_unknown, present);
+  std::vector<BlobId> claimed;
+  for (size_t i = 0; i < blobs.size(); ++i) {
+    if (present[i]) claimed.push_back(blobs[i]);
+  }
+  if (!peers_.lone()) copies_.Lease(table, claimed, stage);
   return present;
 }
 

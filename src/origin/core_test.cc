@@ -116,6 +116,19 @@ TEST_F(CoreTest, ACommitWhoseFileIsAbsentChangesNothing) {
   EXPECT_EQ(Commit(root, "2")->versions.front().publisher, "alice");
 }
 
+TEST_F(CoreTest, TheRootsOfABatchThatACrashCutShortDoNotKeepADroppedTable) {
+  Replace();
+  for (const uint64_t seed : {2, 3}) {
+    std::vector<std::string> pages = {table_.Append(SmallFile(seed)).Encode()};
+    for (const auto& [digest, page] : table_.pages.pages) pages.push_back(page->bytes());
+    ASSERT_OK(core_->PutPages("ticks", "batch", pages));
+  }
+  Start();
+  ASSERT_OK(core_->curator().Drop("ticks", {.number = 1, .grace_s = 0}));
+  ASSERT_OK(SweepNow());
+  EXPECT_FALSE(Stored(1));
+}
+
 TEST_F(CoreTest, ACommitOnAnotherParentConflicts) {
   Replace();
   Root rival = RollbackTo(1);

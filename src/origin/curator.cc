@@ -20,8 +20,10 @@ constexpr std::chrono::milliseconds kUsualGrace = std::chrono::days(7);
 constexpr auto kClocksAwaited = std::chrono::seconds(1);
 // A reader's "now" may be a little ahead of the origins'. That much is waited out.
 constexpr int64_t kSettleWaitMaxMs = 250;
-// What is settled can't be taken back, so a clock that no other checks must not take it further.
-constexpr int64_t kSettleAloneMaxMs = 1'000;
+// What is settled can't be taken back, and every later commit is dated after it. So the clocks,
+// which may all be wrong for a moment, take it no further than this past the time that was asked
+// for.
+constexpr int64_t kSettleAheadMaxMs = 1'000;
 
 constexpr uint64_t kRecordsAtOnce = 256;
 
@@ -469,14 +471,18 @@ Status Curator::AcceptHistory(std::optional<int64_t> seen_ms) {
 }
 
 // A table's times always rise, so a later version settles that table without a write.
-Status Curator::ConfirmLaterVersions(int64_t time_ms, const std::vector<std::string>& tables) {
-  if (tables.empty()) return CatalogFull();
+Status Curator::SettleByLaterVersions(int64_t time_ms, const std::vector<std::string>& tables,
+                                      const Error& no_write) {
+  if (tables.empty()) return no_write;
   for (const History& history : ledger_.Of(tables)) {
     const TableState& state = history.state();
-    if (state.head == 0) return CatalogFull();
+    if (state.head == 0) return no_write;
     LACUNA_ASSIGN(const Record head, history.At(state.head));
-    if (head.since_ms() <= time_ms) return CatalogFull();
-    LACUNA_TRY(catalog_.Confirm({history.table(), state.head, state.root}));
+    if (head.since_ms() <= time_ms) return no_write;
+    // Without the other origins, the catalog's word must do, as it does for the latest version.
+    const Mark mark{history.table(), state.head, state.root};
+    LACUNA_TRY(no_write.reason == Reason::kCatalogFull ? catalog_.Confirm(mark)
+                                                       : catalog_.Witness(mark));
   }
   return {};
 }
@@ -490,7 +496,7 @@ Status Curator::Settle(int64_t time_ms, const std::vector<std::string>& tables) 
     Change change;
     if (from_ms < time_ms) {
       const Result<TierTime> now = peers_.AgreedTime();
-      if (!now) return Unsettled(now.error());
+      if (!now) return SettleByLaterVersions(time_ms, tables, Unsettled(now.error()));
       to_ms = now->early_ms - 1;
       if (time_ms > to_ms + kSettleWaitMaxMs) {
         return Fail(Code::kStale, Reason::kTimeNotSettled,
@@ -499,15 +505,12 @@ Status Curator::Settle(int64_t time_ms, const std::vector<std::string>& tables) 
                     FormatWallMicros(to_ms * 1000));
       }
       SleepFor(std::chrono::milliseconds(time_ms - to_ms), {});
-      // All the past at once, so that other times need neither a write nor the other origins.
-      to_ms = std::max(to_ms, time_ms);
-      if (peers_.placement()->active() == 1) to_ms = std::min(to_ms, time_ms + kSettleAloneMaxMs);
+      to_ms = std::clamp(to_ms, time_ms, time_ms + kSettleAheadMaxMs);
       change.SetSettled(from_ms, to_ms);
     }
     const Result<bool> made = Make(session, change, {.settled_ms = to_ms}, "the settled time");
     if (!made) {
-      const bool is_full = made.error().reason == Reason::kCatalogFull;
-      const Status settled = is_full ? ConfirmLaterVersions(time_ms, tables) : made.status();
+      const Status settled = SettleByLaterVersions(time_ms, tables, made.error());
       if (settled || settled.error().reason != Reason::kCatalogFull) {
         return settled ? settled : Unsettled(settled.error());
       }

@@ -46,8 +46,8 @@ class Curator {
   Status AcceptHistory(std::optional<int64_t> seen_ms);
 
   // Makes sure that no later commit is given this time or an earlier one. Fails with
-  // kTimeNotSettled if it has not come yet. While etcd is full it can do so only for `tables`, and
-  // only if each has a later version. None stands for all.
+  // kTimeNotSettled if it has not come yet. While etcd is full or too few origins answer, it can do
+  // so only for `tables`, and only if each has a later version. None stands for all.
   Status Settle(int64_t time_ms, const std::vector<std::string>& tables = {});
   // Whether Settle() would succeed without doing anything. Never blocks.
   bool IsSettled(int64_t time_ms) const { return time_ms <= settled_ms_; }
@@ -65,7 +65,8 @@ class Curator {
   Status AddReceipt(const History& history, StoredReceipt stored, Change& change, Mark& mark) const;
   Status StoreReceipt(const std::string& table, const net::Receipt& receipt);
   Status SettleReceipt(const std::string& table, const std::string& verb, const std::string& id);
-  Status ConfirmLaterVersions(int64_t time_ms, const std::vector<std::string>& tables);
+  Status SettleByLaterVersions(int64_t time_ms, const std::vector<std::string>& tables,
+                               const Error& no_write);
   uint64_t RevisionAfter(uint64_t revision) const;
   // The latest time that is surely so long ago.
   Result<int64_t> SurelyAgoMs(uint64_t seconds);

@@ -72,6 +72,7 @@ Result<net::ReceiptsReply> Curator::Receipts(const std::string& table,
   if (request.id.empty() && request.open_with.empty()) return net::ReceiptsReply();
 
   LACUNA_TRY(catalog_.Refresh());
+  LACUNA_TRY(catalog_.CheckMember());
   const History history = ledger_.Of(table);
   LACUNA_TRY(CheckOneHistory(history));
   LACUNA_ASSIGN(net::ReceiptsReply reply, FindReceipts(ledger_, history, request));

@@ -31,8 +31,9 @@ std::string_view StateOf(const net::OriginStatus& origin) {
   if (!origin.catalog_ok) return "no catalog";
   if (origin.catalog_full) return "etcd full";
   if (!origin.conflicts.empty()) return "conflict";
+  if (origin.retired()) return "retired";
   if (!origin.problem.empty() || origin.unreadable_blobs > 0) return "trouble";
-  if (origin.retiring) return origin.retired() ? "retired" : "retiring";
+  if (origin.retiring) return "retiring";
   if (!origin.slow.empty()) return "slow";
   if (origin.missing_copies > 0) return "repairing";
   if (origin.membership == 0) return "counting";  // It has no survey for these members.

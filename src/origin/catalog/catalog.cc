@@ -69,7 +69,10 @@ std::future<Status> Catalog::BeginRefresh() { return BeginRead({.gives_up = Afte
 Status Catalog::Await(Deadline gives_up) { return BeginRead({.gives_up = gives_up}).get(); }
 
 void Catalog::WhenFresh(Callback done) {
-  Enqueue({.done = std::move(done), .gives_up = After(kPatience), .asked = Clock::now()});
+  const auto if_member = [this, done = std::move(done)](const Status& fresh) {
+    done(fresh ? CheckMember() : fresh);
+  };
+  Enqueue({.done = if_member, .gives_up = After(kPatience), .asked = Clock::now()});
 }
 
 Status Catalog::Refresh() { return BeginRefresh().get(); }
@@ -150,6 +153,14 @@ void Catalog::Release(const Status& status, const std::function<bool(const Waite
     }
   }
   for (const Waiter& waiter : answered) waiter.done(status);
+}
+
+Status Catalog::CheckMember() const {
+  const auto placement = peers_.placement();
+  if (std::ranges::count(placement->members(), peers_.self(), &net::Member::address) > 0) return {};
+  return Unavailable(std::format(
+      "the tier has forgotten {0}; `lacuna cluster retire --undo {0}` takes it in again",
+      peers_.self()));
 }
 
 Status Catalog::health() const {

@@ -48,7 +48,8 @@ class Catalog {
   // Calls `done`, on a thread of the catalog's, once the ledger has been brought up to date by a
   // read that began after this call. One read serves all who wait. Otherwise it gives the error
   // kCatalogUnavailable, after about three seconds at most. While etcd runs but is stalled, the
-  // word of most of its members and of most ledgers stands in for the read.
+  // word of most of its members and of most ledgers stands in for the read. It fails as
+  // CheckMember() does.
   void WhenFresh(Callback done);
   // The same, but blocks, and only a read of the catalog will do.
   Status Refresh();
@@ -92,6 +93,9 @@ class Catalog {
 
   Packer& packer() { return packer_; }
 
+  // Fails once the tier has forgotten this origin. No move to another etcd waits for it then, so
+  // the catalog that it reads may have been left behind, and it must tell no client what is there.
+  Status CheckMember() const;
   // The outcome of the last read.
   Status health() const;
   // The origins for which the last check waited in vain.

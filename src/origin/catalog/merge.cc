@@ -247,11 +247,21 @@ class Merger {
       since_ms = head.since_ms();
     }
     bool continues = true;
-    std::vector<Record> page;
+    std::vector<Record> unstaged;
+    // What a full disk can't take waits in memory, since only an origin that has caught up can free
+    // any of it.
+    bool has_room = true;
+    const auto stage = [&]() -> Status {
+      if (!has_room || !continues || unstaged.size() <= kRecordsInCatalog) return {};
+      Status staged = Stage(table, unstaged);
+      if (staged) unstaged = {unstaged.back()};
+      has_room = staged || staged.error().code != Code::kNoSpace;
+      return has_room ? staged : Status();
+    };
     while (at.number < tip.number) {
-      if (continues && !page.empty()) LACUNA_TRY(Stage(table, page));
+      LACUNA_TRY(stage());
       const uint64_t last = std::min(tip.number, at.number + Ledger::kPageRecords);
-      LACUNA_ASSIGN(page, Page(source, at.number + 1, last));
+      LACUNA_ASSIGN(std::vector<Record> page, Page(source, at.number + 1, last));
       for (Record& record : page) {
         if (at.number == history.state().head) {
           continues = record.parent == at.root;
@@ -262,15 +272,13 @@ class Merger {
         record.ComesAfter(since_ms);
         since_ms = record.since_ms();
         at = {record.number, record.root};
+        if (continues) unstaged.push_back(std::move(record));
       }
     }
     if (at != tip) return Broken();
-    if (!continues || page.empty()) return continues;
-    if (page.size() > kRecordsInCatalog) {
-      LACUNA_TRY(Stage(table, page));
-      page = {page.back()};
-    }
-    update_.newest[table] = std::move(page);
+    if (unstaged.empty()) return continues;
+    LACUNA_TRY(stage());
+    update_.newest[table] = std::move(unstaged);
     return true;
   }
 

@@ -100,8 +100,9 @@ struct HoldRequest {
   std::string fetch_for_stage;
   std::vector<std::string> pages;  // Roots and pages among `blobs` to store first.
   std::string stage_of_pages;
-  bool examines = false;  // A stub counts only once its origin has examined the object.
-  bool afresh = false;    // And that must be after this request came.
+  bool examines = false;        // A stub counts only once its origin has examined the object.
+  bool afresh = false;          // And that must be after this request came.
+  std::string lease_for_stage;  // If not empty, the blobs are first leased for this stage.
 };
 
 // The JSON and then each page, as byte strings.
@@ -139,7 +140,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Standing, {{Standing::kActive, "active"},
                                         {Standing::kForgotten, "forgotten"}})
 LACUNA_GROWN_JSON(Record,
                   (number, root, parent, uuid, time_ms, operation, publisher, commit_id, stage),
-                  overtaken_ms, request, lead_ms, gains)
+                  overtaken_ms, request, lead_ms, gains, copies_short)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, number, root)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Branch, first, last)
 LACUNA_GROWN_JSON(Drop, (through, ends_ms), freed_from, grace_ms)
@@ -163,7 +164,8 @@ LACUNA_GROWN_JSON(Mark, (table, number, root, retention_revision), roster, settl
 void to_json(nlohmann::json& out, const Verdict& verdict);
 void from_json(const nlohmann::json& in, Verdict& verdict);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WitnessReply, instance)
-LACUNA_GROWN_JSON(HoldRequest, (table, blobs, fetch_for_stage), stage_of_pages, examines, afresh)
+LACUNA_GROWN_JSON(HoldRequest, (table, blobs, fetch_for_stage), stage_of_pages, examines, afresh,
+                  lease_for_stage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HoldReply, instance, present)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StageRequest, table, records)
 LACUNA_GROWN_JSON(StandingRequest, (address, standing), revision)

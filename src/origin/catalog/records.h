@@ -36,6 +36,7 @@ struct Record {
   int64_t lead_ms = 0;
   // How many versions in a row, up to this one, took no row out. Earlier releases did not count.
   uint64_t gains = 0;
+  uint64_t copies_short = 0;  // By how many copies of each blob the tier was too small.
 
   std::vector<std::string> stages() const;
   // Whether the table has only gained rows from that version to this one.

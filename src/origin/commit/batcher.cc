@@ -356,6 +356,11 @@ class Batcher::Batch {
   // Returns false if some appends lack files, and the others must be drafted without them.
   Result<bool> EnsureCopies() {
     if (drafts_.empty()) return true;
+    LACUNA_ASSIGN(
+        const uint64_t copies_short,
+        CatchUpCopies(core_.graph(), core_.copies(), core_.peers(), core_.ledger().Of(table_),
+                      head_, drafts_.front().record.stages().front()));
+    for (Drafted& draft : drafts_) draft.record.copies_short = copies_short;
     const Status all =
         core_.copies().Ensure(table_, {blobs_.begin(), blobs_.end()},
                               drafts_.front().record.stages().front(), std::exchange(made_, {}));

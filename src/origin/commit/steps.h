@@ -11,6 +11,9 @@
 
 namespace lacuna::origin {
 
+class Copies;
+class Graph;
+
 // A compare-and-set that loses to a sweep, an expiry or a new session is tried this often.
 inline constexpr int kAttemptsMax = 32;
 Error Contended(const std::string& what);
@@ -19,6 +22,13 @@ Status CheckCommitId(const std::string& id);
 
 // The record of `root`, but for its time, publisher, id and stage. `head` is empty for a first one.
 Record RecordAfter(const Record& head, const format::Root& root, const Digest& id);
+
+// A commit counts only the copies of what it adds, and relies on its parent's for the rest. So if
+// the tier has grown since `head` was confirmed with too few, this makes the others. It returns
+// Record::copies_short for the next version.
+Result<uint64_t> CatchUpCopies(Graph& graph, Copies& copies, const Peers& peers,
+                               const History& history, const Record& head,
+                               const std::string& stage);
 
 // What dates the commits of one attempt.
 struct Dating {

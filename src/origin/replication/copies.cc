@@ -34,6 +34,7 @@ class Copies::Tally {
   }
 
   void ExamineStubs() { examines_ = true; }
+  void LeaseFor(const std::string& stage) { lease_for_stage_ = stage; }
 
   // Asks members that are fit, and then others in place of those that lack a blob, until each blob
   // has the holders of the goal or nobody is left to ask.
@@ -56,11 +57,12 @@ class Copies::Tally {
 
   const net::Placement& placement() const { return *placement_; }
 
-  // Those that have all their copies, and would survive what they should.
-  std::vector<BlobId> Complete() const {
+  // Those that have all their copies, and would survive what they should. No blob needs more than
+  // `most`.
+  std::vector<BlobId> Complete(size_t most) const {
     std::vector<BlobId> complete;
     for (const Entry& entry : entries_) {
-      if (entry.holders.size() >= placement_->copies(entry.blob.kind) &&
+      if (entry.holders.size() >= std::min(most, placement_->copies(entry.blob.kind)) &&
           placement_->Suffice(entry.holders)) {
         complete.push_back(entry.blob);
       }
@@ -144,7 +146,10 @@ class Copies::Tally {
 
   HoldRequest RequestFor(const std::vector<Entry*>& entries,
                          const std::string& fetch_for_stage) const {
-    HoldRequest request{.table = table_, .fetch_for_stage = fetch_for_stage, .examines = examines_};
+    HoldRequest request{.table = table_,
+                        .fetch_for_stage = fetch_for_stage,
+                        .examines = examines_,
+                        .lease_for_stage = lease_for_stage_};
     for (const Entry* entry : entries) {
       request.blobs.push_back(entry->blob);
       if (entry->page == nullptr) continue;
@@ -206,6 +211,7 @@ class Copies::Tally {
   std::vector<Entry> entries_;
   std::string stage_;  // Of the pages that are carried.
   bool examines_ = false;
+  std::string lease_for_stage_;
   std::optional<Error> failure_;
 };
 
@@ -231,6 +237,13 @@ Status Copies::Ensure(const std::string& table, const std::vector<BlobId>& blobs
   return {};
 }
 
+void Copies::Lease(const std::string& table, const std::vector<BlobId>& blobs,
+                   const std::string& stage) {
+  Tally tally(*this, table, blobs, Tally::Goal::kConfirm);
+  tally.LeaseFor(stage);
+  tally.Count(&Peers::IsWell);
+}
+
 std::vector<BlobId> Copies::HeldAbove(const std::string& table, const std::vector<BlobId>& blobs) {
   std::vector<BlobId> held;
   for (const std::span<const BlobId> batch : Batches(blobs, net::kBatchItemsMax)) {
@@ -240,7 +253,14 @@ std::vector<BlobId> Copies::HeldAbove(const std::string& table, const std::vecto
     const net::Placement& placement = tally.placement();
     if (placement.active() < std::min(net::kCopies, placement.members().size())) break;
     tally.Count(&Peers::IsUp);
-    std::ranges::copy(tally.Complete(), std::back_inserter(held));
+    // One that retires does not wait for a page's extra copies where nobody is up to take them.
+    const auto can_take = [&](const net::Member& member) {
+      return !member.retiring && peers_.IsUp(member.address);
+    };
+    const auto own = std::ranges::find(placement.members(), peers_.self(), &net::Member::address);
+    const bool retires = own != placement.members().end() && own->retiring;
+    const size_t most = retires ? std::ranges::count_if(placement.members(), can_take) : SIZE_MAX;
+    std::ranges::copy(tally.Complete(most), std::back_inserter(held));
   }
   return held;
 }
@@ -282,6 +302,9 @@ Result<HoldReply> Copies::Hold(const HoldRequest& request) {
     LACUNA_TRY(store_.CheckRoom(0));
     LACUNA_TRY(leases_.Add(request.table, request.stage_of_pages, given));
     LACUNA_TRY(store_.PutPages(request.table, request.pages));
+  }
+  if (!request.lease_for_stage.empty()) {
+    LACUNA_TRY(leases_.Add(request.table, request.lease_for_stage, request.blobs));
   }
   const auto hold = [&]() -> Result<std::vector<bool>> {
     std::vector<bool> held = store_.Hold(request.table, request.blobs);

@@ -38,6 +38,10 @@ class Copies {
   Status Ensure(const std::string& table, const std::vector<BlobId>& blobs,
                 const std::string& stage, const Pages& made = {}, Files files = Files::kAny);
 
+  // Has the well origins that hold a claim's blobs keep them for the stage, or an expiry would
+  // leave only the copy that was claimed.
+  void Lease(const std::string& table, const std::vector<BlobId>& blobs, const std::string& stage);
+
   // Those of `blobs` that have all their copies, in domains that suffice, on active origins that
   // rank above this one.
   std::vector<BlobId> HeldAbove(const std::string& table, const std::vector<BlobId>& blobs);

@@ -1,6 +1,7 @@
 #include "origin/upkeep/later_roots.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <set>
 
 #include "format/new_table.h"
@@ -39,6 +40,13 @@ Result<StoredRoots::Roots> RootsBeyondHead(Core& core, const std::string& table)
   return SearchForRoots(core.store(), table, head, copies);
 }
 
+// Whether the root is of a table that was made after that version of its name.
+bool IsOfTableAfter(const format::Root& root, uint64_t number) {
+  const auto first = root.properties.find(format::kFirstVersionProperty);
+  return format::FollowsADrop(root) || (first != root.properties.end() &&
+                                        std::strtoull(first->second.c_str(), nullptr, 10) > number);
+}
+
 Result<LaterRoots> OnThisDisk(Core& core, const std::string& table) {
   // A publish takes its lease, stores its root, moves the head and loses its lease. Read in this
   // order, its root is never seen with neither the lease nor the head.
@@ -61,9 +69,7 @@ Result<LaterRoots> OnThisDisk(Core& core, const std::string& table) {
     const auto bytes = core.store().ReadMetadata(table, {BlobKind::kPage, id});
     const auto root = bytes ? format::Root::Parse(*bytes) : bytes.error();
     if (!root || root->number <= state.head) continue;
-    if (leased && is_gone && root->number == state.head + 1 && !format::FollowsADrop(*root)) {
-      continue;
-    }
+    if (leased && is_gone && !IsOfTableAfter(*root, state.head)) continue;
     later.roots.push_back({id, root->number, leased});
   }
   return later;

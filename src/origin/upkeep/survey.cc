@@ -81,10 +81,11 @@ Status DiskSurvey::Tend(Table& table, Depth depth, Trouble& trouble) {
   }
   trouble.has_garbage = swept && swept->unfinished;
   trouble.incomplete = !inventory.needs().complete();
-  // Without a table's records it can't hand over that table's copies, and must not look retired.
-  if (!core_.CheckActive() && !core_.ledger().Of(name).current()) {
+  // Without a table's records or pages it can't hand over that table's copies, and must not look
+  // retired while it has any.
+  if (!core_.CheckActive() && (trouble.incomplete || !core_.ledger().Of(name).current())) {
     LACUNA_ASSIGN(const auto stored, core_.store().List(name));
-    trouble.incomplete = trouble.incomplete || !stored.empty();
+    trouble.incomplete = !stored.empty();
   }
 
   Inventory::News news = inventory.TakeNews();

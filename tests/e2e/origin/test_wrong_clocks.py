@@ -170,3 +170,16 @@ def test_past_times_and_a_dry_run_need_no_witnesses(make_cluster, append):
             origin.stop()
     rule = {"keep_last": 1, "older_than_s": 0, "dry_run": True}
     assert link.post("/v1/tables/t/expire", **rule)["expired"] == []
+
+
+def test_a_query_while_all_clocks_are_ahead_misdates_no_later_commit(make_cluster, append):
+    cluster = make_cluster(origins=3)
+    head = append(cluster, "t", 1)
+    restart_with_clock(cluster.origins, "+30d")
+    wait_for_head(cluster, head)
+    link = OriginConnection(cluster.origin, tls_context(cluster.host.config))
+    asked = {"tables": [{"table": "t"}], "time_ms": int(time.time() * 1000)}
+    wait_until(lambda: "tables" in link.post("/v1/heads", **asked), "the time to be settled")
+    restart_with_clock(cluster.origins, "+0d")
+    append(cluster, "t", 2)
+    assert listing(cluster, "log", "t")[0]["time_ms"] < (time.time() + 60) * 1000
