@@ -194,6 +194,7 @@ net::Task<Result<Bytes>> ColdRead::Await(SlicePtr slice) {
   const net::Signal changed = board_->changed();
   const std::stop_callback on_gone(client_gone_, [this] { board_->Notify(); });
   const format::ByteRange part = slice->parts[next_part_];
+  const uint64_t start = slice->extents[next_part_].range.offset + part.offset;
   const uint64_t left = part.length - peeked_.size();
   const Deadline deadline = After(kWaitMax);
   Deadline peek_due = left > 1 ? After(kWaitBeforePeek) : deadline;
@@ -211,7 +212,7 @@ net::Task<Result<Bytes>> ColdRead::Await(SlicePtr slice) {
     if (now >= deadline) co_return BucketTooSlow();
     if (now >= peek_due) {
       const uint64_t length = std::clamp<uint64_t>(left / kPeekShare, 1, kPeekBytesMax);
-      peek = board_->Peek(cache_, slice->file, {part.offset + peeked_.size(), length});
+      peek = board_->Peek(cache_, slice->file, {start + peeked_.size(), length});
       peek_due = deadline;
     }
     co_await changed.Wait(peek_due);

@@ -78,7 +78,7 @@ def test_an_outage_makes_no_file_look_lost(bucket, make_tier, origins):
     cluster.publish("ticks", ticks.folder)
     assert len({path.name for path in copies(cluster, "file")}) == 1
     lost = cluster.run("lost", "ticks", "--origin-wait=1s", check=False)
-    assert (lost.returncode, lost.stdout) == (1, "") and "bucket fails" in lost.stderr
+    assert (lost.returncode, lost.stdout) == (3, "") and "bucket fails" in lost.stderr
 
 
 def test_lost_looks_at_every_object(bucket, make_tier):
