@@ -4,6 +4,7 @@
 
 #include "base/parallel.h"
 #include "origin/bucket/place.h"
+#include "origin/store/spare_room.h"
 
 namespace lacuna::origin {
 namespace {
@@ -62,7 +63,8 @@ Bucket::Bucket(FileSystem& file_system, const Options& options, BlobStore& store
       log_(std::move(log)),
       objects_(options.bucket),
       stubs_(store, peers, objects_, *log_, options.bucket.url),
-      mover_(store, peers, stubs_, options.bucket, budget_bytes_ / 3 * 2) {}
+      mover_(store, peers, stubs_, options.bucket, budget_bytes_ / 3 * 2,
+             [this] { YieldSpareRoom(file_system_, folder_.parent_path(), Spender::kReleases); }) {}
 
 Result<std::unique_ptr<Bucket>> Bucket::Open(FileSystem& file_system, const Options& options,
                                              BlobStore& store, Peers& peers) {

@@ -39,10 +39,11 @@ bool WillPass(const Error& error) {
 }  // namespace
 
 Mover::Mover(BlobStore& store, Peers& peers, Stubs& stubs, const BucketOptions& options,
-             uint64_t share_bytes)
+             uint64_t share_bytes, std::function<void()> on_full_disk)
     : store_(store),
       peers_(peers),
       stubs_(stubs),
+      on_full_disk_(std::move(on_full_disk)),
       write_after_(std::min<Duration>(options.write_after, std::chrono::years(1))),
       leaving_(options.leaving),
       share_bytes_(static_cast<int64_t>(std::min<uint64_t>(share_bytes, INT64_MAX))),
@@ -169,6 +170,7 @@ bool Mover::Step(size_t threads_max) {
     Note(file, outcome ? Deadline() : After(rest));
   }
   if (!carried && failure_) spdlog::warn("{}", carried.error().message);
+  if (!carried && carried.error().code == Code::kNoSpace) on_full_disk_();
   failure_ = carried;
   pause_ = carried ? Duration() : std::clamp(2 * pause_, kPauseMin, kPauseMax);
   paused_until_ = After(pause_);
@@ -205,12 +207,12 @@ Result<std::unique_ptr<BlobStore::Upload>> Mover::BeginUpload(uint64_t size,
                                                               const std::stop_token& stop) {
   if (leaving_ || size > format::kFooterOffsetMax) return store_.BeginUpload(size);
   const int64_t wanted = static_cast<int64_t>(size) + room_for_pages_bytes_;
-  const auto begin = [&]() -> Result<std::unique_ptr<BlobStore::Upload>> {
+  const auto begin = [&](uint64_t room_bytes) -> Result<std::unique_ptr<BlobStore::Upload>> {
     const MutexLock lock(admitting_);
-    LACUNA_TRY(store_.CheckRoom(wanted));
+    LACUNA_TRY(store_.CheckRoom(room_bytes));
     return store_.BeginUpload(size);
   };
-  auto upload = begin();
+  auto upload = begin(wanted);
   const auto lacks_room = [&] { return !upload && upload.error().code == Code::kNoSpace; };
   if (!lacks_room()) return upload;
 
@@ -224,10 +226,10 @@ Result<std::unique_ptr<BlobStore::Upload>> Mover::BeginUpload(uint64_t size,
                               : now.problem.empty() ? kUploadWaitMax
                                                     : kUploadWaitOnFailure;
     if (Clock::now() - moved > patience) break;
-    upload = begin();
+    upload = begin(wanted);
   }
   awaited_bytes_ -= wanted;
-  if (lacks_room()) upload = store_.BeginUpload(size);
+  if (lacks_room()) upload = begin(size);
   const std::string problem = totals().problem;
   if (!lacks_room() || problem.empty()) return upload;
   return WithContext(problem, upload.error());

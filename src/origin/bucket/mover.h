@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -27,8 +28,9 @@ class Mover {
     std::string problem;
   };
 
+  // It takes a little room to make room. `on_full_disk` is called when even that is lacking.
   Mover(BlobStore& store, Peers& peers, Stubs& stubs, const BucketOptions& options,
-        uint64_t share_bytes);
+        uint64_t share_bytes, std::function<void()> on_full_disk);
 
   // Deals with some files, on up to `threads_max` threads. Returns false if none was due.
   bool Step(size_t threads_max);
@@ -64,6 +66,7 @@ class Mover {
   BlobStore& store_;
   Peers& peers_;
   Stubs& stubs_;
+  const std::function<void()> on_full_disk_;
   const Duration write_after_;
   const bool leaving_;
   const int64_t share_bytes_;

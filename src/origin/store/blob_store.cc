@@ -178,14 +178,16 @@ Result<uint64_t> BlobStore::FreeBytes() {
   return space.free_bytes;
 }
 
+// Promises are read first, so that bytes which are written meanwhile count twice and not never.
 Result<int64_t> BlobStore::RoomBytes() {
+  const uint64_t spoken_for = reserve_bytes_ + promised_bytes_;
   LACUNA_ASSIGN(const uint64_t free_bytes, FreeBytes());
-  return static_cast<int64_t>(free_bytes - reserve_bytes_ - promised_bytes_);
+  return static_cast<int64_t>(free_bytes - spoken_for);
 }
 
 Status BlobStore::CheckRoom(uint64_t size) {
-  LACUNA_ASSIGN(const uint64_t free_bytes, FreeBytes());
   const uint64_t spoken_for = reserve_bytes_ + promised_bytes_;
+  LACUNA_ASSIGN(const uint64_t free_bytes, FreeBytes());
   if (free_bytes > spoken_for && size <= free_bytes - spoken_for) return {};
   return Fail(
       Code::kNoSpace, Reason::kDiskFull,

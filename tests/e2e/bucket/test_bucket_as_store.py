@@ -12,7 +12,7 @@ from harness.tier import OriginConnection, blob_paths, tls_context, wait_settled
 from support.buckets import bucket as bucket
 from support.buckets import copies, problems, total, wait_until_cold
 from support.buckets import s3_server as s3_server
-from support.full_disks import give_small_disk
+from support.full_disks import fill, give_small_disk
 from support.tier_table import SQL, Repeating
 from support.tiers import add_origin, wait_for_head
 
@@ -91,6 +91,18 @@ def test_a_publish_that_is_larger_than_the_disk_goes_through(bucket, make_tier):
     cluster, ticks = make_tier(1, bucket=bucket.url)
     give_small_disk(cluster.origin)
     ticks.append(files=20, rows=3 * ROWS_PER_MB)
+    ticks.assert_latest()
+
+
+def test_a_disk_that_is_quite_full_makes_room_by_moving_files(bucket, make_tier):
+    cluster, ticks = make_tier(1, bucket=bucket.url, data_budget="1G", bucket_after="1h")
+    give_small_disk(cluster.origin)
+    ticks.append(files=4, rows=ROWS_PER_MB)
+    cluster.origin.pause()
+    fill(cluster.origin)
+    cluster.origin.resume()
+    wait_until(lambda: total(cluster, "written_bytes"), "a file to be written")
+    ticks.append(rows=ROWS_PER_MB)
     ticks.assert_latest()
 
 
