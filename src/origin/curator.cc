@@ -20,9 +20,8 @@ constexpr std::chrono::milliseconds kUsualGrace = std::chrono::days(7);
 constexpr auto kClocksAwaited = std::chrono::seconds(1);
 // A reader's "now" may be a little ahead of the origins'. That much is waited out.
 constexpr int64_t kSettleWaitMaxMs = 250;
-// What is settled can't be taken back, and every later commit is dated after it. So the clocks,
-// which may all be wrong for a moment, take it no further than this past the time that was asked
-// for.
+// What is settled can't be taken back, and every later commit is dated after it. So clocks that are
+// in doubt take it no further than this past the time that was asked for.
 constexpr int64_t kSettleAheadMaxMs = 1'000;
 
 constexpr uint64_t kRecordsAtOnce = 256;
@@ -153,6 +152,12 @@ Error TagInUse(const std::string& name, const Tag& tag, const net::Identity& pub
               "the tag {} {} {}, and a tag is never moved; choose another name", name,
               tag.removed ? "once named" : "already names",
               versions.empty() ? "versions of other tables" : versions);
+}
+
+// The present, less any recent step forward of the clocks. 0 if no other clock checks this one.
+int64_t SurelyPastMs(const Peers& peers) {
+  const std::optional<int64_t> ago_ms = peers.SurelyAgoMs(kUsualGrace.count());
+  return ago_ms && peers.placement()->active() > 1 ? *ago_ms + kUsualGrace.count() : 0;
 }
 
 Error Unsettled(const Error& cause) {
@@ -505,7 +510,9 @@ Status Curator::Settle(int64_t time_ms, const std::vector<std::string>& tables) 
                     FormatWallMicros(to_ms * 1000));
       }
       SleepFor(std::chrono::milliseconds(time_ms - to_ms), {});
-      to_ms = std::clamp(to_ms, time_ms, time_ms + kSettleAheadMaxMs);
+      // All the past at once, so that other times need neither a write nor the other origins.
+      to_ms =
+          std::clamp(to_ms, time_ms, std::max(time_ms + kSettleAheadMaxMs, SurelyPastMs(peers_)));
       change.SetSettled(from_ms, to_ms);
     }
     const Result<bool> made = Make(session, change, {.settled_ms = to_ms}, "the settled time");

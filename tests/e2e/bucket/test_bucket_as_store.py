@@ -101,7 +101,7 @@ def test_a_disk_that_is_quite_full_makes_room_by_moving_files(bucket, make_tier)
     cluster.origin.pause()
     fill(cluster.origin)
     cluster.origin.resume()
-    wait_until(lambda: total(cluster, "written_bytes"), "a file to be written")
+    wait_until(lambda: total(cluster, "written_bytes_total"), "a file to be written")
     ticks.append(rows=ROWS_PER_MB)
     ticks.assert_latest()
 

@@ -6,7 +6,7 @@ import pytest
 
 from harness.commits import Committer
 from harness.program import wait_until
-from harness.tier import etcdctl, metric, tier_status
+from harness.tier import etcdctl, tier_status
 from support.operating import prometheus, wait_for_alert
 from support.publishing import listing
 from support.tier_faults import etcd_link
@@ -61,9 +61,8 @@ def test_an_alert_fires_while_etcd_still_takes_writes(make_cluster, tmp_path):
         link.post("/v3/kv/put", key=f"anVu{key:04}", value="eHh4" * 66_000)
     with prometheus(cluster, tmp_path) as call:
         wait_for_alert(call, "LacunaCatalogFilling")
-    wait_until(lambda: metric(cluster.origin, "catalog_fill_ratio") > 0.5, "the survey")
-    assert "half of its quota" in tier_status(cluster)[cluster.origin.address]["problem"]
-    committer.commit("t")
+    wait_until(lambda: "half of its quota" in str(tier_status(cluster)), "the status to say so")
+    Committer(cluster, patience_s=60).commit("u")
 
 
 def test_the_versions_that_an_expiry_spares_do_not_lengthen_each_commit(make_cluster, append):

@@ -13,10 +13,16 @@ SANITIZED = LACUNA.parent.parent.name in ("build-asan", "build-tsan")
 
 
 def ask_head(cluster, origin, table="ticks"):
-    """The token that this origin offers, or the reason why it offers none."""
-    reply = OriginConnection(origin, tls_context(cluster.host.config)).post(
-        f"/v1/tables/{table}/head"
-    )
+    """The token that this origin offers, or the reason why it offers none.
+
+    A forgotten origin offers none. Once it has read the catalog, this gives what it found there.
+    """
+    link = OriginConnection(origin, tls_context(cluster.host.config))
+    reply = link.post(f"/v1/tables/{table}/head")
+    if "the tier has forgotten" in reply.get("message", ""):
+        reply = link.post("/v1/heads", tables=[{"table": table}], unvouched=True)
+        for found in reply.get("tables", []):
+            return found["version"]["token"] if found.get("version") else "no_such_table"
     return reply["head"]["token"] if "head" in reply else reply["reason"]
 
 
