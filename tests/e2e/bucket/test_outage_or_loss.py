@@ -102,6 +102,16 @@ def test_what_the_scrub_could_not_examine_is_examined_after_the_outage(bucket, m
     wait_until(lambda: total(cluster, "bad_objects"), "the loss to be found")
 
 
+def test_each_pass_of_the_scrub_keeps_the_order_of_the_last(bucket, make_tier, intercept):
+    cluster, ticks = make_tier(1, **bucket.settings(scrub_interval="1s"))
+    ticks.append(files=8)
+    wait_until_cold(cluster)
+    listed = []
+    intercept(lambda it: listed.append(it.path) if "?" in it.path and "ticks" in it.path else None)
+    wait_until(lambda: len(listed) >= 24, "three passes")
+    assert listed[:16] == listed[8:24]
+
+
 def test_listings_do_not_make_up_for_reads_that_are_denied(bucket, make_tier, intercept):
     cluster, ticks = make_tier(1, **bucket.settings())
     ticks.append(files=2)

@@ -45,7 +45,7 @@ def test_a_grown_tier_confirms_no_version_whose_older_files_have_one_copy(make_t
     lone.stop()
     lone.configure(**as_tier)
     start_all(cluster.catalogs + cluster.origins)
-    append(cluster, "appended", 1)
+    append(cluster, "appended", 100)
     cluster.publish("cut", "--remove", files[0].name)
     assert [len(names) for names in holders(cluster.origins, "*.file").values()] == [3] * 7
 

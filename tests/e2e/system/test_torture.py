@@ -29,6 +29,15 @@ def test_a_short_run_under_faults_keeps_every_promise(tmp_path):
     assert "answers through a view" in done.stdout
 
 
+@pytest.mark.release_only
+def test_a_short_run_with_a_bucket_keeps_every_promise(tmp_path):
+    flags = [f"--seed={SEED}", "--seconds=25", "--hosts=3", "--think=0.05", "--bucket"]
+    command = [sys.executable, "-m", "torture", *flags, f"--dir={tmp_path}"]
+    done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert "bucket_fault" in (tmp_path / "records/bucket.jsonl").read_text()
+
+
 def test_the_gauge_records_a_process_that_gets_no_time(tmp_path):
     recorder = Recorder(tmp_path, "gauge")
     with gauging(tmp_path, "here", tmp_path) as gauge:

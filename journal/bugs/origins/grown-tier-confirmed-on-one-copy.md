@@ -1,0 +1,14 @@
+# A tier that had just grown confirmed a version on one copy
+
+**Found** by an independent tester (a model). A lone origin became three, a publish was confirmed, and the loss of the
+first origin made that version unreadable.
+
+**Cause.** A commit counts only what it adds, which is sound only if its parent had all its copies.
+
+**Fix.** A record says by how many copies the tier was too small. The first commit after that has fallen makes all the
+copies of the latest version.
+
+**Cost.** That commit waits for the copying, which `repair_rate` does not limit. A head that an earlier release
+committed has no such record, and is taken as before.
+
+**Test.** `test_a_grown_tier_confirms_no_version_whose_older_files_have_one_copy`.

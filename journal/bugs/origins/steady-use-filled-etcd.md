@@ -1,0 +1,24 @@
+# Steady use filled etcd
+
+**Found** by an independent tester (a model). On scale models, etcd raised its NOSPACE alarm in three ways, and every
+publish then failed until an operator acted.
+
+| Use | Cause | Fix |
+|---|---|---|
+| Over about 150 commits a second | etcd compacted by the hour, and so held two hours of writes | Origins compact it whenever it has grown by 32 MB, or an eighth of its quota |
+| One writer on a table with a long history | The entry listed up to 2,000 spared versions, and each commit writes it twice | `Change::Set()` writes more than 16 as runs |
+| A tier of one or two | Its records were never trimmed, since etcd stood in for a third ledger | Every tier trims. A tier of one copies its records to `catalog.db`. |
+
+**Not chosen.** We first meant to change etcd's flags. But its compaction by revisions runs only every five minutes, and
+a shorter period only raises the rate that fills it. Either needs every installed member restarted. Origins already ask
+each member for its size every second, so going by that needs no new flag. Simply trimming a tier of one would have made
+one damaged ledger cost every table with over 64 versions.
+
+**Cost.** A read of several pages that a compaction overtakes starts again. A tier of one writes each record twice, with
+up to four more syncs a second for each busy table. If its ledger is damaged in a crash that comes within a moment of
+over 64 commits, etcd must be emptied. A tier of two no longer outlives the loss of both ledgers.
+
+**Left.** Tags, and receipts of commands with an `--id` that made no version, still take 400 bytes each for good.
+`LacunaCatalogFilling` fires at half of the quota.
+
+**Test.** tests/e2e/origin/test_etcd_size.py.
