@@ -125,6 +125,13 @@ std::optional<Goal> ExtremeGoal(duck::ClientContext& context,
   return goal;
 }
 
+duck::shared_ptr<duck::DynamicFilterData> NewPlaceForLastKey() {
+  auto place = duck::make_shared_ptr<duck::DynamicFilterData>();
+  place->filter = duck::make_uniq<duck::ConstantFilter>(duck::ExpressionType::COMPARE_EQUAL,
+                                                        duck::Value::BIGINT(0));
+  return place;
+}
+
 }  // namespace
 
 void PlanLimit(duck::LogicalLimit& limit, const Lineage& lineage) {
@@ -146,6 +153,10 @@ void PlanLimit(duck::LogicalLimit& limit, const Lineage& lineage) {
   }
 }
 
+void HideLastKeyFromScans(duck::LogicalTopN& top) {
+  if (top.dynamic_filter) top.dynamic_filter = NewPlaceForLastKey();
+}
+
 void PlanTopN(duck::ClientContext& context, duck::LogicalTopN& top, const Lineage& lineage) {
   const duck::BoundOrderByNode& order = top.orders[0];
   const uint64_t rows = top.limit + top.offset;
@@ -161,12 +172,8 @@ void PlanTopN(duck::ClientContext& context, duck::LogicalTopN& top, const Lineag
     return;
   }
   if (!top.dynamic_filter && lineage.plan().in_union) return;
-  if (!top.dynamic_filter) {
-    // The optimizer has a top-N publish its last key only if that is a column of integers or text.
-    top.dynamic_filter = duck::make_shared_ptr<duck::DynamicFilterData>();
-    top.dynamic_filter->filter = duck::make_uniq<duck::ConstantFilter>(
-        duck::ExpressionType::COMPARE_EQUAL, duck::Value::BIGINT(0));
-  }
+  // The optimizer has a top-N publish its last key only if that is a column of integers or text.
+  if (!top.dynamic_filter) top.dynamic_filter = NewPlaceForLastKey();
   lineage.plan().on_demand = {key, top.dynamic_filter};
 }
 

@@ -10,6 +10,9 @@
 namespace lacuna::query {
 
 void PlanLimit(duck::LogicalLimit& limit, const Lineage& lineage);
+// Before PlanTopN. The optimizer has each scan below a top-N prune by the last key that the top-N
+// has when the scan starts, which in a union depends on timing. This ends that.
+void HideLastKeyFromScans(duck::LogicalTopN& top);
 void PlanTopN(duck::ClientContext& context, duck::LogicalTopN& top, const Lineage& lineage);
 // After that, for all the scans below one top-N. Where they stop at its last key, they run in turn.
 // Otherwise what each fetches would depend on how far the others had come.

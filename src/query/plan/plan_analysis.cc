@@ -91,6 +91,7 @@ class Analyzer {
       RunLeftSideFirst(binder_, place, inputs[1]);
     }
     if (repeating_ == 0 && RunWindowsFirst(binder_, place, inputs.back())) return {};
+    if (op.type == Type::LOGICAL_TOP_N) HideLastKeyFromScans(op.Cast<duck::LogicalTopN>());
     Lineages passed;
     for (Lineage& lineage : inputs[0]) {
       if (Pass(op, lineage)) passed.push_back(std::move(lineage));

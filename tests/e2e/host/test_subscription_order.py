@@ -6,6 +6,7 @@ import pytest
 
 import lacuna
 from harness.program import wait_until
+from support.feeding import open_writer
 from support.hosts import publish
 
 ROWS = 240_000
@@ -46,7 +47,7 @@ def test_a_column_that_a_feed_brings_makes_no_correction(shared_cluster, change)
     def is_merged():
         return len(shared_cluster.run("files", table).stdout.splitlines()) < 10
 
-    with lacuna.writer(table, "a", shared_cluster.publisher_config) as out:
+    with open_writer(shared_cluster, table) as out:
         for i, state in enumerate(states):
             row = {"x": pa.array([state], "int64" if change == "widened" and i > 25 else "int32")}
             if change == "added" and i > 25:
@@ -58,3 +59,17 @@ def test_a_column_that_a_feed_brings_makes_no_correction(shared_cluster, change)
     changes = shared_cluster.host.rows(f"SELECT x FROM changes_since('{table}', '{tokens[15]}')")
     assert changes == [[state] for state in states[16:]]
     assert not update_after(shared_cluster, f"FROM {table}", tokens[15]).correction
+
+
+@pytest.mark.parametrize("flags", [[], ["--mark"]])
+@pytest.mark.parametrize("gone", [0, 4, 9])
+def test_a_deletion_from_a_compacted_file_moves_no_new_row(shared_cluster, gone, flags):
+    table = f"busted_{gone}_{len(flags)}"
+    tokens = [
+        publish(shared_cluster, pa.table({"id": [n, n + 1]}), table=table) for n in range(0, 10, 2)
+    ]
+    shared_cluster.run("compact", table)
+    shared_cluster.run("publish", table, "--delete-where", f"id = {gone}", *flags)
+    publish(shared_cluster, pa.table({"id": [10]}), table=table)
+    found = update_after(shared_cluster, f"FROM {table}", tokens[0]).to_arrow()["id"].to_pylist()
+    assert found == [n for n in range(2, 11) if n != gone]

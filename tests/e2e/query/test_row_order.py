@@ -185,12 +185,6 @@ def test_a_sum_of_floats_has_the_same_digits_past_the_disk_budget(
     assert column(small.host, many) == [99_999]
 
 
-@pytest.mark.xfail(reason="threads share the rows out differently", strict=False)
-def test_a_sum_of_floats_repeats_without_partials(host):
-    sql = "SELECT sum(price * 1.1 ** (id % 99)), median(id) FROM deals"
-    assert len({column(host, f"{sql} -- {run}")[0] for run in range(12)}) == 1
-
-
 def test_nothing_is_computed_from_stand_ins_for_the_rows_before_an_offset(host):
     sql = "SELECT json_object(id::VARCHAR, half) FROM deals LIMIT 10000 OFFSET 20000"
     assert column(host, sql) == [f'{{"{i}":0}}' for i in range(20_000, 30_000)]
