@@ -9,7 +9,7 @@
 #include "format/tree/live_merge.h"
 #include "net/listing.h"
 #include "publish/input/filter_upload.h"
-#include "publish/merge/join_files.h"
+#include "publish/input/upload.h"
 #include "publish/merge/merge_files.h"
 
 namespace lacuna::publish {
@@ -46,9 +46,9 @@ Result<bool> CommitMerge(Table& table, const LiveMerge& merge) {
 // Thread-safe. What it is given must outlive it.
 class Merging {
  public:
-  Merging(Table& table, format::MergeLevel level, const Rewriter& rewrite,
+  Merging(Table& table, format::MergeLevel level, const DecoderRunner& decoder,
           const Workspace& workspace)
-      : table_(table), level_(level), rewrite_(rewrite), workspace_(workspace) {}
+      : table_(table), level_(level), decoder_(decoder), workspace_(workspace) {}
 
   void Run(std::span<const FileEntry> inputs, size_t threads_max) {
     const Result<bool> merged = Merge(inputs, threads_max);
@@ -77,11 +77,11 @@ class Merging {
     LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers(inputs));
     Workspace share = workspace_;
     share.jobs = threads_max;
-    LACUNA_ASSIGN(const EditedFile joined,
-                  JoinFiles(table_, head.root, parts, footers, rewrite_, share));
+    LACUNA_ASSIGN(const DecodedMerge made,
+                  JoinInDecoder(table_, head.root, parts, footers, decoder_, share));
 
     LiveMerge merge =
-        LiveMerge::Of(head.root, inputs, DescribeMerged(inputs, *joined.sealed.footer, head.root));
+        LiveMerge::Of(head.root, inputs, DescribeMerged(inputs, *made.joined.footer, head.root));
     merge.output.name = LiveMergeName(inputs, level_);
 
     const MutexLock lock(mutex_);  // A commit ends the leases of all that the Tier has uploaded.
@@ -89,15 +89,14 @@ class Merging {
     LACUNA_ASSIGN(const std::optional<format::Token> taker, HeadThatTakes(table_, merge));
     if (!taker) return false;
     table_.tier().BeginPublish();
-    LACUNA_ASSIGN(const StoredFile stored,
-                  UploadWithFilters(table_, joined.sealed, workspace_.jobs, workspace_));
-    merge.output.filters = stored.filters;
+    LACUNA_TRY(Upload(table_, made.joined.bytes, *made.joined.footer));
+    LACUNA_ASSIGN(merge.output.filters, UploadFilters(table_, made.filters));
     return CommitMerge(table_, merge);
   }
 
   Table& table_;
   const format::MergeLevel level_;
-  const Rewriter& rewrite_;
+  const DecoderRunner& decoder_;
   const Workspace& workspace_;
   Mutex mutex_;
   Result<LiveMerged> outcome_ LACUNA_GUARDED_BY(mutex_) = LiveMerged();
@@ -123,7 +122,7 @@ Result<Outcome> SetLive(Table& table, const LiveSetting& setting) {
 }
 
 Result<LiveMerged> MergeLive(Table& table, format::MergeLevel level, uint64_t since,
-                             const Rewriter& rewrite, const Workspace& workspace) {
+                             const DecoderRunner& decoder, const Workspace& workspace) {
   LACUNA_ASSIGN(const Snapshot head, table.Open(""));
   const std::optional<format::Live> live = LiveOf(head.root);
   if (!live) {
@@ -140,7 +139,7 @@ Result<LiveMerged> MergeLive(Table& table, format::MergeLevel level, uint64_t si
     largest = std::max(largest, bytes);
   }
   const size_t at_once = FilesAtOnce(plan.merges.size(), 2 * largest, workspace.jobs);
-  Merging merging(table, level, rewrite, workspace);
+  Merging merging(table, level, decoder, workspace);
   LACUNA_TRY(ParallelFor(plan.merges.size(), at_once, [&](size_t i) {
     merging.Run(plan.merges[i], (workspace.jobs + at_once - 1) / at_once);
     return Status();

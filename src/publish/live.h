@@ -9,8 +9,8 @@
 #include "base/result.h"
 #include "format/tree/live_plan.h"
 #include "net/append.h"
-#include "publish/export.h"
 #include "publish/head/commit.h"
+#include "publish/merge/decoder.h"
 #include "publish/workspace.h"
 
 namespace lacuna::publish {
@@ -30,9 +30,9 @@ struct LiveMerged {
 // Makes the merges that are due in the latest version, among files written in version `since` or
 // later. Each is a commit of its own, and is passed over if another commit has changed its files.
 // Any number of these may run at once, and die at any moment. If a merge fails, it tries the rest
-// before it returns that error.
+// before it returns that error. Only `decoder` decodes the files.
 Result<LiveMerged> MergeLive(Table& table, format::MergeLevel level, uint64_t since,
-                             const Rewriter& rewrite, const Workspace& workspace);
+                             const DecoderRunner& decoder, const Workspace& workspace);
 
 // A drafter that also takes the merges which MergeLive() sends.
 net::AppendDrafter WithLiveMerges(net::AppendDrafter draft, std::shared_ptr<net::TlsContext> tls);

@@ -9,9 +9,6 @@
 namespace lacuna::cli {
 namespace {
 
-// It is still this program after an upgrade has replaced the file.
-constexpr const char* kProgram = "/proc/self/exe";
-
 void RemoveFolder(const Path& folder) {
   std::error_code ignored;
   std::filesystem::remove_all(folder, ignored);
@@ -44,7 +41,7 @@ origin::MergerStarter MergeInChildren(ConnectionSettings connection, Path folder
         const Path own = folder / std::to_string(++started);
         LACUNA_TRY(PosixFileSystem().MakeDirectories(own));
         const std::vector<std::string> argv = {
-            kProgram,
+            kThisProgram,
             "merge",
             order.table,
             std::format("--level={}", static_cast<int>(order.level)),

@@ -2,10 +2,10 @@
 
 #include "base/text.h"
 #include "cli/command.h"
+#include "cli/publisher/decoder_process.h"
 #include "cli/publisher/output.h"
 #include "format/live.h"
 #include "publish/live.h"
-#include "query/inspect/rewrite.h"
 
 namespace lacuna::cli {
 namespace {
@@ -46,7 +46,7 @@ Status RunMerge(PublisherSession& session, const MergeArguments& arguments) {
   for (const auto level : {format::MergeLevel::kFirst, format::MergeLevel::kSecond}) {
     if (arguments.level && *arguments.level != static_cast<int>(level)) continue;
     LACUNA_ASSIGN(const publish::LiveMerged done,
-                  publish::MergeLive(session.table(), level, arguments.since, query::RewriteFile,
+                  publish::MergeLive(session.table(), level, arguments.since, DecodeInChild,
                                      session.workspace()));
     all = {all.inputs + done.inputs, all.outputs + done.outputs};
   }

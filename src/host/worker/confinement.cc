@@ -6,13 +6,16 @@
 #include <linux/landlock.h>
 #include <linux/seccomp.h>
 #include <sched.h>
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <fstream>
 #include <vector>
 
 namespace lacuna::host {
@@ -150,6 +153,16 @@ Status ForbidFiles(const Path& readable, const Path& writable) {
 bool CanConfineFiles() {
   return ::syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION) > 0;
 }
+
+void LoadTimeZones() {
+  try {
+    std::chrono::get_tzdb();
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("there is no time zone database: {}", error.what());
+  }
+}
+
+void DieFirstWithoutMemory() { std::ofstream("/proc/self/oom_score_adj") << 1000; }
 
 Status Confine(const Path& readable, const Path& writable) {
   ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);

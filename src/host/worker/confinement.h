@@ -1,4 +1,4 @@
-// What a worker may still do once it has started.
+// What a worker, or a merge's decoder, may still do once it has started.
 #pragma once
 
 #include "base/file.h"
@@ -8,6 +8,11 @@ namespace lacuna::host {
 
 // Whether the kernel can keep a process from files. That takes Landlock, from Linux 5.13 on.
 bool CanConfineFiles();
+
+// These need files, so they come before Confine.
+void LoadTimeZones();
+// If the machine runs out of memory, the kernel takes this process before its daemon.
+void DieFirstWithoutMemory();
 
 // From here on, the calling thread and those that it starts can make only the system calls that a
 // query needs. So they open no socket, start no program, and reach no other process. If

@@ -5,10 +5,8 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
-#include <chrono>
 #include <csignal>
 #include <cstdlib>
-#include <fstream>
 #include <system_error>
 #include <thread>
 #include <utility>
@@ -51,8 +49,7 @@ Status EndWithDaemon(int link_fd) try {
 [[noreturn]] void Work(WorkerLink& link, uint64_t desk, const WorkerSettings& settings,
                        query::Engine& engine) {
   ::prctl(PR_SET_NAME, "lacuna-worker");
-  // If the machine runs out of memory, the kernel should take a worker before the daemon.
-  std::ofstream("/proc/self/oom_score_adj") << 1000;
+  DieFirstWithoutMemory();
   OwnResidence();     // It opens its file now.
   if (!kSanitized) {  // A sanitizer's report needs the program's files.
     KeepWithinGrant();
@@ -77,15 +74,6 @@ Status EndWithDaemon(int link_fd) try {
     }
     pollfd next{.fd = link.fd(), .events = POLLIN};
     if (::poll(&next, 1, kIdleMilliseconds) == 0) query::ReturnFreedMemory();
-  }
-}
-
-// Workers can't open the files that it is read from.
-void LoadTimeZones() {
-  try {
-    std::chrono::get_tzdb();
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("there is no time zone database: {}", error.what());
   }
 }
 

@@ -69,23 +69,38 @@ Result<std::optional<format::FilterFile>> UploadFilters(Table& table,
                                                         const format::SealedFile& file,
                                                         size_t threads_max,
                                                         const Workspace& workspace) {
+  return UploadFilters(table, MakeFilters(file, threads_max, workspace));
+}
+
+std::optional<MadeFilters> MakeFilters(const format::SealedFile& file, size_t threads_max,
+                                       const Workspace& workspace) {
   if (!workspace.make_blooms) return std::nullopt;
-  Spool bytes(workspace.temp_dir);
-  const Result<format::WrittenFilters> written = Make(file, threads_max, workspace, bytes);
+  const auto bytes = std::make_shared<Spool>(workspace.temp_dir);
+  const Result<format::WrittenFilters> written = Make(file, threads_max, workspace, *bytes);
   if (!written.ok()) workspace.note("a file gets no Bloom filters: " + written.error().message);
   if (!written.ok() || !written->footer) return std::nullopt;
+  const uint64_t size = written->footer->footer_offset();
+  const auto read = [bytes, size](uint64_t offset, std::span<char> to) {
+    return bytes->Part(0, size).read(offset, to);
+  };
+  return MadeFilters{{{size, read}, written->footer}, written->described};
+}
+
+Result<std::optional<format::FilterFile>> UploadFilters(Table& table,
+                                                        const std::optional<MadeFilters>& filters) {
+  if (!filters) return std::nullopt;
   LACUNA_ASSIGN(const net::Membership tier, table.tier().GetMembership());
   if (!tier.switched()) return std::nullopt;
-  const format::Footer& footer = *written->footer;
-  LACUNA_TRY(Upload(table, bytes.Part(0, footer.footer_offset()), footer));
-  return written->described;
+  LACUNA_TRY(Upload(table, filters->file.bytes, *filters->file.footer));
+  return filters->described;
 }
 
 Result<StoredFile> UploadWithFilters(Table& table, const format::SealedFile& file,
                                      size_t threads_max, const Workspace& workspace) {
   LACUNA_TRY(Upload(table, file.bytes, *file.footer));
-  LACUNA_ASSIGN(auto filters, UploadFilters(table, file, threads_max, workspace));
-  return StoredFile{file.footer, std::move(filters)};
+  StoredFile stored{file.footer};
+  LACUNA_ASSIGN(stored.filters, UploadFilters(table, file, threads_max, workspace));
+  return stored;
 }
 
 Result<std::string> RemakeFilterFile(const Digest& filters, const File& file, const Digest& id,

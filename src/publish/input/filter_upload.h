@@ -19,6 +19,16 @@ Result<std::optional<format::FilterFile>> UploadFilters(Table& table,
                                                         size_t threads_max,
                                                         const Workspace& workspace);
 
+// Its two steps, of which only the first decodes.
+struct MadeFilters {
+  format::SealedFile file;  // Its bytes end where its footer starts.
+  format::FilterFile described;
+};
+std::optional<MadeFilters> MakeFilters(const format::SealedFile& file, size_t threads_max,
+                                       const Workspace& workspace);
+Result<std::optional<format::FilterFile>> UploadFilters(Table& table,
+                                                        const std::optional<MadeFilters>& filters);
+
 struct StoredFile {
   format::FooterPtr footer;
   std::optional<format::FilterFile> filters;

@@ -24,25 +24,16 @@ std::span<const format::FileColumn> OwnColumns(const Footer& footer) {
   return std::span(footer.columns()).first(footer.columns().size() - (IsMixed(footer) ? 1 : 0));
 }
 
+format::ByteSource PartOf(const File& file, uint64_t start, uint64_t size) {
+  return {size, [&file, start](uint64_t offset, std::span<char> buffer) {
+            return file.Read(start + offset, buffer);
+          }};
+}
+
 // Copies of files, one after another in a single temporary file. Thread-safe.
 class Spool {
  public:
   explicit Spool(std::unique_ptr<File> file) : file_(std::move(file)) {}
-
-  Result<std::vector<SealedFile>> Fetch(Table& table, std::span<const FooterPtr> footers) {
-    std::vector<SealedFile> copies;
-    std::vector<uint64_t> starts;
-    for (const FooterPtr& footer : footers) {
-      const uint64_t start = starts.emplace_back(size_.fetch_add(footer->file_size()));
-      LACUNA_TRY(file_->Write(start, format::kParquetMagic));
-      LACUNA_TRY(file_->Write(start + footer->footer_offset(), footer->bytes()));
-      copies.push_back({At(start, footer->file_size()), footer});
-    }
-    LACUNA_TRY(table.ReadChunks(footers, [&](size_t i, const format::VerifiedChunk& chunk) {
-      return file_->Write(starts[i] + chunk.chunk().offset, chunk.bytes());
-    }));
-    return copies;
-  }
 
   Result<format::ByteSource> Add(const Path& path) {
     LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(path, OpenMode::kRead));
@@ -51,16 +42,10 @@ class Spool {
     LACUNA_TRY(bytes.Stream(bytes.size, [&, at = start](std::string_view piece) mutable {
       return file_->Write(std::exchange(at, at + piece.size()), piece);
     }));
-    return At(start, bytes.size);
+    return PartOf(*file_, start, bytes.size);
   }
 
  private:
-  format::ByteSource At(uint64_t start, uint64_t size) const {
-    return {size, [this, start](uint64_t offset, std::span<char> buffer) {
-              return file_->Read(start + offset, buffer);
-            }};
-  }
-
   const std::unique_ptr<File> file_;
   std::atomic<uint64_t> size_ = 0;
 };
@@ -235,13 +220,41 @@ Status CheckSameRows(std::span<const SealedFile> inputs, const SealedFile& outpu
 Result<EditedFile> JoinFiles(Table& table, const format::Root& root,
                              std::span<const FileEntry> files, std::span<const FooterPtr> footers,
                              const Rewriter& rewrite, const Workspace& workspace) {
+  LACUNA_ASSIGN(const auto spool, OpenTemporary(workspace.temp_dir));
+  LACUNA_TRY(FetchCopies(table, footers, *spool));
+  return JoinCopies(root, files, CopiesIn(*spool, footers), rewrite, workspace);
+}
+
+Status FetchCopies(Table& table, std::span<const FooterPtr> footers, File& spool) {
+  std::vector<uint64_t> starts;
+  for (uint64_t start = 0; const FooterPtr& footer : footers) {
+    LACUNA_TRY(spool.Write(start, format::kParquetMagic));
+    LACUNA_TRY(spool.Write(start + footer->footer_offset(), footer->bytes()));
+    starts.push_back(std::exchange(start, start + footer->file_size()));
+  }
+  return table.ReadChunks(footers, [&](size_t i, const format::VerifiedChunk& chunk) {
+    return spool.Write(starts[i] + chunk.chunk().offset, chunk.bytes());
+  });
+}
+
+std::vector<SealedFile> CopiesIn(const File& spool, std::span<const FooterPtr> footers) {
+  std::vector<SealedFile> copies;
+  for (uint64_t start = 0; const FooterPtr& footer : footers) {
+    copies.push_back({PartOf(spool, start, footer->file_size()), footer});
+    start += footer->file_size();
+  }
+  return copies;
+}
+
+Result<EditedFile> JoinCopies(const format::Root& root, std::span<const FileEntry> files,
+                              std::vector<SealedFile> copies, const Rewriter& rewrite,
+                              const Workspace& workspace) {
   if (format::FindColumn(root.columns, kPartColumn) != nullptr) {
     return Fail(Code::kInvalid, Reason::kReservedColumn, "a merge needs the name '{}' for itself",
                 kPartColumn);
   }
   LACUNA_ASSIGN(auto spool_file, OpenTemporary(workspace.temp_dir));
   Spool spool(std::move(spool_file));
-  LACUNA_ASSIGN(std::vector<SealedFile> copies, spool.Fetch(table, footers));
   LACUNA_ASSIGN(const Parts parts, NumberParts(files, copies));
   LACUNA_TRY(MakeAlike(root, files, copies, rewrite, spool, workspace));
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "base/result.h"
 #include "publish/export.h"
@@ -19,5 +20,14 @@ Result<EditedFile> JoinFiles(Table& table, const format::Root& root,
                              std::span<const format::FileEntry> files,
                              std::span<const format::FooterPtr> footers, const Rewriter& rewrite,
                              const Workspace& workspace);
+
+// Its steps, of which only the first needs the origins, and only the last decodes. The copies lie
+// one after another from the start of `spool`, which must outlive them.
+Status FetchCopies(Table& table, std::span<const format::FooterPtr> footers, File& spool);
+std::vector<format::SealedFile> CopiesIn(const File& spool,
+                                         std::span<const format::FooterPtr> footers);
+Result<EditedFile> JoinCopies(const format::Root& root, std::span<const format::FileEntry> files,
+                              std::vector<format::SealedFile> copies, const Rewriter& rewrite,
+                              const Workspace& workspace);
 
 }  // namespace lacuna::publish

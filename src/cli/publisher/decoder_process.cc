@@ -1,0 +1,64 @@
+#include "cli/publisher/decoder_process.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+
+#include <cstdlib>
+
+#include "base/resident_memory.h"
+#include "cli/cluster/child.h"
+#include "host/worker/confinement.h"
+#include "publish/merge/decoder.h"
+#include "query/inspect/blooms.h"
+#include "query/inspect/evaluator.h"
+#include "query/inspect/inspect.h"
+#include "query/inspect/reader.h"
+#include "query/inspect/rewrite.h"
+
+namespace lacuna::cli {
+namespace {
+
+// Only what decides how the program is loaded and checked.
+std::vector<std::string> HarmlessEnvironment() {
+  std::vector<std::string> kept;
+  for (const char* name : {"LD_LIBRARY_PATH", "TZDIR", "ASAN_OPTIONS", "LSAN_OPTIONS",
+                           "TSAN_OPTIONS", "UBSAN_OPTIONS"}) {
+    if (const char* value = std::getenv(name)) kept.push_back(std::format("{}={}", name, value));
+  }
+  return kept;
+}
+
+Status Decode(const Path& scratch) {
+  LACUNA_ASSIGN(const auto exchange, PosixFileSystem().Open("/proc/self/fd/0", OpenMode::kWrite));
+  query::InputParquet::Context();  // The engine reads the machine's limits as it starts.
+  host::LoadTimeZones();
+  host::DieFirstWithoutMemory();
+  // A sanitizer's report needs the program's files.
+  if (!kSanitized) LACUNA_TRY(host::Confine(scratch, scratch));
+  ::prctl(PR_SET_NAME, "lacuna-decoder");
+  return publish::DecodeMerge(*exchange, query::RewriteFile,
+                              {.inspect = query::InspectFile,
+                               .make_blooms = query::MakeBlooms,
+                               .evaluator = query::MakeEvaluator(/*memory_bytes_max=*/0, scratch),
+                               .temp_dir = scratch});
+}
+
+}  // namespace
+
+Status DecodeInChild(int exchange, const Path& scratch) {
+  LACUNA_ASSIGN(Child child,
+                Child::Start({kThisProgram, std::string(kDecoderFlag), scratch}, "/dev/null",
+                             Child::Errors::kShared, {exchange, HarmlessEnvironment()}));
+  child.Wait();
+  if (child.succeeded()) return {};
+  return Fail(Code::kIo, Reason::kEngineCrashed,
+              "the process that decodes the files ended early, so they stay as they are");
+}
+
+int RunDecoder(const Path& scratch) {
+  const Status decoded = Decode(scratch);
+  if (!decoded) spdlog::error("a merge's decoder failed: {}", decoded.error().message);
+  return decoded ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+}  // namespace lacuna::cli
