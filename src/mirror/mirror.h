@@ -71,6 +71,8 @@ class Mirror {
 
   // The roots that are held under a number, in no order. Not checked, unlike Recall's.
   Result<std::vector<format::Token>> HeldVersions(const std::string& table);
+  // Of those, the one with the highest number of each table.
+  Result<std::vector<format::Token>> NewestHeldVersions();
   // The token of the last root that was put with this table and number, if it is still held.
   std::optional<format::Token> Recall(const std::string& table, uint64_t number);
   // For when the table has had two histories, so that its numbers may mean other versions.

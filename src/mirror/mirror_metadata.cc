@@ -127,6 +127,10 @@ Result<std::vector<format::Token>> Mirror::HeldVersions(const std::string& table
   return parts_->recorder.Healing([&] { return parts_->presence.ListRoots(table); });
 }
 
+Result<std::vector<format::Token>> Mirror::NewestHeldVersions() {
+  return parts_->recorder.Healing([&] { return parts_->presence.ListNewestRoots(); });
+}
+
 std::optional<format::Token> Mirror::Recall(const std::string& table, uint64_t number) {
   const std::optional<Digest> id =
       OrNothing(*parts_, [&] { return parts_->pages.FindRoot(table, number); });

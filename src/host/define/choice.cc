@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "host/freshness/pins.h"
+#include "query/series/functions.h"
 
 namespace lacuna::host {
 namespace {
@@ -13,6 +14,14 @@ constexpr size_t kListedMax = 5;
 
 bool IsView(const query::Definition& definition) {
   return definition.kind == query::Definition::Kind::kView;
+}
+
+// A macro may take the place of one.
+bool NamesSeriesFunction(std::string_view sql) {
+  while (!sql.empty()) {
+    if (query::IsSeriesFunction(TakeWord(sql))) return true;
+  }
+  return false;
 }
 
 bool LacksName(const Error& error) {
@@ -31,8 +40,10 @@ Status DefinitionChoice::Choose(const std::string& hash) {
     library_ = std::make_shared<const Library>(std::vector{std::move(kept)});
   } else {
     library_ = store_.Known(query_.user);
-    const bool lists = store_.has_team() && MayListViews(query_.sql);
-    if (!lists && library_->Mentioned({&query_.sql, 1}).empty()) return {};
+    // Such SQL would not fail for want of a definition that is new in the team's folder.
+    const bool may_miss =
+        store_.has_team() && (MayListViews(query_.sql) || NamesSeriesFunction(query_.sql));
+    if (!may_miss && library_->Mentioned({&query_.sql, 1}).empty()) return {};
     library_ = store_.Read(query_.user);
   }
   Select();

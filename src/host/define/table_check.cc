@@ -9,6 +9,8 @@
 namespace lacuna::host {
 namespace {
 
+constexpr Duration kLastChance = std::chrono::seconds(1);
+
 // A drop that has no date of its own raised the revision, but so does the end of its grace.
 Result<bool> MayHaveExisted(net::Tier& tier, const net::HeadsReply::Found& dropped, int64_t time_ms,
                             const net::Limit& limit) {
@@ -30,10 +32,9 @@ TableCheck::TableCheck(Heads& heads, Names names, const std::stop_token& stop,
       time_ms_(time_ms),
       cancel_(stop, [this] { end_.request_stop(); }),
       first_reply_([this] {
-        // At a time, the query waits as long to learn its versions, and asks no second time.
-        const auto stake = time_ms_ ? BriefAsks::Stake::kVersion : BriefAsks::Stake::kDetail;
         return heads_.brief_asks().Ask(
-            end_.get_token(), [this](const net::Limit& limit) { return Ask(limit); }, stake);
+            end_.get_token(), [this](const net::Limit& limit) { return Ask(limit); },
+            BriefAsks::Stake::kVersion);
       }) {
   for (const std::string& name : names_) {
     const std::optional<format::Token> known = heads_.heard().NewestKnown(name);
@@ -75,7 +76,8 @@ void TableCheck::AwaitBriefly() {
 Status TableCheck::Await() {
   AwaitBriefly();
   if (confirmed_) return {};
-  const Result<Names> reply = Ask({After(kConfirmTimeout), end_.get_token()});
+  // The origins may have just confirmed the query's versions, so they get a moment in any case.
+  const Result<Names> reply = Ask({std::max(deadline_, After(kLastChance)), end_.get_token()});
   Take(reply);
   if (confirmed_) return {};
   return Fail(Code::kStale, Reason::kLatestUnconfirmed,

@@ -33,7 +33,7 @@ class TableCheck {
   // Those that are tables: by what this host has seen, until one of the calls below knows better.
   const Names& tables() const { return tables_; }
 
-  // Waits a moment at most, so that a host that is offline can go on.
+  // Waits until the host counts as offline at most, and then goes on without the origins.
   void AwaitBriefly();
   // Refuses as stale if no origin answers.
   Status Await();
@@ -46,6 +46,7 @@ class TableCheck {
   const Names names_;
   const std::string tag_;
   const std::optional<int64_t> time_ms_;
+  const Deadline deadline_ = After(kConfirmTimeout);
   Names tables_;
   bool awaited_ = false;
   bool confirmed_ = false;

@@ -35,7 +35,9 @@ Heads::Heads(mirror::Mirror& mirror, net::Tier& tier, fill::Filler& filler)
     : mirror_(mirror),
       tier_(tier),
       inquiries_(mirror, tier, filler, brief_asks_),
-      releases_(mirror.floor(), std::bind_front(&Heads::Descends, this)) {}
+      releases_(mirror.floor(), std::bind_front(&Heads::Descends, this)) {
+  resolver_.RecallHeldVersions();
+}
 
 // Two versions are on one line if an origin finds both in its history, however far apart they are.
 Result<bool> Heads::Descends(const format::Token& later, const format::Token& earlier,
@@ -75,7 +77,17 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
   const size_t floors = request.tables.size();
   for (const format::Token& ancestor : ancestors)
     request.tables.push_back({ancestor.table, ancestor});
+  // Versions that were read by name raise no floor, and may have been discarded all the same.
+  const size_t first_named = request.tables.size();
+  for (size_t i = 0; i < tables.size(); ++i) {
+    const std::optional<format::Token> known = heard_.NewestKnown(tables[i]);
+    if (known && known != request.tables[i].floor) request.tables.push_back({tables[i], known});
+  }
   LACUNA_ASSIGN(net::HeadsReply reply, AskHeads(request, limit));
+  std::vector<std::string> discarded;
+  for (const net::HeadsReply::Found& found : std::span(reply.tables).subspan(first_named)) {
+    if (!found.descends) discarded.push_back(found.table);
+  }
   const Duration confirmed_at = Heard::Now();
   const Status descended = CheckAncestors(std::span(reply.tables).subspan(floors), ancestors);
   request.tables.resize(floors);
@@ -89,6 +101,7 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
     LACUNA_TRY(CheckHead(reply.tables[i], request.tables[i].floor, uuids[i], limit.stop));
   }
   LACUNA_TRY(descended);
+  for (const std::string& table : discarded) LACUNA_TRY(resolver_.ForgetHistory(table));
 
   std::vector<Pinned> heads(tables.size());
   std::vector<Pinned*> rootless;
@@ -258,13 +271,7 @@ Result<std::optional<format::Token>> Heads::MoveFloorToHead(const std::string& t
   }
 
   tell_(table);
-  const auto forget_names = [&]() -> Status {
-    LACUNA_TRY(resolver_.ForgetNumbers(table));
-    LACUNA_TRY(resolver_.ForgetTags(table));
-    heard_.Forget(table);
-    ++histories_accepted_;
-    return {};
-  };
+  const auto forget_names = [&] { return resolver_.ForgetHistory(table); };
   LACUNA_TRY(releases_.Accept(reply.tables.front(), reply.accepted_ms, asker, forget_names, stop));
   return head ? std::optional(head->token) : std::nullopt;
 }

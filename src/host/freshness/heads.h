@@ -22,6 +22,7 @@
 #include "host/freshness/heard.h"
 #include "host/freshness/holds.h"
 #include "host/freshness/inquiries.h"
+#include "host/freshness/lineage.h"
 #include "host/freshness/pinned.h"
 #include "host/freshness/releases.h"
 #include "host/freshness/resolver.h"
@@ -42,6 +43,7 @@ class Heads {
   const Heard& heard() const { return heard_; }
   Inquiries& inquiries() { return inquiries_; }
   Resolver& resolver() { return resolver_; }
+  Lineage& lineage() { return lineage_; }
   Holds& holds() { return holds_; }
   Releases& releases() { return releases_; }
 
@@ -71,7 +73,7 @@ class Heads {
   // It is told of each table whose history is accepted. Set it before any query.
   void OnAccepted(std::function<void(const std::string& table)> tell) { tell_ = std::move(tell); }
   // Each has made the pins forget some tags, of which an origin may confirm most.
-  uint64_t histories_accepted() const { return histories_accepted_; }
+  uint64_t histories_accepted() const { return resolver_.histories_forgotten(); }
 
  private:
   Result<net::HeadsReply> AskHeads(const net::HeadsRequest& request, const net::Limit& limit);
@@ -96,10 +98,10 @@ class Heads {
   Heard heard_{mirror_.floor()};
   Inquiries inquiries_;
   Resolver resolver_{mirror_, tier_, brief_asks_, inquiries_, heard_};
+  Lineage lineage_{mirror_, tier_, brief_asks_, resolver_};
   Releases releases_;
   Holds holds_;
   std::function<void(const std::string&)> tell_ = [](const std::string&) {};
-  std::atomic<uint64_t> histories_accepted_ = 0;
   std::atomic<Duration> usual_check_time_{};
 };
 

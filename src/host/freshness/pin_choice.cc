@@ -129,8 +129,7 @@ Status PinAndTag::CheckAgree(const std::string& table) const {
   return {};
 }
 
-Result<std::vector<TokensByTable>> PinAndTag::Choices(const std::set<std::string>& tables,
-                                                      size_t count_max) const {
+Result<TokensByTable> PinAndTag::Choose(const std::set<std::string>& tables) const {
   std::vector<mirror::PinRecord> all = fetches;
   mirror::PinRecord& tag = all.emplace_back(name);
   for (const auto& [table, token] : tagged) tag.versions.push_back({token});
@@ -145,16 +144,12 @@ Result<std::vector<TokensByTable>> PinAndTag::Choices(const std::set<std::string
                           candidates.back().front().token.number);
   }
 
-  std::vector<TokensByTable> choices;
-  if (auto newest = NewestFrom(candidates, std::nullopt)) choices.push_back(*std::move(newest));
+  std::optional<TokensByTable> newest = NewestFrom(candidates, std::nullopt);
   for (size_t record = 0; record < all.size(); ++record) {
     std::optional<TokensByTable> choice = NewestFrom(candidates, record);
-    if (!choice || std::ranges::find(choices, *choice) != choices.end()) continue;
-    const auto place = std::ranges::upper_bound(choices, *choice, IsNewer);
-    choices.insert(place, *std::move(choice));
-    if (choices.size() > count_max) choices.pop_back();
+    if (choice && (!newest || IsNewer(*choice, *newest))) newest = std::move(choice);
   }
-  if (!choices.empty()) return choices;
+  if (newest) return *std::move(newest);
   if (std::ranges::any_of(tables,
                           [&](const std::string& table) { return tagged.contains(table); })) {
     return Fail(Code::kStale, Reason::kPinTorn,

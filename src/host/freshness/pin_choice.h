@@ -31,10 +31,10 @@ struct PinAndTag {
   // Fails if the pin has another version of the table than the tag has.
   Status CheckAgree(const std::string& table) const;
 
-  // Up to `count_max` ways to give each of `tables`, which are among Tables(), a version, the
-  // newest first. None has only a part of a commit across tables. Fails if there is no such way.
-  Result<std::vector<TokensByTable>> Choices(const std::set<std::string>& tables,
-                                             size_t count_max) const;
+  // The newest versions of `tables`, which are among Tables(), that have no mere part of a commit
+  // across tables. Fails if there are none. What the host holds plays no part: an older version
+  // may need no chunk at all, and so turn a hole into an answer.
+  Result<TokensByTable> Choose(const std::set<std::string>& tables) const;
 };
 
 }  // namespace lacuna::host

@@ -105,6 +105,16 @@ Status Releases::Announce(Pinned head, const std::stop_token& stop) {
   return floor_.Release({&floor, 1}).status();
 }
 
+Status Releases::NoteStart(std::span<const Pinned> heads, const std::stop_token& stop) {
+  for (const Pinned& head : heads) {
+    const Status announced = Announce(head, stop);
+    if (announced.ok()) continue;
+    if (announced.error().reason != Reason::kOvertaken || PredatesAcceptance(head))
+      return announced;
+  }
+  return {};
+}
+
 // An origin vouched for each head against the floor as it was. Other calls may have moved that
 // since, and the head must be on one line with where it is now.
 Status Releases::CatchUp(std::vector<Pinned>& heads, bool answering, Turn& turn,

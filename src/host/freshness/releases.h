@@ -48,6 +48,9 @@ class Releases {
   // Like Release, for a version that is only named as the latest, as by `watch`. It binds the
   // queries that start later, but does not overtake one that is running.
   Status Announce(Pinned head, const std::stop_token& stop);
+  // The same for versions that are read as the latest at a query's start, except that the floor may
+  // have passed them.
+  Status NoteStart(std::span<const Pinned> heads, const std::stop_token& stop);
 
   // Moves the table's floor to the head that was `found`, wherever that is, or drops the floor if
   // there is none. It first calls `forget_names`. `accepted_ms` is from the same reply.

@@ -32,6 +32,10 @@ Result<Pinned> Resolver::Pin(const format::VersionName& name, const net::Limit& 
     recalled = mirror_.Recall(name.table, name.number);
     LACUNA_ASSIGN(token, recalled ? CheckNumber(*recalled, limit) : AskNumber(name, limit));
   }
+  if (!disputed && mirror_.GetRoot(name.table, token->root) == nullptr) {
+    LACUNA_TRY(ForgetHistoryIfDiscarded(name.table, limit.stop));
+  }
+  if (name.number == 0) heard_.NoteMeaning(name.ToString(), *token);
   LACUNA_ASSIGN(auto root, inquiries_.LoadRoot(*token, limit.stop));
   if (disputed) {
     // Either history may be discarded while this host is offline.
@@ -42,7 +46,10 @@ Result<Pinned> Resolver::Pin(const format::VersionName& name, const net::Limit& 
     // Where there were two histories, a root can be held without its number.
     LACUNA_TRY(mirror_.PutRoot(*root));
   }
-  heard_.NoteNamed(*token);
+  // A token may name a held version of a history that was discarded.
+  const bool is_newest =
+      token->number > heard_.NewestKnown(name.table).value_or(format::Token()).number;
+  if (is_newest && mirror_.Recall(name.table, token->number) == token) heard_.NoteNamed(*token);
   return Pinned{.token = *token, .root = std::move(root)};
 }
 
@@ -84,7 +91,6 @@ Result<format::Token> Resolver::AskTagOrTime(const format::VersionName& name,
                 name.table);
   }
   if (version->expired) return Expired(*version);
-  heard_.NoteMeaning(text, version->token);
   return version->token;
 }
 
@@ -134,6 +140,33 @@ Status Resolver::ForgetNumbers(const std::string& table) {
   LACUNA_TRY(mirror_.ForgetNumbers(table));
   heard_.ForgetNames(table);
   return {};
+}
+
+Status Resolver::ForgetHistory(const std::string& table) {
+  LACUNA_TRY(ForgetNumbers(table));
+  LACUNA_TRY(ForgetTags(table));
+  heard_.Forget(table);
+  ++histories_forgotten_;
+  return {};
+}
+
+Status Resolver::ForgetHistoryIfDiscarded(const std::string& table, const std::stop_token& stop) {
+  const std::optional<format::Token> known = heard_.NewestKnown(table);
+  if (!known || mirror_.Recall(table, known->number) != known) return {};
+  const Result<net::Version> theirs =
+      inquiries_.AskBriefly(*known, stop, BriefAsks::Stake::kVersion);
+  const bool discarded =
+      theirs.ok() ? theirs->token != *known : theirs.error().reason == Reason::kNoSuchVersion;
+  return discarded ? ForgetHistory(table) : Status();
+}
+
+// A mirror that can't be read holds nothing.
+void Resolver::RecallHeldVersions() {
+  const Result<std::vector<format::Token>> newest = mirror_.NewestHeldVersions();
+  if (!newest.ok()) return;
+  for (const format::Token& token : *newest) {
+    if (mirror_.Recall(token.table, token.number) == token) heard_.NoteNamed(token);
+  }
 }
 
 Status Resolver::ForgetTags(const std::string& table) {

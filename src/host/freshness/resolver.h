@@ -1,6 +1,10 @@
 // Finds the version that a token, a number, a tag or a time names. It knows nothing of pins' names.
+//
+// The names that a host knows are all of one history. So before it takes in a further version, it
+// asks whether the newest that it knows is still the origins', and forgets the names if not.
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <span>
 #include <string>
@@ -40,9 +44,15 @@ class Resolver {
 
   // For when the table's history may have been discarded.
   Status ForgetNumbers(const std::string& table);
-  Status ForgetTags(const std::string& table);
+  // For when it has been. It forgets numbers, tags and times.
+  Status ForgetHistory(const std::string& table);
+  uint64_t histories_forgotten() const { return histories_forgotten_; }
+  // At a start: every table of which a version is held counts as heard of, with or without a floor.
+  void RecallHeldVersions();
 
  private:
+  Status ForgetTags(const std::string& table);
+  Status ForgetHistoryIfDiscarded(const std::string& table, const std::stop_token& stop);
   Result<format::Token> AskTagOrTime(const format::VersionName& name,
                                      const std::optional<format::Token>& of_pins,
                                      const net::Limit& limit);
@@ -54,6 +64,7 @@ class Resolver {
   BriefAsks& brief_asks_;
   Inquiries& inquiries_;
   Heard& heard_;
+  std::atomic<uint64_t> histories_forgotten_ = 0;
 };
 
 }  // namespace lacuna::host

@@ -28,10 +28,6 @@ size_t Hindsight::TableCount() const {
   return count;
 }
 
-void Hindsight::TakeOlderChoices() {
-  for (auto& [name, used] : pins) used.tried += used.may_fall_back ? 1 : 0;
-}
-
 Versions::Versions(Heads& heads, const NamedVersions& named, Hindsight& hindsight,
                    std::stop_token stop)
     : heads_(heads),
@@ -40,10 +36,7 @@ Versions::Versions(Heads& heads, const NamedVersions& named, Hindsight& hindsigh
       pins_(heads, stop_),
       hindsight_(hindsight),
       tables_foreseen_(hindsight.TableCount()),
-      waited_(std::exchange(hindsight.silence, {})) {
-  if (hindsight.read_last > 0) return;  // It has the same choices, which still lack as much.
-  for (auto& [name, used] : hindsight.pins) used.may_fall_back = false;
-}
+      waited_(std::exchange(hindsight.silence, {})) {}
 
 Result<std::vector<Pinned>> Versions::Pin(std::span<const std::string> names) {
   const MutexLock lock(mutex_);
@@ -74,7 +67,6 @@ Result<std::vector<Pinned>> Versions::Pin(std::span<const std::string> names) {
     waited_ += Clock::now() - start;
     LACUNA_TRY(status);
   }
-  LACUNA_TRY(CheckFallbacksLocked());
   std::vector<Pinned> versions;
   versions.reserve(names.size());
   for (const std::string& key : names) {
@@ -96,9 +88,6 @@ Status Versions::PinAllLocked(std::span<const Wanted> named, bool ask_latest,
   };
   const auto task = [&](size_t i) { return outcomes[i] = pin(i); };
   if (!ParallelFor(outcomes.size(), kVersionsAskedAtOnceMax, task).ok()) {
-    for (size_t i = 0; i < named.size(); ++i) {
-      if (!outcomes[i].ok()) NoteLackingLocked(named[i].name.table);
-    }
     return DecidingFailure(outcomes);
   }
   for (size_t i = 0; i < named.size(); ++i) pinned_.emplace(named[i].key, std::move(found[i]));
@@ -211,6 +200,7 @@ Error Versions::Diagnose(Error error) {
   for (const format::Token& token : between_) {
     error = heads_.inquiries().Diagnose(token, error, stop_);
   }
+  if (error.code == Code::kMissing) error.message += OlderInPinsLocked();
   // Every origin has answered, and no version has expired.
   return error.reason == Reason::kNotHere ? WithContext("the data is lost", std::move(error))
                                           : error;
@@ -238,20 +228,11 @@ std::vector<format::Token> Versions::Latest() const {
 
 Versions::Findings Versions::findings() const {
   const MutexLock lock(mutex_);
-  // A pin also has the versions that its SQL named, as where rows_since starts. Falling back on one
-  // of those would compare it with itself.
-  const bool falls_on_named =
-      std::ranges::any_of(pinned_, [&](const auto& entry) LACUNA_REQUIRES(mutex_) {
-        return std::ranges::count(fallbacks_, entry.second.token) > 0;
-      });
-  const bool may_fall_back = std::ranges::any_of(
-      hindsight_.pins, [](const auto& used) { return used.second.may_fall_back; });
   return {.versions_behind = versions_behind_,
           .answering = answering_,
           .guess_wrong = guess_wrong_,
           .latest_expired = latest_expired_,
-          .met_more_tables = tables_foreseen_ > 0 && hindsight_.TableCount() > tables_foreseen_,
-          .pin_has_more = may_fall_back && !falls_on_named};
+          .met_more_tables = tables_foreseen_ > 0 && hindsight_.TableCount() > tables_foreseen_};
 }
 
 Json Versions::Tokens() const {

@@ -29,9 +29,6 @@ struct Hindsight {
   struct UsedPin {
     PinAndTag pin;
     std::set<std::string> tables;
-    // How many of its choices of versions, from the newest, have lacked what the query needs.
-    size_t tried = 0;
-    bool may_fall_back = false;  // The last run's choice lacked something, and there is another.
   };
   std::map<std::string, UsedPin> pins;
   // The check that the last run guessed ahead of. The next run uses it, unless it is reset.
@@ -45,7 +42,6 @@ struct Hindsight {
   Status refusal;
 
   size_t TableCount() const;
-  void TakeOlderChoices();
 };
 
 // All latest versions come from one moment of the catalog. Thread-safe. Its arguments must outlive
@@ -71,10 +67,6 @@ class Versions {
 
   // Call when a fill has to fetch for this table. Fails if a named version of it has expired.
   Status CheckMayFetch(const std::string& table);
-  // Whether a pin has an older choice of versions. It is taken only after NoteLacking(), for a
-  // table of that pin of which the run needs something that the host does not hold.
-  bool HasOlderChoices() const;
-  void NoteLacking(const std::string& table);
   // For a pinned version whose files will not be read, so that it may have expired.
   void NoteOnlyMarks(const std::string& key);
   // For a version that `rows_since` has read on its way from one pinned version to another.
@@ -108,7 +100,6 @@ class Versions {
     bool guess_wrong = false;
     bool latest_expired = false;
     bool met_more_tables = false;
-    bool pin_has_more = false;
   };
   Findings findings() const;
 
@@ -141,14 +132,13 @@ class Versions {
   Hindsight::UsedPin* FindPinLocked(const std::string& name) LACUNA_REQUIRES(mutex_);
   Status CheckNameLocked(Wanted& wanted) LACUNA_REQUIRES(mutex_);
   Status ChooseFromPinsLocked(std::span<Wanted> named) LACUNA_REQUIRES(mutex_);
-  void NoteLackingLocked(const std::string& table) LACUNA_REQUIRES(mutex_);
+  std::string OlderInPinsLocked() const LACUNA_REQUIRES(mutex_);
   std::vector<Pinned> LatestLocked() const LACUNA_REQUIRES(mutex_);
   std::vector<Pinned> ToReleaseLocked() const LACUNA_REQUIRES(mutex_);
   Result<uint64_t> ReleaseLocked(const std::vector<Pinned>& heads) LACUNA_REQUIRES(mutex_);
   Result<std::vector<Pinned>> AskLatestLocked(const net::Limit& limit, Duration hold,
                                               std::span<const format::Token> ancestors = {})
       LACUNA_REQUIRES(mutex_);
-  Status CheckFallbacksLocked() const LACUNA_REQUIRES(mutex_);
   Status CheckUnusedNamesLocked() LACUNA_REQUIRES(mutex_);
 
   Heads& heads_;
@@ -163,11 +153,6 @@ class Versions {
   std::map<std::string, Pinned> pinned_ LACUNA_GUARDED_BY(mutex_);  // What the query reads, by key.
   // By the name of each pin, the versions that have been taken from it.
   std::map<std::string, TokensByTable> from_pins_ LACUNA_GUARDED_BY(mutex_);
-  std::set<std::string> pins_with_more_ LACUNA_GUARDED_BY(mutex_);
-  // The versions to which the pins' next choices would move a table.
-  std::vector<format::Token> fallbacks_ LACUNA_GUARDED_BY(mutex_);
-  // Those to which this run's choices have moved one.
-  std::vector<format::Token> fallen_to_ LACUNA_GUARDED_BY(mutex_);
   std::vector<format::Token> between_ LACUNA_GUARDED_BY(mutex_);
   std::set<std::string> checked_for_expiry_ LACUNA_GUARDED_BY(mutex_);
   Duration waited_ LACUNA_GUARDED_BY(mutex_){};

@@ -93,17 +93,7 @@ Status Versions::ChooseFromPinsLocked(std::span<Wanted> named) {
   }
   for (auto& [name, choice] : chosen) {
     const Hindsight::UsedPin& used = hindsight_.pins.at(name);
-    const size_t tried = used.tried;
-    LACUNA_ASSIGN(const std::vector<TokensByTable> choices,
-                  used.pin.Choices(used.tables, tried + 2));
-    choice = choices[std::min(tried, choices.size() - 1)];
-    if (choices.size() > tried + 1) pins_with_more_.insert(name);
-    for (const auto& [table, token] : choices[std::min(tried + 1, choices.size() - 1)]) {
-      if (token != choice.at(table)) fallbacks_.push_back(token);
-    }
-    for (const auto& [table, token] : choice) {
-      if (token != choices.front().at(table)) fallen_to_.push_back(token);
-    }
+    LACUNA_ASSIGN(choice, used.pin.Choose(used.tables));
     for (const auto& [table, token] : from_pins_[name]) {
       if (choice.at(table) == token) continue;
       return Fail(Code::kStale, Reason::kOvertaken,
@@ -120,34 +110,25 @@ Status Versions::ChooseFromPinsLocked(std::span<Wanted> named) {
   return {};
 }
 
-// The run before may have failed before it had pinned the versions that the SQL names.
-Status Versions::CheckFallbacksLocked() const {
-  for (const auto& [key, pinned] : pinned_) {
-    const size_t at = key.find('@');
-    if (at == std::string::npos || hindsight_.pins.contains(key.substr(at + 1))) continue;
-    if (std::ranges::count(fallen_to_, pinned.token) == 0) continue;
-    return Fail(Code::kMissing, Reason::kChunkAbsent,
-                "the pin's later version of {} can't be read, and the query already names {}; see "
-                "`lacuna status`, and fetch into the pin again",
-                pinned.token.table, pinned.token.ToString());
+// An earlier fetch may have had the columns that the name's version lacks.
+std::string Versions::OlderInPinsLocked() const {
+  std::string text;
+  for (const auto& [name, read] : from_pins_) {
+    TokensByTable older;
+    for (const mirror::PinRecord& fetch : hindsight_.pins.at(name).pin.fetches) {
+      for (const mirror::PinnedVersion& version : fetch.versions) {
+        const auto& [table, number, root] = version.token;
+        if (read.contains(table) && number < read.at(table).number && number > older[table].number)
+          older[table] = version.token;
+      }
+    }
+    for (const auto& [table, token] : older) {
+      text +=
+          std::format("\nThe pin '{}' stands for {}@{}. For its version before that, give --at {}",
+                      Printable(name), table, read.at(table).number, token.ToString());
+    }
   }
-  return {};
-}
-
-bool Versions::HasOlderChoices() const {
-  const MutexLock lock(mutex_);
-  return !pins_with_more_.empty();
-}
-
-void Versions::NoteLacking(const std::string& table) {
-  const MutexLock lock(mutex_);
-  NoteLackingLocked(table);
-}
-
-void Versions::NoteLackingLocked(const std::string& table) {
-  for (const std::string& name : pins_with_more_) {
-    if (from_pins_[name].contains(table)) hindsight_.pins.at(name).may_fall_back = true;
-  }
+  return text;
 }
 
 Status Versions::CheckUnusedNames() {

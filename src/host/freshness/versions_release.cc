@@ -55,6 +55,7 @@ Result<Json> Versions::Release() {
   const std::vector<Pinned> latest = ToReleaseLocked();
   Json releases = Json::object();
   LACUNA_TRY(CheckUnusedNamesLocked());
+  if (named_.others_at_start) LACUNA_TRY(heads_.releases().NoteStart(LatestLocked(), stop_));
   if (!latest.empty()) {
     LACUNA_ASSIGN(const uint64_t sequence, ReleaseLocked(latest));
     for (const Pinned& pinned : latest) releases[pinned.token.table] = sequence;
@@ -110,7 +111,7 @@ std::vector<std::string> Versions::MoveOn() {
   return tables;
 }
 
-// A version that is read at the start is a named one, so it moves no floor.
+// A version that is read at the start is a named one, so it may be older than other answers.
 std::vector<Pinned> Versions::ToReleaseLocked() const {
   return named_.others_at_start ? std::vector<Pinned>() : LatestLocked();
 }

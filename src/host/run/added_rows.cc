@@ -67,6 +67,7 @@ Result<AddedRows::RootPtr> AddedRows::Between(const Pinned& earlier, const Pinne
   LACUNA_TRY(CheckOrder("rows_since", earlier, later));
   // Every row is new to a reader of an earlier table of this name, even in a file that both have.
   if (!format::SameTable(*earlier.root, *later.root)) return later.root;
+  LACUNA_TRY(heads_.lineage().CheckDescends(later, earlier, stop_));
   HostsHistory history(heads_, stop_, later.token.table, reader);
   const auto parent_of = [&](const format::Root& child) { return history.ParentOf(child); };
   LACUNA_ASSIGN(auto files,
@@ -90,6 +91,7 @@ Result<AddedRows::RootPtr> AddedRows::Changes(const Pinned& earlier, const Pinne
   MutexLock lock(mutex_);
   if (!changes_.contains(key)) {
     lock.unlock();
+    LACUNA_TRY(heads_.lineage().CheckDescends(later, earlier, stop_));
     HostsHistory history(heads_, stop_, later.token.table, reader);
     LACUNA_ASSIGN(auto found,
                   format::FindChanges(*earlier.root, *later.root, history, part.in_order));

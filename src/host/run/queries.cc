@@ -84,7 +84,7 @@ Result<std::vector<mirror::PinRecord>> RecordsOfFetch(const Pins& pins, const Pi
   // The tag may lack a table, which was then read at its latest.
   std::set<std::string> tables;
   for (const auto& [table, token] : versions.NamedBy("")) tables.insert(table);
-  LACUNA_TRY(alone.Choices(tables, 1));
+  LACUNA_TRY(alone.Choose(tables));
   return records;
 }
 

@@ -119,7 +119,6 @@ Result<std::shared_ptr<const format::Root>> QuerySource::MakeUpVersion(const std
     versions_.NoteBetween({table, between->number, id});
     if (options_.will_pin) metadata_to_pin_.Note(std::move(between));
   }
-  if (!root.ok()) versions_.NoteLacking(table);
   LACUNA_TRY(root);
   NoteMetadata(roots);
   NoteRoot(ends[1].root);
@@ -134,7 +133,6 @@ AddedRows::PageLoader QuerySource::LoaderOf(const std::string& table) {
     const auto lacking = [&](const Digest& id) { return !parts_.mirror.GetPage(table, id); };
     LACUNA_TRY(AwaitLeaveToFetch([&] { return std::ranges::any_of(ids, lacking); }));
     auto pages = filler_.Pages(table, ids, options_.stop);
-    if (!pages.ok()) versions_.NoteLacking(table);
     LACUNA_TRY(pages);
     NoteMetadata(ids);
     if (options_.will_pin) metadata_to_pin_.Note(table, ids);
@@ -154,7 +152,6 @@ Result<query::LoadedFooters> QuerySource::Footers(const query::FooterRequest& re
   };
   LACUNA_TRY(AwaitLeaveToFetch([&] { return std::ranges::any_of(request.files, lacking); }));
   auto loaded = footers_.Load(request);
-  if (!loaded.ok()) versions_.NoteLacking(request.table);
   LACUNA_TRY(loaded);
   if (options_.will_pin) metadata_to_pin_.Note(request);
   const MutexLock lock(mutex_);
@@ -173,7 +170,6 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
   parts_.trimmer.TrimIfNearLimit();
   const auto lacks = [&] { return parts_.mirror.Examine(needs).lacking.chunks > 0; };
   LACUNA_ASSIGN(const Standing standing, AwaitLeaveToFetch(lacks));
-  NoteHoles(needs);
   uint64_t bytes_needed = 0;
   for (const format::FileChunks& file : needs) bytes_needed += BytesOf(file);
   const uint64_t budget = parts_.mirror.usage().budget_bytes;
@@ -235,12 +231,6 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartCounted(std::vector<format
     fills_to_pin_.push_back(fill);
   }
   return counted;
-}
-
-void QuerySource::NoteHoles(std::span<const format::FileChunks> needs) {
-  if (!versions_.HasOlderChoices()) return;
-  for (const std::string& table : TablesOf(parts_.mirror.Holes(needs)))
-    versions_.NoteLacking(table);
 }
 
 // A fill evicts before it asks for a byte, and a host that is offline could not get those back.
@@ -340,7 +330,6 @@ Status QuerySource::CheckFill(std::span<const format::FileChunks> needs) {
 }
 
 Result<uint64_t> QuerySource::MissingBytes(std::span<const format::FileChunks> needs) {
-  NoteHoles(needs);
   // What any fill has written is not fetched again, even if it is not held yet.
   return parts_.mirror.Examine(parts_.mirror.Holes(needs)).lacking.bytes;
 }

@@ -107,7 +107,6 @@ class QuerySource final : public query::Source {
   uint64_t BytesLater(const std::string& table) const LACUNA_REQUIRES(mutex_);
   Status CheckFill(std::span<const format::FileChunks> needs);
   uint64_t BytesCounted() const;  // Against the fetch limit.
-  void NoteHoles(std::span<const format::FileChunks> needs);
   Status CheckMayEvictFor(std::span<const format::FileChunks> needs);
   Result<std::unique_ptr<fill::Fill>> StartCounted(std::vector<format::FileChunks> needs,
                                                    std::stop_token stop, bool passing);

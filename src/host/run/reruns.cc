@@ -55,21 +55,6 @@ bool OvertakenWithMoreTables(const Failure& failure) {
   return Overtaken(failure) && failure.met_more_tables;
 }
 
-// Whether chunks that the host lacks can't be fetched. Other refusals say nothing of the version.
-bool CannotFetch(Reason reason) {
-  constexpr std::array kReasons = {
-      Reason::kOriginsUnreachable, Reason::kHoldersDown,    Reason::kTimeout,
-      Reason::kOverloaded,         Reason::kNotHere,        Reason::kCopiesDamaged,
-      Reason::kBadReply,           Reason::kVersionExpired, Reason::kFetchLimit,
-      Reason::kOverBudget,         Reason::kDiskFull,       Reason::kBadObject,
-      Reason::kBucketUnreachable};
-  return std::ranges::any_of(kReasons, [&](Reason::Known known) { return reason == known; });
-}
-
-bool PinnedVersionLacking(const Failure& failure) {
-  return CannotFetch(failure.error.reason) && failure.pin_has_more && !Overtaken(failure);
-}
-
 bool JoinLacking(const Failure& failure) {
   return failure.has_other_sides && (failure.error.reason == Reason::kOriginsUnreachable ||
                                      failure.error.reason == Reason::kFetchLimit);
@@ -101,7 +86,6 @@ constexpr std::array kRules = {
     Rule{Overtaken, Step::kAskAgain, 4},
     Rule{HoldersDown, Step::kAfterPause, kEndsByItself},
     Rule{JoinLacking, Step::kOtherSides, kEndsByItself},
-    Rule{PinnedVersionLacking, Step::kOlderPin, kEndsByItself},
 };
 using TimesUsed = std::array<int, kRules.size()>;
 

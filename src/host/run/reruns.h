@@ -21,7 +21,6 @@ struct Failure {
   bool guess_wrong = false;              // It ran ahead of its head check, on other versions.
   bool latest_expired = false;           // A version that it read as the latest has expired.
   bool met_more_tables = false;          // Than the run before, which had been overtaken.
-  bool pin_has_more = false;             // It lacked something of a pin that has an older choice.
   bool worker_was_used = false;          // By an earlier query.
   bool worker_crowded = false;           // Other queries had some of the memory.
   bool spill_refused = false;            // The disk budget had no room for its spill.
@@ -43,7 +42,6 @@ enum class Step : uint8_t {
   kHoldLong,      // The same, for kLongHold.
   kHoldLast,      // The same, for kLastHold.
   kOtherSides,    // It reads others of its joined scans last, and only what is held.
-  kOlderPin,      // It takes the pin's next choice.
   kRedefined,     // It has other definitions, and so perhaps other tables.
   kAfterPause,    // It has a new head check, after a wait for origins that are down.
 };

@@ -43,12 +43,11 @@ size_t RunsUntilRefused(const Failure& failure) {
   return worker.steps.size();
 }
 
-TEST(Reruns, AJoinTriesItsOtherSidesBeforeAnOlderVersionOfItsPin) {
+TEST(Reruns, AJoinTriesItsOtherSidesAndNoOtherVersion) {
   const Error offline = Missing(Reason::kOriginsUnreachable);
-  FakeWorker worker{{{.error = offline, .pin_has_more = true, .has_other_sides = true},
-                     {.error = offline, .pin_has_more = true}}};
-  EXPECT_TRUE(worker.Run().ok());
-  EXPECT_EQ(worker.steps, (Steps{kFirst, kOtherSides, kOlderPin}));
+  FakeWorker worker{{{.error = offline, .has_other_sides = true}, {.error = offline}}};
+  EXPECT_FALSE(worker.Run().ok());
+  EXPECT_EQ(worker.steps, (Steps{kFirst, kOtherSides}));
 }
 
 TEST(Reruns, AQueryWhoseOwnFillsHadTheRoomRunsOnceAsASeries) {
@@ -66,12 +65,11 @@ TEST(Reruns, EachFailureHasItsStep) {
       {.error = Missing(Reason::kOutOfMemory), .worker_crowded = true},
       {.error = Overtaken()},
       {.error = Fail(Code::kStale, Reason::kVersionExpired, "expired"), .latest_expired = true},
-      {.error = Missing(Reason::kNotHere), .pin_has_more = true},
       {.error = Missing(Reason::kHoldersDown)},
   }};
   EXPECT_TRUE(worker.Run().ok());
   EXPECT_EQ(worker.steps, (Steps{kFirst, kCorrectGuess, kNewWorker, kNewWorker, kAlone, kAskAgain,
-                                 kAskAgain, kOlderPin, kAfterPause}));
+                                 kAskAgain, kAfterPause}));
 }
 
 TEST(Reruns, AFailureThatWouldRecurIsFinal) {
@@ -80,14 +78,6 @@ TEST(Reruns, AFailureThatWouldRecurIsFinal) {
   EXPECT_EQ(RunsUntilRefused({Missing(Reason::kNotHere)}), 1);
   EXPECT_EQ(RunsUntilRefused({Fail(Code::kStale, Reason::kVersionExpired, "expired")}), 1);
   EXPECT_EQ(RunsUntilRefused({.error = Missing(Reason::kHoldersDown), .query_age = 15s}), 1);
-}
-
-TEST(Reruns, OnlyChunksThatCannotBeFetchedLeadToAPinsOlderVersion) {
-  for (const auto reason : {Reason::kOutOfMemory, Reason::kNoWorker, Reason::kHostBusy,
-                            Reason::kReaderStalled, Reason::kDiskError}) {
-    EXPECT_EQ(RunsUntilRefused({.error = Missing(reason), .pin_has_more = true}), 1);
-  }
-  EXPECT_EQ(RunsUntilRefused({.error = Missing(Reason::kWorkerLost), .pin_has_more = true}), 4);
 }
 
 TEST(Reruns, NothingRunsAgainOnceTheAnswerHasBegun) {

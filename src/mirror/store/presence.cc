@@ -338,6 +338,18 @@ Result<std::vector<format::Token>> Presence::ListRoots(const std::string& table)
   return roots;
 }
 
+Result<std::vector<format::Token>> Presence::ListNewestRoots() {
+  std::vector<format::Token> roots;
+  LACUNA_TRY(Read([&](Database& database) {
+    return database.Query(
+        "SELECT table_name, max(number), id FROM pages WHERE number > 0 GROUP BY table_name",
+        [&](const SqlRow& row) {
+          roots.push_back({std::string(row.Bytes(0)), row.Uint(1), row.Hash(2)});
+        });
+  }));
+  return roots;
+}
+
 Result<std::optional<Digest>> Presence::FindRoot(const std::string& table, uint64_t number) {
   std::optional<Digest> id;
   LACUNA_TRY(Read([&](Database& database) {

@@ -144,6 +144,7 @@ class Presence {
   bool MayHaveFilesOf(const std::string& table) const;
   // The tables that have a file or a root.
   Result<std::vector<std::string>> ListTableNames();
+  Result<std::vector<format::Token>> ListNewestRoots();
 
   // Lets FindPlaces see the places of the last Write, which must have succeeded.
   void ShowPlaces(const Update& update);

@@ -1,4 +1,4 @@
-"""A pin with several versions gives an older one only if the newest can't be read."""
+"""A pin with several versions stands for the newest, whatever the host holds."""
 
 import contextlib
 import shutil
@@ -47,13 +47,15 @@ def test_holders_that_are_down_for_a_moment_do_not_move_a_pin(make_cluster, lack
     assert reply["versions"]["t"] == newest
 
 
-def test_each_pin_falls_back_only_for_what_it_lacks_itself(make_cluster):
+def test_a_pin_whose_newest_version_lacks_a_column_offers_its_older_token(make_cluster):
     cluster = make_cluster(follow=False)
     _, held = pin_twice(cluster, "t", "one")
     older, _ = pin_twice(cluster, "u", "two", "ab")
     cluster.origin.kill()
     reply = cluster.host.query(JOIN, "--at=t@one", "--at=u@two")
-    assert reply["versions"] == {"t": held, "u": older}
+    assert refusal(reply) == ("missing", "origins_unreachable")
+    assert f"--at {older}" in reply["message"]
+    assert cluster.host.query(JOIN, at=["t@one", older])["versions"] == {"t": held, "u": older}
 
 
 @pytest.mark.parametrize("at", [[], ["--at=t@2"]], ids=["latest", "named"])
@@ -143,6 +145,21 @@ def test_a_pin_does_not_move_to_a_version_that_a_fetch_compares_with(cluster, tm
     assert host.query("FROM t", at="monday")["versions"] == {"t": first}
     assert len(host.rows("FROM t AT (VERSION => 2) EXCEPT ALL FROM t", at="monday")) == 100
     assert "t@1, with --at monday" in host.query("FROM t")["message"]
+
+
+@pytest.mark.parametrize("offline", [False, True])
+def test_a_hole_in_a_pin_is_not_answered_by_a_version_without_those_rows(
+    make_cluster, tmp_path, offline
+):
+    cluster = make_cluster(follow=False)
+    for day in (1, 2):
+        append_day(cluster, tmp_path, day)
+        cluster.host.run("fetch", "SELECT day, price FROM t", "--pin=week")
+    if offline:
+        cluster.origin.stop()
+    flags = [] if offline else ["--fetch-limit=1"]
+    reply = cluster.host.query("SELECT sum(size) FROM t WHERE day = 2", *flags, at="week")
+    assert refusal(reply) == ("missing", "origins_unreachable" if offline else "fetch_limit")
 
 
 def test_a_pin_does_not_fall_back_on_where_its_rows_since_began(make_cluster, tmp_path):
