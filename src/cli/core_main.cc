@@ -9,7 +9,7 @@ int main(int argc, char** argv) {
   using namespace lacuna::cli;
   StartLogging();
   if (argc == 2 && argv[1] == lacuna::host::kTemplateFlag) return lacuna::host::RunTemplate();
-  if (argc == 3 && argv[1] == kDecoderFlag) return RunDecoder(argv[2]);
+  if (argc == 3 && argv[1] == kDecoderFlag) RunDecoder(argv[2]);
   CLI::App app("Answers SQL from partial local copies of large Parquet tables.", "lacuna");
   AddAllCommands(app);
   return RunProgram(app, argc, argv);

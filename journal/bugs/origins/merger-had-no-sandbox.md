@@ -16,6 +16,9 @@ environment. The decoder calls the workers' `Confine` before it reads a byte, an
 | Fork without exec | The key is in memory by then, and a bucket's keys are in the environment |
 | A decoder that serves many merges | One bad file would reach the others |
 
+Our first decoder confined only its main thread. The test looks at every thread, and found one more, which shared its
+memory. So it now forks first, as a worker does.
+
 **Cost.** One start of the program for each merge, and one more copy of the output within the temporary folder.
 
 **Left.** A decoder that is taken over can forge its own merge's rows, as its publisher could anyway. Without Landlock

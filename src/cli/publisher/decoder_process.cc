@@ -2,7 +2,11 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
+#include <cerrno>
+#include <csignal>
 #include <cstdlib>
 
 #include "base/resident_memory.h"
@@ -28,13 +32,32 @@ std::vector<std::string> HarmlessEnvironment() {
   return kept;
 }
 
+// Libraries start threads as they load, which Confine would not reach. So it goes on in a copy of
+// this process that has only the calling thread, and this one just waits for that.
+Status LeaveOtherThreadsBehind() {
+  const pid_t parent = ::getpid();
+  const pid_t child = ::fork();
+  if (child < 0) return SystemError(errno, "start", "a decoder");
+  if (int status = -1; child > 0) {
+    while (::waitpid(child, &status, 0) < 0 && errno == EINTR) {
+    }
+    std::_Exit(status == 0 ? EXIT_SUCCESS : EXIT_FAILURE);
+  }
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (::getppid() != parent) std::_Exit(EXIT_FAILURE);
+  return {};
+}
+
 Status Decode(const Path& scratch) {
   LACUNA_ASSIGN(const auto exchange, PosixFileSystem().Open("/proc/self/fd/0", OpenMode::kWrite));
   query::InputParquet::Context();  // The engine reads the machine's limits as it starts.
   host::LoadTimeZones();
   host::DieFirstWithoutMemory();
   // A sanitizer's report needs the program's files.
-  if (!kSanitized) LACUNA_TRY(host::Confine(scratch, scratch));
+  if (!kSanitized) {
+    LACUNA_TRY(LeaveOtherThreadsBehind());
+    LACUNA_TRY(host::Confine(scratch, scratch));
+  }
   ::prctl(PR_SET_NAME, "lacuna-decoder");
   return publish::DecodeMerge(*exchange, query::RewriteFile,
                               {.inspect = query::InspectFile,
@@ -55,10 +78,10 @@ Status DecodeInChild(int exchange, const Path& scratch) {
               "the process that decodes the files ended early, so they stay as they are");
 }
 
-int RunDecoder(const Path& scratch) {
+void RunDecoder(const Path& scratch) {
   const Status decoded = Decode(scratch);
   if (!decoded) spdlog::error("a merge's decoder failed: {}", decoded.error().message);
-  return decoded ? EXIT_SUCCESS : EXIT_FAILURE;
+  std::_Exit(decoded ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
 }  // namespace lacuna::cli

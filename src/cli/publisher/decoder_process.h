@@ -15,6 +15,6 @@ inline constexpr std::string_view kDecoderFlag = "--merge-decoder";
 Status DecodeInChild(int exchange, const Path& scratch);
 
 // The child's whole life. It is confined as a host's workers are, before it reads a byte.
-int RunDecoder(const Path& scratch);
+[[noreturn]] void RunDecoder(const Path& scratch);
 
 }  // namespace lacuna::cli

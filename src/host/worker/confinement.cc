@@ -79,6 +79,8 @@ std::vector<Proviso> Provisos() {
           {SYS_fcntl, 1, F_SETFD},
           {SYS_fcntl, 1, F_GETFL},
           {SYS_fcntl, 1, F_SETFL},
+          // The engine locks a file that it writes.
+          {SYS_fcntl, 1, F_SETLK},
           {SYS_clone, 0, CLONE_THREAD, CLONE_THREAD},
           {SYS_prctl, 0, PR_SET_NAME},
           {SYS_prlimit64, 0, 0},

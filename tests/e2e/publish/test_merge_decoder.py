@@ -17,15 +17,21 @@ pytestmark = pytest.mark.release_only  # A sanitizer's build is not confined.
 ROWS = 200_000
 
 
+def descendants(pid):
+    for children in Path(f"/proc/{pid}/task").glob("*/children"):
+        for child in children.read_text().split():
+            yield child
+            yield from descendants(child)
+
+
 def caught_decoder(merger):
     """Stops it while it decodes. None if the merger ends without having had one."""
     while merger.poll() is None:
         with contextlib.suppress(OSError):
-            for children in Path(f"/proc/{merger.pid}/task").glob("*/children"):
-                for pid in children.read_text().split():
-                    if Path(f"/proc/{pid}/comm").read_text() == "lacuna-decoder\n":
-                        os.kill(int(pid), signal.SIGSTOP)
-                        return Path(f"/proc/{pid}")
+            for pid in descendants(merger.pid):
+                if Path(f"/proc/{pid}/comm").read_text() == "lacuna-decoder\n":
+                    os.kill(int(pid), signal.SIGSTOP)
+                    return Path(f"/proc/{pid}")
     return None
 
 
