@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "format/tree/tree.h"
 #include "host/freshness/versions.h"
+#include "host/wire/request_memory.h"
 #include "net/listing.h"
 
 namespace lacuna::host {
@@ -27,15 +28,29 @@ struct Known {
   }
 };
 
-std::optional<Known> Recollect(const Parts& parts, const std::string& table) {
+using RootTest = std::function<bool(const format::Root&)>;
+
+// The newest version whose root is held, and `will_do`.
+std::optional<Known> Recollect(const Parts& parts, const std::string& table,
+                               const RootTest& will_do = {}) {
   std::vector<format::Token> tokens;
   const std::optional<Heard::Confirmed> confirmed = parts.heads.heard().LastConfirmed(table);
   if (confirmed) tokens.push_back(confirmed->token);
-  if (const auto newest = parts.heads.heard().NewestKnown(table)) tokens.push_back(*newest);
+  // Of a version that it has only heard of, the host has nothing but the root.
+  if (const auto newest = parts.heads.Likeliest(table)) {
+    const std::optional<Digest>& files = newest->root->tree.files;
+    const bool has_confirmed = confirmed && parts.mirror.GetRoot(table, confirmed->token.root);
+    if (!has_confirmed || !files || parts.mirror.GetPage(table, *files))
+      tokens.push_back(newest->token);
+  }
   for (const auto& [name, token] : Pins(parts.heads, {}).Of(table)) tokens.push_back(token);
+  if (will_do) {
+    if (const auto held = parts.mirror.HeldVersions(table))
+      tokens.insert(tokens.end(), held->begin(), held->end());
+  }
   std::ranges::stable_sort(tokens, std::greater(), &format::Token::number);
   for (const format::Token& token : tokens) {
-    if (auto root = parts.mirror.GetRoot(table, token.root)) {
+    if (auto root = parts.mirror.GetRoot(table, token.root); root && (!will_do || will_do(*root))) {
       const bool was_latest = confirmed && confirmed->token == token;
       return Known{std::move(root), was_latest ? std::optional(confirmed->age) : std::nullopt};
     }
@@ -98,13 +113,15 @@ struct Opened {
 };
 
 // `at` is as for a query, or a bare number.
-Result<Opened> Open(const Call& call, const std::string& table, std::string at) {
+Result<Opened> Open(const Call& call, const std::string& table, std::string at,
+                    const RootTest& will_do_offline = {}) {
   if (at.empty()) {
     const std::optional<Known> known = Recollect(call.parts, table);
     const auto heads = call.parts.heads.PinLatest({&table, 1}, LimitFor(call, known.has_value()));
     if (heads.ok()) return Opened{heads->front().root};
-    if (known && IsSilence(heads.error())) return Opened{known->root, known->Label()};
-    return heads.error();
+    if (!known || !IsSilence(heads.error())) return heads.error();
+    const Known best = Recollect(call.parts, table, will_do_offline).value_or(*known);
+    return Opened{best.root, best.Label()};
   }
   if (at.find_first_not_of("0123456789") == std::string::npos) at = table + '@' + at;
   LACUNA_ASSIGN(const NamedVersions named,
@@ -117,6 +134,29 @@ Result<Opened> Open(const Call& call, const std::string& table, std::string at) 
   LACUNA_ASSIGN(const auto pinned,
                 Versions(call.parts.heads, named, hindsight, call.stop).Pin({&table, 1}));
   return Opened{pinned.front().root};
+}
+
+bool HoldsPagesBelow(mirror::Mirror& mirror, const std::string& table, const Digest& top) {
+  const format::PagePtr page = mirror.GetPage(table, top);
+  return page && std::ranges::all_of(page->children(), [&](const format::Page::Child& child) {
+           return HoldsPagesBelow(mirror, table, child.page);
+         });
+}
+
+// A listing is made whole in memory, so large ones take turns.
+Result<std::shared_ptr<void>> AwaitMemoryToList(const Call& call, const format::Root& root) {
+  constexpr uint64_t kBytesPerFile = 2048;
+  constexpr uint64_t kBytesPerBounds = 32;
+  constexpr uint64_t kUncountedBytesMax = 256 << 10;
+  constexpr Duration kPatience = std::chrono::seconds(30);
+  RequestMemory& memory = call.parts.request_memory;
+  const uint64_t bytes =
+      root.tree.summary.files * (kBytesPerFile + (kBytesPerBounds * root.columns.size()));
+  for (const Deadline give_up = After(kPatience);;) {
+    auto room =
+        memory.Reserve(bytes > kUncountedBytesMax ? std::min(bytes, memory.bytes_max()) : 0);
+    if (room.ok() || call.stop.stop_requested() || Clock::now() > give_up) return room;
+  }
 }
 
 class FilledPages final : public format::PageSource {
@@ -185,7 +225,11 @@ Status ListFiles(const Call& call) {
   const std::string at = call.request.Text("at");
   const std::string prefix = call.request.Text("prefix");
   LACUNA_ASSIGN(const std::string table, TableOf(call));
-  LACUNA_ASSIGN(const Opened opened, Open(call, table, at));
+  const auto has_its_list = [&](const format::Root& root) {
+    return !root.tree.files || HoldsPagesBelow(call.parts.mirror, table, *root.tree.files);
+  };
+  LACUNA_ASSIGN(const Opened opened, Open(call, table, at, has_its_list));
+  LACUNA_ASSIGN(const auto memory, AwaitMemoryToList(call, *opened.root));
   FilledPages pages(call, table);
   auto files = format::ListFiles(opened.root->tree, pages);
   if (!files.ok())

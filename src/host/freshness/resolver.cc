@@ -33,9 +33,10 @@ Result<Pinned> Resolver::Pin(const format::VersionName& name, const net::Limit& 
     LACUNA_ASSIGN(token, recalled ? CheckNumber(*recalled, limit) : AskNumber(name, limit));
   }
   if (!disputed && mirror_.GetRoot(name.table, token->root) == nullptr) {
+    const std::optional<format::Token> meaning = heard_.Meaning(name.ToString());
     LACUNA_TRY(ForgetHistoryIfDiscarded(name.table, limit.stop));
+    heard_.NoteMeaning(name.ToString(), meaning);
   }
-  if (name.number == 0) heard_.NoteMeaning(name.ToString(), *token);
   LACUNA_ASSIGN(auto root, inquiries_.LoadRoot(*token, limit.stop));
   if (disputed) {
     // Either history may be discarded while this host is offline.
@@ -60,12 +61,23 @@ Result<format::Token> Resolver::AskTagOrTime(const format::VersionName& name,
   std::optional<format::Token> known = heard_.Meaning(text);
   if (!known) known = of_pins;
   net::HeadsRequest request = Inquiries::RequestAt(name);
-  request.tables.push_back({name.table});
+  const auto floor = name.time_ms ? mirror_.floor().Get(name.table) : std::optional<mirror::Head>();
+  const std::optional<mirror::Head> seen = floor.ok() ? *floor : std::nullopt;
+  const int64_t heeded_ms = mirror_.floor().Heeded(name.table);
+  request.tables.push_back({name.table, seen ? std::optional(seen->token) : std::nullopt});
   // It may have been removed or have expired, or be of a history that was discarded.
   const auto ask = [&](const net::Limit& within) { return tier_.Heads(request, within); };
   const Result<net::HeadsReply> reply =
       known ? brief_asks_.Ask(limit.stop, ask, BriefAsks::Stake::kVersion)
             : inquiries_.AskAt(request, limit);
+  // Origins that have gone back can't say what was the latest at a time, until that is accepted.
+  if (seen && reply.ok() && !reply->tables.front().descends && reply->accepted_ms <= heeded_ms) {
+    return Fail(Code::kStale, Reason::kHistoryDiverged,
+                "this host has seen {} as the latest, which the origins no longer have, so they "
+                "can't say which version {} is; if they were meant to go back, run `lacuna "
+                "accept-history {}`",
+                seen->token.ToString(), text, name.table);
+  }
   // That a table was dropped says nothing of the tag, which still names the others.
   if (reply.ok() ? !reply->tables.front().dropped : reply.error().reason == Reason::kNoSuchTag) {
     const bool names_one = reply.ok() && reply->tables.front().version;
@@ -91,6 +103,7 @@ Result<format::Token> Resolver::AskTagOrTime(const format::VersionName& name,
                 name.table);
   }
   if (version->expired) return Expired(*version);
+  heard_.NoteMeaning(text, version->token);
   return version->token;
 }
 

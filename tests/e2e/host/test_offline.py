@@ -112,7 +112,7 @@ def test_a_pinned_maximum_with_a_proven_filter_answers_offline(cluster, tmp_path
     assert cluster.host.query(sql, at="trip").get("rows") == [[249_815]]
 
 
-def test_a_pin_that_was_added_to_answers_from_the_version_that_has_the_chunks(cluster):
+def test_a_pin_that_was_added_to_keeps_its_older_version_under_its_token(cluster):
     host, data, later = cluster.host, numbers(2), numbers(2, seed=1)
     of_b = "SELECT sum(b), count(*) FROM t"
     first = publish(cluster, data)
@@ -122,7 +122,8 @@ def test_a_pin_that_was_added_to_answers_from_the_version_that_has_the_chunks(cl
     assert host.status()["pins"][0]["versions"] == [second, first]
     cluster.origin.kill()
     assert host.rows(of_b, at="week") == sum_of(later, column="b")
-    assert host.rows(SUM, at="t@week") == sum_of(data)
+    assert f"--at {first}" in host.query(SUM, at="t@week")["message"]
+    assert host.rows(SUM, at=first) == sum_of(data)
     assert host.query("SELECT sum(id) FROM t", at="week")["refused"] == "missing"
 
 

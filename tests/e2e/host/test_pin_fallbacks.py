@@ -153,7 +153,8 @@ def test_a_hole_in_a_pin_is_not_answered_by_a_version_without_those_rows(
 ):
     cluster = make_cluster(follow=False)
     for day in (1, 2):
-        append_day(cluster, tmp_path, day)
+        columns = {"day": [day] * 3, "price": [1, 2, day], "size": [5, 7, day]}
+        cluster.publish("t", write(tmp_path / f"{day}.parquet", **columns))
         cluster.host.run("fetch", "SELECT day, price FROM t", "--pin=week")
     if offline:
         cluster.origin.stop()

@@ -150,11 +150,13 @@ def test_a_pin_answers_a_join_from_versions_that_belong_together(tables):
         tables.alone(table)
         host.run("fetch", sql, "--pin=trip")
     go_offline(tables.cluster)
-    for sql, wanted in ((JOIN, ["a@2", "b@1"]), (OTHER_JOIN, ["a@3", "b@3"])):
-        versions = host.query(sql, at="trip")["versions"]
-        assert [versions[table][:3] for table in "ab"] == wanted
+    versions = host.query(OTHER_JOIN, at="trip")["versions"]
+    assert [versions[table][:3] for table in "ab"] == ["a@3", "b@3"]
+    assert refusal(host.query(JOIN, at="trip")) == ("missing", "origins_unreachable")
+    assert host.rows(JOIN, at=["a@2", "b@1"]) == [[1, 1]]
+    tables.cluster.origin.start()
     late = "SELECT (SELECT max(x) FROM a), (SELECT max(x) FROM query_table('b' || ''))"
-    assert host.rows(late, at="trip") == host.rows(JOIN, at="trip") == [[1, 1]]
+    assert host.rows(late, at="trip") == host.rows(JOIN, at="trip") == [[2, 2]]
 
 
 @pytest.mark.parametrize("named", [False, True], ids=["latest", "by token"])
