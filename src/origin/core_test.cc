@@ -129,6 +129,15 @@ TEST_F(CoreTest, TheRootsOfABatchThatACrashCutShortDoNotKeepADroppedTable) {
   EXPECT_FALSE(Stored(1));
 }
 
+TEST_F(CoreTest, ALoneOriginsCatalogRebuildsALedgerOfAnyLength) {
+  for (uint64_t number = 0; number < kRecordsInCatalog + 3; ++number) Replace();
+  Lose("ledger.db");
+  Start();
+  ASSERT_OK(core_->catalog().Refresh());
+  ASSERT_OK(core_->ledger().current());
+  EXPECT_EQ(Head().token.number, kRecordsInCatalog + 3);
+}
+
 TEST_F(CoreTest, ACommitOnAnotherParentConflicts) {
   Replace();
   Root rival = RollbackTo(1);

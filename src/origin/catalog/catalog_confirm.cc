@@ -215,6 +215,7 @@ Status Catalog::Confirm(const Mark& mark) {
 }
 
 void Catalog::Trim(const std::string& table, uint64_t head, Change& change) const {
+  if (peers_.lone()) return;  // Its catalog is the second copy of its ledger.
   const MutexLock lock(mutex_);
   const auto confirmed = confirmed_.find(table);
   if (confirmed == confirmed_.end()) return;

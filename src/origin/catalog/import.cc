@@ -120,8 +120,10 @@ Status LeaveOutWhatIsThere(const Ledger& ledger, const Contents& catalog, Summar
 Result<bool> WriteImport(CatalogStore& store, StoreSession session, const Ledger& ledger,
                          const Contents& catalog, const Summary& summary) {
   if (summary.tables.empty() && summary.tags.empty()) return true;
+  // A lone origin has no roster, and its catalog keeps every record.
+  const uint64_t records_max = ledger.roster().seats.empty() ? UINT64_MAX : kRecordsInCatalog;
   for (const auto& [table, state] : summary.tables) {
-    const uint64_t first = state.head - std::min(state.head, kRecordsInCatalog) + 1;
+    const uint64_t first = state.head - std::min(state.head, records_max) + 1;
     const auto read = std::bind_front(&Ledger::Staged, &ledger, table);
     auto sent =
         SendAhead(store, session, table, catalog.summary.StateOf(table), {first, state.head}, read);
