@@ -305,6 +305,9 @@ Entries MergedEntries(std::span<const format::FooterPtr> inputs) {
     const Described described(first.bytes());
     entries = described.entries;
     for (const std::string& key : differing) entries.erase(key);
+    // The first input's range does not describe the merged rows, even if it is as long.
+    if (const auto pandas = entries.find(std::string(kPandasKey)); pandas != entries.end())
+      pandas->second = PandasEntryWithoutNamedRange(pandas->second);
     // Only Arrow's entry tells a duration from a number, so a file with one can't do without it.
     const bool has_durations = std::ranges::any_of(first.columns(), [](const auto& column) {
       return column.type.find("DURATION") != std::string::npos;

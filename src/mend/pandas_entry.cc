@@ -81,6 +81,14 @@ std::string PandasEntryWithoutOrder(std::string_view entry) {
   return json->dump(-1, ' ', true);
 }
 
+std::string PandasEntryWithoutNamedRange(std::string_view entry) {
+  std::optional<Json> json = Parse(entry);
+  const auto is_named = [](const Json& index) { return !TextOf(index, "name").empty(); };
+  if (!json || std::ranges::none_of((*json)["index_columns"], is_named)) return std::string(entry);
+  EraseRanges(*json);
+  return json->dump(-1, ' ', true);
+}
+
 std::map<std::string, std::string> PandasZones(std::string_view entry) {
   std::map<std::string, std::string> zones;
   const std::optional<Json> json = Parse(entry);

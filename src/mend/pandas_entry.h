@@ -21,6 +21,9 @@ std::string ComparablePandasEntry(std::string_view entry);
 // With no column's categories marked as ordered.
 std::string PandasEntryWithoutOrder(std::string_view entry);
 
+// Without an index that is a range with a name, which readers take for a column if its length fits.
+std::string PandasEntryWithoutNamedRange(std::string_view entry);
+
 // By column. fastparquet records them nowhere else.
 std::map<std::string, std::string> PandasZones(std::string_view entry);
 

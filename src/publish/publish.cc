@@ -14,7 +14,11 @@ Result<Outcome> Publish(Table& table, const PublishRequest& request, const Works
   LACUNA_TRY(publication.Prepare());
   const bool named = !request.commit_id.empty();
   const auto run = [&](const Digest& contents) {
-    return Run(net::kCommitVerb, request.commit_id, publication.CommandDigest(), contents);
+    const Digest words = publication.CommandDigest();
+    Run own(net::kCommitVerb, request.commit_id, words, contents);
+    for (const auto& reading : publication.OtherReadings())
+      own.AlsoKnowAs(words, publication.ContentsDigest(reading));
+    return own;
   };
   // What stands in the way of a retry may be its own first attempt, or a later correction of it.
   LACUNA_ASSIGN(const bool retry, request.amend ? Result<bool>(false) : run({}).MayBeRetry(table));

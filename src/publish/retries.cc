@@ -7,7 +7,6 @@
 #include "format/new_table.h"
 #include "format/tree/tree.h"
 #include "publish/head/history.h"
-#include "publish/input/reencoding.h"
 
 namespace lacuna::publish {
 namespace {
@@ -77,8 +76,14 @@ Result<bool> IsDone(const Ask& ask, const Snapshot& head, const net::Version& ea
   });
 }
 
+bool HasRequest(const Ask& ask, const net::Receipt& earlier) {
+  return earlier.request == ask.request ||
+         (ask.is_other_reading && ask.is_other_reading(earlier.request));
+}
+
 // Whether a run without an id can only be the retry of the one that made that version.
 Result<bool> IsPlainRetry(const Ask& ask, const Snapshot& head, const net::Version& earlier) {
+  if (ask.may_read_the_clock) return IsDone(ask, head, earlier);
   const uint64_t number = earlier.token.number;
   const Since too_much = ask.reaches_later_rows ? Since::kAppends : Since::kOtherCommits;
   LACUNA_ASSIGN(const Since since, CommitsSince(ask.part.table, number, head.version, too_much));
@@ -92,10 +97,12 @@ Result<bool> IsSameRequest(const Ask& ask, const Snapshot& head, const net::Rece
                            const net::Version& version) {
   // Commits of 0.2.0 have no record of their request.
   if (earlier.request.empty() && !ask.crosses_drops) return IsDone(ask, head, version);
-  if (earlier.request != ask.request) return false;
-  if (!ask.keeps_encoding || version.expired) return true;
-  LACUNA_ASSIGN(const Snapshot then, ask.part.table.Open(version));
-  return ask.keeps_encoding == then.root.properties.contains(kKeepEncodingProperty);
+  if (!HasRequest(ask, earlier)) return false;
+  if (ask.settings.empty() || version.expired) return true;
+  LACUNA_ASSIGN(Snapshot then, ask.part.table.Open(version));
+  return std::ranges::all_of(ask.settings, [&](const auto& setting) {
+    return then.root.properties[setting.first] == setting.second;
+  });
 }
 
 Result<Outcome> Repeat(const Ask& ask, const Run& run, const Snapshot& head,
@@ -106,7 +113,9 @@ Result<Outcome> Repeat(const Ask& ask, const Run& run, const Snapshot& head,
     LACUNA_ASSIGN(const bool is_same, IsSameRequest(ask, head, earlier, version));
     if (!is_same) return IdInUse(table, earlier);
   } else {
-    LACUNA_ASSIGN(const bool is_retry, IsPlainRetry(ask, head, version));
+    // An open run is found by its files, and may have had other options.
+    const bool is_alike = earlier.request.empty() || HasRequest(ask, earlier) || !ask.lists.empty();
+    LACUNA_ASSIGN(const bool is_retry, (is_alike ? IsPlainRetry : IsDone)(ask, head, version));
     if (!is_retry)
       return RetryInDoubt(earlier, std::format("made {}@{}", table.name(), earlier.number));
   }

@@ -25,13 +25,17 @@ struct Ask {
   JointPart part;
   // What its id stands for: see format/request.h. For a rollback, the operation.
   std::string request;
-  // If the command says so. `request` leaves it out, since a retry need not say it again.
-  std::optional<bool> keeps_encoding;
+  // Whether the same command, on other columns, may have recorded that instead. Optional.
+  std::function<bool(const std::string& request)> is_other_reading;
+  // The properties that the command sets and `request` leaves out, since a retry need not say them
+  // again. An empty value unsets one.
+  std::map<std::string, std::string> settings;
   std::map<std::string, Digest> files;  // that it gives the table, by name
   std::vector<GivenList> lists;         // of the whole commit
   // Whether it would also take out rows that were appended after it, if it were made again,
   // other than by the names below.
   bool reaches_later_rows = false;
+  bool may_read_the_clock = false;  // So it may take other rows of the very same table.
   // The names that its removals stand for in that version. Optional.
   std::function<Result<std::set<std::string>>(const format::Root&)> removed_names;
   // Whether a head still has what an earlier run did, where the drafter can't tell. Optional.

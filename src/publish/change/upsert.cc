@@ -64,6 +64,11 @@ Result<std::vector<const StagedFile*>> FindInForce(
     Table& table, const format::Root& draft, const Change& change,
     const std::map<const StagedFile*, Published>& records, const Workspace& workspace) {
   std::vector<const StagedFile*> whole;
+  // A column that the change starts may get values from any of them.
+  const auto is_new = [&](const std::string& name) {
+    return format::FindColumn(draft.columns, name) == nullptr;
+  };
+  if (std::ranges::any_of(change.columns.add, is_new)) return whole;
   uint64_t rows = 0;
   for (const auto& [file, record] : records) {
     LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&record.name, 1}));
@@ -94,16 +99,27 @@ Status CheckOneRowEach(const format::KeySet& keys, std::vector<uint32_t> matched
       WithCommas(std::ranges::count(matched, *twice)), keys.TextOf(*twice));
 }
 
-bool Supplies(const StagedFile& file, const format::Column& column, uint64_t version) {
-  const auto is_it = [&](const std::string& name) { return column.IsStoredAs(name, version); };
-  return std::ranges::any_of(file.schema->columns, is_it, &format::FileFacts::Column::name) ||
-         std::ranges::any_of(file.entry.partition, is_it, &format::PartitionValue::column);
-}
-
-bool IsEdited(const format::Column& column, const ColumnEdits& edits) {
-  const auto is_it = std::bind_front(format::SameColumnName, column.name);
-  return std::ranges::any_of(edits.drop, is_it) ||
-         std::ranges::any_of(std::views::keys(edits.rename), is_it);
+// The column, or one of its struct's fields, that the file gives no values for. Empty if there is
+// none.
+std::string FindLacking(const StagedFile& file, const format::Column& column, uint64_t version,
+                        const ColumnEdits& edits) {
+  const auto is_it = [&](const std::string& name) {
+    return column.IsStoredAs(name, version) ||
+           std::ranges::any_of(edits.rename, [&](const auto& rename) {
+             return column.IsStoredAs(rename.first, version) &&
+                    format::SameColumnName(rename.second, name);
+           });
+  };
+  if (std::ranges::any_of(file.entry.partition, is_it, &format::PartitionValue::column)) return "";
+  const auto own =
+      std::ranges::find_if(file.schema->columns, is_it, &format::FileFacts::Column::name);
+  if (own == file.schema->columns.end()) return column.name;
+  const std::vector<std::string> given = format::PathsIn(column.name, own->type);
+  if (given.size() == 1) return "";  // A column of only nulls has no fields.
+  for (const std::string& path : format::PathsIn(column.name, column.type)) {
+    if (std::ranges::none_of(given, std::bind_front(format::SameColumnName, path))) return path;
+  }
+  return "";
 }
 
 }  // namespace
@@ -184,20 +200,23 @@ Status CheckUpsertLosesNothing(Table& table, const format::Root& draft, const Ch
   const std::vector<std::string> names(matching.begin(), matching.end());
   LACUNA_ASSIGN(const auto holders, format::FindFiles(draft.tree, table, names));
   for (const format::Column& column : draft.columns) {
-    const auto lacking = std::ranges::find_if(upsert.files, [&](const StagedFile& file) {
-      return !file.allow_column_changes && file.entry.live_rows() > 0 &&
-             !Supplies(file, column, draft.number);
-    });
     const auto has_values = [&](const std::optional<format::NamedFile>& holder) {
       return holder && format::HasValues(holder->entry.BoundsOf(column));
     };
-    if (lacking == upsert.files.end() || IsEdited(column, upsert.columns) ||
+    if (std::ranges::any_of(upsert.columns.drop,
+                            std::bind_front(format::SameColumnName, column.name)) ||
         std::ranges::none_of(holders, has_values))
       continue;
-    return Fail(Code::kConflict, Reason::kColumnsChanged,
-                "{} lacks the column '{}', and an upsert replaces whole rows; add that column, or "
-                "--allow-column-changes to make it null in those rows [columns_changed]",
-                lacking->source.string(), Printable(column.name));
+    for (const StagedFile& file : upsert.files) {
+      if (file.allow_column_changes || file.entry.live_rows() == 0) continue;
+      const std::string lacking = FindLacking(file, column, draft.number, upsert.columns);
+      if (lacking.empty()) continue;
+      return Fail(
+          Code::kConflict, Reason::kColumnsChanged,
+          "{} lacks the column '{}', and an upsert replaces whole rows; add that column, or "
+          "--allow-column-changes to make it null in those rows [columns_changed]",
+          file.source.string(), Printable(lacking));
+    }
   }
   return {};
 }

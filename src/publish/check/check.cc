@@ -10,6 +10,7 @@
 #include "mend/mend.h"
 #include "publish/change/advice.h"
 #include "publish/change/change.h"
+#include "publish/check/doubled_keys.h"
 #include "publish/check/doubles.h"
 #include "publish/check/exported_twins.h"
 #include "publish/check/lost_folders.h"
@@ -226,6 +227,7 @@ Result<std::vector<Finding>> Check(Table& table, const Snapshot& snapshot,
     if (!column.type_chosen) CheckFolderValues(table, column, files, findings);
   }
   LACUNA_TRY(CheckDoubles(table, snapshot, files, workspace, findings));
+  LACUNA_TRY(FindDoubledKeys(table, snapshot.root, files, workspace, findings));
   FindExportedTwins(table, snapshot.root, files, findings);
   LACUNA_TRY(FindLostFolders(table, snapshot.root, files, findings));
   LACUNA_TRY(FindMisplaced(table, snapshot.root, files, findings));

@@ -200,13 +200,23 @@ Ask Publication::AsAsk() const {
     return DraftOn(head, problems);
   };
   const auto is_folder = [](const std::string& name) { return name.ends_with('/'); };
-  Ask ask{
-      .part = {table_, drafter},
-      .request = change_.remarks.at(format::kRequestRemark),
-      .keeps_encoding = request_.keep_encoding,
-      .lists = change_.lists,
-      .reaches_later_rows = change_.replace_all || change_.deletes() ||
-                            (change_.based_on && std::ranges::any_of(asked_removals_, is_folder))};
+  Ask ask{.part = {table_, drafter},
+          .request = change_.remarks.at(format::kRequestRemark),
+          .is_other_reading =
+              [this](const std::string& request) {
+                return std::ranges::any_of(OtherReadings(), [&](const Reading& reading) {
+                  return RequestDigest(reading) == request;
+                });
+              },
+          .lists = change_.lists,
+          .reaches_later_rows =
+              change_.replace_all || change_.deletes() || !change_.columns.drop.empty() ||
+              (change_.based_on && std::ranges::any_of(asked_removals_, is_folder)),
+          .may_read_the_clock =
+              !change_.delete_where.empty() && change_.files.empty() && change_.lists.empty()};
+  for (const char* key : {kKeepEncodingProperty, kMarksProperty}) {
+    if (change_.properties.contains(key)) ask.settings[key] = change_.properties.at(key);
+  }
   for (const StagedFile& file : change_.files) ask.files[file.entry.name] = file.published_id();
   ask.still_stands = [this](const Snapshot& head) {
     return ReplacementStands(table_, DraftAfter(table_, head).root, change_, workspace_);
@@ -366,8 +376,10 @@ Status Publication::ResolveRemovals() {
   const format::Tree& tree =
       own_.intent.rewrites && change_.based_on ? change_.based_on->tree : start_.tree;
   rules::PlaceComparer places(start_.columns, change_.columns.rename);
-  LACUNA_ASSIGN(auto expanded,
-                ExpandRemovals(tree, table_, start_, places, request_.remove, request_.replace));
+  auto meant = ExpandRemovals(tree, table_, start_, places, request_.remove, request_.replace);
+  if (!meant.ok() && meant.error().code != Code::kConflict) return meant.error();
+  if (basis_status_.ok()) basis_status_ = meant.status();
+  std::set<std::string> expanded = meant.ok() ? *std::move(meant) : std::set<std::string>();
   // A list has seen its file earlier than this command has.
   std::erase_if(expanded, [&](const std::string& name) { return staged_at_.contains(name); });
   removed_.merge(expanded);

@@ -63,7 +63,12 @@ class Publication {
 
   // Equal for two runs of the same command on files of the same names.
   Digest CommandDigest() const;
-  Digest ContentsDigest() const;
+  // The folded columns that the folders above the files' names give. Empty for those that they give
+  // now.
+  using Reading = std::optional<std::set<std::string>>;
+  // Which those are depends on the table, so an earlier run may have had any of these.
+  std::vector<Reading> OtherReadings() const;
+  Digest ContentsDigest(const Reading& reading = {}) const;
   // Equal for two runs of a job that stages the same change, whatever the table had each time.
   Digest ListsDigest() const;
 
@@ -81,7 +86,8 @@ class Publication {
   Result<bool> UploadsAgain(const StagedFile& file);
   // Fails if they did not, and the upload has not put that right.
   Status CheckMended() const;
-  // A failure if the version of --based-on has expired, and so the command can only be a retry.
+  // A failure if the command can only be a retry, since the version of --based-on has expired or
+  // its removals are refused.
   const Status& basis_status() const { return basis_status_; }
   const std::optional<Snapshot>& head() const { return head_; }
   const std::vector<StagedFile>& files() const { return change_.files; }
@@ -103,7 +109,7 @@ class Publication {
 
   // The options as they were typed, where Options() has what they stood for.
   StagedOptions AskedOptions() const;
-  std::string RequestDigest() const;
+  std::string RequestDigest(const Reading& reading = {}) const;
   Status PrepareDeletion();
   Status ChooseOrder();
   Status ResolveVersions();

@@ -3,11 +3,62 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "format/columns/partition.h"
 #include "format/request.h"
 #include "publish/command/publication.h"
 #include "publish/input/reencoding.h"
 
 namespace lacuna::publish {
+
+namespace {
+
+// Those of the folders above the file's name that may give it a column, outermost first.
+std::vector<format::PartitionValue> ValuesAbove(const StagedFile& file) {
+  Path top = file.source;
+  for ([[maybe_unused]] const Path& part : Path(file.entry.name)) top = top.parent_path();
+  std::vector<format::PartitionValue> values;
+  for (const Path& folder : top) {
+    if (auto value = format::ParsePartitionFolder(folder.native()))
+      values.push_back(*std::move(value));
+  }
+  std::erase_if(values, [&](const format::PartitionValue& value) {
+    return std::ranges::any_of(file.schema->columns,
+                               std::bind_front(format::SameColumnName, value.column),
+                               &format::FileFacts::Column::name);
+  });
+  return values;
+}
+
+std::vector<format::PartitionValue> ValuesOf(const StagedFile& file,
+                                             const Publication::Reading& reading) {
+  if (!reading) return file.entry.partition;
+  const std::vector<format::PartitionValue> above = ValuesAbove(file);
+  std::vector<format::PartitionValue> values;
+  std::ranges::copy_if(above, std::back_inserter(values), [&](const auto& value) {
+    return reading->contains(format::FoldCase(value.column));
+  });
+  std::ranges::copy_if(file.entry.partition, std::back_inserter(values),
+                       [&](const auto& value) { return std::ranges::count(above, value) == 0; });
+  return values;
+}
+
+}  // namespace
+
+std::vector<Publication::Reading> Publication::OtherReadings() const {
+  constexpr size_t kReadingsMax = 64;
+  std::set<std::string> columns;
+  for (const StagedFile& file : change_.files) {
+    for (const auto& value : ValuesAbove(file)) columns.insert(format::FoldCase(value.column));
+  }
+  // A list has its files' values for good.
+  if (columns.empty() || inputs_.empty()) return {};
+  std::vector<std::set<std::string>> subsets(1);
+  for (const std::string& column : columns) {
+    for (size_t i = 0, known = subsets.size(); i < known && subsets.size() < kReadingsMax; ++i)
+      subsets.emplace_back(std::set(subsets[i])).insert(column);
+  }
+  return {subsets.begin(), subsets.end()};
+}
 
 Digest Publication::CommandDigest() const {
   ByteWriter out;
@@ -43,12 +94,12 @@ Digest Publication::CommandDigest() const {
   return Sha256(out.view());
 }
 
-Digest Publication::ContentsDigest() const {
+Digest Publication::ContentsDigest(const Reading& reading) const {
   ByteWriter out;
   for (const StagedFile& file : change_.files) {
     out.String(file.entry.name);
     out.Hash(file.published_id());
-    for (const auto& value : file.entry.partition) out.String(value.text.value_or(""));
+    for (const auto& value : ValuesOf(file, reading)) out.String(value.text.value_or(""));
   }
   return Sha256(out.view());
 }
@@ -71,7 +122,7 @@ Digest Publication::ListsDigest() const {
   return Sha256(summary);
 }
 
-std::string Publication::RequestDigest() const {
+std::string Publication::RequestDigest(const Reading& reading) const {
   // A retry may give the lists in another order.
   std::set<std::string> items;
   for (const StagedOption& option : AskedOptions()) {
@@ -85,7 +136,7 @@ std::string Publication::RequestDigest() const {
     ByteWriter out;
     out.String(file.entry.name);
     out.Hash(file.published_id());
-    for (const auto& value : file.entry.partition) {
+    for (const auto& value : ValuesOf(file, reading)) {
       // Once the command has dropped a column, its folder above a file's name gives no value.
       const auto is_it = std::bind_front(format::SameColumnName, value.column);
       if (std::ranges::none_of(change_.columns.drop, is_it))

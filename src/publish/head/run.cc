@@ -43,10 +43,20 @@ Run::Run(std::string verb, const std::string& given_id, const Digest& words, con
               ? given_id
               : std::format("{}{}-{}{}", net::kSeriesIdPrefix, command_, words_, RandomId())) {}
 
+void Run::AlsoKnowAs(const Digest& words, const Digest& contents) {
+  const Run other(verb_, "", words, contents);
+  if (other.command_ != command_) other_series_.emplace(net::SeriesOf(other.id_));
+}
+
 Result<std::optional<net::Receipt>> Run::FindEarlier(Table& table, uint64_t since) {
   const std::string series = std::string(net::kSeriesIdPrefix) + command_;
-  LACUNA_ASSIGN(net::ReceiptsReply reply,
-                Ask(table, {.verb = verb_, .id = id_, .open_with = series}));
+  LACUNA_ASSIGN(
+      net::ReceiptsReply reply,
+      Ask(table,
+          {.verb = verb_, .id = id_, .open_with = other_series_.empty() ? series : "-" + words_}));
+  std::erase_if(reply.open, [&](const net::Receipt& open) {
+    return net::SeriesOf(open.id) != series && !other_series_.contains(net::SeriesOf(open.id));
+  });
   if (reply.receipt && reply.receipt->number < since) reply.receipt.reset();
   // The retry of a named run says nothing of the runs that came after it.
   const uint64_t last = reply.receipt && is_named_ ? reply.receipt->number : UINT64_MAX;

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,6 +27,9 @@ class Run {
   // before any file is read, and `contents` for the rest.
   Run(std::string verb, const std::string& given_id, const Digest& words,
       const Digest& contents = {});
+
+  // An earlier run of this command may have had those `contents` instead.
+  void AlsoKnowAs(const Digest& words, const Digest& contents);
 
   const std::string& id() const { return id_; }
   bool is_named() const { return is_named_; }
@@ -48,6 +52,7 @@ class Run {
   std::string verb_;
   bool is_named_;
   std::string command_;
+  std::set<std::string, std::less<>> other_series_;
   std::string words_;
   std::string id_;
   std::map<std::string, std::vector<std::string>> open_;  // by table

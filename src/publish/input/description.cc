@@ -8,6 +8,7 @@
 #include "mend/reencode.h"
 #include "publish/input/second_reading.h"
 #include "publish/rows/parts.h"
+#include "publish/rows/sort_order.h"
 
 namespace lacuna::publish {
 namespace {
@@ -45,8 +46,13 @@ void DescribeInstead(const format::Footer& footer, const format::FileFacts& fact
 
 Status AddEntries(const mend::Entries& entries, const format::FileFacts& facts,
                   format::SealedFile& sealed, StagedFile& staged) {
-  if (entries.empty()) return {};
-  LACUNA_ASSIGN(std::string footer, mend::WithEntries(*sealed.footer, entries));
+  // Other writers copy these from an export into files with other rows, or another order.
+  mend::Entries all = entries;
+  for (const char* key : {kPartsKey, kOrderKey, format::kProvenanceKey}) {
+    if (!staged.exported && !FindKeyValue(*sealed.footer, key).empty()) all[key] = "";
+  }
+  if (all.empty()) return {};
+  LACUNA_ASSIGN(std::string footer, mend::WithEntries(*sealed.footer, all));
   LACUNA_ASSIGN(sealed.footer, format::Footer::Parse(std::move(footer)));
   DescribeInstead(*sealed.footer, facts, staged);
   return {};

@@ -1,10 +1,12 @@
 #include "publish/rows/sort_order.h"
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <format>
 #include <set>
 
+#include "format/columns/partition.h"
 #include "format/token.h"
 
 namespace lacuna::publish {
@@ -62,9 +64,18 @@ std::vector<format::ExportColumn> KeyColumns(const format::Root& root,
     if (names.insert(format::FoldCase(name)).second) columns.push_back(std::move(column));
   };
   for (uint32_t i = 0; i < own.size(); ++i) add(own[i].name, {.type = own[i].type, .source = i});
+  // The column may be new, or about to widen.
+  const auto constant = [](const format::PartitionValue& value, std::string type) {
+    if (!value.text || value.text->empty()) return format::ExportColumn{.type = std::move(type)};
+    if (!format::IsPartitionType(type) || !format::ReadPartitionValue(value, type).ok())
+      type = format::InferPartitionType(std::array{std::string_view(*value.text)});
+    return format::ExportColumn{.type = std::move(type), .constant = value.text};
+  };
   for (const format::Column& column : root.columns) {
-    // A folder's value is the same in every row, so null sorts them just as well.
     format::ExportColumn given{.type = column.type};
+    for (const format::PartitionValue& value : folders) {
+      if (column.IsStoredAs(value.column, root.number)) given = constant(value, column.type);
+    }
     for (uint32_t i = 0; i < own.size() && !column.stored_names.empty(); ++i) {
       if (column.IsStoredAs(own[i].name, root.number)) given = {.type = own[i].type, .source = i};
     }
@@ -72,7 +83,7 @@ std::vector<format::ExportColumn> KeyColumns(const format::Root& root,
     for (const format::StoredColumnName& stored : column.stored_names) add(stored.name, given);
   }
   const format::ExportColumn null{.type = "\"NULL\""};
-  for (const format::PartitionValue& value : folders) add(value.column, null);
+  for (const format::PartitionValue& value : folders) add(value.column, constant(value, null.type));
   for (const std::string& name : root.dropped_columns) add(name, null);
   for (const auto& [key, name] : root.properties) {
     if (key.starts_with(kNullKeyPrefix)) add(name, null);
