@@ -74,4 +74,4 @@ Upserted rows go last. An ASOF join finds them by time, but among quotes of one 
 earlier of two makes it win. To keep its place, the old file would have to be listed twice with complementary marks around the
 correction, or the scan would have to lay rows over others. Either changes what a file is for names, compaction and export. Moving the later tied rows
 along needs a guess at which column is the time. So the rule stays that the newest word wins a tie, and `ORDER BY seq` in the
-join's subquery gives the feed's order.
+join's subquery gives the feed's order. We [tried the first way](corrected-rows-in-place.md) later.

@@ -8,6 +8,9 @@ Result<std::vector<format::FileEntry>> AdmitFiles(Table& table, format::Root& ro
                                                   SchemaChange& schema, const Change& change,
                                                   std::vector<const StagedFile*> files,
                                                   const StayingFiles& staying, Problems& problems) {
+  if (change.ends_declared_types) {
+    for (format::Column& column : root.columns) column.type_chosen = false;
+  }
   schema.Edit(change.columns, change.files, problems);
   if (change.declared_columns) {
     if (!change.columns.rename.empty()) {

@@ -113,6 +113,7 @@ struct Change {
   std::optional<std::vector<DeclaredColumn>> declared_columns;
   bool refit_columns = false;                      // not only those from folders: see refit.h
   std::map<std::string, std::string> index_notes;  // written only if a version is made
+  bool ends_declared_types = false;  // A source's schema chose the folders' types, and has gone.
   // By the name of a new file: the leaving one that it is known to be another state of.
   std::map<std::string, std::string> predecessors;
   std::map<std::string, NewMarks> marks;  // by name, in place of those that a file has

@@ -43,6 +43,9 @@ def test_int96_keeps_its_digits_through_widening_and_compaction(shared_cluster, 
     assert [seal[b"lacuna.seal"][:2] for seal in seals] == [b"2:", b"2:"]
     cluster.run("export", "digits", tmp_path / "first", "--at=1")
     assert pq.read_metadata(tmp_path / "first/0.parquet").metadata[b"lacuna.seal"][:2] == b"1:"
+    # Only neighbours are merged.
+    for i in (1, 3):
+        cluster.publish("digits", tmp_path / f"{i}.parquet", f"--replace={i}.parquet", "--append")
     cluster.run("compact", "digits")
     assert len(names(cluster, "digits")) == 2
     sql = "FROM digits WHERE ts > '2027-01-05 12:00:00.000000001' AND ts < '2027-01-05 12:00:00.000001'"
