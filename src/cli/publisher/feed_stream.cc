@@ -149,7 +149,7 @@ Error StopAtBadBatch(const Error& cause) {
 Status FeedStreams(PublisherSession& session, publish::Writer& writer,
                    std::optional<int64_t> start) {
   StreamFeed feed(writer, start);
-  const Status read = feed.ReadAll();
+  Status read = feed.ReadAll();
   LACUNA_TRY(feed.Flush());
   if (feed.skipped_rows() > 0)
     session.Tell("the channel already had " + Count(feed.skipped_rows(), "row") + " of the stream");

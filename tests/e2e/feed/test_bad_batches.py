@@ -40,6 +40,21 @@ def test_a_stream_with_its_own_offsets_stops_at_a_batch_without(shared_cluster, 
     assert in_order(shared_cluster, table) == [1, 2, 3, 4, 5]
 
 
+@pytest.mark.parametrize("own", [False, True])
+def test_a_channel_keeps_its_kind_of_offsets(shared_cluster, table, own):
+    def play(x, own):
+        return feed(shared_cluster, table, stream([x], offsets=[x] if own else None))[0]
+
+    assert [play(1, own), play(2, own), play(9, not own), play(9, not own), play(3, own)] == [
+        0,
+        0,
+        1,
+        1,
+        0,
+    ]
+    assert in_order(shared_cluster, table) == [1, 2, 3]
+
+
 @pytest.mark.parametrize("offset", [2, None])
 @pytest.mark.parametrize("bad", [{"x": ["two"]}, {"x": [object()]}, noted(2, "{")])
 def test_a_writer_does_not_pass_a_bad_batch(shared_cluster, table, bad, offset):
