@@ -1,37 +1,35 @@
 """The connection for which a host keeps a client's results."""
 
-import json
 import os
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
 from pathlib import Path
 
 from lacuna._errors import QueryError
 from lacuna._transport import Json, Reply, call_json
 
 
-@dataclass
-class _Connection:
-    call: Reply
-    names: set[str]  # With those that an earlier connection has lost, which the host refuses.
-
-
 class Kept:
-    """It opens with the first result. A copy in another process has no results."""
+    """It opens with the first result. A copy in another process has only the results' names."""
 
-    def __init__(self) -> None:
+    def __init__(self, names: Iterable[str] = ()) -> None:
         self._lock = threading.Lock()
-        self._connections: dict[int, _Connection] = {}  # by process
+        self._calls: dict[int, Reply] = {}  # by process
+        self._names = set(names)
 
-    def __reduce__(self) -> tuple[type["Kept"], tuple[()]]:
-        return Kept, ()
+    def __reduce__(self) -> tuple[type["Kept"], tuple[list[str]]]:
+        return Kept, (self.names,)
+
+    @property
+    def names(self) -> list[str]:
+        """Each query has them, so that the host takes no lost one for a table's."""
+        return sorted(self._names)
 
     @property
     def connection(self) -> str | None:
-        own = self._connections.get(os.getpid())
-        return own.call.head["connection"] if own else None
+        call = self._calls.get(os.getpid())
+        return call.head["connection"] if call else None
 
     @contextmanager
     def reopening(self, socket: Path) -> Iterator[None]:
@@ -40,45 +38,47 @@ class Kept:
         try:
             yield
         except QueryError as error:
-            if error.reason == "no_such_connection":
+            if known and error.reason == "no_such_connection" and _has_ended(socket, known):
                 self._open(socket, known)
             raise
 
     def keep(self, socket: Path, run: Callable[[], Json]) -> Json:
         """Calls `run` with a connection open. The user hears of any loss that took results."""
-        names = self._open(socket, None)
-        reply = self._call(socket, run, may_repeat=not names)
-        names.add(reply["name"])
+        idle = None if self._names else self.connection
+        self._open(socket, idle if idle and _has_ended(socket, idle) else None)
+        with self.reopening(socket):
+            reply = run()
+        self._names.add(reply["name"])
         return reply
 
     def forget(self, socket: Path, name: str | None) -> None:
-        if name is None:
+        if name is None or self._names == {name.lower()}:
+            self._names.clear()
             with suppress(KeyError):
-                self._connections.pop(os.getpid()).call.close()
+                self._calls.pop(os.getpid()).close()
             return
-
-        def run() -> Json:
-            return call_json(socket, "forget", {"connection": self.connection, "name": name})
-
-        names = self._open(socket, None)
-        names.discard(self._call(socket, run, may_repeat=names <= {name.lower()})["name"])
-
-    def _call(self, socket: Path, run: Callable[[], Json], may_repeat: bool) -> Json:
+        request = {"connection": self._open(socket, None), "name": name}
         try:
             with self.reopening(socket):
-                return run()
+                call_json(socket, "forget", request)
         except QueryError as error:
-            if error.reason != "no_such_connection" or not may_repeat:
+            if error.reason != "no_such_table" or name.lower() not in self._names:
                 raise
-        return run()
+        self._names.discard(name.lower())
 
-    def _open(self, socket: Path, lost: str | None) -> set[str]:
+    def _open(self, socket: Path, lost: str | None) -> str | None:
         with self._lock:
-            own = self._connections.get(os.getpid())
-            if own is None or self.connection == lost:
-                names = own.names if own else set()
-                request = json.dumps({"lost": sorted(names)} if names else {})
-                call = Reply(socket, "connect", [(b"Q", request.encode())], None)
+            if self.connection == lost:
+                call = Reply(socket, "connect", [(b"Q", b"{}")], None)
                 call.await_head()
-                own = self._connections[os.getpid()] = _Connection(call, names)
-            return own.names
+                self._calls[os.getpid()] = call
+            return self.connection
+
+
+def _has_ended(socket: Path, connection: str) -> bool:
+    """A lost name is refused for the same reason on a connection that is open."""
+    try:
+        call_json(socket, "forget", {"connection": connection, "name": ""})
+    except QueryError as error:
+        return error.reason == "no_such_connection"
+    return False

@@ -164,7 +164,6 @@ class Queries(ABC):
         timeout: Timeout = None,
     ) -> Json:
         """Leaves what `sql` would give on the host, as a table for this client's later queries."""
-        params, at, tables = self._repeatable(params, at, tables)
 
         def run() -> Json:
             request = self._request(
@@ -197,7 +196,7 @@ class Queries(ABC):
     ) -> Json:
         timeout = self.timeout if timeout is None else timeout
         options["timeout"] = timeout.total_seconds() if isinstance(timeout, timedelta) else timeout
-        options["connection"] = self._kept.connection
+        options |= {"connection": self._kept.connection, "kept": self._kept.names or None}
         return {
             "sql": query,
             "at": self._versions(at),

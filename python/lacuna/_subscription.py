@@ -2,7 +2,9 @@
 
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Self
 
@@ -27,11 +29,23 @@ class Update(Result):
         removed: In a correction of new rows, the answer over the rows that went. Otherwise None.
     """
 
-    def __init__(self, reply: Reply, step: Json, removed: Result | None) -> None:
+    def __init__(
+        self, reply: Reply, step: Json, removed: Result | None, on_cut: Callable[[], None]
+    ) -> None:
+        self._on_cut = on_cut
         super().__init__(reply)
         self.token: str = step["token"]
         self.correction: bool = step["correction"]
         self.removed = removed
+
+    @contextmanager
+    def _receiving(self) -> Iterator[None]:
+        with super()._receiving():
+            try:
+                yield
+            except BaseException:
+                self._on_cut()
+                raise
 
 
 class Subscription:
@@ -76,12 +90,18 @@ class Subscription:
             self._next["edition"] = step["edition"]
             return update
 
+    def _go_back(self, cut: str, token: str | None, request: Json) -> None:
+        """A whole answer streams, so it can fail after it was handed out."""
+        if self.token == cut:
+            self.token, self._next = token, request
+
     def _read(self, step: Json) -> Update:
         removed = None
         if step["removed"]:
             removed = Result(self._ask("query", step["removed"] | _ARROW))
             removed.to_arrow()  # Or it would keep a worker from the next query.
-        update = Update(self._ask("query", step["query"] | _ARROW), step, removed)
+        go_back = partial(self._go_back, step["token"], self.token, dict(self._next))
+        update = Update(self._ask("query", step["query"] | _ARROW), step, removed, go_back)
         if "since" in step["query"]:
             update.to_arrow()  # The token must not pass rows that may yet fail to arrive.
         return update

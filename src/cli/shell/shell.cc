@@ -142,9 +142,10 @@ Status Shell::Keep(const std::string& name, const std::string& sql) {
 
 Status Shell::Forget(const std::string& name) {
   LACUNA_TRY(Connect());
-  LACUNA_ASSIGN(const Json reply, Call("forget", {{"connection", connection_}, {"name", name}}));
-  kept_.erase(TextAt(reply, "name"));
-  return {};
+  Status forgotten = Call("forget", {{"connection", connection_}, {"name", name}}).status();
+  if (!forgotten.ok() && forgotten.error().reason != Reason::kNoSuchTable) return forgotten;
+  // The host does not know a lost one.
+  return kept_.erase(ToLower(name)) > 0 ? Status() : forgotten;
 }
 
 Status Shell::ReadAt(const std::string& names) {
@@ -162,23 +163,21 @@ Status Shell::ReadAt(const std::string& names) {
 
 Status Shell::Connect() {
   if (is_connected_ && !kept_.empty()) return {};
-  const Json request = kept_.empty() ? Json::object() : Json{{"lost", kept_}};
   std::promise<Result<Json>> opening;
   std::future<Result<Json>> opened = opening.get_future();
   holder_ = {};
-  holder_ =
-      std::jthread([this, request, opening = std::move(opening)](std::stop_token stop) mutable {
-        bool is_open = false;
-        const auto on_head = [&](const Json& head) {
-          is_open = true;
-          is_held_ = true;
-          opening.set_value(head);
-        };
-        const Result<Json> end =
-            options_.link.Call("connect", request, {.on_head = on_head, .stop = std::move(stop)});
-        is_held_ = false;
-        if (!is_open) opening.set_value(end);
-      });
+  holder_ = std::jthread([this, opening = std::move(opening)](std::stop_token stop) mutable {
+    bool is_open = false;
+    const auto on_head = [&](const Json& head) {
+      is_open = true;
+      is_held_ = true;
+      opening.set_value(head);
+    };
+    const Result<Json> end = options_.link.Call("connect", Json::object(),
+                                                {.on_head = on_head, .stop = std::move(stop)});
+    is_held_ = false;
+    if (!is_open) opening.set_value(end);
+  });
   LACUNA_ASSIGN(const Json head, AwaitOrCancel(opened, holder_.get_stop_source()));
   connection_ = TextAt(head, "connection");
   is_connected_ = true;
@@ -220,7 +219,7 @@ std::set<std::string> Shell::NamesFor(const std::string& line) {
 
 Json Shell::RequestFor(const std::string& sql) const {
   Json request = {{"sql", sql}, {"at", at_}, {"time_zone", options_.time_zone}};
-  if (!kept_.empty()) request["connection"] = connection_;
+  if (!kept_.empty()) request.update({{"connection", connection_}, {"kept", kept_}});
   return request;
 }
 

@@ -31,10 +31,9 @@ class Keeper final : public QueryObserver {
 }  // namespace
 
 Status Connect(const Call& call) {
-  const std::vector<std::string> lost = call.request.Texts("lost");
   LACUNA_TRY(call.request.Check());
   if (!call.reply.framed()) return BadRequest("connect replies only in frames");
-  LACUNA_ASSIGN(const KeptResults::Connection connection, call.parts.kept.Open(call.user.id, lost));
+  LACUNA_ASSIGN(const KeptResults::Connection connection, call.parts.kept.Open(call.user.id));
   call.reply.BeginAnswer("", {{"connection", connection.id}});
   call.reply.Progress(0, 0);  // It is sent at once, and the head with it.
   while (SleepFor(std::chrono::hours(1), call.stop)) {

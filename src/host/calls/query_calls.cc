@@ -90,6 +90,7 @@ Result<QuerySpec> ReadQuerySpec(const Call& call) {
   LACUNA_ASSIGN(spec.dialect, ReadDialect(request));
   const std::vector<std::string> at = request.Texts("at");
   const std::vector<std::string> table_names = request.Texts("tables");
+  const std::vector<std::string> kept_names = request.Texts("kept");
   const Json timeout = request.Any("timeout");
   Json params = request.Any("params");
   LACUNA_TRY(request.Check());
@@ -97,8 +98,10 @@ Result<QuerySpec> ReadQuerySpec(const Call& call) {
   LACUNA_ASSIGN(spec.timeout, ReadTimeout(timeout));
   LACUNA_ASSIGN(spec.named, ParseNamed(call, at));
   LACUNA_TRY(TakeUserData(request, table_names, std::move(params), spec));
-  if (spec.connection.empty()) return spec;
-  LACUNA_ASSIGN(spec.kept, call.parts.kept.Of({call.user.id, spec.connection}));
+  if (!spec.connection.empty()) {
+    LACUNA_ASSIGN(spec.kept, call.parts.kept.Of({call.user.id, spec.connection}));
+  }
+  for (const std::string& name : kept_names) spec.kept.try_emplace(ToLower(name), nullptr);
   for (const auto& [table, version] : spec.named.by_table) spec.kept.erase(table);
   for (const std::string& name : table_names) spec.kept.erase(ToLower(name));
   return spec;

@@ -13,11 +13,6 @@ namespace {
 
 constexpr size_t kNamesEachMax = 1000;
 
-Error TooManyNames() {
-  return Fail(Code::kInvalid, Reason::kTooLarge, "a client may keep {} results; forget some",
-              kNamesEachMax);
-}
-
 }  // namespace
 
 KeptByName MentionedIn(std::span<const std::string_view> texts, const KeptByName& kept) {
@@ -35,20 +30,18 @@ KeptByName MentionedIn(std::span<const std::string_view> texts, const KeptByName
   return mentioned;
 }
 
-Status CheckNoneIsLost(const KeptByName& kept) {
-  for (const auto& [name, result] : kept) {
-    if (result) continue;
-    return Fail(Code::kInvalid, Reason::kNoSuchConnection,
-                "the result that was kept as '{}' is gone, as after the host's restart; keep it "
-                "again, or forget it",
-                Printable(name));
-  }
-  return {};
+Error LostResult(std::string_view name) {
+  return Fail(Code::kInvalid, Reason::kNoSuchConnection,
+              "the result that was kept as '{}' is gone, as after the host's restart or in another "
+              "process; keep it again, or forget it",
+              Printable(name));
 }
 
 Status NameVersionsOf(const KeptByName& kept, Json& versions) {
   std::map<std::string, std::map<std::string, uint64_t>> numbers;  // by table and token
   for (const auto& [name, result] : kept) {
+    if (!result && versions.contains(name)) return LostResult(name);
+    if (!result) continue;
     for (const Json& text : result->versions) {
       if (std::count(versions.begin(), versions.end(), text) > 0) continue;
       LACUNA_ASSIGN(const format::Token token, format::Token::Parse(text.get<std::string>()));
@@ -65,9 +58,7 @@ Status NameVersionsOf(const KeptByName& kept, Json& versions) {
   return {};
 }
 
-Result<KeptResults::Connection> KeptResults::Open(uid_t user, std::span<const std::string> lost) {
-  if (lost.size() > kNamesEachMax) return TooManyNames();
-  for (const std::string& name : lost) LACUNA_TRY(format::CheckTableName(name));
+Result<KeptResults::Connection> KeptResults::Open(uid_t user) {
   std::random_device random;
   Connection connection{user, std::format("{:08x}{:08x}{:08x}", random(), random(), random())};
   const MutexLock lock(mutex_);
@@ -75,8 +66,7 @@ Result<KeptResults::Connection> KeptResults::Open(uid_t user, std::span<const st
     return Fail(Code::kMissing, Reason::kHostBusy,
                 "{} clients keep results on this host already; end some", kConnectionsMax);
   }
-  KeptByName& kept = connections_[connection];
-  for (const std::string& name : lost) kept[format::FoldCase(name)] = nullptr;
+  connections_[connection];
   return connection;
 }
 
@@ -107,7 +97,10 @@ Result<KeptByName> KeptResults::Of(const Connection& connection) {
 Status KeptResults::Put(const Connection& connection, const std::string& name, KeptResult result) {
   const MutexLock lock(mutex_);
   LACUNA_ASSIGN(KeptByName* const kept, FindLocked(connection));
-  if (kept->size() == kNamesEachMax && !kept->contains(name)) return TooManyNames();
+  if (kept->size() == kNamesEachMax && !kept->contains(name)) {
+    return Fail(Code::kInvalid, Reason::kTooLarge, "a client may keep {} results; forget some",
+                kNamesEachMax);
+  }
   (*kept)[name] = std::make_shared<const KeptResult>(std::move(result));
   return {};
 }

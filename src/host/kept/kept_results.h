@@ -26,15 +26,15 @@ struct KeptResult {
   Json versions;       // as its answer named them
   std::vector<std::shared_ptr<void>> memory;
 };
-// By name, in lower case. Null stands for one that went with an earlier connection.
+// By name, in lower case. Null stands for one that the client has kept, but on another connection.
 using KeptByName = std::map<std::string, std::shared_ptr<const KeptResult>>;
 
 // Those whose names are words of `texts`, or all if those can compute a name.
 KeptByName MentionedIn(std::span<const std::string_view> texts, const KeptByName& kept);
-// Or else its name would come to mean the table that it hid.
-Status CheckNoneIsLost(const KeptByName& kept);
-// Adds the versions that they came from to those of an answer.
+// Adds the versions that they came from to those of an answer. Fails if that has read a table whose
+// name should mean a lost result.
 Status NameVersionsOf(const KeptByName& kept, Json& versions);
+Error LostResult(std::string_view name);
 
 // Thread-safe.
 class KeptResults {
@@ -48,7 +48,7 @@ class KeptResults {
 
   explicit KeptResults(uint64_t bytes_max) : memory_(bytes_max) {}
 
-  Result<Connection> Open(uid_t user, std::span<const std::string> lost);
+  Result<Connection> Open(uid_t user);
   void Close(const Connection& connection);
 
   // Fails if all results together would pass the limit.

@@ -77,7 +77,9 @@ Job JobOf(const QuerySpec& spec, query::Mode mode, const AnswerFormat& format) {
 std::vector<std::string_view> InputsOf(const QuerySpec& spec, const KeptByName& kept) {
   std::vector<std::string_view> inputs = {spec.params_json, spec.params_stream};
   for (const NamedStream& table : spec.tables) inputs.emplace_back(table.stream);
-  for (const auto& [name, result] : kept) inputs.emplace_back(result->stream);
+  for (const auto& [name, result] : kept) {
+    if (result) inputs.emplace_back(result->stream);
+  }
   return inputs;
 }
 
@@ -116,9 +118,15 @@ Result<query::Outcome> Attempt::Execute(query::Mode mode, const AnswerFormat& fo
   std::vector<std::string_view> texts = {job.sql};
   for (const query::Definition& definition : job.definitions) texts.emplace_back(definition.text);
   kept_ = MentionedIn(texts, run_.spec.kept);
-  LACUNA_TRY(CheckNoneIsLost(kept_));
-  for (const auto& [name, result] : kept_) job.table_names.push_back(name);
-  job.kept_tables = kept_.size();
+  for (const auto& [name, result] : kept_) {
+    const auto is_its_view = [&](const query::Definition& one) {
+      return one.kind == query::Definition::Kind::kView && one.name == name;
+    };
+    if (!result && std::ranges::any_of(job.definitions, is_its_view)) return LostResult(name);
+    if (!result) continue;
+    job.table_names.push_back(name);
+    ++job.kept_tables;
+  }
   return RunJob(std::move(job), answer);
 }
 

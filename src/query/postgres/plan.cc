@@ -115,6 +115,19 @@ void CheckBranches(duck::LogicalOperator& step) {
   }
 }
 
+// The engine adds untyped text to a NUMERIC key as a float, which moves the frame's edge.
+void NoteOffsetOfRange(duck::Expression& end, std::map<duck::idx_t, LogicalType>& types) {
+  if (end.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return;
+  const auto& parts = end.Cast<duck::BoundFunctionExpression>().children;
+  if (parts.size() != 2) return;
+  const BoundCastExpression* key = AsCast(*parts[0]);
+  const BoundCastExpression* offset = AsCast(*parts[1]);
+  if (key != nullptr && offset != nullptr && IsNumeric(key->child->return_type) &&
+      IsUntyped(*offset->child) && offset->child->GetQueryLocation().IsValid()) {
+    types[offset->child->GetQueryLocation().GetIndex()] = key->child->return_type;
+  }
+}
+
 void MendCast(duck::ClientContext& context, BoundCastExpression& cast, ExpressionPtr& place) {
   const LogicalType type = cast.return_type;
   if (type.id() == LogicalTypeId::DECIMAL &&
@@ -144,6 +157,11 @@ std::map<duck::idx_t, LogicalType> TypesOfUntyped(duck::LogicalOperator& plan) {
     const BoundCastExpression* cast = AsCast(*expression);
     if (cast != nullptr && IsUntyped(*cast->child) && cast->child->GetQueryLocation().IsValid())
       types.emplace(cast->child->GetQueryLocation().GetIndex(), cast->return_type);
+    if (expression->GetExpressionClass() != ExpressionClass::BOUND_WINDOW) return;
+    auto& window = expression->Cast<duck::BoundWindowExpression>();
+    for (ExpressionPtr* end : {&window.start_expr, &window.end_expr}) {
+      if (*end) VisitParts(*end, [&](ExpressionPtr& part) { NoteOffsetOfRange(*part, types); });
+    }
   });
   return types;
 }

@@ -596,3 +596,11 @@ def test_a_missing_function_gets_advice_that_works(pair, call, other):
     with pytest.raises(psycopg.errors.UndefinedFunction, match=other.partition("(")[0]):
         pair[0].execute(sql[0])
     assert answer(pair[0], sql[1]) == answer(pair[1], sql[0])
+
+
+@pytest.mark.parametrize("key", ["g * 0.01", "g + 9007199254740992"])
+def test_an_untyped_offset_of_a_range_is_exact(pair, key):
+    frame = f"ORDER BY {key} RANGE BETWEEN %s PRECEDING AND '1' FOLLOWING"
+    assert_alike(
+        pair, f"SELECT count(*) OVER ({frame}) FROM generate_series(0, 999) g ORDER BY g", ["2"]
+    )

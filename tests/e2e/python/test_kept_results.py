@@ -123,6 +123,7 @@ def test_a_lost_result_does_not_give_way_to_the_table_that_it_hid(cluster, appen
         host.keep("other", "SELECT 7")
         with pytest.raises(lacuna.QueryError, match="kept as 't' is gone"):
             host.sql("FROM t")
+        assert rows(host.sql("FROM other")) == [[7]]
     host.keep("t", "FROM t WHERE x > 1")
     assert rows(host.sql("FROM t")) == [[2]]
     host.forget("other")
@@ -145,3 +146,18 @@ def test_a_column_of_its_name_does_not_bring_its_versions(shared_cluster, append
     append(shared_cluster, "unread", 1)
     host.keep("total", "FROM unread")
     assert host.sql("SELECT 1 AS total").versions == {}
+
+
+def test_a_copy_does_not_read_what_a_result_hides(shared_cluster, append, tmp_path):
+    host = lacuna.connect(shared_cluster.host.config)
+    append(shared_cluster, "universe", 1)
+    (tmp_path / "own.sql").write_text("CREATE VIEW members AS SELECT 1;")
+    host.define(tmp_path / "own.sql")
+    for name in ("universe", "members"):
+        host.keep(name, "SELECT 2")
+        copy = pickle.loads(pickle.dumps(host))
+        with pytest.raises(lacuna.QueryError, match="another process"):
+            copy.sql(f"FROM {name}")
+        assert rows(copy.sql("SELECT 3 AS universe")) == [[3]]
+        copy.forget(name)
+        assert rows(copy.sql(f"FROM {name}")) == [[1]]

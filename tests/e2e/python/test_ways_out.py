@@ -221,3 +221,14 @@ def test_csv_in_a_file_has_the_text_unchanged(shared_cluster, tmp_path):
         subprocess.run(line, stdout=file, check=True)
         file.seek(0)
         assert list(csv.reader(file))[1:] == [["-5 bps"]]
+
+
+def test_an_update_that_was_cut_comes_again(host, long):
+    updates = host.subscribe("FROM long")
+    first = next(updates)
+    cut(host)
+    with pytest.raises(lacuna.Error):
+        first.to_arrow()
+    assert updates.token is None
+    with next(updates) as again:
+        assert again.token == first.token
