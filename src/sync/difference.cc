@@ -16,7 +16,6 @@ namespace {
 using Record = format::Page::Name;
 
 constexpr size_t kNoteBytes = 12;
-constexpr std::string_view kByHand = "-";
 
 // With the id in it, a note says nothing of a file that was published under the name by hand.
 std::string NoteOn(const publish::FileStamp& stamp, const Digest& id) {
@@ -111,7 +110,8 @@ bool Difference::DiffersOnlyInLoss(const publish::InputFile& wanted, const Losse
 }
 
 std::vector<publish::InputFile> Difference::Compare(std::vector<publish::InputFile> wanted,
-                                                    Losses losses, bool trust_notes) {
+                                                    Losses losses, bool trust_notes,
+                                                    const std::set<std::string>& outdated) {
   losses_ = std::move(losses);
   std::unordered_set<std::string_view> stems;
   for (const publish::InputFile& input : wanted) {
@@ -125,6 +125,7 @@ std::vector<publish::InputFile> Difference::Compare(std::vector<publish::InputFi
                  (file.loss == losses_.Of(input.name) || losses_.marked_anew.contains(input.name));
   }
   for (const auto& [name, file] : files_) among_sources_ += stems.count(StemOf(name));
+  for (auto& [name, file] : files_) file.stays = file.stays && !outdated.contains(file.holder);
   const std::map<std::string, Digest> leaving = Leaving();
   std::erase_if(wanted, [&](const publish::InputFile& input) {
     const auto known = files_.find(input.name);
@@ -152,7 +153,7 @@ std::map<std::string, Digest> Difference::Unwanted() const {
 std::map<std::string, Digest> Difference::Foreign() const {
   std::map<std::string, Digest> ids;
   for (const auto& [name, file] : files_) {
-    if (file.note.empty() || file.note == kByHand) ids[name] = file.id;
+    if (file.note.empty() || file.note == rules::kNotSynced) ids[name] = file.id;
   }
   return ids;
 }

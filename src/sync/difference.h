@@ -34,9 +34,10 @@ class Difference {
 
   // Call once. `wanted` are all the source's files, each with a stamp that differs if its bytes
   // may. Returns those that must be read. A file that was merged with one that leaves is among
-  // them.
+  // them, and so are the parts of the table's files that are `outdated`.
   std::vector<publish::InputFile> Compare(std::vector<publish::InputFile> wanted, Losses losses,
-                                          bool trust_notes);
+                                          bool trust_notes,
+                                          const std::set<std::string>& outdated = {});
 
   // Whether a file of the table may stay, given a new copy that has the same id.
   using KeepTest = std::function<bool(const format::NamedFile&, const publish::StagedFile&)>;

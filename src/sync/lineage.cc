@@ -12,8 +12,6 @@ namespace {
 
 using mend::Field;
 
-constexpr size_t kFootersAtOnce = 64;
-
 bool IsDropped(const format::Root& root, std::string_view name) {
   return std::ranges::any_of(root.dropped_columns, std::bind_front(format::SameColumnName, name));
 }
@@ -167,31 +165,6 @@ Result<std::vector<std::string>> FindReturnedColumns(publish::Table& table,
     }
   }
   return names;
-}
-
-Result<bool> HasUnreadValues(publish::Table& table, const format::Root& head) {
-  LACUNA_ASSIGN(std::vector<format::FileEntry> files, format::ListFiles(head.tree, table));
-  const auto is_unread = [&](const format::FileEntry& file, std::string_view name) {
-    return std::ranges::any_of(head.columns, [&](const format::Column& column) {
-      return file.written_at < column.added_at && column.IsStoredAs(name, column.added_at);
-    });
-  };
-  uint64_t newest = 0;
-  for (const format::Column& column : head.columns) newest = std::max(newest, column.added_at);
-  std::erase_if(files, [&](const format::FileEntry& file) { return file.written_at >= newest; });
-  for (std::span<const format::FileEntry> rest = files; !rest.empty();) {
-    const auto batch = rest.first(std::min(rest.size(), kFootersAtOnce));
-    LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(batch));
-    for (size_t i = 0; i < batch.size(); ++i) {
-      const auto unread = std::bind_front(is_unread, std::cref(batch[i]));
-      if (std::ranges::any_of(footers[i]->columns(), unread, &format::FileColumn::name) ||
-          std::ranges::any_of(batch[i].partition, unread, &format::PartitionValue::column)) {
-        return true;
-      }
-    }
-    rest = rest.subspan(batch.size());
-  }
-  return false;
 }
 
 }  // namespace lacuna::sync

@@ -39,8 +39,4 @@ Result<std::vector<std::string>> FindReturnedColumns(publish::Table& table,
                                                      const format::Root& head,
                                                      const Record& record);
 
-// Whether a file that is older than one of the columns has values under that column's first name.
-// 0.2.0 left such files when it made a column anew. It may read every footer.
-Result<bool> HasUnreadValues(publish::Table& table, const format::Root& head);
-
 }  // namespace lacuna::sync

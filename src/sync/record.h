@@ -33,7 +33,8 @@ struct Record {
   // The source's, and those that the user dropped from the table before the source lost them.
   std::vector<Column> columns;
   uint64_t columns_at = 0;  // a version in which the table had them under these names
-  // It is known that no file stores values which its column, made anew by 0.2.0, passes over.
+  // It is known that no file stores values which its column, made anew, passes over. A folder has
+  // this too.
   bool columns_checked = false;
   StoredFields stored;  // by any of the source's files that the table has
 

@@ -18,6 +18,7 @@
 #include "sync/rewrites.h"
 #include "sync/takeover.h"
 #include "sync/target.h"
+#include "sync/unread_values.h"
 
 namespace lacuna::sync {
 namespace {
@@ -102,6 +103,7 @@ class Attempt {
     const std::optional<Lineage>& lineage = target_.lineage;
     if (lineage) request.declared_columns = lineage->columns;
     if (MayHaveMisreadFolder()) workspace_.note(kReadingAgain);
+    if (!lineage) LACUNA_TRY(FindOutdated());
     LACUNA_ASSIGN(request.inputs, FindFilesToRead());
     AwaitNextStamps(request.inputs, listed);
     if (!request.inputs.empty() || !difference_.Unwanted().empty()) LACUNA_TRY(CheckListing());
@@ -188,9 +190,24 @@ class Attempt {
                                              : HasSameFolders() && !MayHaveMisreadFolder();
     const auto may_stay = std::span(target_.files).first(files_serve ? target_.files.size() : 0);
     LACUNA_ASSIGN(auto losses, lost_.Survey(table_, root_.tree, difference_, may_stay));
-    auto inputs = difference_.Compare(std::move(target_.files), std::move(losses), files_serve);
+    auto inputs =
+        difference_.Compare(std::move(target_.files), std::move(losses), files_serve, outdated_);
     LACUNA_TRY(lost_.Prepare(inputs));
     return inputs;
+  }
+
+  // A folder's column that has been let in again gets the values of the files that the table has.
+  Status FindOutdated() {
+    LACUNA_ASSIGN(is_fitted_, HasFittedColumns());
+    if (!Follows(target_.record.identity) || (is_fitted_ && !MayHaveUnreadValues())) return {};
+    LACUNA_ASSIGN(UnreadValues unread, FindUnreadValues(table_, root_, /*counts_absent=*/true));
+    outdated_ = std::move(unread.files);
+    if (unread.misleading.empty() || options_.take_over) return {};
+    return Fail(Code::kInvalid, Reason::kOtherSource,
+                "'{0}' must read {1} again to get its '{2}', which would give other values of it "
+                "to later columns of their names; add --take-over if that will do, or sync "
+                "into a new table",
+                root_.table, Printable(unread.misleading), Printable(unread.column));
   }
 
   bool HasSameFolders() const {
@@ -205,11 +222,12 @@ class Attempt {
 
   Result<std::optional<SourceSnapshot>> ReadSnapshot(const std::string& zone) {
     if (options_.settings.plain_files) return std::nullopt;
+    const std::string known = before_ && !options_.take_over ? before_->position : "";
     constexpr std::string_view kLog = "/_delta_log";
     if (url_.ends_with(kLog))
-      return ReadDelta(store_, url_.substr(0, url_.size() - kLog.size()), zone);
+      return ReadDelta(store_, url_.substr(0, url_.size() - kLog.size()), zone, known);
     if (!options_.iceberg.catalog) {
-      LACUNA_ASSIGN(std::optional<SourceSnapshot> source, ReadDelta(store_, url_, zone));
+      LACUNA_ASSIGN(std::optional<SourceSnapshot> source, ReadDelta(store_, url_, zone, known));
       if (source) {
         LACUNA_TRY(RefuseIcebergBesideDelta(store_, url_));
         return source;
@@ -232,8 +250,9 @@ class Attempt {
     if (before != nullptr && before->is_first_format) LACUNA_TRY(MendEarlierSyncs(*before));
     Lineage lineage = TraceColumns(source->columns, root_, before);
     if (lineage.files_serve && MayHaveUnreadValues()) {
-      LACUNA_ASSIGN(const bool unread, HasUnreadValues(table_, root_));
-      lineage.files_serve = !unread;
+      LACUNA_ASSIGN(const UnreadValues unread,
+                    FindUnreadValues(table_, root_, /*counts_absent=*/false));
+      lineage.files_serve = unread.files.empty();
     }
     lost_.Adopt(source->files, difference_);
     Target target = TargetOf(store_, *std::move(source), std::move(lineage));
@@ -259,7 +278,8 @@ class Attempt {
                   std::move(folder.found.files),
                   {.identity = folder.is_spark_sink ? "spark" : "folder",
                    .places = PlacesOf(url_),
-                   .folders = std::move(above)}};
+                   .folders = std::move(above),
+                   .columns_checked = true}};
   }
 
   // A listing takes time, and misses or repeats a file that is moved meanwhile. A second one shows
@@ -303,9 +323,11 @@ class Attempt {
       LACUNA_ASSIGN(record.stored, target_.survey->Finish(store_, change.files));
     }
     const bool had_schema = before_ && before_->places.empty();
+    change.ends_declared_types = had_schema && !lineage;
     Status values_stay;
     const auto may_keep = [&](const format::NamedFile& held, const publish::StagedFile& copy) {
       if (lineage) return GivesTheSame(held, copy, root_, lineage->columns);
+      if (outdated_.contains(held.entry.name)) return false;
       // It may have come from under other column=value folders.
       if (options_.take_over && held.entry.partition != copy.entry.partition) return false;
       if (!had_schema && HasSameFolders()) return true;
@@ -323,8 +345,7 @@ class Attempt {
       AddStoredFields(before_->stored, record.stored);
     }
     if (!lineage) {
-      LACUNA_ASSIGN(const bool fitted, removed_.empty() ? HasFittedColumns() : false);
-      change.refit_columns = !fitted;
+      change.refit_columns = !removed_.empty() || !is_fitted_;
       record.fitted_at = number_;
     }
     // A folder's file that was only touched makes no version, and so its note is not written.
@@ -333,14 +354,15 @@ class Attempt {
       record.columns_at = number_;
       change.properties[kRecordProperty] = record.Encode();
     }
+    const bool has_old_rows =
+        difference_.CountEqual() > 0 || (!outdated_.empty() && !options_.take_over);
     // With no file left of the old, neither are a folder's columns and their types.
-    if (!some_stay && !removed_.empty() && (lineage || difference_.CountEqual() == 0) &&
-        !some_moved) {
+    if (!some_stay && !removed_.empty() && (lineage || !has_old_rows) && !some_moved) {
       change.replace_all = true;
       change.removals.clear();
     }
     // Another source's files are in its order, and so are those of a folder that is all new.
-    if (some_stay || (!options_.take_over && (lineage || difference_.CountEqual() > 0)))
+    if (some_stay || (!options_.take_over && (lineage || has_old_rows)))
       LACUNA_TRY(KeepPlaces(table_, root_.tree, difference_, lineage.has_value(), change));
     return NoteRewrites(change);
   }
@@ -447,7 +469,9 @@ class Attempt {
   Difference difference_;
   Target target_;
   LostRows lost_{store_};
-  Stamps listed_;  // if the source is a plain folder
+  Stamps listed_;                   // if the source is a plain folder
+  bool is_fitted_ = false;          // likewise
+  std::set<std::string> outdated_;  // likewise
   Takeover takeover_;
   std::vector<std::string> removed_;
 };

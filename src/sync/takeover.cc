@@ -33,6 +33,12 @@ Error Refusal(const format::Root& head, std::string_view history, const Record& 
               Count(head.tree.summary.rows, "row"));
 }
 
+bool WasTaken(const format::Root& head, const std::string& name, const format::FileEntry& file) {
+  return std::ranges::any_of(head.columns, [&](const format::Column& column) {
+    return column.IsStoredAs(name, file.written_at);
+  });
+}
+
 // Whether a file of that version and a new one give a name's values to the same column.
 bool MeansTheSame(const format::Root& head, const std::string& name, uint64_t written_at) {
   const auto column_at = [&](uint64_t version) {
@@ -93,7 +99,8 @@ Status RefuseForeign(const format::Root& head, const std::map<std::string, Diges
 Status CheckValuesStay(const format::Root& head, const format::FileEntry& held,
                        const publish::StagedFile& copy) {
   for (const auto& stored : copy.schema->columns) {
-    if (MeansTheSame(head, stored.name, held.written_at)) continue;
+    if (!WasTaken(head, stored.name, held) || MeansTheSame(head, stored.name, held.written_at))
+      continue;
     return Fail(Code::kInvalid, Reason::kOtherSource,
                 "'{}' must read its files again to take the column=value folders above them, "
                 "which would give the old values of '{}' in {} to a later column of that name; "
@@ -109,15 +116,7 @@ Status KeepColumnsOfMoved(const format::Root& head, const format::FileEntry& hel
   std::optional<std::string> new_folder;
   for (const format::PartitionValue& value : copy.entry.partition) {
     if (MeansTheSame(head, value.column, held.written_at)) continue;
-    const auto took_it = [&](const format::Column& column) {
-      return column.IsStoredAs(value.column, held.written_at);
-    };
-    // A column that has been dropped since must not get its value back, but another value is new.
-    const auto gave_it = [&](const format::PartitionValue& old) {
-      return format::SameColumnName(old.column, value.column) && old.text == value.text;
-    };
-    if (std::ranges::any_of(head.columns, took_it) ||
-        std::ranges::any_of(held.partition, gave_it)) {
+    if (WasTaken(head, value.column, held)) {
       needs_old_columns = true;
     } else {
       new_folder = value.column;

@@ -4,7 +4,6 @@
 
 #include "format/live.h"
 #include "format/tree/appended.h"
-#include "net/append.h"
 
 namespace lacuna::publish {
 namespace {
@@ -67,16 +66,6 @@ Result<std::optional<Draft>> DraftSteps(Table& table, const std::optional<Snapsh
   }
   if (head) format::MarkOnlyAppended(draft->root, head->root);
   return draft;
-}
-
-Result<bool> OnlyFedBetween(Table& table, const format::Token& earlier,
-                            const format::Token& later) {
-  if (later.number <= earlier.number) return later == earlier;
-  LACUNA_ASSIGN(const auto since,
-                table.tier().History(table.name(), {later.number, later.number - earlier.number}));
-  return std::ranges::all_of(since, [](const net::Version& version) {
-    return version.commit_id.starts_with(net::kFedIdPrefix) || version.operation == "compact";
-  });
 }
 
 }  // namespace lacuna::publish

@@ -34,8 +34,4 @@ Result<std::optional<Draft>> DraftSteps(Table& table, const std::optional<Snapsh
                                         std::span<const ChannelStep> steps,
                                         const Workspace& workspace, Problems& problems);
 
-// Whether every version after `earlier`, up to `later`, is of channels or only merges files. A
-// rollback past those loses nothing unseen, since it takes the offsets back too.
-Result<bool> OnlyFedBetween(Table& table, const format::Token& earlier, const format::Token& later);
-
 }  // namespace lacuna::publish

@@ -149,8 +149,9 @@ Status Describe(Store& store, const std::string& root, const DeltaState& state,
 }  // namespace
 
 Result<std::optional<SourceSnapshot>> ReadDelta(Store& store, const std::string& root,
-                                                const std::string& partition_zone) {
-  LACUNA_ASSIGN(const std::optional<DeltaState> state, ReplayDeltaLog(store, root));
+                                                const std::string& partition_zone,
+                                                std::string_view known) {
+  LACUNA_ASSIGN(const std::optional<DeltaState> state, ReplayDeltaLog(store, root, known));
   if (!state) return std::nullopt;
   LACUNA_ASSIGN(const auto times, PartitionTimes::In(partition_zone));
   SourceSnapshot snapshot;

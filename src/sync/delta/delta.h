@@ -12,7 +12,9 @@ namespace lacuna::sync {
 
 // Its latest version, or nothing if `root` is no Delta table. `store` must outlive the result.
 // PartitionTimes explains `partition_zone`.
+// `known` is as for ReplayDeltaLog.
 Result<std::optional<SourceSnapshot>> ReadDelta(Store& store, const std::string& root,
-                                                const std::string& partition_zone);
+                                                const std::string& partition_zone,
+                                                std::string_view known);
 
 }  // namespace lacuna::sync

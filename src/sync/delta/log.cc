@@ -131,8 +131,16 @@ class Replay {
     return {};
   }
 
-  // A checkpoint's rows have no order, so its files go by when they were written.
-  Status FinishCheckpoint() {
+  // In place of all else, to learn the turns of the files that these commits add.
+  Status ApplyFromMidway(std::span<const Object> commits) {
+    is_in_checkpoint_ = false;
+    lacks_start_ = true;
+    return Apply(commits);
+  }
+
+  // A checkpoint's rows have no order, so its files go by their turns in `earlier`. Those that it
+  // lacks go first, by when they were written.
+  Status FinishCheckpoint(const Replay& earlier) {
     LACUNA_TRY(Apply(std::exchange(sidecars_, {})));
     is_in_checkpoint_ = false;
     return CatchBadMetadata(root_ + "/_delta_log", [&] {
@@ -142,6 +150,10 @@ class Replay {
         all.emplace_back(file.add.value("modificationTime", int64_t{0}), key, &file);
       SortByName(all, [](const auto& each) { return std::string(std::get<1>(each)); });
       std::ranges::stable_sort(all, {}, [](const auto& each) { return std::get<0>(each); });
+      std::ranges::stable_sort(all, {}, [&](const auto& each) {
+        const auto found = earlier.live_.find(std::string(std::get<1>(each)));
+        return found == earlier.live_.end() ? 0 : found->second.turn;
+      });
       for (const auto& [time, key, file] : all) file->turn = turns_++;
       return Status();
     });
@@ -175,6 +187,7 @@ class Replay {
       if (const Json* remove = Find(action, "remove")) {
         LACUNA_ASSIGN(const std::string url, DeltaUrl(root_, remove->at("path")));
         const auto old = live_.find(url);
+        if (old == live_.end() && lacks_start_) vacated[url] = 0;
         if (old != live_.end() && DeletionVectorId(old->second.add) == DeletionVectorId(*remove))
           vacated[url] = live_.extract(old).mapped().turn;
       }
@@ -210,7 +223,8 @@ class Replay {
       live_;  // by address, since a path may be escaped in several ways
   bool is_in_checkpoint_ = true;
   uint64_t commit_ = 0;
-  uint64_t turns_ = 0;
+  uint64_t turns_ = 1;  // 0 is for a file from before the first commit that was applied.
+  bool lacks_start_ = false;
   std::vector<Object> sidecars_;
 };
 
@@ -266,6 +280,20 @@ Status AddCommit(const std::string& root, std::span<const Json> actions,
   return {};
 }
 
+// Those of the versions `first` to `last` that the log still has.
+Result<std::vector<Object>> ListCommits(Store& store, const std::string& root, uint64_t first,
+                                        uint64_t last) {
+  if (first > last) return std::vector<Object>();
+  LACUNA_ASSIGN(std::vector<Object> files,
+                store.List({root + "/_delta_log", std::format("{:020}", first)}));
+  std::erase_if(files, [&](const Object& file) {
+    const std::string_view name = file.base_name();
+    return Number(name.substr(0, kVersionDigits)).value_or(UINT64_MAX) > last ||
+           name.size() < kVersionDigits || name.substr(kVersionDigits) != ".json";
+  });
+  return files;
+}
+
 }  // namespace
 
 Result<std::optional<std::vector<SourceCommit>>> ReadDeltaCommits(Store& store,
@@ -274,13 +302,7 @@ Result<std::optional<std::vector<SourceCommit>>> ReadDeltaCommits(Store& store,
                                                                   uint64_t last) {
   const std::optional<uint64_t> known = Number(after);
   if (!known || *known > last) return std::nullopt;
-  LACUNA_ASSIGN(std::vector<Object> files,
-                store.List({root + "/_delta_log", std::format("{:020}", *known + 1)}));
-  std::erase_if(files, [&](const Object& file) {
-    const std::string_view name = file.base_name();
-    return Number(name.substr(0, kVersionDigits)).value_or(UINT64_MAX) > last ||
-           name.size() < kVersionDigits || name.substr(kVersionDigits) != ".json";
-  });
+  LACUNA_ASSIGN(const std::vector<Object> files, ListCommits(store, root, *known + 1, last));
   if (files.size() != last - *known) return std::nullopt;
   std::vector<std::vector<SourceCommit>> read(files.size());
   LACUNA_TRY(ParallelFor(files.size(), store.jobs(), [&](size_t i) -> Status {
@@ -300,12 +322,20 @@ std::string DeletionVectorId(const Json& action) {
                      vector->value("offset", Json()).dump());
 }
 
-Result<std::optional<DeltaState>> ReplayDeltaLog(Store& store, const std::string& root) {
+Result<std::optional<DeltaState>> ReplayDeltaLog(Store& store, const std::string& root,
+                                                 std::string_view known) {
   LACUNA_ASSIGN(const std::optional<Segment> segment, FindSegment(store, root + "/_delta_log"));
   if (!segment) return std::nullopt;
   Replay replay(store, root);
   LACUNA_TRY(replay.Apply(segment->checkpoint));
-  LACUNA_TRY(replay.FinishCheckpoint());
+  Replay earlier(store, root);
+  if (!segment->checkpoint.empty()) {
+    const std::optional<uint64_t> seen = Number(known);
+    LACUNA_ASSIGN(const auto commits, ListCommits(store, root, seen ? *seen + 1 : 0,
+                                                  segment->version - segment->commits.size()));
+    LACUNA_TRY(earlier.ApplyFromMidway(commits));
+  }
+  LACUNA_TRY(replay.FinishCheckpoint(earlier));
   LACUNA_TRY(replay.Apply(segment->commits));
   return std::move(replay).Finish(segment->version);
 }

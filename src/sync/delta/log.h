@@ -22,7 +22,9 @@ struct DeltaState {
 };
 
 // Empty if `root` has no log. Fails with kInvalid (bad_source) if a version is missing from it.
-Result<std::optional<DeltaState>> ReplayDeltaLog(Store& store, const std::string& root);
+// `known` is empty, or a version up to which the order of the files does not matter.
+Result<std::optional<DeltaState>> ReplayDeltaLog(Store& store, const std::string& root,
+                                                 std::string_view known);
 
 // The commits after version `after`, up to `last`. Empty if the log has lost any of them.
 Result<std::optional<std::vector<SourceCommit>>> ReadDeltaCommits(Store& store,

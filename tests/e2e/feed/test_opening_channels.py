@@ -21,7 +21,10 @@ def test_reading_an_offset_changes_nothing(shared_cluster, append):
         writer.write({"x": [1]}, 0)
         assert offset() == "0"
         writer.write({"x": [2]}, 1)
-    assert feed(shared_cluster, "asked", stream([2, 3]), "--from-offset=none")[0] == 0
+    assert (
+        feed(shared_cluster, "asked", stream([2], [3], offsets=[1, 2]), "--from-offset=none")[0]
+        == 0
+    )
     assert in_order(shared_cluster, "asked") == [0, 1, 2, 3]
 
 

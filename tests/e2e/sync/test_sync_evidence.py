@@ -78,7 +78,7 @@ def test_files_that_were_merged_with_one_that_leaves_keep_their_columns(
         assert cluster.host.rows(f"FROM {table} ORDER BY x") == expected
         cluster.run("compact", table)
     assert cluster.host.rows(f"SELECT x, px, session FROM {table} ORDER BY x") == [
-        [3, None, 7],
+        [3, None if "old" in edit else 30, 7],
         [4, 4000, 8],
     ]
 
@@ -358,10 +358,11 @@ def test_new_folders_above_the_source_move_no_values_unasked(
         cluster.run("sync", table, tmp_path / "lake")
     moved = tmp_path / "day=7"
     moved.symlink_to("lake")
-    assert "old values of 'px'" in refusal(cluster, "sync", table, moved)
-    cluster.run("sync", table, tmp_path / "lake")
-    assert cluster.host.rows(f"SELECT px FROM {table} ORDER BY x") == [[None], [20]]
-    cluster.run("sync", table, moved, "--take-over")
+    if "old" in edit:
+        assert "old values of 'px'" in refusal(cluster, "sync", table, moved)
+        cluster.run("sync", table, tmp_path / "lake")
+        assert cluster.host.rows(f"SELECT px FROM {table} ORDER BY x") == [[None], [20]]
+    cluster.run("sync", table, moved, *["--take-over"] * ("old" in edit))
     assert cluster.host.rows(f"SELECT px, day FROM {table} ORDER BY x") == [[10, 7], [20, 7]]
 
 

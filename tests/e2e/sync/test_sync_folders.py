@@ -173,7 +173,8 @@ def test_sync_takes_over_from_publish(lake, tmp_path):
     assert lake.cluster.host.rows(f"FROM rows_since('{lake.name}', 1)") == []
     (tmp_path / "a.parquet").write_bytes(parquet(x=[9]))
     lake.cluster.publish(lake.name, tmp_path / "a.parquet", "--remove", "a.parquet")
-    lake.sync()
+    assert "such as a.parquet" in lake.refusal()
+    lake.sync("--take-over")
     assert xs(lake) == [1]
     put(lake, "a.parquet", x=["text"])
     lake.sync()

@@ -4,6 +4,7 @@ import uuid
 
 import pytest
 
+from support.delta_log import Log, field
 from support.feeding import feed, stream
 from support.publishing import columns, refusal, values, write
 
@@ -58,3 +59,14 @@ def test_an_equal_file_loses_the_value_of_its_old_folder(shared_cluster, table, 
     plain = write(tmp_path / "plain/a.parquet", x=[1]).parent
     shared_cluster.run("sync", table, plain, "--take-over")
     assert columns(shared_cluster, table) == [("x", "BIGINT")]
+
+
+def test_the_type_of_a_delta_tables_folders_does_not_outlast_it(shared_cluster, table, tmp_path):
+    log = Log(tmp_path / "delta", field("x"), field("code"))
+    log.commit(log.schema(field("x"), field("code"), partition=["code"]))
+    log.commit(log.add("a.parquet", {"x": [1]}, partitionValues={"code": "1"}))
+    shared_cluster.run("sync", table, log.root)
+    for x, code in enumerate(["007", "7"]):
+        write(tmp_path / f"plain/code={code}/a.parquet", x=[x])
+    shared_cluster.run("sync", table, tmp_path / "plain", "--take-over")
+    assert values(shared_cluster, table, "code") == ["007", "7"]

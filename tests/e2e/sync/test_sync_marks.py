@@ -8,7 +8,7 @@ import pytest
 
 from support.delta_log import Log, Thinning, field
 from support.kept.faults import cluster_of, unpack
-from support.publishing import listing, refusal, values
+from support.publishing import listing, refusal, values, write
 
 SEEDS = range(*map(int, os.environ.get("LACUNA_SEEDS", "0:3").split(":")))
 
@@ -126,3 +126,15 @@ def test_a_file_that_is_copied_again_for_its_deletions_has_no_new_rows(source, i
     source.lose(0, range(39))
     source.sync()
     assert [39] in source.since("rows_since", last)
+
+
+def test_a_file_that_was_replaced_by_hand_is_looked_at_again(source, tmp_path_factory):
+    source.lose(0, [5])
+    source.sync()
+    copy = tmp_path_factory.mktemp("hand") / "0.parquet"
+    copy.write_bytes((source.log.root / "0.parquet").read_bytes())
+    source.cluster.publish(source.table, copy, "--replace=0.parquet")
+    source.sync()
+    assert values(source.cluster, source.table) == source.rows()
+    source.cluster.publish(source.table, write(copy, x=[-1]), "--replace=0.parquet")
+    assert "--take-over" in refusal(source.cluster, "sync", source.table, source.log.root)

@@ -39,14 +39,14 @@ def test_a_moved_file_keeps_a_swap(cluster, lake, numbers, is_compacted):
     assert cluster.run("sync", "t", lake).stdout == token
 
 
-def test_a_moved_file_brings_no_dropped_value_back(cluster, lake):
+def test_a_moved_file_keeps_the_values_of_a_column_that_came_back(cluster, lake):
     for flag in ("--drop-column=bid", "--add-column=bid"):
         cluster.publish("t", flag)
     write(lake / "2.parquet", k=[2], bid=[5], ask=[12])
     cluster.run("sync", "t", lake)
     move(lake, "2026", [1, 2])
     cluster.run("sync", "t", lake)
-    assert quotes(cluster) == [[None, 10], [None, 11], [5, 12]]
+    assert quotes(cluster) == [[20, 10], [21, 11], [5, 12]]
 
 
 def test_a_move_into_a_new_partition_is_refused_only_after_a_swap(cluster, lake):
@@ -75,7 +75,7 @@ def test_a_moved_file_keeps_a_swap_of_its_folders(cluster, tmp_path):
     assert quotes(cluster) == [[10, 20], [11, 21]]
 
 
-def test_a_move_gives_a_column_that_was_started_again_only_a_new_value(cluster, tmp_path):
+def test_a_move_gives_a_column_that_was_started_again_its_folders_value(cluster, tmp_path):
     old = [write(tmp_path / f"lake/y=1/{k}.parquet", k=[k]) for k in (0, 1)]
     cluster.run("sync", "t", tmp_path / "lake")
     for flag in ("--drop-column=y", "--add-column=y"):
@@ -85,7 +85,7 @@ def test_a_move_gives_a_column_that_was_started_again_only_a_new_value(cluster, 
     old[0].rename(new.with_name("0.parquet"))
     old[1].rename(old[1].with_name("other.parquet"))
     cluster.run("sync", "t", tmp_path / "lake")
-    assert cluster.host.rows("SELECT y FROM t ORDER BY k") == [[2], [None], [2]]
+    assert cluster.host.rows("SELECT y FROM t ORDER BY k") == [[2], [1], [2]]
 
 
 def test_an_empty_file_is_not_taken_for_a_moved_one(cluster, lake):
@@ -144,3 +144,29 @@ def test_a_merged_file_beside_its_own_part_is_refused(cluster, lake, tmp_path):
     merged.rename(lake / "other.parquet")
     cluster.run("sync", "t", lake)
     assert quotes(cluster) == [[20, 10], [20, 10], [21, 11], [22, 12]]
+
+
+@pytest.mark.parametrize("also", ["nothing", "merge", "move", "new file"])
+def test_a_column_that_is_let_in_again_gets_its_values(cluster, lake, also):
+    if also == "merge":
+        cluster.run("compact", "t")
+    cluster.publish("t", "--drop-column=bid")
+    write(lake / "2.parquet", k=[2], ask=[12])
+    cluster.run("sync", "t", lake)
+    cluster.publish("t", "--add-column=bid")
+    if also == "move":
+        move(lake, "2026", [1])
+    if also == "new file":
+        write(lake / "3.parquet", k=[3], bid=[23], ask=[13])
+    token = cluster.run("sync", "t", lake).stdout
+    assert quotes(cluster)[:3] == [[20, 10], [21, 11], [None, 12]]
+    assert cluster.host.rows("SELECT k FROM t LIMIT 1") == [[0]]
+    assert cluster.run("sync", "t", lake).stdout == token
+
+
+def test_nor_does_such_a_column_undo_a_swap_unasked(cluster, lake):
+    for flags in (SWAP, ["--drop-column=k"], ["--add-column=k"]):
+        cluster.publish("t", *flags)
+    assert "to get its 'k'" in refusal(cluster, "sync", "t", lake)
+    cluster.run("sync", "t", lake, "--take-over")
+    assert quotes(cluster) == [[20, 10], [21, 11]]

@@ -1,6 +1,8 @@
 """A synced table has its source's own order, or else that of its names with numbers by value."""
 
 import json
+from datetime import datetime
+from pathlib import Path
 
 import pytest
 
@@ -60,3 +62,40 @@ def test_a_sink_has_the_order_of_its_batches(lake):
         line = {"path": f"file:/sink/{name}.parquet", "size": len(data), "action": "add"}
         lake.put(f"_spark_metadata/{x}", f"v1\n{json.dumps(line)}".encode())
     assert in_order(lake) == [0, 1, 2]
+
+
+@both
+@pytest.mark.parametrize("first_commit", ["kept", "lost", "synced"])
+def test_the_commits_behind_a_checkpoint_give_its_order(lake, first_commit, tmp_path):
+    log, adds = Log(tmp_path / "made", field("x")), []
+
+    def copy_over():
+        for path in filter(Path.is_file, log.root.rglob("*")):
+            lake.put(str(path.relative_to(log.root)), path.read_bytes())
+
+    for x, name in enumerate("dcba"):
+        adds.append(log.add(f"{name}.parquet", {"x": [x]}, modificationTime=9 - x))
+        log.commit(adds[-1])
+        if x == 0 and first_commit == "synced":
+            copy_over()
+            lake.sync()
+        for path in list(log.root.glob("_delta_log/*")) * (x == 0 and first_commit == "lost"):
+            path.unlink()
+    name = f"{log.version - 1:020}.checkpoint.{log.id}.json"
+    log.write(name, log.protocol, log.schema(field("x")), *adds[::-1])
+    copy_over()
+    assert in_order(lake) == [0, 1, 2, 3]
+
+
+@on_disk
+@pytest.mark.parametrize("first", ["changed", "removed"])
+def test_a_new_file_goes_last_whatever_its_times(lake, first):
+    def put(name, x):
+        lake.put(f"{name}.parquet", parquet(x=[x], ts=[datetime(2027, 1, 5)]))
+
+    put(1, 0)
+    put(2, 2)
+    lake.sync()
+    put(1, 1) if first == "changed" else lake.delete("1.parquet")
+    put(3, 3)
+    assert in_order(lake) == [1] * (first == "changed") + [2, 3]
