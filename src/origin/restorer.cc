@@ -98,7 +98,7 @@ Result<std::vector<Record>> PageOf(const Ledger& ledger, const std::string& tabl
 // The catalog gets only the last records, so the rest must outlast this origin elsewhere.
 Status ShareRecords(Core& core, const std::string& table, uint64_t head) {
   const Roster roster = core.ledger().roster();
-  if (head <= kRecordsInCatalog) return {};
+  if (head <= kRecordsInCatalog || core.peers().lone()) return {};
   const Quorum quorum(roster);
   std::set<std::string> holders = quorum.active();
   std::string cause;
