@@ -439,6 +439,13 @@ std::set<std::string> Peers::Adrift(Duration least) const {
   return adrift;
 }
 
+bool Peers::IsAtWork(const std::string& address) const {
+  const MutexLock lock(mutex_);
+  const auto found = liveness_.find(address);
+  return address == self_ || (found != liveness_.end() && found->second.reading &&
+                              !found->second.down_since && !found->second.adrift_since);
+}
+
 std::set<std::string> Peers::IdleFor(Duration least) const {
   std::set<std::string> idle = DownFor(least);
   idle.merge(Adrift(least));

@@ -138,6 +138,8 @@ class Peers {
   std::set<std::string> Adrift(Duration least = {}) const;
   // Those that have done none of the tier's work for so long: they are down or adrift.
   std::set<std::string> IdleFor(Duration least) const;
+  // It has answered this process, and had the catalog when it was last asked.
+  bool IsAtWork(const std::string& address) const;
   // Whether this origin has the catalog.
   void NoteCatalog(bool has_it);
   bool MostAreUp() const;  // As many as make a majority of the voters.

@@ -55,6 +55,16 @@ bool MovesVotes(const Roster& roster, const Peers& peers) {
   return false;
 }
 
+// This process may be too young to know for how long an origin has been down. So an origin gains a
+// vote only while it is seen at work.
+std::set<std::string> UnfitToVote(const Roster& roster, const Peers& peers) {
+  std::set<std::string> unfit = peers.IdleFor(kVoterAbsenceMax);
+  for (const auto& [address, seat] : roster.seats) {
+    if (!seat.votes && !peers.IsAtWork(address)) unfit.insert(address);
+  }
+  return unfit;
+}
+
 }  // namespace
 
 net::Membership MembershipOf(const Roster& roster, const std::set<std::string>& seeds) {
@@ -111,7 +121,7 @@ Status KeepSeatCurrent(Catalog& catalog, const Ledger& ledger, Peers& peers,
   LACUNA_ASSIGN(Roster to, from.switched() ? Relabelled(from, peers.self(), labels)
                                            : Switched(from, peers, labels));
   if (to == from && MovesVotes(from, peers)) {
-    to = WithNextVote(from, peers.IdleFor(kVoterAbsenceMax)).value_or(from);
+    to = WithNextVote(from, UnfitToVote(from, peers)).value_or(from);
   }
   if (to == from) return {};
   // As for any change of the roster, the one before it must be safe first.

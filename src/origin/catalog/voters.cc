@@ -26,6 +26,7 @@ size_t VotesDue(size_t size, size_t others, size_t domains) {
 }
 
 struct Domain {
+  size_t up = 0;
   size_t votes_max = 0;
   std::vector<std::string> origins;  // The fittest to vote first.
   size_t chosen = 0;                 // So many of the first should vote.
@@ -45,21 +46,34 @@ std::vector<Domain> Deal(const Roster& roster, const Quorum& quorum, const Origi
   }
   std::ranges::stable_sort(active, {}, unfitness);
   std::vector<Domain> all(std::max<size_t>(domains.count(), 1));
+  size_t up = 0;
   for (const std::string& origin : active) {
     Domain& domain = all[domains.Of(origin).value_or(0)];
     domain.origins.push_back(origin);
     if (quorum.voters().contains(origin)) domain.voters.push_back(origin);
-    const size_t size = domain.origins.size();
-    domain.votes_max = VotesDue(size, active.size() - size, domains.count());
+    if (down.contains(origin)) continue;
+    ++domain.up;
+    ++up;
   }
+  const size_t domains_up = all.size() - std::ranges::count(all, 0, &Domain::up);
+  for (Domain& domain : all) domain.votes_max = VotesDue(domain.up, up - domain.up, domains_up);
   const auto claim = [&](const Domain& domain) {
     const bool is_full = domain.chosen == domain.votes_max;
     return std::tuple(is_full, domain.chosen,
                       unfitness(is_full ? "" : domain.origins[domain.chosen]));
   };
-  for (size_t votes = 0; votes < kVotersMax; ++votes) {
+  size_t votes = 0;
+  for (; votes < kVotersMax; ++votes) {
     Domain& next = *std::ranges::min_element(all, {}, claim);
-    if (next.chosen < next.votes_max) ++next.chosen;
+    if (next.chosen == next.votes_max) break;
+    ++next.chosen;
+  }
+  for (Domain& domain : all) {
+    for (; votes < kVotersKept && domain.chosen < domain.origins.size() &&
+           quorum.voters().contains(domain.origins[domain.chosen]);
+         ++votes) {
+      ++domain.chosen;
+    }
   }
   return all;
 }
@@ -134,9 +148,13 @@ std::optional<Roster> WithNextVote(Roster roster, const Origins& down) {
       }));
     }
   }
-  for (const Domain& domain : domains | std::views::reverse) {
-    for (size_t place = domain.origins.size(); place-- > domain.chosen;) {
-      if (roster.seats.at(domain.origins[place]).votes) return flip(domain.origins[place]);
+  // Those that are down lose theirs first, so the others keep their majority on the way.
+  for (const bool is_down : {true, false}) {
+    for (const Domain& domain : domains | std::views::reverse) {
+      for (size_t place = domain.origins.size(); place-- > domain.chosen;) {
+        const std::string& origin = domain.origins[place];
+        if (roster.seats.at(origin).votes && down.contains(origin) == is_down) return flip(origin);
+      }
     }
   }
   return std::nullopt;

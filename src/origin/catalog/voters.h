@@ -15,6 +15,8 @@ namespace lacuna::origin {
 
 // Each reads the catalog and syncs for every change. Any four may be lost at once.
 inline constexpr size_t kVotersMax = 9;
+// A commit needs three origins anyway, so fewer votes would only bar some threes from making one.
+inline constexpr size_t kVotersKept = 5;
 
 inline size_t Majority(size_t count) { return (count / 2) + 1; }
 
@@ -49,10 +51,11 @@ class Quorum {
 // Whether commits go on if only these origins run.
 bool CanConfirm(const Roster& roster, const std::set<std::string>& origins);
 
-// Up to kVotersMax active origins vote, spread evenly over the domains, and not `down` if their
-// domain has others. A domain without which the others could go on has fewer votes than they have
-// together. This gives the roster with one vote changed towards that, or nothing once it holds, or
-// before the switch. A majority must have stored each such roster before the next is made.
+// Up to kVotersMax active origins vote, spread evenly over the domains. One that is `down` gets no
+// vote, and keeps its own only among the last kVotersKept. A domain without which the others could
+// go on has fewer votes than they have together. This gives the roster with one vote changed
+// towards that, or nothing once it holds, or before the switch. A majority must have stored each
+// such roster before the next is made.
 std::optional<Roster> WithNextVote(Roster roster, const std::set<std::string>& down = {});
 // The end of those steps.
 Roster WithVotesSettled(Roster roster);

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <format>
+#include <random>
 
 #include "origin/catalog/rule.h"
 
@@ -99,7 +100,8 @@ TEST(RuleOfVoters, EitherOfTwoSitesAnswersAloneButCommitsOnlyOnceTheOtherIsForgo
 TEST(RuleOfVoters, WithoutDomainsItIsAPlainMajorityAndThreeCopies) {
   for (size_t size = 1; size <= 8; ++size) {
     const Roster roster = TierOf({size});
-    EXPECT_EQ(WithNextVote(roster, {"0.0"}), std::nullopt);
+    EXPECT_EQ(WithNextVote(roster), std::nullopt);
+    EXPECT_EQ(WithNextVote(roster, {"0.0"}).has_value(), size > kVotersKept);
     const size_t needed = std::max(std::min<size_t>(3, size), (size / 2) + 1);
     for (Origins some; some.size() < size;) {
       some.insert(std::format("0.{}", some.size()));
@@ -154,7 +156,31 @@ TEST(RuleOfVoters, VotesMoveOneAtATimeOffOriginsThatAreDownAndComeBackWithoutThe
   EXPECT_EQ(settle({}), (Origins{"0.0", "0.1", "0.2", "1.0", "1.1", "2.0", "2.1"}));
   EXPECT_EQ(settle(down), (Origins{"0.2", "0.3", "0.4", "1.0", "1.1", "2.0", "2.1"}));
   roster.seats["2.0"].standing = roster.seats["2.1"].standing = Standing::kForgotten;
-  EXPECT_EQ(settle(down).size(), 8);
+  EXPECT_EQ(settle(down).size(), 6);
+  EXPECT_EQ(settle({}).size(), 8);
+}
+
+TEST(RuleOfVoters, OriginsThatHaveLongBeenDownCostNoMoreThanIfTheyWereForgotten) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  for (const std::vector<size_t>& shape : ShapesOfThreeOrFourSites()) {
+    Roster roster = WithVotesSettled(TierOf(shape));
+    Origins up = roster.With(Standing::kActive);
+    for (Origins down; down.size() < 6;) {
+      down.insert(up.extract(std::next(up.begin(), static_cast<int>(random() % up.size()))));
+      if (!CanConfirm(roster, up)) break;
+      SCOPED_TRACE(::testing::PrintToString(std::pair(shape, down)));
+      for (int steps = 0; const std::optional<Roster> next = WithNextVote(roster, down); ++steps) {
+        ASSERT_TRUE(CanConfirm(roster = *next, up));
+        ASSERT_LT(steps, 20);
+      }
+      for (size_t site = 0; site < shape.size(); ++site) {
+        Origins left;
+        std::ranges::set_intersection(up, Without(roster, site), std::inserter(left, left.end()));
+        const bool are_enough = left.size() >= 3 && left.begin()->front() != left.rbegin()->front();
+        EXPECT_EQ(CanConfirm(roster, left), are_enough) << site;
+      }
+    }
+  }
 }
 
 }  // namespace
