@@ -14,6 +14,9 @@ a shorter period only raises the rate that fills it. Either needs every installe
 each member for its size every second, so going by that needs no new flag. Simply trimming a tier of one would have made
 one damaged ledger cost every table with over 64 versions.
 
+Our first version also trimmed a lone origin's catalog, which the deleted test of the tier's size had spared too. A test
+of old backups showed it before any release, and `ALoneOriginsCatalogRebuildsALedgerOfAnyLength` now holds it.
+
 **Cost.** A read of several pages that a compaction overtakes starts again. A tier of one writes each record twice, with
 up to four more syncs a second for each busy table. If its ledger is damaged in a crash that comes within a moment of
 over 64 commits, etcd must be emptied. A tier of two no longer outlives the loss of both ledgers.

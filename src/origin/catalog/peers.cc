@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "net/http/client.h"
 #include "net/transport/race.h"
+#include "net/watch_wire.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/rule.h"
 #include "origin/catalog/seating.h"
@@ -25,6 +26,8 @@ constexpr Duration kWellnessInterval = std::chrono::milliseconds(100);
 constexpr Duration kRestartedReplyMax = std::chrono::milliseconds(500);
 constexpr Duration kSilenceOfAnyWork = std::chrono::seconds(20);
 constexpr Duration kSilencePerBlob = std::chrono::milliseconds(10);  // A hard disk's seek.
+constexpr Duration kAwaitedInterval = std::chrono::seconds(1);
+constexpr int kDenialsOfLoss = 5;  // In a row. A request or its reply may be on its way.
 constexpr uint64_t kErrorBytesMax = 64 << 10;
 constexpr int64_t kClockToleranceMs = 2'000;
 constexpr Duration kClockReplyMax = std::chrono::seconds(1);  // A later one tells too little.
@@ -56,6 +59,10 @@ class AnyStop {
   std::stop_source source_;
   std::stop_callback<Stop> a_, b_, c_;
 };
+
+bool IsEndless(const Peers::Patience& patience) {
+  return !patience.timeout && patience.silence == Peers::kLongestSilence;
+}
 
 Error NoAnswer(const std::string& address, const Error& cause) {
   return Fail(Code::kUnavailable, Reason::kNoAnswer, "origin {} does not answer{}", address,
@@ -535,10 +542,17 @@ std::vector<Peers::Question> Peers::ToOthers(const std::set<std::string>& addres
 net::Task<Result<std::string>> Peers::Call(const Question& question,
                                            std::optional<Duration> timeout, std::stop_token give_up,
                                            Duration silence) {
+  return Send(question, {}, timeout, std::move(give_up), silence);
+}
+
+net::Task<Result<std::string>> Peers::Send(const Question& question, net::Headers headers,
+                                           std::optional<Duration> timeout, std::stop_token give_up,
+                                           Duration silence) {
   LACUNA_CO_ASSIGN(const net::Address address, net::Address::Parse(question.address));
   const AnyStop stop(shutdown_.get_token(), give_up,
                      timeout ? std::stop_token() : WhileUp(question.address));
-  const net::Request request{.method = "POST", .target = question.target, .body = question.body};
+  net::Request request{.method = "POST", .target = question.target, .body = question.body};
+  request.headers = std::move(headers);
   const net::CallOptions options{
       .deadline = After(timeout.value_or(kLongestSilence)),
       .stall_timeout = std::chrono::ceil<std::chrono::milliseconds>(silence),
@@ -555,14 +569,29 @@ net::Task<Result<std::string>> Peers::Call(const Question& question,
                         net::DecodeError(response->status, response->body));
 }
 
-net::Task<Result<std::string>> Peers::CallWhileWell(const Question& question,
-                                                    const Patience& patience,
-                                                    std::stop_token give_up) {
+net::Task<> Peers::AwaitLoss(std::string address, std::string name, std::stop_token stop) {
+  const Result<net::Address> parsed = net::Address::Parse(address);
+  net::Request ping{.target = net::PathOf(net::Call::kMembership)};
+  ping.headers.Add(std::string(net::kAwaitedHeader), name);
+  const net::CallOptions options{.stop = stop};
+  for (int denials = 0; parsed && denials < kDenialsOfLoss;) {
+    if (!co_await net::SleepUntil(After(kAwaitedInterval), stop)) break;
+    const auto reply = co_await client_->AsyncCall(*parsed, ping, options);
+    denials = reply && reply->headers.Find(net::kAwaitedHeader) ? denials + 1 : 0;
+  }
+}
+
+net::Task<Result<std::string>> Peers::CallWatched(const Question& question,
+                                                  const Patience& patience,
+                                                  std::stop_token give_up) {
+  const std::string name = HexEncode(RandomBytes(16));
+  net::Headers headers;
+  headers.Add(std::string(net::kRequestNameHeader), name);
   const std::stop_source over;
   const AnyStop stop(over.get_token(), give_up);
   Result<std::string> answer = Error{};
   const auto call = [&]() -> net::Task<> {
-    answer = co_await Call(question, patience.timeout, stop.token(), patience.silence);
+    answer = co_await Send(question, headers, patience.timeout, stop.token(), patience.silence);
     over.request_stop();
   };
   const auto watch = [&]() -> net::Task<> {
@@ -570,10 +599,15 @@ net::Task<Result<std::string>> Peers::CallWhileWell(const Question& question,
       if (!IsWell(question.address)) over.request_stop();
     }
   };
-  std::vector<net::Task<>> both;
-  both.push_back(call());
-  both.push_back(watch());
-  co_await net::All(std::move(both));
+  const auto watch_connection = [&]() -> net::Task<> {
+    co_await AwaitLoss(question.address, name, over.get_token());
+    over.request_stop();
+  };
+  std::vector<net::Task<>> tasks;
+  tasks.push_back(call());
+  if (patience.while_well && IsWell(question.address)) tasks.push_back(watch());
+  if (IsEndless(patience)) tasks.push_back(watch_connection());
+  co_await net::All(std::move(tasks));
   co_return answer;
 }
 
@@ -590,8 +624,8 @@ net::Task<> Peers::Gather(const std::vector<Question>& questions, const Patience
                           std::vector<Result<std::string>>& answers) {
   const auto ask = [&](size_t index, std::stop_token give_up) -> net::Task<bool> {
     const Question& question = questions[index];
-    if (patience.while_well && IsWell(question.address)) {
-      answers[index] = co_await CallWhileWell(question, patience, std::move(give_up));
+    if (patience.while_well || IsEndless(patience)) {
+      answers[index] = co_await CallWatched(question, patience, std::move(give_up));
     } else {
       answers[index] =
           co_await Call(question, patience.timeout, std::move(give_up), patience.silence);
@@ -608,7 +642,8 @@ net::Task<> Peers::Gather(const std::vector<Question>& questions, const Patience
 }
 
 Status Peers::Download(const std::string& address, const std::string& target,
-                       const net::ResponseSink& sink, const std::stop_token& give_up) {
+                       const net::ResponseSink& sink, const std::stop_token& give_up,
+                       std::chrono::seconds silence) {
   LACUNA_ASSIGN(const net::Address parsed, net::Address::Parse(address));
   net::Response refusal;
   const net::ResponseSink collect = net::CollectInto(refusal, kErrorBytesMax);
@@ -619,7 +654,8 @@ Status Peers::Download(const std::string& address, const std::string& target,
                                  },
                                  [&](std::string_view piece) { return chosen->on_body(piece); }};
   const AnyStop stop(shutdown_.get_token(), WhileUp(address), give_up);
-  LACUNA_TRY(client_->Call(parsed, {.target = target}, either, {.stop = stop.token()}));
+  LACUNA_TRY(client_->Call(parsed, {.target = target}, either,
+                           {.stall_timeout = silence, .stop = stop.token()}));
   if (chosen == &sink) return {};
   return net::DecodeError(refusal.status, refusal.body);
 }

@@ -78,7 +78,8 @@ class Peers {
   };
 
   struct Patience {
-    // Absent: until the origin fails a ping, or has sent nothing for `silence`.
+    // Absent: until the origin fails a ping, or has sent nothing for `silence`. A call that may be
+    // silent for kLongestSilence also ends once its connection no longer reaches the origin.
     std::optional<Duration> timeout;
     // Optional. Sees each answer as it comes. Once it returns true, origins that are well get a
     // moment longer and the rest are given up.
@@ -176,9 +177,11 @@ class Peers {
   // Asks every address but this origin's own the same thing.
   std::vector<Question> ToOthers(const std::set<std::string>& addresses, std::string_view target,
                                  const std::string& body = "{}") const;
-  // GETs `target`, and gives up if the origin fails a ping. `sink` sees only a success.
+  // GETs `target`, and gives up if the origin fails a ping or is silent. `sink` sees only a
+  // success.
   Status Download(const std::string& address, const std::string& target,
-                  const net::ResponseSink& sink, const std::stop_token& give_up = {});
+                  const net::ResponseSink& sink, const std::stop_token& give_up = {},
+                  std::chrono::seconds silence = std::chrono::seconds(30));
 
   // Fails calls in progress, and all later ones.
   void Shutdown() { shutdown_.request_stop(); }
@@ -207,8 +210,13 @@ class Peers {
 
   net::Task<> Gather(const std::vector<Question>& questions, const Patience& patience,
                      std::vector<Result<std::string>>& answers);
-  net::Task<Result<std::string>> CallWhileWell(const Question& question, const Patience& patience,
-                                               std::stop_token give_up);
+  net::Task<Result<std::string>> CallWatched(const Question& question, const Patience& patience,
+                                             std::stop_token give_up);
+  net::Task<Result<std::string>> Send(const Question& question, net::Headers headers,
+                                      std::optional<Duration> timeout, std::stop_token give_up,
+                                      Duration silence);
+  // Ends once the origin keeps saying that it is not serving the request of that name.
+  net::Task<> AwaitLoss(std::string address, std::string name, std::stop_token stop);
   void Ping(const std::set<std::string>& addresses, const std::set<std::string>& alarm);
   std::set<std::string> MembersLocked() const LACUNA_REQUIRES(mutex_);
   // The members of which all others should know that something is amiss.

@@ -13,6 +13,8 @@
 namespace lacuna::origin {
 namespace {
 
+// The publisher then has the file brought another way.
+constexpr std::chrono::seconds kSourceSilenceMax{5};
 constexpr uint64_t kCopyRequestBytesMax = 4 << 10;
 
 // Bytes that have come and are not yet written. Large writes are cheaper, but the next origin and
@@ -185,7 +187,7 @@ Status Uploads::Download(const net::CopyRequest& request, const Append& append,
                                  piece.Clear();
                                  return written;
                                }};
-  const Status read = core_.peers().Download(request.source, target, sink, stop);
+  const Status read = core_.peers().Download(request.source, target, sink, stop, kSourceSilenceMax);
   LACUNA_TRY(written);
   if (!read) return SourceFailed(request, read.error().message);
   return piece.bytes().empty() ? Status() : append(piece.bytes());

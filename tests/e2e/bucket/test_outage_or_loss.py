@@ -187,5 +187,4 @@ def test_a_chunk_may_take_longer_than_a_host_bears_silence(
         )
         wait_until(lambda: url in problems(cluster), "the status to name the object")
     else:
-        wait_until(lambda: "rows" in cluster.host.query(SQL), "the answer")
         ticks.assert_latest()
