@@ -163,3 +163,20 @@ def test_a_column_of_text_is_cut_only_by_a_cast_that_is_written(shared_cluster, 
 def test_a_literal_duration_has_the_fields_of_any_other(shared_cluster):
     sql = "SELECT extract(day FROM DURATION '36:00:00'), extract(hour FROM DURATION '36:00:00')"
     assert rows(shared_cluster, sql) == [[1, 12]]
+
+
+def test_an_interval_keeps_the_fraction_of_its_count(shared_cluster, tmp_path):
+    (tmp_path / "hours.sql").write_text("CREATE MACRO so_many_hours(n) AS INTERVAL (n) HOUR;")
+    shared_cluster.host.run("define", tmp_path / "hours.sql")
+    for interval, right in {
+        "INTERVAL (x) HOUR": "06:30:00",
+        "so_many_hours(x)": "06:30:00",
+        "INTERVAL (-x) MINUTE": "-00:06:30",
+        "INTERVAL '0.5' DAY": "12:00:00",
+        "INTERVAL (1.5) YEAR": "1 year 6 months",
+        "INTERVAL (x * 2) DAY": "13 days",
+        "INTERVAL (trunc(x)) HOUR": "06:00:00",
+        "to_hours(trunc(x::DOUBLE)::BIGINT)": "06:00:00",
+    }.items():
+        sql = f"SELECT ({interval})::VARCHAR FROM (SELECT 6.5 AS x)"
+        assert shared_cluster.host.rows(sql) == [[right]], interval

@@ -15,6 +15,7 @@
 #include "duckdb/parser/tableref/showref.hpp"
 #include "duckdb/parser/tableref/subqueryref.hpp"
 #include "query/misread_names.h"
+#include "query/postgres/syntax.h"
 #include "query/types/file_types.h"
 #include "query/types/time/digits.h"
 #include "query/types/time/text.h"
@@ -60,6 +61,27 @@ void MendSeconds(ParsedPtr& expression) {
   expression = std::move(exact);
 }
 
+// It makes `to_hours(CAST(trunc(CAST(x AS DOUBLE)) AS BIGINT))` of `INTERVAL (x) HOUR`. That trunc
+// has no place in the SQL.
+void KeepFraction(ParsedPtr& expression) {
+  auto& call = expression->Cast<duck::FunctionExpression>();
+  if (!call.function_name.starts_with("to_") || call.children.size() != 1 ||
+      call.children[0]->GetExpressionClass() != ExpressionClass::CAST) {
+    return;
+  }
+  auto* cut = postgres::AsCall(*call.children[0]->Cast<duck::CastExpression>().child, "trunc");
+  if (cut == nullptr || cut->GetQueryLocation().IsValid()) return;
+  ParsedPtr& count = cut->children[0];
+  if (count->GetExpressionClass() != ExpressionClass::CAST) return;
+  const auto text = TextOf(*count->Cast<duck::CastExpression>().child);
+  if (text && text->find_first_not_of("-0123456789") == std::string::npos) return;
+  auto factors = postgres::ListOf(std::move(count));
+  call.children[0] = postgres::Literal(duck::Value::INTEGER(1));
+  factors.push_back(call.Copy());
+  factors.back()->ClearAlias();
+  postgres::Replace(expression, duck::make_uniq<duck::FunctionExpression>("*", std::move(factors)));
+}
+
 void Mend(ParsedPtr& expression) {
   duck::ParsedExpressionIterator::EnumerateChildren(*expression, Mend);
   switch (expression->GetExpressionClass()) {
@@ -67,6 +89,7 @@ void Mend(ParsedPtr& expression) {
       MendCast(expression->Cast<duck::CastExpression>());
       break;
     case ExpressionClass::FUNCTION:
+      KeepFraction(expression);
       MendSeconds(expression);
       break;
     case ExpressionClass::SUBQUERY:
