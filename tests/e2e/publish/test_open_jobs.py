@@ -16,10 +16,10 @@ def test_names_with_fractions_go_in_the_order_of_their_numbers(shared_cluster, t
 
 def test_an_append_of_a_removed_file_adds_its_rows_or_fails(shared_cluster, tmp_path):
     shared_cluster.publish("again", write(tmp_path / "1.parquet", x=[1]))
-    append = "append", "again", write(tmp_path / "2.parquet", x=[2])
-    shared_cluster.run(*append)
+    line = f"{write(tmp_path / '2.parquet', x=[2])}\n"
+    shared_cluster.run("append", "again", input=line)
     shared_cluster.publish("again", "--delete-where=x = 2")
-    done = shared_cluster.run(*append, check=False)
+    done = shared_cluster.run("append", "again", input=line, check=False)
     assert done.returncode != 0 or values(shared_cluster, "again") == [1, 2]
 
 
