@@ -39,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
         help="that write to a live table, each about every second",
     )
     add("--bucket", action="store_true", help="the origins keep their files in a MinIO that fails")
+    add("--trust-status", action="store_true", help="end by destroying what the status says may go")
     add("--faults", type=lambda text: text.split(","), default=[], help="only these kinds")
     add("--refill", action="store_true", help="every second host evicts and fills without rest")
     add("--loopback", action="store_true", help="make no namespaces or mounts")
@@ -61,8 +62,8 @@ def check(folders: list[Path]) -> bool:
 def run_here(options: argparse.Namespace) -> bool:
     folder = (options.dir or Path(tempfile.mkdtemp(prefix="torture-"))).absolute()
     isolated = not options.loopback and may_isolate()
-    if options.far_hosts and not isolated:
-        sys.exit("--far-hosts needs network namespaces")
+    if (options.far_hosts or options.trust_status) and not isolated:
+        sys.exit("--far-hosts and --trust-status need network namespaces")
     where = "in network namespaces" if isolated else "on loopback, with no link or full-disk faults"
     print(f"Seed {options.seed}, {where}. Records and logs go to {folder}", flush=True)
     local.drive(folder, options, isolated)

@@ -9,7 +9,7 @@ from typing import TypeVar
 from harness.program import wait_until
 from torture import queries
 from torture.clients import Caller
-from torture.faults import Faults
+from torture.faults import ROTTEN_ORIGIN, Faults
 from torture.publishers import Publisher
 from torture.records import Recorder
 from torture.rig import Rig
@@ -21,6 +21,26 @@ Item = TypeVar("Item")
 def each(work: Callable[[Item], object], items: Iterable[Item]) -> None:
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(work, items))
+
+
+def trust_status(rig: Rig, publisher: Publisher, recorder: Recorder, draw: random.Random) -> None:
+    """Destroys one origin while another lacks etcd, and then all that the status says may go."""
+    adrift, *others = draw.sample(
+        [name for name in rig.names["origin"] if name != ROTTEN_ORIGIN], 3
+    )
+    began = time.time()
+    with (
+        Faults(rig, {}, [adrift], draw).cut_from_catalog(),
+        Faults(rig, {}, [ROTTEN_ORIGIN], draw).empty_disk(),
+    ):
+        time.sleep(draw.uniform(0, 30))
+        line = (publisher.command("cluster", "status")[0] or {}).get("survives", "")
+        lost = others[: 2 if "any two origins" in line else int("any one origin" in line)]
+        print(f"Destroying {len(lost)} more, since the status says: {line}", flush=True)
+        with Faults(rig, {}, lost, draw).empty_disk():
+            times = {"began": began, "applied": began, "lifting": time.time()}
+    recorder.write("fault", fault="empty_disk", targets=[ROTTEN_ORIGIN, *lost], **times)
+    wait_until(lambda: publisher.command("log", TABLES[0])[0], "the tier", 120)
 
 
 def close_books(publisher: Publisher) -> list[str]:

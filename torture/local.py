@@ -131,6 +131,8 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
             nemesis.note_crashes([name for name in rig.everyone if name != AUDITOR])
             load.work_for(CALM_S)
 
+        if options.trust_status:
+            finale.trust_status(rig, first, recorder, random.Random(f"{options.seed} status"))
         steward.close_books()
         depth.close_books()
         pair.restore_elsewhere()
