@@ -96,9 +96,13 @@ Result<Outcome> Rollback(Table& table, const std::string& version, const std::st
     format::TreeEdit edit;
     LACUNA_ASSIGN(edit.notes, RecentNotesOnLists(table, head->root.tree));
     if (is_same_table) {
-      LACUNA_ASSIGN(auto undone,
-                    rules::Contents::NotesOnRollback(head->root.tree, earlier.root.tree, table));
-      edit.notes.merge(undone);
+      auto undone = rules::Contents::NotesOnRollback(head->root.tree, earlier.root.tree, table);
+      // A rollback may be the way back from a version that has lost pages.
+      if (!undone.ok() && undone.error().reason != Reason::kNotHere) return undone.error();
+      if (undone.ok()) edit.notes.merge(*undone);
+      if (!undone.ok())
+        workspace.note(
+            "a lost page hides which files leave, so a folder's job may publish them again");
     }
     LACUNA_ASSIGN(auto edited, format::EditTree(draft.root.tree, draft.root.columns, edit, table));
     draft.root.tree = std::move(edited.tree);

@@ -126,8 +126,8 @@ class Judging {
 
   // The table keeps its rows.
   Verdict AsHeld(const File& file) const {
-    const bool may_double =
-        file.fate == Fate::kStays && !file.intent.rewrites && !file.intent.doubles;
+    const bool may_double = file.fate == Fate::kStays && file.own != Fate::kLeaves &&
+                            !file.intent.rewrites && !file.intent.doubles;
     if (file.name == Name::kLeaving && !OnlyRemoves(file, file.term))
       return !may_double ? kTake : standing_ ? kRecorded : kWouldDouble;
     if (file.intent.doubles) {
@@ -199,7 +199,6 @@ class Judging {
   const bool standing_;
   bool is_listing_ = false;
   bool has_news_ = false;
-  bool lists_leavers_ = false;  // Some of its files are only to be removed.
   bool is_exact_ = false;  // The files and the terms are one for the other, with none left over.
   bool gap_ = false;       // Some term is not filled.
   bool replaced_gap_ = false;  // One of --replace is not.

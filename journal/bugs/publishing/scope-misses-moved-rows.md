@@ -15,4 +15,4 @@ job stops after an upsert into it.
 **Still open.** Upserts by 0.4.0 left no note. A rewrite of several folders that gives each an output is taken to have
 kept their rows apart.
 
-**Test.** The first seven tests in tests/e2e/publish/test_moved_rows.py.
+**Test.** The first eight tests in tests/e2e/publish/test_moved_rows.py.

@@ -1,5 +1,7 @@
 #include "publish/change/admission.h"
 
+#include <algorithm>
+
 #include "publish/change/refit.h"
 
 namespace lacuna::publish {
@@ -12,6 +14,10 @@ Result<std::vector<format::FileEntry>> AdmitFiles(Table& table, format::Root& ro
     for (format::Column& column : root.columns) column.type_chosen = false;
   }
   schema.Edit(change.columns, change.files, problems);
+  const bool takes_export = change.replace_all && change.operation != kSyncOperation &&
+                            std::ranges::any_of(files, &StagedFile::exported);
+  const std::vector<format::Column> exported =
+      takes_export ? root.columns : std::vector<format::Column>();
   if (change.declared_columns) {
     if (!change.columns.rename.empty()) {
       problems.Check("--rename-column",
@@ -32,6 +38,12 @@ Result<std::vector<format::FileEntry>> AdmitFiles(Table& table, format::Root& ro
   Problems folders;
   if (!change.declared_columns)
     schema.FitPartitionColumns(files, change.partition_types, staying, folders);
+  // An export may have put a folder's values into its files, and later files still have them there.
+  for (format::Column& column : root.columns) {
+    const format::Column* before = format::FindColumn(exported, column.name);
+    if (before != nullptr && before->partition && before->type == column.type)
+      column.partition = true;
+  }
   std::vector<format::FileEntry> entries;
   if (problems.Take(folders)) return entries;
   for (const StagedFile* file : files) {

@@ -4,17 +4,16 @@
 #include <ranges>
 #include <set>
 
-#include "format/changes/changes.h"
 #include "format/new_table.h"
 #include "format/rollback.h"
 #include "format/tree/added_files.h"
-#include "format/tree/appended.h"
 #include "format/tree/notes.h"
 #include "publish/change/facts.h"
 #include "publish/change/folder_removals.h"
 #include "publish/change/removals.h"
 #include "publish/change/row_chooser.h"
 #include "publish/head/history.h"
+#include "publish/merge/deletion.h"
 #include "publish/record/extent.h"
 
 namespace lacuna::publish {
@@ -227,24 +226,42 @@ class Comparison {
 
   // Whether the choice may take a row that the version with that number lacked. `files` are those
   // of the head that it may take rows of.
-  Result<bool> MayChooseLaterRow(const RowChoice& choice, std::vector<FileEntry> files,
+  Result<bool> MayChooseLaterRow(const RowChoice& choice, std::span<const FileEntry> files,
                                  uint64_t number, const std::optional<Root>& then) {
-    if (format::LastPossibleRollback(head_) <= number)
-      std::erase_if(files, [&](const FileEntry& file) { return file.written_at <= number; });
-    LACUNA_ASSIGN(const uint64_t at_most, CountChosen(choice, files));
-    if (at_most == 0 || !then || number == 0) return at_most > 0;
-    // A merged file has the date of its newest input.
-    const auto added = format::OnlyAppendedSince(head_, number)
-                           ? format::FindAppendedFiles(*then, head_, table_)
-                           : format::FindAddedFiles(*then, head_, table_,
-                                                    std::bind_front(&Comparison::ParentOf, this));
-    if (!added.ok()) {
-      const Reason reason = added.error().reason;
-      return reason == Reason::kRowsMixed || reason == Reason::kFileReplaced ? Result<bool>(true)
-                                                                             : added.error();
+    const bool may_have_gone_back = format::LastPossibleRollback(head_) > number;
+    const format::Tree seen = then ? then->tree : format::Tree();
+    for (const FileEntry& file : files) {
+      if (!may_have_gone_back && file.written_at <= number) continue;
+      LACUNA_ASSIGN(PartialCopy copy, PartialCopy::Open(table_, file, workspace_.temp_dir));
+      LACUNA_ASSIGN(const Chosen chosen, choice.find(file, copy, workspace_.jobs));
+      const format::Marks rows = chosen.rows.Without(file.marks);
+      LACUNA_ASSIGN(const auto before, format::FindFiles(seen, table_, {&file.name, 1}));
+      if (rows.empty() || before.front().value_or(NamedFile()).entry == file) continue;
+      if (may_have_gone_back || !IsMergedName(file.name)) return true;
+      // A merged file has the date of its newest input.
+      LACUNA_ASSIGN(const std::vector<Part> parts, PartsWith(copy, rows));
+      LACUNA_ASSIGN(const auto now, format::FindFiles(head_.tree, table_, {&file.name, 1}));
+      const rules::Published whole{file.name, now.front().value_or(NamedFile()).id};
+      LACUNA_ASSIGN(const bool has_later, HasLaterPart(whole, parts, number, seen));
+      if (has_later) return true;
     }
-    LACUNA_ASSIGN(const uint64_t later, CountChosen(choice, *added));
-    return later > 0;
+    return false;
+  }
+
+  // A channel's files have no note of their version, so only `seen` can tell that they are old.
+  Result<bool> HasLaterPart(const rules::Published& whole, std::span<const Part> parts,
+                            uint64_t number, const format::Tree& seen) {
+    LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(head_, table_));
+    LACUNA_ASSIGN(const uint64_t published_at, contents.CameAt(whole));
+    if (published_at > number || parts.empty()) return true;
+    for (size_t i = 0; i < parts.size(); ++i) {
+      LACUNA_ASSIGN(const uint64_t came_at, contents.CameAt({parts[i].name, parts[i].id}));
+      if (came_at > number) return true;
+      if (came_at != 0 || WasMerged(parts, i)) continue;
+      LACUNA_ASSIGN(const auto found, format::FindFiles(seen, table_, {&parts[i].name, 1}));
+      if (found.front().value_or(NamedFile()).id != parts[i].id) return true;
+    }
+    return false;
   }
 
   Status CheckChosenRows(uint64_t number, const std::optional<Root>& then, bool some_went) {

@@ -22,6 +22,7 @@
 #include "publish/change/removals.h"
 #include "publish/change/sift.h"
 #include "publish/change/upsert.h"
+#include "publish/columns/passed_names.h"
 #include "publish/input/second_reading.h"
 #include "rules/record/contents.h"
 
@@ -95,6 +96,30 @@ void SetProperties(const Change& change, format::Root& root) {
 bool SameSettings(const format::Root& a, const format::Root& b) {
   return a.columns == b.columns && a.dropped_columns == b.dropped_columns &&
          a.properties == b.properties;
+}
+
+// The table's order is kept as text, so a name in it must not pass from one column to another.
+Status CheckOrderKeepsColumns(const format::Root& root, const format::Root& head,
+                              const Workspace& workspace) {
+  const std::string keys = SortOrder::Of(root.properties).keys;
+  if (keys.empty() || keys != SortOrder::Of(head.properties).keys ||
+      PassedNames(root) == PassedNames(head))
+    return {};
+  const format::Clause order{format::Clause::Kind::kOrder, keys, KeyColumns(head, {}, {})};
+  LACUNA_ASSIGN(const std::vector<size_t> used, workspace.evaluator->ColumnsUsed(order));
+  for (const size_t place : used) {
+    const std::string& name = order.columns[place].name;
+    const format::Column* was = ColumnTaking(head.columns, name);
+    const format::Column* same =
+        was == nullptr ? nullptr : format::FindSameColumn(root.columns, *was);
+    if (same == nullptr || same == ColumnTaking(root.columns, name)) continue;
+    return Fail(
+        Code::kConflict, Reason::kColumnsChanged,
+        "the table sorts by '{}', where '{}' is the column that is now '{}'; give --sort-by with "
+        "that name, or --no-sort [columns_changed]",
+        keys, name, same->name);
+  }
+  return {};
 }
 
 Status CheckColumns(const format::Root& root, const std::optional<Snapshot>& head,
@@ -229,6 +254,7 @@ Result<std::optional<Draft>> Complete(Table& table, const std::optional<Snapshot
                 JudgeColumnChanges(table, before, root, change, removed, arrivals.files, problems));
   LACUNA_TRY(problems.ToStatus());
   LACUNA_TRY(CheckColumns(root, head, workspace));
+  if (!change.columns.empty()) LACUNA_TRY(CheckOrderKeepsColumns(root, before, workspace));
   for (const auto& notes : {arrivals.notes, schema.Notes(), changes})
     std::ranges::for_each(notes, workspace.note);
   if (head && same_files && SameSettings(root, head->root)) return std::nullopt;

@@ -150,6 +150,9 @@ class Gatherer {
       LACUNA_ASSIGN(file.own, last && last->id == id ? contents_.OwnFate(*last, more.place)
                                                      : Result<Fate>(Fate::kNew));
     }
+    if (twin.fate < Fate::kLeaves && file.own == Fate::kNew && !given.parts.empty() &&
+        LieInOtherPartitions(twin.name, given.parts.front().name))
+      twin = {Fate::kUnsure, twin.name};
     // Two hours with no rows have the same bytes, and double nothing.
     if (file.empty) twin = {file.own, given.entry.name, "", given.entry.name};
     // What it was rewritten into may be coming back beside it.
@@ -223,7 +226,10 @@ class Gatherer {
     LACUNA_ASSIGN(const std::optional<rules::Published> former,
                   contents_.FormerFile(given.entry.name));
     if (!former || former->id == given.published_id()) return {};
-    LACUNA_ASSIGN(const rules::Heirs heirs, contents_.HeirsOf(*former));
+    LACUNA_ASSIGN(rules::Heirs heirs, contents_.HeirsOf(*former));
+    if (heirs.files.empty()) {
+      LACUNA_ASSIGN(heirs.files, contents_.HeirsOfEmptied(*former));
+    }
     if (heirs.files.empty()) return {};
     file.name = Name::kReserved;
     more.twin.successor = heirs.files.front().name;

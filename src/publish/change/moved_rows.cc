@@ -41,23 +41,6 @@ Result<std::set<Published>> CorrectedInScope(const rules::Contents::Upserts& ups
   return in_scope;
 }
 
-// The files that have replaced rows of those, or of such files in turn.
-std::set<Published> CorrectionsOf(const std::set<Published>& files,
-                                  const rules::Contents::Upserts& upserts) {
-  std::map<Published, std::vector<Published>> next;
-  for (const auto& [file, corrected] : upserts) {
-    for (const Published& old : corrected) next[old].push_back(file);
-  }
-  std::set<Published> found;
-  for (std::vector<Published> ahead(files.begin(), files.end()); !ahead.empty();) {
-    const std::vector<Published>& corrections = next[ahead.back()];
-    ahead.pop_back();
-    std::ranges::copy_if(corrections, std::back_inserter(ahead),
-                         [&](const Published& file) { return found.insert(file).second; });
-  }
-  return found;
-}
-
 // Keys say where an upsert's rows belong, so those that replaced none go by their values. Only a
 // plain folder, as in nyse/day=1/, can say that such rows are another's.
 bool HasNewRowsOf(const std::string& folder, const format::Root& draft,
@@ -79,7 +62,7 @@ Result<std::map<std::string, std::string>> FindCorrectionsOutside(Table& table,
   rules::PlaceComparer places(draft.columns, change.columns.rename);
   LACUNA_ASSIGN(const auto corrected,
                 CorrectedInScope(upserts, Terms(change.terms, places), contents));
-  const std::set<Published> corrections = CorrectionsOf(corrected, upserts);
+  const std::set<Published> corrections = rules::Contents::CorrectionsOf(corrected, upserts);
   std::map<std::string, std::string> outside;
   for (const auto& upsert : upserts) {
     LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(upsert.first));

@@ -165,7 +165,9 @@ Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change&
   if (change.is_of_one_file) return arrivals;
 
   for (const Removal& removal : removals) {
-    if (removal.id && removal.emptied) contents.MarkEmptied({removal.name, *removal.id});
+    if (!removal.id || !removal.emptied) continue;
+    contents.MarkEmptied({removal.name, *removal.id});
+    if (change.upserts()) contents.KeepName({removal.name, *removal.id});
   }
   if (change.leaves_moved_rows) LACUNA_TRY(ReleaseCorrections(change, terms, contents));
   LACUNA_TRY(Record(change, root.number, facts, verdicts, inputs, contents));

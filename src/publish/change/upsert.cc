@@ -226,6 +226,7 @@ Result<std::vector<std::set<Published>>> FindCorrected(Table& table, const forma
                                                        const Deletion& deletion,
                                                        const Workspace& workspace) {
   std::vector<uint64_t> ends;  // Keys are numbered through the rows of all the files.
+  ends.reserve(upsert.files.size());
   for (const StagedFile& file : upsert.files)
     ends.push_back((ends.empty() ? 0 : ends.back()) + file.entry.stored_rows);
   std::vector<std::set<Published>> corrected(upsert.files.size());

@@ -119,8 +119,9 @@ class Teller {
         return NameInUse(more);
       case Verdict::kNameReserved:
         return InDoubt(
-            "the table had another file of this name, whose rows a rewrite or an export put into "
-            "files such as '{}'. If this one corrects it, take those rows out: `{}`. If it is new: "
+            "the table had another file of this name, whose rows a rewrite, an upsert or an "
+            "export put into files such as '{}'. If this one corrects it, take those rows out: "
+            "`{}`. If it is new: "
             "`{}`",
             twin.successor,
             Alone(more).With("--allow-duplicates").With("--delete-where", "CONDITION").Text(),

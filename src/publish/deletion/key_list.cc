@@ -92,7 +92,8 @@ std::string KeyFoldersOf(const Path& list, const Path& base) {
   Path path;
   for (const Path& part : AbsolutePath(list).parent_path()) {
     if (format::ParsePartitionFolder(part.native())) folders.at(side) += part.native() + '/';
-    if ((path /= part) / "" == top) side = 1;
+    path /= part;
+    if (path / "" == top) side = 1;
   }
   return folders[1].empty() ? folders[0] : folders[0] + '/' + folders[1];
 }

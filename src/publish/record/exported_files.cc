@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "format/columns/partition.h"
 #include "publish/export/export_paths.h"
 #include "publish/merge/merge_files.h"
 
@@ -35,6 +36,8 @@ Result<rules::Twin> FindAncestor(rules::Contents& contents, const Ancestor& ance
     LACUNA_ASSIGN(const bool has_other, HasOtherFileNamed(contents, ancestor, file));
     return has_other ? rules::Twin{Fate::kUnsure, ancestor.name} : twin;
   }
+  if (twin.fate < Fate::kLeaves && LieInOtherPartitions(twin.name, ancestor.name))
+    return rules::Twin{Fate::kUnsure, twin.name};
   if (twin.successor.empty()) return twin;
   const rules::Published known{twin.name, ancestor.id};
   // The files of one rewrite each have other rows of its inputs.
@@ -63,6 +66,13 @@ Result<rules::Twin> FindAsStored(Table& table, const format::Tree& tree,
 }
 
 }  // namespace
+
+bool LieInOtherPartitions(const std::string& one, const std::string& other) {
+  const auto ours = format::PartitionOf(one);
+  const auto theirs = format::PartitionOf(other);
+  return ours.ok() && theirs.ok() &&
+         rules::PlaceComparer({}).Contradicts(rules::Place::Of(*ours), rules::Place::Of(*theirs));
+}
 
 Provenance AncestorsOf(const StagedFile& file) {
   const std::string above = FoldersAboveExport(file.entry.name, file.parts);

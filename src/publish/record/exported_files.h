@@ -28,4 +28,8 @@ Result<std::set<std::string>> CountFamilies(rules::Contents& contents,
 // The table takes the files, and so has the rows of their ancestors.
 Status AdoptAncestors(rules::Contents& contents, std::span<const StagedFile* const> taken);
 
+// Whether the names of two equal files give other folder values. The table that one was exported
+// from may have dropped the column which tells them apart.
+bool LieInOtherPartitions(const std::string& one, const std::string& other);
+
 }  // namespace lacuna::publish

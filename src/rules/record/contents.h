@@ -110,6 +110,13 @@ class Contents {
   // left no record.
   using Upserts = std::map<Published, std::set<Published>>;
   Result<Upserts> ListUpserts();
+  // The files that have replaced rows of those, or of such files in turn.
+  static std::set<Published> CorrectionsOf(const std::set<Published>& files,
+                                           const Upserts& upserts);
+  // An upsert took the file's last rows, and FormerFile() is to go on knowing it.
+  void KeepName(const Published& file);
+  // Like HeirsOf(), for such a file.
+  Result<std::vector<Published>> HeirsOfEmptied(const Published& file);
   // It adds to what is known of that file.
   Status NoteUpsert(const Published& file, std::set<Published> corrected);
   // It takes the place of that.

@@ -29,6 +29,36 @@ Result<Contents::Upserts> Contents::ListUpserts() {
   return upserts;
 }
 
+std::set<Published> Contents::CorrectionsOf(const std::set<Published>& files,
+                                            const Upserts& upserts) {
+  std::map<Published, std::vector<Published>> next;
+  for (const auto& [file, corrected] : upserts) {
+    for (const Published& old : corrected) next[old].push_back(file);
+  }
+  std::set<Published> found;
+  for (std::vector<Published> ahead(files.begin(), files.end()); !ahead.empty();) {
+    const std::vector<Published>& corrections = next[ahead.back()];
+    ahead.pop_back();
+    std::ranges::copy_if(corrections, std::back_inserter(ahead),
+                         [&](const Published& file) { return found.insert(file).second; });
+  }
+  return found;
+}
+
+void Contents::KeepName(const Published& file) { notes_[FormerKey(file.name)] = file.id.Hex(); }
+
+Result<std::vector<Published>> Contents::HeirsOfEmptied(const Published& file) {
+  std::vector<Published> files;
+  LACUNA_ASSIGN(const std::string fate, Note(SuccessorsKey(file)));
+  if (fate != kEmptied) return files;
+  LACUNA_ASSIGN(const Upserts upserts, ListUpserts());
+  for (const Published& correction : CorrectionsOf({file}, upserts)) {
+    LACUNA_ASSIGN(const Heirs heirs, HeirsOf(correction));
+    files.insert(files.end(), heirs.files.begin(), heirs.files.end());
+  }
+  return files;
+}
+
 Status Contents::NoteUpsert(const Published& file, std::set<Published> corrected) {
   Upserts known = {{file, std::move(corrected)}};
   LACUNA_ASSIGN(const std::string earlier, Note(UpsertKey(file)));

@@ -66,6 +66,14 @@ def test_a_growing_file_does_not_undo_an_upsert(desk, ids, corrections):
     assert desk.rows("SELECT px FROM @ WHERE id = 2") == [(89 + corrections,)]
 
 
+def test_a_file_that_an_upsert_emptied_keeps_its_name(desk):
+    desk.publish(desk.write("lake/a.parquet", id=[1], px=[1]).parent)
+    desk.publish(f"{desk.write('fix.parquet', id=[1], px=[2])} --upsert-by id")
+    desk.write("lake/a.parquet", id=[1], px=[3])
+    desk.follow(desk.refused("publish @ ./lake", "fix.parquet")[0].replace("CONDITION", "id=1"))
+    assert desk.rows() == [(1, 3)]
+
+
 def test_a_rewrite_keeps_corrections_and_the_link_to_them(desk):
     desk.publish(desk.write("a.parquet", id=[1, 2, 3]))
     desk.publish(f"{desk.write('fix.parquet', id=[1])} --upsert-by id")
@@ -167,6 +175,15 @@ def test_a_replacement_doubles_no_bytes_that_stay(desk):
         assert desk.column("id") == [1, 2]
 
 
+def test_but_it_keeps_a_duplicate_that_was_asked_for(desk):
+    for day in ("mon", "tue"):
+        desk.write(f"lake/{day}/limits.parquet", id=[1])
+    desk.publish("./lake --allow-duplicates")
+    desk.write("lake/tue/more.parquet", id=[2])
+    desk.publish("./lake --replace tue/")
+    assert desk.column("id") == [1, 1, 2]
+
+
 def test_a_removed_file_that_was_put_away_stays_out(desk):
     old = desk.write("lake/a.parquet", id=[1])
     desk.write("lake/b.parquet", id=[2])
@@ -220,6 +237,17 @@ def test_nor_the_row_of_a_file_that_an_upsert_emptied(desk):
     desk.refused("publish @ ./tue", "--replace-all")
     desk.publish("./tue --replace-all")
     assert desk.column("px") == [11]
+
+
+def test_a_copy_by_exports_does_not_take_one_day_for_another(desk):
+    for day, flags in ((1, ""), (2, "--drop-column day")):
+        desk.write(f"lake/day={day}/a.parquet", x=[1])
+        desk.run(f"publish {desk.table}_source ./lake {flags}")
+        desk.run(f"export {desk.table}_source ./out{day}")
+    desk.publish("./out1")
+    desk.refused("publish @ ./out2", "rows_in_doubt")
+    desk.publish("./out2 --replace-all --allow-duplicates")
+    assert desk.column("x") == [1, 1]
 
 
 def test_a_file_with_a_second_name_is_left_out(desk):

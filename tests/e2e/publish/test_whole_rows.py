@@ -48,6 +48,23 @@ def test_a_sort_key_may_use_a_folders_value(desk):
     assert desk.column("px") == [1, 2, 1, 2]
 
 
+def test_a_sort_key_does_not_pass_to_another_column(desk):
+    desk.publish(f"{desk.write('a.parquet', ts=[2, 1])} --sort-by ts")
+    desk.publish("--rename-column ts=sent")
+    desk.write("b.parquet", sent=[4, 3], ts=[1, 2])
+    desk.refused("publish @ ./b.parquet --add-column ts", "give --sort-by")
+    desk.publish("./b.parquet --add-column ts --sort-by sent")
+    assert desk.column("sent") == [1, 2, 3, 4]
+
+
+def test_folders_still_give_their_column_after_the_tables_own_export(desk):
+    desk.publish(desk.write("lake/day=1/09.parquet", id=[1]))
+    desk.run("export @ ./out --values-in-files")
+    desk.publish("./out --replace-all")
+    desk.publish(desk.write("lake/day=2/10.parquet", id=[2]))
+    assert desk.column("day") == [1, 2]
+
+
 def reverse_export(desk, flags=""):
     """pyarrow copies a footer's entries along with the schema."""
     desk.run("export @ ./out")
