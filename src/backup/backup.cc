@@ -1,31 +1,22 @@
 #include "backup/backup.h"
 
 #include <algorithm>
-#include <atomic>
 #include <set>
 #include <utility>
 
 #include "backup/partners.h"
+#include "backup/shortfall.h"
 #include "backup/tag_names.h"
-#include "base/parallel.h"
-#include "format/file_check.h"
+#include "backup/transfer.h"
 #include "net/wire_json.h"
-#include "publish/head/download.h"
+#include "publish/head/table.h"
 
 namespace lacuna::backup {
 namespace {
 
 constexpr auto kHeadPatience = std::chrono::seconds(10);
-// A version that expires while it is being copied takes its blobs with it.
+// A head that expires while it is being copied takes its blobs with it.
 constexpr int kAttemptsMax = 3;
-
-Result<bool> IsSound(const BackupFolder& folder, const std::string& table, const Digest& id) {
-  const Result<publish::FetchedFile> opened = folder.OpenFile(table, id);
-  if (!opened && !IsLost(opened.error())) return opened.error();
-  if (!opened) return false;
-  const auto bytes = format::ByteSource::Of(*opened->file);
-  return bytes && format::CheckFile(*bytes, id);
-}
 
 using Found = net::HeadsReply::Found;
 using Versions = std::vector<net::Version>;
@@ -45,12 +36,14 @@ struct State {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(State, retention)
 
+// A restore shows a dropped table as earlier versions of its namesake, which must not get its ids.
+void RetireId(net::Version& version) { version.commit_id = "dropped/" + version.token.root.Hex(); }
+
 // Of each dropped table in its grace, the last version and the tagged and kept ones are to be
-// copied, and its marks are the tier's. Returns whether `versions` did not show one to be copied.
-Result<bool> ShowDropsInGrace(const Found& table, Versions& versions) {
-  if (table.undoable == 0 || table.state.empty()) return false;
+// copied, and its marks are the tier's.
+Status ShowDropsInGrace(const Found& table, Versions& versions) {
+  if (table.undoable == 0 || table.state.empty()) return {};
   LACUNA_ASSIGN(const State state, net::FromJson<State>(table.state));
-  bool shows_more = false;
   for (net::Version& version : versions) {
     const uint64_t number = version.token.number;
     const auto has_it = [&](const auto& run) {
@@ -60,25 +53,12 @@ Result<bool> ShowDropsInGrace(const Found& table, Versions& versions) {
     version.kept = state.retention.kept.contains(number);
     if (!version.dropped) continue;
     const bool is_last = std::ranges::count(state.retention.drops, number, &Drop::through) > 0;
+    if (table.version) RetireId(version);
     version.dropped = false;
     version.expired = !is_last && !version.kept && version.tags.empty();
-    shows_more = shows_more || !version.expired;
   }
-  return shows_more;
+  return {};
 }
-
-// A table may have been dropped for having lost a file, which must not stop every backup.
-bool IsBeyondCopying(const Error& error) {
-  if (error.reason == Reason::kBucketUnreachable) return false;
-  return error.code == Code::kMissing || error.code == Code::kCorrupt;
-}
-
-bool IsGone(const Status& status) { return !status && status.error().reason == Reason::kNotHere; }
-
-struct Copied {
-  std::atomic<uint64_t> files = 0;
-  std::atomic<uint64_t> bytes = 0;
-};
 
 class Backer {
  public:
@@ -86,35 +66,115 @@ class Backer {
          const publish::Workspace& workspace)
       : tier_(tier), folder_(folder), request_(request), workspace_(workspace) {}
 
-  Result<std::vector<BackupTally>> Run() {
-    Result<BackupIndex> earlier = folder_.ReadIndex();
-    if (!earlier && earlier.error().reason != Reason::kNotABackup) return earlier.error();
-    BackupIndex index = earlier ? *std::move(earlier) : BackupIndex();
+  // Empty if a head has expired meanwhile, and it `may_start_again`.
+  Result<std::optional<BackupOutcome>> Run(bool may_start_again) {
+    LACUNA_ASSIGN(BackupIndex index, EarlierIndex());
+    SettleTime();
     LACUNA_ASSIGN(const std::vector<Found> tables, Heads(index));
-    std::vector<BackupTally> tallies;
-    std::map<std::string, Blobs> needed;
     for (const Found& found : tables) {
-      if (found.version) {
-        LACUNA_ASSIGN(tallies.emplace_back(), CopyListed(found, index, needed[found.table]));
-      } else {
-        LACUNA_TRY(CopyDropped(found, index, needed));
-      }
+      const Status copied = found.version ? CopyListed(found, index) : CopyDropped(found, index);
+      if (copied) continue;
+      if (head_expired_ && may_start_again) return std::nullopt;
+      if (!IsOfOneTable(copied.error())) return copied.error();
+      LeaveOut(found.table, copied.error());
     }
-    LACUNA_TRY(UpdateTags(needed, index));
+    LACUNA_TRY(TakeBackLeftOut(index));
+    if (copies_.empty() && !left_out_.empty()) return shortfall_.Verdict("backup").error();
+    LACUNA_TRY(UpdateTags(copies_, index));
     LACUNA_TRY(folder_.WriteIndex(index));
-    for (const auto& [table, blobs] : needed) {
-      if (request_.prune) LACUNA_TRY(folder_.Prune(table, blobs));
+    BackupOutcome outcome;
+    for (const auto& [table, copy] : copies_) {
+      // What lies below a lost page is not known to be needless.
+      if (request_.prune && copy.blobs.lost.empty()) LACUNA_TRY(folder_.Prune(table, copy.blobs));
+      if (!index.dropped.contains(table)) outcome.tallies.push_back(copy.tally);
     }
     for (const auto& [table, versions] : index.tables) {
-      if (request_.verify && request_.tables.empty() && !needed.contains(table)) {
+      if (request_.verify && request_.tables.empty() && !copies_.contains(table)) {
         LACUNA_TRY(VerifyAlone(versions));
+      }
+      if (request_.prune && (index.dropped.contains(table) || with_dropped_.contains(table))) {
+        workspace_.note(std::format(
+            "the folder keeps the rows of the dropped table {}; to be rid of them, back up to a "
+            "new folder after the drop's grace",
+            table));
       }
     }
     LACUNA_TRY(NoteHalfCommits(std::move(index)));
-    return tallies;
+    outcome.verdict = shortfall_.Verdict("backup");
+    return std::optional(std::move(outcome));
   }
 
  private:
+  struct Copy {
+    BackupTally tally;
+    Blobs blobs;
+  };
+
+  Result<BackupIndex> EarlierIndex() const {
+    Result<BackupIndex> earlier = folder_.ReadIndex();
+    if (!earlier && earlier.error().reason == Reason::kNotABackup) return BackupIndex();
+    return earlier;
+  }
+
+  // Once the origins have said what a time means, they date every commit after it. If they won't,
+  // as when this machine's clock is ahead, the backup vouches only for the times of its commits.
+  void SettleTime() {
+    const int64_t now_ms = WallMicros() / 1000;
+    if (tier_.Heads({.time_ms = now_ms}, {.waits_for_catalog = false})) settled_ms_ = now_ms;
+  }
+
+  // With the time up to which the backup has all the table's commits. See origin/restorer.cc.
+  Result<std::string> Dated(const std::string& state) const {
+    if (state.empty() || settled_ms_ == 0) return state;
+    LACUNA_ASSIGN(nlohmann::json whole, net::FromJson<nlohmann::json>(state));
+    whole["backed_up_ms"] = settled_ms_;
+    return net::ToJson(whole);
+  }
+
+  // Not the folder's trouble, nor that of a tier which answers nobody.
+  bool IsOfOneTable(const Error& error) {
+    const bool is_of_tier = error.code == Code::kMissing || error.code == Code::kCorrupt ||
+                            error.reason == Reason::kTableConflict ||
+                            error.reason == Reason::kOriginsUnreachable ||
+                            error.reason == Reason::kBucketUnreachable;
+    return is_of_tier && tier_.GetMembership().ok();
+  }
+
+  void LeaveOut(const std::string& table, const Error& cause) {
+    left_out_.insert(table);
+    shortfall_.Add(WithContext(table + " is left out", cause));
+  }
+
+  // The folder keeps what it had of those tables, and of any that has since shared a commit with
+  // one. Otherwise it could no longer restore them together.
+  Status TakeBackLeftOut(BackupIndex& index) {
+    if (left_out_.empty()) return {};
+    LACUNA_ASSIGN(BackupIndex earlier, EarlierIndex());
+    const auto take_back = [&](const std::string& table) {
+      const auto revert = [&](auto& now, auto& before) {
+        now.erase(table);
+        now.insert(before.extract(table));
+      };
+      revert(index.tables, earlier.tables);
+      revert(index.states, earlier.states);
+      revert(index.dropped, earlier.dropped);
+      revert(index.never_listed, earlier.never_listed);
+      copies_.erase(table);
+    };
+    std::ranges::for_each(left_out_, take_back);
+    for (size_t known = 0; std::exchange(known, left_out_.size()) < left_out_.size();) {
+      LACUNA_ASSIGN(const std::vector<HalfCommit> halves, FindHalfCommits(index));
+      for (const HalfCommit& half : halves) {
+        if (!left_out_.contains(half.partner) || !copies_.contains(half.table)) continue;
+        LeaveOut(half.table, Fail(Code::kConflict, Reason::kOtherHistory,
+                                  "it shares a commit with {}; name it to back it up without that",
+                                  half.partner));
+        take_back(half.table);
+      }
+    }
+    return {};
+  }
+
   // Those to copy, and the folder's that have been dropped.
   Result<std::vector<Found>> Heads(const BackupIndex& index) {
     net::HeadsRequest request{.all = request_.tables.empty(), .with_state = true};
@@ -129,7 +189,7 @@ class Backer {
       if (found.version || !index.tables.contains(found.table)) seen.insert(found.table);
     }
     std::erase_if(reply.tables, [&](const Found& found) { return !seen.contains(found.table); });
-    if (request.all) LACUNA_TRY(CheckNoneIsStopped());
+    if (request.all) LACUNA_TRY(LeaveOutStopped(seen));
     LACUNA_TRY(AddDropped(index, seen, reply.tables));
     return std::move(reply.tables);
   }
@@ -161,14 +221,15 @@ class Backer {
     return {};
   }
 
-  Status CheckNoneIsStopped() {
+  Status LeaveOutStopped(std::set<std::string>& seen) {
     // A table that is stopped is left out of every list, which must not pass for a whole backup.
     LACUNA_ASSIGN(const net::ClusterStatus status, tier_.GetClusterStatus());
     for (const net::OriginStatus& origin : status.origins) {
-      if (origin.conflicts.empty()) continue;
-      return Fail(Code::kConflict, Reason::kTableConflict,
-                  "a table is stopped, as `lacuna cluster status` shows; name the others to back "
-                  "them up without it");
+      for (const std::string& table : origin.conflicts) {
+        if (!seen.insert(table).second) continue;
+        LeaveOut(table, Fail(Code::kConflict, Reason::kTableConflict,
+                             "it is stopped, as `lacuna cluster status` shows"));
+      }
     }
     return {};
   }
@@ -185,93 +246,102 @@ class Backer {
           "{} has {}, which the tier lacks, so nothing was changed; back up to a new folder",
           folder_.where(), earlier.back().token.ToString());
     }
+    const bool is_listed = !versions.empty() && !versions.back().dropped;
     for (size_t i = 0; i < earlier.size(); ++i) {
       net::Version& version = versions[i];
       // A dropped table stays as it was, whether or not its name has been used again.
       if (earlier[i].expired || (request_.prune && !version.dropped)) continue;
-      if (version.dropped) version.kept = earlier[i].kept;  // Its grace's end erases the tier's.
+      if (version.dropped) {
+        with_dropped_.insert(head.table);
+        version.kept = earlier[i].kept;  // Its grace's end erases the tier's.
+        if (is_listed) RetireId(version);
+      }
       version.expired = version.dropped = false;
     }
     return versions;
   }
 
-  enum class IfGone : uint8_t { kFail, kSkip };
-
-  // A page that is skipped stays empty.
-  Status FetchPages(const std::string& table, std::span<const Digest> ids, IfGone if_gone,
-                    std::span<std::string> pages) {
-    std::vector<net::BlobId> wanted;
-    for (const Digest& id : ids) wanted.push_back({net::BlobKind::kPage, id});
-    Status fetched = tier_.GetMetadata(table, wanted, [&](size_t i, std::string bytes) {
-      pages[i] = std::move(bytes);
-      return Status();
-    });
-    if (if_gone == IfGone::kFail || !IsGone(fetched)) return fetched;
-    if (ids.size() == 1) return {};
-    const size_t half = ids.size() / 2;
-    LACUNA_TRY(FetchPages(table, ids.first(half), if_gone, pages.first(half)));
-    return FetchPages(table, ids.subspan(half), if_gone, pages.subspan(half));
+  Status CopyBlobs(const Versions& versions, Copy& copy) {
+    copy.tally.head = versions.back().token;
+    const IfPresent if_present = request_.verify ? IfPresent::kRead : IfPresent::kBelieve;
+    LACUNA_ASSIGN(copy.blobs,
+                  CopyToFolder(tier_, folder_, versions, if_present, workspace_, copy.tally));
+    return {};
   }
 
-  // A live table's oldest versions expire all the time, and would outrun any number of fresh
-  // starts. But a version that has not expired after a pass over all that is left was copied by it.
-  Result<BackupTally> CopyWhileExpiring(const Versions& earlier, Versions& versions, Blobs& blobs) {
-    Result<BackupTally> tally = Copy(versions, blobs);
-    if (!IsGone(tally.status())) return tally;
-    const format::Token head = versions.back().token;
-    LACUNA_TRY(Copy(versions, blobs, IfGone::kSkip));
-    LACUNA_ASSIGN(versions, History(head, earlier));
-    return versions.back().expired ? tally : Copy(versions, blobs);
-  }
-
-  Result<BackupTally> Copy(const Versions& versions, Blobs& blobs, IfGone if_gone = IfGone::kFail) {
-    BackupTally tally{.head = versions.back().token};
-    publish::Table table(tier_, tally.head.table, "");
-    const auto fetch_pages = [&](std::span<const Digest> ids) -> Result<std::vector<std::string>> {
-      std::vector<std::string> pages(ids.size());
-      LACUNA_TRY(FetchPages(table.name(), ids, if_gone, pages));
-      return pages;
-    };
-    LACUNA_ASSIGN(const std::set<net::BlobId> present, folder_.ListBlobs(table.name()));
-    LACUNA_ASSIGN(blobs, folder_.Walk(versions, fetch_pages, present));
-    Copied& copied = copied_[table.name()];
-    LACUNA_TRY(ParallelFor(blobs.files.size(), workspace_.jobs, [&](size_t i) -> Status {
-      const net::BlobId blob{net::BlobKind::kFile, blobs.files[i]};
-      bool sound = present.contains(blob);
-      if (sound && request_.verify) {
-        LACUNA_ASSIGN(sound, IsSound(folder_, table.name(), blob.digest));
+  // Returns the versions as the folder is to record them. One that it can't get counts as expired.
+  Result<Versions> CopyVersions(const Found& found, const Versions& earlier, Versions versions,
+                                Copy& copy) {
+    LACUNA_TRY(ShowDropsInGrace(found, versions));
+    if (!versions.back().expired) {
+      LACUNA_TRY(CopyBlobs(versions, copy));
+      if (copy.blobs.lost.empty()) return versions;
+    }
+    // A live table's oldest versions expire all the time, and would outrun any number of fresh
+    // starts. But a version that has not expired after a pass over all that is left was copied by
+    // it, unless it is damaged.
+    LACUNA_ASSIGN(const Versions listed, History(versions.back().token, earlier));
+    LACUNA_TRY(ShowDropsInGrace(found, versions = listed));
+    if (versions.back().expired) {
+      if (!found.version) return versions;
+      head_expired_ = true;
+      return Fail(Code::kMissing, Reason::kNotHere, "{} expired during the backup",
+                  versions.back().token.ToString());
+    }
+    LACUNA_ASSIGN(const auto lacking, folder_.FindLacking(versions, copy.blobs.lost));
+    // A table may have been dropped for having lost a file, which must not fail every backup.
+    if (std::ranges::any_of(lacking, [&](uint64_t number) { return listed[number - 1].dropped; })) {
+      workspace_.note(std::format(
+          "the dropped table {} can't be copied, so the backup has only what it had of it: the "
+          "origins have lost a part",
+          found.table));
+      versions = listed;
+    }
+    std::set<uint64_t> on_tier;
+    std::set<uint64_t> in_folder;
+    for (const uint64_t number : lacking) {
+      if (number <= earlier.size() && !earlier[number - 1].expired) {
+        in_folder.insert(number);
+      } else if (!std::exchange(versions[number - 1].expired, true)) {
+        on_tier.insert(number);
       }
-      if (sound) return {};
-      const format::FileEntry entry{.id = blob.digest};
-      // A restore makes a filter file again from its data.
-      const auto may_skip = [&](const Status& status) {
-        if (!blobs.made_of.contains(blob.digest)) return if_gone == IfGone::kSkip && IsGone(status);
-        return IsGone(status) || (!status && status.error().reason == Reason::kCopiesDamaged);
-      };
-      auto fetched = table.Footers({&entry, 1});
-      if (may_skip(fetched.status())) return {};
-      LACUNA_ASSIGN(const auto footers, std::move(fetched));
-      const uint64_t size = footers.front()->footer_offset() + footers.front()->bytes().size();
-      const Status written = folder_.WriteBlob(table.name(), blob, size, [&](File& out) {
-        return publish::Download(table, footers.front(), out);
-      });
-      if (!written) return may_skip(written) ? Status() : written;
-      ++copied.files;
-      copied.bytes += size;
-      return {};
-    }));
-    tally.versions = std::ranges::count(versions, false, &net::Version::expired);
-    tally.files_copied = copied.files;
-    tally.bytes_copied = copied.bytes;
-    return tally;
+    }
+    if (!in_folder.empty()) NoteDamagedFolder(found.table, copy.blobs, in_folder);
+    if (!on_tier.empty()) {
+      shortfall_.Add(
+          Fail(Code::kMissing, Reason::kNotHere,
+               "the origins have lost a part of {0}; see `lacuna lost {1} --at {2}`, and "
+               "mend the table or expire what is damaged",
+               NameVersions(found.table, on_tier), found.table, *on_tier.rbegin()));
+    }
+    LACUNA_ASSIGN(copy.blobs, folder_.Walk(versions));
+    return versions;
   }
 
-  Result<BackupTally> CopyListed(const Found& found, BackupIndex& index, Blobs& blobs) {
+  void NoteDamagedFolder(const std::string& table, const Blobs& blobs,
+                         const std::set<uint64_t>& lacking) {
+    shortfall_.Add(Fail(Code::kCorrupt, Reason::kDamagedBackup,
+                        "the tier can't mend {}, of which {}; put that back from another copy of "
+                        "the backup, let expired versions go with --prune, or start a new folder",
+                        NameVersions(table, lacking), folder_.DescribeLoss(table, blobs)));
+  }
+
+  Status Record(const std::string& state, Versions versions, Copy copy, BackupIndex& index) {
+    const std::string table = versions.back().token.table;
+    copy.tally.head = versions.back().token;
+    copy.tally.versions = std::ranges::count(versions, false, &net::Version::expired);
+    LACUNA_ASSIGN(const std::string whole, WithPartnerRoots(state, versions, tier_, absent_));
+    LACUNA_ASSIGN(index.states[table], Dated(whole));
+    index.tables[table] = std::move(versions);
+    copies_[table] = std::move(copy);
+    return {};
+  }
+
+  Status CopyListed(const Found& found, BackupIndex& index) {
     const format::Token& head = found.version->token;
     LACUNA_ASSIGN(const std::string state,
                   StateToRecord(index, head.table, found.state, identity_, absent_));
-    Versions& versions = index.tables[head.table];
-    Versions earlier = std::exchange(versions, {});
+    Versions earlier = std::exchange(index.tables[head.table], {});
     Result<Versions> history = History(head, earlier);
     // A restore leaves such a table out, and so frees its name.
     if (!history && history.error().reason == Reason::kOtherHistory &&
@@ -282,61 +352,52 @@ class Backer {
       earlier.clear();
       history = History(head, earlier);
     }
-    LACUNA_ASSIGN(versions, std::move(history));
-    if (versions.back().expired) {
-      return Fail(Code::kMissing, Reason::kNotHere, "{} expired as the backup began",
-                  head.ToString());
+    LACUNA_TRY(history);
+    Copy copy;
+    LACUNA_ASSIGN(Versions versions, CopyVersions(found, earlier, *std::move(history), copy));
+    // The history ends at its last sound version. The state is the head's, and so is left out.
+    while (!versions.empty() && versions.back().expired) versions.pop_back();
+    const bool is_cut = versions.size() < head.number;
+    LACUNA_ASSIGN(const auto partners, PartnersIn(state));
+    if (is_cut && (versions.size() <= earlier.size() || !partners.empty())) {
+      return Fail(Code::kMissing, Reason::kNotHere, "its latest version is damaged");
     }
-    LACUNA_ASSIGN(index.states[head.table], WithPartnerRoots(state, versions, tier_, absent_));
     index.dropped.erase(head.table);
     index.never_listed.erase(head.table);
-    if (found.undoable == 0) return CopyWhileExpiring(earlier, versions, blobs);
-    Versions with_dropped = versions;
-    LACUNA_ASSIGN(const bool shows_more, ShowDropsInGrace(found, with_dropped));
-    Result<BackupTally> tally = Copy(with_dropped, blobs);
-    if (tally) versions = std::move(with_dropped);
-    if (tally || !shows_more || !IsBeyondCopying(tally.error())) return tally;
-    LACUNA_ASSIGN(BackupTally without, CopyWhileExpiring(earlier, versions, blobs));
-    NoteNotCopied(head.table, tally.error());
-    return without;
+    return Record(is_cut ? "" : state, std::move(versions), std::move(copy), index);
   }
 
-  // Until its grace ends, a dropped table is kept up with those that share its commits.
-  Status CopyDropped(const Found& found, BackupIndex& index, std::map<std::string, Blobs>& needed) {
+  Status CopyDropped(const Found& found, BackupIndex& index) {
     const auto known = index.tables.find(found.table);
     const Versions earlier = known == index.tables.end() ? Versions() : known->second;
     if (!earlier.empty()) index.dropped.insert(found.table);
     if (!request_.tables.empty() || found.undoable == 0 || found.undoable < earlier.size())
       return {};
     LACUNA_ASSIGN(Versions versions, History({found.table, found.undoable}, earlier));
-    LACUNA_TRY(ShowDropsInGrace(found, versions));
+    Copy copy;
+    LACUNA_ASSIGN(versions, CopyVersions(found, earlier, std::move(versions), copy));
     if (versions.back().expired) return {};
-    Blobs blobs;
-    if (Status copied = Copy(versions, blobs).status(); !copied) {
-      if (!IsBeyondCopying(copied.error())) return copied;
-      NoteNotCopied(found.table, copied.error());
-      return {};
-    }
     // The state is that of the name's last table, whose grace may be over.
     const bool is_last = found.freed.empty() || found.freed.rbegin()->second < found.undoable;
     LACUNA_ASSIGN(
         const std::string state,
         StateToRecord(index, found.table, is_last ? found.state : "", identity_, absent_));
-    LACUNA_ASSIGN(index.states[found.table], WithPartnerRoots(state, versions, tier_, absent_));
-    index.tables[found.table] = std::move(versions);
     index.dropped.insert(found.table);
     if (earlier.empty()) index.never_listed.insert(found.table);
-    needed[found.table] = std::move(blobs);
-    return {};
-  }
-
-  void NoteNotCopied(const std::string& table, const Error& cause) const {
-    workspace_.note(std::format(
-        "the dropped table {} can't be copied, so the backup has only what it had of it: {}", table,
-        cause.message));
+    return Record(state, std::move(versions), std::move(copy), index);
   }
 
   Status NoteHalfCommits(BackupIndex index) const {
+    for (const std::string& table : request_.tables) {
+      LACUNA_ASSIGN(const auto partners, PartnersIn(index.states[table]));
+      for (const auto& [partner, number] : partners) {
+        if (index.tables.contains(partner)) continue;
+        workspace_.note(std::format(
+            "{} shares a commit with {}, which is not in this folder; back them up together, or a "
+            "restore may have half of it",
+            table, partner));
+      }
+    }
     LACUNA_TRY(LeaveOutDropped(index));
     LACUNA_ASSIGN(const std::vector<HalfCommit> halves, FindHalfCommits(index));
     for (const HalfCommit& half : halves) {
@@ -356,22 +417,12 @@ class Backer {
   }
 
   // For a table that the tier can no longer supply.
-  Status VerifyAlone(const std::vector<net::Version>& versions) const {
-    const std::string& table = versions.front().token.table;
-    const auto check = [&]() -> Status {
-      LACUNA_ASSIGN(const Blobs blobs, folder_.Walk(versions));
-      return ParallelFor(blobs.files.size(), workspace_.jobs, [&](size_t i) -> Status {
-        LACUNA_ASSIGN(const bool sound, IsSound(folder_, table, blobs.files[i]));
-        if (sound) return {};
-        return Fail(Code::kCorrupt, Reason::kDamagedBackup, "{} is damaged",
-                    folder_.PathOf(table, {net::BlobKind::kFile, blobs.files[i]}));
-      });
-    };
-    const Status checked = check();
-    if (checked) return {};
-    return WithContext(
-        std::format("the other tables are backed up, but the tier can't mend {}", table),
-        checked.error());
+  Status VerifyAlone(const Versions& versions) {
+    LACUNA_ASSIGN(const Blobs blobs, VerifyFolder(folder_, versions, workspace_.jobs));
+    if (blobs.lost.empty()) return {};
+    LACUNA_ASSIGN(const auto lacking, folder_.FindLacking(versions, blobs.lost));
+    NoteDamagedFolder(versions.back().token.table, blobs, lacking);
+    return {};
   }
 
   // Whether the tier is known to have a version that the tag names, if only as expired or dropped.
@@ -405,7 +456,7 @@ class Backer {
   }
 
   // The tier's word holds for the tables that were just copied. A tag keeps what it has of others.
-  Status UpdateTags(const std::map<std::string, Blobs>& copied, BackupIndex& index) {
+  Status UpdateTags(const std::map<std::string, Copy>& copied, BackupIndex& index) {
     for (auto& [name, tag] : index.tags) {
       std::erase_if(tag.versions, [&](const auto& token) { return copied.contains(token.table); });
     }
@@ -447,21 +498,24 @@ class Backer {
   const BackupRequest& request_;
   const publish::Workspace& workspace_;
   const net::Identity identity_ = tier_.options().tls->identity();
-  std::map<std::string, Copied> copied_;  // By table.
-  std::set<std::string> absent_;          // The folder's tables that the tier is not known to have.
+  int64_t settled_ms_ = 0;
+  std::map<std::string, Copy> copies_;  // By table.
+  std::set<std::string> left_out_;
+  std::set<std::string> with_dropped_;  // The folder has rows of an earlier table of each name.
+  Shortfall shortfall_;
+  bool head_expired_ = false;
+  std::set<std::string> absent_;  // The folder's tables that the tier is not known to have.
 };
 
 }  // namespace
 
-Result<std::vector<BackupTally>> Backup(net::Tier& tier, BackupPlace& place,
-                                        const BackupRequest& request,
-                                        const publish::Workspace& workspace) {
+Result<BackupOutcome> Backup(net::Tier& tier, BackupPlace& place, const BackupRequest& request,
+                             const publish::Workspace& workspace) {
   LACUNA_ASSIGN(const BackupFolder folder, BackupFolder::OpenToWrite(place));
   for (int attempt = 1;; ++attempt) {
-    auto tallies = Backer(tier, folder, request, workspace).Run();
-    if (tallies || tallies.error().reason != Reason::kNotHere || attempt == kAttemptsMax) {
-      return tallies;
-    }
+    LACUNA_ASSIGN(auto outcome,
+                  Backer(tier, folder, request, workspace).Run(attempt < kAttemptsMax));
+    if (outcome) return *std::move(outcome);
   }
 }
 

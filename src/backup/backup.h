@@ -1,5 +1,5 @@
 // `lacuna backup` and `lacuna restore`. Both can be interrupted and run again, and then copy only
-// what is left.
+// what is left. Damage to one table or version stops neither from doing the others.
 #pragma once
 
 #include <string>
@@ -20,15 +20,19 @@ struct BackupRequest {
   bool verify = false;
 };
 
+struct BackupOutcome {
+  std::vector<BackupTally> tallies;
+  Status verdict;  // A failure that says what was left out, if anything was.
+};
+
 // Adds the tables as they are at one moment, with their histories and tags. Without `prune`, the
 // folder loses nothing that it has. Fails with kConflict if it has another history of a table.
-Result<std::vector<BackupTally>> Backup(net::Tier& tier, BackupPlace& place,
-                                        const BackupRequest& request,
-                                        const publish::Workspace& workspace);
+Result<BackupOutcome> Backup(net::Tier& tier, BackupPlace& place, const BackupRequest& request,
+                             const publish::Workspace& workspace);
 
 // Puts the tables, or with none named all, onto a tier that lacks them, under the same tokens.
-Result<std::vector<BackupTally>> Restore(net::Tier& tier, BackupPlace& place,
-                                         const std::vector<std::string>& tables,
-                                         const publish::Workspace& workspace);
+Result<BackupOutcome> Restore(net::Tier& tier, BackupPlace& place,
+                              const std::vector<std::string>& tables,
+                              const publish::Workspace& workspace);
 
 }  // namespace lacuna::backup

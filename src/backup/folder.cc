@@ -147,6 +147,15 @@ Result<std::set<net::BlobId>> BackupFolder::ListBlobs(const std::string& table) 
   return blobs;
 }
 
+std::string BackupFolder::DescribeLoss(const std::string& table, const Blobs& blobs) const {
+  const Digest& first = *blobs.lost.begin();
+  const bool is_file = std::ranges::count(blobs.files, first) > 0;
+  const std::string path =
+      PathOf(table, {is_file ? net::BlobKind::kFile : net::BlobKind::kPage, first});
+  if (blobs.lost.size() == 1) return path + " is damaged or gone";
+  return std::format("{} and {} more are damaged or gone", path, blobs.lost.size() - 1);
+}
+
 Result<std::string> BackupFolder::ReadPage(const std::string& table, const Digest& id) const {
   const net::BlobId blob{net::BlobKind::kPage, id};
   LACUNA_ASSIGN(std::string bytes,
@@ -170,12 +179,13 @@ Result<std::vector<std::string>> BackupFolder::MendPages(
     const std::set<net::BlobId>& present) const {
   std::vector<std::string> pages(ids.size());
   LACUNA_TRY(ParallelFor(ids.size(), kSmallCallsAtOnce, [&](size_t i) -> Status {
-    if (!present.contains({net::BlobKind::kPage, ids[i]})) return {};
+    if (supply && !present.contains({net::BlobKind::kPage, ids[i]})) return {};
     Result<std::string> page = ReadPage(table, ids[i]);
     if (!page) return IsLost(page.error()) ? Status() : page.error();
     pages[i] = *std::move(page);
     return {};
   }));
+  if (!supply) return pages;
   std::vector<size_t> places;
   std::vector<Digest> absent;
   for (size_t i = 0; i < ids.size(); ++i) {
@@ -205,10 +215,36 @@ Status BackupFolder::WriteBlob(const std::string& table, const net::BlobId& blob
 
 Result<Blobs> BackupFolder::Walk(const std::vector<net::Version>& versions, const Supply& supply,
                                  const std::set<net::BlobId>& present) const {
+  return Walk(versions, supply, present, nullptr);
+}
+
+Result<std::set<uint64_t>> BackupFolder::FindLacking(const std::vector<net::Version>& versions,
+                                                     std::set<Digest> lost) const {
+  Users users;
+  LACUNA_ASSIGN(Blobs blobs, Walk(versions, {}, {}, &users));
+  lost.merge(blobs.lost);
+  for (std::vector ahead(lost.begin(), lost.end()); !ahead.empty();) {
+    const auto [first, end] = users.equal_range(ahead.back());
+    ahead.pop_back();
+    for (auto user = first; user != end; ++user) {
+      if (lost.insert(user->second).second) ahead.push_back(user->second);
+    }
+  }
+  std::set<uint64_t> numbers;
+  for (const net::Version& version : versions) {
+    if (!version.expired && lost.contains(version.token.root)) numbers.insert(version.token.number);
+  }
+  return numbers;
+}
+
+Result<Blobs> BackupFolder::Walk(const std::vector<net::Version>& versions, const Supply& supply,
+                                 const std::set<net::BlobId>& present, Users* users) const {
   const std::string& table = versions.front().token.table;
   Blobs blobs;
   std::unordered_set<Digest> seen;
+  Digest user;
   const auto note = [&](const Digest& id, std::vector<Digest>& list) {
+    if (users != nullptr) users->emplace(id, user);
     if (seen.insert(id).second) list.push_back(id);
   };
   for (const net::Version& version : versions) {
@@ -218,11 +254,14 @@ Result<Blobs> BackupFolder::Walk(const std::vector<net::Version>& versions, cons
   for (size_t next = 0; next < blobs.pages.size();) {
     const size_t end = std::min(blobs.pages.size(), next + format::PageSource::kPageBatchMax);
     const auto ids = std::span(blobs.pages).subspan(next, end - next);
-    LACUNA_ASSIGN(std::vector<std::string> pages,
-                  supply ? MendPages(table, ids, supply, present) : ReadPages(table, ids));
+    LACUNA_ASSIGN(std::vector<std::string> pages, MendPages(table, ids, supply, present));
     for (std::string& bytes : pages) {
+      user = blobs.pages[next];
       const bool is_root = next++ < roots;
-      if (bytes.empty()) continue;
+      if (bytes.empty()) {
+        blobs.lost.insert(user);
+        continue;
+      }
       if (is_root) {
         LACUNA_ASSIGN(const format::Root root, format::Root::Parse(bytes));
         if (root.tree.files) note(*root.tree.files, blobs.pages);
@@ -237,6 +276,7 @@ Result<Blobs> BackupFolder::Walk(const std::vector<net::Version>& versions, cons
       }
     }
   }
+  std::erase_if(blobs.pages, [&](const Digest& id) { return blobs.lost.contains(id); });
   return blobs;
 }
 

@@ -42,14 +42,14 @@ struct Blobs {
   std::vector<Digest> pages;  // With the roots.
   std::vector<Digest> files;
   std::map<Digest, Digest> made_of;  // For each of those that is a filter file.
+  std::set<Digest> lost;             // Those of them that were not to be had.
 };
 
 // Thread-safe. A blob gets its name only once it is whole, and the index is replaced in one step,
 // so a crash leaves the backup before. The place must outlive it.
 class BackupFolder {
  public:
-  // Gives a page that is absent or damaged, for each id. An empty one is left out, with all below
-  // it.
+  // Gives a page that is absent or damaged, for each id. An empty one is lost.
   using Supply = std::function<Result<std::vector<std::string>>(std::span<const Digest>)>;
 
   // Makes the folder if need be, and locks it. Refuses one that holds other things.
@@ -65,6 +65,8 @@ class BackupFolder {
   // For messages.
   std::string where() const { return place_->where(); }
   std::string PathOf(const std::string& table, const net::BlobId& blob) const;
+  // Such as "PATH is damaged or gone". Some of the blobs must be lost.
+  std::string DescribeLoss(const std::string& table, const Blobs& blobs) const;
   Result<std::set<net::BlobId>> ListBlobs(const std::string& table) const;
   // Fails unless they are there and sound.
   Result<std::vector<std::string>> ReadPages(const std::string& table,
@@ -72,10 +74,13 @@ class BackupFolder {
   Result<publish::FetchedFile> OpenFile(const std::string& table, const Digest& id) const;
   Status WriteBlob(const std::string& table, const net::BlobId& blob, uint64_t size,
                    const BackupPlace::Writer& write) const;
-  // Follows the unexpired versions' pages. With `supply`, it writes those that are not `present`,
-  // or are damaged.
+  // Follows the unexpired versions' pages, as far as they are not lost. With `supply`, it writes
+  // those that are not `present`, or are damaged.
   Result<Blobs> Walk(const std::vector<net::Version>& versions, const Supply& supply = {},
                      const std::set<net::BlobId>& present = {}) const;
+  // The numbers of the unexpired versions that need a lost page, or one of the blobs `lost`.
+  Result<std::set<uint64_t>> FindLacking(const std::vector<net::Version>& versions,
+                                         std::set<Digest> lost) const;
   // Removes all else that it has of the table.
   Status Prune(const std::string& table, const Blobs& needed) const;
 
@@ -83,6 +88,10 @@ class BackupFolder {
   BackupFolder(BackupPlace& place, std::shared_ptr<Deletions> deletions)
       : place_(&place), deletions_(std::move(deletions)) {}
 
+  using Users = std::multimap<Digest, Digest>;  // By blob, the pages that name it.
+
+  Result<Blobs> Walk(const std::vector<net::Version>& versions, const Supply& supply,
+                     const std::set<net::BlobId>& present, Users* users) const;
   Result<std::string> ReadPage(const std::string& table, const Digest& id) const;
   Result<std::vector<std::string>> MendPages(const std::string& table, std::span<const Digest> ids,
                                              const Supply& supply,

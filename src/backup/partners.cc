@@ -13,8 +13,17 @@ struct Shared {
   std::map<std::string, uint64_t> partners;
   std::map<std::string, Digest> partner_roots;  // The backup's own. See WithPartnerRoots().
   int64_t hidden_commit_ms = 0;  // of the last that it shares with a table that is not listed
+  std::map<std::string, uint64_t> awaited_partners;  // Their parts have yet to be restored.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shared, partners, partner_roots, hidden_commit_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shared, partners, partner_roots, hidden_commit_ms,
+                                                awaited_partners)
+
+// The parts of a commit have one time. A dropped table's may have lost its id.
+bool HasPartOfCommit(const std::vector<net::Version>& versions, const net::Version& part) {
+  return std::ranges::any_of(versions, [&](const net::Version& version) {
+    return version.time_ms == part.time_ms && version.publisher == part.publisher;
+  });
+}
 
 int64_t LastCommitMs(const BackupIndex& index, const std::string& table) {
   const auto found = index.tables.find(table);
@@ -37,6 +46,45 @@ Result<std::vector<HalfCommit>> FindHalfCommits(const BackupIndex& index) {
           root != shared.partner_roots.end() &&
           (is_behind || found->second[number - 1].token.root != root->second);
       if (is_behind || is_other_table) halves.push_back({table, partner, number, is_other_table});
+    }
+  }
+  return halves;
+}
+
+Result<std::map<std::string, uint64_t>> PartnersIn(const std::string& state) {
+  LACUNA_ASSIGN(Shared shared, state.empty() ? Shared() : net::FromJson<Shared>(state));
+  return std::move(shared.partners);
+}
+
+Result<std::vector<HalfCommit>> FindHalfCommitsWithTier(const BackupIndex& index, net::Tier& tier) {
+  LACUNA_ASSIGN(const net::HeadsReply reply,
+                tier.Heads({.all = true, .with_state = true}, {After(std::chrono::seconds(10))}));
+  std::map<std::string, uint64_t> heads;
+  for (const auto& found : reply.tables) {
+    if (found.version) heads[found.table] = found.version->token.number;
+  }
+  const auto is_added = [&](const std::string& table) {
+    return index.tables.contains(table) && !heads.contains(table);
+  };
+  std::vector<HalfCommit> halves;
+  for (const auto& found : reply.tables) {
+    if (!found.version || found.state.empty()) continue;
+    LACUNA_ASSIGN(const Shared shared, net::FromJson<Shared>(found.state));
+    for (const auto& [table, number] : shared.awaited_partners) {
+      if (is_added(table) && index.tables.at(table).size() < number)
+        halves.push_back({table, found.table});
+    }
+  }
+  for (const auto& [table, state] : index.states) {
+    LACUNA_ASSIGN(const auto partners, PartnersIn(is_added(table) ? state : ""));
+    for (const auto& [partner, number] : partners) {
+      if (!heads.contains(partner)) continue;
+      LACUNA_ASSIGN(const auto theirs,
+                    tier.History(partner, {std::min(number, heads.at(partner)), 1}));
+      if (theirs.empty() || !HasPartOfCommit(index.tables.at(table), theirs.front()) ||
+          heads.at(partner) < number) {
+        halves.push_back({table, partner, number});
+      }
     }
   }
   return halves;
@@ -93,10 +141,7 @@ Result<std::string> WithPartnerRoots(const std::string& state,
     if (!theirs || theirs->empty()) continue;
     // After a restore, the number may still be that of a commit with the folder's table.
     const net::Version& part = theirs->front();
-    const auto is_shared = [&](const net::Version& version) {
-      return version.time_ms == part.time_ms && version.commit_id == part.commit_id;
-    };
-    if (std::ranges::any_of(versions, is_shared)) whole["partner_roots"][partner] = part.token.root;
+    if (HasPartOfCommit(versions, part)) whole["partner_roots"][partner] = part.token.root;
   }
   return net::ToJson(whole);
 }

@@ -25,6 +25,13 @@ struct HalfCommit {
 // A table whose state the backup lacks is not judged. Fails if a state is malformed.
 Result<std::vector<HalfCommit>> FindHalfCommits(const BackupIndex& index);
 
+// Those that a restore would make between a table that it adds and one that the tier has. Here
+// `table` is the backup's, whichever of the two has its part.
+Result<std::vector<HalfCommit>> FindHalfCommitsWithTier(const BackupIndex& index, net::Tier& tier);
+
+// By table, the version that its last commit with this state's table made.
+Result<std::map<std::string, uint64_t>> PartnersIn(const std::string& state);
+
 // The state to record for the table, whose entry in `index` is still the earlier one. An origin
 // hides the partners that `reader` may not read, and does not know the folder's tables that are
 // `absent` from its tier, so those come from the earlier state. Fails if the

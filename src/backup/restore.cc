@@ -1,25 +1,23 @@
 #include <algorithm>
-#include <atomic>
 #include <set>
 #include <utility>
 
 #include "backup/backup.h"
 #include "backup/partners.h"
+#include "backup/shortfall.h"
 #include "backup/tag_names.h"
-#include "base/parallel.h"
+#include "backup/transfer.h"
 #include "base/text.h"
 #include "format/tree/page_search.h"
 #include "format/tree/tree.h"
 #include "net/restore_wire.h"
 #include "net/wire_json.h"
 #include "publish/head/table.h"
-#include "publish/input/filter_upload.h"
 
 namespace lacuna::backup {
 namespace {
 
 constexpr auto kHeadPatience = std::chrono::seconds(10);
-constexpr size_t kPagesAtOnce = 256;
 constexpr int kAttemptsMax = 3;
 
 using Versions = std::vector<net::Version>;
@@ -77,20 +75,8 @@ Status CheckNoHalfCommit(const BackupIndex& index) {
               partner, has, table, number);
 }
 
-// Leaves in `index` only the tables that it is for.
-Result<net::RestoreRequest> RequestFor(BackupIndex& index, const std::vector<std::string>& tables,
-                                       std::vector<std::string>& notes) {
-  const bool lacks_states = std::ranges::any_of(
-      index.tables, [&](const auto& table) { return index.states[table.first].empty(); });
-  std::map<std::string, Partners> partners;
-  if (lacks_states) partners = PartnersByIds(index);
-  if (tables.empty()) {
-    LACUNA_ASSIGN(notes, LeaveOutDropped(index));
-  } else {
-    std::erase_if(index.tables,
-                  [&](const auto& table) { return std::ranges::count(tables, table.first) == 0; });
-  }
-  LACUNA_TRY(CheckNoHalfCommit(index));
+net::RestoreRequest RequestFor(BackupIndex& index, const std::vector<std::string>& tables,
+                               std::map<std::string, Partners>& partners) {
   net::RestoreRequest request;
   for (const auto& [name, versions] : index.tables) {
     net::RestoreRequest::Table& table = request.tables.emplace_back(Describe(versions));
@@ -109,47 +95,6 @@ Result<net::RestoreRequest> RequestFor(BackupIndex& index, const std::vector<std
   }
   for (const auto& [name, tag] : index.removed_tags) request.removed_tags.push_back(tag);
   return request;
-}
-
-Status UploadPages(net::Tier& tier, const BackupFolder& folder, const std::string& table,
-                   std::span<const Digest> ids) {
-  for (size_t first = 0; first < ids.size(); first += kPagesAtOnce) {
-    const size_t count = std::min(kPagesAtOnce, ids.size() - first);
-    LACUNA_ASSIGN(const auto pages, folder.ReadPages(table, ids.subspan(first, count)));
-    LACUNA_TRY(tier.PutMetadata(table, std::vector<std::string_view>(pages.begin(), pages.end())));
-  }
-  return {};
-}
-
-Status Upload(net::Tier& tier, const BackupFolder& folder, const Blobs& blobs,
-              const publish::Workspace& workspace, BackupTally& tally) {
-  const std::string& table = tally.head.table;
-  std::vector<net::BlobId> files;
-  files.reserve(blobs.files.size());
-  for (const Digest& id : blobs.files) files.push_back({net::BlobKind::kFile, id});
-  LACUNA_ASSIGN(const std::vector<bool> present, tier.Claim(table, files));
-  std::atomic<uint64_t> bytes = 0;
-  LACUNA_TRY(ParallelFor(files.size(), workspace.jobs, [&](size_t i) -> Status {
-    if (present[i]) return {};
-    const Digest& id = files[i].digest;
-    const Result<publish::FetchedFile> opened = folder.OpenFile(table, id);
-    std::string remade;
-    if (!opened.ok()) {
-      // A backup by 0.3.0 has no filter files.
-      const auto of = blobs.made_of.find(id);
-      if (of == blobs.made_of.end()) return opened.error();
-      LACUNA_ASSIGN(const publish::FetchedFile data, folder.OpenFile(table, of->second));
-      LACUNA_ASSIGN(remade, publish::RemakeFilterFile(id, *data.file, of->second, workspace));
-    }
-    LACUNA_ASSIGN(const format::ByteSource file, opened.ok() ? format::ByteSource::Of(*opened->file)
-                                                             : format::ByteSource::Of(remade));
-    bytes += file.size;
-    const Status sent = tier.PutFile(table, id, file.size, file.read);
-    return sent ? sent : WithContext(folder.PathOf(table, files[i]), sent.error());
-  }));
-  tally.files_copied = std::ranges::count(present, false);
-  tally.bytes_copied = bytes;
-  return UploadPages(tier, folder, table, blobs.pages);
 }
 
 Status StageHistory(net::Tier& tier, const Versions& versions) {
@@ -181,15 +126,17 @@ Result<Counterpart> FindCounterpart(net::Tier& tier, const Versions& versions) {
     LACUNA_TRY(StageHistory(tier, versions));
     reply = ask(/*waits=*/true);
   }
+  if (!reply && reply.error().reason == Reason::kTableConflict)
+    return Counterpart{.verdict = reply.error()};
   LACUNA_TRY(reply);
   const net::HeadsReply::Found& found = reply->tables.front();
   if (!found.version && !found.dropped) return Counterpart();
   if (!found.version || !found.descends) {
     return Counterpart{
-        .verdict = Fail(Code::kConflict, Reason::kTableExists,
-                        "the tier has {} table {}, so no table was restored; restore onto an empty "
-                        "tier, or name the other tables",
-                        found.dropped ? "dropped a" : "another", head.table)};
+        .verdict = Fail(
+            Code::kConflict, Reason::kTableExists,
+            "the tier has {} table {}, so the backup's is left out; restore it onto an empty tier",
+            found.dropped ? "dropped a" : "another", head.table)};
   }
   Counterpart counterpart{found.version->token.number, versions};
   LACUNA_ASSIGN(const Versions theirs, tier.History(head.table, {head.number, head.number}));
@@ -198,7 +145,7 @@ Result<Counterpart> FindCounterpart(net::Tier& tier, const Versions& versions) {
     if (!version.expired || std::exchange(ours.expired, true) || !counterpart.verdict) continue;
     counterpart.verdict =
         Fail(Code::kConflict, Reason::kTableExists,
-             "the tier has a table {0}, whose version {1} has {2}, so no table was restored; to "
+             "the tier has a table {0}, whose version {1} has {2}, and stays so; to "
              "get that version back, restore onto a cluster from `lacuna cluster up`, export it, "
              "and publish the export with --replace-all or as a new table",
              head.table, version.token.number, version.dropped ? "been dropped" : "expired");
@@ -261,27 +208,21 @@ Result<std::set<Digest>> FilesAfter(net::Tier& tier, const format::Token& saved,
   return files;
 }
 
-// Puts back what the origins have lost of a table, though the restore is to be refused.
-Status Mend(net::Tier& tier, const BackupFolder& folder, const Versions& versions,
-            const Counterpart& counterpart, const publish::Workspace& workspace) {
-  BackupTally tally{versions.back().token};
+// What the tier needs of the backup's blobs, for a table that it has.
+Result<Blobs> StillNeeded(net::Tier& tier, const BackupFolder& folder, const Versions& versions,
+                          const Counterpart& counterpart) {
+  const format::Token& head = versions.back().token;
   LACUNA_ASSIGN(Blobs blobs, folder.Walk(counterpart.shared));
-  if (counterpart.head > versions.size()) {
-    // Later versions have some of the pages and files of those that the tier has let go.
-    LACUNA_ASSIGN(const Blobs saved, folder.Walk(versions));
-    LACUNA_TRY(UploadPages(tier, folder, tally.head.table, saved.pages));
-    std::set<Digest> spare(saved.files.begin(), saved.files.end());
-    for (const Digest& id : blobs.files) spare.erase(id);
-    LACUNA_ASSIGN(const std::set<Digest> later, FilesAfter(tier, tally.head, counterpart.head));
-    std::ranges::set_intersection(spare, later, std::back_inserter(blobs.files));
-    blobs.made_of.insert(saved.made_of.begin(), saved.made_of.end());
-  }
-  LACUNA_TRY(Upload(tier, folder, blobs, workspace, tally));
-  if (tally.files_copied > 0) {
-    workspace.note(std::format("put back {} that the origins had lost of {}",
-                               Count(tally.files_copied, "file"), tally.head.table));
-  }
-  return {};
+  if (counterpart.verdict || counterpart.head == head.number) return blobs;
+  // Later versions have some of the pages and files of those that the tier has let go.
+  LACUNA_ASSIGN(const Blobs saved, folder.Walk(versions));
+  LACUNA_TRY(CopyPagesToTier(tier, folder, head.table, saved.pages));
+  std::set<Digest> spare(saved.files.begin(), saved.files.end());
+  for (const Digest& id : blobs.files) spare.erase(id);
+  LACUNA_ASSIGN(const std::set<Digest> later, FilesAfter(tier, head, counterpart.head));
+  std::ranges::set_intersection(spare, later, std::back_inserter(blobs.files));
+  blobs.made_of.insert(saved.made_of.begin(), saved.made_of.end());
+  return blobs;
 }
 
 // No commit can follow a version whose list of files is lost, not even a rollback.
@@ -295,11 +236,184 @@ Status CheckLatestIsThere(net::Tier& tier, const format::Token& restored, uint64
               restored.table, latest, restored.number);
 }
 
+class Restorer {
+ public:
+  Restorer(net::Tier& tier, const BackupFolder& folder, BackupIndex index,
+           const std::vector<std::string>& named, const publish::Workspace& workspace)
+      : tier_(tier),
+        folder_(folder),
+        index_(std::move(index)),
+        named_(named),
+        workspace_(workspace) {}
+
+  Result<BackupOutcome> Run() {
+    LACUNA_TRY(ChooseTables());
+    // Before any long upload: an empty request needs the same right as the real one.
+    LACUNA_TRY(tier_.PostInTurn(net::kRestorePath, net::Encode(net::RestoreRequest())));
+    for (const auto& [table, versions] : index_.tables) {
+      tier_.SetStage(table, net::kRestoreStage);
+      LACUNA_ASSIGN(theirs_[table], FindCounterpart(tier_, versions));
+    }
+    LACUNA_TRY(JudgeHalvesWithTier());
+    BackupOutcome outcome;
+    for (auto& [table, counterpart] : theirs_) {
+      Versions& versions = index_.tables.at(table);
+      BackupTally tally{.head = versions.back().token,
+                        .followed = counterpart.head > versions.size()};
+      if (counterpart.head > 0) {
+        LACUNA_TRY(Mend(versions, counterpart, tally));
+      } else if (counterpart.verdict) {
+        LACUNA_TRY(Upload(versions, counterpart, tally));
+      }
+      tally.versions = std::ranges::count(versions, false, &net::Version::expired);
+      if (counterpart.verdict) {
+        outcome.tallies.push_back(tally);
+      } else {
+        shortfall_.Add(counterpart.verdict.error());
+        index_.tables.erase(table);
+      }
+    }
+    std::erase_if(theirs_, [](const auto& table) { return !table.second.verdict; });
+    outcome.verdict = shortfall_.Verdict("restore");
+    if (index_.tables.empty()) LACUNA_TRY(outcome.verdict);
+    LACUNA_TRY(Commit());
+    for (const BackupTally& tally : outcome.tallies) {
+      if (!tally.followed) continue;
+      const Status usable = CheckLatestIsThere(tier_, tally.head, theirs_[tally.head.table].head);
+      if (!usable) shortfall_.Add(usable.error());
+    }
+    outcome.verdict = shortfall_.Verdict("restore");
+    return outcome;
+  }
+
+ private:
+  Status ChooseTables() {
+    const auto lacks_state = [&](const auto& table) { return index_.states[table.first].empty(); };
+    if (std::ranges::any_of(index_.tables, lacks_state)) partners_ = PartnersByIds(index_);
+    if (named_.empty()) {
+      LACUNA_ASSIGN(notes_, LeaveOutDropped(index_));
+    } else {
+      std::erase_if(index_.tables, [&](const auto& table) {
+        return std::ranges::count(named_, table.first) == 0;
+      });
+    }
+    return CheckNoHalfCommit(index_);
+  }
+
+  // Naming a table asks for it as it is.
+  Status JudgeHalvesWithTier() {
+    LACUNA_ASSIGN(const std::vector<HalfCommit> halves, FindHalfCommitsWithTier(index_, tier_));
+    for (const HalfCommit& half : halves) {
+      Status& verdict = theirs_.at(half.table).verdict;
+      if (!verdict) continue;
+      const std::string finding = std::format(
+          "the backup's {} and the tier's {} have only half of a commit that they shared",
+          half.table, half.partner);
+      if (named_.empty()) {
+        verdict = Fail(Code::kConflict, Reason::kOtherHistory,
+                       "{}; name {} to restore it all the same", finding, half.table);
+      } else {
+        notes_.push_back(finding);
+      }
+    }
+    return {};
+  }
+
+  // Puts back what the origins have lost of a table that they have.
+  Status Mend(const Versions& versions, Counterpart& counterpart, BackupTally& tally) {
+    const std::string& table = tally.head.table;
+    LACUNA_ASSIGN(Blobs blobs, StillNeeded(tier_, folder_, versions, counterpart));
+    LACUNA_TRY(CopyToTier(tier_, folder_, blobs, IfPresent::kRead, workspace_, tally));
+    if (tally.files_copied > 0) {
+      workspace_.note(std::format("put back {} that the origins had lost of {}",
+                                  Count(tally.files_copied, "file"), table));
+    }
+    if (blobs.lost.empty()) return {};
+    if (!counterpart.verdict) shortfall_.Add(counterpart.verdict.error());
+    counterpart.verdict = Fail(Code::kCorrupt, Reason::kDamagedBackup,
+                               "{0}, so the tier's {1} may not be whole; see `lacuna lost {1}`",
+                               folder_.DescribeLoss(table, blobs), table);
+    return {};
+  }
+
+  // A version that the folder can't give comes back as expired. If that is the latest, the table
+  // goes back in time, which the user must ask for.
+  Status Upload(Versions& versions, Counterpart& counterpart, BackupTally& tally) {
+    const std::string table = tally.head.table;
+    LACUNA_ASSIGN(Blobs blobs, folder_.Walk(versions));
+    LACUNA_TRY(CopyToTier(tier_, folder_, blobs, IfPresent::kBelieve, workspace_, tally));
+    if (!blobs.lost.empty()) {
+      LACUNA_ASSIGN(const std::set<uint64_t> lacking, folder_.FindLacking(versions, blobs.lost));
+      Error damage = Fail(Code::kCorrupt, Reason::kDamagedBackup, "{} can't be restored, since {}",
+                          NameVersions(table, lacking), folder_.DescribeLoss(table, blobs));
+      for (const uint64_t number : lacking) versions[number - 1].expired = true;
+      while (!versions.empty() && versions.back().expired) versions.pop_back();
+      const bool is_cut = versions.size() < tally.head.number;
+      if (is_cut && (versions.empty() || named_.size() != 1)) {
+        if (!versions.empty()) {
+          damage.message += std::format("; name {0} alone to restore it as it was at {0}@{1}",
+                                        table, versions.size());
+        }
+        counterpart.verdict = WithContext(table + " is left out", damage);
+        return {};
+      }
+      shortfall_.Add(std::move(damage));
+      if (is_cut) EndHistoryAt(tally.head = versions.back().token);
+    }
+    if (index_.dropped.contains(table))
+      notes_.push_back(std::format("{} had been dropped, and is back", table));
+    return {};
+  }
+
+  void EndHistoryAt(const format::Token& head) {
+    index_.states[head.table].clear();
+    partners_.erase(head.table);
+    const auto is_later = [&](const format::Token& token) {
+      return token.table == head.table && token.number > head.number;
+    };
+    std::erase_if(index_.tags, [&](const auto& tag) {
+      if (std::ranges::none_of(tag.second.versions, is_later)) return false;
+      index_.removed_tags.insert(tag);
+      return true;
+    });
+  }
+
+  Status Commit() {
+    net::RestoreRequest request = RequestFor(index_, named_, partners_);
+    LACUNA_ASSIGN(const net::TagList their_tags, tier_.Tags());
+    std::ranges::move(RenameTakenTags(their_tags, request.tags, request.removed_tags),
+                      std::back_inserter(notes_));
+    LeaveOutRemovedTags(their_tags, theirs_, request, notes_);
+    // Both calls must reach one origin, and the client may turn to another between them.
+    for (int attempt = 1;; ++attempt) {
+      for (const auto& [table, versions] : index_.tables) {
+        if (theirs_[table].head == 0) LACUNA_TRY(StageHistory(tier_, versions));
+      }
+      const Status restored = tier_.PostInTurn(net::kRestorePath, net::Encode(request));
+      if (restored) break;
+      if (restored.error().reason != Reason::kHistoryNotStaged || attempt == kAttemptsMax)
+        return restored.error();
+    }
+    std::ranges::for_each(notes_, workspace_.note);
+    return {};
+  }
+
+  net::Tier& tier_;
+  const BackupFolder& folder_;
+  BackupIndex index_;  // With only the tables that are still to be restored.
+  const std::vector<std::string>& named_;
+  const publish::Workspace& workspace_;
+  std::map<std::string, Partners> partners_;
+  std::map<std::string, Counterpart> theirs_;
+  std::vector<std::string> notes_;  // For when it has succeeded.
+  Shortfall shortfall_;
+};
+
 }  // namespace
 
-Result<std::vector<BackupTally>> Restore(net::Tier& tier, BackupPlace& place,
-                                         const std::vector<std::string>& tables,
-                                         const publish::Workspace& workspace) {
+Result<BackupOutcome> Restore(net::Tier& tier, BackupPlace& place,
+                              const std::vector<std::string>& tables,
+                              const publish::Workspace& workspace) {
   LACUNA_ASSIGN(const BackupFolder folder, BackupFolder::OpenToRead(place));
   LACUNA_ASSIGN(BackupIndex index, folder.ReadIndex());
   for (const std::string& table : tables) {
@@ -307,55 +421,7 @@ Result<std::vector<BackupTally>> Restore(net::Tier& tier, BackupPlace& place,
     return Fail(Code::kNotFound, Reason::kNoSuchTable, "{} has no table '{}'", place.where(),
                 Printable(table));
   }
-  std::vector<std::string> notes;
-  LACUNA_ASSIGN(net::RestoreRequest request, RequestFor(index, tables, notes));
-  // Before any long upload: an empty request needs the same right as the real one.
-  LACUNA_TRY(tier.PostInTurn(net::kRestorePath, net::Encode(net::RestoreRequest())));
-  LACUNA_ASSIGN(const net::TagList their_tags, tier.Tags());
-  std::ranges::move(RenameTakenTags(their_tags, request.tags, request.removed_tags),
-                    std::back_inserter(notes));
-  std::map<std::string, Counterpart> theirs;
-  Status verdict;
-  for (const auto& [table, versions] : index.tables) {
-    tier.SetStage(table, net::kRestoreStage);
-    LACUNA_ASSIGN(theirs[table], FindCounterpart(tier, versions));
-    if (verdict) verdict = theirs[table].verdict;
-  }
-  if (!verdict) {
-    for (const auto& [table, counterpart] : theirs) {
-      if (counterpart.head > 0)
-        LACUNA_TRY(Mend(tier, folder, index.tables[table], counterpart, workspace));
-    }
-    return verdict.error();
-  }
-
-  LeaveOutRemovedTags(their_tags, theirs, request, notes);
-
-  // Also of a table that the tier has, since the origins may have lost its files.
-  std::vector<BackupTally> tallies;
-  for (const auto& [table, versions] : index.tables) {
-    BackupTally& tally = tallies.emplace_back(versions.back().token);
-    tally.versions = std::ranges::count(versions, false, &net::Version::expired);
-    tally.followed = theirs[table].head > versions.size();
-    LACUNA_ASSIGN(const Blobs blobs, folder.Walk(versions));
-    LACUNA_TRY(Upload(tier, folder, blobs, workspace, tally));
-  }
-  // Both calls must reach one origin, and the client may turn to another between them.
-  for (int attempt = 1;; ++attempt) {
-    for (const auto& [table, versions] : index.tables) {
-      if (theirs[table].head == 0) LACUNA_TRY(StageHistory(tier, versions));
-    }
-    const Status restored = tier.PostInTurn(net::kRestorePath, net::Encode(request));
-    if (restored) break;
-    if (restored.error().reason != Reason::kHistoryNotStaged || attempt == kAttemptsMax)
-      return restored.error();
-  }
-  std::ranges::for_each(notes, workspace.note);
-  for (const BackupTally& tally : tallies) {
-    if (tally.followed)
-      LACUNA_TRY(CheckLatestIsThere(tier, tally.head, theirs[tally.head.table].head));
-  }
-  return tallies;
+  return Restorer(tier, folder, std::move(index), tables, workspace).Run();
 }
 
 }  // namespace lacuna::backup

@@ -15,19 +15,33 @@ namespace {
 constexpr uint64_t kCommitsInDoubt = 1'000;
 
 // The part of a saved state that is not the catalog's entry.
-struct SavedReceipts {
+struct SavedExtras {
   std::map<std::string, Tag> receipts;
+  int64_t backed_up_ms = 0;  // The backup has every commit up to then.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedReceipts, receipts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedExtras, receipts, backed_up_ms)
+
+// A table that was dropped comes back, so a retry of that drop must take effect again. One whose
+// name another has taken comes back as earlier versions, and its ids must not count for that one.
+bool IsVoid(const Tag& receipt, const TableState& saved) {
+  const auto stored = nlohmann::json::parse(receipt.id, nullptr, /*allow_exceptions=*/false);
+  const nlohmann::json::json_pointer verb("/receipt/verb");
+  if (!stored.contains(verb)) return false;
+  const uint64_t number = receipt.versions.begin()->second.number;
+  if (saved.dropped()) return stored.at(verb) == net::kDropVerb && number == saved.head;
+  return stored.at(verb) == net::kCommitVerb && saved.retention.Dropped(number);
+}
 
 Status AddReceipts(const net::RestoreRequest::Table& table, uint64_t revision, Summary& summary) {
   if (table.state.empty()) return {};
-  LACUNA_ASSIGN(SavedReceipts saved, net::FromJson<SavedReceipts>(table.state));
+  LACUNA_ASSIGN(SavedExtras saved, net::FromJson<SavedExtras>(table.state));
+  LACUNA_ASSIGN(const TableState state, net::FromJson<TableState>(table.state));
   for (auto& [name, tag] : saved.receipts) {
     if (!IsReceiptOf(table.head.table, name, tag)) {
       return Fail(Code::kInvalid, Reason::kBadMessage, "{:.200} is not a receipt of {}", name,
                   table.head.table);
     }
+    if (IsVoid(tag, state)) continue;
     tag.revision = revision;
     summary.tags[name] = std::move(tag);
   }
@@ -85,6 +99,22 @@ Result<TableState> StateOf(const net::RestoreRequest::Table& table, uint64_t rev
     retention.drops.push_back({last, now_ms + Drop::kNever.count(), first});
   }
   return state;
+}
+
+// A backup that does not say when it was taken vouches only for the times up to its last commit.
+Status NoteLostTimes(const net::RestoreRequest::Table& table, const Record& head, int64_t now_ms,
+                     TableState& state) {
+  constexpr size_t kSpansMax = 64;
+  LACUNA_ASSIGN(const SavedExtras saved,
+                table.state.empty() ? SavedExtras() : net::FromJson<SavedExtras>(table.state));
+  const int64_t from_ms = std::max(saved.backed_up_ms, head.since_ms());
+  std::map<int64_t, int64_t>& spans = state.lost_times;
+  if (from_ms < now_ms) spans[from_ms] = now_ms;
+  if (spans.size() > kSpansMax) {
+    const auto second = spans.extract(std::next(spans.begin()));
+    spans.begin()->second = std::max(spans.begin()->second, second.mapped());
+  }
+  return {};
 }
 
 Result<std::vector<Record>> PageOf(const Ledger& ledger, const std::string& table, uint64_t first,
@@ -176,12 +206,14 @@ Status Restore(Core& core, const net::RestoreRequest& request) {
   Summary summary;
   for (const net::RestoreRequest::Table& table : request.tables) {
     const std::string& name = table.head.table;
-    LACUNA_ASSIGN(const TableState state, StateOf(table, revision, now_ms));
-    summary.tables[name] = state;
+    LACUNA_ASSIGN(TableState state, StateOf(table, revision, now_ms));
     LACUNA_TRY(AddReceipts(table, revision, summary));
     LACUNA_ASSIGN(const bool is_there, IsRestored(core.ledger().Of(name), state));
     LACUNA_TRY(EnsureCopies(core, name, state));
     if (!is_there) LACUNA_TRY(ShareRecords(core, name, state.head));
+    LACUNA_ASSIGN(const auto last, PageOf(core.ledger(), name, state.head, state.head));
+    for (const Record& head : last) LACUNA_TRY(NoteLostTimes(table, head, now_ms, state));
+    summary.tables[name] = std::move(state);
   }
   for (const net::Tag& tag : request.tags) {
     LACUNA_TRY(format::CheckTagName(tag.name));

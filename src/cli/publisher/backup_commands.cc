@@ -30,8 +30,8 @@ Status FoldTables(std::vector<std::string>& tables) {
   return {};
 }
 
-Status Report(PublisherSession& session, const std::vector<backup::BackupTally>& tallies,
-              bool json) {
+Status Report(PublisherSession& session, const backup::BackupOutcome& outcome, bool json) {
+  const auto& [tallies, verdict] = outcome;
   Json list = Json::array();
   for (const backup::BackupTally& tally : tallies) {
     list.push_back({{"table", tally.head.table},
@@ -43,8 +43,9 @@ Status Report(PublisherSession& session, const std::vector<backup::BackupTally>&
     session.Tell(std::format("{} has {}; copied {} ({})", tally.head.table,
                              Count(tally.versions, "version"), Count(tally.files_copied, "file"),
                              FormatSize(tally.bytes_copied)));
-    LACUNA_TRY(session.Print(tally.head.ToString()));
+    if (verdict) LACUNA_TRY(session.Print(tally.head.ToString()));
   }
+  LACUNA_TRY(verdict);
   if (tallies.empty()) session.Tell("there are no tables");
   return json ? session.Print(JsonText(list)) : Status();
 }
@@ -52,30 +53,30 @@ Status Report(PublisherSession& session, const std::vector<backup::BackupTally>&
 Status RunBackup(PublisherSession& session, BackupArguments& arguments) {
   LACUNA_TRY(FoldTables(arguments.request.tables));
   LACUNA_ASSIGN(const auto place, PlaceOf(arguments.folder, session.workspace()));
-  LACUNA_ASSIGN(const auto tallies, backup::Backup(session.table().tier(), *place,
+  LACUNA_ASSIGN(const auto outcome, backup::Backup(session.table().tier(), *place,
                                                    arguments.request, session.workspace()));
   const net::Identity identity = session.table().tier().options().tls->identity();
   if (arguments.request.tables.empty() && !identity.MayRead(net::kAllTables)) {
     session.Tell(std::format("the backup has only the tables that {} may read", identity.name));
   }
-  return Report(session, tallies, arguments.json);
+  return Report(session, outcome, arguments.json);
 }
 
 Status RunRestore(PublisherSession& session, BackupArguments& arguments) {
   backup::BackupRequest& request = arguments.request;
   LACUNA_TRY(FoldTables(request.tables));
   LACUNA_ASSIGN(const auto place, PlaceOf(arguments.folder, session.workspace()));
-  LACUNA_ASSIGN(const auto tallies, backup::Restore(session.table().tier(), *place, request.tables,
+  LACUNA_ASSIGN(const auto outcome, backup::Restore(session.table().tier(), *place, request.tables,
                                                     session.workspace()));
   session.Tell(
       "hosts that have seen later versions refuse these until `lacuna cluster accept-history`");
-  for (const backup::BackupTally& tally : tallies) {
+  for (const backup::BackupTally& tally : outcome.tallies) {
     if (!tally.followed) continue;
     session.Tell(std::format(
         "the tier had {0} already, with later versions; to go back, run `lacuna rollback {0} {1}`",
         tally.head.table, tally.head.number));
   }
-  return Report(session, tallies, arguments.json);
+  return Report(session, outcome, arguments.json);
 }
 
 }  // namespace

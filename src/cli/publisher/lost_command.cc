@@ -76,6 +76,19 @@ Result<std::vector<net::Version>> VersionsAskedFor(PublisherSession& session,
   return std::vector{std::move(version)};
 }
 
+// A table that is stopped is in no list.
+Status CheckNoneIsStopped(net::Tier& tier) {
+  LACUNA_ASSIGN(const net::ClusterStatus status, tier.GetClusterStatus());
+  std::set<std::string> stopped;
+  for (const net::OriginStatus& origin : status.origins)
+    stopped.insert(origin.conflicts.begin(), origin.conflicts.end());
+  if (stopped.empty()) return {};
+  return Fail(
+      Code::kConflict, Reason::kTableConflict,
+      "these tables have two histories, and were not checked: {}; see `lacuna cluster status`",
+      fmt::format("{}", fmt::join(stopped, ", ")));
+}
+
 Status RunLost(PublisherSession& session, const LostArguments& arguments) {
   LACUNA_ASSIGN(const auto versions, VersionsAskedFor(session, arguments));
   Json damaged = Json::array();
@@ -88,9 +101,12 @@ Status RunLost(PublisherSession& session, const LostArguments& arguments) {
     for (const std::string& file : loss.files) LACUNA_TRY(session.Print(prefix + Printable(file)));
     session.Tell(AdviceOn(loss));
   }
-  if (arguments.json) return session.Print(JsonText(damaged));
-  if (damaged.empty()) session.Tell("nothing is lost of " + Count(versions.size(), "table"));
-  return {};
+  if (arguments.json) {
+    LACUNA_TRY(session.Print(JsonText(damaged)));
+  } else if (damaged.empty()) {
+    session.Tell("nothing is lost of " + Count(versions.size(), "table"));
+  }
+  return arguments.table.empty() ? CheckNoneIsStopped(session.table().tier()) : Status();
 }
 
 }  // namespace

@@ -67,6 +67,17 @@ std::string FormatMillis(int64_t time_ms) {
   return text.insert(text.size() - 1, std::format(".{:03}", time_ms % 1000));
 }
 
+Status CheckTimeIsNotLost(const History& history, int64_t time_ms) {
+  for (const auto& [from_ms, to_ms] : history.state().lost_times) {
+    if (time_ms <= from_ms || time_ms >= to_ms) continue;
+    return Fail(Code::kStale, Reason::kHistoryDiverged,
+                "{0} was restored from a backup, and any commit from {1} to {2} was lost; name "
+                "another time, or a version from `lacuna log {0}`",
+                history.table(), FormatMillis(from_ms), FormatMillis(to_ms));
+  }
+  return {};
+}
+
 Error BeforeItBegan(const History& history, int64_t time_ms) {
   const Result<Record> first = history.At(1);
   if (!first) return first.error();
@@ -85,16 +96,18 @@ int64_t LatestPossibleMs(const History& history, uint64_t number) {
 std::string StateFor(const Ledger& ledger, const net::Identity& reader, const History& history) {
   TableState state = history.state();
   int64_t hidden_commit_ms = 0;
+  std::map<std::string, uint64_t> awaited;
   std::erase_if(state.partners, [&](const auto& each) {
     const History partner = ledger.Of(each.first);
     // A table that was restored alone may name commits of a partner that this tier never had.
-    if (partner.current() && each.second > partner.state().head) return true;
+    if (partner.current() && each.second > partner.state().head) return awaited.insert(each).second;
     if (reader.MayRead(each.first)) return false;
     hidden_commit_ms = std::max(hidden_commit_ms, LatestPossibleMs(partner, each.second));
     return true;
   });
   state.retention.Shorten();
   nlohmann::json described = state;
+  if (!awaited.empty() && reader.MayRead(net::kAllTables)) described["awaited_partners"] = awaited;
   if (hidden_commit_ms > 0) described["hidden_commit_ms"] = hidden_commit_ms;
   if (const auto receipts = ReceiptsOf(ledger, history.table()); !receipts.empty())
     described["receipts"] = receipts;
@@ -168,6 +181,7 @@ class HeadsReader {
       LACUNA_ASSIGN(const bool in_history, history.Contains(tagged->second));
       number = in_history ? tagged->second.number : 0;
     } else if (request_.time_ms) {
+      LACUNA_TRY(CheckTimeIsNotLost(history, *request_.time_ms));
       LACUNA_ASSIGN(number, NumberAt(history, *request_.time_ms));
       if (number == 0 && asked_for) return BeforeItBegan(history, *request_.time_ms);
     } else if (asked_for) {

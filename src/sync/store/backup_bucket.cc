@@ -82,7 +82,14 @@ class BucketPlace final : public backup::BackupPlace {
   Status Replace(const std::string& name, std::string_view bytes) {
     LACUNA_TRY(lock_->Confirm());
     std::string& tag = tags_.at(name);
-    LACUNA_ASSIGN(tag, writer_.Put(UrlOf(name), bytes, tag));
+    Result<std::string> put = writer_.Put(UrlOf(name), bytes, tag);
+    if (!put && put.error().code == Code::kConflict) {
+      // It may have met our own write, whose reply was lost.
+      LACUNA_ASSIGN(const Object found, store_.Stat(UrlOf(name)));
+      LACUNA_ASSIGN(const std::string stored, store_.Read(found));
+      if (stored == bytes) put = found.tag;
+    }
+    LACUNA_ASSIGN(tag, std::move(put));
     return {};
   }
 

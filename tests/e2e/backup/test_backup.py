@@ -107,9 +107,10 @@ def test_a_backup_loses_nothing_unless_it_is_pruned(cluster, append, folder, tmp
     append(cluster, "t", 9)
     index = (folder / "backup.index").read_bytes()
     assert "new folder" in refusal(cluster, "backup", folder)
-    assert "another table t" in refusal(cluster, "restore", folder)
+    assert "another table t" in refusal(cluster, "restore", folder, "t")
     assert (folder / "backup.index").read_bytes() == index
-    cluster.run("restore", folder, "dropped")
+    done = cluster.run("restore", folder, check=False)
+    assert done.returncode == 1 and "another table t" in done.stderr
     assert distinct(cluster, "dropped") == [1]
 
     lose_tier(cluster)

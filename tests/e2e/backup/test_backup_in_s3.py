@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import re
 import signal
 import subprocess
 import threading
@@ -53,7 +54,9 @@ def test_a_bucket_gets_only_what_is_new_and_restores_the_same_tokens(
     cluster.run("backup", tmp_path / "on disk")
     assert vault.read("backup.doomed") == b""
     for name in set(vault.names()) - {"backup.doomed"}:
-        assert vault.read(name) == (tmp_path / "on disk" / name).read_bytes(), name
+        assert undated(vault.read(name)) == undated((tmp_path / "on disk" / name).read_bytes()), (
+            name
+        )
     before = heads(cluster), listing(cluster, "log", "t", "--all"), listing(cluster, "tags")
     lose_tier(cluster)
     assert vault.copied("restore") == {"big": 2, "t": 2}
@@ -66,6 +69,11 @@ def test_a_bucket_gets_only_what_is_new_and_restores_the_same_tokens(
     assert cluster.host.rows("SELECT bit_xor(x) FROM big") == [[int(np.bitwise_xor.reduce(noise))]]
 
 
+def undated(data):
+    """An index without the time of its backup, and its hash. Other objects stay as they are."""
+    return re.sub(rb"(?<=^lacuna-backup-1 )\w+|backed_up_ms\W+\d+", b"", data)
+
+
 def test_damage_in_a_bucket_is_named_and_mended(cluster, vault, append):
     token = append("t", 1)
     vault.run("backup")
@@ -76,7 +84,7 @@ def test_damage_in_a_bucket_is_named_and_mended(cluster, vault, append):
     assert vault.copied("backup", "--verify") == {"t": 1}
     vault.server.delete(f"{vault.url}/{vault.names('.file')[0]}")
     assert vault.copied("backup") == {"t": 1}
-    assert {name: vault.read(name) for name in sound} == sound
+    assert [undated(vault.read(name)) for name in sound] == list(map(undated, sound.values()))
     for name in sound:
         lose_tier(cluster)
         vault.put(name, spoilt[name])
@@ -258,3 +266,14 @@ def test_a_lost_reply_to_the_end_of_an_upload_fails_no_backup(cluster, vault, tm
     assert proxy.lost == 1
     lose_tier(cluster)
     assert vault.run("restore").stdout.strip() == token
+
+
+def test_a_lost_reply_to_the_index_fails_no_backup(cluster, vault, tmp_path):
+    cluster.publish("t", write(tmp_path / "a.parquet", x=[1]))
+
+    def puts_the_index(request):
+        return request.command == "PUT" and request.path.endswith("backup.index")
+
+    with Forgetful(vault.server.address, puts_the_index) as proxy:
+        vault.run("backup", AWS_ENDPOINT_URL=proxy.url)
+    assert proxy.lost == 1

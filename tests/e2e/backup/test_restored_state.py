@@ -94,6 +94,7 @@ def test_any_commands_leave_a_state_that_is_restored_whole(cluster, append, fold
         for state in states:  # They only order changes, or are told by the histories.
             del state["epoch"]
             state.pop("restored", None)
+            state.pop("lost_times", None)
             for field in ("revision", "expired_below", "spared"):
                 del state["retention"][field]
             for receipt in state.get("receipts", {}).values():
@@ -372,7 +373,11 @@ def test_a_restore_that_did_not_finish_holds_up_no_freeing(make_cluster, append,
             lost.run("backup", older)
     append(lost, "z", 0)
     lost.run("backup", newer)
-    next(newer.glob("blobs/z/*.file")).unlink()
+    sound = set(newer.glob("blobs/t/*.file"))
+    append(lost, "t", 6, "--replace-all")
+    lost.run("backup", newer)
+    for latest in set(newer.glob("blobs/*/*.file")) - sound:
+        latest.unlink()
     assert cluster.run("restore", newer, check=False).returncode == 1
     assert len(blob_paths(cluster.origin, "*.file")) == 6
     cluster.origin.restart()
