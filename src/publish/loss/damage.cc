@@ -72,7 +72,7 @@ Result<std::vector<Page::Child>> Walk(Table& table, Page::Child top, Damage& dam
 Result<std::vector<Damage::Gap>> GapsOf(const std::vector<Page::Child>& lost,
                                         const Damage& damage) {
   std::map<std::string, Damage::Gap> by_first_key;
-  for (const Page::Child& page : lost) by_first_key[page.first_key].summary = page.summary;
+  for (const Page::Child& page : lost) by_first_key[page.first_key] = {page.page, page.summary};
   std::set<std::string_view> left;
   for (const Page::File& file : damage.files) left.insert(file.entry.name);
   for (const Page::Name& record : damage.names) {

@@ -16,6 +16,7 @@ namespace lacuna::publish {
 struct Damage {
   // A lost page of the tree of files, with all that was below it.
   struct Gap {
+    Digest page;
     format::Summary summary;
     // Those of its files that the name index still knows, which may not be all.
     std::vector<format::Page::Name> files;

@@ -1,40 +1,57 @@
 #include "publish/loss/mending.h"
 
 #include <algorithm>
-#include <map>
 #include <set>
 
 #include "base/text.h"
-#include "format/tree/page_rewrite.h"
-#include "publish/command/publication.h"
-#include "publish/loss/damage.h"
+#include "format/live.h"
+#include "format/operations.h"
+#include "net/append.h"
+#include "publish/head/channel.h"
+#include "publish/loss/rebuilder.h"
 
 namespace lacuna::publish {
 namespace {
 
-using format::Page;
-
-constexpr const char* kMendOperation = "mend";
-
-Error CannotMend(const Table& table, std::string_view cause) {
+Error OffsetsLost(const Table& table) {
   return Fail(
       Code::kMissing, Reason::kNotHere,
-      "table {0} has lost pages, and {1}. Nothing was committed. Publish the originals of "
-      "all that `lacuna lost {0}` lists, give those files up with --remove-list, or publish "
-      "the whole table with --replace-all",
-      table.name(), cause);
+      "table {0} has lost its root, and with it the offsets of its channels, so nothing was "
+      "committed; restore a backup, or run `lacuna drop {0}`, publish it anew, and start "
+      "each writer after the rows that you publish",
+      table.name());
 }
 
 // The head without its files. If its root is lost, the last one that is left gives the rest.
-Result<Snapshot> Emptied(Table& table, const net::Version& head, const Damage& damage) {
-  constexpr uint64_t kRootsTriedMax = 16;
+Result<Snapshot> Emptied(Table& table, const net::Version& head, const Damage& damage,
+                         const Workspace& workspace) {
   std::optional<format::Root> root = damage.root;
-  if (!root) {
-    LACUNA_ASSIGN(const auto versions,
-                  table.tier().History(table.name(), {head.token.number, kRootsTriedMax}));
-    for (auto version = versions.begin(); !root && version != versions.end(); ++version) {
-      if (version->expired) continue;
-      LACUNA_ASSIGN(root, RootIfLeft(table, *version));
+  bool was_fed = false;
+  bool lost_live_setting = false;
+  for (uint64_t newest = head.token.number; !root && newest > 0;) {
+    LACUNA_ASSIGN(const auto versions, table.tier().History(table.name(), {.newest = newest}));
+    newest -= std::clamp<uint64_t>(versions.size(), 1, newest);
+    for (const net::Version& version : versions) {
+      if (!version.expired) {
+        LACUNA_ASSIGN(root, RootIfLeft(table, version));
+      }
+      if (version.dropped) newest = 0;
+      if (root || version.dropped) break;
+      was_fed = was_fed || version.commit_id.starts_with(net::kFedIdPrefix);
+      lost_live_setting = lost_live_setting || version.operation == "live";
+    }
+  }
+  if (!damage.root) {
+    // With an older offset, a writer would send rows that the table is about to be given.
+    const auto has_offset = [](const auto& channel) { return channel.second.offset.has_value(); };
+    if (was_fed || (root && std::ranges::any_of(ChannelsOf(*root), has_offset)))
+      return OffsetsLost(table);
+    if (root && lost_live_setting) format::EndLive(*root);
+    if (root) {
+      workspace.note(
+          std::format("the columns and settings are those of {}@{}, the last version "
+                      "whose root is left",
+                      table.name(), root->number));
     }
   }
   Snapshot emptied{head, root.value_or(format::Root{.table = table.name(), .uuid = head.uuid})};
@@ -43,141 +60,19 @@ Result<Snapshot> Emptied(Table& table, const net::Version& head, const Damage& d
   return emptied;
 }
 
-// What a tree would say of the request's files if it had no others.
-struct Originals {
-  std::map<std::string, format::FileEntry> entries;
-  std::map<std::string, Page::Name> records;  // With the notes.
-};
-
-// Uploads those that are `wanted`.
-Result<Originals> ReadOriginals(Table& table, PublishRequest request, const Snapshot& emptied,
-                                const std::set<std::string>& wanted, const Workspace& workspace) {
-  if (request.paths.empty() && request.inputs.empty()) return Originals();
-  Publication publication(table,
-                          {.paths = std::move(request.paths),
-                           .inputs = std::move(request.inputs),
-                           .start = emptied,
-                           .base = std::move(request.base),
-                           .keep_encoding = request.keep_encoding,
-                           .allow_duplicates = true,
-                           .plain_files = request.plain_files},
-                          workspace);
-  LACUNA_TRY(publication.Prepare());
-  const auto is_wanted = [&](const StagedFile& file) { return wanted.contains(file.entry.name); };
-  Problems problems;
-  LACUNA_TRY(publication.StageInputs({.should_upload = is_wanted}, problems));
-  LACUNA_TRY(problems.ToStatus());
-  LACUNA_ASSIGN(const std::optional<Draft> draft, publication.DraftOn(emptied, problems));
-  Originals originals;
-  for (const format::PagePtr& page : draft.value_or(Draft()).pages) {
-    for (const Page::File& file : page->files()) originals.entries[file.entry.name] = file.entry;
-    for (const Page::Name& record : page->names()) originals.records[record.name] = record;
-  }
-  return originals;
-}
-
 // The index can be made again from the files only if it never recorded one that left.
 Result<bool> HasOnlyGrown(Table& table, const net::Version& head) {
-  const std::set<std::string_view> harmless = {"append",        "alter", "drop-column",
-                                               "rename-column", "index", kMendOperation};
+  constexpr format::Effects kHarmless = format::kAppendsFiles | format::kAlters;
   for (uint64_t newest = head.token.number; newest > 0;) {
     LACUNA_ASSIGN(const auto versions, table.tier().History(table.name(), {.newest = newest}));
     for (const net::Version& version : versions) {
       if (version.dropped) return true;
-      if (!harmless.contains(version.operation)) return false;
+      if (!format::HasOnly(format::EffectsOf(version.operation), kHarmless)) return false;
     }
     newest -= std::clamp<uint64_t>(versions.size(), 1, newest);
   }
   return true;
 }
-
-// Makes both trees anew, from what is left of them and from the originals.
-class Rebuilder {
- public:
-  Rebuilder(Table& table, const Damage& damage, const Originals& originals)
-      : table_(table), damage_(damage), originals_(originals) {
-    for (const Page::File& file : damage.files) files_[KeyOf(file)] = file;
-    for (const Page::Name& record : damage.names) names_[record.name] = record;
-  }
-
-  Status CloseGaps(const std::set<std::string>& removals) {
-    for (const Damage::Gap& gap : damage_.gaps) {
-      const Status filled = Fill(gap);
-      if (filled) continue;
-      for (const Page::Name& record : gap.files) {
-        if (!removals.contains(record.name)) return filled;
-        names_.erase(record.name);
-        given_up_.insert(record.name);
-      }
-    }
-    return {};
-  }
-
-  // A file whose original is not at hand gets the id that it is stored under.
-  void CompleteIndex() {
-    for (const Page::File& file : damage_.files) {
-      const std::string& name = file.entry.name;
-      const auto original = originals_.records.find(name);
-      const bool is_given = original != originals_.records.end() &&
-                            originals_.entries.at(name).stored_rows == file.entry.stored_rows;
-      names_.try_emplace(
-          name, Page::Name{name, is_given ? original->second.id : file.entry.id, file.position});
-    }
-  }
-
-  Result<Draft> DraftOn(const Snapshot& head) const {
-    Draft draft = DraftAfter(table_, head);
-    format::Root& root = draft.root;
-    root.operation = given_up_.empty() ? kMendOperation : "remove";
-    root.files_removed = given_up_.size();
-    root.tree = {.next_position = root.tree.next_position};
-    format::PageSearch search(table_);
-    if (!files_.empty()) {
-      LACUNA_ASSIGN(auto files, format::RewritePages(std::nullopt, files_, root.columns, search));
-      root.tree.files = files.top;
-      root.tree.summary = std::move(files.summary);
-      draft.pages = std::move(files.pages);
-    }
-    if (!names_.empty()) {
-      LACUNA_ASSIGN(auto names, format::RewritePages(std::nullopt, names_, root.columns, search));
-      root.tree.names = names.top;
-      std::ranges::move(names.pages, std::back_inserter(draft.pages));
-    }
-    return draft;
-  }
-
-  const std::set<std::string>& given_up() const { return given_up_; }
-
- private:
-  Status Fill(const Damage::Gap& gap) {
-    format::Changes<Page::File> files;
-    uint64_t rows = 0;
-    for (const Page::Name& record : gap.files) {
-      const auto entry = originals_.entries.find(record.name);
-      if (entry == originals_.entries.end()) {
-        return CannotMend(table_, std::format("'{}' was not given", Printable(record.name)));
-      }
-      if (originals_.records.at(record.name).id != record.id) {
-        return CannotMend(table_, std::format("'{}' differs from the file that was published",
-                                              Printable(record.name)));
-      }
-      files[format::FileKey(record.position, record.name)] = {record.position, entry->second};
-      rows += entry->second.live_rows();
-    }
-    if (rows != gap.summary.rows) {
-      return CannotMend(table_, "the originals would bring back rows that were deleted");
-    }
-    files_.merge(files);
-    return {};
-  }
-
-  Table& table_;
-  const Damage& damage_;
-  const Originals& originals_;
-  format::Changes<Page::File> files_;
-  format::Changes<Page::Name> names_;
-  std::set<std::string> given_up_;
-};
 
 Status CheckMendable(Table& table, const net::Version& head, const Damage& damage) {
   const auto only_replacing = [&](std::string_view lost) {
@@ -200,16 +95,11 @@ Status CheckMendable(Table& table, const net::Version& head, const Damage& damag
 Status Mend(Table& table, const net::Version& version, const Damage& damage,
             PublishRequest& request, const Workspace& workspace) {
   LACUNA_TRY(CheckMendable(table, version, damage));
-  std::set<std::string> wanted;
-  for (const Damage::Gap& gap : damage.gaps) {
-    for (const Page::Name& record : gap.files) wanted.insert(record.name);
-  }
-  LACUNA_ASSIGN(const Snapshot emptied, Emptied(table, version, damage));
-  LACUNA_ASSIGN(const Originals originals,
-                ReadOriginals(table, request, emptied, wanted, workspace));
-  Rebuilder rebuilder(table, damage, originals);
+  const format::Root root = damage.root.value_or(format::Root());
+  LACUNA_ASSIGN(Originals originals, Originals::Find(table, request, {version, root}, workspace));
+  Rebuilder rebuilder(table, root, damage, originals);
   LACUNA_TRY(rebuilder.CloseGaps({request.remove.begin(), request.remove.end()}));
-  rebuilder.CompleteIndex();
+  LACUNA_TRY(rebuilder.CompleteIndex());
   const auto draft = [&](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {
     if (!head || head->version.token != version.token) {
       return Fail(Code::kConflict, Reason::kTableChanged,
@@ -241,7 +131,7 @@ Result<Outcome> PublishOrMend(Table& table, PublishRequest request, const Worksp
   const Result<Damage> damage = head ? SurveyPages(table, *head) : head.error();
   if (!damage || !damage->has_lost_pages()) return published;
   if (request.replace_all) {
-    LACUNA_ASSIGN(Snapshot emptied, Emptied(table, *head, *damage));
+    LACUNA_ASSIGN(Snapshot emptied, Emptied(table, *head, *damage, workspace));
     table.StandIn(std::move(emptied));
   } else if (damage->silent.empty() && request.if_latest.empty()) {
     LACUNA_TRY(Mend(table, *head, *damage, request, workspace));
