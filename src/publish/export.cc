@@ -38,7 +38,8 @@ namespace {
 using format::FileEntry;
 
 constexpr std::string_view kUnfinishedFolder = ".lacuna-export";
-// It is there while the files move into place, so that readers fail on a part of them.
+// It is there from before the first file until after the last, so that readers fail on a part of
+// them.
 constexpr std::string_view kWarningFile = "0-unfinished-export.parquet";
 // A new volume has it.
 constexpr std::string_view kFileSystemsFolder = "lost+found";
@@ -365,14 +366,15 @@ Status Export(Table& table, const format::Root& root, std::span<const FileEntry>
                 folder.string());
   }
   if (const auto names = disk.List(folder); names.ok()) {
-    if (std::ranges::find(*names, kWarningFile) != names->end()) {
+    const bool has_files = std::ranges::any_of(*names, [](const auto& name) {
+      return name != kUnfinishedFolder && name != kFileSystemsFolder && name != kWarningFile;
+    });
+    if (has_files && std::ranges::find(*names, kWarningFile) != names->end()) {
       return Fail(Code::kInvalid, Reason::kFolderNotEmpty,
                   "{} has part of an export that was cut short; delete it, and export again",
                   folder.string());
     }
-    if (std::ranges::any_of(*names, [](const auto& name) {
-          return name != kUnfinishedFolder && name != kFileSystemsFolder;
-        })) {
+    if (has_files) {
       return Fail(Code::kInvalid, Reason::kFolderNotEmpty,
                   "{} is not empty; export to a new folder, so that no other rows mix with the "
                   "version's",
@@ -382,24 +384,22 @@ Status Export(Table& table, const format::Root& root, std::span<const FileEntry>
   std::filesystem::remove_all(unfinished, error);  // What a killed export left.
   std::filesystem::create_directories(unfinished, error);
   if (error) return SystemError(error.value(), "create", folder);
+  LACUNA_TRY(disk.WriteFile(unfinished / kWarningFile, "This export was cut short.\n"));
+  LACUNA_TRY(disk.Rename(unfinished / kWarningFile, folder / kWarningFile));
+  LACUNA_TRY(disk.SyncDirectory(folder));
 
   Status written =
       Exporter(table, root, files, {unfinished, target.values_in_files}, rewrite, workspace)
           .WriteAll();
   if (!written.ok()) {
     std::filesystem::remove_all(unfinished, error);
+    if (!error) std::ignore = disk.Remove(folder / kWarningFile);
     return written;
   }
   LACUNA_ASSIGN(const std::vector<std::string> names, disk.List(unfinished));
-  const bool warns = names.size() > 1 && std::ranges::find(names, kWarningFile) == names.end();
-  if (warns) {
-    LACUNA_TRY(disk.WriteFile(unfinished / kWarningFile, "This export was cut short.\n"));
-    LACUNA_TRY(disk.Rename(unfinished / kWarningFile, folder / kWarningFile));
-    LACUNA_TRY(disk.SyncDirectory(folder));
-  }
   for (const std::string& name : names) LACUNA_TRY(disk.Rename(unfinished / name, folder / name));
   LACUNA_TRY(disk.SyncDirectory(folder));
-  if (warns) LACUNA_TRY(disk.Remove(folder / kWarningFile));
+  if (std::ranges::count(names, kWarningFile) == 0) LACUNA_TRY(disk.Remove(folder / kWarningFile));
   LACUNA_TRY(disk.Remove(unfinished));
   LACUNA_TRY(disk.SyncDirectory(folder));
   for (const Path& made : new_folders) LACUNA_TRY(disk.SyncDirectory(made.parent_path()));

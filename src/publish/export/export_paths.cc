@@ -42,7 +42,8 @@ bool IsOnlyText(std::string_view text) {
 }
 
 bool IsReadAlike(std::string_view type, std::string_view text) {
-  if (type == "VARCHAR") return !text.empty() && ToLower(text) != "null";
+  if (type == "VARCHAR")
+    return !text.empty() && ToLower(text) != "null" && text != "__HIVE_DEFAULT_PARTITION__";
   if (type == "DATE") return format::KeepsPartitionText(type, text) && text >= "1000";
   int32_t number = 0;  // pyarrow takes a larger one for text.
   std::from_chars(text.begin(), text.end(), number);

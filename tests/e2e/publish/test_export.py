@@ -110,7 +110,7 @@ def test_files_are_read_in_the_order_of_the_version(shared_cluster, tmp_path):
 def test_an_export_that_dies_among_its_last_steps_cannot_be_read(shared_cluster, tmp_path):
     shared_cluster.publish("cut", *(write(tmp_path / f"{x}.parquet", x=[x]) for x in range(5)))
     export = command_line("export", "cut", tmp_path / "out", config=shared_cluster.publisher_config)
-    kill = ["strace", "-o", os.devnull, "-e", "inject=/^rename:signal=KILL:when=3"]
+    kill = ["strace", "-o", os.devnull, "-e", "inject=/^rename:signal=KILL:when=4"]
     assert subprocess.run([*kill, *export]).returncode != 0
     with pytest.raises(pa.ArrowInvalid):
         pq.read_table(tmp_path / "out")
