@@ -12,6 +12,7 @@
 #include "base/parallel.h"
 #include "base/text.h"
 #include "cli/etcd_flags.h"
+#include "cli/plan/issuing.h"
 
 namespace lacuna::cli {
 namespace {
@@ -183,6 +184,7 @@ Status CheckConfigs(const std::vector<Machine>& machines, const ConfigCheck& che
 
 Result<BundleReport> WriteBundles(const std::vector<Machine>& machines,
                                   const net::Authority& authority, const BundleOptions& options) {
+  LACUNA_TRY(authority.LearnRevocations(BundlesIn(options.out)));
   LACUNA_ASSIGN(const auto issued, authority.List());
   Writer writer(machines, authority, options, issued);
   for (const Machine& machine : machines) LACUNA_TRY(writer.Check(machine));

@@ -79,6 +79,8 @@ Status RunIssue(const Arguments& arguments) {
 
 Status RunRenew(const Arguments& arguments) {
   LACUNA_ASSIGN(const Authority authority, Authority::Open(arguments.authority));
+  LACUNA_TRY(authority.LearnRevocations(BundlesIn(arguments.authority / "..")));
+  LACUNA_TRY(authority.LearnRevocations(arguments.bundles));
   LACUNA_ASSIGN(const std::vector<IssuedCertificate> issued, authority.List());
   std::vector<net::CertificateRequest> requests;
   std::vector<std::string> old_serials;
@@ -93,6 +95,10 @@ Status RunRenew(const Arguments& arguments) {
                   record == issued.end() ? "is not this authority's" : "is revoked");
     }
     requests.push_back({record->identity, record->addresses, arguments.request.lifetime});
+    // Earlier releases wrote grants that these roles ignore.
+    net::Identity& identity = requests.back().identity;
+    if (identity.role == net::Role::kOrigin || identity.role == net::Role::kCatalog)
+      identity.read_tables.clear();
     old_serials.push_back(present.serial);
   }
   for (size_t i = 0; i < requests.size(); ++i) {
@@ -107,6 +113,7 @@ Status RunRenew(const Arguments& arguments) {
 
 Status RunRevoke(const Arguments& arguments) {
   LACUNA_ASSIGN(const Authority authority, Authority::Open(arguments.authority));
+  LACUNA_TRY(authority.LearnRevocations(BundlesIn(arguments.authority / "..")));
   LACUNA_ASSIGN(const auto revoked, authority.Revoke(arguments.name_or_serial));
   std::cout << std::format(
       "Revoked {} of {}. Now copy {} beside ca.pem on an origin, which tells all "

@@ -14,7 +14,16 @@ Result<net::Authority> OpenOrCreateAuthority(const Path& folder) {
     std::cerr << std::format("Created a new authority in {}. Keep it safe, and off the nodes.\n",
                              Printable(folder.string()));
   }
+  LACUNA_TRY(authority.LearnRevocations(BundlesIn(folder / "..")));
   return authority;
+}
+
+std::vector<Path> BundlesIn(const Path& folder) {
+  std::vector<Path> bundles;
+  if (const auto names = PosixFileSystem().List(folder)) {
+    for (const std::string& name : *names) bundles.push_back(folder / name);
+  }
+  return bundles;
 }
 
 void AddLifetimeOption(CLI::App& command, std::chrono::seconds& lifetime) {

@@ -37,10 +37,10 @@ prometheus::MetricFamily SeenExpiryMetric(const TlsContext& tls) {
   return family;
 }
 
-// On loopback there is no `client`. A monitor is issued with `--read none`.
+// On loopback there is no `client`.
 bool IsOperator(const Identity* client) {
   return client == nullptr || client->role == Role::kOrigin || client->MayPublish(kAllTables) ||
-         (client->role == Role::kHost && client->read_tables == std::vector<std::string>{"none"});
+         client->IsMonitor();
 }
 
 std::string Scrape(const MetricsOptions& options, const Identity* client) {

@@ -75,6 +75,15 @@ Status ValidateGrants(const Identity& identity) {
                 "'{}' has the role {}, and only a publisher publishes", identity.name,
                 RoleName(identity.role));
   }
+  if (std::ranges::any_of(identity.read_tables, [&](const std::string& table) {
+        return identity.role == Role::kCatalog ||
+               (identity.role == Role::kOrigin && table != kAllTables);
+      })) {
+    return Fail(Code::kInvalid, Reason::kBadGrant,
+                "'{}' has the role {}, which no grant changes: an origin reads every table, and a "
+                "catalog member none",
+                identity.name, RoleName(identity.role));
+  }
   if (identity.read_tables.size() + identity.publish_tables.size() > kGrantsMax) {
     return Fail(Code::kInvalid, Reason::kBadGrant,
                 "'{}' has more than {} grants; grant '*' instead", identity.name, kGrantsMax);
@@ -174,6 +183,7 @@ Result<TlsFiles> Authority::Issue(const CertificateRequest& request, const Path&
                 bundle.string());
   }
   LACUNA_ASSIGN(const std::string ca, files.ReadFile(state_->folder / kCertificateFile));
+  LACUNA_TRY(LearnRevocations({&bundle, 1}));
   LACUNA_ASSIGN(const std::string revoked, files.ReadFile(revocation_list()));
   if (const auto present = files.ReadFile(paths.ca);
       present.ok() &&
@@ -209,6 +219,16 @@ Status Authority::AddRevocations(const Revocations& serials) const {
                 ReadRevocations(revocation_list(), {&state_->fleet.certificate, 1}));
   revocations.insert(serials.begin(), serials.end());
   return PosixFileSystem().WriteFile(revocation_list(), RevocationPem(revocations, state_->fleet));
+}
+
+Status Authority::LearnRevocations(std::span<const Path> bundles) const {
+  const std::span signer(&state_->fleet.certificate, 1);
+  Revocations found;
+  for (const Path& bundle : bundles) {
+    if (auto listed = ReadRevocations(bundle / kRevocationFileName, signer)) found.merge(*listed);
+  }
+  LACUNA_ASSIGN(const Revocations known, ReadRevocations(revocation_list(), signer));
+  return std::ranges::includes(known, found) ? Status() : AddRevocations(found);
 }
 
 Result<std::vector<IssuedCertificate>> Authority::Revoke(std::string_view name_or_serial) const {

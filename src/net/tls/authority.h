@@ -61,6 +61,10 @@ class Authority {
   // it lacks. Returns the names that lost one.
   Result<std::set<std::string>> RevokeWiderThan(std::span<const Identity> identities) const;
 
+  // Takes in what the lists in these bundles revoke, which this folder lacks if it was put back
+  // from a backup. A list that is absent, or that it has not signed, counts for nothing.
+  Status LearnRevocations(std::span<const std::filesystem::path> bundles) const;
+
   // Everything issued, by name and then by expiry.
   Result<std::vector<IssuedCertificate>> List() const;
 

@@ -26,8 +26,12 @@ Result<Role> ParseRole(std::string_view name) {
   return static_cast<Role>(found - kRoleNames.begin());
 }
 
+bool Identity::IsMonitor() const {
+  return role == Role::kHost && read_tables.size() == 1 && read_tables.front() == "none";
+}
+
 bool Identity::MayRead(std::string_view table) const {
-  if (role == Role::kCatalog) return false;
+  if (role == Role::kCatalog || IsMonitor()) return false;
   return role == Role::kOrigin || Covers(read_tables, table) || MayPublish(table);
 }
 
@@ -39,6 +43,7 @@ bool Identity::Includes(const Identity& other) const {
   const auto reads = [&](const std::string& table) { return MayRead(table); };
   const auto publishes = [&](const std::string& table) { return MayPublish(table); };
   if (role != other.role) return false;
+  if (other.IsMonitor()) return IsMonitor();
   return role == Role::kCatalog || (std::ranges::all_of(other.read_tables, reads) &&
                                     std::ranges::all_of(other.publish_tables, publishes));
 }

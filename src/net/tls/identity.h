@@ -27,6 +27,8 @@ struct Identity {
   // An origin reads everything, and a publisher also reads what it may publish.
   bool MayRead(std::string_view table) const;
   bool MayPublish(std::string_view table) const;
+  // Issued with `--read none`. It sees all metrics, and no table, even one of that name.
+  bool IsMonitor() const;
   // Whether it has the same role as `other`, and may do all that `other` may.
   bool Includes(const Identity& other) const;
 
