@@ -23,7 +23,10 @@ Status RewriteLog(FileSystem& file_system, const Path& database) {
   for (uint64_t offset = 0; offset < info.size; offset += kPieceBytes) {
     LACUNA_ASSIGN(const std::string piece,
                   (*log)->ReadString(offset, std::min(kPieceBytes, info.size - offset)));
-    LACUNA_TRY((*log)->Write(offset, piece));
+    const Status written = (*log)->Write(offset, piece);
+    // Only a file system that copies on write needs room for this, and a full one must be readable.
+    if (!written.ok() && written.error().code == Code::kNoSpace) break;
+    LACUNA_TRY(written);
   }
   return (*log)->Sync();
 }

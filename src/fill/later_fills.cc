@@ -20,7 +20,8 @@ constexpr Duration kPauseMax = std::chrono::seconds(10);
 
 bool MayPass(const Error& error) {
   return error.reason == Reason::kOriginsUnreachable || error.reason == Reason::kHoldersDown ||
-         error.reason == Reason::kOverloaded || error.reason == Reason::kTimeout;
+         error.reason == Reason::kOverloaded || error.reason == Reason::kTimeout ||
+         error.reason == Reason::kBucketUnreachable;
 }
 
 void Log(std::string_view what, const Status& status) {

@@ -161,6 +161,7 @@ class RunningHost final : public Host {
   Status OpenMirror(FileSystem& file_system, const HostOptions& options, uint64_t memory) {
     mirror::Options settings{.folder = options.data, .budget_bytes = options.disk_budget_bytes};
     settings.frees_whole_extents = mirror::FreesWholeExtents(options.data);
+    settings.free_inodes = mirror::FreeInodes(options.data);
     net::RaiseDescriptorLimit();
     settings.descriptors_max = mirror::DescriptorsToSpare();
     settings.cache_bytes = std::min<uint64_t>(memory / 8, uint64_t{1} << 30);
@@ -219,7 +220,7 @@ class RunningHost final : public Host {
     // What a crashed host had spilled.
     std::error_code error;
     std::filesystem::remove_all(engine.spill_folder, error);
-    if (error) return SystemError(error.value(), "empty", engine.spill_folder);
+    if (error) spdlog::warn("{}", SystemError(error.value(), "empty", engine.spill_folder).message);
     // On a full disk what is held can still be read, and whoever spills later makes the folder.
     Status made = PosixFileSystem().MakeDirectory(engine.spill_folder);
     if (!made.ok() && made.error().code != Code::kNoSpace) return made;

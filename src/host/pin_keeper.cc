@@ -55,11 +55,13 @@ class PinWalk {
 
  private:
   Status VisitRoot(const format::Root& root, const Digest& id) {
-    // Which columns the pin's queries read is not known, so it takes the footers of all.
     columns_.clear();
     if (filler_ != nullptr) {
       for (const format::Column& column : root.columns) format::AddStoredNames(column, columns_);
       columns_.emplace_back(format::kPartColumn);
+      std::erase_if(columns_, [&](const std::string& column) {
+        return !mirror_.PinKeepsColumn(pin_, table_, column);
+      });
     }
     visited_ = &visited_by_columns_[{table_, columns_}];
     metadata_.push_back(id);
@@ -164,6 +166,8 @@ PinKeeper::PinKeeper(mirror::Mirror& mirror, fill::Filler& filler, Heads& heads)
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
 bool PinKeeper::IsIncomplete(const mirror::PinInfo& pin) const {
+  // Its only fetch ended after keeping the chunks, and before naming their versions.
+  if (pin.versions.empty() && pin.pinned.chunks > 0) return true;
   if (surveyed_at_ != DamageSeen(mirror_.usage()) &&
       PinWalk(mirror_, pin.name, nullptr, {}).Lacks(pin))
     return true;

@@ -7,6 +7,18 @@
 #include <algorithm>
 
 namespace lacuna::mirror {
+namespace {
+
+struct statfs FileSystemOf(const Path& folder) {
+  struct statfs system{};
+  Path existing = std::filesystem::absolute(folder);
+  while (::statfs(existing.c_str(), &system) != 0 && existing.has_relative_path()) {
+    existing = existing.parent_path();
+  }
+  return system;
+}
+
+}  // namespace
 
 Status CheckCanFreeSpace(FileSystem& file_system, const Path& folder) {
   constexpr uint64_t kProbeBytes = 4096;
@@ -24,12 +36,12 @@ Status CheckCanFreeSpace(FileSystem& file_system, const Path& folder) {
 }
 
 bool FreesWholeExtents(const Path& folder) {
-  struct statfs system{};
-  Path existing = std::filesystem::absolute(folder);
-  while (::statfs(existing.c_str(), &system) != 0 && existing.has_relative_path()) {
-    existing = existing.parent_path();
-  }
-  return system.f_type == BTRFS_SUPER_MAGIC;
+  return FileSystemOf(folder).f_type == BTRFS_SUPER_MAGIC;
+}
+
+std::optional<uint64_t> FreeInodes(const Path& folder) {
+  const struct statfs system = FileSystemOf(folder);
+  return system.f_files == 0 ? std::nullopt : std::optional<uint64_t>(system.f_ffree);
 }
 
 size_t DescriptorsToSpare() {

@@ -14,6 +14,9 @@ Status CheckCanFreeSpace(FileSystem& file_system, const Path& folder);
 // of it has been punched, as btrfs does. A file's count of blocks does not show that space.
 bool FreesWholeExtents(const Path& folder);
 
+// Empty if the folder's file system has no fixed number of them.
+std::optional<uint64_t> FreeInodes(const Path& folder);
+
 // How many sparse files the process can afford to keep open, by its present limit. A written file
 // is synced before it is closed, so a fill that goes to and fro among more pays a sync for each
 // chunk.

@@ -47,6 +47,14 @@ Result<uint64_t> ChooseBudget(FileSystem& file_system, const Options& options, c
   return std::min(*options.budget_bytes, kBudgetBytesMax);
 }
 
+// Starting on a disk whose inodes others have taken is no reason to evict.
+uint64_t ChooseFilesMax(const Options& options, const Totals& held) {
+  constexpr uint64_t kFilesMin = 1024;
+  if (!options.free_inodes) return options.files_max;
+  const uint64_t half = (*options.free_inodes + held.files) / 2;
+  return std::min(options.files_max, std::max({half, held.files, kFilesMin}));
+}
+
 Result<OpenFolder> OpenStores(FileSystem& file_system, const Options& options) {
   OpenFolder opened;
   LACUNA_ASSIGN(opened.lock, LockFolder(file_system, options.folder));
@@ -128,6 +136,7 @@ Mirror::~Mirror() {
 
 Result<std::unique_ptr<Mirror>> Mirror::Open(FileSystem& file_system, Options options) {
   LACUNA_ASSIGN(OpenFolder opened, OpenStores(file_system, options));
+  options.files_max = ChooseFilesMax(options, opened.presence->totals());
   return std::unique_ptr<Mirror>(
       new Mirror(std::make_unique<Parts>(file_system, std::move(options), std::move(opened))));
 }
@@ -138,6 +147,11 @@ void Mirror::SetVersionSource(VersionSource* source) { parts_->survey.SetSource(
 
 Result<std::unique_ptr<Admission>> Mirror::Begin(std::vector<format::FileChunks> needed,
                                                  const std::stop_token& stop, Tenant tenant) {
+  // The janitor alone would not keep up with queries of many small files.
+  const uint64_t files_max = parts_->options.files_max;
+  if (parts_->presence.totals().files > files_max + (files_max / 4)) {
+    LACUNA_TRY(parts_->recorder.Healing([&] { return parts_->budget.LimitFiles(files_max); }));
+  }
   return SeatAdmission(*parts_, std::move(needed), stop, tenant);
 }
 
@@ -174,8 +188,15 @@ DerivedFile& Mirror::derived() { return parts_->derived; }
 uint64_t Mirror::RoomForDerived() { return parts_->budget.RoomForDerived(); }
 
 Status Mirror::Pin(const std::string& name, std::span<const format::FileChunks> chunks,
-                   std::span<const Digest> metadata, std::span<const PinRecord> records) {
+                   std::span<const Digest> metadata, std::span<const PinRecord> records,
+                   const ColumnsByTable* columns) {
   std::map<Digest, uint64_t> lengths;
+  if (columns != nullptr) {
+    if (!parts_->pins.Current()->contains(name)) lengths[MarkOfColumns()] = 0;
+    for (const auto& [table, names] : *columns) {
+      for (const std::string& column : names) lengths[MarkOfColumn(table, column)] = 0;
+    }
+  }
   for (const Digest& id : metadata) lengths[id] = 0;
   for (const format::FileChunks& file : chunks) {
     lengths[file.footer->id()] = 0;
@@ -188,6 +209,13 @@ Status Mirror::Pin(const std::string& name, std::span<const format::FileChunks> 
   }
   const Budget::Turn no_eviction = parts_->budget.TakeTurn(0, Budget::Dead::kAsKnown);
   return parts_->pins.Add(name, lengths, records);
+}
+
+bool Mirror::PinKeepsColumn(const std::string& name, const std::string& table,
+                            std::string_view column) const {
+  const std::shared_ptr<const PinSet> pins = parts_->pins.Current();
+  const auto pin = pins->find(name);
+  return pin != pins->end() && pin->second.KeepsColumn(table, column);
 }
 
 Status Mirror::CheckPinName(const std::string& name) const {

@@ -132,9 +132,10 @@ class Mirror {
   // Keeps these chunks, and the roots, pages and footers in `metadata`, from eviction. Of a chunk's
   // copies in other files, each table keeps one. A pin goes by hash, so it outlasts restarts,
   // compactions and the loss of what it keeps. It adds to a pin of the same name. Make it while an
-  // admission holds the chunks.
+  // admission holds the chunks. Of excerpts it keeps only `columns`, if every call gives them.
   Status Pin(const std::string& name, std::span<const format::FileChunks> chunks,
-             std::span<const Digest> metadata, std::span<const PinRecord> records = {});
+             std::span<const Digest> metadata, std::span<const PinRecord> records = {},
+             const ColumnsByTable* columns = nullptr);
   // Does nothing if there is no such pin.
   Status AddToPin(const std::string& name, std::span<const PinRecord> records);
   // What each tag means now, in place of what any pin knew of it. One without versions is
@@ -147,6 +148,8 @@ class Mirror {
   std::vector<PinInfo> Pins() const;
   // Whether the pin has this chunk, root, page or footer. That may not be held.
   bool PinKeeps(const std::string& name, const Digest& hash) const;
+  bool PinKeepsColumn(const std::string& name, const std::string& table,
+                      std::string_view column) const;
 
   // Frees what is neither pinned nor in use by a query.
   Result<EvictReport> Evict(const EvictRequest& request);

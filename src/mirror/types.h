@@ -34,6 +34,8 @@ struct Options {
   // Past this many files it evicts, however small they are. A folder of ext4 takes about twice as
   // many, and a live table can bring this many in a day.
   uint64_t files_max = 4'000'000;
+  // Of the disk. The mirror takes at most half of those that it could have, or what it holds.
+  std::optional<uint64_t> free_inodes;
   // Memory for parsed footers and pages that no query is using.
   uint64_t cache_bytes = uint64_t{96} << 20U;
   size_t descriptors_max = 64;

@@ -9,6 +9,7 @@
 #include "host/follow/notices.h"
 #include "host/run/queries.h"
 #include "host/run/subscriptions.h"
+#include "host/wire/request_memory.h"
 
 namespace lacuna::host {
 namespace {
@@ -17,6 +18,9 @@ constexpr uint64_t kWatchSecondsDefault = 20;
 constexpr uint64_t kWatchSecondsMax = 60;
 constexpr Duration kWatchRetryPause = std::chrono::seconds(1);
 
+// Of the memory for requests. The follower keeps several copies of each statement.
+constexpr uint64_t kFollowedSqlShare = 16;
+
 Json Describe(const follow::Statement& statement) {
   return {{"name", statement.name},
           {"user", User{statement.user}.Name()},
@@ -24,25 +28,18 @@ Json Describe(const follow::Statement& statement) {
           {"tables", statement.tables}};
 }
 
-// The watcher may have had `after` from another host, whose floor is higher.
-Status CheckFollows(const format::Token& latest, const std::optional<format::Token>& after) {
-  if (!after || after->table != latest.table) return {};
-  if (latest.number > after->number || latest == *after) return {};
-  return Fail(Code::kStale,
-              latest.number < after->number ? Reason::kHeadBehind : Reason::kHistoryDiverged,
-              "the origins' latest is {}, which does not come after {}; if they were meant to go "
-              "back, start a new watch",
-              latest.ToString(), after->ToString());
-}
-
 Result<format::Token> ConfirmLatest(const Call& call, const std::string& table,
                                     const std::optional<format::Token>& after) {
   Heads& heads = call.parts.heads;
-  const net::Limit limit{After(kConfirmTimeout), call.stop};
+  // The watcher may have had `after` from another host, whose floor is higher.
+  std::vector<format::Token> ancestors;
+  if (after && after->table == table) ancestors.push_back(*after);
   while (true) {
-    LACUNA_ASSIGN(const std::vector<Pinned> latest, heads.PinLatest({&table, 1}, limit));
-    LACUNA_TRY(CheckFollows(latest.front().token, after));
-    const Status announced = heads.releases().Announce(latest.front(), call.stop);
+    const net::Limit limit{After(kConfirmTimeout), call.stop};
+    LACUNA_ASSIGN(const auto latest, heads.PinLatest({&table, 1}, limit, nullptr, ancestors));
+    // It counts as an answer, so that none from an older version follows it.
+    Holds::Hold(heads.holds()).AwaitOthers({&latest.front().token, 1}, call.stop);
+    const Status announced = heads.releases().Release(latest, call.stop).status();
     if (announced.ok()) return latest.front().token;
     if (announced.error().reason != Reason::kOvertaken) return announced.error();
   }
@@ -114,7 +111,9 @@ Status Follow(const Call& call) {
                 ExplainQuery(call.parts, spec, {call.reply, call.stop, call.user}));
   for (const auto& [table, need] : explained.at("tables").items())
     statement.tables.push_back(table);
-  LACUNA_ASSIGN(statement.name, call.parts.follower.Follow(statement));
+  LACUNA_ASSIGN(statement.name,
+                call.parts.follower.Follow(
+                    statement, call.parts.request_memory.bytes_max() / kFollowedSqlShare));
   return call.reply.EndWith(Describe(statement));
 }
 

@@ -5,6 +5,8 @@
 
 #include "base/bytes.h"
 #include "base/text.h"
+#include "format/parts.h"
+#include "format/tree/name_prefix.h"
 #include "format/tree/tree.h"
 #include "host/freshness/versions.h"
 #include "host/wire/request_memory.h"
@@ -159,6 +161,23 @@ Result<std::shared_ptr<void>> AwaitMemoryToList(const Call& call, const format::
   }
 }
 
+// Also those into which such files were merged.
+Result<std::vector<format::FileEntry>> FilesWithPrefix(const format::Tree& tree,
+                                                       format::PageSource& pages,
+                                                       const std::string& prefix) {
+  LACUNA_ASSIGN(std::vector<format::FileEntry> files, format::ListFiles(tree, pages));
+  std::set<std::string> holders;
+  // A host that is offline seldom holds the name index.
+  if (!prefix.empty() &&
+      std::ranges::any_of(files, format::IsMergedName, &format::FileEntry::name)) {
+    LACUNA_ASSIGN(holders, format::HoldersOfPrefix(tree, pages, prefix));
+  }
+  std::erase_if(files, [&](const format::FileEntry& file) {
+    return !file.name.starts_with(prefix) && !holders.contains(file.name);
+  });
+  return files;
+}
+
 class FilledPages final : public format::PageSource {
  public:
   FilledPages(const Call& call, std::string table) : call_(call), table_(std::move(table)) {}
@@ -231,10 +250,9 @@ Status ListFiles(const Call& call) {
   LACUNA_ASSIGN(const Opened opened, Open(call, table, at, has_its_list));
   LACUNA_ASSIGN(const auto memory, AwaitMemoryToList(call, *opened.root));
   FilledPages pages(call, table);
-  auto files = format::ListFiles(opened.root->tree, pages);
+  auto files = FilesWithPrefix(opened.root->tree, pages, prefix);
   if (!files.ok())
     return call.parts.heads.inquiries().Diagnose(opened.root->token(), files.error(), call.stop);
-  std::erase_if(*files, [&](const auto& file) { return !file.name.starts_with(prefix); });
   Json reply = net::FilesJson(*opened.root, *files);
   reply.update(opened.label);
   return call.reply.EndWith(reply);

@@ -94,7 +94,7 @@ class ThreadedFollower final : public Follower {
     WakeLocked();
   }
 
-  Result<std::string> Follow(Statement statement) override {
+  Result<std::string> Follow(Statement statement, uint64_t all_sql_bytes_max) override {
     if (!options_.enabled) {
       return Fail(Code::kInvalid, Reason::kFollowingOff,
                   "this host has `follow = false`; remove that setting and restart it");
@@ -123,6 +123,14 @@ class ThreadedFollower final : public Follower {
                   "this host follows {} queries already; `lacuna unfollow` some", kStatementsMax);
     }
     statements.push_back(statement);
+    uint64_t bytes = 0;
+    for (const Statement& each : statements) bytes += each.sql.size();
+    if (bytes > all_sql_bytes_max) {
+      return Fail(Code::kInvalid, Reason::kTooManyFollows,
+                  "this host may follow {} of SQL, and that would make it {}; shorten it, `lacuna "
+                  "unfollow` some, or raise memory_limit",
+                  FormatSize(all_sql_bytes_max), FormatSize(bytes));
+    }
     LACUNA_TRY(Replace(std::move(statements)));
     return statement.name;
   }

@@ -84,7 +84,7 @@ class Follower {
 
   // Replaces the user's statement of the same name, or with no name one of the same SQL. Returns
   // the name.
-  virtual Result<std::string> Follow(Statement statement) = 0;
+  virtual Result<std::string> Follow(Statement statement, uint64_t all_sql_bytes_max) = 0;
   // By name or by SQL. With `anyones`, it takes another's if the user has none. Fails with
   // kNotFound.
   virtual Result<Statement> Unfollow(const std::string& name, uint32_t user, bool anyones) = 0;

@@ -29,6 +29,12 @@ struct Table {
   std::map<std::string, net::SpreadNews> spreads;
   std::map<std::string, uint64_t> done;  // by spread
   std::vector<uint32_t> columns;
+  uint64_t last_request = 0;  // that had it
+
+  // By a user, and not only by a habit.
+  bool IsAskedFor(Deadline now) const {
+    return followed_until == Deadline::max() || watchers > 0 || watched_until > now;
+  }
 };
 
 // Returns when the paced head will be due, if it is still behind.
@@ -71,6 +77,7 @@ struct Notices::State {
   const std::string listener = HexEncode(RandomBytes(8));
   std::function<void()> on_news;
   std::map<std::string, Table> tables;
+  uint64_t requests = 0;
   std::stop_source outdated;  // ends the request that is waiting
 };
 
@@ -86,7 +93,9 @@ void Notices::SetFollower(std::function<void()> on_news) {
 void Notices::Follow(const std::string& table, Deadline until) {
   const MutexLock lock(mutex_);
   const Deadline before = std::exchange(state_->tables[table].followed_until, until);
-  if (before > Clock::now() || until <= Clock::now()) return;
+  const bool moves_up = until == Deadline::max() && before != until &&
+                        state_->tables[table].last_request != state_->requests;
+  if (!moves_up && (before > Clock::now() || until <= Clock::now())) return;
   state_->outdated.request_stop();
 }
 
@@ -114,9 +123,10 @@ void Notices::AwaitHeads(const HeadsByTable& seen, Deadline deadline, const std:
   for (const auto& [name, head] : seen) {
     const auto [entry, is_new] = state_->tables.try_emplace(name);
     Table& table = entry->second;
+    const bool moves_up = !table.IsAskedFor(Clock::now()) && table.last_request != state_->requests;
     table.watched_until = std::max(table.watched_until, deadline + kWatchLinger);
     ++table.watchers;
-    if (is_new || std::exchange(table.muted_until, {}) > Clock::now())
+    if (is_new || moves_up || std::exchange(table.muted_until, {}) > Clock::now())
       state_->outdated.request_stop();
   }
   const auto moved = [&](const auto& entry) LACUNA_REQUIRES(mutex_) {
@@ -185,8 +195,17 @@ net::NoticeRequest Notices::Ask(std::stop_source outdated) {
            std::max(entry.second.followed_until, entry.second.watched_until) <= now;
   });
   net::NoticeRequest request{.listener = state_->listener};
-  for (auto& [name, table] : state_->tables) {
-    if (request.tables.size() < net::kNoticeTablesMax) request.tables[name] = CursorOf(table);
+  // If there are too many, those that users asked for come first, and equals take turns.
+  std::vector<std::tuple<bool, uint64_t, std::string>> in_line;
+  for (const Deadline now = Clock::now(); const auto& [name, table] : state_->tables)
+    in_line.emplace_back(!table.IsAskedFor(now), table.last_request, name);
+  std::ranges::sort(in_line);
+  in_line.resize(std::min(in_line.size(), net::kNoticeTablesMax));
+  ++state_->requests;
+  for (const auto& [is_habit, last_request, name] : in_line) {
+    Table& table = state_->tables.at(name);
+    table.last_request = state_->requests;
+    request.tables[name] = CursorOf(table);
   }
   net::LimitColumns(request);
   state_->outdated = std::move(outdated);

@@ -47,6 +47,8 @@ class BriefAsks {
 
   // An origin has answered some other question.
   void NoteAnswer();
+  // Whether they have been silent for so long that nothing waits for them.
+  bool offline() const { return Clock::now() >= offline_from_.load(); }
 
  private:
   Status Run(const std::stop_token& stop, const std::function<Status(const net::Limit&)>& ask,

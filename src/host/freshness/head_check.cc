@@ -8,6 +8,8 @@ namespace {
 
 // Beyond the time that checks usually take.
 constexpr Duration kLateAfter = std::chrono::milliseconds(100);
+constexpr Duration kSilentAfter = std::chrono::milliseconds(500);
+constexpr Duration kGiveWayInterval = std::chrono::milliseconds(50);
 // A scan notices a wrong guess by itself, and its worker is then kept. This is for other work.
 constexpr Duration kWrongGuessGrace = std::chrono::seconds(1);
 
@@ -77,19 +79,26 @@ void HeadCheck::AskWhatIsAnnounced() {
   changed_.notify_all();
 }
 
-Result<HeadCheck::Outlook> HeadCheck::AwaitLocked(Standing least, MutexLock& lock) {
-  while (!best_ || (best_->ok() && (*best_)->standing < least)) changed_.wait(lock);
+Result<HeadCheck::Outlook> HeadCheck::AwaitLocked(Standing least, const GiveWay& give_way,
+                                                  MutexLock& lock) {
+  while (!best_ || (best_->ok() && (*best_)->standing < least)) {
+    const bool silent = heads_.silence().length() > heads_.UsualCheckTime() + kSilentAfter;
+    if (silent && give_way && give_way()) {
+      return Fail(Code::kStale, Reason::kOvertaken, "the query gave way to others; run it again");
+    }
+    changed_.wait_for(lock, kGiveWayInterval);
+  }
   return *best_;
 }
 
-Result<HeadCheck::Outlook> HeadCheck::Await(Standing least) {
+Result<HeadCheck::Outlook> HeadCheck::Await(Standing least, const GiveWay& give_way) {
   MutexLock lock(mutex_);
-  return AwaitLocked(least, lock);
+  return AwaitLocked(least, give_way, lock);
 }
 
-Result<HeadCheck::Outlook> HeadCheck::Guess(std::stop_source futile) {
+Result<HeadCheck::Outlook> HeadCheck::Guess(std::stop_source futile, const GiveWay& give_way) {
   MutexLock lock(mutex_);
-  LACUNA_ASSIGN(Outlook outlook, AwaitLocked(Standing::kAssumed, lock));
+  LACUNA_ASSIGN(Outlook outlook, AwaitLocked(Standing::kAssumed, give_way, lock));
   if (outlook.standing == Standing::kVouched) return outlook;
   guess_ = outlook;
   futile_ = std::move(futile);

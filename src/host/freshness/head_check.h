@@ -37,10 +37,12 @@ class HeadCheck {
             const net::Limit& limit);
 
   // The best that is known, once that is at least `least`. Fails as Heads::PinLatest does.
-  Result<Outlook> Await(Standing least);
+  // While the origins are silent, it also fails with Reason::kOvertaken as soon as `give_way`.
+  using GiveWay = std::function<bool()>;
+  Result<Outlook> Await(Standing least, const GiveWay& give_way = {});
   // The same as Await(kAssumed), for a run that will start on the result. `futile` is stopped if
   // the check then fails, and a while after it has found other versions.
-  Result<Outlook> Guess(std::stop_source futile);
+  Result<Outlook> Guess(std::stop_source futile, const GiveWay& give_way);
 
   const std::vector<std::string>& tables() const { return tables_; }
   // Zero while it is out.
@@ -50,7 +52,8 @@ class HeadCheck {
   void Ask(const std::stop_token& stop);
   void Watch(const std::stop_token& stop);
   void AskWhatIsAnnounced();
-  Result<Outlook> AwaitLocked(Standing least, MutexLock& lock) LACUNA_REQUIRES(mutex_);
+  Result<Outlook> AwaitLocked(Standing least, const GiveWay& give_way, MutexLock& lock)
+      LACUNA_REQUIRES(mutex_);
 
   Heads& heads_;
   const std::vector<std::string> tables_;

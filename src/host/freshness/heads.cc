@@ -123,7 +123,12 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
     LACUNA_ASSIGN(rootless[i]->root, inquiries_.LoadRoot(rootless[i]->token, limit.stop));
     return {};
   }));
-  for (const Pinned& head : heads) heard_.NoteConfirmed(head.token, confirmed_at);
+  for (const Pinned& head : heads) {
+    heard_.NoteConfirmed(head.token, confirmed_at);
+    for (const format::Token& ancestor : ancestors) {
+      if (ancestor.table == head.token.table) lineage_.NoteProven(head.token, ancestor);
+    }
+  }
   return heads;
 }
 
@@ -195,7 +200,10 @@ Result<std::shared_ptr<const format::Root>> Heads::PeekAtRoot(const format::Toke
 
 Result<net::HeadsReply> Heads::AskHeads(const net::HeadsRequest& request, const net::Limit& limit) {
   const Clock::time_point start = Clock::now();
+  silence_.NoteQuestion();
   Result<net::HeadsReply> reply = tier_.Heads(request, limit);
+  silence_.NoteEnd(reply.ok() ||
+                   (IsAnswer(reply.error()) && reply.error().code != Code::kCancelled));
   if (reply.ok()) {
     brief_asks_.NoteAnswer();
     // One slow check says little about the next.

@@ -26,6 +26,7 @@
 #include "host/freshness/pinned.h"
 #include "host/freshness/releases.h"
 #include "host/freshness/resolver.h"
+#include "host/freshness/silence.h"
 #include "mirror/mirror.h"
 #include "net/moment_wire.h"
 #include "net/tier.h"
@@ -64,6 +65,7 @@ class Heads {
                                         std::span<const std::string> preview);
   // How long origins have lately taken to vouch.
   Duration UsualCheckTime() const { return usual_check_time_; }
+  const Silence& silence() const { return silence_; }
 
   // Moves the table's floor to the origins' head, wherever that is, and returns it. Empty if the
   // origins have no such table any more, in which case the floor is dropped.
@@ -101,6 +103,7 @@ class Heads {
   Lineage lineage_{mirror_, tier_, brief_asks_, resolver_};
   Releases releases_;
   Holds holds_;
+  Silence silence_;
   std::function<void(const std::string&)> tell_ = [](const std::string&) {};
   std::atomic<Duration> usual_check_time_{};
 };

@@ -25,10 +25,11 @@ class Lineage {
   // Refuses as stale (history_diverged) unless `later` is `earlier` or descends from it, and as
   // missing if neither this host nor an origin can tell.
   Status CheckDescends(const Pinned& later, const Pinned& earlier, const std::stop_token& stop);
+  // An origin has found both in its history.
+  void NoteProven(const format::Token& later, const format::Token& earlier);
 
  private:
   bool IsProven(const format::Token& later, const format::Token& earlier) const;
-  void NoteProven(const format::Token& later, const format::Token& earlier);
   bool HasItsNumber(const Pinned& version) const;
 
   mirror::Mirror& mirror_;

@@ -45,8 +45,8 @@ class Releases {
   Result<uint64_t> Release(std::vector<Pinned> heads, const std::stop_token& stop);
   // By how many versions the answers that this host has given are ahead of `head`.
   uint64_t Lead(const format::Token& head) const;
-  // Like Release, for a version that is only named as the latest, as by `watch`. It binds the
-  // queries that start later, but does not overtake one that is running.
+  // Like Release, for a version that is only named as the latest, as by a subscription. It binds
+  // the queries that start later, but does not overtake one that is running.
   Status Announce(Pinned head, const std::stop_token& stop);
   // The same for versions that are read as the latest at a query's start, except that the floor may
   // have passed them.

@@ -59,13 +59,14 @@ Result<std::vector<Pinned>> Versions::Pin(std::span<const std::string> names) {
   LACUNA_TRY(AwaitLocked(ask_latest || !named.empty() ? Standing::kVouched : Standing::kAssumed));
   LACUNA_TRY(ChooseFromPinsLocked(named));
   const Clock::time_point start = Clock::now();
-  const net::Limit limit{start + kConfirmTimeout - waited_, stop_};
+  const net::Limit limit = LimitLocked();
   if (std::exchange(may_guess_, false) && ask_latest && named.empty()) {
     LACUNA_TRY(GuessLatestLocked(limit));
   } else {
     const Status status = PinAllLocked(named, ask_latest, limit);
     waited_ += Clock::now() - start;
     LACUNA_TRY(status);
+    if (!heads_.brief_asks().offline()) answered_ = waited_;
   }
   std::vector<Pinned> versions;
   versions.reserve(names.size());
@@ -74,6 +75,16 @@ Result<std::vector<Pinned>> Versions::Pin(std::span<const std::string> names) {
     versions.push_back(pinned_.at(key));
   }
   return versions;
+}
+
+// A query waits for silent origins once, from its arrival. If other queries' checks have used that
+// time up, its own still gets a moment.
+net::Limit Versions::LimitLocked() const {
+  constexpr Duration kOwnWaitMin = std::chrono::milliseconds(250);
+  const Duration age = Clock::now() - hindsight_.arrived;
+  const Duration left = std::max(kConfirmTimeout - std::min(age, heads_.silence().length()),
+                                 heads_.UsualCheckTime() + kOwnWaitMin);
+  return {After(std::min(left, kConfirmTimeout - (waited_ - answered_))), stop_};
 }
 
 Status Versions::PinAllLocked(std::span<const Wanted> named, bool ask_latest,
@@ -124,7 +135,7 @@ Status Versions::GuessLatestLocked(const net::Limit& limit) {
     hindsight_.check =
         std::make_unique<HeadCheck>(heads_, std::move(tables), hindsight_.names_in_sql, limit);
   }
-  return guess_ended_ = AdoptLocked(hindsight_.check->Guess(futile_));
+  return guess_ended_ = AdoptLocked(hindsight_.check->Guess(futile_, give_way_));
 }
 
 Result<Standing> Versions::Await(Standing least) {
@@ -135,7 +146,7 @@ Result<Standing> Versions::Await(Standing least) {
 Result<Standing> Versions::AwaitLocked(Standing least) {
   // An announcement may show that the guess is wrong, long before anyone can vouch.
   for (const Standing next : {std::min(least, Standing::kAnnounced), least}) {
-    if (guess_) guess_ended_ = AdoptLocked(hindsight_.check->Await(next));
+    if (guess_) guess_ended_ = AdoptLocked(hindsight_.check->Await(next, give_way_));
   }
   LACUNA_TRY(guess_ended_);
   return guess_ ? guess_->standing : Standing::kVouched;
@@ -143,7 +154,8 @@ Result<Standing> Versions::AwaitLocked(Standing least) {
 
 // What was pinned on a guess is replaced by what is now known of the same versions, or is dropped.
 Status Versions::AdoptLocked(Result<HeadCheck::Outlook> outlook) {
-  guess_wrong_ = outlook.ok() && guess_ && !guess_->SameVersions(*outlook);
+  gave_way_ = !outlook.ok() && outlook.error().reason == Reason::kOvertaken;
+  guess_wrong_ = gave_way_ || (outlook.ok() && guess_ && !guess_->SameVersions(*outlook));
   guess_.reset();
   waited_ = std::max(waited_, hindsight_.check->took());
   if (guess_wrong_ || !outlook.ok()) {
@@ -187,6 +199,12 @@ void Versions::NoteBetween(format::Token token) {
 
 Error Versions::Diagnose(Error error) {
   const MutexLock lock(mutex_);
+  if (gave_way_) {
+    if (auto checked = hindsight_.check->Await(Standing::kVouched); !checked.ok()) {
+      error = AdoptLocked(std::move(checked)).error();
+      guess_wrong_ = false;
+    }
+  }
   for (const auto& [table, pinned] : pinned_) {
     Error cause = heads_.inquiries().Diagnose(pinned.token, error, stop_);
     if (cause.reason == Reason::kVersionExpired) {

@@ -35,6 +35,7 @@ struct Hindsight {
   std::unique_ptr<HeadCheck> check;
   // How long the origins were silent before the first run, which has that much less time.
   Duration silence{};
+  Clock::time_point arrived = Clock::now();
   Duration hold{};                        // For how long the next run may hold back newer answers.
   std::vector<std::string> names_in_sql;  // See preview_columns.h.
   // For a run with other sides of its joins: query::Request::read_last, and why it may not fetch.
@@ -59,6 +60,9 @@ class Versions {
 
   // From now on the first Pin() of latest versions may return a guess, while their check is out.
   void AllowGuess();
+  // A run that waits for silent origins ends as a wrong guess if `others_wait` for its worker.
+  // Diagnose then waits for the check. Set it before any other call.
+  void GiveWayIf(HeadCheck::GiveWay others_wait) { give_way_ = std::move(others_wait); }
   // Waits until the latest versions have at least this standing, and returns what they have. Fails
   // if their check has, and with Reason::kOvertaken if it has found other versions.
   Result<Standing> Await(Standing least);
@@ -122,6 +126,7 @@ class Versions {
     std::optional<format::Token> remembered;  // What a pin knows of the name's tag.
   };
 
+  net::Limit LimitLocked() const LACUNA_REQUIRES(mutex_);
   Status PinAllLocked(std::span<const Wanted> named, bool ask_latest, const net::Limit& limit)
       LACUNA_REQUIRES(mutex_);
   Status PinLatestLocked(const net::Limit& limit) LACUNA_REQUIRES(mutex_);
@@ -156,6 +161,10 @@ class Versions {
   std::vector<format::Token> between_ LACUNA_GUARDED_BY(mutex_);
   std::set<std::string> checked_for_expiry_ LACUNA_GUARDED_BY(mutex_);
   Duration waited_ LACUNA_GUARDED_BY(mutex_){};
+  Duration answered_
+      LACUNA_GUARDED_BY(mutex_){};  // The part of that up to an origin's last answer.
+  HeadCheck::GiveWay give_way_;
+  bool gave_way_ LACUNA_GUARDED_BY(mutex_) = false;
   bool latest_expired_ LACUNA_GUARDED_BY(mutex_) = false;
   bool may_guess_ LACUNA_GUARDED_BY(mutex_) = false;
   // While the latest versions are a guess.

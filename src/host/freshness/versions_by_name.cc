@@ -38,8 +38,7 @@ Result<std::vector<std::string>> Versions::ListTables() {
     return heads_.inquiries().ListTables(limit, at);
   };
   const Clock::time_point start = Clock::now();
-  auto names = remembered.empty() ? ask({start + kConfirmTimeout - waited_, stop_})
-                                  : heads_.brief_asks().Ask(stop_, ask);
+  auto names = remembered.empty() ? ask(LimitLocked()) : heads_.brief_asks().Ask(stop_, ask);
   waited_ += Clock::now() - start;
   if (names.ok() || remembered.empty() || names.error().code == Code::kNotFound) return names;
   return listed(remembered);

@@ -228,6 +228,11 @@ bool WorkerPool::SpareForAnswer(Worker& worker, const std::stop_token& stop) {
   return true;
 }
 
+bool WorkerPool::HasQueue() const {
+  const MutexLock lock(mutex_);
+  return !queue_.empty();
+}
+
 size_t WorkerPool::busy() const {
   const MutexLock lock(mutex_);
   return busy_.size() + starting_;

@@ -93,6 +93,8 @@ class WorkerPool {
 
   // How many loans there are.
   size_t busy() const;
+  // Whether a query is waiting for its turn.
+  bool HasQueue() const;
   // Marks it as answering, so that others are killed first. False if it has been killed already.
   // It first waits a while, if other answers leave it too little room to grow.
   bool SpareForAnswer(Worker& worker, const std::stop_token& stop);

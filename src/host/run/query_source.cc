@@ -11,6 +11,7 @@
 #include "format/new_table.h"
 #include "host/follow/follower.h"
 #include "host/memory_trimmer.h"
+#include "host/pool/pool.h"
 
 namespace lacuna::host {
 namespace {
@@ -58,7 +59,9 @@ QuerySource::QuerySource(const Parts& parts, Versions& versions, Activity& activ
       fills_(activity.fills),
       timeline_(activity.timeline),
       bytes_of_earlier_runs_(fills_.totals().bytes_missing),
-      options_(std::move(options)) {}
+      options_(std::move(options)) {
+  versions.GiveWayIf([&workers = parts.workers] { return workers.HasQueue(); });
+}
 
 Result<Standing> QuerySource::Await(Standing least) {
   LACUNA_ASSIGN(Standing standing, versions_.Await(Standing::kAssumed));
@@ -489,13 +492,13 @@ Status QuerySource::FlushMetadata() {
 
 Status QuerySource::Pin(const std::string& name, std::span<const mirror::PinRecord> records) {
   const MutexLock lock(mutex_);
-  LACUNA_TRY(parts_.mirror.Pin(name, chunks_to_pin_, metadata_, {}));
+  LACUNA_TRY(parts_.mirror.Pin(name, chunks_to_pin_, metadata_, {}, &columns_));
   // Before the pin, another query may have taken over the room of an early fill.
   for (const auto& fill : fills_to_pin_) LACUNA_TRY(fill->Finish());
   LACUNA_TRY(metadata_to_pin_.Restore(parts_.mirror, filler_, options_.stop));
   LACUNA_TRY(parts_.mirror.Flush(metadata_));
   // Only now does the name stand for these versions. A failure above leaves just their chunks.
-  return parts_.mirror.Pin(name, chunks_to_pin_, metadata_, records);
+  return parts_.mirror.Pin(name, chunks_to_pin_, metadata_, records, &columns_);
 }
 
 }  // namespace lacuna::host

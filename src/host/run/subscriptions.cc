@@ -112,6 +112,7 @@ Result<Update> FindUpdate(const Parts& parts, const Subscription& subscription, 
   if (!uses.empty()) update.edition = EditionOf(*parts.definitions.Read(user), uses);
   if (update.edition == edition && std::ranges::equal(heads, after, {}, &Pinned::token))
     return update;
+  LACUNA_TRY(parts.heads.releases().NoteStart(heads, stop));
   for (size_t i = 0; i < heads.size(); ++i) {
     update.versions.push_back(heads[i].token);
     const bool counts = !after.empty() && (new_rows_of.empty() || new_rows_of == tables[i]);

@@ -15,23 +15,53 @@ constexpr uint64_t kUncountedBytesMax = uint64_t{64} << 10;
 
 bool IsText(const Json& value) { return value.is_string(); }
 
+// Its memory is reserved before it is read.
+struct CountedBody {
+  std::string bytes;
+  std::shared_ptr<void> reservation;
+};
+
+Result<CountedBody> ReadDeclared(net::BlockingExchange& exchange, RequestMemory& memory,
+                                 uint64_t limit) {
+  // One that is over the limit fails in ReadBody.
+  const uint64_t declared = exchange.request().content_length.value_or(0);
+  CountedBody body;
+  LACUNA_ASSIGN(body.reservation,
+                memory.Reserve(declared > kUncountedBytesMax && declared <= limit ? declared : 0));
+  LACUNA_ASSIGN(body.bytes, exchange.ReadBody(limit));
+  return body;
+}
+
+Result<CountedBody> ReadUndeclared(net::BlockingExchange& exchange, RequestMemory& memory,
+                                   uint64_t limit) {
+  const auto steps = std::make_shared<std::vector<std::shared_ptr<void>>>();
+  CountedBody body{.reservation = steps};
+  for (uint64_t counted = 0;;) {
+    LACUNA_ASSIGN(const std::string_view piece, exchange.ReadSome());
+    if (piece.empty()) return body;
+    const uint64_t size = body.bytes.size() + piece.size();
+    if (size > limit) {
+      return Fail(Code::kInvalid, Reason::kTooLarge, "the request is larger than the limit of {}",
+                  FormatSize(limit));
+    }
+    if (size > counted + kUncountedBytesMax) {
+      LACUNA_ASSIGN(steps->emplace_back(), memory.Reserve(size - std::exchange(counted, size)));
+    }
+    body.bytes += piece;
+  }
+}
+
 }  // namespace
 
 Result<Request> Request::Read(net::BlockingExchange& exchange, RequestMemory& memory) {
   const bool framed = exchange.request().headers.Find("Content-Type") == kFramesType;
   const uint64_t limit =
       framed ? memory.bytes_max() : std::min(memory.bytes_max(), kJsonRequestBytesMax);
-  const auto reserve = [&memory](uint64_t bytes) {
-    return memory.Reserve(bytes > kUncountedBytesMax ? bytes : 0);
-  };
-  // Before reading, if the length is declared. One that is over the limit fails in ReadBody.
-  const uint64_t declared = exchange.request().content_length.value_or(0);
-  LACUNA_ASSIGN(std::shared_ptr<void> reservation, reserve(declared <= limit ? declared : 0));
-  LACUNA_ASSIGN(const std::string body, exchange.ReadBody(limit));
+  LACUNA_ASSIGN(CountedBody counted, exchange.request().content_length
+                                         ? ReadDeclared(exchange, memory, limit)
+                                         : ReadUndeclared(exchange, memory, limit));
+  auto& [body, reservation] = counted;
   if (body.empty()) return Request();
-  if (declared == 0) {
-    LACUNA_ASSIGN(reservation, reserve(body.size()));
-  }
   LACUNA_ASSIGN(Request request, framed ? FromFrames(body) : FromJson(body));
   request.reservation_ = std::move(reservation);
   return request;

@@ -307,6 +307,12 @@ void FileSet::Unload(std::vector<SparseFilePtr> files) {
   }
 }
 
+void FileSet::Narrow(const SparseFilePtr& file,
+                     const std::function<bool(const std::string&)>& stays) {
+  const MutexLock lock(mutex_);
+  if (file.use_count() <= 2) file->Narrow(stays);
+}
+
 Status FileSet::Rebuild() {
   std::vector<std::unique_lock<Mutex>> no_loads(load_mutexes_.begin(), load_mutexes_.end());
   for (const SparseFilePtr& file : Loaded()) file->Unrecord();

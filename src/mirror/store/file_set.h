@@ -60,6 +60,8 @@ class FileSet {
   std::vector<SparseFilePtr> Unused(const std::string& table);
   // Takes out of memory those of `files` that nobody else refers to and that have no unheld bytes.
   void Unload(std::vector<SparseFilePtr> files);
+  // SparseFile::Narrow, unless anyone but the caller has the file, and may count on its columns.
+  void Narrow(const SparseFilePtr& file, const std::function<bool(const std::string&)>& stays);
   // Replaces the presence database with an empty one. No transaction may be running.
   Status Rebuild();
 

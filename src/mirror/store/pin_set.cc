@@ -172,4 +172,17 @@ std::optional<PinRecord> DecodePinRecord(std::string_view bytes) {
   return in.done() ? std::optional(std::move(record)) : std::nullopt;
 }
 
+Digest MarkOfColumns() {
+  static const Digest mark = Sha256("columns");
+  return mark;
+}
+
+Digest MarkOfColumn(const std::string& table, std::string_view column) {
+  return Sha256(std::format("column {} {}", table, format::FoldCase(column)));
+}
+
+bool StoredPin::KeepsColumn(const std::string& table, std::string_view column) const {
+  return !Keeps(MarkOfColumns()) || Keeps(MarkOfColumn(table, column));
+}
+
 }  // namespace lacuna::mirror

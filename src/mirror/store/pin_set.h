@@ -27,6 +27,8 @@ struct StoredPin {
   std::vector<uint64_t> hash_prefixes;
 
   bool Keeps(const Digest& hash) const;
+  // Whether it may need that column of its files' footers.
+  bool KeepsColumn(const std::string& table, std::string_view column) const;
   // Whether it read the chunk with that hash at that place, as far as it knows.
   bool Read(const Digest& hash, const Digest& file, uint32_t index) const;
   void Keep(std::vector<uint64_t> more_prefixes);
@@ -48,5 +50,9 @@ std::string EncodePins(const PinSet& pins);
 // These are empty if the bytes are malformed.
 std::optional<PinSet> DecodePins(std::string_view bytes);
 std::optional<PinRecord> DecodePinRecord(std::string_view bytes);
+
+// A pin that has the first has the second for each column that its queries asked of a footer.
+Digest MarkOfColumns();
+Digest MarkOfColumn(const std::string& table, std::string_view column);
 
 }  // namespace lacuna::mirror

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "format/excerpt.h"
+#include "format/parts.h"
 
 namespace lacuna::mirror {
 namespace {
@@ -72,6 +73,27 @@ void SparseFile::Widen(const format::FooterPtr& excerpt) {
   format::FooterPtr both = format::JoinExcerpts(excerpt_, excerpt);
   if (both == excerpt_) return;
   excerpt_ = std::move(both);
+  excerpt_stale_ = row_stale_ = true;
+  ChargeMemoryLocked();
+}
+
+void SparseFile::Narrow(const std::function<bool(const std::string& column)>& stays) {
+  const MutexLock lock(mutex_);
+  const std::vector<format::FileColumn>& columns = excerpt_->columns();
+  std::vector<bool> has_chunks(columns.size());
+  for (const auto& [index, slot] : slots_) {
+    if (index == footer_slot_ || (slot.state == State::kHole && slot.claims == 0 && !slot.reserved))
+      continue;
+    if (const auto column = excerpt_->ColumnOf(index)) has_chunks[*column] = true;
+  }
+  std::vector<std::string> names;
+  for (size_t i = 0; i < columns.size(); ++i) {
+    if (has_chunks[i] || stays(columns[i].name)) names.push_back(columns[i].name);
+  }
+  if (names.size() == columns.size()) return;
+  names.emplace_back(format::kPartsListName);
+  if (!format::Covers(*excerpt_, names)) names.pop_back();
+  excerpt_ = format::CutExcerpt(excerpt_, names);
   excerpt_stale_ = row_stale_ = true;
   ChargeMemoryLocked();
 }

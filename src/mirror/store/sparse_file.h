@@ -64,8 +64,9 @@ std::string MarkOf(const Digest& id);
 
 // A slot is a chunk, or the footer, which comes after the last chunk. Thread-safe.
 //
-// Its memory follows the columns that are used. It has an excerpt of the footer, which only grows,
-// and covers every chunk that is claimed or readable. It keeps the whole footer until that is held.
+// Its memory follows the columns that are used. It has an excerpt of the footer, which only grows
+// while anyone has the file, and covers every chunk that is claimed or readable. It keeps the whole
+// footer until that is held.
 //
 // A file that is made without the whole footer ends in a *mark* with its id instead, which takes
 // the footer's slot. Its excerpt is then all that the host knows of it. The mark needs no file
@@ -89,6 +90,8 @@ class SparseFile {
 
   // Adds another excerpt's columns to its own.
   void Widen(const format::FooterPtr& excerpt);
+  // Drops the columns that have no chunk here, unless they `stay`. See FileSet::Narrow.
+  void Narrow(const std::function<bool(const std::string& column)>& stays);
   // Lets it write its whole footer, if it must, for as long as anyone keeps `whole`.
   void Offer(const format::FooterPtr& whole);
   // Null unless it has the whole footer in memory.

@@ -67,17 +67,34 @@ Result<std::optional<TwinFile::Contents>> TwinFile::Load() {
   if (!newest) return std::nullopt;
   if (first_is_newest) std::swap(copies_[0], copies_[1]);
   generation_ = newest->generation;
-  // The copy that we rely on may be only in the page cache, and after a failed sync it would stay
-  // there. Writing the same bytes over it can't tear it if it is on disk.
-  LACUNA_TRY(WriteCopy(copies_[1], Encode(kind_.magic, generation_, newest->contents)));
+  unsettled_ = Encode(kind_.magic, generation_, newest->contents);
+  const Status settled = SettleLoaded();
+  if (!settled.ok() && settled.error().code != Code::kNoSpace) return settled.error();
   return std::move(newest->contents);
+}
+
+// The copy that we rely on may be only in the page cache, and after a failed sync it would stay
+// there. Writing the same bytes over it can't tear it if it is on disk.
+Status TwinFile::SettleLoaded() {
+  if (!unsettled_.empty()) LACUNA_TRY(WriteCopy(copies_[1], unsettled_));
+  unsettled_.clear();
+  return {};
 }
 
 // The second copy is made only once the first is whole.
 bool TwinFile::WasSaved() const { return file_system_.Stat(copies_[1]).ok(); }
 
 Status TwinFile::WriteCopy(const Path& path, std::string_view bytes) {
-  // In place, so that it works on a full disk.
+  Status written = WriteInPlace(path, bytes);
+  if (written.ok() || written.error().code != Code::kIo) return written;
+  // A bad sector fails every write to a part of it, and only a new file is rid of it.
+  const Result<std::string> read = file_system_.ReadFile(path);
+  if (read.ok() || read.error().code != Code::kIo) return written;
+  return file_system_.WriteFile(path, bytes);
+}
+
+// It works on a full disk.
+Status TwinFile::WriteInPlace(const Path& path, std::string_view bytes) {
   LACUNA_ASSIGN(const auto file, file_system_.Open(path, OpenMode::kCreate));
   LACUNA_ASSIGN(const FileInfo before, file->Stat());
   name_unsynced_ = name_unsynced_ || before.size == 0;
@@ -92,6 +109,7 @@ Status TwinFile::WriteCopy(const Path& path, std::string_view bytes) {
 }
 
 Status TwinFile::Save(const Contents& contents) {
+  LACUNA_TRY(SettleLoaded());
   const std::string bytes = Encode(kind_.magic, ++generation_, contents);
   // A crash here tears one copy, and the other has the old contents.
   LACUNA_TRY(WriteCopy(copies_[0], bytes));

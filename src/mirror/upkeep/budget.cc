@@ -139,6 +139,7 @@ Status Budget::EvictExcess(std::string_view purpose, const Evictor::Scope& scope
     if (plan.bytes < needed) {
       // What was derived, or the log of a large transaction, may be all that is in the way.
       LACUNA_TRY(derived_.Remove());
+      LACUNA_TRY(evictor_.NarrowPinnedFiles({}));
       LACUNA_TRY(presence_.Shrink());
       if (ExcessBytes() < excess) continue;
       const uint64_t at_most = plan.victims.empty() ? 0 : plan.bytes + plan.excerpt_bytes;
@@ -169,10 +170,14 @@ Status Budget::LimitFiles(uint64_t files_max) {
   if (files <= files_max || files == limited_at_files_) return {};
   survey_.Run(Survey::Reach::kNews);
   const Turn turn(turn_mutex_);
-  const uint64_t surplus = files - files_max + (files_max / kFileSlackShare);
-  LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(surplus * kBlockBytes, {}));
-  EvictReport report;
-  LACUNA_TRY(evictor_.Apply(std::move(plan), report, Evictor::Punch::kLater));
+  // A file may have more than one block, so one plan may be too little.
+  for (uint64_t left = files; left > files_max; left = presence_.totals().files) {
+    const uint64_t surplus = left - files_max + (files_max / kFileSlackShare);
+    LACUNA_ASSIGN(EvictionPlan plan, evictor_.Plan(surplus * kBlockBytes, {}));
+    EvictReport report;
+    LACUNA_TRY(evictor_.Apply(std::move(plan), report));
+    if (report.files_removed == 0) break;
+  }
   limited_at_files_ = presence_.totals().files;
   return {};
 }
@@ -208,6 +213,7 @@ Result<EvictReport> Budget::Evict(const EvictRequest& request) {
     if (std::exchange(done, done_now) == done_now || request.keep_bytes == 0) break;
   }
   LACUNA_TRY(recorder_.Save(files_.Active(), Recorder::Heat::kSkip));
+  if (everything) LACUNA_TRY(evictor_.NarrowPinnedFiles(scope));
   if (everything && (request.spared == nullptr || request.spared->empty())) {
     const auto is_pinned = [&](const Digest& id) { return pins_.Keeps(id); };
     LACUNA_TRY(presence_.RemoveUnpinnedPages(request.table, is_pinned));

@@ -25,6 +25,21 @@ void Offer(const EvictionPlan::Victim& victim, uint64_t bytes, EvictionPlan& pla
   }
 }
 
+bool IsPinnedColumn(const PinSet& pins, const FileName& file, const std::string& column) {
+  return std::ranges::any_of(std::views::values(pins), [&](const StoredPin& pin) {
+    return pin.Keeps(file.id) && pin.KeepsColumn(file.table, column);
+  });
+}
+
+// About.
+uint64_t UnpinnedExcerptBytes(const SparseFile& file, const PinSet& pins) {
+  const format::FooterPtr excerpt = file.footer();
+  const uint64_t unpinned = std::ranges::count_if(excerpt->columns(), [&](const auto& column) {
+    return !IsPinnedColumn(pins, file.name(), column.name);
+  });
+  return unpinned == 0 ? 0 : excerpt->excerpt_bytes().size() * unpinned / excerpt->columns().size();
+}
+
 // The files of a scope, the coldest first, read a few at a time.
 class ColdFiles {
  public:
@@ -164,6 +179,8 @@ Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
       if (spare.rank < scope.rank_below) Offer(spare, bytes, plan);
     }
     const std::vector<HeldSlot> candidates = Candidates(*file, held, pinned, scope.used_before);
+    if (!candidates.empty() && pinned.back())
+      plan.excerpt_bytes += UnpinnedExcerptBytes(*file, *pins);
     for (const HeldSlot& slot : candidates) {
       if (slot.rank >= scope.rank_below) continue;
       Offer({slot.rank, place, slot.index, slot.length}, bytes, plan);
@@ -172,6 +189,20 @@ Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
     }
   }
   return plan;
+}
+
+Status Evictor::NarrowPinnedFiles(const Scope& scope) {
+  const std::shared_ptr<const PinSet> pins = pins_.Current();
+  if (pins->empty()) return {};
+  for (ColdFiles files(presence_, scope);;) {
+    LACUNA_ASSIGN(const ColdFile* const row, files.Next());
+    if (row == nullptr) break;
+    if (!pins_.Keeps(row->name.id)) continue;
+    recorder_.TrimCache();
+    LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(row->name, FileSet::Unplaced::kKeep));
+    if (file) files_.Narrow(file, std::bind_front(IsPinnedColumn, std::cref(*pins), row->name));
+  }
+  return recorder_.Save(files_.Active(), Recorder::Heat::kSkip);
 }
 
 Status Evictor::Apply(EvictionPlan plan, EvictReport& report, Punch punch) {

@@ -62,6 +62,10 @@ class Evictor {
 
   ChunkCount evicted() const;
 
+  // Other queries widen the excerpt of a pinned file, which never goes whole. This cuts each back
+  // to the columns that are pinned or held.
+  Status NarrowPinnedFiles(const Scope& scope);
+
  private:
   // The copy that a plan spares of each pinned chunk of each table.
   struct Keeper {

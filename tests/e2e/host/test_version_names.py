@@ -93,7 +93,7 @@ def test_watch_gives_nothing_older_than_it_gave(make_cluster, tmp_path):
 
 
 @pytest.mark.parametrize("answered", [False, True], ids=["watched", "answered too"])
-def test_only_an_answer_overtakes_a_running_query(make_cluster, answered):
+def test_a_watch_overtakes_a_running_query_as_an_answer_does(make_cluster, answered):
     cluster = make_cluster(follow=False, peers=False)
     data = numbers(1)
     first = publish(cluster, data)
@@ -107,7 +107,7 @@ def test_only_an_answer_overtakes_a_running_query(make_cluster, answered):
             if answered:
                 lacuna.connect(cluster.host.config).snapshot("t")
             relay.resume()
-            assert query.communicate()[1].strip() == (third if answered else first)
+            assert query.communicate()[1].strip() == third != first
 
 
 @pytest.mark.parametrize("kept", [2, 3], ids=["given again", "given up"])
