@@ -57,7 +57,9 @@ std::optional<Known> Recollect(const Parts& parts, const std::string& table,
       return Known{std::move(root), was_latest ? std::optional(confirmed->age) : std::nullopt};
     }
   }
-  return std::nullopt;
+  // A crash may have kept the floor, and lost its root.
+  if (tokens.empty() || will_do) return std::nullopt;
+  return Recollect(parts, table, [](const format::Root&) { return true; });
 }
 
 bool IsSilence(const Error& error) {

@@ -155,3 +155,14 @@ def test_files_are_listed_offline_from_the_newest_list_that_is_held(make_cluster
     cluster.host.run("schema", "t")
     cluster.origin.kill()
     assert "a.parquet" in cluster.host.run("files", "t").stdout
+
+
+def test_a_table_is_listed_offline_though_a_crash_lost_its_newest_root(cluster, tmp_path):
+    cluster.publish("ticks", write(tmp_path / "a.parquet", x=[1, 3, 2]))
+    cluster.host.rows("FROM ticks")
+    cluster.publish("ticks", write(tmp_path / "b.parquet", x=[4]))
+    call(cluster.host, "watch", {"table": "ticks"})
+    cluster.host.kill()
+    cluster.origin.kill()
+    cluster.host.start()
+    assert "ticks" in cluster.host.run("tables").stdout
