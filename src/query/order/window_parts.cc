@@ -29,6 +29,22 @@ bool IsWorthMerging(const GroupedBlock& rows) {
          rows.shuffled_rows <= kShuffledRowsMax;
 }
 
+uint64_t PartitionsMax(duck::ClientContext& context) {
+  return QueryState::Of(context).options().memory_bytes_max / kMemoryPerPartition;
+}
+
+// The most extents of which no two share more than an end.
+size_t CountApart(std::vector<Extent> extents) {
+  std::ranges::sort(extents, {}, &Extent::last);
+  size_t count = 0;
+  for (uint32_t reached = 0; const Extent& extent : extents) {
+    if (extent.first < reached || extent.last == reached) continue;
+    reached = extent.last;
+    ++count;
+  }
+  return count;
+}
+
 }  // namespace
 
 bool SampleHasNoRuns(duck::ClientContext& context, const BlockShape& shape, Parts& input) {
@@ -61,7 +77,10 @@ void WindowParts::Loader::Add(uint64_t number, duck::DataChunk& rows) {
 std::unique_ptr<Partitions::Rows> WindowParts::Loader::Finish() {
   if (!rows_) return nullptr;
   rows_->grouped = builder_.TakeGrouped();
-  if (!IsWorthMerging(rows_->grouped)) window_.Decide(Stage::kDeclined);
+  // Once the answer has begun, it would be too late to find that the partitions are too many.
+  const bool fits =
+      rows_->grouped.groups.size() * window_.parts_apart_ <= PartitionsMax(window_.context_);
+  if (!fits || !IsWorthMerging(rows_->grouped)) window_.Decide(Stage::kDeclined);
   return std::move(rows_);
 }
 
@@ -132,8 +151,7 @@ WindowParts::WindowParts(duck::ClientContext& context, const WindowShape& shape,
       shape_(shape),
       types_(types),
       input_(std::move(input)),
-      partitions_(allocator_, shape,
-                  QueryState::Of(context).options().memory_bytes_max / kMemoryPerPartition) {
+      partitions_(allocator_, shape, PartitionsMax(context)) {
   repeatable = false;
   if (!input_) return;
   rows_max = input_->rows_max;
@@ -154,6 +172,7 @@ void WindowParts::PlanLoads() {
   std::vector<std::vector<Extent>> groups;
   for (const ExpressionPtr& group : shape_.block.groups)
     groups.push_back(ExtentsOf(BoundsOf(context_, *input_, *group), {}));
+  for (const auto& group : groups) parts_apart_ = std::max(parts_apart_, CountApart(group));
   const duck::BoundOrderByNode& key = shape_.block.order[0];
   const std::vector<Extent> times =
       shape_.looks_ahead ? std::vector<Extent>(size())

@@ -62,6 +62,7 @@ class WindowParts : public Parts {
   std::unique_ptr<Parts> input_;
   std::vector<uint32_t> loads_;       // the parts, in the order in which they are needed
   std::vector<size_t> loads_needed_;  // by part
+  size_t parts_apart_ = 0;            // how many have hardly a partition in common
   SharedSteps loading_;
   std::atomic<Stage> stage_ = Stage::kTrying;
   std::vector<std::unique_ptr<Partitions::Rows>> held_;  // by part

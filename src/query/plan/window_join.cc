@@ -9,6 +9,7 @@
 #include "duckdb/planner/operator/logical_filter.hpp"
 #include "query/plan/asof_join.h"
 #include "query/plan/join_conditions.h"
+#include "query/plan/window_join_buckets.h"
 #include "query/plan/window_join_prevailing.h"
 #include "query/prune/key_set.h"
 #include "query/scan/asof_keys.h"
@@ -54,7 +55,7 @@ std::optional<Band> IndexedBand(LogicalComparisonJoin& join) {
 
 bool Gains(duck::ClientContext& context, LogicalComparisonJoin& join, bool is_aggregated) {
   const std::optional<Band> band = IndexedBand(join);
-  if (!band || duck::ClientConfig::GetConfig(context).force_external) return false;
+  if (!band) return false;
   join.children[1]->ResolveOperatorTypes();
   if (std::ranges::any_of(join.children[1]->types, &duck::LogicalType::IsNested)) return false;
   const auto in_start = ColumnsIn(*join.conditions[band->start].left);
@@ -113,6 +114,11 @@ void Find(duck::Binder& binder, Plan& place, bool is_aggregated) {
   if (!as_it_stands) Flip(join);
   const std::optional<Band> band = IndexedBand(join);
   if (!band) RefusePrevailing();
+  if (duck::ClientConfig::GetConfig(binder.context).force_external && !HasPrevailingStart(join)) {
+    AddBucketsOfTime(binder, join, *band);
+    if (!as_it_stands) Flip(join);
+    return;
+  }
   place = AsWindowJoin(binder, join, *band);
   const auto flipped = place->GetColumnBindings();
   if (flipped == columns) return;

@@ -2,7 +2,8 @@
 //
 // DuckDB tests every pair of rows that have the same key. This one indexes the right side as the
 // ASOF join does, and finds each window by two searches. It keeps the right side in memory. A query
-// that runs out of that is run again with DuckDB's join, unless it needs prevailing rows.
+// that runs out of that is run again as window_join_buckets.h says, unless it needs prevailing
+// rows.
 #pragma once
 
 #include <memory>

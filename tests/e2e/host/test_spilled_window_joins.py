@@ -1,0 +1,50 @@
+"""Windows and window joins that do not fit in memory are answered by plans that spill."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from harness.cluster import Cluster
+from support.sql import ask, publish_rows
+
+pytestmark = pytest.mark.release_only
+
+ROWS, SYMBOLS = 7_000_000, 2
+
+
+@pytest.fixture(scope="module")
+def host(tmp_path_factory):
+    """Each symbol has a row every other second, and every thousandth row has no time."""
+    folder, ids = tmp_path_factory.mktemp("spilled"), np.arange(ROWS)
+    seconds = pa.array(ids - ROWS // 2, mask=ids % 1000 == 0)
+    times = seconds.cast(pa.timestamp("s", "UTC")).cast(pa.timestamp("ns", "UTC"))
+    rows = pa.table({"id": ids, "sym": ids % SYMBOLS, "n": seconds, "ts": times})
+    with Cluster(folder / "cluster", memory_limit="400M", threads=1) as cluster:
+        publish_rows(cluster, folder, "ticks", rows, "--keep-encoding", row_group_size=50_000)
+        yield cluster.host
+    assert not cluster.crashes()
+
+
+HAS_TIME = np.arange(ROWS) % 1000 != 0
+MATCHES = sum(HAS_TIME & np.r_[[False] * back, HAS_TIME[:-back]] for back in (2, 4))
+BY_NUMBER = "q.n >= t.n - 4 AND q.n < t.n"
+
+
+@pytest.mark.parametrize(
+    ("tables", "window", "rows"),
+    [
+        ("ticks t JOIN ticks q", "q.ts >= t.ts - INTERVAL 4 SECOND AND q.ts < t.ts", MATCHES),
+        ("ticks t LEFT JOIN ticks q", BY_NUMBER, np.maximum(MATCHES, 1)),
+        ("ticks q JOIN ticks t", BY_NUMBER, MATCHES),
+        ("ticks t ANTI JOIN ticks q", BY_NUMBER, MATCHES == 0),
+    ],
+)
+def test_a_spilled_window_join_ends(host, tables, window, rows):
+    """To test all pairs would take hours."""
+    sql = f"SELECT count(*), sum(t.id)::BIGINT FROM {tables} ON t.sym = q.sym AND {window}"
+    assert host.rows(sql, "--timeout=240s") == [[rows.sum(), rows @ np.arange(ROWS)]]
+
+
+def test_a_window_sees_in_time_that_its_partitions_are_too_many(host):
+    before = ask(host, "SELECT lag(id) OVER (PARTITION BY id // 14 ORDER BY id) FROM ticks")[0]
+    assert np.array_equal(before.drop_null(), np.flatnonzero(np.arange(ROWS) % 14) - 1)
