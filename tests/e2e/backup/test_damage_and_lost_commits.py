@@ -218,13 +218,16 @@ def test_a_damaged_filter_file_is_made_again(site):
     assert site.host.rows(f"FROM t WHERE id = {IDS[7]}") == [[IDS[7]]]
 
 
-def test_a_dropped_tables_ids_do_not_pass_to_its_successor(site):
-    path = write(site.folder / "first.parquet", x=[1])
-    site.cluster.publish("t", path, "--id=load")
+def test_a_dropped_tables_ids_do_not_pass_to_its_namesake(site):
+    path = write(site.folder / "stray.parquet", x=[2])
+    site.publish("t", 1)
     site.cluster.run("drop", "t")
-    site.publish("t", 2)
+    site.cluster.publish("t", path, "--id=load")
+    site.run("backup")
+    site.cluster.run("drop", "t", "--grace=0")
+    site.cluster.run("drop", "t", "--undo")
     site.run("backup")
     site.lose_tier()
     site.run("restore")
     site.cluster.publish("t", path, "--id=load")
-    assert site.values("t") == [2, 1]
+    assert site.values("t") == [1, 2]

@@ -13,11 +13,14 @@ def test_an_export_that_was_stopped_is_not_read_as_fewer_rows(cluster, tmp_path)
         write(tmp_path / "lake" / f"{x}.parquet", x=[x])
     cluster.publish("t", tmp_path / "lake")
     out = tmp_path / "out"
-    with held_at_step(cluster, 2, "export", "t", out, "--jobs=1", only="ranges") as process:
+    with held_at_step(cluster, 6, "export", "t", out, "--jobs=1", only="ranges") as process:
         assert process.held
         process.kill()
     # As if it had been stopped between two files.
-    max(out.glob(".lacuna-export/*.parquet")).unlink()
+    for path in out.glob(".lacuna-export/*"):
+        if path.name != "0.parquet":
+            path.unlink()
+    assert polars.read_parquet(out / ".lacuna-export/0.parquet")["x"].to_list() == [0]
     with pytest.raises(polars.exceptions.PolarsError):
         polars.read_parquet(out)
     cluster.run("export", "t", out)
