@@ -21,6 +21,11 @@ of old backups showed it before any release, and `ALoneOriginsCatalogRebuildsALe
 up to four more syncs a second for each busy table. If its ledger is damaged in a crash that comes within a moment of
 over 64 commits, etcd must be emptied. A tier of two no longer outlives the loss of both ledgers.
 
+**A long run.** Three origins with two threads each, and etcd with the shipped flags, took 116,069 commits in 61 minutes
+from two writers, with no error. That is 32 a second, on about two cores of a shared machine, and far from its highest
+rate. One table had 1,814 earlier versions, and both kept versions for a minute. etcd's file reached 33.6 MB after eight
+minutes, and was 34.0 MB at the end. That table's entry stayed at about 230 bytes.
+
 **Left.** Tags, and receipts of commands with an `--id` that made no version, still take 400 bytes each for good.
 `LacunaCatalogFilling` fires at half of the quota.
 
