@@ -164,13 +164,15 @@ def test_a_chunk_may_take_longer_than_a_host_bears_silence(
     if is_changed:
         bucket.server.put(url, good[:99] + b"wrong" + good[104:])
 
+    took_s = 5 if is_changed else 20
+
     class Paced:
         def __init__(self, out):
             self.out = out
 
         def write(self, data):
             for start in range(0, len(data), 10_000):
-                time.sleep(13 * self.out.write(data[start : start + 10_000]) / len(good))
+                time.sleep(took_s * self.out.write(data[start : start + 10_000]) / len(good))
 
         def __getattr__(self, name):
             return getattr(self.out, name)
