@@ -14,4 +14,4 @@ does, would hide `_file` and change `*`.
 
 **Cost.** A result's column without an alias has another name than `count_star()`.
 
-**Test.** tests/e2e/query/test_whole_rows.py, against SQLite's row ids.
+**Test.** tests/e2e/query/test_rows_as_values.py, against SQLite's row ids.

@@ -11,4 +11,4 @@ documented meaning.
 **Cost.** A row with a null field, or any row if the list has a null or a column, is compared with each item. Rows that
 such a deletion took are only in earlier versions.
 
-**Test.** tests/e2e/query/test_whole_rows.py.
+**Test.** tests/e2e/query/test_rows_as_values.py.

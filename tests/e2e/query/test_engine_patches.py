@@ -811,7 +811,7 @@ TESTED_ELSEWHERE = {
     "scheduler-per-query": "test_small_queries.py",
     "rows-after-limit": "test_limits_and_unions.py",
     "union-order": "test_limits_and_unions.py",
-    "star-of-a-table": "test_whole_rows.py",
+    "star-of-a-table": "test_rows_as_values.py",
     "yielding-hidden-columns": "test_file_column.py",
     "wrong-fills": "test_fill.py",
     "wrong-rows-of-macros": "test_a_macro_never_counts_its_own_rows_for_the_callers",

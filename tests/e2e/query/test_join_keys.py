@@ -80,7 +80,7 @@ def test_an_asof_join_finds_the_nearest_row(shared_cluster, events, keys, time, 
     )
 
 
-def test_whole_rows_are_fetched_only_where_an_expression_wins(shared_cluster, events, tmp_path):
+def test_rows_as_values_are_fetched_only_where_an_expression_wins(shared_cluster, events, tmp_path):
     rows = pa.Table.from_pylist(events)
     publish_rows(shared_cluster, tmp_path, "fine_events", rows, row_group_size=1000)
     reply = shared_cluster.host.query("FROM fine_events ORDER BY id * shuffled DESC, id LIMIT 2")

@@ -15,7 +15,6 @@
 #include "duckdb/parser/tableref/showref.hpp"
 #include "duckdb/parser/tableref/subqueryref.hpp"
 #include "query/misread_names.h"
-#include "query/postgres/syntax.h"
 #include "query/types/file_types.h"
 #include "query/types/time/digits.h"
 #include "query/types/time/text.h"
@@ -69,17 +68,24 @@ void KeepFraction(ParsedPtr& expression) {
       call.children[0]->GetExpressionClass() != ExpressionClass::CAST) {
     return;
   }
-  auto* cut = postgres::AsCall(*call.children[0]->Cast<duck::CastExpression>().child, "trunc");
-  if (cut == nullptr || cut->GetQueryLocation().IsValid()) return;
-  ParsedPtr& count = cut->children[0];
+  duck::ParsedExpression& cut = *call.children[0]->Cast<duck::CastExpression>().child;
+  if (cut.GetExpressionClass() != ExpressionClass::FUNCTION || cut.GetQueryLocation().IsValid() ||
+      cut.Cast<duck::FunctionExpression>().function_name != "trunc") {
+    return;
+  }
+  ParsedPtr& count = cut.Cast<duck::FunctionExpression>().children[0];
   if (count->GetExpressionClass() != ExpressionClass::CAST) return;
   const auto text = TextOf(*count->Cast<duck::CastExpression>().child);
   if (text && text->find_first_not_of("-0123456789") == std::string::npos) return;
-  auto factors = postgres::ListOf(std::move(count));
-  call.children[0] = postgres::Literal(duck::Value::INTEGER(1));
+  duck::vector<ParsedPtr> factors;
+  factors.push_back(std::move(count));
+  call.children[0] = duck::make_uniq<duck::ConstantExpression>(duck::Value::INTEGER(1));
   factors.push_back(call.Copy());
   factors.back()->ClearAlias();
-  postgres::Replace(expression, duck::make_uniq<duck::FunctionExpression>("*", std::move(factors)));
+  auto product = duck::make_uniq<duck::FunctionExpression>("*", std::move(factors));
+  product->is_operator = true;
+  product->SetAlias(expression->GetAlias());
+  expression = std::move(product);
 }
 
 void Mend(ParsedPtr& expression) {
