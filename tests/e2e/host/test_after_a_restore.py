@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from support.hosts import refusal
+from support.hosts import refusal, started
 from support.publishing import write
 
 DIVERGED = ("stale", "history_diverged")
@@ -94,3 +94,11 @@ def test_an_answer_at_the_start_raises_the_floor(table):
         assert refusal(table.host.query("FROM t", at=at)) == ("stale", "head_behind")
     table.host.run("accept-history", "t")
     assert table.host.rows("FROM t", at=":start") == [[1]]
+
+
+def test_an_update_of_a_subscription_raises_the_floor(table):
+    table.append()
+    with started(table.host, "subscribe", "FROM t", "--format=json", text=True) as subscriber:
+        assert "t@2" in subscriber.stdout.readline()
+    table.go_back(accept=False)
+    assert refusal(table.host.query("FROM t")) == ("stale", "head_behind")
