@@ -35,6 +35,7 @@ now go by their places everywhere, since `list` over `unnest` must give the list
 A recursive CTE goes by its values. But programs rely on `list` taking its rows step by step, so over a recursion a call
 without an `ORDER BY` gets none. The first version forgot that for `list(n) OVER ()`, which a comparison with 0.4.0 showed.
 `any_value` gets an order only where the manual promises one, since it is the cheap way to carry a column through a join.
+Over a window join, the order made a plain `first` or `last` need every pair, as a tester (a model) found. So it is dropped there.
 
 ## What it costs
 
@@ -53,7 +54,7 @@ times, side by side on a busy machine.
 | A window join, whose index no longer has row numbers | 0.25-0.28 | 0.25-0.27 |
 | `DISTINCT ON` with no `ORDER BY` | 0.07-0.09 | 0.07-0.08 |
 
-`list`, `string_agg` and `mode` pay most, since the engine now sorts their rows. Joining each thread's runs by their first row
+`list` and `string_agg` pay most, since the engine now sorts their rows. Joining each thread's runs by their first row
 numbers, as `ema` does, would spare that sort. It was not built.
 
 ## The test

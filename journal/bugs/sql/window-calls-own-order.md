@@ -8,4 +8,7 @@ order.
 **Fix.** Every call that can tell ties apart gets it, at the cost of one more key. The ranks don't, since ties are their
 peers.
 
+The first fix also gave the key to an aggregate whose order starts the window's. That made it quadratic, as a second
+tester (a model) found. The window's own sort settles those.
+
 **Test.** tests/e2e/query/test_row_order.py.

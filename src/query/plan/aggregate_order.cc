@@ -6,6 +6,8 @@
 #include <string_view>
 #include <utility>
 
+#include "duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp"
+#include "duckdb/function/function_binder.hpp"
 #include "duckdb/optimizer/rule/ordered_aggregate_optimizer.hpp"
 #include "duckdb/planner/expression/list.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
@@ -25,15 +27,16 @@ using duck::LogicalOperator;
 using Names = std::set<std::string_view>;
 using Type = duck::LogicalOperatorType;
 
+// Starts the alias of an extreme that had no ORDER BY. Its function's old name follows.
+constexpr std::string_view kUnaskedAlias = "__lacuna_plain_";
+
 bool PicksOneRow(const BoundAggregateExpression& call) {
   static const Names kNames = {"any_value", "arbitrary", "first", "last"};
   return kNames.contains(call.function.name);
 }
 
-// Of values that are equally common, `mode` takes the one that it has met first.
-bool ReadsInTurn(const BoundAggregateExpression& call) {
-  static const Names kNames = {"array_agg", "group_concat", "list",
-                               "listagg",   "mode",         "string_agg"};
+bool ListsRows(const BoundAggregateExpression& call) {
+  static const Names kNames = {"array_agg", "group_concat", "list", "listagg", "string_agg"};
   return kNames.contains(call.function.name);
 }
 
@@ -64,7 +67,7 @@ class Orderer {
       if (!IsExtreme(call)) call.aggr_type = duck::AggregateType::DISTINCT;
     }
     if (call.IsDistinct()) {
-      if (!call.order_bys && (PicksOneRow(call) || ReadsInTurn(call))) OrderDistinct(place);
+      if (!call.order_bys && (PicksOneRow(call) || ListsRows(call))) OrderDistinct(place);
     } else if (IsExtreme(call)) {
       if (!call.children[1]->IsVolatile()) AddToOrder(call, Ties());
     } else if (call.order_bys ? TellsTiesApart(call) : TakesOrderOfInput(call)) {
@@ -81,7 +84,7 @@ class Orderer {
   PromisedOrder Promised() const { return PromisedOrderOf(*order_.root(), *op_.children[0]); }
 
   bool TakesOrderOfInput(const BoundAggregateExpression& call) {
-    if ((!PicksOneRow(call) && !ReadsInTurn(call)) || call.children[0]->IsFoldable()) return false;
+    if ((!PicksOneRow(call) && !ListsRows(call)) || call.children[0]->IsFoldable()) return false;
     if (call.function.name == "any_value" && Promised() == PromisedOrder::kNone) return false;
     return !KeepsStepsOfRecursion(*order_.root(), *op_.children[0]) && !Ties().empty();
   }
@@ -90,6 +93,8 @@ class Orderer {
   void MakeExtreme(ExpressionPtr& place) {
     auto& call = place->Cast<BoundAggregateExpression>();
     OrderKeys ties = CopyOf(Ties());
+    const bool is_unasked = !call.order_bys && Promised() == PromisedOrder::kNone;
+    const std::string name = call.function.name;
     if (!call.order_bys) call.order_bys = duck::make_uniq<duck::BoundOrderModifier>();
     // With one key and one tie, an extreme's state has a fixed size.
     while (call.order_bys->Simplify(op_.groups, op_.grouping_sets) && ties.size() > 1) {
@@ -104,6 +109,7 @@ class Orderer {
     place = duck::OrderedAggregateOptimizer::Apply(order_.binder().context, call, no_groups,
                                                    nullptr, changed);
     AddToOrder(place->Cast<BoundAggregateExpression>(), ties);
+    if (is_unasked) place->SetAlias(std::string(kUnaskedAlias) + name);
   }
 
   // Each value counts at its first row in a sorted subquery. Otherwise they go by value, as after
@@ -120,10 +126,20 @@ class Orderer {
     for (const ExpressionPtr& group : op_.groups) equal_in.push_back(group->Copy());
     equal_in.push_back(call.children[0]->Copy());
     if (call.filter) equal_in.push_back(call.filter->Copy());
-    duck::vector<ExpressionPtr> tests;
-    tests.push_back(IsFirstAmongEquals(order_.binder(), op_.children[0], equal_in, CopyOf(Ties())));
-    if (call.filter) tests.push_back(std::move(call.filter));
-    call.filter = AllOf(std::move(tests));
+    if (op_.expressions.size() == 1) {
+      // No other call needs the other rows, so they can be dropped, which needs no sort.
+      auto firsts = duck::make_uniq<duck::LogicalDistinct>(std::move(equal_in),
+                                                           duck::DistinctType::DISTINCT_ON);
+      firsts->AddChild(std::move(op_.children[0]));
+      op_.children[0] = std::move(firsts);
+      Ties();
+    } else {
+      duck::vector<ExpressionPtr> tests;
+      tests.push_back(
+          IsFirstAmongEquals(order_.binder(), op_.children[0], equal_in, CopyOf(Ties())));
+      if (call.filter) tests.push_back(std::move(call.filter));
+      call.filter = AllOf(std::move(tests));
+    }
     call.aggr_type = duck::AggregateType::NON_DISTINCT;
     Order(place);
   }
@@ -165,6 +181,17 @@ void TakeBackSortKeys(duck::LogicalAggregate& op) {
 void OrderAggregates(RowOrder& order, duck::LogicalAggregate& op) {
   Orderer orderer(order, op);
   for (ExpressionPtr& call : op.expressions) orderer.Order(call);
+}
+
+void DropUnaskedOrder(duck::ClientContext& context, ExpressionPtr& aggregate) {
+  if (!aggregate->GetAlias().starts_with(kUnaskedAlias)) return;
+  auto& call = aggregate->Cast<BoundAggregateExpression>();
+  auto& entry = duck::Catalog::GetEntry<duck::AggregateFunctionCatalogEntry>(
+      context, SYSTEM_CATALOG, DEFAULT_SCHEMA, call.GetAlias().substr(kUnaskedAlias.size()));
+  call.children.pop_back();
+  auto function = entry.functions.GetFunctionByArguments(context, {call.children[0]->return_type});
+  aggregate = duck::FunctionBinder(context).BindAggregateFunction(
+      std::move(function), std::move(call.children), std::move(call.filter));
 }
 
 void ShowKeysOfExtremes(LogicalOperator& plan) {

@@ -8,6 +8,7 @@
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/operator/logical_aggregate.hpp"
 #include "query/order/extremes.h"
+#include "query/plan/aggregate_order.h"
 #include "query/plan/row_order.h"
 #include "query/plan/window_join.h"
 #include "query/plan/window_join_operator.h"
@@ -205,6 +206,7 @@ void TakeOverAggregates(duck::Binder& binder, duck::LogicalAggregate& op) {
   Expressions states;
   const idx_t table = binder.GenerateTableIndex();
   for (ExpressionPtr& place : calls) {
+    DropUnaskedOrder(binder.context, place);  // To keep it, the join would make every pair.
     SettleTiesByKeys(binder.context, place);
     auto& call = place->Cast<duck::BoundAggregateExpression>();
     const Rows needed = RowsNeededBy(join, call);

@@ -81,8 +81,13 @@ ExpressionPtr TieBreaker(const BoundWindowExpression& like, const duck::Expressi
 // that is a whole partition in any order. The one key of `fill` is a position, and no order.
 bool NeedsOwnOrder(const ExpressionPtr& expression) {
   const BoundWindowExpression& call = AsWindow(expression);
-  return HeedsOrder(call) && call.GetExpressionType() != duck::ExpressionType::WINDOW_FILL &&
-         (!call.arg_orders.empty() || (call.aggregate && HasWholePartition(call)));
+  if (!HeedsOrder(call) || call.GetExpressionType() == duck::ExpressionType::WINDOW_FILL)
+    return false;
+  if (!call.aggregate) return !call.arg_orders.empty();
+  // The engine drops an aggregate's order if the window's starts with it. With one more key, it
+  // would sort each frame.
+  return HasWholePartition(call) || BoundWindowExpression::GetSharedOrders(
+                                        call.orders, call.arg_orders) < call.arg_orders.size();
 }
 
 // Whether it has no key at all, and yet can tell rows apart. The engine numbers the outer rows of

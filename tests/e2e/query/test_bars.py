@@ -41,3 +41,9 @@ def test_bars(shared_cluster, table, number):
     expected = plain.sql(sql.replace("~", ", id")).fetch_arrow_table()
     assert_same(ask(shared_cluster.host, sql.replace("~", "")), expected)
     assert "BARS" in str(rows_of(ask(shared_cluster.host, "EXPLAIN " + sql.replace("~", ""))))
+
+
+def test_bars_with_lists_of_their_rows(shared_cluster, table):
+    name, plain = table
+    sql = f"SELECT sym, {SECOND}, list_sum(list(size)) FROM {name} GROUP BY 1, 2 ORDER BY 1, 2"
+    assert_same(ask(shared_cluster.host, sql), plain.sql(sql).fetch_arrow_table())

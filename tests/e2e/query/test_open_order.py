@@ -10,11 +10,12 @@ from support.sql import ask, publish_rows
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="threads share the rows out by chance"
 )
-def test_a_sum_of_floats_repeats_without_partials(make_cluster, tmp_path):
+@pytest.mark.parametrize("calls", ["sum(p), sum(p * p), median(p)", "mode(p)"])
+def test_an_aggregate_repeats_without_partials(make_cluster, tmp_path, calls):
     cluster = make_cluster(threads=4, reuse=False)
     rows = pa.table({"p": np.random.default_rng(1).normal(size=400_000)})
     publish_rows(cluster, tmp_path, "t", rows, row_group_size=5000)
-    sql = "SELECT sum(p), sum(p * p), median(p) FROM t"
+    sql = f"SELECT {calls} FROM t GROUP BY hash(p) % 50 ORDER BY ALL"
     first = ask(cluster.host, sql)
     for _ in range(500):
         assert ask(cluster.host, sql) == first

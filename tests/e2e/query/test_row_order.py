@@ -56,12 +56,15 @@ def test_a_list_is_in_the_tables_order(host, sql):
 
 
 def test_the_first_of_equally_good_values_wins(host):
-    sql = "SELECT [mode(ts), arg_max(DISTINCT ts, half)] FROM deals WHERE half = 1 GROUP BY venue ORDER BY venue"
-    assert column(host, sql) == [[time, time] for time in TIMES[ROWS // 2 :][:5]]
+    sql = (
+        "SELECT arg_max(DISTINCT ts, half) FROM deals WHERE half = 1 GROUP BY venue ORDER BY venue"
+    )
+    assert column(host, sql) == TIMES[ROWS // 2 :][:5].tolist()
 
 
-def test_distinct_items_stand_at_their_first_rows_in_a_sorted_subquery(host):
-    sql = "SELECT list(DISTINCT id % 300) FILTER (ts % 7 > 0) FROM {}"
+@pytest.mark.parametrize("beside", ["", ", count(*)"])
+def test_distinct_items_stand_at_their_first_rows_in_a_sorted_subquery(host, beside):
+    sql = f"SELECT list(DISTINCT id % 300) FILTER (ts % 7 > 0){beside} FROM {{}}"
     ids = np.argsort(TIMES)[IDS % 7 > 0]
     assert column(host, sql.format(SORTED)) == [list(dict.fromkeys((ids % 300).tolist()))]
     assert column(host, sql.format("deals")) == [list(range(300))]
@@ -134,6 +137,20 @@ def test_items_tie_by_their_places_and_distinct_rows_by_their_values(host):
 )
 def test_a_weighted_mean_takes_its_rows_in_order(host, rows):
     assert column(host, f"SELECT ema(venue, 0.5) FROM ({rows})") == [pytest.approx(1.25)]
+
+
+def test_a_running_aggregate_in_the_windows_order_does_not_sort_each_frame(host):
+    """That would take hours."""
+    call = "arg_max(id, half ORDER BY id // 9) OVER (ORDER BY id // 9 ROWS UNBOUNDED PRECEDING)"
+    found = host.rows(f"SELECT DISTINCT {call} FROM deals ORDER BY 1", "--timeout=120s")
+    assert found == [[0], [ROWS // 2]]
+
+
+def test_a_plain_first_does_not_make_every_pair_of_a_window_join(host):
+    sql = """SELECT sum(a)::BIGINT, sum(b)::BIGINT FROM (SELECT first(t.ts) AS a, last(q.half) AS b
+        FROM deals t JOIN deals q ON t.half = q.half AND q.id BETWEEN t.id - 200000 AND t.id
+        GROUP BY t.id)"""
+    assert host.rows(sql, "--timeout=120s") == [[IDS.sum(), ROWS // 2]]
 
 
 def test_ties_in_the_own_order_of_a_windows_call(host):
