@@ -53,6 +53,7 @@ struct PublishRequest {
   bool replace_all = false;
   bool allow_duplicates = false;  // add a file even if the table has its bytes under another name
   bool plain_files = false;       // take files even from a table format's folder
+  bool leave_moved_rows = false;  // see change/moved_rows.h
   Rulings rulings;
   ColumnEdits columns;
   std::map<std::string, std::string> partition_types;  // by folded name

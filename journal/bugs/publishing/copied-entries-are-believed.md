@@ -9,4 +9,4 @@ with other rows. `_file` was wrong, a copy by exports left the file out, and a r
 
 **Still open.** Files that are stored already keep their entries until they are published again.
 
-**Test.** The last two tests in tests/e2e/publish/test_whole_rows.py.
+**Test.** `test_a_copied_list_of_parts_is_not_believed` and the next, in tests/e2e/publish/test_whole_rows.py.

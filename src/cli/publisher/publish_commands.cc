@@ -303,6 +303,9 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
   AddColumnChangeOptions(command, request.columns);
   command.add_flag("--allow-duplicates", request.allow_duplicates,
                    "Add a file even if the table has the same bytes under another name");
+  command.add_flag(
+      "--leave-moved-rows", request.leave_moved_rows,
+      "Remove or replace even if an upsert or a rewrite has put some of the rows elsewhere");
   const CLI::IsMember rulings({publish::kTakeThem, publish::kSkipThem});
   AddValue(command, "--copies", "WHAT", request.rulings.copies,
            "For a folder's file with a replaced one's bytes: take a growing file that was closed, "

@@ -45,7 +45,11 @@ struct ExportArguments : TableArguments {
 Status RunCompact(PublisherSession& session, const CompactArguments& arguments) {
   const auto compact = [&]() -> Result<publish::Compacted> {
     LACUNA_ASSIGN(const publish::Snapshot head, session.table().Open(""));
-    LACUNA_ASSIGN(const auto files, session.Select(head.root, arguments.selection));
+    LACUNA_ASSIGN(auto files, session.Select(head.root, arguments.selection));
+    // A file under another name may have rows from outside the prefix, which must not be sorted.
+    std::erase_if(files, [&](const auto& file) {
+      return !file.name.starts_with(arguments.selection.prefix);
+    });
     return publish::Compact(session.table(), head, files, arguments.options, session.workspace());
   };
   LACUNA_ASSIGN(const publish::Compacted done, session.table().OnLiveHead(compact));

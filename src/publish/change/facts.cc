@@ -182,7 +182,10 @@ class Gatherer {
     }
     file.fate = twin.fate;
     if (twin.fate == Fate::kLeaves) file.leaves_by = terms_.Of(twin.leaver);
-    if (twin.fate == Fate::kRemoved) file.leaves_by = terms_.Of(twin.name);
+    // Bytes that have had a name outside the scope were closed before, and removed on purpose.
+    const auto is_in_scope = [&](const std::string& name) { return terms_.Of(name).has_value(); };
+    if (twin.fate == Fate::kRemoved && std::ranges::all_of(contents_.NamesOf(id), is_in_scope))
+      file.leaves_by = terms_.Of(twin.name);
     return {};
   }
 

@@ -1,8 +1,10 @@
 #include "publish/change/moved_rows.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
+#include "base/text.h"
 #include "format/columns/partition.h"
 #include "publish/change/folder_removals.h"
 #include "publish/change/sift.h"
@@ -94,12 +96,16 @@ Error RowsHaveMoved(const Change& change, std::string_view how,
     needs_split = needs_split || (name != holder && !change.split);
   }
   if (needs_split) taking = taking.With("--split-compacted");
-  return Fail(
-      Code::kConflict, Reason::kRowsInDoubt,
-      "some of its rows were {} files such as '{}', which would stay. To take those out too, "
-      "with all that they have: `{}`. To leave them{}: `{}`",
-      how, files.begin()->first, taking.Text(), more,
-      change.typed.With("--allow-duplicates").Text());
+  std::array ways = {
+      std::format("To take out {} as well, with every row, even those of other days or files: `{}`",
+                  Count(files.size(), "such file"), taking.Text()),
+      std::format("To leave them{}: `{}`", more, change.typed.With("--leave-moved-rows").Text())};
+  // The way that neither doubles nor loses a row comes first, if there is one.
+  if (std::ranges::none_of(std::views::values(change.terms), std::identity()))
+    std::swap(ways[0], ways[1]);
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "some of its rows were {} files such as '{}', which would stay. {}. {}", how,
+              files.begin()->first, ways[0], ways[1]);
 }
 
 }  // namespace

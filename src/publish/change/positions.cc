@@ -114,15 +114,6 @@ Result<std::vector<Placed>> FindPositions(Table& table, const format::Root& head
 
   std::map<std::string_view, size_t> by_name;
   for (const rules::Published& file : leaving) by_name.emplace(file.name, by_name.size());
-  // A sync's new files go last, however often it runs.
-  if (change.operation == kSyncOperation) {
-    for (Placed& place : places) {
-      const auto known = change.predecessors.find(entries[place.entry].name);
-      if (known != change.predecessors.end() && by_name.contains(known->second))
-        place.leaver = by_name.at(known->second);
-    }
-    return places;
-  }
   for (const FileEntry& entry : entries) {
     Arrivals::Link link = arrivals.links.at(entry.name);
     if (const auto known = change.predecessors.find(entry.name); known != change.predecessors.end())
@@ -142,9 +133,9 @@ Result<std::vector<Placed>> FindPositions(Table& table, const format::Root& head
   }
   for (size_t i = 0; i < entries.size(); ++i) {
     if (positions[i].kind == Kind::kInPlace) places[i].leaver = positions[i].leaver;
-    // A list without --based-on is no part of a rewrite.
+    // Nobody is there to be asked by a sync, and a list without --based-on is no part of a rewrite.
     const StagedFile& file = *arrivals.links.at(entries[i].name).file;
-    if (change.based_on && !file.intent.rewrites) continue;
+    if (change.operation == kSyncOperation || (change.based_on && !file.intent.rewrites)) continue;
     if (positions[i].kind == Kind::kUnproved)
       return PlaceInDoubt(change, file, leaving.back().name);
   }

@@ -138,6 +138,7 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
   std::map<const StagedFile*, Published> records;
   std::set<const StagedFile*> passed_over;
   std::set<const StagedFile*> skipped;
+  std::set<const StagedFile*> elsewhere;  // They are recorded under another path.
   for (const StagedFile& file : change.files) {
     LACUNA_ASSIGN(const std::optional<Record> record, RecordOf(contents, file));
     if (!record) continue;
@@ -151,6 +152,7 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
       passed_over.insert(&file);
     } else {
       records[&file] = record->file;
+      if (record->other_path && record->file.name != file.entry.name) elsewhere.insert(&file);
     }
   }
   LACUNA_ASSIGN(const auto in_force, FindInForce(table, draft, change, records, workspace));
@@ -172,6 +174,13 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
                 file.source.string(), change.typed.With("--append").Text(),
                 change.typed.With("--allow-duplicates").Text());
   }
+  // One that is in force only until the others are applied may be the newest correction. Together
+  // with them it fails as duplicate_key.
+  std::vector<const StagedFile*> all = taken;
+  std::ranges::copy_if(in_force, std::back_inserter(all),
+                       [&](const StagedFile* file) { return elsewhere.contains(file); });
+  if (!taken.empty() && all.size() > taken.size())
+    LACUNA_TRY(change.chooser->Choose(draft, WithFiles(change, all)));
   return taken;
 }
 

@@ -90,7 +90,7 @@ Status Publication::Prepare() {
     change_.split = std::bind_front(&FileSplitter::Split, &splitter_);
   change_.replace_all = request_.replace_all;
   change_.rulings = request_.rulings;
-  change_.leaves_moved_rows = request_.allow_duplicates;
+  change_.leaves_moved_rows = request_.leave_moved_rows || request_.allow_duplicates;
   if (request_.staged_lists.empty()) {
     change_.typed = request_.typed;
   } else if (change_.typed.table.empty() && !request_.delete_where.empty()) {

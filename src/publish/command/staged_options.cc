@@ -17,6 +17,7 @@ constexpr auto kFlags = std::to_array<Named<bool>>({
     {"replace-all", &PublishRequest::replace_all},
     {"split-compacted", &PublishRequest::split_compacted},
     {"allow-duplicates", &PublishRequest::allow_duplicates},
+    {"leave-moved-rows", &PublishRequest::leave_moved_rows},
 });
 constexpr auto kTexts = std::to_array<Named<std::string>>({
     {"before", &PublishRequest::before},

@@ -148,6 +148,12 @@ Result<Twin> Contents::Find(const Published& file, const Place& place) {
   return best;
 }
 
+std::vector<std::string> Contents::NamesOf(const Digest& id) const {
+  std::vector<std::string> names(copies_.at(id).size());
+  std::ranges::transform(copies_.at(id), names.begin(), &Copy::name);
+  return names;
+}
+
 Result<Fate> Contents::OwnFate(const Published& file, const Place& place) {
   const std::vector<Copy>& copies = copies_.at(file.id);
   const auto own = std::ranges::find(copies, file.name, &Copy::name);
@@ -421,6 +427,13 @@ Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes) {
     }
   }
   notes = kept.Notes();
+  LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(tree_, pages_, format::NoteName("")));
+  for (const format::Page::Name& record : records) {
+    std::string key = record.name.substr(format::NoteName("").size());
+    if (key.starts_with(kUpsertPrefix) ||
+        key == UndoneKey(ByteReader(std::string_view(key).substr(1)).Hash()))
+      notes.try_emplace(std::move(key), record.absorber_name);
+  }
   return {};
 }
 

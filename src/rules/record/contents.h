@@ -78,6 +78,8 @@ class Contents {
   Status Load(std::span<const Digest> ids);
   // Of all the records of the file's bytes with its folder values, the one that counts.
   Result<Twin> Find(const Published& file, const Place& place);
+  // All the names that loaded bytes were published under.
+  std::vector<std::string> NamesOf(const Digest& id) const;
   // Of the record under its own name alone.
   Result<Fate> OwnFate(const Published& file, const Place& place);
   Result<Heirs> HeirsOf(const Published& file);
@@ -167,7 +169,8 @@ class Contents {
 
   std::map<std::string, std::string> Notes() const;
   // For a tree that starts afresh with `notes`: adds what keeps out the files that were taken out
-  // of this one, unless it has them again. Reads the whole name index.
+  // of this one, unless it has them again, and the notes of upserts and rollbacks. Reads the whole
+  // name index.
   Status PassOnTakenOut(std::map<std::string, std::string>& notes);
 
  private:

@@ -25,7 +25,7 @@ def test_a_folder_stands_for_its_corrections_too(desk, day, fix, flag, upkeep):
     desk.publish(f"--remove {day.format(2)} --split-compacted")
     desk.write(f"new/{day.format(1)}a.parquet", id=[1], px=[8])
     command = f"publish @ {flag} {day.format(1)} --split-compacted"
-    desk.follow(desk.refused(command, "rows_in_doubt")[0])
+    desk.follow(desk.refused(command, "rows_in_doubt")[flag == "--remove"])
     assert desk.rows("SELECT px FROM @ WHERE abs(id) != 3") == [(8,)] * ("new" in flag)
 
 
@@ -35,7 +35,7 @@ def test_so_does_it_for_new_rows_that_an_upsert_gave_its_values(desk):
     desk.write("fixes/mon/day=1/f.parquet", id=[3])
     desk.publish("./lake")
     desk.publish("./fixes --upsert-by id")
-    desk.follow(desk.refused("publish @ --remove day=1/", "rows_in_doubt")[1])
+    desk.follow(desk.refused("publish @ --remove day=1/", "rows_in_doubt")[0])
     assert desk.column("id") == [2, 3]
 
 
@@ -97,7 +97,7 @@ def test_a_folder_stands_for_its_rewritten_rows(desk, rewritten, flag, left):
     desk.publish("./lake")
     desk.write("new/mon/all.parquet", id=[1, 2, 3])
     desk.refused("export @ ./out --prefix mon/", "sorted.parquet")
-    desk.follow(desk.refused(f"publish @ {flag} mon/", "rows_in_doubt")[0])
+    desk.follow(desk.refused(f"publish @ {flag} mon/", "rows_in_doubt")[flag == "--remove"])
     assert sorted(desk.column("id")) == left
 
 
@@ -123,7 +123,10 @@ def test_a_prefix_finds_merged_rows(desk):
     desk.write("lake/nyse/a.parquet", id=[10, 11])
     desk.publish("./lake")
     desk.run("compact @")
-    (merged,) = names(desk.cluster, desk.table, "--prefix", "nyse/")
+    (merged,) = names(desk.cluster, desk.table)
+    assert merged in desk.run("files @ --prefix nyse/").stdout
+    desk.run("compact @ --prefix nyse/ --sort-by 'id DESC'")
+    assert desk.column("id") == list(range(12))
     desk.refused("export @ ./out --prefix nyse/", f"`--prefix {merged}`")
     desk.run(f"export @ ./out --prefix {merged}")
     desk.publish("--delete-where id=10 --mark")
@@ -271,3 +274,49 @@ def test_a_folders_job_does_not_undo_a_rollback_unasked(desk, flags, way, ids):
     for _ in range(2):
         desk.follow(advice)
         assert desk.column("id") == ids
+
+
+def test_leaving_a_correction_doubles_no_renamed_file(desk):
+    desk.write("lake/mon/a.parquet", id=[1, 2])
+    tuesday = desk.write("lake/tue/a.parquet", id=[3])
+    desk.publish("./lake")
+    tuesday.rename(tuesday.with_stem("done"))
+    desk.publish(f"{desk.write('fix.parquet', id=[1])} --upsert-by id")
+    desk.follow(desk.refused("publish @ ./lake --append --remove mon/", "rows_in_doubt")[0])
+    assert desk.column("id") == [3, 1]
+
+
+def test_a_removed_closed_file_is_no_copy_to_take(desk):
+    desk.write("lake/open.parquet", id=[1])
+    desk.run(job := f"{GROWING} --copies take")
+    closed = desk.write("lake/09.parquet", id=[1])
+    desk.write("lake/open.parquet", id=[2])
+    desk.run(job)
+    desk.publish("--remove 09.parquet")
+    os.renames(closed, closed.parent / "old/09.parquet")
+    desk.run(job)
+    assert desk.column("id") == [2]
+
+
+def test_the_newest_correction_is_not_taken_for_the_one_in_force(desk):
+    desk.write("fixes/1.parquet", id=[1], state=["halted"])
+    desk.publish("./fixes --upsert-by id")
+    desk.write("fixes/2.parquet", id=[1], state=["open"])
+    desk.write("fixes/3.parquet", id=[1], state=["halted"])
+    desk.refused("publish @ ./fixes --upsert-by id", "one after the other")
+    for number in (2, 3):
+        desk.publish(f"./fixes/{number}.parquet --upsert-by id")
+    assert desk.column("state") == ["halted"]
+
+
+def test_a_table_that_takes_its_own_export_remembers_upserts_and_rollbacks(desk):
+    desk.write("lake/mon/a.parquet", id=[1, 2])
+    desk.publish("./lake")
+    desk.publish(f"{desk.write('update.parquet', id=[1])} --upsert-by id")
+    desk.publish(desk.write("lake/bad.parquet", id=[9]))
+    desk.run("rollback @ 2")
+    desk.run("export @ ./out")
+    desk.publish("./out --replace-all")
+    desk.write("new/mon/a.parquet", id=[2, 1])
+    desk.refused("publish @ ./new --replace mon/", "update.parquet")
+    desk.refused("publish @ ./lake", "a rollback took it out")
