@@ -102,8 +102,11 @@ class Writer:
             if rows.size > _BATCH_BYTES_MAX:
                 raise BadValue("a batch has at most 1 GiB; write it in parts")
         except BadValue as error:
-            if offset is None or (type(offset) is int and offset in _OFFSETS):
-                self._call({"refused": True, "offset": offset})
+            meant = None
+            with suppress(TypeError, ValueError, OverflowError):  # It may be no number at all.
+                meant = None if offset is None else int(offset)
+            if meant is None or meant in _OFFSETS:
+                self._call({"refused": True, "offset": meant})
             raise BadBatch(
                 f"cannot write the batch: {error.__cause__ or error}", "bad_batch", offset
             ) from None

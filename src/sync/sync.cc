@@ -87,6 +87,12 @@ class Attempt {
   // The files from elsewhere that --take-over may take out: those that the first attempt saw.
   const std::optional<Ids>& given_up() const { return given_up_; }
 
+  // Before Plan. A column that was dropped for a change of its type can't have its old values.
+  void LeaveOldValuesOut() { leaves_old_values_ = true; }
+  bool MayBeOfOldValues(const Error& error) const {
+    return !outdated_.empty() && error.reason == Reason::kTypeMismatch;
+  }
+
   // The request that makes the table equal to the source. This must outlive it.
   Result<publish::PublishRequest> Plan() {
     // The head is read first, so of two syncs the one with the older snapshot can't commit last.
@@ -201,6 +207,12 @@ class Attempt {
     LACUNA_ASSIGN(is_fitted_, HasFittedColumns());
     if (!Follows(target_.record.identity) || (is_fitted_ && !MayHaveUnreadValues())) return {};
     LACUNA_ASSIGN(UnreadValues unread, FindUnreadValues(table_, root_, /*counts_absent=*/true));
+    if (leaves_old_values_) {
+      workspace_.note(
+          std::format("'{}' stays null in {}, whose old values don't fit the table's types",
+                      Printable(unread.column), Count(unread.files.size(), "file")));
+      return {};
+    }
     outdated_ = std::move(unread.files);
     if (unread.misleading.empty() || options_.take_over) return {};
     return Fail(Code::kInvalid, Reason::kOtherSource,
@@ -392,6 +404,7 @@ class Attempt {
   // Whether the record is worth a version, though no file has changed.
   bool IsNews(Record record) const {
     if (!before_ || before_->is_first_format || MayHaveMisreadFolder()) return true;
+    if (leaves_old_values_) return true;  // Or each later sync would try them again.
     const auto is_new = [](const auto& column) { return !column.was && !column.dropped; };
     if (target_.lineage && std::ranges::any_of(target_.lineage->columns, is_new)) return true;
     // A copy is accepted only while it has all the files, so it must be recorded before it loses
@@ -472,6 +485,7 @@ class Attempt {
   Stamps listed_;                   // if the source is a plain folder
   bool is_fitted_ = false;          // likewise
   std::set<std::string> outdated_;  // likewise
+  bool leaves_old_values_ = false;
   Takeover takeover_;
   std::vector<std::string> removed_;
 };
@@ -487,18 +501,24 @@ Result<publish::Outcome> Sync(publish::Table& table, Store& store, const std::st
                               const Options& options, const publish::Workspace& workspace) {
   std::string last_state;
   std::optional<Ids> given_up;
+  bool leaves_old_values = false;
   for (int count = 1;; ++count) {
     Attempt attempt(table, store, url, options, workspace, given_up);
+    if (leaves_old_values) attempt.LeaveOldValuesOut();
     Result<publish::Outcome> outcome = attempt.Run();
     if (outcome.ok()) return outcome;
     const Error& error = outcome.error();
     if (count == kAttemptsMax || error.code == Code::kUnavailable) return error;
+    given_up = attempt.given_up();
+    if (attempt.MayBeOfOldValues(error)) {
+      leaves_old_values = true;
+      continue;
+    }
     // A snapshot that lacks a file twice will lack it for good.
     const bool stuck = count > 1 && attempt.state() == last_state &&
                        (!last_state.empty() || error.code == Code::kNotFound);
     if ((!SourceHasMoved(error) || stuck) && !attempt.IsOvertaken()) return error;
     last_state = attempt.state();
-    given_up = attempt.given_up();
   }
 }
 
@@ -517,10 +537,14 @@ Result<size_t> CopyShare(publish::Table& table, Store& store, const std::string&
 
 Result<Preview> PreviewSync(publish::Table& table, Store& store, const std::string& url,
                             const Options& options, const publish::Workspace& workspace) {
-  Attempt attempt(table, store, url, options, workspace);
-  LACUNA_ASSIGN(const publish::PublishRequest request, attempt.Plan());
-  LACUNA_ASSIGN(publish::Rehearsal added, publish::Rehearse(table, request, workspace));
-  return attempt.Describe(std::move(added));
+  for (bool leaves_old_values = false;; leaves_old_values = true) {
+    Attempt attempt(table, store, url, options, workspace);
+    if (leaves_old_values) attempt.LeaveOldValuesOut();
+    LACUNA_ASSIGN(const publish::PublishRequest request, attempt.Plan());
+    LACUNA_ASSIGN(publish::Rehearsal added, publish::Rehearse(table, request, workspace));
+    if (added.verdict.ok() || !attempt.MayBeOfOldValues(added.verdict.error()))
+      return attempt.Describe(std::move(added));
+  }
 }
 
 }  // namespace lacuna::sync

@@ -8,4 +8,8 @@ dropped, and copies those files again in their places. If that would undo a swap
 this for a fault of the manual, since four tests required the nulls. Their aim was that a move changes nothing, which
 still holds. The cost is one more reading of all footers after such a commit, and once after the upgrade.
 
+A second tester (a model) found that this stopped every sync where a column had been dropped for a change of its type.
+No table can have both kinds of value, and the new type is known only once the new files are read. So after such a
+mismatch the sync starts again without the old values, and says so.
+
 Test: `test_a_column_that_is_let_in_again_gets_its_values` in tests/e2e/sync/test_sync_moved_files.py.

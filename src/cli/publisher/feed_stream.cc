@@ -106,10 +106,12 @@ class StreamFeed {
     // A slice of damaged arrays could not be checked safely.
     const bool is_cut = new_rows < rows && given.batch->Validate().ok();
     skipped_rows_ += rows - new_rows;
-    const auto batch = is_cut ? given.batch->Slice(rows - new_rows) : given.batch;
-    return Hear(
-        writer_.Write({arrow::Table::Make(batch->schema(), batch->columns(), batch->num_rows()),
-                       position_, !has_offset}));
+    auto table = arrow::Table::Make(given.batch->schema(), given.batch->columns(), rows);
+    if (is_cut) {
+      LACUNA_TRY(publish::AddRangeIndexes(table));  // They describe the whole batch.
+      table = table->Slice(rows - new_rows);
+    }
+    return Hear(writer_.Write({std::move(table), position_, !has_offset}));
   }
 
   // One kind of offset would stand for rows of the other that never came.

@@ -55,7 +55,7 @@ def test_a_channel_keeps_its_kind_of_offsets(shared_cluster, table, own):
     assert in_order(shared_cluster, table) == [1, 2, 3]
 
 
-@pytest.mark.parametrize("offset", [2, None])
+@pytest.mark.parametrize("offset", [2, 2.0, None])
 @pytest.mark.parametrize("bad", [{"x": ["two"]}, {"x": [object()]}, noted(2, "{")])
 def test_a_writer_does_not_pass_a_bad_batch(shared_cluster, table, bad, offset):
     refused = []

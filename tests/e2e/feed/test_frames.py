@@ -57,6 +57,13 @@ def test_row_numbers_and_a_copy_of_a_column_are_left_out(shared_cluster, table):
     assert shared_cluster.host.arrow(f"FROM {table}").shape == (5, 2)
 
 
+def test_a_replay_may_start_inside_a_frame_with_an_index(shared_cluster, table):
+    frame = FRAME.set_axis(pd.RangeIndex(7, 9, name="seq"))
+    for some in (frame[:1], frame):
+        assert feed(shared_cluster, table, stream_of(some), "--from-offset=0")[0] == 0
+    assert in_order(shared_cluster, table, "seq") == [7, 8]
+
+
 def test_a_feed_stops_where_the_schemas_index_is_of_another_frame(shared_cluster, table):
     frames = [FRAME.set_axis(pd.RangeIndex(n, n + 2, name="seq")) for n in (1, 7)]
     code, _, errors = feed(shared_cluster, table, stream_of(*frames))

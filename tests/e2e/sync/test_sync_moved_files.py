@@ -170,3 +170,15 @@ def test_nor_does_such_a_column_undo_a_swap_unasked(cluster, lake):
     assert "to get its 'k'" in refusal(cluster, "sync", "t", lake)
     cluster.run("sync", "t", lake, "--take-over")
     assert quotes(cluster) == [[20, 10], [21, 11]]
+
+
+def test_old_values_of_another_type_do_not_stop_a_sync(cluster, lake):
+    write(lake / "2.parquet", k=[2], bid=["text"], ask=[12])
+    for flag in ("--drop-column=bid", "--add-column=bid"):
+        cluster.publish("t", flag)
+    for flags in (["--dry-run"], []):
+        assert "'bid' stays null" in cluster.run("sync", "t", lake, *flags).stderr
+    assert "stays null" not in cluster.run("sync", "t", lake).stderr
+    cluster.publish("t", "--drop-column=ask")
+    cluster.run("sync", "t", lake)
+    assert cluster.host.rows("SELECT bid FROM t") == [[None], [None], ["text"]]
