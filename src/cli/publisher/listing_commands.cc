@@ -115,6 +115,16 @@ Status RunFiles(const Arguments& arguments) {
   LACUNA_ASSIGN(const Json reply, arguments.source.Files(arguments.table, arguments.selection));
   TellIfOffline(reply);
   if (arguments.json) return Print(JsonText(reply));
+  // Such a list is given to --remove-list, which would take the other rows of a merged file too.
+  for (const Json& file : reply.at("files")) {
+    const std::string name = file.at("name");
+    if (!arguments.names_only || name.starts_with(arguments.selection.prefix)) continue;
+    return Fail(
+        Code::kConflict, Reason::kFileCompacted,
+        "rows of {0} were merged into '{1}', which may have others too. To take out a folder, "
+        "give it to --remove with --split-compacted. To see the files, leave out --names",
+        Printable(arguments.selection.prefix), name);
+  }
   Rows rows = {{"ROWS", "ROW GROUPS", "SIZE", "NAME"}};
   for (const Json& file : reply.at("files")) {
     if (arguments.names_only) {
