@@ -160,7 +160,7 @@ class Judging {
     // With no other new file, one that has the scope's bytes has only been renamed.
     if (IsCopyOfScope(command_, file) && !IsMeant(file) && (!file.intent.rewrites || standing_) &&
         (file.fate != Fate::kLeaves || has_news_ || filled_[file.leaves_by.value_or(0)]))
-      return kMayBeBackup;
+      return file.fate == Fate::kLeaves ? kMayBeBackup : kMayComeBack;
     if (file.fate == Fate::kLeaves) return kTake;
     if (IsMeant(file) && (replaced_gap_ || file.intent.rewrites)) return TakeBack(file);
     // A job's folder has gone files lying in it. But one may be meant for a scope that nothing

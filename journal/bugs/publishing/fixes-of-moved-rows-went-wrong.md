@@ -1,4 +1,4 @@
-# Seven flaws in the fixes for moved and gone rows
+# Flaws in the fixes for moved and gone rows
 
 **Found.** An independent tester (a model). `files --prefix --names` listed a merged file with other days, which
 `--remove-list` then took, and `compact --prefix --sort-by` sorted it. The advised `--allow-duplicates` doubled a job's
@@ -11,6 +11,11 @@ export made it forget its upserts and rollbacks. And a sync put renamed or rewri
 **Fix.** `--names` refuses such a file, and a compaction leaves it. `--leave-moved-rows` does only what it says, and is
 offered first for a removal. Bytes that had a name outside the scope are no copy. The two corrections fail as
 `duplicate_key`. Both kinds of note last through `--replace-all` with an export.
+
+The tester then found three more. `--copies take` took any earlier state of the open file, and now takes only the one that
+is leaving. A window with `--allow-duplicates` lost a new day's file that equalled a removed one, and now takes it if that one
+still lies in the folder. One list's flags settled another's doubts, and now count only if each list has them. Their tests
+come just before the last four.
 
 **What failed.** Putting all of a sync's new files last was worse than the bug that it fixed, so we undid it.
 

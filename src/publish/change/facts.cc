@@ -59,6 +59,7 @@ class Gatherer {
     for (size_t i = 0; i < names.size(); ++i) {
       all.push_back(ByName(change.files[i], std::move(found[i])));
       filled_.insert(all.back().first.term);
+      listed_.insert({names[i], change.files[i].published_id()});
       if (!change.files[i].from_folder) given_.insert({names[i], change.files[i].published_id()});
       if (all.back().first.name != Name::kSame) ids.push_back(change.files[i].published_id());
     }
@@ -180,6 +181,10 @@ class Gatherer {
       twin.fate = Fate::kLeaves;
       twin.leaver = twin.leaving_heir;
     }
+    // While the gone file lies where it was, this is not that one put away, but a duplicate.
+    if (file.intent.doubles && file.own == Fate::kNew && twin.fate >= Fate::kDeleted &&
+        listed_.contains({twin.name, id}))
+      twin = {};
     file.fate = twin.fate;
     if (twin.fate == Fate::kLeaves) file.leaves_by = terms_.Of(twin.leaver);
     // Bytes that have had a name outside the scope were closed before, and removed on purpose.
@@ -247,8 +252,6 @@ class Gatherer {
         file.fate = file.own = Fate::kRemoved;
       } else if (file.fate == Fate::kLeaves) {
         file.own = Fate::kLeaves;
-      } else {
-        file.fate = Fate::kNew;
       }
     }
   }
@@ -327,6 +330,7 @@ class Gatherer {
   Namesakes namesakes_{root_.tree, table_, places_, contents_};
   std::unordered_map<Digest, std::vector<std::pair<size_t, Ancestor>>> sources_;
   std::set<rules::Published> given_;        // by name
+  std::set<rules::Published> listed_;       // by name or in a folder
   std::set<std::optional<size_t>> filled_;  // the terms that some file lies in
   std::set<std::string> whole_;             // families
   Facts facts_;

@@ -89,8 +89,7 @@ Status Publication::Prepare() {
   if (request_.split_compacted || change_.deletes() || format::LiveOf(start_))
     change_.split = std::bind_front(&FileSplitter::Split, &splitter_);
   change_.replace_all = request_.replace_all;
-  change_.rulings = request_.rulings;
-  change_.leaves_moved_rows = request_.leave_moved_rows || request_.allow_duplicates;
+  SettleDoubts();
   if (request_.staged_lists.empty()) {
     change_.typed = request_.typed;
   } else if (change_.typed.table.empty() && !request_.delete_where.empty()) {
@@ -109,6 +108,18 @@ Status Publication::Prepare() {
   change_.partition_types = request_.partition_types;
   LACUNA_TRY(ResolveVersions());
   return ResolveRemovals();
+}
+
+void Publication::SettleDoubts() {
+  change_.rulings = request_.rulings;
+  change_.leaves_moved_rows = request_.leave_moved_rows || request_.allow_duplicates;
+  for (const PublishRequest& list : lists_options_) {
+    if (TakesRowsOut(list) && !list.leave_moved_rows && !list.allow_duplicates)
+      change_.leaves_moved_rows = own_leaves_moved_rows_;
+    for (const auto ruling : {&Rulings::rolled_back, &Rulings::copies}) {
+      if ((list.rulings.*ruling).empty()) change_.rulings.*ruling = own_rulings_.*ruling;
+    }
+  }
 }
 
 Status Publication::PrepareDeletion() {
@@ -317,6 +328,7 @@ Status Publication::ReadList(const Path& path) {
       return WithContext(path.native(), added.error());
   }
   const Scoped given = Scoped::Of(alone);
+  lists_options_.push_back(alone);
   change_.lists.push_back({path, list.id});
   if (request_.typed.table.empty() && request_.staged_lists.size() == 1 && !list.typed.empty()) {
     change_.typed = {list.table, std::move(list.typed), {path}};

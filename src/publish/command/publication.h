@@ -111,6 +111,8 @@ class Publication {
   StagedOptions AskedOptions() const;
   std::string RequestDigest(const Reading& reading = {}) const;
   Status PrepareDeletion();
+  // One list's word on doubtful rows must not settle another's, so it counts only if all give it.
+  void SettleDoubts();
   Status ChooseOrder();
   Status ResolveVersions();
   Status CheckSchema(const StagedFile& file) const;
@@ -133,6 +135,9 @@ class Publication {
   Table& table_;
   PublishRequest request_;                   // with the options of its lists
   const Scoped own_ = Scoped::Of(request_);  // before those are added
+  const bool own_leaves_moved_rows_ = request_.leave_moved_rows || request_.allow_duplicates;
+  const Rulings own_rulings_ = request_.rulings;
+  std::vector<PublishRequest> lists_options_;
   const Workspace workspace_;
   std::vector<InputFile> inputs_;
   StagedByName held_;             // those that the table has already

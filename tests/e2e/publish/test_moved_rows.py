@@ -276,6 +276,34 @@ def test_a_folders_job_does_not_undo_a_rollback_unasked(desk, flags, way, ids):
         assert desk.column("id") == ids
 
 
+def test_taking_copies_takes_no_older_state_of_the_scope(desk):
+    for ids in ([1], [1, 2]):
+        desk.write("lake/open.parquet", id=ids)
+        desk.run(job := f"{GROWING} --copies take")
+    desk.write("lake/open.bak.parquet", id=[1])
+    desk.follow(desk.refused(job, "rows_in_doubt")[0])
+    assert desk.column("id") == [1, 2]
+
+
+def test_a_window_takes_a_duplicate_of_a_removed_day_if_it_is_allowed(desk):
+    for day in (1, 2, 3):
+        desk.write(f"lake/d{day}/limits.parquet", id=[day % 2])
+        desk.publish("./lake --allow-duplicates --append" + f" --remove d{day - 1}/" * (day > 1))
+    assert desk.column("_file") == ["d3/limits.parquet"]
+
+
+def test_one_lists_flag_waives_no_refusal_of_another(desk):
+    desk.publish(desk.write("a.parquet", id=[1, 2]))
+    desk.publish(f"{desk.write('fix.parquet', id=[1])} --upsert-by id")
+    desk.publish(desk.write("lake/bad.parquet", id=[8]))
+    desk.run("rollback @ 2")
+    flags = "--allow-duplicates --rolled-back take"
+    desk.publish(f"{desk.write('b.parquet', id=[9])} {flags} --stage ./other")
+    for change in ("./a.parquet --replace a.parquet", "./lake"):
+        desk.publish(f"{change} --stage ./list")
+        desk.refused("commit ./list ./other", "rows_in_doubt")
+
+
 def test_leaving_a_correction_doubles_no_renamed_file(desk):
     desk.write("lake/mon/a.parquet", id=[1, 2])
     tuesday = desk.write("lake/tue/a.parquet", id=[3])

@@ -23,3 +23,12 @@ def test_a_copy_by_exports_doubles_no_row_of_a_file_that_a_delta_deletion_rewrot
         desk.run(f"export {desk.table}_source ./{name}")
         desk.run(f"publish @ ./{name}", check=False)
     assert desk.column("x").count(2) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its successor has no upsert's note")
+def test_a_correction_that_was_replaced_still_stands_for_its_rows(desk):
+    desk.publish(desk.write("a.parquet", id=[1, 2], px=[0, 0]))
+    desk.publish(f"{desk.write('fix.parquet', id=[1], px=[1])} --upsert-by id")
+    desk.publish(f"{desk.write('fix.parquet', id=[1], px=[2])} --replace fix.parquet")
+    desk.run("publish @ ./a.parquet --replace a.parquet", check=False)
+    assert sorted(desk.column("id")) == [1, 2]
