@@ -131,6 +131,9 @@ def test_a_prefix_finds_merged_rows(desk):
     desk.run(f"export @ ./out --prefix {merged}")
     desk.publish("--delete-where id=10 --mark")
     assert "erased 1 marked row" in desk.run("erase @ --prefix nyse/").stderr
+    desk.refused("files @ --prefix nyse/ --names", "--remove with --split-compacted")
+    desk.publish("--remove nyse/ --split-compacted")
+    assert desk.column("id") == list(range(10))
 
 
 @pytest.mark.parametrize("removal", ["--remove 08.parquet", "--delete-where id=1"])
