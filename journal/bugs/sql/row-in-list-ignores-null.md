@@ -8,7 +8,10 @@ and the same list after `VALUES` did not. `--delete-where` deleted such rows.
 **Fix.** src/query/types/row_lists.cc compares them field by field. Between two rows, `=` and `<>` keep DuckDB's
 documented meaning.
 
-**Cost.** A row with a null field, or any row if the list has a null or a column, is compared with each item. Rows that
-such a deletion took are only in earlier versions.
+**What failed.** The first fix wrote the list out as an `OR` of `AND`s. A second tester (a model) showed that 10,000 pairs
+then took over 8 s to plan, against 0.5 s, and that every row with a null met every item. A constant list is now
+hashed, once for each set of fields that a row and an item both know.
+
+**Cost.** A list that has a column is compared item by item. Rows that such a deletion took are only in earlier versions.
 
 **Test.** tests/e2e/query/test_rows_as_values.py.

@@ -99,3 +99,10 @@ def test_a_deletion_spares_a_row_whose_place_in_a_list_is_unknown(shared_cluster
     publish_rows(shared_cluster, tmp_path, "kept", pa.table({"k": [1, 1, 2], "v": [5, None, 5]}))
     shared_cluster.run("publish", "kept", "--delete-where", "(k, v) NOT IN ((1, 5), (3, 5))")
     assert shared_cluster.host.rows("FROM kept") == [[1, 5], [1, None]]
+
+
+def test_a_long_list_of_rows_is_searched_and_not_tried_item_by_item(shared_cluster):
+    items = ", ".join(f"('s{n}', {n})" for n in range(10_000))
+    rows = "SELECT 's' || n AS s, if(n % 2 = 0, n, NULL) AS k FROM range(1000000) r(n)"
+    sql = f"SELECT (s, k) IN ({items}), count(*) FROM ({rows}) GROUP BY 1 ORDER BY 1"
+    assert rows_of(ask(shared_cluster.host, sql)) == [[False, 990_000], [True, 5000], [None, 5000]]

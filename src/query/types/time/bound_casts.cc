@@ -155,7 +155,7 @@ class Mender : public duck::LogicalOperatorVisitor {
       for (ExpressionPtr* side : sides) {
         if ((*side)->IsVolatile()) *side = DrawnOnce(std::move(*side));
       }
-      *place = ComparedByFields(context_, std::move(*place));
+      *place = ComparedByFields(context_, expression);
     }
   }
 
@@ -345,6 +345,7 @@ void RegisterUncutText(duck::ExtensionLoader& loader) {
   function.errors = duck::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
   loader.RegisterFunction(std::move(function));
   RegisterUnroundedText(loader);
+  RegisterRowLists(loader);
 }
 
 void MendTimeCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
