@@ -124,6 +124,9 @@ void CastCounts(duck::QueryNode& query) {
 
 // Or else text that the engine does not take for an interval would be tried as a DURATION.
 void RespellInterval(Parsed& place) {
+  // PostgreSQL cuts INTERVAL '6.5' HOUR too, so the parser's trunc counts as one that was written.
+  if (auto* cut = AsCall(*place, "trunc"); cut != nullptr && !cut->GetQueryLocation().IsValid())
+    cut->SetQueryLocation(0);
   if (place->GetExpressionClass() != ExpressionClass::CAST) return;
   auto& cast = place->Cast<duck::CastExpression>();
   Value* text = UntypedValue(*cast.child);

@@ -72,7 +72,7 @@ ANSWERED = selects(r"""
     date_part('second', ts) ¦ date_part('hour', tz) / 2 ¦ extract(epoch FROM ts - '2027-01-01') ¦ extract(second FROM clock) ¦ extract(week FROM tz)
     date_trunc('month', ts) ¦ date_trunc('day', day) ¦ date_trunc('week', tz) ¦ tz - '2027-03-01' ¦ ts - '2027-03-01' ¦ ts + '1 day' ¦ tz + '1 day' ¦ day - '2027-01-01' ¦ day + 1
     (INTERVAL '1.5 months')::text ¦ (INTERVAL '1.3 years -2.5 days')::text ¦ (INTERVAL 'P1Y2M3DT4H5M')::text ¦ (INTERVAL '1 month' / 7)::text ¦ (f8 * INTERVAL '1 day')::text
-    INTERVAL '90' ¦ INTERVAL '1.5 weeks ago' ¦ INTERVAL '-1 day +02:03' ¦ INTERVAL '90' MINUTE ¦ INTERVAL '1 day' * '2.5' ¦ age(ts, '2026-01-31')::text
+    INTERVAL '90' ¦ INTERVAL '1.5 weeks ago' ¦ INTERVAL '-1 day +02:03' ¦ INTERVAL '90' MINUTE ¦ INTERVAL '6.5' HOUR ¦ INTERVAL '1 day' * '2.5' ¦ age(ts, '2026-01-31')::text
     sym LIKE 'ES\_H7' ¦ sym NOT LIKE 'ES\_%' ¦ sym ILIKE 'es\_h7' ¦ sym LIKE 'a\\b' ¦ sym LIKE sym ¦ sym LIKE 'ES#_%' ESCAPE '#' ¦ sym LIKE 'a\b' ESCAPE ''
     sym ~ 'H7' ¦ sym !~ '^E' ¦ sym ~* 'es' ¦ sym !~* 'es' ¦ sym ~ 'x.y' ¦ sym ~ '^\w+$' ¦ NOT sym ~ 'H' ¦ sym SIMILAR TO 'ES_H%' ¦ sym NOT SIMILAR TO '(ES|a).*'
     regexp_replace(sym, '[SH]', '<\&>', 'g') ¦ regexp_replace(sym, '(E)(S)', '\2\1') ¦ regexp_replace(sym, '^\s+|\s+$', '', 'g') ¦ regexp_split_to_array(sym, '[_,]')
