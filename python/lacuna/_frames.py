@@ -64,12 +64,12 @@ def to_polars(table: pa.Table, *later: pa.Table) -> "polars.DataFrame":
             raise ValueError(str(error)) from error
 
 
-def with_whole_sums(frame: "polars.DataFrame") -> "polars.DataFrame":
+def with_whole_sums(frame: "polars.DataFrame", schema: pa.Schema) -> "polars.DataFrame":
     """Polars would round a quotient of decimals to their scale, which is 0 for these sums."""
     import polars  # noqa: PLC0415 (only those who call this need it)
 
-    for name, kind in frame.schema.items():
-        if kind == polars.Decimal(38, 0):
+    for name, field in zip(frame.columns, schema, strict=True):
+        if b"lacuna.int" in (field.metadata or {}):
             try:
                 frame = frame.with_columns(frame[name].cast(polars.Int64))
             except polars.exceptions.PolarsError:

@@ -111,7 +111,7 @@ class Result:
 
     def to_polars(self) -> "polars.DataFrame":
         self._prefer_views()
-        return with_whole_sums(to_polars(*self._take_whole()))
+        return with_whole_sums(to_polars(*self._take_whole()), self.schema)
 
     def to_numpy(self, *, writable: bool = False) -> "dict[str, Array]":
         """An array for each column, by name. One that has nulls is a masked array.

@@ -13,6 +13,20 @@ namespace {
 
 constexpr size_t kNamesEachMax = 1000;
 
+// `text` follows the name of a function.
+bool HasComputedArgument(std::string_view text) {
+  const auto take = [&](char wanted) {
+    text.remove_prefix(std::min(text.find_first_not_of("\" \t\r\n"), text.size()));
+    const bool found = text.starts_with(wanted);
+    if (found) text.remove_prefix(1);
+    return found;
+  };
+  if (!take('(')) return false;
+  if (!take('\'')) return true;
+  text.remove_prefix(std::min(text.find('\''), text.size()));
+  return !take('\'') || !take(')');
+}
+
 }  // namespace
 
 KeptByName MentionedIn(std::span<const std::string_view> texts, const KeptByName& kept) {
@@ -20,10 +34,7 @@ KeptByName MentionedIn(std::span<const std::string_view> texts, const KeptByName
   for (std::string_view text : texts) {
     while (!kept.empty() && !text.empty()) {
       const std::string word = TakeWord(text);
-      // These take a table's name as text, which may be computed.
-      const size_t next = std::min(text.find_first_not_of("\" \t\r\n"), text.size());
-      if ((word == "query" || word == "query_table") && text.substr(next).starts_with('('))
-        return kept;
+      if ((word == "query" || word == "query_table") && HasComputedArgument(text)) return kept;
       if (const auto named = kept.find(word); named != kept.end()) mentioned.insert(*named);
     }
   }

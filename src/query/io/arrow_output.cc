@@ -1,5 +1,6 @@
 #include "query/io/arrow_output.h"
 
+#include <array>
 #include <format>
 #include <limits>
 #include <optional>
@@ -51,6 +52,17 @@ void MarkNanos(ArrowSchema& schema, std::vector<LogicalType>::const_iterator& ne
     if (type == DurationType()) schema.format = "tDn";
   }
   for (int64_t i = 0; i < schema.n_children; ++i) MarkNanos(*schema.children[i], next);
+}
+
+// Arrow has such a column as a decimal. The key `lacuna.int` tells a client that it is none.
+void MarkHugeInteger(ArrowSchema& column) {
+  static constexpr struct [[gnu::packed]] {
+    int32_t entries = 1;
+    int32_t key_bytes = 10;
+    std::array<char, 10> key = {'l', 'a', 'c', 'u', 'n', 'a', '.', 'i', 'n', 't'};
+    int32_t value_bytes = 0;
+  } kMetadata;
+  column.metadata = reinterpret_cast<const char*>(&kMetadata);
 }
 
 // Arrow has no type for these, and DuckDB would export its own bytes, or fail.
@@ -148,6 +160,10 @@ void ExportSchema(duck::ClientContext& context, const duck::vector<LogicalType>&
   duck::ArrowConverter::ToArrowSchema(&schema, exported, names, properties);
   auto next = true_types.cbegin();
   MarkNanos(schema, next);
+  for (size_t i = 0; i < types.size(); ++i) {
+    if (names_fields && types[i].id() == LogicalTypeId::HUGEINT)
+      MarkHugeInteger(*schema.children[i]);
+  }
 }
 
 size_t ArrowBytes(duck::DataChunk& rows) {

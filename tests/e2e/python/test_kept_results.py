@@ -161,3 +161,11 @@ def test_a_copy_does_not_read_what_a_result_hides(shared_cluster, append, tmp_pa
         assert rows(copy.sql("SELECT 3 AS universe")) == [[3]]
         copy.forget(name)
         assert rows(copy.sql(f"FROM {name}")) == [[1]]
+
+
+def test_a_name_that_is_written_as_text_brings_no_other_result(shared_cluster, append):
+    host = lacuna.connect(shared_cluster.host.config)
+    append(shared_cluster, "aside", 1)
+    token = append(shared_cluster, "spelled", 1)
+    host.keep("unused", "FROM aside")
+    assert host.sql("FROM query_table('spelled')").versions == {"spelled": token}

@@ -232,3 +232,8 @@ def test_an_update_that_was_cut_comes_again(host, long):
     assert updates.token is None
     with next(updates) as again:
         assert again.token == first.token
+
+
+def test_a_real_decimal_stays_one_in_polars(host):
+    frame = host.sql(f"SELECT {5 * 10**18}::DECIMAL(38, 0) AS wei FROM range(3)").to_polars()
+    assert frame["wei"].sum() == 15 * 10**18
