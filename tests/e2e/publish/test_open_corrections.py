@@ -1,5 +1,7 @@
 """Known bugs of corrections. Each test asks for what should happen."""
 
+import pandas as pd
+import pyarrow as pa
 import pytest
 
 from support.delta_log import Log, field
@@ -32,3 +34,23 @@ def test_a_correction_that_was_replaced_still_stands_for_its_rows(desk):
     desk.publish(f"{desk.write('fix.parquet', id=[1], px=[2])} --replace fix.parquet")
     desk.run("publish @ ./a.parquet --replace a.parquet", check=False)
     assert sorted(desk.column("id")) == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for row numbers")
+def test_an_unnamed_index_of_times_is_a_key(desk):
+    frame = pd.DataFrame({"symbol": ["A", "A"]}, pd.to_datetime(["2027-01-05", "2027-01-07"]))
+    frame.to_parquet(desk.folder / "a.parquet")
+    frame[:1].to_parquet(desk.folder / "keys.parquet")
+    desk.publish("./a.parquet")
+    desk.publish("--delete-keys ./keys.parquet")
+    assert desk.column("symbol") == ["A"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is refused as bad_key")
+def test_a_float_key_matches_its_row_after_the_column_has_widened(desk):
+    strike = pa.array([100.1], pa.float32())
+    desk.publish(desk.write("a.parquet", strike=strike, bid=[1]))
+    desk.publish(desk.write("b.parquet", strike=[200.1], bid=[2]))
+    desk.write("fix.parquet", strike=strike, bid=[3])
+    desk.run("publish @ ./fix.parquet --upsert-by strike", check=False)
+    assert sorted(desk.column("bid")) == [2, 3]
