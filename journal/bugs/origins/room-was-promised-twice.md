@@ -10,4 +10,6 @@ and a row in the log.
 
 **Fix.** Promises are read first, and every try takes the lock. The mover may use the spare room.
 
+**Left.** The same failure came again in a later run, so that race was not its cause, or not the only one.
+
 **Test.** `test_a_disk_that_is_quite_full_makes_room_by_moving_files`. The race and the longer wait have none.
