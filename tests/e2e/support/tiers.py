@@ -12,6 +12,13 @@ from harness.tier import OriginConnection, etcd_flag, etcdctl, tls_context
 SANITIZED = LACUNA.parent.parent.name in ("build-asan", "build-tsan")
 
 
+def is_forgotten(cluster, origin):
+    """By the roster in the catalog."""
+    link = OriginConnection(origin, tls_context(cluster.publisher_config))
+    seats = link.post("/v1/admin/roster").get("seats", {})
+    return seats.get(origin.address, {}).get("standing") == "forgotten"
+
+
 def ask_head(cluster, origin, table="ticks"):
     """The token that this origin offers, or the reason why it offers none.
 
@@ -19,7 +26,7 @@ def ask_head(cluster, origin, table="ticks"):
     """
     link = OriginConnection(origin, tls_context(cluster.host.config))
     reply = link.post(f"/v1/tables/{table}/head")
-    if "the tier has forgotten" in reply.get("message", ""):
+    if "the tier has forgotten" in reply.get("message", "") and is_forgotten(cluster, origin):
         reply = link.post("/v1/heads", tables=[{"table": table}], unvouched=True)
         for found in reply.get("tables", []):
             return found["version"]["token"] if found.get("version") else "no_such_table"
