@@ -11,8 +11,9 @@
 #include <cerrno>
 #include <climits>
 #include <format>
-#include <mutex>
 #include <nlohmann/json.hpp>
+
+#include "base/mutex.h"
 
 namespace lacuna::cli {
 namespace {
@@ -31,7 +32,7 @@ class QuotedMessage final : public spdlog::custom_flag_formatter {
 
 // A reader of the log that has stopped must not stop the program. Lines are then dropped, and
 // counted.
-class ImpatientSink final : public spdlog::sinks::base_sink<std::mutex> {
+class ImpatientSink final : public spdlog::sinks::base_sink<Mutex> {
  protected:
   void sink_it_(const spdlog::details::log_msg& entry) override {
     if (dropped_ > 0) {

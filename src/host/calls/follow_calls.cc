@@ -166,8 +166,8 @@ Status Subscribe(const Call& call) {
   LACUNA_ASSIGN(const Subscription opened,
                 OpenSubscription(call.parts, spec, options, {call.reply, call.stop, call.user}));
   Json passing = Json::array();
-  for (const Reason reason :
-       {Reason::kOriginsUnreachable, Reason::kOverloaded, Reason::kTimeout, Reason::kHostBusy}) {
+  for (const Reason reason : {Reason::kOriginsUnreachable, Reason::kBucketUnreachable,
+                              Reason::kOverloaded, Reason::kTimeout, Reason::kHostBusy}) {
     passing.push_back(reason.name());
   }
   const Json next = {{"tables", opened.tables},

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "query/reuse/leaf_scanner.h"
 #include "query/reuse/merge_tree.h"
 #include "query/reuse/store.h"
@@ -62,7 +63,7 @@ class MergeRun {
   std::atomic<size_t> leaves_taken_ = 0;
   std::atomic<uint64_t> bytes_held_ = 0;
   std::atomic<bool> given_up_ = false;
-  std::mutex turn_;  // In a series, held by the thread that is taking a leaf's row groups.
+  Mutex turn_;  // In a series, held by the thread that is taking a leaf's row groups.
 };
 
 }  // namespace lacuna::query
