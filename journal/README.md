@@ -30,6 +30,7 @@ now.
   [what a synced table must remember](sync-state.md)
 - [Channels: each row once, from a writer that stays connected](channels.md), and [the day's tail](days-tail.md)
 - [Marks, upserts and deletions by key](marks.md), and [reading a file that has marks](reading-marks.md)
+- [An attempt at keeping corrected rows in place](corrected-rows-in-place.md)
 - [Sharing a first sync among machines](sharing-a-sync.md)
 
 ## Origins
@@ -92,6 +93,7 @@ now.
 - [Pruning](pruning.md)
 - [Nanoseconds](nanoseconds.md)
 - [Ties in an ASOF join](asof-ties.md), and [the order of rows in a window](window-order.md)
+- [Deriving the order of rows once](order-derived-once.md)
 - [Malformed pages, and a worker's limits](untrusted-pages.md)
 - [Building DuckDB with patches](engine-patches.md)
 - [Workers](workers.md), which replaced [the first memory cap](memory-cap.md)
@@ -126,6 +128,7 @@ now.
 - [An independent record of losing a site](losing-a-site.md)
 - [Promises that had no test](untested-promises.md)
 - [A second reading of loosened tests and caveats](second-reading.md)
+- [Promises that 0.4.0 weakened](weakened-promises.md)
 - [ThreadSanitizer beside the engine](sanitizers.md)
 - [The time that CI takes](ci-time.md)
 

@@ -8,12 +8,17 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 
 - [A refusal's advice brought deleted rows back](publishing/advised-flag-brings-rows-back.md)
 - [Two clear commands were refused after a compaction](publishing/after-a-compaction.md)
+- [A backup went in beside its file's correction](publishing/backup-goes-in-beside-correction.md)
 - [`--base` repeated a credential](publishing/base-repeats-credential.md)
 - [A month was taken for a minute](publishing/capital-m.md)
+- [A change undid commits that it had not seen](publishing/change-without-a-basis.md)
 - [A changed file went in beside its old self from another base](publishing/changed-file-from-another-base.md)
+- [`changes_since` misread columns that had been started or read anew](publishing/changes-across-new-columns.md)
 - [A compaction carried hours past a sorted day's pieces](publishing/compaction-passes-sorted-pieces.md)
+- [A compaction changed the order of rows](publishing/compaction-reorders-rows.md)
 - [`--delete-where` ignored the end of its condition](publishing/condition-loses-its-tail.md)
 - [`--delete-where` cut a time of nine digits](publishing/condition-rounds-a-time.md)
+- [Lacuna believed its own entries in another writer's file](publishing/copied-entries-are-believed.md)
 - [A copy of old bytes went in beside a correction with another name or load time](publishing/copy-beside-any-correction.md)
 - [A copy of old bytes goes in beside a correction with later times](publishing/copy-beside-later-correction.md)
 - [The later files of a correction went to the table's end](publishing/correction-in-several-files.md)
@@ -27,13 +32,24 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An hour that is always empty stopped a nightly archive](publishing/empty-hour-stops-archive.md)
 - [An empty value passed for the default](publishing/empty-value-taken-for-default.md)
 - [`--flag=` took the next word for its value](publishing/empty-value-takes-next-word.md)
+- [A copy by exports doubled rows whose files had ended](publishing/export-forgets-ended-files.md)
+- [A table that took an export misjudged folders](publishing/export-loses-a-folders-meaning.md)
+- [Flaws in the fixes for moved and gone rows](publishing/fixes-of-moved-rows-went-wrong.md)
 - [`--remove` took out only a part of a partition](publishing/folder-removed-in-part.md)
 - [A publish failed if the head that it had read expired](publishing/freed-head-fails-publish.md)
 - [A guarded correction was refused for another hour's old file](publishing/guarded-correction-after-resort.md)
+- [A folder's job undid a rollback](publishing/job-undoes-rollback.md)
+- [The judge guessed what a folder's files were for](publishing/judge-guesses.md)
+- [A list of keys ignored its folder](publishing/key-list-ignores-its-folder.md)
+- [An upsert read its keys with other types than its commit](publishing/keys-read-with-other-types.md)
+- [A list of keys in CSV was read too leniently](publishing/lenient-key-lists.md)
 - [A waiting list went into other columns after a rollback or `--replace-all`](publishing/list-misses-passed-name.md)
 - [A staged list was refused after a second rollback](publishing/list-refused-after-second-rollback.md)
 - [Live tables changed order, and writers left rows behind](publishing/live-tables-and-writers.md)
+- [A mend treated old files as new](publishing/mend-was-a-fresh-publish.md)
+- [A merge made pandas' index fit again](publishing/merge-revives-an-index.md)
 - [A merged empty hour stopped `--delete-where` from replacing its day](publishing/merged-empty-hour-blocks-replacement.md)
+- [A correction that was moved was applied again](publishing/moved-correction-applied-again.md)
 - [A removed file stopped a job once its folder had moved](publishing/moved-folder-stops-job.md)
 - [A named file lost its folder's value](publishing/named-file-loses-folder.md)
 - [A new day with a late row went to the table's start](publishing/new-day-goes-first.md)
@@ -46,6 +62,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Bugs that are still open in publishing](publishing/open-in-publishing.md)
 - [An overwritten partition kept files that were named from within it](publishing/overwrite-misses-deeper-names.md)
 - [Files lost their places after a re-sort, or in a rewrite of several days](publishing/places-after-a-re-sort.md)
+- [`--prefix` missed merged rows](publishing/prefix-misses-merged-rows.md)
 - [Publishing a damaged file again mended nothing](publishing/publishing-again-mends-nothing.md)
 - [The list of an hour that changed nothing was taken beside a fresh one](publishing/quiet-hours-list.md)
 - [A lost commit's files were freed because a rejected version had its number](publishing/rejected-by-number.md)
@@ -58,21 +75,28 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A job could not replace an unchanged file that had been re-sorted](publishing/resorted-file-stops-job.md)
 - [A retried rollback landed twice](publishing/retried-rollback-lands-twice.md)
 - [A retry misjudged what later commits had done](publishing/retry-and-later-commits.md)
+- [A retry's identity depended on the table](publishing/retry-goes-by-the-table.md)
 - [The retry of a deletion that also dropped or renamed its column failed](publishing/retry-of-deletion-with-column-edit.md)
 - [A retry was refused after a compaction and any deletion](publishing/retry-refused-for-other-deletion.md)
 - [A retry undid a correction](publishing/retry-undoes-correction.md)
 - [A rewritten file was left out, though its rows were gone](publishing/rewritten-input-left-out.md)
+- [A rollback took out batches that it had not seen](publishing/rollback-takes-unseen-batches.md)
 - [A copy by exports kept a correction that its source had rolled back](publishing/rolled-back-correction-in-copy.md)
 - [A deletion that was rolled back stayed in a copy by exports](publishing/rolled-back-deletion-missing-from-copy.md)
+- [A name or folder missed the rows that had moved out of it](publishing/scope-misses-moved-rows.md)
 - [Files below `sym=A/raw` and `sym=B/raw` lost their symbols](publishing/second-value-above-is-lost.md)
+- [A table's order passed to another column](publishing/sort-key-passes-on.md)
+- [A sort key saw null for a folder's value](publishing/sort-key-without-folder-value.md)
 - [A staged deletion took other rows once a column's name had passed on](publishing/staged-option-meets-another-column.md)
 - [A staged list lost or outlived its options](publishing/staged-options-lost.md)
 - [A waiting list gave a dropped column's values to its successor](publishing/staged-values-in-new-column.md)
 - [A change was taken for already done](publishing/taken-for-done.md)
 - [Undoing a correction that lay beside its original leaves neither](publishing/undone-correction-from-its-folder.md)
 - [Undoing a correction from a folder left neither file](publishing/undone-correction-leaves-gap.md)
+- [A table came back from a drop with another's settings](publishing/undone-drop-changes-expiry.md)
 - [Undoing merged corrections, or one by a deletion, emptied the table](publishing/undone-merged-corrections.md)
 - [A folder doubled a merged file of 0.2.0's export, in a table without times](publishing/untold-merge-without-times.md)
+- [An upsert lost or withheld values](publishing/upsert-misses-values.md)
 - [A used id swallowed another change](publishing/used-id-swallows-change.md)
 - [A window without times kept its old day](publishing/window-after-a-backfill.md)
 - [A window kept a corrected file, and a job stopped after an expiry](publishing/window-keeps-corrected-file.md)
@@ -144,38 +168,69 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A rewrite undid the rollback of a dropped column, or a folder's new type](exports/rewrite-undoes-column-remedy.md)
 - [The second of two equal exported files was left out](exports/second-equal-export-left-out.md)
 - [Some files of a whole export hid or doubled rows](exports/some-files-of-an-export.md)
+- [A stopped export read as fewer rows](exports/stopped-export-read-as-fewer-rows.md)
 
 ## Syncing
 
 - [A bucket folder with only a README emptied the table](sync/bucket-with-only-a-readme.md)
+- [A catalog's own address was ignored](sync/catalogs-address-was-ignored.md)
+- [Files behind a Delta checkpoint came in the order of their clocks](sync/checkpoint-lost-the-order.md)
 - [`sync` missed a correction of equal size within one second](sync/correction-in-the-same-second.md)
 - [Deeply nested JSON crashed a sync](sync/deep-metadata-json.md)
 - [A deleted row at the source moved its file to the table's end](sync/deletion-vector-moves-file.md)
+- [An older deletion vector was applied to a file that was added again](sync/delta-file-was-live-twice.md)
 - [A Delta log that was left over hid an Iceberg table](sync/delta-log-hides-iceberg.md)
 - [An S3 error without an XML element crashed the program](sync/empty-xml-error-crashes.md)
 - [A folder replaced by its table's export made a version at every sync](sync/export-synced-again.md)
 - [An export of an Iceberg table's copy was refused as an Iceberg table](sync/export-taken-for-iceberg.md)
+- [A file that was replaced by hand passed for the source's](sync/file-replaced-by-hand-stayed.md)
 - [A synced folder's table kept a column after its last file had gone](sync/folder-keeps-column.md)
 - [A synced folder's copy needed `--take-over`, and its column stayed `DOUBLE`](sync/folder-state-not-recorded.md)
+- [A sync deleted rows that a writer had confirmed](sync/foreign-rows-were-deleted.md)
 - [A sync took half a copy for its source](sync/half-a-copy-taken-over.md)
 - [An Iceberg default read as null in a file with none of today's columns](sync/iceberg-default-lost.md)
 - [Iceberg's name mapping was matched without regard to case](sync/iceberg-mapping-case.md)
 - [A link in a synced folder doubled rows](sync/link-doubles-synced-rows.md)
 - [A file that moved during a listing was lost or doubled](sync/listing-not-whole.md)
 - [A file that was moved in a synced folder gave its values to another column](sync/moved-file-changes-column.md)
+- [A new file can take the place of one that changes or leaves](sync/new-file-went-first.md)
 - [`part-10` went before `part-2`, and an ASOF join took the wrong quote](sync/numbered-files-lose-their-order.md)
+- [A correction of equal size went unseen on a server without ETags](sync/object-without-a-tag-stayed-old.md)
+- [`publish` put objects after local files that were given later](sync/objects-went-after-local-files.md)
+- [A second sync of an unchanged folder removed 83 of 1,800 files](sync/ranges-of-a-listing-lost-files.md)
+- [A folder's column stayed null after `--add-column`](sync/restored-column-stayed-null.md)
 - [S3: roles were ignored, errors misjudged, and a lost reply failed a backup](sync/s3-roles-and-errors.md)
 - [A sort key that the source renamed or dropped broke a sync](sync/sort-key-changed-at-source.md)
+- [An equality delete that applied to no file stopped a sync](sync/spent-equality-delete-stopped-a-sync.md)
 - [An Iceberg hint that was one commit behind was believed](sync/stale-iceberg-hint.md)
 - [Sync stopped for good after 1,000 merges of one file](sync/sync-after-many-merges.md)
 - [A sync turned a column to null when the source narrowed it again](sync/sync-empties-narrowed-column.md)
 - [A synced folder kept the files that 0.2.0 had misread](sync/sync-keeps-misread-files.md)
 - [A sync lost the values of folders at or above its source](sync/sync-loses-folder-value.md)
 - [A sync put merged files back in the source's order](sync/sync-reorders-merged-files.md)
+- [A take-over kept the value of an equal file's old folder](sync/take-over-kept-a-folders-value.md)
+- [A folder that took over from Delta read `007` as 7](sync/take-over-kept-a-partitions-type.md)
+- [A deletion gave a poller the file's other rows as new](sync/thinned-file-counted-as-new.md)
 - [A log that could not be examined was taken for none](sync/unreadable-log-is-no-log.md)
+- [A user-defined type was called damage](sync/user-defined-type-was-called-damaged.md)
 - [`sync --watch` sometimes died of SIGTERM in place of exiting 0](sync/watch-dies-of-sigterm.md)
 - [A watch renamed columns at every round](sync/watch-renames-again.md)
 - [`sync --watch` reported a standing fault again and again](sync/watch-repeats-fault.md)
+
+## Feeds
+
+- [A dict of dicts was committed as its row labels](feeds/dict-of-dicts-gave-labels.md)
+- [A channel without an offset printed 0](feeds/no-offset-was-printed-as-0.md)
+- [NumPy's bytes were cut at a zero](feeds/numpy-texts-were-cut.md)
+- [An offset passed a refused batch](feeds/offset-passed-a-bad-batch.md)
+- [A program exited with 0 though its last flush failed](feeds/open-writer-exited-with-0.md)
+- [Opening a channel failed at once on full origins](feeds/opening-did-not-wait-for-room.md)
+- [`feed` lost a named index without gaps](feeds/range-index-was-lost.md)
+- [Reading an offset made a table's versions expire](feeds/reading-an-offset-changed-the-table.md)
+- [A batch without an offset added its rows to the source's](feeds/rows-were-added-to-an-offset.md)
+- [`schema` printed the raw records of channels](feeds/schema-printed-raw-properties.md)
+- [A writer that had lost its channel committed after `--forget`](feeds/shut-out-writer-came-back.md)
+- [A writer dropped an index of times that had no name](feeds/unnamed-index-was-dropped.md)
 
 ## Backups
 
@@ -185,6 +240,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A backup fell behind on a dropped table, and did not verify it](backup/backup-of-dropped-tables.md)
 - [A backup within a drop's grace lacked the dropped table](backup/backup-skips-dropped-table.md)
 - [A backup exited 0 without a file](backup/backup-without-a-file.md)
+- [One damaged blob stopped the backup and restore of every table](backup/damage-stopped-every-table.md)
 - [A partner that was dropped for good held up a whole restore](backup/dropped-partner-blocks-restore.md)
 - [A late request of one backup could harm a later one](backup/late-delete-in-bucket.md)
 - [A backup by a certificate for one table could restore half of a commit](backup/limited-backup-half-a-commit.md)
@@ -195,6 +251,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A restore did not mend a tier that had expired versions, and gave advice that failed](backup/restore-does-not-mend.md)
 - [An origin of 0.1.2 showed a part of a restore](backup/restore-during-upgrade.md)
 - [A restore forgot joint commits, retries and which table an id belonged to](backup/restore-forgot-state.md)
+- [A restore went on as if nothing had been lost](backup/restore-left-no-trace-of-the-loss.md)
 - [A restore did not put back the files of a tagged version](backup/restore-mends-only-latest.md)
 - [A restore of many tags could never be confirmed](backup/restore-not-confirmed.md)
 - [A restore exited 0 and restored nothing](backup/restore-said-done.md)
@@ -208,23 +265,31 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A tier whose addresses all changed never recovered](origins/all-origins-moved.md)
 - [One bad byte in one ledger failed queries and stopped repair](origins/bad-ledger-record.md)
 - [A recovery parsed the whole catalog again after every lost race](origins/catalog-parsed-again.md)
+- [The checker's own gate caused outages of the bucket](origins/checkers-gate-starved.md)
+- [An expiry left a staged file with one copy](origins/claim-leased-one-copy.md)
 - [A lost expiry overruled a later tag](origins/clock-ordered-retention.md)
 - [A wrong clock freed a dropped table](origins/clocks-freed-data.md)
 - [Every command logged a revocation](origins/commands-log-revocations.md)
 - [Commands waited for origins that the tier knew to be sick](origins/commands-waited-for-a-sick-site.md)
 - [A commit was shown before its own time](origins/commit-shown-before-its-time.md)
+- [A batch that a crash cut short kept a dropped table](origins/cut-batch-kept-a-dropped-table.md)
 - [A publish hung if its connection died behind a proxy](origins/dead-connection-behind-proxy.md)
 - [The recipe for a dead machine spoilt that for a lost catalog](origins/dead-machine-recipe.md)
+- [A dead origin kept its vote](origins/dead-origin-kept-its-vote.md)
 - [A drop took a wrong clock's date just after an origin came back](origins/drop-dated-in-a-tie.md)
 - [A second drop erased the record of an interrupted one](origins/drop-erases-record-of-another.md)
 - [A returning version undid a drop for good, and had lost its files](origins/drop-undone-by-lost-undo.md)
 - [A backup gave a dropped table the marks of the backup before](origins/dropped-table-loses-its-keep.md)
 - [An empty origin was shown as `ok`, with nothing missing](origins/empty-origin-shown-ok.md)
 - [Long histories outgrew etcd and the reader of a backup](origins/entries-too-large.md)
+- [Erased rows stayed in an origin's cache](origins/erased-rows-stayed-in-the-cache.md)
 - [etcd kept a revoked origin's open connections](origins/etcd-keeps-revoked-connections.md)
 - [`expire` could not make room on a disk with no byte left](origins/expiry-on-full-disks.md)
 - [A forgotten majority can offer an old version](origins/forgotten-majority.md)
+- [A forgotten origin vouched from an etcd that was left behind](origins/forgotten-origin-vouched.md)
+- [A full origin never caught up, and so freed nothing](origins/full-origin-never-caught-up.md)
 - [A full origin refused queries of a time, and could not remove a tag](origins/full-origin-refuses-times-and-tags.md)
+- [A tier that had just grown confirmed a version on one copy](origins/grown-tier-confirmed-on-one-copy.md)
 - [One bad byte lost every table as a lone origin became a tier](origins/growth-ignored-catalog.md)
 - [An origin cut an idle connection after 20 seconds](origins/idle-connection-cut.md)
 - [`--keep-last` counted the versions of a table that was gone](origins/keep-last-counted-dropped.md)
@@ -236,16 +301,21 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A publish to a lone origin with a hung disk waited for half an hour](origins/lone-origin-hung-disk.md)
 - [Latest queries were refused while etcd's leader had a lossy link](origins/lossy-leader.md)
 - [A lost commit's files were freed as abandoned](origins/lost-commit-swept.md)
+- [A merger decoded publishers' files with the origin's key](origins/merger-had-no-sandbox.md)
 - [One table's missing records stopped listings and joins](origins/missing-records-stopped-listing.md)
 - [One table's missing records stopped the tier](origins/missing-records-stopped-tier.md)
 - [A drop could not be undone through an origin of 0.2.0](origins/new-drop-stalls-old-origins.md)
 - [A number that was read again stayed unknown offline](origins/number-forgotten.md)
+- [Objects were deleted under another tier](origins/objects-deleted-under-another-tier.md)
 - [A forgotten origin that returned on 0.2.0 could undo a drop](origins/old-forgotten-origin-undoes-drop.md)
+- [An older authority undid revocations, and two grants were not what they said](origins/older-authority-undid-revocations.md)
 - [One wrong clock settled tomorrow, or ended a grace](origins/one-clock-alone.md)
 - [Drops and undos were known again only on their own machine](origins/open-in-drops.md)
 - [An origin that reached no other origin failed publishes](origins/origin-cut-from-origins.md)
 - [One origin's dead or hung disk stopped everyone](origins/origin-with-sick-disk.md)
+- [An origin without etcd was counted on](origins/origin-without-etcd-was-counted-on.md)
 - [Publishes failed just after origins or etcd had come back](origins/origins-just-back.md)
+- [A bucket's outage and a loss were taken for each other](origins/outage-and-loss-were-confused.md)
 - [A plain drop shortened a longer grace](origins/plain-drop-shortens-grace.md)
 - [`cluster plan` let two nodes listen on one port](origins/plan-port-twice.md)
 - [Any publish overruled a `keep` or a drop that was away with a forgotten origin](origins/publish-overrules-lost-keep.md)
@@ -258,19 +328,27 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [`resolve` could not choose the side without a new table](origins/resolve-without-a-table.md)
 - [A member of etcd that had restarted was shown as down](origins/restarted-member-shown-down.md)
 - [One of three origins dropped its copies as it retired](origins/retirement-drops-third-copy.md)
+- [Retiring never ended](origins/retiring-never-ended.md)
 - [A retried drop took the table that a job had made since](origins/retried-drop-takes-next-table.md)
 - [A retried undo advised a rollback that lost an hour](origins/retried-undo-advises-rollback.md)
 - [A retried undo took a later drop](origins/retried-undo-takes-later-drop.md)
 - [A returning origin showed half a commit, undid a drop, or lost its commits](origins/returning-histories.md)
 - [A revoked origin still got new files, and vouched for the latest](origins/revoked-origin-trusted.md)
+- [Room was promised twice, and a full disk made none](origins/room-was-promised-twice.md)
+- [The scrub found damage late](origins/scrub-found-damage-late.md)
 - [A second drop exited 0 without its longer grace](origins/second-drop-keeps-shorter-grace.md)
 - [A second `head` of a lazy Polars frame replaced the first](origins/second-head-replaces-the-first.md)
 - [A command whose version had returned was taken for its own retry](origins/seen-marks-lost-in-merge.md)
+- [Settling a time went by the clocks alone](origins/settling-went-by-the-clocks.md)
 - [Sick disks held up backups, sweeps and an upgraded origin](origins/sick-disks-block-reads.md)
+- [A silent connection between origins hung a commit](origins/silent-connection-hung-a-commit.md)
+- [A slow, steady bucket was refused](origins/slow-bucket-was-refused.md)
 - [A power cut could leave a failed publish's files on a host](origins/spread-list-after-its-files.md)
+- [A stale stub hid a sound object](origins/stale-stub-hid-a-sound-object.md)
 - [Latest queries were refused while etcd stalled and an origin was down](origins/stall-with-an-origin-down.md)
 - [`cluster status` still listed an origin that `recover --without` had dropped](origins/status-after-recover.md)
 - [cluster status named tables to any certificate](origins/status-names-tables.md)
+- [Steady use filled etcd](origins/steady-use-filled-etcd.md)
 - [A pin kept what a tag had meant in a discarded history](origins/tag-outlives-its-history.md)
 - [A file with three damaged copies was never mended](origins/three-damaged-copies.md)
 - [Hosts were refused while others held the origins' turns](origins/turns-held-for-long.md)
@@ -283,6 +361,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 
 - [A long answer was cut if its own chunks had the room for its spill](hosts/answer-cut-by-own-chunks.md)
 - [A large answer waited 10 s for itself](hosts/answer-waited-for-itself.md)
+- [Appended rows came out of order, or as a correction, after a new column](hosts/appends-out-of-order-after-new-column.md)
 - [CSV passed for whole after kill -9](hosts/csv-after-kill.md)
 - [A null and an empty text were the same in CSV of one column](hosts/csv-null-and-empty.md)
 - [A host with peers and no origin went on serving a revoked host](hosts/cut-off-host-serves-outcast.md)
@@ -298,6 +377,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A failed publish's chunks, and a dropped table's results, stayed on hosts](hosts/leftovers-on-hosts.md)
 - [What earlier queries had left in a worker refused one that fits](hosts/leftovers-refuse-a-query.md)
 - [Logins that differed only in case shared pins](hosts/logins-share-pins.md)
+- [Versions were compared by number, and only floors were checked](hosts/names-outlived-their-history.md)
 - [An offline host evicted for a spill](hosts/offline-spill-evicts.md)
 - [An old accept-history covered a later loss](hosts/old-acceptance.md)
 - [An answer waited for room after its last look at the floor](hosts/old-answer-waits-for-room.md)
@@ -317,15 +397,19 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A pin could have a name that reads as a version](hosts/pin-named-like-a-version.md)
 - [A pin outlasted its chunks](hosts/pin-not-refilled.md)
 - [A pin's name came to mean a version that a fetch only compared with](hosts/pin-takes-compared-versions.md)
+- [A pin turned a hole into no rows](hosts/pin-turned-a-hole-into-no-rows.md)
 - [A join with a pin waited twice, and a pin did not learn of later tags](hosts/pin-waits-twice.md)
 - [A pin of a dropped table cost every other table its kept results](hosts/pinned-drop-erases-results.md)
 - [A pinned maximum was refused offline](hosts/pinned-maximum-refused.md)
+- [Open bugs of pins and of room in the budget](hosts/pins-and-room-left-open.md)
 - [A pin named `week` moved the pin `Week`](hosts/pins-differ-in-case.md)
+- [A pin kept, and mended, the footers of every column](hosts/pins-kept-every-column.md)
 - [Two fetches at once made pins whose names differed only in case](hosts/pins-race-for-a-spelling.md)
 - [A query could wait for its metadata for ever](hosts/query-waits-for-metadata.md)
 - [A query waited for the room that its own spill had](hosts/query-waits-for-own-spill.md)
 - [On a full disk, a refused query made a pin unreadable](hosts/refusal-breaks-pin-on-full-disk.md)
 - [A refused query evicted what was held](hosts/refusal-evicts.md)
+- [Refusals came late, or for the wrong wait](hosts/refusals-came-late.md)
 - [Two refusals did not name their cause](hosts/refusals-hid-their-cause.md)
 - [A query that started again was refused for twice its size](hosts/rerun-counts-fetch-twice.md)
 - [A query that fits alone was refused beside others](hosts/rerun-crowded-out-again.md)
@@ -335,6 +419,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [rows_since reported an expiry as a loss](hosts/rows-since-not-here.md)
 - [`rows_since` repeated whole files after a rollback past a merge](hosts/rows-since-repeats-merged-neighbours.md)
 - [Some forms of SHOW left out views](hosts/show-without-views.md)
+- [A bad sector, a full btrfs or a lack of inodes stopped a host](hosts/sick-disks-stopped-hosts.md)
 - [A follower erased committed chunks](hosts/skipped-version-erases-spread.md)
 - [A slow origin made a tag or a number give another version](hosts/slow-origin-changes-name.md)
 - [A slow query undid `accept-history`](hosts/slow-query-undoes-acceptance.md)
@@ -343,12 +428,15 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A spill took the host past its disk budget](hosts/spill-passes-budget.md)
 - [Clients that never stopped reading were refused](hosts/steady-readers-refused.md)
 - [A host that was stopped could not start on a disk with no free inode](hosts/stopped-host-needs-a-new-file.md)
+- [A subscription's rows were out of order after a compaction and a deletion](hosts/subscription-out-of-order-after-deletion.md)
 - [A pin that was named like a tag of one table showed half of a commit](hosts/tag-named-pin-torn.md)
 - [A limit on threads was blamed on the query](hosts/thread-limit-blamed-on-query.md)
 - [A query of a time before a drop read the view that took the table's name](hosts/time-before-drop-reads-view.md)
 - [With a short timeout, a pin was never answered while the origins were silent](hosts/timeout-hides-silence.md)
 - [A reply that named 1,000 tables could not be read](hosts/too-many-versions-for-a-header.md)
+- [Smaller promises of a host](hosts/uncounted-memory-and-lost-notices.md)
 - [lag and POSITIONAL JOIN went wrong after a short batch](hosts/uneven-batches.md)
+- [The top rows of a union could need other chunks when repeated](hosts/union-top-needs-other-chunks.md)
 - [`backup --verify` mended a file under a name that the restore did not read](hosts/verify-mends-other-name.md)
 - [Setting the clock back lengthened timeouts](hosts/waits-on-wall-clock.md)
 - [Workers together passed the memory limit](hosts/workers-pass-memory-limit.md)
@@ -357,44 +445,74 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 ## SQL
 
 - [ALL of a null list was true](sql/all-of-a-null-list.md)
+- [`arg_max_null` took the last tie](sql/arg-max-null-takes-last-tie.md)
+- [`arg_max` over a whole partition took any tie](sql/arg-max-over-partition.md)
 - [`ARRAY(SELECT ... ORDER BY x)` sorted by the table's `x`](sql/array-sorted-by-the-column.md)
+- [`ARRAY(SELECT ...)` and `list` were not in the table's order](sql/array-subquery-is-shuffled.md)
 - [The wrong condition chose the row of an ASOF join](sql/asof-condition.md)
 - [A correlated ASOF join mixed its outer rows](sql/asof-in-lateral.md)
 - [An ASOF join since midnight took the day's first quote](sql/asof-since-midnight.md)
+- [An ASOF span looked ahead if a subquery computed its start](sql/asof-span-from-subquery.md)
 - [The example bars closed on the first of tied trades](sql/bars-close-on-a-tie.md)
 - [Samples came from the first rows](sql/biased-samples.md)
+- [A cast was lifted out of `try` and `CASE`](sql/cast-lifted-out-of-try.md)
+- [A cast to seconds rounded into the next day](sql/cast-to-seconds-rounds.md)
 - [Two checks against rounding refused sound queries](sql/checks-that-refused-too-much.md)
 - [OFFSET after parentheses ran before the LIMIT in them](sql/clauses-after-parentheses.md)
+- [`COLUMNS` of names from `q.*` took another table's column](sql/columns-list-takes-other-table.md)
 - [A subquery on a correlated CTE failed, or saw other rows](sql/correlated-cte.md)
 - [A correlated LIMIT lost the order of its input](sql/correlated-order.md)
+- [A correlated LIMIT forgot its order](sql/correlated-top-loses-order.md)
 - [A correlated ROLLUP lost the total of an outer row without matches](sql/correlated-totals.md)
+- [`count(t.*)` counted rows that had no match](sql/count-of-star-counts-unmatched.md)
 - [A materialized CTE lost the table's order](sql/cte-row-order.md)
 - [date(?) did not cut its text, and a lambda did](sql/cuts-in-lambdas-and-date.md)
 - [Days were miscounted where clocks change at midnight](sql/days-without-midnight.md)
 - [Decimals lost digits in silence](sql/decimals-lose-digits.md)
 - [Deeply nested JSON crashed a query](sql/deep-json-crash.md)
+- [`list(DISTINCT x)` ignored its subquery's order](sql/distinct-list-ignores-order.md)
+- [DISTINCT ON with an order did not spill](sql/distinct-on-does-not-spill.md)
 - [A macro drew anew from a view, and refused some sound draws](sql/draws-in-views.md)
+- [`ema` ran over its values in rising order](sql/ema-of-shared-bars.md)
 - [count(*) gave one row for two empty grouping sets](sql/empty-grouping-sets.md)
 - [A month less a microsecond ended up to three days early](sql/end-of-month.md)
 - [A month was taken for 30 days, and 0.0 for -0.0](sql/equal-is-not-same.md)
 - [Functions failed on rows that they were kept from, and TRY gave garbage](sql/failures-of-other-rows.md)
+- [One far date made a function fail for every row](sql/far-date-fails-other-rows.md)
 - [fill and a window function's own order were wrong](sql/fill-and-own-order.md)
+- [`fill` took minutes over a weekend of seconds](sql/fill-of-long-gap.md)
+- [`fill` rounded nanoseconds](sql/fill-rounds-nanoseconds.md)
+- [`fill` wrapped round on a falling unsigned column](sql/fill-wraps.md)
 - [FILTER did not keep a row from an aggregate's argument](sql/filter-guards-nothing.md)
+- [A sum of floats varied if its column did not fit the disk](sql/float-sum-varies-past-the-budget.md)
 - [Times in a macro's default or a PIVOT list lost their zone and digits](sql/folded-literals.md)
 - [A window frame far ahead had every row](sql/frame-overflow.md)
+- [Four functions were wrong at an edge](sql/functions-at-edges.md)
 - [GROUP BY ALL took a random key for a constant](sql/group-by-all-with-chance.md)
 - [Groups and columns were bound to the wrong items](sql/groups-and-select-list.md)
 - [Open: a condition that the scan can't test does not guard one that it can](sql/guard-outside-the-scan.md)
 - [`HAVING` applied a key's expression twice](sql/having-applies-key-twice.md)
+- [The hidden column `_file` took the place of other names](sql/hidden-column-takes-a-name.md)
+- [`INTERVAL (x) HOUR` dropped a fraction](sql/interval-drops-fraction.md)
+- [A CTE on a join's right side decided its ties](sql/joined-cte-takes-over-ties.md)
+- [A joined `LIMIT` took rows of a later part of a union](sql/joined-limit-takes-later-part.md)
+- [Groups from partials did not decide ties](sql/joined-partials-lose-group-order.md)
 - [JSON numbers with a fraction lost digits](sql/json-digits.md)
+- [A list of JSON with a null was not JSON](sql/json-list-with-null.md)
+- [JSON ignored the query's zone for microseconds](sql/json-time-ignores-zone.md)
+- [`OVER ()` took a join's rows as threads gave them](sql/keyless-window-over-join.md)
 - [Three fixes refused what 0.2.0 answered](sql/keys-and-halves-refused.md)
 - [A large OFFSET ran out of memory](sql/large-offset.md)
 - [A lateral ASOF join gave every earlier row](sql/lateral-asof-join.md)
+- [`lead` lost the rows of a `LIMIT`](sql/lead-lost-rows-of-limit.md)
+- [`lead` took ties backwards when memory was short](sql/lead-turns-ties-round.md)
 - [lead wrote past the end of a vector](sql/lead-writes-past-its-vector.md)
 - [After a null list, ALL and ANY took later lists for null](sql/list-after-null.md)
 - [list_select crashed on empty lists](sql/list-select.md)
+- [An IN list of five values shuffled rows](sql/long-in-list-shuffles-rows.md)
 - [Some queries with a long IN list failed as engine_bug](sql/long-in-lists.md)
 - [A macro's argument bound to a column inside the macro](sql/macro-arguments.md)
+- [A macro counted its own rows for the caller's](sql/macro-captures-count.md)
 - [A macro's CTE and a table of the same name were taken for each other](sql/macro-cte-captures-table.md)
 - [The mean of intervals was too large](sql/mean-of-intervals.md)
 - [The kurtosis of ordinary prices was nonsense](sql/moments-of-prices.md)
@@ -404,34 +522,54 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Five names and quoted numbers meant something else](sql/names-and-quoted-numbers.md)
 - [The names of a built-in function's arguments were ignored](sql/names-of-arguments-ignored.md)
 - [Local nanoseconds were compared with instants by the wall clock](sql/nanoseconds-by-the-wall-clock.md)
+- [The parts of a nested `UNION ALL` came out of turn](sql/nested-union-out-of-turn.md)
 - [A `WITH` inside a CTE was applied twice](sql/nested-with-applied-twice.md)
+- [An expression failed on the rows before an OFFSET](sql/offset-feeds-nulls.md)
 - [Some zones were an hour off since the autumn of 2026](sql/old-zone-rules.md)
 - [Outer ASOF and range joins turned values into nulls](sql/outer-join-stale-nulls.md)
+- [An excluded outlier wrapped a bound, and pruning lost rows](sql/outlier-wraps-bounds.md)
+- [Partials broke ties by the large table](sql/partials-ignore-join-order.md)
 - [A macro drew its random argument anew for each use](sql/pasted-draws.md)
 - [PIVOT dropped a FILTER, and mixed up columns of one name](sql/pivot-filter-and-names.md)
 - [A PIVOT searched its list for each row](sql/pivot-searched-its-list.md)
 - [A value that a PIVOT listed twice counted only in its first column](sql/pivot-value-twice.md)
+- [Ties went by value after a POSITIONAL JOIN](sql/positional-join-ties-go-by-value.md)
+- [`prevailing` gave no row for a window that holds no time](sql/prevailing-misses-empty-window.md)
 - [A product of two quantiles of fine decimals overflowed](sql/product-of-quantiles.md)
 - [Some lateral queries with CTEs failed as engine_bug](sql/projection-maps.md)
 - [A quantile's `DESC` was ignored in three places](sql/quantiles-not-from-the-top.md)
 - [A range join ignored zero bytes at the end of text](sql/range-join-with-nul.md)
+- [A day lost its first hour where midnight comes twice](sql/repeated-midnight.md)
 - [`* REPLACE` over a join left out another table's column](sql/replace-loses-a-column.md)
 - [Two joins damaged the vectors that they reused](sql/reused-vectors.md)
 - [A frame that ends before it starts had a negative count](sql/reversed-frames.md)
+- [Ties went by the left side of a RIGHT JOIN](sql/right-join-ties-go-left.md)
+- [A row with a null passed `NOT IN`](sql/row-in-list-ignores-null.md)
+- [A join or a filter lost the rows of a `LIMIT`](sql/rows-lost-after-limit.md)
 - [One empty series of zoned times emptied the next ones](sql/series-of-instants.md)
 - [A query of many scans had no room beside its own fills](sql/series-refuses-itself.md)
+- [Ties went by value over a shared union](sql/shared-union-ties-go-by-value.md)
 - [Rows that a filter skipped changed those that it kept](sql/skipped-rows.md)
 - [Small gaps: ASOF limits, a function's name, eras and percentiles](sql/small-gaps-in-sql.md)
+- [A sum of floats varied with the type of a join's key](sql/small-key-makes-sums-vary.md)
+- [A subquery's order was forgotten if its key was an interval](sql/sort-by-interval-is-forgotten.md)
 - [A sorted aggregate of many groups did not fit, and crashed its worker](sql/sorted-aggregates-do-not-fit.md)
+- [An aggregate ignored the order of a shared CTE](sql/sorted-cte-loses-order.md)
 - [A join that spilled lost short keys](sql/spilled-join-lost-short-keys.md)
+- [A window join that did not fit in memory tested every pair](sql/spilled-window-join-is-quadratic.md)
 - [Sound SQL that the engine refuses](sql/still-refused.md)
 - [Small faults that sweeps of the engine found](sql/sweeps-of-the-engine.md)
 - [Text was cut to the date or time that it was compared with](sql/text-cut-in-comparisons.md)
+- [Ties went by the optimizer's order of joins](sql/third-table-takes-over-ties.md)
 - [A correlated aggregate of no rows lost its row](sql/totals-of-no-rows.md)
 - [`UNPIVOT` left out rows that were partly null, and failed over a full join](sql/unpivot-loses-rows.md)
 - [Several of the engine's shortcuts changed answers](sql/unsound-shortcuts.md)
+- [A window call's own ORDER BY shuffled ties](sql/window-calls-own-order.md)
 - [A window on two random values had four partitions](sql/window-drawn-keys.md)
 - [OVER () failed now and then](sql/window-empty-input.md)
+- [A window or an unnest hid a subquery's order](sql/window-hides-subquery-order.md)
+- [A window of many small partitions did not spill](sql/window-of-many-partitions-does-not-spill.md)
+- [A window over a LATERAL top row failed beside a subquery](sql/window-over-lateral-limit-fails.md)
 - [A window without keys went by its neighbour's order](sql/window-without-keys.md)
 - [A join gave rows the arrays of other rows](sql/wrong-arrays.md)
 - [Some text became the wrong number or time](sql/wrong-casts.md)
@@ -439,9 +577,17 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Quantiles, rounding and sums were wrong at their edges](sql/wrong-numbers.md)
 - [A zone in one row's text applied to the next rows](sql/zone-outlives-its-row.md)
 - [Arithmetic on zoned times was off by an hour or by days](sql/zoned-arithmetic.md)
+- [A dated text was shifted twice as a `TIMETZ`](sql/zoned-time-shifted-twice.md)
 
 ## The PostgreSQL port
 
+- [A cursor outlasted a rollback to an earlier savepoint](postgres/cursor-outlasted-its-savepoint.md)
+- [`to_char` was answered with the advice `to_hours`](postgres/false-advice.md)
+- [A user over TCP read the private views of the port's owner](postgres/guests-got-the-owners-views.md)
+- [The hour of a sum of spans was 8 for 80](postgres/hours-of-nanosecond-spans.md)
+- [A later cast gave a parameter its type](postgres/later-cast-typed-a-parameter.md)
+- [`current_user` was `duckdb` in long SQL](postgres/long-sql-changed-the-user.md)
+- [A parameter was an integer, and then text](postgres/parameter-had-two-types.md)
 - [On the port, random() was drawn twice](postgres/postgres-draws-twice.md)
 - [On the port, JSON's arrows bound too loosely](postgres/postgres-json-arrows.md)
 - [The PostgreSQL port's limits and codes differed from the manual](postgres/postgres-limits-and-codes.md)
@@ -457,28 +603,55 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Some values had other types on the PostgreSQL port](postgres/postgres-types.md)
 - [A prepared statement kept its old column names](postgres/prepared-column-names.md)
 - [Values went to the wrong `?`](postgres/question-marks-out-of-order.md)
+- [An untyped offset made a frame over `NUMERIC`s compare floats](postgres/range-offset-was-a-float.md)
+- [A removed user still logged in](postgres/removed-user-logged-in.md)
+- [A revoked certificate logged in](postgres/revoked-certificate-logged-in.md)
+- [`:start` undid `REPEATABLE READ`](postgres/start-undid-repeatable-read.md)
+- [SQLAlchemy's `ts + interval` joined two texts](postgres/time-and-span-were-joined.md)
+- [`TRY_CAST` read `numeric` and `float` as narrower types](postgres/try-cast-rounded.md)
 - [Calls were taken for their twins, and `PIVOT` read another CTE](postgres/twins-and-scopes.md)
+- [`string_agg(x, NULL)` over a window was null](postgres/window-string-agg-was-null.md)
 
 ## Python
 
 - [Bugs of the clients that are still open](clients/clients-still-open.md)
+- [A cut stream raised once, and then looked whole](clients/cut-stream-ended-cleanly.md)
+- [A subscription passed a large answer that was then cut](clients/cut-update-never-came-again.md)
+- [DuckDB's filters on a dataset lost NaN and nanoseconds](clients/duckdb-filters-lost-rows.md)
 - [An IntFlag parameter raised RecursionError](clients/flag-parameter.md)
 - [An index that copied a column of another dtype was refused](clients/index-of-another-dtype-was-refused.md)
 - [Python got a real time for an infinite one](clients/infinite-time-in-python.md)
 - [Parameters and users' tables were changed on their way in](clients/inputs-changed.md)
+- [An iterator as a parameter was empty the second time](clients/iterator-parameter-was-used-up.md)
+- [`query_table(?)` read the table that a kept result hid](clients/kept-result-missed-by-a-parameter.md)
+- [A kept sum divided otherwise, and kept JSON became text](clients/kept-results-changed-type.md)
 - [Lists lost their zone in pandas, and a column with a missing text was no parameter](clients/lists-between-pandas-and-the-host.md)
+- [After a restart, `keep` read the table that a kept result had hidden](clients/lost-result-gave-way-to-a-table.md)
+- [Times of day in a list lost their nanoseconds](clients/nested-times-of-day-were-cut.md)
+- [A frame's column `B` gave the values of `b`](clients/own-table-read-a-case-twin.md)
+- [A filter by `pl.datetime` fetched the whole table](clients/polars-datetime-did-not-prune.md)
+- [In Polars, 300 / 1000 was 0](clients/polars-ratio-of-sums-was-zero.md)
 - [A date filter for Polars lost rows](clients/polars-zone-rules.md)
 - [A pool's method that was kept in a variable left the snapshot](clients/pool-method-looked-up-early.md)
 - [Some NumPy and pandas values arrived changed](clients/python-rare-values-changed.md)
 - [Work inside a Python snapshot read another version](clients/python-snapshot-scope.md)
+- [`reader().read_pandas()` rounded ids](clients/readers-frame-rounded-ids.md)
 - [A relativedelta lost its day of the month](clients/relativedelta-lost-its-anchor.md)
 - [Some results lost values in Python and JSON](clients/results-changed-in-clients.md)
+- [A conversion after `self_destruct` crashed Python](clients/self-destruct-crashed-python.md)
+- [The shell took a query for names of versions](clients/shell-skipped-a-statement.md)
 - [Polars' threads and an early process left the snapshot](clients/snapshot-misses-foreign-threads.md)
+- [`:start` made a snapshot read the latest version](clients/start-undid-a-snapshot.md)
+- [A streamed slice from a lazy table's end had extra rows](clients/streamed-slice-had-extra-rows.md)
 - [A streamed slice of two lazy frames ran to the end](clients/streamed-slice-ran-to-the-end.md)
+- [A subscription ended when the origins' bucket was down](clients/subscription-ended-at-bucket-outage.md)
 - [Subscriptions missed rows, repeated them or ended](clients/subscriptions-missed-rows.md)
+- [Threads that shared a result got a part of it](clients/threads-lost-rows.md)
+- [A lazy table of a view said that there was no such table](clients/view-was-said-to-be-missing.md)
 
 ## The tests themselves
 
+- [Tests that had been loosened](testing/loosened-tests-restored.md)
 - [Races in the tests of hosts, and how we looked for them](testing/races-in-tests-of-hosts.md)
 - [A test ran three commands inside the head check's five seconds](testing/test-raced-head-check.md)
 - [Tests raced the origins' upkeep](testing/tests-raced-the-origins-upkeep.md)

@@ -109,5 +109,6 @@ def test_new_tags_and_keeps_leave_the_room_that_an_expiry_needs(cluster, origin,
         line = ("tag", f"n{number}", "t") if command == "tag" else ("keep", "t", 4)
         done = cluster.run(*line, "--origin-wait=0s", check=False)
         assert done.returncode == 0 or "space" in done.stderr or "full" in done.stderr, done.stderr
+        assert done.returncode == 0 or command == "keep" or "disk is full" in done.stderr
     fill(origin)
     cluster.run("expire", "t", "--older-than=0", "--keep-last=1", "--origin-wait=0s")
