@@ -37,7 +37,7 @@ def test_a_subscription_waits_for_the_bucket(bucket, make_cluster):
     publish(cluster, new, "--replace-all")
     wait_until_cold(cluster)
     with started(host, "subscribe", SUM, "--format=json") as subscriber:
-        assert json.loads(subscriber.stdout.readline())["rows"] == sum_of(new)
+        assert json.loads(subscriber.stdout.readline())["answer"]["rows"] == sum_of(new)
         host.pause()
         cluster.run("rollback", "t", 1)
         bucket.gate.down = True
@@ -45,4 +45,4 @@ def test_a_subscription_waits_for_the_bucket(bucket, make_cluster):
         for _ in range(2):
             assert host.query(SUM)["reason"] == "bucket_unreachable"
         bucket.gate.heal()
-        assert json.loads(subscriber.stdout.readline()).get("rows") == sum_of(old)
+        assert json.loads(subscriber.stdout.readline())["answer"]["rows"] == sum_of(old)
