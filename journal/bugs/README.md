@@ -59,6 +59,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Four more ways for a command's folder to bring old rows back](publishing/old-rows-return-from-the-folder.md)
 - [One flag decided for every file](publishing/one-flag-for-all-files.md)
 - [Jobs that gave a folder beside a removal got wrong rows or needless refusals](publishing/open-in-folder-jobs.md)
+- [What a mend still gets wrong](publishing/open-in-mends.md)
 - [Bugs that are still open in publishing](publishing/open-in-publishing.md)
 - [An overwritten partition kept files that were named from within it](publishing/overwrite-misses-deeper-names.md)
 - [Files lost their places after a re-sort, or in a rewrite of several days](publishing/places-after-a-re-sort.md)
