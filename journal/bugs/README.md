@@ -652,6 +652,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 
 ## The tests themselves
 
+- [An idle thread's condition variable was reported as a leak](testing/idle-thread-reported-as-a-leak.md)
 - [Tests that had been loosened](testing/loosened-tests-restored.md)
 - [Races in the tests of hosts, and how we looked for them](testing/races-in-tests-of-hosts.md)
 - [A test ran three commands inside the head check's five seconds](testing/test-raced-head-check.md)
