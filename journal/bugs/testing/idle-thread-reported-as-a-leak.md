@@ -6,7 +6,7 @@
 **Cause.** Not proven. The bytes belong to a local variable of `Executor::Work`, which frees them when it returns, so
 they can't leak. We think that the sanitizer missed the stack of a live thread.
 
-**Fix.** That one allocation, the mutex inside a `condition_variable_any`, is suppressed. An object that holds one is
-still reported if it leaks.
+**What failed.** We suppressed that allocation. An independent reader (a model) showed that this also hides a condition
+variable whose destructor never runs, so the suppression was taken out again.
 
-**Test.** None. It was seen in one run, and not repeated.
+**Still open.** Both tests passed without it at a lower load. A `std::condition_variable` there would allocate nothing.
