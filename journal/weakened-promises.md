@@ -45,6 +45,7 @@ admits a loss, a wrong result or a leak under default settings as a bug. These v
 | 48, 52 | Busy hosts fall behind; `lost` omits filter files | Not tried |
 | 56, 57 | Cut CSV can pass for whole; the port's last digits differ | Not tried |
 | 58 | Polars miscounts, and readers misread an export's folders | Six forms of the source failed to mend Polars. Exports were not tried. |
+| 67 | CSV in a file gains a `'`, and `pandas.read_sql` makes floats | The first keeps text from running in a spreadsheet, and stays. The second was not tried. |
 | 68, 69 | Damage to a user's definitions passes for an edit; staged files outlast a drop | Not tried |
 
 ## No program can tell
