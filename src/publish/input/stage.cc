@@ -252,6 +252,7 @@ class Stager {
               const format::ByteSource& values, bool spread, StagedFile& staged) {
     return ParallelFor(2, 2, [&](size_t task) -> Status {
       if (task == 0) {
+        if (options_.holds_files_back) return {};
         return spread
                    ? UploadForFollowers(table_, sealed.bytes, *sealed.footer, *options_.spreader,
                                         total_bytes_)

@@ -42,6 +42,8 @@ struct StageOptions {
   // Whether the table may have files that an earlier release did not write again.
   bool predates_mending = false;
   bool are_new = false;  // No origin can have them yet, so none is asked.
+  // Only the filters go to the origins, so that they can then be asked whether they have the files.
+  bool holds_files_back = false;
   // Look at every file, rather than stop at the first bad one.
   bool keep_going = false;
   const StagedByName* held = nullptr;  // Files that need not be read, nor uploaded.

@@ -12,27 +12,6 @@ namespace {
 
 using format::Page;
 
-Result<std::vector<bool>> ArePresent(Table& table, const std::vector<net::BlobId>& blobs,
-                                     std::set<std::string>& silent) {
-  const std::string path = std::string(net::kCensusPrefix) + table.name();
-  // Few enough that an origin with a hard disk answers before the next is asked.
-  constexpr size_t kBlobsAtOnce = 1'024;
-  std::vector<bool> present;
-  while (present.size() < blobs.size()) {
-    const auto first = blobs.begin() + std::ssize(present);
-    const std::vector batch(first, first + std::min<ptrdiff_t>(blobs.end() - first, kBlobsAtOnce));
-    LACUNA_ASSIGN(const std::string body, table.tier().Post({}, path, net::EncodeBlobs(batch)));
-    LACUNA_ASSIGN(const auto reply, net::FromJson<net::CensusReply>(body));
-    if (reply.present.size() != batch.size()) {
-      return Fail(Code::kUnavailable, Reason::kBadReply, "an origin's census has {} blobs, not {}",
-                  reply.present.size(), batch.size());
-    }
-    present.insert(present.end(), reply.present.begin(), reply.present.end());
-    silent.insert(reply.silent.begin(), reply.silent.end());
-  }
-  return present;
-}
-
 Result<std::optional<format::Root>> ReadRoot(Table& table, const net::Version& version,
                                              std::set<std::string>& silent) {
   LACUNA_ASSIGN(const std::vector<bool> present,
@@ -90,6 +69,27 @@ Result<std::vector<Damage::Gap>> GapsOf(const std::vector<Page::Child>& lost,
 }
 
 }  // namespace
+
+Result<std::vector<bool>> ArePresent(Table& table, const std::vector<net::BlobId>& blobs,
+                                     std::set<std::string>& silent) {
+  const std::string path = std::string(net::kCensusPrefix) + table.name();
+  // Few enough that an origin with a hard disk answers before the next is asked.
+  constexpr size_t kBlobsAtOnce = 1'024;
+  std::vector<bool> present;
+  while (present.size() < blobs.size()) {
+    const auto first = blobs.begin() + std::ssize(present);
+    const std::vector batch(first, first + std::min<ptrdiff_t>(blobs.end() - first, kBlobsAtOnce));
+    LACUNA_ASSIGN(const std::string body, table.tier().Post({}, path, net::EncodeBlobs(batch)));
+    LACUNA_ASSIGN(const auto reply, net::FromJson<net::CensusReply>(body));
+    if (reply.present.size() != batch.size()) {
+      return Fail(Code::kUnavailable, Reason::kBadReply, "an origin's census has {} blobs, not {}",
+                  reply.present.size(), batch.size());
+    }
+    present.insert(present.end(), reply.present.begin(), reply.present.end());
+    silent.insert(reply.silent.begin(), reply.silent.end());
+  }
+  return present;
+}
 
 uint64_t Damage::NamelessFiles() const {
   uint64_t nameless = 0;

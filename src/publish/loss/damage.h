@@ -37,6 +37,10 @@ struct Damage {
 // Whether a read or a commit may have failed so for want of a lost page.
 bool MayBeLoss(const Error& error);
 
+// Whether some origin has each blob. Adds the origins that did not answer to `silent`.
+Result<std::vector<bool>> ArePresent(Table& table, const std::vector<net::BlobId>& blobs,
+                                     std::set<std::string>& silent);
+
 // Empty if it is lost.
 Result<std::optional<format::Root>> RootIfLeft(Table& table, const net::Version& version);
 

@@ -4,38 +4,50 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
+#include <vector>
 
 #include "format/tree/page.h"
 #include "publish/publish.h"
+#include "publish/rows/sort_order.h"
 
 namespace lacuna::publish {
 
-// What a tree would say of some files if it had no others.
 struct Restaged {
-  std::map<std::string, format::FileEntry> entries;
-  std::map<std::string, format::Page::Name> records;  // With the notes.
-  // Some file's version is gone, so its order and encoding are only a guess.
-  bool guessed = false;
+  Digest published_id;
+  format::FileEntry entry;       // With bounds for the head's columns.
+  format::FileEntry as_written;  // With those for its own version's, if that is left.
+  bool is_sorted = false;
+  bool version_is_gone = false;
 };
 
 // The files of a request. `table` and `workspace` must outlive it.
 class Originals {
  public:
-  // How the table may have differed from its head, in a version that is gone.
+  // By name, the number of the version that took each of some files.
+  using Dates = std::map<std::string, uint64_t>;
+  // How a file may have been stored, where that differs from its version's settings, or from the
+  // head's if that version is gone.
   struct Guess {
-    bool had_no_order = false;
+    std::optional<SortOrder> order;
     bool had_other_encoding = false;
+  };
+  struct Orders {
+    std::vector<SortOrder> known;
+    bool are_all = true;
   };
 
   static Result<Originals> Find(Table& table, const PublishRequest& request, Snapshot head,
                                 const Workspace& workspace);
 
   bool Has(const std::string& name) const { return inputs_.contains(name); }
-  // `written_at` gives the number of a version for some of those names.
-  Result<Restaged> Restage(const std::map<std::string, uint64_t>& written_at, Guess guess,
-                           bool uploads);
+  // Unless it `uploads`, the origins get only the files' filters.
+  Result<std::map<std::string, Restaged>> Restage(const Dates& dates, const Guess& guess,
+                                                  bool uploads);
+  // What the name index would have, with its notes, if the table had no other files.
+  Result<std::map<std::string, format::Page::Name>> Records(const Dates& dates);
+  // The orders that the table has had. The first call reads every root that is left.
+  Result<Orders> FindOrders();
 
  private:
   Originals(Table& table, Snapshot head, const Workspace& workspace)
@@ -43,12 +55,16 @@ class Originals {
 
   // Empty if it has expired or is lost.
   Result<std::optional<format::Root>> RootOf(uint64_t number);
+  std::map<uint64_t, std::vector<InputFile>> ByVersion(const Dates& dates) const;
+  PublishRequest RequestOn(format::Root root, std::vector<InputFile> inputs) const;
+  Result<std::vector<StagedFile>> Stage(PublishRequest request, bool uploads);
 
   Table& table_;
   Snapshot head_;
   const Workspace& workspace_;
   Path base_;
   std::map<std::string, InputFile> inputs_;
+  std::optional<Orders> orders_;
 };
 
 }  // namespace lacuna::publish

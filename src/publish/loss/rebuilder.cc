@@ -1,35 +1,20 @@
 #include "publish/loss/rebuilder.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/text.h"
 #include "format/tree/notes.h"
+#include "mend/reencode.h"
+#include "publish/input/provenance.h"
+#include "publish/loss/gap.h"
 #include "rules/record/note_keys.h"
 
 namespace lacuna::publish {
 namespace {
 
 using format::Page;
-
-constexpr std::array<Originals::Guess, 4> kGuesses = {
-    {{false, false}, {true, false}, {false, true}, {true, true}}};
-
-Error CannotMend(const Table& table, std::string_view cause) {
-  return Fail(
-      Code::kMissing, Reason::kNotHere,
-      "table {0} has lost pages, and {1}. Nothing was committed. Publish the originals of "
-      "all that `lacuna lost {0}` lists, give those files up with --remove-list, or publish "
-      "the whole table with --replace-all",
-      table.name(), cause);
-}
-
-Error CannotMend(const Table& table, const std::string& file, std::string_view cause) {
-  return CannotMend(table, std::format("'{}' {}", Printable(file), cause));
-}
 
 Page::Name NoteRecord(const std::string& key, std::string value) {
   return {.name = format::NoteName(key), .absorber_name = std::move(value)};
@@ -85,48 +70,12 @@ uint64_t Rebuilder::CameAt(const Page::Name& record) const {
   return note ? ByteReader(note->absorber_name).Varint() : 0;
 }
 
-// A file's date says which columns its names mean, and whether its rows are new to a reader.
 Status Rebuilder::Fill(const Damage::Gap& gap) {
-  std::map<std::string, uint64_t> dates;
-  size_t undated = 0;
-  uint64_t last_date = 0;
-  for (const Page::Name& record : gap.files) {
-    if (!originals_.Has(record.name)) return CannotMend(table_, record.name, "was not given");
-    const uint64_t came_at = CameAt(record);
-    dates[record.name] = came_at == 0 ? gap.summary.written_at_max : came_at;
-    undated += came_at == 0 ? 1 : 0;
-    last_date = std::max(last_date, came_at);
-  }
-  const bool are_dated =
-      gap.summary.written_at_max == 1 || (undated == 0 && last_date == gap.summary.written_at_max);
-  for (const Originals::Guess guess : kGuesses) {
-    LACUNA_ASSIGN(Restaged restaged, originals_.Restage(dates, guess, /*uploads=*/true));
-    std::vector<Page::File> files;
-    format::Summary sum;
-    for (const Page::Name& record : gap.files) {
-      if (restaged.records[record.name].id != record.id)
-        return CannotMend(table_, record.name, "differs from the file that was published");
-      const format::FileEntry& entry = restaged.entries[record.name];
-      files.push_back({record.position, entry});
-      sum.rows += entry.live_rows();
-      sum.bytes += entry.size;
-      sum.row_groups += entry.row_groups;
-    }
-    if (sum.rows != gap.summary.rows) {
-      return CannotMend(table_, "the originals would bring back rows that were deleted");
-    }
-    std::ranges::sort(files, {}, [](const Page::File& file) { return KeyOf(file); });
-    // A file that was sorted names its order in its footer, so a wrong guess changes its size.
-    const bool have_their_order = !restaged.guessed || (sum.bytes == gap.summary.bytes &&
-                                                        sum.row_groups == gap.summary.row_groups);
-    if ((are_dated && have_their_order) || Page::Make(files)->id() == gap.page) {
-      for (const Page::File& file : files) files_[KeyOf(file)] = file;
-      return {};
-    }
-    if (!restaged.guessed) break;
-  }
-  return CannotMend(table_, gap.files.front().name,
-                    "or a file beside it is not known to get its old date and order of rows");
+  Originals::Dates dates;
+  for (const Page::Name& record : gap.files) dates[record.name] = CameAt(record);
+  LACUNA_ASSIGN(const auto files, FillGap(table_, root_, gap, std::move(dates), originals_));
+  for (const Page::File& file : files) files_[KeyOf(file)] = file;
+  return {};
 }
 
 Status Rebuilder::CompleteIndex() {
@@ -135,8 +84,32 @@ Status Rebuilder::CompleteIndex() {
   return CompleteNotes();
 }
 
+// A re-encoded file names its source. A sorted one does not, and so its original, which has the id
+// `given`, must give the very file that is stored.
+Result<Digest> Rebuilder::PublishedIdOf(const format::FileEntry& file,
+                                        const std::optional<Digest>& given) {
+  if (given == file.id) return file.id;
+  const auto footers = table_.Footers({&file, 1});
+  if (!footers && !MayBeLoss(footers.error())) return footers.error();
+  std::vector<Originals::Guess> guesses = {{}, {SortOrder()}, {SortOrder(), true}};
+  if (footers) {
+    const format::Footer& footer = *footers->front();
+    const SortOrder order = SortOrder::FromText(FindKeyValue(footer, kOrderKey));
+    const Digest source = mend::SourceOf(footer);
+    if (given == source || (order.keys.empty() && ProvenanceOf(footer).empty())) return source;
+    guesses = {{order}};
+  }
+  if (!given) return CannotMend(table_, file.name, "was not given");
+  for (const Originals::Guess& guess : guesses) {
+    LACUNA_ASSIGN(auto restaged,
+                  originals_.Restage({{file.name, file.written_at}}, guess, /*uploads=*/false));
+    if (restaged[file.name].entry.id == file.id) return *given;
+  }
+  return CannotMend(table_, file.name, "differs from the file that was published");
+}
+
 // A record has the id of the user's file, which the stored one may not have. The note of the file's
-// date has that in its key, and else the original must give the very file that is stored.
+// date has that in its key.
 Status Rebuilder::CompleteNames() {
   const size_t id_start = format::NoteName(rules::CopiesKey({})).size() - sizeof(Digest);
   const auto without_id = [&](std::string key) { return key.erase(id_start, sizeof(Digest)); };
@@ -152,21 +125,23 @@ Status Rebuilder::CompleteNames() {
   for (const auto& [position, entry] : damage_.files) {
     if (originals_.Has(entry.name)) dates[entry.name] = entry.written_at;
   }
-  LACUNA_ASSIGN(Restaged given, originals_.Restage(dates, {}, /*uploads=*/false));
+  LACUNA_ASSIGN(auto records, originals_.Records(dates));
   for (const auto& [position, entry] : damage_.files) {
     const std::string& name = entry.name;
-    const bool is_given = dates.contains(name);
+    const auto given = dates.contains(name) ? std::optional(records[name].id) : std::nullopt;
+    // Only an exported file itself says which other files' rows it has.
+    if (!given && has_ancestors) return CannotMend(table_, name, "was not given");
     const auto noted = noted_ids.find(without_id(format::NoteName(rules::CameKey({name}))));
     std::optional<Page::Name>& record = names_[name];
-    if (!record && noted != noted_ids.end()) record = {name, noted->second, position};
-    if (!record && is_given && given.entries[name].id == entry.id)
-      record = {name, given.records[name].id, position};
-    // Only an exported file itself says which other files' rows it has.
-    if (!is_given && (!record || has_ancestors)) return CannotMend(table_, name, "was not given");
-    if (is_given && (!record || record->id != given.records[name].id))
+    if (!record) {
+      LACUNA_ASSIGN(const Digest id,
+                    noted != noted_ids.end() ? noted->second : PublishedIdOf(entry, given));
+      record = {name, id, position};
+    }
+    if (given && record->id != *given)
       return CannotMend(table_, name, "differs from the file that was published");
   }
-  for (auto& [name, note] : given.records) {
+  for (auto& [name, note] : records) {
     if (IsNoteOnAFile(name)) names_.try_emplace(name, std::move(note));
   }
   return {};

@@ -33,6 +33,7 @@ class Rebuilder {
   Status Fill(const Damage::Gap& gap);
   // 0 if the index does not say.
   uint64_t CameAt(const format::Page::Name& record) const;
+  Result<Digest> PublishedIdOf(const format::FileEntry& file, const std::optional<Digest>& given);
   Status CompleteNames();
   Status CompleteNotes();
   Status MakeTrees(Draft& draft) const;

@@ -38,6 +38,15 @@ std::string SortOrder::Text() const {
   return row_group_rows == 0 ? keys : std::format("{}; {} rows a group", keys, row_group_rows);
 }
 
+SortOrder SortOrder::FromText(std::string_view text) {
+  const size_t end = text.rfind("; ");
+  if (!text.ends_with(" rows a group") || end == std::string_view::npos) return {std::string(text)};
+  SortOrder order{std::string(text.substr(0, end))};
+  const std::string_view rows = text.substr(end + 2);
+  std::from_chars(rows.begin(), rows.end(), order.row_group_rows);
+  return order;
+}
+
 void KeepAsNullKey(const format::Column& column, format::Root& root) {
   const std::string keys = format::FoldCase(SortOrder::Of(root.properties).keys);
   std::vector<std::string> names = {column.name};

@@ -23,6 +23,7 @@ struct SortOrder {
   static SortOrder Of(const std::map<std::string, std::string>& properties);
   std::map<std::string, std::string> Properties() const;
   std::string Text() const;
+  static SortOrder FromText(std::string_view text);
   bool operator==(const SortOrder&) const = default;
 };
 

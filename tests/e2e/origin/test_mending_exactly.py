@@ -3,6 +3,7 @@
 import itertools
 import shutil
 
+import pyarrow as pa
 import pytest
 
 from harness.tier import blob_paths
@@ -48,13 +49,105 @@ def test_old_files_keep_their_columns_order_and_dates(cluster, tmp_path, change,
     token = cluster.publish("t", lake, *with_file)
     before = host.rows("FROM t")
     if expired:
-        cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
+        expire(cluster)
     lose(cluster, lambda: leaves(cluster, FILES_LEAF))
 
     assert cluster.publish("t", lake) != token
     assert host.rows("FROM t") == before
     assert host.rows("FROM t WHERE id = 2") == [before[1]]
     assert host.rows(f"FROM rows_since('t', '{token}')") == []
+
+
+def expire(cluster):
+    cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
+
+
+@pytest.mark.parametrize("expired", [False, True])
+def test_filters_find_old_rows_of_a_widened_and_of_a_renamed_column(cluster, tmp_path, expired):
+    lake = tmp_path / "lake"
+    write(lake / "day=1/a.parquet", size=pa.array([1, 2], pa.int32()), px=[10, 20])
+    cluster.publish("t", lake)
+    cluster.publish("t", "--rename-column=px=usd", "--rename-column=day=d")
+    write(lake / "d=2/day=7/b.parquet", size=[3.5], px=[30], usd=[5])
+    cluster.publish("t", lake, "--add-column=px", "--add-column=day")
+    filters = ["size = 2", "usd = 10", "usd IS NULL", "px IS NULL", "d = 1", "day IS NULL"]
+    before = [cluster.host.rows(f"FROM t WHERE {each}") for each in filters]
+    assert [len(rows) for rows in before] == [1, 1, 0, 2, 2, 2]
+    if expired:
+        expire(cluster)
+    lose(cluster, lambda: leaves(cluster, FILES_LEAF))
+    cluster.publish("t", lake)
+    assert [cluster.host.rows(f"FROM t WHERE {each}") for each in filters] == before
+
+
+@pytest.mark.parametrize("files_too", [False, True])
+@pytest.mark.parametrize(
+    ("staged", "committed"),
+    [("--no-sort", "--sort-by=x"), ("--sort-by=x", "--no-sort"), ("--sort-by=x", "--sort-by=y")],
+)
+def test_a_file_keeps_the_order_that_it_was_staged_in(
+    cluster, tmp_path, staged, committed, files_too
+):
+    lake = tmp_path / "lake"
+    write(lake / "a.parquet", x=[2, 1, 3], y=[2, 3, 1])
+    cluster.publish("t", lake, staged)
+    file = write(lake / "b.parquet", x=[5, 4, 6], y=[5, 6, 4])
+    cluster.publish("t", file, "--stage", tmp_path / "b.staged")
+    cluster.publish("t", committed)
+    cluster.run("commit", tmp_path / "b.staged")
+    before = cluster.host.rows("FROM t")
+    files = list(blob_paths(cluster.origin, "*.file")) * files_too
+    lose(cluster, lambda: leaves(cluster, FILES_LEAF) + files)
+    cluster.publish("t", lake)
+    cluster.host.run("evict", "t")
+    assert cluster.host.rows("FROM t") == before
+
+
+def test_expired_files_keep_their_different_orders(cluster, tmp_path):
+    lake = tmp_path / "lake"
+    cluster.publish("t", write(lake / "a.parquet", x=[2, 1]))
+    cluster.publish("t", write(lake / "b.parquet", x=[4, 3]), "--sort-by=x")
+    cluster.publish("t", write(lake / "c.parquet", x=[6, 5]))
+    expire(cluster)
+    lose(cluster, lambda: leaves(cluster, FILES_LEAF))
+    cluster.publish("t", lake)
+    assert cluster.host.rows("FROM t") == [[2], [1], [3], [4], [5], [6]]
+
+
+def test_an_original_that_has_left_its_folder_is_refused(cluster, tmp_path):
+    original = write(tmp_path / "lake/day=2027-01-05/a.parquet", x=[1])
+    cluster.publish("t", original)
+    lose(cluster, lambda: leaves(cluster, FILES_LEAF))
+    done = cluster.run("publish", "t", shutil.copy(original, tmp_path), check=False)
+    assert done.returncode != 0 and "another day= folder" in done.stderr
+    cluster.publish("t", original)
+    assert cluster.host.rows("FROM t") == [[1, "2027-01-05"]]
+
+
+@pytest.mark.parametrize(
+    ("flags", "keeps_original"),
+    [
+        ([], True),
+        ([], False),
+        (["--keep-encoding"], True),
+        (["--keep-encoding"], False),
+        (["--sort-by=x DESC"], True),
+        (["--sort-by=x DESC", "--row-group-rows=9000"], True),
+    ],
+)
+def test_lost_names_are_made_again_however_a_file_is_stored(
+    cluster, tmp_path, flags, keeps_original
+):
+    lake = tmp_path / "lake"
+    original = write(lake / "a.parquet", x=range(50_000))
+    cluster.publish("t", lake, *flags)
+    cluster.publish("t", write(lake / "b.parquet", x=[-1]), "--no-sort")
+    expire(cluster)
+    lose(cluster, lambda: leaves(cluster, NAMES_LEAF))
+    (shutil.copy if keeps_original else shutil.move)(original, lake / "copy.parquet")
+    write(lake / "d.parquet", x=[-2])
+    cluster.publish("t", lake)
+    assert cluster.host.rows("SELECT count(*) FROM t") == [[50_002]]
 
 
 def test_no_lost_page_of_the_index_lets_a_copy_in(cluster, tmp_path):
