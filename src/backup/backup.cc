@@ -39,6 +39,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(State, retention)
 // A restore shows a dropped table as earlier versions of its namesake, which must not get its ids.
 void RetireId(net::Version& version) { version.commit_id = "dropped/" + version.token.root.Hex(); }
 
+bool IsPastGrace(const Found& table, uint64_t number) {
+  const auto has_it = [&](const auto& run) { return run.first <= number && number <= run.second; };
+  return number <= table.freed_through || std::ranges::any_of(table.freed, has_it);
+}
+
 // Of each dropped table in its grace, the last version and the tagged and kept ones are to be
 // copied, and its marks are the tier's.
 Status ShowDropsInGrace(const Found& table, Versions& versions) {
@@ -46,10 +51,7 @@ Status ShowDropsInGrace(const Found& table, Versions& versions) {
   LACUNA_ASSIGN(const State state, net::FromJson<State>(table.state));
   for (net::Version& version : versions) {
     const uint64_t number = version.token.number;
-    const auto has_it = [&](const auto& run) {
-      return run.first <= number && number <= run.second;
-    };
-    if (number <= table.freed_through || std::ranges::any_of(table.freed, has_it)) continue;
+    if (IsPastGrace(table, number)) continue;
     version.kept = state.retention.kept.contains(number);
     if (!version.dropped) continue;
     const bool is_last = std::ranges::count(state.retention.drops, number, &Drop::through) > 0;
@@ -234,7 +236,7 @@ class Backer {
     return {};
   }
 
-  Result<std::vector<net::Version>> History(const format::Token& head,
+  Result<std::vector<net::Version>> History(const Found& found, const format::Token& head,
                                             const std::vector<net::Version>& earlier) {
     LACUNA_ASSIGN(std::vector<net::Version> versions,
                   tier_.History(head.table, {head.number, head.number}));
@@ -247,10 +249,19 @@ class Backer {
           folder_.where(), earlier.back().token.ToString());
     }
     const bool is_listed = !versions.empty() && !versions.back().dropped;
+    uint64_t last_expired = 0;
+    for (const net::Version& version : versions) {
+      if (version.expired && !version.dropped) last_expired = version.token.number;
+      if (version.dropped && !IsPastGrace(found, version.token.number))
+        with_dropped_.insert(head.table);
+    }
     for (size_t i = 0; i < earlier.size(); ++i) {
       net::Version& version = versions[i];
-      // A dropped table stays as it was, whether or not its name has been used again.
-      if (earlier[i].expired || (request_.prune && !version.dropped)) continue;
+      // A drop is no expiry. But a restore gives a dropped table as earlier versions of its
+      // namesake, and so an expiry of that one's reaches them too.
+      const bool is_outlived = i < last_expired && IsPastGrace(found, i + 1) && !earlier[i].kept &&
+                               earlier[i].tags.empty();
+      if (earlier[i].expired || (request_.prune && (!version.dropped || is_outlived))) continue;
       if (version.dropped) {
         with_dropped_.insert(head.table);
         version.kept = earlier[i].kept;  // Its grace's end erases the tier's.
@@ -280,7 +291,7 @@ class Backer {
     // A live table's oldest versions expire all the time, and would outrun any number of fresh
     // starts. But a version that has not expired after a pass over all that is left was copied by
     // it, unless it is damaged.
-    LACUNA_ASSIGN(const Versions listed, History(versions.back().token, earlier));
+    LACUNA_ASSIGN(const Versions listed, History(found, versions.back().token, earlier));
     LACUNA_TRY(ShowDropsInGrace(found, versions = listed));
     if (versions.back().expired) {
       if (!found.version) return versions;
@@ -342,7 +353,7 @@ class Backer {
     LACUNA_ASSIGN(const std::string state,
                   StateToRecord(index, head.table, found.state, identity_, absent_));
     Versions earlier = std::exchange(index.tables[head.table], {});
-    Result<Versions> history = History(head, earlier);
+    Result<Versions> history = History(found, head, earlier);
     // A restore leaves such a table out, and so frees its name.
     if (!history && history.error().reason == Reason::kOtherHistory &&
         index.never_listed.contains(head.table)) {
@@ -350,12 +361,12 @@ class Backer {
           "{} takes the place of a table of that name, which was dropped before its first backup",
           head.table));
       earlier.clear();
-      history = History(head, earlier);
+      history = History(found, head, earlier);
     }
     LACUNA_TRY(history);
     Copy copy;
     LACUNA_ASSIGN(Versions versions, CopyVersions(found, earlier, *std::move(history), copy));
-    // The history ends at its last sound version. The state is the head's, and so is left out.
+    // The history ends at its last sound version.
     while (!versions.empty() && versions.back().expired) versions.pop_back();
     const bool is_cut = versions.size() < head.number;
     LACUNA_ASSIGN(const auto partners, PartnersIn(state));
@@ -364,7 +375,11 @@ class Backer {
     }
     index.dropped.erase(head.table);
     index.never_listed.erase(head.table);
-    return Record(is_cut ? "" : state, std::move(versions), std::move(copy), index);
+    LACUNA_TRY(Record(state, std::move(versions), std::move(copy), index));
+    if (is_cut) {
+      LACUNA_ASSIGN(index.states[head.table], CutState(index.states[head.table]));
+    }
+    return {};
   }
 
   Status CopyDropped(const Found& found, BackupIndex& index) {
@@ -373,7 +388,7 @@ class Backer {
     if (!earlier.empty()) index.dropped.insert(found.table);
     if (!request_.tables.empty() || found.undoable == 0 || found.undoable < earlier.size())
       return {};
-    LACUNA_ASSIGN(Versions versions, History({found.table, found.undoable}, earlier));
+    LACUNA_ASSIGN(Versions versions, History(found, {found.table, found.undoable}, earlier));
     Copy copy;
     LACUNA_ASSIGN(versions, CopyVersions(found, earlier, std::move(versions), copy));
     if (versions.back().expired) return {};

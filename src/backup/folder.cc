@@ -280,6 +280,16 @@ Result<Blobs> BackupFolder::Walk(const std::vector<net::Version>& versions, cons
   return blobs;
 }
 
+Result<std::string> CutState(const std::string& state) {
+  if (state.empty()) return state;
+  LACUNA_ASSIGN(nlohmann::json whole, net::FromJson<nlohmann::json>(state));
+  for (const char* key : {"receipts", "partners", "partner_roots", "awaited_partners",
+                          "hidden_commit_ms", "backed_up_ms"})
+    whole.erase(key);
+  whole["cut"] = true;
+  return net::ToJson(whole);
+}
+
 Status BackupFolder::Prune(const std::string& table, const Blobs& needed) const {
   std::set<std::string> kept;
   for (const Digest& id : needed.pages) kept.insert(BaseName({net::BlobKind::kPage, id}));

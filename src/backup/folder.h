@@ -29,6 +29,10 @@ struct BackupIndex {
   std::map<std::string, net::Tag> removed_tags;
 };
 
+// What is left of a table's state if its history ends early: what it says of past restores and
+// verdicts, and nothing of commits.
+Result<std::string> CutState(const std::string& state);
+
 struct BackupTally {
   format::Token head;
   uint64_t versions = 0;  // That can be read.

@@ -358,15 +358,15 @@ class Restorer {
         return {};
       }
       shortfall_.Add(std::move(damage));
-      if (is_cut) EndHistoryAt(tally.head = versions.back().token);
+      if (is_cut) LACUNA_TRY(EndHistoryAt(tally.head = versions.back().token));
     }
     if (index_.dropped.contains(table))
       notes_.push_back(std::format("{} had been dropped, and is back", table));
     return {};
   }
 
-  void EndHistoryAt(const format::Token& head) {
-    index_.states[head.table].clear();
+  Status EndHistoryAt(const format::Token& head) {
+    LACUNA_ASSIGN(index_.states[head.table], CutState(index_.states[head.table]));
     partners_.erase(head.table);
     const auto is_later = [&](const format::Token& token) {
       return token.table == head.table && token.number > head.number;
@@ -376,6 +376,7 @@ class Restorer {
       index_.removed_tags.insert(tag);
       return true;
     });
+    return {};
   }
 
   Status Commit() {

@@ -18,8 +18,9 @@ constexpr uint64_t kCommitsInDoubt = 1'000;
 struct SavedExtras {
   std::map<std::string, Tag> receipts;
   int64_t backed_up_ms = 0;  // The backup has every commit up to then.
+  bool cut = false;          // The entry is that of a later version than the backup's last.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedExtras, receipts, backed_up_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedExtras, receipts, backed_up_ms, cut)
 
 // A table that was dropped comes back, so a retry of that drop must take effect again. One whose
 // name another has taken comes back as earlier versions, and its ids must not count for that one.
@@ -66,13 +67,17 @@ Status CheckRetention(const net::RestoreRequest::Table& table) {
 
 Result<TableState> SavedState(const net::RestoreRequest::Table& table) {
   const uint64_t head = table.head.number;
-  if (table.state.empty()) {
-    return TableState{.head = head,
-                      .root = table.head.root,
-                      .retention = {.seen_through = head - std::min(head, kCommitsInDoubt)},
-                      .partners = table.partners};
+  LACUNA_ASSIGN(TableState state,
+                table.state.empty() ? TableState() : net::FromJson<TableState>(table.state));
+  LACUNA_ASSIGN(const SavedExtras saved, table.state.empty()
+                                             ? SavedExtras{.cut = true}
+                                             : net::FromJson<SavedExtras>(table.state));
+  if (saved.cut) {
+    state.head = head;
+    state.root = table.head.root;
+    state.retention = {.seen_through = head - std::min(head, kCommitsInDoubt)};
+    state.partners = table.partners;
   }
-  LACUNA_ASSIGN(TableState state, net::FromJson<TableState>(table.state));
   if (state.tip() == Tip{head, table.head.root} && state.rivals.empty()) return state;
   return Fail(Code::kInvalid, Reason::kBadMessage,
               "the state of {} is not that of its last version", table.head.table);

@@ -1,6 +1,7 @@
 """Damage stops only what it touches, and a restore claims only what its backup knew."""
 
 import itertools
+import time
 from datetime import UTC, datetime
 
 import pytest
@@ -231,3 +232,52 @@ def test_a_dropped_tables_ids_do_not_pass_to_its_namesake(site):
     site.run("restore")
     site.cluster.publish("t", path, "--id=load")
     assert site.values("t") == [1, 2]
+
+
+@pytest.mark.parametrize("damaged", ["tier", "folder"])
+def test_lost_times_stay_refused_in_a_history_that_ends_before_damage(site, damaged):
+    def now():
+        time.sleep(0.01)
+        return datetime.now(UTC).isoformat(timespec="milliseconds")
+
+    site.publish("t", 1)
+    site.run("backup")
+    site.publish("t", 2)
+    lost_first = now()
+    site.lose_tier()
+    site.run("restore")
+    site.publish("t", 3)
+    last = site.publish("t", 4)
+    lost_next = now()
+    if damaged == "tier":
+        site.lose(last)
+        site.fails("backup")
+        site.lose_tier()
+        site.run("restore")
+    else:
+        site.run("backup")
+        (site.vault / "blobs/t" / last).unlink()
+        site.lose_tier()
+        site.fails("restore", "t")
+    assert site.values("t") == [1, 3]
+    for moment in lost_first, lost_next:
+        assert site.host.query("FROM t", at=moment).get("reason") == "history_diverged"
+
+
+@pytest.mark.parametrize("grace", ["0", "1h"])
+def test_a_prune_after_an_expiry_takes_the_rows_of_a_dropped_namesake(site, grace):
+    blob = site.publish("t", 1)
+    site.run("backup")
+    site.cluster.run("drop", "t", f"--grace={grace}")
+    site.publish("t", 2)
+    site.publish("t", 3)
+    assert "dropped table t" in site.run("backup", "--prune")
+    assert (site.vault / "blobs/t" / blob).exists()
+    site.cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
+    in_grace = grace != "0"
+    assert ("dropped table t" in site.run("backup", "--prune")) == in_grace
+    assert (site.vault / "blobs/t" / blob).exists() == in_grace
+    site.lose_tier()
+    site.run("restore")
+    assert site.values("t") == [2, 3]
+    assert ("rows" in site.host.query("FROM t", at="t@1")) == in_grace
