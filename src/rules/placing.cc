@@ -29,6 +29,19 @@ bool OnAllClocks(const Spans& a, const Spans& b, bool (*holds)(Span, Span)) {
   return any;
 }
 
+std::tuple<bool, bool, int, int> Distance(const Comer& comer, const Leaver& leaver) {
+  int apart = 0;
+  int starts_outside = 0;
+  for (size_t clock = 0; clock < comer.spans.size(); ++clock) {
+    const std::optional<Span>& own = comer.spans[clock];
+    const std::optional<Span>& old = leaver.spans[clock];
+    apart += own && old && Overlap(*own, *old) ? 0 : 1;
+    starts_outside += own && old && Overlap({own->min, own->min}, *old) ? 0 : 1;
+  }
+  return {comer.term && comer.term != leaver.term, comer.partition != leaver.partition, apart,
+          starts_outside};
+}
+
 class Placing {
  public:
   explicit Placing(const Arrangement& arrangement)
@@ -59,6 +72,8 @@ class Placing {
         positions.push_back(InPlaceOf(*comer.namesake));
       } else if (comer.intent.replaces) {
         positions.push_back(Replacing(i, previous));
+      } else if (comer.forebears) {
+        positions.push_back(AmongForebears(comer));
       } else {
         positions.push_back(Unstated(comer, previous));
       }
@@ -192,6 +207,18 @@ class Placing {
     return is_spare || given_.leavers_are_last ? Position() : Position{Kind::kUnproved};
   }
 
+  Position AmongForebears(const Comer& comer) const {
+    const std::vector<size_t>& forebears = *comer.forebears;
+    const Position found = forebears.empty() ? Position() : Unstated(comer, std::nullopt);
+    if (found.kind != Kind::kInPlace || std::ranges::binary_search(forebears, found.leaver))
+      return found;
+    const size_t nearest = std::ranges::min(
+        forebears, {}, [&](size_t leaver) { return Distance(comer, given_.leavers[leaver]); });
+    const bool overlaps = OnAllClocks(comer.spans, given_.leavers[nearest].spans,
+                                      [](Span a, Span b) { return Overlap(a, b); });
+    return overlaps ? InPlaceOf(nearest) : Position();
+  }
+
   std::set<Kind> AskClocks(const Comer& comer) const {
     std::set<Kind> said;
     std::set<Kind> said_weakly;
@@ -263,18 +290,7 @@ class Placing {
 
   // The first leaver of its term and its partition that it starts in, or else overlaps most nearly.
   size_t Nearest(const Comer& comer) const {
-    const auto rank = [&](const Leaver& leaver) {
-      int apart = 0;
-      int starts_outside = 0;
-      for (size_t clock = 0; clock < comer.spans.size(); ++clock) {
-        const std::optional<Span>& own = comer.spans[clock];
-        const std::optional<Span>& old = leaver.spans[clock];
-        apart += own && old && Overlap(*own, *old) ? 0 : 1;
-        starts_outside += own && old && Overlap({own->min, own->min}, *old) ? 0 : 1;
-      }
-      return std::tuple(comer.term && comer.term != leaver.term,
-                        comer.partition != leaver.partition, apart, starts_outside);
-    };
+    const auto rank = [&](const Leaver& leaver) { return Distance(comer, leaver); };
     return std::ranges::min_element(given_.leavers, {}, rank) - given_.leavers.begin();
   }
 

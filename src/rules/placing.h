@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -32,6 +33,8 @@ struct Comer {
   size_t run = 0;                  // equal for files that were given with none between that stays
   uint64_t partition = 0;
   Spans spans;
+  // If known, the only leavers whose rows it may have, in order.
+  std::shared_ptr<const std::vector<size_t>> forebears;
 };
 
 struct Arrangement {

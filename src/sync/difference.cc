@@ -142,6 +142,12 @@ size_t Difference::CountEqual() const {
   return std::ranges::count_if(files_, [](const auto& known) { return known.second.stays; });
 }
 
+std::map<std::string, Digest> Difference::All() const {
+  std::map<std::string, Digest> ids;
+  for (const auto& [name, file] : files_) ids[name] = file.id;
+  return ids;
+}
+
 std::map<std::string, Digest> Difference::Unwanted() const {
   std::map<std::string, Digest> ids;
   for (const auto& [name, file] : files_) {

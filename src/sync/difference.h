@@ -66,6 +66,10 @@ class Difference {
   // Likewise, but whichever rows the source has deleted from it.
   const Digest* IdOfUntouched(const std::string& name) const;
   bool HadLostRows(const std::string& name) const { return !files_.at(name).loss.empty(); }
+  // The table's file that has the rows of that one: itself, or one that it was merged into.
+  const std::string& HolderOf(const std::string& name) const { return files_.at(name).holder; }
+  // The ids of all, by name.
+  std::map<std::string, Digest> All() const;
 
  private:
   struct File {

@@ -8,6 +8,7 @@
 #include "base/name_order.h"
 #include "base/parallel.h"
 #include "base/text.h"
+#include "format/columns/partition.h"
 #include "publish/input/table_formats.h"
 #include "sync/links.h"
 #include "sync/spark/sink.h"
@@ -17,8 +18,17 @@ namespace {
 
 constexpr uint64_t kParquetBytesMin = 12;
 
+// `url` without the column=value folders at its end.
+std::string_view AbovePartitions(std::string_view url) {
+  while (url.rfind('/') >= kS3Scheme.size() &&
+         format::ParsePartitionFolder(url.substr(url.rfind('/') + 1)))
+    url = url.substr(0, url.rfind('/'));
+  return url;
+}
+
 // A listing shows the tables below a folder, but not the one that the folder is in, nor the marks
-// beside a single object. A reader may be allowed its own prefix alone.
+// beside a single object. A reader may be allowed its own prefix alone. But a column=value folder
+// is a part of something, so there the folder that would have its log must be seen.
 Status RefuseTableFormatsAbove(Store& store, std::string_view url, bool is_object) {
   std::vector<ListRequest> probes;
   for (size_t end = url.rfind('/'); end >= kS3Scheme.size(); end = url.rfind('/', end - 1)) {
@@ -38,7 +48,17 @@ Status RefuseTableFormatsAbove(Store& store, std::string_view url, bool is_objec
   }
   return ParallelFor(probes.size(), store.jobs(), [&](size_t i) -> Status {
     const Result<std::vector<Object>> found = store.List(probes[i]);
-    if (!found.ok()) return found.error().code == Code::kDenied ? Status() : found.error();
+    if (!found.ok() && found.error().code != Code::kDenied) return found.error();
+    if (!found.ok()) {
+      const std::string_view top = AbovePartitions(url);
+      if (is_object || top == url || probes[i].folder != std::format("{}/_delta_log", top))
+        return {};
+      return Fail(Code::kInvalid, Reason::kTableFormat,
+                  "{} is a part of {}, which these credentials may not list, so nothing shows "
+                  "whether a table there has deleted some of its rows; allow that listing, or add "
+                  "--plain-files to take the files as they are",
+                  Printable(url), Printable(top));
+    }
     for (const Object& object : *found) LACUNA_TRY(publish::RefuseSignOfTableFormat(object.url));
     return {};
   });
@@ -51,6 +71,15 @@ bool IsHidden(std::string_view name) {
     if (end == name.npos) return false;
     start = end;
   }
+}
+
+// A name has escapes for a key's control characters, which a folder's value must not get.
+Status CheckFolderValues(std::string_view key) {
+  if (Printable(key) == key) return {};
+  const auto values = format::PartitionOf(key);
+  if (values.ok()) return {};
+  return Fail(Code::kInvalid, Reason::kBadPartition, "{}: {}", Printable(key),
+              Printable(values.error().message));
 }
 
 // With `if_parquet`, only its first bytes can tell whether to take it.
@@ -88,6 +117,7 @@ Status AddFolder(Store& store, const std::string& url, bool plain_files,
     if (IsHidden(name)) {
       if (named) found.hidden.emplace_back(object.url);
     } else if (named || bare) {
+      LACUNA_TRY(CheckFolderValues(name));
       found.files.push_back(InputOf(store, object, name, !named));
       found.files.back().from_folder = true;
       has_parquet = has_parquet || named;
@@ -132,7 +162,9 @@ Status NameBelow(const Path& base, std::vector<publish::InputFile>& files) {
       return Fail(Code::kInvalid, Reason::kOutsideBase, "{} is not below --base {}",
                   Printable(file.path.native()), Printable(top));
     }
-    file.name = FileNameOfKey(file.path.native().substr(top.size() + 1));
+    const std::string key = file.path.native().substr(top.size() + 1);
+    LACUNA_TRY(CheckFolderValues(key));
+    file.name = FileNameOfKey(key);
   }
   return {};
 }

@@ -4,12 +4,15 @@
 #include <map>
 #include <utility>
 
+#include "base/name_order.h"
 #include "format/tree/page_search.h"
 #include "publish/rows/parts.h"
-#include "sync/snapshot.h"
+#include "sync/rewrites.h"
 
 namespace lacuna::sync {
 namespace {
+
+using Names = std::set<std::string>;
 
 // For each file, the name under which the table may have its rows.
 std::vector<std::string> FormerNames(const Difference& difference, bool is_lake,
@@ -85,6 +88,54 @@ Status KeepPlaces(publish::Table& table, const format::Tree& tree, const Differe
     });
   }
   return {};
+}
+
+void TraceByCommits(std::span<const SourceCommit> commits, const Difference& difference,
+                    publish::Change& change) {
+  const auto forebears = TraceForebears(commits, difference.Unwanted());
+  std::map<const Names*, std::shared_ptr<Names>> all_holders;
+  for (publish::StagedFile& file : change.files) {
+    if (change.predecessors.contains(file.entry.name)) continue;
+    const auto found = forebears.find(file.entry.name);
+    if (found == forebears.end()) {
+      file.intent.appends = true;
+      continue;
+    }
+    std::shared_ptr<Names>& holders = all_holders[found->second.get()];
+    if (!holders) {
+      holders = std::make_shared<Names>();
+      for (const std::string& name : *found->second) holders->insert(difference.HolderOf(name));
+    }
+    change.forebears[file.entry.name] = holders;
+  }
+}
+
+void TraceByNames(const Difference& difference, publish::Change& change) {
+  std::vector<std::string> names;
+  std::map<Digest, std::shared_ptr<Names>> by_bytes;
+  for (const auto& [name, id] : difference.All()) {
+    names.push_back(name);
+    if (difference.IdOfEqual(name) != nullptr) continue;
+    by_bytes.try_emplace(id, std::make_shared<Names>())
+        .first->second->insert(difference.HolderOf(name));
+  }
+  for (const publish::StagedFile& file : change.files) {
+    if (difference.Has(file.entry.name)) continue;
+    names.push_back(file.entry.name);
+    if (const auto moved = by_bytes.find(file.published_id()); moved != by_bytes.end())
+      change.forebears[file.entry.name] = moved->second;
+  }
+  SortByName(names);
+  auto neighbours = std::make_shared<Names>();
+  for (const std::string& name : names) {
+    if (difference.IdOfEqual(name) != nullptr) {
+      neighbours = std::make_shared<Names>();
+    } else if (difference.Has(name)) {
+      neighbours->insert(difference.HolderOf(name));
+    } else {
+      change.forebears.try_emplace(name, neighbours);
+    }
+  }
 }
 
 }  // namespace lacuna::sync

@@ -52,6 +52,8 @@ Record Decode(const Json& json) {
   for (const Json& column : json.at("columns")) {
     record.columns.push_back({DecodeField(column), column.at("copied")});
   }
+  for (const Json& misfit : json.value("misfits", Json()))
+    record.misfits[misfit.at("name")] = {misfit.at("type"), misfit.at("file")};
   return record;
 }
 
@@ -80,6 +82,8 @@ std::string Record::Encode() const {
   if (!folders.empty()) json["folders"] = folders;
   if (columns_checked) json["columns_checked"] = true;
   if (fitted_at != 0) json["fitted_at"] = fitted_at;
+  for (const auto& [name, misfit] : misfits)
+    json["misfits"].push_back({{"name", name}, {"type", misfit.type}, {"file", misfit.file}});
   for (const Column& column : columns) {
     json["columns"].push_back(EncodeField(column.field));
     json["columns"].back()["copied"] = column.copied;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,11 +22,18 @@ struct Record {
     bool copied = false;  // from the files: it is no partition column, and was not dropped
   };
 
+  // A folder's column that was started again, and is null in files whose values it can't hold.
+  struct Misfit {
+    std::string type;  // that the column had when this was found
+    std::string file;  // one such file of the source, or empty if that one has since changed
+  };
+
   std::string identity;             // its kind, and then its id if it has one: "delta 6f1c..."
   std::vector<std::string> places;  // of a source without an id: as it was given, and without links
   std::string folders;  // the column=value ones above such a source that give its files values
   // Of such a source: a version whose columns were just those of its files, or 0 if none is known.
   uint64_t fitted_at = 0;
+  std::map<std::string, Misfit> misfits;  // by the name that files store
 
   // The rest is of a source that has a schema.
   std::string position;  // see SourceSnapshot
@@ -34,7 +42,7 @@ struct Record {
   std::vector<Column> columns;
   uint64_t columns_at = 0;  // a version in which the table had them under these names
   // It is known that no file stores values which its column, made anew, passes over. A folder has
-  // this too.
+  // this too, of all but its `misfits`.
   bool columns_checked = false;
   StoredFields stored;  // by any of the source's files that the table has
 

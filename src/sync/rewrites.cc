@@ -1,7 +1,6 @@
 #include "sync/rewrites.h"
 
-#include <memory>
-#include <set>
+#include <algorithm>
 #include <unordered_map>
 
 namespace lacuna::sync {
@@ -16,20 +15,18 @@ struct Descent {
   bool is_rewritten = false;
 };
 
-}  // namespace
+using Kind = SourceCommit::Kind;
+using Descents = std::unordered_map<std::string_view, std::shared_ptr<Descent>>;  // by stem
 
-format::Rewrite TraceRewrites(const std::optional<std::vector<SourceCommit>>& commits,
-                              const std::map<std::string, Digest>& leaving,
-                              const std::map<std::string, Digest>& arriving) {
-  if (!commits) return {leaving, arriving, Rows::kMixed};
-  std::unordered_map<std::string_view, std::shared_ptr<Descent>> descents;
+// What the other kinds of commit add counts as new.
+Descents Descend(std::span<const SourceCommit> commits,
+                 const std::map<std::string, Digest>& leaving, const std::set<Kind>& passing_rows) {
+  Descents descents;
   for (const auto& [name, id] : leaving) {
     descents[StemOf(name)] = std::make_shared<Descent>(Descent{{name}});
   }
-  format::Rewrite rewrite;
-  for (const SourceCommit& commit : *commits) {
-    if (commit.kind == SourceCommit::Kind::kOther) rewrite.rows = Rows::kFewer;
-    if (commit.kind != SourceCommit::Kind::kRewrite) {
+  for (const SourceCommit& commit : commits) {
+    if (!passing_rows.contains(commit.kind)) {
       for (const std::string& name : commit.added) descents.erase(StemOf(name));
       continue;
     }
@@ -44,6 +41,19 @@ format::Rewrite TraceRewrites(const std::optional<std::vector<SourceCommit>>& co
     }
     for (const std::string& name : commit.added) descents[StemOf(name)] = outputs;
   }
+  return descents;
+}
+
+}  // namespace
+
+format::Rewrite TraceRewrites(const std::optional<std::vector<SourceCommit>>& commits,
+                              const std::map<std::string, Digest>& leaving,
+                              const std::map<std::string, Digest>& arriving) {
+  if (!commits) return {leaving, arriving, Rows::kMixed};
+  const Descents descents = Descend(*commits, leaving, {Kind::kRewrite});
+  format::Rewrite rewrite;
+  if (std::ranges::count(*commits, Kind::kOther, &SourceCommit::kind) > 0)
+    rewrite.rows = Rows::kFewer;
   std::set<const Descent*> seen;
   for (const auto& [name, id] : arriving) {
     const auto found = descents.find(StemOf(name));
@@ -56,6 +66,20 @@ format::Rewrite TraceRewrites(const std::optional<std::vector<SourceCommit>>& co
     if (descent.has_others) rewrite.rows = Rows::kMixed;
   }
   return rewrite;
+}
+
+std::map<std::string, std::shared_ptr<const std::set<std::string>>> TraceForebears(
+    std::span<const SourceCommit> commits, const std::map<std::string, Digest>& leaving) {
+  const Descents descents = Descend(commits, leaving, {Kind::kRewrite, Kind::kOther});
+  std::map<std::string, std::shared_ptr<const std::set<std::string>>> forebears;
+  for (const SourceCommit& commit : commits) {
+    for (const std::string& name : commit.added) {
+      const auto found = descents.find(StemOf(name));
+      if (found != descents.end() && !found->second->held.empty())
+        forebears[name] = {found->second, &found->second->held};
+    }
+  }
+  return forebears;
 }
 
 }  // namespace lacuna::sync

@@ -37,7 +37,7 @@ struct SourceCommit {
     kOther,
   };
   Kind kind = Kind::kOther;
-  std::vector<std::string> removed;  // needed only of a rewrite
+  std::vector<std::string> removed;
   std::vector<std::string> added;
 };
 

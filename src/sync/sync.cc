@@ -16,6 +16,7 @@
 #include "sync/misreadings.h"
 #include "sync/places.h"
 #include "sync/rewrites.h"
+#include "sync/stamps.h"
 #include "sync/takeover.h"
 #include "sync/target.h"
 #include "sync/unread_values.h"
@@ -34,30 +35,8 @@ std::vector<std::string> PlacesOf(const std::string& url) {
   return real == url || absent ? std::vector{url} : std::vector{url, real};
 }
 
-using Stamps = std::map<std::string, publish::FileStamp>;  // by name
-using Ids = std::map<std::string, Digest>;                 // likewise
-
-Stamps StampsOf(const std::vector<publish::InputFile>& files) {
-  Stamps stamps;
-  for (const publish::InputFile& file : files) stamps[file.name] = file.stamp;
-  return stamps;
-}
-
-// A file system's clock moves in steps, and a file that is written again within one keeps its
-// stamp. Once a whole step has passed since the listing, what is read is the last that had that
-// stamp. This compares no two clocks, since a file server's may be far from ours.
-void AwaitNextStamps(std::span<const publish::InputFile> files, Deadline listed) {
-  constexpr auto kFineStep = std::chrono::milliseconds(20);
-  constexpr auto kCoarseStep = std::chrono::seconds(2) + kFineStep;  // FAT's
-  Duration step{};
-  for (const publish::InputFile& file : files) {
-    if (file.fetch && file.stamp.modified_nanos == 0)
-      continue;  // An object's tag follows its bytes.
-    step = std::max<Duration>(
-        step, file.stamp.changed_nanos % std::nano::den == 0 ? kCoarseStep : kFineStep);
-  }
-  SleepFor(listed + step - Clock::now(), {});
-}
+using Ids = std::map<std::string, Digest>;  // by name
+using Commits = std::optional<std::vector<SourceCommit>>;
 
 // The column=value folders above the name of one of a folder's files that give all of them values.
 Result<std::string> FoldersAbove(const publish::InputFile& file) {
@@ -86,12 +65,6 @@ class Attempt {
 
   // The files from elsewhere that --take-over may take out: those that the first attempt saw.
   const std::optional<Ids>& given_up() const { return given_up_; }
-
-  // Before Plan. A column that was dropped for a change of its type can't have its old values.
-  void LeaveOldValuesOut() { leaves_old_values_ = true; }
-  bool MayBeOfOldValues(const Error& error) const {
-    return !outdated_.empty() && error.reason == Reason::kTypeMismatch;
-  }
 
   // The request that makes the table equal to the source. This must outlive it.
   Result<publish::PublishRequest> Plan() {
@@ -147,6 +120,22 @@ class Attempt {
     return head && head_ ? head->version.token != head_->version.token : head || head_;
   }
 
+  // After a commit: whether the source may have taken back some of what that brought. Another sync
+  // may then have found nothing to do, and reported success, while this one was on its way.
+  Result<bool> MayBeUndone() {
+    if (!head_ || touched_.empty()) return false;
+    LACUNA_ASSIGN(const auto source, ReadSnapshot(target_.record.partition_zone));
+    LACUNA_ASSIGN(
+        const FolderFiles folder,
+        source ? FolderFiles() : FindFolderFiles(store_, url_, options_.settings.plain_files));
+    States now = source ? StatesOf(source->files) : StatesOf(folder.found.files);
+    return std::ranges::any_of(touched_, [&](const std::string& name) {
+      return now[name] != states_[name] && now[name].empty() != difference_.Has(name);
+    });
+  }
+
+  const Record& record() const { return target_.record; }
+
   // What the source was found to be, if it has such a thing as a snapshot.
   std::string state() const { return target_.lineage ? target_.description : ""; }
 
@@ -196,8 +185,8 @@ class Attempt {
                                              : HasSameFolders() && !MayHaveMisreadFolder();
     const auto may_stay = std::span(target_.files).first(files_serve ? target_.files.size() : 0);
     LACUNA_ASSIGN(auto losses, lost_.Survey(table_, root_.tree, difference_, may_stay));
-    auto inputs =
-        difference_.Compare(std::move(target_.files), std::move(losses), files_serve, outdated_);
+    auto inputs = difference_.Compare(std::move(target_.files), std::move(losses), files_serve,
+                                      unread_.files);
     LACUNA_TRY(lost_.Prepare(inputs));
     return inputs;
   }
@@ -205,21 +194,18 @@ class Attempt {
   // A folder's column that has been let in again gets the values of the files that the table has.
   Status FindOutdated() {
     LACUNA_ASSIGN(is_fitted_, HasFittedColumns());
-    if (!Follows(target_.record.identity) || (is_fitted_ && !MayHaveUnreadValues())) return {};
-    LACUNA_ASSIGN(UnreadValues unread, FindUnreadValues(table_, root_, /*counts_absent=*/true));
-    if (leaves_old_values_) {
-      workspace_.note(
-          std::format("'{}' stays null in {}, whose old values don't fit the table's types",
-                      Printable(unread.column), Count(unread.files.size(), "file")));
+    if (!before_ || !Follows(target_.record.identity)) return {};
+    if (is_fitted_ && !MayHaveUnreadValues() && !MayFitNow(*before_, root_)) {
+      target_.record.misfits = before_->misfits;
       return {};
     }
-    outdated_ = std::move(unread.files);
-    if (unread.misleading.empty() || options_.take_over) return {};
+    LACUNA_ASSIGN(unread_, FindUnreadValues(table_, root_, /*counts_absent=*/true));
+    if (unread_.misleading.empty() || options_.take_over) return {};
     return Fail(Code::kInvalid, Reason::kOtherSource,
                 "'{0}' must read {1} again to get its '{2}', which would give other values of it "
                 "to later columns of their names; add --take-over if that will do, or sync "
                 "into a new table",
-                root_.table, Printable(unread.misleading), Printable(unread.column));
+                root_.table, Printable(unread_.misleading), Printable(*unread_.columns.begin()));
   }
 
   bool HasSameFolders() const {
@@ -258,6 +244,7 @@ class Attempt {
     if (zone.empty() && before_ && !options_.take_over) zone = before_->partition_zone;
     LACUNA_ASSIGN(std::optional<SourceSnapshot> source, ReadSnapshot(zone));
     if (!source) return ReadFolder();
+    states_ = StatesOf(source->files);
     const Record* before = Follows(source->identity) ? &*before_ : nullptr;
     if (before != nullptr && before->is_first_format) LACUNA_TRY(MendEarlierSyncs(*before));
     Lineage lineage = TraceColumns(source->columns, root_, before);
@@ -285,7 +272,8 @@ class Attempt {
       }
     }
     LACUNA_ASSIGN(std::string above, FoldersAbove(folder.found.files.front()));
-    if (!folder.is_spark_sink) listed_ = StampsOf(folder.found.files);
+    states_ = StatesOf(folder.found.files);
+    is_plain_folder_ = !folder.is_spark_sink;
     return Target{std::format("{} as listed at {}", url_, FormatWallMicros(listed_at)),
                   std::move(folder.found.files),
                   {.identity = folder.is_spark_sink ? "spark" : "folder",
@@ -297,15 +285,15 @@ class Attempt {
   // A listing takes time, and misses or repeats a file that is moved meanwhile. A second one shows
   // that. Files that have only come since can wait, unless one of them may be one that seems gone.
   Status CheckListing() {
-    if (listed_.empty()) return {};
+    if (!is_plain_folder_) return {};
     LACUNA_ASSIGN(const FolderFiles again,
                   FindFolderFiles(store_, url_, options_.settings.plain_files));
-    const Stamps now = StampsOf(again.found.files);
-    const bool still_there = std::ranges::all_of(listed_, [&](const auto& file) {
+    const States now = StatesOf(again.found.files);
+    const bool still_there = std::ranges::all_of(states_, [&](const auto& file) {
       const auto found = now.find(file.first);
       return found != now.end() && found->second == file.second;
     });
-    if (still_there && (now.size() == listed_.size() || difference_.Unwanted().empty())) return {};
+    if (still_there && (now.size() == states_.size() || difference_.Unwanted().empty())) return {};
     return Fail(Code::kConflict, Reason::kSourceChanged,
                 "{} changed while it was listed; sync it when its files are at rest",
                 Printable(url_));
@@ -336,10 +324,11 @@ class Attempt {
     }
     const bool had_schema = before_ && before_->places.empty();
     change.ends_declared_types = had_schema && !lineage;
+    record.misfits.merge(LeaveMisfitsOut(root_, difference_, change.files, unread_));
     Status values_stay;
     const auto may_keep = [&](const format::NamedFile& held, const publish::StagedFile& copy) {
       if (lineage) return GivesTheSame(held, copy, root_, lineage->columns);
-      if (outdated_.contains(held.entry.name)) return false;
+      if (unread_.files.contains(held.entry.name)) return false;
       // It may have come from under other column=value folders.
       if (options_.take_over && held.entry.partition != copy.entry.partition) return false;
       if (!had_schema && HasSameFolders()) return true;
@@ -349,6 +338,7 @@ class Attempt {
     };
     LACUNA_ASSIGN(const bool some_stay, difference_.Complete(table_, change, may_keep));
     lost_.AddMarks(change);
+    NoteTouched(change);
     LACUNA_TRY(takeover_.Check(difference_.CountEqual()));
     LACUNA_TRY(values_stay);
     LACUNA_ASSIGN(const bool some_moved, lineage || had_schema ? false : FollowMoves(change));
@@ -367,16 +357,45 @@ class Attempt {
       change.properties[kRecordProperty] = record.Encode();
     }
     const bool has_old_rows =
-        difference_.CountEqual() > 0 || (!outdated_.empty() && !options_.take_over);
+        difference_.CountEqual() > 0 || (!unread_.files.empty() && !options_.take_over);
     // With no file left of the old, neither are a folder's columns and their types.
     if (!some_stay && !removed_.empty() && (lineage || !has_old_rows) && !some_moved) {
       change.replace_all = true;
       change.removals.clear();
     }
     // Another source's files are in its order, and so are those of a folder that is all new.
-    if (some_stay || (!options_.take_over && (lineage || has_old_rows)))
-      LACUNA_TRY(KeepPlaces(table_, root_.tree, difference_, lineage.has_value(), change));
+    if (some_stay || (!options_.take_over && (lineage || has_old_rows))) LACUNA_TRY(Place(change));
     return NoteRewrites(change);
+  }
+
+  void NoteTouched(const publish::Change& change) {
+    for (const publish::StagedFile& file : change.files) touched_.insert(file.entry.name);
+    for (const auto& [name, marks] : change.marks) touched_.insert(name);
+    for (const auto& [name, id] : difference_.Unwanted()) touched_.insert(name);
+    if (!unread_.columns.empty()) return;
+    for (auto& [name, misfit] : target_.record.misfits) {
+      if (touched_.contains(misfit.file)) misfit.file.clear();
+    }
+  }
+
+  Status Place(publish::Change& change) {
+    LACUNA_TRY(KeepPlaces(table_, root_.tree, difference_, target_.lineage.has_value(), change));
+    if (change.removals.empty() || change.predecessors.size() == change.files.size()) return {};
+    if (is_plain_folder_) {
+      TraceByNames(difference_, change);
+    } else if (Follows(target_.record.identity)) {
+      LACUNA_ASSIGN(const Commits commits, ReadCommits());
+      if (commits) TraceByCommits(*commits, difference_, change);
+    }
+    return {};
+  }
+
+  // The source's since the last sync. A Spark stream's only ever add new rows.
+  Result<Commits> ReadCommits() {
+    if (!before_ || !target_.commits_since) return Commits(std::in_place);
+    if (commits_) return *commits_;
+    LACUNA_ASSIGN(const Commits commits, target_.commits_since(before_->position));
+    return commits_.emplace(commits);
   }
 
   // Returns whether a file that was moved has to be read by the columns of an earlier version.
@@ -404,7 +423,6 @@ class Attempt {
   // Whether the record is worth a version, though no file has changed.
   bool IsNews(Record record) const {
     if (!before_ || before_->is_first_format || MayHaveMisreadFolder()) return true;
-    if (leaves_old_values_) return true;  // Or each later sync would try them again.
     const auto is_new = [](const auto& column) { return !column.was && !column.dropped; };
     if (target_.lineage && std::ranges::any_of(target_.lineage->columns, is_new)) return true;
     // A copy is accepted only while it has all the files, so it must be recorded before it loses
@@ -419,7 +437,7 @@ class Attempt {
   }
 
   // The table's ids of the files that are copied again only because they have lost rows.
-  Result<Ids> FindThinned(const publish::Change& change) const {
+  Result<Ids> FindThinned(const publish::Change& change) {
     Ids thinned;
     if (!before_ || !target_.lineage || !target_.lineage->files_serve) return thinned;
     for (const publish::StagedFile& file : change.files) {
@@ -430,7 +448,7 @@ class Attempt {
     // Only the source's commits tell whether rows that one had lost have come back.
     const auto had_lost = [&](const auto& file) { return difference_.HadLostRows(file.first); };
     if (std::ranges::none_of(thinned, had_lost)) return thinned;
-    LACUNA_ASSIGN(const auto commits, target_.commits_since(before_->position));
+    LACUNA_ASSIGN(const Commits commits, ReadCommits());
     std::set<std::string> added;
     for (const SourceCommit& commit : commits.value_or(std::vector<SourceCommit>()))
       added.insert(commit.added.begin(), commit.added.end());
@@ -440,7 +458,7 @@ class Attempt {
     return thinned;
   }
 
-  Status NoteRewrites(publish::Change& change) const {
+  Status NoteRewrites(publish::Change& change) {
     LACUNA_ASSIGN(const Ids thinned, FindThinned(change));
     std::map<std::string, Digest> arriving;
     format::Rewrite again;  // files that were merged with one that leaves
@@ -455,7 +473,7 @@ class Attempt {
     format::Rewrite rewrite;
     if (!leaving.empty() && !arriving.empty() && target_.commits_since && before_ &&
         Follows(target_.record.identity)) {
-      LACUNA_ASSIGN(const auto commits, target_.commits_since(before_->position));
+      LACUNA_ASSIGN(const Commits commits, ReadCommits());
       rewrite = TraceRewrites(commits, leaving, arriving);
     }
     // The inputs can't stand in for the outputs if they would be read otherwise today.
@@ -482,10 +500,12 @@ class Attempt {
   Difference difference_;
   Target target_;
   LostRows lost_{store_};
-  Stamps listed_;                   // if the source is a plain folder
-  bool is_fitted_ = false;          // likewise
-  std::set<std::string> outdated_;  // likewise
-  bool leaves_old_values_ = false;
+  bool is_plain_folder_ = false;
+  bool is_fitted_ = false;  // if the source is a folder
+  UnreadValues unread_;     // likewise
+  States states_;
+  std::set<std::string> touched_;  // the source's files that the commit adds, takes out or marks
+  std::optional<Commits> commits_;
   Takeover takeover_;
   std::vector<std::string> removed_;
 };
@@ -495,29 +515,63 @@ bool SourceHasMoved(const Error& error) {
          error.code == Code::kNotFound;
 }
 
+void TellOfMisfits(const Record& record, const publish::Workspace& workspace) {
+  for (const auto& [name, misfit] : record.misfits) {
+    if (misfit.file.empty()) continue;
+    workspace.note(std::format(
+        "'{0}' stays null in the files whose values don't fit its type {1}, such as {2}, and so "
+        "do their other columns that were added again; write those files with '{0}' as {1}",
+        Printable(name), misfit.type, Printable(misfit.file)));
+  }
+}
+
+Result<bool> NeedsAnother(publish::Table& table, Attempt& committed) {
+  if (!committed.record().misfits.empty()) {
+    LACUNA_ASSIGN(const std::optional<publish::Snapshot> head, table.Head());
+    if (head && MayFitNow(committed.record(), head->root)) return true;
+  }
+  return committed.MayBeUndone();
+}
+
 }  // namespace
 
-Result<publish::Outcome> Sync(publish::Table& table, Store& store, const std::string& url,
-                              const Options& options, const publish::Workspace& workspace) {
+Result<Synced> Sync(publish::Table& table, Store& store, const std::string& url, Options options,
+                    const publish::Workspace& workspace) {
   std::string last_state;
   std::optional<Ids> given_up;
-  bool leaves_old_values = false;
+  std::optional<Synced> made;  // A later failure does not take it back.
+  const auto in_spite_of = [&](const Error& error) -> Result<Synced> {
+    if (!made) return error;
+    workspace.note("the source may have changed since this version, so sync it again: " +
+                   error.message);
+    return *made;
+  };
   for (int count = 1;; ++count) {
     Attempt attempt(table, store, url, options, workspace, given_up);
-    if (leaves_old_values) attempt.LeaveOldValuesOut();
-    Result<publish::Outcome> outcome = attempt.Run();
-    if (outcome.ok()) return outcome;
-    const Error& error = outcome.error();
-    if (count == kAttemptsMax || error.code == Code::kUnavailable) return error;
-    given_up = attempt.given_up();
-    if (attempt.MayBeOfOldValues(error)) {
-      leaves_old_values = true;
+    const Result<publish::Outcome> outcome = attempt.Run();
+    if (outcome.ok()) {
+      const bool has_committed = outcome->kind != publish::Outcome::Kind::kUnchanged;
+      const bool is_same = made && made->outcome.version.token == outcome->version.token;
+      made = {is_same ? made->outcome : *outcome, !attempt.record().misfits.empty()};
+      const Result<bool> again =
+          has_committed && count < kAttemptsMax ? NeedsAnother(table, attempt) : false;
+      if (!again.ok()) return in_spite_of(again.error());
+      if (!*again) {
+        TellOfMisfits(attempt.record(), workspace);
+        return *made;
+      }
+      options.take_over = false;
+      options.is_later_round = true;
+      given_up.reset();
       continue;
     }
+    const Error& error = outcome.error();
+    if (count == kAttemptsMax || error.code == Code::kUnavailable) return in_spite_of(error);
+    given_up = attempt.given_up();
     // A snapshot that lacks a file twice will lack it for good.
     const bool stuck = count > 1 && attempt.state() == last_state &&
                        (!last_state.empty() || error.code == Code::kNotFound);
-    if ((!SourceHasMoved(error) || stuck) && !attempt.IsOvertaken()) return error;
+    if ((!SourceHasMoved(error) || stuck) && !attempt.IsOvertaken()) return in_spite_of(error);
     last_state = attempt.state();
   }
 }
@@ -537,14 +591,11 @@ Result<size_t> CopyShare(publish::Table& table, Store& store, const std::string&
 
 Result<Preview> PreviewSync(publish::Table& table, Store& store, const std::string& url,
                             const Options& options, const publish::Workspace& workspace) {
-  for (bool leaves_old_values = false;; leaves_old_values = true) {
-    Attempt attempt(table, store, url, options, workspace);
-    if (leaves_old_values) attempt.LeaveOldValuesOut();
-    LACUNA_ASSIGN(const publish::PublishRequest request, attempt.Plan());
-    LACUNA_ASSIGN(publish::Rehearsal added, publish::Rehearse(table, request, workspace));
-    if (added.verdict.ok() || !attempt.MayBeOfOldValues(added.verdict.error()))
-      return attempt.Describe(std::move(added));
-  }
+  Attempt attempt(table, store, url, options, workspace);
+  LACUNA_ASSIGN(const publish::PublishRequest request, attempt.Plan());
+  LACUNA_ASSIGN(publish::Rehearsal added, publish::Rehearse(table, request, workspace));
+  TellOfMisfits(attempt.record(), workspace);
+  return attempt.Describe(std::move(added));
 }
 
 }  // namespace lacuna::sync

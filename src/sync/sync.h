@@ -21,11 +21,16 @@ struct Options {
   IcebergOptions iceberg;
 };
 
-// Makes at most one version, which is one whole state of the source at `url` (see NormalUrl and
-// IcebergOptions). If the source or the table changes under it, it starts again, a few times. After
-// any error, running it again is safe.
-Result<publish::Outcome> Sync(publish::Table& table, Store& store, const std::string& url,
-                              const Options& options, const publish::Workspace& workspace);
+struct Synced {
+  publish::Outcome outcome;   // with the last version that was made
+  bool lacks_values = false;  // A note has said which: see Record::Misfit.
+};
+
+// Each version that it makes is one whole state of the source at `url` (see NormalUrl and
+// IcebergOptions). If the source or the table changes under it, it starts again, a few times, even
+// after a commit. After any error, running it again is safe.
+Result<Synced> Sync(publish::Table& table, Store& store, const std::string& url, Options options,
+                    const publish::Workspace& workspace);
 
 // One of several runs that divide a source's files among them, by their names.
 struct Share {

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 
 #include "format/parts.h"
+#include "publish/input/second_reading.h"
 
 namespace lacuna::sync {
 namespace {
@@ -32,10 +34,34 @@ void Examine(const format::Root& head, const format::FileEntry& file, const form
                 std::ranges::none_of(head.dropped_columns,
                                      std::bind_front(format::SameColumnName, name)))) {
       unread.files.insert(file.name);
-      unread.column = name;
+      unread.columns.emplace(name);
     }
   }
   if (misleads && unread.files.contains(file.name)) unread.misleading = file.name;
+}
+
+const format::Column* TakerOf(const format::Root& head, std::string_view name) {
+  const auto found = std::ranges::find_if(head.columns, [&](const format::Column& column) {
+    return column.IsStoredAs(name, head.number + 1);
+  });
+  return found == head.columns.end() ? nullptr : &*found;
+}
+
+// Adds what the file stores under that name to `all`, if one type holds both.
+bool TakeIn(const publish::StagedFile& file, std::string_view name,
+            std::optional<format::ColumnValues>& all) {
+  const auto& columns = file.schema->columns;
+  const auto own = std::ranges::find_if(columns, std::bind_front(format::SameColumnName, name),
+                                        &format::FileFacts::Column::name);
+  if (own == columns.end()) return true;
+  const format::ColumnValues given = publish::ValuesOf(file)[own - columns.begin()];
+  if (!all) all = given;
+  const std::optional<std::string> type = format::CommonType(*all, given);
+  if (!type) return false;
+  all->bounds = format::ConvertBounds(std::move(all->bounds), all->type, *type);
+  all->type = *type;
+  format::AddValues(given, *all);
+  return true;
 }
 
 }  // namespace
@@ -52,6 +78,42 @@ Result<UnreadValues> FindUnreadValues(publish::Table& table, const format::Root&
     rest = rest.subspan(batch.size());
   }
   return unread;
+}
+
+std::map<std::string, Record::Misfit> LeaveMisfitsOut(const format::Root& head,
+                                                      const Difference& difference,
+                                                      std::span<const publish::StagedFile> read,
+                                                      UnreadValues& unread) {
+  if (unread.files.empty()) return {};
+  std::multimap<Digest, std::string> holders;  // A file may have been moved.
+  for (const auto& [name, id] : difference.All()) {
+    if (unread.files.contains(difference.HolderOf(name)))
+      holders.emplace(id, difference.HolderOf(name));
+  }
+  std::map<std::string, Record::Misfit> misfits;
+  for (const std::string& name : unread.columns) {
+    std::optional<format::ColumnValues> all;
+    if (const format::Column* column = TakerOf(head, name))
+      all = {column->type, head.tree.summary.BoundsOf(*column)};
+    for (const publish::StagedFile& file : read) {
+      if (!holders.contains(file.published_id())) TakeIn(file, name, all);
+    }
+    for (const publish::StagedFile& file : std::views::reverse(read)) {
+      const auto [first, last] = holders.equal_range(file.published_id());
+      if (first == last || TakeIn(file, name, all)) continue;
+      misfits.try_emplace(name, "", file.entry.name);
+      for (auto holder = first; holder != last; ++holder) unread.files.erase(holder->second);
+    }
+    if (all && misfits.contains(name)) misfits[name].type = all->type;
+  }
+  return misfits;
+}
+
+bool MayFitNow(const Record& record, const format::Root& head) {
+  return std::ranges::any_of(record.misfits, [&](const auto& misfit) {
+    const format::Column* column = TakerOf(head, misfit.first);
+    return misfit.second.file.empty() || column == nullptr || column->type != misfit.second.type;
+  });
 }
 
 }  // namespace lacuna::sync

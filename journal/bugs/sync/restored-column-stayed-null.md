@@ -9,7 +9,11 @@ this for a fault of the manual, since four tests required the nulls. Their aim w
 still holds. The cost is one more reading of all footers after such a commit, and once after the upgrade.
 
 A second tester (a model) found that this stopped every sync where a column had been dropped for a change of its type.
-No table can have both kinds of value, and the new type is known only once the new files are read. So after such a
-mismatch the sync starts again without the old values, and says so.
+No table can have both kinds of value. We then started again without any old values, and said so once. That also left
+out the files whose values did fit, and later syncs said that the table equalled its source.
 
-Test: `test_a_column_that_is_let_in_again_gets_its_values` in tests/e2e/sync/test_sync_moved_files.py.
+Now the choice is made for each file, once all are read: the column keeps its type, or takes that of the latest files. The
+table's record names each column that is left null somewhere, with its type and one such file. Every sync repeats the note,
+and reads those files again only once that type or that file has changed, or after a commit by hand.
+
+Test: `test_a_column_that_is_let_in_again_gets_its_values`, and those after it, in tests/e2e/sync/test_sync_moved_files.py.

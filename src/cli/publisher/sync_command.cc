@@ -70,17 +70,18 @@ Status Watch(PublisherSession& session, sync::Store& store, const std::string& u
   for (bool first_round = true;; first_round = false) {
     const Deadline next = After(arguments.interval);
     session.table().tier().BeginPublish();
-    const Result<Outcome> outcome = sync::Sync(session.table(), store, url, options, workspace);
-    if (!outcome.ok()) {
-      if (!IsWorthWaitingOut(outcome.error(), first_round)) return outcome.error();
-      if (NoteFaults(outcome.error(), faults))
-        session.Tell(outcome.error().message + "; trying again");
+    const auto synced = sync::Sync(session.table(), store, url, options, workspace);
+    if (!synced.ok()) {
+      if (!IsWorthWaitingOut(synced.error(), first_round)) return synced.error();
+      if (NoteFaults(synced.error(), faults))
+        session.Tell(synced.error().message + "; trying again");
     } else {
       options.take_over = false;  // It was given for this source, and not for any that follows it.
       options.is_later_round = true;
       if (!std::exchange(faults, {}).empty()) session.Tell("the table follows its source again");
-      if (std::exchange(shown, outcome->version.token) != outcome->version.token) {
-        LACUNA_TRY(PrintOutcome(session, *outcome, arguments.json));
+      const Outcome& outcome = synced->outcome;
+      if (std::exchange(shown, outcome.version.token) != outcome.version.token) {
+        LACUNA_TRY(PrintOutcome(session, outcome, arguments.json));
       }
     }
     SleepFor(next - Clock::now(), {});
@@ -164,12 +165,14 @@ Status RunSync(PublisherSession& session, SyncArguments& arguments) {
   if (arguments.dry_run) return RunDryRun(session, store, url, arguments);
   if (!arguments.share.empty()) return RunShare(session, store, url, arguments);
   if (arguments.watch) return Watch(session, store, url, arguments);
-  LACUNA_ASSIGN(const Outcome outcome,
+  LACUNA_ASSIGN(const sync::Synced synced,
                 sync::Sync(session.table(), store, url, arguments.options, session.workspace()));
-  if (outcome.kind == Outcome::Kind::kUnchanged) {
-    session.Tell("the table already equals its source, so no version was made");
+  if (synced.outcome.kind == Outcome::Kind::kUnchanged) {
+    session.Tell(synced.lacks_values
+                     ? "the source has nothing new, so no version was made"
+                     : "the table already equals its source, so no version was made");
   }
-  return PrintOutcome(session, outcome, arguments.json);
+  return PrintOutcome(session, synced.outcome, arguments.json);
 }
 
 void AddSourceOptions(CLI::App& command, SyncArguments& arguments) {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -116,6 +117,8 @@ struct Change {
   bool ends_declared_types = false;  // A source's schema chose the folders' types, and has gone.
   // By the name of a new file: the leaving one that it is known to be another state of.
   std::map<std::string, std::string> predecessors;
+  // By the name of a new file, where that is known: the only leaving ones whose rows it may have.
+  std::map<std::string, std::shared_ptr<const std::set<std::string>>> forebears;
   std::map<std::string, NewMarks> marks;  // by name, in place of those that a file has
   std::string operation;                  // in place of the usual name
 

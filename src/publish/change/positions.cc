@@ -82,6 +82,26 @@ Status AddStaying(Table& table, const format::Root& clocks,
   return {};
 }
 
+// Many files may share one long list.
+void AddForebears(const Change& change, std::span<const FileEntry> entries,
+                  const std::map<std::string_view, size_t>& leavers,
+                  rules::Arrangement& arrangement) {
+  std::map<const void*, std::shared_ptr<std::vector<size_t>>> numbered;
+  for (size_t i = 0; i < entries.size(); ++i) {
+    const auto known = change.forebears.find(entries[i].name);
+    if (known == change.forebears.end()) continue;
+    auto& numbers = numbered[known->second.get()];
+    if (!numbers) {
+      numbers = std::make_shared<std::vector<size_t>>();
+      for (const std::string& name : *known->second) {
+        if (leavers.contains(name)) numbers->push_back(leavers.at(name));
+      }
+      std::ranges::sort(*numbers);
+    }
+    arrangement.comers[i].forebears = numbers;
+  }
+}
+
 Error PlaceInDoubt(const Change& change, const StagedFile& file, const std::string& leaver) {
   const TypedCommand& typed = change.typed;
   return Fail(Code::kConflict, Reason::kPlaceInDoubt,
@@ -125,6 +145,7 @@ Result<std::vector<Placed>> FindPositions(Table& table, const format::Root& head
          namesake == link.namesakes.end() ? std::nullopt : std::optional(by_name.at(*namesake)),
          link.run, PartitionKeyOf(entry), SpansOf(ExtentOf(entry, clocks).columns)});
   }
+  AddForebears(change, entries, by_name, arrangement);
 
   std::vector<rules::Position> positions = rules::PlaceFiles(arrangement);
   if (std::ranges::count(positions, Kind::kUnproved, &rules::Position::kind) > 0) {

@@ -178,7 +178,39 @@ def test_old_values_of_another_type_do_not_stop_a_sync(cluster, lake):
         cluster.publish("t", flag)
     for flags in (["--dry-run"], []):
         assert "'bid' stays null" in cluster.run("sync", "t", lake, *flags).stderr
-    assert "stays null" not in cluster.run("sync", "t", lake).stderr
+    said = cluster.run("sync", "t", lake).stderr
+    assert "'bid' stays null" in said and "nothing new" in said and "equals" not in said
     cluster.publish("t", "--drop-column=ask")
     cluster.run("sync", "t", lake)
     assert cluster.host.rows("SELECT bid FROM t") == [[None], [None], ["text"]]
+    for k in (1, 0):
+        write(lake / f"{k}.parquet", k=[k], bid=[str(k)], ask=[k + 10])
+        assert ("stays null" in cluster.run("sync", "t", lake).stderr) == (k == 1)
+    assert "equals its source" in cluster.run("sync", "t", lake).stderr
+
+
+@pytest.mark.parametrize("merges", [False, True])
+def test_a_column_that_starts_again_has_all_values_of_its_latest_type(cluster, lake, merges):
+    cluster.publish("t", "--drop-column=bid")
+    for k in (2, 3):
+        write(lake / f"{k}.parquet", k=[k], bid=[f"text {k}"], ask=[12])
+    cluster.run("sync", "t", lake)
+    if merges:
+        cluster.run("compact", "t")
+    cluster.publish("t", "--add-column=bid")
+    token = cluster.run("sync", "t", lake).stdout
+    assert cluster.host.rows("SELECT bid FROM t") == [[None], [None], ["text 2"], ["text 3"]]
+    assert cluster.run("sync", "t", lake).stdout == token
+    for k in (2, 3):
+        (lake / f"{k}.parquet").unlink()
+    assert "stays null" not in cluster.run("sync", "t", lake).stderr
+    assert quotes(cluster) == [[20, 10], [21, 11]]
+
+
+@pytest.mark.parametrize("flags", [[], ["--sort-by=k"]])
+def test_a_merge_while_a_column_was_dropped_does_not_keep_it_null(cluster, lake, flags):
+    cluster.publish("t", "--drop-column=bid")
+    cluster.run("compact", "t", *flags)
+    cluster.publish("t", "--add-column=bid")
+    cluster.run("sync", "t", lake)
+    assert quotes(cluster) == [[20, 10], [21, 11]]

@@ -87,16 +87,87 @@ def test_the_commits_behind_a_checkpoint_give_its_order(lake, first_commit, tmp_
     assert in_order(lake) == [0, 1, 2, 3]
 
 
-@on_disk
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may have the rows that left")
-@pytest.mark.parametrize("first", ["changed", "removed"])
-def test_a_new_file_goes_last_whatever_its_times(lake, first):
-    def put(name, x):
-        lake.put(f"{name}.parquet", parquet(x=[x], ts=[datetime(2027, 1, 5)]))
+def tied(*values, hours=None):
+    return {"x": values, "ts": [datetime(2027, 1, 5, hour) for hour in hours or [9] * len(values)]}
 
-    put(1, 0)
-    put(2, 2)
+
+def gone(name, changes_data=True):
+    return {"remove": {"path": name, "dataChange": changes_data}}
+
+
+@on_disk
+@pytest.mark.parametrize("is_merged", [False, True])
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({"1": [1], "4": [40]}, [1, 20, 30, 40]),
+        ({"1": None, "4": [40]}, [20, 30, 40]),
+        ({"1": [1], "3": [30, 31], "4": [40]}, [1, 20, 30, 31, 40]),
+        ({"1": None, "1-again": [1], "4": [40]}, [1, 20, 30, 40]),
+        ({"1": None, "3": None, "3-again": [31]}, [20, 31]),
+    ],
+)
+def test_a_folders_new_file_passes_no_older_one(lake, is_merged, changes, expected):
+    for n in (1, 2, 3):
+        lake.put(f"{n}.parquet", parquet(tied(10 * n)))
     lake.sync()
-    put(1, 1) if first == "changed" else lake.delete("1.parquet")
-    put(3, 3)
-    assert in_order(lake) == [1] * (first == "changed") + [2, 3]
+    if is_merged:
+        lake.cluster.run("compact", lake.name)
+    for name, rows in changes.items():
+        name += ".parquet"
+        lake.put(name, parquet(tied(*rows))) if rows else lake.delete(name)
+    assert in_order(lake) == expected
+
+
+@on_disk
+def test_a_file_that_is_renamed_keeps_its_place(lake):
+    for x in (1, 2):
+        lake.put(f"{x}.parquet", parquet(tied(x)))
+    lake.sync()
+    Path(lake.url, "1.parquet").rename(f"{lake.url}/3.parquet")
+    assert in_order(lake) == [1, 2]
+
+
+@on_disk
+@pytest.mark.parametrize("open_name", ["current", "open"])
+def test_a_closed_file_goes_before_the_open_one(lake, open_name):
+    for hour in range(1, 5):
+        if hour > 1:
+            lake.put(f"h{hour}.parquet", parquet(tied(hour - 1, hours=[hour - 1])))
+        lake.put(f"{open_name}.parquet", parquet(tied(hour, hours=[hour])))
+        lake.put("a.parquet", parquet(tied(0, hours=[0])))
+        assert in_order(lake) == list(range(hour + 1))
+
+
+@on_disk
+@pytest.mark.parametrize("first", ["removed", "thinned", "optimized", "both"])
+def test_only_what_delta_rewrote_takes_an_old_files_place(lake, first):
+    log = Log(lake.url, field("x"), field("ts", "timestamp_ntz"), features=["timestampNtz"])
+    log.commit(log.add("a", tied(0, 1)))
+    log.commit(log.add("b", tied(2)))
+    lake.sync()
+    log.commit(log.add("c", tied(3)))
+    if first == "optimized":
+        log.commit(gone("a", False), log.add("d", tied(0, 1), dataChange=False))
+    else:
+        log.commit(gone("a"), *[log.add("d", tied(1))] * (first != "removed"))
+    if first == "both":
+        log.commit(gone("d", False), log.add("e", tied(1), dataChange=False))
+    log.commit(gone("c"), log.add("f", tied(4)))
+    assert in_order(lake) == {"removed": [], "optimized": [0, 1]}.get(first, [1]) + [2, 4]
+
+
+@on_disk
+def test_and_only_what_iceberg_rewrote(lake, writer):
+    def run(code):
+        writer.run(code)
+        lake.source = [writer.table("{'m': [t.metadata_location]}")[0][0].as_py()]
+        return in_order(lake)
+
+    assert run(f"""
+        tied = lambda *x: pa.table({{"x": x, "ts": pa.array([0] * len(x), pa.timestamp("us"))}})
+        t = catalog.create_table("n.rewritten", tied(0).schema, "{lake.url}")
+        t.append(tied(0, 1))
+        t.append(tied(2))
+    """) == [0, 1, 2]
+    assert run("t.append(tied(3)); t.delete('x = 0')") == [1, 2, 3]

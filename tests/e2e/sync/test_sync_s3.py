@@ -78,9 +78,9 @@ def sync(shared_cluster, bucket):
     """Gives the rows, or the error."""
     table = f"t{uuid.uuid4().hex}"
 
-    def run(source="s3://b/t", command="sync"):
+    def run(source="s3://b/t", command="sync", *flags):
         before = heads(shared_cluster)
-        done = shared_cluster.run(command, table, source, env=bucket.env, check=False)
+        done = shared_cluster.run(command, table, source, *flags, env=bucket.env, check=False)
         if done.returncode == 0:
             return values(shared_cluster, table)
         assert heads(shared_cluster) == before
@@ -372,3 +372,23 @@ def test_objects_and_local_files_are_published_in_the_order_given(shared_cluster
     paths = [first, "s3://b/t/5.parquet", third, "s3://b/t/2.parquet"]
     shared_cluster.run("publish", "given", *paths, env=bucket.env)
     assert shared_cluster.host.rows("FROM given") == [[10], [5], [11], [2]]
+
+
+@pytest.mark.parametrize("command", ["sync", "publish"])
+def test_a_folders_value_is_not_changed_to_fit_a_name(bucket, sync, command):
+    bucket.objects = {"t/k=a\tc/raw/0.parquet": parquet(x=[0])}
+    assert "rename it" in sync("s3://b/t", command)
+    assert "rename it" in sync("s3://b/t/k=a\tc/raw", "publish", "--base=s3://b/t")
+    bucket.objects = {"t/k=a c/a\tb.parquet": parquet(x=[0])}
+    assert sync("s3://b/t", command) == [0]
+
+
+@pytest.mark.parametrize("command", ["sync", "publish"])
+def test_a_partition_of_what_may_not_be_listed_is_not_taken_for_plain(bucket, sync, command):
+    def deny_the_rest(request, reply):
+        return "t/day=1" not in urllib.parse.unquote(request.path) and error(403, "AccessDenied")
+
+    bucket.objects, bucket.change = {"t/day=1/hour=9/0.parquet": parquet(x=[0])}, deny_the_rest
+    for source in ("s3://b/t/day=1", "s3://b/t/day=1/hour=9"):
+        assert "--plain-files" in sync(source, command)
+    assert sync("s3://b/t/day=1", command, "--plain-files") == [0]

@@ -1,0 +1,36 @@
+#include "sync/stamps.h"
+
+#include <algorithm>
+#include <format>
+
+namespace lacuna::sync {
+
+States StatesOf(std::span<const SourceFile> files) {
+  States states;
+  for (const SourceFile& file : files) states[file.name] = file.added + " " + file.deletes;
+  return states;
+}
+
+States StatesOf(std::span<const publish::InputFile> files) {
+  States states;
+  for (const publish::InputFile& file : files) {
+    states[file.name] = std::format("{} {} {} {}", file.stamp.inode, file.stamp.size,
+                                    file.stamp.modified_nanos, file.stamp.changed_nanos);
+  }
+  return states;
+}
+
+void AwaitNextStamps(std::span<const publish::InputFile> files, Deadline listed) {
+  constexpr auto kFineStep = std::chrono::milliseconds(20);
+  constexpr auto kCoarseStep = std::chrono::seconds(2) + kFineStep;  // FAT's
+  Duration step{};
+  for (const publish::InputFile& file : files) {
+    if (file.fetch && file.stamp.modified_nanos == 0)
+      continue;  // An object's tag follows its bytes.
+    step = std::max<Duration>(
+        step, file.stamp.changed_nanos % std::nano::den == 0 ? kCoarseStep : kFineStep);
+  }
+  SleepFor(listed + step - Clock::now(), {});
+}
+
+}  // namespace lacuna::sync

@@ -1,0 +1,25 @@
+// Telling whether a source's files have changed between two looks at it.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+
+#include "base/clock.h"
+#include "publish/input/input_files.h"
+#include "sync/snapshot.h"
+
+namespace lacuna::sync {
+
+// By name, a text that differs if the file's rows may.
+using States = std::map<std::string, std::string>;
+
+States StatesOf(std::span<const SourceFile> files);
+States StatesOf(std::span<const publish::InputFile> files);
+
+// A file system's clock moves in steps, and a file that is written again within one keeps its
+// stamp. Once a whole step has passed since the listing, what is read is the last that had that
+// stamp. This compares no two clocks, since a file server's may be far from ours.
+void AwaitNextStamps(std::span<const publish::InputFile> files, Deadline listed);
+
+}  // namespace lacuna::sync
