@@ -37,43 +37,90 @@ std::string ByValue(std::string_view word) {
 // A folder, and the number of a word in the names there.
 using Slot = std::pair<std::string_view, size_t>;
 
-// Gives each word, each run between two words, and after each level of the path an empty text.
+struct Piece {
+  Slot slot;
+  std::string_view text;       // a word, a run between two words, or nothing at the end of a name
+  bool follows_point = false;  // It has the digits after the only point in a row of numbers.
+};
+
+bool FollowsPoint(std::string_view before, std::string_view word, std::string_view after) {
+  const auto take_point = [&] {
+    if (before.size() < 2 || !before.ends_with('.') || !IsDigit(before[before.size() - 2]))
+      return false;
+    for (before.remove_suffix(1); !before.empty() && IsDigit(before.back());)
+      before.remove_suffix(1);
+    return true;
+  };
+  if (!IsDigit(word.front()) || !take_point() || take_point()) return false;
+  TakeRun(word, IsDigit);
+  if (!word.empty()) return std::ranges::none_of(word, IsDigit);  // a unit
+  return after.size() < 2 || after[0] != '.' || !IsDigit(after[1]);
+}
+
+// What the words with digits in one slot have in common.
+struct Words {
+  std::set<size_t> widths;
+  std::set<std::string_view> units;  // of those that follow a point
+  bool counts_through_ten = false;   // No fraction of a free width ends in a second digit 0.
+
+  void Add(const Piece& piece) {
+    widths.insert(piece.text.size());
+    if (!piece.follows_point) return;
+    std::string_view unit = piece.text;
+    const std::string_view digits = TakeRun(unit, IsDigit);
+    units.insert(unit);
+    counts_through_ten = counts_through_ten || (digits.size() > 1 && digits.ends_with('0'));
+  }
+  bool AreFractions() const {
+    return units.size() == 1 && (widths.size() > 1 ? !counts_through_ten : units.contains(""));
+  }
+};
+
 template <typename Visit>
 void Walk(std::string_view path, const Visit& visit) {
   for (size_t start = 0; start <= path.size();) {
-    std::string_view name = path.substr(start, path.find('/', start) - start);
+    const std::string_view whole = path.substr(start, path.find('/', start) - start);
+    std::string_view name = whole;
     Slot slot(path.substr(0, start), 0);
     start += name.size() + 1;
     while (!name.empty()) {
+      const std::string_view before = whole.substr(0, whole.size() - name.size());
       const std::string_view run = TakeRun(name, IsInWord);
-      visit(slot, run);
+      visit(Piece{slot, run, FollowsPoint(before, run, name)});
       slot.second += IsInWord(run.front()) ? 1 : 0;
     }
-    visit(slot, "");
+    visit(Piece{slot});
   }
 }
 
 }  // namespace
 
 std::vector<std::string> NameOrderKeys(std::span<const std::string> paths) {
-  std::map<Slot, std::set<size_t>> widths;
+  std::map<Slot, Words> words;
   for (const std::string& path : paths) {
-    Walk(path, [&](const Slot& slot, std::string_view run) {
-      if (std::ranges::any_of(run, IsDigit)) widths[slot].insert(run.size());
+    Walk(path, [&](const Piece& piece) {
+      if (std::ranges::any_of(piece.text, IsDigit)) words[piece.slot].Add(piece);
     });
   }
   std::vector<std::string> keys;
   for (const std::string& path : paths) {
     std::string& key = keys.emplace_back();
     std::string name;
-    Walk(path, [&](const Slot& slot, std::string_view run) {
+    Walk(path, [&](const Piece& piece) {
+      std::string_view run = piece.text;
       if (run.empty()) {
         // Names that differ only in leading zeros go by their bytes.
         key += '\0' + std::exchange(name, {}) + '\0';
         return;
       }
       name += run;
-      const bool varies = std::ranges::any_of(run, IsDigit) && widths.at(slot).size() > 1;
+      if (piece.follows_point && words.at(piece.slot).AreFractions()) {
+        key.back() = '\xFF';  // So 9.5 comes after 9, whatever follows that.
+        key.append(TakeRun(run, IsDigit)) += '\1';
+        return;
+      }
+      const bool varies =
+          std::ranges::any_of(run, IsDigit) && words.at(piece.slot).widths.size() > 1;
       key += varies ? ByValue(run) : std::string(run);
     });
   }

@@ -19,6 +19,18 @@ TEST(NameOrder, ComparesNumbersByValue) {
   ExpectOrder({"hour=9/b", "hour=9-late/a", "hour=10/a"});
 }
 
+TEST(NameOrder, ComparesFractionsByValue) {
+  ExpectOrder({"t-9.pq", "t-9.05.pq", "t-9.25.pq", "t-9.5.pq", "t-10.0.pq", "t-10.125.pq"});
+  ExpectOrder({"t9.2s_b", "t9.25s_a", "t9.5s_a"});
+  ExpectOrder({"k=97/a", "k=97.25/a", "k=97.5/a", "k=100/a"});
+  ExpectOrder({"9.25", "9.50", "10.00"});
+}
+
+TEST(NameOrder, TakesNoVersionsOrCountersForFractions) {
+  ExpectOrder({"2027.1.8.pq", "2027.1.11.pq", "2027.11.2.pq"});
+  ExpectOrder({"p-1.2.pq", "p-1.9.pq", "p-1.10.pq", "p-1.11.pq"});
+}
+
 TEST(NameOrder, KeepsIdsOfOneWidthInTheOrderOfTheirBytes) {
   ExpectOrder({"seg-00000009", "seg-0000000a", "seg-00000010", "summary"});
   ExpectOrder({"01943a10-7c2e", "01943a9f-0b11", "01944000-ffff"});

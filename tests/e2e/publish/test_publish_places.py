@@ -322,3 +322,10 @@ def test_a_folder_above_the_given_one_is_taken_or_refused(cluster, table, tmp_pa
     for flags in ([], ["--replace-all"] * (not is_column)):
         cluster.publish(table, folder, *flags)
         assert cluster.host.rows(f"FROM {table}") == [[x] + ["A"] * is_column for x in (1, 2)]
+
+
+def test_names_with_fractions_go_in_the_order_of_their_numbers(shared_cluster, tmp_path):
+    for x in (9, 9.25, 9.5):
+        write(tmp_path / f"lake/t-{x}.parquet", x=[float(x)])
+    shared_cluster.publish("fractions", tmp_path / "lake")
+    assert shared_cluster.host.rows("FROM fractions") == [[9], [9.25], [9.5]]
