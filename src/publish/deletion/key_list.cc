@@ -24,6 +24,9 @@ namespace {
 
 constexpr const char* kSource = "the file of --delete-keys";
 
+// pandas' name in Parquet for a level of an index that has none.
+std::string IndexName(size_t level) { return std::format("__index_level_{}__", level); }
+
 std::string Trimmed(std::string text) {
   text.erase(text.find_last_not_of(' ') + 1);
   return text.erase(0, text.find_first_not_of(' '));
@@ -172,6 +175,9 @@ Status KeyList::ReadCsv(std::string text) {
   if (!table.ok()) return BadList(table.status().message());
   for (int i = 0; i < (*table)->num_columns(); ++i) {
     names_.push_back(Trimmed((*table)->field(i)->name()));
+    // In CSV, such levels come first and have empty names.
+    if (names_.back().empty() && (i == 0 || names_[i - 1] == IndexName(i - 1)))
+      names_.back() = IndexName(i);
     format::KeySet::Texts& texts = texts_.emplace_back();
     for (const auto& chunk : (*table)->column(i)->chunks()) {
       for (const auto value : arrow::StringArray(chunk->data())) texts.emplace_back(value);
@@ -182,11 +188,32 @@ Status KeyList::ReadCsv(std::string text) {
   return {};
 }
 
-std::vector<std::string> KeyList::Names(std::span<const format::Column> columns) const {
+bool KeyList::HasOnlyIntegers(size_t place) const {
+  if (const format::FooterPtr& footer = parquet_.sealed.footer)
+    return footer->rows() == 0 || format::RangeOf(footer->columns()[place].type).has_value();
+  return std::ranges::all_of(texts_[place], [](const std::optional<std::string>& cell) {
+    return !cell || cell->find_first_not_of("0123456789") == std::string::npos;
+  });
+}
+
+Result<std::vector<std::string>> KeyList::Names(std::span<const format::Column> columns) const {
   std::vector<std::string> names = names_;
   // pandas saves a frame's row numbers too, unless it is told not to.
-  if (names.size() > 1) std::erase(names, names.front().empty() ? "" : "__index_level_0__");
-  if (names.empty()) names = names_;
+  if (const auto index = std::ranges::find(names, IndexName(0));
+      index != names.end() && names.size() > 1 && std::ranges::count(names, IndexName(1)) == 0 &&
+      HasOnlyIntegers(index - names.begin())) {
+    names.erase(index);
+    const format::Column* stored = ColumnTaking(columns, IndexName(0));
+    if (stored != nullptr && format::RangeOf(stored->type)) {
+      return Fail(Code::kInvalid, Reason::kBadKey,
+                  "{} has a pandas index of integers without a name, which may be row numbers, or "
+                  "values of the column '{}'; name the keys with --key-columns [bad_key]",
+                  kSource, Printable(stored->name));
+    }
+  }
+  for (std::string& name : names) {
+    if (const format::Column* column = ColumnTaking(columns, name)) name = column->name;
+  }
   for (size_t i = 0; i < folders_.size(); ++i) {
     const format::Column* column = ColumnTaking(columns, folders_[i].column);
     if (column == nullptr && i < folders_above_base_) continue;
@@ -202,11 +229,12 @@ Status KeyList::AddTo(format::KeySet& keys, std::span<const format::Column> colu
   std::vector<format::ExportColumn> stored;
   std::vector<format::KeySet::Texts> texts;
   for (const format::Column& column : columns) {
-    const auto is_it = std::bind_front(format::SameColumnName, column.name);
+    const auto is_it = [&](const std::string& name) {
+      return column.IsStoredAs(name, format::kVersionNumberMax);
+    };
     const auto count = std::ranges::count_if(names_, is_it);
-    const auto folder = std::find_if(folders_.rbegin(), folders_.rend(), [&](const auto& value) {
-      return column.IsStoredAs(value.column, format::kVersionNumberMax);
-    });
+    const auto folder = std::find_if(folders_.rbegin(), folders_.rend(),
+                                     [&](const auto& value) { return is_it(value.column); });
     if (count == 0 && folder != folders_.rend()) {
       LACUNA_ASSIGN(const auto typed, format::ReadPartitionValue(*folder, column.type));
       stored.emplace_back(column.name, column.type).constant = typed.value.text;

@@ -34,14 +34,15 @@ class KeyList {
                               const Workspace& workspace);
 
   // The columns that are keys unless the user chooses: its own, and those that its folders give in
-  // a table with these columns.
-  std::vector<std::string> Names(std::span<const format::Column> columns) const;
+  // a table with these columns. Fails if pandas' row numbers can't be told from a key.
+  Result<std::vector<std::string>> Names(std::span<const format::Column> columns) const;
   // `columns` are those of the set. Fails if the list lacks one.
   Status AddTo(format::KeySet& keys, std::span<const format::Column> columns) const;
 
  private:
   KeyList() = default;
   Status ReadCsv(std::string text);
+  bool HasOnlyIntegers(size_t place) const;
 
   std::vector<std::string> names_;
   std::vector<format::PartitionValue> folders_;  // outermost first

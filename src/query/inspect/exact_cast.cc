@@ -86,9 +86,6 @@ bool IsExact(duck::ClientContext& context, const Value& given, const Value& read
   if (given.type().id() == duck::LogicalTypeId::VARCHAR)
     return SaysJust(context, duck::StringValue::Get(given), read);
   if (MayBeRoundedInteger(given) && !read.type().IsFloating()) return false;
-  // Whoever wrote the FLOAT 100.1 meant 100.1, which it does not widen to.
-  if (given.type() == LogicalType::FLOAT && read.type() == LogicalType::DOUBLE)
-    return std::format("{}", given.GetValue<float>()) == std::format("{}", read.GetValue<double>());
   return Value::NotDistinctFrom(read.CastAs(context, given.type()), given);
 }
 

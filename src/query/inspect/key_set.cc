@@ -2,11 +2,15 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <charconv>
+#include <cmath>
+#include <limits>
 #include <map>
 #include <set>
 
 #include "base/parallel.h"
 #include "base/text.h"
+#include "duckdb/common/vector_operations/unary_executor.hpp"
 #include "duckdb/function/create_sort_key.hpp"
 #include "format/columns/widening.h"
 #include "query/inspect/bounds.h"
@@ -72,6 +76,27 @@ Status CatchBadKey(const std::string& source, const std::function<Status()>& wor
     return Fail(Code::kInvalid, Reason::kBadKey, "{} has a key that can't be read: {} [bad_key]",
                 source, EngineMessage(exception));
   }
+}
+
+// Whoever wrote the FLOAT 100.1 meant the DOUBLE 100.1, which it does not widen to.
+double AsMeant(double widened) {
+  const std::string text = std::format("{}", static_cast<float>(widened));
+  std::from_chars(text.data(), text.data() + text.size(), widened);
+  return widened;
+}
+
+// The FLOAT that is written for that number, widened, if there is one.
+double AsFloat(double meant) {
+  if (!(std::abs(meant) <= std::numeric_limits<float>::max())) return meant;
+  const double widened = static_cast<float>(meant);
+  return AsMeant(widened) == meant ? widened : meant;
+}
+
+void Transform(duck::Vector& doubles, size_t count, double (*function)(double)) {
+  duck::Vector out(duck::LogicalType::DOUBLE);
+  duck::UnaryExecutor::Execute<double, double>(doubles, out, count, function);
+  doubles.Reference(out);
+  doubles.Flatten(count);
 }
 
 struct HashOfText : std::hash<std::string_view> {
@@ -166,8 +191,7 @@ class EngineKeySet final : public format::KeySet {
       return ParallelFor(row_groups.size(), threads_max, [&](size_t i) {
         return CatchUnreadable([&] {
           ClauseScan scan(bound, parquet, row_groups[i]);
-          by_group[row_groups[i]] = FindIn(scan);
-          return Status();
+          return FindIn(scan, columns, by_group[row_groups[i]]);
         });
       });
     }));
@@ -180,6 +204,8 @@ class EngineKeySet final : public format::KeySet {
   }
 
  private:
+  using Numbers = boost::unordered_flat_map<std::string, uint32_t, HashOfText, std::equal_to<>>;
+
   duck::ClientContext& context() const { return *connection_.context; }
 
   duck::vector<duck::LogicalType> KeyTypes() const {
@@ -201,16 +227,54 @@ class EngineKeySet final : public format::KeySet {
     return {key.GetData(), key.GetSize()};
   }
 
-  std::vector<Hit> FindIn(ClauseScan& scan) const {
-    std::vector<Hit> hits;
+  Status FindIn(ClauseScan& scan, std::span<const ExportColumn> columns,
+                std::vector<Hit>& hits) const {
+    std::vector<size_t> widened;
+    for (size_t i = 0; i < columns.size(); ++i) {
+      if (columns[i].source_type == "FLOAT" && columns_[i].type == "DOUBLE") widened.push_back(i);
+    }
     for (size_t first = 0, count = 0; (count = scan.Next()) > 0; first += count) {
       duck::Vector encoded = Encode(scan.values());
+      duck::Vector meant = EncodeAsMeant(scan.values(), widened, encoded);
       for (size_t row = 0; row < count; ++row) {
-        if (const auto key = keys_.find(At(encoded, row)); key != keys_.end())
+        if (const auto key = keys_.find(At(encoded, row)); key != keys_.end()) {
           hits.push_back({first + row, key->second});
+        } else if (!widened.empty() || !meant_.empty()) {
+          if (const auto near = FindMeant(At(meant, row))) return OtherWidth(*near);
+        }
       }
     }
-    return hits;
+    return {};
+  }
+
+  // `widened` are the places of the columns that were written as FLOAT.
+  duck::Vector EncodeAsMeant(duck::DataChunk& values, std::span<const size_t> widened,
+                             duck::Vector& encoded) const {
+    if (widened.empty()) return {encoded};
+    duck::DataChunk meant;
+    meant.InitializeEmpty(values.GetTypes());
+    meant.Reference(values);
+    for (const size_t i : widened) Transform(meant.data[i], meant.size(), AsMeant);
+    return Encode(meant);
+  }
+
+  std::optional<uint32_t> FindMeant(std::string_view meant) const {
+    for (const Numbers* numbers : {&keys_, &meant_}) {
+      if (const auto key = numbers->find(meant); key != numbers->end()) return key->second;
+    }
+    return std::nullopt;
+  }
+
+  const std::string& SourceOf(uint32_t key) const {
+    return std::prev(sources_.upper_bound(key))->second;
+  }
+
+  Error OtherWidth(uint32_t key) const {
+    return Fail(Code::kInvalid, Reason::kBadKey,
+                "{} has the key {}, and a row has that number too, but one was written as FLOAT "
+                "and one as DOUBLE, so they differ; write the key in the other type, or take the "
+                "row out with --delete-where [bad_key]",
+                SourceOf(key), TextOf(key));
   }
 
   Status AddBatch(const std::string& source, duck::DataChunk& given) {
@@ -223,6 +287,7 @@ class EngineKeySet final : public format::KeySet {
     duck::DataChunk typed;
     typed.Initialize(context(), KeyTypes());
     typed.SetCardinality(given.size());
+    std::vector<size_t> widened;
     for (size_t i = 0; i < columns_.size(); ++i) {
       if (duck::VectorOperations::HasNull(given.data[i], given.size())) {
         return Fail(Code::kInvalid, Reason::kNullKey,
@@ -233,9 +298,20 @@ class EngineKeySet final : public format::KeySet {
       CastExactly(context(), given.data[i], typed.data[i], given.size());
       typed.data[i].Flatten(given.size());
       values_[i].Add(typed.data[i], given.size());
+      if (columns_[i].type != "DOUBLE") continue;
+      const bool is_widened = given.data[i].GetType() == duck::LogicalType::FLOAT;
+      if (is_widened) widened.push_back(i);
+      duck::Vector other(typed.data[i]);
+      Transform(other, given.size(), is_widened ? AsMeant : AsFloat);
+      values_[i].Add(other, given.size());
     }
     duck::Vector encoded = Encode(typed);
+    duck::Vector meant = EncodeAsMeant(typed, widened, encoded);
     for (size_t row = 0; row < given.size(); ++row) {
+      if (!widened.empty() || !meant_.empty()) {
+        if (const auto same = FindMeant(At(meant, row))) return Duplicate(source, *same);
+        if (At(meant, row) != At(encoded, row)) meant_.emplace(At(meant, row), size());
+      }
       const auto [key, is_new] = keys_.emplace(At(encoded, row), size());
       if (!is_new) return Duplicate(source, key->second);
     }
@@ -243,7 +319,7 @@ class EngineKeySet final : public format::KeySet {
   }
 
   Error Duplicate(const std::string& source, uint32_t key) const {
-    const std::string& earlier = std::prev(sources_.upper_bound(key))->second;
+    const std::string& earlier = SourceOf(key);
     if (earlier == source) {
       return Fail(
           Code::kInvalid, Reason::kDuplicateKey,
@@ -260,7 +336,8 @@ class EngineKeySet final : public format::KeySet {
   const duck::vector<duck::OrderModifiers> orders_;
   std::vector<ColumnValues> values_;
   duck::Connection connection_;
-  boost::unordered_flat_map<std::string, uint32_t, HashOfText, std::equal_to<>> keys_;
+  Numbers keys_;
+  Numbers meant_;                            // those that EncodeAsMeant changes
   std::map<uint32_t, std::string> sources_;  // by the first key of each batch
 };
 

@@ -2,6 +2,7 @@
 
 import datetime
 
+import pandas as pd
 import pyarrow as pa
 import pytest
 
@@ -115,3 +116,58 @@ def test_nor_is_a_name_in_a_list_taken_for_another(desk):
     desk.refused("publish @ --remove-list ./old.txt", "byte order marks")
     desk.publish("--remove \ufeffa.parquet")
     assert desk.column("x") == [1]
+
+
+@pytest.mark.parametrize("use", ["{} --upsert-by strike", "--delete-keys {} --key-columns strike"])
+@pytest.mark.parametrize("row", [0, 1])
+def test_in_a_widened_column_a_key_has_the_width_of_its_row(desk, use, row):
+    ours, theirs = [floats(100.1), pa.array([200.1])], [pa.array([100.1]), floats(200.1)]
+    for n, strike in enumerate(ours):
+        desk.publish(desk.write(f"{n}.parquet", strike=strike, bid=[n]))
+    command = "publish @ " + use.format(desk.write("fix.parquet", strike=theirs[row], bid=[9]))
+    desk.refused(command, "one was written as FLOAT")
+    desk.write("fix.parquet", strike=ours[row], bid=[9])
+    desk.run(command)
+    assert sorted(desk.column("bid")) == [1 - row] + [9] * ("upsert" in use)
+
+
+def test_a_new_float_key_goes_into_a_widened_column_once(desk):
+    desk.publish(desk.write("a.parquet", strike=[200.1], bid=[1]))
+    desk.write("fixes/a.parquet", strike=floats(100.1), bid=[2])
+    twin = desk.write("fixes/b.parquet", strike=[100.1], bid=[3])
+    desk.refused("publish @ ./fixes --upsert-by strike", "duplicate_key")
+    twin.unlink()
+    desk.publish("./fixes --upsert-by strike")
+    assert sorted(desk.column("bid")) == [1, 2]
+
+
+def indexed(desk, index, kind):
+    """Publishes two rows of one symbol, and gives the command that deletes the first."""
+    frame = pd.DataFrame({"symbol": ["A", "A"], "n": [1, 2]}, index)
+    frame.to_parquet(desk.folder / "a.parquet")
+    desk.publish("./a.parquet")
+    getattr(frame[["symbol"]].head(1), f"to_{kind}")(desk.folder / "keys", index=True)
+    return "publish @ --delete-keys ./keys"
+
+
+@pytest.mark.parametrize("kind", ["parquet", "csv"])
+@pytest.mark.parametrize(
+    "index",
+    [pd.to_datetime(["2027-01-05", "2027-01-07"]), ["x", "y"], [[4, 5], ["x", "x"]]],
+    ids=["times", "texts", "levels"],
+)
+@pytest.mark.parametrize("renamed", [False, True])
+def test_an_unnamed_index_is_a_key(desk, index, kind, renamed):
+    command = indexed(desk, index, kind)
+    if renamed:
+        desk.publish("--rename-column __index_level_0__=label")
+    desk.run(command)
+    assert desk.column("n") == [2]
+
+
+@pytest.mark.parametrize("kind", ["parquet", "csv"])
+def test_an_index_of_integers_that_the_table_has_may_be_row_numbers(desk, kind):
+    command = indexed(desk, [17, 4], kind)
+    desk.refused(command, "--key-columns")
+    desk.run(f"{command} --key-columns symbol,__index_level_0__")
+    assert desk.column("n") == [2]
