@@ -107,9 +107,12 @@ Error PlaceInDoubt(const Change& change, const StagedFile& file, const std::stri
   return Fail(Code::kConflict, Reason::kPlaceInDoubt,
               "nothing was committed: the bounds of {} don't tell where it goes in the table's "
               "order. To add the new files at the end: `{}`. To put them where the old rows were: "
-              "`{}` [place_in_doubt]",
+              "`{}`{} [place_in_doubt]",
               file.source.string(), typed.With("--append").Text(),
-              (change.terms.empty() ? typed.With("--before", leaver) : typed.Replacing()).Text());
+              (change.terms.empty() ? typed.With("--before", leaver) : typed.Replacing()).Text(),
+              change.terms.size() > 1
+                  ? ". That keeps them together, so give files that belong apart a command each"
+                  : "");
 }
 
 }  // namespace

@@ -22,12 +22,11 @@ def in_order(cluster, table, columns="hour, price", where="true"):
     return [tuple(row) for row in cluster.host.rows(f"SELECT {columns} FROM {table} WHERE {where}")]
 
 
-def asked(cluster, table, *arguments, last):
-    """Publishes what the bounds may not place. If it is asked, it says where the files go."""
-    done = cluster.run("publish", table, *arguments, check=False)
-    if done.returncode == 0:
-        return done.stdout.strip()
-    assert "[place_in_doubt]" in done.stderr
+def asked(cluster, table, *arguments, last, in_doubt=True):
+    """If the place is in doubt, it sees the refusal, and then says where the files go."""
+    if not in_doubt:
+        return cluster.publish(table, *arguments)
+    assert "[place_in_doubt]" in refusal(cluster, "publish", table, *arguments)
     if last:
         return cluster.publish(table, *arguments, "--append")
     return cluster.publish(table, *(str(a).replace("--remove=", "--replace=") for a in arguments))
@@ -109,7 +108,7 @@ def test_the_new_day_of_a_rolling_window_goes_last(cluster, table, tmp_path, clo
         return write(tmp_path / f"{n}.parquet", size=sizes, at=[clock(n)] * 2, n=[float(n)] * 2)
 
     cluster.publish(table, day(1, [1, 5]), day(2, [1, 900]), day(3, [1, 5]))
-    asked(cluster, table, day(4, [1, 5]), "--remove=1.parquet", last=True)
+    cluster.publish(table, day(4, [1, 5]), "--remove=1.parquet")
     assert in_order(cluster, table, "n")[::2] == [(2,), (3,), (4,)]
 
 
@@ -322,7 +321,8 @@ def test_a_correction_of_a_files_times_stays_in_place(
     cluster.publish(table, file(6), file(9), file(12))
     if compacted:
         cluster.run("compact", table)
-    asked(cluster, table, file(hour), "--remove=9.parquet", "--split-compacted", last=hour == 5)
+    job = (file(hour), "--remove=9.parquet", "--split-compacted")
+    asked(cluster, table, *job, last=hour == 5, in_doubt=compacted or hour == 5)
     assert in_order(cluster, table, "x") == [(x,) for x in order]
 
 
@@ -333,7 +333,8 @@ def test_a_new_day_with_a_late_row_goes_last_beside_later_rows(cluster, table, t
 
     cluster.publish(table, day("A1", 9, 17), day("B1", 9, 16), day("A2", 33, 41), day("B2", 33, 40))
     cluster.publish(table, day("A3", 57, 65), "--remove=A1.parquet")
-    asked(cluster, table, day("B3", late_row, 64), "--remove=B1.parquet", last=True)
+    job = (day("B3", late_row, 64), "--remove=B1.parquet")
+    asked(cluster, table, *job, last=True, in_doubt=late_row <= 9)
     assert in_order(cluster, table, "x")[::2] == [("A2",), ("B2",), ("A3",), ("B3",)]
 
 
@@ -344,7 +345,7 @@ def test_a_correction_that_lasts_longer_stays_in_place(cluster, table, tmp_path,
     for x, hours in enumerate([(9.1, 9.2), (10, 10.9), (12, 12.9)]):
         cluster.publish(table, write(tmp_path / f"{x}.parquet", ts=times(*hours), x=[x] * 2))
     fixed = write(tmp_path / "fixed.parquet", ts=times(*span), x=[9] * 2)
-    asked(cluster, table, fixed, "--remove=0.parquet", last=False)
+    cluster.publish(table, fixed, "--remove=0.parquet")
     assert in_order(cluster, table, "x")[::2] == [(9,), (1,), (2,)]
 
 
@@ -396,8 +397,14 @@ def test_places_in_a_table_that_was_sorted_together(
     job = (table, *(file(*each) for each in new.items()), *removals, "--split-compacted")
     if expired:  # Only the version before the sort had each day's own bounds.
         assert "[place_in_doubt]" in refusal(cluster, "publish", *job)
-        return
-    cluster.publish(*job)
+        if len(new) == 1:
+            cluster.publish(*job, "--append")
+        else:
+            assert "a command each" in refusal(cluster, "publish", *job)
+            for x, old in ((30, 3), (100, 1)):
+                cluster.publish(table, file(x, new[x]), f"--replace={old}.parquet", job[-1])
+    else:
+        cluster.publish(*job)
     assert in_order(cluster, table, "x")[::2] == [(x,) for x in order]
 
 
@@ -447,7 +454,8 @@ def test_a_second_timestamp_moves_no_correction(cluster, table, tmp_path, second
         return write(tmp_path / f"{x}.parquet", ts=times(24 * day), other=times(24 * other), x=[x])
 
     cluster.publish(table, file(1, 1, second[0]), file(2, 2, second[1]))
-    asked(cluster, table, file(10, 1, second[2]), "--remove=1.parquet", last=False)
+    job = (file(10, 1, second[2]), "--remove=1.parquet")
+    asked(cluster, table, *job, last=False, in_doubt=second[2] > second[1])
     assert in_order(cluster, table, "x") == [(10,), (2,)]
 
 
@@ -455,7 +463,7 @@ def test_a_correction_that_is_a_little_later_passes_no_other_feed(cluster, table
     for x, hours in enumerate([(9, 16), (9.1, 16.1), (33, 40)]):
         cluster.publish(table, write(tmp_path / f"{x}.parquet", ts=times(*hours), x=[x] * 2))
     fixed = write(tmp_path / "fixed.parquet", ts=times(9.2, 16.5), x=[9] * 2)
-    asked(cluster, table, fixed, "--remove=0.parquet", last=False)
+    cluster.publish(table, fixed, "--remove=0.parquet")
     assert in_order(cluster, table, "x")[::2] == [(9,), (1,), (2,)]
 
 

@@ -112,9 +112,14 @@ class LakeJob:
         self.log.append(f"(day {number} changes in the folder)")
         assert "name_in_use" in refusal(self.cluster, "publish", self.table, self.lake)
         files = self.draw.choice([[self.lake], self.named(number)])
-        if self.state.held == [number]:  # Nothing shows the folder to be a job's.
+        basis = self.basis()
+        # Nothing shows the folder to be a job's, so its gone files may be a rewrite's outputs.
+        may_be_outputs = basis and self.state.held == [number] and len(self.state.days) > 1
+        if may_be_outputs and files == [self.lake] and removal[0].startswith("--remove"):
+            command = ("publish", self.table, *files, *removal, *basis)
+            assert "rows_in_doubt" in refusal(self.cluster, *command)
             files = self.named(number)
-        self.publish(*files, *removal, *self.basis())
+        self.publish(*files, *removal, *basis)
 
     def returned(self, number):
         revision = self.state.days[number].revision
