@@ -26,6 +26,23 @@ Result<std::string> IdOfFiles(const PublishRequest& request) {
   return "append-" + hash.Finish().Hex().substr(0, kIdDigits);
 }
 
+// For a request that made no version. Its token would say that the table has the rows.
+Status CheckNoneIsGone(Table& table, const PublishRequest& request, Workspace workspace) {
+  workspace.note = [](const std::string&) {};
+  Publication publication(table, request, workspace);
+  LACUNA_TRY(publication.Prepare());
+  Problems bad_files;
+  const auto never = [](const StagedFile&) { return false; };
+  LACUNA_TRY(publication.StageInputs({.should_upload = never}, bad_files));
+  LACUNA_TRY(bad_files.ToStatus());
+  LACUNA_ASSIGN(const StagedFile* gone, publication.FindGone());
+  if (gone == nullptr) return {};
+  return Fail(Code::kConflict, Reason::kRetryUndone,
+              "{}: the table has had these bytes, and their rows were taken out. To keep them out, "
+              "go on with the next path. To add them: `{}` [retry_undone]",
+              gone->source.string(), request.typed.With("--allow-duplicates").Text());
+}
+
 }  // namespace
 
 Result<std::optional<Outcome>> Appender::AppendAfter(const Snapshot& head, PublishRequest request) {
@@ -61,6 +78,8 @@ Result<Outcome> Appender::Append(PublishRequest request) {
   }
   LACUNA_ASSIGN(Outcome outcome,
                 table_.OnLiveHead([&] { return Publish(table_, request, workspace_); }));
+  if (outcome.kind != Outcome::Kind::kCommitted)
+    LACUNA_TRY(table_.OnLiveHead([&] { return CheckNoneIsGone(table_, request, workspace_); }));
   outcome.open_ids.clear();
   return outcome;
 }

@@ -176,11 +176,19 @@ Status RecordWhatMadeNoVersion(std::span<const Ask> asks, std::span<const Outcom
     Table& table = asks[i].part.table;
     const uint64_t number = outcomes[i].version.token.number;
     if (!has_version) LACUNA_TRY(RecordLists(table, asks[i].lists, number));
+    if (asks[i].record) LACUNA_TRY(asks[i].record(outcomes[i]));
     if (!run.is_named() || outcomes[i].kind != Outcome::Kind::kUnchanged) continue;
     const net::Receipt receipt{net::kCommitVerb, run.id(), asks[i].request, number};
     LACUNA_TRY(table.tier().Receipts(table.name(), {.store = receipt}));
   }
   return {};
+}
+
+Error NotRecorded(const Error& cause) {
+  return Fail(Code::kUnavailable, Reason::kOutcomeUnknown,
+              "the origins could not record this command ({}). Run it again: it will not be "
+              "applied twice",
+              cause.message);
 }
 
 }  // namespace
@@ -194,12 +202,8 @@ Result<std::vector<Outcome>> CommitOnce(std::span<const Ask> asks, Run run,
     return RecallRun(asks, heads, run, workspace);
   };
   LACUNA_ASSIGN(std::vector<Outcome> outcomes, CommitJointly(parts, run.id(), recall));
-  if (const Status recorded = RecordWhatMadeNoVersion(asks, outcomes, run); !recorded.ok()) {
-    return Fail(Code::kUnavailable, Reason::kOutcomeUnknown,
-                "the origins could not record this command ({}). Run it again: it will not be "
-                "applied twice",
-                recorded.error().message);
-  }
+  if (const Status recorded = RecordWhatMadeNoVersion(asks, outcomes, run); !recorded.ok())
+    return NotRecorded(recorded.error());
   for (size_t i = 0; i < asks.size(); ++i)
     outcomes[i].open_ids = run.ToSettle(parts[i].table, outcomes[i].version.commit_id == run.id());
   return outcomes;
@@ -211,6 +215,8 @@ Result<Outcome> CommitOnce(const Ask& ask, Run run, const Workspace& workspace,
     LACUNA_ASSIGN(std::optional<Outcome> appended, TryAppend(ask.part, *clear, run.id()));
     if (appended) {
       std::ranges::for_each(appended->notes, workspace.note);
+      const Status recorded = ask.record ? ask.record(*appended) : Status();
+      if (!recorded.ok()) return NotRecorded(recorded.error());
       appended->open_ids = run.ToSettle(ask.part.table, /*changed=*/true);
       return *std::move(appended);
     }

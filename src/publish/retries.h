@@ -40,6 +40,8 @@ struct Ask {
   std::function<Result<std::set<std::string>>(const format::Root&)> removed_names;
   // Whether a head still has what an earlier run did, where the drafter can't tell. Optional.
   std::function<Result<bool>(const Snapshot&)> still_stands;
+  // Records what the command knows and its version does not. Optional.
+  std::function<Status(const Outcome&)> record;
   // Whether its run may have been in an earlier table of this name, whose drop was undone.
   bool crosses_drops = false;
 };

@@ -67,7 +67,7 @@ struct File {
   bool empty = false;  // Such files all have the same bytes, so only `own` is recorded as `fate`.
   Name name = Name::kFree;
   Fate fate = Fate::kNew;      // of its bytes, with its folder values, under any name
-  Fate own = Fate::kNew;       // likewise, under its own name or from its own path
+  Fate own = Fate::kNew;       // likewise, of this very file, even if it has moved
   std::optional<size_t> term;  // that its name lies in
   // If its bytes leave: the term that takes them out, unless that is a deletion. If they were
   // removed before: the term that has the name which they had.

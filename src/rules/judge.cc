@@ -22,6 +22,7 @@ class Judging {
       : command_(command),
         filled_(command.terms.size()),
         has_recorded_(command.terms.size()),
+        has_others_(command.terms.size()),
         standing_(HasStandingFiles(command)) {
     std::vector<bool> renamed(command.terms.size());
     for (const File& file : command.files) {
@@ -31,6 +32,7 @@ class Judging {
       if (!file.term) continue;
       filled_.at(*file.term) = true;
       if (!IsUnrecorded(file.fate)) has_recorded_[*file.term] = true;
+      if (file.fate != Fate::kUndone) has_others_[*file.term] = true;
     }
     const auto all = [](const auto& items, auto test) { return std::ranges::all_of(items, test); };
     const auto is_in_term = [](const File& file) { return file.term.has_value(); };
@@ -46,7 +48,8 @@ class Judging {
   }
 
   std::vector<Verdict> Run() && {
-    for (const File& file : command_.files) verdicts_.push_back(BesideDeletion(file, Of(file)));
+    for (const File& file : command_.files)
+      verdicts_.push_back(BesideDeletion(file, UnlessAnother(file, Of(file))));
     return std::move(verdicts_);
   }
 
@@ -120,7 +123,11 @@ class Judging {
   Verdict AsUndone(const File& file) const {
     const bool fills_scope =
         file.term ? !OnlyRemoves(file, file.term) : Supplants(file) && replaced_gap_ && !standing_;
-    if (file.own == Fate::kRemoved) return fills_scope ? kTake : kRecorded;
+    if (file.own == Fate::kRemoved) {
+      const bool is_new_in_folder =
+          file.term && command_.terms[*file.term].is_folder && file.name != Name::kLeaving;
+      return fills_scope && !(is_new_in_folder && has_others_[*file.term]) ? kLeavesGap : kRecorded;
+    }
     return IsMeant(file) || fills_scope ? kTake : kWasRolledBack;
   }
 
@@ -186,6 +193,12 @@ class Judging {
     return may_double && !is_output && !file.intent.doubles ? kPartlyThere : kTake;
   }
 
+  // That a file was taken out says nothing of another with its bytes.
+  static Verdict UnlessAnother(const File& file, Verdict verdict) {
+    const bool is_gone = file.fate == Fate::kDeleted || file.fate == Fate::kRemoved;
+    return verdict == kRecorded && is_gone && file.own == Fate::kNew ? kMayBeNew : verdict;
+  }
+
   // A file that is left out does not bring back the rows that the deletion takes.
   Verdict BesideDeletion(const File& file, Verdict verdict) const {
     const bool is_left_out = verdict == kPresent || verdict == kRecorded;
@@ -196,6 +209,7 @@ class Judging {
   const Command& command_;
   std::vector<bool> filled_;        // By term: some file lies in it.
   std::vector<bool> has_recorded_;  // One with recorded bytes does.
+  std::vector<bool> has_others_;    // One that no rollback took out does.
   const bool standing_;
   bool is_listing_ = false;
   bool has_news_ = false;

@@ -18,6 +18,8 @@ enum class Verdict : uint8_t {
   kNameInUse,
   kNameReserved,        // It may correct the file that was rewritten, or be new.
   kPartlyThere,         // The table may have some of its rows.
+  kMayBeNew,            // It has the bytes of a gone file, and may be a copy of that, or new data.
+  kLeavesGap,           // It is to be skipped, but rows would leave to make room for it.
   kWouldDouble,         // It is to replace other rows, but the table keeps its bytes.
   kExportedTwice,       // The table that it came from may have had those rows twice.
   kNewInRemovedFolder,  // It may be meant to stay, or to leave with the others.

@@ -309,7 +309,7 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
   const CLI::IsMember rulings({publish::kTakeThem, publish::kSkipThem});
   AddValue(command, "--copies", "WHAT", request.rulings.copies,
            "For a folder's file with a replaced one's bytes: take a growing file that was closed, "
-           "or skip a backup")
+           "or skip a backup, even of a removed file")
       ->check(rulings);
   AddValue(command, "--rolled-back", "WHAT", request.rulings.rolled_back,
            "Take or skip a folder's files that a rollback took out")

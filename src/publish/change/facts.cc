@@ -9,6 +9,7 @@
 #include "publish/merge/deletion.h"
 #include "publish/record/exported_files.h"
 #include "publish/record/extent.h"
+#include "publish/record/left_out.h"
 #include "publish/record/namesakes.h"
 #include "publish/record/untold.h"
 #include "rules/judge.h"
@@ -71,6 +72,7 @@ class Gatherer {
       // A sync has compared each file with the table.
       if (file.name != Name::kSame && change.operation != kSyncOperation) {
         LACUNA_TRY(AddBytes(file, more));
+        LACUNA_TRY(TellFromGoneTwin(file, more, change));
         if (!file.intent.upserts) LACUNA_TRY(AddNamesakes(file, more));
       }
       AddEqual(file, more);
@@ -181,16 +183,53 @@ class Gatherer {
       twin.fate = Fate::kLeaves;
       twin.leaver = twin.leaving_heir;
     }
-    // While the gone file lies where it was, this is not that one put away, but a duplicate.
-    if (file.intent.doubles && file.own == Fate::kNew && twin.fate >= Fate::kDeleted &&
-        listed_.contains({twin.name, id}))
-      twin = {};
     file.fate = twin.fate;
     if (twin.fate == Fate::kLeaves) file.leaves_by = terms_.Of(twin.leaver);
     // Bytes that have had a name outside the scope were closed before, and removed on purpose.
     const auto is_in_scope = [&](const std::string& name) { return terms_.Of(name).has_value(); };
     if (twin.fate == Fate::kRemoved && std::ranges::all_of(contents_.NamesOf(id), is_in_scope))
       file.leaves_by = terms_.Of(twin.name);
+    return {};
+  }
+
+  // Whether the file is one that the table took from elsewhere, and no other with its bytes. Empty
+  // if the record can't tell.
+  Result<std::optional<bool>> HasMoved(const StagedFile& given) {
+    const Digest& id = given.published_id();
+    std::optional<bool> moved = false;
+    for (const std::string& name : contents_.NamesOf(id)) {
+      const size_t last = name.rfind('/') + 1;
+      const auto folder = places_.SpellingOf(name.substr(0, last), given.entry.name);
+      if (folder && *folder + name.substr(last) == given.entry.name) return std::optional(true);
+      LACUNA_ASSIGN(const rules::Coming coming, contents_.ComingOf({name, id}));
+      if (coming.modified_nanos == given.stamp.modified_nanos) return std::optional(true);
+      if (!coming.modified_nanos && !listed_.contains({name, id})) moved.reset();
+    }
+    return moved;
+  }
+
+  // For a new name with gone bytes. The gone file's fate is its own if it is that file, an export
+  // of it, or a known copy. It is new data if it is another and the user allows equal files.
+  Status TellFromGoneTwin(rules::File& file, FileFacts& more, const Change& change) {
+    if ((file.fate != Fate::kDeleted && file.fate != Fate::kRemoved) || file.own != Fate::kNew)
+      return {};
+    const StagedFile& given = *more.file;
+    LACUNA_ASSIGN(const std::optional<bool> moved,
+                  given.parts.empty() && !given.exported ? HasMoved(given) : std::optional(true));
+    if (file.intent.doubles && moved == false && change.rulings.copies != kSkipThem) {
+      more.twin = {};
+      file.fate = Fate::kNew;
+      file.leaves_by.reset();
+      return {};
+    }
+    if (rules::IsCopyOfScope(facts_.command, file)) return {};
+    // A deletion chose rows by their values, which any equal file has too.
+    bool is_it = moved.value_or(!file.intent.doubles) || change.rulings.copies == kSkipThem ||
+                 (file.fate == Fate::kDeleted && !file.intent.doubles);
+    if (!is_it && !change.is_of_one_file) {
+      LACUNA_ASSIGN(is_it, left_out_.Has({given.entry.name, given.published_id()}));
+    }
+    if (is_it) file.own = file.fate;
     return {};
   }
 
@@ -256,17 +295,34 @@ class Gatherer {
     }
   }
 
+  // The file itself, and then those that an export made it from.
+  static Provenance SourcesOf(const rules::File& file, const FileFacts& more) {
+    const StagedFile& given = *more.file;
+    Provenance sources = file.name == Name::kSame ? Provenance() : AncestorsOf(given);
+    sources.insert(sources.begin(),
+                   {given.entry.name, given.published_id(), Ancestor::Role::kWhole, more.place});
+    return sources;
+  }
+
   Status AddRollbacks(const Rulings& rulings) {
     if (rulings.rolled_back == kTakeThem) return {};
     for (size_t i = 0; i < facts_.files.size(); ++i) {
       rules::File& file = facts_.command.files[i];
       FileFacts& more = facts_.files[i];
       if (file.fate != Fate::kNew || file.name == Name::kSame || file.empty) continue;
-      LACUNA_ASSIGN(const bool was_undone,
-                    contents_.WasUndone(more.file->published_id(), more.place));
-      if (!was_undone) continue;
-      file.fate = more.twin.fate = Fate::kUndone;
-      if (rulings.rolled_back == kSkipThem) file.own = Fate::kRemoved;
+      for (const Ancestor& source : SourcesOf(file, more)) {
+        LACUNA_ASSIGN(const bool was_undone, contents_.WasUndone(source.id, source.place));
+        if (!was_undone) continue;
+        file.fate = more.twin.fate = Fate::kUndone;
+        if (rulings.rolled_back != kSkipThem) break;
+        // Its other rows must not be skipped with those.
+        if (source.role != Ancestor::Role::kWhole) {
+          more.twin = {file.fate = Fate::kUnsure, source.name};
+        } else {
+          file.own = Fate::kRemoved;
+        }
+        break;
+      }
     }
     return {};
   }
@@ -296,10 +352,7 @@ class Gatherer {
     const StagedFile& given = *more.file;
     if (file.empty) return;
     const size_t index = facts_.files.size();
-    Provenance sources = file.name == Name::kSame ? Provenance() : AncestorsOf(given);
-    sources.insert(sources.begin(),
-                   {given.entry.name, given.published_id(), Ancestor::Role::kWhole, more.place});
-    for (const Ancestor& source : sources) {
+    for (const Ancestor& source : SourcesOf(file, more)) {
       for (const auto& [other, theirs] : sources_[source.id]) {
         if (other == index || !places_.Overlap(source.place, theirs.place)) continue;
         const StagedFile& first = *facts_.files[other].file;
@@ -328,6 +381,7 @@ class Gatherer {
   rules::PlaceComparer& places_;
   rules::Contents& contents_;
   Namesakes namesakes_{root_.tree, table_, places_, contents_};
+  LeftOut left_out_{table_};
   std::unordered_map<Digest, std::vector<std::pair<size_t, Ancestor>>> sources_;
   std::set<rules::Published> given_;        // by name
   std::set<rules::Published> listed_;       // by name or in a folder

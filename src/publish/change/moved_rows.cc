@@ -2,12 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 #include <ranges>
 
 #include "base/text.h"
 #include "format/columns/partition.h"
 #include "publish/change/folder_removals.h"
-#include "publish/change/sift.h"
+#include "publish/record/left_out.h"
 
 namespace lacuna::publish {
 namespace {
@@ -108,6 +109,44 @@ Error RowsHaveMoved(const Change& change, std::string_view how,
               files.begin()->first, ways[0], ways[1]);
 }
 
+// A file that was renamed in its folder was left out, so the table has its rows under the old name.
+// While a file has that name in the folder too, this was only its equal.
+Status CheckNoneWasRenamed(Table& table, const format::Root& draft, const Change& change,
+                           rules::Contents& contents, Problems& problems) {
+  rules::PlaceComparer places(draft.columns, change.columns.rename);
+  const Terms terms(change.terms, places);
+  LeftOut left_out(table);
+  std::set<Digest> given;
+  for (const StagedFile& file : change.files) given.insert(file.published_id());
+  std::set<std::string_view> leaving;
+  for (const Removal& removal : change.removals) leaving.insert(removal.name);
+  for (const StagedFile& file : change.files) {
+    const std::string& name = file.entry.name;
+    const std::optional<size_t> term = terms.Of(name);
+    if (!term || !terms.all()[*term].replaces || leaving.contains(name)) continue;
+    Path base = file.source;
+    for ([[maybe_unused]] const Path& part : Path(name)) base = base.parent_path();
+    LACUNA_ASSIGN(const std::vector<Published> twins, left_out.TwinsOf(name, contents));
+    for (const Published& twin : twins) {
+      std::error_code ignored;
+      LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(twin));
+      if (heirs.files.empty() || given.contains(twin.id) ||
+          std::filesystem::exists(base / twin.name, ignored))
+        continue;
+      problems.Check(
+          file.source.native(),
+          Fail(Code::kConflict, Reason::kRowsInDoubt,
+               "an earlier file of this name was left out, since the table has its rows as '{}'. "
+               "To replace those: `{}`. To keep them too: `{}`",
+               twin.name,
+               change.typed.With("--replace", twin.name).With("--split-compacted").Text(),
+               change.typed.With("--leave-moved-rows").Text()));
+      break;
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::map<std::string, std::string>> FindHeirsOutside(const format::Root& root,
@@ -162,6 +201,7 @@ Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Chang
                    RowsHaveMoved(change, "rewritten or exported into", heirs,
                                  ", as after --delete-where has taken those rows"));
   }
+  LACUNA_TRY(CheckNoneWasRenamed(table, draft, change, contents, problems));
   LACUNA_ASSIGN(const auto corrections, FindCorrectionsOutside(table, draft, change, contents));
   if (corrections.empty() || !problems.empty()) return {};
   problems.Check(
@@ -179,6 +219,30 @@ Status ReleaseCorrections(const Change& change, const Terms& terms, rules::Conte
   for (auto& [file, corrected] : upserts) {
     if (std::erase_if(corrected, [&](const Published& old) { return in_scope.contains(old); }) > 0)
       contents.SetUpsert(file, corrected);
+  }
+  return {};
+}
+
+Status PassOnCorrections(const Change& change, std::span<const Removal> removals,
+                         const Terms& terms, const Arrivals& arrivals, rules::Contents& contents) {
+  if (change.upserts() || removals.empty() || arrivals.files.empty()) return {};
+  LACUNA_ASSIGN(const rules::Contents::Upserts upserts, contents.ListUpserts());
+  std::set<std::optional<size_t>> filled;
+  for (const auto& [name, link] : arrivals.links) filled.insert(link.term);
+  for (const auto& [correction, corrected] : upserts) {
+    LACUNA_ASSIGN(const bool leaves, contents.LosesRows(correction));
+    if (!leaves || corrected.empty()) continue;
+    // It passes on nothing if it goes together with all that it corrected, or lives on in a
+    // rewrite.
+    LACUNA_ASSIGN(const auto along, CorrectedInScope({{correction, corrected}}, terms, contents));
+    if (along.size() == corrected.size() || (!change.deletes() && !EndsRows(change))) continue;
+    const std::optional<size_t> term = terms.Of(correction.name);
+    for (const auto& [name, link] : arrivals.links) {
+      const rules::Intent& intent = link.file->intent;
+      if ((intent.appends && !intent.replaces) || (link.term != term && filled.contains(term)))
+        continue;
+      LACUNA_TRY(contents.NoteUpsert({name, link.file->published_id()}, {correction}));
+    }
   }
   return {};
 }

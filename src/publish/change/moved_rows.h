@@ -8,6 +8,7 @@
 #include <string>
 
 #include "publish/change/facts.h"
+#include "publish/change/sift.h"
 
 namespace lacuna::publish {
 
@@ -24,5 +25,9 @@ Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Chang
 
 // For a change that does allow it: the corrections of its scope stand by themselves from now on.
 Status ReleaseCorrections(const Change& change, const Terms& terms, rules::Contents& contents);
+
+// The files that take the place of a correction stand for the rows that it corrected.
+Status PassOnCorrections(const Change& change, std::span<const Removal> removals,
+                         const Terms& terms, const Arrivals& arrivals, rules::Contents& contents);
 
 }  // namespace lacuna::publish

@@ -118,7 +118,9 @@ Status Record(const Change& change, uint64_t version, const Facts& facts,
     LACUNA_TRY(contents.Add(
         published, place,
         is_asked ? rules::Contents::Intent::kDuplicate : rules::Contents::Intent::kOnce));
-    if (!syncs) contents.NoteComing(published, given->source, version);
+    if (!syncs)
+      contents.NoteComing(published, given->source,
+                          {version, given->stamp.modified_nanos, !file.intent.upserts});
     if (!change.corrected.empty())
       LACUNA_TRY(contents.NoteUpsert(published, change.corrected.at(given - change.files.data())));
     if (!rewrites) adopting.push_back(given);
@@ -170,6 +172,7 @@ Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change&
     if (change.upserts()) contents.KeepName({removal.name, *removal.id});
   }
   if (change.leaves_moved_rows) LACUNA_TRY(ReleaseCorrections(change, terms, contents));
+  LACUNA_TRY(PassOnCorrections(change, removals, terms, arrivals, contents));
   LACUNA_TRY(Record(change, root.number, facts, verdicts, inputs, contents));
   LACUNA_TRY(NoteUntold(arrivals.files, contents));
   arrivals.index_notes = contents.Notes();

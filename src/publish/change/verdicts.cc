@@ -134,6 +134,18 @@ class Teller {
             more.file->exported ? "publish the whole export with --replace-all"
                                 : "give --replace for each file that has them",
             Alone(more).With("--allow-duplicates").Text());
+      case Verdict::kMayBeNew:
+        return InDoubt(
+            "it has the same bytes as '{}', which was taken out, so it may be a copy of that or "
+            "new "
+            "data. To keep such files out: `{}`. To add this one: `{}`",
+            twin.name, typed_.Without({"--copies"}).With("--copies", kSkipThem).Text(),
+            Alone(more).Without({"--allow-duplicates"}).With("--allow-duplicates").Text());
+      case Verdict::kLeavesGap:
+        return InDoubt(
+            "a rollback took it out, but skipping it would leave nothing in the place of what it "
+            "replaces. Put the right file in its place, or bring this one back: `{}`",
+            typed_.Without({"--rolled-back"}).With("--rolled-back", kTakeThem).Text());
       case Verdict::kWouldDouble:
         return InDoubt(
             "it has the same bytes as '{}', whose rows stay, so it would double those or leave "

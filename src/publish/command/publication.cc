@@ -22,13 +22,14 @@ namespace lacuna::publish {
 namespace {
 
 // A commit may be drafted many times.
-Workspace WithoutRepeatedNotes(Workspace workspace) {
+Workspace WithoutRepeatedNotes(Workspace workspace, std::atomic<bool>& has_noted) {
   struct Told {
     Mutex mutex;
     std::set<std::string> notes;
   };
-  workspace.note = [tell = workspace.note,
+  workspace.note = [&has_noted, tell = workspace.note,
                     told = std::make_shared<Told>()](const std::string& note) {
+    has_noted = true;
     const MutexLock lock(told->mutex);
     if (told->notes.insert(note).second) tell(note);
   };
@@ -58,7 +59,9 @@ Result<StagedList> ReadStagedList(const Path& path) {
 }
 
 Publication::Publication(Table& table, PublishRequest request, const Workspace& workspace)
-    : table_(table), request_(std::move(request)), workspace_(WithoutRepeatedNotes(workspace)) {}
+    : table_(table),
+      request_(std::move(request)),
+      workspace_(WithoutRepeatedNotes(workspace, has_noted_)) {}
 
 Publication::Scoped Publication::Scoped::Of(const PublishRequest& request) {
   return {{.appends = request.append || !request.before.empty(),
@@ -90,6 +93,11 @@ Status Publication::Prepare() {
     change_.split = std::bind_front(&FileSplitter::Split, &splitter_);
   change_.replace_all = request_.replace_all;
   SettleDoubts();
+  if (change_.replace_all && change_.rulings.rolled_back == kSkipThem) {
+    return Fail(Code::kInvalid, Reason::kRowsInDoubt,
+                "--replace-all takes every file that it is given; leave out `--rolled-back skip`, "
+                "and take the unwanted files out of the folder [rows_in_doubt]");
+  }
   if (request_.staged_lists.empty()) {
     change_.typed = request_.typed;
   } else if (change_.typed.table.empty() && !request_.delete_where.empty()) {
@@ -232,6 +240,7 @@ Ask Publication::AsAsk() const {
   ask.still_stands = [this](const Snapshot& head) {
     return ReplacementStands(table_, DraftAfter(table_, head).root, change_, workspace_);
   };
+  ask.record = std::bind_front(&Publication::RecordLeftOut, this);
   // A condition on the head is a race by its nature.
   if (!required_head_ && !request_.if_absent && !change_.deletes()) {
     ask.part.as_append = std::bind_front(AsAppend, std::cref(change_));

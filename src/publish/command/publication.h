@@ -1,6 +1,7 @@
 // What the commands of publish.h share.
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <set>
 #include <string>
@@ -86,6 +87,8 @@ class Publication {
   Result<bool> UploadsAgain(const StagedFile& file);
   // Fails if they did not, and the upload has not put that right.
   Status CheckMended() const;
+  // A file that the command names, and whose rows have all been taken out of the head. May be null.
+  Result<const StagedFile*> FindGone() const;
   // A failure if the command can only be a retry, since the version of --based-on has expired or
   // its removals are refused.
   const Status& basis_status() const { return basis_status_; }
@@ -123,6 +126,7 @@ class Publication {
   Result<bool> ShouldReencode(const StagedFile& file) const;
   Result<bool> Arrives(const StagedFile& file) const;
   Result<bool> HasRowsOf(const StagedFile& file);
+  Status RecordLeftOut(const Outcome& outcome) const;
   Status FindInputs();
   Status ReadList(const Path& path);
   // Of the command itself, or of one of its lists. `seen` has the number 0 if there was no table.
@@ -138,6 +142,7 @@ class Publication {
   const bool own_leaves_moved_rows_ = request_.leave_moved_rows || request_.allow_duplicates;
   const Rulings own_rulings_ = request_.rulings;
   std::vector<PublishRequest> lists_options_;
+  std::atomic<bool> has_noted_ = false;
   const Workspace workspace_;
   std::vector<InputFile> inputs_;
   StagedByName held_;             // those that the table has already

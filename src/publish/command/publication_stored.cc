@@ -3,6 +3,7 @@
 #include "format/tree/tree.h"
 #include "publish/change/upsert.h"
 #include "publish/command/publication.h"
+#include "publish/record/left_out.h"
 
 namespace lacuna::publish {
 
@@ -61,6 +62,32 @@ Status Publication::CheckMended() const {
                 file.name);
   }
   return {};
+}
+
+Status Publication::RecordLeftOut(const Outcome& outcome) const {
+  // No file is left out without a note, and most commands have none.
+  if (change_.files.empty() || change_.upserts() || (!has_noted_ && outcome.notes.empty()))
+    return {};
+  return table_.OnLiveHead([&]() -> Status {
+    LACUNA_ASSIGN(const std::optional<Snapshot> head, table_.Head());
+    return head ? LeftOut(table_).Record(head->root, change_.files) : Status();
+  });
+}
+
+Result<const StagedFile*> Publication::FindGone() const {
+  LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(start_, table_));
+  for (const StagedFile& file : change_.files) {
+    if (file.from_folder || file.entry.live_rows() == 0) continue;
+    const rules::Published published{file.entry.name, file.published_id()};
+    LACUNA_TRY(contents.Load({&published.id, 1}));
+    LACUNA_ASSIGN(const rules::Twin twin,
+                  contents.Find(published, rules::Place::Of(file.entry.partition, file.source)));
+    if (twin.fate < rules::Fate::kDeleted) continue;
+    // A table may have the rows of an exported file without knowing its bytes.
+    LACUNA_ASSIGN(const bool is_gone, twin.fate == rules::Fate::kNew ? Arrives(file) : true);
+    if (is_gone) return &file;
+  }
+  return nullptr;
 }
 
 Result<bool> Publication::HasRowsOf(const StagedFile& file) {

@@ -223,19 +223,37 @@ Result<std::optional<Published>> Contents::LastFrom(const Path& source) {
   return std::optional(std::move(file));
 }
 
-void Contents::NoteComing(const Published& file, const Path& source, uint64_t version) {
+void Contents::NoteComing(const Published& file, const Path& source, const Coming& coming) {
   ByteWriter out;
   out.String(file.name);
   out.Hash(file.id);
   notes_[SourceKey(source)] = out.Take();
-  ByteWriter number;
-  number.Varint(version);
-  notes_[CameKey(file)] = number.Take();
+  notes_[CameKey(file)] = NoteOnComing(file, coming).second;
 }
 
 Result<uint64_t> Contents::CameAt(const Published& file) {
-  LACUNA_ASSIGN(const std::string came, Note(CameKey(file)));
-  return came.empty() ? 0 : ByteReader(came).Varint();
+  LACUNA_ASSIGN(const Coming coming, ComingOf(file));
+  return coming.version;
+}
+
+Result<Coming> Contents::ComingOf(const Published& file) {
+  LACUNA_ASSIGN(const std::string note, Note(CameKey(file)));
+  if (note.empty()) return Coming();
+  ByteReader in(note);
+  const uint64_t version = in.Varint();
+  if (in.rest().empty()) return Coming{version};
+  return Coming{version, static_cast<int64_t>(in.U64()), in.U8() != 0};
+}
+
+Result<std::vector<Digest>> Contents::IdsStartingWith(std::string_view bytes) {
+  const std::string prefix = format::NoteName(CopiesKey({}).substr(0, 1));
+  LACUNA_ASSIGN(const auto keys,
+                format::NamesWithPrefix(tree_, pages_, prefix + std::string(bytes)));
+  std::vector<Digest> ids;
+  for (const std::string& key : keys) {
+    if (const auto id = Digest::FromHex(HexEncode(key.substr(prefix.size())))) ids.push_back(*id);
+  }
+  return ids;
 }
 
 Place Contents::PlaceOf(const Published& file) const {
@@ -438,6 +456,16 @@ Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes) {
 }
 
 std::pair<std::string, std::string> NoteOnCut(const std::string& name) { return {"d" + name, "1"}; }
+
+std::pair<std::string, std::string> NoteOnComing(const Published& file, const Coming& coming) {
+  ByteWriter out;
+  out.Varint(coming.version);
+  if (coming.modified_nanos) {
+    out.U64(static_cast<uint64_t>(*coming.modified_nanos));
+    out.U8(coming.has_unchecked_keys ? 1 : 0);
+  }
+  return {CameKey(file), out.Take()};
+}
 
 Result<bool> HasContentNotes(const format::Tree& tree, format::PageSource& pages) {
   const std::string key = kIndexedKey;

@@ -65,6 +65,15 @@ struct Descent {
   bool in_part = false;        // as Contents::HasOnlyPartOf
 };
 
+// How a file was last published. 0.4.0 and earlier noted only the version, if that.
+struct Coming {
+  uint64_t version = 0;
+  // Of the user's file. It is only compared for equality, by which a moved file is told from
+  // another with its bytes.
+  std::optional<int64_t> modified_nanos;
+  bool has_unchecked_keys = false;  // No upsert has applied it, or found that it needs none.
+};
+
 // Not thread-safe. Changes stay in memory until Notes() is put into an edit of the tree.
 class Contents {
  public:
@@ -98,6 +107,9 @@ class Contents {
   Result<std::optional<Published>> LastFrom(const Path& source);
   // The number of the version that last published the file, or 0 if none has noted it.
   Result<uint64_t> CameAt(const Published& file);
+  Result<Coming> ComingOf(const Published& file);
+  // The recorded ids that start with these bytes.
+  Result<std::vector<Digest>> IdsStartingWith(std::string_view bytes);
   // Where a file that has been loaded came from, as far as is known.
   Place PlaceOf(const Published& file) const;
 
@@ -153,7 +165,7 @@ class Contents {
   // --delete-where took the file's last rows, and the same bytes must not bring them back.
   void MarkEmptied(const Published& file);
   // The version being drafted publishes the file.
-  void NoteComing(const Published& file, const Path& source, uint64_t version);
+  void NoteComing(const Published& file, const Path& source, const Coming& coming);
   // A file that some earlier version had.
   void Recall(const Published& file, Place place);
   // The rows of `inputs` live on for as long as any of `outputs` does. Those in `returning`
@@ -216,6 +228,8 @@ class Contents {
 
 // The note that a deletion has taken some rows of the file of this name.
 std::pair<std::string, std::string> NoteOnCut(const std::string& name);
+
+std::pair<std::string, std::string> NoteOnComing(const Published& file, const Coming& coming);
 
 // False for a tree to which only earlier releases have added files.
 Result<bool> HasContentNotes(const format::Tree& tree, format::PageSource& pages);

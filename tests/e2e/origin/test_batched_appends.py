@@ -138,9 +138,11 @@ def test_a_connected_publisher_follows_what_others_do_to_its_table(shared_cluste
 def test_its_retry_undoes_no_correction(shared_cluster, table, tmp_path, undoing):
     path = str(write(tmp_path / "1.parquet", x=[1]))
     first = shared_cluster.run("append", table, input=path)
-    shared_cluster.run(undoing[0], table, undoing[1])
     retry = shared_cluster.run("append", table, input=path)
     assert retry.stdout == first.stdout and "appended before" in retry.stderr
+    shared_cluster.run(undoing[0], table, undoing[1])
+    retry = shared_cluster.run("append", table, input=path, check=False)
+    assert (retry.returncode, retry.stdout) == (1, "") and "[retry_undone]" in retry.stderr
     assert values(shared_cluster, table) == [0]
 
 

@@ -351,3 +351,20 @@ def test_a_table_that_takes_its_own_export_remembers_upserts_and_rollbacks(desk)
     desk.write("new/mon/a.parquet", id=[2, 1])
     desk.refused("publish @ ./new --replace mon/", "update.parquet")
     desk.refused("publish @ ./lake", "a rollback took it out")
+
+
+@pytest.mark.parametrize(
+    ("name", "flags"),
+    [
+        ("fix", "--replace fix.parquet"),
+        ("better", "--replace fix.parquet"),
+        ("fix", "--remove fix.parquet"),
+        ("better", "--delete-where px=1"),
+    ],
+)
+def test_a_correction_that_was_replaced_still_stands_for_its_rows(desk, name, flags):
+    desk.publish(desk.write("a.parquet", id=[1, 2], px=[0, 0]))
+    desk.publish(f"{desk.write('fix.parquet', id=[1], px=[1])} --upsert-by id")
+    desk.publish(f"{desk.write(f'{name}.parquet', id=[1], px=[2])} {flags}")
+    desk.follow(desk.refused("publish @ ./a.parquet --replace a.parquet", "rows_in_doubt")[0])
+    assert desk.rows() == [(1, 0), (2, 0)]

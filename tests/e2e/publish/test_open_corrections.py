@@ -1,7 +1,5 @@
 """Known bugs of corrections. Each test asks for what should happen."""
 
-import pandas as pd
-import pyarrow as pa
 import pytest
 
 from support.delta_log import Log, field
@@ -25,32 +23,3 @@ def test_a_copy_by_exports_doubles_no_row_of_a_file_that_a_delta_deletion_rewrot
         desk.run(f"export {desk.table}_source ./{name}")
         desk.run(f"publish @ ./{name}", check=False)
     assert desk.column("x").count(2) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its successor has no upsert's note")
-def test_a_correction_that_was_replaced_still_stands_for_its_rows(desk):
-    desk.publish(desk.write("a.parquet", id=[1, 2], px=[0, 0]))
-    desk.publish(f"{desk.write('fix.parquet', id=[1], px=[1])} --upsert-by id")
-    desk.publish(f"{desk.write('fix.parquet', id=[1], px=[2])} --replace fix.parquet")
-    desk.run("publish @ ./a.parquet --replace a.parquet", check=False)
-    assert sorted(desk.column("id")) == [1, 2]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for row numbers")
-def test_an_unnamed_index_of_times_is_a_key(desk):
-    frame = pd.DataFrame({"symbol": ["A", "A"]}, pd.to_datetime(["2027-01-05", "2027-01-07"]))
-    frame.to_parquet(desk.folder / "a.parquet")
-    frame[:1].to_parquet(desk.folder / "keys.parquet")
-    desk.publish("./a.parquet")
-    desk.publish("--delete-keys ./keys.parquet")
-    assert desk.column("symbol") == ["A"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is refused as bad_key")
-def test_a_float_key_matches_its_row_after_the_column_has_widened(desk):
-    strike = pa.array([100.1], pa.float32())
-    desk.publish(desk.write("a.parquet", strike=strike, bid=[1]))
-    desk.publish(desk.write("b.parquet", strike=[200.1], bid=[2]))
-    desk.write("fix.parquet", strike=strike, bid=[3])
-    desk.run("publish @ ./fix.parquet --upsert-by strike", check=False)
-    assert sorted(desk.column("bid")) == [2, 3]

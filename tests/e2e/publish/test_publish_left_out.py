@@ -71,7 +71,8 @@ def test_a_partition_is_overwritten_with_an_earlier_edition(cluster, table, tmp_
         cluster.run("commit", tmp_path / "list")
     assert values(cluster, table) == [1]
     cluster.publish(table, "--remove=day=5/")
-    assert "leaving out" in cluster.run("publish", table, edition("d", [1])).stderr
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, edition("d", [1]))
+    assert "leaving out" in cluster.run("publish", table, tmp_path / "d", "--copies=skip").stderr
     assert values(cluster, table) == []
 
 
