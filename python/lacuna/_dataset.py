@@ -10,6 +10,7 @@ import pyarrow.fs
 
 from lacuna._arrow_filter import Filter
 from lacuna._duckdb_filter import as_duckdb_means
+from lacuna._errors import BadValue
 from lacuna._inputs import quoted
 from lacuna._lasting import Lasting
 from lacuna._result import Result
@@ -136,7 +137,20 @@ class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
     def _scan_for_duckdb(
         self, columns: Columns = None, filter: ds.Expression | None = None, **_: Any
     ) -> Scan:
-        return self._scan(columns, None if filter is None else as_duckdb_means(filter, self.schema))
+        if filter is None:
+            return self._scan(columns)
+        read = pa.schema(map(self.schema.field, columns or self.schema.names))
+        surely, perhaps = as_duckdb_means(filter, read)
+        if (
+            not surely.equals(perhaps)
+            and self._scan(columns, perhaps & (~surely | surely.is_null())).head(1).num_rows
+        ):
+            raise BadValue(
+                "DuckDB tests whether a float is at most NaN, and does not say which; write "
+                "IS NOT NULL for `<= 'nan'`, or take NaN out of the other side of a join on floats",
+                "bad_parameters",
+            )
+        return self._scan(columns, surely)
 
     def _scan(self, columns: Columns = None, filter: ds.Expression | None = None, **_: Any) -> Scan:
         """Takes pyarrow's other options, and ignores them."""

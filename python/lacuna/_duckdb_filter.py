@@ -6,6 +6,7 @@ microseconds. It writes its filters as if Arrow agreed.
 
 import functools
 import operator
+from collections.abc import Iterable, Iterator
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -16,19 +17,38 @@ _COMPARISONS = ("equal", "not_equal", "less", "less_equal", "greater", "greater_
 _CONNECTIVES = {"and_kleene": operator.and_, "or_kleene": operator.or_}
 
 
-def as_duckdb_means(expression: pc.Expression, schema: pa.Schema) -> pc.Expression:
-    """The filter that keeps, by Arrow's rules, the rows that DuckDB wants."""
-    return _meaning(parse(expression), schema)
+def as_duckdb_means(
+    expression: pc.Expression, schema: pa.Schema
+) -> tuple[pc.Expression, pc.Expression]:
+    """Filters that keep, by Arrow's rules, the rows that DuckDB surely wants and that it may want.
+
+    They differ only by `x <= 'nan'`, for which it hands over a bare `true`. That stands for a
+    value in one of the floats of `schema`, which has the columns that it reads.
+    """
+    node, floats = parse(expression), [field.is_valid() for field in _floats_in(schema)]
+    surely, perhaps = (
+        _meaning(node, schema, functools.reduce(join, floats or [pc.scalar(True)]))
+        for join in (operator.and_, operator.or_)
+    )
+    return surely, perhaps
 
 
-def _meaning(node: Node, schema: pa.Schema) -> pc.Expression:
+def _floats_in(fields: Iterable[pa.Field], *path: str) -> Iterator[pc.Expression]:
+    for field in fields:
+        if pa.types.is_floating(field.type):
+            yield pc.field(*path, field.name)
+        elif pa.types.is_struct(field.type):
+            yield from _floats_in(field.type, *path, field.name)
+
+
+def _meaning(node: Node, schema: pa.Schema, true: pc.Expression) -> pc.Expression:
     match node:
         case Field(path):
             return pc.field(*path)
         case Literal(value):
-            return pc.scalar(value)
+            return true if value.equals(pa.scalar(True)) else pc.scalar(value)
         case Call(function, tests) if function in _CONNECTIVES:
-            meanings = (_meaning(test, schema) for test in tests)
+            meanings = (_meaning(test, schema, true) for test in tests)
             return functools.reduce(_CONNECTIVES[function], meanings)
         case Call(function, [Field(path), Literal(value)]) if function in _COMPARISONS:
             return _compare(pc.field(*path), _type_of(path, schema), function, value)
@@ -37,7 +57,7 @@ def _meaning(node: Node, schema: pa.Schema) -> pc.Expression:
     settings = {} if node.options is None else node.options.as_py()
     settings.pop("_type_name", None)
     return getattr(pc, node.function)(
-        *(_meaning(one, schema) for one in node.arguments), **settings
+        *(_meaning(one, schema, true) for one in node.arguments), **settings
     )
 
 

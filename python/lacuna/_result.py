@@ -30,6 +30,7 @@ if TYPE_CHECKING:
 _READ_AHEAD_BYTES = 32 << 20
 # A column with fewer rows is not worth pages of its own.
 _GATHERED_ROWS_MIN = 1 << 17
+_BATCH_ROWS_MAX = 1 << 16
 _PREVIEW_ROWS = 10
 # Earlier releases of pyarrow can't cast string views back to the result's own type.
 _MAY_ASK_FOR_VIEWS = int(pa.__version__.partition(".")[0]) >= 18
@@ -85,7 +86,7 @@ class Result:
         """Streams the rows in bounded memory."""
         with self._lock:
             if self._parts:
-                return iter(self.to_arrow().to_batches(_GATHERED_ROWS_MIN))
+                return iter(self.to_arrow().to_batches(_BATCH_ROWS_MAX))
             self._check_not_streamed()
             self._streamed = True
             return Lasting(self._drain())
@@ -172,7 +173,8 @@ class Result:
     def _drain(self) -> Iterator[pa.RecordBatch]:
         with self:
             while (batch := self._next_batch()) is not None:
-                yield batch
+                for start in range(0, len(batch), _BATCH_ROWS_MAX):
+                    yield batch.slice(start, _BATCH_ROWS_MAX)
 
     def _next_batch(self) -> pa.RecordBatch | None:
         with self._lock:

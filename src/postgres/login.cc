@@ -140,8 +140,8 @@ Result<Login> Start(Connection& connection, const Door* door, uint32_t version, 
 
 }  // namespace
 
-Result<std::map<std::string, std::string>> ParsePasswords(std::string_view text) {
-  std::map<std::string, std::string> passwords;
+Result<Passwords> ParsePasswords(std::string_view text) {
+  Passwords passwords;
   std::istringstream lines(DecodeTextFile(text));
   size_t number = 0;
   for (std::string line; std::getline(lines, line);) {

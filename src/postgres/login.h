@@ -12,14 +12,16 @@
 
 namespace lacuna::postgres {
 
+using Passwords = std::map<std::string, std::string>;  // by user
+
 // What a client over TCP must get past: TLS, and then a certificate or a password.
 struct Door {
   TlsServer tls;
-  std::map<std::string, std::string> passwords;  // by user
+  Passwords passwords;
 };
 
 // One USER:PASSWORD a line. Errors quote no password.
-Result<std::map<std::string, std::string>> ParsePasswords(std::string_view text);
+Result<Passwords> ParsePasswords(std::string_view text);
 
 struct Login {
   // If it is set, the client came only to cancel the query of the session with this key.

@@ -35,6 +35,11 @@ struct Client {
   std::jthread thread;
 };
 
+Error CannotAdmit(const Error& cause) {
+  spdlog::warn("turned a client away: {}", cause.message);
+  return SqlError("57P03", "this server can admit nobody now; its log has the cause");
+}
+
 class Server {
  public:
   Server(const ServerOptions& options, std::stop_token stop)
@@ -76,10 +81,7 @@ class Server {
   Status Talk(Connection& connection, Client& self, bool is_guest) {
     connection.SetDeadline(After(kLoginWaitMax));
     const Result<Door> door = is_guest ? options_.load_door() : Door();
-    if (!door.ok()) {
-      spdlog::warn("turned a client away: {}", door.error().message);
-      return SqlError("57P03", "this server can admit nobody now; its log has the cause");
-    }
+    if (!door.ok()) return CannotAdmit(door.error());
     LACUNA_ASSIGN(const Login login,
                   LogIn(connection, is_guest ? &*door : nullptr, options_.settings));
     {
@@ -111,7 +113,19 @@ class Server {
         return SqlError("28000", "{}", asked.error().message);
     }
     Message(connection.out(), 'K').Bytes(self.key);
-    return RunSession(connection, login.settings, call_host, self.cancelled);
+    const auto may_stay = [&] {
+      return is_guest && serial.empty() ? CheckPasswordStands(*door, login.settings.Get("user"))
+                                        : Status();
+    };
+    return RunSession(connection, login.settings, call_host, may_stay, self.cancelled);
+  }
+
+  Status CheckPasswordStands(const Door& passed, const std::string& user) const {
+    const Result<Passwords> now = options_.load_passwords();
+    if (!now.ok()) return CannotAdmit(now.error());
+    const auto own = now->find(user);
+    if (own != now->end() && own->second == passed.passwords.at(user)) return {};
+    return SqlError("28000", "the password of this session has been removed or changed");
   }
 
   const ServerOptions& options_;

@@ -19,6 +19,8 @@ struct ServerOptions {
   std::optional<net::Address> listen;
   // For each client of `listen`, so that an edit of its files counts at once. Thread-safe.
   std::function<Result<Door>()> load_door;
+  // Just that part of it, for each request of a client that came in by a password.
+  std::function<Result<Passwords>()> load_passwords;
   size_t connections_max = 100;
   Settings settings;  // with which each session starts
   CallHost call_host;

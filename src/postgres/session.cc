@@ -41,7 +41,7 @@ class Session {
         state_(settings),
         portals_(connection, state_, call_host, cancelled) {}
 
-  Status Run() {
+  Status Run(const std::function<Status()>& may_stay) {
     LACUNA_TRY(Ready());
     bool skipping = false;  // After an error in the extended protocol, until its Sync.
     while (true) {
@@ -52,6 +52,8 @@ class Session {
       }
       if (message.kind == 'S') skipping = false;
       if (skipping) continue;
+      if (std::string_view("CHS").find(message.kind) == std::string_view::npos)
+        LACUNA_TRY(may_stay());
       portals_.BeginRequest();
       if (const Status status = Handle(message); !status.ok()) {
         // Rows may have been cut off in the middle.
@@ -244,8 +246,8 @@ class Session {
 }  // namespace
 
 Status RunSession(Connection& connection, const Settings& settings, const CallHost& call_host,
-                  std::atomic<bool>& cancelled) {
-  return Session(connection, settings, call_host, cancelled).Run();
+                  const std::function<Status()>& may_stay, std::atomic<bool>& cancelled) {
+  return Session(connection, settings, call_host, cancelled).Run(may_stay);
 }
 
 }  // namespace lacuna::postgres

@@ -56,7 +56,7 @@ Status RunQuery(const QueryArguments& arguments) {
   request["max_rows"] = arguments.max_rows.value_or(terminal_width > 0 ? kTerminalRowsDefault : 0);
   request["max_width"] = arguments.max_width.value_or(terminal_width);
 
-  ResultOutput output(format);
+  ResultOutput output(format, /*has_end=*/true);
   bool marked = false;
   ReplyHandlers handlers{.progress_label = "Fetching"};
   handlers.on_data = [&](std::string_view piece) {

@@ -18,6 +18,7 @@
 #include "base/file.h"
 #include "base/text.h"
 #include "cli/client/last_word.h"
+#include "cli/client/spoiled_start.h"
 
 namespace lacuna::cli {
 namespace {
@@ -47,7 +48,9 @@ std::string MarkForPrograms() {
 }
 
 void WriteCsvCutMark() {
-  if (::write(STDOUT_FILENO, cut_mark.data(), cut_mark.size()) > 0) DismissLastWord();
+  if (::write(STDOUT_FILENO, cut_mark.data(), cut_mark.size()) <= 0) return;
+  DismissLastWord();
+  RestoreStart();
 }
 
 // A killed command may have stopped inside a quoted field. So a line that has too many fields for
@@ -182,13 +185,19 @@ bool HasMarkedText(std::string_view rows) {
   return false;
 }
 
-ResultOutput::ResultOutput(const std::string& format)
-    : is_csv_(format == "csv"), needs_escaping_(format != "table" && TerminalWidth() > 0) {}
+ResultOutput::ResultOutput(const std::string& format, bool has_end)
+    : is_csv_(format == "csv"),
+      spoils_start_(is_csv_ && has_end && WritesToFile()),
+      needs_escaping_(format != "table" && TerminalWidth() > 0) {}
 
-ResultOutput::~ResultOutput() { DismissLastWord(); }
+ResultOutput::~ResultOutput() {
+  DismissLastWord();
+  RestoreStart();
+}
 
 Status ResultOutput::Write(std::string_view piece) {
-  if (!std::exchange(begun_, true)) {
+  const bool is_first = !std::exchange(begun_, true);
+  if (is_first) {
     // Only for speed, and only if it is a pipe. CSV leaves some room for a cut.
     ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, is_csv_ ? kPipeBytes / 2 : kPipeBytes);
     if (is_csv_ && TerminalWidth() == 0) {
@@ -199,6 +208,7 @@ Status ResultOutput::Write(std::string_view piece) {
     if (is_csv_) CatchSignalsForCsv();
   }
   const auto write = is_csv_ ? WriteCsv : WriteAll;
+  if (is_first && spoils_start_) return WriteSpoiled(piece, write);
   return needs_escaping_ ? write(PrintableLines(piece)) : write(piece);
 }
 

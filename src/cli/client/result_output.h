@@ -20,7 +20,8 @@ bool HasMarkedText(std::string_view rows);
 // At most one may exist at a time, as it handles signals.
 class ResultOutput {
  public:
-  explicit ResultOutput(const std::string& format);
+  // With `has_end`, CSV in a file is unreadable until this is destroyed: see spoiled_start.h.
+  explicit ResultOutput(const std::string& format, bool has_end = false);
   ResultOutput(const ResultOutput&) = delete;
   ResultOutput& operator=(const ResultOutput&) = delete;
   ~ResultOutput();
@@ -32,6 +33,7 @@ class ResultOutput {
 
  private:
   const bool is_csv_;
+  const bool spoils_start_;
   const bool needs_escaping_;
   bool begun_ = false;
 };

@@ -31,6 +31,18 @@ struct PostgresArguments {
   std::string integer_division = "refuse";
 };
 
+Result<postgres::Passwords> LoadPasswords(const PostgresArguments& arguments) {
+  LACUNA_ASSIGN(const std::string text, ReadUserFile(arguments.passwords));
+  if (struct stat file{};
+      ::stat(arguments.passwords.c_str(), &file) == 0 && (file.st_mode & S_IRWXO) != 0) {
+    return Fail(Code::kInvalid, Reason::kBadConfig, "anyone can open {}; run chmod 600 on it",
+                arguments.passwords.string());
+  }
+  auto passwords = postgres::ParsePasswords(text);
+  if (!passwords.ok()) return WithContext(arguments.passwords.string(), passwords.error());
+  return passwords;
+}
+
 Result<postgres::Door> LoadDoor(const PostgresArguments& arguments) {
   if (arguments.tls_cert.empty() || arguments.tls_key.empty() ||
       (arguments.passwords.empty() && arguments.client_ca.empty())) {
@@ -41,15 +53,7 @@ Result<postgres::Door> LoadDoor(const PostgresArguments& arguments) {
   LACUNA_ASSIGN(door.tls, postgres::LoadTlsServer(arguments.tls_cert, arguments.tls_key,
                                                   arguments.client_ca));
   if (arguments.passwords.empty()) return door;
-  LACUNA_ASSIGN(const std::string text, ReadUserFile(arguments.passwords));
-  if (struct stat file{};
-      ::stat(arguments.passwords.c_str(), &file) == 0 && (file.st_mode & S_IRWXO) != 0) {
-    return Fail(Code::kInvalid, Reason::kBadConfig, "anyone can open {}; run chmod 600 on it",
-                arguments.passwords.string());
-  }
-  auto passwords = postgres::ParsePasswords(text);
-  if (!passwords.ok()) return WithContext(arguments.passwords.string(), passwords.error());
-  door.passwords = *std::move(passwords);
+  LACUNA_ASSIGN(door.passwords, LoadPasswords(arguments));
   return door;
 }
 
@@ -63,6 +67,7 @@ Status RunPostgres(const PostgresArguments& arguments) {
     LACUNA_ASSIGN(options.listen, net::Address::Parse(arguments.listen));
     LACUNA_TRY(LoadDoor(arguments));
     options.load_door = [&arguments] { return LoadDoor(arguments); };
+    options.load_passwords = [&arguments] { return LoadPasswords(arguments); };
   }
   if (::mkdir(arguments.socket_dir.c_str(), S_IRWXU) != 0 && errno != EEXIST)
     return SystemError(errno, "create", arguments.socket_dir);

@@ -8,6 +8,7 @@
 #include <arrow/type_traits.h>
 
 #include <algorithm>
+#include <cctype>
 #include <utility>
 #include <vector>
 
@@ -33,6 +34,17 @@ bool IsNumber(std::string_view text) {
   return !text.empty() && text.find_first_not_of("0123456789") == std::string_view::npos;
 }
 
+// As in "5 bps" and "1 day". A formula would need an operator after the number.
+bool IsAmount(std::string_view text) {
+  const size_t end = text.find(' ');
+  const auto is_plain = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == ' ' || c == '.' || c == '%';
+  };
+  return end != std::string_view::npos && std::isdigit(static_cast<unsigned char>(text[0])) != 0 &&
+         text[end - 1] != ',' && IsNumber(text.substr(0, end)) &&
+         std::ranges::all_of(text.substr(end), is_plain);
+}
+
 bool IsFormula(std::string_view text) {
   text.remove_prefix(std::min(text.find_first_not_of(kBlanks), text.size()));
   if (text.empty() || std::string_view("=@+-").find(text.front()) == std::string_view::npos) {
@@ -42,8 +54,9 @@ bool IsFormula(std::string_view text) {
   if (text.front() == '=') return !rest.empty();
   // After '@' it takes a call, a link or an operator. Plain words are a sale's conditions.
   if (text.front() == '@') return rest.find_first_of("([{|!+-*/^&=<>") != std::string_view::npos;
-  // Signs alone, or one before a number, run nothing.
-  return rest.find_first_not_of("+-") != std::string_view::npos && !IsNumber(rest);
+  // Signs alone, or one before a number or an amount, run nothing.
+  return rest.find_first_not_of("+-") != std::string_view::npos && !IsNumber(rest) &&
+         !IsAmount(rest);
 }
 
 // Whether the values can be any text, unlike numbers and times.

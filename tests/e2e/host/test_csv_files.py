@@ -7,8 +7,10 @@ import resource
 import signal
 import socket
 import subprocess
+from pathlib import Path
 
 import pandas
+import pyarrow.csv
 import pytest
 
 from harness.program import wait_until
@@ -21,6 +23,8 @@ MARK = b'"lacuna: this result was cut short\n'
 def test_only_text_that_would_run_is_guarded(shared_cluster, tmp_path):
     kept = ["@", "@F", "@F I", "@  I", "@4 W", "@a_b.c", "-", "--", "- ", "=", "-1e-5", "+1,000.5"]
     run = ["=1+1", "=A1", "-2+3", "-A1", "-e5", "--1+A1", "@SUM(A1)", " @SUM (A1)", "@cmd|'x'!A0"]
+    kept += ["-5 bps", "+1 day", "+44 20 7946 0000", "-0.5% on Q3"]
+    run += ["-5 +A1", "-5 SUM(A1)", "- A1", "-1, A1", "-5 cmd|x", "-5 a;=A1", "-1:1 A1"]
     values = ", ".join("('" + text.replace("'", "''") + "')" for text in kept + run)
     with (tmp_path / "out.csv").open("w+") as file:
         with started(
@@ -86,6 +90,32 @@ def test_the_cut_is_marked_after_kill_9_in_quotes_or_not(shared_cluster, text):
         pandas.read_csv(io.BytesIO(output))
     with pytest.raises(csv.Error):
         list(csv.reader(io.StringIO(output.decode())))
+
+
+@pytest.mark.parametrize("text", ["'plain'", "'a,b'"])
+def test_a_file_is_unreadable_if_the_helper_is_killed_too(shared_cluster, tmp_path, text):
+    path, sql = tmp_path / "out.csv", f"SELECT range AS n, {text} AS t FROM range(1_000_000_000)"
+    with (
+        path.open("w") as file,
+        started(shared_cluster.host, "query", sql, "--format=csv", stdout=file) as query,
+    ):
+        wait_until(lambda: path.stat().st_size > 10_000_000, "some rows")
+        query.send_signal(signal.SIGSTOP)
+        for task in Path(f"/proc/{query.pid}/task").iterdir():
+            for helper in (task / "children").read_text().split():
+                os.kill(int(helper), signal.SIGKILL)
+        query.kill()
+        query.wait()
+    with path.open("r+b") as file:
+        file.truncate(file.read(100_000).rindex(b"\n") + 1)
+    readers = {
+        UnicodeDecodeError: lambda: path.read_text("utf-8"),
+        ValueError: lambda: pandas.read_csv(path, on_bad_lines="skip"),
+        (pyarrow.ArrowInvalid, UnicodeDecodeError): lambda: pyarrow.csv.read_csv(path).to_pylist(),
+    }
+    for error, read in readers.items():
+        with pytest.raises(error):
+            read()
 
 
 def test_the_cut_is_marked_after_kill_9_of_the_commands_group(shared_cluster):

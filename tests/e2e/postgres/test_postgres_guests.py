@@ -54,6 +54,19 @@ def test_an_edit_of_the_users_counts_from_the_next_login(shared_cluster, tmp_pat
         log_in(server, "ana", "new").close()
 
 
+@pytest.mark.parametrize("users", ["ana:one\n", "ana:one\nbo:new\n"])
+def test_a_session_ends_with_its_password(shared_cluster, tmp_path, users):
+    with over_tcp(shared_cluster.host, tmp_path) as server, log_in(server) as other:
+        plain, with_cursor = (log_in(server, "bo", "two") for _ in range(2))
+        with_cursor.execute("BEGIN; DECLARE open CURSOR FOR SELECT 1")
+        (tmp_path / "users").write_text(users)
+        for session, sql in ((plain, "SELECT 1"), (with_cursor, "FETCH 1 FROM open")):
+            with pytest.raises(psycopg.OperationalError, match="removed or changed"):
+                session.execute(sql)
+            session.close()
+        assert other.execute("SELECT 1").fetchall() == [(1,)]
+
+
 def test_a_revoked_certificate_reads_nothing_more(cluster, tmp_path):
     authority, desk = cluster.directory / "authority", tmp_path / "desk"
     run("cert", "issue", "desk", "--role=host", f"--authority={authority}", cwd=tmp_path)

@@ -146,11 +146,7 @@ def test_duckdb_finds_what_it_does_in_a_table_of_its_own(host, shared_cluster, t
             f"= (SELECT max({column}) FROM @)",
             f"IN (SELECT {column} FROM @ WHERE n % 2 = 0)",
         ]
-        queries += [
-            f"SELECT n FROM @ WHERE {column} {test} ORDER BY 1"
-            for test in tests
-            if not test.startswith("<= 'nan'")
-        ]
+        queries += [f"SELECT n FROM @ WHERE {column} {test} ORDER BY 1" for test in tests]
     wrong = []
     duck.register("ours", host.dataset("odd"))
     for sql in queries:
@@ -159,11 +155,24 @@ def test_duckdb_finds_what_it_does_in_a_table_of_its_own(host, shared_cluster, t
     assert not wrong, "\n".join(map(str, wrong))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB hands over a bare `true`")
 def test_duckdb_leaves_nulls_out_of_what_is_at_most_nan(host, shared_cluster, tmp_path):
-    shared_cluster.publish("gaps", write(tmp_path / "a.parquet", x=[1.0, None]))
+    rows = {"x": [1.0, None], "alike": [2.0, None], "other": [3.0, 4.0]}
+    shared_cluster.publish("gaps", write(tmp_path / "a.parquet", rows))
     duck = duckdb.connect().register("gaps", host.dataset("gaps"))
-    assert duck.sql("FROM gaps WHERE x <= 'nan'::DOUBLE").fetchall() == [(1.0,)]
+    assert duck.sql("SELECT x, alike FROM gaps WHERE x <= 'nan'").fetchall() == [(1, 2)]
+    assert duck.sql("SELECT count(*) FROM gaps WHERE x <= 'nan'").fetchall() == [(1,)]
+    with pytest.raises(duckdb.Error, match="IS NOT NULL"):
+        duck.sql("FROM gaps WHERE x <= 'nan'").fetchall()
+    assert duck.sql("FROM gaps WHERE x IS NOT NULL").fetchall() == [(1, 2, 3)]
+
+
+def test_no_batch_has_over_65536_rows(host):
+    for is_whole in (False, True):
+        result = host.sql("FROM range(3_000_000)")
+        if is_whole:
+            result.to_arrow()
+        lengths = list(map(len, result.batches()))
+        assert max(lengths) <= 65_536 and sum(lengths) == 3_000_000
 
 
 @pytest.mark.parametrize("zone", ["UTC", None])
@@ -212,7 +221,6 @@ def test_a_streamed_slice_from_the_end_has_its_length(host, shared_cluster, tmp_
         assert sliced["x"].to_list() == list(range(ends[-1])[start:][:3])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a spreadsheet would run it")
 def test_csv_in_a_file_has_the_text_unchanged(shared_cluster, tmp_path):
     line = command_line(
         "query", "SELECT '-5 bps' AS x", "--format=csv", config=shared_cluster.host.config
