@@ -2,8 +2,9 @@
 
 import codecs
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 from lacuna import _environment
 from lacuna._discovery import find_socket
@@ -73,10 +74,12 @@ class Host(Queries):
         """
         params, at, tables = self._repeatable(params, at, tables)
 
-        def ask(call: str, keys: Json) -> Reply:
+        def ask(call: str, keys: Json, read: Callable[[Reply], Any]) -> Any:
             request = self._request(query, at, time_zone, None, fetch_limit=fetch_limit)
             named = [*request["at"], *keys.get("at", [])]
-            return self._start(call, {**request, **keys, "at": named}, params, tables, None)
+            with self._kept.reopening(self.socket):
+                reply = self._start(call, {**request, **keys, "at": named}, params, tables, None)
+                return read(reply)
 
         if isinstance(after, Versioned):
             after = " ".join(token for name, token in after.versions.items() if "@" not in name)

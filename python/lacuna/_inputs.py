@@ -2,8 +2,7 @@
 
 import itertools
 import sys
-from collections import deque
-from collections.abc import Iterable, Iterator, Mapping, Sequence, ValuesView
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import date, datetime, time, timedelta
@@ -14,11 +13,17 @@ from typing import Any
 import pyarrow as pa
 
 from lacuna._errors import BadValue
+from lacuna._labels import Labels
 
 Params = Sequence[Any] | Mapping[str, Any]
 
-# An index of greater integers holds times or ids, since no frame has so many rows.
-_ROW_NUMBER_MAX = 10**9
+_SIGNS_OF_TYPE = (
+    "dtype",
+    "__array__",
+    "__arrow_array__",
+    "__arrow_c_array__",
+    "__arrow_c_stream__",
+)
 _PANDAS_NULLS = ("NAType", "NaTType")
 _UNITS_OF_OFFSETS = {
     "DateOffset": "days",
@@ -69,25 +74,24 @@ def encode_params(params: Params) -> pa.Buffer:
         return _encode(pa.table({name: one.value for name, one in frozen.items()}))
 
 
-def encode_table(name: str, data: Any, *, keeps_labels: bool = False) -> pa.Buffer:
+def encode_table(name: str, data: Any, labels: Labels | None = None) -> pa.Buffer:
     """Takes an Arrow, pandas or Polars table, a dict of columns, or any Arrow stream.
 
-    With `keeps_labels`, a pandas index without a name is a column too, unless it numbers the rows.
+    A pandas index without a name is a column only if `labels` say so.
     """
     with _blaming(f"the table {name!r}"):
         _refuse_polars_objects(data)
         if isinstance(data, Mapping):
-            return _encode(_from_columns(data))
-        return _encode(
-            _from_pandas(data, keeps_labels) if _is_of_pandas(data, "DataFrame") else pa.table(data)
-        )
+            return _encode(_from_columns(data, labels))
+        is_frame = _is_of_pandas(data, "DataFrame")
+        return _encode(_from_pandas(data, labels) if is_frame else pa.table(data))
 
 
 def _is_of_pandas(value: Any, kind: str) -> bool:
     return isinstance(value, getattr(sys.modules.get("pandas"), kind, ()))
 
 
-def _from_columns(columns: Mapping[str, Any]) -> pa.Table:
+def _from_columns(columns: Mapping[str, Any], labels: Labels | None) -> pa.Table:
     for name, values in columns.items():
         # Arrow would take a dict's or a frame's keys, a text's letters, and a set in any order.
         is_other = isinstance(values, Mapping | set | frozenset | str | bytes | bytearray)
@@ -102,7 +106,14 @@ def _from_columns(columns: Mapping[str, Any]) -> pa.Table:
             "its Series have different indexes; give pandas.DataFrame(columns) to match their rows "
             "by label, or each one's `array` to match them by place"
         )
-    return pa.table({name: _column(values) for name, values in columns.items()})
+    table = pa.table({name: _column(values) for name, values in columns.items()})
+    # Whoever gives an index as a column has chosen what to store of it.
+    if labels and indexes and not any(_is_of_pandas(one, "Index") for one in columns.values()):
+        keys = _from_pandas(sys.modules["pandas"].DataFrame(index=indexes[0]), labels)
+        for name, values in zip(keys.column_names, keys.columns, strict=True):
+            if name not in columns:
+                table = table.append_column(name, values)
+    return table
 
 
 def _refuse_polars_objects(data: Any) -> None:
@@ -148,13 +159,13 @@ def _parts(kind: pa.DataType) -> Iterator[pa.DataType]:
         yield from _parts(kind.field(index).type)
 
 
-def _from_pandas(frame: Any, keeps_labels: bool) -> pa.Table:
+def _from_pandas(frame: Any, labels: Labels | None) -> pa.Table:
     # Left to choose, Arrow would keep any index but evenly spaced integers, whatever its name.
     names = list(frame.index.names)
     index = frame.index.set_names(list(range(len(names))))
     for level, name in enumerate(names):
-        if keeps_labels and name is None and _has_labels(frame, index.get_level_values(level)):
-            names[level] = f"__index_level_{level}__"  # As in a file that pandas writes.
+        if labels and name is None:
+            names[level] = labels.name_of(index, level)
     keys = [level for level, name in enumerate(names) if _is_key(frame, name, index, level)]
     if keys:
         others = [level for level in range(len(names)) if level not in keys]
@@ -165,21 +176,6 @@ def _from_pandas(frame: Any, keeps_labels: bool) -> pa.Table:
     for place, source in enumerate(sources):
         table = table.set_column(place, table.field(place).name, _exact(table[place], source))
     return table
-
-
-def _has_labels(frame: Any, level: Any) -> bool:
-    """Whether a level of the index has more than row numbers, or a copy of a column."""
-    if (
-        level.inferred_type in ("integer", "empty")
-        and ((level >= 0) & (level < _ROW_NUMBER_MAX)).all()
-    ):
-        return False
-    columns = (
-        sys.modules["pandas"].Index(values)
-        for _, values in frame.items()
-        if values.dtype == level.dtype
-    )
-    return not any(map(level.equals, columns))
 
 
 def _is_key(frame: Any, name: Any, index: Any, level: int) -> bool:
@@ -199,7 +195,8 @@ def _are_same(left: Any, right: Any) -> bool:
 
 
 def _column(values: Any) -> Any:
-    if isinstance(values, list | tuple | deque | Iterator | ValuesView):
+    # Arrow would read any other collection value by value too, and cut its times.
+    if isinstance(values, Iterable) and not any(hasattr(values, sign) for sign in _SIGNS_OF_TYPE):
         return _array(list(values))
     if fields := getattr(getattr(values, "dtype", None), "names", None):
         return pa.table({name: _column(values[name]) for name in fields}).to_struct_array()

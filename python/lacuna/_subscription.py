@@ -1,12 +1,16 @@
 """A query's new answers, or its new rows, as its tables change."""
 
 import math
+import mmap
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
+
+import pyarrow as pa
 
 from lacuna._errors import Missing, Stale
 from lacuna._result import Result
@@ -14,10 +18,11 @@ from lacuna._transport import Json, Reply, call_json
 
 _CALL_SECONDS = 20
 _RETRY_SECONDS = 0.25
+_MEMORY_BYTES_MAX = 1 << 30
 _ARROW = {"format": "arrow"}
 
-# Makes a call with the subscription's SQL, and these further keys.
-Ask = Callable[[str, Json], Reply]
+# Makes a call with the subscription's SQL and these further keys, whose reply the function reads.
+Ask = Callable[[str, Json, Callable[[Reply], Any]], Any]
 
 
 class Update(Result):
@@ -56,7 +61,7 @@ class Subscription:
     """
 
     def __init__(self, socket: Path, ask: Ask, options: Json, timeout: float | None) -> None:
-        opened = ask("subscribe", options).finish()
+        opened = ask("subscribe", options, Reply.finish)
         self._socket = socket
         self._ask = ask
         self._timeout = math.inf if timeout is None else timeout
@@ -98,10 +103,26 @@ class Subscription:
     def _read(self, step: Json) -> Update:
         removed = None
         if step["removed"]:
-            removed = Result(self._ask("query", step["removed"] | _ARROW))
-            removed.to_arrow()  # Or it would keep a worker from the next query.
+            removed = self._ask("query", step["removed"] | _ARROW, Result)
+            _take_whole(removed)  # Or it would keep a worker from the next query.
         go_back = partial(self._go_back, step["token"], self.token, dict(self._next))
-        update = Update(self._ask("query", step["query"] | _ARROW), step, removed, go_back)
+        read = partial(Update, step=step, removed=removed, on_cut=go_back)
+        update: Update = self._ask("query", step["query"] | _ARROW, read)
         if "since" in step["query"]:
-            update.to_arrow()  # The token must not pass rows that may yet fail to arrive.
+            _take_whole(update)  # The token must not pass rows that may yet fail to arrive.
         return update
+
+
+def _take_whole(result: Result) -> None:
+    """A large one goes to a file without a name, of which the system keeps what fits in memory."""
+    while result._bytes_received <= _MEMORY_BYTES_MAX:
+        if not result._receive():
+            result.to_arrow()
+            return
+    with result, tempfile.TemporaryFile() as file:
+        with pa.ipc.new_stream(file, result.schema) as stream:
+            for batch in result._drain():
+                stream.write(batch)
+        file.flush()
+        mapped = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        result._parts = [pa.ipc.open_stream(pa.py_buffer(mapped)).read_all()]

@@ -17,6 +17,7 @@ from typing import IO, Any, Self
 
 from lacuna._errors import BadBatch, BadValue, Cancelled, Error, ShutOut
 from lacuna._inputs import encode_table
+from lacuna._labels import Labels
 
 _BATCH_BYTES_MAX = 1 << 30
 _LAST_WORDS_MAX = 20
@@ -73,6 +74,7 @@ class Writer:
         self._lock = threading.RLock()
         self._ended: Error | None = None
         self._offset: int | None = None
+        self._labels = Labels()
         self._last_words: deque[str] = deque(maxlen=_LAST_WORDS_MAX)
         self._listener = threading.Thread(
             target=self._listen, args=[self._process.stderr], daemon=True
@@ -98,7 +100,7 @@ class Writer:
         """
         try:
             offset = None if offset is None else _as_offset(offset)
-            rows = encode_table("batch", batch, keeps_labels=True)
+            rows = encode_table("batch", batch, self._labels)
             if rows.size > _BATCH_BYTES_MAX:
                 raise BadValue("a batch has at most 1 GiB; write it in parts")
         except BadValue as error:
@@ -187,6 +189,7 @@ class Writer:
                 raise self._end(self._cause_of_death())
             reply: dict[str, Any] = json.loads(line)
             self._offset = reply.get("offset")
+            self._labels.stored.update(reply.get("index_columns", ()))
             if error := reply.get("error"):
                 raise self._end((ShutOut if error["reason"] == "shut_out" else Error)(**error))
         if bad := reply.get("bad_batch"):

@@ -11,7 +11,8 @@
 | An outage between a correction's two answers ended `lacuna subscribe` in the middle of a line | It tried again only if nothing of the update was printed | It tries each answer that has not begun |
 | With 64 others waiting, a running `lacuna subscribe` ended as `host_busy` | It lost its place between two calls | It waits for one |
 
-**Cost.** In Python, an update of new rows must fit in memory.
+**Cost.** In Python, an update of new rows at first had to fit in memory, so a subscriber that had been away too long could never go on. One of over 1 GiB
+now goes through a temporary file, which is mapped (`test_a_large_update_of_new_rows_lies_in_a_file`).
 
 **Tests.** tests/e2e/host/test_subscriptions_miss_nothing.py has all but the last, which takes a race for the places.
 

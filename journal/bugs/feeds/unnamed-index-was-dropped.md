@@ -7,4 +7,11 @@ It is now the column `__index_level_0__`, as with `publish` and `feed`. Keeping 
 filtered frame has one of old row numbers. So integers from 0 to a billion still count as those, and small ids need a
 name.
 
+Another tester (a model) found that an index was null in a batch where it happened to equal a column, and that a dict of
+Series lost even a named one. A choice by each batch's values was the fault. Now only the last level can be row numbers, only
+if it is `int64`, as pandas makes them, and only if the table has no column for it, which `lacuna feed` tells the writer.
+
+What is left has no right answer: a frame with the ids 7 and 9 is the same object as one that a filter left with its rows 7 and 9.
+To refuse it, or store it, would break every job that filters a frame. The writer logs a warning the first time.
+
 Test: tests/e2e/feed/test_frames.py.

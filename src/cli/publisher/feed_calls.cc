@@ -70,10 +70,11 @@ Status Send(PublisherSession& session, const Json& reply) {
 }
 
 Status Reply(PublisherSession& session, const publish::Writer& writer, const Report& report) {
-  const auto [version, offset, is_flushed] = writer.progress();
+  const auto [version, offset, is_flushed, index_columns] = writer.progress();
   Json reply = {{"token", version ? Json(version->token.ToString()) : Json()},
                 {"offset", OrNull(offset)},
                 {"flushed", is_flushed}};
+  if (!index_columns.empty()) reply["index_columns"] = index_columns;
   if (!report) {
     reply["error"] = Describe(report.error());
   } else if (const std::optional<publish::BadBatch>& bad = *report) {

@@ -20,6 +20,7 @@ constexpr Duration kPauseMin = std::chrono::milliseconds(20);
 constexpr Duration kPauseMax = std::chrono::milliseconds(500);
 // Of a step to the origin, each on a newer head, before the writer drafts it itself.
 constexpr int kSendsMax = 4;
+constexpr int kIndexLevelsMax = 8;
 
 bool MayPass(const Error& error) {
   constexpr std::array kCodes = {Code::kUnavailable, Code::kOverloaded, Code::kMissing,
@@ -52,6 +53,16 @@ bool FitsAnyValues(const format::Root& root, const StagedFile& file) {
   });
 }
 
+std::set<std::string> PathsOf(std::span<const StagedFile> files) {
+  std::set<std::string> paths;
+  for (const StagedFile& file : files) {
+    for (const auto& column : file.schema->columns)
+      std::ranges::move(format::PathsIn(column.name, column.type),
+                        std::inserter(paths, paths.end()));
+  }
+  return paths;
+}
+
 }  // namespace
 
 Feeder::Feeder(Table& table, std::string channel, std::optional<Duration> keep_versions,
@@ -68,6 +79,15 @@ Feeder::Feeder(Table& table, std::string channel, std::optional<Duration> keep_v
 Status Feeder::ReadHead() {
   LACUNA_ASSIGN(head_, table_.OnLiveHead([&] { return table_.Head(); }));
   return {};
+}
+
+std::vector<std::string> Feeder::IndexColumns() const {
+  std::vector<std::string> names;
+  for (int level = 0; head_ && level < kIndexLevelsMax; ++level) {
+    std::string name = std::format("__index_level_{}__", level);
+    if (ColumnTaking(head_->root.columns, name) != nullptr) names.push_back(std::move(name));
+  }
+  return names;
 }
 
 ChannelStep Feeder::Taking(const format::Root& head) const {
@@ -151,6 +171,11 @@ Status Feeder::Attempt(std::span<const RowBatch> batches, ChannelStep& step, Pro
   Workspace noting = quiet_;
   noting.note = [&](const std::string& note) { notes.push_back(note); };
   LACUNA_ASSIGN(step.files, StageBatches(table_, head_, batches, step.to.stamp, noting, problems));
+  // A source that keeps all its columns has renamed none, whatever other channels have.
+  std::set<std::string> paths = PathsOf(step.files);
+  for (StagedFile& file : step.files)
+    file.allow_column_changes = !paths_given_.empty() && paths.size() > paths_given_.size() &&
+                                std::ranges::includes(paths, paths_given_);
   if (!step.files.empty() && !told_of_.contains(step.files.front().schema->digest)) {
     // An origin tells nobody what it thought of a batch's columns.
     LACUNA_TRY(ReadHead());
@@ -161,6 +186,7 @@ Status Feeder::Attempt(std::span<const RowBatch> batches, ChannelStep& step, Pro
   }
   LACUNA_ASSIGN(const net::Version version, Land(step, order, problems));
   NoteLanded(step, version);
+  paths_given_.merge(paths);
   return {};
 }
 

@@ -41,6 +41,8 @@ class Feeder {
   Channel::Counts counts() const { return state_.counts; }
   // One that has all that this has committed.
   const std::optional<net::Version>& version() const { return version_; }
+  // The table's columns that have the names of pandas' unnamed indexes, as last seen.
+  std::vector<std::string> IndexColumns() const;
 
  private:
   Status ReadHead();
@@ -62,7 +64,8 @@ class Feeder {
   std::optional<Snapshot> head_;
   Channel state_;
   std::optional<net::Version> version_;
-  std::set<Digest> told_of_;  // The schemas of which the user has had the notes.
+  std::set<Digest> told_of_;           // The schemas of which the user has had the notes.
+  std::set<std::string> paths_given_;  // The columns and fields of all that this has committed.
 };
 
 // Takes a channel and its offset out of the table, which keeps its rows.

@@ -51,7 +51,9 @@ Result<std::unique_ptr<Writer>> Writer::Open(Table& table, WriterOptions options
   }
   LACUNA_TRY(opened);
   const MutexLock lock(writer->mutex_);
-  writer->committed_ = {writer->feeder_.version(), writer->feeder_.offset()};
+  writer->committed_ = {.version = writer->feeder_.version(),
+                        .offset = writer->feeder_.offset(),
+                        .index_columns = writer->feeder_.IndexColumns()};
   writer->counted_at_first_ = writer->feeder_.counts();
   writer->thread_ = std::jthread(std::bind_front(&Writer::Run, writer.get()));
   return writer;
@@ -152,7 +154,8 @@ Writer::Report Writer::Flush(Deadline deadline) {
 
 Writer::Progress Writer::progress() const {
   const MutexLock lock(mutex_);
-  return {committed_.version, committed_.offset, waiting_.empty() && !unreported_};
+  return {committed_.version, committed_.offset, waiting_.empty() && !unreported_,
+          committed_.index_columns};
 }
 
 std::vector<RowBatch> Writer::NextGroup() const {
@@ -172,6 +175,7 @@ std::vector<RowBatch> Writer::NextGroup() const {
 void Writer::Settle(size_t count, const Result<Feeder::Fed>& fed) {
   committed_.version = feeder_.version();
   committed_.offset = feeder_.offset();
+  committed_.index_columns = feeder_.IndexColumns();
   if (!fed) {
     health_ = fed.error();
     return;

@@ -51,6 +51,7 @@ class Writer {
     std::optional<net::Version> version;  // Empty while there is no table.
     std::optional<int64_t> offset;
     bool is_flushed = false;
+    std::vector<std::string> index_columns;  // See Feeder.
   };
 
   // Shuts out any other writer of the channel. See Feeder for what `table` must be.

@@ -1,5 +1,6 @@
 """A writer commits the values that a frame holds, as `publish` and `feed` do, or refuses it."""
 
+import collections
 import uuid
 
 import numpy as np
@@ -32,6 +33,10 @@ def stream_of(*frames):
         pd.date_range("2027-01-05", periods=2, tz="UTC"),
         pd.Index(["AAPL", "MSFT"]),
         pd.Index([0.5, 1.5]),
+        pd.Index([1.5, 2.5]),
+        pd.Index([7, 9], "int32"),
+        pd.Index([7, 9], "uint64"),
+        pd.MultiIndex.from_tuples([(7, "x"), (9, "y")]),
         pd.Index([1_800_000_000_000, 1_800_000_000_001]),
         pd.MultiIndex.from_tuples([("A", "x"), ("B", "y")], names=["symbol", None]),
         pd.RangeIndex(15, 21, 3, name="seq"),
@@ -50,11 +55,60 @@ def test_every_way_in_keeps_an_index(shared_cluster, table, tmp_path, index):
     assert shared_cluster.host.arrow(f"FROM {table}").to_pylist() == published * 4
 
 
-def test_row_numbers_and_a_copy_of_a_column_are_left_out(shared_cluster, table):
+def test_row_numbers_are_left_out(shared_cluster, table, caplog):
     with open_writer(shared_cluster, table) as writer:
+        writer.write(FRAME)
+        assert "row numbers" not in caplog.text
         writer.write(FRAME.iloc[[1, 0, 1]])
-        writer.write(FRAME.set_axis(FRAME["price"].to_numpy()))
-    assert shared_cluster.host.arrow(f"FROM {table}").shape == (5, 2)
+        writer.write(dict(FRAME[1:]))
+    assert shared_cluster.host.arrow(f"FROM {table}").shape == (6, 2)
+    assert caplog.text.count("row numbers") == 1
+
+
+@pytest.mark.parametrize("exists", [False, True])
+def test_small_ids_are_kept_once_the_table_has_their_column(shared_cluster, table, exists):
+    with open_writer(shared_cluster, table) as writer:
+        if exists:
+            writer.write(FRAME[:0])
+        for ids in ([5, 2**40], [7, 9]):
+            writer.write(FRAME.set_axis(ids))
+    shared_cluster.publish(table, "--rename-column=__index_level_0__=id")
+    with open_writer(shared_cluster, table) as writer:
+        writer.write(FRAME.set_axis([0, 1]))
+        writer.write(FRAME)
+    assert in_order(shared_cluster, table, "id") == [5, 2**40, 7, 9, 0, 1, None, None]
+
+
+def test_series_bring_their_index_unless_it_is_given(shared_cluster, table):
+    prices = pd.Series([1.5, 2.5], pd.Index([7, 9], name="seq"))
+    with open_writer(shared_cluster, table) as writer:
+        writer.write({"high": prices, "low": prices})
+        writer.write({"high": prices, "low": prices, "seq": [1, 2]})
+        other = prices.rename_axis("other")
+        writer.write({"high": other, "low": other, "seq": other.index})
+    assert shared_cluster.host.arrow(f"FROM {table}").column_names == ["high", "low", "seq"]
+    assert in_order(shared_cluster, table, "seq") == [7, 9, 1, 2, 7, 9]
+
+
+def test_any_collection_of_times_keeps_its_nanoseconds(shared_cluster, table):
+    times = [pd.Timestamp(1), pd.Timestamp(2)]
+    with open_writer(shared_cluster, table) as writer:
+        for column in (dict.fromkeys(times).keys(), collections.UserList(times)):
+            writer.write({"ts": column})
+    assert in_order(shared_cluster, table, "epoch_ns(ts)") == [1, 2, 1, 2]
+
+
+def test_a_channel_that_keeps_its_columns_may_add_one_beside_anothers(shared_cluster, table):
+    with open_writer(shared_cluster, table) as writer:
+        writer.write({"x": [0], "s": [{"a": 0}], "theirs": [0]})
+    with open_writer(shared_cluster, table) as writer:
+        writer.write({"x": [1], "s": [{"a": 1}]})
+        writer.write({"x": [2], "s": [{"a": 2}], "own": [2]})
+        for renamed in ({"s": [{"a": 3}], "mine": [3]}, {"s": [{"b": 3, "c": 3}], "own": [3]}):
+            with pytest.raises(lacuna.BadBatch) as refusal:
+                writer.write({"x": [3]} | renamed)
+            assert refusal.value.reason == "columns_changed"
+    assert in_order(shared_cluster, table, "own") == [None, None, 2]
 
 
 def test_a_replay_may_start_inside_a_frame_with_an_index(shared_cluster, table):

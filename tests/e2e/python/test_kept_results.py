@@ -169,3 +169,15 @@ def test_a_name_that_is_written_as_text_brings_no_other_result(shared_cluster, a
     token = append(shared_cluster, "spelled", 1)
     host.keep("unused", "FROM aside")
     assert host.sql("FROM query_table('spelled')").versions == {"spelled": token}
+
+
+def test_a_subscription_goes_on_once_it_has_told_of_a_lost_result(cluster, append):
+    append(cluster, "t", 1)
+    host = lacuna.connect(cluster.host.config)
+    host.keep("unrelated", "SELECT 1")
+    updates = host.subscribe("FROM t", new_rows=True)
+    cluster.host.restart()
+    append(cluster, "t", 2)
+    with pytest.raises(lacuna.QueryError, match="keep them again"):
+        next(updates)
+    assert rows(next(updates)) == [[2]]

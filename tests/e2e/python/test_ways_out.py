@@ -5,6 +5,7 @@ import pickle
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 import duckdb
 import polars as pl
@@ -245,3 +246,17 @@ def test_an_update_that_was_cut_comes_again(host, long):
 def test_a_real_decimal_stays_one_in_polars(host):
     frame = host.sql(f"SELECT {5 * 10**18}::DECIMAL(38, 0) AS wei FROM range(3)").to_polars()
     assert frame["wei"].sum() == 15 * 10**18
+
+
+def test_a_large_update_of_new_rows_lies_in_a_file(host, shared_cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr("lacuna._subscription._MEMORY_BYTES_MAX", 1 << 20)
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
+    rows = pa.table({"x": range(1_000_000), "s": ["some text", None] * 500_000})
+    shared_cluster.publish("bulk", write(tmp_path / "0.parquet", rows[:1]))
+    updates = host.subscribe("FROM bulk", new_rows=True)
+    shared_cluster.publish("bulk", write(tmp_path / "1.parquet", rows))
+    update = next(updates)
+    assert f"{tmp_path}/" in Path("/proc/self/maps").read_text()
+    assert update.stats["rows"] == len(update.to_polars()) == len(rows)
+    for found in (update.to_arrow(), pa.Table.from_batches(update.batches())):
+        assert found.cast(rows.schema).equals(rows)
