@@ -336,8 +336,8 @@ class Restorer {
     return {};
   }
 
-  // A version that the folder can't give comes back as expired. If that is the latest, the table
-  // goes back in time, which the user must ask for.
+  // A version that the folder can't give comes back as expired, for good. So the user must ask for
+  // that if it is the latest, or one that was never to expire.
   Status Upload(Versions& versions, Counterpart& counterpart, BackupTally& tally) {
     const std::string table = tally.head.table;
     LACUNA_ASSIGN(Blobs blobs, folder_.Walk(versions));
@@ -346,11 +346,19 @@ class Restorer {
       LACUNA_ASSIGN(const std::set<uint64_t> lacking, folder_.FindLacking(versions, blobs.lost));
       Error damage = Fail(Code::kCorrupt, Reason::kDamagedBackup, "{} can't be restored, since {}",
                           NameVersions(table, lacking), folder_.DescribeLoss(table, blobs));
+      const bool are_marked = std::ranges::any_of(lacking, [&](uint64_t number) {
+        return versions[number - 1].kept || !versions[number - 1].tags.empty();
+      });
       for (const uint64_t number : lacking) versions[number - 1].expired = true;
       while (!versions.empty() && versions.back().expired) versions.pop_back();
       const bool is_cut = versions.size() < tally.head.number;
-      if (is_cut && (versions.empty() || named_.size() != 1)) {
-        if (!versions.empty()) {
+      if ((is_cut || are_marked) && (versions.empty() || named_.size() != 1)) {
+        if (!is_cut) {
+          damage.message += std::format(
+              "; put that back and run this again, or name {} alone to give up a tagged or kept "
+              "version",
+              table);
+        } else if (!versions.empty()) {
           damage.message += std::format("; name {0} alone to restore it as it was at {0}@{1}",
                                         table, versions.size());
         }

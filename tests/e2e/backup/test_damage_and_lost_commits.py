@@ -281,3 +281,24 @@ def test_a_prune_after_an_expiry_takes_the_rows_of_a_dropped_namesake(site, grac
     site.run("restore")
     assert site.values("t") == [2, 3]
     assert ("rows" in site.host.query("FROM t", at="t@1")) == in_grace
+
+
+@pytest.mark.parametrize("way_on", ["put back", "give up"])
+@pytest.mark.parametrize("mark", [("tag", "eod", "t"), ("keep", "t", 1)], ids=["tagged", "kept"])
+def test_a_restore_gives_up_a_marked_version_only_if_asked(site, mark, way_on):
+    file = site.vault / "blobs/t" / site.publish("t", 1)
+    site.cluster.run(*mark)
+    site.publish("t", 2, "--replace-all")
+    site.publish("other", 3)
+    site.run("backup")
+    site.lose_tier()
+    aside = file.rename(site.folder / "aside")
+    assert "name t alone" in site.fails("restore")
+    assert list(heads(site.cluster)) == ["other"]
+    if way_on == "put back":
+        aside.rename(file)
+        site.run("restore")
+        assert site.values("t", at="t@1") == [1]
+    else:
+        site.fails("restore", "t")
+    assert site.values("t") == [2]
