@@ -71,6 +71,7 @@ class Relay:
         self._hold: tuple[str, bool] | None = None
         self._checks: dict[bytes, threading.Event] = {}  # The head checks that are unanswered.
         self._drip: str | None = None
+        self._drips = 0
         self._resumed = threading.Event()
         self._origin = origin.address
         self._client_tls = _tls(host, ssl.PROTOCOL_TLS_CLIENT)
@@ -94,6 +95,10 @@ class Relay:
         """Like `hold`, but its reply comes a byte at a time, so that the host never gives up."""
         self._resumed.clear()
         self._drip = call
+
+    def drip_next(self) -> None:
+        """Lets the replies that drip go on, but not later ones."""
+        self._drips += 1
 
     def resume(self) -> None:
         self._hold = self._drip = None
@@ -163,8 +168,8 @@ class Relay:
         handler.send_header("Content-Length", str(reply.declared_bytes or len(reply.body)))
         handler.end_headers()
         half = len(reply.body) // 2
-        dripped = 0
-        while self._drip == call and dripped < half and not self._resumed.wait(0.5):
+        dripped, turn = 0, (call, self._drips)
+        while (self._drip, self._drips) == turn and dripped < half and not self._resumed.wait(0.5):
             dripped += handler.wfile.write(reply.body[dripped : dripped + 1])
         handler.wfile.write(reply.body[dripped:half])
         self.wait_if_held(call, midway=True)

@@ -11,6 +11,7 @@
 #include <cstdio>
 
 #include "base/file.h"
+#include "base/handed_files.h"
 
 namespace lacuna {
 namespace {
@@ -191,6 +192,10 @@ class Posix final : public FileSystem {
 };
 
 }  // namespace
+
+std::unique_ptr<File> AdoptFile(int descriptor, Path name) {
+  return std::make_unique<PosixFile>(descriptor, std::move(name));
+}
 
 FileSystem& PosixFileSystem() {
   static Posix file_system;

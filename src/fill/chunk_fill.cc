@@ -303,10 +303,15 @@ class ChunkFill final : public Fill {
   // The mirror drops a chunk that it finds damaged, so fetching what it lacks repairs it.
   template <typename Step>
   Status Retry(Step step) {
+    uint64_t reopenings = chunks_->admission().reopenings();
     for (int refetches = 0;;) {
       const size_t lost_before = chunks_->lost_count();
       Status status = step();
       if (status.ok() || status.error().code == Code::kInvalid) return status;
+      // What it lost with its room is no sign of a bad disk.
+      if (const uint64_t now = chunks_->admission().reopenings();
+          std::exchange(reopenings, now) != now)
+        refetches = 0;
       if (!IsLostChunk(status.error()) || refetches == kRefetchesMax) {
         return AsRefusal(status.error());
       }

@@ -88,6 +88,37 @@ class FillTest : public ::testing::Test {
   ManualSupplier supplier_;
 };
 
+TEST_F(FillTest, AFillGoesOnHoweverOftenItsRoomIsTaken) {
+  const auto make = [](uint64_t seed) {
+    return format::MakeTestFile({.row_groups = 1,
+                                 .columns = 1,
+                                 .rows_per_row_group = 500'000,
+                                 .first_row = static_cast<int64_t>(seed),
+                                 .seed = seed});
+  };
+  const format::TestFile ours = make(1);
+  const format::TestFile theirs = make(2);
+  const uint64_t bytes = ours.footer->chunk_range(0).length;
+  mirror_.reset();
+  mirror_ = *mirror::Mirror::Open(
+      PosixFileSystem(),
+      {.folder = scratch_.path(), .budget_bytes = bytes * 3 / 2, .room_wait = {}});
+  const mirror::Tenant older;
+  const auto fill = *StartFill(*mirror_, transfers_, tally_, {ours.AllChunks("ticks")}, {});
+  auto finished = std::async(std::launch::async, [&] { return fill->Finish(); });
+  for (int losses = 0;
+       finished.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready;) {
+    if (supplier_.waiting() == 0) continue;
+    if (++losses <= 6) {
+      EXPECT_OK(mirror_->Begin({theirs.AllChunks("ticks")}, {}, older));
+    }
+    EXPECT_OK(supplier_.Next()->Deliver(0, ours.ChunkBytes(0), Source::kOrigin));
+  }
+  EXPECT_OK(finished.get());
+  EXPECT_EQ(mirror_->usage().takeovers, 6);
+  EXPECT_EQ(Held(), 1);
+}
+
 TEST_F(FillTest, ChunksAreReadableOnArrivalAndHeldOnlyAfterFinish) {
   const auto fill = Start({1, 4, 7});
   const auto order = supplier_.Next();

@@ -36,7 +36,6 @@
 #include "host/summary.h"
 #include "host/wire/long_heads.h"
 #include "host/wire/request_memory.h"
-#include "host/worker/confinement.h"
 #include "mirror/disk_check.h"
 #include "net/http/metrics_server.h"
 #include "net/http/unix_client.h"
@@ -210,8 +209,7 @@ class RunningHost final : public Host {
     const Path data = std::filesystem::absolute(options.data);
     WorkerSettings settings{.engine = {.memory_bytes_max = memory / 8 * 5,
                                        .threads = options.threads,
-                                       .spill_folder = data / "spill",
-                                       .spill_bytes_max = mirror_->usage().budget_bytes / 2},
+                                       .spill_folder = data / "spill"},
                             .mirror_folder = data / "mirror",
                             .cache_bytes = std::min<uint64_t>(memory / 16, uint64_t{512} << 20)};
     query::EngineOptions& engine = settings.engine;
@@ -224,10 +222,9 @@ class RunningHost final : public Host {
     // On a full disk what is held can still be read, and whoever spills later makes the folder.
     Status made = PosixFileSystem().MakeDirectory(engine.spill_folder);
     if (!made.ok() && made.error().code != Code::kNoSpace) return made;
-    if (!CanConfineFiles()) {
-      spdlog::warn("this kernel has no Landlock, so workers are not kept from the host's files");
-    }
-    workers_.emplace(std::move(settings), std::max(memory, kMemoryCapBytesMin), helpers_);
+    workers_.emplace(
+        std::move(settings), std::max(memory, kMemoryCapBytesMin),
+        [this] { return mirror_->budget_bytes() / 2; }, helpers_);
     // Spares the first query the start of a worker.
     return workers_->StartSpare();
   }

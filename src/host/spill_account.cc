@@ -19,21 +19,32 @@ constexpr Duration kRoomWaitMax = std::chrono::seconds(10);
 }  // namespace
 
 SpillAccount::SpillAccount(mirror::Mirror& mirror, Workers workers)
-    : mirror_(mirror),
-      workers_(std::move(workers)),
-      step_bytes_(std::clamp<uint64_t>(mirror.usage().budget_bytes / 32, 1, kStepBytesMax)),
-      spool_bytes_max_(mirror.usage().budget_bytes / 4) {}
+    : mirror_(mirror), workers_(std::move(workers)) {}
 
-Result<std::shared_ptr<void>> SpillAccount::ReserveStep(const mirror::Tenant& tenant,
+uint64_t SpillAccount::step_bytes() const {
+  return std::clamp<uint64_t>(mirror_.budget_bytes() / 32, 1, kStepBytesMax);
+}
+
+uint64_t SpillAccount::SpoolRoomLocked() const {
+  return spool_steps_.empty() ? 0 : spool_steps_.back().to;
+}
+
+void SpillAccount::TrimSpoolRoomLocked() {
+  while (!spool_steps_.empty() && spool_steps_.back().from >= spooled_bytes_)
+    spool_steps_.pop_back();
+}
+
+Result<std::shared_ptr<void>> SpillAccount::ReserveStep(uint64_t bytes,
+                                                        const mirror::Tenant& tenant,
                                                         const EvictionCheck& may_evict,
                                                         const std::stop_token& stop) {
-  if (auto free = mirror_.Reserve(step_bytes_, tenant.number, Evicting::kNever); free.ok()) {
+  if (auto free = mirror_.Reserve(bytes, tenant.number, Evicting::kNever); free.ok()) {
     return free;
   }
   const Status leave = may_evict();
   const Evicting evicting = leave.ok() ? Evicting::kIfItMust : Evicting::kNever;
   for (const Clock::time_point start = Clock::now();;) {
-    Result<std::shared_ptr<void>> step = mirror_.Reserve(step_bytes_, tenant.number, evicting);
+    Result<std::shared_ptr<void>> step = mirror_.Reserve(bytes, tenant.number, evicting);
     if (step.ok()) return step;
     // A query that waits for room itself will leave none.
     const bool others_run = workers_.busy() > 1 + mirror_.usage().fills_waiting;
@@ -46,14 +57,15 @@ Result<std::shared_ptr<void>> SpillAccount::ReserveStep(const mirror::Tenant& te
 
 SpillAccount::Spooled SpillAccount::TrySpool(uint64_t bytes, Evicting evicting) {
   const MutexLock lock(mutex_);
-  if (spooled_bytes_ + bytes > spool_bytes_max_) return Spooled::kShareTaken;
-  while (spool_steps_.size() < StepsFor(spooled_bytes_ + bytes)) {
-    Result<std::shared_ptr<void>> step = mirror_.Reserve(step_bytes_, 0, evicting);
+  if (spooled_bytes_ + bytes > spool_bytes_max()) return Spooled::kShareTaken;
+  while (SpoolRoomLocked() < spooled_bytes_ + bytes) {
+    const uint64_t more = step_bytes();
+    Result<std::shared_ptr<void>> step = mirror_.Reserve(more, 0, evicting);
     if (!step.ok()) {
-      spool_steps_.resize(StepsFor(spooled_bytes_));
+      TrimSpoolRoomLocked();
       return Spooled::kNoRoom;
     }
-    spool_steps_.push_back(*std::move(step));
+    spool_steps_.push_back({SpoolRoomLocked(), SpoolRoomLocked() + more, *std::move(step)});
   }
   spooled_bytes_ += bytes;
   return Spooled::kYes;
@@ -62,7 +74,8 @@ SpillAccount::Spooled SpillAccount::TrySpool(uint64_t bytes, Evicting evicting) 
 void SpillAccount::Unspool(uint64_t bytes) {
   if (bytes == 0) return;
   const MutexLock lock(mutex_);
-  spool_steps_.resize(StepsFor(spooled_bytes_ -= bytes));
+  spooled_bytes_ -= bytes;
+  TrimSpoolRoomLocked();
 }
 
 }  // namespace lacuna::host

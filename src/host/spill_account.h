@@ -28,33 +28,39 @@ class SpillAccount {
   // Is asked if the budget has too little free, and fails if no chunk may be evicted for more.
   using EvictionCheck = std::function<Status()>;
 
-  // Room for step_bytes() of a query's spill, until the result is destroyed. It waits some seconds
+  // Room for `bytes` of a query's spill, until the result is destroyed. It waits some seconds
   // for other queries to leave it, and then fails with kNoSpace, or as `may_evict` did.
-  Result<std::shared_ptr<void>> ReserveStep(const mirror::Tenant& tenant,
+  Result<std::shared_ptr<void>> ReserveStep(uint64_t bytes, const mirror::Tenant& tenant,
                                             const EvictionCheck& may_evict,
                                             const std::stop_token& stop);
-  uint64_t step_bytes() const { return step_bytes_; }
+  // It grows with the budget, as spool_bytes_max() does.
+  uint64_t step_bytes() const;
 
   // kShareTaken if all spools together would pass spool_bytes_max(), which no eviction mends.
   enum class Spooled : uint8_t { kYes, kShareTaken, kNoRoom };
   Spooled TrySpool(uint64_t bytes, mirror::Mirror::Evicting evicting);
   void Unspool(uint64_t bytes);
-  uint64_t spool_bytes_max() const { return spool_bytes_max_; }
+  uint64_t spool_bytes_max() const { return mirror_.budget_bytes() / 4; }
 
   uint64_t spooled_bytes() const { return spooled_bytes_; }
   // Spilled and spooled.
   uint64_t bytes() const { return workers_.spill_bytes() + spooled_bytes_; }
 
  private:
-  size_t StepsFor(uint64_t bytes) const { return (bytes + step_bytes_ - 1) / step_bytes_; }
+  struct SpoolStep {
+    uint64_t from = 0;
+    uint64_t to = 0;
+    std::shared_ptr<void> room;
+  };
+
+  uint64_t SpoolRoomLocked() const LACUNA_REQUIRES(mutex_);
+  void TrimSpoolRoomLocked() LACUNA_REQUIRES(mutex_);
 
   mirror::Mirror& mirror_;
   const Workers workers_;
-  const uint64_t step_bytes_;
-  const uint64_t spool_bytes_max_;
   std::atomic<uint64_t> spooled_bytes_ = 0;  // It changes under the mutex.
   Mutex mutex_;
-  std::vector<std::shared_ptr<void>> spool_steps_ LACUNA_GUARDED_BY(mutex_);
+  std::vector<SpoolStep> spool_steps_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::host

@@ -27,7 +27,8 @@ class SpillAccountTest : public mirror::MirrorFixture {
       return 2;
     };
     SpillAccount account(*mirror_, {busy, [] { return 0; }});
-    return account.ReserveStep(spiller_, [] { return Status(); }, {}).status();
+    return account.ReserveStep(account.step_bytes(), spiller_, [] { return Status(); }, {})
+        .status();
   }
 
   const mirror::Tenant spiller_;

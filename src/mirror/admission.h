@@ -33,6 +33,9 @@ class Admission {
   // fill has only written.
   virtual const Coverage& coverage() const = 0;
 
+  // How often it has got room again, after another query took it.
+  virtual uint64_t reopenings() const { return 0; }
+
   // Writes in place and starts write-back, for each table that needs it. The chunk can then be
   // read, but is not yet held.
   virtual Status Write(const format::VerifiedChunk& chunk) = 0;

@@ -183,13 +183,19 @@ Result<std::shared_ptr<void>> Mirror::Reserve(uint64_t bytes, uint64_t tenant, E
   });
 }
 
+std::shared_ptr<void> Mirror::CountAsWaiting(uint64_t tenant) {
+  return parts_->tenancy.CountAsWaiting(tenant);
+}
+
+uint64_t Mirror::budget_bytes() const { return parts_->budget.bytes(); }
+
 DerivedFile& Mirror::derived() { return parts_->derived; }
 
 uint64_t Mirror::RoomForDerived() { return parts_->budget.RoomForDerived(); }
 
 Status Mirror::Pin(const std::string& name, std::span<const format::FileChunks> chunks,
                    std::span<const Digest> metadata, std::span<const PinRecord> records,
-                   const ColumnsByTable* columns) {
+                   const ColumnsByTable* columns, const std::stop_token& stop) {
   std::map<Digest, uint64_t> lengths;
   if (columns != nullptr) {
     if (!parts_->pins.Current()->contains(name)) lengths[MarkOfColumns()] = 0;
@@ -208,7 +214,7 @@ Status Mirror::Pin(const std::string& name, std::span<const format::FileChunks> 
     }
   }
   const Budget::Turn no_eviction = parts_->budget.TakeTurn(0, Budget::Dead::kAsKnown);
-  return parts_->pins.Add(name, lengths, records);
+  return parts_->pins.Add(name, lengths, records, stop);
 }
 
 bool Mirror::PinKeepsColumn(const std::string& name, const std::string& table,

@@ -123,6 +123,9 @@ class Mirror {
   Result<std::shared_ptr<void>> Reserve(uint64_t bytes, uint64_t tenant = 0,
                                         Evicting evicting = Evicting::kIfItMust);
 
+  // Until the result ends, that query waits for another, which may take the room of its fills.
+  std::shared_ptr<void> CountAsWaiting(uint64_t tenant);
+
   // It counts against the budget. It is removed if a fill can't fit beside it, and erased when a
   // table or some files are evicted outright.
   DerivedFile& derived();
@@ -133,9 +136,10 @@ class Mirror {
   // copies in other files, each table keeps one. A pin goes by hash, so it outlasts restarts,
   // compactions and the loss of what it keeps. It adds to a pin of the same name. Make it while an
   // admission holds the chunks. Of excerpts it keeps only `columns`, if every call gives them.
+  // If `stop` has fired by the time that the pin is saved, it is taken back.
   Status Pin(const std::string& name, std::span<const format::FileChunks> chunks,
              std::span<const Digest> metadata, std::span<const PinRecord> records = {},
-             const ColumnsByTable* columns = nullptr);
+             const ColumnsByTable* columns = nullptr, const std::stop_token& stop = {});
   // Does nothing if there is no such pin.
   Status AddToPin(const std::string& name, std::span<const PinRecord> records);
   // What each tag means now, in place of what any pin knew of it. One without versions is
@@ -164,6 +168,7 @@ class Mirror {
 
   // Takes constant time.
   Usage usage();
+  uint64_t budget_bytes() const;
   // These read no footer.
   Result<std::vector<TableUsage>> Tables();
   // Also those of which only roots are left.

@@ -54,6 +54,8 @@ class SeatedAdmission final : public Admission {
 
   const Coverage& coverage() const override { return coverage_; }
 
+  uint64_t reopenings() const override { return reopenings_; }
+
   // Transfers call this, and must not wait. The read that misses the chunk has it fetched again.
   Status Write(const format::VerifiedChunk& chunk) override {
     if (const auto fill = seat_.Peek()) return fill->Write(chunk);
@@ -83,6 +85,7 @@ class SeatedAdmission final : public Admission {
 
   Result<std::unique_ptr<Admission>> OpenAgain() {
     if (opened_ && tenant_.purpose != Purpose::kQuery) return GaveWay();
+    if (opened_) ++reopenings_;
     const auto open = [&] { return OpenFill(parts_, needed_, tenant_); };
     auto fill = parts_.recorder.Healing(open);
     // Errands have the claims of queries that have ended.
@@ -95,6 +98,7 @@ class SeatedAdmission final : public Admission {
   const Tenant tenant_;
   Coverage coverage_;
   bool opened_ = false;
+  std::atomic<uint64_t> reopenings_ = 0;
   mutable Tenancy::Seat seat_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/mutex.h"
 #include "base/parallel.h"
+#include "base/temporary.h"
 #include "base/text.h"
 #include "duckdb/parallel/task_scheduler.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
@@ -152,16 +153,18 @@ class Engine::Impl {
     return database_.get();
   }
 
-  Result<duck::DuckDB*> Start(const std::filesystem::path& spill_folder) {
+  Result<duck::DuckDB*> Start() {
+    const Path& spill_folder = options_.spill_folder;
     LACUNA_ASSIGN(duck::DuckDB * database, Database());
     std::call_once(started_, [&] {
       duck::BufferManager::GetBufferManager(*database->instance)
           .SetTemporaryDirectory(spill_folder);
-      RegisterSpillFiles(
-          *database->instance, spill_folder, [spill_folder]() -> Result<std::unique_ptr<File>> {
-            LACUNA_TRY(PosixFileSystem().MakeDirectory(spill_folder));
-            return PosixFileSystem().Open(spill_folder / "blocks.tmp", OpenMode::kReplace);
-          });
+      RegisterSpillFiles(*database->instance, spill_folder,
+                         [spill_folder]() -> Result<std::unique_ptr<File>> {
+                           // A worker may not, and is handed its file.
+                           std::ignore = PosixFileSystem().MakeDirectory(spill_folder);
+                           return OpenTemporary(spill_folder);
+                         });
       if (options_.heeds_allowance) HeedAllowance();
       StartThreads(*database->instance, options_);
     });
@@ -170,8 +173,10 @@ class Engine::Impl {
 
   Result<Outcome> Run(const Request& request, Source& source, Sink& sink,
                       const std::stop_token& stop) {
-    LACUNA_ASSIGN(duck::DuckDB * database, Start(options_.spill_folder));
-    const EngineOptions share = ShareOf(options_, request.rivals);
+    LACUNA_ASSIGN(duck::DuckDB * database, Start());
+    EngineOptions options = options_;
+    options.spill_bytes_max = request.spill_bytes_max.value_or(options.spill_bytes_max);
+    const EngineOptions share = ShareOf(options, request.rivals);
     const auto query = duck::make_shared_ptr<QueryState>(share, source);
     std::optional<Outcome> outcome;
     {
@@ -182,9 +187,13 @@ class Engine::Impl {
         connection.Interrupt();
       });
       try {
+        if (request.spill_bytes_max) {
+          duck::BufferManager::GetBufferManager(*database->instance)
+              .SetSwapLimit(options.spill_bytes_max);
+        }
         outcome = Execute(*connection.context, request, sink);
       } catch (const std::exception& exception) {
-        query->Stop(Locate(Describe(exception, options_), exception, request.definitions));
+        query->Stop(Locate(Describe(exception, options), exception, request.definitions));
         connection.Interrupt();
       }
       // Waits for the query's tasks.
@@ -210,9 +219,7 @@ const EngineOptions& Engine::options() const { return impl_->options(); }
 
 Status Engine::Open() { return impl_->Database().status(); }
 
-Status Engine::Start(const std::filesystem::path& spill_folder) {
-  return impl_->Start(spill_folder).status();
-}
+Status Engine::Start() { return impl_->Start().status(); }
 
 Result<Outcome> Engine::Run(const Request& request, Source& source, Sink& sink,
                             const std::stop_token& stop) {

@@ -83,6 +83,8 @@ struct Request {
   Mode mode = Mode::kRun;
   // Queries that other engines are running. With many, this one reads less far ahead.
   uint64_t rivals = 0;
+  // In place of the options', for an engine that runs one query at a time.
+  std::optional<uint64_t> spill_bytes_max;
   Dialect dialect;
   ReuseStore* reuse = nullptr;  // With none, everything is computed afresh, to the same bits.
   Definitions* definitions = nullptr;  // Run notes which of them it uses.
@@ -148,9 +150,9 @@ class Engine {
   const EngineOptions& options() const;
 
   // These two do now what the first query would otherwise do. The first starts no thread, so the
-  // process may fork after it. Each copy then needs its own folder below the options' for spill.
+  // process may fork after it.
   Status Open();
-  Status Start(const std::filesystem::path& spill_folder);
+  Status Start();
 
   // Answers one statement. On success every fill is durable and the sink has had the whole answer.
   // Its own errors are kCancelled, kMissing (out_of_memory) and kInvalid (bad_sql, not_read_only,

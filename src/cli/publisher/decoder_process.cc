@@ -9,9 +9,12 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/handed_files.h"
 #include "base/resident_memory.h"
 #include "cli/cluster/child.h"
+#include "host/pool/handed_file.h"
 #include "host/worker/confinement.h"
+#include "host/worker/daemon.h"
 #include "publish/merge/decoder.h"
 #include "query/inspect/blooms.h"
 #include "query/inspect/evaluator.h"
@@ -21,6 +24,8 @@
 
 namespace lacuna::cli {
 namespace {
+
+using host::WorkerLink;
 
 // Only what decides how the program is loaded and checked.
 std::vector<std::string> HarmlessEnvironment() {
@@ -32,20 +37,34 @@ std::vector<std::string> HarmlessEnvironment() {
   return kept;
 }
 
+void HandFiles(WorkerLink link, const Path& scratch) {
+  while (const std::optional<host::Message> call = link.Receive(0)) {
+    const Path path = scratch / std::to_string(call->tag);
+    ByteWriter reply;
+    host::WriteStatus(host::HandFile(path, link, call->tag), reply);
+    std::ignore = PosixFileSystem().Remove(path);
+    reply.Raw(path.native());
+    link.Send(host::Kind::kReply, call->tag, reply.view());
+  }
+}
+
 // Libraries start threads as they load, which Confine would not reach. So it goes on in a copy of
-// this process that has only the calling thread, and this one just waits for that.
-Status LeaveOtherThreadsBehind() {
+// this process that has only the calling thread, and this one just makes files for that.
+Result<net::Socket> LeaveOtherThreadsBehind(const Path& scratch) {
+  LACUNA_ASSIGN(auto ends, WorkerLink::MakePair());
   const pid_t parent = ::getpid();
   const pid_t child = ::fork();
   if (child < 0) return SystemError(errno, "start", "a decoder");
   if (int status = -1; child > 0) {
+    ends.second = {};
+    HandFiles(WorkerLink(std::move(ends.first)), scratch);
     while (::waitpid(child, &status, 0) < 0 && errno == EINTR) {
     }
     std::_Exit(status == 0 ? EXIT_SUCCESS : EXIT_FAILURE);
   }
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent) std::_Exit(EXIT_FAILURE);
-  return {};
+  return std::move(ends.second);
 }
 
 Status Decode(const Path& scratch) {
@@ -55,8 +74,11 @@ Status Decode(const Path& scratch) {
   host::DieFirstWithoutMemory();
   // A sanitizer's report needs the program's files.
   if (!kSanitized) {
-    LACUNA_TRY(LeaveOtherThreadsBehind());
-    LACUNA_TRY(host::Confine(scratch, scratch));
+    LACUNA_ASSIGN(net::Socket socket, LeaveOtherThreadsBehind(scratch));
+    const auto link = std::make_shared<WorkerLink>(std::move(socket));
+    SetTemporarySource(
+        [link, parent = std::make_shared<host::Daemon>(*link)] { return parent->AskForFile(); });
+    LACUNA_TRY(host::Confine());
   }
   ::prctl(PR_SET_NAME, "lacuna-decoder");
   return publish::DecodeMerge(*exchange, query::RewriteFile,

@@ -29,7 +29,7 @@ Json Describe(const follow::Statement& statement) {
 }
 
 Result<format::Token> ConfirmLatest(const Call& call, const std::string& table,
-                                    const std::optional<format::Token>& after) {
+                                    const std::optional<format::Token>& after, Deadline deadline) {
   Heads& heads = call.parts.heads;
   // The watcher may have had `after` from another host, whose floor is higher.
   std::vector<format::Token> ancestors;
@@ -38,9 +38,12 @@ Result<format::Token> ConfirmLatest(const Call& call, const std::string& table,
     const net::Limit limit{After(kConfirmTimeout), call.stop};
     LACUNA_ASSIGN(const auto latest, heads.PinLatest({&table, 1}, limit, nullptr, ancestors));
     // It counts as an answer, so that none from an older version follows it.
-    Holds::Hold(heads.holds()).AwaitOthers({&latest.front().token, 1}, call.stop);
+    const format::Token& token = latest.front().token;
+    if (after && token != after && !heads.holds().AwaitReruns(token, deadline, call.stop))
+      return *after;
+    Holds::Hold(heads.holds()).AwaitOthers({&token, 1}, call.stop);
     const Status announced = heads.releases().Release(latest, call.stop).status();
-    if (announced.ok()) return latest.front().token;
+    if (announced.ok()) return token;
     if (announced.error().reason != Reason::kOvertaken) return announced.error();
   }
 }
@@ -139,7 +142,7 @@ Status Watch(const Call& call) {
   while (true) {
     // A notice only says when to ask: what is reported has been confirmed as the latest.
     const std::optional<format::Token> notice = call.parts.notices.Head(table);
-    const Result<format::Token> latest = ConfirmLatest(call, table, seen);
+    const Result<format::Token> latest = ConfirmLatest(call, table, seen, deadline);
     const bool refused = !latest.ok() && latest.error().code != Code::kNotFound &&
                          latest.error().code != Code::kDenied;
     if (!latest.ok() && (!refused || after.empty())) return latest.error();

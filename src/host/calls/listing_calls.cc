@@ -122,7 +122,10 @@ Result<Opened> Open(const Call& call, const std::string& table, std::string at,
   if (at.empty()) {
     const std::optional<Known> known = Recollect(call.parts, table);
     const auto heads = call.parts.heads.PinLatest({&table, 1}, LimitFor(call, known.has_value()));
-    if (heads.ok()) return Opened{heads->front().root};
+    if (heads.ok()) {
+      LACUNA_TRY(call.parts.heads.releases().NoteStart(*heads, call.stop));
+      return Opened{heads->front().root};
+    }
     if (!known || !IsSilence(heads.error())) return heads.error();
     const Known best = Recollect(call.parts, table, will_do_offline).value_or(*known);
     return Opened{best.root, best.Label()};
@@ -138,6 +141,29 @@ Result<Opened> Open(const Call& call, const std::string& table, std::string at,
   LACUNA_ASSIGN(const auto pinned,
                 Versions(call.parts.heads, named, hindsight, call.stop).Pin({&table, 1}));
   return Opened{pinned.front().root};
+}
+
+// Raises each table's floor to its listed version or a later one. A table for which a query of the
+// latest would be refused gets that refusal as its `problem`.
+Status RaiseFloors(const Call& call, std::span<Json> listed) {
+  constexpr size_t kTablesAtOnceMax = 256;
+  if (listed.empty()) return {};
+  if (listed.size() <= kTablesAtOnceMax) {
+    std::vector<std::string> tables;
+    for (const Json& each : listed) {
+      if (!each.contains("problem")) tables.push_back(each.at("table"));
+    }
+    if (tables.empty()) return {};
+    const auto heads = call.parts.heads.PinLatest(tables, LimitFor(call, false));
+    if (heads.ok()) return call.parts.heads.releases().NoteStart(*heads, call.stop);
+    if (IsSilence(heads.error()) || call.stop.stop_requested()) return heads.error();
+    if (listed.size() == 1) {
+      listed.front()["problem"] = heads.error().message;
+      return {};
+    }
+  }
+  LACUNA_TRY(RaiseFloors(call, listed.first(listed.size() / 2)));
+  return RaiseFloors(call, listed.subspan(listed.size() / 2));
 }
 
 bool HoldsPagesBelow(mirror::Mirror& mirror, const std::string& table, const Digest& top) {
@@ -202,8 +228,12 @@ Status ListTables(const Call& call) {
   for (const mirror::Head& floor : call.parts.mirror.floor().List())
     names.insert(floor.token.table);
 
-  const auto tables = net::TablesJson(call.parts.heads.tier(), LimitFor(call, !names.empty()));
-  if (tables.ok()) return call.reply.EndWith({{"offline", false}, {"tables", *tables}});
+  auto tables = net::TablesJson(call.parts.heads.tier(), LimitFor(call, !names.empty()));
+  if (tables.ok()) {
+    const Status bound = RaiseFloors(call, tables->get_ref<Json::array_t&>());
+    if (bound.ok()) return call.reply.EndWith({{"offline", false}, {"tables", *tables}});
+    tables = bound.error();
+  }
   Json known_tables = Json::array();
   for (const std::string& name : names) {
     if (const std::optional<Known> known = Recollect(call.parts, name)) {

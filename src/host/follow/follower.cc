@@ -276,10 +276,17 @@ class ThreadedFollower final : public Follower {
   // Even with no habit, what is hot is on the disk, and a rewrite may come tonight.
   void ResumeAfterRestart() {
     const SavedHabits habits = habit_file_.Load();
+    const Result<std::vector<mirror::TableUsage>> held = means_.mirror.Tables();
     for (const mirror::Head& floor : means_.mirror.floor().List()) {
       const std::chrono::microseconds age(WallMicros() - floor.released_unix_us);
       const RootPtr root = means_.mirror.GetRoot(floor.token.table, floor.token.root);
       if (!root || age > kInterest) continue;
+      // A table that was only listed has a floor too.
+      const std::optional<Digest>& files = root->tree.files;
+      if (!habits.contains(root->table) && held.ok() &&
+          std::ranges::count(*held, root->table, &mirror::TableUsage::table) == 0 && files &&
+          !means_.mirror.GetPage(root->table, *files))
+        continue;
       if (const auto saved = habits.find(root->table); saved != habits.end()) {
         const RootPtr reached = means_.mirror.GetRoot(root->table, saved->second.root);
         if (reached &&

@@ -49,6 +49,8 @@ class BriefAsks {
   void NoteAnswer();
   // Whether they have been silent for so long that nothing waits for them.
   bool offline() const { return Clock::now() >= offline_from_.load(); }
+  // Whether the last question, of late, has gone unanswered.
+  bool in_doubt() const { return offline() || Clock::now() < hasty_until_.load(); }
 
  private:
   Status Run(const std::stop_token& stop, const std::function<Status(const net::Limit&)>& ask,

@@ -5,6 +5,27 @@
 
 namespace lacuna::host {
 
+bool Holds::AwaitReruns(const format::Token& version, Deadline deadline,
+                        const std::stop_token& stop) {
+  MutexLock lock(mutex_);
+  while (true) {
+    Deadline until;
+    for (const Entry& entry : entries_) {
+      const auto number = entry.above.find(version.table);
+      if (entry.lasts < kBriefHold || number == entry.above.end() ||
+          number->second >= version.number)
+        continue;
+      // Once an answer has waited the hold out, the run is overtaken anyway.
+      until = std::max(until, std::min(entry.began + kWatchHold, entry.ends_at));
+    }
+    if (until <= Clock::now()) return true;
+    if (deadline <= Clock::now() || stop.stop_requested()) return false;
+    bool woken = false;
+    changed_.wait_until(lock, stop, std::min(until, deadline),
+                        [&] { return std::exchange(woken, true); });
+  }
+}
+
 Holds::Hold::Hold(Holds& holds) : holds_(holds) {
   const MutexLock lock(holds_.mutex_);
   own_ = holds_.entries_.emplace(holds_.entries_.end());
@@ -23,8 +44,8 @@ void Holds::Hold::Set(NumbersByTable above, Duration lasts) {
   holds_.changed_.notify_all();
 }
 
-void Holds::Hold::AwaitOthers(std::span<const format::Token> versions,
-                              const std::stop_token& stop) {
+void Holds::Hold::AwaitOthers(std::span<const format::Token> versions, const std::stop_token& stop,
+                              const OnWait& on_wait) {
   const auto holds_back = [&](const Entry& entry) {
     return std::ranges::any_of(versions, [&](const format::Token& version) {
       const auto number = entry.above.find(version.table);
@@ -43,7 +64,7 @@ void Holds::Hold::AwaitOthers(std::span<const format::Token> versions,
       until = std::max(until, other.waiting ? give_up_at : std::min(other.ends_at, give_up_at));
     }
     if (until <= Clock::now()) break;
-    own_->waiting = true;
+    if (!std::exchange(own_->waiting, true) && on_wait) on_wait();
     bool woken = false;
     holds_.changed_.wait_until(lock, stop, until, [&] { return std::exchange(woken, true); });
   }

@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <cstdint>
+#include <functional>
 #include <list>
 #include <map>
 #include <span>
@@ -21,17 +22,26 @@ inline constexpr Duration kHoldToFirstByte = std::chrono::milliseconds(250);
 inline constexpr Duration kBriefHold = std::chrono::seconds(1);
 inline constexpr Duration kLongHold = std::chrono::seconds(5);
 inline constexpr Duration kLastHold = std::chrono::seconds(20);
+// From the start of the run.
+inline constexpr Duration kWatchHold = std::chrono::minutes(1);
 
 // Thread-safe.
 class Holds {
  public:
   using NumbersByTable = std::map<std::string, uint64_t>;
+  using OnWait = std::function<void()>;
   class Hold;
+
+  // For a watch, which can't run again and loses little by being late. Waits for the queries that
+  // were overtaken and now run on an older version, each for kWatchHold at most. Returns whether
+  // none is left.
+  bool AwaitReruns(const format::Token& version, Deadline deadline, const std::stop_token& stop);
 
  private:
   struct Entry {
     NumbersByTable above;
     Duration lasts{};
+    Deadline began = Clock::now();
     Deadline ends_at = Deadline::max();
     bool waiting = false;  // for an older one, which does not count against it
   };
@@ -54,7 +64,9 @@ class Holds::Hold {
   void Set(NumbersByTable above, Duration lasts);
   // Returns once no other query holds back an answer from these versions, or `stop` fires.
   // It waits for kLongHold at most in all, or for the longest hold that it meets.
-  void AwaitOthers(std::span<const format::Token> versions, const std::stop_token& stop);
+  // It calls `on_wait` before it first waits.
+  void AwaitOthers(std::span<const format::Token> versions, const std::stop_token& stop,
+                   const OnWait& on_wait = {});
 
  private:
   Holds& holds_;

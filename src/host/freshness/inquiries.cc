@@ -12,7 +12,19 @@ namespace {
 constexpr Duration kBestEffortTimeout = std::chrono::seconds(1);
 constexpr Duration kSettleTimeout = std::chrono::seconds(15);
 
+Error NoOriginReached(std::string_view cause) {
+  return Fail(
+      Code::kMissing, Reason::kOriginsUnreachable,
+      "this host does not hold all that the query needs, and no origin can be reached ({}); "
+      "try again when one can",
+      cause);
+}
+
 }  // namespace
+
+Error OriginsSilent() {
+  return NoOriginReached("none answered in " + FormatDuration(kConfirmTimeout));
+}
 
 net::HeadsRequest Inquiries::RequestAt(const format::VersionName& name) {
   return {.time_ms = name.time_ms, .tag = name.time_ms ? std::nullopt : std::optional(name.tag)};
@@ -64,7 +76,13 @@ Result<std::shared_ptr<const format::Root>> Inquiries::LoadRoot(const format::To
                                                                 const std::stop_token& stop) {
   std::shared_ptr<const format::Root> root = mirror_.GetRoot(token.table, token.root);
   if (root == nullptr) {
-    Result<format::Root> fetched = filler_.Root(token, stop);
+    // The question before this one has had its wait, so peers and origins get only a moment more.
+    std::stop_source fetch;
+    const std::stop_callback cancel(stop, [&fetch] { fetch.request_stop(); });
+    const BackgroundJob watch =
+        StopIfSilent(fetch, kFetchWaitMin, [this] { return brief_asks_.offline(); });
+    Result<format::Root> fetched = filler_.Root(token, fetch.get_token());
+    if (!fetched.ok() && fetch.stop_requested() && !stop.stop_requested()) return OriginsSilent();
     if (!fetched.ok()) return Diagnose(token, fetched.error(), stop);
     root = std::make_shared<const format::Root>(std::move(*fetched));
   }
@@ -84,11 +102,33 @@ Status Inquiries::CheckOnline(const std::stop_token& stop) {
   const Result<net::Membership> reply = tier_.GetMembership({.stop = stop});
   if (reply.ok() || reply.error().code == Code::kOverloaded) return {};
   if (IsAnswer(reply.error())) return reply.error();
-  return Fail(
-      Code::kMissing, Reason::kOriginsUnreachable,
-      "this host does not hold all that the query needs, and no origin can be reached ({}); "
-      "try again when one can",
-      reply.error().message);
+  return NoOriginReached(reply.error().message);
+}
+
+bool Inquiries::StaySilent(Duration patience, const std::function<bool()>& is_stuck,
+                           const std::stop_token& stop) {
+  constexpr Duration kLookInterval = std::chrono::milliseconds(20);
+  const Deadline deadline = After(patience);
+  std::atomic<bool> asking = true;
+  const BackgroundJob ask([&](const std::stop_token& ended) {
+    std::ignore = tier_.GetMembership({.stop = ended});
+    asking = false;
+  });
+  while (asking && is_stuck()) {
+    if (Clock::now() >= deadline) return true;
+    if (!SleepFor(kLookInterval, stop)) break;
+  }
+  return false;
+}
+
+BackgroundJob Inquiries::StopIfSilent(std::stop_source fetch, Duration patience,
+                                      std::function<bool()> is_stuck) {
+  return BackgroundJob([=, this, fetch = std::move(fetch),
+                        is_stuck = std::move(is_stuck)](const std::stop_token& ended) mutable {
+    const Duration unasked = patience / 10;
+    if (SleepFor(unasked, ended) && is_stuck() && StaySilent(patience - unasked, is_stuck, ended))
+      fetch.request_stop();
+  });
 }
 
 bool Inquiries::SeemsOnline(const std::stop_token& stop) {

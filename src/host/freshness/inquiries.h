@@ -2,6 +2,7 @@
 // reached, and why a fetch has failed.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -18,6 +19,11 @@
 #include "net/tier.h"
 
 namespace lacuna::host {
+
+// The refusal of a query that would have to fetch.
+Error OriginsSilent();
+// What a fetch still gets, once its query has waited for the origins in vain.
+inline constexpr Duration kFetchWaitMin = std::chrono::milliseconds(500);
 
 // Thread-safe. Its arguments must outlive it.
 class Inquiries {
@@ -44,7 +50,14 @@ class Inquiries {
   Status CheckStillServed(const format::Token& token, const std::stop_token& stop);
   // Fails as a fetch would if no origin can be reached.
   Status CheckOnline(const std::stop_token& stop);
-  // The same question for a query that holds all its chunks, and so must not wait long.
+  // Whether no origin answers for that long, while a fetch `is_stuck`. It returns as soon as either
+  // is untrue, or the origins refuse connections, which a fetch finds out for itself.
+  bool StaySilent(Duration patience, const std::function<bool()>& is_stuck,
+                  const std::stop_token& stop);
+  // Stops `fetch` in that case, unless the result has ended. A quick fetch costs no question.
+  BackgroundJob StopIfSilent(std::stop_source fetch, Duration patience,
+                             std::function<bool()> is_stuck);
+  // CheckOnline, for a query that holds all its chunks, and so must not wait long.
   bool SeemsOnline(const std::stop_token& stop);
 
   // To a fetch, an expired version looks like a lost blob, or like a blob on the one origin that is

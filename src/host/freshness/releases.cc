@@ -89,23 +89,28 @@ Result<uint64_t> Releases::Release(std::vector<Pinned> heads, const std::stop_to
 }
 
 Status Releases::Announce(Pinned head, const std::stop_token& stop) {
-  std::vector<Pinned> heads = {std::move(head)};
+  return AnnounceAll({std::move(head)}, stop);
+}
+
+Status Releases::AnnounceAll(std::vector<Pinned> heads, const std::stop_token& stop) {
   Turn turn(*this, TablesBoundBy(heads));
   LACUNA_TRY(CatchUp(heads, false, turn, stop));
-  const Pinned& caught_up = heads.front();
-  const std::string& table = caught_up.token.table;
-  // An answer may have raised the floor to this very head since its check.
-  LACUNA_ASSIGN(const std::optional<format::Token> before, FloorOf(table));
-  const std::optional<format::Token> least = floor_.Least(table);
-  {
+  std::vector<mirror::Head> floors;
+  for (const Pinned& head : heads) {
+    const std::string& table = head.token.table;
+    // An answer may have raised the floor to this very head since its check.
+    LACUNA_ASSIGN(const std::optional<format::Token> before, FloorOf(table));
+    const std::optional<format::Token> least = floor_.Least(table);
     const MutexLock lock(mutex_);
     answered_.try_emplace(table, std::max(least ? least->number : 0, before ? before->number : 0));
+    floors.push_back({head.token, head.root->uuid, WallMicros()});
   }
-  const mirror::Head floor{caught_up.token, caught_up.root->uuid, WallMicros()};
-  return floor_.Release({&floor, 1}).status();
+  return floor_.Release(floors).status();
 }
 
 Status Releases::NoteStart(std::span<const Pinned> heads, const std::stop_token& stop) {
+  // Mostly one save does for all.
+  if (heads.size() > 1 && AnnounceAll({heads.begin(), heads.end()}, stop).ok()) return {};
   for (const Pinned& head : heads) {
     const Status announced = Announce(head, stop);
     if (announced.ok()) continue;

@@ -66,6 +66,7 @@ class Releases {
  private:
   class Turn;
 
+  Status AnnounceAll(std::vector<Pinned> heads, const std::stop_token& stop);
   Status CatchUp(std::vector<Pinned>& heads, bool answering, Turn& turn,
                  const std::stop_token& stop);
   bool PredatesAcceptance(const Pinned& head) const;

@@ -176,6 +176,17 @@ Status Versions::AdoptLocked(Result<HeadCheck::Outlook> outlook) {
   return {};
 }
 
+Duration Versions::PatienceLeft() const {
+  const MutexLock lock(mutex_);
+  return std::max(kConfirmTimeout - (waited_ - answered_), kFetchWaitMin);
+}
+
+Error Versions::GiveUpOnOrigins() {
+  const MutexLock lock(mutex_);
+  hindsight_.gave_up_on_origins = true;
+  return OriginsSilent();
+}
+
 Status Versions::CheckMayFetch(const std::string& table) {
   const MutexLock lock(mutex_);
   for (const auto& [key, pinned] : pinned_) {
@@ -205,6 +216,10 @@ Error Versions::Diagnose(Error error) {
       guess_wrong_ = false;
     }
   }
+  if (error.reason == Reason::kOriginsUnreachable && hindsight_.gave_up_on_origins) {
+    error.message += OlderInPinsLocked();
+    return error;
+  }
   for (const auto& [table, pinned] : pinned_) {
     Error cause = heads_.inquiries().Diagnose(pinned.token, error, stop_);
     if (cause.reason == Reason::kVersionExpired) {
@@ -230,6 +245,11 @@ std::vector<Pinned> Versions::LatestLocked() const {
     if (pinned.latest) latest.push_back(pinned);
   }
   return latest;
+}
+
+bool Versions::WantsLatest() const {
+  const MutexLock lock(mutex_);
+  return !hindsight_.latest.empty();
 }
 
 bool Versions::ReadsLatest() const {

@@ -36,6 +36,7 @@ struct Hindsight {
   // How long the origins were silent before the first run, which has that much less time.
   Duration silence{};
   Clock::time_point arrived = Clock::now();
+  bool gave_up_on_origins = false;
   Duration hold{};                        // For how long the next run may hold back newer answers.
   std::vector<std::string> names_in_sql;  // See preview_columns.h.
   // For a run with other sides of its joins: query::Request::read_last, and why it may not fetch.
@@ -69,6 +70,10 @@ class Versions {
   // Stopped when work on a guess should be ended by force.
   std::stop_token futile() const { return futile_.get_token(); }
 
+  // What is left of the query's time for origins that have not answered.
+  Duration PatienceLeft() const;
+  // For a query that has used that up, so that Diagnose does not ask them again.
+  Error GiveUpOnOrigins();
   // Call when a fill has to fetch for this table. Fails if a named version of it has expired.
   Status CheckMayFetch(const std::string& table);
   // For a pinned version whose files will not be read, so that it may have expired.
@@ -80,7 +85,7 @@ class Versions {
 
   // Call it before Release, once the versions are vouched for. From then on, answers from newer
   // versions wait briefly for this one.
-  void AwaitOlderAnswers();
+  void AwaitOlderAnswers(const Holds::OnWait& on_wait = {});
   // For an answer that has its first rows. Returns the sequence number of each table that is read
   // at its latest. A run that is repeated calls it again.
   Result<Json> Release();
@@ -95,6 +100,8 @@ class Versions {
   // it refuses with Reason::kOvertaken if a newer version has been released since this one was.
   Status BeginAnswer();
   bool ReadsLatest() const;
+  // Unlike that, it is true while they are a guess.
+  bool WantsLatest() const;
   std::vector<format::Token> Latest() const;
 
   // What decides whether a run that failed is repeated. host/run/reruns.h explains each.

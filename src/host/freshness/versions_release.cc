@@ -34,7 +34,7 @@ Result<std::vector<Pinned>> Versions::AskLatestLocked(const net::Limit& limit, D
   return heads;
 }
 
-void Versions::AwaitOlderAnswers() {
+void Versions::AwaitOlderAnswers(const Holds::OnWait& on_wait) {
   MutexLock lock(mutex_);
   if (std::exchange(had_turn_, true)) return;
   const std::vector<Pinned> heads = ToReleaseLocked();
@@ -46,7 +46,7 @@ void Versions::AwaitOlderAnswers() {
     bound.insert(bound.end(), head.partners.begin(), head.partners.end());
   }
   hold_.Set(NumbersOf(heads), hold);
-  hold_.AwaitOthers(bound, stop_);
+  hold_.AwaitOthers(bound, stop_, on_wait);
 }
 
 Result<Json> Versions::Release() {

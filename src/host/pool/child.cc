@@ -130,22 +130,21 @@ Result<std::shared_ptr<Child>> Spawner::Template() {
   return template_ = std::move(started);
 }
 
-Result<std::unique_ptr<Child>> Spawner::Fork(uint64_t desk) {
+Result<std::unique_ptr<Child>> Spawner::Fork() {
   LACUNA_ASSIGN(const std::shared_ptr<Child> parent, Template());
   LACUNA_ASSIGN(auto ends, WorkerLink::MakePair());
   parent->link().SendSockets({&ends.second, 1});
   ends.second = {};
   auto link = std::make_unique<WorkerLink>(std::move(ends.first));
-  link->Send(Kind::kSettings, desk, "");
   const Result<pid_t> pid = AwaitHello(*link);
   if (pid.ok()) return std::make_unique<Child>(*pid, std::move(link));
   parent->AwaitEnd();
   return pid.error();
 }
 
-Result<std::unique_ptr<Child>> Spawner::StartWorker(uint64_t desk) {
+Result<std::unique_ptr<Child>> Spawner::StartWorker() {
   for (int starts = 1;; ++starts) {
-    Result<std::unique_ptr<Child>> worker = Fork(desk);
+    Result<std::unique_ptr<Child>> worker = Fork();
     if (worker.ok()) return worker;
     if (starts < kStartsMax) continue;
     return Fail(Code::kMissing, Reason::kNoWorker,

@@ -50,13 +50,13 @@ class Spawner {
   explicit Spawner(const WorkerSettings& settings);
 
   // Fails with kMissing (no_worker).
-  Result<std::unique_ptr<Child>> StartWorker(uint64_t desk);
+  Result<std::unique_ptr<Child>> StartWorker();
   // What the template held when it was ready. Each worker starts by sharing all of that.
   Residence template_residence() const;
 
  private:
   Result<std::shared_ptr<Child>> Template();
-  Result<std::unique_ptr<Child>> Fork(uint64_t desk);
+  Result<std::unique_ptr<Child>> Fork();
 
   const std::string settings_;
   Mutex start_mutex_;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <utility>
 
 #include "base/parallel.h"
@@ -40,22 +41,18 @@ void Hold(Worker& worker, bool held) {
   if (std::exchange(worker.held, held) != held) worker.process->Hold(held);
 }
 
-uint64_t BytesIn(const Path& folder) {
-  uint64_t bytes = 0;
-  const Result<std::vector<std::string>> names = PosixFileSystem().List(folder);
-  if (!names.ok()) return 0;
-  for (const std::string& name : *names) {
-    const Result<FileInfo> info = PosixFileSystem().Stat(folder / name);
-    if (info.ok()) bytes += info->allocated_bytes;
-  }
-  return bytes;
+uint64_t BytesSpilledBy(const Worker& worker) {
+  const Result<FileInfo> info = PosixFileSystem().Stat(worker.spill_file());
+  return info.ok() ? info->allocated_bytes : 0;
 }
 
 }  // namespace
 
-WorkerPool::WorkerPool(WorkerSettings settings, uint64_t memory_bytes_max, ThreadPool& helpers)
+WorkerPool::WorkerPool(WorkerSettings settings, uint64_t memory_bytes_max,
+                       SpillLimit spill_bytes_max, ThreadPool& helpers)
     : settings_(std::move(settings)),
       plan_(memory_bytes_max),
+      spill_bytes_max_(std::move(spill_bytes_max)),
       cores_(CoreCount()),
       helpers_(helpers),
       spawner_(settings_),
@@ -95,9 +92,7 @@ WorkerPool::WorkerPtr WorkerPool::TakeIdleLocked(uid_t user) {
     if (idle_[i]->user.value_or(user) != user) continue;
     WorkerPtr worker = std::move(idle_[i]);
     idle_.erase(idle_.begin() + static_cast<ptrdiff_t>(i));
-    // A worker's right to its folder ends if that is deleted.
-    if (!worker->process->HasEnded() &&
-        PosixFileSystem().Stat(settings_.FolderOf(worker->desk)).ok()) {
+    if (!worker->process->HasEnded()) {
       worker->user = user;
       return worker;
     }
@@ -117,15 +112,12 @@ Result<WorkerPool::Loan> WorkerPool::Take(Turn turn, uid_t user, const std::stop
   MutexLock lock(mutex_);
   Result<std::unique_ptr<Child>> process =
       Fail(Code::kCancelled, Reason::kCancelled, "it was cancelled");
-  uint64_t desk = 0;
   if (AwaitTurn(lock, turn, stop)) {
     if (WorkerPtr worker = turn == Turn::kShared ? TakeIdleLocked(user) : nullptr)
       return LendLocked(std::move(worker), turn);
     ++starting_;
     lock.unlock();
-    desk = desks_->Take();
-    process = spawner_.StartWorker(desk);
-    if (!process.ok()) desks_->Clear(desk);
+    process = spawner_.StartWorker();
     lock.lock();
     --starting_;
   }
@@ -137,7 +129,7 @@ Result<WorkerPool::Loan> WorkerPool::Take(Turn turn, uid_t user, const std::stop
   ++usage_.workers_started;
   auto worker = std::make_shared<Worker>();
   worker->process = *std::move(process);
-  worker->desk = desk;
+  worker->folder = settings_.engine.spill_folder / std::to_string(worker->process->pid());
   worker->user = user;
   return LendLocked(std::move(worker), turn);
 }
@@ -162,10 +154,9 @@ WorkerPool::Loan WorkerPool::LendLocked(WorkerPtr worker, Turn turn) {
 }
 
 void WorkerPool::GiveBack(WorkerPtr worker) {
-  // The engine keeps its spill folder, and much memory, until it ends.
+  // The engine keeps its spill file, and much memory, until it ends.
   const bool keep = worker->reusable && worker->roots_sent <= kRootsMax &&
-                    worker->spill_room.empty() &&
-                    !PosixFileSystem().Stat(settings_.SpillFolderOf(worker->desk)).ok();
+                    worker->spill_room.empty() && !PosixFileSystem().Stat(worker->folder).ok();
   const MutexLock lock(mutex_);
   std::erase(busy_, worker);
   Hold(*worker, false);
@@ -210,9 +201,10 @@ void WorkerPool::KillLocked(const WorkerPtr& worker) {
 void WorkerPool::RetireLocked(WorkerPtr worker) {
   KillLocked(worker);
   // Freeing gigabytes takes a while.
-  helpers_.Run([ending = std::move(worker), desks = desks_] {
+  helpers_.Run([ending = std::move(worker)] {
     ending->process->AwaitEnd();
-    desks->Clear(ending->desk);
+    std::error_code ignored;  // The host's next start empties the folder too.
+    std::filesystem::remove_all(ending->folder, ignored);
     ending->spill_room.clear();
   });
 }
@@ -293,6 +285,8 @@ void WorkerPool::MeasureLocked() {
     if (held.private_bytes > 0 || worker->memory_bytes == 0) {
       worker->memory_bytes = worker->condemned.stop_requested() ? 0 : own + kUnseenWorkerBytes;
     }
+    // Its query may wait for a hung disk long after that.
+    if (held.private_bytes == 0 && worker->process->IsGone()) worker->memory_bytes = 0;
     worker->recent.Note(worker->memory_bytes, now);
     usage_.worker_bytes += worker->memory_bytes;
   };
@@ -385,12 +379,12 @@ void WorkerPool::EnforceSpillLocked() {
   size_t spilling = 0;
   for (const WorkerPtr& worker : busy_) {
     const bool counts = !worker->condemned.stop_requested();
-    worker->spill_bytes = counts ? BytesIn(settings_.SpillFolderOf(worker->desk)) : 0;
+    worker->spill_bytes = counts ? BytesSpilledBy(*worker) : 0;
     total_bytes += worker->spill_bytes;
     spilling += worker->spill_bytes > 0 ? 1 : 0;
   }
   spill_bytes_ = total_bytes;
-  if (spilling < 2 || total_bytes <= settings_.engine.spill_bytes_max) return;
+  if (spilling < 2 || total_bytes <= spill_bytes_max()) return;
   const WorkerPtr& victim = *std::ranges::max_element(busy_, {}, [](const WorkerPtr& worker) {
     return std::pair(worker->spill_bytes > 0 && !worker->answering, worker->spill_bytes);
   });

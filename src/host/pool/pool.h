@@ -19,7 +19,6 @@
 #include "base/thread_pool.h"
 #include "format/root.h"
 #include "host/pool/child.h"
-#include "host/pool/desks.h"
 #include "host/pool/memory_plan.h"
 #include "host/pool/recent_peak.h"
 #include "host/pool/right_of_way.h"
@@ -29,7 +28,7 @@ namespace lacuna::host {
 // Only the holder of its loan touches it, unless a member says otherwise.
 struct Worker {
   std::unique_ptr<Child> process;
-  uint64_t desk = 0;
+  Path folder;  // The daemon makes it when the worker first spills.
   const Clock::time_point born = Clock::now();
   std::optional<uid_t> user;  // whose queries it has run. It runs nobody else's.
   uint64_t jobs_done = 0;
@@ -40,6 +39,7 @@ struct Worker {
   std::map<std::string, std::shared_ptr<const format::Root>> roots;
   // Reservations in the disk budget, which end once the worker's folder is emptied.
   std::vector<std::shared_ptr<void>> spill_room;
+  uint64_t spill_room_bytes = 0;
   Status spill_refusal;  // Why it got no more.
 
   // The holder tells the pool.
@@ -61,6 +61,8 @@ struct Worker {
   uint64_t spill_bytes = 0;
   Clock::time_point busy_since;
   Clock::time_point idle_since;
+
+  Path spill_file() const { return folder / "rows/blocks.tmp"; }
 };
 
 struct PoolUsage {
@@ -83,8 +85,10 @@ class WorkerPool {
     kPatient,  // Likewise, but for those that began before it, it waits as long as they run.
   };
 
+  using SpillLimit = std::function<uint64_t()>;
   // `memory_bytes_max` is for the daemon and all its children. `helpers` must outlive the pool.
-  WorkerPool(WorkerSettings settings, uint64_t memory_bytes_max, ThreadPool& helpers);
+  WorkerPool(WorkerSettings settings, uint64_t memory_bytes_max, SpillLimit spill_bytes_max,
+             ThreadPool& helpers);
 
   // Waits for its turn, until there is memory for one more. Fails with kCancelled, or as Spawner.
   Result<Loan> Take(Turn turn, uid_t user, const std::stop_token& stop);
@@ -102,6 +106,7 @@ class WorkerPool {
   bool tight() const { return tight_; }
   PoolUsage usage();
   uint64_t spill_bytes() const { return spill_bytes_; }
+  uint64_t spill_bytes_max() const { return spill_bytes_max_(); }
   // 0 unless that process is running a query.
   uint64_t MemoryOf(int pid) const;
   const WorkerSettings& settings() const { return settings_; }
@@ -136,11 +141,10 @@ class WorkerPool {
 
   const WorkerSettings settings_;
   const MemoryPlan plan_;
+  const SpillLimit spill_bytes_max_;
   const size_t cores_;
   ThreadPool& helpers_;
   Spawner spawner_;
-  // Shared with the jobs that clear them, which may outlast the pool.
-  const std::shared_ptr<Desks> desks_ = std::make_shared<Desks>(settings_);
   std::atomic<bool> tight_ = false;
   std::atomic<uint64_t> spill_bytes_ = 0;
 

@@ -147,6 +147,7 @@ Result<query::Outcome> Attempt::RunJob(Job job, const AnswerPath* answer) {
   began_ = Clock::now();
   worker_was_used_ = worker->jobs_done > 0;
   job.rivals = run_.parts.workers.busy() - 1;
+  job.spill_bytes_max = run_.parts.workers.spill_bytes_max();
   activity_.worker = worker->process->pid();
   const SessionParts session{run_.parts,         activity_,         source_,
                              versions_.futile(), definitions_used_, answer};
@@ -192,7 +193,10 @@ Result<Json> Attempt::Release() {
   LACUNA_TRY(source_.FlushMetadata());
   {
     const Timeline::Wait held_back(activity_.timeline, Phase::kQueue);
-    versions_.AwaitOlderAnswers();
+    // The query that it waits for may need its room.
+    std::shared_ptr<void> waiting;
+    versions_.AwaitOlderAnswers(
+        [&] { waiting = run_.parts.mirror.CountAsWaiting(source_.tenant().number); });
   }
   LACUNA_ASSIGN(Json releases, versions_.Release());
   source_.StartLaterFill();

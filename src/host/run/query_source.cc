@@ -86,6 +86,18 @@ Result<Standing> QuerySource::AwaitLeaveToFetch(const Lacks& lacks) {
   return Await(Standing::kAnnounced);
 }
 
+// Origins that have just named the latest version get all the patience that a fetch has.
+template <typename Fetch>
+auto QuerySource::UnlessSilent(const std::function<bool()>& lacks, const Fetch& fetch) {
+  if (versions_.WantsLatest() || options_.purpose != mirror::Purpose::kQuery) return fetch();
+  const BackgroundJob watch =
+      parts_.heads.inquiries().StopIfSilent(fetching_, versions_.PatienceLeft(), lacks);
+  auto fetched = fetch();
+  if (!fetched.ok() && fetching_.stop_requested() && !options_.stop.stop_requested())
+    fetched = versions_.GiveUpOnOrigins();
+  return fetched;
+}
+
 Result<std::vector<std::string>> QuerySource::ListTables() { return versions_.ListTables(); }
 
 Result<std::vector<std::shared_ptr<const format::Root>>> QuerySource::Resolve(
@@ -134,8 +146,10 @@ Result<std::shared_ptr<const format::Root>> QuerySource::MakeUpVersion(const std
 AddedRows::PageLoader QuerySource::LoaderOf(const std::string& table) {
   return [this, &table](std::span<const Digest> ids) -> Result<std::vector<format::PagePtr>> {
     const auto lacking = [&](const Digest& id) { return !parts_.mirror.GetPage(table, id); };
-    LACUNA_TRY(AwaitLeaveToFetch([&] { return std::ranges::any_of(ids, lacking); }));
-    auto pages = filler_.Pages(table, ids, options_.stop);
+    const auto lacks = [&] { return std::ranges::any_of(ids, lacking); };
+    LACUNA_TRY(AwaitLeaveToFetch(lacks));
+    auto pages =
+        UnlessSilent(lacks, [&] { return filler_.Pages(table, ids, fetching_.get_token()); });
     LACUNA_TRY(pages);
     NoteMetadata(ids);
     if (options_.will_pin) metadata_to_pin_.Note(table, ids);
@@ -153,8 +167,9 @@ Result<query::LoadedFooters> QuerySource::Footers(const query::FooterRequest& re
   const auto lacking = [&](const format::FileEntry& file) {
     return !parts_.mirror.GetExcerpt(request.table, file.id, request.columns);
   };
-  LACUNA_TRY(AwaitLeaveToFetch([&] { return std::ranges::any_of(request.files, lacking); }));
-  auto loaded = footers_.Load(request);
+  const auto lacks = [&] { return std::ranges::any_of(request.files, lacking); };
+  LACUNA_TRY(AwaitLeaveToFetch(lacks));
+  auto loaded = UnlessSilent(lacks, [&] { return footers_.Load(request); });
   LACUNA_TRY(loaded);
   if (options_.will_pin) metadata_to_pin_.Note(request);
   const MutexLock lock(mutex_);
@@ -225,8 +240,15 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartCounted(std::vector<format
   counting.unlock();
   fill->CheckRefetchesWith(may_fetch);
   if (fill->Progress().chunks_missing > 0) {
+    const Deadline give_up_at = After(versions_.PatienceLeft());
     for (const std::string& table : tables) {
       LACUNA_TRY(versions_.CheckMayFetch(table));
+    }
+    const auto is_stuck = [&] { return fill->Progress().chunks_arrived == 0; };
+    if (parts_.heads.brief_asks().in_doubt() && !versions_.WantsLatest() &&
+        parts_.heads.inquiries().StaySilent(std::max(give_up_at - Clock::now(), kFetchWaitMin),
+                                            is_stuck, options_.stop)) {
+      return versions_.GiveUpOnOrigins();
     }
   }
   if (options_.will_pin) {
@@ -248,7 +270,9 @@ Status QuerySource::CheckMayEvictFor(std::span<const format::FileChunks> needs) 
   if (fits(needed)) return {};
   const mirror::ChunkCount lacking = parts_.mirror.Examine(needs).lacking;
   if (lacking.chunks == 0 || fits(lacking)) return {};
-  LACUNA_TRY(parts_.heads.inquiries().CheckOnline(options_.stop));
+  LACUNA_TRY(
+      UnlessSilent([] { return true; },
+                   [&] { return parts_.heads.inquiries().CheckOnline(fetching_.get_token()); }));
   for (const std::string& table : TablesOf(needs)) LACUNA_TRY(versions_.CheckMayFetch(table));
   return {};
 }
@@ -492,13 +516,13 @@ Status QuerySource::FlushMetadata() {
 
 Status QuerySource::Pin(const std::string& name, std::span<const mirror::PinRecord> records) {
   const MutexLock lock(mutex_);
-  LACUNA_TRY(parts_.mirror.Pin(name, chunks_to_pin_, metadata_, {}, &columns_));
+  LACUNA_TRY(parts_.mirror.Pin(name, chunks_to_pin_, metadata_, {}, &columns_, options_.stop));
   // Before the pin, another query may have taken over the room of an early fill.
   for (const auto& fill : fills_to_pin_) LACUNA_TRY(fill->Finish());
   LACUNA_TRY(metadata_to_pin_.Restore(parts_.mirror, filler_, options_.stop));
   LACUNA_TRY(parts_.mirror.Flush(metadata_));
   // Only now does the name stand for these versions. A failure above leaves just their chunks.
-  return parts_.mirror.Pin(name, chunks_to_pin_, metadata_, records, &columns_);
+  return parts_.mirror.Pin(name, chunks_to_pin_, metadata_, records, &columns_, options_.stop);
 }
 
 }  // namespace lacuna::host

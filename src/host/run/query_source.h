@@ -103,6 +103,9 @@ class QuerySource final : public query::Source {
   void NoteMetadata(std::span<const Digest> ids);
   template <typename Lacks>
   Result<Standing> AwaitLeaveToFetch(const Lacks& lacks);
+  // `fetch` must heed `fetching_`.
+  template <typename Fetch>
+  auto UnlessSilent(const std::function<bool()>& lacks, const Fetch& fetch);
   void Observe(std::vector<format::FileChunks> needs, Standing standing) LACUNA_REQUIRES(mutex_);
   uint64_t BytesLater(const std::string& table) const LACUNA_REQUIRES(mutex_);
   Status CheckFill(std::span<const format::FileChunks> needs);
@@ -119,11 +122,14 @@ class QuerySource final : public query::Source {
   Timeline& timeline_;
   const uint64_t bytes_of_earlier_runs_;
   const SourceOptions options_;
+  std::stop_source fetching_;  // Stopped with the query, or when it gives up on silent origins.
+  const std::stop_callback<std::function<void()>> cancel_{options_.stop,
+                                                          [this] { fetching_.request_stop(); }};
   AddedRows added_rows_{parts_.heads, options_.stop};
   mirror::Tenant tenant_{options_.purpose};
   fill::Filler& filler_ =
       options_.purpose == mirror::Purpose::kQuery ? parts_.filler : parts_.filler.Ahead();
-  FooterLoader footers_{parts_.mirror, filler_, options_.fetch_limit_bytes, options_.stop};
+  FooterLoader footers_{parts_.mirror, filler_, options_.fetch_limit_bytes, fetching_.get_token()};
 
   std::atomic<bool> in_series_ = false;
   std::atomic<uint64_t> joined_scans_ = 0;

@@ -11,6 +11,7 @@
 #include "base/text.h"
 #include "host/freshness/heads.h"
 #include "host/output/encoder.h"
+#include "host/pool/handed_file.h"
 #include "host/run/chute_calls.h"
 #include "host/run/worker_calls.h"
 #include "host/spill_account.h"
@@ -120,7 +121,8 @@ class WorkerSession {
       }
     } else if (!noted_.ok()) {
       Reply(message.tag, noted_, {});
-    } else if (message.kind == Kind::kSpillRoom || calls_.MayWait(message.kind)) {
+    } else if (message.kind == Kind::kSpillRoom || message.kind == Kind::kOpenFile ||
+               calls_.MayWait(message.kind)) {
       AnswerAside(std::move(message));
     } else {
       Answer(message);
@@ -160,6 +162,10 @@ class WorkerSession {
     if (call.kind == Kind::kStats) return TellStats(ByteReader(call.body).U64(), reply.head);
     if (call.kind == Kind::kSpillRoom)
       return MakeSpillRoom(ByteReader(call.body).U64(), reply.head);
+    if (call.kind == Kind::kOpenFile) {
+      reply.head.Raw(worker_.spill_file().native());
+      return HandFile(worker_.spill_file(), link_, call.tag);
+    }
     if (call.kind != Kind::kIsVouched) return calls_.Answer(call.kind, call.body, reply);
     LACUNA_ASSIGN(const Standing standing, parts_.source.Await(Standing::kAssumed));
     reply.head.U8(standing == Standing::kVouched ? 1 : 0);
@@ -170,20 +176,23 @@ class WorkerSession {
     SpillAccount& account = parts_.parts.spill;
     const Timeline::Wait wait(parts_.activity.timeline, Phase::kRoom);
     QuerySource& source = parts_.source;
+    const uint64_t step_bytes = account.step_bytes();
     const auto reserve = [&] {
       return account.ReserveStep(
-          source.tenant(), [&] { return source.CheckMayEvictForSpill(); }, stop_.get_token());
+          step_bytes, source.tenant(), [&] { return source.CheckMayEvictForSpill(); },
+          stop_.get_token());
     };
     const MutexLock lock(spill_mutex_);
-    while (worker_.spill_room.size() * account.step_bytes() < bytes) {
+    while (worker_.spill_room_bytes < bytes) {
       // Each of the engine's threads would wait in turn.
       LACUNA_TRY(worker_.spill_refusal);
       auto step = reserve();
       if (!step.ok() && source.YieldRoom(step.error())) continue;
       LACUNA_TRY(worker_.spill_refusal = step.status());
       worker_.spill_room.push_back(*std::move(step));
+      worker_.spill_room_bytes += step_bytes;
     }
-    out.U64(worker_.spill_room.size() * account.step_bytes());
+    out.U64(worker_.spill_room_bytes);
     return {};
   }
 
@@ -285,8 +294,7 @@ class WorkerSession {
       return Fail(Code::kMissing, Reason::kOutOfMemory,
                   "the query does not fit in the host's {} of memory and {} of spill space; narrow "
                   "it, or raise the host's limits",
-                  FormatSize(pool_.memory_bytes_max()),
-                  FormatSize(pool_.settings().engine.spill_bytes_max));
+                  FormatSize(pool_.memory_bytes_max()), FormatSize(pool_.spill_bytes_max()));
     }
     const int signal = worker_.process->AwaitEnd();
     if (signal == SIGKILL || signal == SIGTERM) {

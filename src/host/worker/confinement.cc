@@ -29,10 +29,6 @@ constexpr uint32_t kArchitecture = AUDIT_ARCH_X86_64;
 
 // All that the first Landlock can forbid. AllowedCalls() has none of those that it leaves out.
 constexpr uint64_t kFileRights = (LANDLOCK_ACCESS_FS_MAKE_SYM << 1U) - 1;
-constexpr uint64_t kScratchRights = LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_FS_WRITE_FILE |
-                                    LANDLOCK_ACCESS_FS_READ_DIR | LANDLOCK_ACCESS_FS_REMOVE_DIR |
-                                    LANDLOCK_ACCESS_FS_REMOVE_FILE | LANDLOCK_ACCESS_FS_MAKE_DIR |
-                                    LANDLOCK_ACCESS_FS_MAKE_REG;
 
 // What a worker needs, whatever the arguments.
 std::vector<uint32_t> AllowedCalls() {
@@ -40,10 +36,9 @@ std::vector<uint32_t> AllowedCalls() {
           SYS_futex, SYS_pread64, SYS_read, SYS_write, SYS_recvfrom, SYS_recvmsg, SYS_sendto,
           SYS_sendmsg, SYS_ppoll, SYS_pwrite64, SYS_readv, SYS_writev, SYS_lseek, SYS_close,
           SYS_shutdown, SYS_fstat, SYS_fsync, SYS_fdatasync, SYS_ftruncate, SYS_fallocate,
-          SYS_getdents64,
-          // Paths, as far as Landlock lets it.
-          SYS_newfstatat, SYS_statx, SYS_statfs, SYS_faccessat, SYS_readlinkat, SYS_mkdirat,
-          SYS_unlinkat, SYS_getcwd,
+          SYS_getdents64, SYS_dup,
+          // Facts about paths.
+          SYS_newfstatat, SYS_statx, SYS_statfs, SYS_faccessat, SYS_readlinkat, SYS_getcwd,
           // Its own memory.
           SYS_madvise, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_brk,
           // Its own threads and signals.
@@ -55,8 +50,7 @@ std::vector<uint32_t> AllowedCalls() {
           SYS_getpid, SYS_getppid, SYS_gettid, SYS_getuid, SYS_geteuid, SYS_getrusage, SYS_sysinfo,
           SYS_uname,
 #ifdef __x86_64__
-          SYS_poll, SYS_stat, SYS_lstat, SYS_access, SYS_readlink, SYS_mkdir, SYS_rmdir, SYS_unlink,
-          SYS_time
+          SYS_poll, SYS_stat, SYS_lstat, SYS_access, SYS_readlink, SYS_time
 #endif
   };
 }
@@ -70,11 +64,7 @@ struct Proviso {
 };
 
 std::vector<Proviso> Provisos() {
-  return {// O_TRUNC empties even a file that is opened for reading.
-          {SYS_openat, 2, 0, O_TRUNC},
-          {SYS_openat, 2, O_WRONLY, O_ACCMODE},
-          {SYS_openat, 2, O_RDWR, O_ACCMODE},
-          // Not F_SETOWN, with which a descriptor signals any process.
+  return {// Not F_SETOWN, with which a descriptor signals any process.
           {SYS_fcntl, 1, F_GETFD},
           {SYS_fcntl, 1, F_SETFD},
           {SYS_fcntl, 1, F_GETFL},
@@ -101,7 +91,7 @@ sock_filter LoadArgument(size_t index) {
   return Load(offsetof(seccomp_data, args) + (index * sizeof(uint64_t)));
 }
 
-Status ForbidCalls() {
+Status ForbidCalls(bool may_read) {
   const sock_filter load_call = Load(offsetof(seccomp_data, nr));
   const sock_filter allow = Return(SECCOMP_RET_ALLOW);
   // To the C library, ENOSYS means that it should use an older call, such as clone for clone3.
@@ -109,7 +99,10 @@ Status ForbidCalls() {
   std::vector<sock_filter> program = {Load(offsetof(seccomp_data, arch)), Unless(kArchitecture),
                                       refuse, load_call};
   for (const uint32_t call : AllowedCalls()) program.insert(program.end(), {If(call), allow});
-  for (const Proviso& proviso : Provisos()) {
+  std::vector<Proviso> provisos = Provisos();
+  // O_TRUNC empties even a file that is opened for reading.
+  if (may_read) provisos.push_back({SYS_openat, 2, O_RDONLY, O_ACCMODE | O_TRUNC});
+  for (const Proviso& proviso : provisos) {
     program.insert(program.end(),
                    {load_call, If(proviso.call, 4), LoadArgument(proviso.argument),
                     BPF_STMT(BPF_ALU | BPF_AND | BPF_K, proviso.bits), If(proviso.value), allow});
@@ -136,13 +129,16 @@ Status Allow(int rules, const Path& folder, uint64_t rights) {
   return status;
 }
 
-Status ForbidFiles(const Path& readable, const Path& writable) {
+bool HasLandlock() {
+  return ::syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION) > 0;
+}
+
+Status ForbidFiles(const Path& readable) {
   const landlock_ruleset_attr handled{.handled_access_fs = kFileRights};
   const auto rules =
       static_cast<int>(::syscall(SYS_landlock_create_ruleset, &handled, sizeof handled, 0));
   if (rules < 0) return SystemError(errno, "limit", "a worker's files");
   Status status = Allow(rules, readable, LANDLOCK_ACCESS_FS_READ_FILE);
-  if (status.ok()) status = Allow(rules, writable, kScratchRights);
   if (status.ok() && ::syscall(SYS_landlock_restrict_self, rules, 0) != 0) {
     status = SystemError(errno, "limit", "a worker's files");
   }
@@ -151,10 +147,6 @@ Status ForbidFiles(const Path& readable, const Path& writable) {
 }
 
 }  // namespace
-
-bool CanConfineFiles() {
-  return ::syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION) > 0;
-}
 
 void LoadTimeZones() {
   try {
@@ -166,10 +158,11 @@ void LoadTimeZones() {
 
 void DieFirstWithoutMemory() { std::ofstream("/proc/self/oom_score_adj") << 1000; }
 
-Status Confine(const Path& readable, const Path& writable) {
+Status Confine(const Path& readable) {
   ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-  if (CanConfineFiles()) LACUNA_TRY(ForbidFiles(readable, writable));
-  return ForbidCalls();
+  const bool may_read = !readable.empty() && HasLandlock();
+  if (may_read) LACUNA_TRY(ForbidFiles(readable));
+  return ForbidCalls(may_read);
 }
 
 }  // namespace lacuna::host

@@ -2,12 +2,19 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/landlock.h>
+#include <linux/seccomp.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
+#include <cerrno>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -20,7 +27,7 @@ namespace {
 
 // Prints what was allowed.
 [[noreturn]] void TryEverything(const Path& data) {
-  LACUNA_CHECK(Confine(data / "mirror", data / "spill/own").ok());
+  LACUNA_CHECK(Confine(data / "mirror").ok());
   const Path chunks = data / "mirror/chunks";
   const auto attempt = [](const char* what, long result) {
     if (result >= 0) std::fprintf(stderr, "%s;", what);
@@ -52,16 +59,41 @@ namespace {
   std::_Exit(0);
 }
 
-TEST(ConfinementDeathTest, AWorkerCanReadChunksAndSpillAndNothingElse) {
-  if (!CanConfineFiles()) GTEST_SKIP() << "this kernel has no Landlock";
-  const ScratchDirectory data;
-  ASSERT_OK(PosixFileSystem().MakeDirectories(data.path() / "mirror"));
-  ASSERT_OK(PosixFileSystem().MakeDirectories(data.path() / "spill/own"));
-  for (const char* file : {"mirror/chunks", "spill/other", "key", "floor"}) {
-    ASSERT_OK(PosixFileSystem().WriteFile(data.path() / file, "bytes"));
+// As an old kernel, or a container's filter, would.
+void HideLandlock() {
+  std::array<sock_filter, 4> program = {
+      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+       BPF_JUMP(BPF_JMP | BPF_K | BPF_JEQ, SYS_landlock_create_ruleset, 0, 1),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog filter{program.size(), program.data()};
+  ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  LACUNA_CHECK(::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0);
+}
+
+class ConfinementDeathTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(PosixFileSystem().MakeDirectories(data_.path() / "mirror"));
+    ASSERT_OK(PosixFileSystem().MakeDirectories(data_.path() / "spill/own"));
+    for (const char* file : {"mirror/chunks", "spill/other", "spill/own/new", "key", "floor"}) {
+      ASSERT_OK(PosixFileSystem().WriteFile(data_.path() / file, "bytes"));
+    }
   }
-  EXPECT_EXIT(TryEverything(data.path()), ::testing::ExitedWithCode(0),
-              "^read chunks;spill;own limits;own cores;$");
+
+  const ScratchDirectory data_;
+};
+
+TEST_F(ConfinementDeathTest, AWorkerCanReadChunksAndNothingElse) {
+  if (::syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION) < 1)
+    GTEST_SKIP() << "this kernel has no Landlock";
+  EXPECT_EXIT(TryEverything(data_.path()), ::testing::ExitedWithCode(0),
+              "^read chunks;own limits;own cores;$");
+}
+
+TEST_F(ConfinementDeathTest, WithoutLandlockItCanOpenNoFile) {
+  EXPECT_EXIT((HideLandlock(), TryEverything(data_.path())), ::testing::ExitedWithCode(0),
+              "^own limits;own cores;$");
 }
 
 }  // namespace

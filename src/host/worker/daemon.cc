@@ -1,16 +1,27 @@
 #include "host/worker/daemon.h"
 
+#include <unistd.h>
+
+#include <cerrno>
 #include <cstdlib>
 #include <utility>
 
+#include "base/handed_files.h"
+
 namespace lacuna::host {
 
+uint64_t Daemon::NextTag() {
+  const MutexLock lock(mutex_);
+  return ++last_tag_;
+}
+
 Result<std::string> Daemon::Call(Kind kind, std::string_view body) {
-  MutexLock lock(mutex_);
-  const uint64_t tag = ++last_tag_;
-  lock.unlock();
+  return Call(kind, NextTag(), body);
+}
+
+Result<std::string> Daemon::Call(Kind kind, uint64_t tag, std::string_view body) {
   if (!link_.Send(kind, tag, body)) EndWithoutDaemon();
-  lock.lock();
+  MutexLock lock(mutex_);
   while (!replies_.contains(tag)) {
     if (std::exchange(receiving_, true)) {
       replied_.wait(lock.native());
@@ -20,7 +31,7 @@ Result<std::string> Daemon::Call(Kind kind, std::string_view body) {
     Message message = Receive();
     lock.lock();
     if (message.kind == Kind::kSockets) {
-      sockets_ = link_.TakeSockets();
+      sockets_[message.tag] = link_.TakeSockets();
     } else {
       LACUNA_CHECK(message.kind == Kind::kReply);
       replies_.emplace(message.tag, std::move(message.body));
@@ -36,9 +47,19 @@ Result<std::string> Daemon::Call(Kind kind, std::string_view body) {
   return reply;
 }
 
-std::vector<net::Socket> Daemon::TakeSockets() {
+std::vector<net::Socket> Daemon::TakeSockets(uint64_t tag) {
   const MutexLock lock(mutex_);
-  return std::exchange(sockets_, {});
+  auto found = sockets_.extract(tag);
+  return found ? std::move(found.mapped()) : std::vector<net::Socket>();
+}
+
+Result<std::unique_ptr<File>> Daemon::AskForFile() {
+  const uint64_t tag = NextTag();
+  LACUNA_ASSIGN(const std::string name, Call(Kind::kOpenFile, tag, {}));
+  const std::vector<net::Socket> handed = TakeSockets(tag);
+  const int descriptor = handed.empty() ? -1 : ::dup(handed.front().fd());
+  if (descriptor < 0) return SystemError(EMFILE, "open", name);
+  return AdoptFile(descriptor, name);
 }
 
 void Daemon::Note(Kind kind, std::string_view body, uint64_t tag) {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/file.h"
 #include "base/mutex.h"
 #include "base/result.h"
 #include "host/worker/link.h"
@@ -22,7 +23,9 @@ class Daemon {
   // Waits for the reply, and returns what follows its Status.
   Result<std::string> Call(Kind kind, std::string_view body = {});
   // Those that came before the reply to a call.
-  std::vector<net::Socket> TakeSockets();
+  std::vector<net::Socket> TakeSockets(uint64_t tag = 0);
+  // A kOpenFile.
+  Result<std::unique_ptr<File>> AskForFile();
   // A call whose reply is not needed. It leaves with the next message that can't wait.
   void Note(Kind kind, std::string_view body, uint64_t tag = 0);
   // The same for a body in parts, which leaves at once if there are several.
@@ -37,6 +40,9 @@ class Daemon {
   Message Receive();
 
  private:
+  uint64_t NextTag();
+  Result<std::string> Call(Kind kind, uint64_t tag, std::string_view body);
+
   WorkerLink& link_;
   // An engine's thread may let go of a fill just as the job ends. Its note must not reach the next.
   Mutex job_mutex_;
@@ -48,7 +54,8 @@ class Daemon {
   // One of the threads that wait receives for all.
   bool receiving_ LACUNA_GUARDED_BY(mutex_) = false;
   std::map<uint64_t, std::string> replies_ LACUNA_GUARDED_BY(mutex_);
-  std::vector<net::Socket> sockets_ LACUNA_GUARDED_BY(mutex_);
+  // By the tag of their kSockets.
+  std::map<uint64_t, std::vector<net::Socket>> sockets_ LACUNA_GUARDED_BY(mutex_);
 };
 
 [[noreturn]] void EndWithoutDaemon();

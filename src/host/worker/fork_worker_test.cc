@@ -11,13 +11,11 @@
 #include <cstdlib>
 #include <utility>
 
-#include "base/scratch_testing.h"
-
 namespace lacuna::host {
 namespace {
 
 // Stops its worker as early as a daemon can, gives the worker's id to `witness`, and dies.
-[[noreturn]] void StopWorkerAndDie(const WorkerSettings& settings, WorkerLink& witness) {
+[[noreturn]] void StopWorkerAndDie(WorkerLink& witness) {
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   auto ends = WorkerLink::MakePair().value();
   const pid_t forker = ::fork();
@@ -25,11 +23,9 @@ namespace {
     ends.first = {};
     // As on a busy machine, the worker is slow to start.
     ::pthread_atfork(nullptr, nullptr, [] { ::usleep(200'000); });
-    ForkWorker(std::move(ends.second), settings,
-               [](WorkerLink& link, uint64_t) { link.Receive(); });
+    ForkWorker(std::move(ends.second), [](WorkerLink& link) { link.Receive(); });
   }
   WorkerLink link(std::move(ends.first));
-  link.Send(Kind::kSettings, 0, "");
   const auto worker = static_cast<pid_t>(link.Receive().value_or(Message()).tag);
   if (worker == 0) std::_Exit(EXIT_FAILURE);
   ::waitpid(forker, nullptr, 0);
@@ -40,15 +36,12 @@ namespace {
 }
 
 TEST(ForkWorkerTest, WorkerThatIsStoppedAtOnceEndsWithItsDaemon) {
-  const ScratchDirectory scratch;
-  WorkerSettings settings;
-  settings.engine.spill_folder = scratch.path();
   auto ends = WorkerLink::MakePair().value();
   const pid_t daemon = ::fork();
   if (daemon == 0) {
     ::setsid();  // Or the kernel itself might wake the worker, as that of an orphaned job.
     WorkerLink witness(std::move(ends.second));
-    StopWorkerAndDie(settings, witness);
+    StopWorkerAndDie(witness);
   }
   ends.second = {};
   WorkerLink witness(std::move(ends.first));

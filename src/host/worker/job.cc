@@ -205,6 +205,7 @@ Result<query::Outcome> Execute(const Job& job, JobInputs inputs, query::Engine& 
                          .time_zone = job.time_zone,
                          .mode = job.mode,
                          .rivals = job.rivals,
+                         .spill_bytes_max = job.spill_bytes_max,
                          .dialect = job.dialect,
                          .reuse = reuse,
                          .definitions = sink.definitions(),

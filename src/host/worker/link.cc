@@ -98,6 +98,13 @@ bool WorkerLink::ReadExactly(std::span<char> bytes) {
   }
 }
 
+bool WorkerLink::SendFile(int descriptor, uint64_t tag) {
+  std::string head;
+  AppendHead(Kind::kSockets, tag, 0, head);
+  const MutexLock lock(send_mutex_);
+  return SendDescriptors(fd(), head, {&descriptor, 1});
+}
+
 bool WorkerLink::SendSockets(std::span<const net::Socket> sockets) {
   std::vector<int> descriptors;
   for (const net::Socket& socket : sockets) descriptors.push_back(socket.fd());

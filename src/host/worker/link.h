@@ -41,6 +41,8 @@ class WorkerLink {
 
   // Sends a kSockets, ahead of what is queued. Once that is received, TakeSockets gives copies.
   bool SendSockets(std::span<const net::Socket> sockets);
+  // The same for an open file, in answer to the call with that tag.
+  bool SendFile(int descriptor, uint64_t tag);
   std::vector<net::Socket> TakeSockets() { return std::exchange(sockets_, {}); }
 
   int fd() const { return socket_.fd(); }

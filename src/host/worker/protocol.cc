@@ -10,7 +10,6 @@ std::string WorkerSettings::Encode() const {
   out.U64(engine.scan_footer_bytes_max);
   out.U64(engine.threads);
   out.String(engine.spill_folder.native());
-  out.U64(engine.spill_bytes_max);
   out.U8(engine.reuse ? 1 : 0);
   out.String(mirror_folder.native());
   out.U64(cache_bytes);
@@ -24,7 +23,6 @@ WorkerSettings WorkerSettings::Decode(std::string_view bytes) {
                                      .scan_footer_bytes_max = in.U64(),
                                      .threads = in.U64(),
                                      .spill_folder = in.String(),
-                                     .spill_bytes_max = in.U64(),
                                      .reuse = in.U8() != 0},
                           .mirror_folder = in.String(),
                           .cache_bytes = in.U64()};
@@ -42,6 +40,7 @@ std::string Job::Encode() const {
   out.U64(rows_max);
   out.U64(width_max);
   out.U64(rivals);
+  out.U64(spill_bytes_max);
   out.U8(dialect.postgres ? 1 : 0);
   out.U8(static_cast<uint8_t>(dialect.integer_division));
   out.U8(dialect.describes ? 1 : 0);
@@ -71,6 +70,7 @@ Job Job::Decode(std::string_view bytes) {
           .rows_max = in.U64(),
           .width_max = in.U64(),
           .rivals = in.U64(),
+          .spill_bytes_max = in.U64(),
           .dialect = {.postgres = in.U8() != 0,
                       .integer_division = static_cast<query::IntegerDivision>(in.U8()),
                       .describes = in.U8() != 0,

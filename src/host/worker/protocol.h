@@ -53,6 +53,7 @@ enum class Kind : uint8_t {
   kAbandon,    // ends every wait for a chunk, since the query has failed
   kIsVouched,  // fails if the query runs on a guess that was wrong
   kSpillRoom,  // as query::SpillGate
+  kOpenFile,   // An empty one to spill to. A kSockets with the call's tag comes before the reply.
   // Its body is a Proof. It returns the answer's head and no roots, or else the newer roots at
   // which
   // the answer would have to be the same. It may be repeated until the first kData.
@@ -90,16 +91,12 @@ enum class Supply : uint8_t {
 };
 
 struct WorkerSettings {
-  query::EngineOptions engine;  // Each worker spills to its own folder below this one's.
-  Path mirror_folder;           // of the sparse files
-  uint64_t cache_bytes = 0;     // for parsed pages
+  query::EngineOptions engine;
+  Path mirror_folder;        // of the sparse files
+  uint64_t cache_bytes = 0;  // for parsed pages
 
   std::string Encode() const;
   static WorkerSettings Decode(std::string_view bytes);
-  // All that the worker with this desk may write to. No other worker may open it.
-  Path FolderOf(uint64_t desk) const { return engine.spill_folder / std::to_string(desk); }
-  // The engine makes this when it first spills.
-  Path SpillFolderOf(uint64_t desk) const { return FolderOf(desk) / "rows"; }
 };
 
 struct Job {
@@ -111,6 +108,7 @@ struct Job {
   uint64_t rows_max = 0;
   uint64_t width_max = 0;
   uint64_t rivals = 0;  // as in query::Request
+  uint64_t spill_bytes_max = 0;
   query::Dialect dialect;
   std::vector<query::Definition> definitions;
   query::ChangedRows changed;

@@ -11,6 +11,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/handed_files.h"
 #include "base/resident_memory.h"
 #include "host/memory_trimmer.h"
 #include "host/worker/confinement.h"
@@ -46,19 +47,19 @@ Status EndWithDaemon(int link_fd) try {
   return Fail(Code::kMissing, Reason::kNoWorker, "the system gave it no thread ({})", error.what());
 }
 
-[[noreturn]] void Work(WorkerLink& link, uint64_t desk, const WorkerSettings& settings,
-                       query::Engine& engine) {
+[[noreturn]] void Work(WorkerLink& link, const WorkerSettings& settings, query::Engine& engine) {
   ::prctl(PR_SET_NAME, "lacuna-worker");
   DieFirstWithoutMemory();
   OwnResidence();     // It opens its file now.
   if (!kSanitized) {  // A sanitizer's report needs the program's files.
     KeepWithinGrant();
-    ExitOnError(Confine(settings.mirror_folder, settings.FolderOf(desk)));
+    ExitOnError(Confine(settings.mirror_folder));
   }
   ExitOnError(EndWithDaemon(link.fd()));
-  ExitOnError(engine.Start(settings.SpillFolderOf(desk)));
+  ExitOnError(engine.Start());
 
   Daemon daemon(link);
+  SetTemporarySource([&daemon] { return daemon.AskForFile(); });
   query::SetSpillGate([&daemon](uint64_t bytes) -> Result<uint64_t> {
     ByteWriter wanted;
     wanted.U64(bytes);
@@ -98,8 +99,7 @@ int RunTemplate() {
     std::vector<net::Socket> sockets = link.TakeSockets();
     if (sockets.empty() || ::fork() != 0) continue;
     ::close(link.fd());
-    ForkWorker(std::move(sockets.front()), settings,
-               [&](WorkerLink& own, uint64_t desk) { Work(own, desk, settings, engine); });
+    ForkWorker(std::move(sockets.front()), [&](WorkerLink& own) { Work(own, settings, engine); });
   }
   EndWithoutDaemon();
 }

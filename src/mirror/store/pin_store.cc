@@ -101,7 +101,7 @@ Status PinStore::SaveLocked(PinSet pins) {
 }
 
 Status PinStore::Add(const std::string& name, const std::map<Digest, uint64_t>& lengths,
-                     std::span<const PinRecord> records) {
+                     std::span<const PinRecord> records, const std::stop_token& stop) {
   const MutexLock lock(change_mutex_);
   PinSet pins = *Current();
   LACUNA_TRY(CheckOneSpelling(name, pins));
@@ -119,7 +119,12 @@ Status PinStore::Add(const std::string& name, const std::map<Digest, uint64_t>& 
     if (!record.tag.empty()) NoteTag(record, pins);
   }
   pin.made_unix_us = WallMicros();
-  return SaveLocked(std::move(pins));
+  const std::shared_ptr<const PinSet> before = Current();
+  LACUNA_TRY(SaveLocked(std::move(pins)));
+  if (!stop.stop_requested()) return {};
+  // The disk may have hung for so long that the user was told of a failure.
+  LACUNA_TRY(SaveLocked(*before));
+  return Fail(Code::kCancelled, Reason::kCancelled, "the fetch was cancelled");
 }
 
 Status PinStore::Note(const std::string& name, std::span<const PinRecord> records) {

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -32,7 +33,7 @@ class PinStore {
   // Adds to the pin. `lengths` has those of chunks, which it counts, and 0 for other hashes.
   // Fails as CheckOneSpelling does.
   Status Add(const std::string& name, const std::map<Digest, uint64_t>& lengths,
-             std::span<const PinRecord> records);
+             std::span<const PinRecord> records, const std::stop_token& stop);
   // Does nothing if there is no such pin.
   Status Note(const std::string& name, std::span<const PinRecord> records);
   Status NoteTags(std::span<const PinRecord> tags);

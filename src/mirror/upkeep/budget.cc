@@ -155,6 +155,7 @@ Status Budget::EvictExcess(std::string_view purpose, const Evictor::Scope& scope
 }
 
 Status Budget::Enforce() {
+  if (is_default_) GrowDefault();
   LACUNA_TRY(presence_.TrimLog());
   const uint64_t used = used_bytes();
   if (used <= bytes_ || used == stuck_at_bytes_) return {};

@@ -63,6 +63,17 @@ std::shared_ptr<void> Tenancy::CountReservation(uint64_t tenant) {
           }};
 }
 
+std::shared_ptr<void> Tenancy::CountAsWaiting(uint64_t tenant) {
+  const MutexLock lock(mutex_);
+  held_back_.insert(tenant);
+  ++queue_changes_;
+  changed_.notify_all();
+  return {nullptr, [this, tenant](void*) {
+            const MutexLock ending(mutex_);
+            held_back_.extract(tenant);
+          }};
+}
+
 bool Tenancy::SpillWillEndLocked() const {
   return std::ranges::any_of(spillers_, [&](uint64_t tenant) LACUNA_REQUIRES(mutex_) {
     const auto queued = queue_.lower_bound({tenant, nullptr});
@@ -189,7 +200,8 @@ Tenancy::Neighbours Tenancy::SurveyLocked(const Seat& seat, bool overdue) const 
     const uint64_t number = other->tenant_.number;
     const bool idle = other->used_at_.load() <= idle_before;
     const auto queued = queue_.lower_bound({number, nullptr});
-    const bool waits = queued != queue_.end() && queued->first == number;
+    const bool waits =
+        (queued != queue_.end() && queued->first == number) || held_back_.contains(number);
     if (number == seat.tenant_.number) {
       neighbours.own_in_use = neighbours.own_in_use || !idle;
       // Each scan of a series holds its first fill from the start, long before it is read.

@@ -66,6 +66,8 @@ class Tenancy {
 
   // Counts room that is reserved for no fill, and that can't be taken over, until the result ends.
   std::shared_ptr<void> CountReservation(uint64_t tenant);
+  // Until the result ends, the query counts as one that waits, though not for room.
+  std::shared_ptr<void> CountAsWaiting(uint64_t tenant);
   uint64_t waiting() const;
   uint64_t takeovers() const { return takeovers_; }
 
@@ -101,6 +103,7 @@ class Tenancy {
   std::condition_variable_any changed_;
   std::set<Seat*> seated_ LACUNA_GUARDED_BY(mutex_);
   std::set<Ticket> queue_ LACUNA_GUARDED_BY(mutex_);
+  std::multiset<uint64_t> held_back_ LACUNA_GUARDED_BY(mutex_);  // tenants
   uint64_t queue_changes_ LACUNA_GUARDED_BY(mutex_) = 0;
   // That have claims: those seated, and any that are opening or ending.
   uint64_t fills_ LACUNA_GUARDED_BY(mutex_) = 0;

@@ -54,6 +54,19 @@ class TenancyTest : public MirrorFixture {
   }
 };
 
+TEST_F(TenancyTest, AnAnswerThatIsHeldBackGivesUpItsRoom) {
+  const Tenant held_back;
+  Fill first(0);
+  Fill second(1);
+  ASSERT_OK(first.Begin(*mirror_, held_back));
+  ASSERT_OK(second.Begin(*mirror_, held_back));
+  Fill rerun(2);
+  auto began = std::async([&] { return rerun.Begin(*mirror_); });
+  AwaitWaiting(1);
+  const auto waiting = mirror_->CountAsWaiting(held_back.number);
+  EXPECT_OK(began.get());
+}
+
 TEST_F(TenancyTest, FillsWaitForARunningQueryAndGoInOrderOfAge) {
   Fill stays(0);
   Fill leaves(1);

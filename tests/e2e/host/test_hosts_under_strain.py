@@ -166,3 +166,23 @@ def test_a_table_is_listed_offline_though_a_crash_lost_its_newest_root(cluster, 
     cluster.origin.kill()
     cluster.host.start()
     assert "ticks" in cluster.host.run("tables").stdout
+
+
+def test_a_named_version_waits_for_silent_origins_only_once(make_cluster, tmp_path):
+    cluster = make_cluster(follow=False)
+    host = cluster.host
+    cold, token = (
+        cluster.publish("t", write(tmp_path / f"{x}.parquet", x=[x, 9], y=[8, x])) for x in (1, 2)
+    )
+    cluster.run("tag", "eod", "t")
+    host.run("fetch", "SELECT x FROM t", "--pin=p", "--at=eod")
+    cluster.origin.pause()
+    with ThreadPoolExecutor(5) as pool:
+        for reply in pool.map(
+            lambda at: host.query("FROM t", at=at), [cold, token, "t@2", "eod", "p"]
+        ):
+            assert refusal(reply) == ("missing", "origins_unreachable")
+            # A fetch that ran into its own limit would name the origin.
+            assert "none answered in" in str(reply)
+    cluster.origin.resume()
+    assert host.rows("SELECT y FROM t", at="p") == [[8], [1], [8], [2]]

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
@@ -96,3 +97,35 @@ def test_versions_on_both_sides_of_a_compaction_are_answered_on_a_hung_disk(make
         wait_until(machine.has_hung, "the copying")
         for at in ([token], [], [token]):
             assert ask(host, "/v1/query", {"sql": SUM, "at": at})["rows"] == expected
+
+
+def test_any_number_of_stuck_queries_take_no_folder(make_cluster):
+    cluster = make_cluster(follow=False, reuse=False)
+    host = cluster.host
+    publish(cluster, numbers(1))
+    machine = SickMachine(host)
+    with machine.disk("hangs"), ThreadPoolExecutor(12) as pool:
+        body = {"sql": SUM, "timeout": 2}
+        replies = pool.map(lambda _: ask(host, "/v1/query", body), range(12))
+        assert {reply["reason"] for reply in replies} == {"timed_out"}
+        assert ask(host, "/v1/query", {"sql": "SELECT 1"})["rows"] == [[1]]
+        # A frozen file system would make none.
+        assert list((host.data / "spill").iterdir()) == []
+
+
+def test_a_fetch_that_was_ended_on_a_hung_disk_makes_no_pin(cluster):
+    host = cluster.host
+    publish(cluster, numbers(1))
+    machine = SickMachine(host)
+    host.run("fetch", SUM, "--pin=earlier")
+    with (
+        contextlib.closing(HostConnection(host.socket, timeout_s=60)) as connection,
+        machine.disk("hangs"),
+    ):
+        connection.request(
+            "POST", "/v1/fetch", json.dumps({"sql": SUM, "pin": "late", "timeout": 2})
+        )
+        assert json.load(connection.getresponse())["reason"] == "timed_out"
+    wait_until(lambda: not ask(host, "/v1/ps", {})["running"], "the fetch to end")
+    host.restart()
+    assert [pin["name"] for pin in host.status()["pins"]] == ["earlier"]

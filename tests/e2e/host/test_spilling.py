@@ -264,3 +264,18 @@ def test_an_answer_that_no_query_waits_for_evicts_nothing_for_its_reader(make_cl
         wait_for_stall(host)
         assert pa.ipc.open_stream(query.stdout).read_all().num_rows == 16_000_000
     assert host.status()["held_chunks"] == held
+
+
+def test_a_host_that_started_on_a_full_disk_spills_once_there_is_room(make_cluster):
+    host = make_cluster(memory_limit="400M", threads=2, reuse=False).host
+    if subprocess.run(["unshare", "-rm", "true"], capture_output=True).returncode != 0:
+        pytest.skip("can't mount a small disk here")
+    host.stop()
+    script = 'mount -t tmpfs -o size=20m,mode=700 disk "$0" && exec "$@"'
+    host.argv = ["unshare", "-rm", "sh", "-c", script, str(host.data), *host.argv]
+    host.start()
+    assert host.query(GROUPS)["reason"] == "out_of_memory"
+    enter = ["nsenter", "-U", "-m", "--preserve-credentials", f"--target={host.pid}"]
+    subprocess.run([*enter, "mount", "-o", "remount,size=4g", host.data], check=True)
+    wait_until(lambda: host.status()["disk_budget"] > 10**9, "the budget to grow")
+    assert host.rows(GROUPS) == [[ROWS, str(ROWS * (ROWS - 1) // 2)]]

@@ -61,9 +61,17 @@ def test_a_decoder_is_confined_has_no_key_and_may_die(make_cluster, tmp_path):
             assert all(filters_of(task) > usual for task in (decoder / "task").iterdir())
             assert b"of the bucket" not in (decoder / "environ").read_bytes()
             assert b"key" not in (decoder / "cmdline").read_bytes().replace(bytes(scratch), b"")
+            others = []
             for descriptor in (decoder / "fd").iterdir():
                 with contextlib.suppress(FileNotFoundError):
-                    assert os.readlink(descriptor).startswith((str(scratch), "/dev/", "pipe:"))
+                    if not (name := os.readlink(descriptor)).startswith(
+                        (str(scratch), "/dev/", "pipe:")
+                    ):
+                        others.append(name)
+            # Its files come over one local socket, which has no address.
+            (link,) = others
+            inode = link.removeprefix("socket:[").removesuffix("]")
+            assert f" {inode}\n" in (decoder / "net/unix").read_text()
         finally:
             os.kill(int(decoder.name), signal.SIGKILL)
         assert "ended early" in merger.communicate()[1] and merger.returncode != 0
