@@ -81,15 +81,15 @@ class Executor {
     MutexLock lock(mutex_);
     while (true) {
       if (StaffLocked()) {
-        short_of_threads_.wait(lock);
+        short_of_threads_.wait(lock.native());
       } else {
-        short_of_threads_.wait_for(lock, kRetryInterval);
+        short_of_threads_.wait_for(lock.native(), kRetryInterval);
       }
     }
   }
 
   void Work() {
-    std::condition_variable_any wake;
+    std::condition_variable wake;
     MutexLock lock(mutex_);
     do {
       --coming_;
@@ -102,17 +102,17 @@ class Executor {
       }
       idle_.push_back(&wake);
       do {
-        wake.wait_for(lock, kIdleTimeMax);
+        wake.wait_for(lock.native(), kIdleTimeMax);
       } while (threads_ <= reserved_ && std::ranges::find(idle_, &wake) != idle_.end());
     } while (std::erase(idle_, &wake) == 0);
     --threads_;
   }
 
   Mutex mutex_;
-  std::condition_variable_any short_of_threads_;
+  std::condition_variable short_of_threads_;
   std::deque<std::function<void()>> jobs_ LACUNA_GUARDED_BY(mutex_);
   // The latest last, whose caches are still warm.
-  std::vector<std::condition_variable_any*> idle_ LACUNA_GUARDED_BY(mutex_);
+  std::vector<std::condition_variable*> idle_ LACUNA_GUARDED_BY(mutex_);
   size_t threads_ LACUNA_GUARDED_BY(mutex_) = 0;
   size_t reserved_ LACUNA_GUARDED_BY(mutex_) = 0;
   size_t coming_ LACUNA_GUARDED_BY(mutex_) = 0;  // woken or started, and yet to look for a job

@@ -9,4 +9,4 @@ they can't leak. We think that the sanitizer missed the stack of a live thread.
 **What failed.** We suppressed that allocation. An independent reader (a model) showed that this also hides a condition
 variable whose destructor never runs, so the suppression was taken out again.
 
-**Still open.** Both tests passed without it at a lower load. A `std::condition_variable` there would allocate nothing.
+**Fix.** It is now a `std::condition_variable`, which allocates nothing. No test shows it at will.
