@@ -497,6 +497,9 @@ CASES = {
         ("SELECT TIMESTAMPTZ '2026-10-31 01:00' + INTERVAL '1 day 12 hours'", ["2026-11-01 13:00:00-05"]),
         ("SELECT date_sub('hour', (y || '-01-01 00:00:00.0005')::TIMESTAMPTZ, (y || '-01-01 01:00:00.0001')::TIMESTAMPTZ) FROM unnest(['1960', '2027']) t(y)", ["0", "0"]),
     ],
+    "zoned-buckets": [
+        ("SELECT hour(time_bucket(INTERVAL 4 HOUR, TIMESTAMPTZ '2027-07-06 00:30:00-04', 'America/New_York'))", ["0"]),
+    ],
     "zoned-text": [
         (f"SELECT hour({read}) FROM unnest(['2027-07-05 12:00:00{zone}', '2027-07-05 12:00:00']) t(s)", ["8", "12"])
         for zone, read in [

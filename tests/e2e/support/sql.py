@@ -37,6 +37,13 @@ def plain_duckdb(time_zone="UTC"):
         " THEN timezone('UTC', a::TIMESTAMPTZ) - timezone('UTC', b::TIMESTAMPTZ)"
         " ELSE a::TIMESTAMP - b::TIMESTAMP END"
     )
+    # For bars of up to two hours, in whole quarters: it looks back for the last one's start.
+    connection.execute(
+        "CREATE MACRO bar_by_clock(width, instant, place) AS list_max([m FOR m IN"
+        " [time_bucket(INTERVAL 15 MINUTE, instant) - to_minutes(15 * i) FOR i IN range(13)]"
+        " IF time_bucket(width, timezone(place, m)) = timezone(place, m)"
+        " OR time_bucket(width, timezone(place, m)) > timezone(place, m - INTERVAL 15 MINUTE)])"
+    )
     # It also counts a day too few from one that starts at 01:00. Dates have no such fault.
     connection.execute(
         "CREATE MACRO date_diff(part, a, b) AS CASE WHEN part IN ('day', 'month')"

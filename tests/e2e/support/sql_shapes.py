@@ -248,8 +248,9 @@ def for_plain_duckdb(sql):
     """The same query, in words that plain DuckDB gets right.
 
     It miscompares an interval whose fields differ in sign, and merges an hour that comes twice.
-    It rounds a cast to seconds.
+    It rounds a cast to seconds, and cuts a zone's hours by its offset in January.
     """
+    sql = re.sub(r"time_bucket(\(INTERVAL \d+ (HOUR|MINUTE), \w+, ')", r"bar_by_clock\1", sql)
     sql = sql.replace("millis AS TIMESTAMP_S", "date_trunc('second', millis) AS TIMESTAMP_S")
     sql = sql.replace("far_ts AS TIMESTAMP_S", "date_trunc('second', far_ts) AS TIMESTAMP_S")
     hour = r"(date_trunc('minute', \1) - to_minutes(minute(\1)))"
