@@ -26,6 +26,7 @@
 #include "query/types/exact_numbers.h"
 #include "query/types/expressions.h"
 #include "query/types/file_types.h"
+#include "query/types/nested_text.h"
 #include "query/types/rounded_text.h"
 #include "query/types/row_lists.h"
 #include "query/types/time/digits.h"
@@ -74,6 +75,11 @@ BoundCastExpression* AsAddedCast(duck::Expression& side) {
   const bool is_added = cast != nullptr && !cast->try_cast &&
                         cast->GetQueryLocation() == cast->child->GetQueryLocation();
   return is_added ? cast : nullptr;
+}
+
+bool IsSpeltOut(duck::Expression& side) {
+  const BoundCastExpression* cast = AsAddedCast(side);
+  return cast != nullptr && SpellsOutAPart(cast->child->return_type, cast->return_type);
 }
 
 BoundCastExpression* AsAddedCastOfText(duck::Expression& side) {
@@ -147,7 +153,7 @@ class Mender : public duck::LogicalOperatorVisitor {
     } else if (expression.GetExpressionClass() == ExpressionClass::BOUND_FUNCTION) {
       MendCall(expression.Cast<duck::BoundFunctionExpression>(), *place);
     } else if (Compares(expression)) {
-      std::vector<ExpressionPtr*> sides;
+      ComparedSides sides;
       duck::ExpressionIterator::EnumerateChildren(
           expression, [&](ExpressionPtr& side) { sides.push_back(&side); });
       CompareExactly(sides);
@@ -216,7 +222,7 @@ class Mender : public duck::LogicalOperatorVisitor {
   }
 
   // Quoted text keeps its time of day beside a date. A column of text fails where it would be cut.
-  void KeepTextWhole(const std::vector<ExpressionPtr*>& sides) {
+  void KeepTextWhole(const ComparedSides& sides) {
     bool needs_micros = false;
     for (ExpressionPtr* side : sides) {
       BoundCastExpression* cast = AsAddedCastToTime(**side);
@@ -255,7 +261,7 @@ class Mender : public duck::LogicalOperatorVisitor {
   }
 
   // A quoted number keeps its places beside an integer or a decimal that has fewer.
-  void KeepPlaces(const std::vector<ExpressionPtr*>& sides) {
+  void KeepPlaces(const ComparedSides& sides) {
     const LogicalType type = (*sides[0])->return_type;
     uint8_t width = 0;
     uint8_t scale = 0;
@@ -293,7 +299,14 @@ class Mender : public duck::LogicalOperatorVisitor {
       ForbidRounding(context_, side);
   }
 
-  void CompareExactly(const std::vector<ExpressionPtr*>& sides) {
+  void CompareExactly(const ComparedSides& sides) {
+    if (std::ranges::any_of(sides, [](ExpressionPtr* side) { return IsSpeltOut(**side); })) {
+      const LogicalType whole = (*sides[0])->return_type;
+      for (ExpressionPtr* side : sides) {
+        if (BoundCastExpression* cast = AsAddedCast(**side)) *side = std::move(cast->child);
+      }
+      return BindByParts(context_, sides, whole, std::bind_front(&Mender::CompareExactly, this));
+    }
     KeepTextWhole(sides);
     KeepPlaces(sides);
     for (ExpressionPtr* side : sides) GuardPlaces(*side);
