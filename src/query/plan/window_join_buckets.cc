@@ -2,6 +2,8 @@
 
 #include <array>
 #include <bit>
+#include <climits>
+#include <functional>
 #include <utility>
 
 #include "duckdb/planner/expression/list.hpp"
@@ -20,10 +22,35 @@ using duck::LogicalType;
 // A bucket's length is 2 to the power of its bits.
 constexpr int kBitsMax = 62;
 
-// What is left of `time` without its casts, and the constants that are added or subtracted.
+// Whether the cast gives many values the same result, as one of a time to a date does.
+bool Cuts(const duck::BoundCastExpression& cast) {
+  const auto fineness = [](const LogicalType& type) {
+    using enum duck::LogicalTypeId;
+    switch (type.id()) {
+      case DATE:
+        return -1;
+      case DECIMAL:
+        return int{duck::DecimalType::GetScale(type)};
+      case TIMESTAMP_MS:
+        return 3;
+      case TIMESTAMP:
+      case TIMESTAMP_TZ:
+      case TIME:
+        return 6;
+      default:
+        return type.IsIntegral() || type.id() == TIMESTAMP_SEC ? 0 : INT_MAX;
+    }
+  };
+  return fineness(cast.return_type) < fineness(cast.child->return_type);
+}
+
+// What is left of `time` without the constants that are added or subtracted, and the casts that
+// keep distances.
 const duck::Expression* AnchorOf(const duck::Expression& time) {
-  if (time.GetExpressionClass() == ExpressionClass::BOUND_CAST)
-    return AnchorOf(*time.Cast<duck::BoundCastExpression>().child);
+  if (time.GetExpressionClass() == ExpressionClass::BOUND_CAST) {
+    const auto& cast = time.Cast<duck::BoundCastExpression>();
+    return Cuts(cast) ? &time : AnchorOf(*cast.child);
+  }
   if (time.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return &time;
   const auto& call = time.Cast<duck::BoundFunctionExpression>();
   const bool shifts = (call.function.name == "+" || call.function.name == "-") &&
@@ -31,15 +58,17 @@ const duck::Expression* AnchorOf(const duck::Expression& time) {
   return shifts ? AnchorOf(*call.children[0]) : &time;
 }
 
-// Where that end of a window is for some ordinary value of its column.
+// Where that end of a window is for some ordinary value of its anchor.
 std::optional<int64_t> SampleOf(duck::ClientContext& context, const duck::Expression& end) {
   ExpressionPtr sample = end.Copy();
-  duck::ExpressionIterator::VisitExpressionMutable<duck::BoundColumnRefExpression>(
-      sample, [&](const duck::BoundColumnRefExpression& column, ExpressionPtr& place) {
-        const LogicalType type = column.return_type;
-        place = duck::BoundCastExpression::AddCastToType(
-            context, Constant(duck::Value(type.IsNumeric() ? "0" : "2000-01-01 12:00:00")), type);
-      });
+  const duck::Expression* anchor = AnchorOf(*sample);
+  const LogicalType type = anchor->return_type;
+  const std::function<void(ExpressionPtr&)> put_in = [&](ExpressionPtr& place) {
+    if (place.get() != anchor) return duck::ExpressionIterator::EnumerateChildren(*place, put_in);
+    place = duck::BoundCastExpression::AddCastToType(
+        context, Constant(duck::Value(type.IsNumeric() ? "0" : "2000-01-01 12:00:00")), type);
+  };
+  put_in(sample);
   const std::optional<duck::Value> value = ConstantValue(context, *sample);
   if (!value || value->IsNull()) return std::nullopt;
   duck::Vector one(*value);
@@ -53,11 +82,7 @@ std::optional<int64_t> SampleOf(duck::ClientContext& context, const duck::Expres
 // With room to spare, since days and months differ in length.
 std::optional<int> BitsFor(duck::ClientContext& context, const duck::Expression& start,
                            const duck::Expression& end) {
-  const duck::Expression& anchor = *AnchorOf(start);
-  if (anchor.GetExpressionClass() != ExpressionClass::BOUND_COLUMN_REF ||
-      !anchor.Equals(*AnchorOf(end))) {
-    return std::nullopt;
-  }
+  if (!AnchorOf(start)->Equals(*AnchorOf(end))) return std::nullopt;
   const auto first = SampleOf(context, start);
   const auto last = SampleOf(context, end);
   if (!first || !last || *last < *first) return std::nullopt;

@@ -25,17 +25,27 @@ const Expressions* ArgumentsOf(const duck::Expression& value, std::string_view n
   return call.function.name == name && call.children.size() == count ? &call.children : nullptr;
 }
 
+// abs() takes the difference of times in microseconds as a DURATION, which has the same length.
+const duck::Expression& WithoutCastToDuration(const duck::Expression& gap) {
+  const bool is_cast = gap.GetExpressionClass() == duck::ExpressionClass::BOUND_CAST &&
+                       gap.return_type == DurationType();
+  return is_cast ? *gap.Cast<duck::BoundCastExpression>().child : gap;
+}
+
 // In the units of `time`. In a difference, a day has 24 hours.
 std::optional<int64_t> LengthOf(duck::ClientContext& context, const LogicalType& time,
                                 const duck::Expression& limit) {
   const auto value = ConstantValue(context, limit);
-  if (!value || value->IsNull()) return std::nullopt;
-  if ((time == LocalNanosType() || time == ZonedNanosType()) && value->type() == DurationType()) {
+  const bool in_micros = time == LogicalType::TIMESTAMP || time == LogicalType::TIMESTAMP_TZ;
+  if (!value || value->IsNull() ||
+      !(in_micros || time == LocalNanosType() || time == ZonedNanosType()))
+    return std::nullopt;
+  if (value->type() == DurationType()) {
     const auto nanos = value->GetValueUnsafe<int64_t>();
-    return IsInfinite(nanos) ? std::nullopt : std::optional(nanos);
+    const int64_t unit = in_micros ? kNanosPerMicro : 1;
+    return IsInfinite(nanos) || nanos % unit != 0 ? std::nullopt : std::optional(nanos / unit);
   }
-  if ((time != LogicalType::TIMESTAMP && time != LogicalType::TIMESTAMP_TZ) ||
-      value->type() != LogicalType::INTERVAL) {
+  if (!in_micros || value->type() != LogicalType::INTERVAL) {
     return std::nullopt;
   }
   const auto span = value->GetValue<duck::interval_t>();
@@ -87,7 +97,8 @@ class Rewriter {
     if (const Expressions* inner = ArgumentsOf(*limit, "normalized_interval", 1))
       limit = inner->front().get();
     const Expressions* absolute = is_less(by) ? ArgumentsOf(*gap, "abs", 1) : nullptr;
-    const Expressions* times = ArgumentsOf(absolute != nullptr ? *absolute->front() : *gap, "-", 2);
+    const Expressions* times =
+        ArgumentsOf(WithoutCastToDuration(absolute != nullptr ? *absolute->front() : *gap), "-", 2);
     if (times == nullptr) return false;
     duck::Expression* point = times->front().get();
     duck::Expression* origin = times->back().get();
