@@ -98,6 +98,7 @@ now.
 - [Building DuckDB with patches](engine-patches.md)
 - [Workers](workers.md), which replaced [the first memory cap](memory-cap.md)
 - [Reusing partials and answers](reuse.md)
+- [Aggregates of floats round once](exact-sums.md)
 - [Views and macros](definitions.md)
 - [Streaming results](result-streaming.md), and [a large one's way into an analyst's tools](chutes.md)
 - [Using the stored order](stored-order.md)

@@ -13,6 +13,7 @@
 #include "duckdb/function/function_binder.hpp"
 #include "duckdb/planner/expression/bound_case_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
+#include "query/order/kept_text.h"
 #include "query/order/ordinals.h"
 #include "query/types/bound_values.h"
 #include "query/types/expressions.h"
@@ -66,17 +67,9 @@ int64_t PlaceOf(const duck::UnifiedVectorFormat& places, idx_t row) {
                                            : INT64_MAX;
 }
 
-// Uses the state's earlier copy again if that is long enough.
 void KeepText(duck::string_t text, duck::ArenaAllocator& arena, Best& best) {
-  if (!text.IsInlined()) {
-    const auto old = std::bit_cast<duck::string_t>(best.value);
-    char* room = old.GetSize() >= text.GetSize()
-                     ? old.GetPointer()
-                     : duck::char_ptr_cast(arena.Allocate(text.GetSize()));
-    std::memcpy(room, text.GetData(), text.GetSize());
-    text.SetPointer(room);
-  }
-  best.value = std::bit_cast<decltype(best.value)>(text);
+  best.value = std::bit_cast<decltype(best.value)>(
+      KeptText(text, std::bit_cast<duck::string_t>(best.value), arena));
 }
 
 // Update for the usual rows: flat, without nulls, and with values that are not text.
@@ -241,8 +234,9 @@ bool UseOwnFunction(duck::ClientContext& context, BoundAggregateExpression& call
   return true;
 }
 
-// A BLOB in which no two rows tie.
-ExpressionPtr LongerKey(duck::ClientContext& context, const BoundAggregateExpression& call) {
+}  // namespace
+
+ExpressionPtr KeyWithTies(duck::ClientContext& context, const BoundAggregateExpression& call) {
   duck::vector<ExpressionPtr> parts;
   const auto add = [&](const duck::Expression& key, bool descending, bool nulls_first) {
     parts.push_back(key.Copy());
@@ -268,8 +262,6 @@ ExpressionPtr LongerKey(duck::ClientContext& context, const BoundAggregateExpres
                                                     Constant(duck::Value(LogicalType::BLOB)));
 }
 
-}  // namespace
-
 bool IsExtreme(const BoundAggregateExpression& call) {
   static const std::set<std::string_view> kNames = {"arg_min", "argmin", "min_by", "arg_min_null",
                                                     "arg_max", "argmax", "max_by", "arg_max_null"};
@@ -292,7 +284,7 @@ void SettleTiesByKeys(duck::ClientContext& context, ExpressionPtr& aggregate) {
                         (ties[0].type == duck::OrderType::DESCENDING) ==
                             (ties[0].null_order == duck::OrderByNullType::NULLS_FIRST);
   if (by_place && UseOwnFunction(context, call, ties[0].expression.get())) return;
-  call.children[1] = LongerKey(context, call);
+  call.children[1] = KeyWithTies(context, call);
   auto& entry = duck::Catalog::GetEntry<duck::AggregateFunctionCatalogEntry>(
       context, SYSTEM_CATALOG, DEFAULT_SCHEMA, call.function.name);
   duck::FunctionBinder binder(context);

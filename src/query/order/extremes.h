@@ -12,6 +12,9 @@ inline constexpr const char* kOwnExtremePrefix = "extreme_";
 
 bool IsExtreme(const duck::BoundAggregateExpression& call);
 
+// For an extreme that has an ORDER BY: its key as a BLOB in which no two rows tie.
+ExpressionPtr KeyWithTies(duck::ClientContext& context, const duck::BoundAggregateExpression& call);
+
 // For an extreme that will be given its rows, and will merge its states, in the rising order of the
 // first key of its ORDER BY. Returns false unless its types let its state be plain bytes.
 bool SettleTiesByArrival(duck::ClientContext& context, duck::BoundAggregateExpression& call);

@@ -1,18 +1,17 @@
 #include "query/plan/aggregate_order.h"
 
 #include <algorithm>
-#include <optional>
+#include <map>
 #include <set>
 #include <string_view>
 #include <utility>
 
-#include "duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp"
-#include "duckdb/function/function_binder.hpp"
 #include "duckdb/optimizer/rule/ordered_aggregate_optimizer.hpp"
 #include "duckdb/planner/expression/list.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/operator/list.hpp"
 #include "query/order/extremes.h"
+#include "query/order/modes.h"
 #include "query/plan/order_rules.h"
 #include "query/series/functions.h"
 #include "query/types/expressions.h"
@@ -27,16 +26,16 @@ using duck::LogicalOperator;
 using Names = std::set<std::string_view>;
 using Type = duck::LogicalOperatorType;
 
-// Starts the alias of an extreme that had no ORDER BY. Its function's old name follows.
-constexpr std::string_view kUnaskedAlias = "__lacuna_plain_";
+constexpr const char* kUnaskedAlias = "__lacuna_plain";
 
 bool PicksOneRow(const BoundAggregateExpression& call) {
   static const Names kNames = {"any_value", "arbitrary", "first", "last"};
   return kNames.contains(call.function.name);
 }
 
-bool ListsRows(const BoundAggregateExpression& call) {
-  static const Names kNames = {"array_agg", "group_concat", "list", "listagg", "string_agg"};
+bool HeedsWholeOrder(const BoundAggregateExpression& call) {
+  static const Names kNames = {"array_agg", "group_concat", "list",
+                               "listagg",   "mode",         "string_agg"};
   return kNames.contains(call.function.name);
 }
 
@@ -66,8 +65,11 @@ class Orderer {
       call.aggr_type = duck::AggregateType::NON_DISTINCT;
       if (!IsExtreme(call)) call.aggr_type = duck::AggregateType::DISTINCT;
     }
+    recursive_ = call.order_bys || IsExtreme(call)
+                     ? RecursiveRows::kByValues
+                     : UnaskedOrderOf(*order_.root(), *op_.children[0]);
     if (call.IsDistinct()) {
-      if (!call.order_bys && (PicksOneRow(call) || ListsRows(call))) OrderDistinct(place);
+      if (!call.order_bys && (PicksOneRow(call) || HeedsWholeOrder(call))) OrderDistinct(place);
     } else if (IsExtreme(call)) {
       if (!call.children[1]->IsVolatile()) AddToOrder(call, Ties());
     } else if (call.order_bys ? TellsTiesApart(call) : TakesOrderOfInput(call)) {
@@ -77,24 +79,26 @@ class Orderer {
 
  private:
   const OrderKeys& Ties() {
-    if (!ties_) ties_ = order_.KeysOf(op_.children[0], DistinctRows::kByValues);
-    return *ties_;
+    if (!ties_.contains(recursive_))
+      ties_.emplace(recursive_,
+                    order_.KeysOf(op_.children[0], DistinctRows::kByValues, recursive_));
+    return ties_.at(recursive_);
   }
 
   PromisedOrder Promised() const { return PromisedOrderOf(*order_.root(), *op_.children[0]); }
 
   bool TakesOrderOfInput(const BoundAggregateExpression& call) {
-    if ((!PicksOneRow(call) && !ListsRows(call)) || call.children[0]->IsFoldable()) return false;
+    if ((!PicksOneRow(call) && !HeedsWholeOrder(call)) || call.children[0]->IsFoldable())
+      return false;
     if (call.function.name == "any_value" && Promised() == PromisedOrder::kNone) return false;
-    return !KeepsStepsOfRecursion(*order_.root(), *op_.children[0]) && !Ties().empty();
+    return !Ties().empty();
   }
 
   // first(x ORDER BY k) becomes arg_min_null(x, k ORDER BY ties), and `last` the opposite.
   void MakeExtreme(ExpressionPtr& place) {
     auto& call = place->Cast<BoundAggregateExpression>();
     OrderKeys ties = CopyOf(Ties());
-    const bool is_unasked = !call.order_bys && Promised() == PromisedOrder::kNone;
-    const std::string name = call.function.name;
+    const bool is_unasked = !call.order_bys;
     if (!call.order_bys) call.order_bys = duck::make_uniq<duck::BoundOrderModifier>();
     // With one key and one tie, an extreme's state has a fixed size.
     while (call.order_bys->Simplify(op_.groups, op_.grouping_sets) && ties.size() > 1) {
@@ -109,7 +113,7 @@ class Orderer {
     place = duck::OrderedAggregateOptimizer::Apply(order_.binder().context, call, no_groups,
                                                    nullptr, changed);
     AddToOrder(place->Cast<BoundAggregateExpression>(), ties);
-    if (is_unasked) place->SetAlias(std::string(kUnaskedAlias) + name);
+    if (is_unasked) place->SetAlias(kUnaskedAlias);
   }
 
   // Each value counts at its first row in a sorted subquery. Otherwise they go by value, as after
@@ -146,7 +150,8 @@ class Orderer {
 
   RowOrder& order_;
   duck::LogicalAggregate& op_;
-  std::optional<OrderKeys> ties_;
+  RecursiveRows recursive_ = RecursiveRows::kByValues;  // for the call in hand
+  std::map<RecursiveRows, OrderKeys> ties_;
 };
 
 // The optimizer moves a sort key that several calls share into the projection below.
@@ -183,15 +188,8 @@ void OrderAggregates(RowOrder& order, duck::LogicalAggregate& op) {
   for (ExpressionPtr& call : op.expressions) orderer.Order(call);
 }
 
-void DropUnaskedOrder(duck::ClientContext& context, ExpressionPtr& aggregate) {
-  if (!aggregate->GetAlias().starts_with(kUnaskedAlias)) return;
-  auto& call = aggregate->Cast<BoundAggregateExpression>();
-  auto& entry = duck::Catalog::GetEntry<duck::AggregateFunctionCatalogEntry>(
-      context, SYSTEM_CATALOG, DEFAULT_SCHEMA, call.GetAlias().substr(kUnaskedAlias.size()));
-  call.children.pop_back();
-  auto function = entry.functions.GetFunctionByArguments(context, {call.children[0]->return_type});
-  aggregate = duck::FunctionBinder(context).BindAggregateFunction(
-      std::move(function), std::move(call.children), std::move(call.filter));
+bool GoesOnlyByOrderOfRows(const BoundAggregateExpression& call) {
+  return call.GetAlias() == kUnaskedAlias;
 }
 
 void ShowKeysOfExtremes(LogicalOperator& plan) {
@@ -207,7 +205,10 @@ void ShowKeysOfExtremes(LogicalOperator& plan) {
 void CompareTiesInExtremes(duck::ClientContext& context, LogicalOperator& plan) {
   for (const auto& child : plan.children) CompareTiesInExtremes(context, *child);
   if (plan.type != Type::LOGICAL_AGGREGATE_AND_GROUP_BY) return;
-  for (ExpressionPtr& call : plan.expressions) SettleTiesByKeys(context, call);
+  for (ExpressionPtr& call : plan.expressions) {
+    SettleTiesByKeys(context, call);
+    CountModeWithoutSort(context, call->Cast<BoundAggregateExpression>());
+  }
 }
 
 }  // namespace lacuna::query

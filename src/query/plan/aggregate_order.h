@@ -11,8 +11,8 @@ void OrderAggregates(RowOrder& order, duck::LogicalAggregate& op);
 
 // After optimization, which may have moved the keys of extremes out of their sight.
 void ShowKeysOfExtremes(duck::LogicalOperator& plan);
-// Makes a first or last that was written without ORDER BY take its rows as they come again.
-void DropUnaskedOrder(duck::ClientContext& context, ExpressionPtr& aggregate);
+// Whether it is an extreme that was written without ORDER BY.
+bool GoesOnlyByOrderOfRows(const duck::BoundAggregateExpression& call);
 // Once partials have been ruled out. Has each extreme compare ties as they come, and not sort.
 void CompareTiesInExtremes(duck::ClientContext& context, duck::LogicalOperator& plan);
 

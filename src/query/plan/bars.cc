@@ -13,8 +13,8 @@
 #include "query/plan/memory_steps.h"
 #include "query/prune/key_set.h"
 #include "query/series/bar_table.h"
-#include "query/series/fold_aggregate.h"
 #include "query/series/folds.h"
+#include "query/sums/fold_aggregate.h"
 #include "query/types/bound_values.h"
 
 namespace lacuna::query {

@@ -33,6 +33,7 @@
 #include "query/scan/sift.h"
 #include "query/scan/table_scan.h"
 #include "query/series/nan_quantiles.h"
+#include "query/sums/exact_aggregates.h"
 #include "query/types/time/bound_casts.h"
 
 namespace lacuna::query {
@@ -202,6 +203,7 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
                                    duck::unique_ptr<duck::LogicalOperator>& plan) {
     RestorePrevailingJoins(*plan);
     LetQuantilesTakeNan(*plan);
+    RoundAggregatesOnce(*plan);
     GatherWeightedAggregates(input.context, *plan);
     ShowKeysOfExtremes(*plan);
     PlanFills(input, plan);

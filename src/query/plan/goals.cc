@@ -227,13 +227,12 @@ void PlanAggregate(duck::ClientContext& context, duck::LogicalAggregate& op,
 }
 
 bool IgnoresOrder(const duck::LogicalAggregate& op) {
-  // The order changes how floating-point sums round, but so does the number of threads.
-  static const std::set<std::string> kRounding = {
-      "sum", "avg", "mean", "stddev", "stddev_samp", "stddev_pop", "var_samp", "var_pop", "corr"};
+  // The engine does not say so of every type's.
+  static const std::set<std::string> kTotals = {"sum", "avg", "mean"};
   return std::ranges::all_of(op.expressions, [](const ExpressionPtr& one) {
     const auto& function = one->Cast<duck::BoundAggregateExpression>().function;
     return function.order_dependent == duck::AggregateOrderDependent::NOT_ORDER_DEPENDENT ||
-           kRounding.contains(function.name);
+           kTotals.contains(function.name);
   });
 }
 

@@ -140,9 +140,18 @@ PromisedOrder PromisedOrderOf(LogicalOperator& root, LogicalOperator& op) {
   return Promises(root).Of(op);
 }
 
-bool KeepsStepsOfRecursion(LogicalOperator& root, LogicalOperator& op) {
+RecursiveRows UnaskedOrderOf(LogicalOperator& root, const LogicalOperator& op) {
   std::set<duck::idx_t> seen;
-  return PromisedOrderOf(root, op) == PromisedOrder::kNone && ReadsRecursion(root, op, seen);
+  return ReadsRecursion(root, op, seen) ? RecursiveRows::kBySteps : RecursiveRows::kByValues;
+}
+
+bool KeepsStepsOfRecursion(LogicalOperator& root, LogicalOperator& op) {
+  const OrderRule rule = OrderRuleOf(op);
+  if (rule == OrderRule::kKeeps || rule == OrderRule::kProjects || rule == OrderRule::kUnnests)
+    return KeepsStepsOfRecursion(root, *op.children.back());
+  if (rule != OrderRule::kReadsCte) return op.type == Type::LOGICAL_RECURSIVE_CTE;
+  const duck::LogicalCTE* cte = CteOf(root, op.Cast<duck::LogicalCTERef>());
+  return cte == nullptr || KeepsStepsOfRecursion(root, *cte->children[0]);
 }
 
 }  // namespace lacuna::query

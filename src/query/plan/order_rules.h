@@ -5,7 +5,7 @@
 
 #include "duckdb/planner/operator/logical_cte.hpp"
 #include "duckdb/planner/operator/logical_cteref.hpp"
-#include "query/duck.h"
+#include "query/plan/row_order.h"
 
 namespace lacuna::query {
 
@@ -35,8 +35,10 @@ duck::LogicalCTE* CteOf(duck::LogicalOperator& root, const duck::LogicalCTERef& 
 enum class PromisedOrder : uint8_t { kNone, kStored, kSorted };
 PromisedOrder PromisedOrderOf(duck::LogicalOperator& root, duck::LogicalOperator& op);
 
-// Whether a function that has no ORDER BY, but can tell in which order the rows of `op` come, is to
-// take them as they do. A recursion gives its rows step by step, which says more than their values.
+// For a function that has no ORDER BY, but can tell in which order the rows of `op` come. A
+// recursion's steps say more than its values.
+RecursiveRows UnaskedOrderOf(duck::LogicalOperator& root, const duck::LogicalOperator& op);
+// Whether its rows are a recursion's, in the order in which that gave them.
 bool KeepsStepsOfRecursion(duck::LogicalOperator& root, duck::LogicalOperator& op);
 
 }  // namespace lacuna::query

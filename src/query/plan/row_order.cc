@@ -138,12 +138,12 @@ ExpressionPtr RankOfCorrelatedLimit(LogicalOperator& op) {
 
 class RowOrder::Walk {
  public:
-  Walk(RowOrder& order, DistinctRows distinct)
-      : order_(order), binder_(order.binder_), distinct_(distinct) {}
+  Walk(RowOrder& order, DistinctRows distinct, RecursiveRows recursive)
+      : order_(order), binder_(order.binder_), distinct_(distinct), recursive_(recursive) {}
 
   OrderKeys Of(Plan& place) {
     LogicalOperator& op = *place;
-    switch (OrderRuleOf(op)) {
+    switch (RuleOf(op)) {
       case OrderRule::kTable:
         return RowNumbersOf(op.Cast<duck::LogicalGet>());
       case OrderRule::kArrival:
@@ -151,7 +151,8 @@ class RowOrder::Walk {
       case OrderRule::kOneRow:
         return {};
       case OrderRule::kKeeps:
-        if (NumbersRows(op)) return ByNumber(std::move(ColumnsOf(op).back()));
+        if (NumbersRows(op) && RuleOf(*op.children[0]) != OrderRule::kByValues)
+          return ByNumber(std::move(ColumnsOf(op).back()));
         if (ExpressionPtr rank = RankOfCorrelatedLimit(op)) return ByNumber(std::move(rank));
         return Of(op.children.back());
       case OrderRule::kProjects:
@@ -178,8 +179,14 @@ class RowOrder::Walk {
   }
 
  private:
+  OrderRule RuleOf(LogicalOperator& op) const {
+    const bool by_steps =
+        op.type == Type::LOGICAL_RECURSIVE_CTE && recursive_ == RecursiveRows::kBySteps;
+    return by_steps ? OrderRule::kArrival : OrderRuleOf(op);
+  }
+
   OrderKeys Once(const LogicalOperator& op, const std::function<OrderKeys()>& add_columns) {
-    const std::pair name(op.GetTableIndex()[0], distinct_);
+    const std::tuple name(op.GetTableIndex()[0], distinct_, recursive_);
     if (!order_.known_.contains(name)) order_.known_.emplace(name, add_columns());
     return CopyOf(order_.known_.at(name));
   }
@@ -378,22 +385,23 @@ class RowOrder::Walk {
   RowOrder& order_;
   duck::Binder& binder_;
   const DistinctRows distinct_;
+  const RecursiveRows recursive_;
 };
 
-OrderKeys RowOrder::KeysOf(Plan& place, DistinctRows distinct) {
-  return Walk(*this, distinct).Of(place);
+OrderKeys RowOrder::KeysOf(Plan& place, DistinctRows distinct, RecursiveRows recursive) {
+  return Walk(*this, distinct, recursive).Of(place);
 }
 
-ExpressionPtr RowOrder::ValueOf(Plan& place) {
-  OrderKeys keys = KeysOf(place, DistinctRows::kAtLastEqualRow);
+ExpressionPtr RowOrder::ValueOf(Plan& place, RecursiveRows recursive) {
+  OrderKeys keys = KeysOf(place, DistinctRows::kAtLastEqualRow, recursive);
   if (keys.empty()) return Constant(duck::Value::BIGINT(0));
   const bool is_number = keys.size() == 1 && keys[0].expression->GetAlias() == kNumberAlias;
   return is_number ? std::move(keys[0].expression) : Packed(binder_.context, keys);
 }
 
-void RowOrder::Restore(Plan& place) {
+void RowOrder::Restore(Plan& place, RecursiveRows recursive) {
   OrderKeys keys;
-  AddTieKeys(keys, KeysOf(place, DistinctRows::kAtLastEqualRow));
+  AddTieKeys(keys, KeysOf(place, DistinctRows::kAtLastEqualRow, recursive));
   if (keys.empty()) return;
   auto sort = duck::make_uniq<duck::LogicalOrder>(std::move(keys));
   sort->AddChild(std::move(place));

@@ -10,7 +10,7 @@
 #include <cstdint>
 #include <map>
 #include <set>
-#include <utility>
+#include <tuple>
 
 #include "duckdb/planner/binder.hpp"
 #include "query/plan/sort_keys.h"
@@ -19,6 +19,8 @@ namespace lacuna::query {
 
 // Where a row stands after SELECT DISTINCT.
 enum class DistinctRows : uint8_t { kByValues, kAtLastEqualRow };
+// Where a row of a recursive CTE does.
+enum class RecursiveRows : uint8_t { kByValues, kBySteps };
 
 // For one plan that has not been optimized.
 class RowOrder {
@@ -28,11 +30,14 @@ class RowOrder {
 
   // Keys that sort the rows of `place`, and in which only equal rows can tie. A single row has
   // none. It adds the columns that they need, at the end, to `place` and to the CTEs that it reads.
-  OrderKeys KeysOf(duck::unique_ptr<duck::LogicalOperator>& place, DistinctRows distinct);
+  OrderKeys KeysOf(duck::unique_ptr<duck::LogicalOperator>& place, DistinctRows distinct,
+                   RecursiveRows recursive = RecursiveRows::kByValues);
   // The same order as one BIGINT or BLOB, with DistinctRows::kAtLastEqualRow.
-  ExpressionPtr ValueOf(duck::unique_ptr<duck::LogicalOperator>& place);
+  ExpressionPtr ValueOf(duck::unique_ptr<duck::LogicalOperator>& place,
+                        RecursiveRows recursive = RecursiveRows::kByValues);
   // Puts a sort by that order above `place`.
-  void Restore(duck::unique_ptr<duck::LogicalOperator>& place);
+  void Restore(duck::unique_ptr<duck::LogicalOperator>& place,
+               RecursiveRows recursive = RecursiveRows::kByValues);
 
   duck::Binder& binder() const { return binder_; }
   duck::unique_ptr<duck::LogicalOperator>& root() const { return root_; }
@@ -43,7 +48,7 @@ class RowOrder {
   duck::Binder& binder_;
   duck::unique_ptr<duck::LogicalOperator>& root_;
   // By the table index of each projection, union and CTE that has been given columns for them.
-  std::map<std::pair<duck::idx_t, DistinctRows>, OrderKeys> known_;
+  std::map<std::tuple<duck::idx_t, DistinctRows, RecursiveRows>, OrderKeys> known_;
   std::set<const duck::LogicalOperator*> of_whole_rows_;  // Each was a SELECT DISTINCT.
 };
 

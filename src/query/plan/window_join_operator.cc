@@ -25,6 +25,8 @@ using Entries = std::span<const AsofIndex::Entry>;
 constexpr size_t kHints = 16'384;
 constexpr size_t kPrefetchRows = 16;
 constexpr size_t kNearEntries = 8;
+// A window with more is not cut into pieces, which would take more memory than its pairs.
+constexpr size_t kFallsMax = 64;
 
 // How many entries are not after `time`. It is quick if that is a little more than `hint`.
 size_t CountUpTo(Entries entries, int64_t time, size_t hint) {
@@ -75,6 +77,7 @@ struct Right : duck::GlobalSinkState {
   std::vector<std::unique_ptr<AsofRows>> shares;
   std::unique_ptr<AsofIndex> index;
   std::unique_ptr<StateTree> tree;
+  std::vector<const AsofIndex::Entry*> falls;
   bool has_nulls = false;
 };
 
@@ -131,6 +134,7 @@ class Prober {
   Prober(duck::ClientContext& context, const WindowJoinSpec& spec, const Right& right)
       : spec_(spec),
         index_(*right.index),
+        falls_(right.falls),
         only_ends_(spec.rows == Rows::kEnds ||
                    (spec.rows == Rows::kPresentEnds && !right.has_nulls)),
         values_(context, spec.windows),
@@ -204,8 +208,17 @@ class Prober {
       size_t tail = entries.size();
       while (head < tail && entries[head].time == entries[0].time) ++head;
       while (head < tail && entries[tail - 1].time == entries.back().time) --tail;
-      if (head == tail) continue;
+      // Between two falls, only the outer rows can be the first or the last by place.
+      const std::span falls(std::ranges::lower_bound(falls_, entries.data() + head),
+                            std::ranges::upper_bound(falls_, entries.data() + tail));
+      if (head == tail || falls.size() > kFallsMax) continue;
       pieces_[i].entries = entries.first(head);
+      for (const AsofIndex::Entry* fall : falls) {
+        const size_t at = fall - entries.data();
+        const size_t from = std::max(head, at - 1);
+        head = std::min(tail, at + 1);
+        if (from < head) pieces_.push_back({row, entries.subspan(from, head - from)});
+      }
       pieces_.push_back({row, entries.subspan(tail)});
     }
   }
@@ -271,6 +284,7 @@ class Prober {
 
   const WindowJoinSpec& spec_;
   const AsofIndex& index_;
+  const std::span<const AsofIndex::Entry* const> falls_;
   const bool only_ends_;
   Evaluator values_;
   WindowReader reader_;
@@ -335,6 +349,7 @@ class PhysicalWindowJoin : public duck::PhysicalJoin {
     const AsofIndex::Ties ties = {.by_blob = spec_.order->return_type == duck::LogicalType::BLOB};
     right.index = std::make_unique<AsofIndex>(context, std::move(right.shares), ties);
     right.tree = std::make_unique<StateTree>(context, spec_, *right.index);
+    right.falls = FallsOfPlace(context, spec_, *right.index);
     return duck::SinkFinalizeType::READY;
   }
 

@@ -68,7 +68,8 @@ Bindings ChoosePairColumns(WindowJoin& join, const duck::column_binding_set_t& u
 }
 
 // `columns` ends with one for each of the aggregates.
-Plan OperatorFor(WindowJoin& join, Rows rows, Expressions columns, Expressions aggregates) {
+Plan OperatorFor(WindowJoin& join, Rows rows, Expressions columns, Expressions aggregates,
+                 ExpressionPtr place = nullptr) {
   WindowJoinSpec spec = {
       .type = join.join_type, .ends = join.ends, .cover = join.cover, .rows = rows};
   const Bindings left = join.children[0]->GetColumnBindings();
@@ -87,6 +88,7 @@ Plan OperatorFor(WindowJoin& join, Rows rows, Expressions columns, Expressions a
   for (size_t i = 0; i < columns.size() && gives_pairs; ++i) ForEachColumn(columns[i], note);
   if (condition) ForEachColumn(condition, note);
   const Bindings pair = ChoosePairColumns(join, used, spec);
+  if (place) spec.place = Over(pair, std::move(place));
   if (condition) spec.condition = Over(pair, std::move(condition));
   for (size_t i = 0; i < columns.size() - aggregates.size(); ++i)
     spec.outputs.push_back(PlaceOf(gives_pairs ? pair : left, *columns[i]));
@@ -180,6 +182,21 @@ Rows RowsNeededBy(const WindowJoin& join, duck::BoundAggregateExpression& call) 
   return is_column ? Rows::kPresentEnds : Rows::kPairs;
 }
 
+// For a first or last without ORDER BY, what orders the pairs of any one left row. Otherwise null.
+ExpressionPtr PlaceInWindow(duck::ClientContext& context, const WindowJoin& join,
+                            const duck::BoundAggregateExpression& call) {
+  if (!GoesOnlyByOrderOfRows(call) || !call.function.name.ends_with("_null") || call.filter ||
+      !call.order_bys || call.IsVolatile() || join.conditions.size() > join.keys + 2) {
+    return nullptr;
+  }
+  const Bindings left = join.children[0]->GetColumnBindings();
+  ExpressionPtr key = KeyWithTies(context, call);
+  ForEachColumn(key, [&](BoundColumnRefExpression& column, ExpressionPtr& place) {
+    if (PlaceOf(left, column) < left.size()) place = Constant(duck::Value(column.return_type));
+  });
+  return key;
+}
+
 Expressions ColumnsUsedBy(duck::LogicalOperator& op, idx_t other_than_table) {
   Expressions columns;
   duck::column_binding_set_t seen;
@@ -205,11 +222,15 @@ void TakeOverAggregates(duck::Binder& binder, duck::LogicalAggregate& op) {
   Expressions taken;
   Expressions states;
   const idx_t table = binder.GenerateTableIndex();
+  ExpressionPtr order;
   for (ExpressionPtr& place : calls) {
-    DropUnaskedOrder(binder.context, place);  // To keep it, the join would make every pair.
+    ExpressionPtr own_order =
+        PlaceInWindow(binder.context, join, place->Cast<duck::BoundAggregateExpression>());
+    const bool by_place = own_order && (!order || order->Equals(*own_order));
+    if (by_place) order = std::move(own_order);
     SettleTiesByKeys(binder.context, place);
     auto& call = place->Cast<duck::BoundAggregateExpression>();
-    const Rows needed = RowsNeededBy(join, call);
+    const Rows needed = by_place ? Rows::kEnds : RowsNeededBy(join, call);
     if (needed != Rows::kPairs || !HasPlainStates(call)) {
       rows = std::max(rows, needed);
       continue;
@@ -229,8 +250,9 @@ void TakeOverAggregates(duck::Binder& binder, duck::LogicalAggregate& op) {
   std::ranges::move(states, std::back_inserter(columns));
   // The engine has no rows without columns.
   if (columns.empty()) columns.push_back(std::move(ColumnsOf(*join.children[0])[0]));
-  op.children[0] = UnderCtesOf(std::move(op.children[0]),
-                               OperatorFor(join, rows, std::move(columns), std::move(taken)));
+  op.children[0] =
+      UnderCtesOf(std::move(op.children[0]),
+                  OperatorFor(join, rows, std::move(columns), std::move(taken), std::move(order)));
 }
 
 }  // namespace

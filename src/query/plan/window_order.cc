@@ -1,6 +1,7 @@
 #include "query/plan/window_order.h"
 
 #include <algorithm>
+#include <optional>
 #include <set>
 #include <string_view>
 #include <utility>
@@ -11,6 +12,8 @@
 #include "duckdb/planner/operator/list.hpp"
 #include "query/plan/order_rules.h"
 #include "query/series/functions.h"
+#include "query/sums/exact_aggregates.h"
+#include "query/types/window_frames.h"
 
 namespace lacuna::query {
 namespace {
@@ -54,17 +57,8 @@ bool TellsTiesApart(const BoundWindowExpression& call) {
   using Bound = duck::WindowBoundary;
   static const std::set<Bound> kOfRows = {Bound::CURRENT_ROW_ROWS, Bound::EXPR_PRECEDING_ROWS,
                                           Bound::EXPR_FOLLOWING_ROWS};
-  return kOfRows.contains(call.start) || kOfRows.contains(call.end) || HeedsOrder(call);
-}
-
-bool HasWholePartition(const BoundWindowExpression& call) {
-  using enum duck::WindowBoundary;
-  const auto is_open = [&](duck::WindowBoundary edge) {
-    return edge == UNBOUNDED_PRECEDING || edge == UNBOUNDED_FOLLOWING ||
-           (call.orders.empty() && (edge == CURRENT_ROW_RANGE || edge == CURRENT_ROW_GROUPS));
-  };
-  return is_open(call.start) && is_open(call.end) &&
-         call.exclude_clause == duck::WindowExcludeMode::NO_OTHER;
+  return kOfRows.contains(call.start) || kOfRows.contains(call.end) || HeedsOrder(call) ||
+         (AddsUpFloats(call) && !WillRoundOnce(call));
 }
 
 // The engine sorts once for all of an operator's calls whose keys start alike, by the longest keys,
@@ -120,17 +114,38 @@ bool Serves(const BoundWindowExpression& leader, const ExpressionPtr& call) {
          leader.GetSharedOrders(other) == other.orders.size();
 }
 
+// Whether its value for a row needs none of the rows that come later.
+bool LooksOnlyBack(const ExpressionPtr& expression) {
+  using enum duck::ExpressionType;
+  const BoundWindowExpression& call = AsWindow(expression);
+  const duck::ExpressionType type = call.GetExpressionType();
+  return !Sorts(expression) && call.arg_orders.empty() &&
+         (type == WINDOW_ROW_NUMBER || (type == WINDOW_LAG && !call.offset_expr) ||
+          (type == WINDOW_AGGREGATE && call.end == duck::WindowBoundary::CURRENT_ROW_ROWS));
+}
+
+// How many of its input's first rows it needs, if that is known.
+std::optional<idx_t> RowsUnder(const duck::LogicalLimit& limit) {
+  using enum duck::LimitNodeType;
+  if (limit.limit_val.Type() != CONSTANT_VALUE) return std::nullopt;
+  const idx_t rows = limit.limit_val.GetConstantValue();
+  if (limit.offset_val.Type() == UNSET) return rows;
+  if (limit.offset_val.Type() != CONSTANT_VALUE) return std::nullopt;
+  return rows + limit.offset_val.GetConstantValue();
+}
+
 class Keeper {
  public:
   Keeper(RowOrder& order, bool restores)
       : order_(order), binder_(order.binder()), root_(order.root()), restores_(restores) {}
 
   // `is_seen` says whether the query could tell in which order the rows of `place` come.
-  void Visit(Plan& place, bool is_seen) {
+  // It needs only the first `rows_max` of them.
+  void Visit(Plan& place, bool is_seen, std::optional<idx_t> rows_max = std::nullopt) {
     LogicalOperator& op = *place;
     switch (op.type) {
       case Type::LOGICAL_WINDOW:
-        return Window(place, is_seen);
+        return Window(place, is_seen, rows_max);
       case Type::LOGICAL_CTE_REF:
         if (is_seen) seen_ctes_.insert(op.Cast<duck::LogicalCTERef>().cte_index);
         return;
@@ -138,13 +153,15 @@ class Keeper {
         Visit(op.children[1], is_seen);
         return Visit(op.children[0],
                      seen_ctes_.contains(op.Cast<duck::LogicalMaterializedCTE>().table_index));
+      case Type::LOGICAL_PROJECTION:
+        return Visit(op.children[0], is_seen, rows_max);
       case Type::LOGICAL_LIMIT:
+        return Visit(op.children[0], true, RowsUnder(op.Cast<duck::LogicalLimit>()));
       case Type::LOGICAL_POSITIONAL_JOIN:
         is_seen = true;
         break;
       case Type::LOGICAL_EXPLAIN:
       case Type::LOGICAL_FILTER:
-      case Type::LOGICAL_PROJECTION:
       case Type::LOGICAL_SAMPLE:
       case Type::LOGICAL_UNNEST:
       case Type::LOGICAL_UNION:
@@ -156,7 +173,7 @@ class Keeper {
   }
 
  private:
-  void Window(Plan& place, bool is_seen) {
+  void Window(Plan& place, bool is_seen, std::optional<idx_t> rows_max) {
     auto& op = place->Cast<duck::LogicalWindow>();
     const PromisedOrder promised = PromisedOrderOf(*root_, *op.children[0]);
     const bool sorts_back = restores_ && is_seen && std::ranges::any_of(op.expressions, Sorts) &&
@@ -169,15 +186,16 @@ class Keeper {
     const bool wants_order = !NumbersRows(op) && promised == PromisedOrder::kNone &&
                              std::ranges::any_of(op.expressions, TakesRowsAsTheyCome);
     const bool keeps_steps = wants_order && KeepsStepsOfRecursion(*root_, *op.children[0]);
+    const RecursiveRows recursive =
+        wants_order ? UnaskedOrderOf(*root_, op) : RecursiveRows::kByValues;
     Visit(op.children[0], sees_input);
-    if (wants_order && !keeps_steps) order_.Restore(op.children[0]);
+    if (wants_order && !keeps_steps) RestoreInput(op, rows_max);
     ExpressionPtr order;
     if (sorts_back || breaks_ties || std::ranges::any_of(op.expressions, NeedsOwnOrder))
-      order = order_.ValueOf(op.children[0]);
+      order = order_.ValueOf(op.children[0], recursive);
     for (const ExpressionPtr& expression : op.expressions) {
       auto& call = expression->Cast<BoundWindowExpression>();
       const bool is_weighted = Weighting::Of(call.bind_info.get()) != nullptr;
-      if (keeps_steps && !is_weighted && TakesRowsAsTheyCome(expression)) continue;
       if (call.distinct && is_weighted)
         throw duck::BinderException("%s can't take DISTINCT", call.aggregate->name);
       if (NeedsOwnOrder(expression)) CompleteOwnOrder(call, *order);
@@ -190,6 +208,17 @@ class Keeper {
     auto sort = duck::make_uniq<duck::LogicalOrder>(std::move(keys));
     sort->AddChild(std::move(place));
     place = std::move(sort);
+  }
+
+  void RestoreInput(LogicalOperator& window, std::optional<idx_t> rows_max) {
+    Plan& input = window.children[0];
+    order_.Restore(input, UnaskedOrderOf(*root_, window));
+    if (!rows_max || !std::ranges::all_of(window.expressions, LooksOnlyBack)) return;
+    auto first = duck::make_uniq<duck::LogicalLimit>(
+        duck::BoundLimitNode::ConstantValue(static_cast<int64_t>(*rows_max)),
+        duck::BoundLimitNode());
+    first->AddChild(std::move(input));
+    input = std::move(first);
   }
 
   // Gives each sort whose ties matter an operator of its own, above one for the other calls.

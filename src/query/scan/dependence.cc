@@ -8,6 +8,7 @@
 #include "duckdb/planner/expression/bound_window_expression.hpp"
 #include "duckdb/planner/operator/logical_join.hpp"
 #include "duckdb/planner/operator/logical_sample.hpp"
+#include "query/sums/exact_aggregates.h"
 
 namespace lacuna::query {
 namespace {
@@ -31,6 +32,7 @@ bool IsExact(const duck::AggregateFunction& function) {
 }
 
 bool IsInexact(const ExpressionPtr& expression) {
+  if (WillRoundOnce(*expression)) return false;
   switch (expression->GetExpressionClass()) {
     case duck::ExpressionClass::BOUND_AGGREGATE:
       return !IsExact(expression->Cast<duck::BoundAggregateExpression>().function);

@@ -8,9 +8,9 @@
 
 #include "query/prune/key_set.h"
 #include "query/scan/watch.h"
-#include "query/series/vector_values.h"
 #include "query/series/widths.h"
 #include "query/types/integer_types.h"
+#include "query/types/vector_values.h"
 
 namespace lacuna::query {
 namespace {

@@ -19,9 +19,9 @@
 #include <utility>
 
 #include "duckdb/common/operator/comparison_operators.hpp"
-#include "query/series/vector_values.h"
 #include "query/series/window_kernel.h"
 #include "query/types/bound_values.h"
+#include "query/types/vector_values.h"
 
 namespace lacuna::query {
 

@@ -7,7 +7,7 @@
 #include "base/text.h"
 #include "duckdb/execution/expression_executor.hpp"
 #include "duckdb/main/extension/extension_loader.hpp"
-#include "query/series/fold_aggregate.h"
+#include "query/sums/fold_aggregate.h"
 #include "query/types/file_types.h"
 #include "query/types/time/digits.h"
 

@@ -174,6 +174,7 @@ void GatherInsteadOfSorting(duck::BoundAggregateExpression& call) {
   call.function.state_size = duck::AggregateFunction::StateSize<Group>;
   call.function.initialize = Initialize;
   call.function.update = Update;
+  call.function.simple_update = nullptr;
   call.function.combine = Combine;
   call.function.finalize = Finalize;
 }

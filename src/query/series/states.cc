@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "query/series/functions.h"
-#include "query/series/vector_values.h"
+#include "query/types/vector_values.h"
 
 namespace lacuna::query {
 namespace {

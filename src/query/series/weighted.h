@@ -6,7 +6,7 @@
 #include <limits>
 
 #include "query/series/folds.h"
-#include "query/series/vector_values.h"
+#include "query/types/vector_values.h"
 
 namespace lacuna::query {
 

@@ -8,6 +8,7 @@
 #include "query/series/earlier_rows.h"
 #include "query/series/sliding.h"
 #include "query/series/widths.h"
+#include "query/sums/exact_aggregates.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
@@ -150,7 +151,9 @@ Made MakeShiftKernel(duck::ClientContext& context, const BoundWindowExpression& 
 }  // namespace
 
 Made MakeWindowKernel(duck::ClientContext& context, const BoundWindowExpression& call) {
-  if (call.distinct || !call.arg_orders.empty() || call.return_type.IsNested()) return nullptr;
+  if (call.distinct || !call.arg_orders.empty() || call.return_type.IsNested() ||
+      WillRoundOnce(call))
+    return nullptr;
   switch (call.GetExpressionType()) {
     case ExpressionType::WINDOW_ROW_NUMBER:
     case ExpressionType::WINDOW_RANK:

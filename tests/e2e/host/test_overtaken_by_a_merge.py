@@ -11,8 +11,9 @@ from support.hosts import publish, relay_for
 
 OLD = "(FROM {} WHERE id < 100_000)"
 RUNS = {
-    f"SELECT id % 9, sum(f) FROM {OLD} GROUP BY 1 ORDER BY 1": 2,
-    f"SELECT id % 9, var_pop(id * id % 1001) FROM {OLD} GROUP BY 1 ORDER BY 1": 2,
+    f"SELECT id % 9, sum(f) FROM {OLD} GROUP BY 1 ORDER BY 1": 1,
+    f"SELECT id % 9, product(sign(f)) FROM {OLD} GROUP BY 1 ORDER BY 1": 2,
+    f"SELECT id % 9, var_pop(id * id % 1001) FROM {OLD} GROUP BY 1 ORDER BY 1": 1,
     f"SELECT sum(id) FROM {OLD} USING SAMPLE 50% (system, 7)": 2,
     f"SELECT sum(id), avg(id), max(f), median(f) FROM {OLD}": 1,
 }
@@ -52,7 +53,7 @@ def test_a_merge_of_its_rows_makes_a_query_run_again_only_if_it_rounds_or_sample
             assert runs_when_overtaken(cluster, relay, sql.format(table), table, merge) == runs, sql
 
 
-def test_an_append_changes_the_digits_of_old_rows_only_through_a_join(make_cluster):
+def test_an_append_changes_no_digits_of_old_rows_even_through_a_join(make_cluster):
     cluster = make_cluster(follow=False)
     random = np.random.default_rng(1)
 
@@ -68,10 +69,10 @@ def test_an_append_changes_the_digits_of_old_rows_only_through_a_join(make_clust
         add("b", ids)
     later = np.arange(100_000, 200_000)
     plain = "SELECT sum(cc) FROM c WHERE id < 100_000"
-    # Once `a` is the larger table, the sums go by its row groups.
+    # Once `a` is the larger table, the join swaps its sides.
     joined = (
         "SELECT id % 9, sum(aa * bb) FROM a JOIN b USING (id) WHERE id < 2999 GROUP BY 1 ORDER BY 1"
     )
     with relay_for(cluster) as relay:
         assert runs_when_overtaken(cluster, relay, plain, "c", lambda: add("c", later)) == 1
-        assert runs_when_overtaken(cluster, relay, joined, "a", lambda: add("a", later)) == 2
+        assert runs_when_overtaken(cluster, relay, joined, "a", lambda: add("a", later)) == 1

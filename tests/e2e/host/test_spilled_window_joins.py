@@ -48,3 +48,30 @@ def test_a_spilled_window_join_ends(host, tables, window, rows):
 def test_a_window_sees_in_time_that_its_partitions_are_too_many(host):
     before = ask(host, "SELECT lag(id) OVER (PARTITION BY id // 14 ORDER BY id) FROM ticks")[0]
     assert np.array_equal(before.drop_null(), np.flatnonzero(np.arange(ROWS) % 14) - 1)
+
+
+@pytest.mark.parametrize(
+    ("start", "end", "pairs"),
+    [
+        ("t.ts", "t.ts::DATE + INTERVAL 12 HOUR", 4 + 3 + 2 + 1),
+        ("t.ts::DATE + INTERVAL 11 HOUR", "t.ts::DATE + INTERVAL 12 HOUR", 7 * 2),
+    ],
+)
+def test_a_window_up_to_a_time_of_day_spills(host, start, end, pairs):
+    fills = (
+        "(SELECT id // 7 AS ticket, make_timestamp((9 + id % 7) * 3_600_000_000) AS ts FROM ticks)"
+    )
+    on = f"t.ticket = q.ticket AND q.ts BETWEEN {start} AND {end}"
+    assert host.rows(f"SELECT count(*) FROM {fills} t JOIN {fills} q ON {on}") == [
+        [pairs * ROWS // 7]
+    ]
+
+
+def test_a_few_numbered_rows_of_a_large_join_need_no_room(make_cluster, tmp_path):
+    cluster, ids = make_cluster(memory_limit="400M", disk_budget="20M"), np.arange(50_000)
+    publish_rows(cluster, tmp_path, "trades", pa.table({"id": ids, "sym": ids % 50}))
+    sql = "SELECT row_number() OVER (), lag(b.id) OVER (), a.id, b.id FROM trades a JOIN trades b USING (sym)"
+    assert cluster.host.rows(f"{sql} LIMIT 2 OFFSET 999") == [
+        [1000, 49_900, 0, 49_950],
+        [1001, 49_950, 1, 1],
+    ]

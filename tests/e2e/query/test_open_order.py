@@ -10,7 +10,7 @@ from support.sql import ask, publish_rows
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="threads share the rows out by chance"
 )
-@pytest.mark.parametrize("calls", ["sum(p), sum(p * p), median(p)", "mode(p)"])
+@pytest.mark.parametrize("calls", ["product(1 + p / 100)", "entropy(round(p, 2))"])
 def test_an_aggregate_repeats_without_partials(make_cluster, tmp_path, calls):
     cluster = make_cluster(threads=4, reuse=False)
     rows = pa.table({"p": np.random.default_rng(1).normal(size=400_000)})

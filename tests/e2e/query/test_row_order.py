@@ -115,6 +115,24 @@ def test_a_list_takes_a_recursions_rows_step_by_step(host):
         assert column(host, f"{steps} SELECT {call} FROM r")[0] == [2, 1, 0]
 
 
+@pytest.mark.parametrize(
+    ("rows", "order"),
+    [
+        ("deals JOIN r ON n = id % 3", IDS),
+        ("r JOIN deals ON n = id % 3", np.argsort(-(IDS % 3), kind="stable")),
+        ("(SELECT id FROM r JOIN deals ON n = id % 3 GROUP BY id)", IDS),
+    ],
+)
+def test_rows_that_meet_a_recursion_keep_their_order(host, rows, order):
+    steps = "WITH RECURSIVE r(n) AS (SELECT 2 UNION ALL SELECT n - 1 FROM r WHERE n > 0)"
+    order = order.tolist()
+    assert column(host, f"{steps} SELECT list(id) FROM {rows}") == [order]
+    assert column(host, f"{steps} SELECT [first(id), last(id)] FROM {rows}") == [
+        [order[0], order[-1]]
+    ]
+    assert column(host, f"{steps} SELECT lag(id) OVER () FROM {rows}") == [None, *order[:-1]]
+
+
 def test_a_shared_union_keeps_its_order(host):
     parts = " UNION ALL ".join(["FROM places"] * 6)
     sql = f"WITH q AS MATERIALIZED ({parts}) FROM q ORDER BY venue // 9"

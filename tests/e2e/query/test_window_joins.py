@@ -90,8 +90,6 @@ def test_a_join_on_a_band(compare, number):
     ],
 )
 def test_a_limit_on_the_difference_of_times_is_a_window(shared_cluster, kind, condition, hours):
-    if "abs" in condition and "NS" not in kind:
-        condition = condition.replace("q.ts", f"q.ts::{kind}_NS")  # An interval has no abs.
     # The clocks change at hour 30.
     rows = f"(SELECT i, '2027-03-12 20:00'::{kind} + to_hours(i) AS ts FROM range(60) r(i))"
     for join in ("JOIN", "LEFT JOIN"):
@@ -124,6 +122,17 @@ def test_the_first_and_last_quotes_of_a_window_go_by_the_tables_order(compare, c
     sql = f"SELECT t.id, {calls} FROM trades t LEFT JOIN {quotes} q ON {WIDE} GROUP BY ALL"
     theirs = sql.replace("~", ", q.id").replace(", q.ts)", ", (q.ts, q.id))")
     compare(sql.replace("~", ""), theirs)
+
+
+@pytest.mark.parametrize("group", ["t.id", "t.venue"])
+@pytest.mark.parametrize(
+    ("tables", "order"),
+    [("trades t LEFT JOIN quotes q", "t.id, q.id"), ("quotes q JOIN trades t", "q.id, t.id")],
+)
+def test_a_plain_first_and_last_go_by_the_order_of_the_join(compare, tables, order, group):
+    calls = "first(q.id~), last(q.id~), last(q.venue~), first(t.x~), sum(q.x)"
+    sql = f"SELECT {group}, {calls} FROM {tables} ON {WIDE} GROUP BY ALL"
+    compare(sql.replace("~", ""), sql.replace("~", f" ORDER BY {order}"))
 
 
 @pytest.mark.parametrize(

@@ -1,8 +1,8 @@
-// A fold (folds.h) with a double as its result, as one of the engine's aggregates.
+// A fold (series/folds.h) with a double as its result, as one of the engine's aggregates.
 #pragma once
 
 #include "query/duck.h"
-#include "query/series/vector_values.h"
+#include "query/types/vector_values.h"
 
 namespace lacuna::query {
 
@@ -18,7 +18,7 @@ class FoldAggregate {
             Update,
             Combine,
             Finalize,
-            nullptr};
+            UpdateOne};
   }
 
  private:
@@ -36,6 +36,13 @@ class FoldAggregate {
     const duck::sel_t* const selection = places.sel->data();
     fold.ReadAll({arguments, columns}, count, [=](size_t row, const Fold::Input& seen) {
       fold.Add(*all[selection != nullptr ? selection[row] : row], seen);
+    });
+  }
+  static void UpdateOne(duck::Vector* arguments, duck::AggregateInputData& input,
+                        duck::idx_t columns, duck::data_ptr_t state, duck::idx_t count) {
+    const Fold fold = FoldOf()(input);
+    fold.ReadAll({arguments, columns}, count, [=](size_t /*row*/, const Fold::Input& seen) {
+      fold.Add(*reinterpret_cast<State*>(state), seen);
     });
   }
   static void Combine(duck::Vector& later, duck::Vector& earlier, duck::AggregateInputData& input,

@@ -1,0 +1,11 @@
+# A recursive CTE took the order from the rows that it met
+
+**Found.** An independent tester (a model). With a recursive calendar joined to ticks, a plain `first` and `last` gave
+other prices, even above a `GROUP BY`.
+
+**Cause.** So that a list could follow a recursion's steps, we had left out the order wherever a recursion lay below.
+
+**Fix.** For such calls the recursion's rows are numbered as they come, and that number goes through the usual rules.
+Only a window straight over a recursion is still not sorted, since one without an end must stream.
+
+**Test.** `test_rows_that_meet_a_recursion_keep_their_order` in tests/e2e/query/test_row_order.py.

@@ -1,0 +1,18 @@
+// The engine's sums, means and moments of floats round at each step, so their last digits go by how
+// threads share out the rows. These take their place, and round once.
+#pragma once
+
+#include "duckdb/planner/logical_operator.hpp"
+#include "query/duck.h"
+
+namespace lacuna::query {
+
+// For a call of an aggregate or a window.
+bool AddsUpFloats(const duck::Expression& call);
+// Not in a frame that moves, which would pay for each row. That takes its rows in a fixed order.
+bool WillRoundOnce(const duck::Expression& call);
+
+// After optimization, which may bind a call again by its name.
+void RoundAggregatesOnce(duck::LogicalOperator& plan);
+
+}  // namespace lacuna::query
