@@ -1,44 +1,38 @@
-# Open: keeping a corrected row in its place
+# Keeping a corrected row in its place
 
 ## Problem
 
-An upserted row goes last. So correcting the earlier of two quotes with one time makes an ASOF join take it, and not the
-later one. `test_a_correction_does_not_change_which_tied_quote_is_taken` in tests/e2e/publish/test_open_corrections.py is
-expected to fail.
+An upserted row went last. So correcting the earlier of two quotes with one time made an ASOF join take it, and not the later
+one. `last`, bars, windows and the ties of a sort changed in the same way.
 
-## What we built, and took out again
+## Options
 
-An upsert listed each file that it cut several times, with marks that left each entry one slice of the rows. A slice of the
-correction went in the place of each old row. A tree allows a name only once, so later slices got new names. That took 35
-lines and no new format.
-
-**Reading worked.** The join took the right quote, `changes_since` gave one deletion and one insertion, and hosts needed no
-change. After 1,000 scattered corrections of a million rows, a sum fetched the same 11 chunks and 13,966 bytes as without
-slices.
-
-**Everything that goes by a file's name broke,** in silence:
-
-| | Wanted | With slices |
+| Option | For | Against |
 |---|---|---|
-| `--remove a.parquet` | Takes its 3 rows | Took 1 |
-| `rows_since` | The corrected row | Also the 2 rows after it, or 3 in a merged file |
-| `_file` | The published name | The slice's name, even for a merged file's parts |
-| Entries after those 1,000 corrections | 2 | 2,000 |
+| List a cut file several times, as slices (built) | 35 lines, and hosts needed no change | All that goes by a name broke: `--remove` took 1 of 3 rows, `rows_since` gave old rows, and `_file` gave a slice's name. 1,000 corrections made 2,000 entries. |
+| Slices under one name | Mends those | Some 70 callers of `FindFiles` expect one entry. A million keys are two million entries, each of which decodes its row group again. |
+| Write the corrected rows into the old file | Readers need nothing | It stores each such file again, which [marks](marks.md) are there to avoid. Rows would change under an old name and date, so `rows_since`, the checks of a change's basis, `_file` and `--remove` would each need a new rule, and a mistake in one loses rows. |
+| Move the later tied rows along, or refuse a tie | No new format | It must guess which column is the time, and most ticks tie with some other symbol's |
+| **Record the order beside the files** | Files, names and marks stay as they were, so nothing that goes by them changes | A new format, and the scan must interleave rows |
 
-Those are worse than the bug. New names can't be mended by a note, since the name index gives a merged part one holder,
-and a part now lay in several.
+We nearly chose the third, since a slice for each row makes a large correction unreadable. The last became possible once the reader
+merged rows inside one unit of work.
 
-## What we only reasoned about
+## What we built
 
-- **Writing the row into the old file** stores that file again for each upsert, which is what [marks](marks.md) are there to
-  avoid. Rows would also change in place, and `rows_since` and the checks of a change's basis count on their never doing so.
-- **Merging the correction with the old file** keeps both names, but a correction that spans several files would have several
-  holders.
-- **Moving the later tied rows along** gives them the correction's `_file`, and must guess which column is the time.
-- **Refusing where a later row has the same time** would stop most upserts of ticks, since other symbols tie too.
+**A version has one list of moves.** A row's index counts the live rows before it through the files. So an append, an erasure, a
+compaction and a live merge change no index, and need not know of moves. Only a publish that takes rows out or inserts some, a re-sort, and a
+mend that gives files up write the list again. A list in each file's entry would be cheaper to edit, but every merge of a correction would then
+rewrite the entries of all the files that it corrects.
 
-## What is left to try
+**Each move records its home**, the published file that first had a row there. We first tried to infer it. But a moved row between two files
+may have been the last of one or the first of the other, and `--before` must know which. In a re-sorted day its neighbour is often of another
+symbol and hour, so following the neighbour through a cut puts it hours late. For the same reason a re-sort keeps the moves of a correction that it
+merges in. Dropping them looked free, and our test of a later cut failed.
 
-Slices under one name, in a new format of the tree. `FindFiles` would join a name's slices, and `TreeEdit` remove, mark and
-erase them together. A compaction would write a file's slices and their corrections into one mixed file, which also bounds
-their number. Export, live merges and mending would have to go by slices, and earlier releases refuse such a version.
+**A scan's unit may be a braid**: one row group, and the moved rows among its own. Each strand is an ordinary row group with more marks, so
+bounds, Bloom filters, trials and fills work on it unchanged, and a host fetches no old chunk again. The reader streams the largest strand and holds
+the others, up to 16,384 rows. A scan that reads no column ignores the list.
+
+**An export and a re-sort weave**: they write the rows in the table's order into one temporary file, which the engine reads back. A re-sort uses
+that file only to learn the order.

@@ -68,10 +68,7 @@ engine need not bind millions of constants for each file. Each column's first 10
 stands for the rest. SQL's casts round, so `1.5` would have deleted row 2. Each cast is checked. Our first upsert trusted any file
 that the table would store, and a `DOUBLE` of 2^60 + 1 replaced the row 2^60.
 
-## Not done: a corrected row's place among ties
+## A corrected row's place among ties
 
-Upserted rows go last. An ASOF join finds them by time, but among quotes of one symbol and time it takes the last, so correcting the
-earlier of two makes it win. To keep its place, the old file would have to be listed twice with complementary marks around the
-correction, or the scan would have to lay rows over others. Either changes what a file is for names, compaction and export. Moving the later tied rows
-along needs a guess at which column is the time. So the rule stays that the newest word wins a tie, and `ORDER BY seq` in the
-join's subquery gives the feed's order. We [tried the first way](corrected-rows-in-place.md) later.
+Upserted rows first went last, so correcting the earlier of two tied quotes made it win an ASOF join. We thought that keeping its place
+would change what a file is for names, compaction and export. [It did not have to](corrected-rows-in-place.md).

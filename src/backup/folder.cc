@@ -266,6 +266,7 @@ Result<Blobs> BackupFolder::Walk(const std::vector<net::Version>& versions, cons
         LACUNA_ASSIGN(const format::Root root, format::Root::Parse(bytes));
         if (root.tree.files) note(*root.tree.files, blobs.pages);
         if (root.tree.names) note(*root.tree.names, blobs.pages);
+        if (root.tree.moves) note(*root.tree.moves, blobs.pages);
         continue;
       }
       LACUNA_ASSIGN(const format::PagePtr page, format::Page::Parse(std::move(bytes)));

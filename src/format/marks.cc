@@ -138,6 +138,25 @@ Marks Marks::AfterErasing(const Marks& erased) const {
   return OfRuns(std::move(moved));
 }
 
+Marks Marks::BeforeErasing(const Marks& erased) const {
+  if (erased.empty()) return *this;
+  std::span<const Run> gaps = erased.runs();
+  std::vector<Run> moved;
+  uint64_t erased_before = 0;
+  for (const Run& run : runs()) {
+    uint64_t first = run.first + erased_before;
+    for (; !gaps.empty() && gaps.front().first < run.end() + erased_before;
+         gaps = gaps.subspan(1)) {
+      const Run& gap = gaps.front();
+      if (gap.first > first) moved.push_back({first, gap.first - first});
+      first = std::max(first, gap.first) + gap.count;
+      erased_before += gap.count;
+    }
+    moved.push_back({first, run.end() + erased_before - first});
+  }
+  return OfRuns(std::move(moved));
+}
+
 RowMarks Marks::ByRowGroup(const Footer& footer) const {
   RowMarks marks(footer.row_group_count());
   uint64_t first = 0;

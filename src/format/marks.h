@@ -58,6 +58,8 @@ class Marks {
   Marks Without(const Marks& other) const;
   // Those that are left in a copy of the file that lacks `erased`, by their numbers there.
   Marks AfterErasing(const Marks& erased) const;
+  // The other way: the numbers of that copy's rows in the file itself.
+  Marks BeforeErasing(const Marks& erased) const;
   RowMarks ByRowGroup(const Footer& footer) const;
 
   std::string Encode() const;

@@ -9,8 +9,9 @@
 namespace lacuna::format {
 namespace {
 
-constexpr Magic kMagic{"LCRT", 3, "root"};
+constexpr Magic kMagic{"LCRT", 4, "root"};
 constexpr uint8_t kFormatWithMarks = 3;
+constexpr uint8_t kFormatWithMoves = 4;
 constexpr size_t kColumnBytesMin = 5;
 
 Column ReadColumn(ByteReader& in) {
@@ -105,6 +106,7 @@ Result<Root> Root::Parse(std::string_view bytes) {
   root.tree.summary = ReadSummary(in, version >= kFormatWithMarks);
   root.tree.next_position = in.Varint();
   if (version > 1) ReadAdditions(in, root);
+  if (version >= kFormatWithMoves) root.tree.moves = in.Hash();
 
   // A later column would take over such an id's bounds, and later files would read as null.
   const auto is_possible = [&](const Column& column) {
@@ -134,6 +136,7 @@ std::string Root::Encode() const {
   const bool plain = additions.find_first_not_of('\0') == std::string::npos;
   uint8_t version = plain ? 1 : 2;
   if (tree.summary.marked_rows > 0) version = kFormatWithMarks;
+  if (tree.moves) version = kFormatWithMoves;
   ByteWriter out;
   kMagic.Write(out, version);
   out.String(table);
@@ -160,6 +163,7 @@ std::string Root::Encode() const {
   WriteSummary(tree.summary, version >= kFormatWithMarks, out);
   out.Varint(tree.next_position);
   if (version > 1) out.Raw(additions);
+  if (tree.moves) out.Hash(*tree.moves);
   return out.Take();
 }
 

@@ -23,7 +23,8 @@ struct Tree {
   std::optional<Digest> files;  // top page of the files, in append order
   std::optional<Digest> names;  // top page of the name index, which queries never read
   Summary summary;
-  uint64_t next_position = 0;  // the place in the order that the next appended file takes
+  uint64_t next_position = 0;   // the place in the order that the next appended file takes
+  std::optional<Digest> moves;  // top page of the Moves, if some rows are not in their files' order
 
   bool operator==(const Tree&) const = default;
 };
@@ -44,7 +45,7 @@ struct Root {
   Tree tree;
 
   // A root needs format 2 only if it has one of these, or a column that is renamed or whose type
-  // was chosen. It needs format 3 only while some file has marks.
+  // was chosen. It needs format 3 only while some file has marks, and 4 while some row is moved.
   std::vector<std::string> dropped_columns;       // names that new files can't bring back
   std::map<std::string, std::string> properties;  // of the table: the next version keeps them
   std::map<std::string, std::string> remarks;     // on this commit alone, for people to read

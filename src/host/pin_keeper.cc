@@ -65,7 +65,7 @@ class PinWalk {
     }
     visited_ = &visited_by_columns_[{table_, columns_}];
     metadata_.push_back(id);
-    for (const std::optional<Digest>& top : {root.tree.files, root.tree.names}) {
+    for (const std::optional<Digest>& top : {root.tree.files, root.tree.names, root.tree.moves}) {
       if (top && IsNew(*top)) LACUNA_TRY(VisitPage(*top));
     }
     return filler_ != nullptr ? mirror_.Flush(std::exchange(metadata_, {})) : Status();

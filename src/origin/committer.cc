@@ -123,9 +123,9 @@ Result<Record> Committer::Prepare(const net::JointCommitRequest::Part& part, con
                 "table {} has UUID {}, and the new version has {}", token.table, head.uuid,
                 root.uuid);
   }
-  if (root.tree.summary.marked_rows > 0 && !peers_.switched()) {
+  if ((root.tree.summary.marked_rows > 0 || root.tree.moves) && !peers_.switched()) {
     return Fail(Code::kConflict, Reason::kUnknownFormat,
-                "a version with marked rows needs every origin upgraded");
+                "a version with corrected or marked rows needs every origin upgraded");
   }
   if (format::RollbackTarget(root.operation) && format::LiveOf(root) && state.head > 0 &&
       !state.dropped()) {

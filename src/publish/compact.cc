@@ -6,6 +6,7 @@
 
 #include "base/parallel.h"
 #include "format/live.h"
+#include "format/moves/move_pages.h"
 #include "format/new_table.h"
 #include "format/tree/appended.h"
 #include "format/tree/live_merge.h"
@@ -16,6 +17,7 @@
 #include "publish/merge/footer_kinds.h"
 #include "publish/merge/merge_files.h"
 #include "publish/merge/sort_files.h"
+#include "publish/moved/sorted_moves.h"
 #include "publish/rows/parts.h"
 
 namespace lacuna::publish {
@@ -33,6 +35,7 @@ struct Merge {
   bool sorts = false;
   bool erases_all = false;
   FileEntry output;  // without marks
+  Landings landings;
 
   // Whether the input's marked rows are left out. Otherwise the output carries its marks.
   bool Erases(const FileEntry& input) const {
@@ -40,6 +43,29 @@ struct Merge {
   }
   bool only_erases() const { return inputs.size() == 1 && !sorts; }
 };
+
+// The moved rows that the sorts among some merges meet in one version.
+struct Sorts {
+  ListedRows listed;
+  std::vector<size_t> places;  // among the merges; none if the version has no moved row
+  MergeInputs inputs;
+  std::vector<SortedRows> rows;
+};
+
+Result<Sorts> FindSorts(Table& table, const format::Root& root, std::span<const Merge> merges) {
+  Sorts sorts;
+  if (!root.tree.moves || std::ranges::none_of(merges, &Merge::sorts)) return sorts;
+  LACUNA_ASSIGN(sorts.listed, ListedRows::Load(root.tree, table));
+  for (size_t i = 0; i < merges.size(); ++i) {
+    if (!merges[i].sorts) continue;
+    sorts.places.push_back(i);
+    std::vector<size_t>& inputs = sorts.inputs.emplace_back();
+    for (const FileEntry& file : merges[i].inputs)
+      inputs.push_back(sorts.listed.places.at(file.name));
+  }
+  sorts.rows = RowsOfSorts(root, sorts.listed, sorts.inputs);
+  return sorts;
+}
 
 Passing PassingOf(bool sorts) { return sorts ? Passing::kOtherPartitions : Passing::kNone; }
 
@@ -138,7 +164,7 @@ Result<std::vector<Merge>> PlanMerges(Table& table, const format::Root& root,
 
 Result<FileEntry> RunMerge(Table& table, const format::Root& root, const Merge& merge,
                            const SortOrder& order, RowEditor& editor, RowRemover& remover,
-                           size_t threads, const Workspace& workspace) {
+                           size_t threads, const Workspace& workspace, const RowNumbers& known) {
   std::vector<FileEntry> files = merge.inputs;
   for (FileEntry& file : files) {
     if (!merge.Erases(file)) continue;
@@ -147,10 +173,10 @@ Result<FileEntry> RunMerge(Table& table, const format::Root& root, const Merge& 
   if (merge.only_erases()) return files.front();
   LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(files));
   LACUNA_ASSIGN(const std::vector<FileEntry> parts, AsPublished(table, root.tree, files));
-  LACUNA_ASSIGN(const EditedFile merged,
-                merge.sorts
-                    ? SortFiles(table, root, parts, footers, order, editor, threads, workspace)
-                    : MakeMerged(table, footers, JoinParts(parts, footers), threads, workspace));
+  LACUNA_ASSIGN(
+      const EditedFile merged,
+      merge.sorts ? SortFiles(table, root, parts, footers, order, editor, threads, workspace, known)
+                  : MakeMerged(table, footers, JoinParts(parts, footers), threads, workspace));
   LACUNA_ASSIGN(const StoredFile stored,
                 UploadWithFilters(table, merged.sealed, threads, workspace));
   FileEntry output = DescribeMerged(files, *stored.footer, root);
@@ -159,7 +185,12 @@ Result<FileEntry> RunMerge(Table& table, const format::Root& root, const Merge& 
 }
 
 Status RunMerges(Table& table, const format::Root& root, std::vector<Merge>& merges,
-                 uint64_t total_bytes, const SortOrder& order, const Workspace& workspace) {
+                 uint64_t total_bytes, const CompactOptions& options, const Workspace& workspace) {
+  const SortOrder& order = options.order;
+  LACUNA_ASSIGN(const Sorts sorts, FindSorts(table, root, merges));
+  Workspace quiet = workspace;  // Its files are only sorted, and not kept.
+  quiet.note = [](const std::string&) {};
+  Weaver weaver(table, root, sorts.listed, options.rewrite, quiet);
   const uint64_t largest = std::ranges::max_element(merges, {}, &Merge::bytes)->bytes;
   const size_t at_once =
       FilesAtOnce(merges.size(), largest * (order.keys.empty() ? 1 : 2), workspace.jobs);
@@ -168,8 +199,17 @@ Status RunMerges(Table& table, const format::Root& root, std::vector<Merge>& mer
   std::atomic<uint64_t> done_bytes = 0;
   return ParallelFor(merges.size(), at_once, [&](size_t i) -> Status {
     Merge& merge = merges[i];
-    Result<FileEntry> output =
-        RunMerge(table, root, merge, order, editor, remover, workspace.jobs / at_once, workspace);
+    const size_t sort = std::ranges::find(sorts.places, i) - sorts.places.begin();
+    RowNumbers known;
+    if (sort < sorts.places.size() && sorts.rows[sort].has_moves()) {
+      known = [&](const auto& sink) -> Status {
+        LACUNA_ASSIGN(merge.landings, SortWithMoves(weaver, root, sorts.listed, sorts.inputs[sort],
+                                                    sorts.rows[sort], order, workspace, sink));
+        return {};
+      };
+    }
+    Result<FileEntry> output = RunMerge(table, root, merge, order, editor, remover,
+                                        workspace.jobs / at_once, workspace, known);
     if (!output.ok()) {
       return WithContext(
           std::format("merging {} to {}", merge.inputs.front().name, merge.inputs.back().name),
@@ -247,12 +287,29 @@ Result<std::vector<Merge>> MergesThatStillApply(Table& table, const format::Root
   return valid;
 }
 
+// Takes out the merges among whose rows other moved ones stand by now.
+Result<Sorts> KeepSameMoves(Table& table, const format::Root& head, std::vector<Merge>& merges) {
+  while (true) {
+    LACUNA_ASSIGN(Sorts sorts, FindSorts(table, head, merges));
+    std::vector<Digest> shapes(merges.size());
+    for (size_t i = 0; i < sorts.places.size(); ++i)
+      shapes[sorts.places[i]] = ShapeOf(sorts.rows[i], sorts.inputs[i]);
+    std::vector<Merge> kept;
+    for (size_t i = 0; i < shapes.size(); ++i) {
+      if (shapes[i] == merges[i].landings.shape) kept.push_back(std::move(merges[i]));
+    }
+    merges = std::move(kept);
+    if (merges.size() == shapes.size()) return sorts;
+  }
+}
+
 Result<std::optional<Draft>> DraftMerges(Table& table, const Snapshot& read,
                                          const std::optional<Snapshot>& head,
                                          std::span<const Merge> merges, Compacted& counts) {
   Draft draft = DraftAfter(table, head);
-  LACUNA_ASSIGN(const auto valid,
+  LACUNA_ASSIGN(auto valid,
                 MergesThatStillApply(table, read.root, head ? head->root : draft.root, merges));
+  LACUNA_ASSIGN(const Sorts sorts, KeepSameMoves(table, draft.root, valid));
   if (valid.empty()) {
     return Fail(Code::kConflict, Reason::kTableChanged,
                 "other commits changed the files that were being merged, so nothing was "
@@ -276,6 +333,12 @@ Result<std::optional<Draft>> DraftMerges(Table& table, const Snapshot& read,
   draft.root.files_removed = counts.inputs;
   draft.root.tree = std::move(edited.tree);
   draft.pages = std::move(edited.pages);
+  if (sorts.places.empty()) return draft;
+  std::vector<Landings> landings;
+  landings.reserve(sorts.places.size());
+  for (const size_t place : sorts.places) landings.push_back(std::move(valid[place].landings));
+  LACUNA_TRY(format::StoreMoves(MovesAfterSorts(sorts.listed, sorts.inputs, sorts.rows, landings),
+                                draft.root.tree, draft.pages));
   return draft;
 }
 
@@ -297,7 +360,7 @@ Result<Compacted> Compact(Table& table, const Snapshot& snapshot, std::span<cons
     result.bytes += merge.bytes;
   }
   if (merges.empty() || options.dry_run) return result;
-  LACUNA_TRY(RunMerges(table, snapshot.root, merges, result.bytes, options.order, workspace));
+  LACUNA_TRY(RunMerges(table, snapshot.root, merges, result.bytes, options, workspace));
   bool lost_to_live_merges = false;
   const Result<Outcome> outcome =
       Commit(table, NewCommitId(), [&](const std::optional<Snapshot>& head) {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/result.h"
+#include "publish/export.h"
 #include "publish/head/commit.h"
 #include "publish/merge/compaction_plan.h"
 #include "publish/rows/row_editor.h"
@@ -27,6 +28,7 @@ struct CompactOptions {
   // those on which its inputs differ.
   std::vector<std::string> dropped_keys;
   bool dry_run = false;  // only count
+  Rewriter rewrite;      // for a sort of corrected rows whose files have other schemas
 };
 
 // Merges some of `files`, which are files of `snapshot` in its order. A merge is committed only if

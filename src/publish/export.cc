@@ -183,7 +183,7 @@ class Exporter {
     const std::vector<std::string> paths = ExportPaths(files_, keep_folders_);
     if (const auto note = keep_folders_ ? NoteOnFolders(root_, files_, paths) : std::nullopt)
       workspace_.note(*note);
-    LACUNA_TRY(live_.Prepare());
+    LACUNA_TRY(live_.Prepare(root_, keep_folders_, rewrite_));
     LACUNA_ASSIGN(const std::vector<bool> copied, ChooseCopies());
     LACUNA_ASSIGN(const Ancestry ancestry, Ancestry::Load(root_, table_, files_));
     uint64_t total_bytes = 0;
@@ -220,7 +220,7 @@ class Exporter {
     LACUNA_TRY(ParallelFor(files_.size(), workspace_.jobs, [&](size_t i) -> Status {
       LACUNA_ASSIGN(const format::FooterPtr live, live_.FooterOf(i));
       const format::Footer& footer = *live;
-      const std::vector<format::ExportColumn> columns = ColumnsOf(files_[i], &footer);
+      const std::vector<format::ExportColumn> columns = ColumnsOf(live_.EntryOf(i), &footer);
       metadata_.Survey(footer, columns);
       if (!AreTheFilesOwn(columns, footer) || MayHaveFarInt96(footer)) return {};
       LACUNA_ASSIGN(const bool is_wide, HasWideDifferences(live, i));
@@ -259,19 +259,29 @@ class Exporter {
     return Sha256(TypesForOthers(whole.substr(whole.size() - 8 - length, length)).value_or(""));
   }
 
+  Result<Provenance> AncestorsOf(size_t index, const format::Footer& footer,
+                                 const Ancestry& ancestry) {
+    const std::vector<FileEntry> sources = live_.SourcesOf(index);
+    Provenance own = ancestry.Of(files_[index], footer);
+    if (sources.empty()) return own;
+    LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers(sources));
+    Provenance all = ancestry.OfWoven(sources, footers);
+    all.insert(all.begin(), own.front());
+    return all;
+  }
+
   Status Write(size_t index, const std::string& name, bool as_it_is, const Ancestry& ancestry) {
-    const FileEntry& file = files_[index];
     LACUNA_ASSIGN(const format::FooterPtr live, live_.FooterOf(index));
     const format::Footer& footer = *live;
     const Path path = folder_ / name;
     LACUNA_ASSIGN(std::unique_ptr<File> copy, Create(path));
     LACUNA_TRY(live_.Copy(index, live, *copy));
     LACUNA_TRY(live_.Release(index));
-    const Provenance provenance = ancestry.Of(file, footer);
+    LACUNA_ASSIGN(const Provenance provenance, AncestorsOf(index, footer, ancestry));
     if (!as_it_is) {
       LACUNA_TRY(PosixFileSystem().Remove(path));
       LACUNA_ASSIGN(const format::ByteSource input, format::ByteSource::Of(*copy));
-      const std::vector<format::ExportColumn> columns = ColumnsOf(file, &footer);
+      const std::vector<format::ExportColumn> columns = ColumnsOf(live_.EntryOf(index), &footer);
       LACUNA_TRY(rewrite_(&input, columns, path, EncodeProvenance(provenance)));
       return metadata_.Carry(&footer, columns, path);
     }

@@ -36,7 +36,7 @@ Json JsonOf(const Loss& loss) {
           {"files", loss.files},
           {"files_without_names", loss.damage.NamelessFiles()},
           {"root_lost", !loss.damage.root},
-          {"pages", loss.damage.gaps.size() + loss.damage.lost_name_pages},
+          {"pages", loss.damage.lost_pages()},
           {"silent_origins", loss.damage.silent}};
 }
 
@@ -50,7 +50,7 @@ std::string AdviceOn(const Loss& loss) {
   } else {
     advice = std::format("{} has lost {} and {}", name,
                          Count(loss.files.size() + damage.NamelessFiles(), "file"),
-                         Count(damage.gaps.size() + damage.lost_name_pages, "page"));
+                         Count(damage.lost_pages(), "page"));
   }
   if (damage.NamelessFiles() > 0) {
     advice += std::format(", and with them the names of {} of those files", damage.NamelessFiles());
@@ -60,7 +60,7 @@ std::string AdviceOn(const Loss& loss) {
         fmt::format(", unless they are on {}. Start those origins, or `lacuna cluster forget` them",
                     fmt::join(damage.silent, ", "));
   }
-  const bool has_names = damage.root && damage.NamelessFiles() == 0;
+  const bool has_names = damage.root && damage.NamelessFiles() == 0 && damage.lost_move_pages == 0;
   return advice + ". To mend it, restore a backup or publish " +
          (has_names ? "the originals again" : "the whole table with --replace-all");
 }

@@ -188,6 +188,7 @@ Status RunExport(PublisherSession& session, const ExportArguments& arguments) {
 
 void AddCompact(CLI::App& app) {
   auto arguments = std::make_shared<CompactArguments>();
+  arguments->options.rewrite = query::RewriteFile;
   CLI::App& command = AddTableCommand(
       app, "compact", "Merge small files, so that hosts keep the chunks they hold; print the token",
       "lacuna compact ticks\n"

@@ -46,9 +46,10 @@ void SetApartByBounds(const VersionChanges& sides, Balance& doubtful, Balance& c
   doubtful = {};
 }
 
-void DoubtEarlierFiles(std::vector<FileRows>& doubtful, std::vector<FileRows>& certain) {
+void DoubtEarlierFiles(std::vector<FileRows>& doubtful, std::vector<FileRows>& certain, bool all) {
   if (doubtful.empty()) return;
-  const uint64_t last = std::ranges::max_element(doubtful, {}, &FileRows::position)->position;
+  const uint64_t last =
+      all ? UINT64_MAX : std::ranges::max_element(doubtful, {}, &FileRows::position)->position;
   const auto earlier = std::ranges::stable_partition(
       certain, [&](const FileRows& some) { return some.position > last; });
   std::ranges::move(earlier, std::back_inserter(doubtful));
@@ -138,7 +139,9 @@ Result<VersionChanges> FindChanges(const Root& earlier, const Root& later, Table
   LACUNA_ASSIGN(Balance doubtful, matched.read_shared_files_alike
                                       ? CompareTrees(earlier.tree, later.tree, history)
                                       : AllRowsOf(earlier, later, history));
-  if (changes.went.columns == later.columns) {
+  // Only the later version's own files tell where corrected rows stand, and that may be anywhere.
+  const bool places_rows = in_order && later.tree.moves && later.tree.moves != earlier.tree.moves;
+  if (changes.went.columns == later.columns && !places_rows) {
     LACUNA_TRY((in_order ? UndoMergesInOrder : UndoMerges)(earlier, later, history, doubtful));
   }
   Balance certain;
@@ -147,7 +150,7 @@ Result<VersionChanges> FindChanges(const Root& earlier, const Root& later, Table
   LACUNA_ASSIGN(const auto came, ListRowGroups(doubtful.came, later.columns, history));
   Cancel(went, came, doubtful);
   SetApartByBounds(changes, doubtful, certain);
-  if (in_order) DoubtEarlierFiles(doubtful.came, certain.came);
+  if (in_order) DoubtEarlierFiles(doubtful.came, certain.came, places_rows);
   changes.went.certain = ToEntries(std::move(certain.went));
   changes.came.certain = ToEntries(std::move(certain.came));
   changes.went.doubtful = ToEntries(std::move(doubtful.went));

@@ -11,11 +11,13 @@
 namespace lacuna::format {
 namespace {
 
-constexpr Magic kMagic{"LCPG", 2, "page"};
+constexpr Magic kMagic{"LCPG", 3, "page"};
 constexpr uint8_t kFormatWithMarks = 2;
+constexpr uint8_t kFormatWithMoves = 3;
 
 // The lowest that can say it all.
 uint8_t FormatOf(const Page& page) {
+  if (page.kind() == Page::Kind::kMoves) return kFormatWithMoves;
   const auto below = [](const Page::Child& child) { return child.summary.marked_rows > 0; };
   const auto here = [](const Page::File& file) { return !file.entry.marks.empty(); };
   const bool marked =
@@ -108,13 +110,15 @@ Result<PagePtr> Page::Decode(std::string bytes, const Digest& id) {
   ByteReader in(page->bytes_);
   LACUNA_ASSIGN(const uint8_t format, kMagic.Read(in));
   const uint8_t kind = in.U8();
-  if (kind > static_cast<uint8_t>(Kind::kNames)) return kMagic.Malformed();
+  if (kind > static_cast<uint8_t>(Kind::kMoves)) return kMagic.Malformed();
   page->kind_ = static_cast<Kind>(kind);
   page->level_ = in.U8();
   if (page->level_ > 0) {
     ReadItems(in, format, page->children_);
   } else if (page->kind_ == Kind::kFiles) {
     ReadItems(in, format, page->files_);
+  } else if (page->kind_ == Kind::kMoves) {
+    page->moves_ = in.String();
   } else {
     ReadItems(in, format, page->names_);
   }
@@ -144,6 +148,13 @@ PagePtr Page::Make(std::vector<Name> names) {
   return Finish(std::move(page));
 }
 
+PagePtr Page::OfMoves(std::string encoded) {
+  Page page;
+  page.kind_ = Kind::kMoves;
+  page.moves_ = std::move(encoded);
+  return Finish(std::move(page));
+}
+
 PagePtr Page::Finish(Page page) {
   ByteWriter out;
   const uint8_t format = FormatOf(page);
@@ -154,6 +165,8 @@ PagePtr Page::Finish(Page page) {
     WriteItems(page.children_, format, out);
   } else if (page.kind_ == Kind::kFiles) {
     WriteItems(page.files_, format, out);
+  } else if (page.kind_ == Kind::kMoves) {
+    out.String(page.moves_);
   } else {
     WriteItems(page.names_, format, out);
   }

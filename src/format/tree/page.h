@@ -24,13 +24,13 @@ using PagePtr = std::shared_ptr<const Page>;
 // reads them.
 class Page {
  public:
-  enum class Kind : uint8_t { kFiles = 0, kNames = 1 };
+  enum class Kind : uint8_t { kFiles = 0, kNames = 1, kMoves = 2 };
 
   // A page of the level below, which holds the keys from `first_key` up to the next child's.
   struct Child {
     std::string first_key;
     Digest page;
-    Summary summary;  // empty in the name index
+    Summary summary;  // empty outside the tree of files
   };
   struct File {
     uint64_t position = 0;  // files are ordered by position, then name
@@ -54,17 +54,19 @@ class Page {
   static PagePtr Make(Kind kind, uint8_t level, std::vector<Child> children);
   static PagePtr Make(std::vector<File> files);
   static PagePtr Make(std::vector<Name> names);
+  static PagePtr OfMoves(std::string encoded);
 
   const Digest& id() const { return id_; }
   const std::string& bytes() const { return bytes_; }
   size_t memory_bytes() const;
 
   Kind kind() const { return kind_; }
-  // A leaf, at level 0, has files or names. Other pages have children.
+  // A leaf, at level 0, has files, names or moves. Other pages have children.
   uint8_t level() const { return level_; }
   const std::vector<Child>& children() const { return children_; }
   const std::vector<File>& files() const { return files_; }
   const std::vector<Name>& names() const { return names_; }
+  const std::string& moves() const { return moves_; }  // see moves/move_pages.h
 
  private:
   static Result<PagePtr> Decode(std::string bytes, const Digest& id);
@@ -77,6 +79,7 @@ class Page {
   std::vector<Child> children_;
   std::vector<File> files_;
   std::vector<Name> names_;
+  std::string moves_;
 };
 
 // Items are in the byte order of these keys.

@@ -154,4 +154,32 @@ Result<std::vector<std::optional<NamedFile>>> FindFiles(const Tree& tree, PageSo
   return found;
 }
 
+Result<std::vector<LocatedFile>> LocateFiles(const Tree& tree, PageSource& source,
+                                             std::span<const std::string> names) {
+  PageSearch search(source);
+  LACUNA_ASSIGN(const auto records, search.Find<Page::Name>(tree.names, names));
+  std::vector<std::string> keys;
+  for (const Page::Name* record : records) {
+    if (record == nullptr) return BadTree("the name index lacks a file");
+    keys.push_back(FileKey(record->position, record->name));
+  }
+  LACUNA_ASSIGN(const auto files, search.Find<Page::File>(tree.files, keys));
+  std::vector<LocatedFile> located;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (files[i] == nullptr || !tree.files)
+      return BadTree("the name index lists a file that it lacks");
+    uint64_t rows = 0;
+    const Page* page = &search.Loaded(*tree.files);
+    while (page->level() > 0) {
+      const size_t place = ChildFor(page->children(), keys[i]);
+      for (size_t child = 0; child < place; ++child) rows += page->children()[child].summary.rows;
+      page = &search.Loaded(page->children()[place].page);
+    }
+    for (const Page::File& file : std::span(page->files().data(), files[i]))
+      rows += file.entry.live_rows();
+    located.push_back({keys[i], rows, files[i]->entry});
+  }
+  return located;
+}
+
 }  // namespace lacuna::format

@@ -64,4 +64,15 @@ struct NamedFile {
 Result<std::vector<std::optional<NamedFile>>> FindFiles(const Tree& tree, PageSource& source,
                                                         std::span<const std::string> names);
 
+// One of a version's own files, and where it lies among them.
+struct LocatedFile {
+  std::string key;  // by which they are in order
+  uint64_t rows_before = 0;
+  FileEntry entry;
+};
+
+// Each name must be that of such a file.
+Result<std::vector<LocatedFile>> LocateFiles(const Tree& tree, PageSource& source,
+                                             std::span<const std::string> names);
+
 }  // namespace lacuna::format

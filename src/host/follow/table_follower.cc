@@ -8,6 +8,7 @@
 
 #include "format/excerpt.h"
 #include "format/live.h"
+#include "format/moves/move_pages.h"
 #include "format/new_table.h"
 #include "format/tree/tree.h"
 #include "host/follow/pace.h"
@@ -179,6 +180,9 @@ Status TableFollower::Advance(const RootPtr& root) {
     if (root->files_removed > 0 || root->files_added == 0) newest.clear();
     diff = TreeDiff{std::move(newest), {}};
   }
+  // A query that lacks them fetches them itself.
+  if (root->tree.moves != this->root().tree.moves)
+    std::ignore = format::LoadMovePages(root->tree, pages);
   advanced_at_ = Clock::now();
   means_.options.heard_of(root->token(), means_.stop);
   heard_number_ = std::max(heard_number_, root->number);

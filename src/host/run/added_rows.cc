@@ -1,5 +1,7 @@
 #include "host/run/added_rows.h"
 
+#include "format/moves/excerpt_moves.h"
+#include "format/moves/move_pages.h"
 #include "format/new_table.h"
 #include "format/tree/added_files.h"
 #include "format/tree/appended.h"
@@ -70,11 +72,11 @@ Result<AddedRows::RootPtr> AddedRows::Between(const Pinned& earlier, const Pinne
   LACUNA_TRY(heads_.lineage().CheckDescends(later, earlier, stop_));
   HostsHistory history(heads_, stop_, later.token.table, reader);
   const auto parent_of = [&](const format::Root& child) { return history.ParentOf(child); };
+  const bool appended = format::OnlyAppendedSince(*later.root, earlier.token.number);
   LACUNA_ASSIGN(auto files,
-                format::OnlyAppendedSince(*later.root, earlier.token.number)
-                    ? format::FindAppendedFiles(*earlier.root, *later.root, history)
-                    : format::FindAddedFiles(*earlier.root, *later.root, history, parent_of));
-  return MakeUp(*later.root, std::move(files));
+                appended ? format::FindAppendedFiles(*earlier.root, *later.root, history)
+                         : format::FindAddedFiles(*earlier.root, *later.root, history, parent_of));
+  return MakeUp(*later.root, std::move(files), !appended, history);
 }
 
 Result<AddedRows::RootPtr> AddedRows::Changes(const Pinned& earlier, const Pinned& later,
@@ -87,12 +89,12 @@ Result<AddedRows::RootPtr> AddedRows::Changes(const Pinned& earlier, const Pinne
         "the whole table, and ask for changes since that answer's token",
         later.token.table, earlier.token.number, later.token.number);
   }
+  HostsHistory history(heads_, stop_, later.token.table, reader);
   const std::tuple key(earlier.token.root, later.token.root, part.in_order);
   MutexLock lock(mutex_);
   if (!changes_.contains(key)) {
     lock.unlock();
     LACUNA_TRY(heads_.lineage().CheckDescends(later, earlier, stop_));
-    HostsHistory history(heads_, stop_, later.token.table, reader);
     LACUNA_ASSIGN(auto found,
                   format::FindChanges(*earlier.root, *later.root, history, part.in_order));
     lock.lock();
@@ -102,13 +104,18 @@ Result<AddedRows::RootPtr> AddedRows::Changes(const Pinned& earlier, const Pinne
   lock.unlock();
   format::Root root = *later.root;
   root.columns = side.columns;
-  return MakeUp(std::move(root), part.doubtful ? side.doubtful : side.certain);
+  const bool in_order =
+      part.in_order && part.came && !format::OnlyAppendedSince(root, earlier.token.number);
+  return MakeUp(std::move(root), part.doubtful ? side.doubtful : side.certain, in_order, history);
 }
 
 // It has no name index, so a name may come several times.
 Result<AddedRows::RootPtr> AddedRows::MakeUp(format::Root root,
-                                             std::vector<format::FileEntry> files) {
+                                             std::vector<format::FileEntry> files, bool in_order,
+                                             format::PageSource& pages) {
   using File = format::Page::File;
+  LACUNA_ASSIGN(format::Moves::Builder moves,
+                format::MovesAmong(files, in_order ? root.tree : format::Tree(), pages));
   root.tree = {};
   format::Changes<File> items;
   for (format::FileEntry& file : files) {
@@ -122,6 +129,7 @@ Result<AddedRows::RootPtr> AddedRows::MakeUp(format::Root root,
     LACUNA_ASSIGN(auto made, format::RewritePages(std::nullopt, items, root.columns, search));
     root.tree.files = made.top;
     root.tree.summary = std::move(made.summary);
+    LACUNA_TRY(format::StoreMoves(std::move(moves), root.tree, made.pages));
     const MutexLock lock(mutex_);
     for (const format::PagePtr& page : made.pages) made_up_.emplace(page->id(), page);
   }

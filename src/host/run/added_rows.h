@@ -47,7 +47,9 @@ class AddedRows {
   Result<std::vector<format::PagePtr>> Pages(std::span<const Digest> ids, const PageLoader& load);
 
  private:
-  Result<RootPtr> MakeUp(format::Root root, std::vector<format::FileEntry> files);
+  // With `in_order`, corrected rows keep their places among the others.
+  Result<RootPtr> MakeUp(format::Root root, std::vector<format::FileEntry> files, bool in_order,
+                         format::PageSource& pages);
 
   Heads& heads_;
   const std::stop_token stop_;

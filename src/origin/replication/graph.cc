@@ -27,6 +27,7 @@ std::shared_ptr<const PageLinks> Parse(std::string bytes) {
     links->level = kRootLevel;
     if (root->tree.files) links->pages.push_back(*root->tree.files);
     if (root->tree.names) links->pages.push_back(*root->tree.names);
+    if (root->tree.moves) links->pages.push_back(*root->tree.moves);
     return links;
   }
   const auto page = format::Page::Parse(std::move(bytes));

@@ -32,7 +32,7 @@ class Arranger {
         removed_(removed),
         edit_(edit) {}
 
-  Status Run(const Arrivals& arrivals, std::vector<FileEntry> entries) {
+  Result<Pieces> Run(const Arrivals& arrivals, std::vector<FileEntry> entries) {
     LACUNA_ASSIGN(const std::vector<Holder> holders, FindHolders(!entries.empty()));
     const std::vector<rules::Published> leaving = ListLeaving(holders);
     LACUNA_ASSIGN(const auto places,
@@ -56,7 +56,7 @@ class Arranger {
       if (const Status status = PutBefore(name, std::move(files)); !status.ok())
         return WithContext("--before " + name, status.error());
     }
-    return {};
+    return std::move(pieces_);
   }
 
  private:
@@ -245,6 +245,7 @@ class Arranger {
     if (!outputs.empty())
       piece.name.insert(piece.name.rfind('.'), std::format("-{}", outputs.size()));
     for (const std::string& name : absorbed) edit_.absorb.emplace(name, piece.name);
+    pieces_[piece.name] = {merged, {without.begin(), without.end()}};
     outputs.push_back(std::move(piece));
     return {};
   }
@@ -261,13 +262,14 @@ class Arranger {
   const Removed& removed_;
   format::TreeEdit& edit_;
   std::map<std::string, std::vector<FileEntry>> arrivals_;  // by the file that they correct
+  Pieces pieces_;
 };
 
 }  // namespace
 
-Status Arrange(Table& table, const format::Root& head, const format::Root& draft,
-               const Change& change, const Removed& removed, const Arrivals& arrivals,
-               std::vector<FileEntry> entries, format::TreeEdit& edit) {
+Result<Pieces> Arrange(Table& table, const format::Root& head, const format::Root& draft,
+                       const Change& change, const Removed& removed, const Arrivals& arrivals,
+                       std::vector<FileEntry> entries, format::TreeEdit& edit) {
   return Arranger(table, head, draft, change, removed, edit).Run(arrivals, std::move(entries));
 }
 

@@ -1,6 +1,8 @@
 // Putting a change's files into the table's order, and cutting merged files around them.
 #pragma once
 
+#include <map>
+#include <string>
 #include <vector>
 
 #include "base/result.h"
@@ -11,10 +13,13 @@
 
 namespace lacuna::publish {
 
+// By the name of each file that was cut from a merged one: that one, and the parts that it lacks.
+using Pieces = std::map<std::string, Removed::Split>;
+
 // Adds the removals and `entries` to `edit`, which has the updates and the published ids. `head` is
 // the version that is edited, and `draft` has the next one's number and columns.
-Status Arrange(Table& table, const format::Root& head, const format::Root& draft,
-               const Change& change, const Removed& removed, const Arrivals& arrivals,
-               std::vector<format::FileEntry> entries, format::TreeEdit& edit);
+Result<Pieces> Arrange(Table& table, const format::Root& head, const format::Root& draft,
+                       const Change& change, const Removed& removed, const Arrivals& arrivals,
+                       std::vector<format::FileEntry> entries, format::TreeEdit& edit);
 
 }  // namespace lacuna::publish

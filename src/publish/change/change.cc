@@ -15,6 +15,7 @@
 #include "publish/change/already_done.h"
 #include "publish/change/arrangement.h"
 #include "publish/change/basis.h"
+#include "publish/change/carried_moves.h"
 #include "publish/change/column_changes.h"
 #include "publish/change/folders_above.h"
 #include "publish/change/marking.h"
@@ -264,10 +265,14 @@ Result<std::optional<Draft>> Complete(Table& table, const std::optional<Snapshot
   LACUNA_ASSIGN(format::TreeEdit edit, BeginEdit(table, before, change, root.number, arrivals));
   for (const auto& [name, file] : removed.thinned) edit.notes.insert(rules::NoteOnCut(name));
   staying.Update(root, first_new_id, removed, edit);
-  LACUNA_TRY(Arrange(table, before, root, change, removed, arrivals, std::move(entries), edit));
+  LACUNA_ASSIGN(const Pieces pieces,
+                Arrange(table, before, root, change, removed, arrivals, std::move(entries), edit));
+  LACUNA_TRY(NoteKeys(table, before.tree, root.number, change, arrivals, edit));
   LACUNA_ASSIGN(format::EditedTree edited, format::EditTree(root.tree, root.columns, edit, table));
   root.tree = std::move(edited.tree);
   draft.pages = std::move(edited.pages);
+  LACUNA_TRY(
+      CarryMoves(table, change, {before.tree, removed, arrivals, pieces, edit}, workspace, draft));
   if (head && !change.replace_all && edit.replace.empty() && edit.update.empty())
     format::MarkOnlyAppended(root, before);
   return draft;

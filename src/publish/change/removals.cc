@@ -138,6 +138,7 @@ Result<Removed> DeleteRows(Table& table, const format::Root& root, const Change&
   if (change.upserts()) {
     LACUNA_ASSIGN(removed.corrected, FindCorrected(table, root.tree, change, deletion, workspace));
   }
+  removed.chosen = std::move(deletion.matching_files);
   for (format::FileEntry& file : deletion.updated) removed.thinned[file.name] = std::move(file);
   for (const std::vector<std::string>* names :
        {&removed.whole, &removed.emptied_parts, &removed.forgotten}) {

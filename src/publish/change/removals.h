@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "format/tree/added_files.h"
 #include "publish/change/change.h"
+#include "publish/deletion/row_choice.h"
 
 namespace lacuna::publish {
 
@@ -29,6 +30,7 @@ struct Removed {
   std::vector<std::string> emptied_parts;
   std::vector<std::string> forgotten;  // parts that had no rows, of files that lose none
   uint64_t rows = 0;
+  std::map<std::string, Chosen> chosen;  // by name, with just the rows that each file loses
   std::vector<std::set<rules::Published>> corrected;  // see Change
 };
 

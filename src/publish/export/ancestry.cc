@@ -150,7 +150,8 @@ bool Ancestry::LinkUnlisted(const std::vector<rules::Published>& exported) {
   return linked > 0;
 }
 
-Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& footer) const {
+Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& footer,
+                        bool has_other_rows) const {
   const rules::Place own_place = rules::Place::Of(file.partition);
   Provenance found;
   std::set<rules::Published> seen;
@@ -186,12 +187,12 @@ Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& foo
     return known != descents_.end() && known->second.is_cut;
   };
   // Its sources then don't tell which rows it has. Earlier releases left no note of a deletion.
-  const bool lost_rows = !file.marks.empty() || is_cut(published) ||
+  const bool lost_rows = has_other_rows || !file.marks.empty() || is_cut(published) ||
                          (stored != published && FindKeyValue(footer, kOrderKey).empty()) ||
                          std::ranges::any_of(parts, [&](const Ancestor& part) {
                            return is_cut({part.name, part.id});
                          });
-  add(stored, Ancestor::Role::kWhole, "", false);
+  if (!has_other_rows) add(stored, Ancestor::Role::kWhole, "", false);
   add(published, lost_rows ? Ancestor::Role::kEarlier : Ancestor::Role::kWhole, "", lost_rows);
   for (const Ancestor& part : parts)
     add({part.name, part.id}, lost_rows ? Ancestor::Role::kEarlier : part.role, "", lost_rows);
@@ -211,6 +212,19 @@ Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& foo
     }
   }
   AddShares(file.name, found);
+  return found;
+}
+
+Provenance Ancestry::OfWoven(std::span<const format::FileEntry> files,
+                             std::span<const format::FooterPtr> footers) const {
+  Provenance found;
+  std::set<rules::Published> seen;
+  for (size_t i = 0; i < files.size(); ++i) {
+    for (Ancestor& ancestor : Of(files[i], *footers[i], /*has_other_rows=*/true)) {
+      if (i > 0) ancestor.share = {};
+      if (seen.insert({ancestor.name, ancestor.id}).second) found.push_back(std::move(ancestor));
+    }
+  }
   return found;
 }
 

@@ -24,7 +24,12 @@ class Ancestry {
 
   // For one of those. The first is that file, as it is stored. Every export of a version gives the
   // same, unless it lacks a file that was written by the same wide rewrite.
-  Provenance Of(const format::FileEntry& file, const format::Footer& footer) const;
+  Provenance Of(const format::FileEntry& file, const format::Footer& footer,
+                bool has_other_rows = false) const;
+  // For one that has given rows to others or taken some: it is the first of these, and has rows of
+  // the rest.
+  Provenance OfWoven(std::span<const format::FileEntry> files,
+                     std::span<const format::FooterPtr> footers) const;
 
  private:
   struct Family {

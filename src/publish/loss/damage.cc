@@ -116,6 +116,10 @@ Result<Damage> SurveyPages(Table& table, const net::Version& version) {
     LACUNA_ASSIGN(const auto lost, Walk(table, {.page = *tree.names}, damage));
     damage.lost_name_pages = lost.size();
   }
+  if (tree.moves) {
+    LACUNA_ASSIGN(const auto lost, Walk(table, {.page = *tree.moves}, damage));
+    damage.lost_move_pages = lost.size();
+  }
   if (tree.files) {
     LACUNA_ASSIGN(const auto lost, Walk(table, {"", *tree.files, tree.summary}, damage));
     LACUNA_ASSIGN(damage.gaps, GapsOf(lost, damage));

@@ -27,9 +27,11 @@ struct Damage {
   std::vector<format::Page::Name> names;  // Likewise.
   std::vector<Gap> gaps;
   size_t lost_name_pages = 0;
+  size_t lost_move_pages = 0;
   std::set<std::string> silent;  // The origins that did not answer.
 
-  bool has_lost_pages() const { return !root || !gaps.empty() || lost_name_pages > 0; }
+  size_t lost_pages() const { return gaps.size() + lost_name_pages + lost_move_pages; }
+  bool has_lost_pages() const { return !root || lost_pages() > 0; }
   // Those in the gaps that the name index no longer knows either.
   uint64_t NamelessFiles() const;
 };

@@ -85,6 +85,7 @@ Status CheckMendable(Table& table, const net::Version& head, const Damage& damag
   if (const uint64_t nameless = damage.NamelessFiles(); nameless > 0) {
     return only_replacing(std::format("every record of {}", Count(nameless, "file")));
   }
+  if (damage.lost_move_pages > 0) return only_replacing("its record of where corrected rows stand");
   if (damage.lost_name_pages == 0) return {};
   LACUNA_ASSIGN(const bool has_only_grown, HasOnlyGrown(table, head));
   if (has_only_grown) return {};

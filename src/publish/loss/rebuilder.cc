@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "format/moves/move_pages.h"
+#include "format/moves/succession.h"
 #include "format/tree/notes.h"
 #include "mend/reencode.h"
 #include "publish/input/provenance.h"
@@ -185,11 +187,32 @@ Status Rebuilder::MakeTrees(Draft& draft) const {
   return {};
 }
 
+Status Rebuilder::CarryMoves(Draft& draft) const {
+  std::map<std::string, std::pair<uint64_t, bool>> pieces;  // their rows, and whether those leave
+  for (const Page::File& file : damage_.files)
+    pieces[KeyOf(file)] = {file.entry.live_rows(), false};
+  for (const Damage::Gap& gap : damage_.gaps) {
+    const Page::Name& one = gap.files.front();
+    pieces[format::FileKey(one.position, one.name)] = {gap.summary.rows,
+                                                       given_up_.contains(one.name)};
+  }
+  std::vector<format::Succession> ended;
+  uint64_t index = 0;
+  for (const auto& [key, piece] : pieces) {
+    if (piece.second) ended.push_back({{index, piece.first}});
+    index += piece.first;
+  }
+  LACUNA_ASSIGN(const format::Moves moves, format::LoadMoves(root_.tree, table_));
+  return format::StoreMoves(format::MovesAfter(moves, index, ended, {}), draft.root.tree,
+                            draft.pages);
+}
+
 Result<Draft> Rebuilder::DraftOn(const Snapshot& head) const {
   Draft draft = DraftAfter(table_, head);
   draft.root.operation = given_up_.empty() ? kMendOperation : "remove";
   draft.root.files_removed = given_up_.size();
   LACUNA_TRY(MakeTrees(draft));
+  LACUNA_TRY(CarryMoves(draft));
   return draft;
 }
 

@@ -37,6 +37,7 @@ class Rebuilder {
   Status CompleteNames();
   Status CompleteNotes();
   Status MakeTrees(Draft& draft) const;
+  Status CarryMoves(Draft& draft) const;
 
   Table& table_;
   const format::Root& root_;

@@ -47,6 +47,7 @@ class RowRemover {
       : table_(table), workspace_(workspace), editor_(workspace) {}
 
   void StartWriting() { writing_ = true; }
+  bool is_writing() const { return writing_; }
   // Results are kept, since a commit may be drafted many times. Erasing takes all of a file's
   // marked rows with it, and does so even if only such rows are chosen. Rows that are marked after
   // a file was written again stay marked in its copy.

@@ -8,7 +8,7 @@
 #include "base/temporary.h"
 #include "format/writers.h"
 #include "mend/metadata.h"
-#include "publish/merge/export_metadata.h"
+#include "publish/merge/file_spool.h"
 #include "publish/merge/merge_files.h"
 #include "publish/rows/join_rows.h"
 
@@ -23,32 +23,6 @@ using format::SealedFile;
 std::span<const format::FileColumn> OwnColumns(const Footer& footer) {
   return std::span(footer.columns()).first(footer.columns().size() - (IsMixed(footer) ? 1 : 0));
 }
-
-format::ByteSource PartOf(const File& file, uint64_t start, uint64_t size) {
-  return {size, [&file, start](uint64_t offset, std::span<char> buffer) {
-            return file.Read(start + offset, buffer);
-          }};
-}
-
-// Copies of files, one after another in a single temporary file. Thread-safe.
-class Spool {
- public:
-  explicit Spool(std::unique_ptr<File> file) : file_(std::move(file)) {}
-
-  Result<format::ByteSource> Add(const Path& path) {
-    LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(path, OpenMode::kRead));
-    LACUNA_ASSIGN(const format::ByteSource bytes, format::ByteSource::Of(*file));
-    const uint64_t start = size_.fetch_add(bytes.size);
-    LACUNA_TRY(bytes.Stream(bytes.size, [&, at = start](std::string_view piece) mutable {
-      return file_->Write(std::exchange(at, at + piece.size()), piece);
-    }));
-    return PartOf(*file_, start, bytes.size);
-  }
-
- private:
-  const std::unique_ptr<File> file_;
-  std::atomic<uint64_t> size_ = 0;
-};
 
 struct Parts {
   std::vector<Part> list;
@@ -80,20 +54,6 @@ Result<Parts> NumberParts(std::span<const FileEntry> files, std::span<const Seal
     first += count;
   }
   return all;
-}
-
-// Equal for files whose columns are stored alike, and mean the same to the table.
-Digest KindOf(const FileEntry& file, const Footer& footer, const format::Root& root) {
-  ByteWriter out;
-  for (uint32_t place = 0; place < OwnColumns(footer).size(); ++place) {
-    out.String(footer.columns()[place].name);
-    out.String(footer.columns()[place].type);
-    for (const std::string_view element : footer.column_schema_thrift(place)) out.String(element);
-  }
-  out.String(FindKeyValue(footer, "geo"));
-  for (const format::Column& column : root.columns)
-    out.Varint(format::SupplyingColumn(file, footer, column).value_or(UINT32_MAX));
-  return Sha256(out.view());
 }
 
 // The version's columns as a file that was written in version `written_at` would store them.
@@ -132,7 +92,7 @@ bool SuppliesTheSame(const format::Root& root, const FileEntry& file, const Foot
 
 // Replaces each copy with one that has the version's columns, unless they are all alike.
 Status MakeAlike(const format::Root& root, std::span<const FileEntry> files,
-                 std::span<SealedFile> copies, const Rewriter& rewrite, Spool& spool,
+                 std::span<SealedFile> copies, const Rewriter& rewrite, FileSpool& spool,
                  const Workspace& workspace) {
   const FileEntry& newest = *std::ranges::max_element(files, {}, &FileEntry::written_at);
   std::set<Digest> kinds;
@@ -152,19 +112,11 @@ Status MakeAlike(const format::Root& root, std::span<const FileEntry> files,
     metadata.Survey(*copies[i].footer, columns.back());
   }
   return ParallelFor(files.size(), workspace.jobs, [&](size_t i) -> Status {
-    const Path path =
-        std::filesystem::absolute(workspace.temp_dir) / ("lacuna-" + HexEncode(RandomBytes(16)));
-    const Result<format::ByteSource> bytes = [&]() -> Result<format::ByteSource> {
-      LACUNA_TRY(rewrite(&copies[i].bytes, columns[i], path, ""));
-      LACUNA_TRY(metadata.Carry(copies[i].footer.get(), columns[i], path));
-      return spool.Add(path);
-    }();
-    std::ignore = PosixFileSystem().Remove(path);
-    LACUNA_TRY(bytes);
-    LACUNA_ASSIGN(const format::FileFacts facts, workspace.inspect(*bytes, 1, {}));
-    LACUNA_ASSIGN(FooterPtr footer, format::Seal(*bytes, facts));
-    if (!SuppliesTheSame(root, files[i], *copies[i].footer, newest, *footer)) return Mismatch();
-    copies[i] = {*bytes, std::move(footer)};
+    LACUNA_ASSIGN(SealedFile copy,
+                  spool.Rewrite(copies[i], columns[i], rewrite, metadata, workspace));
+    if (!SuppliesTheSame(root, files[i], *copies[i].footer, newest, *copy.footer))
+      return Mismatch();
+    copies[i] = std::move(copy);
     return {};
   });
 }
@@ -217,6 +169,19 @@ Status CheckSameRows(std::span<const SealedFile> inputs, const SealedFile& outpu
 
 }  // namespace
 
+Digest KindOf(const FileEntry& file, const Footer& footer, const format::Root& root) {
+  ByteWriter out;
+  for (uint32_t place = 0; place < OwnColumns(footer).size(); ++place) {
+    out.String(footer.columns()[place].name);
+    out.String(footer.columns()[place].type);
+    for (const std::string_view element : footer.column_schema_thrift(place)) out.String(element);
+  }
+  out.String(FindKeyValue(footer, "geo"));
+  for (const format::Column& column : root.columns)
+    out.Varint(format::SupplyingColumn(file, footer, column).value_or(UINT32_MAX));
+  return Sha256(out.view());
+}
+
 Result<EditedFile> JoinFiles(Table& table, const format::Root& root,
                              std::span<const FileEntry> files, std::span<const FooterPtr> footers,
                              const Rewriter& rewrite, const Workspace& workspace) {
@@ -225,9 +190,9 @@ Result<EditedFile> JoinFiles(Table& table, const format::Root& root,
   return JoinCopies(root, files, CopiesIn(*spool, footers), rewrite, workspace);
 }
 
-Status FetchCopies(Table& table, std::span<const FooterPtr> footers, File& spool) {
+Status FetchCopies(Table& table, std::span<const FooterPtr> footers, File& spool, uint64_t start) {
   std::vector<uint64_t> starts;
-  for (uint64_t start = 0; const FooterPtr& footer : footers) {
+  for (const FooterPtr& footer : footers) {
     LACUNA_TRY(spool.Write(start, format::kParquetMagic));
     LACUNA_TRY(spool.Write(start + footer->footer_offset(), footer->bytes()));
     starts.push_back(std::exchange(start, start + footer->file_size()));
@@ -253,10 +218,9 @@ Result<EditedFile> JoinCopies(const format::Root& root, std::span<const FileEntr
     return Fail(Code::kInvalid, Reason::kReservedColumn, "a merge needs the name '{}' for itself",
                 kPartColumn);
   }
-  LACUNA_ASSIGN(auto spool_file, OpenTemporary(workspace.temp_dir));
-  Spool spool(std::move(spool_file));
+  LACUNA_ASSIGN(const auto spool, FileSpool::Open(workspace.temp_dir));
   LACUNA_ASSIGN(const Parts parts, NumberParts(files, copies));
-  LACUNA_TRY(MakeAlike(root, files, copies, rewrite, spool, workspace));
+  LACUNA_TRY(MakeAlike(root, files, copies, rewrite, *spool, workspace));
 
   EditedFile joined;
   LACUNA_ASSIGN(joined.file, OpenTemporary(workspace.temp_dir));

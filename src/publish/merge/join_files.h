@@ -12,6 +12,10 @@
 
 namespace lacuna::publish {
 
+// Equal for files whose columns are stored alike, and mean the same to the table.
+Digest KindOf(const format::FileEntry& file, const format::Footer& footer,
+              const format::Root& root);
+
 // `files` are of `root`, have the same folder values, and some rows between them. Each entry's id
 // is the one that it was published under. Marked rows stay. If their schemas differ, `rewrite`
 // first gives them all the version's columns. The output knows which part each row came from. The
@@ -22,8 +26,9 @@ Result<EditedFile> JoinFiles(Table& table, const format::Root& root,
                              const Workspace& workspace);
 
 // Its steps, of which only the first needs the origins, and only the last decodes. The copies lie
-// one after another from the start of `spool`, which must outlive them.
-Status FetchCopies(Table& table, std::span<const format::FooterPtr> footers, File& spool);
+// one after another from `start` in `spool`, which must outlive them.
+Status FetchCopies(Table& table, std::span<const format::FooterPtr> footers, File& spool,
+                   uint64_t start = 0);
 std::vector<format::SealedFile> CopiesIn(const File& spool,
                                          std::span<const format::FooterPtr> footers);
 Result<EditedFile> JoinCopies(const format::Root& root, std::span<const format::FileEntry> files,

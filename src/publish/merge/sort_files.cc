@@ -24,6 +24,22 @@ AddedColumn NumberParts(const format::Footer& merged, std::vector<Part>& parts) 
   return column;
 }
 
+RowOrder AsRowOrder(const RowNumbers& numbers, const format::Footer& merged) {
+  std::vector<uint64_t> starts = {0};
+  for (uint32_t group = 0; group < merged.row_group_count(); ++group)
+    starts.push_back(starts.back() + merged.rows(group));
+  return [&numbers, starts](const auto& sink) {
+    return numbers([&](std::span<const uint64_t> rows) {
+      std::vector<format::RowRef> refs;
+      for (const uint64_t row : rows) {
+        const size_t group = std::ranges::upper_bound(starts, row) - starts.begin() - 1;
+        refs.push_back(format::RefTo(group, row - starts[group]));
+      }
+      return sink(refs);
+    });
+  };
+}
+
 }  // namespace
 
 bool IsNamedAsSorted(const format::FileEntry& file, const SortOrder& order) {
@@ -38,7 +54,8 @@ bool IsSorted(const format::Footer& footer, const SortOrder& order) {
 Result<EditedFile> SortFiles(Table& table, const format::Root& root,
                              std::span<const format::FileEntry> files,
                              std::span<const format::FooterPtr> footers, const SortOrder& order,
-                             RowEditor& editor, size_t threads_max, const Workspace& workspace) {
+                             RowEditor& editor, size_t threads_max, const Workspace& workspace,
+                             const RowNumbers& known) {
   const format::Footer& first = *footers.front();
   const bool mixed = IsMixed(first);
   if (!mixed && first.FindColumn(kPartColumn)) {
@@ -61,7 +78,8 @@ Result<EditedFile> SortFiles(Table& table, const format::Root& root,
   }
   return editor.Sort(merged.sealed, order,
                      format::ColumnsOfFile(root.columns, files.front(), &first),
-                     {{kPartsKey, EncodeParts(parts, PartLayout::kMixed)}}, added);
+                     {{kPartsKey, EncodeParts(parts, PartLayout::kMixed)}}, added,
+                     known ? AsRowOrder(known, *merged.sealed.footer) : RowOrder());
 }
 
 }  // namespace lacuna::publish

@@ -9,6 +9,10 @@
 
 namespace lacuna::publish {
 
+// Gives its sink each row of some files once, numbered through them all. If empty, their order is
+// left to the engine.
+using RowNumbers = std::function<Status(const std::function<Status(std::span<const uint64_t>)>&)>;
+
 // Whether a compaction made the file in that order. It reads only the name.
 bool IsNamedAsSorted(const format::FileEntry& file, const SortOrder& order);
 // Whether all the file's rows are in that order, as far as its footer says.
@@ -19,6 +23,7 @@ bool IsSorted(const format::Footer& footer, const SortOrder& order);
 Result<EditedFile> SortFiles(Table& table, const format::Root& root,
                              std::span<const format::FileEntry> files,
                              std::span<const format::FooterPtr> footers, const SortOrder& order,
-                             RowEditor& editor, size_t threads_max, const Workspace& workspace);
+                             RowEditor& editor, size_t threads_max, const Workspace& workspace,
+                             const RowNumbers& known);
 
 }  // namespace lacuna::publish

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <deque>
+#include <map>
 
 #include "base/parallel.h"
 #include "format/parquet/relocate.h"
@@ -20,6 +21,7 @@ namespace {
 constexpr double kRowGroupRows = 1U << 18U;
 constexpr double kRowGroupBytes = 32U << 20U;
 constexpr double kLargeShare = 0.4;
+constexpr uint64_t kSmallRowGroupRows = 16384;
 
 // A row group of an input.
 struct Source {
@@ -108,14 +110,19 @@ class Inputs {
 
   Result<EncodedChunk> Chunk(std::span<const Source> sources, uint32_t leaf) const {
     if (sources.size() == 1) return Copy(sources.front(), leaf);
+    std::vector<format::RowRef> refs;
+    for (size_t place = 0; place < sources.size(); ++place) {
+      for (uint64_t row = 0; row < sources[place].rows; ++row)
+        refs.push_back(format::RefTo(place, row));
+    }
+    return Gather(sources, refs, leaf);
+  }
+
+  EncodedChunk Gather(std::span<const Source> sources, std::span<const format::RowRef> refs,
+                      uint32_t leaf) const {
     std::vector<LeafRows> groups;
     groups.reserve(sources.size());  // Growing would copy them, away from their texts.
-    std::vector<format::RowRef> refs;
-    for (const Source& source : sources) {
-      for (uint64_t row = 0; row < source.rows; ++row)
-        refs.push_back(format::RefTo(groups.size(), row));
-      groups.push_back(Read(source, static_cast<int>(leaf)));
-    }
+    for (const Source& source : sources) groups.push_back(Read(source, static_cast<int>(leaf)));
     return LeafRows::Gather(groups, refs).Encode();
   }
 
@@ -173,7 +180,88 @@ Status Join(std::span<const format::SealedFile> files, std::span<const PartRun> 
   return builder.Finish(options.key_values);
 }
 
+// One row group of WriteRuns.
+class Picks {
+ public:
+  explicit Picks(std::span<const format::SealedFile> files) : all_(SourcesOf(files)) {
+    for (const Source& source : all_) {
+      const bool goes_on = !ends_.empty() && ends_.back().first == source.input;
+      ends_.emplace_back(source.input, (goes_on ? ends_.back().second : 0) + source.rows);
+    }
+  }
+
+  void Add(size_t input, format::Marks::Run rows) {
+    size_t place = std::ranges::upper_bound(ends_, std::pair(input, rows.first)) - ends_.begin();
+    for (uint64_t row = rows.first; row < rows.end(); ++place) {
+      const auto [used, is_new] = used_.emplace(place, used_.size());
+      if (is_new) sources_.push_back(all_[place]);
+      const uint64_t end = ends_[place].second;
+      for (; row < std::min(end, rows.end()); ++row)
+        refs_.push_back(format::RefTo(used->second, row - (end - all_[place].rows)));
+    }
+  }
+
+  EncodedChunk Chunk(const Inputs& inputs, uint32_t leaf) const {
+    return inputs.Gather(sources_, refs_, leaf);
+  }
+
+  void Clear() {
+    used_.clear();
+    sources_.clear();
+    refs_.clear();
+  }
+
+ private:
+  const std::vector<Source> all_;
+  std::vector<std::pair<size_t, uint64_t>> ends_;  // of each: its input, and the row after it there
+  std::map<size_t, size_t> used_;                  // from a place in all_ to one in sources_
+  std::vector<Source> sources_;
+  std::vector<format::RowRef> refs_;
+};
+
+Status Pick(std::span<const format::SealedFile> files, std::span<const InputRun> runs,
+            const MoveOptions& options, File& out) {
+  uint64_t total = 0;
+  for (const InputRun& run : runs) total += run.rows.count;
+  uint64_t largest = kSmallRowGroupRows;
+  for (const Source& source : SourcesOf(files.first(1))) largest = std::max(largest, source.rows);
+  std::vector<uint64_t> rows((total + largest - 1) / largest);
+  for (size_t group = 0; group < rows.size(); ++group) rows[group] = (total + group) / rows.size();
+
+  const format::Footer& model = *files.front().footer;
+  FileBuilder builder(model, rows, "", out);
+  const Inputs inputs(files);
+  Picks picks(files);
+  uint64_t used = 0;  // of the first run
+  for (size_t group = 0; group < rows.size(); ++group) {
+    picks.Clear();
+    for (uint64_t lacking = rows[group]; lacking > 0;) {
+      const auto [input, run] = runs.front();
+      const uint64_t count = std::min(lacking, run.count - used);
+      picks.Add(input, {run.first + used, count});
+      lacking -= count;
+      used = (used + count) % run.count;
+      if (used == 0) runs = runs.subspan(1);
+    }
+    std::vector<EncodedChunk> chunks(model.leaf_count());
+    LACUNA_TRY(ParallelFor(chunks.size(), options.threads_max, [&](size_t leaf) {
+      return mend::Catch([&] {
+        chunks[leaf] = picks.Chunk(inputs, static_cast<uint32_t>(leaf));
+        return Status();
+      });
+    }));
+    for (size_t leaf = 0; leaf < chunks.size(); ++leaf)
+      LACUNA_TRY(builder.Add(group, leaf, chunks[leaf]));
+  }
+  return builder.Finish(options.key_values);
+}
+
 }  // namespace
+
+Status WriteRuns(std::span<const format::SealedFile> inputs, std::span<const InputRun> runs,
+                 const MoveOptions& options, File& out) {
+  return mend::Catch([&] { return Pick(inputs, runs, options, out); });
+}
 
 Result<std::vector<PartRun>> ReadPartRuns(const format::SealedFile& mixed) {
   std::vector<PartRun> runs;

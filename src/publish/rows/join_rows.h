@@ -27,4 +27,13 @@ Result<std::vector<PartRun>> ReadPartRuns(const format::SealedFile& mixed);
 Status WriteJoined(std::span<const format::SealedFile> inputs, std::span<const PartRun> parts,
                    const MoveOptions& options, File& out);
 
+struct InputRun {
+  size_t input = 0;
+  format::Marks::Run rows;
+};
+
+// Just those rows of inputs that have one Parquet schema, in row groups about like the first's.
+Status WriteRuns(std::span<const format::SealedFile> inputs, std::span<const InputRun> runs,
+                 const MoveOptions& options, File& out);
+
 }  // namespace lacuna::publish

@@ -18,7 +18,7 @@ constexpr uint64_t kBytesPerThread = uint64_t{1} << 20;
 
 Result<EditedFile> RowEditor::Sort(const format::SealedFile& input, const SortOrder& order,
                                    std::vector<format::ExportColumn> columns, KeyValues key_values,
-                                   const AddedColumn& added) {
+                                   const AddedColumn& added, const RowOrder& known) {
   const uint64_t rows = input.footer->rows();
   const uint64_t group_rows = order.row_group_rows != 0
                                   ? order.row_group_rows
@@ -34,7 +34,7 @@ Result<EditedFile> RowEditor::Sort(const format::SealedFile& input, const SortOr
     const auto in_order = [&](const auto& sink) {
       return workspace_.evaluator->Order(input, clause, options.threads_max, sink);
     };
-    return WriteInOrder(input, in_order, group_rows, added, options, out);
+    return WriteInOrder(input, known ? known : in_order, group_rows, added, options, out);
   });
 }
 

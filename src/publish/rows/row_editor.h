@@ -33,10 +33,11 @@ class RowEditor {
   explicit RowEditor(const Workspace& workspace) : workspace_(workspace) {}
 
   using KeyValues = std::map<std::string, std::string>;  // see FileBuilder::Finish
-  // The input has at least one row. `columns` are those that the keys may name.
+  // The input has at least one row. `columns` are those that the keys may name. The engine finds
+  // the order, unless it is `known`.
   Result<EditedFile> Sort(const format::SealedFile& input, const SortOrder& order,
                           std::vector<format::ExportColumn> columns, KeyValues key_values,
-                          const AddedColumn& added = {});
+                          const AddedColumn& added = {}, const RowOrder& known = {});
   Result<EditedFile> LeaveOut(const format::SealedFile& input, const format::RowMarks& marks,
                               KeyValues key_values);
 

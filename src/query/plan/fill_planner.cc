@@ -28,6 +28,7 @@
 #include "query/plan/window_order.h"
 #include "query/reuse/repeatable.h"
 #include "query/reuse/stored_misses.h"
+#include "query/scan/braids.h"
 #include "query/scan/changed_rows.h"
 #include "query/scan/reach.h"
 #include "query/scan/sift.h"

@@ -7,6 +7,7 @@
 #include "duckdb/parser/keyword_helper.hpp"
 #include "format/rows/row_group_size.h"
 #include "format/value_set.h"
+#include "query/scan/braids.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
@@ -98,6 +99,9 @@ double OrderAdvisor::RowsIfSorted(const Candidate& candidate, const ScanFile& fi
 }
 
 void OrderAdvisor::Add(std::span<const RowGroup> row_groups) {
+  std::vector<RowGroup> by_file = Unbraided(row_groups);
+  std::ranges::stable_sort(by_file, {}, &RowGroup::file);
+  row_groups = by_file;
   while (!row_groups.empty()) {
     const std::shared_ptr<const ScanFile> file = row_groups.front().file;
     double rows = 0;

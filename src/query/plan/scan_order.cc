@@ -29,11 +29,15 @@ std::optional<Lineage> LineageOf(duck::LogicalOperator& op) {
   return lineage;
 }
 
+const ScanFile* FileOf(const RowGroup& unit) {
+  return std::ranges::max_element(unit.stored(), {}, &RowGroup::rows)->file.get();
+}
+
 // A file goes after those that begin before it ends, so that it needs none of them early.
 void SortFiles(std::vector<RowGroup>& all, const std::vector<Extent>& extents) {
   std::map<const ScanFile*, Extent> files;
   for (size_t i = 0; i < all.size(); ++i) {
-    Extent& file = files.try_emplace(all[i].file.get(), extents[i]).first->second;
+    Extent& file = files.try_emplace(FileOf(all[i]), extents[i]).first->second;
     file = {std::min(file.first, extents[i].first), std::max(file.last, extents[i].last)};
   }
   std::map<uint32_t, uint32_t> reach;  // how far the files go that have begun by each place
@@ -41,7 +45,7 @@ void SortFiles(std::vector<RowGroup>& all, const std::vector<Extent>& extents) {
     reach[extent.first] = std::max(reach[extent.first], extent.last);
   for (uint32_t so_far = 0; auto& [first, last] : reach) last = so_far = std::max(so_far, last);
   std::ranges::stable_sort(all, {}, [&](const RowGroup& one) {
-    const Extent& file = files[one.file.get()];
+    const Extent& file = files[FileOf(one)];
     return std::pair(std::prev(reach.upper_bound(file.last))->second, file.first);
   });
 }

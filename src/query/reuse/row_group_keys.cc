@@ -66,13 +66,23 @@ void RowGroupKeys::OpenFile(const ScanFile& file) {
   }
 }
 
+// NOLINTNEXTLINE(misc-no-recursion): a strand has no strands.
 uint64_t RowGroupKeys::AddData(const RowGroup& row_group, KeyWriter& key) {
   key.Add(KeyPart::kRows, row_group.rows);
-  if (!row_group.file) return 0;
+  uint64_t bytes = 0;
+  for (const RowGroup& strand : row_group.strands) {
+    ByteWriter places;
+    for (const format::Marks::Run& run : *strand.numbers) {
+      places.Varint(run.first - row_group.first_row);
+      places.Varint(run.count);
+    }
+    key.Add(KeyPart::kMarks, places.view());
+    bytes += AddData(strand, key);
+  }
+  if (!row_group.file) return bytes;
   if (!row_group.marks.empty()) key.Add(KeyPart::kMarks, row_group.marks.Encode());
   if (row_group.file.get() != file_) OpenFile(*row_group.file);
   const format::Footer& footer = *file_->footer;
-  uint64_t bytes = 0;
   const std::function<void(uint32_t)> add_chunk = [&](uint32_t leaf) {
     const format::Chunk chunk = footer.chunk(footer.chunk_index(row_group.index, leaf));
     key.Add(KeyPart::kChunk, chunk.sha256.view());
@@ -88,7 +98,12 @@ uint64_t RowGroupKeys::AddData(const RowGroup& row_group, KeyWriter& key) {
   return bytes;
 }
 
+// NOLINTNEXTLINE(misc-no-recursion): likewise.
 void RowGroupKeys::AddFilters(const RowGroup& row_group, KeyWriter& key) const {
+  for (const RowGroup& strand : row_group.strands) {
+    key.Add(KeyPart::kRows, strand.rows);
+    AddFilters(strand, key);
+  }
   // A join's keys may have ruled it out, and they are in no key.
   if (row_group.ruled_out) key.Add(KeyPart::kScanFilter, "no row");
   for (size_t i = 0; i < filters_.size() && row_group.file; ++i) {

@@ -15,6 +15,8 @@ void MarkedRows::Open(const RowGroup& row_group) {
   live_count_ = 0;
   marks_ = row_group.marks.runs();
   present_ = {};
+  numbers_ = row_group.numbers ? *row_group.numbers : std::span<const format::Marks::Run>();
+  numbers_used_ = 0;
 }
 
 template <typename Visit>
@@ -32,6 +34,10 @@ void MarkedRows::Advance(idx_t count) {
   present_ = {present_.end(), count};
   while (!marks_.empty() && marks_.front().end() <= present_.first) marks_ = marks_.subspan(1);
   number_ += live_count_;
+  numbers_used_ += live_count_;
+  for (; !numbers_.empty() && numbers_used_ >= numbers_.front().count;
+       numbers_ = numbers_.subspan(1))
+    numbers_used_ -= numbers_.front().count;
   live_count_ = 0;
   ForEachLiveRun([&](idx_t /*place*/, idx_t length) { live_count_ += length; });
 }
@@ -59,10 +65,19 @@ idx_t MarkedRows::Drop(duck::SelectionVector& passed, idx_t passed_count) const 
 }
 
 void MarkedRows::Number(int64_t* numbers) const {
-  auto number = static_cast<int64_t>(number_);
+  const format::Marks::Run plain{number_, live_count_};
+  const format::Marks::Run* run = numbers_.empty() ? &plain : numbers_.data();
+  uint64_t used = numbers_.empty() ? 0 : numbers_used_;
   ForEachLiveRun([&](idx_t place, idx_t length) {
-    std::iota(numbers + place, numbers + place + length, number);
-    number += static_cast<int64_t>(length);
+    for (const idx_t end = place + length; place < end;) {
+      const idx_t count = std::min(end - place, run->count - used);
+      std::iota(numbers + place, numbers + place + count, static_cast<int64_t>(run->first + used));
+      place += count;
+      used += count;
+      if (used < run->count) continue;
+      ++run;
+      used = 0;
+    }
   });
 }
 

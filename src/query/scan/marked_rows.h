@@ -39,6 +39,9 @@ class MarkedRows {
   format::Marks::Run present_;                 // in the row group
   uint64_t number_ = 0;                        // of the first live one
   duck::idx_t live_count_ = 0;
+  // Of a strand: the runs of numbers from that of the first live one, which is so far into its run.
+  std::span<const format::Marks::Run> numbers_;
+  uint64_t numbers_used_ = 0;
 };
 
 }  // namespace lacuna::query

@@ -1,5 +1,7 @@
 #include "query/scan/part_bounds.h"
 
+#include <algorithm>
+#include <map>
 #include <utility>
 
 #include "query/prune/expression_bounds.h"
@@ -9,19 +11,25 @@ namespace lacuna::query {
 
 BoundsList BoundsOfSlot(const Slot& slot, std::span<const RowGroup> row_groups) {
   BoundsList all;
-  BoundsList of_file;
-  const ScanFile* file = nullptr;
-  for (const RowGroup& part : row_groups) {
+  std::map<const ScanFile*, BoundsList> by_file;
+  const auto of_stored = [&](const RowGroup& part) -> format::Bounds {
     if (slot.row_numbers) {
-      const format::Int128 first = part.first_row;
-      all.push_back({first, first + part.rows - 1, false, false, true});
-    } else if (slot.column == nullptr || slot.file_names || !part.file) {
-      all.emplace_back();
-    } else {
-      if (std::exchange(file, part.file.get()) != part.file.get())
-        of_file = format::RowGroupBounds(*file->node.file(), *file->footer, *slot.column);
-      all.push_back(of_file[part.index]);
+      const uint64_t end =
+          part.numbers ? std::ranges::max(*part.numbers, {}, &format::Marks::Run::first).end()
+                       : part.first_row + part.rows;
+      return {format::Int128{part.first_row}, format::Int128{end - 1}, false, false, true};
     }
+    if (slot.column == nullptr || slot.file_names || !part.file) return {};
+    const ScanFile& file = *part.file;
+    BoundsList& of_file = by_file[&file];
+    if (of_file.empty())
+      of_file = format::RowGroupBounds(*file.node.file(), *file.footer, *slot.column);
+    return of_file[part.index];
+  };
+  for (const RowGroup& unit : row_groups) {
+    all.push_back(of_stored(unit.stored().front()));
+    for (const RowGroup& strand : unit.stored().subspan(1))
+      all.back() = format::Union(all.back(), of_stored(strand));
   }
   return all;
 }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "duckdb/common/vector_operations/vector_operations.hpp"
+#include "query/scan/braids.h"
 #include "query/scan/examine.h"
 #include "query/scan/wave.h"
 #include "query/types/bound_values.h"

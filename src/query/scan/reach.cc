@@ -168,6 +168,7 @@ bool ReachesNoNewRow(Reach& reach, const format::Root& earlier, const format::Ro
 
 bool ReachesSameFiles(Reach& reach, const format::Root& earlier, const format::Root& later,
                       Source& source) {
+  if (earlier.tree.moves != later.tree.moves) return false;
   Side old(earlier.tree);
   Side now(later.tree);
   while (!old.ids.empty() || !now.ids.empty()) {

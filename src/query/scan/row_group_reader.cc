@@ -4,12 +4,14 @@
 #include <array>
 #include <deque>
 #include <exception>
+#include <optional>
 #include <utility>
 
 #include "duckdb/planner/filter/conjunction_filter.hpp"
 #include "duckdb/planner/table_filter_state.hpp"
 #include "query/scan/chunk_decoders.h"
 #include "query/scan/file_names.h"
+#include "query/scan/held_rows.h"
 #include "query/scan/key_filters.h"
 #include "query/scan/marked_rows.h"
 #include "query/scan/side_tasks.h"
@@ -71,6 +73,45 @@ class RowGroupReader::Impl {
   }
 
   void Open(RowGroup row_group, std::shared_ptr<SharedFill> fill) {
+    held_.reset();
+    if (row_group.strands.empty()) return OpenStored(std::move(row_group), std::move(fill));
+    const auto last = std::ranges::max_element(row_group.strands, {}, [](const RowGroup& strand) {
+      return std::ranges::is_sorted(*strand.numbers, {}, &format::Marks::Run::first) ? strand.rows
+                                                                                     : 0;
+    });
+    RowGroup streamed{.ruled_out = true};
+    if (std::ranges::is_sorted(*last->numbers, {}, &format::Marks::Run::first))
+      std::swap(streamed, *last);
+    HeldRows& held = held_.emplace(allocator_, rows_.GetTypes(), row_group.rows - streamed.rows);
+    for (RowGroup& strand : row_group.strands) {
+      if (strand.ruled_out) continue;
+      OpenStored(std::move(strand), fill);
+      while (NextStored()) held.Hold(rows_, numbers_);
+    }
+    held.Sort();
+    OpenStored(std::move(streamed), std::move(fill));
+  }
+
+  duck::DataChunk* Next() {
+    if (!held_) return NextStored() ? &rows_ : nullptr;
+    if (duck::DataChunk* rows = held_->Next()) return rows;
+    if (!NextStored()) return held_->Rest();
+    held_->Meet(rows_, numbers_);
+    return held_->Next();
+  }
+
+  // A filter that few vectors pass lets the other columns skip whole pages, which is quicker still.
+  void DecodeAhead() {
+    const auto may_drop = [&](const Filter& filter) { return !row_group_.Proves(filter.index); };
+    if (std::ranges::any_of(filters_, may_drop)) {
+      vectors_until_ahead_ = kAheadTrialVectors;
+    } else {
+      DecodeRest();
+    }
+  }
+
+ private:
+  void OpenStored(RowGroup row_group, std::shared_ptr<SharedFill> fill) {
     if (row_group.file && row_group.file != file_) OpenFile(row_group.file);
     row_group_ = std::move(row_group);
     fill_ = std::move(fill);
@@ -89,17 +130,7 @@ class RowGroupReader::Impl {
     std::ranges::stable_sort(key_filters_, {}, &Filter::SharePassed);
   }
 
-  // A filter that few vectors pass lets the other columns skip whole pages, which is quicker still.
-  void DecodeAhead() {
-    const auto may_drop = [&](const Filter& filter) { return !row_group_.Proves(filter.index); };
-    if (std::ranges::any_of(filters_, may_drop)) {
-      vectors_until_ahead_ = kAheadTrialVectors;
-    } else {
-      DecodeRest();
-    }
-  }
-
-  duck::DataChunk* Next() {
+  bool NextStored() {
     if (std::exchange(is_ahead_due_, false)) DecodeRest();
     while (marked_.has_live_rows_left()) {
       query_.ThrowIfStopped();
@@ -109,13 +140,12 @@ class RowGroupReader::Impl {
       if (!ReadRows(count)) continue;
       is_ahead_due_ = vectors_until_ahead_ == 1;
       vectors_until_ahead_ = std::max(vectors_until_ahead_ - 1, 0);
-      return &rows_;
+      return true;
     }
     fill_.reset();
-    return nullptr;
+    return false;
   }
 
- private:
   struct Column {
     // For the present schema.
     bool stored = false;
@@ -246,6 +276,12 @@ class RowGroupReader::Impl {
         rows_.data[slot].SetVectorType(duck::VectorType::CONSTANT_VECTOR);
         duck::ConstantVector::SetNull(rows_.data[slot], true);
       }
+    }
+    if (passed_count != 0 && row_group_.numbers) {
+      numbers_.resize(count);
+      marked_.Number(numbers_.data());
+      for (idx_t i = 0; i < passed_count; ++i) numbers_[i] = numbers_[passed.get_index(i)];
+      numbers_.resize(passed_count);
     }
     if (passed_count != 0 && passed_count != count) rows_.Slice(passed, passed_count);
     return passed_count != 0;
@@ -389,6 +425,8 @@ class RowGroupReader::Impl {
   bool is_ahead_due_ = false;
   Levels levels_;
   duck::DataChunk rows_;
+  std::vector<int64_t> numbers_;  // of those, in a strand
+  std::optional<HeldRows> held_;  // in a braid
 };
 
 RowGroupReader::RowGroupReader(duck::ClientContext& context, const ScanShape& shape)

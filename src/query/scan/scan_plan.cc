@@ -102,10 +102,11 @@ void RowGroupFeed::Adopt(std::shared_ptr<const Wave> wave) {
     const RowGroup& row_group = wave_->row_groups[i];
     chunks.clear();
     shape_.AppendChunks(row_group, chunks);
-    // The fill won't announce a row group that needs no chunk, nor a file's second name.
-    if (chunks.empty()) {
+    // The fill won't announce a row group that needs no chunk, a file's second name, or a braid.
+    if (chunks.empty() && row_group.strands.empty()) {
       needing_nothing_.push_back(i);
-    } else if (!awaited_.try_emplace({row_group.fill_file, row_group.index}, i).second) {
+    } else if (chunks.empty() ||
+               !awaited_.try_emplace({row_group.fill_file, row_group.index}, i).second) {
       awaited_.clear();
       return;
     }
@@ -185,12 +186,15 @@ size_t UsefulThreads(const QueryState& query, const ScanShape& shape,
   }
   uint64_t bytes_max = 1;
   for (size_t i = 0; i < read.size(); i += 1 + (read.size() / kRowGroupsSampled)) {
-    RowGroup sampled = *read[i];
-    sampled.early_fills.clear();
-    std::vector<uint32_t> chunks;
-    shape.AppendChunks(sampled, chunks);
     uint64_t bytes = 0;
-    for (const uint32_t chunk : chunks) bytes += sampled.file->footer->chunk_range(chunk).length;
+    for (RowGroup sampled : read[i]->stored()) {
+      sampled.early_fills.clear();
+      std::vector<uint32_t> chunks;
+      shape.AppendChunks(sampled, chunks);
+      uint64_t own = 0;
+      for (const uint32_t chunk : chunks) own += sampled.file->footer->chunk_range(chunk).length;
+      bytes = std::max(bytes, own);
+    }
     bytes_max = std::max(bytes_max, bytes);
   }
   const uint64_t by_memory = query.options().memory_bytes_max / 2 / kMemoryPerChunkByte / bytes_max;

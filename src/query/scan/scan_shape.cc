@@ -42,12 +42,6 @@ const EarlyFill* RowGroup::EarlyFillOf(size_t slot) const {
   return found == early_fills.end() ? nullptr : &*found;
 }
 
-void SortAndDeduplicate(std::vector<RowGroup>& row_groups) {
-  std::ranges::sort(row_groups, {}, &RowGroup::first_row);
-  row_groups.erase(std::ranges::unique(row_groups, {}, &RowGroup::first_row).begin(),
-                   row_groups.end());
-}
-
 ScanShape::ScanShape(std::shared_ptr<const Table> scanned,
                      const duck::vector<duck::ColumnIndex>& columns,
                      const duck::vector<duck::idx_t>& outputs)

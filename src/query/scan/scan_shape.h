@@ -60,7 +60,8 @@ struct EarlyFill {
   std::shared_ptr<const std::vector<size_t>> slots;  // ascending
 };
 
-// The unit of a scan's work.
+// The unit of a scan's work. Where corrected rows stand among others it is a *braid*: it has no
+// file, and its *strands* each have some rows of one stored row group.
 struct RowGroup {
   // Null for a run of rows that all match and of which no column is used.
   std::shared_ptr<const ScanFile> file;
@@ -74,14 +75,19 @@ struct RowGroup {
   bool ruled_out = false;       // none of its rows is wanted, so it has no chunks and gives no rows
   std::vector<EarlyFill> early_fills;
   format::Marks marks;  // numbered from its first stored row
+  std::vector<RowGroup> strands;
+  // Of a strand: its rows' numbers in the version, in their stored order. `first_row` is the least.
+  std::shared_ptr<const std::vector<format::Marks::Run>> numbers;
 
+  // Its strands, or else itself.
+  std::span<RowGroup> stored() { return strands.empty() ? std::span(this, 1) : strands; }
+  std::span<const RowGroup> stored() const {
+    return strands.empty() ? std::span(this, 1) : strands;
+  }
   // Null if the slot's chunks come with the row group's wave.
   const EarlyFill* EarlyFillOf(size_t slot) const;
   bool Proves(size_t filter) const { return filter < 64 && ((proven_filters >> filter) & 1) != 0; }
 };
-
-// Into the table's order.
-void SortAndDeduplicate(std::vector<RowGroup>& row_groups);
 
 struct ScanShape {
   // `outputs` lists the slots that are used above the scan; empty means all.
@@ -99,7 +105,7 @@ struct ScanShape {
                    const std::function<void(uint32_t)>& visit) const;
   // Whether ForEachLeaf leaves out the unused fields of a struct.
   bool SkipsFields(const ScanFile& file, size_t slot) const;
-  // Appends the indexes of the chunks that are fetched for the row group, in no order.
+  // Appends the indexes of the chunks that are fetched for one of RowGroup::stored(), in no order.
   void AppendChunks(const RowGroup& row_group, std::vector<uint32_t>& chunks) const;
 
   std::shared_ptr<const Table> table;

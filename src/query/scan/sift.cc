@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "query/scan/bloom_search.h"
+#include "query/scan/braids.h"
 #include "query/scan/row_tests.h"
 #include "query/scan/trial.h"
 #include "query/scan/wave.h"
@@ -237,15 +238,21 @@ class Sifter {
 
 bool Sift(duck::ClientContext& context, const ScanShape& shape, std::span<RowGroup> row_groups,
           Matches matches) {
-  return Sifter(context, shape, row_groups, matches).Run();
+  if (std::ranges::all_of(row_groups, [](const RowGroup& one) { return one.strands.empty(); }))
+    return Sifter(context, shape, row_groups, matches).Run();
+  std::vector<RowGroup> all = Unbraided(row_groups);
+  const bool settled = Sifter(context, shape, all, matches).Run();
+  for (auto sifted = all.begin(); RowGroup& unit : row_groups) {
+    for (RowGroup& stored : unit.stored()) stored = std::move(*sifted++);
+  }
+  return settled;
 }
 
 std::vector<format::FileChunks> ListLeastNeeds(duck::ClientContext& context, const ScanShape& shape,
                                                std::span<const RowGroup> row_groups) {
   const std::vector<RowTest> tests = TestsOf(context, shape);
-  std::vector<RowGroup> listed;
-  std::ranges::copy_if(row_groups, std::back_inserter(listed),
-                       [](const RowGroup& one) { return one.file != nullptr; });
+  std::vector<RowGroup> listed = Unbraided(row_groups);
+  std::erase_if(listed, [](const RowGroup& one) { return one.file == nullptr; });
   const std::vector<bool> likely = PassAtAnEnd(context, shape, tests, listed);
   std::vector<RowGroup> whole;
   std::vector<RowGroup> tried;

@@ -71,6 +71,14 @@ TreeWalk::TreeWalk(duck::ClientContext& context, const ScanShape& shape,
       format::AddStoredNames(*slot.column, stored_names_);
   }
   const format::Tree& tree = shape.table->root->tree;
+  // Rows of which no column is read are all alike.
+  if (shape.HasOutputs()) {
+    SourcePages pages(query_.source(), shape.table->root->table);
+    const auto may_match = [&](const auto& node) { return !JudgeNode(node, 0, 0).only_loans; };
+    moved_ = query_.Take(MovedRows::Find(tree, pages, may_match));
+    for (const auto& [node, index] : moved_.lenders())
+      lenders_.push_back(JudgeNode(node, index, 0));
+  }
   if (tree.files) AddNode(format::TreeNode(tree), 0, 0);
 }
 
@@ -118,15 +126,14 @@ bool TreeWalk::FootersFit(uint64_t bytes_max) {
     size_t subtrees = 0;
     uint64_t bytes = 0;
     for (const auto& [place, item] : queue_) {
-      if (!item.node) continue;
-      subtrees += item.node->file() ? 0 : 1;
-      bytes += item.node->file() ? item.node->file()->footer_size : 0;
+      subtrees += item.is_subtree() ? 1 : 0;
+      bytes += item.footer_bytes();
     }
     if (bytes > bytes_max || subtrees > kFewPages) return false;
     if (subtrees == 0) return true;
     std::vector<Item> opened;
     std::erase_if(queue_, [&](const auto& entry) {
-      const bool subtree = entry.second.node && !entry.second.node->file();
+      const bool subtree = entry.second.is_subtree();
       if (subtree) opened.push_back(entry.second);
       return subtree;
     });
@@ -159,7 +166,8 @@ bool TreeWalk::IsPastStop(const Place& place) const {
 uint64_t TreeWalk::CertainRows() const {
   uint64_t rows = 0;
   for (const auto& [place, item] : queue_) {
-    if (item.row_group.all_match && (item.node || item.row_group.file)) rows += item.row_group.rows;
+    if (item.row_group.all_match && (item.node || item.row_group.stored().front().file))
+      rows += item.row_group.rows;
   }
   return rows;
 }
@@ -183,50 +191,78 @@ const std::vector<size_t>& TreeWalk::SlotsToJudge(uint64_t proven_tests) {
   return known->second;
 }
 
-std::optional<TreeWalk::Place> TreeWalk::Judge(Item& item) {
+void TreeWalk::Judge(Item& item) {
   RowGroup& row_group = item.row_group;
   row_group.all_match = true;
   for (size_t i = 0; i < tests_.size(); ++i) {
     if ((item.proven_tests & Bit(i)) == 0) {
       const Outcomes outcomes = tests_[i].predicate(bounds_);
-      if (!outcomes.may_be_true) return std::nullopt;
+      item.only_loans = !outcomes.may_be_true;
+      row_group.all_match &= outcomes.may_be_true && outcomes.always_true();
+      if (item.only_loans) return;
       if (outcomes.always_true()) item.proven_tests |= Bit(i);
-      row_group.all_match &= outcomes.always_true();
     }
     if (i < shape_.filters.size()) row_group.proven_filters |= item.proven_tests & Bit(i);
   }
-  Place place = {.first_row = row_group.first_row};
-  if (!key_) return place;
+  if (!key_) return;
   const format::Bounds key = key_(bounds_);
-  place.first = ranking_.FirstIn(key);
+  item.first = ranking_.FirstIn(key);
   item.last = ranking_.LastIn(key);
-  if (IsPastStop(place)) return std::nullopt;
-  return place;
 }
 
-void TreeWalk::AddNode(const format::TreeNode& node, uint64_t first_row, uint64_t proven_tests) {
-  if (node.rows() == 0) return;
+TreeWalk::Item TreeWalk::JudgeNode(const format::TreeNode& node, uint64_t first_index,
+                                   uint64_t proven_tests) {
   for (const size_t slot : SlotsToJudge(proven_tests)) {
     const Slot& judged = shape_.slots[slot];
     bounds_[slot] = judged.file_names ? FileNameBounds(node) : node.BoundsOf(*judged.column);
   }
-  Item item = {node, {.first_row = first_row, .rows = node.rows()}, {}, proven_tests};
-  auto place = Judge(item);
-  if (!place) return;
-  if (!item.row_group.all_match ||
-      (shape_.HasOutputs() && first_row + node.rows() > shape_.unused_rows)) {
-    queue_.emplace(*std::move(place), std::move(item));
-    return;
-  }
-  for (uint64_t row = 0; row < node.rows(); row += kCountedRowsMax) {
-    const RowGroup counted = {.first_row = first_row + row,
-                              .rows = std::min(kCountedRowsMax, node.rows() - row),
-                              .all_match = true};
-    queue_.emplace(Place{place->first, counted.first_row}, Item{std::nullopt, counted, item.last});
-  }
+  Item item = {.node = node,
+               .row_group = {.rows = node.rows()},
+               .proven_tests = proven_tests,
+               .first_index = first_index};
+  Judge(item);
+  return item;
 }
 
-void TreeWalk::AddRowGroups(const Item& opened, format::FooterPtr footer) {
+void TreeWalk::Widen(Item& item, const Item& other) const {
+  if (ranking_(other.first, item.first)) item.first = other.first;
+  if (ranking_(item.last, other.last)) item.last = other.last;
+}
+
+void TreeWalk::Enqueue(Item item) {
+  Place place = {item.first, item.row_group.first_row};
+  if (!key_ || !IsPastStop(place)) queue_.emplace(std::move(place), std::move(item));
+}
+
+void TreeWalk::AddNode(const format::TreeNode& node, uint64_t first_index, uint64_t proven_tests) {
+  const format::Marks::Run numbers = moved_.moves().NumbersAt({first_index, node.rows()});
+  if (numbers.count == 0) return;
+  Item item = JudgeNode(node, first_index, proven_tests);
+  item.row_group.first_row = numbers.first;
+  // Its bounds say nothing of the rows that stand among its own.
+  if (item.row_group.all_match && (tests_.empty() || moved_.moves().all().empty()) &&
+      (!shape_.HasOutputs() || numbers.end() <= shape_.unused_rows)) {
+    item.node.reset();
+    for (uint64_t row = numbers.first; row < numbers.end(); row += kCountedRowsMax) {
+      item.row_group = {.first_row = row,
+                        .rows = std::min(kCountedRowsMax, numbers.end() - row),
+                        .all_match = true};
+      Enqueue(item);
+    }
+    return;
+  }
+  const auto lenders = key_ || item.only_loans ? moved_.LendersAt(numbers) : std::vector<size_t>();
+  if (item.only_loans) {
+    if (lenders.empty()) return;
+    item.first = lenders_[lenders.front()].first;
+  }
+  for (const size_t lender : lenders) Widen(item, lenders_[lender]);
+  Enqueue(std::move(item));
+}
+
+std::vector<TreeWalk::Item> TreeWalk::JudgeRowGroups(const Item& opened, format::FooterPtr footer) {
+  if (!footer) return {};
+  CheckRows(opened, footer->rows() - opened.node->file()->marks.count());
   const format::TreeNode& node = *opened.node;
   const format::FileEntry& entry = *node.file();
   auto file = std::make_shared<ScanFile>(node, std::move(footer));
@@ -248,23 +284,74 @@ void TreeWalk::AddRowGroups(const Item& opened, format::FooterPtr footer) {
                          ? FileNameBounds(*file, file->columns[slot])
                          : format::RowGroupBounds(entry, *file->footer, *judged.column));
   }
-  uint64_t first_row = opened.row_group.first_row;
+  std::vector<Item> items;
+  uint64_t first_index = opened.first_index;
   uint64_t first_stored = 0;
   for (uint32_t index = 0; index < file->footer->row_group_count(); ++index) {
     const uint64_t stored = file->footer->rows(index);
-    Item item = {.row_group = {file, index, first_row, stored},
-                 .proven_tests = opened.proven_tests};
+    Item item = {.row_group = {file, index, first_index, stored},
+                 .proven_tests = opened.proven_tests,
+                 .first_index = first_index};
     if (!entry.marks.empty()) item.row_group.marks = entry.marks.Slice({first_stored, stored});
     item.row_group.rows -= item.row_group.marks.count();
     first_stored += stored;
-    first_row += item.row_group.rows;
+    first_index += item.row_group.rows;
     if (item.row_group.rows == 0) continue;
-    if (first_row <= shape_.unused_rows) item.row_group.file.reset();
     for (size_t i = 0; i < bounds.size(); ++i) {
       bounds_[judged_slots[i]] = std::move(bounds[i][index]);
     }
-    if (auto place = Judge(item)) queue_.emplace(*std::move(place), std::move(item));
+    Judge(item);
+    if (!item.only_loans || !lenders_.empty()) items.push_back(std::move(item));
   }
+  return items;
+}
+
+// The host is the last of the sources.
+std::vector<Snippet> TreeWalk::SnippetsAt(const Item& host, const Sources& sources) const {
+  const format::Marks::Run indexes{host.first_index, host.row_group.rows};
+  const auto end_of = [](const Item& item) { return item.first_index + item.row_group.rows; };
+  std::vector<Snippet> snippets;
+  for (const auto& [lender, rows, number] : moved_.LoansAt(moved_.moves().NumbersAt(indexes))) {
+    const auto [begin, end] = sources.by_lender.at(lender);
+    const std::span own = std::span(sources.items).first(end).subspan(begin);
+    for (auto item = std::ranges::upper_bound(own, rows.first, {}, end_of);
+         item != own.end() && item->first_index < rows.end(); ++item) {
+      if (item->only_loans) continue;
+      const uint64_t first = std::max(rows.first, item->first_index);
+      snippets.push_back({begin + (item - own.begin()),
+                          {first - item->first_index, std::min(rows.end(), end_of(*item)) - first},
+                          number + first - rows.first});
+    }
+  }
+  if (host.only_loans) return snippets;
+  const auto loans = std::ssize(snippets);
+  for (const auto& [rows, number, move] : moved_.moves().StretchesAt(indexes)) {
+    if (move == nullptr)
+      snippets.push_back(
+          {sources.items.size() - 1, {rows.first - indexes.first, rows.count}, number});
+  }
+  std::ranges::inplace_merge(snippets, snippets.begin() + loans, {}, &Snippet::number);
+  return snippets;
+}
+
+void TreeWalk::AddUnits(Item host, Sources& sources) {
+  const auto enqueue = [&](Item unit) {
+    if (unit.row_group.first_row + unit.row_group.rows <= shape_.unused_rows)
+      unit.row_group.file.reset();
+    Enqueue(std::move(unit));
+  };
+  if (moved_.moves().all().empty()) return enqueue(std::move(host));
+  sources.row_groups.push_back(host.row_group);
+  const std::vector<Snippet> snippets =
+      SnippetsAt(sources.items.emplace_back(std::move(host)), sources);
+  for (const std::span<const Snippet> some : CutIntoUnits(snippets, sources.items.size() - 1)) {
+    Item unit = {.row_group = MakeUnit(some, sources.row_groups),
+                 .first = sources.items[some.front().source].first};
+    for (const Snippet& snippet : some) Widen(unit, sources.items[snippet.source]);
+    enqueue(std::move(unit));
+  }
+  sources.items.pop_back();
+  sources.row_groups.pop_back();
 }
 
 // Opens the nodes among the first items, which would make up `amount` if nothing were ruled out.
@@ -279,9 +366,9 @@ void TreeWalk::OpenFront(const Amount& amount) {
     seen.rows += item->second.row_group.rows;
     seen.row_groups += node ? node->row_groups() : 1;
     if (node) {
-      (node->file() ? files : subtrees).push_back(item);
+      (item->second.is_file() ? files : subtrees).push_back(item);
       file_count += node->files();
-      seen.footer_bytes += node->file() ? node->file()->footer_size : 0;
+      seen.footer_bytes += item->second.footer_bytes();
     }
     if ((seen.row_groups >= amount.row_groups && seen.rows >= amount.rows) ||
         seen.footer_bytes > amount.footer_bytes || file_count >= kFilesOpenedMax) {
@@ -316,47 +403,72 @@ void TreeWalk::OpenSubtrees(const std::vector<Item>& subtrees) {
   const auto children = query_.Take(format::OpenNodes(nodes, pages));
   auto child = children.begin();
   for (const Item& item : subtrees) {
-    uint64_t first_row = item.row_group.first_row;
+    uint64_t index = item.first_index;
     for (uint64_t files = 0; files < item.node->files() && child != children.end(); ++child) {
-      AddNode(*child, first_row, item.proven_tests);
-      first_row += child->rows();
+      AddNode(*child, index, item.proven_tests);
+      index += child->rows();
       files += child->files();
     }
-    CheckRows(item, first_row - item.row_group.first_row);
+    CheckRows(item, index - item.first_index);
   }
 }
 
 void TreeWalk::OpenFiles(std::vector<Item> files) {
-  const auto merged = std::ranges::stable_partition(files, [&](const Item& item) {
-    return !shape_.HasFileNames() || !HasNamesInFooter(*item.node->file());
-  });
-  LoadFooters({files.begin(), merged.begin()}, false);
-  LoadFooters(merged, true);
+  const size_t hosts = files.size();
+  Sources sources;
+  for (const Item& host : files) {
+    const auto numbers = moved_.moves().NumbersAt({host.first_index, host.row_group.rows});
+    for (const size_t lender : moved_.LendersAt(numbers)) sources.by_lender[lender];
+  }
+  for (const auto& [lender, places] : sources.by_lender) files.push_back(lenders_[lender]);
+  std::vector<format::FooterPtr> footers = LoadFooters(files);
+  for (size_t i = hosts; auto& [lender, places] : sources.by_lender) {
+    places.first = sources.items.size();
+    for (Item& item : JudgeRowGroups(files[i], std::move(footers[i])))
+      sources.row_groups.push_back(sources.items.emplace_back(std::move(item)).row_group);
+    places.second = sources.items.size();
+    ++i;
+  }
+  for (size_t i = 0; i < hosts; ++i) {
+    if (files[i].only_loans) AddUnits(files[i], sources);
+    for (Item& item : JudgeRowGroups(files[i], std::move(footers[i])))
+      AddUnits(std::move(item), sources);
+  }
+  files_opened_ += hosts;
 }
 
-void TreeWalk::LoadFooters(std::span<const Item> files, bool with_parts) {
-  if (files.empty()) return;
-  std::vector<std::string> names = stored_names_;
-  if (with_parts) names.insert(names.end(), {format::kPartsListName, format::kPartColumn});
-  std::vector<format::FileEntry> entries;
-  entries.reserve(files.size());
-  for (const Item& item : files) {
-    const format::FileEntry& file = *item.node->file();
-    entries.push_back({.id = file.id,
-                       .size = file.size,
-                       .footer_size = file.footer_size,
-                       .row_groups = file.row_groups,
-                       .outline = with_parts ? std::nullopt : file.outline});
+std::vector<format::FooterPtr> TreeWalk::LoadFooters(std::span<const Item> files) {
+  // A file may both lend rows and have others among its own.
+  std::map<uint64_t, format::FooterPtr> by_index;
+  for (const bool with_parts : {false, true}) {
+    std::vector<format::FileEntry> entries;
+    std::vector<uint64_t> indexes;
+    for (const Item& item : files) {
+      if (item.only_loans) continue;
+      const format::FileEntry& file = *item.node->file();
+      if (with_parts != (shape_.HasFileNames() && HasNamesInFooter(file)) ||
+          !by_index.try_emplace(item.first_index).second)
+        continue;
+      indexes.push_back(item.first_index);
+      entries.push_back({.id = file.id,
+                         .size = file.size,
+                         .footer_size = file.footer_size,
+                         .row_groups = file.row_groups,
+                         .outline = with_parts ? std::nullopt : file.outline});
+    }
+    if (entries.empty()) continue;
+    std::vector<std::string> names = stored_names_;
+    if (with_parts) names.insert(names.end(), {format::kPartsListName, format::kPartColumn});
+    auto [footers, cost_bytes] =
+        query_.Take(query_.source().Footers({shape_.table->root->table, entries, names, sample_}));
+    footer_bytes_loaded_ += cost_bytes;
+    for (size_t i = 0; i < indexes.size(); ++i) by_index[indexes[i]] = std::move(footers[i]);
   }
-  auto [footers, cost_bytes] =
-      query_.Take(query_.source().Footers({shape_.table->root->table, entries, names, sample_}));
-  footer_bytes_loaded_ += cost_bytes;
-  files_opened_ += files.size();
-  for (size_t i = 0; i < files.size(); ++i) {
-    if (!footers[i]) continue;
-    CheckRows(files[i], footers[i]->rows() - files[i].node->file()->marks.count());
-    AddRowGroups(files[i], std::move(footers[i]));
-  }
+  std::vector<format::FooterPtr> footers;
+  footers.reserve(files.size());
+  for (const Item& item : files)
+    footers.push_back(item.only_loans ? nullptr : by_index[item.first_index]);
+  return footers;
 }
 
 }  // namespace lacuna::query

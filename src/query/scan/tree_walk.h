@@ -11,6 +11,8 @@
 
 #include "query/prune/predicate.h"
 #include "query/prune/ranking.h"
+#include "query/scan/braids.h"
+#include "query/scan/moved_rows.h"
 #include "query/scan/scan_shape.h"
 
 namespace lacuna::query {
@@ -80,6 +82,21 @@ class TreeWalk {
     RowGroup row_group;                    // for a node, all but `file` and `index`
     Rank last;
     uint64_t proven_tests = 0;  // by place in tests_
+    Rank first;
+    uint64_t first_index = 0;  // see format/moves/moves.h
+    bool only_loans = false;   // Its own rows are ruled out, but not all that stand among them.
+
+    uint64_t footer_bytes() const {
+      return is_file() && !only_loans ? node->file()->footer_size : 0;
+    }
+    bool is_file() const { return node && (only_loans || node->file() != nullptr); }
+    bool is_subtree() const { return node && !is_file(); }
+  };
+  // The stored row groups that one step makes its units of.
+  struct Sources {
+    std::vector<Item> items;           // Each file's are together, and in order.
+    std::vector<RowGroup> row_groups;  // of those
+    std::map<size_t, std::pair<size_t, size_t>> by_lender;  // the first, and the end
   };
   // A filter or a condition.
   struct Test {
@@ -92,15 +109,22 @@ class TreeWalk {
   bool IsPastStop(const Place& place) const;
   // What is proven of a node holds for all below it, so those need only these slots' bounds.
   const std::vector<size_t>& SlotsToJudge(uint64_t proven_tests);
-  // Judges the item by `bounds_`. Returns its place, unless it is ruled out.
-  std::optional<Place> Judge(Item& item);
-  void AddNode(const format::TreeNode& node, uint64_t first_row, uint64_t proven_tests);
-  void AddRowGroups(const Item& opened, format::FooterPtr footer);
+  // Judges the item's own rows by `bounds_`.
+  void Judge(Item& item);
+  Item JudgeNode(const format::TreeNode& node, uint64_t first_index, uint64_t proven_tests);
+  std::vector<Item> JudgeRowGroups(const Item& opened, format::FooterPtr footer);
+  void Widen(Item& item, const Item& other) const;
+  void Enqueue(Item item);
+  void AddNode(const format::TreeNode& node, uint64_t first_index, uint64_t proven_tests);
+  // For a row group, or for a node that has only loans.
+  void AddUnits(Item host, Sources& sources);
+  std::vector<Snippet> SnippetsAt(const Item& host, const Sources& sources) const;
   void OpenFront(const Amount& amount);
   void CheckRows(const Item& opened, uint64_t rows_found);
   void OpenSubtrees(const std::vector<Item>& subtrees);
   void OpenFiles(std::vector<Item> files);
-  void LoadFooters(std::span<const Item> files, bool with_parts);
+  // Null for a file that a sample leaves out, or that has only loans.
+  std::vector<format::FooterPtr> LoadFooters(std::span<const Item> files);
   Queue::iterator Give(Queue::iterator item, Batch& batch);
 
   QueryState& query_;
@@ -113,6 +137,8 @@ class TreeWalk {
   std::map<uint64_t, std::vector<size_t>> slots_to_judge_;
   std::vector<format::Bounds> bounds_;  // by slot, of the item being judged
 
+  MovedRows moved_;
+  std::vector<Item> lenders_;  // as it lists them
   Queue queue_;
   std::optional<Rank> stop_;
   uint64_t ties_kept_before_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <utility>
 
 #include "format/excerpt.h"
@@ -20,6 +21,11 @@ constexpr double kEstimateMargin = 4;
 constexpr uint64_t kDeferredBytesMin = 1'000'000;
 // A second fill writes and syncs each file again, which costs more than fetching this much at once.
 constexpr uint64_t kDeferredChunkBytesMin = 2048;
+
+auto StoredIn(std::span<RowGroup> row_groups) {
+  return row_groups | std::views::transform([](RowGroup& one) { return one.stored(); }) |
+         std::views::join;
+}
 
 uint64_t ProvenBytes(const ScanShape& shape, const RowGroup& row_group) {
   if (!row_group.file || row_group.proven_filters == 0 || !shape.fetches_proven_filters) return 0;
@@ -60,7 +66,8 @@ class SizeCheck {
       }
     }
     if (!held) size_.bytes_missing += query_.Take(query_.source().MissingBytes(needs));
-    for (const RowGroup& row_group : row_groups) rows_ += row_group.file ? row_group.rows : 0;
+    for (const RowGroup& row_group : StoredIn(row_groups))
+      rows_ += row_group.file ? row_group.rows : 0;
 
     const double growth = 1 + (static_cast<double>(certain_rows_left) / static_cast<double>(rows_));
     const double safe_growth = std::max(1.0, growth / kEstimateMargin);
@@ -92,7 +99,7 @@ std::vector<format::FileChunks> ListNeeds(std::span<const ScanPart> parts) {
   std::map<std::pair<std::string_view, Digest>, size_t> places;
   std::vector<uint32_t> chunks;
   for (const auto& [shape, row_groups] : parts) {
-    for (RowGroup& row_group : row_groups) {
+    for (RowGroup& row_group : StoredIn(row_groups)) {
       chunks.clear();
       shape->AppendChunks(row_group, chunks);
       if (chunks.empty()) continue;
@@ -125,14 +132,14 @@ std::vector<format::FileChunks> ListNeedsToAwait(QueryState& query,
   std::vector<format::FileChunks> all = ListNeeds(parts);
   if ((query.mode != Mode::kRun && query.mode != Mode::kExplain) || all.empty()) return all;
   for (const auto& [shape, row_groups] : parts) {
-    for (const RowGroup& row_group : row_groups) {
+    for (const RowGroup& row_group : StoredIn(row_groups)) {
       if (query.proven_bytes >= kDeferredBytesMin) break;
       query.proven_bytes += ProvenBytes(*shape, row_group);
     }
   }
   if (query.proven_bytes < kDeferredBytesMin || !query.Take(query.source().Defer(all))) return all;
   for (const ScanPart& part : parts) {
-    for (RowGroup& row_group : part.row_groups) row_group.defers_proven = true;
+    for (RowGroup& row_group : StoredIn(part.row_groups)) row_group.defers_proven = true;
   }
   return ListNeeds(parts);
 }

@@ -24,15 +24,18 @@ constexpr Duration kReleaseWaitMax = std::chrono::seconds(10);
 }  // namespace
 
 uint64_t WaveQueue::BytesOf(const RowGroup& row_group) const {
-  if (row_group.ruled_out) return 0;
-  std::vector<uint32_t> chunks;
-  shape_.AppendChunks(row_group, chunks);
-  // A wave also keeps its files' footers, and records of its chunks. Where chunks are tiny, those
-  // take most of its room.
-  const format::Footer& footer = *row_group.file->footer;
-  const uint64_t excerpt_bytes = footer.whole() ? 0 : footer.excerpt_bytes().size();
-  uint64_t bytes = (footer.size() + excerpt_bytes) / footer.row_group_count();
-  for (const uint32_t chunk : chunks) bytes += footer.chunk_range(chunk).length;
+  uint64_t bytes = 0;
+  for (const RowGroup& stored : row_group.stored()) {
+    if (stored.ruled_out || !stored.file) continue;
+    std::vector<uint32_t> chunks;
+    shape_.AppendChunks(stored, chunks);
+    // A wave also keeps its files' footers, and records of its chunks. Where chunks are tiny, those
+    // take most of its room.
+    const format::Footer& footer = *stored.file->footer;
+    const uint64_t excerpt_bytes = footer.whole() ? 0 : footer.excerpt_bytes().size();
+    bytes += (footer.size() + excerpt_bytes) / footer.row_group_count();
+    for (const uint32_t chunk : chunks) bytes += footer.chunk_range(chunk).length;
+  }
   return bytes;
 }
 

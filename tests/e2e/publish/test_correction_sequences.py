@@ -1,4 +1,4 @@
-"""Random corrections, upkeep and late commits, against a model of each file's rows, in order.
+"""Random corrections, upkeep and late commits, against a model of the rows in order.
 
 LACUNA_SEQUENCES sets how many are run.
 """
@@ -6,22 +6,25 @@ LACUNA_SEQUENCES sets how many are run.
 import itertools
 import os
 import random
+from collections import namedtuple
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 STEPS = 40
+# A row stands in the file `home`, and is stored in `file`.
+Row = namedtuple("Row", "file key serial place home")
 
 
 class Books:
-    """A row is its key and a serial number. A re-sort by that number keeps the table's order."""
+    """A correction has the `place` of its old row, so a re-sort by that keeps the table's order."""
 
     def __init__(self, cluster, folder, seed):
         self.cluster, self.folder, self.random = cluster, folder, random.Random(seed)
         self.table = f"books{seed}"
         self.serials = itertools.count()
-        self.files = {}  # by the name that each was published under
+        self.rows = []
         self.corrections = frozenset()  # each a file, and one that replaced some of its rows
         self.history = []
         self.staged = []  # for each list, what to do about committing it
@@ -31,31 +34,29 @@ class Books:
         self.log.append(" ".join(map(str, arguments)).replace(f"{self.folder}/", ""))
         return self.cluster.run(*arguments, **options)
 
-    def rows(self):
-        return [row for rows in self.files.values() for row in rows]
+    def rows_of(self, name):
+        return [row for row in self.rows if row.file == name]
 
     def path(self, suffix):
         return self.folder / f"{next(self.serials)}{suffix}"
 
     def write(self, rows):
-        keys, serials = zip(*rows, strict=True)
-        path = self.path(".parquet")
-        pq.write_table(pa.table({"key": keys, "serial": serials}), path, row_group_size=4)
+        columns = {name: [getattr(row, name) for row in rows] for name in Row._fields[1:4]}
+        pq.write_table(pa.table(columns), path := self.folder / rows[0].file, row_group_size=4)
         return path
 
     def new_keys(self, most):
         return [next(self.serials) for _ in range(self.random.randint(1, most))]
 
     def old_keys(self):
-        keys = [key for key, _ in self.rows()]
+        keys = [row.key for row in self.rows]
         if self.random.random() < 0.7:
             return self.random.sample(keys, min(len(keys), self.random.randint(1, 3)))
         first = self.random.randrange(len(keys))
         return keys[first : first + self.random.randint(2, 9)]
 
     def take_out(self, keys):
-        left = {n: [row for row in rows if row[0] not in keys] for n, rows in self.files.items()}
-        self.files = {name: rows for name, rows in left.items() if rows}
+        self.rows = [row for row in self.rows if row.key not in keys]
 
     def change(self, arguments, apply, refusal):
         """Publishes now, or stages for some later step. `refusal` gives its reason then, if any."""
@@ -77,7 +78,7 @@ class Books:
 
     def is_corrected(self, name):
         later = (new for old, new in self.corrections if old == name)
-        return any(new in self.files or self.is_corrected(new) for new in later)
+        return any(self.rows_of(new) or self.is_corrected(new) for new in later)
 
     def end_file(self, name, arguments, apply, is_as_seen):
         """Its corrections stay only if that is allowed, and then stand by themselves."""
@@ -98,13 +99,15 @@ class Books:
         return self.random.choices([[], ["--mark"], ["--no-mark"]], [4, 5, 1])[0]
 
     def add(self, keys, *flags):
-        # Serial numbers must rise with the order, so files are not staged.
-        rows = [(key, next(self.serials)) for key in keys]
-        self.run("publish", self.table, path := self.write(rows), *flags)
-        cut = (name for name, old in self.files.items() if any(key in keys for key, _ in old))
-        self.corrections |= {(name, path.name) for name in cut}
-        self.take_out(keys)
-        self.files[path.name] = rows
+        # Places must rise with the order, so files are not staged.
+        name, old, new = self.path(".parquet").name, {row.key: row for row in self.rows}, {}
+        for key in self.random.sample(keys, len(keys)):
+            serial = next(self.serials)
+            row = old.get(key, Row(name, key, serial, serial, name))
+            new[key] = row._replace(file=name, serial=serial)
+        self.run("publish", self.table, self.write(list(new.values())), *flags)
+        self.corrections |= {(old[key].file, name) for key in keys if key in old}
+        self.rows = [new.pop(row.key, row) for row in self.rows] + list(new.values())
 
     def append(self):
         self.add(self.new_keys(24))
@@ -116,58 +119,66 @@ class Books:
         keys = self.old_keys()
         (listed := self.path(".csv")).write_text("\n".join(map(str, ["key", *keys])))
         choice = self.random.choice([f"--delete-where=key IN {keys}", f"--delete-keys={listed}"])
-        seen = set(self.rows())
+        seen = set(self.rows)
 
         def refusal():
-            return any(key in keys for key, _ in set(self.rows()) - seen) and "table_changed"
+            return any(row.key in keys for row in set(self.rows) - seen) and "table_changed"
 
         self.change([choice, *self.means()], lambda: self.take_out(keys), refusal)
 
     def remove(self):
-        name = self.random.choice(list(self.files))
-        self.end_file(
-            name, [f"--remove={name}"], lambda: self.files.pop(name), lambda: name in self.files
-        )
-
-    def replace(self):
-        name, seen = self.random.choice(list(self.files.items()))
-        rows = [(next(self.serials), serial) for _, serial in seen]
-        path = self.write(rows)
+        name = self.random.choice(self.rows).file
 
         def apply():
-            places = self.files.items()
-            self.files = dict((path.name, rows) if n == name else (n, old) for n, old in places)
+            self.take_out({row.key for row in self.rows_of(name)})
 
-        self.end_file(
-            name, [path, f"--replace={name}"], apply, lambda: self.files.get(name) == seen
-        )
+        self.end_file(name, [f"--remove={name}"], apply, lambda: self.rows_of(name))
+
+    def replace(self):
+        name, heir = self.random.choice(self.rows).file, self.path(".parquet").name
+        seen = self.rows_of(name)
+        new = {row: row._replace(file=heir, serial=next(self.serials)) for row in seen}
+        # The corrections that stay would lose their places among its rows, and so their order.
+        if any(row.home == name != row.file for row in self.rows):
+            return
+        new = {
+            old: row._replace(home=heir) if row.home == name else row for old, row in new.items()
+        }
+
+        def apply():
+            self.rows = [new.get(row, row) for row in self.rows]
+
+        arguments = [self.write(list(new.values())), f"--replace={name}"]
+        self.end_file(name, arguments, apply, lambda: self.rows_of(name) == seen)
 
     def compact(self):
-        flags = [[], ["--max-row-groups=12"], ["--sort-by=serial"]]
-        self.run("compact", self.table, *self.random.choice(flags))
+        flags = [[], ["--max-row-groups=12"], ["--sort-by=place"], ["--sort-by=place // 50"]]
+        sizes = [[], ["--max-size=4K"]]
+        self.run("compact", self.table, *self.random.choice(flags), *self.random.choice(sizes))
 
     def erase(self):
         self.run("erase", self.table)
 
     def rollback(self):
-        token, files, self.corrections = self.random.choice(self.history)
+        token, self.rows, self.corrections = self.random.choice(self.history)
         self.run("rollback", self.table, token)
-        self.files, self.staged = dict(files), []
+        self.staged = []
 
     def export(self):
         self.run("export", self.table, out := self.path(""))
-        assert [tuple(row.values()) for row in pq.read_table(out).to_pylist()] == self.rows()
+        exported = [tuple(row.values()) for row in pq.read_table(out).to_pylist()]
+        assert exported == [row[1:4] for row in self.rows]
 
     def step(self):
         steps = {self.append: 4, self.commit: 2 * len(self.staged)}
-        if self.files:
+        if self.rows:
             steps |= {self.upsert: 4, self.delete: 5, self.remove: 0.7, self.replace: 3}
             steps |= {self.compact: 3, self.erase: 1, self.rollback: 1, self.export: 1}
         self.random.choices(list(steps), list(steps.values()))[0]()
-        answer = self.cluster.host.query(f"SELECT _file, key, serial FROM {self.table}")
-        assert answer["rows"] == [[n, *row] for n, rows in self.files.items() for row in rows]
-        assert self.cluster.host.rows(f"SELECT count(*) FROM {self.table}") == [[len(self.rows())]]
-        self.history.append((answer["versions"][self.table], dict(self.files), self.corrections))
+        answer = self.cluster.host.query(f"SELECT _file, key, serial, place FROM {self.table}")
+        assert answer["rows"] == [list(row[:4]) for row in self.rows]
+        assert self.cluster.host.rows(f"SELECT count(*) FROM {self.table}") == [[len(self.rows)]]
+        self.history.append((answer["versions"][self.table], self.rows, self.corrections))
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("LACUNA_SEQUENCES", "3"))))

@@ -65,7 +65,9 @@ class Month:
         then, now = set(filter(scope, seen)), set(filter(scope, self.rows))
         if done.returncode == 0:
             assert now == then if added else now <= then, "it undid a commit that it had not seen"
-            self.rows = [row for row in self.rows if not scope(row)] + added
+            corrections = {row[:2]: row for row in added}
+            stay = [corrections.pop(row[:2], None) if scope(row) else row for row in self.rows]
+            self.rows = [row for row in stay if row] + list(corrections.values())
         elif seen is self.rows:
             assert "mon/" in done.stderr, (
                 "only a correction outside its folder stops a fresh change"

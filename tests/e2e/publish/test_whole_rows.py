@@ -37,7 +37,7 @@ def test_check_finds_a_key_whose_old_row_has_come_back(desk):
     assert found.returncode == 1 and "several rows with id = 1" in found.stdout
     desk.publish("./f.parquet --upsert-by id --allow-duplicates")
     desk.run("check @")
-    assert desk.rows() == [(2, 2), (1, 9)]
+    assert desk.rows() == [(1, 9), (2, 2)]
 
 
 def test_a_sort_key_may_use_a_folders_value(desk):

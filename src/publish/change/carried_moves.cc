@@ -1,0 +1,312 @@
+#include "publish/change/carried_moves.h"
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <optional>
+#include <ranges>
+
+#include "base/bytes.h"
+#include "format/moves/move_pages.h"
+#include "format/moves/succession.h"
+#include "format/tree/notes.h"
+#include "publish/change/row_parts.h"
+#include "publish/deletion/key_list.h"
+#include "publish/merge/deletion.h"
+
+namespace lacuna::publish {
+namespace {
+
+using format::FileEntry;
+using format::LocatedFile;
+using format::Marks;
+
+std::string KeysNote(const std::string& name, const Digest& id) {
+  return "m" + std::string(Sha256(std::string(id.view()) + name).view());
+}
+
+// By the name of each file that the change takes out, and an upsert brought.
+Result<std::map<std::string, std::string>> KeysOfLeavers(Table& table, const format::Tree& tree,
+                                                         const Change& change) {
+  std::vector<std::string> keys;
+  keys.reserve(change.removals.size());
+  for (const Removal& removal : change.removals)
+    keys.push_back(KeysNote(removal.name, removal.id.value_or(Digest())));
+  LACUNA_ASSIGN(auto notes, format::FindNotes(tree, table, keys));
+  std::map<std::string, std::string> found;
+  for (size_t i = 0; i < notes.size(); ++i) {
+    if (!notes[i].empty()) found[change.removals[i].name] = std::move(notes[i]);
+  }
+  return found;
+}
+
+// Empty if the version lacks one of them.
+std::vector<format::Column> ColumnsIn(std::string_view note, const format::Root& root) {
+  ByteReader in(note);
+  const uint64_t version = in.Varint();
+  std::vector<format::Column> columns;
+  for (const std::string& name : SplitKeyNames(std::string(in.rest()))) {
+    const auto found = std::ranges::find_if(
+        root.columns, [&](const auto& column) { return column.IsStoredAs(name, version); });
+    if (found == root.columns.end()) return {};
+    columns.push_back(*found);
+  }
+  return columns;
+}
+
+Marks AllOf(uint64_t rows) { return Marks::OfRuns({{0, rows}}); }
+
+class WithDraftedPages final : public format::PageSource {
+ public:
+  WithDraftedPages(Table& table, const Draft& draft) : table_(table) {
+    for (const format::PagePtr& page : draft.pages) drafted_[page->id()] = page;
+  }
+  Result<std::vector<format::PagePtr>> Load(std::span<const Digest> ids) override {
+    std::vector<Digest> stored(ids.begin(), ids.end());
+    std::erase_if(stored, [&](const Digest& id) { return drafted_.contains(id); });
+    LACUNA_ASSIGN(const auto loaded, format::LoadPages(stored, table_));
+    std::vector<format::PagePtr> pages;
+    for (auto next = loaded.begin(); const Digest& id : ids)
+      pages.push_back(drafted_.contains(id) ? drafted_.at(id) : *next++);
+    return pages;
+  }
+
+ private:
+  Table& table_;
+  std::map<Digest, format::PagePtr> drafted_;
+};
+
+class Carrier {
+ public:
+  Carrier(Table& table, const Change& change, const Rearranged& done, const Workspace& workspace,
+          Draft& draft)
+      : table_(table), change_(change), done_(done), workspace_(workspace), draft_(draft) {}
+
+  Status Run() {
+    LACUNA_ASSIGN(moves_, format::LoadMoves(done_.before, table_));
+    LACUNA_TRY(ListSuccessions());
+    LACUNA_TRY(change_.upserts() ? PlaceUpserted() : PlaceReplacements());
+    std::ranges::sort(corrections_, {}, &format::Correction::old_index);
+    auto after = format::MovesAfter(moves_, done_.before.summary.rows, successions_, corrections_);
+    if (!done_.edit.append.empty()) after.DropIdle(first_index_.at(done_.edit.append.front().name));
+    return format::StoreMoves(std::move(after), draft_.root.tree, draft_.pages);
+  }
+
+ private:
+  // For each key of some new files, the first row in the table's order that it replaces.
+  using Replaced = std::vector<std::optional<format::Correction>>;
+
+  Status ListSuccessions() {
+    for (const auto& [name, file] : done_.removed.thinned) heirs_[name] = {&file, 1};
+    for (const auto& [inputs, outputs] : done_.edit.replace) heirs_[inputs.front()] = outputs;
+    const auto names = std::views::keys(heirs_);
+    LACUNA_ASSIGN(std::vector<LocatedFile> files,
+                  LocateFiles(done_.before, table_, std::vector(names.begin(), names.end())));
+    std::ranges::sort(files, {}, &LocatedFile::key);
+    for (const LocatedFile& file : files) {
+      LACUNA_TRY(AddSuccession(file, heirs_.at(file.entry.name)));
+      old_[file.entry.name] = file;
+    }
+    return AddSuccession({.rows_before = done_.before.summary.rows}, done_.edit.append);
+  }
+
+  Status AddSuccession(const LocatedFile& old, std::span<const FileEntry> heirs) {
+    next_index_ += old.rows_before - (successions_.empty() ? 0 : successions_.back().old.end());
+    format::Succession& succession =
+        successions_.emplace_back(Marks::Run{old.rows_before, old.entry.live_rows()});
+    for (const FileEntry& heir : heirs) {
+      LACUNA_ASSIGN(Marks kept, RowsKept(old.entry, heir));
+      succession.heirs.push_back({heir.live_rows(), std::move(kept)});
+      first_index_[heir.name] = std::exchange(next_index_, next_index_ + heir.live_rows());
+    }
+    return heirs.size() > 1 && succession.old.count > 0 ? FindHomes(heirs, succession) : Status();
+  }
+
+  Result<Marks> RowsKept(const FileEntry& old, const FileEntry& heir) const {
+    if (done_.arrivals.links.contains(heir.name)) return Marks();
+    Marks lost = heir.id == old.id ? heir.marks : Marks();
+    if (const auto own = done_.removed.chosen.find(old.name); own != done_.removed.chosen.end())
+      lost = own->second.rows;
+    lost = lost.AfterErasing(old.marks);
+    if (const auto piece = done_.pieces.find(heir.name); piece != done_.pieces.end()) {
+      const auto& [merged, without] = piece->second;
+      LACUNA_ASSIGN(const RowParts parts, RowParts::Read(table_, merged, workspace_.temp_dir));
+      LACUNA_ASSIGN(const Marks others, parts.RowsOf(without));
+      lost = lost.With(others.AfterErasing(merged.marks).BeforeErasing(lost));
+    }
+    Marks kept = AllOf(old.live_rows()).Without(lost);
+    LACUNA_CHECK(kept.count() <= heir.live_rows());
+    return kept;
+  }
+
+  Status FindHomes(std::span<const FileEntry> heirs, format::Succession& succession) {
+    const auto anchor = &format::Moves::Move::anchor;
+    std::set<uint32_t> homes;
+    for (auto move = std::ranges::lower_bound(moves_.all(), succession.old.first, {}, anchor);
+         move != moves_.all().end() && move->anchor <= succession.old.end(); ++move)
+      homes.insert(move->home);
+    std::vector<std::string> names;
+    names.reserve(homes.size());
+    for (const uint32_t home : homes) names.push_back(moves_.homes()[home]);
+    LACUNA_ASSIGN(const auto found, format::FindFiles(draft_.root.tree, drafted_, names));
+    for (size_t i = 0; i < names.size(); ++i) {
+      const std::string holder = found[i].value_or(format::NamedFile()).entry.name;
+      const auto heir = std::ranges::find(heirs, holder, &FileEntry::name);
+      if (heir != heirs.end() && !done_.arrivals.links.contains(holder))
+        succession.heirs[heir - heirs.begin()].homes.insert(names[i]);
+    }
+    return {};
+  }
+
+  // `chosen` has one key for each of its rows.
+  Status Note(const LocatedFile& old, const Chosen& chosen, const auto& counts,
+              Replaced& replaced) {
+    const bool is_merged = IsMergedName(old.entry.name);
+    if (is_merged) {
+      LACUNA_ASSIGN(parts_.emplace_back(), RowParts::Read(table_, old.entry, workspace_.temp_dir));
+    }
+    auto key = chosen.keys.begin();
+    std::span<const Marks::Run> marks = old.entry.marks.runs();
+    uint64_t marked = 0;
+    for (const Marks::Run& run : chosen.rows.runs()) {
+      for (; !marks.empty() && marks.front().first < run.first; marks = marks.subspan(1))
+        marked += marks.front().count;
+      for (uint64_t row = run.first; row < run.end(); ++row) {
+        const format::Correction one{old.rows_before + row - marked, 0,
+                                     is_merged ? parts_.back().NameOf(row) : old.entry.name};
+        std::optional<format::Correction>& known = replaced.at(*key++);
+        if (counts(one) &&
+            (!known || moves_.NumberOf(one.old_index) < moves_.NumberOf(known->old_index)))
+          known = one;
+      }
+    }
+    return {};
+  }
+
+  // The file's rows have those keys.
+  void Place(const std::string& file, std::span<const std::optional<format::Correction>> replaced) {
+    for (uint64_t index = first_index_.at(file); const auto& old : replaced) {
+      if (old) corrections_.push_back({old->old_index, index, old->old_file});
+      ++index;
+    }
+  }
+
+  Status PlaceUpserted() {
+    uint64_t keys = 0;
+    for (const StagedFile& file : change_.files) keys += file.entry.stored_rows;
+    Replaced replaced(keys);
+    for (const auto& [name, chosen] : done_.removed.chosen)
+      LACUNA_TRY(Note(old_.at(name), chosen, [](const auto&) { return true; }, replaced));
+    for (std::span rest(replaced); const StagedFile& file : change_.files) {
+      if (done_.arrivals.links.contains(file.entry.name))
+        Place(file.entry.name, rest.first(file.entry.stored_rows));
+      rest = rest.subspan(file.entry.stored_rows);
+    }
+    return {};
+  }
+
+  Status PlaceReplacements() {
+    if (done_.arrivals.files.empty()) return {};
+    LACUNA_ASSIGN(const auto notes, KeysOfLeavers(table_, done_.before, change_));
+    std::map<std::string, std::string> by_holder;
+    for (const auto& [name, note] : notes) {
+      LACUNA_ASSIGN(const auto found, format::FindFiles(done_.before, table_, {&name, 1}));
+      by_holder.emplace(found.front().value_or(format::NamedFile()).entry.name, note);
+    }
+    for (const auto& [holder, note] : by_holder) {
+      for (const FileEntry& heir : heirs_.at(holder)) {
+        if (!done_.arrivals.links.contains(heir.name)) continue;
+        const Status placed = PlaceReplacement(heir, ColumnsIn(note, draft_.root), by_holder);
+        if (placed.ok()) continue;
+        const Error& error = placed.error();
+        if (error.code != Code::kInvalid && error.reason != Reason::kNotHere) return placed;
+        workspace_.note(
+            std::format("the rows of '{}' stay together, since keys don't tell their places: {}",
+                        heir.name, error.message));
+      }
+    }
+    // Two of the new files may have the same key.
+    std::ranges::stable_sort(corrections_, {}, &format::Correction::old_index);
+    corrections_.erase(
+        std::ranges::unique(corrections_, {}, &format::Correction::old_index).begin(),
+        corrections_.end());
+    return {};
+  }
+
+  // A file that replaces a correction takes the places of its rows by the upsert's keys, unless
+  // the rows around them leave too.
+  Status PlaceReplacement(const FileEntry& file, const std::vector<format::Column>& columns,
+                          const std::map<std::string, std::string>& by_holder) {
+    std::set<std::string_view> leaving;
+    for (const Removal& removal : change_.removals) leaving.insert(removal.name);
+    const auto has_place = [&](const format::Correction& old) {
+      const std::span<const uint32_t> taking = moves_.Taking({old.old_index, 1});
+      if (taking.empty()) return false;
+      const std::string& home = moves_.homes()[moves_.all()[taking.front()].home];
+      return home == old.old_file || !leaving.contains(home);
+    };
+    if (columns.empty())
+      return Fail(Code::kInvalid, Reason::kNoSuchColumn, "a key's column has been dropped");
+    const std::shared_ptr<format::KeySet> keys = workspace_.evaluator->NewKeySet(columns);
+    LACUNA_ASSIGN(PartialCopy own, PartialCopy::Open(table_, file, workspace_.temp_dir));
+    const auto stored = format::ColumnsOfFile(columns, file, &own.footer());
+    LACUNA_TRY(own.Fetch(stored));
+    LACUNA_TRY(keys->Add(file.name, own.sealed(), stored, format::KeySet::Types::kAdmitted));
+    Replaced replaced(keys->size());
+    for (const auto& [holder, note] : by_holder) {
+      const LocatedFile& old = old_.at(holder);
+      LACUNA_ASSIGN(PartialCopy copy, PartialCopy::Open(table_, old.entry, workspace_.temp_dir));
+      LACUNA_ASSIGN(Chosen chosen,
+                    RowsWithKeys(keys, columns).find(old.entry, copy, workspace_.jobs));
+      chosen.rows = chosen.rows.Without(old.entry.marks);
+      LACUNA_TRY(Note(old, chosen, has_place, replaced));
+    }
+    Place(file.name, replaced);
+    return {};
+  }
+
+  Table& table_;
+  const Change& change_;
+  const Rearranged& done_;
+  const Workspace& workspace_;
+  Draft& draft_;
+  WithDraftedPages drafted_{table_, draft_};
+
+  format::Moves moves_;
+  std::map<std::string, std::span<const FileEntry>> heirs_;  // by the old file's name
+  std::map<std::string, LocatedFile> old_;
+  std::map<std::string, uint64_t> first_index_;  // of each heir
+  uint64_t next_index_ = 0;
+  std::vector<format::Succession> successions_;
+  std::deque<RowParts> parts_;  // Corrections point into these, and into old_.
+  std::vector<format::Correction> corrections_;
+};
+
+}  // namespace
+
+Status NoteKeys(Table& table, const format::Tree& before, uint64_t number, const Change& change,
+                const Arrivals& arrivals, format::TreeEdit& edit) {
+  ByteWriter note;
+  if (change.upserts()) {
+    note.Varint(number);
+    note.Raw(change.keys.upsert_by);
+  } else if (before.moves) {
+    LACUNA_ASSIGN(const auto notes, KeysOfLeavers(table, before, change));
+    if (!notes.empty()) note.Raw(notes.begin()->second);
+  }
+  if (note.size() == 0) return {};
+  for (const StagedFile* file : arrivals.files)
+    edit.notes[KeysNote(file->entry.name, file->published_id())] = note.view();
+  return {};
+}
+
+Status CarryMoves(Table& table, const Change& change, const Rearranged& done,
+                  const Workspace& workspace, Draft& draft) {
+  const bool only_appends = done.edit.replace.empty() && done.removed.thinned.empty();
+  // A rehearsal makes no files, so its tree has other rows than the commit's will.
+  const bool rehearses = change.remover != nullptr && !change.remover->is_writing();
+  if (only_appends || rehearses || (!done.before.moves && !change.upserts())) return {};
+  return Carrier(table, change, done, workspace, draft).Run();
+}
+
+}  // namespace lacuna::publish
