@@ -37,12 +37,12 @@ def test_a_folders_value_is_as_written_in_a_column_that_was_widened(
     cluster.run("export", table, tmp_path / "out")
     assert pq.read_table(tmp_path / "out").sort_by("x")["strike"][2].as_py() == strike
     write(tmp_path / f"in/strike={strike}/b.parquet", x=[5])
-    # Only neighbours are merged.
-    stored = names(cluster, table)
-    ((own,),) = cluster.host.rows(f"SELECT _file FROM {table} WHERE x = 3")
-    place = [f"--before={name}" for name in stored[stored.index(own) + 1 :][:1]]
-    cluster.publish(table, tmp_path / "in", *place)
+    cluster.publish(table, tmp_path / "in")
     assert_found([3, 5])
+    cluster.run("compact", table)
+    assert_found([3, 5])
+    assert cluster.host.rows(f"SELECT x FROM {table}") == [[1], [2], [3], [4], [5]]
+    cluster.publish(table, "--remove=new.parquet")  # Only neighbours are merged.
     cluster.run("compact", table)
     assert sum(name.startswith("strike=") for name in names(cluster, table)) == 1
     assert_found([3, 5])

@@ -2,12 +2,15 @@
 
 import _thread
 import contextlib
+import fcntl
+import functools
 import gc
 import os
 import select
 import signal
 import subprocess
 import sys
+import termios
 import threading
 
 import duckdb
@@ -20,7 +23,7 @@ import pytest
 import lacuna
 from harness import memory
 from harness.program import ROOT, wait_until
-from lacuna import _parcels
+from lacuna import _chutes, _parcels
 from support.workers import running, start, worker_of
 
 # Each is more than is read ahead.
@@ -97,7 +100,31 @@ def test_its_forms_share_memory_and_none_can_change_another(host):
     assert is_counting(table["i"]) and is_counting(arrays["i"])
 
 
-def test_a_parcel_that_a_client_stalls_in_comes_again_through_the_daemon(host, monkeypatch):
+@pytest.fixture
+def asked_first(make_cluster, monkeypatch):
+    """A host that can't finish NUMBERS before it has taken a chute's first request for a parcel.
+
+    A client that is late would get none. But this host has no room for the unread rest, and its
+    client reads no more of the reply until then.
+    """
+    read_reply, taken = _chutes.Chutes._read_reply, threading.Event()
+
+    class Watched:
+        def __init__(self, chute):
+            self.chute, self.recvmsg_into = chute, chute.recvmsg_into
+
+        def sendall(self, *request):
+            self.chute.sendall(*request)
+            unread = functools.partial(fcntl.ioctl, self.chute, termios.TIOCOUTQ, bytes(4))
+            wait_until(lambda: taken.is_set() or not any(unread()), "the host's reading")
+            taken.set()
+
+    monkeypatch.setattr(_chutes, "ask", lambda chute, *rest: _parcels.ask(Watched(chute), *rest))
+    monkeypatch.setattr(_chutes.Chutes, "_read_reply", lambda own: taken.wait() and read_reply(own))
+    return lacuna.connect(make_cluster(disk_budget="64M").host.config)
+
+
+def test_a_parcel_that_a_client_stalls_in_comes_again_through_the_daemon(asked_first, monkeypatch):
     receive, given_up = _parcels.Layout.receive, []
     first = threading.Lock()
 
@@ -109,16 +136,10 @@ def test_a_parcel_that_a_client_stalls_in_comes_again_through_the_daemon(host, m
         return receive(layout, chute, *rest)
 
     monkeypatch.setattr(_parcels.Layout, "receive", stall_once)
-
-    def meets_a_parcel():  # A client that is late gets none.
-        assert is_counting(host.sql(NUMBERS).to_numpy()["i"])
-        return first.locked()
-
-    wait_until(meets_a_parcel, "a parcel")
-    assert given_up
+    assert is_counting(asked_first.sql(NUMBERS).to_numpy()["i"]) and given_up
 
 
-def test_a_parcel_that_never_comes_is_an_error(host, monkeypatch):
+def test_a_parcel_that_never_comes_is_an_error(asked_first, monkeypatch):
     receive, first = _parcels.Layout.receive, threading.Lock()
 
     def lose_one(*arguments):
@@ -127,7 +148,7 @@ def test_a_parcel_that_never_comes_is_an_error(host, monkeypatch):
 
     monkeypatch.setattr(_parcels.Layout, "receive", lose_one)
     with pytest.raises(lacuna.ConnectionLost, match="never came"):
-        wait_until(lambda: len(host.sql(NUMBERS).to_arrow()) and first.locked(), "a parcel")
+        asked_first.sql(NUMBERS).to_arrow()
 
 
 @pytest.mark.parametrize("threads", [0, 1, 2])
