@@ -64,12 +64,16 @@ def to_polars(table: pa.Table, *later: pa.Table) -> "polars.DataFrame":
             raise ValueError(str(error)) from error
 
 
+def _is_integer(field: pa.Field) -> bool:
+    return b"lacuna.int" in (field.metadata or {})
+
+
 def with_whole_sums(frame: "polars.DataFrame", schema: pa.Schema) -> "polars.DataFrame":
     """Polars would round a quotient of decimals to their scale, which is 0 for these sums."""
     import polars  # noqa: PLC0415 (only those who call this need it)
 
     for name, field in zip(frame.columns, schema, strict=True):
-        if b"lacuna.int" in (field.metadata or {}):
+        if _is_integer(field):
             try:
                 frame = frame.with_columns(frame[name].cast(polars.Int64))
             except polars.exceptions.PolarsError:
@@ -166,10 +170,10 @@ def _has_inner_time_to_lose(kind: pa.DataType) -> bool:
     return is_here or any(map(_has_inner_time_to_lose, parts))
 
 
-def with_plain_sums(table: pa.Table) -> pa.Table:
+def with_plain_sums(table: pa.Table, *, decimals_too: bool = True) -> pa.Table:
     """Turns 128-bit integers into those of 64 bits, if all of a column's fit."""
     for index, field in enumerate(table.schema):
-        if field.type == _HUGE_INTEGER:
+        if field.type == _HUGE_INTEGER and (decimals_too or _is_integer(field)):
             with suppress(pa.ArrowInvalid):
                 table = table.set_column(index, field.name, table[index].cast(pa.int64()))
     return table

@@ -1,7 +1,7 @@
 """A stream of rows that raises if it is scanned twice."""
 
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, Self
 
 import pyarrow as pa
@@ -23,9 +23,12 @@ class Reader:
     gets a stream of its own, and all but the first to read from one get an error.
     """
 
-    def __init__(self, schema: pa.Schema, batches: Iterator[pa.RecordBatch]) -> None:
+    def __init__(
+        self, schema: pa.Schema, batches: Iterator[pa.RecordBatch], cancel: Callable[[], None]
+    ) -> None:
         self.schema = schema
         self._batches = batches
+        self._cancel = cancel
         self._taken = threading.Lock()
         self._reading_all = threading.Lock()
         self._ended = False
@@ -60,11 +63,15 @@ class Reader:
     def read_pandas(self, **options: Any) -> Any:
         return to_pandas(self.read_all(), options)
 
+    def close(self) -> None:
+        """Cancels the query if it is still running."""
+        self._cancel()
+
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._own.close()
+        self.close()
 
     def _check_not_ended(self) -> None:
         if self._ended:

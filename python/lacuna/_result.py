@@ -93,7 +93,7 @@ class Result:
 
     def reader(self) -> Reader:
         """`batches` as an Arrow stream. A second scan of it raises."""
-        return Reader(self.schema, self.batches())
+        return Reader(self.schema, self.batches(), self.close)
 
     def to_arrow(self) -> pa.Table:
         with self._lock:

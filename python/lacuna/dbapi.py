@@ -16,7 +16,7 @@ from typing import Any, NoReturn, Self
 import pyarrow as pa
 
 import lacuna
-from lacuna._frames import check_times, with_durations
+from lacuna._frames import check_times, with_durations, with_plain_sums
 from lacuna._inputs import Params
 from lacuna._queries import At, Timeout
 from lacuna._tuples import Row, tuples_of
@@ -196,7 +196,7 @@ class Rows:
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         with _data_errors():
             check_times(self._table)
-        return self._table.__arrow_c_stream__(requested_schema)
+        return with_plain_sums(self._table, decimals_too=False).__arrow_c_stream__(requested_schema)
 
 
 class Cursor:

@@ -167,8 +167,16 @@ class Session {
     examples.values.assign(types.size(), "1");
     LACUNA_ASSIGN(BoundSql bound, BindParameters(statement.sql, types, types, examples));
     LACUNA_TRY(CheckLength(bound.sql));
-    FindWrittenTypes(statement.sql, types);
+    std::vector<uint32_t> written = types;
+    FindWrittenTypes(statement.sql, written);
+    // Only the host knows which use PostgreSQL reads first, and a driver cuts a fraction to fit.
+    for (size_t i = 0; i < types.size(); ++i) {
+      if (written[i] != kInt2 && written[i] != kInt4 && written[i] != kInt8) types[i] = written[i];
+    }
     LACUNA_ASSIGN(Portal portal, portals_.Foresee(std::move(bound), types));
+    for (size_t i = 0; i < types.size(); ++i) {
+      if (types[i] == kUnspecified) types[i] = written[i];
+    }
     std::ranges::replace(types, uint32_t{kUnspecified}, uint32_t{kText});
     statement.found_types = std::move(types);
     return portal;

@@ -54,7 +54,8 @@ enum class Mode : uint8_t {
 struct UserTable {
   std::string name;  // hides a published table of the same name
   ArrowArrayStream* rows = nullptr;
-  bool is_kept = false;  // It is the answer to a request with `keeps`.
+  bool is_kept = false;     // It is the answer to a request with `keeps`.
+  bool* is_read = nullptr;  // If given, it is set once the SQL is found to read the table.
 };
 
 enum class IntegerDivision : uint8_t { kRefused, kWhole, kFractional };

@@ -66,9 +66,10 @@ InputTable ReadInput(duck::ClientContext& context, ArrowArrayStream& stream, Rea
 
 void ReadUserTables(duck::ClientContext& context, const std::vector<UserTable>& tables) {
   QueryState& query = QueryState::Of(context);
-  for (const auto& [name, rows, is_kept] : tables) {
+  for (const auto& [name, rows, is_kept, is_read] : tables) {
     InputTable table =
         ReadInput(context, *rows, Reason::kBadTable, std::format("table \"{}\"", name), is_kept);
+    table.is_read = is_read;
     if (query.user_tables.emplace(name, std::move(table)).second) continue;
     query.Check(
         Fail(Code::kInvalid, Reason::kBadTable, "two tables are named \"{}\"; rename one", name));

@@ -138,6 +138,13 @@ bool Difference::has_synced_file() const {
   return std::ranges::any_of(files_, [](const auto& known) { return !known.second.note.empty(); });
 }
 
+bool Difference::HasFormerName() const {
+  return std::ranges::any_of(files_, [](const auto& known) {
+    const std::string_view name = known.first;
+    return name.substr(StemOf(name).size()).starts_with(".less-");
+  });
+}
+
 size_t Difference::CountEqual() const {
   return std::ranges::count_if(files_, [](const auto& known) { return known.second.stays; });
 }

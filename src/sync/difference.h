@@ -53,6 +53,7 @@ class Difference {
   // Of the table's files, counting a merged one's parts.
   size_t size() const { return files_.size(); }
   bool has_synced_file() const;
+  bool HasFormerName() const;  // see FormerName
   // After Compare: those whose names the source has, whichever rows they have lost.
   size_t CountAmongSources() const { return among_sources_; }
   // Those that the source has as they are: after Compare, as far as their stamps tell.

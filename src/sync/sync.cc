@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "format/synced_deletions.h"
 #include "publish/change/marking.h"
 #include "publish/input/folder_values.h"
 #include "publish/share.h"
@@ -458,8 +459,16 @@ class Attempt {
     return thinned;
   }
 
+  void NoteDeletions(bool some_thinned, publish::Change& change) const {
+    const bool is_noted = root_.properties.contains(format::kThinnedAtProperty);
+    if (!is_noted && !(target_.lineage && difference_.HasFormerName())) return;
+    if (some_thinned || (!is_noted && !touched_.empty()))
+      change.properties[format::kThinnedAtProperty] = std::to_string(some_thinned ? number_ : 0);
+  }
+
   Status NoteRewrites(publish::Change& change) {
     LACUNA_ASSIGN(const Ids thinned, FindThinned(change));
+    NoteDeletions(!thinned.empty() || lost_.rows_marked() > 0, change);
     std::map<std::string, Digest> arriving;
     format::Rewrite again;  // files that were merged with one that leaves
     for (const publish::StagedFile& file : change.files) {

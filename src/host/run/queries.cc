@@ -92,7 +92,7 @@ Result<std::vector<mirror::PinRecord>> RecordsOfFetch(const Pins& pins, const Pi
 Result<Json> HeadOf(Attempt& attempt) {
   LACUNA_ASSIGN(const std::string definitions, attempt.ConfirmDefinitions());
   Json head = {{"versions", attempt.versions().Tokens()}};
-  LACUNA_TRY(NameVersionsOf(attempt.kept(), head["versions"]));
+  LACUNA_TRY(NameVersionsOf(attempt.KeptOfAnswer(), head["versions"]));
   if (!definitions.empty()) head["definitions"] = definitions;
   return head;
 }

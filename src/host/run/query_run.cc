@@ -134,6 +134,13 @@ Result<query::Outcome> Attempt::Check(std::vector<query::Definition> definitions
   return RunJob({.mode = query::Mode::kCheck, .definitions = std::move(definitions)}, nullptr);
 }
 
+KeptByName Attempt::KeptOfAnswer() const {
+  KeptByName kept = kept_;
+  std::erase_if(kept,
+                [&](const auto& one) { return one.second && !kept_read_.contains(one.first); });
+  return kept;
+}
+
 Result<std::string> Attempt::ConfirmDefinitions() {
   if (definitions_used_.empty()) return "";
   const Timeline::Wait wait(activity_.timeline, Phase::kHeadCheck);
@@ -149,8 +156,8 @@ Result<query::Outcome> Attempt::RunJob(Job job, const AnswerPath* answer) {
   job.rivals = run_.parts.workers.busy() - 1;
   job.spill_bytes_max = run_.parts.workers.spill_bytes_max();
   activity_.worker = worker->process->pid();
-  const SessionParts session{run_.parts,         activity_,         source_,
-                             versions_.futile(), definitions_used_, answer};
+  const SessionParts session{run_.parts,        activity_,  source_, versions_.futile(),
+                             definitions_used_, kept_read_, answer};
   Result<query::Outcome> outcome = RunSession(session, *worker, job, InputsOf(run_.spec, kept_));
   activity_.worker = 0;
   worker_crowded_ = worker->crowded;

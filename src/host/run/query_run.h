@@ -58,7 +58,8 @@ class Attempt {
   Failure Diagnose(Error error);
 
   Versions& versions() { return versions_; }
-  const KeptByName& kept() const { return kept_; }  // that Execute was given
+  // The kept results that the query has read, and the lost ones that it may have meant.
+  KeptByName KeptOfAnswer() const;
   Activity& activity() { return activity_; }
   QuerySource& source() { return source_; }
 
@@ -72,6 +73,7 @@ class Attempt {
   DefinitionChoice& definitions_;
   DefinitionChoice::Used definitions_used_;
   KeptByName kept_;
+  std::set<std::string> kept_read_;
   const int number_;
   const WorkerPool::Turn turn_;
   const size_t fills_before_;

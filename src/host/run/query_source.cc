@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "fill/later_fills.h"
 #include "format/new_table.h"
+#include "format/synced_deletions.h"
 #include "host/follow/follower.h"
 #include "host/memory_trimmer.h"
 #include "host/pool/pool.h"
@@ -123,6 +124,7 @@ Result<std::shared_ptr<const format::Root>> QuerySource::MakeUpVersion(const std
   const std::string table = version.substr(0, version.find('@'));
   LACUNA_ASSIGN(const std::vector<Pinned> ends, versions_.Pin(std::vector{version, table}));
   if (!format::SameTable(*ends[0].root, *ends[1].root)) versions_.NoteOnlyMarks(version);
+  if (!part) LACUNA_TRY(format::CheckNoSyncedDeletion(*ends[0].root, *ends[1].root));
   std::vector<Digest> roots = {ends[0].token.root, ends[1].token.root};
   const AddedRows::Reader reader{
       LoaderOf(table), [this](const query::FooterRequest& files) { return Footers(files); }, roots};

@@ -89,8 +89,12 @@ class WorkerSession {
   Status TakeUsed(const Job& job, ByteReader in) {
     for (size_t left = in.Count(); left > 0; --left) {
       const uint64_t index = in.Varint();
-      if (index >= job.definitions.size()) return Garbled();
-      parts_.definitions_used.insert(index);
+      if (index >= job.definitions.size() + job.table_names.size()) return Garbled();
+      if (index < job.definitions.size()) {
+        parts_.definitions_used.insert(index);
+      } else {
+        parts_.kept_read.insert(job.table_names[index - job.definitions.size()]);
+      }
     }
     return in.done() ? Status() : Garbled();
   }

@@ -38,6 +38,7 @@ struct SessionParts {
   QuerySource& source;
   std::stop_token futile;              // As Versions::futile().
   std::set<size_t>& definitions_used;  // Gets indexes of the job's, before the release.
+  std::set<std::string>& kept_read;    // Likewise the names of kept results.
   const AnswerPath* answer = nullptr;
 };
 

@@ -6,7 +6,9 @@
 #include <arrow/util/key_value_metadata.h>
 
 #include <algorithm>
+#include <deque>
 #include <memory>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -26,11 +28,16 @@ constexpr const char* kUsedKey = "definitions used";
 // A release keeps newer answers back for far longer: see kHoldToFirstByte.
 constexpr Duration kReleaseLasts = std::chrono::milliseconds(10);
 
-std::string EncodeUsed(const query::Definitions& definitions) {
-  if (definitions.used.empty()) return "";
+// The job's tables are numbered after its definitions.
+std::string EncodeUsed(const query::Definitions& definitions, const std::deque<bool>& tables_read) {
+  std::set<size_t> used = definitions.used;
+  for (size_t i = 0; i < tables_read.size(); ++i) {
+    if (tables_read[i]) used.insert(definitions.offered.size() + i);
+  }
+  if (used.empty()) return "";
   ByteWriter out;
-  out.Varint(definitions.used.size());
-  for (const size_t index : definitions.used) out.Varint(index);
+  out.Varint(used.size());
+  for (const size_t index : used) out.Varint(index);
   return out.Take();
 }
 
@@ -61,15 +68,17 @@ class AnswerSink final : public query::Sink {
         chutes_(daemon, engine.memory_bytes_max / (job.rivals + 1), threads),
         options_{threads, job.rows_max, job.width_max, &chutes_},
         known_(known),
-        definitions_{job.definitions} {}
+        definitions_{job.definitions},
+        tables_read_(job.table_names.size()) {}
 
   // For the engine, which has noted all that it uses by the time that it calls Begin.
   query::Definitions* definitions() {
     return definitions_.offered.empty() ? nullptr : &definitions_;
   }
+  bool* is_read(size_t table) { return &tables_read_[table]; }
   // For a job that ends without an answer.
   void Abandon() {
-    SayUsed(daemon_, EncodeUsed(definitions_));
+    SayUsed(daemon_, EncodeUsed(definitions_, tables_read_));
     if (encoder_) encoder_->Abandon();
   }
 
@@ -92,7 +101,7 @@ class AnswerSink final : public query::Sink {
 
   Status Begin(ArrowSchema* schema) override {
     LACUNA_ASSIGN(auto imported, FromArrow(arrow::ImportSchema(schema)));
-    if (const std::string used = EncodeUsed(definitions_); !used.empty()) {
+    if (const std::string used = EncodeUsed(definitions_, tables_read_); !used.empty()) {
       SayUsed(daemon_, used);
       imported = imported->WithMetadata(arrow::key_value_metadata({kUsedKey}, {used}));
     }
@@ -186,6 +195,7 @@ class AnswerSink final : public query::Sink {
   const EncoderOptions options_;
   KnownAnswer* const known_;
   query::Definitions definitions_;
+  std::deque<bool> tables_read_;
   query::Prover* prover_ = nullptr;
   Deadline renew_at_;
   bool needs_stats_ = false;
@@ -228,8 +238,9 @@ Result<query::Outcome> Execute(const Job& job, JobInputs inputs, query::Engine& 
     const Result<UserData> rows = ReadUserData(std::move(inputs.tables[i]));
     if (!rows.ok()) return WithContext(std::format("table '{}'", name), rows.error());
     LACUNA_ASSIGN(streams.emplace_back(), OpenStream(*rows));
+    const bool is_kept = i + job.kept_tables >= inputs.tables.size();
     request.tables.push_back(
-        {name, streams.back().get(), i + job.kept_tables >= inputs.tables.size()});
+        {name, streams.back().get(), is_kept, is_kept ? sink.is_read(i) : nullptr});
   }
   // The daemon cancels a query by ending the process.
   Result<query::Outcome> outcome = engine.Run(request, source, sink, {});

@@ -106,7 +106,8 @@ InputTable ReadArrow(duck::ClientContext& context, ArrowArrayStream& stream, boo
       table.rows->Append(rows);
     }
   }
-  const auto true_types = is_kept ? RecordedTypes(schema.arrow_schema) : types;
+  const auto true_types =
+      is_kept ? RecordedTypes(schema.arrow_schema) : WithHugeIntegers(types, schema.arrow_schema);
   // Types that differ only in their collation compare as equal.
   const auto has_collation = [](const duck::LogicalType& type) {
     return duck::TypeVisitor::Contains(type, [](const duck::LogicalType& part) {

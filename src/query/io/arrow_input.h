@@ -14,6 +14,7 @@ namespace lacuna::query {
 struct InputTable {
   duck::vector<std::string> names;
   std::unique_ptr<duck::ColumnDataCollection> rows;  // counts towards the memory cap, and can spill
+  bool* is_read = nullptr;                           // see UserTable
 };
 
 // Reads the stream to its end. A kept result gets back its types: see kept_types.h.

@@ -60,7 +60,8 @@ void MarkHugeInteger(ArrowSchema& column) {
     int32_t entries = 1;
     int32_t key_bytes = 10;
     std::array<char, 10> key = {'l', 'a', 'c', 'u', 'n', 'a', '.', 'i', 'n', 't'};
-    int32_t value_bytes = 0;
+    int32_t value_bytes = 1;
+    char value = '1';
   } kMetadata;
   column.metadata = reinterpret_cast<const char*>(&kMetadata);
 }

@@ -44,4 +44,14 @@ duck::vector<duck::LogicalType> RecordedTypes(const ArrowSchema& schema) {
   return types;
 }
 
+duck::vector<duck::LogicalType> WithHugeIntegers(duck::vector<duck::LogicalType> types,
+                                                 const ArrowSchema& schema) {
+  for (size_t i = 0; i < types.size(); ++i) {
+    const duck::ArrowSchemaMetadata metadata(schema.children[i]->metadata);
+    if (types[i] == duck::LogicalType::DECIMAL(38, 0) && !metadata.GetOption("lacuna.int").empty())
+      types[i] = duck::LogicalType::HUGEINT;
+  }
+  return types;
+}
+
 }  // namespace lacuna::query

@@ -19,4 +19,9 @@ using KeptMetadata = std::vector<duck::unsafe_unique_array<char>>;
 // Only for a schema that RecordTypes has marked.
 duck::vector<duck::LogicalType> RecordedTypes(const ArrowSchema& schema);
 
+// `types` with integers for the columns that came from such in an answer, which has them as
+// decimals.
+duck::vector<duck::LogicalType> WithHugeIntegers(duck::vector<duck::LogicalType> types,
+                                                 const ArrowSchema& schema);
+
 }  // namespace lacuna::query

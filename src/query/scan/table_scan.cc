@@ -225,6 +225,7 @@ unique_ptr<duck::TableRef> LookUpName(ClientContext& context, duck::ReplacementS
   if (auto scan = ScanAtVersion(context, input.table_name)) return scan;
   auto& user_tables = QueryState::Of(context).user_tables;
   if (const auto own = user_tables.find(input.table_name); own != user_tables.end()) {
+    if (own->second.is_read != nullptr) *own->second.is_read = true;
     return SelectAll(input.table_name,
                      duck::make_uniq<duck::ColumnDataRef>(*own->second.rows, own->second.names));
   }

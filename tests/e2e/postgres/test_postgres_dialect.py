@@ -569,6 +569,26 @@ def test_a_parameter_has_the_type_of_its_first_use(pair):
     assert described(pair[0]) == described(pair[1])
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT $1::bigint, v FROM (SELECT 10::float8 * $1 AS v) s",
+        "SELECT 10::float8 * $1, v FROM (SELECT $1::smallint AS v) s",
+        "WITH s AS (SELECT 10::float8 * $1 AS v) SELECT $1::bigint, v FROM s",
+        "SELECT $1::int FROM t JOIN t AS u ON u.id::float8 > $1",
+        "SELECT $1::int2, $2::int4, $3::int8, $4::int[]",
+        "SELECT attname FROM pg_attribute WHERE attnum = $1::int2 LIMIT $2::int",
+    ],
+)
+def test_and_postgresql_reads_from_first(pair, sql):
+    def described(db):
+        db.pgconn.prepare(b"", sql.encode())
+        found = db.pgconn.describe_prepared(b"")
+        return list(map(found.param_type, range(found.nparams)))
+
+    assert described(pair[0]) == described(pair[1]) != []
+
+
 def test_a_rollback_to_a_savepoint_closes_the_cursors_since(pair):
     declare = "DECLARE {} CURSOR FOR SELECT id FROM t ORDER BY id".format
     steps = ["BEGIN", declare("early"), "SAVEPOINT a", "SAVEPOINT b", declare("c"), "RELEASE b"]

@@ -140,12 +140,18 @@ def test_a_name_that_is_computed_finds_it(shared_cluster, append):
     assert rows(host.sql("FROM query('FROM com' || 'puted')")) == [[2]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any word of the SQL counts")
 def test_a_column_of_its_name_does_not_bring_its_versions(shared_cluster, append):
     host = lacuna.connect(shared_cluster.host.config)
     append(shared_cluster, "unread", 1)
     host.keep("total", "FROM unread")
-    assert host.sql("SELECT 1 AS total").versions == {}
+    read = host.sql("FROM unread").versions
+    for _ in range(3):  # A known answer too.
+        for sql in ("SELECT 1 AS total", "WITH total AS (SELECT 1) FROM total"):
+            assert host.sql(sql).versions == {}
+        assert host.sql("SELECT x AS total FROM own", tables={"own": {"x": [1]}}).versions == {}
+        for sql in ("FROM TOTAL", "PIVOT total ON x", "FROM query('FROM to' || 'tal')"):
+            answer = host.sql(sql, tables={"own": {"x": [1]}})
+            assert rows(answer) and answer.versions == read
 
 
 def test_a_copy_does_not_read_what_a_result_hides(shared_cluster, append, tmp_path):

@@ -13,7 +13,8 @@ import pyarrow as pa
 import pytest
 
 import lacuna
-from harness.program import command_line
+import lacuna.dbapi
+from harness.program import command_line, wait_until
 from support.publishing import write
 
 ROWS = 6_000_000  # More than is read ahead.
@@ -260,3 +261,22 @@ def test_a_large_update_of_new_rows_lies_in_a_file(host, shared_cluster, tmp_pat
     assert update.stats["rows"] == len(update.to_polars()) == len(rows)
     for found in (update.to_arrow(), pa.Table.from_batches(update.batches())):
         assert found.cast(rows.schema).equals(rows)
+
+
+def test_closing_a_reader_cancels_its_query(host, shared_cluster):
+    endless = "FROM range(1_000_000_001)"
+    with host.sql(endless).reader() as reader:
+        reader.read_next_batch()
+    wait_until(lambda: endless not in shared_cluster.host.run("ps").stdout, "the query's end")
+    for _ in range(2):
+        with pytest.raises(lacuna.Error, match="closed before its end"):
+            reader.read_all()
+
+
+def test_sums_stay_integers_through_dbapi_and_when_sent_back(host, shared_cluster):
+    sums = "SELECT sum(250) AS part, sum(1000) AS whole, 250::DECIMAL(38, 0) AS stored"
+    frame = pl.read_database(sums, lacuna.dbapi.connect(shared_cluster.host.config))
+    assert frame.schema == host.sql(sums).to_polars().schema
+    for sent in (host.sql(sums), host.sql(sums).to_arrow()):
+        lots = host.sql("SELECT part // 100, stored // 100 FROM sent", tables={"sent": sent})
+        assert lots.to_polars().row(0) == (2, 2.5)

@@ -114,6 +114,18 @@ def test_a_table_that_has_copies_without_the_rows_goes_on(tmp_path):
         assert copied_once_more == marked and marked[0][0] == "0.parquet" and marked[1] == old[1]
 
 
+def test_a_reader_of_such_a_table_does_not_miss_a_deletion_in_silence(tmp_path):
+    lake = unpack("0e5dcde-vectors", tmp_path) / "lake"
+    with cluster_of(tmp_path) as cluster:
+        for commit in sorted(lake.glob("*.json")):
+            commit.rename(lake / "_delta_log" / commit.name)
+            cluster.run("sync", "t", lake)
+        done = cluster.host.run("query", "FROM rows_since('t', 2)", check=False)
+        assert done.returncode == 1 and "changes_since('t', 2)" in done.stderr
+        assert cluster.host.rows("FROM changes_since('t', 2)") == [[3, "delete"]]
+        assert cluster.host.rows("FROM rows_since('t', 3)") == []
+
+
 @pytest.mark.parametrize("is_merged", [False, True])
 def test_a_file_that_is_copied_again_for_its_deletions_has_no_new_rows(source, is_merged):
     first = source.sync()
