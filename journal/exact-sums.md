@@ -16,7 +16,7 @@ and an independent tester (a model) showed it. A last digit becomes a missing ro
   carried until the end, so what is dropped does not depend on the order. It keeps at least 128 bits below the largest term.
 
 Variances, regressions and higher moments use the same counters for exact products, and subtract in 448 bits. So a constant
-column has a variance of exactly 0.
+column has a variance of exactly 0. `product` adds up logarithms of 64 bits, and `entropy` adds in fixed point.
 
 A moving frame would pay for that subtraction at each row, so it still rounds as it goes. We guessed that the engine's
 tree of states would then vary. It did only because tied rows came in any order, and those are now settled.
@@ -43,7 +43,7 @@ partials are kept. Last digits differ from 0.4.0's.
 
 ## Left open
 
-`product` and `entropy` still vary without partials, as tests/e2e/query/test_open_order.py shows. The PostgreSQL port's
+A moving frame that spills uses the engine's tree, which rounds otherwise than our kernels. The PostgreSQL port's
 `sum` and `avg` round at each step, as PostgreSQL's do.
 
 The tests are in tests/e2e/query/test_exact_aggregates.py, with Python's fractions as the oracle.

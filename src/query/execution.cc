@@ -109,8 +109,12 @@ void CheckParameters(QueryState& query, const duck::SQLStatement& statement,
 class Sender final : public Prover {
  public:
   Sender(duck::ClientContext& context, const duck::vector<duck::LogicalType>& types,
-         const duck::vector<std::string>& names, Sink& sink, bool keeps = false)
-      : context_(context), query_(QueryState::Of(context)), sink_(sink), loose_(context, types) {
+         const duck::vector<std::string>& names, Sink& sink, RowTally& sent, bool keeps = false)
+      : context_(context),
+        query_(QueryState::Of(context)),
+        sink_(sink),
+        loose_(context, types),
+        sent_(sent) {
     sink.TakeProver(*this);
     ExportSchema(context, types, names, schema_.arrow_schema);
     if (query_.dialect.postgres) postgres::MarkJson(types, schema_.arrow_schema);
@@ -123,11 +127,12 @@ class Sender final : public Prover {
   void Send(ResultQueue::Piece piece) {
     if (piece.batch) {
       SendLooseRows();
-      Write(*piece.batch);
+      Write(*piece.batch, piece.tally);
       return;
     }
     if (loose_.empty()) loose_since_ = SteadyClock::now();
     loose_.Append(*piece.rows);
+    loose_tally_ += piece.tally;
     if (loose_.full()) SendLooseRows();
   }
 
@@ -139,13 +144,13 @@ class Sender final : public Prover {
   uint64_t Finish() {
     SendLooseRows();
     Release();
-    query_.Check(sink_.End(rows_));
-    return rows_;
+    query_.Check(sink_.End(sent_.rows));
+    return sent_.rows;
   }
 
  private:
   void SendLooseRows() {
-    if (!loose_.empty()) Write(*loose_.Finish());
+    if (!loose_.empty()) Write(*loose_.Finish(), std::exchange(loose_tally_, {}));
   }
 
   void Release() {
@@ -154,9 +159,10 @@ class Sender final : public Prover {
     if (!std::exchange(query_.answering, true)) query_.Check(sink_.Begin(&schema_.arrow_schema));
   }
 
-  void Write(duck::ArrowArrayWrapper& batch) {
+  void Write(duck::ArrowArrayWrapper& batch, RowTally tally) {
     Release();
-    rows_ += batch.arrow_array.length;
+    tally.rows = batch.arrow_array.length;
+    sent_ += tally;
     query_.Check(sink_.Write(&batch.arrow_array));
   }
 
@@ -167,18 +173,21 @@ class Sender final : public Prover {
   duck::ArrowSchemaWrapper schema_;
   BatchBuilder loose_;
   SteadyClock::time_point loose_since_;
-  uint64_t rows_ = 0;
+  RowTally loose_tally_;
+  RowTally& sent_;
 };
 
 class StatementRun {
  public:
   StatementRun(duck::ClientContext& context, duck::unique_ptr<duck::SQLStatement> statement,
-               Parameters& parameters)
+               Parameters& parameters, RowTally sent = {})
       : context_(context),
         query_(QueryState::Of(context)),
         queue_(std::make_shared<ResultQueue>(
             std::min(kQueueBytesMax, query_.options().memory_bytes_max / 8))) {
-    CollectInto(context, queue_);
+    CollectInto(context, queue_, [&context, sent] {
+      return MayTakeMemorySteps(context) ? std::optional(sent) : std::nullopt;
+    });
     query_.ThrowIfStopped();
     pending_ = context.PendingQuery(std::move(statement), parameters, false);
     if (pending_->HasError()) pending_->ThrowError();
@@ -231,7 +240,7 @@ void Bind(duck::ClientContext& context, duck::unique_ptr<duck::SQLStatement> sta
 }
 
 Outcome Attempt(duck::ClientContext& context, const Request& request, Parameters& parameters,
-                Sink& sink) {
+                Sink& sink, RowTally& sent) {
   QueryState& query = QueryState::Of(context);
   Statement statement = ParseStatement(context, request.sql);
   CheckParameters(query, *statement.query, parameters);
@@ -255,7 +264,7 @@ Outcome Attempt(duck::ClientContext& context, const Request& request, Parameters
   if (query.dialect.describes) {
     const auto [names, types] =
         postgres::Describe(context, *statement.query, request.sql, parameters);
-    return {.rows = Sender(context, types, names, sink).Finish()};
+    return {.rows = Sender(context, types, names, sink, sent).Finish()};
   }
   if (query.dialect.postgres)
     postgres::Translate(context, *statement.query, request.sql, parameters);
@@ -263,13 +272,13 @@ Outcome Attempt(duck::ClientContext& context, const Request& request, Parameters
     Bind(context, std::move(statement.query), parameters);
     return {};
   }
-  StatementRun run(context, std::move(statement.query), parameters);
+  StatementRun run(context, std::move(statement.query), parameters, sent);
   if (request.mode != Mode::kRun) {
     run.Run(nullptr);
     query.FinishFills();
     return {.foresight = query.foresight, .advice = query.advice};
   }
-  Sender sender(context, run.result().types, run.result().names, sink, request.keeps);
+  Sender sender(context, run.result().types, run.result().names, sink, sent, request.keeps);
   run.Run(&sender);
   return {.rows = sender.Finish()};
 }
@@ -287,12 +296,12 @@ Outcome Execute(duck::ClientContext& context, const Request& request, Sink& sink
   ReadUserTables(context, request.tables);
   if (!request.changed.since.empty()) ReadOnlyChangedRows(context, request.changed);
   Parameters parameters = ReadParameters(context, request.parameters);
-  while (true) {
+  for (RowTally sent;;) {
     try {
-      return Attempt(context, request, parameters, sink);
+      return Attempt(context, request, parameters, sink, sent);
     } catch (const std::exception& exception) {
       if (duck::ErrorData(exception).Type() != duck::ExceptionType::OUT_OF_MEMORY ||
-          query.answering || !TakeMemoryStep(context)) {
+          (query.answering && !MayTakeMemorySteps(context)) || !TakeMemoryStep(context)) {
         throw;
       }
     }

@@ -30,16 +30,20 @@ size_t WaitingBytesMax(duck::ClientContext& context) {
 class QueueCollector : public duck::PhysicalResultCollector {
  public:
   QueueCollector(duck::PhysicalPlan& physical_plan, duck::ClientContext& context,
-                 duck::PreparedStatementData& statement, std::shared_ptr<ResultQueue> queue)
+                 duck::PreparedStatementData& statement, std::shared_ptr<ResultQueue> queue,
+                 std::optional<RowTally> sent)
       : PhysicalResultCollector(physical_plan, statement),
         queue_(std::move(queue)),
+        query_(QueryState::Of(context)),
+        sent_(sent),
         waiting_bytes_max_(WaitingBytesMax(context)),
         busy_sender_(RunsSolo(context) ? std::thread::id() : std::this_thread::get_id()),
         ordered_(duck::PhysicalPlanGenerator::PreserveInsertionOrder(context, plan)),
-        numbered_(ordered_ && duck::PhysicalPlanGenerator::UseBatchIndex(context, plan)) {}
+        numbered_(ordered_ && !Resumes() &&
+                  duck::PhysicalPlanGenerator::UseBatchIndex(context, plan)) {}
 
-  bool ParallelSink() const override { return numbered_ || !ordered_; }
-  bool SinkOrderDependent() const override { return ordered_; }
+  bool ParallelSink() const override { return numbered_ || !SinkOrderDependent(); }
+  bool SinkOrderDependent() const override { return ordered_ || Resumes(); }
   duck::OperatorPartitionInfo RequiredPartitionInfo() const override {
     return duck::OperatorPartitionInfo(numbered_);
   }
@@ -60,15 +64,18 @@ class QueueCollector : public duck::PhysicalResultCollector {
     if (std::this_thread::get_id() == busy_sender_ && queue_->NeedsSender(input.interrupt_state)) {
       return duck::SinkResultType::BLOCKED;
     }
+    if (Resumes() && !LeaveOutSentRows(rows)) return duck::SinkResultType::NEED_MORE_INPUT;
+    const RowTally tally = sent_ ? RowTally::Of(rows) : RowTally();
     writer.rows_in_part += rows.size();
     writer.has_large_parts |= writer.rows_in_part > kSmallPartRowsMax;
     if (writer.rows_in_part <= kLooseRowsMax) {
       auto copy = std::make_unique<duck::DataChunk>();
       copy->Initialize(duck::Allocator::DefaultAllocator(), types, rows.size());
       rows.Copy(*copy);
-      queue_->Push(writer.part, {nullptr, std::move(copy), ArrowBytes(rows)});
+      queue_->Push(writer.part, {nullptr, std::move(copy), ArrowBytes(rows), tally});
     } else {
       writer.builder.Append(rows);
+      writer.tally += tally;
       if (writer.builder.full()) Flush(writer);
     }
     return duck::SinkResultType::NEED_MORE_INPUT;
@@ -94,6 +101,7 @@ class QueueCollector : public duck::PhysicalResultCollector {
 
   duck::SinkFinalizeType Finalize(duck::Pipeline&, duck::Event&, duck::ClientContext&,
                                   duck::OperatorSinkFinalizeInput&) const override {
+    if (Resumes()) CheckRowsLeftOut();
     queue_->Close();
     return duck::SinkFinalizeType::READY;
   }
@@ -110,16 +118,40 @@ class QueueCollector : public duck::PhysicalResultCollector {
     Writer(duck::ClientContext& context, const duck::vector<duck::LogicalType>& types)
         : builder(context, types) {}
     BatchBuilder builder;
+    RowTally tally;  // of the builder's rows
     uint64_t part = 0;
     uint64_t rows_in_part = 0;
     uint64_t reported_part = 0;
     bool has_large_parts = false;
   };
 
+  bool Resumes() const { return sent_ && sent_->rows > 0; }
+
+  void CheckRowsLeftOut() const {
+    if (left_out_ == sent_) return;
+    query_.Check(Fail(Code::kMissing, Reason::kOutOfMemory,
+                      "the query ran out of memory after its answer had begun, and a plan that "
+                      "spills gives other first rows; narrow it, or raise the host's limits"));
+  }
+
+  // Returns whether any row is left.
+  bool LeaveOutSentRows(duck::DataChunk& rows) const {
+    const duck::idx_t all = rows.size();
+    const duck::idx_t old = std::min(all, sent_->rows - left_out_.rows);
+    if (old == 0) return true;
+    rows.SetCardinality(old);
+    left_out_ += RowTally::Of(rows);
+    rows.SetCardinality(all);
+    if (left_out_.rows == sent_->rows) CheckRowsLeftOut();
+    rows.Slice(old, all - old);
+    return old < all;
+  }
+
   void Flush(Writer& writer) const {
     if (writer.builder.empty()) return;
     const size_t bytes = writer.builder.bytes();
-    queue_->Push(writer.part, {writer.builder.Finish(), nullptr, bytes});
+    queue_->Push(writer.part,
+                 {writer.builder.Finish(), nullptr, bytes, std::exchange(writer.tally, {})});
   }
 
   void ReportProgress(Writer& writer) const {
@@ -129,6 +161,9 @@ class QueueCollector : public duck::PhysicalResultCollector {
   }
 
   std::shared_ptr<ResultQueue> queue_;
+  QueryState& query_;
+  std::optional<RowTally> sent_;
+  mutable RowTally left_out_;  // One thread at a time gives rows to a collector that resumes.
   size_t waiting_bytes_max_;
   std::thread::id busy_sender_;  // none if no other thread makes batches for it
   bool ordered_;
@@ -217,13 +252,14 @@ void ResultQueue::NotifyLocked() {
   change_.notify_one();
 }
 
-void CollectInto(duck::ClientContext& context, std::shared_ptr<ResultQueue> queue) {
+void CollectInto(duck::ClientContext& context, std::shared_ptr<ResultQueue> queue,
+                 std::function<std::optional<RowTally>()> sent) {
   duck::ClientConfig::GetConfig(context).get_result_collector =
-      [queue = std::move(queue)](
+      [queue = std::move(queue), sent = std::move(sent)](
           duck::ClientContext& client,
           duck::PreparedStatementData& statement) -> duck::PhysicalOperator& {
     ChooseScheduler(client, statement.physical_plan->Root());
-    return statement.physical_plan->Make<QueueCollector>(client, statement, queue);
+    return statement.physical_plan->Make<QueueCollector>(client, statement, queue, sent());
   };
 }
 

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -13,7 +14,7 @@
 #include "base/mutex.h"
 #include "duckdb/common/arrow/arrow_wrapper.hpp"
 #include "duckdb/parallel/interrupt.hpp"
-#include "query/duck.h"
+#include "query/io/row_tally.h"
 
 namespace lacuna::query {
 
@@ -25,6 +26,7 @@ class ResultQueue {
     std::unique_ptr<duck::ArrowArrayWrapper> batch;
     std::unique_ptr<duck::DataChunk> rows;
     size_t bytes = 0;
+    RowTally tally;
   };
 
   explicit ResultQueue(size_t bytes_max) : bytes_max_(bytes_max) {}
@@ -64,7 +66,10 @@ class ResultQueue {
   std::multimap<uint64_t, duck::InterruptState> waiting_ LACUNA_GUARDED_BY(mutex_);  // by part
 };
 
-// Makes the connection's next query send its rows to `queue`.
-void CollectInto(duck::ClientContext& context, std::shared_ptr<ResultQueue> queue);
+// Makes the connection's next query send its rows to `queue`. It asks `sent` once the query is
+// planned. Given a tally, it tallies each piece, and leaves out those first rows. If they are
+// others now, it fails as out of memory.
+void CollectInto(duck::ClientContext& context, std::shared_ptr<ResultQueue> queue,
+                 std::function<std::optional<RowTally>()> sent);
 
 }  // namespace lacuna::query

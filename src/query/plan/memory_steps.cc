@@ -46,6 +46,10 @@ BeforeAnswer BeforeAnswerBelow(const duck::LogicalOperator& op, BeforeAnswer own
   }
 }
 
+bool MayTakeMemorySteps(duck::ClientContext& context) {
+  return !Steps::Of(context).is_taken.empty();
+}
+
 bool TakeMemoryStep(duck::ClientContext& context) {
   if (const auto step = Steps::Of(context).declined_for.exchange(std::nullopt))
     return Steps::Of(context).is_taken[*step] = true;

@@ -34,6 +34,8 @@ enum class BeforeAnswer : uint8_t { kNone, kFirst, kAll };
 // For the operator's children. The root has kFirst.
 BeforeAnswer BeforeAnswerBelow(const duck::LogicalOperator& op, BeforeAnswer own);
 
+// Whether a planner has asked about any step.
+bool MayTakeMemorySteps(duck::ClientContext& context);
 // For the context's next plan. Returns false if nothing is left to try.
 bool TakeMemoryStep(duck::ClientContext& context);
 

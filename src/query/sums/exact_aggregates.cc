@@ -70,6 +70,31 @@ struct Pairs : Powers<0> {
   ExactSum<2> products;
 };
 
+// A product is the sum of its factors' logarithms, of which it keeps 11 bits more than a double
+// has.
+struct Factors : Powers<0> {
+  void Add(double value) {
+    ++rows;
+    is_negative ^= std::signbit(value);
+    int exponent = 0;
+    const long double rest = std::log2(std::frexp(std::abs(value), &exponent) * 2.0L);
+    twos += exponent - 1;
+    const auto rounded = static_cast<double>(rest);
+    logarithms.Add({rounded});
+    if (std::isfinite(rounded)) logarithms.Add({static_cast<double>(rest - rounded)});
+  }
+  void Merge(const Factors& other) {
+    rows += other.rows;
+    is_negative ^= other.is_negative;
+    twos += other.twos;
+    logarithms.Merge(other.logarithms);
+  }
+
+  ExactSum<1> logarithms;
+  int64_t twos = 0;
+  bool is_negative = false;
+};
+
 template <size_t kPower>
 WideFloat SumOf(const Powers<kPower>& powers) {
   return powers.sum.Total();
@@ -118,6 +143,14 @@ long double FiniteSquares(const Powers<2>& of) {
 
 Answer Sum(const Powers<1>& of) { return of.sum.Rounded(); }
 Answer Mean(const Powers<1>& of) { return *Sum(of) / static_cast<double>(of.rows); }
+
+Answer Product(const Factors& of) {
+  const WideFloat all = of.logarithms.Total() + of.twos;
+  const WideFloat whole = isfinite(all) ? floor(all) : WideFloat();
+  const long double size =
+      std::exp2(static_cast<long double>(all - whole)) * std::exp2(static_cast<long double>(whole));
+  return of.is_negative ? -size : size;
+}
 
 template <bool kOfSample, bool kRoot>
 Answer Spread(const Powers<2>& of) {
@@ -222,7 +255,7 @@ const duck::AggregateFunction* ExactFormOf(const duck::Expression& call) {
   // clang-format off
   static const std::map<std::string_view, duck::AggregateFunction> kForms = {
       {"sum", Make<Sum>()}, {"fsum", Make<Sum>()}, {"kahan_sum", Make<Sum>()},
-      {"sumkahan", Make<Sum>()},
+      {"sumkahan", Make<Sum>()}, {"product", Make<Product>()},
       {"avg", Make<Mean>()}, {"favg", Make<Mean>()}, {"mean", Make<Mean>()},
       {"var_pop", Make<Spread<false, false>>()}, {"stddev_pop", Make<Spread<false, true>>()},
       {"var_samp", Make<Spread<true, false>>()}, {"stddev_samp", Make<Spread<true, true>>()},

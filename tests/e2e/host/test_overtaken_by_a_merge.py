@@ -12,7 +12,7 @@ from support.hosts import publish, relay_for
 OLD = "(FROM {} WHERE id < 100_000)"
 RUNS = {
     f"SELECT id % 9, sum(f) FROM {OLD} GROUP BY 1 ORDER BY 1": 1,
-    f"SELECT id % 9, product(sign(f)) FROM {OLD} GROUP BY 1 ORDER BY 1": 2,
+    f"SELECT max(s) FROM (SELECT sum(f) OVER (ORDER BY id ROWS 9 PRECEDING) AS s FROM {OLD})": 2,
     f"SELECT id % 9, var_pop(id * id % 1001) FROM {OLD} GROUP BY 1 ORDER BY 1": 1,
     f"SELECT sum(id) FROM {OLD} USING SAMPLE 50% (system, 7)": 2,
     f"SELECT sum(id), avg(id), max(f), median(f) FROM {OLD}": 1,

@@ -573,6 +573,9 @@ CASES = {
         (f"SELECT quantile(size, 0.1 ORDER BY size DESC) FROM {SIZES}", ["400"]),
     ],
     "variadic-refused": [("SELECT concat_ws('-', VARIADIC ['a', 'b'])", Refused("VARIADIC"))],
+    "wandering-entropy": [
+        ("SELECT count(DISTINCT e) FROM (SELECT entropy(floor(sqrt(range)) * k) AS e FROM range(9999), range(1, 30) t(k) GROUP BY k)", ["1"]),
+    ],
     "wide-spaces": [
         (f"SELECT\u3000unicode({text})\xa0AS\u202fx", ["160"])
         for text in (
@@ -704,6 +707,15 @@ CASES = {
         ("SELECT abs(x), sum(x) AS x FROM (VALUES (3), (3)) t(x) GROUP BY 1 HAVING sum(abs(x)) > 4 AND geomean(abs(x)) > 1 AND x > 4", ["3"]),
         ("SELECT sum(x) AS x, sum(x) / count(*) FROM (VALUES (3), (3)) t(x) GROUP BY ALL HAVING sum(x) / count(*) > 1", ["6"]),
         ("SELECT * SIMILAR TO 'ask|bid' FROM (SELECT 1 AS bid_size, 2 AS bid)", ["2"]),
+    ],
+    "wrong-time-medians": [
+        (f"SELECT {call} FROM unnest({times}::{kind}[]) t(x)", [times[1]])
+        for call in ("median(x)", "quantile_cont(x, 0.1)")
+        for kind, times in [
+            ("DATE", ["2027-01-01", "infinity"]),
+            ("TIMESTAMPTZ", ["2027-01-01", "-infinity"]),
+            ("TIMESTAMP", ["9999-12-31 23:59:59.999999"] * 2),
+        ]
     ],
     "wrong-twins": [
         ("SELECT concat(*COLUMNS('s')) FROM (SELECT 'a' AS s) GROUP BY s, ROLLUP (concat(s)) ORDER BY 1", ["a", None]),

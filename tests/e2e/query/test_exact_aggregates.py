@@ -123,7 +123,7 @@ def test_few_rows_and_odd_values_give_what_a_frame_of_those_rows_does(shared_clu
     "sql",
     [
         "SELECT k, sum(x), stddev(x), corr(y, x) FROM {} GROUP BY k ORDER BY k",
-        f"SELECT {CALLS}, median(x) FROM {{}} GROUP BY ROLLUP (k) ORDER BY k",
+        f"SELECT {CALLS}, product(1 + x / 100), entropy(round(x, 2)) FROM {{}} GROUP BY ROLLUP (k) ORDER BY k",
         "SELECT sum(a.x * b.y), var_pop(b.x) FROM {} a JOIN t b ON a.id = b.id + 1",
         "SELECT sum(x), avg(y) FROM {} GROUP BY id % 50_000 ORDER BY ALL",
         "SELECT DISTINCT sum(x) OVER (), stddev(x) OVER (PARTITION BY k) FROM {} ORDER BY ALL",
@@ -164,3 +164,31 @@ def test_mode_takes_the_first_of_the_commonest_values(busy, value):
     assert ask(busy, sql).to_pylist() == [
         {"a": commonest(values), "b": commonest(values[::-1])} for values in groups
     ]
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        [2, -3, 7],
+        range(1, 19),
+        [0.5, 1.25, -1, -10],
+        [1e300, 0],
+        [-1, 0],
+        ["inf", -2],
+        ["inf", 0],
+        ["nan", 1],
+        [2.0**-1074, 1],
+        [1e300] * 30,
+        [1e-300] * 30,
+    ],
+    ids=str,
+)
+def test_a_product_that_needs_no_rounding_has_none(shared_cluster, values):
+    sql = f"SELECT product(x::DOUBLE) FROM unnest({[str(value) for value in values]}) t(x)"
+    assert repr(ask(shared_cluster.host, sql)[0][0].as_py()) == repr(math.prod(map(float, values)))
+
+
+def test_a_long_product_is_within_rounding_of_its_true_value(busy):
+    factors = ask(busy, "SELECT 1 + x / 100 FROM t WHERE id < 1000")[0].to_pylist()
+    (row,) = busy.rows("SELECT product(1 + x / 100) FROM t WHERE id < 1000")
+    assert row == [pytest.approx(float(math.prod(map(Fraction, factors))), rel=1e-15, abs=0)]
