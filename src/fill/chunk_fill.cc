@@ -350,6 +350,7 @@ class ChunkFill final : public Fill {
 Result<std::unique_ptr<Fill>> StartFill(mirror::Mirror& mirror, Transfers& transfers,
                                         FillTally& tally, std::vector<format::FileChunks> needs,
                                         std::stop_token stop, mirror::Tenant tenant) {
+  tenant.evicts_late = tenant.purpose == mirror::Purpose::kQuery && !tenant.passing;
   auto admission = mirror.Begin(needs, stop, tenant);
   if (!admission.ok()) return AsRefusal(admission.error());
   const Urgency urgency =

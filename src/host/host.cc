@@ -160,7 +160,7 @@ class RunningHost final : public Host {
   Status OpenMirror(FileSystem& file_system, const HostOptions& options, uint64_t memory) {
     mirror::Options settings{.folder = options.data, .budget_bytes = options.disk_budget_bytes};
     settings.frees_whole_extents = mirror::FreesWholeExtents(options.data);
-    settings.free_inodes = mirror::FreeInodes(options.data);
+    settings.free_inodes = std::bind_front(mirror::FreeInodes, options.data);
     net::RaiseDescriptorLimit();
     settings.descriptors_max = mirror::DescriptorsToSpare();
     settings.cache_bytes = std::min<uint64_t>(memory / 8, uint64_t{1} << 30);

@@ -47,14 +47,6 @@ Result<uint64_t> ChooseBudget(FileSystem& file_system, const Options& options, c
   return std::min(*options.budget_bytes, kBudgetBytesMax);
 }
 
-// Starting on a disk whose inodes others have taken is no reason to evict.
-uint64_t ChooseFilesMax(const Options& options, const Totals& held) {
-  constexpr uint64_t kFilesMin = 1024;
-  if (!options.free_inodes) return options.files_max;
-  const uint64_t half = (*options.free_inodes + held.files) / 2;
-  return std::min(options.files_max, std::max({half, held.files, kFilesMin}));
-}
-
 Result<OpenFolder> OpenStores(FileSystem& file_system, const Options& options) {
   OpenFolder opened;
   LACUNA_ASSIGN(opened.lock, LockFolder(file_system, options.folder));
@@ -72,6 +64,12 @@ Result<OpenFolder> OpenStores(FileSystem& file_system, const Options& options) {
   LACUNA_TRY(opened.presence->LimitLog(
       std::clamp(opened.budget_bytes / kLogShare, kLogBytesMin, kLogBytesMax)));
   return opened;
+}
+
+// The pins work without it, as they must on a full disk, and the janitor tries again.
+void SavePinnedCopy(Parts& parts) {
+  if (const Status saved = parts.pinned.Save(); !saved.ok())
+    spdlog::warn("{}", saved.error().message);
 }
 
 class Reservation {
@@ -108,6 +106,8 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
       folder(std::move(opened)),
       presence(*folder.presence),
       pins(*folder.pins),
+      pinned(file_system, options.folder / "pinned", options.folder / kSparseFolder, presence,
+             pins),
       disk{file_system, options.folder / kSparseFolder,
            DescriptorCache(file_system, options.descriptors_max, options.io_threads_max,
                            options.frees_whole_extents)},
@@ -116,14 +116,14 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
             options.half_life_budgets * static_cast<double>(folder.budget_bytes)),
       files(disk, presence, options.cache_bytes - (options.cache_bytes / kPageCacheShare)),
       pages(presence, clock, options.cache_bytes / kPageCacheShare),
-      recorder(disk, presence, files, pages, clock, options.io_threads_max),
+      recorder(disk, presence, pinned, files, pages, clock, options.io_threads_max),
       evictor(presence, pins, files, recorder, clock),
       survey({presence, files, pages, recorder}, options.survey_wait),
       budget(folder.budget_bytes,
              options.budget_bytes ? Budget::Kind::kGiven : Budget::Kind::kDefault, disk, presence,
-             pins, derived, files, pages, recorder, evictor, survey, clock),
+             pins, pinned, derived, files, pages, recorder, evictor, survey, clock),
       tenancy(budget, options.room_wait),
-      janitor(options, disk, presence, files, pages, recorder, budget),
+      janitor(options, disk, presence, pinned, files, pages, recorder, budget),
       errands(options.tidy_interval > Duration::zero()) {}
 
 Mirror::Mirror(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
@@ -136,7 +136,6 @@ Mirror::~Mirror() {
 
 Result<std::unique_ptr<Mirror>> Mirror::Open(FileSystem& file_system, Options options) {
   LACUNA_ASSIGN(OpenFolder opened, OpenStores(file_system, options));
-  options.files_max = ChooseFilesMax(options, opened.presence->totals());
   return std::unique_ptr<Mirror>(
       new Mirror(std::make_unique<Parts>(file_system, std::move(options), std::move(opened))));
 }
@@ -148,7 +147,7 @@ void Mirror::SetVersionSource(VersionSource* source) { parts_->survey.SetSource(
 Result<std::unique_ptr<Admission>> Mirror::Begin(std::vector<format::FileChunks> needed,
                                                  const std::stop_token& stop, Tenant tenant) {
   // The janitor alone would not keep up with queries of many small files.
-  const uint64_t files_max = parts_->options.files_max;
+  const uint64_t files_max = parts_->janitor.FilesMax();
   if (parts_->presence.totals().files > files_max + (files_max / 4)) {
     LACUNA_TRY(parts_->recorder.Healing([&] { return parts_->budget.LimitFiles(files_max); }));
   }
@@ -213,8 +212,12 @@ Status Mirror::Pin(const std::string& name, std::span<const format::FileChunks> 
       lengths[MarkOfPlace(file.footer->id(), index)] = 0;
     }
   }
-  const Budget::Turn no_eviction = parts_->budget.TakeTurn(0, Budget::Dead::kAsKnown);
-  return parts_->pins.Add(name, lengths, records, stop);
+  {
+    const Budget::Turn no_eviction = parts_->budget.TakeTurn(0, Budget::Dead::kAsKnown);
+    LACUNA_TRY(parts_->pins.Add(name, lengths, records, stop));
+  }
+  if (!records.empty()) SavePinnedCopy(*parts_);
+  return {};
 }
 
 bool Mirror::PinKeepsColumn(const std::string& name, const std::string& table,
@@ -236,7 +239,10 @@ Status Mirror::NoteTags(std::span<const PinRecord> tags) { return parts_->pins.N
 
 Status Mirror::Unpin(const std::string& name) {
   LACUNA_ASSIGN(const bool existed, parts_->pins.Remove(name));
-  if (existed) return {};
+  if (existed) {
+    SavePinnedCopy(*parts_);
+    return {};
+  }
   const std::vector<PinInfo> pins = Pins();
   std::vector<std::string> names;
   names.reserve(pins.size());
@@ -267,6 +273,7 @@ Result<VerifyReport> Mirror::Verify(const VerifyProgress& progress, const std::s
   LACUNA_TRY(floor().Rewrite());
   LACUNA_TRY(parts_->pins.Rewrite());
   LACUNA_ASSIGN(VerifyReport report, parts_->janitor.Verify(progress, stop));
+  SavePinnedCopy(*parts_);
   if (report.damaged_pages > 0) parts_->pages.DropCache();
   report.reclaimed_bytes = used_before - std::min(used_before, parts_->budget.used_bytes());
   return report;

@@ -60,12 +60,14 @@ class FillAdmission final : public Admission {
       : parts_(parts),
         purpose_(tenant.purpose),
         number_(++parts.fills_begun),
-        passing_(tenant.passing) {}
+        passing_(tenant.passing),
+        evicts_late_(tenant.evicts_late) {}
   FillAdmission(const FillAdmission&) = delete;
   FillAdmission& operator=(const FillAdmission&) = delete;
   ~FillAdmission() override {
     needs_.clear();
     moves_.clear();
+    parts_.budget.NoteFillEnded();
     parts_.files.NoteRelease();
     parts_.recorder.TrimCache();
   }
@@ -129,6 +131,8 @@ class FillAdmission final : public Admission {
       admitted = true;
       const SparseFilePtr& file = needs_[place->second].file();
       if (file->Readable(chunk.index())) continue;
+      LACUNA_TRY(parts_.recorder.Healing(
+          [&] { return parts_.budget.MakeRoomToWrite(chunk.bytes().size() + (2 * kBlockBytes)); }));
       LACUNA_TRY(parts_.recorder.Write(file, chunk));
       const MutexLock lock(fetched_mutex_);
       fetched_.emplace(file->key(), chunk.index());
@@ -273,7 +277,11 @@ class FillAdmission final : public Admission {
     const Budget::Turn turn = parts_.budget.TakeTurn(
         bytes, may_fit ? Budget::Dead::kFindBriefly : Budget::Dead::kAsKnown);
     for (const Need& need : needs_) need.file()->Reserve(need.Lacking());
-    Status room = parts_.budget.MakeRoomForFill(turn, Describe(), bytes, purpose_);
+    const Result<bool> put_off =
+        evicts_late_ ? parts_.budget.PutOffEviction(turn, coverage_.lacking.bytes) : false;
+    Status room = !put_off.ok() || *put_off
+                      ? put_off.status()
+                      : parts_.budget.MakeRoomForFill(turn, Describe(), bytes, purpose_);
     // Before the next fill's turn, so that it does not count what this one had reserved.
     if (!room.ok()) needs_.clear();
     return room;
@@ -468,6 +476,7 @@ class FillAdmission final : public Admission {
   const Purpose purpose_;
   const uint64_t number_;
   const bool passing_;
+  const bool evicts_late_;
   std::vector<Need> needs_;
   std::unordered_multimap<Digest, size_t> by_id_;
   Coverage coverage_;

@@ -5,7 +5,7 @@
 //   1. Tenancy::Seat::take_mutex_, Errands::running_mutex_, FillAdmission::commit_mutex_
 //   2. Janitor::scan_mutex_, then Survey::mutex_, which is held over the network
 //   3. Budget::turn_mutex_
-//   4. Recorder::repair_mutex_, PinStore::change_mutex_
+//   4. Recorder::repair_mutex_, PinStore::change_mutex_, PinnedCopy::mutex_
 //   5. Recorder::reclaim_mutex_, Recorder::transaction_mutex_, Recorder::moves_mutex_, then
 //      FileSet::load_mutexes_
 //   6. SparseFile::sync_mutex_, then SparseFile::layout_mutex_
@@ -29,6 +29,7 @@
 #include "mirror/store/heat.h"
 #include "mirror/store/page_store.h"
 #include "mirror/store/pin_store.h"
+#include "mirror/store/pinned_copy.h"
 #include "mirror/store/presence.h"
 #include "mirror/store/recorder.h"
 #include "mirror/store/sparse_file.h"
@@ -58,6 +59,7 @@ struct Parts {
   const OpenFolder folder;
   Presence& presence;
   PinStore& pins;
+  PinnedCopy pinned;
   Disk disk;
   DerivedFile derived;
   HeatClock clock;

@@ -58,7 +58,11 @@ class SeatedAdmission final : public Admission {
 
   // Transfers call this, and must not wait. The read that misses the chunk has it fetched again.
   Status Write(const format::VerifiedChunk& chunk) override {
-    if (const auto fill = seat_.Peek()) return fill->Write(chunk);
+    if (const auto fill = seat_.Peek()) {
+      Status written = fill->Write(chunk);
+      if (written.ok() || written.error().reason != Reason::kOverBudget) return written;
+      seat_.GiveUp();
+    }
     return tenant_.purpose == Purpose::kQuery ? Status() : GaveWay();
   }
 
@@ -86,7 +90,9 @@ class SeatedAdmission final : public Admission {
   Result<std::unique_ptr<Admission>> OpenAgain() {
     if (opened_ && tenant_.purpose != Purpose::kQuery) return GaveWay();
     if (opened_) ++reopenings_;
-    const auto open = [&] { return OpenFill(parts_, needed_, tenant_); };
+    Tenant tenant = tenant_;
+    tenant.evicts_late = tenant.evicts_late && !opened_;  // Or it might lose its room for ever.
+    const auto open = [&] { return OpenFill(parts_, needed_, tenant); };
     auto fill = parts_.recorder.Healing(open);
     // Errands have the claims of queries that have ended.
     const bool no_room = !fill.ok() && fill.error().code == Code::kNoSpace;

@@ -35,7 +35,7 @@ struct Options {
   // many, and a live table can bring this many in a day.
   uint64_t files_max = 4'000'000;
   // Of the disk. The mirror takes at most half of those that it could have, or what it holds.
-  std::optional<uint64_t> free_inodes;
+  std::function<std::optional<uint64_t>()> free_inodes = [] { return std::nullopt; };
   // Memory for parsed footers and pages that no query is using.
   uint64_t cache_bytes = uint64_t{96} << 20U;
   size_t descriptors_max = 64;
@@ -79,6 +79,8 @@ struct Tenant {
   bool passing = false;
   // It has no smaller fill to try, so it waits for as long as another query's spill is in its way.
   bool waits_for_spill = false;
+  // A large fill evicts as its bytes come, so that one which is refused has taken little.
+  bool evicts_late = false;
 
   static uint64_t NextNumber() {
     static std::atomic<uint64_t> last = 0;

@@ -313,10 +313,14 @@ void FileSet::Narrow(const SparseFilePtr& file,
   if (file.use_count() <= 2) file->Narrow(stays);
 }
 
-Status FileSet::Rebuild() {
+Status FileSet::Rebuild(PinnedCopy& pinned) {
   std::vector<std::unique_lock<Mutex>> no_loads(load_mutexes_.begin(), load_mutexes_.end());
   for (const SparseFilePtr& file : Loaded()) file->Unrecord();
-  return presence_.Recreate();
+  LACUNA_TRY(presence_.Recreate());
+  pinned.Restore([this](const FileName& name) {
+    return Peek(name) ? std::nullopt : std::optional(++last_key_);
+  });
+  return {};
 }
 
 }  // namespace lacuna::mirror

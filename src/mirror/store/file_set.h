@@ -18,6 +18,7 @@
 #include "base/mutex.h"
 #include "base/result.h"
 #include "format/footer.h"
+#include "mirror/store/pinned_copy.h"
 #include "mirror/store/presence.h"
 #include "mirror/store/sparse_file.h"
 
@@ -63,7 +64,8 @@ class FileSet {
   // SparseFile::Narrow, unless anyone but the caller has the file, and may count on its columns.
   void Narrow(const SparseFilePtr& file, const std::function<bool(const std::string&)>& stays);
   // Replaces the presence database with an empty one. No transaction may be running.
-  Status Rebuild();
+  // `pinned` gives it the pinned pages, and the pinned files that are not in memory.
+  Status Rebuild(PinnedCopy& pinned);
 
  private:
   struct Entry {

@@ -93,6 +93,7 @@ Status Recorder::RecordLocked(const Batch& batch) {
   for (const auto& [key, item] : batch.items()) item.file->Finish(status.ok());
   LACUNA_TRY(status);
   presence_.ShowPlaces(update);
+  pinned_.NoteChanges(update.places);
   pages_.Committed(update);
   return {};
 }
@@ -243,7 +244,24 @@ Status Recorder::Heal() {
   const MutexLock lock(transaction_mutex_);
   if (!presence_.damaged()) return {};
   pages_.DropCache();
-  return files_.Rebuild();
+  Batch pinned;
+  std::vector<Claim> claims;
+  for (const SparseFilePtr& file : files_.Loaded()) {
+    std::vector<uint32_t> kept;
+    for (const HeldSlot& slot : file->HeldSlots()) {
+      if (slot.index != file->footer_slot() &&
+          pinned_.Keeps(file->footer()->chunk(slot.index).sha256))
+        kept.push_back(slot.index);
+    }
+    if (!file->Held(file->footer_slot()) || (kept.empty() && !pinned_.Keeps(file->name().id)))
+      continue;
+    claims.emplace_back(file, kept);
+    pinned[file] = {.hold = std::move(kept), .hold_footer = true};
+  }
+  LACUNA_TRY(files_.Rebuild(pinned_));
+  Status recorded = pinned.empty() ? Status() : RecordLocked(pinned);
+  pinned_.NoteRestored();
+  return recorded;
 }
 
 }  // namespace lacuna::mirror

@@ -45,10 +45,11 @@ class Recorder {
  public:
   enum class Heat : uint8_t { kSkip, kSave };
 
-  Recorder(Disk& disk, Presence& presence, FileSet& files, PageStore& pages, const HeatClock& clock,
-           size_t threads_max)
+  Recorder(Disk& disk, Presence& presence, PinnedCopy& pinned, FileSet& files, PageStore& pages,
+           const HeatClock& clock, size_t threads_max)
       : disk_(disk),
         presence_(presence),
+        pinned_(pinned),
         files_(files),
         pages_(pages),
         clock_(clock),
@@ -108,6 +109,7 @@ class Recorder {
 
   Disk& disk_;
   Presence& presence_;
+  PinnedCopy& pinned_;
   FileSet& files_;
   PageStore& pages_;
   const HeatClock& clock_;

@@ -30,17 +30,22 @@ constexpr float kLeadTolerance = 0.25;
 // Roots and pages are small and every query needs them, so they are evicted only past this share.
 constexpr uint64_t kPageShare = 8;
 constexpr uint64_t kDerivedShare = 32;
+// A large fill evicts this share of the budget at a time, up to a limit.
+constexpr uint64_t kStepShare = 16;
+constexpr uint64_t kStepBytesMin = uint64_t{1} << 20U;
+constexpr uint64_t kStepBytesMax = uint64_t{256} << 20U;
 
 }  // namespace
 
 Budget::Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, const PinStore& pins,
-               DerivedFile& derived, FileSet& files, PageStore& pages, Recorder& recorder,
-               Evictor& evictor, Survey& survey, const HeatClock& clock)
+               const PinnedCopy& pinned, DerivedFile& derived, FileSet& files, PageStore& pages,
+               Recorder& recorder, Evictor& evictor, Survey& survey, const HeatClock& clock)
     : is_default_(kind == Kind::kDefault),
       bytes_(bytes),
       disk_(disk),
       presence_(presence),
       pins_(pins),
+      pinned_(pinned),
       derived_(derived),
       files_(files),
       pages_(pages),
@@ -55,8 +60,9 @@ Budget::Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, const 
 uint64_t Budget::used_bytes() const {
   const Totals totals = presence_.totals();
   const auto files = static_cast<int64_t>(totals.allocated_bytes) + disk_.unrecorded_bytes;
-  return std::max<int64_t>(files, 0) + disk_.reserved_bytes + totals.database_bytes +
-         pins_.disk_bytes() + derived_.bytes() + pages_.pending_bytes() + kFixedBytes +
+  const int64_t reserved = std::max<int64_t>(disk_.reserved_bytes - put_off_bytes_, 0);
+  return std::max<int64_t>(files, 0) + reserved + totals.database_bytes + pins_.disk_bytes() +
+         pinned_.disk_bytes() + derived_.bytes() + pages_.pending_bytes() + kFixedBytes +
          (totals.files * kFolderEntryBytes);
 }
 
@@ -122,8 +128,13 @@ Status Budget::MakeRoom(const Turn& turn, std::string_view purpose, const Evicto
   LACUNA_TRY(FreeUnheld());
   // Only the budget may evict. A disk that others have filled may have room again in a moment.
   const int64_t disk_spare = DiskSpareBytes();
-  const int64_t freed = std::max<int64_t>(ExcessBytes(), 0);
-  if (disk_spare >= -freed) return EvictExcess(purpose, scope);
+  const int64_t freed = std::max<int64_t>(ExcessBytes() + put_off_bytes_, 0);
+  if (disk_spare >= -freed) {
+    // What is promised to one fill must not be evicted for another.
+    LACUNA_ASSIGN(const bool has_enough,
+                  put_off_bytes_ > 0 && ExcessBytes() > 0 ? CanEvictAllThatIsOwed() : true);
+    return EvictWithPutOff(has_enough ? 0 : INT64_MAX, purpose, scope);
+  }
   return Fail(Code::kNoSpace, Reason::kDiskFull,
               "no room for {}: the disk of {} is {} short; free some of it, run `lacuna evict`, or "
               "set a disk_budget that the disk can hold",
@@ -155,6 +166,7 @@ Status Budget::EvictExcess(std::string_view purpose, const Evictor::Scope& scope
 }
 
 Status Budget::Enforce() {
+  NoteFillEnded();
   if (is_default_) GrowDefault();
   LACUNA_TRY(presence_.TrimLog());
   const uint64_t used = used_bytes();
@@ -236,11 +248,77 @@ Status Budget::MakeRoomForFill(const Turn& turn, std::string_view purpose, uint6
   last_lead_.reset();
   LACUNA_TRY(MakeRoom(turn, purpose, of == Purpose::kQuery ? Evictor::Scope() : Spare(bytes)));
   if (of == Purpose::kQuery && last_lead_) query_lead_ = *last_lead_;
+  NoteFill(bytes);
+  return {};
+}
+
+int64_t Budget::StepBytes() const {
+  return static_cast<int64_t>(std::clamp(bytes_ / kStepShare, kStepBytesMin, kStepBytesMax));
+}
+
+Result<bool> Budget::CanEvictAllThatIsOwed() {
+  // With slack, since an eviction may free less than it planned to.
+  const uint64_t owed = std::max<int64_t>(ExcessBytes() + put_off_bytes_, 0) + SlackBytes();
+  LACUNA_ASSIGN(const EvictionPlan plan, evictor_.Plan(owed, {}));
+  return plan.bytes >= owed;
+}
+
+int64_t Budget::TakePutOff(int64_t bytes_max) {
+  int64_t before = put_off_bytes_;
+  while (!put_off_bytes_.compare_exchange_weak(before, before - std::min(before, bytes_max))) {
+  }
+  return std::min(before, bytes_max);
+}
+
+Status Budget::EvictWithPutOff(int64_t bytes_max, std::string_view purpose,
+                               const Evictor::Scope& scope) {
+  evicting_to_write_ = bytes_max > 0;
+  const int64_t taken = TakePutOff(bytes_max);
+  Status evicted = EvictExcess(purpose, scope);
+  (evicted.ok() ? writable_bytes_ : put_off_bytes_) += taken;
+  evicting_to_write_ = false;
+  return evicted;
+}
+
+Result<bool> Budget::PutOffEviction(const Turn& turn, uint64_t bytes) {
+  LACUNA_CHECK(turn.owns_lock());
+  if (ExcessBytes() <= StepBytes()) return false;
+  LACUNA_TRY(FreeUnheld());
+  const int64_t excess = ExcessBytes();
+  if (excess <= StepBytes() || DiskSpareBytes() < -(excess + put_off_bytes_)) return false;
+  LACUNA_ASSIGN(const bool has_enough, CanEvictAllThatIsOwed());
+  if (!has_enough) return false;
+  writable_bytes_ = put_off_bytes_ > 0 ? 0 : static_cast<int64_t>(bytes) - excess;
+  put_off_bytes_ += excess;
+  put_off_fill_bytes_ = bytes;
+  return true;
+}
+
+Status Budget::MakeRoomToWrite(uint64_t bytes) {
+  const auto wanted = static_cast<int64_t>(bytes);
+  if ((put_off_bytes_ == 0 && !evicting_to_write_) || (writable_bytes_ -= wanted) >= 0) return {};
+  const Turn turn(turn_mutex_);
+  if (writable_bytes_ >= 0 || put_off_bytes_ == 0) return {};
+  last_lead_.reset();
+  LACUNA_TRY(EvictWithPutOff(std::max(StepBytes(), -writable_bytes_), "the rest of a fetch", {}));
+  if (last_lead_) query_lead_ = *last_lead_;
+  if (put_off_bytes_ == 0) NoteFill(put_off_fill_bytes_);
+  return {};
+}
+
+void Budget::NoteFillEnded() {
+  if (put_off_bytes_ == 0) return;
+  const int64_t unbacked = TakePutOff(
+      std::max<int64_t>(put_off_bytes_ - (disk_.reserved_bytes - disk_.spilled_bytes), 0));
+  if (unbacked + TakePutOff(std::max<int64_t>(-ExcessBytes(), 0)) > 0 && writable_bytes_ > 0)
+    writable_bytes_ = 0;
+}
+
+void Budget::NoteFill(uint64_t bytes) {
   // The memory of a large fill fades by half with each budget that is fetched.
   const double fading = std::exp2(-static_cast<double>(bytes) / static_cast<double>(bytes_));
   const auto remembered = static_cast<uint64_t>(static_cast<double>(ready_bytes_) * fading);
   ready_bytes_ = std::min(std::max(bytes, remembered), bytes_ / kReadyShareMax);
-  return {};
 }
 
 Status Budget::KeepRoomReady() {

@@ -35,11 +35,11 @@ class Budget {
   enum class Kind : uint8_t { kGiven, kDefault };
 
   Budget(uint64_t bytes, Kind kind, Disk& disk, Presence& presence, const PinStore& pins,
-         DerivedFile& derived, FileSet& files, PageStore& pages, Recorder& recorder,
-         Evictor& evictor, Survey& survey, const HeatClock& clock);
+         const PinnedCopy& pinned, DerivedFile& derived, FileSet& files, PageStore& pages,
+         Recorder& recorder, Evictor& evictor, Survey& survey, const HeatClock& clock);
 
   uint64_t bytes() const { return bytes_; }
-  // Allocated and reserved.
+  // Allocated and reserved, less what is yet to be evicted for that.
   uint64_t used_bytes() const;
   // How much more fits in both the budget and the disk. Negative if too much is promised.
   int64_t SpareBytes() const;
@@ -60,6 +60,14 @@ class Budget {
   // spare: chunks that have not been used lately, and are no warmer than one use or than what the
   // last query to evict had to take.
   Status MakeRoomForFill(const Turn& turn, std::string_view purpose, uint64_t bytes, Purpose of);
+  // In its place, for a query that may be refused before its bytes come. If much must be evicted
+  // and can be, it only promises the room, and returns true.
+  Result<bool> PutOffEviction(const Turn& turn, uint64_t bytes);
+  // Call it before a fill writes a chunk. It evicts the next part of what was put off, and fails
+  // with kOverBudget if other queries have claimed that meanwhile.
+  Status MakeRoomToWrite(uint64_t bytes);
+  // A fill has given up its reservation, so less may have to be evicted.
+  void NoteFillEnded();
   // Once the mirror has been full, evicts what is spare ahead of need, so that a fill as large as
   // the recent ones does not wait for that.
   Status KeepRoomReady();
@@ -76,6 +84,12 @@ class Budget {
   // `scope` is called in a turn.
   Status EvictAhead(int64_t ready_bytes, Dead dead, const std::function<Evictor::Scope()>& scope);
   Status EvictExcess(std::string_view purpose, const Evictor::Scope& scope);
+  int64_t StepBytes() const;
+  Result<bool> CanEvictAllThatIsOwed();
+  // Returns by how much it has lowered `put_off_bytes_`.
+  int64_t TakePutOff(int64_t bytes_max);
+  Status EvictWithPutOff(int64_t bytes_max, std::string_view purpose, const Evictor::Scope& scope);
+  void NoteFill(uint64_t bytes);
   Status TrimPages();
   Error OverBudget(std::string_view purpose, uint64_t short_bytes) const;
 
@@ -84,6 +98,7 @@ class Budget {
   Disk& disk_;
   Presence& presence_;
   const PinStore& pins_;
+  const PinnedCopy& pinned_;
   DerivedFile& derived_;
   FileSet& files_;
   PageStore& pages_;
@@ -98,6 +113,11 @@ class Budget {
   // They are used only in a turn.
   std::optional<Rank> last_lead_;
   Rank query_lead_ = 0;
+  // What fills have reserved and no eviction has freed yet. It rises only in a turn.
+  std::atomic<int64_t> put_off_bytes_ = 0;
+  std::atomic<int64_t> writable_bytes_ = 0;  // before the next part of that must be evicted
+  std::atomic<bool> evicting_to_write_ = false;
+  uint64_t put_off_fill_bytes_ = 0;  // of the last such fill; used only in a turn
   std::atomic<bool> been_full_ = false;
   std::atomic<uint64_t> ready_bytes_ = 0;
   std::atomic<uint64_t> readied_at_bytes_ = 0;  // what was used when KeepRoomReady last ended

@@ -22,19 +22,22 @@ constexpr Duration kHeatSaveInterval = std::chrono::seconds(30);
 constexpr uint64_t kUnusedVersionsMax = 64;
 // Or for this many turns of tidying, if that is longer. A live table has 64 versions in a second.
 constexpr int kUnusedTidiesMax = 30;
+constexpr uint64_t kFilesMin = 1024;
 
 }  // namespace
 
-Janitor::Janitor(const Options& options, Disk& disk, Presence& presence, FileSet& files,
-                 PageStore& pages, Recorder& recorder, Budget& budget)
+Janitor::Janitor(const Options& options, Disk& disk, Presence& presence, PinnedCopy& pinned,
+                 FileSet& files, PageStore& pages, Recorder& recorder, Budget& budget)
     : options_(options),
       disk_(disk),
       presence_(presence),
+      pinned_(pinned),
       files_(files),
       pages_(pages),
       recorder_(recorder),
       budget_(budget),
       heat_due_(After(kHeatSaveInterval)) {
+  files_max_ = std::min(options.files_max, std::max(kFilesMin, presence.totals().files));
   if (options.tidy_interval > Duration::zero()) {
     thread_ = std::jthread([this](const std::stop_token& stop) { Run(stop); });
   }
@@ -45,7 +48,17 @@ Janitor::~Janitor() {
   const std::vector<SparseFilePtr> active = files_.Active();
   Status status = recorder_.Reclaim(active);
   if (status.ok()) status = recorder_.Save(active, Recorder::Heat::kSave);
+  if (status.ok()) status = pinned_.SaveIfDue();
   if (!status.ok()) spdlog::warn("closing the mirror: {}", status.error().message);
+}
+
+// It never shrinks, so that another program's use of the inodes evicts nothing.
+uint64_t Janitor::FilesMax() {
+  const uint64_t files = presence_.totals().files;
+  if (files <= files_max_) return files_max_;
+  const std::optional<uint64_t> free = options_.free_inodes();
+  const uint64_t half = free ? (*free + files) / 2 : UINT64_MAX;
+  return files_max_ = std::clamp(half, files_max_.load(), options_.files_max);
 }
 
 void Janitor::Wake() {
@@ -109,8 +122,9 @@ Status Janitor::Tidy(const std::stop_token& stop) {
       return !stop.stop_possible() || SleepFor(last_transaction, stop);
     }));
     LACUNA_TRY(budget_.Enforce());
-    LACUNA_TRY(budget_.LimitFiles(options_.files_max));
-    return budget_.KeepRoomReady();
+    LACUNA_TRY(budget_.LimitFiles(FilesMax()));
+    LACUNA_TRY(budget_.KeepRoomReady());
+    return pinned_.SaveIfDue();
   });
 }
 

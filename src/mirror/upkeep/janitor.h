@@ -27,8 +27,8 @@ namespace lacuna::mirror {
 class Janitor {
  public:
   // Starts the background thread, if the options ask for one.
-  Janitor(const Options& options, Disk& disk, Presence& presence, FileSet& files, PageStore& pages,
-          Recorder& recorder, Budget& budget);
+  Janitor(const Options& options, Disk& disk, Presence& presence, PinnedCopy& pinned,
+          FileSet& files, PageStore& pages, Recorder& recorder, Budget& budget);
   Janitor(const Janitor&) = delete;
   Janitor& operator=(const Janitor&) = delete;
   // Stops the thread, then frees leftovers and saves heat.
@@ -36,6 +36,8 @@ class Janitor {
 
   // Has the background thread tidy now.
   void Wake();
+  // Options::files_max, as far as the disk's inodes allow.
+  uint64_t FilesMax();
   // Versions are the clock by which a table's unused pages and files leave memory.
   void NoteNewVersion(const std::string& table);
   // With a `stop`, it is background work: it leaves the database free half of the time.
@@ -57,10 +59,12 @@ class Janitor {
   const Options& options_;
   Disk& disk_;
   Presence& presence_;
+  PinnedCopy& pinned_;
   FileSet& files_;
   PageStore& pages_;
   Recorder& recorder_;
   Budget& budget_;
+  std::atomic<uint64_t> files_max_ = 0;
 
   Mutex scan_mutex_;
   std::optional<uint64_t> scanned_rebuilds_ LACUNA_GUARDED_BY(scan_mutex_);

@@ -44,6 +44,13 @@ Result<std::shared_ptr<Admission>> Tenancy::Seat::Take() {
   return tenancy_.Admit(*this);
 }
 
+void Tenancy::Seat::GiveUp() {
+  std::shared_ptr<Admission> ending;  // It ends after the lock.
+  const MutexLock lock(tenancy_.mutex_);
+  ending = Exchange(nullptr);
+  tenancy_.takeovers_ += tenancy_.seated_.erase(this);
+}
+
 std::shared_ptr<Admission> Tenancy::Seat::Exchange(std::shared_ptr<Admission> fill) {
   used_at_ = Clock::now();
   const MutexLock lock(fill_mutex_);

@@ -45,6 +45,8 @@ class Tenancy {
     Result<std::shared_ptr<Admission>> Take();
     // Never waits. Null if it has no room.
     std::shared_ptr<Admission> Peek();
+    // As if its room had been taken over.
+    void GiveUp();
 
    private:
     friend class Tenancy;

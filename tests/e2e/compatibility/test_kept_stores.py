@@ -7,7 +7,6 @@ import tarfile
 import pytest
 
 import lacuna
-from harness.program import wait_until
 from support.kept import STORES
 from support.kept.store import (
     INT96_NS,
@@ -86,16 +85,16 @@ def test_a_kept_pin_outlasts_the_database_that_it_came_in(cluster, store, seen):
     host = cluster.host
     restore(cluster.origin, store)
     restore(host, store)
+    host.run("verify")  # It waits for the pin's copy.
     host.kill()
+    cluster.origin.kill()
     for path in host.data.glob("presence.db*"):
         path.unlink()
     host.start()
-    wait_until(lambda: not host.status()["pins"][0]["incomplete"], "the pin to be fetched again")
     assert_keeps(host.status()["pins"], seen["status"]["pins"])
     assert host.rows(QUERY, at="study") == answer(VERSIONS[5])
 
     host.run("evict", "--all")
-    cluster.origin.kill()
     assert host.rows(QUERY, "--fetch-limit=0", at="study") == answer(VERSIONS[5])
     host.run("unpin", "study")
     host.restart()

@@ -202,7 +202,7 @@ def test_a_pin_is_fetched_again_after_its_database_is_lost(make_cluster, rows):
     held = host.status()["held_chunks"]
     cluster.origin.stop()
     host.stop()
-    for path in host.data.glob("presence.db*"):
+    for path in [*host.data.glob("presence.db*"), host.data / "pinned"]:
         path.unlink()
     host.start()
     wait_until(lambda: "incomplete" in host.run("status").stdout, "the loss to show")
@@ -225,7 +225,7 @@ def test_a_pin_gets_back_a_column_that_only_its_older_version_has(make_cluster, 
     host.run("fetch", sql, "--pin=trip")
     cluster.origin.stop()
     host.stop()
-    for path in host.data.glob("presence.db*"):
+    for path in [*host.data.glob("presence.db*"), host.data / "pinned"]:
         path.unlink()
     host.start()
     wait_until(lambda: host.status()["pins"][0]["incomplete"], "the loss to show")

@@ -147,7 +147,7 @@ def test_a_pin_gets_its_filters_back(cluster, orders):
     host.run("fetch", sql, "--pin=one")
     cluster.origin.stop()
     host.stop()
-    for path in host.data.glob("presence.db*"):
+    for path in [*host.data.glob("presence.db*"), host.data / "pinned"]:
         path.unlink()
     host.start()
     wait_until(lambda: host.status()["pins"][0]["incomplete"], "the loss to show")

@@ -1,0 +1,285 @@
+#include "mirror/store/pinned_copy.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "base/bytes.h"
+#include "format/excerpt.h"
+
+namespace lacuna::mirror {
+namespace {
+
+enum class Kind : uint8_t { kPage = 1, kMarkedFile = 2, kFileWithFooter = 3 };
+
+constexpr uint64_t kHeadBytes = 12;
+constexpr uint64_t kCheckPieceBytes = uint64_t{1} << 20U;
+// A chunk that many files have can be news at every commit. So saves keep to this rate.
+constexpr uint64_t kSavedBytesPerSecond = uint64_t{1} << 20U;
+
+using Sink = std::function<Status(std::string_view record)>;
+
+template <typename T>
+T OrEmpty(Result<T> result) {
+  return result.ok() ? *std::move(result) : T();
+}
+
+std::vector<uint32_t> PinnedChunks(const format::Footer& excerpt, const PinStore& pins) {
+  std::vector<uint32_t> chunks;
+  for (uint32_t index = 0; index < excerpt.chunk_count(); ++index) {
+    if (!excerpt.ColumnOf(index)) continue;
+    const format::Chunk chunk = excerpt.chunk(index);
+    if (chunk.length > 0 && pins.Keeps(chunk.sha256)) chunks.push_back(index);
+  }
+  return chunks;
+}
+
+// Gives the sink a record for each thing that the pins need and the database has.
+class Walk {
+ public:
+  Walk(Presence& presence, const PinStore& pins, Sink sink)
+      : presence_(presence), pins_(pins), sink_(std::move(sink)) {}
+
+  Status Run() {
+    for (const PinInfo& pin : pins_.List()) {
+      for (const format::Token& version : pin.versions) LACUNA_TRY(VisitVersion(version));
+    }
+    return {};
+  }
+
+ private:
+  Status Emit(Kind kind, const FileName& name, std::string_view bytes) {
+    ByteWriter body;
+    body.U8(static_cast<uint8_t>(kind));
+    body.String(name.table);
+    body.Hash(name.id);
+    body.Raw(bytes);
+    ByteWriter record;
+    record.U32(static_cast<uint32_t>(body.view().size()));
+    record.U64(FastHash(body.view()));
+    record.Raw(body.view());
+    return sink_(record.view());
+  }
+
+  // Empty if it is not pinned, has been met, or is not there.
+  Result<std::string> EmitPage(const FileName& name) {
+    if (!pins_.Keeps(name.id) || !met_.insert(name).second) return "";
+    LACUNA_ASSIGN(std::optional<std::string> bytes, presence_.FindPage(name));
+    if (!bytes || Sha256(*bytes) != name.id) return "";
+    LACUNA_TRY(Emit(Kind::kPage, name, *bytes));
+    return *std::move(bytes);
+  }
+
+  // Also the versions before it that rows_since has read.
+  Status VisitVersion(const format::Token& version) {
+    for (std::optional<Digest> id = version.root; id;) {
+      LACUNA_ASSIGN(const std::string bytes, EmitPage({version.table, *id}));
+      const Result<format::Root> root = format::Root::Parse(bytes);
+      if (!root.ok()) break;
+      for (const std::optional<Digest>& top : {root->tree.files, root->tree.names}) {
+        if (top) LACUNA_TRY(VisitPage({version.table, *top}));
+      }
+      id = root->parent;
+    }
+    return {};
+  }
+
+  Status VisitPage(const FileName& name) {
+    LACUNA_ASSIGN(std::string bytes, EmitPage(name));
+    const Result<format::PagePtr> page = format::Page::Parse(std::move(bytes));
+    if (!page.ok()) return {};
+    for (const auto& child : (*page)->children()) LACUNA_TRY(VisitPage({name.table, child.page}));
+    for (const auto& file : (*page)->files()) {
+      for (const Digest& id : file.entry.sealed_ids()) LACUNA_TRY(VisitFile({name.table, id}));
+    }
+    return {};
+  }
+
+  Status VisitFile(const FileName& name) {
+    if (!pins_.Keeps(name.id) || !met_.insert(name).second) return {};
+    LACUNA_ASSIGN(const std::vector<Digest> moved, EmitFile(name));
+    LACUNA_ASSIGN(const auto places, presence_.FindPlaces(moved));
+    for (const std::vector<Place>& of_one : places) {
+      for (const Place& place : of_one) {
+        if (place.file.table == name.table && !emitted_.contains(place.file))
+          LACUNA_TRY(EmitFile(place.file));
+      }
+    }
+    return {};
+  }
+
+  // Returns its pinned chunks that it does not hold.
+  Result<std::vector<Digest>> EmitFile(const FileName& name) {
+    std::vector<Digest> unheld;
+    LACUNA_ASSIGN(const std::optional<FileRow> row, presence_.FindFile(name));
+    if (!row) return unheld;
+    const Result<format::FooterPtr> excerpt = format::ParseExcerpt(row->excerpt, name.id);
+    if (!excerpt.ok()) return unheld;
+    const Kind kind =
+        row->footer_size == (*excerpt)->size() ? Kind::kFileWithFooter : Kind::kMarkedFile;
+    if (emitted_.insert(name).second) LACUNA_TRY(Emit(kind, name, row->excerpt));
+    for (const uint32_t index : PinnedChunks(**excerpt, pins_)) {
+      if (!row->Holds(index)) unheld.push_back((*excerpt)->chunk(index).sha256);
+    }
+    return unheld;
+  }
+
+  Presence& presence_;
+  const PinStore& pins_;
+  const Sink sink_;
+  std::set<FileName> met_;
+  std::set<FileName> emitted_;  // files
+};
+
+bool IsSound(const File& file, const format::Chunk& chunk) {
+  FastHashStream hash;
+  std::string buffer;
+  for (uint64_t done = 0; done < chunk.length; done += buffer.size()) {
+    buffer.resize(std::min(chunk.length - done, kCheckPieceBytes));
+    if (!file.Read(chunk.offset + done, buffer).ok()) return false;
+    hash.Update(buffer);
+  }
+  return hash.Finish() == chunk.xxh3;
+}
+
+// `row` has the key, the name and the excerpt. `file` is null if it is gone.
+void AddFile(FileRow row, Kind kind, File* file, const PinStore& pins, Update& update) {
+  const Result<format::FooterPtr> parsed = format::ParseExcerpt(row.excerpt, row.name.id);
+  if (!parsed.ok()) return;
+  const format::Footer& excerpt = **parsed;
+  // Bytes that a fill has only written read back too.
+  const FileInfo info = file != nullptr && file->Sync().ok() ? OrEmpty(file->Stat()) : FileInfo();
+  const bool is_there = info.size == excerpt.file_size();
+  row.file_size = excerpt.file_size();
+  row.footer_size = is_there && kind == Kind::kFileWithFooter
+                        ? excerpt.size()
+                        : std::min<uint64_t>(row.excerpt.size(), excerpt.size() - 1);
+  row.row_groups = excerpt.row_group_count();
+  row.leaves = excerpt.leaf_count();
+  row.allocated_bytes = info.allocated_bytes;
+  row.loose = true;
+  row.map.resize((excerpt.chunk_count() + 7) / 8);
+  for (const uint32_t index : PinnedChunks(excerpt, pins)) {
+    const format::Chunk chunk = excerpt.chunk(index);
+    if (!is_there || !IsSound(*file, chunk)) continue;
+    row.map[index / 8] = static_cast<char>(row.map[index / 8] | (1 << (index % 8)));
+    row.held.Add(chunk.length);
+    update.places.push_back({chunk.sha256.Prefix(), row.key, index, true});
+  }
+  update.files.push_back(std::move(row));
+}
+
+}  // namespace
+
+PinnedCopy::PinnedCopy(FileSystem& file_system, Path path, Path sparse_folder, Presence& presence,
+                       const PinStore& pins)
+    : file_system_(file_system),
+      path_(std::move(path)),
+      sparse_folder_(std::move(sparse_folder)),
+      presence_(presence),
+      pins_(pins),
+      restored_for_(presence.rebuilds()),
+      disk_bytes_(OrEmpty(file_system.Stat(path_)).allocated_bytes) {
+  if (const Totals totals = presence.totals(); totals.files > 0 || totals.page_bytes > 0) return;
+  int64_t key = 0;
+  Restore([&key](const FileName&) { return ++key; });
+}
+
+void PinnedCopy::NoteChanges(std::span<const PlaceChange> changes) {
+  for (const std::shared_ptr<const PinSet> pins = pins_.Current();
+       const auto& [name, pin] : *pins) {
+    const auto is_news = [&](const PlaceChange& change) {
+      return change.held && std::ranges::binary_search(pin.hash_prefixes, change.hash_prefix);
+    };
+    if (std::ranges::any_of(changes, is_news)) outdated_ = true;
+  }
+}
+
+Status PinnedCopy::SaveIfDue() {
+  return outdated_ && Clock::now() >= rests_until_.load() ? Save() : Status();
+}
+
+Status PinnedCopy::Save() {
+  const MutexLock lock(mutex_);
+  outdated_ = false;
+  Status saved = SaveLocked();
+  if (!saved.ok()) outdated_ = true;
+  disk_bytes_ = OrEmpty(file_system_.Stat(path_)).allocated_bytes;
+  return saved;
+}
+
+Status PinnedCopy::SaveLocked() {
+  const uint64_t rebuilds = restored_for_;
+  const auto old = file_system_.Open(path_, OpenMode::kRead);
+  uint64_t size = 0;
+  bool differs = false;
+  LACUNA_TRY(Walk(presence_, pins_, [&](std::string_view record) {
+               differs = differs || !old.ok() ||
+                         OrEmpty((*old)->ReadString(size, record.size())) != record;
+               size += record.size();
+               return Status();
+             }).Run());
+  rests_until_ = After(std::chrono::seconds(size / kSavedBytesPerSecond));
+  if (!differs && size == OrEmpty(file_system_.Stat(path_)).size) return {};
+  if (pins_.Current()->empty()) return file_system_.Remove(path_);
+
+  const Path draft = Path(path_) += ".tmp";
+  const auto write = [&]() -> Status {
+    LACUNA_ASSIGN(const auto file, file_system_.Open(draft, OpenMode::kReplace));
+    uint64_t end = 0;
+    LACUNA_TRY(Walk(presence_, pins_, [&](std::string_view record) {
+                 return file->Write(std::exchange(end, end + record.size()), record);
+               }).Run());
+    if (presence_.rebuilds() != rebuilds) {
+      return Fail(Code::kIo, Reason::kFillIncomplete,
+                  "the database was replaced while {} was saved", path_.string());
+    }
+    LACUNA_TRY(file->Sync());
+    LACUNA_TRY(file_system_.Rename(draft, path_));
+    return file_system_.SyncDirectory(path_.parent_path());
+  };
+  Status written = write();
+  if (!written.ok()) std::ignore = file_system_.Remove(draft);
+  return written;
+}
+
+void PinnedCopy::Restore(const KeySource& key_for) {
+  if (const Status restored = ReadBack(key_for); !restored.ok())
+    spdlog::warn("the pins must be fetched again: {}", restored.error().message);
+}
+
+Status PinnedCopy::ReadBack(const KeySource& key_for) {
+  const auto file = file_system_.Open(path_, OpenMode::kRead);
+  if (!file.ok()) return file.error().code == Code::kNotFound ? Status() : file.status();
+  LACUNA_ASSIGN(const FileInfo info, (*file)->Stat());
+  Update update;
+  for (uint64_t offset = 0; offset + kHeadBytes < info.size;) {
+    const std::string head_bytes = OrEmpty((*file)->ReadString(offset, kHeadBytes));
+    ByteReader head(head_bytes);
+    const uint64_t length = head.U32();
+    offset += kHeadBytes + length;
+    if (length == 0 || offset > info.size) break;
+    const std::string body = OrEmpty((*file)->ReadString(offset - length, length));
+    if (FastHash(body) != head.U64()) continue;
+    ByteReader in(body);
+    const auto kind = static_cast<Kind>(in.U8());
+    const FileName name{std::string(in.String()), in.Hash()};
+    if (kind == Kind::kPage) {
+      // With no number, since the table may have had another history since.
+      if (Keeps(name.id)) update.pages.push_back({.name = name, .bytes = std::string(in.rest())});
+    } else if (const std::optional<int64_t> key = key_for(name)) {
+      const auto sparse = file_system_.Open(sparse_folder_ / name.ToString(), OpenMode::kWrite);
+      AddFile({.key = *key, .name = name, .excerpt = std::string(in.rest())}, kind,
+              sparse.ok() ? sparse->get() : nullptr, pins_, update);
+    }
+  }
+  if (update.empty()) return {};
+  LACUNA_TRY(file_system_.SyncDirectory(sparse_folder_));
+  LACUNA_TRY(presence_.Write(update));
+  presence_.ShowPlaces(update);
+  return {};
+}
+
+}  // namespace lacuna::mirror
