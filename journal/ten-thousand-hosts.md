@@ -85,7 +85,7 @@ A host announces itself and dials up to eight others when its origin has seen a 
 its own delay for the origin's, and meeting peers delays it more. That is our reading of `Download::ShouldAnnounce`, and of the counts. We took no profile.
 
 Run 3 tested it. In `fill/peer/download.cc`, a near host's download of up to 64 KiB had rank 0, put off meeting those who asked, and announced only once the origins had failed. Near hosts
-then recovered after a herd, and the herd was a third shorter. Steady waits gained nothing. **The change is not in the tree**: it had one run, and none of the herd's tests. It is commit `ecae40d6`.
+then recovered after a herd, and the herd was a third shorter. Steady waits gained nothing. That trial is commit `ecae40d6`. The tree has [a narrower form of it](bugs/hosts/slow-host-made-itself-slower.md).
 
 Far hosts take another path, by their site's index, which the change left alone. They fell behind in all three runs, and most in the first and last. With only 100 at their site, they had kept up. We did not trace that.
 

@@ -68,6 +68,7 @@ Download::Download(World& world, Uploader& uploader, site::Site& site, uint32_t 
       turns_(world, wants_, lanes_, exchange_, search_.get(), place, random_),
       state_(trail ? State::kUnannounced : State::kPrivate),
       trail_(std::move(trail).value_or(Trail())),
+      tiny_(bytes() <= tuning_.tiny_bytes),
       small_(errand_->listing()->chunks() && !errand_->ahead() &&
              std::max(trail_.rank, tuning_.front_ranks) * bytes() <
                  SmallCrowdBytes(tuning_, place)) {
@@ -85,6 +86,9 @@ void Download::Tick(bool yields) {
   // A read that a query now waits for may be queued with the spare ones.
   if (ahead_ && !errand_->ahead()) lanes_.Drop(net::Lanes::Which::kUnanswered);
   ahead_ = errand_->ahead();
+  const Deadline now = world_.now();
+  if (const Duration step = now - std::exchange(ticked_at_, now); step <= 2 * net::kTick)
+    waited_ += step;
   if (ShouldAnnounce()) Announce();
   exchange_.Tick();
   if (search_ && !yields_) search_->Tick(lanes_.size() > 0);
@@ -152,7 +156,7 @@ void Download::OnInterest(const LinkPtr& link, const Listing& wanted) {
     for (uint32_t piece = 0; piece < own.size(); ++piece) {
       if (wanted.id() == own.id() || wanted.Find(own.hashes()[piece])) search_->Cover(piece);
     }
-  } else if (small_ && state_ == State::kUnannounced) {
+  } else if (reads_alone() || (small_ && state_ == State::kUnannounced)) {
     trail_.neighbours.push_back(link);
   } else {
     Meet(link);
@@ -189,7 +193,7 @@ Turns::Company Download::company() const {
           std::max(tuning_.meeting_max, tuning_.meeting_round_trips * place_.distance);
   const bool proven = exchange_.neighbours() > 0 && (accompanied_ || helped_at_);
   return {
-      .rank = trail_.rank,
+      .rank = reads_alone() ? 0 : trail_.rank,
       .hopeful = proven || meeting || exchange_.expectant() || (search_ && search_->expectant()),
       .proven = proven,
       .local = exchange_.HasLocals(),
@@ -198,16 +202,18 @@ Turns::Company Download::company() const {
 
 bool Download::ShouldAnnounce() const {
   const Deadline now = world_.now();
+  const bool slow = lanes_.slow() && (!tiny_ || waited_ > tuning_.tiny_wait_max);
   // Hosts at other sites, or of 0.3.0, may yet help one that its own site does not.
   if (search_ && search_->possible()) {
-    return state_ == State::kUnannounced && (failure_ || (lanes_.slow() && !exchange_.HasLocals()));
+    return state_ == State::kUnannounced && (failure_ || (slow && !exchange_.HasLocals()));
   }
+  if (reads_alone()) return failure_ || slow;
   if (state_ == State::kUnannounced) {
     // Even the first few of a crowd would clog the origins by each reading a whole list.
     const bool crowd = trail_.rank >= (wants_.size() > 1 ? 1 : tuning_.front_ranks);
     // Meeting takes a far host as long as a whole step, so it begins at the first.
-    return crowd || (place_.far() && !small_) || (accompanied_ && !small_) || failure_ ||
-           lanes_.slow() || bytes() > tuning_.long_list_bytes;
+    return crowd || (place_.far() && !small_) || (accompanied_ && !small_) || failure_ || slow ||
+           bytes() > tuning_.long_list_bytes;
   }
   // An uplink is shared by connection, so the last hosts to come, with the fewest links, fall
   // behind.

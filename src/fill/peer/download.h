@@ -74,6 +74,8 @@ class Download : public std::enable_shared_from_this<Download> {
   };
 
   Turns::Company company() const;
+  // It ignores a crowd. A far host does not, since it must spare its uplink.
+  bool reads_alone() const { return tiny_ && !place_.far() && state_ == State::kUnannounced; }
   bool ShouldAnnounce() const;
   void Announce();
   void OnIntroduction(const net::Introduction& introduction);
@@ -105,7 +107,10 @@ class Download : public std::enable_shared_from_this<Download> {
 
   State state_;
   Trail trail_;
+  const bool tiny_;   // See Tuning::tiny_bytes.
   const bool small_;  // It ignores other hosts unless the origins prove slow.
+  Deadline ticked_at_ = started_at_;
+  Duration waited_{};  // between the ticks that came on time
   bool yields_ = false;
   bool ahead_ = false;
   Deadline announced_at_;

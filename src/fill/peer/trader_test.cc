@@ -49,15 +49,16 @@ struct FakeLink final : Link {
 struct FakeErrand final : Errand, net::Carrier {
   using Read = net::Carrier::Request;
 
-  FakeErrand(const World& host, std::string_view name) : world(host) {
+  FakeErrand(const World& host, std::string_view name, bool tiny = false)
+      : world(host), piece_bytes(tiny ? 100 : kPieceBytes) {
     std::vector<Digest> hashes;
-    while (hashes.size() < kPieces)
+    while (hashes.size() < (tiny ? 3 : kPieces))
       hashes.push_back(Sha256(std::format("{}{}", name, hashes.size())));
     list = std::make_shared<const Listing>("ticks", PieceKind::kChunk, std::move(hashes));
   }
 
   const ListingPtr& listing() const override { return list; }
-  uint64_t length(uint32_t /*piece*/) const override { return kPieceBytes; }
+  uint64_t length(uint32_t /*piece*/) const override { return piece_bytes; }
   bool ahead() const override { return is_ahead; }
   bool abandoned() const override { return false; }
   net::Carrier& carrier() override { return *this; }
@@ -77,7 +78,7 @@ struct FakeErrand final : Errand, net::Carrier {
               std::function<void(Result<net::Layout>)> then) override {
     if (failure) return then(*failure);
     if (!finds_origins) return;
-    then(net::Layout{1, 1, {{0}}, std::vector<uint32_t>(kPieces)});
+    then(net::Layout{1, 1, {{0}}, std::vector<uint32_t>(list->size())});
   }
   void Send(Read read) override { reads.push_back(std::move(read)); }
   std::string NameOf(uint32_t /*piece*/) const override { return ""; }
@@ -106,6 +107,7 @@ struct FakeErrand final : Errand, net::Carrier {
   }
 
   const World& world;
+  const uint64_t piece_bytes;
   ListingPtr list;
   bool is_ahead = false;
   bool finds_origins = true;
@@ -153,6 +155,16 @@ class TraderTest : public testing::Test, protected World {
     errands_.back()->is_ahead = ahead;
     trader_.Start(errands_.back());
     return *errands_.back();
+  }
+
+  FakeErrand& StartTiny() {
+    trader_.Start(errands_.emplace_back(std::make_shared<FakeErrand>(world(), "tiny", true)));
+    return *errands_.back();
+  }
+
+  // As on a host that is short of processor.
+  void Crawl(Duration time) {
+    for (const Deadline end = now_ + time; now_ < end; trader_.Tick()) now_ += 10 * Trader::kTick;
   }
 
   void Pass(Duration time) {
@@ -546,6 +558,16 @@ TEST_F(TraderTest, WithPeersOffNothingIsAnnouncedEvenInACrowd) {
   EXPECT_TRUE(announcements_.empty());
   errand->FailRead(Fail(Code::kOverloaded, Reason::kOverloaded, "busy"));
   EXPECT_EQ(errand->outcome.value().error().reason, Reason::kOverloaded);
+}
+
+TEST_F(TraderTest, AHostThatIsBehindDialsNobodyForATinyList) {
+  crowd_ = 500;
+  const FakeErrand& errand = StartTiny();
+  EXPECT_FALSE(errand.reads.empty());
+  Crawl(3s);
+  EXPECT_TRUE(announcements_.empty());
+  Pass(1s);
+  EXPECT_EQ(announcements_.size(), 1);
 }
 
 }  // namespace

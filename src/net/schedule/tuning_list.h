@@ -5,6 +5,10 @@
 // If a crowd's chunks come to less than this at each origin, a good origin has sent them before the
 // hosts could have met. They try that first.
 LACUNA_KNOB(uint64_t, small_crowd_bytes, uint64_t{320} << 20U)
+// Meeting other hosts costs more than reading this much, in a crowd of any size. A host looks for
+// them only once it has waited so long for it, not counting the time in which it was itself behind.
+LACUNA_KNOB(uint64_t, tiny_bytes, uint64_t{64} << 10U)
+LACUNA_KNOB(Duration, tiny_wait_max, milliseconds(250))
 // An introduction and its handshakes are not waited for past this.
 LACUNA_KNOB(Duration, meeting_max, milliseconds(500))
 // Once the origins have failed, how long neighbours may deliver nothing.
