@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "duckdb/storage/arena_allocator.hpp"
-#include "query/duck.h"
+#include "query/counted.h"
 
 namespace lacuna::query {
 
@@ -21,17 +21,23 @@ inline constexpr uint32_t kNoKey = std::numeric_limits<uint32_t>::max();
 // Numbers count from 0. Find may be called from several threads, once nothing more is added.
 class KeyNumbers {
  public:
-  explicit KeyNumbers(duck::Allocator& allocator) : bytes_(allocator) {}
+  explicit KeyNumbers(duck::Allocator& allocator)
+      : bytes_(allocator), numbers_(Numbers::allocator_type(allocator)), keys_(allocator) {}
 
   uint32_t Add(std::string_view key);
   uint32_t Find(std::string_view key) const;
   // By number.
-  const std::vector<std::string_view>& keys() const { return keys_; }
+  std::span<const std::string_view> keys() const { return keys_; }
 
  private:
+  using Numbers =
+      boost::unordered_flat_map<std::string_view, uint32_t, boost::hash<std::string_view>,
+                                std::equal_to<>,
+                                CountedAllocator<std::pair<const std::string_view, uint32_t>>>;
+
   duck::ArenaAllocator bytes_;
-  boost::unordered_flat_map<std::string_view, uint32_t> numbers_;
-  std::vector<std::string_view> keys_;
+  Numbers numbers_;
+  CountedVector<std::string_view> keys_;
 };
 
 // Reads the keys of one stream of rows. For one thread.

@@ -10,8 +10,8 @@
 
 #include "duckdb/execution/expression_executor.hpp"
 #include "duckdb/planner/expression/bound_aggregate_expression.hpp"
+#include "query/counted.h"
 #include "query/scan/key_numbers.h"
-#include "query/series/counted.h"
 
 namespace lacuna::query {
 

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "query/series/counted.h"
+#include "query/counted.h"
 
 namespace lacuna::query {
 

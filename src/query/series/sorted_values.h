@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "query/series/counted.h"
+#include "query/counted.h"
 
 namespace lacuna::query {
 

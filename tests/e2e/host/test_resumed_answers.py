@@ -65,7 +65,6 @@ def test_long_frames_of_floats_spill(answer):
     assert len(answer(sql)) == ROWS
 
 
-@pytest.mark.xfail(strict=True, raises=OutOfMemory, reason="it passes the host's limit")
 def test_an_asof_join_of_millions_of_keys_spills(answer):
     rows = "(SELECT epoch_ms(ts) // 3 AS k, ts, px FROM t)"
     assert answer(f"SELECT count(b.px) FROM {rows} a ASOF JOIN {rows} b USING (k, ts)") == [ROWS]

@@ -22,8 +22,6 @@ OPEN = [
     "publish/compaction_of_marked_file_drops_metadata",
     "week/pandas_row_labels_become_columns",
     "week/resort_keeps_live_day_in_pieces",
-    "hosts/refused_fill_evicts_what_was_held",
-    "hosts/spill_limit_stays_as_at_start",
 ]
 
 

@@ -15,6 +15,7 @@ struct CountedAllocator {
   using value_type = T;
 
   CountedAllocator(duck::ClientContext& context) : engine(&duck::BufferAllocator::Get(context)) {}
+  CountedAllocator(duck::Allocator& allocator) : engine(&allocator) {}
   template <typename Other>
   CountedAllocator(const CountedAllocator<Other>& other) : engine(other.engine) {}
 
