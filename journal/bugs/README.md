@@ -32,20 +32,25 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An hour that is always empty stopped a nightly archive](publishing/empty-hour-stops-archive.md)
 - [An empty value passed for the default](publishing/empty-value-taken-for-default.md)
 - [`--flag=` took the next word for its value](publishing/empty-value-takes-next-word.md)
+- [A new file was left out because it equalled a removed one](publishing/equal-of-a-removed-file.md)
 - [A copy by exports doubled rows whose files had ended](publishing/export-forgets-ended-files.md)
 - [A table that took an export misjudged folders](publishing/export-loses-a-folders-meaning.md)
 - [Flaws in the fixes for moved and gone rows](publishing/fixes-of-moved-rows-went-wrong.md)
+- [A `FLOAT` key was refused once its column had widened](publishing/float-key-after-widening.md)
 - [`--remove` took out only a part of a partition](publishing/folder-removed-in-part.md)
+- [Names with fractions went out of order](publishing/fractions-out-of-order.md)
 - [A publish failed if the head that it had read expired](publishing/freed-head-fails-publish.md)
 - [A guarded correction was refused for another hour's old file](publishing/guarded-correction-after-resort.md)
 - [A folder's job undid a rollback](publishing/job-undoes-rollback.md)
 - [The judge guessed what a folder's files were for](publishing/judge-guesses.md)
 - [A list of keys ignored its folder](publishing/key-list-ignores-its-folder.md)
+- [`--delete-keys` ignored an unnamed pandas index](publishing/key-list-ignores-its-index.md)
 - [An upsert read its keys with other types than its commit](publishing/keys-read-with-other-types.md)
 - [A list of keys in CSV was read too leniently](publishing/lenient-key-lists.md)
 - [A waiting list went into other columns after a rollback or `--replace-all`](publishing/list-misses-passed-name.md)
 - [A staged list was refused after a second rollback](publishing/list-refused-after-second-rollback.md)
 - [Live tables changed order, and writers left rows behind](publishing/live-tables-and-writers.md)
+- [A mend guessed a file's columns and order](publishing/mend-guessed-columns-and-order.md)
 - [A mend treated old files as new](publishing/mend-was-a-fresh-publish.md)
 - [A merge made pandas' index fit again](publishing/merge-revives-an-index.md)
 - [A merged empty hour stopped `--delete-where` from replacing its day](publishing/merged-empty-hour-blocks-replacement.md)
@@ -59,7 +64,6 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Four more ways for a command's folder to bring old rows back](publishing/old-rows-return-from-the-folder.md)
 - [One flag decided for every file](publishing/one-flag-for-all-files.md)
 - [Jobs that gave a folder beside a removal got wrong rows or needless refusals](publishing/open-in-folder-jobs.md)
-- [What a mend still gets wrong](publishing/open-in-mends.md)
 - [Bugs that are still open in publishing](publishing/open-in-publishing.md)
 - [An overwritten partition kept files that were named from within it](publishing/overwrite-misses-deeper-names.md)
 - [Files lost their places after a re-sort, or in a rewrite of several days](publishing/places-after-a-re-sort.md)
@@ -71,8 +75,10 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A list of removals took another file for a name that ends in a blank](publishing/remove-list-trims-a-name.md)
 - [A removed file went straight back in from its folder](publishing/removed-file-stays.md)
 - [Rows that a command removed came back from its folder under other names](publishing/removed-rows-return-from-folder.md)
+- [A renamed file's correction went in beside its old rows](publishing/renamed-file-replaced-beside-itself.md)
 - [Renamed folders doubled a table](publishing/renamed-folders-double.md)
 - [Erased files came back after a table was replaced by its export](publishing/replace-all-forgets-erasures.md)
+- [A correction that was replaced no longer stood for its rows](publishing/replaced-correction-is-forgotten.md)
 - [A job could not replace an unchanged file that had been re-sorted](publishing/resorted-file-stops-job.md)
 - [A retried rollback landed twice](publishing/retried-rollback-lands-twice.md)
 - [A retry misjudged what later commits had done](publishing/retry-and-later-commits.md)
@@ -86,6 +92,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A deletion that was rolled back stayed in a copy by exports](publishing/rolled-back-deletion-missing-from-copy.md)
 - [A name or folder missed the rows that had moved out of it](publishing/scope-misses-moved-rows.md)
 - [Files below `sym=A/raw` and `sym=B/raw` lost their symbols](publishing/second-value-above-is-lost.md)
+- [A rolled-back file came back despite `--rolled-back skip`](publishing/skipped-file-comes-back.md)
 - [A table's order passed to another column](publishing/sort-key-passes-on.md)
 - [A sort key saw null for a folder's value](publishing/sort-key-without-folder-value.md)
 - [A staged deletion took other rows once a column's name had passed on](publishing/staged-option-meets-another-column.md)
@@ -98,6 +105,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Undoing merged corrections, or one by a deletion, emptied the table](publishing/undone-merged-corrections.md)
 - [A folder doubled a merged file of 0.2.0's export, in a table without times](publishing/untold-merge-without-times.md)
 - [An upsert lost or withheld values](publishing/upsert-misses-values.md)
+- [A correction changed which tied quote was taken](publishing/upserted-row-goes-last.md)
 - [A used id swallowed another change](publishing/used-id-swallows-change.md)
 - [A window without times kept its old day](publishing/window-after-a-backfill.md)
 - [A window kept a corrected file, and a job stopped after an expiry](publishing/window-keeps-corrected-file.md)
@@ -182,6 +190,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An older deletion vector was applied to a file that was added again](sync/delta-file-was-live-twice.md)
 - [A Delta log that was left over hid an Iceberg table](sync/delta-log-hides-iceberg.md)
 - [An S3 error without an XML element crashed the program](sync/empty-xml-error-crashes.md)
+- [A tab in an S3 folder's value became a backslash and a letter](sync/escape-changed-a-folders-value.md)
 - [A folder replaced by its table's export made a version at every sync](sync/export-synced-again.md)
 - [An export of an Iceberg table's copy was refused as an Iceberg table](sync/export-taken-for-iceberg.md)
 - [A file that was replaced by hand passed for the source's](sync/file-replaced-by-hand-stayed.md)
@@ -198,9 +207,12 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [`part-10` went before `part-2`, and an ASOF join took the wrong quote](sync/numbered-files-lose-their-order.md)
 - [A correction of equal size went unseen on a server without ETags](sync/object-without-a-tag-stayed-old.md)
 - [`publish` put objects after local files that were given later](sync/objects-went-after-local-files.md)
+- [A partition of a table that could not be listed passed for a plain folder](sync/partition-of-an-unseen-table.md)
 - [A second sync of an unchanged folder removed 83 of 1,800 files](sync/ranges-of-a-listing-lost-files.md)
 - [A folder's column stayed null after `--add-column`](sync/restored-column-stayed-null.md)
+- [A poller no longer learnt of a source's deletions](sync/rows-since-hid-a-deletion.md)
 - [S3: roles were ignored, errors misjudged, and a lost reply failed a backup](sync/s3-roles-and-errors.md)
+- [A slow sync committed a file that had been withdrawn](sync/slow-sync-added-a-withdrawn-file.md)
 - [A sort key that the source renamed or dropped broke a sync](sync/sort-key-changed-at-source.md)
 - [An equality delete that applied to no file stopped a sync](sync/spent-equality-delete-stopped-a-sync.md)
 - [An Iceberg hint that was one commit behind was believed](sync/stale-iceberg-hint.md)
@@ -220,7 +232,9 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 
 ## Feeds
 
+- [A channel could not add a column if another channel had one that it lacked](feeds/added-column-passed-for-a-rename.md)
 - [A dict of dicts was committed as its row labels](feeds/dict-of-dicts-gave-labels.md)
+- [A writer cut the times in a dict's keys](feeds/keys-of-a-dict-lost-nanoseconds.md)
 - [A channel without an offset printed 0](feeds/no-offset-was-printed-as-0.md)
 - [NumPy's bytes were cut at a zero](feeds/numpy-texts-were-cut.md)
 - [An offset passed a refused batch](feeds/offset-passed-a-bad-batch.md)
@@ -241,8 +255,10 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A backup fell behind on a dropped table, and did not verify it](backup/backup-of-dropped-tables.md)
 - [A backup within a drop's grace lacked the dropped table](backup/backup-skips-dropped-table.md)
 - [A backup exited 0 without a file](backup/backup-without-a-file.md)
+- [A history that ended before damage forgot its lost times](backup/cut-history-forgot-lost-times.md)
 - [One damaged blob stopped the backup and restore of every table](backup/damage-stopped-every-table.md)
 - [A partner that was dropped for good held up a whole restore](backup/dropped-partner-blocks-restore.md)
+- [Erased rows outlasted a prune](backup/erased-rows-outlasted-prune.md)
 - [A late request of one backup could harm a later one](backup/late-delete-in-bucket.md)
 - [A backup by a certificate for one table could restore half of a commit](backup/limited-backup-half-a-commit.md)
 - [An old snapshot of etcd ruined a restored table](backup/old-snapshot-after-restore.md)
@@ -252,6 +268,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A restore did not mend a tier that had expired versions, and gave advice that failed](backup/restore-does-not-mend.md)
 - [An origin of 0.1.2 showed a part of a restore](backup/restore-during-upgrade.md)
 - [A restore forgot joint commits, retries and which table an id belonged to](backup/restore-forgot-state.md)
+- [A restore gave up a tagged version unasked](backup/restore-gave-up-a-tag.md)
 - [A restore went on as if nothing had been lost](backup/restore-left-no-trace-of-the-loss.md)
 - [A restore did not put back the files of a tagged version](backup/restore-mends-only-latest.md)
 - [A restore of many tags could never be confirmed](backup/restore-not-confirmed.md)
@@ -363,12 +380,16 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A long answer was cut if its own chunks had the room for its spill](hosts/answer-cut-by-own-chunks.md)
 - [A large answer waited 10 s for itself](hosts/answer-waited-for-itself.md)
 - [Appended rows came out of order, or as a correction, after a new column](hosts/appends-out-of-order-after-new-column.md)
+- [An ASOF join of a million keys did not spill](hosts/asof-of-many-keys-does-not-spill.md)
+- [An answer that had begun was cut, though it could have spilled](hosts/begun-answer-does-not-spill.md)
 - [CSV passed for whole after kill -9](hosts/csv-after-kill.md)
+- [CSV in a file had a `'` before `-5 bps`](hosts/csv-guarded-amounts.md)
 - [A null and an empty text were the same in CSV of one column](hosts/csv-null-and-empty.md)
 - [A host with peers and no origin went on serving a revoked host](hosts/cut-off-host-serves-outcast.md)
 - [Stalled clients and verify took the daemon past its memory limit](hosts/daemon-passes-memory-limit.md)
 - [A damaged excerpt cost all the chunks of its file](hosts/damaged-excerpt-costs-chunks.md)
 - [A dropped table hid the view of its name from pins and tags](hosts/dropped-table-hides-view.md)
+- [A fetch that had timed out made its pin](hosts/ended-fetch-made-its-pin.md)
 - [A fetch that failed left its version in the pin](hosts/failed-fetch-moves-pin.md)
 - [Filters that should only save bytes caused refusals](hosts/filters-became-a-need.md)
 - [A host's first watch let an older answer out](hosts/first-watch-lets-old-answer-out.md)
@@ -377,7 +398,11 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [What a host still gets wrong](hosts/host-limits-left-open.md)
 - [A failed publish's chunks, and a dropped table's results, stayed on hosts](hosts/leftovers-on-hosts.md)
 - [What earlier queries had left in a worker refused one that fits](hosts/leftovers-refuse-a-query.md)
+- [The limit on files stayed as it was at the start](hosts/limit-on-files-stayed-as-at-start.md)
 - [Logins that differed only in case shared pins](hosts/logins-share-pins.md)
+- [A lost database ended a pin of an expired version](hosts/lost-database-ended-a-pin.md)
+- [Queries that took each other's room](hosts/lost-room-passed-for-a-bad-disk.md)
+- [A named version waited twice for silent origins](hosts/named-version-waited-twice.md)
 - [Versions were compared by number, and only floors were checked](hosts/names-outlived-their-history.md)
 - [An offline host evicted for a spill](hosts/offline-spill-evicts.md)
 - [An old accept-history covered a later loss](hosts/old-acceptance.md)
@@ -402,7 +427,6 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A join with a pin waited twice, and a pin did not learn of later tags](hosts/pin-waits-twice.md)
 - [A pin of a dropped table cost every other table its kept results](hosts/pinned-drop-erases-results.md)
 - [A pinned maximum was refused offline](hosts/pinned-maximum-refused.md)
-- [Open bugs of pins and of room in the budget](hosts/pins-and-room-left-open.md)
 - [A pin named `week` moved the pin `Week`](hosts/pins-differ-in-case.md)
 - [A pin kept, and mended, the footers of every column](hosts/pins-kept-every-column.md)
 - [Two fetches at once made pins whose names differed only in case](hosts/pins-race-for-a-spelling.md)
@@ -412,6 +436,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A refused query evicted what was held](hosts/refusal-evicts.md)
 - [Refusals came late, or for the wrong wait](hosts/refusals-came-late.md)
 - [Two refusals did not name their cause](hosts/refusals-hid-their-cause.md)
+- [A refused fill had already evicted](hosts/refused-fill-had-evicted.md)
 - [A query that started again was refused for twice its size](hosts/rerun-counts-fetch-twice.md)
 - [A query that fits alone was refused beside others](hosts/rerun-crowded-out-again.md)
 - [`rows_since` missed a row that a Delta RESTORE brought back](hosts/rows-since-after-delta-restore.md)
@@ -422,10 +447,12 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Some forms of SHOW left out views](hosts/show-without-views.md)
 - [A bad sector, a full btrfs or a lack of inodes stopped a host](hosts/sick-disks-stopped-hosts.md)
 - [A follower erased committed chunks](hosts/skipped-version-erases-spread.md)
+- [A host that was short of processor made itself slower](hosts/slow-host-made-itself-slower.md)
 - [A slow origin made a tag or a number give another version](hosts/slow-origin-changes-name.md)
 - [A slow query undid `accept-history`](hosts/slow-query-undoes-acceptance.md)
 - [A spill counted twice against the disk](hosts/spill-counted-twice.md)
 - [One damaged block of a spill changed a sum](hosts/spill-damage.md)
+- [The limit on spilling stayed as it was at the start](hosts/spill-limit-stayed-as-at-start.md)
 - [A spill took the host past its disk budget](hosts/spill-passes-budget.md)
 - [Clients that never stopped reading were refused](hosts/steady-readers-refused.md)
 - [A host that was stopped could not start on a disk with no free inode](hosts/stopped-host-needs-a-new-file.md)
@@ -440,6 +467,9 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [The top rows of a union could need other chunks when repeated](hosts/union-top-needs-other-chunks.md)
 - [`backup --verify` mended a file under a name that the restore did not read](hosts/verify-mends-other-name.md)
 - [Setting the clock back lengthened timeouts](hosts/waits-on-wall-clock.md)
+- [A watch refused slow queries, and listings bound nothing](hosts/watches-and-listings-of-the-latest.md)
+- [A window join with a cut end ran out of memory](hosts/window-up-to-noon-cannot-spill.md)
+- [Workers opened their own files](hosts/workers-opened-their-own-files.md)
 - [Workers together passed the memory limit](hosts/workers-pass-memory-limit.md)
 - [A query that had just been answered needed more](hosts/written-chunks-counted-as-missing.md)
 
@@ -516,6 +546,8 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A macro counted its own rows for the caller's](sql/macro-captures-count.md)
 - [A macro's CTE and a table of the same name were taken for each other](sql/macro-cte-captures-table.md)
 - [The mean of intervals was too large](sql/mean-of-intervals.md)
+- [A median took an infinite time for a number](sql/median-of-an-infinite-time.md)
+- [`mode` took any of the values that tie](sql/mode-ties.md)
 - [The kurtosis of ordinary prices was nonsense](sql/moments-of-prices.md)
 - [More functions ignored a collation](sql/more-collations-ignored.md)
 - [A filter on random() changed the rows that it kept](sql/moved-random-filters.md)
@@ -525,6 +557,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Local nanoseconds were compared with instants by the wall clock](sql/nanoseconds-by-the-wall-clock.md)
 - [The parts of a nested `UNION ALL` came out of turn](sql/nested-union-out-of-turn.md)
 - [A `WITH` inside a CTE was applied twice](sql/nested-with-applied-twice.md)
+- [`OVER ()` sorted a whole join for its first five rows](sql/numbered-join-ignores-limit.md)
 - [An expression failed on the rows before an OFFSET](sql/offset-feeds-nulls.md)
 - [Some zones were an hour off since the autumn of 2026](sql/old-zone-rules.md)
 - [Outer ASOF and range joins turned values into nulls](sql/outer-join-stale-nulls.md)
@@ -534,18 +567,21 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [PIVOT dropped a FILTER, and mixed up columns of one name](sql/pivot-filter-and-names.md)
 - [A PIVOT searched its list for each row](sql/pivot-searched-its-list.md)
 - [A value that a PIVOT listed twice counted only in its first column](sql/pivot-value-twice.md)
+- [A plain `first` or `last` over a window join took any row](sql/plain-first-over-a-window-join.md)
 - [Ties went by value after a POSITIONAL JOIN](sql/positional-join-ties-go-by-value.md)
 - [`prevailing` gave no row for a window that holds no time](sql/prevailing-misses-empty-window.md)
 - [A product of two quantiles of fine decimals overflowed](sql/product-of-quantiles.md)
 - [Some lateral queries with CTEs failed as engine_bug](sql/projection-maps.md)
 - [A quantile's `DESC` was ignored in three places](sql/quantiles-not-from-the-top.md)
 - [A range join ignored zero bytes at the end of text](sql/range-join-with-nul.md)
+- [A recursive CTE took the order from the rows that it met](sql/recursion-unorders-other-rows.md)
 - [A day lost its first hour where midnight comes twice](sql/repeated-midnight.md)
 - [`* REPLACE` over a join left out another table's column](sql/replace-loses-a-column.md)
 - [Two joins damaged the vectors that they reused](sql/reused-vectors.md)
 - [A frame that ends before it starts had a negative count](sql/reversed-frames.md)
 - [Ties went by the left side of a RIGHT JOIN](sql/right-join-ties-go-left.md)
 - [A row with a null passed `NOT IN`](sql/row-in-list-ignores-null.md)
+- [Inside a row, a time or a number was compared as text](sql/rows-compare-times-as-text.md)
 - [A join or a filter lost the rows of a `LIMIT`](sql/rows-lost-after-limit.md)
 - [One empty series of zoned times emptied the next ones](sql/series-of-instants.md)
 - [A query of many scans had no room beside its own fills](sql/series-refuses-itself.md)
@@ -569,6 +605,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A window on two random values had four partitions](sql/window-drawn-keys.md)
 - [OVER () failed now and then](sql/window-empty-input.md)
 - [A window or an unnest hid a subquery's order](sql/window-hides-subquery-order.md)
+- [A window written with `abs` tested every pair unless its times had nanoseconds](sql/window-join-by-abs.md)
 - [A window of many small partitions did not spill](sql/window-of-many-partitions-does-not-spill.md)
 - [A window over a LATERAL top row failed beside a subquery](sql/window-over-lateral-limit-fails.md)
 - [A window without keys went by its neighbour's order](sql/window-without-keys.md)
@@ -578,6 +615,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Quantiles, rounding and sums were wrong at their edges](sql/wrong-numbers.md)
 - [A zone in one row's text applied to the next rows](sql/zone-outlives-its-row.md)
 - [Arithmetic on zoned times was off by an hour or by days](sql/zoned-arithmetic.md)
+- [Bars of hours in a zone ignored summer time](sql/zoned-bars-ignore-summer-time.md)
 - [A dated text was shifted twice as a `TIMETZ`](sql/zoned-time-shifted-twice.md)
 
 ## The PostgreSQL port
@@ -607,6 +645,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An untyped offset made a frame over `NUMERIC`s compare floats](postgres/range-offset-was-a-float.md)
 - [A removed user still logged in](postgres/removed-user-logged-in.md)
 - [A revoked certificate logged in](postgres/revoked-certificate-logged-in.md)
+- [A removed user's open sessions went on](postgres/session-outlived-its-password.md)
 - [`:start` undid `REPEATABLE READ`](postgres/start-undid-repeatable-read.md)
 - [SQLAlchemy's `ts + interval` joined two texts](postgres/time-and-span-were-joined.md)
 - [`TRY_CAST` read `numeric` and `float` as narrower types](postgres/try-cast-rounded.md)
@@ -615,7 +654,11 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 
 ## Python
 
+- [An answer named the versions of a kept result that it had not read](clients/answer-named-an-unread-result.md)
+- [DuckDB's `x <= 'nan'` on a dataset kept nulls](clients/at-most-nan-kept-nulls.md)
+- [`batches()` passed 65,536 rows](clients/batches-grew.md)
 - [Bugs of the clients that are still open](clients/clients-still-open.md)
+- [Closing a reader did not cancel its query](clients/closed-reader-kept-its-query.md)
 - [A cut stream raised once, and then looked whole](clients/cut-stream-ended-cleanly.md)
 - [A subscription passed a large answer that was then cut](clients/cut-update-never-came-again.md)
 - [DuckDB's filters on a dataset lost NaN and nanoseconds](clients/duckdb-filters-lost-rows.md)
@@ -628,6 +671,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A kept sum divided otherwise, and kept JSON became text](clients/kept-results-changed-type.md)
 - [Lists lost their zone in pandas, and a column with a missing text was no parameter](clients/lists-between-pandas-and-the-host.md)
 - [After a restart, `keep` read the table that a kept result had hidden](clients/lost-result-gave-way-to-a-table.md)
+- [A lost kept result stopped a subscription for good](clients/lost-result-stopped-a-subscription.md)
 - [Times of day in a list lost their nanoseconds](clients/nested-times-of-day-were-cut.md)
 - [A frame's column `B` gave the values of `b`](clients/own-table-read-a-case-twin.md)
 - [A filter by `pl.datetime` fetched the whole table](clients/polars-datetime-did-not-prune.md)
@@ -647,6 +691,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A streamed slice of two lazy frames ran to the end](clients/streamed-slice-ran-to-the-end.md)
 - [A subscription ended when the origins' bucket was down](clients/subscription-ended-at-bucket-outage.md)
 - [Subscriptions missed rows, repeated them or ended](clients/subscriptions-missed-rows.md)
+- [Sums were still decimals through the DB-API, and when sent back](clients/sums-were-decimals-on-two-more-ways.md)
 - [Threads that shared a result got a part of it](clients/threads-lost-rows.md)
 - [A lazy table of a view said that there was no such table](clients/view-was-said-to-be-missing.md)
 
