@@ -24,6 +24,7 @@ class Cluster:
         self.directory = directory
         self._program = program
         self.nodes: list[Node] = []
+        self.forgotten: set[str] = set()  # The origins that `run` has had the tier forget.
         if "reuse" in host_settings and "--reuse" not in run("host", "-h", program=program).stdout:
             del host_settings["reuse"]  # An earlier release computes every answer afresh.
         flags = [f"--dir={directory}", f"--origins={origins}", f"--hosts={hosts}"]
@@ -74,7 +75,14 @@ class Cluster:
     def run(self, *arguments: Argument, **options: Any) -> subprocess.CompletedProcess[Any]:
         """Runs a command as the publisher."""
         options.setdefault("program", self._program)
-        return run(*arguments, config=self.publisher_config, **options)
+        done = run(*arguments, config=self.publisher_config, **options)
+        named = {address for word in arguments[2:] for address in str(word).split(",")}
+        match arguments[:2] if done.returncode == 0 else None:
+            case ("cluster", "forget" | "recover"):
+                self.forgotten |= named
+            case ("cluster", "retire"):
+                self.forgotten -= named
+        return done
 
     def publish(self, table: str, *arguments: Argument) -> str:
         """Returns the new version's token."""

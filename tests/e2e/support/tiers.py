@@ -1,6 +1,7 @@
 """Asking origins for heads, and what an operator or a disaster does to a tier."""
 
 import contextlib
+import json
 import shutil
 import socket
 
@@ -12,21 +13,14 @@ from harness.tier import OriginConnection, etcd_flag, etcdctl, tls_context
 SANITIZED = LACUNA.parent.parent.name in ("build-asan", "build-tsan")
 
 
-def is_forgotten(cluster, origin):
-    """By the roster in the catalog."""
-    link = OriginConnection(origin, tls_context(cluster.publisher_config))
-    seats = link.post("/v1/admin/roster").get("seats", {})
-    return seats.get(origin.address, {}).get("standing") == "forgotten"
-
-
 def ask_head(cluster, origin, table="ticks"):
     """The token that this origin offers, or the reason why it offers none.
 
-    A forgotten origin offers none. Once it has read the catalog, this gives what it found there.
+    One that the test has forgotten offers none, so this gives what it has found in the catalog.
     """
     link = OriginConnection(origin, tls_context(cluster.host.config))
     reply = link.post(f"/v1/tables/{table}/head")
-    if "the tier has forgotten" in reply.get("message", "") and is_forgotten(cluster, origin):
+    if "the tier has forgotten" in reply.get("message", "") and origin.address in cluster.forgotten:
         reply = link.post("/v1/heads", tables=[{"table": table}], unvouched=True)
         for found in reply.get("tables", []):
             return found["version"]["token"] if found.get("version") else "no_such_table"
@@ -43,6 +37,12 @@ def wait_for_head(cluster, token):
         return heads == {token}
 
     wait_until(all_vouch, "the origins to vouch for the head")
+
+
+def voters(cluster):
+    roster = etcdctl(cluster.catalogs[0], "get", "lacuna/1/state/roster", "--print-value-only")
+    seats = json.loads(roster).get("origins", {})
+    return {address for address, seat in seats.items() if seat.get("votes", True)}
 
 
 def start_all(nodes):
