@@ -17,6 +17,7 @@ from torture.sources import SCALE
 
 # Nearly every file soon leaves the origins, and its object soon follows its expiry.
 SETTINGS = {"data_budget": 1_000_000 * SCALE, "bucket_after": "0", "bucket_grace": "2s"}
+ARCHIVED = {f"{digit}.parquet" for digit in "0123"}
 OF_THE_GATE = {
     "bucket_down": ("down", True),
     "bucket_hung": ("hung", True),
@@ -24,7 +25,7 @@ OF_THE_GATE = {
     "bucket_throttling": ("throttled", 0.3),
     "bucket_forgetting": ("forgets", True),
     "bucket_garbling": ("garbles", True),
-    "archived_objects": ("archived", {f"{digit}.parquet" for digit in "0123"}),
+    "archived_objects": ("archived", ARCHIVED),
     "late_deletions": ("delays_deletions", True),
 }
 KINDS = [*OF_THE_GATE, "changed_objects", "missing_objects"]
@@ -42,6 +43,8 @@ class Bucket:
         self._recorder = Recorder(rig.records, "bucket")
         self._draw = random.Random(f"{seed} bucket")
         self._kinds = [kind for kind in KINDS if not kinds or kind in kinds]
+        self._striking = threading.Lock()
+        self._struck: set[str] = set()
         environment = self._server.environment(self._gate.address)
         os.environ.clear()
         os.environ.update(environment)
@@ -50,35 +53,45 @@ class Bucket:
             rig.nodes[name].configure(bucket=f"s3://{BUCKET}/tier", **SETTINGS)
         rig.start_nodes(rig.names["origin"])
 
+    def has(self, url: str) -> bool:
+        """An object that a fault has taken away counts."""
+        path = url.removeprefix("s3://")
+        with self._striking:
+            return path in self._struck or self._server.files.get_file_info(path).is_file
+
     def lane(self, stop: threading.Event) -> None:
         turns: list[str] = []
         while self._kinds and not stop.wait(self._draw.uniform(3, 8)):
             self._gate.deliver_deletions()
             turns = turns or self._draw.sample(self._kinds, len(self._kinds))
             kind, began = turns.pop(), time.time()
-            with self._fault(kind):
+            with self._fault(kind) as objects:
                 stop.wait(self._draw.uniform(0.5, 6))
-            self._recorder.write("bucket_fault", fault=kind, began=began)
+            self._recorder.write("bucket_fault", fault=kind, began=began, objects=objects)
         self._gate.deliver_deletions()
 
     @contextlib.contextmanager
-    def _fault(self, kind: str) -> Iterator[None]:
+    def _fault(self, kind: str) -> Iterator[list[str] | None]:
+        """Gives the ends of the struck objects' names, unless it strikes all."""
         if kind in OF_THE_GATE:
             self._gate.set(*OF_THE_GATE[kind])
-            yield
+            yield sorted(ARCHIVED) if kind == "archived_objects" else None
             self._gate.heal()
             return
         # Deletions wait, so that putting an object back can't hide one that was wrong.
         self._gate.set("delays_deletions", True)
         saved = self._some_objects()
+        with self._striking:
+            self._struck = set(saved)
         for path, data in saved.items():
             if kind == "missing_objects":
                 self._server.delete(path)
             else:
                 self._server.put(path, data[::-1])
-        yield
+        yield sorted(saved)
         for path, data in saved.items():
             self._server.put(path, data)
+        self._struck = set()
         self._gate.heal()
 
     def _some_objects(self) -> dict[str, bytes]:

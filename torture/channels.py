@@ -76,7 +76,7 @@ class Channels:
         try:
             writer = lacuna.Writer(machine.prefix + line)
         except lacuna.Error as error:
-            raise lacuna.Error(error.message, "not_opened") from error
+            raise lacuna.Error(error.message, f"not_opened: {error.reason}") from error
         self._recorder.write("channel_open", channel=channel, sent=sent, offset=writer.offset or 0)
         machine.running.append(writer._process)
         try:

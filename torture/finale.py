@@ -1,6 +1,7 @@
 """What follows the faults: an audit of all that should have survived, and a tier that goes back."""
 
 import random
+import re
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +10,9 @@ from typing import TypeVar
 from harness.program import wait_until
 from torture import queries
 from torture.clients import Caller
+from torture.domains import DomainFaults
 from torture.faults import ROTTEN_ORIGIN, Faults
+from torture.layout import role_of
 from torture.publishers import Publisher
 from torture.records import Recorder
 from torture.rig import Rig
@@ -21,6 +24,19 @@ Item = TypeVar("Item")
 def each(work: Callable[[Item], object], items: Iterable[Item]) -> None:
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(work, items))
+
+
+def loss_allowed(
+    line: str, origins: list[str], members: list[str], domains: dict[str, str], draw: random.Random
+) -> list[str]:
+    """As much as the status line says that the tier would survive."""
+    if re.search("any one (site|rack)", line) and draw.getrandbits(1):
+        domain = draw.choice(sorted(set(domains.values())))
+        tier = (name for name in domains if role_of(name) in ("origin", "catalog"))
+        return [name for name in tier if domains[name] == domain]
+    of_etcd = re.search(r"(\d+) etcd member", line)
+    lost = origins[: 2 if "any two origins" in line else int("any one origin" in line)]
+    return lost + draw.sample(members, int(of_etcd[1]) if of_etcd else 0)
 
 
 def trust_status(rig: Rig, publisher: Publisher, recorder: Recorder, draw: random.Random) -> None:
@@ -35,9 +51,10 @@ def trust_status(rig: Rig, publisher: Publisher, recorder: Recorder, draw: rando
     ):
         time.sleep(draw.uniform(0, 30))
         line = (publisher.command("cluster", "status")[0] or {}).get("survives", "")
-        lost = others[: 2 if "any two origins" in line else int("any one origin" in line)]
-        print(f"Destroying {len(lost)} more, since the status says: {line}", flush=True)
-        with Faults(rig, {}, lost, draw).empty_disk():
+        lost = loss_allowed(line, others, rig.names["catalog"], rig.domains, draw)
+        print(f"Destroying {lost}, since the status says: {line}", flush=True)
+        lost = [name for name in lost if name != ROTTEN_ORIGIN]
+        with DomainFaults(rig, {}, lost, draw).domain_empty():
             times = {"began": began, "applied": began, "lifting": time.time()}
     recorder.write("fault", fault="empty_disk", targets=[ROTTEN_ORIGIN, *lost], **times)
     wait_until(lambda: publisher.command("log", TABLES[0])[0], "the tier", 120)

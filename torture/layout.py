@@ -23,7 +23,12 @@ HOSTS_AIMING_AT_COMMITS = 4
 TIGHT_BUDGET_BYTES = 4_000_000 + 2_000_000 * SCALE
 ROOMY_BUDGET_BYTES = 2_000_000_000
 # Repair, scrubbing and collection would otherwise not run within minutes.
-ORIGIN_SETTINGS = {"repair_after": "6s", "scrub_interval": "20s", "staging_grace": "20s"}
+SCRUB_INTERVAL_S = 20
+ORIGIN_SETTINGS = {
+    "repair_after": "6s",
+    "scrub_interval": f"{SCRUB_INTERVAL_S}s",
+    "staging_grace": "20s",
+}
 # Hosts turn to each other, and so to liars, only while an origin keeps them waiting.
 SLOW_ORIGIN_RATE = f"{250 * SCALE}K"
 
@@ -95,8 +100,9 @@ def make_node(bundle: Path, prefix: list[str]) -> Node:
     if role == "catalog":
         node.argv.append(f"--data-dir={node.data}")
     elif role == "origin":
-        # With unequal capacities, the small disks, which get most faults, would have few files.
-        node.configure(data=node.data, threads=2, capacity="1T", **ORIGIN_SETTINGS)
+        # By their true sizes, the small disks, which get most faults, would have few files.
+        capacity = "2T" if index_of(node.name) % 3 == 0 else "1T"
+        node.configure(data=node.data, threads=2, capacity=capacity, **ORIGIN_SETTINGS)
         if index_of(node.name) % 2 == 1:
             node.configure(send_rate=SLOW_ORIGIN_RATE)
     else:

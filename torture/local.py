@@ -27,6 +27,7 @@ from torture.layout import (
     follows,
     is_tight,
 )
+from torture.live_commands import LiveCommands
 from torture.nemesis import Nemesis
 from torture.pair import PairReader, PairWriter
 from torture.publishers import Publisher
@@ -66,7 +67,8 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
     with Rig(folder, counts, isolated, options.far_hosts) as rig:
         rig.divide(options.label, options.domains)
         rig.start()
-        bucket_lanes = [Bucket(rig, options.seed, options.faults).lane] if options.bucket else []
+        bucket = Bucket(rig, options.seed, options.faults) if options.bucket else None
+        bucket_lanes = [bucket.lane] if bucket else []
         rig.enter_context(gauging(rig.records, "here", folder))
         recorder = Recorder(rig.records, "run")
         machines = dict.fromkeys(rig.everyone, "here")
@@ -84,7 +86,7 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         }
         for publisher in publishers.values():
             publisher.on_confirmed = partial(
-                record_copies, [rig.nodes[n] for n in rig.names["origin"]]
+                record_copies, [rig.nodes[n] for n in rig.names["origin"]], bucket
             )
         first = publishers["publisher-0"]
         for table in TABLES:
@@ -119,6 +121,7 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
         channels = Channels(list(publishers.values()), Recorder(rig.records, "channels"))
         jobs += channels.jobs(options.channels, callers[:FEED_READERS])
         jobs += subscribers.jobs(callers[:FEED_READERS])
+        jobs += [LiveCommands(list(publishers.values()), Recorder(rig.records, "commands")).run]
         with Crew([*jobs, *publishing]) as load:
             with Crew([*nemesis.lanes(), *bucket_lanes]) as faults:
                 faults.work_for(options.seconds or 0)

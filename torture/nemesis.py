@@ -10,12 +10,13 @@ import random
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 from harness.program import wait_until
-from torture import chain, domains
+from torture import chain, domains, queries
 from torture.clients import Client
 from torture.faults import ROTTEN_ORIGIN, Faults
-from torture.layout import evicts, index_of, role_of
+from torture.layout import SCRUB_INTERVAL_S, evicts, index_of, role_of
 from torture.publishers import Publisher
 from torture.records import Recorder
 from torture.rig import HOST_LINK_MBIT_S, Rig
@@ -59,6 +60,8 @@ BREAKS_A_LINK = {"kill", "pause", "full_disk", "cut_from_catalog", *LINK}
 AT_A_LINK_SHARE = 0.5
 CHAIN_WAIT_S = 8
 DOMAIN_OUT_S = 6  # Longer than a host waits for an origin.
+LONG_S = 6
+QUERIES_AT_ONCE = 40
 QUIET_S = 3  # Around a domain's fault, so that no other excuses a refusal.
 
 
@@ -117,7 +120,7 @@ class Nemesis:
             "full_disk": self._rig.has_disk(name),
             "clock_jump": self._rig.has_clock(name),
             "lying_peer": name in self._rig.liars,
-            "damage": role_of(name) == "host" or (name == ROTTEN_ORIGIN and not self._rig.domains),
+            "damage": role_of(name) == "host" or name == ROTTEN_ORIGIN,
         }.get(kind, kind not in NEEDS_NETWORK or self._rig.network is not None)
 
     def _lane(self, role: str, draw: random.Random, stop: threading.Event) -> None:
@@ -244,19 +247,35 @@ class Nemesis:
             began = time.time()
             with getattr(Faults(self._rig, self._publishers, targets, draw), kind)():
                 applied = time.time()
-                stop.wait(self._duration_s(kind, draw))
+                duration_s = self._duration_s(kind, draw)
+                if kind.startswith("cut") and targets[0] in self._clients and duration_s > LONG_S:
+                    self._ask_at_once(targets[0])
+                stop.wait(applied + duration_s - time.time())
                 lifting = time.time()
             self.note_crashes(targets)
             times = {"began": began, "applied": applied, "lifting": lifting}
             self.recorder.write("fault", fault=kind, targets=targets, link=link, **times)
             if kind in OF_THE_TIER:
                 self.recorder.write("fault", fault="old_disk", targets=[ROTTEN_ORIGIN], **times)
+            # Unseen damage and the loss of a domain would together be more than is promised.
+            is_rotten = self._rig.domains and (kind, targets) == ("damage", [ROTTEN_ORIGIN])
+            if is_rotten and not stop.wait(SCRUB_INTERVAL_S):
+                self._await_repair(targets)
+
+    def _ask_at_once(self, host: str) -> None:
+        """So that any refusal which waits for another's turn comes late."""
+        with ThreadPoolExecutor(QUERIES_AT_ONCE) as pool:
+            list(
+                pool.map(
+                    self._clients[host].caller.ask, [queries.count(TABLES[0])] * QUERIES_AT_ONCE
+                )
+            )
 
     @staticmethod
     def _duration_s(kind: str, draw: random.Random) -> float:
         """Some last longer than the five seconds that a host waits for an origin."""
         if kind in OF_THE_TIER or draw.random() < (0.04 if kind in BRIEF else 0.2):
-            return draw.uniform(6, 9)
+            return draw.uniform(LONG_S, 9)
         return draw.uniform(0, 0.5) if kind in BRIEF else draw.uniform(0.3, 2.5)
 
     def _aim(self, kind: str, target: str, draw: random.Random) -> None:

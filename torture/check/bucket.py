@@ -11,10 +11,15 @@ EXCUSED_BY = {
 }
 
 
+def _struck(fault: Record, message: str) -> bool:
+    """A fault that lists no objects strikes all."""
+    return fault["objects"] is None or any(name in message for name in fault["objects"])
+
+
 def excuses(history: History, query: Record) -> bool:
     kinds = EXCUSED_BY.get(query["reply"].get("reason"), ())
     return any(
         fault["began"] <= query["time"] and query["sent"] <= fault["time"] + GRACE_S
         for fault in history["bucket_fault"]
-        if fault["fault"] in kinds
+        if fault["fault"] in kinds and _struck(fault, query["reply"].get("message", ""))
     )

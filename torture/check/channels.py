@@ -11,8 +11,10 @@ from torture.check.progress import Causes
 from torture.check.verdict import Verdict
 from torture.records import Record
 
+KEEP_FROM_OPENING = {"writer_died", "timeout", "origins_unreachable", "catalog_unavailable"}
+KEEP_FROM_OPENING |= {"too_few_origins", "outcome_unknown", "disk_full"}
 # Once a writer is open, it waits out any fault but its own death.
-PASSING = {"not_opened", "writer_died"}
+PASSING = {"writer_died", *(f"not_opened: {reason}" for reason in KEEP_FROM_OPENING)}
 
 
 def _high_waters(records: list[Record], when: Callable[[Record], float]) -> dict[str, HighWater]:

@@ -3,15 +3,15 @@
 import itertools
 import math
 
+from torture.check.commits import LOSES_COPIES
 from torture.check.history import History, is_answer
 from torture.check.verdict import Verdict
-from torture.domains import KINDS, LOSES_DISKS
+from torture.domains import KINDS
 from torture.records import Record
 
 PAUSE_S = 3
 COMMIT_GAP_S = 10
 GRACE_S = 3
-LOSES_COPIES = {"empty_disk", "old_disk", *LOSES_DISKS}
 
 
 def _tier(history: History) -> list[str]:
@@ -26,10 +26,12 @@ def is_alone(history: History, start: float, end: float) -> bool:
 
 def _check_copies(history: History, verdict: Verdict, count: Record) -> None:
     span = (history.intents[count["id"]]["time"], count["time"])
-    if any(history.faults(name, *span, LOSES_COPIES) for name in history.nodes("origin")):
-        return
+    # One that has lost copies meanwhile may have had this one.
+    harmed = [name for name in history.nodes("origin") if history.faults(name, *span, LOSES_COPIES)]
     domain_of = history.run["domains"]
-    least = min(len({domain_of[name] for name in names}) for names in count["holders"].values())
+    least = min(
+        len({domain_of[name] for name in (*names, *harmed)}) for names in count["holders"].values()
+    )
     rule = "6: a version's root and new files are in two domains when it is confirmed"
     verdict.require(rule, least >= 2, count, count["holders"])
 

@@ -5,6 +5,7 @@ from collections import defaultdict
 
 from harness.tokens import number_of
 from torture.check.history import HighWater, History, is_answer, latest_tables
+from torture.check.progress import CALLS
 from torture.check.verdict import Verdict
 from torture.records import Record
 from torture.sources import TABLES
@@ -83,6 +84,16 @@ def _check_cut_off(history: History, verdict: Verdict, query: Record) -> None:
                 verdict.require(rule, in_time and stale, query, (done - sent, query["reply"]))
 
 
+def _check_refusal_is_in_time(history: History, verdict: Verdict, call: Record) -> None:
+    host, sent, done = call["host"], call["sent"], call["time"]
+    deadline = sent + CONFIRM_S + SLACK_S
+    for cut in history.faults(host, sent, sent, CUTS):
+        if cut["applied"] + history.skew_s < sent and min(done, deadline) < cut["lifting"]:
+            in_time = done <= deadline + history.starved_s([host], sent, done)
+            rule = "4: whatever a host that is cut off refuses, it refuses within 5 seconds"
+            verdict.require(rule, in_time, call, (done - sent, call["reply"]))
+
+
 def _check_confirmed_are_seen(history: History, verdict: Verdict, table: str) -> None:
     confirmed = HighWater(
         (outcome["time"], number_of(outcome["reply"]["token"]))
@@ -105,5 +116,8 @@ def check(history: History, verdict: Verdict) -> None:
         _check_rewind(history, verdict, history.rewind)
     for query in filter(latest_tables, history["query"]):
         _check_cut_off(history, verdict, query)
+    for call in (call for kind in CALLS for call in history[kind] if "refused" in call["reply"]):
+        if call["kind"] != "query" or not latest_tables(call):
+            _check_refusal_is_in_time(history, verdict, call)
     for table in TABLES:
         _check_confirmed_are_seen(history, verdict, table)

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 
+from torture.check.bucket import EXCUSED_BY
 from torture.check.freshness import CUTS, LOSES_FLOOR
 from torture.check.history import History, is_answer
 from torture.check.progress import ENDS_PROCESS
@@ -129,6 +130,9 @@ def _check_repeats(
             # A killed host or worker shows nothing of what is held. Progress judges its cause.
             if "broken" not in reply and reply.get("reason") != "worker_lost":
                 verdict.require(rule + ", cut off" * bool(cut_off), is_answer(query), query, reply)
+        if still_held(by_token.get((query["sql"], query["at"])), query):
+            needs_bucket = reply.get("reason") in EXCUSED_BY
+            verdict.require("8: held chunks need no bucket", not needs_bucket, query, reply)
         if is_answer(query) and (token := (reply["versions"] or {}).get(query["tables"][0])):
             key = (query["sql"], _sources_read(history, query, token))
             if still_held(by_sources.get(key), query) and reply["attempts"] == 1:

@@ -34,7 +34,7 @@ LOSES_CATALOG = {"empty_disk", "old_disk", "old_witness", "old_roster"}
 HARMLESS = {"damage", "lying_peer", "kill_workers", "retire"}
 
 
-def _latest_of(query: Record) -> list[str]:
+def latest_of(query: Record) -> list[str]:
     return latest_tables({"tables": [query.get("table")], "at": None} | query)
 
 
@@ -107,21 +107,31 @@ class Causes:
             at, time = query["at"], query["time"] + self._history.skew_s
             expiry = self._expiry.get((at or "").split("@")[0])
             return bool(expiry and expiry.allows(number_of(at), time))
-        is_slow = query["time"] - query["sent"] > QUICK_RUN_MAX_S
-        runs = SLOW_RUNS_BEFORE_OVERTAKEN if is_slow else RUNS_BEFORE_OVERTAKEN
-        return sum(self._overtakers(query, table) for table in _latest_of(query)) >= runs
+        spans = [span for table in latest_of(query) for span in self._overtakers(query, table)]
+        if len(spans) < SLOW_RUNS_BEFORE_OVERTAKEN:
+            return False
+        # Each run was overtaken. So the first ended before the last overtaker, and any other began
+        # after the first one.
+        first, last = min(sent for sent, _ in spans), max(done for _, done in spans)
+        start, end = query["sent"], query["time"]
+        longest_run_s = max(min(last, end) - start, end - max(first, start))
+        return longest_run_s > QUICK_RUN_MAX_S or len(spans) >= RUNS_BEFORE_OVERTAKEN
 
-    def _overtakers(self, query: Record, table: str) -> int:
-        """How many versions of the table its host first answered from while the query ran."""
-        before, during = 0, set()
+    def _overtakers(self, query: Record, table: str) -> list[tuple[float, float]]:
+        """When its host first answered from each version that was new while the query ran."""
+        before, during = 0, defaultdict(list)
         for answer in self._answers[query["host"]]:
             if table in (answer["reply"].get("releases") or {}) and answer["sent"] <= query["time"]:
                 number = number_of(answer["reply"]["versions"][table])
                 if answer["time"] < query["sent"]:
                     before = max(before, number)
                 else:
-                    during.add(number)
-        return sum(number > before for number in during)
+                    during[number].append(answer)
+        return [
+            (min(each["sent"] for each in answers), min(each["time"] for each in answers))
+            for number, answers in during.items()
+            if number > before
+        ]
 
     def _awaits_origin(self, sent: float, done: float) -> bool:
         """Whether the catalog was lost, and at no time until `sent` were all origins back."""

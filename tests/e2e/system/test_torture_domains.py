@@ -70,3 +70,12 @@ def test_a_long_pause_and_a_stop_of_commits_are_rejected(sites):
         "progress: without a domain, commits pause for at most 10 s",
         "progress: without a domain, latest answers pause for at most 3 s",
     ]
+
+
+def test_a_lost_disk_excuses_only_the_lack_of_a_copy_in_its_own_domain(sites):
+    copies(sites, "origin-0", "origin-1")
+    sites.fault("empty_disk", 20, 21, "origin-2")
+    (rule,) = sites.broken_rules()
+    assert "in two domains" in rule
+    sites.fault("empty_disk", 20, 21, "origin-3")
+    assert sites.broken_rules() == []

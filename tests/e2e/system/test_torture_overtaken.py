@@ -35,7 +35,17 @@ def no_new_version(story):
     story.refusal(30, reason="overtaken", took=5)
 
 
-@pytest.mark.parametrize("forge", [a_named_version, versions_of_another_table, no_new_version])
+def two_quick_runs(story):
+    story.commit_together(22)
+    story.answer(10, 1)
+    story.answer(21.5, 2)
+    story.counts(22.5, 23, trades=3)
+    story.refusal(19, reason="overtaken", took=6)
+
+
+@pytest.mark.parametrize(
+    "forge", [two_quick_runs, a_named_version, versions_of_another_table, no_new_version]
+)
 def test_other_answers_do_not(story, forge):
     forge(story)
     assert "progress: a query is answered, unless the records show why not" in story.broken_rules()
