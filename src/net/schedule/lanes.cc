@@ -263,8 +263,12 @@ bool Lanes::Discharge(Lane& lane, uint32_t piece) {
 
 void Lanes::Tick(const Company& company) {
   const Deadline now = carrier_.now();
-  const Duration step = std::min(now - std::exchange(ticked_at_, now), tuning_.tick_max);
-  for (Lane& lane : lanes_) Measure(lane, step);
+  const Duration gap = now - std::exchange(ticked_at_, now);
+  const Duration step = std::min(gap, tuning_.tick_max);
+  for (Lane& lane : lanes_) {
+    lane.period_began = std::min(now, lane.period_began + (gap - step));
+    Measure(lane, step);
+  }
   for (auto lane = lanes_.begin(); lane != lanes_.end();) Judge(lane++, company);
   for (auto lane = lanes_.begin(); lane != lanes_.end();) Settle(lane++);
   if (now >= dispatch_at_) Dispatch();

@@ -161,6 +161,15 @@ TEST_F(LanesTest, APieceWhoseOwnersAreAllSilentOnOtherLanesWaitsForThem) {
   EXPECT_TRUE(wants_.stored(12));
 }
 
+TEST_F(LanesTest, AStallOfThisNodeLowersNoOriginsRating) {
+  link_bytes_per_second_ = 2e6;
+  Start();
+  Pass(2 * kTick);
+  now_ += 5s;
+  while (!origins_[0].repute.rating.sustained && wants_.missing() > 0) Pass(kTick);
+  EXPECT_GT(origins_[0].repute.rating.bytes_per_second, 1e6);
+}
+
 TEST_F(LanesTest, AStallOfThisNodeIsNotASilence) {
   Start();
   now_ += 5s;
