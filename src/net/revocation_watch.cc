@@ -18,6 +18,8 @@ constexpr Duration kMembershipTimeout = std::chrono::seconds(5);
 constexpr Duration kInterval = std::chrono::seconds(4);
 constexpr Duration kShortCommand = std::chrono::seconds(1);
 constexpr Duration kRetryPause = std::chrono::milliseconds(250);
+// Revoked origins may be the ones that call the others unwell.
+constexpr Duration kWaitForUnwell = std::chrono::milliseconds(200);
 constexpr size_t kAskedMax = 7;
 
 // The seeds too, since a revoked origin could leave the others out of its list.
@@ -48,10 +50,14 @@ bool CompareWithMost(Tier& tier, const std::stop_token& stop) {
   std::stop_source done;
   const std::stop_callback cancel(stop, [&done] { done.request_stop(); });
   std::atomic<size_t> answered = 0;
+  const size_t most = std::max(enough, (origins.size() + 1) / 2);
   const auto compare = [&](size_t i) {
-    const Status compared =
-        ExchangeRevocations(client, *tier.options().tls, origins[i], done.get_token());
-    if (compared.ok() && ++answered == enough) done.request_stop();
+    if (!ExchangeRevocations(client, *tier.options().tls, origins[i], done.get_token())) {
+      return Status();
+    }
+    const size_t answers = ++answered;
+    if (answers == enough && answers < most) SleepFor(kWaitForUnwell, done.get_token());
+    if (answers == enough || answers == most) done.request_stop();
     return Status();
   };
   LACUNA_CHECK(ParallelFor(origins.size(), origins.size(), compare).ok());

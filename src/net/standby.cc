@@ -15,6 +15,7 @@ constexpr Duration kPause = 1s;
 constexpr Duration kPauseAfterAllFailed = 3s;
 constexpr Duration kPauseBetweenRequests = 100ms;
 constexpr auto kSilenceMax = 10s;  // Meanwhile another post hears.
+constexpr Duration kStay = 1min;
 
 }  // namespace
 
@@ -39,8 +40,9 @@ void Standby::SetOwn(const Address& origin) {
   posts_.back() = origin;
 }
 
-bool Standby::IsOfUse(const Address& origin) const {
+bool Standby::IsOfUse(const Address& origin, Deadline moves_on) const {
   const MutexLock lock(mutex_);
+  if (Clock::now() >= moves_on && origins_.size() > kOriginsHeard) return false;
   return origins_.contains(origin) && origin != posts_.back();
 }
 
@@ -70,16 +72,20 @@ void Standby::Keep(size_t post, const std::stop_token& stop) {
   std::set<Address> failed;
   while (SleepFor(Jitter(kPause), stop)) {
     const std::optional<Address> origin = Choose(post, failed);
+    const Deadline moves_on = post == 0 ? After(Jitter(kStay)) : Deadline::max();
     if (!origin) {
       if (!std::exchange(failed, {}).empty()) SleepFor(kPauseAfterAllFailed, stop);
-    } else if (const Status waited = WaitAt(link, *origin, stop); !waited.ok()) {
+    } else if (const Status waited = WaitAt(link, *origin, moves_on, stop); !waited.ok()) {
       spdlog::debug("waiting for revocations: {}", waited.error().message);
       failed.insert(*origin);
+    } else {
+      failed = {*origin};
     }
   }
 }
 
-Status Standby::WaitAt(NoticeLink& link, const Address& origin, const std::stop_token& stop) {
+Status Standby::WaitAt(NoticeLink& link, const Address& origin, Deadline moves_on,
+                       const std::stop_token& stop) {
   const TlsContext& tls = *tier_.options().tls;
   HeartbeatRequest request{.standby = true};
   do {
@@ -89,7 +95,7 @@ Status Standby::WaitAt(NoticeLink& link, const Address& origin, const std::stop_
     const auto on_pulse = [&] {
       // The new list may shut this origin out, or it may be news to it.
       const bool has_news = tls.revocations_digest() != request.marks.revocations;
-      if (has_news || !IsOfUse(origin)) outdated.request_stop();
+      if (has_news || !IsOfUse(origin, moves_on)) outdated.request_stop();
     };
     const auto reply = link.Heartbeat(origin, request, kSilenceMax, on_pulse, outdated.get_token());
     if (outdated.stop_requested()) continue;
@@ -102,7 +108,7 @@ Status Standby::WaitAt(NoticeLink& link, const Address& origin, const std::stop_
       return Fail(Code::kUnavailable, Reason::kTooFewOrigins, "{} can't reach the rest of the tier",
                   origin.ToString());
     }
-  } while (SleepFor(kPauseBetweenRequests, stop) && IsOfUse(origin));
+  } while (SleepFor(kPauseBetweenRequests, stop) && IsOfUse(origin, moves_on));
   return {};
 }
 

@@ -1,5 +1,6 @@
 // The origin that a node uses may be the one that is revoked, and may not say so. So the node keeps
-// a request waiting at each of several, in different sites or racks if there are any.
+// a request waiting at each of several, in different sites or racks if there are any. All of those
+// may be revoked too, so one request moves to another origin each minute.
 #pragma once
 
 #include <cstddef>
@@ -15,8 +16,7 @@
 
 namespace lacuna::net {
 
-// Thread-safe. While nothing happens, it sends a request every few minutes, on connections that it
-// keeps. `tier` must outlive it.
+// Thread-safe. `tier` must outlive it.
 class Standby {
  public:
   // So it hears even if two are revoked.
@@ -32,9 +32,10 @@ class Standby {
  private:
   void Keep(size_t post, const std::stop_token& stop);
   std::optional<Address> Choose(size_t post, const std::set<Address>& failed);
-  bool IsOfUse(const Address& origin) const;
+  bool IsOfUse(const Address& origin, Deadline moves_on) const;
   // Returns once the origin is of no more use, or fails.
-  Status WaitAt(NoticeLink& link, const Address& origin, const std::stop_token& stop);
+  Status WaitAt(NoticeLink& link, const Address& origin, Deadline moves_on,
+                const std::stop_token& stop);
 
   Tier& tier_;
   mutable Mutex mutex_;

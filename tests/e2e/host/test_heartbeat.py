@@ -160,3 +160,21 @@ def test_a_dropped_table_is_freed_once_its_pin_has_gone(cluster):
     wait_until(lambda: host.status()["held_chunks"] == pinned, "all but the pin to be freed")
     host.run("unpin", "mine")
     wait_until(lambda: host.status()["held_chunks"] == 0, "the rest to be freed")
+
+
+@pytest.mark.release_only
+def test_an_idle_host_does_not_keep_to_the_same_three_origins(make_cluster):
+    """All three might be revoked, and not say so."""
+    cluster = make_cluster(origins=5)
+    wait_until_known(cluster.host, cluster.origins)
+    time.sleep(10)
+
+    def requests():
+        return [metric(origin, "requests_total", role="host") for origin in cluster.origins]
+
+    before = requests()
+    wait_until(
+        lambda: sum(now > then for now, then in zip(requests(), before, strict=True)) > 1,
+        "a request beside the heartbeat",
+        timeout_s=180,
+    )
