@@ -50,7 +50,7 @@ class LedgerTest : public ::testing::Test {
   }
 
   uint64_t NumberAt(int64_t time_ms) {
-    const auto reply = ReadHeads(*ledger_, {.tables = {{"t"}}, .time_ms = time_ms}, {});
+    const auto reply = ReadHeads(*ledger_, {.tables = {{"t"}}, .time_ms = time_ms}, {}, INT64_MAX);
     return reply->tables.front().version->token.number;
   }
 

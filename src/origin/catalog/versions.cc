@@ -78,6 +78,20 @@ Status CheckTimeIsNotLost(const History& history, int64_t time_ms) {
   return {};
 }
 
+constexpr int64_t kClocksApartMaxMs = 10'000;
+
+// A version whose date has yet to come was made at some earlier time, which may be before any that
+// is asked for.
+Status CheckNextIsNotMisdated(const History& history, uint64_t number, int64_t now_ms) {
+  if (number == history.state().head) return {};
+  LACUNA_ASSIGN(const Record next, history.At(number + 1));
+  if (next.since_ms() - next.lead_ms - kClocksApartMaxMs <= now_ms) return {};
+  return Fail(Code::kStale, Reason::kTimeNotSettled,
+              "{0}@{1} is dated {2}, which has not come yet, so a clock was or is wrong, and that "
+              "version may be from before the time asked for; name a version from `lacuna log {0}`",
+              history.table(), next.number, FormatMillis(next.since_ms()));
+}
+
 Error BeforeItBegan(const History& history, int64_t time_ms) {
   const Result<Record> first = history.At(1);
   if (!first) return first.error();
@@ -116,8 +130,9 @@ std::string StateFor(const Ledger& ledger, const net::Identity& reader, const Hi
 
 class HeadsReader {
  public:
-  HeadsReader(const Ledger& ledger, const net::HeadsRequest& request, const net::Identity& reader)
-      : ledger_(ledger), request_(request), reader_(reader) {}
+  HeadsReader(const Ledger& ledger, const net::HeadsRequest& request, const net::Identity& reader,
+              int64_t now_ms)
+      : ledger_(ledger), request_(request), reader_(reader), now_ms_(now_ms) {}
 
   Result<net::HeadsReply> Read() {
     if (request_.tag) LACUNA_TRY(FindTag(*request_.tag));
@@ -183,6 +198,10 @@ class HeadsReader {
     } else if (request_.time_ms) {
       LACUNA_TRY(CheckTimeIsNotLost(history, *request_.time_ms));
       LACUNA_ASSIGN(number, NumberAt(history, *request_.time_ms));
+      // A time that has yet to come was settled by other clocks, and keeps the answer that it got.
+      if (*request_.time_ms <= now_ms_ + kClocksApartMaxMs) {
+        LACUNA_TRY(CheckNextIsNotMisdated(history, number, now_ms_));
+      }
       if (number == 0 && asked_for) return BeforeItBegan(history, *request_.time_ms);
     } else if (asked_for) {
       LACUNA_ASSIGN(found.partners, PartnersOf(state));
@@ -206,6 +225,7 @@ class HeadsReader {
   const Ledger& ledger_;
   const net::HeadsRequest& request_;
   const net::Identity& reader_;
+  const int64_t now_ms_;
   Tag tag_;
 };
 
@@ -314,11 +334,11 @@ Result<net::HeadReply> ReadHead(const Ledger& ledger, const std::string& table,
 }
 
 Result<net::HeadsReply> ReadHeads(const Ledger& ledger, const net::HeadsRequest& request,
-                                  const net::Identity& reader) {
+                                  const net::Identity& reader, int64_t now_ms) {
   if (request.tag && request.time_ms) {
     return Fail(Code::kInvalid, Reason::kBadMessage, "give a time or a tag, not both");
   }
-  return HeadsReader(ledger, request, reader).Read();
+  return HeadsReader(ledger, request, reader, now_ms).Read();
 }
 
 // A dropped table still answers, with versions that say so.

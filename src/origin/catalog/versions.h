@@ -30,7 +30,7 @@ Result<net::HeadReply> ReadHead(const Ledger& ledger, const std::string& table,
                                 const net::HeadRequest& request);
 // The caller has checked the grants for the tables that are named, and that any time is settled.
 Result<net::HeadsReply> ReadHeads(const Ledger& ledger, const net::HeadsRequest& request,
-                                  const net::Identity& reader);
+                                  const net::Identity& reader, int64_t now_ms);
 Result<net::HistoryReply> ReadHistory(const Ledger& ledger, const std::string& table,
                                       const net::HistoryRequest& request);
 

@@ -109,7 +109,8 @@ Result<net::HeadsRequest> AdmitHeads(const net::Identity& client, std::string_vi
 
 Result<net::HeadsReply> AnswerHeads(Core& core, const net::Identity& client,
                                     const net::HeadsRequest& request) {
-  LACUNA_ASSIGN(net::HeadsReply reply, ReadHeads(core.ledger(), request, client));
+  LACUNA_ASSIGN(net::HeadsReply reply,
+                ReadHeads(core.ledger(), request, client, core.peers().NowMs()));
   reply.membership = core.peers().membership_revision();
   return reply;
 }

@@ -183,3 +183,27 @@ def test_a_query_while_all_clocks_are_ahead_misdates_no_later_commit(make_cluste
     restart_with_clock(cluster.origins, "+0d")
     append(cluster, "t", 2)
     assert listing(cluster, "log", "t")[0]["time_ms"] < (time.time() + 60) * 1000
+
+
+@pytest.mark.parametrize("origins", [1, 3])
+def test_a_time_that_a_misdated_version_may_precede_names_no_older_one(
+    make_cluster, append, origins
+):
+    cluster = make_cluster(origins=origins)
+    first, _ = (append(cluster, "t", value) for value in (1, 2))
+    other = append(cluster, "other", 1)
+    first_ms = listing(cluster, "log", "t")[-1]["time_ms"]
+    for value, offset in ((3, "+30d"), (4, "+0d")):
+        restart_with_clock(cluster.origins, offset)
+        wait_for_head(cluster, append(cluster, "t", value))
+    link = OriginConnection(cluster.origin, tls_context(cluster.host.config))
+
+    def named(table, time_ms):
+        reply = link.post("/v1/heads", tables=[{"table": table}], time_ms=time_ms)
+        return reply["tables"][0]["version"]["token"] if "tables" in reply else reply["message"]
+
+    now_ms = int(time.time() * 1000)
+    wait_until(lambda: named("other", now_ms) == other, "the time to be settled")
+    assert named("t", now_ms).startswith("t@3 is dated")
+    assert named("t", first_ms) == first
+    assert cluster.host.rows("SELECT sum(x)::INT FROM t", at="t@4") == [[10]]
