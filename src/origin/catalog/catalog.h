@@ -148,6 +148,7 @@ class Catalog {
   etcd::Footing footing() const;
   void StandIn(const std::stop_token& stop);
   bool CatchUp(const std::stop_token& stop);
+  bool NoOriginHasJoined(const std::stop_token& stop);
   // The catalog may have been lost, so what its members have said so far must not enter the ledger.
   void Doubt();
 

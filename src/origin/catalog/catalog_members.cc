@@ -91,10 +91,12 @@ void Catalog::StandIn(const std::stop_token& stop) {
     MutexLock lock(mutex_);
     if (!awaited_.empty() || std::ranges::none_of(waiters_, is_stalled)) continue;
     lock.unlock();
-    if (!CatchUp(stop)) continue;
+    const bool has_all = CatchUp(stop);
+    if (!has_all && !NoOriginHasJoined(stop)) continue;
     // The tier may have gone on with another etcd.
     const Testimony own{peers_.instance(), ledger_.whole(), VouchedRoster()};
-    if (!LedgersAgree(ledger_, peers_, own, cluster_)) continue;
+    if (!LedgersAgree(ledger_, peers_, own, cluster_, has_all ? MostHaveVouched : AllHaveVouched))
+      continue;
     Release({}, [&](const Waiter& waiter) { return waiter.asked < began; });
   }
 }
@@ -117,6 +119,16 @@ bool Catalog::CatchUp(const std::stop_token& stop) {
   const MutexLock lock(mutex_);
   if (read_through_ == from.revision) read_through_ = news->revision;
   return true;
+}
+
+// By the word of most members, even of those that have just started. They may have forgotten what
+// an origin has shown, so every origin must then be asked.
+bool Catalog::NoOriginHasJoined(const std::stop_token& stop) {
+  etcd::Footing from = footing();
+  from.any_process_counts = true;
+  const std::optional<CatalogStore::News> news = store_->AskMembers(from, stop);
+  const Result<Contents> changes = news ? Decode(news->writes) : Error();
+  return changes && ledger_.roster().Covers(changes->summary.roster);
 }
 
 void Catalog::Doubt() {

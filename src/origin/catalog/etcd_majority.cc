@@ -43,13 +43,17 @@ const Sighting* Furthest(std::span<const Sighting> sightings,
 
 const Sighting* Latest(std::span<const Sighting> sightings, const Footing& footing,
                        const Reign& reign) {
-  const Sighting* const latest = Furthest(sightings, footing.processes);
+  std::vector<std::string> processes = footing.processes;
+  if (footing.any_process_counts && !Holders(sightings, processes, 0).empty()) {
+    for (const Sighting& each : sightings) processes.push_back(each.process);
+  }
+  const Sighting* const latest = Furthest(sightings, processes);
   const size_t members = CountMembers(sightings);
   if (latest == nullptr ||
-      (!footing.most_are_enough && Holders(sightings, footing.processes, 0).size() < members)) {
+      (!footing.most_are_enough && Holders(sightings, processes, 0).size() < members)) {
     return nullptr;
   }
-  const std::set<std::string> holders = Holders(sightings, footing.processes, latest->revision);
+  const std::set<std::string> holders = Holders(sightings, processes, latest->revision);
   const bool may_be_shown = latest->revision <= footing.revision || 2 * holders.size() > members ||
                             (latest->reign == reign.id && MostKnow(holders, reign));
   return may_be_shown ? latest : nullptr;

@@ -35,6 +35,9 @@ struct Footing {
   int64_t revision = 0;
   // Set once every origin keeps the rule of MostKnow(). Until then Latest() needs all members.
   bool most_are_enough = false;
+  // Beside one that is among `processes`. What Latest() then gives may be from an old disk, and
+  // must not enter a ledger.
+  bool any_process_counts = false;
 };
 
 // An origin shows a write only once most members know that it is committed, so that any majority

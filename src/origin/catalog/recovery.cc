@@ -27,7 +27,8 @@ Testimony TestimonyOf(const LedgerReply& reply, uint64_t cluster) {
 
 }  // namespace
 
-bool LedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint64_t cluster) {
+bool LedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint64_t cluster,
+                  bool (*are_enough)(const Evidence&)) {
   Evidence evidence{.roster = ledger.roster(), .heard = {{peers.self(), own}}};
   const auto questions = peers.ToOthers(Members(evidence.roster, {}), kLedgerPath,
                                         net::ToJson(LedgerRequest{ledger.fingerprint()}));
@@ -37,11 +38,11 @@ bool LedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint
       evidence.heard[questions[i].address] = TestimonyOf(*reply, cluster);
       summaries.push_back(std::move(reply->summary));
     }
-    return MostHaveVouched(evidence);
+    return are_enough(evidence);
   };
   peers.Ask(questions, {LedgerTimeout(ledger), note});
   const Summary ours = ledger.Summarize();
-  return ours.roster == evidence.roster && MostHaveVouched(evidence) &&
+  return ours.roster == evidence.roster && are_enough(evidence) &&
          std::ranges::all_of(summaries, [&](const Summary& theirs) { return ours.Covers(theirs); });
 }
 

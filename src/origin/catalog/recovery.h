@@ -85,9 +85,10 @@ class Recovery {
   uint64_t restored_ = 0;
 };
 
-// Whether MostHaveVouched() holds of the origins that answer, and `ledger` has all that they had
+// Whether `are_enough` holds of the origins that answer, and `ledger` has all that they had
 // when they were asked. It neither reads the catalog nor changes the ledger. `own` is this origin's
 // testimony.
-bool LedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint64_t cluster);
+bool LedgersAgree(const Ledger& ledger, Peers& peers, const Testimony& own, uint64_t cluster,
+                  bool (*are_enough)(const Evidence&));
 
 }  // namespace lacuna::origin

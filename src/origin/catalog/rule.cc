@@ -32,6 +32,15 @@ bool MostHaveVouched(const Evidence& evidence) {
   return quorum.HasMostVotes(Heard(evidence, quorum, is_warm));
 }
 
+bool AllHaveVouched(const Evidence& evidence) {
+  const auto is_warm = [&](const std::string& member) {
+    const auto heard = evidence.heard.find(member);
+    return heard != evidence.heard.end() && heard->second.whole && !heard->second.elsewhere &&
+           heard->second.vouched == evidence.roster;
+  };
+  return MostHaveVouched(evidence) && std::ranges::all_of(Members(evidence.roster, {}), is_warm);
+}
+
 std::vector<std::string> Awaited(const Evidence& evidence) {
   std::vector<std::string> silent;
   for (const std::string& member : Members(evidence.roster, evidence.seeds)) {

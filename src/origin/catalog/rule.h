@@ -48,5 +48,7 @@ std::vector<std::string> Awaited(const Evidence& evidence);
 // One of any such majority stored each confirmed commit, and each roster that another has replaced.
 // A roster that they have not vouched for could be a lost change, or have been cut down in doubt.
 bool MostHaveVouched(const Evidence& evidence);
+// The same of every member. Their ledgers then have all that any of them has shown.
+bool AllHaveVouched(const Evidence& evidence);
 
 }  // namespace lacuna::origin

@@ -44,10 +44,13 @@ class Tier:
         # Only members whose processes are noted in the catalog can stand in for it.
         note = ("get", "--print-value-only", "lacuna/1/state/vouched")
         wait_until(lambda: self.etcdctl(*note).count(" ") == 3, "etcd's processes to be noted")
-        for place in places:
-            if place.role == "origin":
-                read = ("tables", f"--origins={self.nodes[place.name].address}")
-                wait_until(lambda read=read: self.run(*read).returncode == 0, "it to read that")
+        self.wait_for_reads()
+
+    def wait_for_reads(self):
+        for node in self.nodes.values():
+            if node.role == "origin":
+                read = ("tables", f"--origins={node.address}")
+                wait_until(lambda read=read: self.run(*read).returncode == 0, "it to read etcd")
 
     def command(self, *line):
         command = command_line(*line, config=self._folder / "publisher/config.toml")
@@ -146,6 +149,35 @@ def test_most_ledgers_and_most_members_stand_in_for_a_stalled_etcd(tier, tmp_pat
         tier.nodes["catalog-0"].kill()
         wait_until(lambda: tier.host.query(SUM).get("versions") == {"t": head}, "an answer")
         tier.nodes["catalog-1"].kill()
+        assert tier.host.query(SUM)["reason"] == "latest_unconfirmed"
+
+
+def test_all_ledgers_stand_in_beside_a_member_whose_process_is_not_yet_noted(tier, tmp_path):
+    """As in the first second after its start. A full etcd takes no note, which makes that last."""
+    head = tier.run(
+        "publish", "t", write(tmp_path / "u.parquet", numbers(1, seed=1))
+    ).stdout.strip()
+    member, origins = tier.nodes["catalog-0"], [tier.nodes[f"origin-{n}"] for n in range(3)]
+    member.kill()
+    for origin in origins:
+        origin.pause()
+    member.argv.append("--quota-backend-bytes=1")
+    member.start(wait=False)
+
+    def is_full():
+        with contextlib.suppress(subprocess.CalledProcessError):
+            tier.etcdctl("put", "anything", "new")
+        with contextlib.suppress(subprocess.CalledProcessError):
+            return "NOSPACE" in tier.etcdctl("alarm", "list")
+
+    wait_until(is_full, "the alarm")
+    for origin in origins:
+        origin.resume()
+    tier.wait_for_reads()
+    with stalled(tier):
+        tier.nodes["catalog-2"].kill()
+        wait_until(lambda: tier.host.query(SUM).get("versions") == {"t": head}, "an answer")
+        tier.nodes["origin-0"].kill()
         assert tier.host.query(SUM)["reason"] == "latest_unconfirmed"
 
 
