@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "format/token.h"
+#include "net/revision.h"
 #include "origin/catalog/fates.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/receipts.h"
@@ -43,6 +44,20 @@ Result<Ruling> RulingOn(const History& history, const TableState& theirs) {
     ruling = Ruling::kGoesOnFromRejected;
   }
   return ruling;
+}
+
+// 0.2.0 stored its own longer history with the catalog's later drop, which then looks like a table
+// that was made anew. But that would be younger than the drop. Drops that set `dropped_through`
+// came too late for it.
+Result<bool> HasJoinedADrop(const History& history, const TableState& theirs) {
+  const TableState& ours = history.state();
+  if (!theirs.dropped() || ours.head <= theirs.head || ours.verdicts != theirs.verdicts ||
+      !ours.retention.Dropped(theirs.head) || ours.retention.dropped_through > 0) {
+    return false;
+  }
+  LACUNA_ASSIGN(const Record next, history.At(theirs.head + 1));
+  const uint64_t shared = std::min(ours.retention.revision, theirs.retention.revision);
+  return next.time_ms < net::RevisionTimeMs(shared);
 }
 
 class Merger {
@@ -117,7 +132,9 @@ class Merger {
       ours.verdicts = theirs.verdicts;
       ours.rejected = theirs.rejected;
     }
-    one_history = one_history && !DisputeADrop(ours, theirs);
+    LACUNA_ASSIGN(const bool has_joined,
+                  from_ == kCatalogsName ? HasJoinedADrop(history, theirs) : false);
+    one_history = one_history && !DisputeADrop(ours, theirs) && !has_joined;
     // An operator may yet choose that the history end here.
     const bool stays =
         theirs.head > ours.head && (ours.HasRival(ours.tip()) || theirs.HasRival(ours.tip()));
@@ -229,11 +246,11 @@ class Merger {
       if (error.reason != Reason::kNoRecords) unanswered_.insert(table);
       cause = error.message;
     }
-    return Fail(
-        Code::kUnavailable, Reason::kNoRecords,
-        "{} has version {} of table {}, and no origin supplies the records before it ({}); "
-        "start those that are down. If none has them, replace the catalog with an empty one",
-        from_, tip.number, table, cause);
+    return Fail(Code::kUnavailable, Reason::kNoRecords,
+                "{} has version {} of table {}, and no origin supplies the records before it ({}); "
+                "start those that are down. If none has them, restore a backup. If that lacks some "
+                "too, replace the catalog with an empty one, and restore again",
+                from_, tip.number, table, cause);
   }
 
   // Reads on to the tip even if the first record does not fit, since only a run that is sound
@@ -374,8 +391,14 @@ Status MergeCatalog(Ledger& ledger, Peers& peers, CatalogStore& store, StoreSess
           return ReadRecords(store, session, table, first, last);
         }};
     if (ledger.Of(table).state().head == 0) {  // It may be one that is restored.
-      all.emplace_back([&, table](uint64_t first, uint64_t last) {
-        return ledger.AsStaged(table, first, last);
+      all.emplace_back([&, table](uint64_t first, uint64_t last) -> Result<std::vector<Record>> {
+        LACUNA_ASSIGN(std::vector<Record> records, ledger.AsStaged(table, first, last));
+        first += records.size();
+        if (first > last) return records;
+        // The backup may end before the catalog does.
+        LACUNA_ASSIGN(const auto later, ReadRecords(store, session, table, first, last));
+        records.insert(records.end(), later.begin(), later.end());
+        return records;
       });
     }
     for (const net::Member& member : peers.membership().members) {

@@ -4,13 +4,14 @@ import json
 
 import pytest
 
+from harness.appender import Appender
 from harness.commits import Committer
 from harness.program import wait_until
 from harness.tier import etcdctl, tier_status
 from support.operating import prometheus, wait_for_alert
-from support.publishing import listing
-from support.tier_faults import etcd_link
-from support.tiers import replace_catalog, start_all, wait_for_head
+from support.publishing import listing, refusal, values, write
+from support.tier_faults import etcd_link, kill_all
+from support.tiers import lose_tier, replace_catalog, start_all, wait_for_head
 
 JUNK = {"key": "anVuaw==", "value": "eHh4" * 3000}
 
@@ -103,3 +104,52 @@ def test_a_small_tier_keeps_few_records_in_etcd_and_outlives_a_damaged_ledger(
     cluster.origin.start()
     wait_for_head(cluster, tokens[-1])
     assert [each["token"] for each in listing(cluster, "log", "t", "--all")] == tokens[::-1]
+
+
+def small_tier_with_a_backup(make_cluster, append, tmp_path, origins, later_commits):
+    """Returns it, the backup's last token, and the table's. Version N has added the row N."""
+    cluster = make_cluster(origins=2)
+    for origin in cluster.origins[origins:]:
+        origin.kill()
+        cluster.run("cluster", "forget", origin.address)
+    del cluster.origins[origins:]
+    tokens = [append(cluster, "t", 1)]
+    with Appender(cluster, "t") as appender:
+        for value in range(2, 67 + later_commits):
+            tokens.append(appender.append(write(tmp_path / f"more/{value}.parquet", x=[value])))
+            if value == 66:
+                cluster.run("backup", tmp_path / "backup")
+    return cluster, tokens[65], tokens[-1]
+
+
+def test_etcd_and_an_earlier_backup_together_replace_all_ledgers(make_cluster, append, tmp_path):
+    cluster, _, head = small_tier_with_a_backup(make_cluster, append, tmp_path, 2, 3)
+    kill_all(cluster.origins)
+    for origin in cluster.origins:
+        for path in origin.data.glob("ledger.db*"):
+            path.unlink()
+    start_all(cluster.origins)
+    cluster.run("restore", tmp_path / "backup")
+    wait_for_head(cluster, head)
+    assert values(cluster, "t") == list(range(1, 70))
+
+
+@pytest.mark.parametrize(("origins", "later_commits"), [(1, 3), (2, 70)])
+def test_a_small_tier_that_loses_every_disk_is_told_how_to_restore_an_earlier_backup(
+    make_cluster, append, tmp_path, origins, later_commits
+):
+    cluster, saved, _ = small_tier_with_a_backup(
+        make_cluster, append, tmp_path, origins, later_commits
+    )
+    for origin in cluster.origins:
+        origin.destroy()
+    start_all(cluster.origins)
+    advice = refusal(cluster, "restore", tmp_path / "backup")
+    assert "empty" in advice and "restore again" in advice
+    for origin in cluster.origins:
+        origin.configure(origins=[each.address for each in cluster.origins])
+    (lose_tier if "Stop all origins" in advice else replace_catalog)(cluster)
+    cluster.run("restore", tmp_path / "backup", "--origins", cluster.origin.address)
+    wait_for_head(cluster, saved)
+    cluster.host.restart(origins=[cluster.origin.address])
+    assert values(cluster, "t") == list(range(1, 67))

@@ -1,10 +1,16 @@
 """An origin that was given up returns with changes that the tier had lost."""
 
+import contextlib
+import ctypes
+import json
+import sqlite3
+import sys
+
 import pytest
 
 from harness.commits import Committer
 from harness.program import wait_until
-from harness.tier import blob_paths, holders, tier_status, wait_settled
+from harness.tier import blob_paths, etcdctl, holders, tier_status, wait_settled
 from harness.tokens import number_of
 from support.publishing import heads, listing, values, write
 from support.tier_faults import lose, replace
@@ -482,3 +488,34 @@ def test_a_table_that_a_verdict_gave_up_can_be_restored(cluster, tmp_path):
     replace_catalog(cluster)
     wait_for_head(cluster, given_up[1])
     assert (values(cluster, "t"), values(cluster, "u")) == ([7], [6])
+
+
+def join_as_0_2_0_did(cluster, absent):
+    """It stored its own longer history with the retention of a tier of 0.3.0."""
+    key = b"lacuna/1/state/table/t"
+    catalog = json.loads(etcdctl(cluster.catalogs[0], "get", key.decode(), "--print-value-only"))
+    retention = {k: v for k, v in catalog["retention"].items() if not k.startswith("dropped_")}
+    fast_hash = ctypes.CDLL(f"{sys.prefix}/lib/libxxhash.so").XXH3_64bits_withSeed
+    fast_hash.argtypes = ctypes.c_char_p, ctypes.c_size_t, ctypes.c_int64
+    fast_hash.restype = ctypes.c_int64
+    with contextlib.closing(sqlite3.connect(absent.data / "ledger.db")) as ledger, ledger:
+        (own,) = ledger.execute("SELECT value FROM entries WHERE key = ?", [key]).fetchone()
+        joined = json.loads(own) | {"retention": retention}
+        value = json.dumps(joined, separators=(",", ":")).encode()
+        checksum = fast_hash(value, len(value), fast_hash(key, len(key), 0))
+        ledger.execute("REPLACE INTO entries VALUES (?, ?, ?)", [key, value, checksum])
+
+
+@pytest.mark.parametrize("grace", ["7d", "0"])
+def test_a_ledger_that_0_2_0_has_joined_with_a_drop_does_not_undo_it(cluster, tmp_path, grace):
+    dropped = heads(cluster)["t"]
+    absent, come_back = lose(cluster, tmp_path, lambda: replace(cluster, tmp_path, 6))
+    cluster.run("drop", "t", "--force", f"--grace={grace}")
+    join_as_0_2_0_did(cluster, absent)
+    come_back()
+    assert ask_head(cluster, cluster.origin, "t") == "table_conflict"
+    cluster.run("cluster", "retire", "--undo", absent.address)
+    cluster.run("cluster", "resolve", dropped)
+    assert "t" not in heads(cluster)
+    wait_for_head(cluster, replace(cluster, tmp_path, 7))
+    assert values(cluster, "t") == [7]
