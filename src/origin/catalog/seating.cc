@@ -47,10 +47,12 @@ Roster Relabelled(Roster roster, const std::string& address, const net::Labels& 
 }
 
 // One origin does it, since several that disagree on who is down would undo each other's work.
+// It is a voter, so of two that are cut off from each other, one takes the job with the other's
+// vote.
 bool MovesVotes(const Roster& roster, const Peers& peers) {
   const std::set<std::string> idle = peers.IdleFor({});
   for (const std::string& address : roster.With(Standing::kActive)) {
-    if (!idle.contains(address)) return address == peers.self();
+    if (roster.seats.at(address).votes && !idle.contains(address)) return address == peers.self();
   }
   return false;
 }

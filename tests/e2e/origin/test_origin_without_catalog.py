@@ -6,6 +6,7 @@ from harness.program import wait_until
 from harness.sick_machine import SickMachine
 from harness.tier import holders, wait_settled
 from support.publishing import listing
+from support.tiers import voters
 
 
 @pytest.fixture
@@ -66,3 +67,14 @@ def test_the_others_tend_its_live_tables(make_tier, cut_from_etcd, append):
             ),
             f"a version of {table} to expire",
         )
+
+
+@pytest.mark.release_only
+def test_votes_move_while_the_first_origin_lacks_etcd(make_tier, cut_from_etcd):
+    cluster, _ = make_tier(11, 0, threads=2)
+    wait_until(lambda: len(voters(cluster)) == 9, "the votes to settle")
+    first = min(cluster.origins, key=lambda origin: origin.address)
+    spare = {origin.address for origin in cluster.origins} - voters(cluster) - {first.address}
+    cut_from_etcd(cluster, first)
+    cluster.run("cluster", "retire", max(voters(cluster)), f"--origins={min(spare)}")
+    wait_until(lambda: spare & voters(cluster), "a spare origin to get the vote")
