@@ -10,6 +10,9 @@ and a row in the log.
 
 **Fix.** Promises are read first, and every try takes the lock. The mover may use the spare room.
 
-**Left.** The same failure came again in a later run, so that race was not its cause, or not the only one.
+**The real cause.** The failure came again, in three runs of five. A listing of the disk at its fullest showed the cache of
+chunks, which wrote without regard to what uploads had been promised. Repair also began its uploads outside the lock. Now
+the store has the lock, and the cache asks it for room like any upload. On a disk that is that short, a chunk is not cached.
 
-**Test.** `test_a_disk_that_is_quite_full_makes_room_by_moving_files`. The race and the longer wait have none.
+**Tests.** `UploadsThatBeginTogetherAreNotPromisedTheSameRoom`, and in tests/e2e/bucket/test_bucket_as_store.py those of a
+disk that is quite full, of the cache beside an upload, and of a publish that outlasts an outage.

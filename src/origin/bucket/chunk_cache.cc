@@ -265,7 +265,10 @@ void ChunkCache::Keep(const ColdFile& file, const std::vector<format::VerifiedCh
   const auto keep = [&]() -> Status {
     std::vector<uint32_t> indexes;
     std::ranges::transform(chunks, std::back_inserter(indexes), &format::VerifiedChunk::index);
+    uint64_t bytes = 0;
+    for (const uint32_t index : indexes) bytes += file.footer->chunk_range(index).length;
     LACUNA_ASSIGN(const auto admission, mirror_->Begin({ForMirror(file, std::move(indexes))}));
+    LACUNA_ASSIGN(const auto room, store_.PromiseRoom(bytes));
     for (const format::VerifiedChunk& chunk : chunks) LACUNA_TRY(admission->Write(chunk));
     return admission->Commit();
   };

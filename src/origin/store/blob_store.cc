@@ -197,9 +197,14 @@ Status BlobStore::CheckRoom(uint64_t size) {
       size == 0 ? "uploads" : FormatSize(size));
 }
 
-Result<std::unique_ptr<BlobStore::Upload>> BlobStore::BeginUpload(uint64_t size) {
+Result<std::unique_ptr<BlobStore::Upload>> BlobStore::PromiseRoom(uint64_t size) {
+  const MutexLock lock(promising_);
   LACUNA_TRY(CheckRoom(size));
-  auto upload = std::make_unique<Upload>(*this, NewUploadPath(), size);
+  return std::make_unique<Upload>(*this, NewUploadPath(), size);
+}
+
+Result<std::unique_ptr<BlobStore::Upload>> BlobStore::BeginUpload(uint64_t size) {
+  LACUNA_ASSIGN(auto upload, PromiseRoom(size));
   LACUNA_ASSIGN(upload->file_, file_system_.Open(upload->path_, OpenMode::kReplace));
   return upload;
 }

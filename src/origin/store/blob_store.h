@@ -96,6 +96,8 @@ class BlobStore {
 
   // Fails with kNoSpace, naming the disk, unless `size` bytes fit.
   Result<std::unique_ptr<Upload>> BeginUpload(uint64_t size);
+  // The same with no file, for whatever else writes to this disk. Keep it until that is done.
+  Result<std::unique_ptr<Upload>> PromiseRoom(uint64_t size);
   // Checks every byte against `id` (kCorrupt), and returns once the file is durable. It takes the
   // place of any stub, whose object may be what the upload is to mend.
   Status Install(Upload& upload, const std::string& table, const Digest& id);
@@ -197,6 +199,7 @@ class BlobStore {
   const std::unique_ptr<File> lock_;
   const uint64_t reserve_bytes_;
   bool has_stubs_ = false;
+  Mutex promising_;
   std::atomic<uint64_t> promised_bytes_ = 0;  // To uploads, and not yet written.
   std::atomic<uint64_t> uploads_begun_ = 0;
   std::atomic<uint64_t> damage_count_ = 0;

@@ -2,6 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <array>
+#include <latch>
+#include <thread>
+
 #include "base/result_testing.h"
 #include "base/scratch_testing.h"
 #include "format/format_testing.h"
@@ -84,6 +89,24 @@ TEST_F(BlobStoreTest, AnUploadThatCannotFitNamesTheDisk) {
   EXPECT_EQ(upload.error().code, Code::kNoSpace);
   EXPECT_NE(upload.error().message.find(scratch_.path().string()), std::string::npos);
   EXPECT_OK(Put(file_.bytes));
+}
+
+TEST_F(BlobStoreTest, UploadsThatBeginTogetherAreNotPromisedTheSameRoom) {
+  for (int round = 0; round < 500; ++round) {
+    const uint64_t most = *store_->RoomBytes() / 10 * 9;
+    std::array<std::unique_ptr<BlobStore::Upload>, 4> uploads;
+    std::latch ready(uploads.size());
+    std::vector<std::jthread> threads;
+    threads.reserve(uploads.size());
+    for (auto& upload : uploads) {
+      threads.emplace_back([&] {
+        ready.arrive_and_wait();
+        if (auto begun = store_->BeginUpload(most)) upload = *std::move(begun);
+      });
+    }
+    threads.clear();
+    ASSERT_GE(std::count(uploads.begin(), uploads.end(), nullptr), 3);
+  }
 }
 
 TEST_F(BlobStoreTest, ASecondProcessIsRefusedTheFolder) {

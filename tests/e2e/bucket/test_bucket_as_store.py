@@ -1,14 +1,17 @@
 """With a bucket, origins keep what is in use, and read the rest from it."""
 
+import contextlib
+import json
 import re
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow.parquet as pq
 import pytest
 
 from harness.program import run, wait_until
-from harness.tier import OriginConnection, blob_paths, tls_context, wait_settled
+from harness.tier import OriginConnection, blob_paths, metric, tls_context, wait_settled
 from support.buckets import bucket as bucket
 from support.buckets import copies, problems, total, wait_until_cold
 from support.buckets import s3_server as s3_server
@@ -116,6 +119,57 @@ def test_the_cache_gives_way_to_a_publish_when_the_budget_is_larger_than_the_dis
     ticks.assert_reads_whole()
     ticks.append(rows=18 * ROWS_PER_MB)
     ticks.assert_latest()
+
+
+def begin_upload(cluster, size):
+    """Of junk, none of which is sent yet."""
+    link = OriginConnection(cluster.origin, tls_context(cluster.publisher_config))
+    link.putrequest("PUT", f"/v1/tables/ticks/files/{'0' * 64}")
+    link.putheader("Lacuna-Stage", "0" * 32)
+    link.putheader("Content-Length", size)
+    link.endheaders()
+    return link
+
+
+def test_the_cache_takes_no_room_that_an_upload_was_promised(bucket, make_tier):
+    cluster, ticks = make_tier(1, **bucket.settings(data_budget="24M"))
+    disk = give_small_disk(cluster.origin)
+    ticks.append(files=20, rows=ROWS_PER_MB)
+    with contextlib.closing(begin_upload(cluster, 27_000_000)) as upload:
+        upload.send(bytes(15_000_000))
+        wait_until(
+            lambda: shutil.disk_usage(disk).used > 16_000_000 > 8 * total(cluster, "whole_bytes"),
+            "the upload",
+        )
+        ticks.assert_latest()
+        upload.send(bytes(12_000_000))
+        assert json.load(upload.getresponse())["code"] == "corrupt"
+
+
+@pytest.mark.release_only
+def test_a_publish_that_is_larger_than_the_disk_outlasts_an_outage(bucket, make_tier):
+    cluster, ticks = make_tier(1, **bucket.settings())
+    give_small_disk(cluster.origin)
+    bucket.gate.down = True
+    with ThreadPoolExecutor(1) as pool:
+        published = pool.submit(ticks.append, files=4, rows=12 * ROWS_PER_MB)
+        wait_until(lambda: total(cluster, "whole_bytes") > 20_000_000, "the disk to fill")
+        time.sleep(40)
+        bucket.gate.heal()
+    published.result()
+    ticks.assert_latest()
+
+
+def test_an_origin_shows_as_retired_while_the_bucket_fails(bucket, make_tier):
+    cluster, ticks = make_tier(4, **bucket.settings())
+    ticks.append(files=8)
+    wait_until_cold(cluster)
+    bucket.gate.down = True
+    cluster.origin.restart()
+    wait_for_head(cluster, ticks.head)
+    wait_until(lambda: metric(cluster.origin, "bucket_up") == 0, "it to miss the bucket")
+    cluster.run("cluster", "retire", cluster.origin.address)
+    wait_until(lambda: "retired" in cluster.run("cluster", "status").stdout, "it to have retired")
 
 
 def test_repair_and_rebalancing_copy_only_stubs_and_need_no_bucket(bucket, make_tier):
