@@ -56,4 +56,8 @@ resolve to. This also ends the vote at the first answer, and such a client no lo
 A silent address behind a proxy is still a stranger, and a new process is refused until it answers.
 `test_an_address_that_has_gone_to_another_tier_is_not_believed_while_the_others_are_down` shows both spellings.
 
-A config that lists only the address that has gone can't be told from one that means the new tier.
+A config that lists only the address that has gone can't be told from one that means the new tier. Take two publishers with
+the same config and certificate, of which one was set up before the address moved and one after. They keep no state, so they
+send the same bytes and get the same replies, and the second must be served. Only a fact in the config could part them. A
+second address is such a fact, and so is an authority for each tier. The case is an expected failure in
+tests/e2e/origin/test_open_tier.py.

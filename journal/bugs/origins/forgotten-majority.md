@@ -19,4 +19,4 @@ forgotten minority, which would stop answering once it had not heard enough orig
 part of the hole that needs a minority to hold most of etcd, and it would refuse every latest query whenever most origins
 are down, which the tier answers today. So it is a limit, and the manual says to stop origins before giving them up.
 
-**Test.** None, since nothing could pass it. tests/e2e/origin/test_open_catalog.py at 0e5dcde shows the case.
+**Test.** It is an expected failure in tests/e2e/origin/test_open_catalog.py.

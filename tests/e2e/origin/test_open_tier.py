@@ -1,17 +1,20 @@
 """What a tier can't yet tell or bear. Each test shows the behaviour that is wanted."""
 
-import json
+import datetime
+import random
 import shutil
+import time
 
 import pytest
 
 from harness.program import wait_until
-from harness.tier import etcdctl
+from harness.tier import blob_paths, etcdctl, wait_settled
 from support.buckets import bucket as bucket
 from support.buckets import s3_server as s3_server
 from support.buckets import total, wait_until_cold
+from support.publishing import listing, write
 from support.tier_faults import kill_all
-from support.tiers import start_all, wait_for_head
+from support.tiers import start_all, voters, wait_for_head
 
 
 def is_open(reason):
@@ -30,7 +33,8 @@ def test_a_perfect_copy_deletes_nothing_while_the_original_is_off(bucket, make_t
     wait_until_cold(cluster)
     objects = bucket.urls()
     cluster.origin.stop()
-    shutil.copytree(cluster.origin.data.rename(tmp_path / "original"), cluster.origin.data)
+    # An image of the disk has the same inodes, so the folder that stays plays the copy.
+    shutil.copytree(cluster.origin.data, tmp_path / "original")
     cluster.origin.start()
     cluster.run("drop", "ticks", "--grace=0")
     wait_until(lambda: total(cluster, "deleted_objects_total"), "the copy's turn at the object")
@@ -50,14 +54,8 @@ def test_a_client_with_one_address_does_not_publish_to_a_tier_that_took_it(make_
 @pytest.mark.release_only
 def test_most_origins_commit_after_five_voters_are_lost_at_once(make_tier):
     cluster, ticks = make_tier(11, 0, threads=2)
-
-    def voters():
-        key = "lacuna/1/state/roster"
-        seats = json.loads(etcdctl(cluster.catalogs[0], "get", key, "--print-value-only"))
-        return {name for name, seat in seats.get("origins", {}).items() if seat.get("votes", True)}
-
-    wait_until(lambda: len(voters()) == 9, "the votes to settle")
-    lost = sorted(voters())[:5]
+    wait_until(lambda: len(voters(cluster)) == 9, "the votes to settle")
+    lost = sorted(voters(cluster))[:5]
     kill_all([origin for origin in cluster.origins if origin.address in lost])
     assert publishes(cluster, ticks, "--origin-wait=5s")
 
@@ -69,3 +67,71 @@ def test_a_tier_that_restarts_without_one_origin_commits(make_tier):
     kill_all(cluster.origins + cluster.catalogs)
     start_all(cluster.catalogs + cluster.origins[1:])
     assert publishes(cluster, ticks, "--origin-wait=5s")
+
+
+@is_open("a blob has three copies")
+def test_a_table_outlasts_three_origins_of_seven(make_tier):
+    cluster, ticks = make_tier(7, 0, threads=2)
+    root = ticks.append().split("-")[1]
+    wait_settled(cluster)
+    kill_all([origin for origin in cluster.origins if blob_paths(origin, f"{root}.page")][:3])
+    assert publishes(cluster, ticks, "--origin-wait=1s")
+
+
+@is_open("each is an entry of the catalog for good")
+def test_ids_that_make_no_version_do_not_add_up_in_etcd(make_tier):
+    cluster, ticks = make_tier(3, 0)
+    file = ticks.new_file()
+    for run in range(80):
+        cluster.run("publish", "ticks", file.parent, f"--id=run-{run}")
+    keys = etcdctl(cluster.catalogs[0], "get", "--keys-only", "--prefix", "lacuna/")
+    assert len(keys.split()) < 75
+
+
+@is_open("only the tier that wrote an object lists it, and that tier is gone")
+def test_a_take_over_deletes_the_objects_that_were_not_restored(bucket, make_tier):
+    cluster, ticks = make_tier(1, 0, **bucket.settings())
+    ticks.append()
+    wait_until_cold(cluster)
+    cluster.origin.destroy()
+    now = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
+    cluster.origin.restart(bucket_taken_over=now)
+    ticks.append()
+    wait_until_cold(cluster)
+    cluster.run("drop", "ticks", "--grace=0")
+    wait_until(lambda: total(cluster, "deleted_objects_total"), "a round of deletions")
+    assert not bucket.urls()
+
+
+@is_open("the stubs may have come back with old disks, and can't be examined")
+def test_a_list_is_committed_after_a_restart_during_an_outage(bucket, make_tier, tmp_path):
+    cluster, ticks = make_tier(1, 0, **bucket.settings())
+    cluster.run("publish", "ticks", ticks.new_file(), "--stage", tmp_path / "list")
+    wait_until_cold(cluster)
+    bucket.gate.down = True
+    cluster.origin.restart()
+    assert cluster.run("commit", tmp_path / "list", "--origin-wait=1s", check=False).returncode == 0
+
+
+@is_open("the census covers only data files")
+def test_lost_tells_of_a_filter_file(make_tier, tmp_path):
+    cluster, _ = make_tier(1, 0)
+    cluster.publish(
+        "t", write(tmp_path / "ids.parquet", x=random.Random(0).sample(range(1 << 40), 100_000))
+    )
+    [file] = listing(cluster, "files", "t")["files"]
+    [filters] = (path for path in blob_paths(cluster.origin, "*.file") if path.stem != file["id"])
+    filters.unlink()
+    done = cluster.run("lost", "t", check=False)
+    assert "ids.parquet" in done.stdout + done.stderr
+
+
+@is_open("each origin waits 10 seconds for its witnesses, whatever the command's patience")
+@pytest.mark.release_only
+def test_voters_that_hang_hold_a_command_no_longer_than_it_would_wait(make_tier):
+    cluster, ticks = make_tier(3, 0)
+    ticks.append()
+    cluster.origins[-1].pause()
+    began = time.monotonic()
+    cluster.run("tag", "eod", "ticks", "--origin-wait=1s", check=False)
+    assert time.monotonic() - began < 10
