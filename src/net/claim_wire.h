@@ -12,4 +12,7 @@ enum class IfUnknown : uint8_t { kAbsent, kPresent };
 // Sent with Call::kClaim, with any value, for kPresent.
 inline constexpr std::string_view kUnknownIsPresentHeader = "Lacuna-Unknown-Is-Present";
 
+// A claim for this stage only asks, and leases nothing.
+inline constexpr std::string_view kNoStage = "none";
+
 }  // namespace lacuna::net

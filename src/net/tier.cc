@@ -343,13 +343,24 @@ void Tier::SetStage(const std::string& table, std::string stage) {
 
 Result<std::vector<bool>> Tier::Claim(std::string_view table, std::span<const BlobId> blobs,
                                       IfUnknown if_unknown, const Limit& limit) {
+  return ClaimFor(state_->StageOf(table), table, blobs, if_unknown, limit);
+}
+
+Result<std::vector<bool>> Tier::AreStored(std::string_view table, std::span<const BlobId> blobs) {
+  return ClaimFor(std::string(kNoStage), table, blobs, IfUnknown::kPresent, {});
+}
+
+Result<std::vector<bool>> Tier::ClaimFor(const std::string& stage, std::string_view table,
+                                         std::span<const BlobId> blobs, IfUnknown if_unknown,
+                                         const Limit& limit) {
   std::vector<bool> present(blobs.size());
   for (size_t first = 0; first < blobs.size(); first += kBatchItemsMax) {
     const auto part = blobs.subspan(first, std::min(kBatchItemsMax, blobs.size() - first));
     const auto courier = [&](Address origin, std::vector<size_t> indexes,
                              bool has_stand_in) -> Task<Outcome> {
       const std::string body = EncodeBlobs(Pick(part, indexes));
-      Request request = state_->Staged(table, RequestFor(Call::kClaim, table, body));
+      Request request = RequestFor(Call::kClaim, table, body);
+      request.headers.Add(std::string(kStageHeader), stage);
       if (if_unknown == IfUnknown::kPresent)
         request.headers.Add(std::string(kUnknownIsPresentHeader), "1");
       Response response;

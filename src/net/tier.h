@@ -167,6 +167,8 @@ class Tier {
   Result<std::vector<bool>> Claim(std::string_view table, std::span<const BlobId> blobs,
                                   IfUnknown if_unknown = IfUnknown::kPresent,
                                   const Limit& limit = {});
+  // As Claim(), but the origins keep nothing for this publish, which may never commit.
+  Result<std::vector<bool>> AreStored(std::string_view table, std::span<const BlobId> blobs);
   Status PutFile(std::string_view table, const Digest& file, uint64_t size, const FileReader& read,
                  const Limit& limit = {}, const FileRest* rest = nullptr);
   // Gives a file's front to the origin that PutFile() is likely to begin with, and returns that.
@@ -219,6 +221,10 @@ class Tier {
   const TierOptions& options() const;
 
  private:
+  Result<std::vector<bool>> ClaimFor(const std::string& stage, std::string_view table,
+                                     std::span<const BlobId> blobs, IfUnknown if_unknown,
+                                     const Limit& limit);
+
   struct State;
   std::unique_ptr<State> state_;
 };

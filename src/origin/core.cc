@@ -29,7 +29,7 @@ Result<std::unique_ptr<CatalogStore>> OpenCatalogStore(FileSystem& file_system,
   }
   const Path path = options.data / kCatalogFile;
   auto store = SqliteStore::Open(file_system, path);
-  if (!store && store.error().code == Code::kCorrupt && ledger.whole()) {
+  if (!store && IsDamage(file_system, path, store.error()) && ledger.whole()) {
     LACUNA_TRY(SetAside(file_system, path, store.error()));
     store = SqliteStore::Open(file_system, path);
   }
@@ -44,7 +44,7 @@ Status TakeInFormerCatalog(FileSystem& file_system, const Options& options, Ledg
     return info.error().code == Code::kNotFound ? Status() : info.status();
   }
   const auto store = SqliteStore::Open(file_system, path);
-  if (!store && store.error().code == Code::kCorrupt) {
+  if (!store && IsDamage(file_system, path, store.error())) {
     if (ledger.whole()) return SetAside(file_system, path, store.error());
     return Fail(Code::kCorrupt, Reason::kDamagedDatabase,
                 "{}, and the ledger is lost too. If the other origins have its tables, move that "
@@ -96,14 +96,13 @@ Status Core::CheckActive() const {
               "this origin is leaving the tier, and takes no new copies");
 }
 
-bool Core::AreWhole(const std::string& table, const std::vector<Digest>& roots) {
+Result<bool> Core::AreWhole(const std::string& table, const std::vector<Digest>& roots) {
   const Graph::Closure closure = graph_.Reach(table, roots);
   if (!closure.complete) return false;
   const std::vector<BlobId> blobs(closure.blobs.begin(), closure.blobs.end());
-  const std::vector<bool> here = store_->Hold(table, blobs);
-  const auto elsewhere = copies_.Census(table, blobs, *peers_.placement());
-  for (size_t i = 0; i < blobs.size(); ++i) {
-    if (!here[i] && std::ranges::count(elsewhere[i], Holding::kHolds) == 0) return false;
+  for (const std::span<const BlobId> batch : Batches(blobs, net::kBatchItemsMax)) {
+    LACUNA_ASSIGN(const auto census, copies_.Census(table, {batch.begin(), batch.end()}));
+    if (std::ranges::count(census.present, false) > 0) return false;
   }
   return true;
 }
@@ -130,7 +129,8 @@ Status Core::PutPages(const std::string& table, const std::string& stage,
 
 Result<std::vector<bool>> Core::Claim(const std::string& table, const std::string& stage,
                                       const std::vector<BlobId>& blobs, net::IfUnknown if_unknown) {
-  LACUNA_TRY(leases_->Add(table, stage, blobs));
+  const bool keeps = stage != net::kNoStage;
+  if (keeps) LACUNA_TRY(leases_->Add(table, stage, blobs));
   LACUNA_TRY(CheckActive());
   // A publisher asks about one file in place of uploading it, perhaps to mend it. Lists come from
   // resumed imports, and would take hours to read.
@@ -148,7 +148,7 @@ Result<std::vector<bool>> Core::Claim(const std::string& table, const std::strin
   for (size_t i = 0; i < blobs.size(); ++i) {
     if (present[i]) claimed.push_back(blobs[i]);
   }
-  if (!peers_.lone()) copies_.Lease(table, claimed, stage);
+  if (keeps && !peers_.lone()) copies_.Lease(table, claimed, stage);
   return present;
 }
 

@@ -41,8 +41,9 @@ class Core {
                                   const std::vector<BlobId>& blobs,
                                   net::IfUnknown if_unknown = net::IfUnknown::kAbsent);
 
-  // Whether each blob of these versions is on some member that answers.
-  bool AreWhole(const std::string& table, const std::vector<Digest>& roots);
+  // Whether each blob of these versions is on some member that answers. It fails as
+  // Copies::Census() does.
+  Result<bool> AreWhole(const std::string& table, const std::vector<Digest>& roots);
 
   // Fails with kUnavailable once this origin is retiring or forgotten.
   Status CheckActive() const;
@@ -75,7 +76,7 @@ class Core {
   Graph graph_{fetcher_};
   Copies copies_{*store_, *leases_, peers_, fetcher_};
   Committer committer_{catalog_, *ledger_, peers_, graph_, copies_};
-  Curator curator_{catalog_, *ledger_, peers_};
+  Curator curator_{catalog_, *ledger_, peers_, graph_, copies_};
 };
 
 }  // namespace lacuna::origin

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <limits>
 
+#include "net/restore_wire.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/versions.h"
 #include "origin/committer.h"
@@ -216,6 +217,12 @@ Status Curator::ChangeTable(const std::string& table, const ReceiptEdit& edit) {
   return Contended("table " + table);
 }
 
+Status Curator::CatchUp(const History& history, uint64_t number) const {
+  LACUNA_ASSIGN(const Record version, history.At(number));
+  // That stage ends as soon as the table has a version.
+  return CatchUpVersion(graph_, copies_, peers_, history, version, net::kRestoreStage);
+}
+
 uint64_t Curator::RevisionAfter(uint64_t revision) const {
   return NextRevision(revision, ledger_.roster(), peers_.NowMs());
 }
@@ -275,6 +282,7 @@ Result<net::Version> Curator::Keep(const std::string& table, const net::KeepRequ
     version.kept = request.keep;
     retention.kept.erase(request.number);
     if (request.keep) {
+      LACUNA_TRY(CatchUp(history, request.number));
       retention.kept.insert(request.number);
       ++retention.revision;  // Even if it was kept: this must outrank a release that was lost.
     }
@@ -299,6 +307,7 @@ Result<Tag> Curator::DraftTag(const net::TagRequest& request, const Tag& from,
     LACUNA_TRY(CheckExists(histories[i]));
     LACUNA_ASSIGN(const net::Version version,
                   Unexpired(histories[i], request.tables[i].number.value_or(state.head)));
+    LACUNA_TRY(CatchUp(histories[i], version.token.number));
     to.versions[tables[i]] = {version.token.number, version.token.root};
     // This fails any expiry or drop that has not seen the tag.
     TableState touched = state;
@@ -431,6 +440,7 @@ MaybeReceipt Curator::DraftDropOrUndo(const History& history, const net::DropReq
   }
   LACUNA_ASSIGN(last, request.undo ? Undo(history, request.number, retention)
                                    : DraftDrop(history, request, retention, reply));
+  if (request.undo && !retention.Expired(last)) LACUNA_TRY(CatchUp(history, last));
   auto stored = ToStore(request.receipt, retention != history.state().retention);
   if (!stored) return stored;
   stored->receipt.number = last;

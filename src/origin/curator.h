@@ -18,13 +18,16 @@
 
 namespace lacuna::origin {
 
+class Copies;
+class Graph;
+
 // Thread-safe, and any number of origins may work on one table at once. Calls block, and succeed
 // only once the change would survive the loss of the catalog. net/wire.h and net/moment_wire.h give
 // their meanings.
 class Curator {
  public:
-  Curator(Catalog& catalog, const Ledger& ledger, Peers& peers)
-      : catalog_(catalog), ledger_(ledger), peers_(peers) {}
+  Curator(Catalog& catalog, const Ledger& ledger, Peers& peers, Graph& graph, Copies& copies)
+      : catalog_(catalog), ledger_(ledger), peers_(peers), graph_(graph), copies_(copies) {}
 
   Result<net::ExpireReply> Expire(const std::string& table, const net::ExpireRequest& request);
   // Expires what a live table no longer keeps, as its version `head` says. It does nothing if that
@@ -67,6 +70,8 @@ class Curator {
   Status SettleReceipt(const std::string& table, const std::string& verb, const std::string& id);
   Status SettleByLaterVersions(int64_t time_ms, const std::vector<std::string>& tables,
                                const Error& no_write);
+  // For a version that is promised to stay. See CatchUpCopies().
+  Status CatchUp(const History& history, uint64_t number) const;
   uint64_t RevisionAfter(uint64_t revision) const;
   // The latest time that is surely so long ago.
   Result<int64_t> SurelyAgoMs(uint64_t seconds);
@@ -84,6 +89,8 @@ class Curator {
   Catalog& catalog_;
   const Ledger& ledger_;
   Peers& peers_;
+  Graph& graph_;
+  Copies& copies_;
   std::atomic<int64_t> settled_ms_ = 0;  // Confirmed.
 };
 

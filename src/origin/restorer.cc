@@ -199,7 +199,8 @@ Status StageHistory(Core& core, const net::HistoryReply& history) {
                        .operation = version.operation,
                        .publisher = version.publisher,
                        .commit_id = version.commit_id,
-                       .request = version.request});
+                       .request = version.request,
+                       .copies_short = net::kCopies - core.peers().placement()->copies()});
   }
   return core.catalog().Stage(table, records);
 }

@@ -11,4 +11,8 @@ copies of the latest version.
 **Cost.** That commit waits for the copying, which `repair_rate` does not limit. A head that an earlier release
 committed has no such record, and is taken as before.
 
-**Test.** `test_a_grown_tier_confirms_no_version_whose_older_files_have_one_copy`.
+**What it missed.** Another independent tester (a model) showed that restored records lacked the count, and that a tag and an
+undo did not look at it. They do now, as does a keep. We did not take the heads of earlier releases for short: an upgrade always
+has an origin down, and each table's first commit would wait to replace all of that origin's copies.
+
+**Tests.** `test_a_grown_tier_confirms_no_version_whose_older_files_have_one_copy`, and tests/e2e/origin/test_grown_tier.py.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "format/bad_sector.h"
 #include "format/byte_source.h"
 #include "format/token.h"
 #include "mirror/store/presence_schema.h"
@@ -40,15 +41,6 @@ Result<uint64_t> QueryNumber(Database& database, std::string_view sql) {
   uint64_t number = 0;
   LACUNA_TRY(database.Query(sql, [&](const SqlRow& row) { number = row.Uint(0); }));
   return number;
-}
-
-// Other failures of the disk may pass, and are not worth all that is held.
-bool HasBadSector(FileSystem& file_system, const Path& database) {
-  return std::ranges::any_of(std::array{"", "-wal"}, [&](const char* suffix) {
-    const auto file = file_system.Open(Path(database) += suffix, OpenMode::kRead);
-    const auto bytes = file.ok() ? format::ByteSource::Of(**file) : file.error();
-    return bytes.ok() && !bytes->Stream(bytes->size, [](std::string_view) { return Status(); });
-  });
 }
 
 Status RemoveFile(Database& database, int64_t key) {
@@ -129,7 +121,8 @@ Result<std::unique_ptr<Presence>> Presence::Open(FileSystem& file_system, Path p
   no_reads.unlock();
   lock.unlock();
   if (!connected.ok() && connected.error().code != Code::kCorrupt &&
-      (connected.error().code != Code::kIo || !HasBadSector(file_system, presence->path_))) {
+      (connected.error().code != Code::kIo ||
+       !format::HasBadSector(file_system, presence->path_))) {
     return connected.error();
   }
   // On a full disk this fails, and what is held can still be read.

@@ -14,7 +14,7 @@ constexpr const char* kSchema =
 Result<std::unique_ptr<ObjectLog>> ObjectLog::Open(FileSystem& file_system, const Path& path,
                                                    std::function<Deadline()> now) {
   auto database = OpenChecked(file_system, path, kSchema);
-  if (!database && database.error().code == Code::kCorrupt) {
+  if (!database && IsDamage(file_system, path, database.error())) {
     LACUNA_TRY(SetAside(file_system, path, database.error()));
     database = OpenChecked(file_system, path, kSchema);
   }

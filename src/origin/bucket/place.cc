@@ -1,8 +1,10 @@
 #include "origin/bucket/place.h"
 
+#include <fcntl.h>
 #include <ifaddrs.h>
 #include <net/if.h>
 #include <netdb.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -53,11 +55,19 @@ Result<Names> NamesOfMachine() {
   return names;
 }
 
-// Empty if there is none.
-Result<std::string> ReadRecord(FileSystem& file_system, const Path& path) {
-  Result<std::string> text = file_system.ReadFile(path);
-  if (!text && text.error().code == Code::kNotFound) return std::string();
-  return text;
+// No program that copies files can choose their time of birth. Not every file system keeps that.
+std::optional<std::string> BirthOf(const Path& folder) {
+  struct statx info{};
+  if (statx(AT_FDCWD, folder.c_str(), 0, STATX_BTIME | STATX_INO, &info) != 0) return std::nullopt;
+  if ((info.stx_mask & STATX_BTIME) == 0) return std::format("inode={}", info.stx_ino);
+  return std::format("born={}.{:09}", info.stx_btime.tv_sec, info.stx_btime.tv_nsec);
+}
+
+// Empty if there is none. One that can't be read may be of any place.
+std::string ReadRecord(FileSystem& file_system, const Path& path) {
+  const Result<std::string> text = file_system.ReadFile(path);
+  if (text) return *text;
+  return text.error().code == Code::kNotFound ? "" : "?";
 }
 
 }  // namespace
@@ -66,9 +76,10 @@ Status NotePlace(FileSystem& file_system, const Path& folder, const std::string&
                  const std::function<Status()>& on_move) {
   const std::string place = std::format(
       "{} {}", advertise, std::filesystem::absolute(folder).lexically_normal().string());
-  LACUNA_ASSIGN(const Names names, FitsAnyMachine(advertise) ? NamesOfMachine() : Names());
-  LACUNA_ASSIGN(const std::string noted_place, ReadRecord(file_system, folder / kPlaceName));
-  LACUNA_ASSIGN(const std::string noted_machine, ReadRecord(file_system, folder / kMachineName));
+  LACUNA_ASSIGN(Names names, FitsAnyMachine(advertise) ? NamesOfMachine() : Names());
+  if (const std::optional<std::string> birth = BirthOf(folder)) names.insert(*birth);
+  const std::string noted_place = ReadRecord(file_system, folder / kPlaceName);
+  const std::string noted_machine = ReadRecord(file_system, folder / kMachineName);
   std::istringstream words(noted_machine);
   // A machine that has only gained an address is still the same.
   const bool is_same =

@@ -290,7 +290,8 @@ bool Stubs::ExamineDoubted() {
 
 Result<std::vector<bool>> Stubs::OnlyExamined(const std::string& table,
                                               const std::vector<BlobId>& blobs,
-                                              const std::vector<bool>& held, Since since) {
+                                              const std::vector<bool>& held, Since since,
+                                              IfUntold if_untold) {
   std::vector<size_t> in_doubt;
   for (size_t i = 0; i < blobs.size(); ++i) {
     if (!held[i] || blobs[i].kind != BlobKind::kFile) continue;
@@ -302,8 +303,9 @@ Result<std::vector<bool>> Stubs::OnlyExamined(const std::string& table,
   if (in_doubt.empty()) return held;
   std::vector<uint8_t> counts(held.begin(), held.end());
   LACUNA_TRY(ParallelFor(in_doubt.size(), kExaminedAtOnce, [&](size_t i) -> Status {
-    LACUNA_ASSIGN(const bool is_good, IsGood({table, blobs[in_doubt[i]].digest}));
-    counts[in_doubt[i]] = is_good ? 1 : 0;
+    const Result<bool> is_good = IsGood({table, blobs[in_doubt[i]].digest});
+    if (if_untold == IfUntold::kFail) LACUNA_TRY(is_good);
+    counts[in_doubt[i]] = is_good && *is_good ? 1 : 0;
     return {};
   }));
   return std::vector<bool>(counts.begin(), counts.end());

@@ -41,10 +41,12 @@ class Stubs {
   // (object_log.h) becomes a loan.
   Status Examine(const TableFile& file, Objects::Depth depth);
   // Which of the copies that are `held` count. A stub that this process found on its disk, or
-  // copied, may have outlived its object, so it is examined first. It fails if that can't be told.
+  // copied, may have outlived its object, so it is examined first.
   enum class Since : uint8_t { kStart, kNow };
+  enum class IfUntold : uint8_t { kFail, kAbsent };
   Result<std::vector<bool>> OnlyExamined(const std::string& table, const std::vector<BlobId>& blobs,
-                                         const std::vector<bool>& held, Since since);
+                                         const std::vector<bool>& held, Since since,
+                                         IfUntold if_untold);
   // The stub is *in doubt* until it has been examined, with either outcome.
   void Doubt(const TableFile& file);
   bool has_doubts() const;

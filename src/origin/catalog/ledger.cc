@@ -120,7 +120,7 @@ std::set<uint64_t> History::Tagged() const {
 
 Result<std::unique_ptr<Ledger>> Ledger::Open(FileSystem& file_system, const Path& path) {
   auto ledger = Load(file_system, path);
-  if (ledger || ledger.error().code != Code::kCorrupt) return ledger;
+  if (ledger || !IsDamage(file_system, path, ledger.error())) return ledger;
   LACUNA_TRY(origin::SetAside(file_system, path, ledger.error()));
   return Load(file_system, path);
 }

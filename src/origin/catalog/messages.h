@@ -103,6 +103,7 @@ struct HoldRequest {
   bool examines = false;        // A stub counts only once its origin has examined the object.
   bool afresh = false;          // And that must be after this request came.
   std::string lease_for_stage;  // If not empty, the blobs are first leased for this stage.
+  bool lists_untold = false;    // Otherwise a stub that can't be examined fails the request.
 };
 
 // The JSON and then each page, as byte strings.
@@ -112,6 +113,7 @@ Result<HoldRequest> DecodeWithPages(std::string_view bytes);
 struct HoldReply {
   std::string instance;
   std::vector<bool> present;
+  std::set<size_t> untold;  // The places of the stubs that could not be examined.
 };
 
 struct StandingRequest {
@@ -165,8 +167,8 @@ void to_json(nlohmann::json& out, const Verdict& verdict);
 void from_json(const nlohmann::json& in, Verdict& verdict);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WitnessReply, instance)
 LACUNA_GROWN_JSON(HoldRequest, (table, blobs, fetch_for_stage), stage_of_pages, examines, afresh,
-                  lease_for_stage)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HoldReply, instance, present)
+                  lease_for_stage, lists_untold)
+LACUNA_GROWN_JSON(HoldReply, (instance, present), untold)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StageRequest, table, records)
 LACUNA_GROWN_JSON(StandingRequest, (address, standing), revision)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AcceptRequest, accepted_ms)

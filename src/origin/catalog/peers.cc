@@ -15,7 +15,7 @@
 
 namespace lacuna::origin {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Backlog, owes, counted, offers, doubts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Backlog, owes, counted, offers, doubts, neglects)
 
 namespace {
 
@@ -279,12 +279,12 @@ void Peers::NotePingReply(const std::string& address, std::string_view reply, De
   liveness.full = extras->full;
   liveness.adrift_since = liveness.adrift_since.value_or(asked);
   liveness.adrift_until = asked;
-  if (status->catalog_ok) liveness.adrift_since.reset();
   wellness_.NoteSyncTime(address, std::chrono::milliseconds(extras->sync_ms));
   liveness.reading = extras->clock->Later(-MonotonicMs());
   liveness.finds_us_late = std::ranges::count(status->late, self_) > 0;
   const Backlog backlog = extras->backlog.value_or(
       Backlog{status->missing_copies > 0, status->surveyed, status->surplus_copies > 0});
+  if (status->catalog_ok && !backlog.neglects) liveness.adrift_since.reset();
   liveness.offers = backlog.offers;
   if (backlog.owes) {
     liveness.short_since = liveness.short_since.value_or(asked);

@@ -46,10 +46,11 @@ struct TierTime {
 
 // What an origin tells the others of its upkeep.
 struct Backlog {
-  bool owes = false;     // It lacks copies of which it is an owner.
-  bool counted = false;  // It knows what it lacks, but for the last few seconds' commits.
-  bool offers = false;   // It has staged copies that belong elsewhere.
-  bool doubts = false;   // The others may count on copies of its own that it has yet to examine.
+  bool owes = false;      // It lacks copies of which it is an owner.
+  bool counted = false;   // It knows what it lacks, but for the last few seconds' commits.
+  bool offers = false;    // It has staged copies that belong elsewhere.
+  bool doubts = false;    // The others may count on copies of its own that it has yet to examine.
+  bool neglects = false;  // Its own disk or ledger keeps it from looking after some table.
 };
 
 // What an origin answers a ping with: `status`, whether it is full, its clock, and its disk's pace.
@@ -135,7 +136,7 @@ class Peers {
   std::set<std::string> DownFor(Duration least) const;
   // An origin is *adrift* while it answers but lacks the catalog, which this one has. It serves
   // what it holds, but fetches, frees, tends and witnesses nothing. A moment of that does not
-  // count.
+  // count. One with Backlog::neglects is adrift too.
   std::set<std::string> Adrift(Duration least = {}) const;
   // Those that have done none of the tier's work for so long: they are down or adrift.
   std::set<std::string> IdleFor(Duration least) const;

@@ -66,7 +66,8 @@ Result<std::vector<Entry>> SqliteStore::Select(Database& database, std::string_v
     read = Fail(Code::kCorrupt, Reason::kDamagedDatabase,
                 "database {}: an entry fails its checksum", path_.string());
   }
-  if (read.error().code == Code::kCorrupt && !is_suspect_.exchange(true)) {
+  const bool may_be_damage = read.error().code == Code::kCorrupt || read.error().code == Code::kIo;
+  if (may_be_damage && !is_suspect_.exchange(true)) {
     is_suspect_ = file_system_.WriteFile(SuspicionOf(path_), "").ok();
   }
   return read.error();

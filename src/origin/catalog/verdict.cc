@@ -120,8 +120,8 @@ std::set<std::string> PartnersOf(std::span<const Holder> holders) {
 // A history, and those that choosing it forces on the other tables that are stopped.
 class Side {
  public:
-  using Flaw = std::function<bool(const format::Token& head, const TableState& state,
-                                  std::span<const Holder> holders)>;
+  using Flaw = std::function<Result<bool>(const format::Token& head, const TableState& state,
+                                          std::span<const Holder> holders)>;
 
   Side(const Ledger& ledger, const HoldersOf& holders_of, Flaw has_flaw)
       : ledger_(ledger), holders_of_(holders_of), has_flaw_(std::move(has_flaw)) {}
@@ -132,7 +132,8 @@ class Side {
     const Holder* const holder = LatestAt(holders, tip);
     if (holder == nullptr || !seen_.emplace(table, tip).second) return std::nullopt;
     format::Token head{table, tip.number, tip.root};
-    if (has_flaw_(head, holder->state, holders)) return head;
+    LACUNA_ASSIGN(const bool has_flaw, has_flaw_(head, holder->state, holders));
+    if (has_flaw) return head;
     for (const std::string& partner : PartnersOf(holders)) {
       LACUNA_ASSIGN(const std::set<Tip> open, TipsThatGoWith(table, *holder, partner));
       if (open.size() != 1) continue;
@@ -175,18 +176,19 @@ class Side {
 };
 
 // By halves, since versions share most of their blobs.
-void FindBroken(const std::string& table, std::span<const Tip> versions, const AreWhole& are_whole,
-                std::set<uint64_t>& broken) {
+Status FindBroken(const std::string& table, std::span<const Tip> versions,
+                  const AreWhole& are_whole, std::set<uint64_t>& broken) {
   std::vector<Digest> roots;
   roots.reserve(versions.size());
   for (const Tip& version : versions) roots.push_back(version.root);
-  if (versions.empty() || are_whole(table, roots)) return;
+  LACUNA_ASSIGN(const bool all_are_whole, are_whole(table, roots));
+  if (versions.empty() || all_are_whole) return {};
   if (versions.size() == 1) {
     broken.insert(versions.front().number);
-    return;
+    return {};
   }
-  FindBroken(table, versions.first(versions.size() / 2), are_whole, broken);
-  FindBroken(table, versions.subspan(versions.size() / 2), are_whole, broken);
+  LACUNA_TRY(FindBroken(table, versions.first(versions.size() / 2), are_whole, broken));
+  return FindBroken(table, versions.subspan(versions.size() / 2), are_whole, broken);
 }
 
 }  // namespace
@@ -210,7 +212,7 @@ Status ExpireWhatWasFreed(const History& ours, std::span<const Holder> holders,
     }
   }
   std::set<uint64_t> broken;
-  FindBroken(ours.table(), in_doubt, are_whole, broken);
+  LACUNA_TRY(FindBroken(ours.table(), in_doubt, are_whole, broken));
   retention.Expire(broken);
   return {};
 }
@@ -221,17 +223,20 @@ Holder HolderOf(const History& history) {
 
 Status CheckNoFilesAreLost(const Ledger& ledger, const History& ours, const HoldersOf& holders_of,
                            const Tip& chosen, const AreWhole& are_whole) {
+  const auto lacks_files = [&](const format::Token& head, const TableState& /*state*/,
+                               std::span<const Holder> /*holders*/) -> Result<bool> {
+    if (head.number == 0) return false;
+    LACUNA_ASSIGN(const bool is_whole, are_whole(head.table, {head.root}));
+    return !is_whole;
+  };
   // Files that nobody has freed may yet return with an origin that was forgotten.
   const auto has_lost_files = [&](const format::Token& head, const TableState& state,
-                                  std::span<const Holder> holders) {
+                                  std::span<const Holder> holders) -> Result<bool> {
     const bool some_freed = std::ranges::any_of(holders, [&](const Holder& holder) {
       return holder.state.tip() != state.tip() && holder.state.retention.expired_below > 0;
     });
-    return some_freed && head.number > 0 && !state.retention.Freed(head.number) &&
-           !are_whole(head.table, {head.root});
-  };
-  const auto lacks_files = [&](const format::Token& head, const auto& /*state*/, auto /*holders*/) {
-    return head.number > 0 && !are_whole(head.table, {head.root});
+    if (!some_freed || state.retention.Freed(head.number)) return false;
+    return lacks_files(head, state, holders);
   };
   const std::string& table = ours.table();
   LACUNA_ASSIGN(const auto lost, Side(ledger, holders_of, has_lost_files).FindFlaw(table, chosen));

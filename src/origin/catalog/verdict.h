@@ -19,7 +19,8 @@ struct Holder {
 };
 
 // Whether each blob of these versions is on some member that answers.
-using AreWhole = std::function<bool(const std::string& table, const std::vector<Digest>& roots)>;
+using AreWhole =
+    std::function<Result<bool>(const std::string& table, const std::vector<Digest>& roots)>;
 
 Holder HolderOf(const History& history);
 using HoldersOf = std::function<std::vector<Holder>(const std::string& table)>;

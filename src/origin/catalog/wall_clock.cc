@@ -89,8 +89,8 @@ ClockReading WallClock::Read() { return Advance().reading; }
 
 Status WallClock::Load(FileSystem& file_system, const Path& path) {
   const Result<std::string> text = file_system.ReadFile(path);
-  if (!text) return text.error().code == Code::kNotFound ? Status() : text.status();
-  const Result<Sample> sample = net::FromJson<Sample>(*text);
+  if (!text && text.error().code == Code::kNotFound) return {};
+  const Result<Sample> sample = text ? net::FromJson<Sample>(*text) : text.error();
   if (!sample) {
     spdlog::warn("{} is damaged, so the clock is taken as it is", path.string());
     return {};

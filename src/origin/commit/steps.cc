@@ -50,12 +50,10 @@ Record RecordAfter(const Record& head, const format::Root& root, const Digest& i
           .gains = TakesNoRowOut(root) ? head.gains + 1 : 0};
 }
 
-Result<uint64_t> CatchUpCopies(Graph& graph, Copies& copies, const Peers& peers,
-                               const History& history, const Record& head,
-                               const std::string& stage) {
-  const uint64_t copies_short = net::kCopies - peers.placement()->copies();
-  if (head.copies_short <= copies_short || history.state().dropped()) return copies_short;
-  const Graph::Closure needed = graph.Reach(history.table(), {head.root});
+Status CatchUpVersion(Graph& graph, Copies& copies, const Peers& peers, const History& history,
+                      const Record& version, const std::string& stage) {
+  if (version.copies_short <= net::kCopies - peers.placement()->copies()) return {};
+  const Graph::Closure needed = graph.Reach(history.table(), {version.root});
   const std::vector<BlobId> blobs(needed.blobs.begin(), needed.blobs.end());
   for (const std::span<const BlobId> batch : Batches(blobs, net::kBatchItemsMax)) {
     const Status copied = copies.Ensure(history.table(), {batch.begin(), batch.end()}, stage, {},
@@ -65,10 +63,18 @@ Result<uint64_t> CatchUpCopies(Graph& graph, Copies& copies, const Peers& peers,
     if (peers.AllAreUp()) continue;  // What is lost already must not stop the commit that mends it.
     return Fail(Code::kUnavailable, Reason::kTooFewOrigins,
                 "table {} has yet to be copied from an origin that is down, so nothing was "
-                "committed; start that, or `lacuna cluster forget` it",
+                "changed; start that, or `lacuna cluster forget` it",
                 history.table());
   }
-  return copies_short;
+  return {};
+}
+
+Result<uint64_t> CatchUpCopies(Graph& graph, Copies& copies, const Peers& peers,
+                               const History& history, const Record& head,
+                               const std::string& stage) {
+  if (!history.state().dropped())
+    LACUNA_TRY(CatchUpVersion(graph, copies, peers, history, head, stage));
+  return net::kCopies - peers.placement()->copies();
 }
 
 void Dating::Date(Record& record, const Record& head, int64_t wanted_ms, int64_t lead_ms) const {

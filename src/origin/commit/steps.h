@@ -30,6 +30,10 @@ Result<uint64_t> CatchUpCopies(Graph& graph, Copies& copies, const Peers& peers,
                                const History& history, const Record& head,
                                const std::string& stage);
 
+// The same for any version, even of a table that is dropped.
+Status CatchUpVersion(Graph& graph, Copies& copies, const Peers& peers, const History& history,
+                      const Record& version, const std::string& stage);
+
 // What dates the commits of one attempt.
 struct Dating {
   int64_t now_ms = 0;

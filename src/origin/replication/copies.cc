@@ -265,32 +265,39 @@ std::vector<BlobId> Copies::HeldAbove(const std::string& table, const std::vecto
   return held;
 }
 
-std::vector<std::vector<Holding>> Copies::Census(const std::string& table,
-                                                 const std::vector<BlobId>& blobs,
-                                                 const net::Placement& placement) {
-  const std::vector<net::Member>& members = placement.members();
-  std::vector census(blobs.size(), std::vector(members.size(), Holding::kUnknown));
-  for (const std::span<const BlobId> batch : Batches(blobs, net::kBatchItemsMax)) {
-    const std::string request = net::ToJson(HoldRequest{table, {batch.begin(), batch.end()}});
-    std::vector<Peers::Question> questions;
-    std::vector<size_t> asked;
-    for (size_t member = 0; member < members.size(); ++member) {
-      const std::string& address = members[member].address;
-      if (address == peers_.self() || !peers_.IsUp(address)) continue;
-      questions.push_back({address, std::string(kHoldPath), request});
-      asked.push_back(member);
+Result<net::CensusReply> Copies::Census(const std::string& table, const std::vector<BlobId>& blobs,
+                                        bool afresh) {
+  const HoldRequest request{.table = table, .blobs = blobs, .examines = true, .afresh = afresh};
+  net::CensusReply reply{.present = std::vector<bool>(blobs.size())};
+  Status bucket;
+  const auto note = [&](const Result<HoldReply>& held) {
+    if (!held && held.error().reason == Reason::kBucketUnreachable) bucket = held.error();
+    if (!held || held->present.size() != blobs.size()) return false;
+    for (size_t i = 0; i < blobs.size(); ++i) {
+      if (held->present[i]) reply.present[i] = true;
     }
-    const auto answers = peers_.Ask(questions, Peers::ForBlobs(batch.size()));
-    const auto first = static_cast<size_t>(batch.data() - blobs.data());
-    for (size_t i = 0; i < asked.size(); ++i) {
-      const Result<HoldReply> reply = ParseReply<HoldReply>(answers[i]);
-      if (!reply || reply->present.size() != batch.size()) continue;
-      for (size_t j = 0; j < batch.size(); ++j) {
-        census[first + j][asked[i]] = reply->present[j] ? Holding::kHolds : Holding::kLacks;
-      }
-    }
+    return true;
+  };
+  std::set<std::string> up;
+  std::set<std::string> silent;
+  for (const net::Member& member : peers_.membership().members) {
+    (peers_.IsUp(member.address) ? up : silent).insert(member.address);
   }
-  return census;
+  if (note(Hold(request))) up.erase(peers_.self());
+  const auto all_are_found = [&] { return std::ranges::count(reply.present, false) == 0; };
+  const auto questions = peers_.ToOthers(up, kHoldPath, net::ToJson(request));
+  Peers::Patience patience = Peers::ForBlobs(blobs.size());
+  patience.enough = [&](size_t question, const Result<std::string>& answer) {
+    if (note(ParseReply<HoldReply>(answer))) up.erase(questions[question].address);
+    return all_are_found();
+  };
+  if (!all_are_found()) peers_.Ask(questions, patience);
+  if (!all_are_found()) {
+    LACUNA_TRY(bucket);
+    silent.merge(up);
+  }
+  reply.silent = {silent.begin(), silent.end()};
+  return reply;
 }
 
 Result<HoldReply> Copies::Hold(const HoldRequest& request) {
@@ -309,8 +316,10 @@ Result<HoldReply> Copies::Hold(const HoldRequest& request) {
   const auto hold = [&]() -> Result<std::vector<bool>> {
     std::vector<bool> held = store_.Hold(request.table, request.blobs);
     if (!request.examines || stubs_ == nullptr) return held;
-    return stubs_->OnlyExamined(request.table, request.blobs, held,
-                                request.afresh ? Stubs::Since::kNow : Stubs::Since::kStart);
+    return stubs_->OnlyExamined(
+        request.table, request.blobs, held,
+        request.afresh ? Stubs::Since::kNow : Stubs::Since::kStart,
+        request.lists_untold ? Stubs::IfUntold::kAbsent : Stubs::IfUntold::kFail);
   };
   LACUNA_ASSIGN(std::vector<bool> present, hold());
   std::vector<BlobId> absent;
@@ -322,7 +331,13 @@ Result<HoldReply> Copies::Hold(const HoldRequest& request) {
     LACUNA_TRY(fetcher_.Pull(request.table, absent, nullptr));
     LACUNA_ASSIGN(present, hold());
   }
-  return HoldReply{peers_.instance(), std::move(present)};
+  HoldReply reply{peers_.instance(), std::move(present)};
+  for (size_t i = 0; request.lists_untold && stubs_ != nullptr && i < reply.present.size(); ++i) {
+    const auto copy =
+        reply.present[i] ? std::nullopt : store_.Find(request.table, request.blobs[i]);
+    if (copy && !copy->damaged) reply.untold.insert(i);
+  }
+  return reply;
 }
 
 }  // namespace lacuna::origin

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "net/census_wire.h"
 #include "origin/replication/fetcher.h"
 #include "origin/store/leases.h"
 
@@ -46,10 +47,10 @@ class Copies {
   // rank above this one.
   std::vector<BlobId> HeldAbove(const std::string& table, const std::vector<BlobId>& blobs);
 
-  // Which other origins have each blob, by blob and then by member of `placement`.
-  std::vector<std::vector<Holding>> Census(const std::string& table,
-                                           const std::vector<BlobId>& blobs,
-                                           const net::Placement& placement);
+  // Which blobs some member has. It waits for a slow origin only if nobody else has some blob, and
+  // fails if only a bucket that does not answer could tell. `afresh` is as in HoldRequest.
+  Result<net::CensusReply> Census(const std::string& table, const std::vector<BlobId>& blobs,
+                                  bool afresh = false);
 
   // This origin's part in those.
   Result<HoldReply> Hold(const HoldRequest& request);

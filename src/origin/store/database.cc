@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "format/bad_sector.h"
+
 namespace lacuna::origin {
 namespace {
 
@@ -36,6 +38,11 @@ Result<std::unique_ptr<Database>> OpenChecked(FileSystem& file_system, const Pat
 
 Status MarkSwitched(Database& database) {
   return database.Run(std::format("PRAGMA user_version = {}", kSwitchedFormatVersion));
+}
+
+bool IsDamage(FileSystem& file_system, const Path& path, const Error& failure) {
+  return failure.code == Code::kCorrupt ||
+         (failure.code == Code::kIo && format::HasBadSector(file_system, path));
 }
 
 Status SetAside(FileSystem& file_system, const Path& path, const Error& damage) {

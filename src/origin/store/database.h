@@ -19,6 +19,9 @@ Result<std::unique_ptr<Database>> OpenUnchecked(FileSystem& file_system, const P
                                                 Database::Readers readers);
 Status CheckPages(Database& database, const Path& path);
 
+// Whether that failure to read the database will last.
+bool IsDamage(FileSystem& file_system, const Path& path, const Error& failure);
+
 // Renames a damaged database to `path`.damaged, so that the next open makes an empty one.
 Status SetAside(FileSystem& file_system, const Path& path, const Error& damage);
 

@@ -22,7 +22,7 @@ constexpr Duration kGraceAfterRestart = std::chrono::hours(1);
 Result<std::unique_ptr<Leases>> Leases::Open(FileSystem& file_system, const Path& path,
                                              Duration grace) {
   auto database = OpenChecked(file_system, path, kSchema);
-  if (!database && database.error().code == Code::kCorrupt) {
+  if (!database && IsDamage(file_system, path, database.error())) {
     LACUNA_TRY(SetAside(file_system, path, database.error()));
     database = OpenChecked(file_system, path, kSchema);
   }

@@ -79,7 +79,7 @@ class HolderSearch::Round {
   std::map<size_t, int64_t> Ask(const Questions& questions) {
     std::vector<Peers::Question> calls;
     for (const auto& [member, blobs] : questions) {
-      HoldRequest request{table_};
+      HoldRequest request{.table = table_, .examines = true, .lists_untold = true};
       for (const size_t blob : blobs) request.blobs.push_back(blobs_[blob]);
       calls.push_back(
           {placement_.members()[member].address, std::string(kHoldPath), net::ToJson(request)});
@@ -97,6 +97,7 @@ class HolderSearch::Round {
       }
       for (size_t i = 0; i < blobs.size(); ++i) {
         was_asked_[blobs[i]][member] = true;
+        if (reply->untold.contains(i)) holdings_[blobs[i]][member] = Holding::kUnknown;
         if (!reply->present[i]) continue;
         holdings_[blobs[i]][member] = Holding::kHolds;
         ++copies_[blobs[i]];

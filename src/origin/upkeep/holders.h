@@ -18,7 +18,8 @@ class HolderSearch {
  public:
   explicit HolderSearch(Peers& peers) : peers_(peers) {}
 
-  // As Copies::Census(). An origin that is up and was not asked is taken to lack the blob.
+  // Which other origins have each blob, by blob and then by member of `placement`. One that is up
+  // is taken to lack it if it was not asked. A stub counts only once it has been examined.
   // `is_here` says, for each blob, whether this origin has it.
   std::vector<std::vector<Holding>> Find(const std::string& table, std::span<const BlobId> blobs,
                                          const std::vector<bool>& is_here,

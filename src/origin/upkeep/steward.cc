@@ -320,6 +320,7 @@ void Steward::PublishSurvey(const Moment& moment) {
   last_.moment = moment;
   last_.began = last_round_;
   last_.complete = seen_ && unheard_.empty() && survey_.complete();
+  last_.neglects = !seen_ || survey_.neglects();
   // While copies are missing, what kept them away stands until the next try has ended.
   if (last_.totals.missing == 0 || !survey_.problem().empty()) last_.problem = Problem();
 }
@@ -359,7 +360,8 @@ Backlog Steward::backlog() const {
   return {.owes = last_.totals.owed > 0,
           .counted = last_.complete && last_.moment.circumstances == now.circumstances,
           .offers = last_.totals.staged_surplus > 0,
-          .doubts = has_doubts || last_.moment.damage_count != now.damage_count};
+          .doubts = has_doubts || last_.neglects || last_.moment.damage_count != now.damage_count,
+          .neglects = last_.neglects};
 }
 
 int64_t Steward::Report::AgeMs(const Moment& now) const {

@@ -75,6 +75,7 @@ class Steward {
     Moment moment;
     Deadline began;
     bool complete = false;
+    bool neglects = false;
     Chores::Totals totals;
     bool needs_blobs = false;
     uint64_t unsupplied = 0;

@@ -45,7 +45,8 @@ void DiskSurvey::Visit(const std::string& table, Depth depth) {
   known.followed = tended.ok();
   if (!tended) {
     chores_.Forget(table);
-    trouble = {.incomplete = true, .problem = WhyNotSurveyed(table, tended.error())};
+    trouble = {
+        .incomplete = true, .neglected = true, .problem = WhyNotSurveyed(table, tended.error())};
   }
   troubles_.erase(table);
   if (trouble != Trouble()) troubles_[table] = std::move(trouble);
@@ -151,6 +152,10 @@ std::set<std::string> DiskSurvey::PastGrace() const {
 
 bool DiskSurvey::complete() const {
   return std::ranges::none_of(troubles_, [](const auto& of) { return of.second.incomplete; });
+}
+
+bool DiskSurvey::neglects() const {
+  return std::ranges::any_of(troubles_, [](const auto& of) { return of.second.neglected; });
 }
 
 std::string DiskSurvey::problem() const {

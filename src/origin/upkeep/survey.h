@@ -47,6 +47,7 @@ class DiskSurvey {
 
   // Whether it knows all that each table needs.
   bool complete() const;
+  bool neglects() const;        // See Backlog.
   std::string problem() const;  // That of some table, or empty.
   size_t tables() const { return tables_.size(); }
   uint64_t needed_blobs() const { return needed_blobs_; }  // Across the tier.
@@ -61,6 +62,7 @@ class DiskSurvey {
   };
   struct Trouble {
     bool incomplete = false;
+    bool neglected = false;
     bool has_garbage = false;
     std::string problem;
 

@@ -22,7 +22,7 @@ Result<std::vector<bool>> AreLost(Table& table, const format::Tree& tree,
   }
   std::vector<bool> lost(files.size());
   if (blobs.empty()) return lost;
-  LACUNA_ASSIGN(const std::vector<bool> present, table.tier().Claim(table.name(), blobs));
+  LACUNA_ASSIGN(const std::vector<bool> present, table.tier().AreStored(table.name(), blobs));
   for (size_t i = 0, next = 0; i < files.size(); ++i) lost[i] = found[i] && !present[next++];
   return lost;
 }

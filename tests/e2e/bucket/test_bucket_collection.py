@@ -237,7 +237,8 @@ def test_a_tier_saves_the_objects_that_a_perfect_copy_of_it_would_delete(
     original.origin.stop()
     copy.origin.destroy()
     shutil.copytree(original.origin.data, copy.origin.data)
-    (copy.origin.data / "bucket/place").unlink()  # So it can't tell that it has moved.
+    for record in ("place", "machine"):  # So it can't tell that it has moved.
+        (copy.origin.data / "bucket" / record).unlink()
     start_all([original.origin, copy.origin])
     serve, first_put = bucket.gate.serve, {}
 

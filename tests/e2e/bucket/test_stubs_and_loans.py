@@ -1,5 +1,6 @@
 """A stub counts only once examined, and every deletion marks and lists first."""
 
+import contextlib
 import datetime
 import shutil
 import subprocess
@@ -7,10 +8,12 @@ import subprocess
 import pytest
 
 from harness.program import wait_until
-from harness.tier import blob_paths, wait_settled
+from harness.tier import blob_paths, tier_status, wait_settled
 from support.buckets import bucket as bucket
 from support.buckets import copies, total, wait_until_cold
 from support.buckets import s3_server as s3_server
+from support.publishing import write
+from support.tier_faults import kill_all, lose, replace
 from support.tier_table import SQL
 from support.tiers import keep_disks, start_all, wait_for_head
 
@@ -124,6 +127,77 @@ def test_a_copy_of_a_lone_origin_on_another_machine_only_borrows(bucket, make_ti
     origin.argv = argv
     origin.start()
     ticks.assert_reads_whole()
+
+
+@pytest.mark.parametrize("origins", [1, 3])
+def test_copied_folders_at_the_same_addresses_and_paths_only_borrow(bucket, make_tier, origins):
+    cluster, ticks = make_tier(origins, **bucket.settings())
+    ticks.append()
+    wait_until_cold(cluster)
+    tier = cluster.catalogs + cluster.origins
+    kill_all(tier)
+    for node in tier:
+        shutil.copytree(node.data.rename(node.data.with_name("original")), node.data)
+    start_all(tier)
+    wait_until(lambda: any(".loan-" in url for url in bucket.urls("")), "a loan")
+    cluster.run("drop", "ticks", "--grace=0")
+    wait_until(lambda: not copies(cluster, "stub"), "the sweep")
+    wait_until(lambda: all(".loan-" not in url for url in bucket.urls("")), "the loans to end")
+    for node in tier:
+        node.destroy()
+        node.data.with_name("original").rename(node.data)
+    start_all(tier)
+    wait_until_readable(ticks)
+
+
+def test_resolve_counts_no_stub_that_it_cannot_examine(bucket, make_tier, tmp_path):
+    cluster, _ = make_tier(3, **bucket.settings())
+    wait_for_head(cluster, replace(cluster, tmp_path, 1))
+    wait_until_cold(cluster)
+    [url], lost = bucket.urls(), []
+    more = write(tmp_path / "more.parquet", x=[2])
+    absent, come_back = lose(cluster, tmp_path, lambda: lost.append(cluster.publish("t", more)))
+    whole = replace(cluster, tmp_path, 3)
+    cluster.run("expire", "t", "--keep-last=1", "--older-than=0")
+    stub = url.split("/")[-2] + ".stub"
+    wait_until(lambda: all(each.name != stub for each in copies(cluster, "stub")), "the sweep")
+    with contextlib.suppress(FileNotFoundError):
+        bucket.server.delete(url)
+    bucket.gate.down = True
+    come_back()
+    cluster.run("cluster", "retire", "--undo", absent.address)
+
+    def refusal():
+        done = cluster.run("cluster", "resolve", *lost, check=False)
+        assert done.returncode != 0
+        return done.stderr
+
+    wait_until(lambda: "bucket" in refusal(), "it to name the bucket")
+    bucket.gate.heal()
+    wait_until(lambda: f"choose {whole}" in refusal(), "it to name the history that is whole")
+    cluster.run("cluster", "resolve", whole)
+    wait_until(lambda: cluster.host.query("FROM t").get("rows") == [[3]], "the rows")
+
+
+def test_repair_counts_no_stub_that_cannot_be_examined(bucket, make_tier):
+    cluster, ticks = make_tier(3, 0, **bucket.settings())
+    ticks.append()
+    wait_until_cold(cluster)
+    emptied, *others = cluster.origins
+    bucket.gate.down = True
+    for origin in others:
+        origin.restart()
+    emptied.kill()
+    for stub in blob_paths(emptied, "*.stub"):
+        stub.unlink()
+    emptied.restart(disk_reserve="1000T")  # So that it goes on lacking the file.
+
+    def fewest_copies():
+        return tier_status(cluster)[emptied.address].get("fewest_copies")
+
+    wait_until(lambda: fewest_copies() == 0, "it to count no copy")
+    bucket.gate.heal()
+    wait_until(lambda: fewest_copies() == 2, "it to count the others' copies")
 
 
 def test_a_restore_copies_a_file_whose_object_is_damaged(bucket, make_tier, tmp_path):

@@ -2,53 +2,13 @@
 
 import contextlib
 import os
-import shutil
-import subprocess
 
 import pytest
 
-from harness.program import wait_until
+from support.loop_disks import BLOCK, BLOCKS, Disk, shell
 from support.publishing import write
 
 pytestmark = pytest.mark.release_only
-BLOCK, BLOCKS = 4096, 25_600
-
-
-def shell(*line):
-    return subprocess.run(
-        [*map(str, line)], capture_output=True, text=True, check=True
-    ).stdout.strip()
-
-
-class Disk:
-    """The stopped host's data folder, on a loop device."""
-
-    def __init__(self, host, image, stack, size, *mkfs):
-        if not all(map(shutil.which, (mkfs[0], "losetup", "debugfs"))):
-            pytest.skip(f"needs {mkfs[0]}, losetup and debugfs")
-        self.host, self.image = host, image
-        host.destroy()
-        host.data.mkdir()
-        shell("truncate", "-s", size, image)
-        shell(*mkfs, image)
-        try:
-            self.device = shell("losetup", "--find", "--show", image)
-            stack.callback(shell, "losetup", "--detach", self.device)
-            shell("mount", self.device, host.data)
-        except subprocess.CalledProcessError:
-            pytest.skip("can't mount a disk here")
-        stack.callback(subprocess.run, ["umount", "-l", host.data])
-        stack.callback(host.kill)
-
-    def spoil(self, name):
-        """Moves the file's first block to the disk's last, which is then cut off."""
-        data, device, last = self.host.data, self.device, BLOCKS - 1
-        wait_until(lambda: not subprocess.run(["umount", "-q", data]).returncode, "the unmount")
-        shell("debugfs", "-w", "-R", f"bmap {name} 0 {last}", device)
-        subprocess.run(["e2fsck", "-fy", device], capture_output=True)
-        shell("mount", device, data)
-        os.truncate(self.image, last * BLOCK)
-        shell("losetup", "--set-capacity", device)
 
 
 @pytest.fixture

@@ -1,0 +1,48 @@
+"""Real file systems for a node, with bad sectors."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from harness.program import wait_until
+
+BLOCK, BLOCKS = 4096, 25_600
+
+
+def shell(*line):
+    return subprocess.run(
+        [*map(str, line)], capture_output=True, text=True, check=True
+    ).stdout.strip()
+
+
+class Disk:
+    """The stopped node's data folder, on a loop device."""
+
+    def __init__(self, node, image, stack, size, *mkfs):
+        if not all(map(shutil.which, (mkfs[0], "losetup", "debugfs"))):
+            pytest.skip(f"needs {mkfs[0]}, losetup and debugfs")
+        self.node, self.image = node, image
+        node.destroy()
+        node.data.mkdir()
+        shell("truncate", "-s", size, image)
+        shell(*mkfs, image)
+        try:
+            self.device = shell("losetup", "--find", "--show", image)
+            stack.callback(shell, "losetup", "--detach", self.device)
+            shell("mount", self.device, node.data)
+        except subprocess.CalledProcessError:
+            pytest.skip("can't mount a disk here")
+        stack.callback(subprocess.run, ["umount", "-l", node.data])
+        stack.callback(node.kill)
+
+    def spoil(self, name):
+        """Moves the file's first block to the disk's last, which is then cut off."""
+        data, device, last = self.node.data, self.device, BLOCKS - 1
+        wait_until(lambda: not subprocess.run(["umount", "-q", data]).returncode, "the unmount")
+        shell("debugfs", "-w", "-R", f"bmap {name} 0 {last}", device)
+        subprocess.run(["e2fsck", "-fy", device], capture_output=True)
+        shell("mount", device, data)
+        os.truncate(self.image, last * BLOCK)
+        shell("losetup", "--set-capacity", device)
