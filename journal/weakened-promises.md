@@ -12,6 +12,7 @@ admits a loss, a wrong result or a leak under default settings as a bug. These v
 | 2 | Opening a channel starts no expiry on an existing table |
 | 4, 5 | A restore reads all that it borrows, and a live table does not stop it |
 | 13 | A copy of replaced bytes beside their correction is refused |
+| 17 | A merge changes no digit of a sum. A seeded sample may still draw other rows of the new version. |
 | 23 | `_file` never silently takes another name's place |
 | 40 | The README lists wrong answers and losses, and first |
 | 46 | No offset passes a refused batch |
@@ -28,7 +29,7 @@ admits a loss, a wrong result or a leak under default settings as a bug. These v
 | 38 | The checker's gate and a stuck probe, which refused reads of a bucket | No long power-cut run since 0.3.0 |
 | 47 | A take-over, and a copy at another address | A copy at the same addresses can delete the original's objects |
 | 51 | A checkpoint's files go by their commits | Unless the log has lost those |
-| 66 | `first`, `last` and `list` repeat | Sums of floats that can't be reused don't. The rest is the meaning of those functions. |
+| 66 | `first`, `last`, `list` and [sums of floats](exact-sums.md) repeat | A moving frame rounds otherwise when it spills. The rest is the meaning of those functions. |
 
 ## Still bugs
 
@@ -66,7 +67,6 @@ admits a loss, a wrong result or a leak under default settings as a bug. These v
 | 7 | Nine voters bound a commit's cost. Losing five stops commits, and loses none. |
 | 9 | A mark spares every host a refetch, and `--no-mark` or `erase` removes the bytes |
 | 14, 31 | Other encodings give the same values in fewer bytes, and a mend that needs `--replace` says so |
-| 17 | Each answer still equals its own version's |
 | 18, 19, 24, 37 | A refusal that names the way on, in place of a guess or an unbounded wait |
 | 21 | A snapshot that is passed as a value can't be lost between threads |
 | 25 | A header has a limited size, and the id gives the same versions |

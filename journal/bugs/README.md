@@ -476,6 +476,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 ## SQL
 
 - [ALL of a null list was true](sql/all-of-a-null-list.md)
+- [What the records say of answers, and we left](sql/answers-left-open.md)
 - [`arg_max_null` took the last tie](sql/arg-max-null-takes-last-tie.md)
 - [`arg_max` over a whole partition took any tie](sql/arg-max-over-partition.md)
 - [`ARRAY(SELECT ... ORDER BY x)` sorted by the table's `x`](sql/array-sorted-by-the-column.md)

@@ -75,3 +75,10 @@ def test_a_few_numbered_rows_of_a_large_join_need_no_room(make_cluster, tmp_path
         [1000, 49_900, 0, 49_950],
         [1001, 49_950, 1, 1],
     ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the index finds that row")
+def test_a_join_with_the_prevailing_row_spills(host):
+    on = "t.sym = q.sym AND q.id BETWEEN prevailing(t.id - 1) AND t.id"
+    answer = host.query(f"SELECT count(*) FROM ticks t JOIN ticks q ON {on}")
+    assert answer.get("rows") == [[2 * ROWS - SYMBOLS]], answer
