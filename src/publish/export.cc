@@ -208,9 +208,10 @@ class Exporter {
   // A version with no files still has columns.
   Status WriteEmpty() {
     const FileEntry none;
-    LACUNA_TRY(rewrite_(nullptr, ColumnsOf(files_.empty() ? none : files_.front(), nullptr),
-                        folder_ / kEmptyFile, ""));
-    return metadata_.Carry(nullptr, {}, folder_ / kEmptyFile);
+    LACUNA_ASSIGN(const auto output, Create(folder_ / kEmptyFile));
+    LACUNA_TRY(
+        rewrite_(nullptr, ColumnsOf(files_.empty() ? none : files_.front(), nullptr), *output, ""));
+    return metadata_.Carry(nullptr, {}, *output);
   }
 
   // Every file must end up with the same types: their own if they all agree, or else the
@@ -282,8 +283,9 @@ class Exporter {
       LACUNA_TRY(PosixFileSystem().Remove(path));
       LACUNA_ASSIGN(const format::ByteSource input, format::ByteSource::Of(*copy));
       const std::vector<format::ExportColumn> columns = ColumnsOf(live_.EntryOf(index), &footer);
-      LACUNA_TRY(rewrite_(&input, columns, path, EncodeProvenance(provenance)));
-      return metadata_.Carry(&footer, columns, path);
+      LACUNA_ASSIGN(const auto output, Create(path));
+      LACUNA_TRY(rewrite_(&input, columns, *output, EncodeProvenance(provenance)));
+      return metadata_.Carry(&footer, columns, *output);
     }
     LACUNA_ASSIGN(const format::FooterPtr own, Unsplit(live, path, copy));
     if (!TellsAll(provenance, name, *own)) {

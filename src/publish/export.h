@@ -22,8 +22,8 @@ namespace lacuna::publish {
 // Writes the rows of `input` as these columns: see query/inspect/rewrite.h. No input means no rows.
 // `provenance` is for input/provenance.h's key.
 using Rewriter = std::function<Status(const format::ByteSource* input,
-                                      std::span<const format::ExportColumn> columns,
-                                      const Path& output, std::string_view provenance)>;
+                                      std::span<const format::ExportColumn> columns, File& output,
+                                      std::string_view provenance)>;
 
 struct ExportTarget {
   Path folder;

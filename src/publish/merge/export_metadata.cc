@@ -57,9 +57,8 @@ void ExportMetadata::NoteLocked(const std::string& note) {
 }
 
 Status ExportMetadata::Carry(const format::Footer* input,
-                             std::span<const format::ExportColumn> columns, const Path& output) {
-  LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(output, OpenMode::kWrite));
-  LACUNA_ASSIGN(const format::ByteSource bytes, format::ByteSource::Of(*file));
+                             std::span<const format::ExportColumn> columns, File& output) {
+  LACUNA_ASSIGN(const format::ByteSource bytes, format::ByteSource::Of(output));
   LACUNA_ASSIGN(const std::string tail, format::ReadTail(bytes));
   const mend::Zones zones = CommonZones();
   Result<mend::Carried> carried =
@@ -76,8 +75,8 @@ Status ExportMetadata::Carry(const format::Footer* input,
       NoteLocked(std::format("files that are written again lack {}", lost));
   }
   if (carried->entries.empty()) return {};
-  LACUNA_TRY(mend::SetEntries(*file, carried->entries));
-  return file->Sync();
+  LACUNA_TRY(mend::SetEntries(output, carried->entries));
+  return output.Sync();
 }
 
 }  // namespace lacuna::publish

@@ -19,10 +19,10 @@ class ExportMetadata {
 
   // For every file of the export, before the first call of Carry.
   void Survey(const format::Footer& footer, std::span<const format::ExportColumn> columns);
-  // Into the file at `output`, which was written from `input`, or else has no rows. It syncs that
+  // Into `output`, which was written from `input`, or else has no rows. It syncs that
   // file. The workspace gets one note of each thing that can't be kept.
   Status Carry(const format::Footer* input, std::span<const format::ExportColumn> columns,
-               const Path& output);
+               File& output);
 
  private:
   mend::Zones CommonZones();

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/bytes.h"
 #include "base/temporary.h"
 #include "publish/merge/join_files.h"
 
@@ -28,9 +27,8 @@ Result<format::SealedFile> FileSpool::Fetch(Table& table, const format::FileEntr
   return format::SealedFile{PartOf(*file_, start, size), footers.front()};
 }
 
-Result<format::ByteSource> FileSpool::Add(const Path& path) {
-  LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(path, OpenMode::kRead));
-  LACUNA_ASSIGN(const format::ByteSource bytes, format::ByteSource::Of(*file));
+Result<format::ByteSource> FileSpool::Add(const File& file) {
+  LACUNA_ASSIGN(const format::ByteSource bytes, format::ByteSource::Of(file));
   const uint64_t start = size_.fetch_add(bytes.size);
   LACUNA_TRY(bytes.Stream(bytes.size, [&, at = start](std::string_view piece) mutable {
     return file_->Write(std::exchange(at, at + piece.size()), piece);
@@ -42,18 +40,13 @@ Result<format::SealedFile> FileSpool::Rewrite(const format::SealedFile& file,
                                               std::span<const format::ExportColumn> columns,
                                               const Rewriter& rewrite, ExportMetadata& metadata,
                                               const Workspace& workspace) {
-  const Path path =
-      std::filesystem::absolute(workspace.temp_dir) / ("lacuna-" + HexEncode(RandomBytes(16)));
-  const Result<format::ByteSource> bytes = [&]() -> Result<format::ByteSource> {
-    LACUNA_TRY(rewrite(&file.bytes, columns, path, ""));
-    LACUNA_TRY(metadata.Carry(file.footer.get(), columns, path));
-    return Add(path);
-  }();
-  std::ignore = PosixFileSystem().Remove(path);
-  LACUNA_TRY(bytes);
-  LACUNA_ASSIGN(const format::FileFacts facts, workspace.inspect(*bytes, 1, {}));
-  LACUNA_ASSIGN(format::FooterPtr footer, format::Seal(*bytes, facts));
-  return format::SealedFile{*bytes, std::move(footer)};
+  LACUNA_ASSIGN(const auto output, OpenTemporary(workspace.temp_dir));
+  LACUNA_TRY(rewrite(&file.bytes, columns, *output, ""));
+  LACUNA_TRY(metadata.Carry(file.footer.get(), columns, *output));
+  LACUNA_ASSIGN(const format::ByteSource bytes, Add(*output));
+  LACUNA_ASSIGN(const format::FileFacts facts, workspace.inspect(bytes, 1, {}));
+  LACUNA_ASSIGN(format::FooterPtr footer, format::Seal(bytes, facts));
+  return format::SealedFile{bytes, std::move(footer)};
 }
 
 }  // namespace lacuna::publish

@@ -27,7 +27,7 @@ class FileSpool {
                                      const Workspace& workspace);
 
  private:
-  Result<format::ByteSource> Add(const Path& path);
+  Result<format::ByteSource> Add(const File& file);
 
   std::unique_ptr<File> file_;
   std::atomic<uint64_t> size_ = 0;

@@ -144,7 +144,8 @@ TEST_F(InspectTest, ARewrittenFileHasTheColumnsAskedFor) {
       {"day", "DATE", std::nullopt, "1970-01-05"},
       {"later", "STRUCT(a TIMESTAMP_NS, b TIMESTAMPTZ_NS[])"}};
   const Path output = scratch_.path() / "it's [out].parquet";
-  ASSERT_OK(RewriteFile(&input, columns, output, ""));
+  ASSERT_OK(RewriteFile(&input, columns,
+                        *PosixFileSystem().Open(output, OpenMode::kReplace).value(), ""));
 
   const format::FileFacts facts = Facts(*PosixFileSystem().ReadFile(output));
   ASSERT_EQ(facts.columns.size(), columns.size());

@@ -15,6 +15,7 @@
 #include "format/parquet/relocate.h"
 #include "format/parquet/thrift.h"
 #include "mend/durations.h"
+#include "query/inspect/output_files.h"
 #include "query/inspect/reader.h"
 #include "query/types/file_types.h"
 #include "query/types/parquet_columns.h"
@@ -131,10 +132,11 @@ void ScanRows(duckdb::ClientContext& /*context*/, duckdb::TableFunctionInput& in
   input.bind_data->Cast<BoundRows>().rows->Next(out);
 }
 
-void Copy(Rows& rows, const Path& output, std::string_view provenance) {
+void Copy(Rows& rows, File& output, std::string_view provenance) {
   duckdb::DatabaseInstance& database = *InputParquet::Context().db;
   static std::once_flag registered;
   std::call_once(registered, [&] {
+    RegisterOutputFiles(database);
     duckdb::ExtensionLoader(database, "lacuna")
         .RegisterFunction(
             duckdb::TableFunction(kRowsFunction, {LogicalType::UBIGINT}, ScanRows, BindRows));
@@ -145,7 +147,7 @@ void Copy(Rows& rows, const Path& output, std::string_view provenance) {
       std::format("COPY (FROM {}({}::UBIGINT)) TO {} (FORMAT parquet, COMPRESSION zstd{}, "
                   "KV_METADATA {{'{}': {}}})",
                   kRowsFunction, duckdb::cast_pointer_to_uint64(&rows),
-                  duckdb::KeywordHelper::WriteQuoted(output.string()),
+                  duckdb::KeywordHelper::WriteQuoted(PathForEngine(output)),
                   rows.has_floats() ? ", DICTIONARY_SIZE_LIMIT 0" : "", format::kProvenanceKey,
                   duckdb::KeywordHelper::WriteQuoted(std::string(provenance))));
   if (result->HasError()) result->ThrowError();
@@ -233,18 +235,17 @@ Status MarkNulls(File& file, const std::vector<int>& leaves) {
 }  // namespace
 
 Status RewriteFile(const format::ByteSource* input, std::span<const format::ExportColumn> columns,
-                   const Path& output, std::string_view provenance) {
+                   File& output, std::string_view provenance) {
   try {
     Rows rows(input, columns);
     Copy(rows, output, provenance);
-    LACUNA_ASSIGN(const auto file, PosixFileSystem().Open(output, OpenMode::kWrite));
-    LACUNA_TRY(MarkNanoseconds(*file, rows.nano_types()));
-    if (!rows.null_leaves().empty()) LACUNA_TRY(MarkNulls(*file, rows.null_leaves()));
+    LACUNA_TRY(MarkNanoseconds(output, rows.nano_types()));
+    if (!rows.null_leaves().empty()) LACUNA_TRY(MarkNulls(output, rows.null_leaves()));
     // Without Arrow's key, Polars takes JSON for bytes.
     if (!rows.duration_leaves().empty() || rows.has_json()) {
-      LACUNA_TRY(mend::DeclareDurations(*file, rows.duration_leaves()));
+      LACUNA_TRY(mend::DeclareDurations(output, rows.duration_leaves()));
     }
-    return file->Sync();
+    return output.Sync();
   } catch (const std::exception& exception) {
     return Fail(Code::kIo, Reason::kRewriteFailed, "can't write it with the version's columns ({})",
                 EngineMessage(exception));

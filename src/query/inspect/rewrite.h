@@ -11,8 +11,8 @@
 namespace lacuna::query {
 
 // A publish::Rewriter. It keeps the order of rows and every digit of nanoseconds, holds one row
-// group at a time, and syncs the output, whose path must be absolute. Thread-safe.
+// group at a time, and syncs the output, which must be empty. Thread-safe.
 Status RewriteFile(const format::ByteSource* input, std::span<const format::ExportColumn> columns,
-                   const Path& output, std::string_view provenance);
+                   File& output, std::string_view provenance);
 
 }  // namespace lacuna::query
