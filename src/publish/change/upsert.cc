@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "format/columns/widening.h"
+#include "format/rollback.h"
 #include "publish/change/removals.h"
 #include "publish/change/row_chooser.h"
 #include "publish/change/verdicts.h"
@@ -51,6 +52,15 @@ Result<std::optional<Record>> RecordOf(rules::Contents& contents, const StagedFi
   if (!is_known) return std::nullopt;
   return std::optional(Record{
       {twin.name.empty() ? file.entry.name : twin.name, id}, true, twin.fate == rules::Fate::kNew});
+}
+
+// Whether another file has come from its path since the last rollback.
+Result<bool> FollowsLaterFile(rules::Contents& contents, const format::Root& draft,
+                              const StagedFile& file) {
+  LACUNA_ASSIGN(const std::optional<Published> last, contents.LastFrom(file.source));
+  if (!last || last->id == file.published_id()) return false;
+  LACUNA_ASSIGN(const uint64_t came_at, contents.CameAt(*last));
+  return came_at > format::LastPossibleRollback(draft);
 }
 
 Change WithFiles(Change change, std::span<const StagedFile* const> files) {
@@ -143,6 +153,8 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
     LACUNA_ASSIGN(const std::optional<Record> record, RecordOf(contents, file));
     if (!record) continue;
     if (record->was_undone) {
+      LACUNA_ASSIGN(const bool is_later, FollowsLaterFile(contents, draft, file));
+      if (is_later) continue;
       const std::string& ruling = change.rulings.rolled_back;
       if (ruling == kSkipThem) skipped.insert(&file);
       if (!ruling.empty() || (!file.from_folder && change.files.size() == 1)) continue;
@@ -166,7 +178,11 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
                             .other_path = file.from_folder && records.contains(&file),
                             .in_force = std::ranges::binary_search(in_force, &file)},
                            change.files.size());
-    if (verdict == Verdict::kTake) taken.push_back(&file);
+    // It changes no row. But without a record of its path, a later run would apply it, or stop.
+    const bool needs_record =
+        verdict == Verdict::kPresent && file.from_folder &&
+        (file.intent.doubles || (elsewhere.contains(&file) && !file.intent.appends));
+    if (verdict == Verdict::kTake || needs_record) taken.push_back(&file);
     if (!rules::Refuses(verdict)) continue;
     return Fail(Code::kConflict, Reason::kRowsInDoubt,
                 "{} was published before, and the table now has other rows with its keys, or none. "
@@ -177,8 +193,9 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
   // One that is in force only until the others are applied may be the newest correction. Together
   // with them it fails as duplicate_key.
   std::vector<const StagedFile*> all = taken;
-  std::ranges::copy_if(in_force, std::back_inserter(all),
-                       [&](const StagedFile* file) { return elsewhere.contains(file); });
+  std::ranges::copy_if(in_force, std::back_inserter(all), [&](const StagedFile* file) {
+    return elsewhere.contains(file) && !file->from_folder && !file->intent.appends;
+  });
   if (!taken.empty() && all.size() > taken.size())
     LACUNA_TRY(change.chooser->Choose(draft, WithFiles(change, all)));
   return taken;

@@ -1,0 +1,46 @@
+"""Upserts of a folder in which the same bytes come twice."""
+
+import os
+import shutil
+
+import pytest
+
+from support.desk import desk as desk
+
+
+def test_an_idle_run_undoes_nothing_after_two_equal_corrections(desk):
+    for day in ("mon", "tue"):
+        desk.write(f"fixes/{day}.parquet", id=[1, 2], px=[10, 10])
+        desk.publish(job := "./fixes --upsert-by id --allow-duplicates")
+    desk.publish(f"{desk.write('by_hand.parquet', id=[1], px=[99])} --upsert-by id")
+    desk.publish("--delete-where id=2")
+    desk.publish(job)
+    assert desk.rows() == [(1, 99)]
+
+
+@pytest.mark.parametrize("flag", ["", "--append"])
+@pytest.mark.parametrize("put_away", [os.rename, shutil.copy])
+def test_a_job_goes_on_beside_an_applied_file_at_a_new_path(desk, put_away, flag):
+    monday = desk.write("fixes/mon.parquet", id=[1], px=[10])
+    desk.publish(job := f"./fixes --upsert-by id {flag}")
+    (monday.parent / "done").mkdir()
+    put_away(monday, monday.parent / "done/mon.parquet")
+    desk.publish(job)
+    desk.write("fixes/tue.parquet", id=[1], px=[11])
+    for _ in range(2):
+        desk.publish(job)
+        assert desk.column("px") == [11]
+
+
+def test_a_later_correction_is_applied_though_it_equals_one_that_was_rolled_back(desk):
+    def correct(state):
+        desk.write("fixes/today.parquet", sym=["A"], state=[state])
+        desk.publish("./fixes --upsert-by sym --rolled-back skip")
+        return desk.column("state")
+
+    correct("open")
+    correct("halted")
+    desk.run("rollback @ 1")
+    assert correct("halted") == ["open"]
+    assert correct("auction") == ["auction"]
+    assert correct("halted") == ["halted"]
