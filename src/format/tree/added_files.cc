@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "format/rollback.h"
+#include "format/tree/buried_rows.h"
 #include "format/tree/changed_leaves.h"
 #include "format/tree/notes.h"
 #include "format/tree/page_search.h"
@@ -45,18 +46,6 @@ Result<std::vector<Page::Name>> ChangedNames(const Tree& earlier, const Tree& la
   std::ranges::sort(records, {},
                     [](const auto& record) { return std::tie(record.position, record.name); });
   return records;
-}
-
-// Makes `version` the one that its files came from. False if there is none.
-Result<bool> StepBack(Root& version, const ParentSource& parent_of) {
-  // A rollback's files come from the version that it went back to, and not from its parent.
-  const std::optional<Digest> files_now = version.tree.files;
-  const bool went_back = RollbackTarget(version.operation).has_value();
-  do {
-    if (!version.parent) return false;
-    LACUNA_ASSIGN(version, parent_of(version));
-  } while (went_back && version.tree.files != files_now);
-  return true;
 }
 
 // The same names' records in two versions.
@@ -256,46 +245,10 @@ Status CheckRestored(const Root& earlier, const Root& later, Comparison& names, 
   return {};
 }
 
-// An added file whose rows are now in a file with older ones.
-struct Buried {
-  std::string name;
-  NamedFile found;  // In the version that the search has reached.
-  size_t place = 0;
-};
-
-Error RowsMixed(const Root& earlier, const Buried& file) {
-  return Fail(Code::kInvalid, Reason::kRowsMixed,
-              "the rows of '{}' can no longer be told from those of {}@{}, since '{}' has both and "
-              "was changed; compare the two versions with EXCEPT ALL",
-              file.name, earlier.table, earlier.number, file.found.entry.name);
-}
-
-Status Unearth(std::vector<Buried> buried, const Root& earlier, Root version, PageSource& pages,
-               const ParentSource& parent_of, std::map<size_t, FileEntry>& files) {
-  while (!buried.empty()) {
-    LACUNA_ASSIGN(const bool stepped, StepBack(version, parent_of));
-    if (!stepped) return RowsMixed(earlier, buried.front());
-    std::vector<std::string> names(buried.size());
-    std::ranges::transform(buried, names.begin(), &Buried::name);
-    LACUNA_ASSIGN(const Found found, FindFiles(version.tree, pages, names));
-    for (size_t i = 0; i < buried.size(); ++i) {
-      const NamedFile& after = buried[i].found;
-      if (!found[i] || found[i]->id != after.id ||
-          (found[i]->entry.name == after.entry.name &&
-           found[i]->entry.live_rows() != after.entry.live_rows())) {
-        return RowsMixed(earlier, buried[i]);
-      }
-      buried[i].found = *found[i];
-      if (!found[i]->absorbed) files[buried[i].place] = found[i]->entry;
-    }
-    std::erase_if(buried, [](const Buried& file) { return !file.found.absorbed; });
-  }
-  return {};
-}
-
 // Appends files that have the rows of the wanted ones, and no others.
 Status Gather(const Root& earlier, const FilesOfVersion& wanted, const Comparison& names,
-              PageSource& pages, const ParentSource& parent_of, std::vector<FileEntry>& ordered) {
+              PageSource& pages, const ParentSource& parent_of, const PartsSource& parts_of,
+              std::vector<FileEntry>& ordered) {
   const auto& [records, before, now, published, old, restored] = names;
   std::set<std::string> with_old_rows;
   for (size_t i = 0; i < records.size(); ++i) {
@@ -314,7 +267,8 @@ Status Gather(const Root& earlier, const FilesOfVersion& wanted, const Compariso
       files[i] = now[i]->entry;
     }
   }
-  LACUNA_TRY(Unearth(std::move(buried), earlier, wanted.version, pages, parent_of, files));
+  LACUNA_ASSIGN(auto found, Unearth(buried, earlier, wanted.version, pages, parent_of, parts_of));
+  files.merge(found);
   for (auto& [place, file] : files) ordered.push_back(std::move(file));
   return {};
 }
@@ -345,7 +299,8 @@ Result<std::set<std::string>> PublishedAfter(uint64_t number, Root version,
 }
 
 Result<std::vector<FileEntry>> FindAddedFiles(const Root& earlier, const Root& later,
-                                              PageSource& pages, const ParentSource& parent_of) {
+                                              PageSource& pages, const ParentSource& parent_of,
+                                              const PartsSource& parts_of) {
   LACUNA_ASSIGN(Comparison names, Compare(earlier, later, pages, parent_of));
   LACUNA_TRY(CheckNoneWasParted(earlier, names));
   LACUNA_TRY(CheckRestored(earlier, later, names, pages, parent_of));
@@ -360,7 +315,7 @@ Result<std::vector<FileEntry>> FindAddedFiles(const Root& earlier, const Root& l
     LACUNA_ASSIGN(const Comparison own, some.version.number == later.number
                                             ? names
                                             : Compare(earlier, some.version, pages, parent_of));
-    LACUNA_TRY(Gather(earlier, some, own, pages, parent_of, files));
+    LACUNA_TRY(Gather(earlier, some, own, pages, parent_of, parts_of, files));
   }
   return files;
 }

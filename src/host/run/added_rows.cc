@@ -1,8 +1,10 @@
 #include "host/run/added_rows.h"
 
+#include "format/changes/balance.h"
 #include "format/moves/excerpt_moves.h"
 #include "format/moves/move_pages.h"
 #include "format/new_table.h"
+#include "format/parts.h"
 #include "format/tree/added_files.h"
 #include "format/tree/appended.h"
 #include "format/tree/page_rewrite.h"
@@ -72,11 +74,21 @@ Result<AddedRows::RootPtr> AddedRows::Between(const Pinned& earlier, const Pinne
   LACUNA_TRY(heads_.lineage().CheckDescends(later, earlier, stop_));
   HostsHistory history(heads_, stop_, later.token.table, reader);
   const auto parent_of = [&](const format::Root& child) { return history.ParentOf(child); };
+  const auto parts_of = [&](format::FileEntry merged) -> Result<format::FooterPtr> {
+    const std::vector<std::string> columns = {format::kPartsListName, format::kPartColumn};
+    merged.outline.reset();
+    LACUNA_ASSIGN(const auto footers, history.Footers({&merged, 1}, columns));
+    return footers.front();
+  };
   const bool appended = format::OnlyAppendedSince(*later.root, earlier.token.number);
-  LACUNA_ASSIGN(auto files,
-                appended ? format::FindAppendedFiles(*earlier.root, *later.root, history)
-                         : format::FindAddedFiles(*earlier.root, *later.root, history, parent_of));
-  return MakeUp(*later.root, std::move(files), !appended, history);
+  LACUNA_ASSIGN(
+      auto files,
+      appended ? format::FindAppendedFiles(*earlier.root, *later.root, history)
+               : format::FindAddedFiles(*earlier.root, *later.root, history, parent_of, parts_of));
+  std::vector<format::FileRows> rows;
+  rows.reserve(files.size());
+  for (format::FileEntry& file : files) rows.push_back(LiveRowsOf(rows.size(), std::move(file)));
+  return MakeUp(*later.root, ToEntries(std::move(rows)), !appended, history);
 }
 
 Result<AddedRows::RootPtr> AddedRows::Changes(const Pinned& earlier, const Pinned& later,
