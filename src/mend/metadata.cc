@@ -109,6 +109,16 @@ Entries Comparable(const Described& file) {
   return entries;
 }
 
+Entries Unordered(Entries comparable) {
+  constexpr std::string_view kOrdered = "ordered=1";
+  for (auto& [key, value] : comparable) {
+    if (key == kPandasKey) value = PandasEntryWithoutOrder(value);
+    for (size_t at = 0; key == kArrowKey && (at = value.find(kOrdered, at)) != std::string::npos;)
+      value.replace(at, kOrdered.size(), "ordered=0");
+  }
+  return comparable;
+}
+
 // A struct's fields go by name. The others' names differ between writers.
 Steps Into(Steps steps, const arrow::DataType& parent, int child) {
   steps.push_back(parent.id() == arrow::Type::STRUCT ? format::FoldCase(parent.field(child)->name())
@@ -300,10 +310,17 @@ Entries MergedEntries(std::span<const format::FooterPtr> inputs) {
   std::set<std::string> differing;
   for (const format::FooterPtr& input : inputs.subspan(1))
     differing.merge(KeysThatDiffer(recorded, RecordedIn(*input)));
+  // The categories of an input that was written again have lost their order, and so have all.
+  std::set<std::string> apart_from_order;
+  for (size_t i = 1; i < inputs.size() && !differing.empty(); ++i)
+    apart_from_order.merge(KeysThatDiffer(Unordered(recorded), Unordered(RecordedIn(*inputs[i]))));
+  const bool loses_order = std::exchange(differing, apart_from_order) != apart_from_order;
   Entries entries;
   const Status read = Catch([&] {
-    const Described described(first.bytes());
-    entries = described.entries;
+    Described described(first.bytes());
+    entries = loses_order ? FindOrderedCategories(first).without_order : Entries();
+    if (!entries.empty()) described.declared = DecodeSchema(entries.at(std::string(kArrowKey)));
+    entries.merge(described.entries);
     for (const std::string& key : differing) entries.erase(key);
     // The first input's range does not describe the merged rows, even if it is as long.
     if (const auto pandas = entries.find(std::string(kPandasKey)); pandas != entries.end())

@@ -12,6 +12,8 @@
 #include "format/tree/live_merge.h"
 #include "format/tree/tree.h"
 #include "format/tree/tree_edit.h"
+#include "mend/meaning.h"
+#include "mend/unshared_entries.h"
 #include "publish/input/filter_upload.h"
 #include "publish/merge/deletion.h"
 #include "publish/merge/footer_kinds.h"
@@ -78,7 +80,14 @@ Result<Candidates> FindCandidates(Table& table, const format::Root& root,
                                   std::span<const FileEntry> files,
                                   const std::set<std::string_view>& chosen,
                                   const CompactOptions& options, const Workspace& workspace) {
-  FooterKinds kinds(options.dropped_keys);
+  // A re-sort of a live table takes together what its merges would.
+  const bool joins = !options.order.keys.empty() && LiveOf(root);
+  std::vector<std::string> ignored = options.dropped_keys;
+  for (const std::string_view key : {mend::kArrowKey, mend::kPandasKey}) {
+    if (joins) ignored.emplace_back(key);
+  }
+  if (!options.order.keys.empty()) ignored.emplace_back(mend::kUnsharedKey);
+  FooterKinds kinds(ignored);
   Candidates found{std::vector<std::optional<Digest>>(files.size()),
                    std::vector<uint8_t>(files.size())};
   std::vector<size_t> places;
@@ -98,8 +107,8 @@ Result<Candidates> FindCandidates(Table& table, const format::Root& root,
     for (size_t i = 0; i < some.size(); ++i) {
       // A correction cuts a re-sorted day into pieces, and nothing may pass one of those.
       if (options.order.keys.empty() && IsMixed(*footers[i])) continue;
-      found.keys[places[first + i]] =
-          kinds.Refine(CompatibilityKey(some[i], *footers[i], root.columns), *footers[i]);
+      found.keys[places[first + i]] = kinds.Refine(
+          (joins ? JoinKey : CompatibilityKey)(some[i], *footers[i], root.columns), *footers[i]);
       found.sorted[places[first + i]] = IsSorted(*footers[i], options.order) ? 1 : 0;
     }
     return {};
@@ -163,7 +172,7 @@ Result<std::vector<Merge>> PlanMerges(Table& table, const format::Root& root,
 }
 
 Result<FileEntry> RunMerge(Table& table, const format::Root& root, const Merge& merge,
-                           const SortOrder& order, RowEditor& editor, RowRemover& remover,
+                           const CompactOptions& options, RowEditor& editor, RowRemover& remover,
                            size_t threads, const Workspace& workspace, const RowNumbers& known) {
   std::vector<FileEntry> files = merge.inputs;
   for (FileEntry& file : files) {
@@ -173,10 +182,11 @@ Result<FileEntry> RunMerge(Table& table, const format::Root& root, const Merge& 
   if (merge.only_erases()) return files.front();
   LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(files));
   LACUNA_ASSIGN(const std::vector<FileEntry> parts, AsPublished(table, root.tree, files));
-  LACUNA_ASSIGN(
-      const EditedFile merged,
-      merge.sorts ? SortFiles(table, root, parts, footers, order, editor, threads, workspace, known)
-                  : MakeMerged(table, footers, JoinParts(parts, footers), threads, workspace));
+  LACUNA_ASSIGN(const EditedFile merged,
+                merge.sorts
+                    ? SortFiles(table, root, parts, footers, options.order, editor, threads,
+                                workspace, options.rewrite, known)
+                    : MakeMerged(table, footers, JoinParts(parts, footers), threads, workspace));
   LACUNA_ASSIGN(const StoredFile stored,
                 UploadWithFilters(table, merged.sealed, threads, workspace));
   FileEntry output = DescribeMerged(files, *stored.footer, root);
@@ -208,7 +218,7 @@ Status RunMerges(Table& table, const format::Root& root, std::vector<Merge>& mer
         return {};
       };
     }
-    Result<FileEntry> output = RunMerge(table, root, merge, order, editor, remover,
+    Result<FileEntry> output = RunMerge(table, root, merge, options, editor, remover,
                                         workspace.jobs / at_once, workspace, known);
     if (!output.ok()) {
       return WithContext(
@@ -361,22 +371,27 @@ Result<Compacted> Compact(Table& table, const Snapshot& snapshot, std::span<cons
   }
   if (merges.empty() || options.dry_run) return result;
   LACUNA_TRY(RunMerges(table, snapshot.root, merges, result.bytes, options, workspace));
-  bool lost_to_live_merges = false;
+  bool was_overtaken = false;
   const Result<Outcome> outcome =
       Commit(table, NewCommitId(), [&](const std::optional<Snapshot>& head) {
         auto draft = DraftMerges(table, snapshot, head, merges, result);
-        lost_to_live_merges = !draft.ok() && draft.error().reason == Reason::kTableChanged &&
-                              head && OnlyAppendedSince(head->root, snapshot.root.number);
+        was_overtaken = !draft.ok() && draft.error().reason == Reason::kTableChanged && head &&
+                        format::SameTable(snapshot.root, head->root);
         return draft;
       });
   // The origins are merging the newer files, and would overtake every further try at those.
   if (const auto live = LiveOf(snapshot.root);
-      live && lost_to_live_merges && options.order.keys.empty()) {
-    std::vector<FileEntry> older;
-    std::ranges::copy_if(files, std::back_inserter(older),
-                         [&](const FileEntry& file) { return file.written_at < live->since; });
-    if (older.size() < files.size()) {
+      live && was_overtaken && options.order.keys.empty()) {
+    std::set<std::string_view> names;
+    for (const FileEntry& file : files) {
+      if (file.written_at < live->since) names.insert(file.name);
+    }
+    if (names.size() < files.size()) {
       LACUNA_ASSIGN(const Snapshot head, table.Open(""));
+      const auto is_older = [&](const format::TreeNode& node) {
+        return node.file() == nullptr || names.contains(node.file()->name);
+      };
+      LACUNA_ASSIGN(const auto older, format::ListFiles(head.root.tree, table, is_older));
       LACUNA_ASSIGN(result, Compact(table, head, older, options, workspace));
       result.groups_overtaken += merges.size();
       return result;

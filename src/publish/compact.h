@@ -28,7 +28,7 @@ struct CompactOptions {
   // those on which its inputs differ.
   std::vector<std::string> dropped_keys;
   bool dry_run = false;  // only count
-  Rewriter rewrite;      // for a sort of corrected rows whose files have other schemas
+  Rewriter rewrite;      // for a sort of files with different schemas
 };
 
 // Merges some of `files`, which are files of `snapshot` in its order. A merge is committed only if

@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/publisher/live_commands.h"
 #include "cli/publisher/output.h"
+#include "format/live.h"
 #include "publish/change/advice.h"
 #include "publish/compact.h"
 #include "publish/export.h"
@@ -43,8 +44,10 @@ struct ExportArguments : TableArguments {
 };
 
 Status RunCompact(PublisherSession& session, const CompactArguments& arguments) {
+  bool is_live = false;
   const auto compact = [&]() -> Result<publish::Compacted> {
     LACUNA_ASSIGN(const publish::Snapshot head, session.table().Open(""));
+    is_live = format::LiveOf(head.root).has_value();
     LACUNA_ASSIGN(auto files, session.Select(head.root, arguments.selection));
     // A file under another name may have rows from outside the prefix, which must not be sorted.
     std::erase_if(files, [&](const auto& file) {
@@ -52,7 +55,14 @@ Status RunCompact(PublisherSession& session, const CompactArguments& arguments) 
     });
     return publish::Compact(session.table(), head, files, arguments.options, session.workspace());
   };
-  LACUNA_ASSIGN(const publish::Compacted done, session.table().OnLiveHead(compact));
+  // Nobody can know when the origins merge a live table's files, but they do so only twice.
+  constexpr int kLiveAttemptsMax = 4;
+  Result<publish::Compacted> tried = session.table().OnLiveHead(compact);
+  for (int attempt = 1; attempt < kLiveAttemptsMax && is_live && !tried.ok() &&
+                        tried.error().reason == Reason::kTableChanged;
+       ++attempt)
+    tried = session.table().OnLiveHead(compact);
+  LACUNA_ASSIGN(const publish::Compacted done, tried);
   if (done.outputs == 0) {
     session.Tell(std::format(
         "there are no {}, so no version was made",

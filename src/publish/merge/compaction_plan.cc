@@ -34,10 +34,9 @@ bool IsSmall(const format::FileEntry& file, const CompactionLimits& limits) {
   return file.row_groups <= limits.row_groups_max / 2 && file.size <= limits.bytes_max / 2;
 }
 
-Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& footer,
-                        std::span<const format::Column> columns) {
+Digest JoinKey(const format::FileEntry& file, const format::Footer& footer,
+               std::span<const format::Column> columns) {
   ByteWriter out;
-  out.Hash(format::MergeKey(footer));
   out.String(PartitionKey(file));
   // Only the name tells `p=` from a null while p is no text, so the output's must have that folder.
   const size_t empty_value = file.name.rfind("=/");
@@ -45,10 +44,20 @@ Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& foo
   out.String(IsResorted(footer) ? file.name : "");
   // An output has one `written_at`, so each of its columns must mean the same in all of its rows.
   for (const format::Column& column : columns) {
-    const std::optional<uint32_t> supplier = format::SupplyingColumn(file, footer, column);
     const format::PartitionValue* value = file.PartitionValueOf(column);
-    out.Varint(supplier ? *supplier + 1 : 0);
     out.String(value == nullptr ? "" : value->column);
+  }
+  return Sha256(out.view());
+}
+
+Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& footer,
+                        std::span<const format::Column> columns) {
+  ByteWriter out;
+  out.Hash(JoinKey(file, footer, columns));
+  out.Hash(format::MergeKey(footer));
+  for (const format::Column& column : columns) {
+    const std::optional<uint32_t> supplier = format::SupplyingColumn(file, footer, column);
+    out.Varint(supplier ? *supplier + 1 : 0);
   }
   return Sha256(out.view());
 }

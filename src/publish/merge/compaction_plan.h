@@ -29,6 +29,10 @@ bool IsSmall(const format::FileEntry& file, const CompactionLimits& limits);
 Digest CompatibilityKey(const format::FileEntry& file, const format::Footer& footer,
                         std::span<const format::Column> columns);
 
+// The same, for files that may first be given the table's columns, as in a live merge.
+Digest JoinKey(const format::FileEntry& file, const format::Footer& footer,
+               std::span<const format::Column> columns);
+
 // Which files the rows of a merge may move past.
 enum class Passing : uint8_t {
   kNone,             // So every row keeps its place, and every tie its winner.

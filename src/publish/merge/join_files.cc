@@ -8,6 +8,7 @@
 #include "base/temporary.h"
 #include "format/writers.h"
 #include "mend/metadata.h"
+#include "mend/unshared_entries.h"
 #include "publish/merge/file_spool.h"
 #include "publish/merge/merge_files.h"
 #include "publish/rows/join_rows.h"
@@ -146,6 +147,20 @@ std::map<std::string, std::string> JoinedEntries(std::span<const SealedFile> cop
   return entries;
 }
 
+std::string UnsharedEntriesOf(std::span<const FileEntry> files, std::span<const SealedFile> copies,
+                              const Workspace& workspace) {
+  constexpr size_t kBytesMax = size_t{4} << 20;
+  std::vector<std::string> names(files.size());
+  std::ranges::transform(files, names.begin(), &FileEntry::name);
+  std::vector<FooterPtr> footers(copies.size());
+  std::ranges::transform(copies, footers.begin(), &SealedFile::footer);
+  std::string unshared = mend::UnsharedEntries(names, footers);
+  if (unshared.size() <= kBytesMax) return unshared;
+  workspace.note(
+      "a merged file lacks the metadata in which its inputs differ, which takes over 4 MiB");
+  return "";
+}
+
 // A fingerprint is a sum over rows.
 Status CheckSameRows(std::span<const SealedFile> inputs, const SealedFile& output,
                      const Workspace& workspace) {
@@ -220,12 +235,14 @@ Result<EditedFile> JoinCopies(const format::Root& root, std::span<const FileEntr
   }
   LACUNA_ASSIGN(const auto spool, FileSpool::Open(workspace.temp_dir));
   LACUNA_ASSIGN(const Parts parts, NumberParts(files, copies));
+  std::string unshared = UnsharedEntriesOf(files, copies, workspace);
   LACUNA_TRY(MakeAlike(root, files, copies, rewrite, *spool, workspace));
 
+  auto entries = JoinedEntries(copies, parts.list);
+  entries[std::string(mend::kUnsharedKey)] = std::move(unshared);
   EditedFile joined;
   LACUNA_ASSIGN(joined.file, OpenTemporary(workspace.temp_dir));
-  LACUNA_TRY(WriteJoined(copies, parts.runs, {JoinedEntries(copies, parts.list), workspace.jobs},
-                         *joined.file));
+  LACUNA_TRY(WriteJoined(copies, parts.runs, {std::move(entries), workspace.jobs}, *joined.file));
   auto& [bytes, footer] = joined.sealed;
   LACUNA_ASSIGN(bytes, format::ByteSource::Of(*joined.file));
   LACUNA_ASSIGN(joined.facts,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "publish/merge/compaction_plan.h"
 #include "publish/merge/join_files.h"
 #include "publish/merge/merge_files.h"
 #include "publish/rows/parts.h"
@@ -55,17 +56,22 @@ Result<EditedFile> SortFiles(Table& table, const format::Root& root,
                              std::span<const format::FileEntry> files,
                              std::span<const format::FooterPtr> footers, const SortOrder& order,
                              RowEditor& editor, size_t threads_max, const Workspace& workspace,
-                             const RowNumbers& known) {
+                             const Rewriter& rewrite, const RowNumbers& known) {
   const format::Footer& first = *footers.front();
   const bool mixed = IsMixed(first);
   if (!mixed && first.FindColumn(kPartColumn)) {
     return Fail(Code::kInvalid, Reason::kReservedColumn, "a re-sort needs the name '{}' for itself",
                 kPartColumn);
   }
-  const format::MergeOptions options = mixed ? format::MergeOptions() : JoinParts(files, footers);
-  const bool joins = mixed && files.size() > 1;  // Their parts must be numbered afresh.
+  std::set<Digest> kinds;
+  for (size_t i = 0; i < files.size(); ++i)
+    kinds.insert(CompatibilityKey(files[i], *footers[i], root.columns));
+  // The parts of mixed files must be numbered afresh.
+  const bool joins = kinds.size() > 1 || (mixed && files.size() > 1);
+  const format::MergeOptions options =
+      mixed || joins ? format::MergeOptions() : JoinParts(files, footers);
   LACUNA_ASSIGN(const EditedFile merged,
-                joins ? JoinFiles(table, root, files, footers, {}, workspace)
+                joins ? JoinFiles(table, root, files, footers, rewrite, workspace)
                       : MakeMerged(table, footers, options, threads_max, workspace));
   std::vector<Part> parts = PartsOf(*merged.sealed.footer);
   AddedColumn added;
@@ -73,11 +79,12 @@ Result<EditedFile> SortFiles(Table& table, const format::Root& root,
     uint32_t end = 0;
     for (const Part& part : parts) end = std::max(end, part.first_row_group + part.row_groups);
     parts.insert(parts.begin(), {files.front().name, files.front().id, 0, end});
-  } else if (!mixed) {
+  } else if (!joins) {
     added = NumberParts(*merged.sealed.footer, parts);
   }
+  const auto newest = std::ranges::max_element(files, {}, &format::FileEntry::written_at);
   return editor.Sort(merged.sealed, order,
-                     format::ColumnsOfFile(root.columns, files.front(), &first),
+                     format::ColumnsOfFile(root.columns, *newest, merged.sealed.footer.get()),
                      {{kPartsKey, EncodeParts(parts, PartLayout::kMixed)}}, added,
                      known ? AsRowOrder(known, *merged.sealed.footer) : RowOrder());
 }

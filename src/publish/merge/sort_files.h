@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/result.h"
+#include "publish/export.h"
 #include "publish/head/table.h"
 #include "publish/rows/row_editor.h"
 
@@ -24,6 +25,6 @@ Result<EditedFile> SortFiles(Table& table, const format::Root& root,
                              std::span<const format::FileEntry> files,
                              std::span<const format::FooterPtr> footers, const SortOrder& order,
                              RowEditor& editor, size_t threads_max, const Workspace& workspace,
-                             const RowNumbers& known);
+                             const Rewriter& rewrite, const RowNumbers& known);
 
 }  // namespace lacuna::publish
