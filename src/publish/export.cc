@@ -267,6 +267,9 @@ class Exporter {
     if (sources.empty()) return own;
     LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers(sources));
     Provenance all = ancestry.OfWoven(sources, footers);
+    for (Ancestor& ancestor : all) {
+      if (ancestor.family.empty()) ancestor.family = live_.family();
+    }
     all.insert(all.begin(), own.front());
     return all;
   }

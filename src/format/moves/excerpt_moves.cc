@@ -47,14 +47,23 @@ Result<Moves::Builder> MovesAmong(std::span<const FileEntry> files, const Tree& 
   std::vector<Moves::Stretch> stretches;
   auto own = located.begin();
   for (uint64_t i = 0, start = 0; i < files.size(); start += files[i++].live_rows()) {
-    if (!is_own(i)) continue;
+    if (!is_own(i)) {
+      // It stands where the file begins that has its rows now.
+      uint64_t number = 0;
+      if (const std::optional<NamedFile>& named = found[i]) {
+        LACUNA_ASSIGN(const auto holder, LocateFiles(tree, pages, {&named->entry.name, 1}));
+        number = moves.NumbersAt({holder.front().rows_before, 0}).first;
+      }
+      if (files[i].live_rows() > 0) stretches.push_back({{start, files[i].live_rows()}, number});
+      continue;
+    }
     const Marks live = Marks::OfRuns({{0, files[i].stored_rows}}).Without(files[i].marks);
     const Marks rows = live.AfterErasing(own->entry.marks).Shifted(own->rows_before);
     for (uint64_t index = start; const Marks::Run& run : rows.runs())
       AppendStretches(moves, run, std::exchange(index, index + run.count), stretches);
     ++own;
   }
-  std::ranges::sort(stretches, {}, &Moves::Stretch::number);
+  std::ranges::stable_sort(stretches, {}, &Moves::Stretch::number);
   for (uint64_t anchor = 0; const auto& [rows, number, move] : stretches) {
     if (move == nullptr && rows.first >= anchor) {
       anchor = rows.end();

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/bytes.h"
+#include "format/live.h"
 #include "format/moves/move_pages.h"
 #include "format/moves/succession.h"
 #include "format/tree/notes.h"
@@ -88,7 +89,9 @@ class Carrier {
     LACUNA_TRY(change_.upserts() ? PlaceUpserted() : PlaceReplacements());
     std::ranges::sort(corrections_, {}, &format::Correction::old_index);
     auto after = format::MovesAfter(moves_, done_.before.summary.rows, successions_, corrections_);
-    if (!done_.edit.append.empty()) after.DropIdle(first_index_.at(done_.edit.append.front().name));
+    // A feed that keeps correcting its last bar would otherwise leave a move for every bar.
+    if (LiveOf(draft_.root) && !done_.edit.append.empty())
+      after.DropIdle(first_index_.at(done_.edit.append.front().name));
     return format::StoreMoves(std::move(after), draft_.root.tree, draft_.pages);
   }
 

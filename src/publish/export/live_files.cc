@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/bytes.h"
 #include "base/parallel.h"
 #include "format/parquet/layout.h"
 #include "publish/head/download.h"
@@ -60,6 +61,13 @@ Status LiveFiles::Prepare(const format::Root& root, bool keeps_folders, const Re
   if (root.tree.moves) {
     LACUNA_ASSIGN(listed_, ListedRows::Load(root.tree, table_));
     ShareOutSlices(root, keeps_folders);
+    constexpr size_t kFamilyDigits = 24;
+    ByteWriter sharing;
+    sharing.Hash(*root.tree.moves);
+    sharing.Hash(root.tree.files.value_or(Digest()));
+    sharing.U8(keeps_folders ? 1 : 0);
+    for (const format::FileEntry& file : files_) sharing.String(file.name);
+    family_ = Sha256(sharing.view()).Hex().substr(0, kFamilyDigits);
   }
   uint64_t largest = 1;
   for (size_t i = 0; i < files_.size(); ++i) {

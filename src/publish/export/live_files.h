@@ -33,6 +33,8 @@ class LiveFiles {
   const format::FileEntry& EntryOf(size_t file) const;
   // If rows have moved to or from the file: itself, and the others that it has rows of.
   std::vector<format::FileEntry> SourcesOf(size_t file) const;
+  // For their Ancestors. It is equal only in exports that share the rows out alike.
+  const std::string& family() const { return family_; }
   Result<format::FooterPtr> FooterOf(size_t file) const;
   Status Copy(size_t file, const format::FooterPtr& footer, File& out) const;
   // After the last of those for that file.
@@ -56,6 +58,7 @@ class LiveFiles {
   const Workspace& workspace_;
   ListedRows listed_;
   std::map<size_t, Rewoven> rewoven_;
+  std::string family_;
 };
 
 }  // namespace lacuna::publish

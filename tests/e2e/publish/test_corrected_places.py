@@ -123,6 +123,30 @@ def test_an_export_has_corrections_of_other_types_and_folders_in_their_places(de
         assert desk.rows("SELECT id, price, note, day FROM @") == rows
 
 
+@pytest.mark.parametrize("px", [1, 1.5], ids=["copied", "converted"])
+def test_exports_of_a_correction_with_a_new_key_make_a_copy_with_no_double(desk, px):
+    def copy(folder, **options):
+        desk.run(f"export @ {folder}")
+        desk.run(f"publish {desk.table}_copy {folder}", **options)
+        return desk.rows("FROM @_copy")
+
+    desk.publish(desk.write("a.parquet", id=[0, 1], px=[0, 0]))
+    upsert(desk, "fix.parquet", id=[0, 9], px=[px, px])
+    assert copy("./first") == desk.rows()
+    desk.publish(desk.write("later.parquet", id=[10], px=[0]))
+    assert copy("./second") == (rows := desk.rows())
+    upsert(desk, "next.parquet", id=[9, 11], px=[2, 2])
+    desk.run("compact @")
+    assert copy("./third", check=False) in (rows, desk.rows())
+
+
+def test_a_replaced_correction_of_the_last_rows_goes_by_its_keys_too(desk):
+    desk.publish(desk.write("a.parquet", id=[0, 1, 2]))
+    upsert(desk, "fix.parquet", id=[1, 2])
+    desk.publish(f"{desk.write('fix.parquet', id=[2, 1])} --replace fix.parquet")
+    assert desk.column("id") == [0, 1, 2]
+
+
 QUERIES = [
     "SELECT hash(list((id, px, tags))) FROM @",
     "SELECT hash(list(id)) FROM @ WHERE sym = 'S3'",
@@ -190,11 +214,13 @@ def test_the_same_corrections_in_other_places_reuse_no_partial_result(desk):
         desk.run("rollback @ 2")
 
 
-def test_a_subscriber_gets_corrected_rows_in_the_tables_order(desk):
+@pytest.mark.parametrize("upkeep", ["log @", "compact @"])
+def test_a_subscriber_gets_corrected_rows_in_the_tables_order(desk, upkeep):
     desk.publish(desk.write("a.parquet", id=[0, 1], px=[0, 1]))
     before = desk.token()
     desk.publish(desk.write("b.parquet", id=[2, 3], px=[2, 3]))
     upsert(desk, "fix.parquet", id=[4, 2, 0], px=[4, 0, 10])
+    desk.run(upkeep)
     host = lacuna.connect(desk.cluster.host.config)
     updates = host.subscribe(f"FROM {desk.table}", new_rows=True, after=before)
     assert next(updates).to_arrow()["id"].to_pylist() == [0, 2, 3, 4]
