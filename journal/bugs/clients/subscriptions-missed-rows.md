@@ -18,7 +18,7 @@ now goes through a temporary file, which is mapped (`test_a_large_update_of_new_
 
 **Limits.** For these, only the manual changed.
 
-- Answers that are held back keep their workers. With 80 of them, a query of a named version queued for 2.3 s.
+- Answers that are held back kept their workers. With 80 of them, a query of a named version queued for 2.3 s. [That was mended later](../hosts/held-answers-kept-their-workers.md).
 - `rows_since` and `changes_since` read the same rows again in every update of new rows.
 - An ASOF join is proven unchanged only if its right side has a filter of its own.
 - A sum of floats that is proven across a merge keeps the earlier row groups' rounding.

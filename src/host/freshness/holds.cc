@@ -44,8 +44,9 @@ void Holds::Hold::Set(NumbersByTable above, Duration lasts) {
   holds_.changed_.notify_all();
 }
 
-void Holds::Hold::AwaitOthers(std::span<const format::Token> versions, const std::stop_token& stop,
-                              const OnWait& on_wait) {
+bool Holds::Hold::AwaitOthers(std::span<const format::Token> versions, const std::stop_token& stop,
+                              const OnWait& on_wait, const GiveWay& give_way) {
+  constexpr Duration kGiveWayInterval = std::chrono::milliseconds(50);
   const auto holds_back = [&](const Entry& entry) {
     return std::ranges::any_of(versions, [&](const format::Token& version) {
       const auto number = entry.above.find(version.table);
@@ -55,10 +56,13 @@ void Holds::Hold::AwaitOthers(std::span<const format::Token> versions, const std
   const Deadline came = Clock::now();
   Deadline give_up_at = came + kLongHold;
   MutexLock lock(holds_.mutex_);
-  while (!stop.stop_requested()) {
+  bool stays = true;
+  while (stays && !stop.stop_requested()) {
     Deadline until;
+    bool may_give_way = false;
     for (Entry& other : holds_.entries_) {
       if (&other == &*own_ || !holds_back(other)) continue;
+      may_give_way = may_give_way || (give_way && other.lasts >= kBriefHold);
       give_up_at = std::max(give_up_at, came + other.lasts);
       other.ends_at = std::min(other.ends_at, After(other.lasts));
       until = std::max(until, other.waiting ? give_up_at : std::min(other.ends_at, give_up_at));
@@ -66,11 +70,16 @@ void Holds::Hold::AwaitOthers(std::span<const format::Token> versions, const std
     if (until <= Clock::now()) break;
     if (!std::exchange(own_->waiting, true) && on_wait) on_wait();
     bool woken = false;
+    if (may_give_way) until = std::min(until, After(kGiveWayInterval));
     holds_.changed_.wait_until(lock, stop, until, [&] { return std::exchange(woken, true); });
+    lock.unlock();
+    stays = !may_give_way || !give_way();
+    lock.lock();
   }
-  if (!std::exchange(own_->waiting, false)) return;
+  if (!std::exchange(own_->waiting, false)) return stays;
   own_->ends_at = Deadline::max();
   holds_.changed_.notify_all();
+  return stays;
 }
 
 }  // namespace lacuna::host

@@ -30,6 +30,7 @@ class Holds {
  public:
   using NumbersByTable = std::map<std::string, uint64_t>;
   using OnWait = std::function<void()>;
+  using GiveWay = std::function<bool()>;
   class Hold;
 
   // For a watch, which can't run again and loses little by being late. Waits for the queries that
@@ -64,9 +65,10 @@ class Holds::Hold {
   void Set(NumbersByTable above, Duration lasts);
   // Returns once no other query holds back an answer from these versions, or `stop` fires.
   // It waits for kLongHold at most in all, or for the longest hold that it meets.
-  // It calls `on_wait` before it first waits.
-  void AwaitOthers(std::span<const format::Token> versions, const std::stop_token& stop,
-                   const OnWait& on_wait = {});
+  // It calls `on_wait` before it first waits. While it waits for a query that runs again, it also
+  // asks `give_way` now and then, and returns false at once if that says so.
+  bool AwaitOthers(std::span<const format::Token> versions, const std::stop_token& stop,
+                   const OnWait& on_wait = {}, const GiveWay& give_way = {});
 
  private:
   Holds& holds_;

@@ -37,6 +37,8 @@ struct Hindsight {
   Duration silence{};
   Clock::time_point arrived = Clock::now();
   bool gave_up_on_origins = false;
+  bool gave_way_when_held = false;
+  std::vector<format::Token> held_at;     // Then, until the next run has waited in its place.
   Duration hold{};                        // For how long the next run may hold back newer answers.
   std::vector<std::string> names_in_sql;  // See preview_columns.h.
   // For a run with other sides of its joins: query::Request::read_last, and why it may not fetch.
@@ -84,8 +86,10 @@ class Versions {
   Error Diagnose(Error error);
 
   // Call it before Release, once the versions are vouched for. From then on, answers from newer
-  // versions wait briefly for this one.
-  void AwaitOlderAnswers(const Holds::OnWait& on_wait = {});
+  // versions wait briefly for this one. Once for each query, `give_way` may end the run as a wrong
+  // guess, which frees its worker. The next run then begins with the waiting.
+  void AwaitOlderAnswers(const Holds::OnWait& on_wait = {}, const Holds::GiveWay& give_way = {});
+  void FinishGivingWay();  // Call it before a run takes a worker.
   // For an answer that has its first rows. Returns the sequence number of each table that is read
   // at its latest. A run that is repeated calls it again.
   Result<Json> Release();

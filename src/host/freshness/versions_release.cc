@@ -34,11 +34,12 @@ Result<std::vector<Pinned>> Versions::AskLatestLocked(const net::Limit& limit, D
   return heads;
 }
 
-void Versions::AwaitOlderAnswers(const Holds::OnWait& on_wait) {
+void Versions::AwaitOlderAnswers(const Holds::OnWait& on_wait, const Holds::GiveWay& give_way) {
   MutexLock lock(mutex_);
   if (std::exchange(had_turn_, true)) return;
   const std::vector<Pinned> heads = ToReleaseLocked();
   const Duration hold = std::max(hindsight_.hold, kHoldToFirstByte);
+  const bool stays = hindsight_.gave_way_when_held || hindsight_.hold > Duration::zero();
   lock.unlock();
   std::vector<format::Token> bound;
   for (const Pinned& head : heads) {
@@ -46,7 +47,23 @@ void Versions::AwaitOlderAnswers(const Holds::OnWait& on_wait) {
     bound.insert(bound.end(), head.partners.begin(), head.partners.end());
   }
   hold_.Set(NumbersOf(heads), hold);
-  hold_.AwaitOthers(bound, stop_, on_wait);
+  if (hold_.AwaitOthers(bound, stop_, on_wait, stays ? Holds::GiveWay() : give_way)) return;
+  hold_.Set({}, {});
+  lock.lock();
+  versions_behind_ = 0;
+  hindsight_.held_at = std::move(bound);
+  hindsight_.gave_way_when_held = guess_wrong_ = true;
+  guess_ended_ =
+      Fail(Code::kStale, Reason::kOvertaken, "the query gave way to others; run it again");
+}
+
+void Versions::FinishGivingWay() {
+  MutexLock lock(mutex_);
+  const std::vector<format::Token> bound = std::exchange(hindsight_.held_at, {});
+  if (bound.empty()) return;
+  hindsight_.check.reset();
+  lock.unlock();
+  hold_.AwaitOthers(bound, stop_);
 }
 
 Result<Json> Versions::Release() {

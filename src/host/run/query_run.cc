@@ -103,6 +103,7 @@ Attempt::Attempt(const Run& run, Activity& activity, Hindsight& hindsight,
 Result<WorkerPool::Loan> Attempt::AwaitWorker() {
   run_.parts.trimmer.TrimIfNearLimit();  // What the daemon keeps, no worker can have.
   const Timeline::Wait wait(activity_.timeline, Phase::kQueue);
+  versions_.FinishGivingWay();
   return run_.parts.workers.Take(turn_, activity_.user().id, activity_.stop());
 }
 
@@ -202,8 +203,12 @@ Result<Json> Attempt::Release() {
     const Timeline::Wait held_back(activity_.timeline, Phase::kQueue);
     // The query that it waits for may need its room.
     std::shared_ptr<void> waiting;
+    // It loses its work, so it first waits as long as that took.
+    const auto give_way = [&, from = After(Clock::now() - began_)] {
+      return activity_.worker != 0 && Clock::now() >= from && run_.parts.workers.HasQueue();
+    };
     versions_.AwaitOlderAnswers(
-        [&] { waiting = run_.parts.mirror.CountAsWaiting(source_.tenant().number); });
+        [&] { waiting = run_.parts.mirror.CountAsWaiting(source_.tenant().number); }, give_way);
   }
   LACUNA_ASSIGN(Json releases, versions_.Release());
   source_.StartLaterFill();

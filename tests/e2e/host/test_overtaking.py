@@ -18,6 +18,7 @@ import pytest
 from harness.host_client import HostConnection
 from harness.program import wait_until
 from support.hosts import SUM, numbers, publish, refusal, relay_for, sum_of
+from support.workers import running
 
 COUNT = "SELECT count(*) FROM t"
 OLD = "id < 500_000"
@@ -177,6 +178,34 @@ def test_newer_answers_wait_for_a_query_that_runs_again(make_cluster):
 
 
 @pytest.mark.release_only
+@pytest.mark.release_only
+def test_answers_that_wait_give_their_workers_to_named_versions(make_cluster):
+    cluster = make_cluster(follow=False, memory_limit="400M")
+    parts = [numbers(1, seed=seed) for seed in range(5)]
+    first = publish(cluster, parts[0])
+    counted = cluster.host.rows(COUNT)
+
+    with ThreadPoolExecutor(41) as pool, relay_for(cluster) as relay:
+        await_fill = drip_each_fill(relay)
+        slow = pool.submit(cluster.host.query, SUM)
+        for run in range(1, 5):  # The last has the longest hold.
+            await_fill(run)
+            last = publish(cluster, parts[run])
+            if run < 4:
+                cluster.host.rows(COUNT)
+                relay.resume()
+        held = [pool.submit(cluster.host.query, f"{COUNT} HAVING {n} >= 0") for n in range(40)]
+        wait_until(lambda: len(running(cluster.host)) > len(held), "the newer queries")
+        assert cluster.host.rows(COUNT, at=[first]) == counted
+        assert not any(each.done() for each in held)
+        relay.spoil.clear()
+        relay.resume()
+        assert slow.result()["rows"] == sum_of(*parts[:4])
+        for each in held:
+            assert each.result()["versions"] == {"t": last}
+            assert each.result()["rows"] == [[5 * counted[0][0]]]
+
+
 def test_an_answer_that_has_some_rows_still_moves_on_to_the_newer_version(make_cluster):
     cluster = make_cluster(threads=1, follow=False, reuse=False)
     host = cluster.host
