@@ -111,9 +111,21 @@ def _from_columns(columns: Mapping[str, Any], labels: Labels | None) -> pa.Table
     if labels and indexes and not any(_is_of_pandas(one, "Index") for one in columns.values()):
         keys = _from_pandas(sys.modules["pandas"].DataFrame(index=indexes[0]), labels)
         for name, values in zip(keys.column_names, keys.columns, strict=True):
-            if name not in columns:
+            is_given = name.lower() in map(str.lower, table.column_names) or (
+                name not in labels.stored and any(_is_copy(values, one) for one in table.columns)
+            )
+            if not is_given:
+                labels.stored.add(name)
                 table = table.append_column(name, values)
     return table
+
+
+def _is_copy(values: pa.ChunkedArray, other: pa.ChunkedArray) -> bool:
+    """A list or a NumPy array of an index may have another unit or layout, and no zone."""
+    try:
+        return bool(values.cast(other.type).equals(other))
+    except pa.ArrowException:
+        return False
 
 
 def _refuse_polars_objects(data: Any) -> None:

@@ -13,7 +13,7 @@ class Labels:
     """One for each writer.
 
     Attributes:
-        stored: The columns that the table is known to have for such levels.
+        stored: The columns that the table is known to have for levels of indexes.
     """
 
     def __init__(self) -> None:

@@ -84,10 +84,20 @@ def test_series_bring_their_index_unless_it_is_given(shared_cluster, table):
     with open_writer(shared_cluster, table) as writer:
         writer.write({"high": prices, "low": prices})
         writer.write({"high": prices, "low": prices, "seq": [1, 2]})
+        writer.write({"high": prices, "low": [7, 9]})
         other = prices.rename_axis("other")
         writer.write({"high": other, "low": other, "seq": other.index})
     assert shared_cluster.host.arrow(f"FROM {table}").column_names == ["high", "low", "seq"]
-    assert in_order(shared_cluster, table, "seq") == [7, 9, 1, 2, 7, 9]
+    assert in_order(shared_cluster, table, "seq") == [7, 9, 1, 2, 7, 9, 7, 9]
+
+
+@pytest.mark.parametrize("name", ["date", "ts"])
+def test_an_index_that_is_given_in_another_form_is_stored_once(shared_cluster, table, name):
+    close = pd.Series([1.5, 2.5], pd.date_range("2027-01-05", periods=2, name="Date"))
+    with open_writer(shared_cluster, table) as writer:
+        for form in (close.index.to_numpy(), close.index.to_series(), list(close.index)):
+            writer.write({name: form, "close": close})
+    assert shared_cluster.host.arrow(f"FROM {table}").column_names == [name, "close"]
 
 
 def test_any_collection_of_times_keeps_its_nanoseconds(shared_cluster, table):

@@ -1,0 +1,22 @@
+"""Where the port still differs from PostgreSQL. Each test asks for PostgreSQL's text."""
+
+import psycopg
+import pytest
+
+from harness.postgres import postgres_for
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/postgres-refuses.md")
+@pytest.mark.parametrize(
+    ("value", "text"),
+    [
+        ("x FROM (VALUES (1.5), (1.25)) t(x)", "1.5"),
+        ("json_build_object('a', 1)", '{"a" : 1}'),
+        ("sqrt(2.0)", "1.414213562373095"),
+        ("stddev(x) FROM (VALUES (1), (2)) t(x)", "0.70710678118654752440"),
+    ],
+)
+def test_a_value_is_spelt_as_by_postgresql(shared_cluster, value, text):
+    with postgres_for(shared_cluster.host) as port, psycopg.connect(port.address) as db:
+        result = db.pgconn.exec_(f"SELECT {value}".encode())
+        assert result.ntuples and result.get_value(0, 0) == text.encode()
