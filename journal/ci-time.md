@@ -151,3 +151,6 @@ Of five runs of the release tests three passed, and all three under TSan did.
   was held, so after an eviction its repeat was refused. The trail now notes that such a read depended on what was held.
 - `test_large_batches_wait_for_each_others_room_on_the_disk` failed once, on a crowded machine, when one of its twelve answers was cut as
   `out_of_memory`. We take that for the known issue of answers that outgrow the limit together. It is not fixed, and the test is unchanged.
+  It did not come again in some 17 minutes of repeats at a load of over 100, on 2 to 32 cores, nor with a worker delayed after its pieces or before its end. In the
+  delayed runs the daemon killed 174 workers, and none had begun to answer. But one such query takes up to 211 MB of the 265 that workers have there. If it has just
+  begun, and the others are each under 48 MB, `MemoryPlan::Victim` takes it before them. That is our best guess.
