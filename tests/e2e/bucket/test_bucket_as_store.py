@@ -141,7 +141,10 @@ def test_the_cache_takes_no_room_that_an_upload_was_promised(bucket, make_tier):
             lambda: shutil.disk_usage(disk).used > 16_000_000 > 8 * total(cluster, "whole_bytes"),
             "the upload",
         )
-        ticks.assert_latest()
+        free = set()
+        with Repeating(lambda: free.add(shutil.disk_usage(disk).free)):
+            ticks.assert_latest()
+        assert min(free) >= 12_000_000
         upload.send(bytes(12_000_000))
         assert json.load(upload.getresponse())["code"] == "corrupt"
 
