@@ -53,9 +53,11 @@ struct ReceiptsRequest {
   std::vector<std::string> settle;  // The ids of runs whose outcome has been printed.
   std::string id;                   // Asks for the receipt with this id.
   std::string open_with;            // Asks for the open ones whose ids contain this.
+  bool with_dropped = false;        // The open commits of dropped tables count too.
 };
 
-// All that it has is confirmed. It has no receipt of a commit to a table that is now dropped.
+// All that it has is confirmed. Unless asked, it has no receipt of a commit to a table that is now
+// dropped.
 struct ReceiptsReply {
   std::optional<Receipt> receipt;
   std::vector<Receipt> open;  // Oldest first.

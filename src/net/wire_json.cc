@@ -137,7 +137,7 @@ LACUNA_GROWN_JSON(KeepRequest, (number, keep), revision)
 LACUNA_INSTANTIATE(KeepRequest);
 LACUNA_MESSAGE(SeenRequest, number, mark);
 LACUNA_MESSAGE(SeenReply, seen);
-LACUNA_GROWN_JSON(ReceiptsRequest, (verb), store, settle, id, open_with)
+LACUNA_GROWN_JSON(ReceiptsRequest, (verb), store, settle, id, open_with, with_dropped)
 LACUNA_INSTANTIATE(ReceiptsRequest);
 LACUNA_MESSAGE(ReceiptsReply, receipt, open);
 LACUNA_GROWN_JSON(Member, (address, retiring), labels)

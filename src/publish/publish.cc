@@ -4,6 +4,7 @@
 #include <memory>
 #include <utility>
 
+#include "format/new_table.h"
 #include "net/placement.h"
 #include "publish/command/publication.h"
 
@@ -13,9 +14,16 @@ Result<Outcome> Publish(Table& table, const PublishRequest& request, const Works
   Publication publication(table, request, workspace);
   LACUNA_TRY(publication.Prepare());
   const bool named = !request.commit_id.empty();
+  const std::optional<Digest> job = publication.JobDigest();
+  std::vector<std::string> interrupted;
+  if (const auto& head = publication.head(); job && head && publication.RemovesUnknown()) {
+    LACUNA_ASSIGN(interrupted, FindOpenRuns(table, *job, format::FirstVersionNumber(head->root)));
+    if (!interrupted.empty()) publication.PassOverUnknown();
+  }
   const auto run = [&](const Digest& contents) {
     const Digest words = publication.CommandDigest();
     Run own(net::kCommitVerb, request.commit_id, words, contents);
+    if (job) own.JoinJob(*job, interrupted);
     for (const auto& reading : publication.OtherReadings())
       own.AlsoKnowAs(words, publication.ContentsDigest(reading));
     return own;
@@ -39,6 +47,7 @@ Result<Outcome> Publish(Table& table, const PublishRequest& request, const Works
   Problems bad_files;
   LACUNA_TRY(publication.StageInputs({.should_upload = should_upload, .log = &log}, bad_files));
   LACUNA_TRY(bad_files.ToStatus());
+  if (!retry) LACUNA_TRY(publication.CheckNoneIsUnapplied());
   publication.HoldForFollowers();
 
   publication.StartWriting();
@@ -66,6 +75,7 @@ Result<Rehearsal> Rehearse(Table& table, const PublishRequest& request,
   publication.ReadKeysFromDisk();
   Rehearsal rehearsal;
   rehearsal.verdict = publication.DraftOn(publication.head(), problems).status();
+  if (rehearsal.verdict.ok()) rehearsal.verdict = publication.CheckNoneIsUnapplied();
   rehearsal.files_read = publication.files().size();
   if (!rehearsal.verdict.ok() && !request.keys.upsert_by.empty()) return rehearsal;
   LACUNA_ASSIGN(const std::vector<const StagedFile*> added, publication.NewFiles());
@@ -106,6 +116,7 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
   LACUNA_TRY(publication.StageInputs({.should_upload = always, .log = &log}, problems));
   LACUNA_TRY(problems.ToStatus());
   LACUNA_TRY(publication.CheckFitsOneList());
+  LACUNA_TRY(publication.CheckNoneIsUnapplied());
   StagedListEncoder encoder;
   std::string bytes = StagedListEncoder::Begin(table.name());
   for (const StagedFile& file : publication.files()) bytes += encoder.Add(file);

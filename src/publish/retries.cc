@@ -105,10 +105,23 @@ Result<bool> IsSameRequest(const Ask& ask, const Snapshot& head, const net::Rece
   });
 }
 
-Result<Outcome> Repeat(const Ask& ask, const Run& run, const Snapshot& head,
+// An earlier table's versions show again after an undo or a restore, but its runs are not this
+// one's.
+uint64_t FirstOwnVersion(const Ask& ask, const Head& head) {
+  if (!head) return UINT64_MAX;
+  return ask.crosses_drops ? 0 : format::FirstVersionNumber(head->root);
+}
+
+Result<Outcome> Repeat(const Ask& ask, const Run& run, const Head& latest,
                        const net::Receipt& earlier, const Workspace& workspace) {
   Table& table = ask.part.table;
   LACUNA_ASSIGN(net::Version version, table.tier().Resolve(table.name(), earlier.number));
+  if (!latest || version.dropped || earlier.number < FirstOwnVersion(ask, latest)) {
+    if (run.is_named()) return Outcome{Outcome::Kind::kRepeated, std::move(version)};
+    return RetryInDoubt(earlier, std::format("made {}@{}, in a table that was then dropped,",
+                                             table.name(), earlier.number));
+  }
+  const Snapshot& head = *latest;
   if (run.is_named()) {
     LACUNA_ASSIGN(const bool is_same, IsSameRequest(ask, head, earlier, version));
     if (!is_same) return IdInUse(table, earlier);
@@ -133,11 +146,9 @@ using Receipts = std::vector<std::optional<net::Receipt>>;
 Status FindReceipts(std::span<const Ask> asks, std::span<const Head> heads, Run& run,
                     Receipts& receipts) {
   for (size_t i = 0; i < asks.size(); ++i) {
-    if (!heads[i] || receipts[i]) continue;
-    // An earlier table's versions show again after an undo or a restore, but its runs are not this
-    // one's.
-    const uint64_t since = asks[i].crosses_drops ? 0 : format::FirstVersionNumber(heads[i]->root);
-    LACUNA_ASSIGN(receipts[i], run.FindEarlier(asks[i].part.table, since));
+    Table& table = asks[i].part.table;
+    if ((!heads[i] && !table.dropped()) || receipts[i]) continue;
+    LACUNA_ASSIGN(receipts[i], run.FindEarlier(table, FirstOwnVersion(asks[i], heads[i])));
   }
   return {};
 }
@@ -155,7 +166,7 @@ Result<Recalled> RecallRun(std::span<const Ask> asks, std::span<const Head> head
   Recalled recalled{.outcomes = std::vector<std::optional<Outcome>>(asks.size())};
   for (size_t i = 0; i < asks.size(); ++i) {
     if (!receipts[i]) continue;
-    LACUNA_ASSIGN(recalled.outcomes[i], Repeat(asks[i], run, *heads[i], *receipts[i], workspace));
+    LACUNA_ASSIGN(recalled.outcomes[i], Repeat(asks[i], run, heads[i], *receipts[i], workspace));
   }
   if (const auto commit = find_commit(); commit != receipts.end()) {
     const Table& table = asks[commit - receipts.begin()].part.table;

@@ -6,14 +6,14 @@ from `lake/old/` spread it to `--allow-duplicates`. Each exited with 0 and added
 **Cause.** The record knew a file by its name, path and bytes. A removed file that has moved and tomorrow's equal file
 differ in none of those.
 
-**Fix.** The note on a published file now has its time of modification, which is only compared for equality. The very
+**Fix.** The note on a published file now has a hash of its inode and its time of modification. The very
 file stays out. Another is taken under `--allow-duplicates`, and is otherwise refused with both ways on. Names that were
 left out before [are remembered](renamed-file-replaced-beside-itself.md), so a backup that has lain in the folder stops
 no job when its original goes. `append` checks that the table has rows of a file for which it made no version.
 
-We first refused every such file. That stopped a job whose folders had been written again under a column's new name, so
+The time alone took a `cp -p` for a move. We also first refused every other file. That stopped a job whose folders had been written again under a column's new name, so
 another spelling of the name counts as the very file. It also refused a copy of a file that a deletion had emptied,
-whose rows would match that deletion whichever it is. A file that an earlier release published has no time on record.
+whose rows would match that deletion whichever it is. A file that an earlier release published has no such hash.
 Its equal stays out as before, and under `--allow-duplicates` is refused until it is named.
 
 **Cost.** Nine bytes for each published file. `append` decodes a repeated file once more, and its retry after a crash

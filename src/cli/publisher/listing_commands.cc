@@ -19,7 +19,6 @@ struct Arguments {
   uint64_t limit = 20;
   bool all = false;
   FileSelection selection;
-  bool names_only = false;
 };
 
 void Tell(const std::string& text) { std::cerr << std::format("lacuna: {}\n", Printable(text)); }
@@ -118,7 +117,7 @@ Status RunFiles(const Arguments& arguments) {
   // Such a list is given to --remove-list, which would take the other rows of a merged file too.
   for (const Json& file : reply.at("files")) {
     const std::string name = file.at("name");
-    if (!arguments.names_only || name.starts_with(arguments.selection.prefix)) continue;
+    if (!arguments.selection.names_only || name.starts_with(arguments.selection.prefix)) continue;
     return Fail(
         Code::kConflict, Reason::kFileCompacted,
         "rows of {0} were merged into '{1}', which may have others too. To take out a folder, "
@@ -127,7 +126,7 @@ Status RunFiles(const Arguments& arguments) {
   }
   Rows rows = {{"ROWS", "ROW GROUPS", "SIZE", "NAME"}};
   for (const Json& file : reply.at("files")) {
-    if (arguments.names_only) {
+    if (arguments.selection.names_only) {
       std::cout << file.at("name").get<std::string>() << '\n';  // Names have no control characters.
     } else {
       rows.push_back({Commas(file, "rows"), Commas(file, "row_groups"),
@@ -202,7 +201,7 @@ void AddFiles(CLI::App& app) {
                  RunFiles);
   AddVersionOption(command, arguments.selection.version);
   AddFileFilterOptions(command, arguments.selection);
-  command.add_flag("--names", arguments.names_only, "Print only names, one a line")
+  command.add_flag("--names", arguments.selection.names_only, "Print only names, one a line")
       ->excludes("--json");
 }
 

@@ -97,7 +97,8 @@ Result<Json> ListingSource::Schema(const std::string& table, const std::string& 
 
 Result<Json> ListingSource::Files(const std::string& table, const FileSelection& selection) const {
   const auto from_host = [&] {
-    if (!selection.where.empty()) return PruneHostsFiles(table, selection);
+    if (!selection.where.empty() || (selection.names_only && !selection.prefix.empty()))
+      return PruneHostsFiles(table, selection);
     return link_.Call("files",
                       {{"table", table}, {"at", selection.version}, {"prefix", selection.prefix}});
   };

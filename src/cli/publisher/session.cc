@@ -45,23 +45,6 @@ Result<Path> StateDirOf(const TableArguments& arguments) {
   return std::filesystem::absolute(base) / Sha256(authority).Hex().substr(0, 16);
 }
 
-// `holders` are chosen beside those of the prefix.
-Result<std::vector<format::FileEntry>> SelectWith(std::set<std::string> holders,
-                                                  const format::Root& root,
-                                                  format::PageSource& pages,
-                                                  const FileSelection& selection) {
-  format::NodeFilter keep;
-  if (!selection.where.empty()) {
-    LACUNA_ASSIGN(keep, query::CompileFileFilter(selection.where, root.columns));
-  }
-  LACUNA_ASSIGN(std::vector<format::FileEntry> files, format::ListFiles(root.tree, pages, keep));
-  if (selection.prefix.empty()) return files;
-  LACUNA_ASSIGN(auto own, format::HoldersOfPrefix(root.tree, pages, selection.prefix));
-  holders.merge(own);
-  std::erase_if(files, [&](const auto& file) { return !holders.contains(file.name); });
-  return files;
-}
-
 }  // namespace
 
 PublisherSession::PublisherSession(const TableArguments& arguments, const net::TierOptions& options,
@@ -93,20 +76,25 @@ Status PublisherSession::Print(const std::string& text) {
 
 Result<std::vector<format::FileEntry>> PublisherSession::Select(const format::Root& root,
                                                                 const FileSelection& selection) {
-  std::set<std::string> holders;
-  if (!selection.prefix.empty()) {
-    LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(root, table_));
-    LACUNA_ASSIGN(const auto heirs,
-                  publish::FindHeirsOutside(root, table_, contents, selection.prefix));
-    for (const auto& [name, holder] : heirs) holders.insert(holder);
-  }
-  return SelectWith(std::move(holders), root, table_, selection);
+  return SelectFiles(root, table_, selection);
 }
 
 Result<std::vector<format::FileEntry>> SelectFiles(const format::Root& root,
                                                    format::PageSource& pages,
                                                    const FileSelection& selection) {
-  return SelectWith({}, root, pages, selection);
+  format::NodeFilter keep;
+  if (!selection.where.empty()) {
+    LACUNA_ASSIGN(keep, query::CompileFileFilter(selection.where, root.columns));
+  }
+  LACUNA_ASSIGN(std::vector<format::FileEntry> files, format::ListFiles(root.tree, pages, keep));
+  if (selection.prefix.empty()) return files;
+  LACUNA_ASSIGN(auto holders, format::HoldersOfPrefix(root.tree, pages, selection.prefix));
+  LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(root, pages));
+  LACUNA_ASSIGN(const auto heirs,
+                publish::FindHeirsOutside(root, pages, contents, selection.prefix));
+  for (const auto& [name, holder] : heirs) holders.insert(holder);
+  std::erase_if(files, [&](const auto& file) { return !holders.contains(file.name); });
+  return files;
 }
 
 CLI::App& AddTierCommand(CLI::App& app, const std::string& name, const std::string& summary,

@@ -34,6 +34,8 @@ struct FileSelection {
   std::string version;  // empty for the latest
   std::string where;
   std::string prefix;
+  // Such a list is for --replace-list, so none may be missed, even if that takes the name index.
+  bool names_only = false;
 };
 
 // In the version's order.

@@ -21,16 +21,14 @@ constexpr uint64_t kUnlistedCommitsMax = 64;
 
 std::string PrefixOf(const std::string& table) { return kReceiptsFrom + table + "/"; }
 
-bool AwaitsUser(const Record& record, const Retention& retention) {
-  return !net::SeriesOf(record.commit_id).empty() && !retention.Freed(record.number);
-}
+bool AwaitsUser(const Record& record) { return !net::SeriesOf(record.commit_id).empty(); }
 
 // Visits the open commits, in order.
 Status ForEachOpen(const History& history, const std::function<void(const Record&)>& visit) {
   const Retention& retention = history.state().retention;
   const uint64_t last = history.state().head;
   const auto visit_if_open = [&](const Record& record) {
-    if (AwaitsUser(record, retention)) visit(record);
+    if (AwaitsUser(record)) visit(record);
   };
   for (const uint64_t number : retention.unseen) {
     if (number > history.state().head) break;
@@ -122,7 +120,9 @@ Result<net::ReceiptsReply> FindReceipts(const Ledger& ledger, const History& his
   if (state.head == 0) return reply;
   const bool of_commits = request.verb == net::kCommitVerb;
   if (of_commits && !request.id.empty()) {
-    LACUNA_ASSIGN(const std::optional<Record> record, history.Find(request.id));
+    LACUNA_ASSIGN(const std::optional<Record> record, request.with_dropped
+                                                          ? FindEvenIfDropped(history, request.id)
+                                                          : history.Find(request.id));
     if (record) reply.receipt = ReceiptOf(*record);
   }
   if (!request.id.empty()) {
@@ -135,7 +135,7 @@ Result<net::ReceiptsReply> FindReceipts(const Ledger& ledger, const History& his
   if (of_commits) {
     LACUNA_TRY(ForEachOpen(history, [&](const Record& record) {
       const bool matches = record.commit_id.find(request.open_with) != std::string::npos;
-      if (matches && !state.retention.Dropped(record.number))
+      if (matches && (request.with_dropped || !state.retention.Dropped(record.number)))
         reply.open.push_back(ReceiptOf(record));
     }));
     return reply;
@@ -145,10 +145,19 @@ Result<net::ReceiptsReply> FindReceipts(const Ledger& ledger, const History& his
   return reply;
 }
 
+Result<std::optional<Record>> FindEvenIfDropped(const History& history, const std::string& id) {
+  LACUNA_ASSIGN(std::optional<Record> found, history.Find(id));
+  if (found || net::SeriesOf(id).empty()) return found;
+  LACUNA_TRY(ForEachOpen(history, [&](const Record& record) {
+    if (record.commit_id == id) found = record;
+  }));
+  return found;
+}
+
 Result<bool> IsOpen(const History& history, uint64_t number) {
   const Retention& retention = history.state().retention;
   LACUNA_ASSIGN(const Record record, history.At(number));
-  return AwaitsUser(record, retention) &&
+  return AwaitsUser(record) &&
          (number > retention.seen_through || retention.unseen.contains(number));
 }
 

@@ -49,4 +49,7 @@ Result<bool> IsOpen(const History& history, uint64_t number);
 // it also lists the open commits now and then, so that a search need not read the others.
 Result<Retention> WithSeen(const History& history, const std::vector<uint64_t>& numbers);
 
+// Like History::Find, but it also finds an open commit to a table that has been dropped.
+Result<std::optional<Record>> FindEvenIfDropped(const History& history, const std::string& id);
+
 }  // namespace lacuna::origin

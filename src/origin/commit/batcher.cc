@@ -340,7 +340,7 @@ class Batcher::Batch {
     std::vector<uint64_t> seen;
     for (const Slot& slot : slots_) {
       for (const std::string& id : slot.rider->seen) {
-        LACUNA_ASSIGN(const std::optional<Record> record, history.Find(id));
+        LACUNA_ASSIGN(const std::optional<Record> record, FindEvenIfDropped(history, id));
         if (record) seen.push_back(record->number);
       }
     }

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "publish/change/positions.h"
+#include "publish/change/replacements.h"
 #include "publish/merge/layout.h"
 #include "publish/merge/merge_files.h"
 
@@ -37,6 +38,8 @@ class Arranger {
     const std::vector<rules::Published> leaving = ListLeaving(holders);
     LACUNA_ASSIGN(const auto places,
                   FindPositions(table_, head_, change_, arrivals, leaving, entries));
+    LACUNA_TRY(
+        NoteReplacements(table_, head_, change_, arrivals, leaving, entries, places, edit_.notes));
     std::map<std::string, std::vector<FileEntry>> before;
     for (const auto& [i, old] : places) {
       const std::string& next = arrivals.links.at(entries[i].name).file->before;

@@ -202,8 +202,8 @@ class Gatherer {
       const auto folder = places_.SpellingOf(name.substr(0, last), given.entry.name);
       if (folder && *folder + name.substr(last) == given.entry.name) return std::optional(true);
       LACUNA_ASSIGN(const rules::Coming coming, contents_.ComingOf({name, id}));
-      if (coming.modified_nanos == given.stamp.modified_nanos) return std::optional(true);
-      if (!coming.modified_nanos && !listed_.contains({name, id})) moved.reset();
+      if (coming.identity == IdentityOf(given)) return std::optional(true);
+      if (!coming.identity && !listed_.contains({name, id})) moved.reset();
     }
     return moved;
   }
@@ -272,10 +272,14 @@ class Gatherer {
     if (file.name != Name::kFree || file.fate != Fate::kNew) return {};
     LACUNA_ASSIGN(const std::optional<rules::Published> former,
                   contents_.FormerFile(given.entry.name));
-    if (!former || former->id == given.published_id()) return {};
-    LACUNA_ASSIGN(rules::Heirs heirs, contents_.HeirsOf(*former));
-    if (heirs.files.empty()) {
+    const bool was_anothers = former && former->id != given.published_id();
+    LACUNA_ASSIGN(rules::Heirs heirs, was_anothers ? contents_.HeirsOf(*former) : rules::Heirs());
+    if (was_anothers && heirs.files.empty()) {
       LACUNA_ASSIGN(heirs.files, contents_.HeirsOfEmptied(*former));
+    }
+    // For a name in the scope, moved_rows.h has asked.
+    if (!file.term && heirs.files.empty()) {
+      LACUNA_ASSIGN(heirs.files, contents_.HeirsOfCorrected(given.entry.name));
     }
     if (heirs.files.empty()) return {};
     file.name = Name::kReserved;
@@ -304,8 +308,18 @@ class Gatherer {
     return sources;
   }
 
+  // The rollback that took a correction out has brought back what that had replaced.
+  Status AddRestoredOriginal(rules::File& file, FileFacts& more) {
+    LACUNA_ASSIGN(const std::string name, contents_.ReplacedUntilRollback(more.file->entry.name));
+    if (name.empty() || facts_.command.deletes) return {};
+    LACUNA_ASSIGN(const std::optional<rules::Published> original, contents_.FormerFile(name));
+    LACUNA_ASSIGN(const rules::Heirs heirs,
+                  original ? contents_.HeirsOf(*original) : rules::Heirs());
+    if (!heirs.files.empty()) more.twin = {file.fate = Fate::kUnsure, name};
+    return {};
+  }
+
   Status AddRollbacks(const Rulings& rulings) {
-    if (rulings.rolled_back == kTakeThem) return {};
     for (size_t i = 0; i < facts_.files.size(); ++i) {
       rules::File& file = facts_.command.files[i];
       FileFacts& more = facts_.files[i];
@@ -313,7 +327,12 @@ class Gatherer {
       for (const Ancestor& source : SourcesOf(file, more)) {
         LACUNA_ASSIGN(const bool was_undone, contents_.WasUndone(source.id, source.place));
         if (!was_undone) continue;
+        if (rulings.rolled_back == kTakeThem) {
+          LACUNA_TRY(AddRestoredOriginal(file, more));
+          break;
+        }
         file.fate = more.twin.fate = Fate::kUndone;
+        if (file.named && rulings.rolled_back.empty()) LACUNA_TRY(AddRestoredOriginal(file, more));
         if (rulings.rolled_back != kSkipThem) break;
         // Its other rows must not be skipped with those.
         if (source.role != Ancestor::Role::kWhole) {

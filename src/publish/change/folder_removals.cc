@@ -7,6 +7,7 @@
 #include "format/columns/partition.h"
 #include "format/tree/name_prefix.h"
 #include "format/tree/notes.h"
+#include "publish/columns/passed_names.h"
 #include "publish/record/extent.h"
 
 namespace lacuna::publish {
@@ -107,7 +108,7 @@ bool MayHaveValues(const format::Root& draft, rules::PlaceComparer& places,
   return std::ranges::all_of(values, [&](const format::PartitionValue& value) {
     const rules::Place wanted = rules::Place::Of({&value, 1});
     if (places.HasColumnsOf(own, wanted)) return places.IsWithin(wanted, own);
-    const format::Column* column = format::FindColumn(draft.columns, value.column);
+    const format::Column* column = ColumnTaking(draft.columns, value.column);
     if (column == nullptr || !value.text) return false;
     const auto typed = format::ReadPartitionValue(value, column->type);
     return typed.ok() && MayShareValue(typed->bounds, file.BoundsOf(*column));

@@ -62,7 +62,6 @@ Status CheckFoldersAbove(Table& table, const format::Tree& tree, const format::R
   if (arrivals.files.empty()) return {};
   const std::string key = kAboveKey;
   LACUNA_ASSIGN(const auto notes, format::FindNotes(tree, table, {&key, 1}));
-  if (notes.front().empty() && tree.summary.files > 0) return {};
   LACUNA_ASSIGN(Folders folders, Decode(notes.front()));
   folders.try_emplace("");  // An empty note would pass for none.
   for (const StagedFile* file : arrivals.files) {

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "format/columns/partition.h"
 #include "publish/change/folder_removals.h"
+#include "publish/columns/passed_names.h"
 #include "publish/record/left_out.h"
 
 namespace lacuna::publish {
@@ -87,6 +88,39 @@ Result<std::map<std::string, std::string>> FindCorrectionsOutside(Table& table,
   return outside;
 }
 
+// The names that the term stands for, of files whose places others may have taken.
+Result<std::vector<std::string>> ReplacedNames(const std::string& term, rules::Contents& contents) {
+  if (!term.ends_with('/')) return std::vector{term};
+  LACUNA_ASSIGN(const auto replacements, contents.ReplacementsBelow(term));
+  std::vector<std::string> names;
+  for (const rules::Replacement& each : replacements) {
+    const auto is_inside = [&](const std::string& name) { return name.starts_with(term); };
+    if (!std::ranges::all_of(each.successors, is_inside)) names.push_back(each.old.name);
+  }
+  return names;
+}
+
+// As FindHeirsOutside gives them.
+Result<std::map<std::string, std::string>> FindReplacementsOutside(Table& table,
+                                                                   const format::Root& draft,
+                                                                   const std::string& term,
+                                                                   rules::Contents& contents) {
+  LACUNA_ASSIGN(const std::vector<std::string> names, ReplacedNames(term, contents));
+  rules::PlaceComparer places(draft.columns);
+  const rules::Place own = rules::Place::Of(ValuesIn(term));
+  std::map<std::string, std::string> outside;
+  for (const std::string& name : names) {
+    LACUNA_ASSIGN(const std::vector<Published> heirs, contents.HeirsOfCorrected(name));
+    for (const Published& heir : heirs) {
+      LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&heir.name, 1}));
+      const format::FileEntry holder = found.front().value_or(format::NamedFile()).entry;
+      if (holder.live_rows() > 0 && !places.Contradicts(own, rules::Place::Of(holder.partition)))
+        outside[heir.name] = holder.name;
+    }
+  }
+  return outside;
+}
+
 Error RowsHaveMoved(const Change& change, std::string_view how,
                     const std::map<std::string, std::string>& files, std::string_view more) {
   constexpr size_t kNamesShownMax = 100;
@@ -155,7 +189,11 @@ Result<std::map<std::string, std::string>> FindHeirsOutside(const format::Root& 
                                                             const std::string& folder,
                                                             const std::set<Published>& ignored) {
   rules::PlaceComparer places(root.columns);
-  const std::vector<format::PartitionValue> values = ValuesIn(folder);
+  std::vector<format::PartitionValue> values = ValuesIn(folder);
+  // Bounds can't rule these out.
+  std::erase_if(values, [&](const format::PartitionValue& value) {
+    return !value.text || ColumnTaking(root.columns, value.column) == nullptr;
+  });
   const auto is_inside = [&](const Published& file) { return file.name.starts_with(folder); };
   LACUNA_ASSIGN(const std::vector<Published> files, contents.FilesBelow(folder));
   std::set<std::string> outside;
@@ -193,13 +231,16 @@ Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Chang
   for (const StagedFile& file : change.files) given.insert({file.entry.name, file.published_id()});
   const std::set<Published> none;
   for (const auto& [term, replaces] : change.terms) {
+    const std::string subject = Removal{.name = term, .is_replaced = replaces}.AsTyped();
+    LACUNA_ASSIGN(const auto successors, FindReplacementsOutside(table, draft, term, contents));
+    if (!successors.empty() && (term.ends_with('/') || change.rulings.copies != kTakeThem))
+      problems.Check(subject, RowsHaveMoved(change, "replaced by", successors, ""));
     if (!term.ends_with('/')) continue;
     LACUNA_ASSIGN(const auto heirs,
                   FindHeirsOutside(draft, table, contents, term, replaces ? given : none));
     if (heirs.empty()) continue;
-    problems.Check(Removal{.name = term, .is_replaced = replaces}.AsTyped(),
-                   RowsHaveMoved(change, "rewritten or exported into", heirs,
-                                 ", as after --delete-where has taken those rows"));
+    problems.Check(subject, RowsHaveMoved(change, "rewritten or exported into", heirs,
+                                          ", as after --delete-where has taken those rows"));
   }
   LACUNA_TRY(CheckNoneWasRenamed(table, draft, change, contents, problems));
   LACUNA_ASSIGN(const auto corrections, FindCorrectionsOutside(table, draft, change, contents));
@@ -214,6 +255,10 @@ Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Chang
 
 Status ReleaseCorrections(const Change& change, const Terms& terms, rules::Contents& contents) {
   if (!EndsRows(change)) return {};
+  for (const auto& [term, replaces] : change.terms) {
+    LACUNA_ASSIGN(const std::vector<std::string> names, ReplacedNames(term, contents));
+    for (const std::string& name : names) LACUNA_TRY(contents.ReleaseName(name));
+  }
   LACUNA_ASSIGN(rules::Contents::Upserts upserts, contents.ListUpserts());
   LACUNA_ASSIGN(const std::set<Published> in_scope, CorrectedInScope(upserts, terms, contents));
   for (auto& [file, corrected] : upserts) {

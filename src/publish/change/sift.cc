@@ -120,9 +120,10 @@ Status Record(const Change& change, uint64_t version, const Facts& facts,
         is_asked ? rules::Contents::Intent::kDuplicate : rules::Contents::Intent::kOnce));
     if (!syncs)
       contents.NoteComing(published, given->source,
-                          {version, given->stamp.modified_nanos, !file.intent.upserts});
+                          {version, IdentityOf(*given), !file.intent.upserts});
     if (!change.corrected.empty())
       LACUNA_TRY(contents.NoteUpsert(published, change.corrected.at(given - change.files.data())));
+    LACUNA_TRY(contents.ReleaseName(published.name));
     if (!rewrites) adopting.push_back(given);
     // A sync keeps no other file's rows, so whatever replaced these bytes no longer has them.
     if (has_twin && !rewrites && !syncs) continue;

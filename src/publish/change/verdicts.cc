@@ -119,7 +119,7 @@ class Teller {
         return NameInUse(more);
       case Verdict::kNameReserved:
         return InDoubt(
-            "the table had another file of this name, whose rows a rewrite, an upsert or an "
+            "the table had another file of this name, whose rows a rewrite, a correction or an "
             "export put into files such as '{}'. If this one corrects it, take those rows out: "
             "`{}`. If it is new: "
             "`{}`",

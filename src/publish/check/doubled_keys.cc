@@ -29,10 +29,10 @@ std::vector<format::Column> KeysOf(const format::Root& upsert, const std::string
 }
 
 // One of the correction's keys that `root` has twice, as text, or nothing.
-Result<std::string> FindKeyTwice(Table& table, const format::Root& root,
-                                 const FileEntry& correction,
-                                 const std::vector<format::Column>& columns,
-                                 const Workspace& workspace) {
+Result<std::string> FindOwnKeyTwice(Table& table, const format::Root& root,
+                                    const FileEntry& correction,
+                                    const std::vector<format::Column>& columns,
+                                    const Workspace& workspace) {
   const std::shared_ptr<format::KeySet> keys = workspace.evaluator->NewKeySet(columns);
   LACUNA_ASSIGN(PartialCopy own, PartialCopy::Open(table, correction, workspace.temp_dir));
   const auto stored = format::ColumnsOfFile(columns, correction, &own.footer());
@@ -40,18 +40,7 @@ Result<std::string> FindKeyTwice(Table& table, const format::Root& root,
   // Its keys may not suit the types that their columns have since been given.
   if (!keys->Add(correction.name, own.sealed(), stored, format::KeySet::Types::kAdmitted).ok())
     return "";
-  const RowChoice choice = RowsWithKeys(keys, columns);
-  LACUNA_ASSIGN(const auto files, format::ListFiles(root.tree, table, choice.may_match));
-  std::vector<bool> seen(keys->size());
-  for (const FileEntry& file : files) {
-    LACUNA_ASSIGN(PartialCopy copy, PartialCopy::Open(table, file, workspace.temp_dir));
-    LACUNA_ASSIGN(const Chosen chosen, choice.find(file, copy, workspace.jobs));
-    for (const uint32_t key : chosen.keys) {
-      if (seen[key]) return keys->TextOf(key);
-      seen[key] = true;
-    }
-  }
-  return "";
+  return FindKeyTwice(table, root.tree, RowsWithKeys(keys, columns), workspace);
 }
 
 Status CheckUpsert(Table& table, const format::Root& root, const format::Root& upsert,
@@ -70,7 +59,7 @@ Status CheckUpsert(Table& table, const format::Root& root, const format::Root& u
     const std::optional<format::NamedFile>& now = found.front();
     if (!now || !chosen.contains(now->entry.name) || now->entry.written_at < upsert.number)
       continue;
-    LACUNA_ASSIGN(const std::string key, FindKeyTwice(table, root, file, columns, workspace));
+    LACUNA_ASSIGN(const std::string key, FindOwnKeyTwice(table, root, file, columns, workspace));
     if (key.empty()) continue;
     findings.push_back(
         {file.name,

@@ -444,6 +444,20 @@ Status Publication::ResolveRemovals() {
   return {};
 }
 
+bool Publication::RemovesUnknown() const {
+  return std::ranges::any_of(change_.removals, [](const Removal& removal) { return !removal.id; });
+}
+
+void Publication::PassOverUnknown() {
+  std::erase_if(change_.removals, [&](const Removal& removal) {
+    if (removal.id) return false;
+    removed_.erase(removal.name);
+    workspace_.note(
+        std::format("{}: an interrupted run of this command has done that", removal.AsTyped()));
+    return true;
+  });
+}
+
 Status Publication::CheckHead(const std::optional<Snapshot>& head) const {
   if (request_.if_absent && head) {
     return Fail(Code::kConflict, Reason::kTableChanged, "another command has made the table");

@@ -54,6 +54,9 @@ class Publication {
   Result<std::optional<Draft>> DraftOn(const std::optional<Snapshot>& head,
                                        Problems& problems) const;
 
+  // After StageInputs. See change/unapplied.h.
+  Status CheckNoneIsUnapplied();
+
   // Fails if the command wants another.
   Status CheckHead(const std::optional<Snapshot>& head) const;
   // See retries.h. Call it after StartWriting. Its drafter refers to this publication.
@@ -63,7 +66,13 @@ class Publication {
   Status CheckFitsOneList() const;
 
   // Equal for two runs of the same command on files of the same names.
-  Digest CommandDigest() const;
+  Digest CommandDigest() const { return DigestOfWords(inputs_); }
+  // Equal whatever files its folders have. Empty unless it is given a folder and takes files out.
+  std::optional<Digest> JobDigest() const;
+  // Whether it is to take out a name or folder that the table lacks.
+  bool RemovesUnknown() const;
+  // Before StageInputs. It is then no mistake, since an earlier run has taken them out.
+  void PassOverUnknown();
   // The folded columns that the folders above the files' names give. Empty for those that they give
   // now.
   using Reading = std::optional<std::set<std::string>>;
@@ -110,6 +119,7 @@ class Publication {
     static Scoped Of(const PublishRequest& request);
   };
 
+  Digest DigestOfWords(std::span<const InputFile> inputs) const;
   // The options as they were typed, where Options() has what they stood for.
   StagedOptions AskedOptions() const;
   std::string RequestDigest(const Reading& reading = {}) const;

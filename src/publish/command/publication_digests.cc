@@ -60,10 +60,18 @@ std::vector<Publication::Reading> Publication::OtherReadings() const {
   return {subsets.begin(), subsets.end()};
 }
 
-Digest Publication::CommandDigest() const {
+std::optional<Digest> Publication::JobDigest() const {
+  std::vector<InputFile> named;
+  std::ranges::remove_copy_if(inputs_, std::back_inserter(named), &InputFile::from_folder);
+  if (request_.remove.empty() || request_.amend || named.size() == inputs_.size())
+    return std::nullopt;
+  return DigestOfWords(named);
+}
+
+Digest Publication::DigestOfWords(std::span<const InputFile> inputs) const {
   ByteWriter out;
   out.String(table_.name());
-  for (const InputFile& input : inputs_) out.String(input.name);
+  for (const InputFile& input : inputs) out.String(input.name);
   for (const Path& list : request_.staged_lists) out.String(list.filename().native());
   for (const std::string& name : request_.remove) out.String("--remove=" + name);
   for (const auto& [name, id] : request_.resolved_removals) out.String("--remove=" + name);

@@ -1,6 +1,7 @@
 // Publication's part that finds which of its files the table and the origins have already.
 
 #include "format/tree/tree.h"
+#include "publish/change/unapplied.h"
 #include "publish/change/upsert.h"
 #include "publish/command/publication.h"
 #include "publish/record/left_out.h"
@@ -61,6 +62,13 @@ Status Publication::CheckMended() const {
                 "it has. Rows that were deleted from those come back",
                 file.name);
   }
+  return {};
+}
+
+Status Publication::CheckNoneIsUnapplied() {
+  if (!change_.upserts() || !head_) return {};
+  LACUNA_ASSIGN(auto notes, CheckUnapplied(table_, start_, change_, inputs_, workspace_));
+  change_.index_notes.merge(notes);
   return {};
 }
 

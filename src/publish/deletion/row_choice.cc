@@ -74,4 +74,19 @@ RowChoice RowsWithKeys(const std::shared_ptr<const format::KeySet>& keys,
   return choice;
 }
 
+Result<std::string> FindKeyTwice(Table& table, const format::Tree& tree, const RowChoice& choice,
+                                 const Workspace& workspace) {
+  LACUNA_ASSIGN(const auto files, format::ListFiles(tree, table, choice.may_match));
+  std::vector<bool> seen(choice.keys->size());
+  for (const FileEntry& file : files) {
+    LACUNA_ASSIGN(PartialCopy copy, PartialCopy::Open(table, file, workspace.temp_dir));
+    LACUNA_ASSIGN(const Chosen chosen, choice.find(file, copy, workspace.jobs));
+    for (const uint32_t key : chosen.keys) {
+      if (seen[key]) return choice.keys->TextOf(key);
+      seen[key] = true;
+    }
+  }
+  return "";
+}
+
 }  // namespace lacuna::publish

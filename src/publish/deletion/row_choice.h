@@ -36,4 +36,8 @@ Result<RowChoice> RowsWhere(const std::string& condition,
 RowChoice RowsWithKeys(const std::shared_ptr<const format::KeySet>& keys,
                        const std::vector<format::Column>& columns);
 
+// For a choice by keys: one that several rows of the tree have, as text, or nothing.
+Result<std::string> FindKeyTwice(Table& table, const format::Tree& tree, const RowChoice& choice,
+                                 const Workspace& workspace);
+
 }  // namespace lacuna::publish

@@ -15,10 +15,11 @@ namespace lacuna::publish {
 
 namespace {
 
-// Rows also pass on by a sync of files that their source rewrote, and by an upsert that empties a
-// file. A copy that has the old files must not take the new ones for other rows.
-Status LinkSyncsAndUpserts(const format::Root& root, format::PageSource& pages,
-                           rules::Contents& contents) {
+// Rows also pass on by a sync of files that their source rewrote, by a replacement, and by an
+// upsert that empties a file. A copy that has the old files must not take the new ones for other
+// rows.
+Status LinkCorrections(const format::Root& root, format::PageSource& pages,
+                       rules::Contents& contents) {
   const auto link = [&](const std::vector<rules::Published>& inputs,
                         const std::vector<rules::Published>& outputs) -> Status {
     std::vector<rules::Published> ended;
@@ -26,6 +27,9 @@ Status LinkSyncsAndUpserts(const format::Root& root, format::PageSource& pages,
       LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(input));
       if (!heirs.files.empty() || !heirs.gone.empty()) continue;
       LACUNA_TRY(contents.Load({&input.id, 1}));
+      // The table may have gone back to those bytes under another name.
+      LACUNA_ASSIGN(const rules::Twin twin, contents.Find(input, contents.PlaceOf(input)));
+      if (twin.fate == rules::Fate::kStays) continue;
       contents.Recall(ended.emplace_back(input), {});
     }
     contents.Replace(ended, outputs);
@@ -46,6 +50,17 @@ Status LinkSyncsAndUpserts(const format::Root& root, format::PageSource& pages,
     for (const rules::Published& old : corrected) corrections[old].push_back(file);
   }
   for (const auto& [old, files] : corrections) LACUNA_TRY(link({old}, files));
+  LACUNA_ASSIGN(const auto replacements, contents.ReplacementsBelow(""));
+  for (const rules::Replacement& replacement : replacements) {
+    std::vector<rules::Published> next;
+    for (const std::string& name : replacement.successors) {
+      LACUNA_ASSIGN(const std::optional<rules::Published> last, contents.FormerFile(name));
+      LACUNA_ASSIGN(const auto later, contents.ReplacementOf(name));
+      if (last) next.push_back(*last);
+      if (later && later->old != last) next.push_back(later->old);
+    }
+    LACUNA_TRY(link({replacement.old}, next));
+  }
   return {};
 }
 
@@ -54,7 +69,7 @@ Status LinkSyncsAndUpserts(const format::Root& root, format::PageSource& pages,
 Result<Ancestry> Ancestry::Load(const format::Root& root, format::PageSource& pages,
                                 std::span<const format::FileEntry> exported) {
   LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(root, pages));
-  LACUNA_TRY(LinkSyncsAndUpserts(root, pages, contents));
+  LACUNA_TRY(LinkCorrections(root, pages, contents));
   Ancestry ancestry;
   LACUNA_ASSIGN(ancestry.descents_, contents.Descents());
   for (const auto& [file, descent] : ancestry.descents_) {

@@ -17,6 +17,8 @@ constexpr auto kSettlePatience = std::chrono::seconds(10);
 
 std::string RandomId() { return HexEncode(RandomBytes(kRandomBytes)); }
 
+std::string InId(const Digest& job) { return "j" + job.Hex().substr(0, kWordsDigits); }
+
 Result<net::ReceiptsReply> Ask(Table& table, const net::ReceiptsRequest& request) {
   Result<net::ReceiptsReply> reply = table.tier().Receipts(table.name(), request);
   if (reply.ok()) return reply;
@@ -48,21 +50,26 @@ void Run::AlsoKnowAs(const Digest& words, const Digest& contents) {
   if (other.command_ != command_) other_series_.emplace(net::SeriesOf(other.id_));
 }
 
+void Run::JoinJob(const Digest& job, std::vector<std::string> interrupted) {
+  if (!is_named_) id_ += InId(job);
+  taken_over_ = std::move(interrupted);
+}
+
 Result<std::optional<net::Receipt>> Run::FindEarlier(Table& table, uint64_t since) {
   const std::string series = std::string(net::kSeriesIdPrefix) + command_;
-  LACUNA_ASSIGN(
-      net::ReceiptsReply reply,
-      Ask(table,
-          {.verb = verb_, .id = id_, .open_with = other_series_.empty() ? series : "-" + words_}));
+  LACUNA_ASSIGN(net::ReceiptsReply reply,
+                Ask(table, {.verb = verb_,
+                            .id = id_,
+                            .open_with = other_series_.empty() ? series : "-" + words_,
+                            .with_dropped = true}));
   std::erase_if(reply.open, [&](const net::Receipt& open) {
     return net::SeriesOf(open.id) != series && !other_series_.contains(net::SeriesOf(open.id));
   });
-  if (reply.receipt && reply.receipt->number < since) reply.receipt.reset();
+  if (reply.receipt && reply.receipt->number < since && net::SeriesOf(id_).empty())
+    reply.receipt.reset();
   // The retry of a named run says nothing of the runs that came after it.
   const uint64_t last = reply.receipt && is_named_ ? reply.receipt->number : UINT64_MAX;
-  std::erase_if(reply.open, [&](const net::Receipt& open) {
-    return open.number < since || open.number > last;
-  });
+  std::erase_if(reply.open, [&](const net::Receipt& open) { return open.number > last; });
   std::vector<std::string>& open = open_[table.name()];
   open.clear();
   for (const net::Receipt& receipt : reply.open) open.push_back(receipt.id);
@@ -78,7 +85,7 @@ Result<std::optional<net::Receipt>> Run::FindRepeated(Table& table) {
 }
 
 Result<bool> Run::MayBeRetry(Table& table) const {
-  net::ReceiptsRequest request{.verb = verb_};
+  net::ReceiptsRequest request{.verb = verb_, .with_dropped = true};
   (is_named_ ? request.id : request.open_with) = is_named_ ? id_ : "-" + words_;
   LACUNA_ASSIGN(const net::ReceiptsReply reply, Ask(table, request));
   return reply.receipt || !reply.open.empty();
@@ -87,8 +94,19 @@ Result<bool> Run::MayBeRetry(Table& table) const {
 std::vector<std::string> Run::ToSettle(const Table& table, bool changed) const {
   const auto found = open_.find(table.name());
   std::vector<std::string> ids = found == open_.end() ? std::vector<std::string>() : found->second;
+  ids.insert(ids.end(), taken_over_.begin(), taken_over_.end());
   if (changed && !net::SeriesOf(id_).empty() && std::ranges::count(ids, id_) == 0)
     ids.push_back(id_);
+  return ids;
+}
+
+Result<std::vector<std::string>> FindOpenRuns(Table& table, const Digest& job, uint64_t since) {
+  LACUNA_ASSIGN(const net::ReceiptsReply reply,
+                Ask(table, {.verb = net::kCommitVerb, .open_with = InId(job)}));
+  std::vector<std::string> ids;
+  for (const net::Receipt& open : reply.open) {
+    if (open.number >= since) ids.push_back(open.id);
+  }
   return ids;
 }
 

@@ -31,13 +31,17 @@ class Run {
   // An earlier run of this command may have had those `contents` instead.
   void AlsoKnowAs(const Digest& words, const Digest& contents);
 
+  // `job` stands for the command whatever files its folders have. Call it before id().
+  // This run settles the `interrupted` ones with its own.
+  void JoinJob(const Digest& job, std::vector<std::string> interrupted);
+
   const std::string& id() const { return id_; }
   bool is_named() const { return is_named_; }
   // For a request that has the origins store it. Its request is the whole command.
   net::Receipt receipt() const { return {verb_, id_, command_}; }
 
-  // The receipt of the run that this one repeats, or may. Those of versions before `since` don't
-  // count.
+  // The receipt of the run that this one repeats, or may. Those of versions before `since`
+  // count only while they are open.
   Result<std::optional<net::Receipt>> FindEarlier(Table& table, uint64_t since = 0);
   // Likewise, but it fails if the user gave the id to another command.
   Result<std::optional<net::Receipt>> FindRepeated(Table& table);
@@ -55,8 +59,12 @@ class Run {
   std::set<std::string, std::less<>> other_series_;
   std::string words_;
   std::string id_;
+  std::vector<std::string> taken_over_;
   std::map<std::string, std::vector<std::string>> open_;  // by table
 };
+
+// The ids of the job's open commits, from version `since` on.
+Result<std::vector<std::string>> FindOpenRuns(Table& table, const Digest& job, uint64_t since);
 
 // The same command is a new one from now on. A failure is a note.
 void Settle(Table& table, std::string_view verb, std::vector<std::string> ids,

@@ -38,6 +38,21 @@ bool SomeFileHas(std::span<const StagedFile> files, const std::string& name) {
   });
 }
 
+// pandas stores the row numbers of a filtered frame. An upsert's rows are known by their keys.
+std::set<std::string> FindRowNumbers(std::span<const StagedFile> files) {
+  std::set<std::string> numbers;
+  std::set<std::string> others;
+  for (const StagedFile& file : files) {
+    if (!file.intent.upserts) return {};
+    for (const auto& column : file.schema->columns) {
+      if (column.name.starts_with("__index_level_"))
+        (format::RangeOf(column.type) ? numbers : others).insert(column.name);
+    }
+  }
+  std::erase_if(numbers, [&](const std::string& name) { return others.contains(name); });
+  return numbers;
+}
+
 std::string AwaitedKey(const std::string& name) { return "awaited_column/" + FoldCase(name); }
 
 }  // namespace
@@ -128,6 +143,9 @@ void SchemaChange::Edit(const ColumnEdits& edits, std::span<const StagedFile> in
   for (const std::string& name : edits.add) {
     problems.Check("--add-column " + name, Revive(name, incoming));
   }
+  if (!root_.columns.empty()) row_numbers_ = FindRowNumbers(incoming);
+  for (const std::string& name : edits.add) row_numbers_.erase(name);
+  for (const auto& [from, to] : edits.rename) row_numbers_.erase(from);
 }
 
 Status SchemaChange::Drop(const std::string& name, std::span<const StagedFile> incoming) {
@@ -229,6 +247,12 @@ Status SchemaChange::Revive(const std::string& name, std::span<const StagedFile>
 }
 
 bool SchemaChange::IsLeftOut(const std::string& name) {
+  if (row_numbers_.contains(name) && Find(name) == nullptr && !AwaitsColumn(root_, name)) {
+    notes_.insert(std::format(
+        "leaving out '{0}', which pandas writes for row numbers; `--add-column {0}` keeps it",
+        name));
+    return true;
+  }
   if (dropped_.empty() || !dropped_.contains(FoldCase(name))) return false;
   if (!asked_to_drop_.contains(FoldCase(name))) {
     notes_.insert(std::format(

@@ -109,7 +109,8 @@ class SchemaChange {
   const Int96Test is_all_int96_;
   std::unordered_map<std::string, size_t> places_;  // by each folded name that new files may use
   std::unordered_set<std::string> dropped_;         // folded
-  std::unordered_set<std::string> asked_to_drop_;   // folded
+  std::set<std::string> row_numbers_;
+  std::unordered_set<std::string> asked_to_drop_;  // folded
   bool declared_ = false;
   std::set<std::string> notes_;
   std::unordered_map<size_t, Tally> tallies_;  // by place

@@ -242,7 +242,7 @@ Result<Coming> Contents::ComingOf(const Published& file) {
   ByteReader in(note);
   const uint64_t version = in.Varint();
   if (in.rest().empty()) return Coming{version};
-  return Coming{version, static_cast<int64_t>(in.U64()), in.U8() != 0};
+  return Coming{version, in.U64(), in.U8() != 0};
 }
 
 Result<std::vector<Digest>> Contents::IdsStartingWith(std::string_view bytes) {
@@ -460,8 +460,8 @@ std::pair<std::string, std::string> NoteOnCut(const std::string& name) { return 
 std::pair<std::string, std::string> NoteOnComing(const Published& file, const Coming& coming) {
   ByteWriter out;
   out.Varint(coming.version);
-  if (coming.modified_nanos) {
-    out.U64(static_cast<uint64_t>(*coming.modified_nanos));
+  if (coming.identity) {
+    out.U64(*coming.identity);
     out.U8(coming.has_unchecked_keys ? 1 : 0);
   }
   return {CameKey(file), out.Take()};

@@ -65,12 +65,21 @@ struct Descent {
   bool in_part = false;        // as Contents::HasOnlyPartOf
 };
 
+// Files of other names took the place of `old`, or of some of its rows, with no claim to have them.
+struct Replacement {
+  Published old;
+  // Its name stands for them. Otherwise it may start again, as a growing file's does.
+  bool is_correction = false;
+  std::set<std::string> successors;
+
+  std::pair<std::string, std::string> AsNote() const;
+};
+
 // How a file was last published. 0.4.0 and earlier noted only the version, if that.
 struct Coming {
   uint64_t version = 0;
-  // Of the user's file. It is only compared for equality, by which a moved file is told from
-  // another with its bytes.
-  std::optional<int64_t> modified_nanos;
+  // The user's file keeps it when it moves, and another with its bytes has its own.
+  std::optional<uint64_t> identity;
   bool has_unchecked_keys = false;  // No upsert has applied it, or found that it needs none.
 };
 
@@ -137,6 +146,18 @@ class Contents {
   void SetUpsert(const Published& file, const std::set<Published>& corrected);
   // Whether some of the file's rows are leaving, wherever merges and rewrites have put them.
   Result<bool> LosesRows(const Published& file);
+
+  // The last one of a file of this name.
+  Result<std::optional<Replacement>> ReplacementOf(const std::string& name);
+  Result<std::vector<Replacement>> ReplacementsBelow(const std::string& folder);
+  // The files that have that place now, and stay.
+  Result<std::vector<Published>> HeirsOf(const Replacement& replacement);
+  // The same, for a name that stands for them.
+  Result<std::vector<Published>> HeirsOfCorrected(const std::string& name);
+  // From now on it does not.
+  Status ReleaseName(const std::string& name);
+  // The name of the file whose place one of this name had, until a rollback. May be empty.
+  Result<std::string> ReplacedUntilRollback(const std::string& name);
 
   // Of every file that the version has or remembers. Reads the whole name index.
   Result<std::map<Published, Descent>> Descents();
@@ -207,6 +228,7 @@ class Contents {
         leaving_(std::move(leaving)) {}
 
   static Result<std::vector<Copy>> DecodeCopies(std::string_view note);
+  static Result<Replacement> DecodeReplacement(std::string name, std::string_view note);
   Status IndexAll();
   // Gives the key of the list.
   std::string NoteList(std::span<const Published> files);

@@ -91,12 +91,20 @@ Result<std::map<std::string, std::string>> Contents::NotesOnRollback(const forma
                                                                      format::PageSource& pages) {
   const size_t mark = format::NoteName("").size();
   LACUNA_ASSIGN(const auto leaves, format::ChangedLeaves(earlier.names, head.names, pages));
+  std::map<std::string, std::string> notes;
   std::vector<std::string> keys;
   std::vector<std::pair<Digest, std::string_view>> copies;
   for (const format::PagePtr& leaf : leaves) {
     for (const format::Page::Name& record : leaf->names()) {
       if (!format::IsNoteName(record.name)) continue;
       std::string key = record.name.substr(mark);
+      if (key.starts_with(ReplacedKey(""))) {
+        LACUNA_ASSIGN(const auto known, format::FindNotes(earlier, pages, {&key, 1}));
+        if (known.front() == record.absorber_name) continue;
+        LACUNA_ASSIGN(const auto undone, DecodeReplacement(key.substr(1), record.absorber_name));
+        for (const std::string& name : undone.successors)
+          notes[UndoneReplacementKey(name)] = undone.old.name;
+      }
       const std::optional<Digest> id = Digest::FromHex(HexEncode(key.substr(1, Digest::kSize)));
       if (!id || (key != CopiesKey(*id) && key != UndoneKey(*id))) continue;
       keys.push_back(std::move(key));
@@ -104,7 +112,6 @@ Result<std::map<std::string, std::string>> Contents::NotesOnRollback(const forma
     }
   }
   LACUNA_ASSIGN(const std::vector<std::string> before, format::FindNotes(earlier, pages, keys));
-  std::map<std::string, std::string> notes;
   for (size_t i = 0; i < keys.size(); ++i) {
     const auto& [id, now] = copies[i];
     if (now == before[i]) continue;

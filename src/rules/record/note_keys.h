@@ -47,6 +47,10 @@ inline std::string SourceKey(const Path& source) {
   return "c" + std::string(Sha256(source.native()).view().substr(0, kSourceBytes));
 }
 
+inline std::string ReplacedKey(const std::string& name) { return "t" + name; }
+// The name of the file whose place it had until a rollback.
+inline std::string UndoneReplacementKey(const std::string& name) { return "v" + name; }
+
 inline std::string PartKey(const std::string& family) { return "p" + family; }
 
 inline std::string FormerKey(const std::string& name) { return "n" + name; }

@@ -2,12 +2,14 @@
 
 from decimal import Decimal
 
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from harness.tier import blob_paths
 from support.delta_log import Log, Thinning, field
+from support.desk import desk as desk
 from support.publishing import listing, refusal, values, write
 from support.step_relay import held_at_step
 
@@ -135,3 +137,40 @@ def test_upserting_again_mends_a_lost_file_under_its_second_name(
     cluster.publish(*upsert)
     assert blob.exists()
     assert not cluster.run("lost", "t").stdout
+
+
+@pytest.mark.parametrize("folder", ["lake", "lake/fixes"])
+@pytest.mark.parametrize(("way", "prices"), [(0, [1, 2, 99]), (1, [2, 99])])
+def test_an_upsert_passes_over_no_correction_that_was_only_appended(desk, folder, way, prices):
+    desk.write("lake/a.parquet", id=[1, 2], px=[1, 2])
+    desk.publish("./lake")
+    desk.write("lake/fixes/f.parquet", id=[1], px=[99])
+    desk.publish("./lake")
+    desk.run("compact @")
+    job = f"publish @ ./{folder} --upsert-by id"
+    desk.follow(desk.refused(job, "f.parquet was published without --upsert-by")[way])
+    desk.run(job + " --append" * (way == 0))
+    assert sorted(desk.column("px")) == prices
+
+
+def test_a_lake_that_was_loaded_plainly_goes_on_by_upserts(desk):
+    desk.write("lake/0.parquet", id=[1, 2], px=[0, 0])
+    desk.publish("./lake")
+    for px in (1, 2):
+        desk.publish("./lake --upsert-by id")
+        desk.write(f"lake/{px}.parquet", id=[1], px=[px])
+        desk.publish("./lake --upsert-by id")
+    assert sorted(desk.rows()) == [(1, 2), (2, 0)]
+
+
+@pytest.mark.parametrize("flag", ["", "--add-column __index_level_0__"])
+def test_the_row_numbers_of_a_filtered_frame_become_a_column_only_if_asked(desk, flag):
+    frame = pd.read_parquet(desk.write("a.parquet", id=range(9), px=[0] * 9))
+    desk.publish("./a.parquet")
+    frame[frame.id.isin([1, 2, 7])].assign(px=1).to_parquet(desk.folder / "fix.parquet")
+    desk.publish(f"./fix.parquet --upsert-by id {flag}")
+    desk.run("compact @")
+    desk.run("export @ ./out")
+    assert desk.rows("FROM @ WHERE id = 7") == [(7, 1, 7) if flag else (7, 1)]
+    assert len(pq.read_table(desk.folder / "out").columns) == 2 + bool(flag)
+    assert pd.read_parquet(desk.folder / "out").px.sum() == 3

@@ -3,6 +3,7 @@
 import os
 import re
 import shlex
+import shutil
 
 import pytest
 
@@ -16,8 +17,8 @@ def tuesday(desk, request):
     desk.write("lake/keep.parquet", x=[1])
     desk.publish("./lake")
     desk.publish(request.param)
+    shutil.copytree(monday.parent, desk.folder / "lake/tue")
     monday.unlink()
-    desk.write("lake/tue/limits.parquet", x=[7])
 
 
 @pytest.mark.parametrize("staged", [False, True])

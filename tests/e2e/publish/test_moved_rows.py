@@ -314,7 +314,7 @@ def test_leaving_a_correction_doubles_no_renamed_file(desk):
     tuesday.rename(tuesday.with_stem("done"))
     desk.publish(f"{desk.write('fix.parquet', id=[1])} --upsert-by id")
     desk.follow(desk.refused("publish @ ./lake --append --remove mon/", "rows_in_doubt")[0])
-    assert desk.column("id") == [3, 1]
+    assert desk.column("id") == [1, 3]
 
 
 def test_a_removed_closed_file_is_no_copy_to_take(desk):
@@ -341,15 +341,16 @@ def test_the_newest_correction_is_not_taken_for_the_one_in_force(desk):
 
 
 def test_a_table_that_takes_its_own_export_remembers_upserts_and_rollbacks(desk):
-    desk.write("lake/mon/a.parquet", id=[1, 2])
+    desk.write("lake/day=1/a.parquet", id=[1, 2])
     desk.publish("./lake")
-    desk.publish(f"{desk.write('update.parquet', id=[1])} --upsert-by id")
-    desk.publish(desk.write("lake/bad.parquet", id=[9]))
+    desk.write("fixes/day=2/update.parquet", id=[1])
+    desk.publish("./fixes --upsert-by id")
+    desk.publish(desk.write("lake/day=3/bad.parquet", id=[9]))
     desk.run("rollback @ 2")
     desk.run("export @ ./out")
     desk.publish("./out --replace-all")
-    desk.write("new/mon/a.parquet", id=[2, 1])
-    desk.refused("publish @ ./new --replace mon/", "update.parquet")
+    desk.write("new/day=1/a.parquet", id=[2, 1])
+    desk.refused("publish @ ./new --replace day=1/", "update.parquet")
     desk.refused("publish @ ./lake", "a rollback took it out")
 
 
@@ -368,3 +369,17 @@ def test_a_correction_that_was_replaced_still_stands_for_its_rows(desk, name, fl
     desk.publish(f"{desk.write(f'{name}.parquet', id=[1], px=[2])} {flags}")
     desk.follow(desk.refused("publish @ ./a.parquet --replace a.parquet", "rows_in_doubt")[0])
     assert desk.rows() == [(1, 0), (2, 0)]
+
+
+@pytest.mark.parametrize("change", ["--rename-column day=date", "--drop-column day"])
+def test_a_rewritten_day_is_found_after_its_column_has_changed(desk, change):
+    desk.write("lake/day=1/a.parquet", id=[2, 1])
+    desk.publish("./lake")
+    desk.write("sorted.parquet", id=[1, 2], day=[1, 1])
+    desk.publish("./sorted.parquet --replace day=1/ --based-on 1")
+    desk.publish(change)
+    desk.refused("files @ --prefix day=1/ --names", "'sorted.parquet'")
+    desk.write("new/day=1/b.parquet", id=[1, 2, 3])
+    desk.refused("publish @ ./new --replace day=1/", "'sorted.parquet'")
+    desk.publish("./new --replace day=1/ --remove sorted.parquet")
+    assert desk.column("id") == [1, 2, 3]
