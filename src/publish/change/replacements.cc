@@ -47,10 +47,11 @@ void LinkForebears(const Change& change, const Arrivals& arrivals, Successors& s
   for (const auto& [names, links] : comers) LinkAll(*names, links, successors);
 }
 
-// For a lake that has rewritten all its files. The new tree starts without notes, so it takes over the earlier ones, while they are few.
-Status LinkWholeTable(Table& table, const format::Root& head,
-                      const Arrivals& arrivals, std::vector<rules::Published>& leaving,
-                      Successors& successors, std::map<std::string, std::string>& notes) {
+// For a lake that has rewritten all its files. The new tree starts without notes, so it takes over
+// the earlier ones, while they are few.
+Status LinkWholeTable(Table& table, const format::Root& head, const Arrivals& arrivals,
+                      std::vector<rules::Published>& leaving, Successors& successors,
+                      std::map<std::string, std::string>& notes) {
   constexpr size_t kCarriedMax = 4096;
   LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(head, table));
   LACUNA_ASSIGN(const auto published, rules::ListPublished(head.tree, table));
@@ -77,8 +78,8 @@ Status LinkWholeTable(Table& table, const format::Root& head,
 // What a job's folder brings for one file may be that file closed, whose name then starts again.
 bool Corrects(const Change& change, const Arrivals& arrivals, const StagedFile& file,
               const rules::Published& old) {
-  if (change.operation == kSyncOperation ||
-      change.rulings.copies == kTakeThem || file.published_id() == old.id)
+  if (change.operation == kSyncOperation || change.rulings.copies == kTakeThem ||
+      file.published_id() == old.id)
     return false;
   return !file.from_folder || (arrivals.present.empty() && !change.terms.contains(old.name));
 }

@@ -10,7 +10,8 @@ namespace lacuna::publish {
 
 Result<bool> Publication::IsOnOrigins(const Digest& id) const {
   const net::BlobId blob{net::BlobKind::kFile, id};
-  LACUNA_ASSIGN(const std::vector<bool> present, table_.tier().Claim(table_.name(), {&blob, 1}));
+  LACUNA_ASSIGN(const std::vector<bool> present,
+                table_.tier().AreStored(table_.name(), {&blob, 1}));
   return static_cast<bool>(present.front());
 }
 
