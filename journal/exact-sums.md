@@ -41,6 +41,11 @@ Processor seconds for 20 million warm rows, with four threads and reuse off. Eac
 A sum's state grew from 16 bytes to 64, and a correlation's from 80 to 352. So large groupings spill sooner, and fewer
 partials are kept. Last digits differ from 0.4.0's.
 
+A tester then showed three things that the wide states broke. 400,000 groups of five moments ran out of memory, since the engine
+first looks at it after 175,000 groups; a patch now goes by their width. And a window join's tree of states crowded out its
+index, so a wide state now stands for more rows. A matrix of 780 correlations crashed the engine, whose groups must fit in a
+block. A query with states of over half a block keeps the engine's functions, and may vary as before.
+
 ## Left open
 
 A moving frame that spills uses the engine's tree, which rounds otherwise than our kernels. The PostgreSQL port's

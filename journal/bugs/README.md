@@ -18,6 +18,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A compaction changed the order of rows](publishing/compaction-reorders-rows.md)
 - [`--delete-where` ignored the end of its condition](publishing/condition-loses-its-tail.md)
 - [`--delete-where` cut a time of nine digits](publishing/condition-rounds-a-time.md)
+- [A confined decoder could not give files the table's columns](publishing/confined-decoder-could-not-convert.md)
 - [Lacuna believed its own entries in another writer's file](publishing/copied-entries-are-believed.md)
 - [A copy of old bytes went in beside a correction with another name or load time](publishing/copy-beside-any-correction.md)
 - [A copy of old bytes goes in beside a correction with later times](publishing/copy-beside-later-correction.md)
@@ -33,6 +34,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An empty value passed for the default](publishing/empty-value-taken-for-default.md)
 - [`--flag=` took the next word for its value](publishing/empty-value-takes-next-word.md)
 - [A new file was left out because it equalled a removed one](publishing/equal-of-a-removed-file.md)
+- [A compaction that erased from one input dropped pandas' index and zone](publishing/erased-input-cost-a-merge-its-metadata.md)
 - [A copy by exports doubled rows whose files had ended](publishing/export-forgets-ended-files.md)
 - [A table that took an export misjudged folders](publishing/export-loses-a-folders-meaning.md)
 - [Flaws in the fixes for moved and gone rows](publishing/fixes-of-moved-rows-went-wrong.md)
@@ -49,6 +51,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A list of keys in CSV was read too leniently](publishing/lenient-key-lists.md)
 - [A waiting list went into other columns after a rollback or `--replace-all`](publishing/list-misses-passed-name.md)
 - [A staged list was refused after a second rollback](publishing/list-refused-after-second-rollback.md)
+- [A live merge dropped the footer entries in which its inputs differed](publishing/live-merge-dropped-unshared-metadata.md)
 - [Live tables changed order, and writers left rows behind](publishing/live-tables-and-writers.md)
 - [A mend guessed a file's columns and order](publishing/mend-guessed-columns-and-order.md)
 - [A mend treated old files as new](publishing/mend-was-a-fresh-publish.md)
@@ -66,6 +69,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Jobs that gave a folder beside a removal got wrong rows or needless refusals](publishing/open-in-folder-jobs.md)
 - [Bugs that are still open in publishing](publishing/open-in-publishing.md)
 - [An overwritten partition kept files that were named from within it](publishing/overwrite-misses-deeper-names.md)
+- [A correction that was passed over was applied days later](publishing/passed-over-correction-came-later.md)
 - [Files lost their places after a re-sort, or in a rewrite of several days](publishing/places-after-a-re-sort.md)
 - [`--prefix` missed merged rows](publishing/prefix-misses-merged-rows.md)
 - [Publishing a damaged file again mended nothing](publishing/publishing-again-mends-nothing.md)
@@ -79,6 +83,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Renamed folders doubled a table](publishing/renamed-folders-double.md)
 - [Erased files came back after a table was replaced by its export](publishing/replace-all-forgets-erasures.md)
 - [A correction that was replaced no longer stood for its rows](publishing/replaced-correction-is-forgotten.md)
+- [A re-sort left a live day in pieces, or lost to a merge](publishing/resort-kept-a-live-day-in-pieces.md)
 - [A job could not replace an unchanged file that had been re-sorted](publishing/resorted-file-stops-job.md)
 - [A retried rollback landed twice](publishing/retried-rollback-lands-twice.md)
 - [A retry misjudged what later commits had done](publishing/retry-and-later-commits.md)
@@ -92,6 +97,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A deletion that was rolled back stayed in a copy by exports](publishing/rolled-back-deletion-missing-from-copy.md)
 - [A name or folder missed the rows that had moved out of it](publishing/scope-misses-moved-rows.md)
 - [Files below `sym=A/raw` and `sym=B/raw` lost their symbols](publishing/second-value-above-is-lost.md)
+- [`--rolled-back skip` dropped a later correction with the same bytes](publishing/skip-dropped-a-later-correction.md)
 - [A rolled-back file came back despite `--rolled-back skip`](publishing/skipped-file-comes-back.md)
 - [A table's order passed to another column](publishing/sort-key-passes-on.md)
 - [A sort key saw null for a folder's value](publishing/sort-key-without-folder-value.md)
@@ -282,6 +288,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A retired origin's address, reused by another tier, took publishes and queries](origins/address-reused-by-another-tier.md)
 - [A tier whose addresses all changed never recovered](origins/all-origins-moved.md)
 - [One bad byte in one ledger failed queries and stopped repair](origins/bad-ledger-record.md)
+- [One bad sector stopped an origin at its start](origins/bad-sector-stopped-an-origin.md)
 - [A recovery parsed the whole catalog again after every lost race](origins/catalog-parsed-again.md)
 - [The checker's own gate caused outages of the bucket](origins/checkers-gate-starved.md)
 - [An expiry left a staged file with one copy](origins/claim-leased-one-copy.md)
@@ -290,7 +297,9 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Every command logged a revocation](origins/commands-log-revocations.md)
 - [Commands waited for origins that the tier knew to be sick](origins/commands-waited-for-a-sick-site.md)
 - [A commit was shown before its own time](origins/commit-shown-before-its-time.md)
+- [Copied folders at the same addresses deleted the original's objects](origins/copied-folders-deleted-objects.md)
 - [A batch that a crash cut short kept a dropped table](origins/cut-batch-kept-a-dropped-table.md)
+- [One cut link started a fight for votes](origins/cut-link-started-a-fight-for-votes.md)
 - [A publish hung if its connection died behind a proxy](origins/dead-connection-behind-proxy.md)
 - [The recipe for a dead machine spoilt that for a lost catalog](origins/dead-machine-recipe.md)
 - [A dead origin kept its vote](origins/dead-origin-kept-its-vote.md)
@@ -298,6 +307,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A second drop erased the record of an interrupted one](origins/drop-erases-record-of-another.md)
 - [A returning version undid a drop for good, and had lost its files](origins/drop-undone-by-lost-undo.md)
 - [A backup gave a dropped table the marks of the backup before](origins/dropped-table-loses-its-keep.md)
+- [A backup without the last version gave etcd's table no records](origins/earlier-backup-restored-nothing.md)
 - [An empty origin was shown as `ok`, with nothing missing](origins/empty-origin-shown-ok.md)
 - [Long histories outgrew etcd and the reader of a backup](origins/entries-too-large.md)
 - [Erased rows stayed in an origin's cache](origins/erased-rows-stayed-in-the-cache.md)
@@ -307,9 +317,11 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A forgotten origin vouched from an etcd that was left behind](origins/forgotten-origin-vouched.md)
 - [A full origin never caught up, and so freed nothing](origins/full-origin-never-caught-up.md)
 - [A full origin refused queries of a time, and could not remove a tag](origins/full-origin-refuses-times-and-tags.md)
+- [Dates in the future made a time name an old version](origins/future-dates-hid-versions.md)
 - [A tier that had just grown confirmed a version on one copy](origins/grown-tier-confirmed-on-one-copy.md)
 - [One bad byte lost every table as a lone origin became a tier](origins/growth-ignored-catalog.md)
 - [An origin cut an idle connection after 20 seconds](origins/idle-connection-cut.md)
+- [A publish that did nothing leased every file of its folder](origins/idle-publishes-leased-every-file.md)
 - [`--keep-last` counted the versions of a table that was gone](origins/keep-last-counted-dropped.md)
 - [With a bucket, last copies were deleted or overlooked](origins/last-copies-and-the-bucket.md)
 - [A late or failed request changed newer data](origins/late-requests.md)
@@ -329,17 +341,21 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An older authority undid revocations, and two grants were not what they said](origins/older-authority-undid-revocations.md)
 - [One wrong clock settled tomorrow, or ended a grace](origins/one-clock-alone.md)
 - [Drops and undos were known again only on their own machine](origins/open-in-drops.md)
+- [What a tier still does not bear](origins/open-in-tiers.md)
 - [An origin that reached no other origin failed publishes](origins/origin-cut-from-origins.md)
+- [An origin that could not look after a table was counted on](origins/origin-in-trouble-was-counted-on.md)
 - [One origin's dead or hung disk stopped everyone](origins/origin-with-sick-disk.md)
 - [An origin without etcd was counted on](origins/origin-without-etcd-was-counted-on.md)
 - [Publishes failed just after origins or etcd had come back](origins/origins-just-back.md)
 - [A bucket's outage and a loss were taken for each other](origins/outage-and-loss-were-confused.md)
+- [A node's own stall gave an origin a low rating](origins/own-stall-lowered-a-rating.md)
 - [A plain drop shortened a longer grace](origins/plain-drop-shortens-grace.md)
 - [`cluster plan` let two nodes listen on one port](origins/plan-port-twice.md)
 - [Any publish overruled a `keep` or a drop that was away with a forgotten origin](origins/publish-overrules-lost-keep.md)
 - [A publish waited long for a site that was lossy or silent](origins/publish-waits-for-a-sick-site.md)
 - [A full etcd refuses a query of a recent time](origins/refusals-of-the-catalog.md)
 - [A busy host went on using its old certificate](origins/renewed-certificate-unused.md)
+- [`resolve` and repair counted stubs that nobody had examined](origins/resolve-counted-stale-stubs.md)
 - [A verdict on one table forced lost files on another](origins/resolve-forces-lost-files.md)
 - [A verdict brought back versions whose files were gone](origins/resolve-revives-freed-version.md)
 - [`resolve` chose a history whose files were gone](origins/resolve-to-freed-history.md)
@@ -352,6 +368,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A retried undo took a later drop](origins/retried-undo-takes-later-drop.md)
 - [A returning origin showed half a commit, undid a drop, or lost its commits](origins/returning-histories.md)
 - [A revoked origin still got new files, and vouched for the latest](origins/revoked-origin-trusted.md)
+- [Revoked origins could keep a node from hearing of it](origins/revoked-origins-kept-nodes-in-the-dark.md)
 - [Room was promised twice, and a full disk made none](origins/room-was-promised-twice.md)
 - [The scrub found damage late](origins/scrub-found-damage-late.md)
 - [A second drop exited 0 without its longer grace](origins/second-drop-keeps-shorter-grace.md)
@@ -363,6 +380,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A slow, steady bucket was refused](origins/slow-bucket-was-refused.md)
 - [A power cut could leave a failed publish's files on a host](origins/spread-list-after-its-files.md)
 - [A stale stub hid a sound object](origins/stale-stub-hid-a-sound-object.md)
+- [A stall just after a member's restart refused latest queries](origins/stall-after-a-members-restart.md)
 - [Latest queries were refused while etcd stalled and an origin was down](origins/stall-with-an-origin-down.md)
 - [`cluster status` still listed an origin that `recover --without` had dropped](origins/status-after-recover.md)
 - [cluster status named tables to any certificate](origins/status-names-tables.md)
@@ -441,6 +459,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A query that fits alone was refused beside others](hosts/rerun-crowded-out-again.md)
 - [`rows_since` missed a row that a Delta RESTORE brought back](hosts/rows-since-after-delta-restore.md)
 - [rows_since a dropped table failed unless the new rows were held](hosts/rows-since-dropped-table.md)
+- [`rows_since` failed after a merge and a deletion](hosts/rows-since-failed-after-merge-and-deletion.md)
 - [rows_since missed rows that a rollback restored](hosts/rows-since-misses-restored-rows.md)
 - [rows_since reported an expiry as a loss](hosts/rows-since-not-here.md)
 - [`rows_since` repeated whole files after a rollback past a merge](hosts/rows-since-repeats-merged-neighbours.md)
@@ -497,11 +516,13 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A correlated LIMIT forgot its order](sql/correlated-top-loses-order.md)
 - [A correlated ROLLUP lost the total of an outer row without matches](sql/correlated-totals.md)
 - [`count(t.*)` counted rows that had no match](sql/count-of-star-counts-unmatched.md)
+- [`mode` and its kin ignored a collation](sql/counts-ignore-collations.md)
 - [A materialized CTE lost the table's order](sql/cte-row-order.md)
 - [date(?) did not cut its text, and a lambda did](sql/cuts-in-lambdas-and-date.md)
 - [Days were miscounted where clocks change at midnight](sql/days-without-midnight.md)
 - [Decimals lost digits in silence](sql/decimals-lose-digits.md)
 - [Deeply nested JSON crashed a query](sql/deep-json-crash.md)
+- [`list(DISTINCT x)` garbled a `TIMETZ` or a `BIT`](sql/distinct-aggregate-gives-sort-keys.md)
 - [`list(DISTINCT x)` ignored its subquery's order](sql/distinct-list-ignores-order.md)
 - [DISTINCT ON with an order did not spill](sql/distinct-on-does-not-spill.md)
 - [A macro drew anew from a view, and refused some sound draws](sql/draws-in-views.md)
@@ -698,6 +719,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 
 ## The tests themselves
 
+- [The history checker excused too much](testing/checker-excused-too-much.md)
 - [An idle thread's condition variable was reported as a leak](testing/idle-thread-reported-as-a-leak.md)
 - [Tests that had been loosened](testing/loosened-tests-restored.md)
 - [Races in the tests of hosts, and how we looked for them](testing/races-in-tests-of-hosts.md)

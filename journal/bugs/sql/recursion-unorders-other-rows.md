@@ -8,4 +8,7 @@ other prices, even above a `GROUP BY`.
 **Fix.** For such calls the recursion's rows are numbered as they come, and that number goes through the usual rules.
 Only a window straight over a recursion is still not sorted, since one without an end must stream.
 
+**What failed.** At first those numbers also settled the ties of sorts and of the window's other calls, so one column could
+change another. A second tester showed that.
+
 **Test.** `test_rows_that_meet_a_recursion_keep_their_order` in tests/e2e/query/test_row_order.py.

@@ -1,8 +1,8 @@
 #include "query/order/modes.h"
 
 #include <algorithm>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
+#include <unordered_map>
 #include <utility>
 
 #include "duckdb/function/value_key.hpp"
@@ -24,7 +24,7 @@ struct Tally {
 
 // Equal values may differ, as 0 and -0 do. The key is that of the first row.
 using Tallies =
-    boost::unordered_flat_map<string_t, Tally, duck::ValueKey::AsInSql, duck::ValueKey::AsInSql>;
+    std::unordered_map<string_t, Tally, duck::ValueKey::AsInSql, duck::ValueKey::AsInSql>;
 
 duck::OrderModifiers Rising() {
   return {duck::OrderType::ASCENDING, duck::OrderByNullType::NULLS_LAST};

@@ -8,6 +8,7 @@
 
 #include "duckdb/optimizer/rule/ordered_aggregate_optimizer.hpp"
 #include "duckdb/planner/expression/list.hpp"
+#include "duckdb/planner/expression_binder.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/operator/list.hpp"
 #include "query/order/extremes.h"
@@ -123,7 +124,9 @@ class Orderer {
     if (call.IsVolatile()) return;
     if (Promised() != PromisedOrder::kSorted || op_.grouping_sets.size() > 1) {
       call.order_bys = duck::make_uniq<duck::BoundOrderModifier>();
-      call.order_bys->orders.push_back(Ascending(call.children[0]->Copy()));
+      auto& key = call.order_bys->orders.emplace_back(Ascending(call.children[0]->Copy()));
+      duck::ExpressionBinder::PushCollation(order_.binder().context, key.expression,
+                                            call.children[0]->return_type);
       return;
     }
     duck::vector<ExpressionPtr> equal_in;

@@ -12,6 +12,7 @@
 #include "query/plan/asof_ties.h"
 #include "query/plan/asof_tolerance.h"
 #include "query/plan/bars.h"
+#include "query/plan/collated_counts.h"
 #include "query/plan/exists_join.h"
 #include "query/plan/guarded_arguments.h"
 #include "query/plan/join_sides.h"
@@ -183,6 +184,7 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
   extension.pre_optimize_function = [](duck::OptimizerExtensionInput& input,
                                        duck::unique_ptr<duck::LogicalOperator>& plan) {
     CheckPlanRepeats(input.context, *plan);
+    RefuseCollatedCounts(input.context, *plan);
     NoteDependence(input.context, DependenceOf(*plan));
     MendTimeCasts(input.context, *plan);
     ApplyTolerancesAfterAsofJoins(input.optimizer.binder, plan);

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "duckdb/planner/operator/logical_join.hpp"
 #include "duckdb/planner/operator/logical_set_operation.hpp"
 #include "query/scan/table_scan.h"
 
@@ -149,6 +150,9 @@ bool KeepsStepsOfRecursion(LogicalOperator& root, LogicalOperator& op) {
   const OrderRule rule = OrderRuleOf(op);
   if (rule == OrderRule::kKeeps || rule == OrderRule::kProjects || rule == OrderRule::kUnnests)
     return KeepsStepsOfRecursion(root, *op.children.back());
+  if (op.type == Type::LOGICAL_COMPARISON_JOIN &&
+      op.Cast<duck::LogicalJoin>().join_type == duck::JoinType::MARK)
+    return KeepsStepsOfRecursion(root, *op.children[0]);
   if (rule != OrderRule::kReadsCte) return op.type == Type::LOGICAL_RECURSIVE_CTE;
   const duck::LogicalCTE* cte = CteOf(root, op.Cast<duck::LogicalCTERef>());
   return cte == nullptr || KeepsStepsOfRecursion(root, *cte->children[0]);

@@ -225,7 +225,7 @@ class RowOrder::Walk {
     for (const BoundOrderByNode& key : op.orders) {
       if (!IsTieKey(key)) keys.push_back(key.Copy());
     }
-    for (BoundOrderByNode& key : Of(op.children[0])) {
+    for (BoundOrderByNode& key : order_.KeysOf(op.children[0], distinct_)) {
       if (!HasKey(keys, *key.expression)) keys.push_back(std::move(key));
     }
     return keys;

@@ -10,6 +10,7 @@
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/planner/expression/bound_columnref_expression.hpp"
 #include "duckdb/planner/operator/logical_extension_operator.hpp"
+#include "query/plan/window_join_places.h"
 #include "query/plan/window_join_totals.h"
 
 namespace lacuna::query {
@@ -25,8 +26,6 @@ using Entries = std::span<const AsofIndex::Entry>;
 constexpr size_t kHints = 16'384;
 constexpr size_t kPrefetchRows = 16;
 constexpr size_t kNearEntries = 8;
-// A window with more is not cut into pieces, which would take more memory than its pairs.
-constexpr size_t kFallsMax = 64;
 
 // How many entries are not after `time`. It is quick if that is a little more than `hint`.
 size_t CountUpTo(Entries entries, int64_t time, size_t hint) {
@@ -77,7 +76,7 @@ struct Right : duck::GlobalSinkState {
   std::vector<std::unique_ptr<AsofRows>> shares;
   std::unique_ptr<AsofIndex> index;
   std::unique_ptr<StateTree> tree;
-  std::vector<const AsofIndex::Entry*> falls;
+  std::deque<PlaceTree> places;
   bool has_nulls = false;
 };
 
@@ -134,7 +133,7 @@ class Prober {
   Prober(duck::ClientContext& context, const WindowJoinSpec& spec, const Right& right)
       : spec_(spec),
         index_(*right.index),
-        falls_(right.falls),
+        places_(right.places),
         only_ends_(spec.rows == Rows::kEnds ||
                    (spec.rows == Rows::kPresentEnds && !right.has_nulls)),
         values_(context, spec.windows),
@@ -208,16 +207,12 @@ class Prober {
       size_t tail = entries.size();
       while (head < tail && entries[head].time == entries[0].time) ++head;
       while (head < tail && entries[tail - 1].time == entries.back().time) --tail;
-      // Between two falls, only the outer rows can be the first or the last by place.
-      const std::span falls(std::ranges::lower_bound(falls_, entries.data() + head),
-                            std::ranges::upper_bound(falls_, entries.data() + tail));
-      if (head == tail || falls.size() > kFallsMax) continue;
+      if (head == tail) continue;
       pieces_[i].entries = entries.first(head);
-      for (const AsofIndex::Entry* fall : falls) {
-        const size_t at = fall - entries.data();
-        const size_t from = std::max(head, at - 1);
-        head = std::min(tail, at + 1);
-        if (from < head) pieces_.push_back({row, entries.subspan(from, head - from)});
+      ends_.clear();
+      for (const PlaceTree& tree : places_) tree.AddEnds(entries.subspan(head, tail - head), ends_);
+      for (auto end = ends_.begin(); end != ends_.end(); ++end) {
+        if (std::ranges::find(ends_, *end) == end) pieces_.push_back({row, {*end, 1}});
       }
       pieces_.push_back({row, entries.subspan(tail)});
     }
@@ -284,7 +279,8 @@ class Prober {
 
   const WindowJoinSpec& spec_;
   const AsofIndex& index_;
-  const std::span<const AsofIndex::Entry* const> falls_;
+  const std::deque<PlaceTree>& places_;
+  std::vector<const AsofIndex::Entry*> ends_;
   const bool only_ends_;
   Evaluator values_;
   WindowReader reader_;
@@ -349,7 +345,8 @@ class PhysicalWindowJoin : public duck::PhysicalJoin {
     const AsofIndex::Ties ties = {.by_blob = spec_.order->return_type == duck::LogicalType::BLOB};
     right.index = std::make_unique<AsofIndex>(context, std::move(right.shares), ties);
     right.tree = std::make_unique<StateTree>(context, spec_, *right.index);
-    right.falls = FallsOfPlace(context, spec_, *right.index);
+    for (const ExpressionPtr& place : spec_.places)
+      right.places.emplace_back(context, spec_, *right.index, *place);
     return duck::SinkFinalizeType::READY;
   }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "duckdb/function/create_sort_key.hpp"
-#include "query/types/vector_values.h"
 
 namespace lacuna::query {
 namespace {
@@ -93,29 +92,6 @@ void WindowPairs::Filter() {
   if (count == pairs.size()) return;
   rows.Initialize(rows.Slice(kept, count));
   pairs.Slice(kept, count);
-}
-
-std::vector<const AsofIndex::Entry*> FallsOfPlace(duck::ClientContext& context,
-                                                  const WindowJoinSpec& spec,
-                                                  const AsofIndex& index) {
-  std::vector<const AsofIndex::Entry*> falls;
-  if (!spec.place || index.entries().empty()) return falls;
-  const WindowPiece all = {0, index.entries()};
-  const AsofIndex::Entry* entry = all.entries.data();
-  duck::ExpressionExecutor executor(context, *spec.place);
-  std::string before;
-  WindowPairs pairs(context, spec, index);
-  for (pairs.Start(nullptr, {&all, 1}); pairs.Next();) {
-    duck::Vector places(duck::LogicalType::BLOB);
-    executor.ExecuteExpression(pairs.pairs, places);
-    ForEachValue<duck::string_t>({&places, 1}, pairs.pairs.size(), [&](size_t, duck::string_t key) {
-      const std::string_view place(key.GetData(), key.GetSize());
-      if (place < before) falls.push_back(entry);
-      before = place;
-      ++entry;
-    });
-  }
-  return falls;
 }
 
 }  // namespace lacuna::query

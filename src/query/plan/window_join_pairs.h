@@ -38,9 +38,8 @@ struct WindowJoinSpec {
     kPairs,
   };
   Rows rows = Rows::kPairs;
-  // Over a pair's right columns, as a BLOB. If set, the ends also take in each window's first and
-  // last rows by this.
-  ExpressionPtr place;
+  // The ends also take in each window's first and last rows by each of these, as in PlaceTree.
+  duck::vector<ExpressionPtr> places;
   // Each row has these columns of the left row or the pair, and then the state of each aggregate
   // over all the left row's pairs. Those are null in all but one of its rows.
   duck::vector<duck::idx_t> outputs;
@@ -82,10 +81,5 @@ class WindowPairs {
   size_t done_ = 0;  // entries of the first piece
   std::vector<const AsofIndex::Entry*> entries_;
 };
-
-// The entries whose `spec.place` is below that of the one before, in the index's order.
-std::vector<const AsofIndex::Entry*> FallsOfPlace(duck::ClientContext& context,
-                                                  const WindowJoinSpec& spec,
-                                                  const AsofIndex& index);
 
 }  // namespace lacuna::query

@@ -69,7 +69,7 @@ Bindings ChoosePairColumns(WindowJoin& join, const duck::column_binding_set_t& u
 
 // `columns` ends with one for each of the aggregates.
 Plan OperatorFor(WindowJoin& join, Rows rows, Expressions columns, Expressions aggregates,
-                 ExpressionPtr place = nullptr) {
+                 Expressions places = {}) {
   WindowJoinSpec spec = {
       .type = join.join_type, .ends = join.ends, .cover = join.cover, .rows = rows};
   const Bindings left = join.children[0]->GetColumnBindings();
@@ -88,7 +88,7 @@ Plan OperatorFor(WindowJoin& join, Rows rows, Expressions columns, Expressions a
   for (size_t i = 0; i < columns.size() && gives_pairs; ++i) ForEachColumn(columns[i], note);
   if (condition) ForEachColumn(condition, note);
   const Bindings pair = ChoosePairColumns(join, used, spec);
-  if (place) spec.place = Over(pair, std::move(place));
+  for (ExpressionPtr& place : places) spec.places.push_back(Over(pair, std::move(place)));
   if (condition) spec.condition = Over(pair, std::move(condition));
   for (size_t i = 0; i < columns.size() - aggregates.size(); ++i)
     spec.outputs.push_back(PlaceOf(gives_pairs ? pair : left, *columns[i]));
@@ -185,16 +185,38 @@ Rows RowsNeededBy(const WindowJoin& join, duck::BoundAggregateExpression& call) 
 // For a first or last without ORDER BY, what orders the pairs of any one left row. Otherwise null.
 ExpressionPtr PlaceInWindow(duck::ClientContext& context, const WindowJoin& join,
                             const duck::BoundAggregateExpression& call) {
-  if (!GoesOnlyByOrderOfRows(call) || !call.function.name.ends_with("_null") || call.filter ||
-      !call.order_bys || call.IsVolatile() || join.conditions.size() > join.keys + 2) {
+  if (!GoesOnlyByOrderOfRows(call) || !call.function.name.ends_with("_null") || !call.order_bys ||
+      call.IsVolatile() || join.conditions.size() > join.keys + 2) {
     return nullptr;
   }
   const Bindings left = join.children[0]->GetColumnBindings();
-  ExpressionPtr key = KeyWithTies(context, call);
-  ForEachColumn(key, [&](BoundColumnRefExpression& column, ExpressionPtr& place) {
-    if (PlaceOf(left, column) < left.size()) place = Constant(duck::Value(column.return_type));
-  });
-  return key;
+  const auto reads = [&](const ExpressionPtr& value, bool left_side) {
+    bool any = false;
+    duck::ExpressionIterator::VisitExpression<BoundColumnRefExpression>(
+        *value,
+        [&](const auto& column) { any |= (PlaceOf(left, column) < left.size()) == left_side; });
+    return any;
+  };
+  const ExpressionPtr whole = KeyWithTies(context, call);
+  if (whole->GetExpressionClass() != duck::ExpressionClass::BOUND_FUNCTION) return nullptr;
+  Expressions& all = whole->Cast<duck::BoundFunctionExpression>().children;
+  Expressions parts;  // Each key is followed by its direction.
+  for (auto part = all.begin(); part != all.end(); part += 2) {
+    if (!reads(*part, /*left_side=*/true)) {
+      std::move(part, part + 2, std::back_inserter(parts));
+    } else if (reads(*part, /*left_side=*/false)) {
+      return nullptr;
+    }
+  }
+  ExpressionPtr key = Call(context, "create_sort_key", std::move(parts));
+  if (!call.filter || !reads(call.filter, /*left_side=*/false)) return key;
+  if (reads(call.filter, /*left_side=*/true)) return nullptr;
+  // The filter may fail for a row that is in no window.
+  auto passes = duck::make_uniq<duck::BoundOperatorExpression>(duck::ExpressionType::OPERATOR_TRY,
+                                                               duck::LogicalType::BOOLEAN);
+  passes->children.push_back(call.filter->Copy());
+  return duck::make_uniq<duck::BoundCaseExpression>(std::move(passes), std::move(key),
+                                                    Constant(duck::Value(duck::LogicalType::BLOB)));
 }
 
 Expressions ColumnsUsedBy(duck::LogicalOperator& op, idx_t other_than_table) {
@@ -222,12 +244,13 @@ void TakeOverAggregates(duck::Binder& binder, duck::LogicalAggregate& op) {
   Expressions taken;
   Expressions states;
   const idx_t table = binder.GenerateTableIndex();
-  ExpressionPtr order;
+  Expressions orders;
   for (ExpressionPtr& place : calls) {
     ExpressionPtr own_order =
         PlaceInWindow(binder.context, join, place->Cast<duck::BoundAggregateExpression>());
-    const bool by_place = own_order && (!order || order->Equals(*own_order));
-    if (by_place) order = std::move(own_order);
+    const bool by_place = own_order != nullptr;
+    const auto is_same = [&](const ExpressionPtr& order) { return order->Equals(*own_order); };
+    if (by_place && std::ranges::none_of(orders, is_same)) orders.push_back(std::move(own_order));
     SettleTiesByKeys(binder.context, place);
     auto& call = place->Cast<duck::BoundAggregateExpression>();
     const Rows needed = by_place ? Rows::kEnds : RowsNeededBy(join, call);
@@ -252,7 +275,7 @@ void TakeOverAggregates(duck::Binder& binder, duck::LogicalAggregate& op) {
   if (columns.empty()) columns.push_back(std::move(ColumnsOf(*join.children[0])[0]));
   op.children[0] =
       UnderCtesOf(std::move(op.children[0]),
-                  OperatorFor(join, rows, std::move(columns), std::move(taken), std::move(order)));
+                  OperatorFor(join, rows, std::move(columns), std::move(taken), std::move(orders)));
 }
 
 }  // namespace

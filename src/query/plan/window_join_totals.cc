@@ -12,6 +12,8 @@ using duck::BoundAggregateExpression;
 using duck::data_ptr_t;
 
 constexpr size_t kFanOut = 8;
+// Wide states stand for more entries each, so that the tree stays smaller than the index.
+constexpr size_t kBytesPerEntry = 16;
 constexpr size_t kNodesPerTask = 8192;
 
 const BoundAggregateExpression& CallAt(const WindowJoinSpec& spec, size_t aggregate) {
@@ -100,10 +102,15 @@ void StateTree::Build(duck::ClientContext& context, const WindowJoinSpec& spec,
   for (size_t i = 0; i < spec.aggregates.size(); ++i) {
     if (ReadsOnlyRight(spec, *spec.aggregates[i])) taken.push_back(i);
   }
+  size_t bytes = 0;
+  for (const size_t i : taken)
+    bytes += CallAt(spec, i).function.state_size(CallAt(spec, i).function);
+  leaf_entries_ = std::max(kFanOut, bytes / kBytesPerEntry);
   const auto add_rows = [&](size_t begin, size_t end) {
     std::vector<WindowPiece> pieces;
     for (size_t node = begin; node < end; ++node)
-      pieces.push_back({static_cast<duck::sel_t>(node), entries.subspan(node * kFanOut, kFanOut)});
+      pieces.push_back(
+          {static_cast<duck::sel_t>(node), entries.subspan(node * leaf_entries_, leaf_entries_)});
     std::deque<Adder> adders;
     for (const size_t i : taken) {
       levels_[i][0].Clear(begin, end);
@@ -125,7 +132,8 @@ void StateTree::Build(duck::ClientContext& context, const WindowJoinSpec& spec,
       adder.Flush();
     }
   };
-  for (size_t nodes = entries.size() / kFanOut; nodes > 0 && !taken.empty(); nodes /= kFanOut) {
+  for (size_t nodes = entries.size() / leaf_entries_; nodes > 0 && !taken.empty();
+       nodes /= kFanOut) {
     for (const size_t i : taken) levels_[i].emplace_back(context, CallAt(spec, i), nodes);
     if (levels_[taken[0]].size() == 1) {
       InTasks(context, nodes, add_rows);
@@ -146,14 +154,15 @@ WindowTotals::WindowTotals(duck::ClientContext& context, const WindowJoinSpec& s
 }
 
 void WindowTotals::UseTree(const WindowPiece& window) {
-  if (window.entries.size() < 2 * kFanOut) return edges_.push_back(window);
+  const size_t leaf = tree_.leaf_entries();
+  if (window.entries.size() < 2 * leaf) return edges_.push_back(window);
   const size_t first = window.entries.data() - index_.entries().data();
   const size_t past = first + window.entries.size();
-  size_t begin = (first + kFanOut - 1) / kFanOut;
-  size_t end = past / kFanOut;
-  if (first % kFanOut != 0)
-    edges_.push_back({window.row, window.entries.first((begin * kFanOut) - first)});
-  if (past % kFanOut != 0) edges_.push_back({window.row, window.entries.last(past % kFanOut)});
+  size_t begin = (first + leaf - 1) / leaf;
+  size_t end = past / leaf;
+  if (first % leaf != 0)
+    edges_.push_back({window.row, window.entries.first((begin * leaf) - first)});
+  if (past % leaf != 0) edges_.push_back({window.row, window.entries.last(past % leaf)});
   for (size_t level = 0;; ++level) {
     const auto merge = [&](size_t from, size_t to) {
       for (const size_t i : in_tree_) {

@@ -10,7 +10,7 @@
 
 namespace lacuna::query {
 
-// For the aggregates that read only right rows: their states for each eight entries of the index,
+// For the aggregates that read only right rows: their states for each few entries of the index,
 // for each eight of those, and so on. Immutable.
 class StateTree {
  public:
@@ -18,11 +18,13 @@ class StateTree {
 
   // By level. Empty for an aggregate that has to see each pair.
   std::span<const States> Of(size_t aggregate) const { return levels_[aggregate]; }
+  size_t leaf_entries() const { return leaf_entries_; }
 
  private:
   void Build(duck::ClientContext& context, const WindowJoinSpec& spec, const AsofIndex& index);
 
   std::vector<std::vector<States>> levels_;
+  size_t leaf_entries_ = 0;
 };
 
 // Adds pairs and states to the states of one aggregate. For one thread.

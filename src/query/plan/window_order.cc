@@ -192,13 +192,15 @@ class Keeper {
     if (wants_order && !keeps_steps) RestoreInput(op, rows_max);
     ExpressionPtr order;
     if (sorts_back || breaks_ties || std::ranges::any_of(op.expressions, NeedsOwnOrder))
-      order = order_.ValueOf(op.children[0], recursive);
+      order = order_.ValueOf(op.children[0]);
     for (const ExpressionPtr& expression : op.expressions) {
       auto& call = expression->Cast<BoundWindowExpression>();
       const bool is_weighted = Weighting::Of(call.bind_info.get()) != nullptr;
       if (call.distinct && is_weighted)
         throw duck::BinderException("%s can't take DISTINCT", call.aggregate->name);
-      if (NeedsOwnOrder(expression)) CompleteOwnOrder(call, *order);
+      if (!NeedsOwnOrder(expression)) continue;
+      const bool by_steps = recursive == RecursiveRows::kBySteps && TakesRowsAsTheyCome(expression);
+      CompleteOwnOrder(call, by_steps ? *order_.ValueOf(op.children[0], recursive) : *order);
     }
     if (breaks_ties) Split(place, *order);
     if (!sorts_back) return;

@@ -289,8 +289,19 @@ bool WillRoundOnce(const duck::Expression& call) {
                                 HasWholePartition(call.Cast<duck::BoundWindowExpression>()));
 }
 
+bool HasRoomForExactStates(const duck::LogicalOperator& op) {
+  // A group's keys and states must fit in one of the engine's blocks.
+  constexpr size_t kBytesMax = DEFAULT_BLOCK_ALLOC_SIZE / 2;
+  size_t bytes = 0;
+  for (const ExpressionPtr& call : op.expressions) {
+    if (const duck::AggregateFunction* form = ExactFormOf(*call)) bytes += form->state_size(*form);
+  }
+  return bytes <= kBytesMax;
+}
+
 void RoundAggregatesOnce(duck::LogicalOperator& plan) {
   for (const auto& child : plan.children) RoundAggregatesOnce(*child);
+  if (!HasRoomForExactStates(plan)) return;
   for (const ExpressionPtr& call : plan.expressions) {
     if (!WillRoundOnce(*call)) continue;
     const auto replace = [&](duck::AggregateFunction& function) {

@@ -82,3 +82,21 @@ def test_a_join_with_the_prevailing_row_spills(host):
     on = "t.sym = q.sym AND q.id BETWEEN prevailing(t.id - 1) AND t.id"
     answer = host.query(f"SELECT count(*) FROM ticks t JOIN ticks q ON {on}")
     assert answer.get("rows") == [[2 * ROWS - SYMBOLS]], answer
+
+
+MOMENTS = "stddev(id) + avg(id / 2) + skewness(id) + kurtosis(id) + corr(id, sym)"
+
+
+@pytest.mark.parametrize("call", ["mode(id % 3)", MOMENTS], ids=["mode", "moments"])
+def test_many_groups_with_large_states_are_answered(host, call):
+    sql = f"SELECT count(x) FROM (SELECT {call} AS x FROM ticks WHERE id < 3e6 GROUP BY id // 10)"
+    assert host.rows(sql) == [[300_000]]
+
+
+def test_the_states_of_a_rolling_beta_leave_room_for_its_join(host):
+    """To make all pairs would take hours."""
+    sql = """SELECT count(x) FROM (SELECT corr(q.id, q.n) + regr_slope(q.id, q.n) AS x
+        FROM (FROM ticks WHERE id % 100 = 50 AND id < 2e6) t JOIN (FROM ticks WHERE id < 2e6) q
+        ON t.sym = q.sym AND q.id BETWEEN t.id - 2_000_000 AND t.id
+        GROUP BY t.id)"""
+    assert host.rows(sql, "--timeout=120s") == [[20_000]]

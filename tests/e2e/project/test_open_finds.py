@@ -14,13 +14,9 @@ from harness.program import ROOT
 FINDS = ROOT.parent / "shared/finds"
 OPEN = [
     "leads/publish_slow_sync_adds_withdrawn_file",
-    "publish/retry_applied_twice",
     "publish/replace_of_left_out_name_doubles",
-    "leads/publish_killed_window_cannot_be_retried",
-    "publish/upsert_skips_file_never_upserted",
     "publish/s3_key_escape_changes_folder_value",
     "publish/compaction_of_marked_file_drops_metadata",
-    "week/pandas_row_labels_become_columns",
     "week/resort_keeps_live_day_in_pieces",
 ]
 

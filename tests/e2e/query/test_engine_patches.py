@@ -823,6 +823,7 @@ TESTED_ELSEWHERE = {
     "deliminator-null-keys": "test_sql.py",
     "deliminator-keeps-few-keys": "test_late_bounds.py",
     "wrong-question-marks": "test_question_marks_are_numbered_as_written",
+    "wide-groups-spill": "test_spilled_window_joins.py",
     "scheduler-per-query": "test_small_queries.py",
     "rows-after-limit": "test_limits_and_unions.py",
     "union-order": "test_limits_and_unions.py",

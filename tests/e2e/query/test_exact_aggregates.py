@@ -192,3 +192,28 @@ def test_a_long_product_is_within_rounding_of_its_true_value(busy):
     factors = ask(busy, "SELECT 1 + x / 100 FROM t WHERE id < 1000")[0].to_pylist()
     (row,) = busy.rows("SELECT product(1 + x / 100) FROM t WHERE id < 1000")
     assert row == [pytest.approx(float(math.prod(map(Fraction, factors))), rel=1e-15, abs=0)]
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "mode({})",
+        "histogram({})",
+        "entropy({}) OVER ()",
+        "approx_count_distinct({})",
+        "approx_top_k({}, 1)",
+    ],
+)
+def test_one_that_counts_by_bytes_refuses_a_collation(shared_cluster, call):
+    sql = f"SELECT {call} AS v FROM unnest(['b', 'a', 'A']) t(s)"
+    with pytest.raises(QueryFailed, match="use lower"):
+        ask(shared_cluster.host, sql.format("s COLLATE NOCASE"))
+    assert ask(shared_cluster.host, sql.format("lower(s)")) == ask(
+        shared_cluster.host, sql.replace("'A'", "'a'").format('s COLLATE "C"')
+    )
+
+
+def test_a_large_matrix_of_correlations_is_answered(shared_cluster):
+    calls = ", ".join(f"corr(x, x * {slope})" for slope in range(1, 800))
+    rows = shared_cluster.host.rows(f"SELECT {calls} FROM range(60) t(x) GROUP BY x % 2")
+    assert rows == [pytest.approx([1] * 799)] * 2

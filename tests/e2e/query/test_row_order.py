@@ -133,6 +133,26 @@ def test_rows_that_meet_a_recursion_keep_their_order(host, rows, order):
     assert column(host, f"{steps} SELECT lag(id) OVER () FROM {rows}") == [None, *order[:-1]]
 
 
+def test_ties_after_a_recursion_go_by_values_whatever_else_is_asked(host):
+    steps = "WITH RECURSIVE r(n) AS (SELECT 5 UNION ALL SELECT n - 1 FROM r WHERE n > 1)"
+    assert column(host, f"{steps} SELECT list(n) FROM (FROM r ORDER BY n % 2)") == [[2, 4, 1, 3, 5]]
+    calls = "row_number() OVER (ORDER BY n % 2), lag(n) OVER ()"
+    assert column(host, f"{steps} SELECT {calls} FROM r ORDER BY n") == [3, 1, 4, 2, 5]
+
+
+def test_an_endless_recursion_is_numbered_as_it_goes(host):
+    sql = """WITH RECURSIVE days(d) AS (SELECT 1 UNION ALL SELECT d + 1 FROM days)
+        SELECT [d, row_number() OVER ()] FROM days WHERE d NOT IN (SELECT unnest([2, 3])) LIMIT 3"""
+    assert column(host, sql) == [[1, 1], [4, 2], [5, 3]]
+
+
+@pytest.mark.parametrize(("text", "kind"), [("09:30:00+00", "TIMETZ"), ("0101", "BIT")])
+def test_a_distinct_aggregate_gives_values_and_not_their_sort_keys(host, text, kind):
+    rows = f"unnest(['{text}', '{text}']::{kind}[]) t(x)"
+    sql = f"SELECT [mode(DISTINCT x), list(DISTINCT x)[1]]::VARCHAR[] FROM {rows}"
+    assert column(host, sql) == [[text, text]]
+
+
 def test_a_shared_union_keeps_its_order(host):
     parts = " UNION ALL ".join(["FROM places"] * 6)
     sql = f"WITH q AS MATERIALIZED ({parts}) FROM q ORDER BY venue // 9"

@@ -101,6 +101,13 @@ def test_a_limit_on_the_difference_of_times_is_a_window(shared_cluster, kind, co
         assert "WINDOW_JOIN" in str(rows_of(ask(shared_cluster.host, f"EXPLAIN {sql}")))
 
 
+@pytest.mark.parametrize("only", ["", "FILTER (q.x % 2 = 1)"])
+def test_a_plain_last_needs_no_pairs_though_the_times_jitter(history, only):
+    sql = f"""SELECT last(q.x) {only} FROM plain_history t
+        JOIN plain_history q ON xor(q.x, 3) BETWEEN t.x - 100000 AND t.x"""
+    assert history.rows(sql, "--timeout=30s") == [[99_999]]
+
+
 def test_aggregates_need_no_pairs(history):
     sql = """SELECT count(*), min(q.x), arg_max(q.x, q.ts), first(q.x ORDER BY q.ts)
         FROM plain_history t JOIN plain_history q ON q.ts BETWEEN t.ts - 100000 AND t.ts"""
@@ -131,6 +138,7 @@ def test_the_first_and_last_quotes_of_a_window_go_by_the_tables_order(compare, c
 )
 def test_a_plain_first_and_last_go_by_the_order_of_the_join(compare, tables, order, group):
     calls = "first(q.id~), last(q.id~), last(q.venue~), first(t.x~), sum(q.x)"
+    calls += ", last(q.id~) FILTER (q.size < 300), first(q.id~) FILTER (t.size < 300)"
     sql = f"SELECT {group}, {calls} FROM {tables} ON {WIDE} GROUP BY ALL"
     compare(sql.replace("~", ""), sql.replace("~", f" ORDER BY {order}"))
 
