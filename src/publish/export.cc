@@ -180,12 +180,13 @@ class Exporter {
 
   Status WriteAll() {
     if (files_.empty()) return WriteEmpty();
+    LACUNA_TRY(live_.Prepare(root_, keep_folders_, rewrite_));
+    const std::span<const FileEntry> stored = std::exchange(files_, live_.files());
     const std::vector<std::string> paths = ExportPaths(files_, keep_folders_);
     if (const auto note = keep_folders_ ? NoteOnFolders(root_, files_, paths) : std::nullopt)
       workspace_.note(*note);
-    LACUNA_TRY(live_.Prepare(root_, keep_folders_, rewrite_));
     LACUNA_ASSIGN(const std::vector<bool> copied, ChooseCopies());
-    LACUNA_ASSIGN(const Ancestry ancestry, Ancestry::Load(root_, table_, files_));
+    LACUNA_ASSIGN(const Ancestry ancestry, Ancestry::Load(root_, table_, stored));
     uint64_t total_bytes = 0;
     for (const FileEntry& file : files_) total_bytes += file.size;
     std::atomic<uint64_t> done_bytes = 0;
@@ -349,7 +350,7 @@ class Exporter {
 
   Table& table_;
   const format::Root& root_;
-  const std::span<const FileEntry> files_;
+  std::span<const FileEntry> files_;
   const Path folder_;
   const Rewriter& rewrite_;
   const Workspace& workspace_;

@@ -11,7 +11,9 @@
 #include "format/moves/move_pages.h"
 #include "format/moves/succession.h"
 #include "format/tree/notes.h"
+#include "publish/change/facts.h"
 #include "publish/change/row_parts.h"
+#include "publish/change/woven_rewrites.h"
 #include "publish/deletion/key_list.h"
 #include "publish/merge/deletion.h"
 
@@ -86,8 +88,15 @@ class Carrier {
   Status Run() {
     LACUNA_ASSIGN(moves_, format::LoadMoves(done_.before, table_));
     LACUNA_TRY(ListSuccessions());
-    LACUNA_TRY(change_.upserts() ? PlaceUpserted() : PlaceReplacements());
-    std::ranges::sort(corrections_, {}, &format::Correction::old_index);
+    LACUNA_TRY(CheckRewriteTakesBothSides(table_, done_.before, change_, moves_, successions_));
+    if (change_.upserts()) {
+      LACUNA_TRY(PlaceUpserted());
+    } else if (!done_.arrivals.files.empty()) {
+      PlaceLateFiles();
+      LACUNA_TRY(PlaceReloaded());
+      LACUNA_TRY(PlaceReplacements());
+    }
+    std::ranges::stable_sort(corrections_, {}, &format::Correction::old_index);
     auto after = format::MovesAfter(moves_, done_.before.summary.rows, successions_, corrections_);
     // A feed that keeps correcting its last bar would otherwise leave a move for every bar.
     if (LiveOf(draft_.root) && !done_.edit.append.empty())
@@ -118,6 +127,7 @@ class Carrier {
     format::Succession& succession =
         successions_.emplace_back(Marks::Run{old.rows_before, old.entry.live_rows()});
     for (const FileEntry& heir : heirs) {
+      if (done_.arrivals.links.contains(heir.name)) unplaced_.push_back(&heir);
       LACUNA_ASSIGN(Marks kept, RowsKept(old.entry, heir));
       succession.heirs.push_back({heir.live_rows(), std::move(kept)});
       first_index_[heir.name] = std::exchange(next_index_, next_index_ + heir.live_rows());
@@ -208,46 +218,136 @@ class Carrier {
     return {};
   }
 
-  Status PlaceReplacements() {
-    if (done_.arrivals.files.empty()) return {};
-    LACUNA_ASSIGN(const auto notes, KeysOfLeavers(table_, done_.before, change_));
-    std::map<std::string, std::string> by_holder;
-    for (const auto& [name, note] : notes) {
-      LACUNA_ASSIGN(const auto found, format::FindFiles(done_.before, table_, {&name, 1}));
-      by_holder.emplace(found.front().value_or(format::NamedFile()).entry.name, note);
+  const StagedFile& Staged(const FileEntry& arrival) const {
+    return *done_.arrivals.links.at(arrival.name).file;
+  }
+
+  void PlaceWhole(const format::Moves::Move& before, const auto& is_meant) {
+    std::erase_if(unplaced_, [&](const FileEntry* file) {
+      if (!is_meant(*file)) return false;
+      if (file->live_rows() > 0)
+        corrections_.push_back(
+            {before.rows.first, first_index_.at(file->name), "", file->live_rows()});
+      return true;
+    });
+  }
+
+  // --before may name a file that has taken the place of another.
+  void PlaceLateFiles() {
+    for (const auto& [name, old] : old_) {
+      const Marks::Run rows{old.rows_before, old.entry.live_rows()};
+      const auto is_late = [&](const FileEntry& file) { return Staged(file).before == name; };
+      const std::span<const uint32_t> taking = moves_.Taking(rows);
+      if (rows.count == 0 || taking.empty()) continue;
+      const format::Moves::Move& first = moves_.all()[std::ranges::min(taking)];
+      if (moves_.homes()[first.home] == name ||
+          std::ranges::all_of(moves_.StretchesAt(rows), &format::Moves::Stretch::move))
+        PlaceWhole(first, is_late);
     }
-    for (const auto& [holder, note] : by_holder) {
-      for (const FileEntry& heir : heirs_.at(holder)) {
-        if (!done_.arrivals.links.contains(heir.name)) continue;
-        const Status placed = PlaceReplacement(heir, ColumnsIn(note, draft_.root), by_holder);
-        if (placed.ok()) continue;
-        const Error& error = placed.error();
-        if (error.code != Code::kInvalid && error.reason != Reason::kNotHere) return placed;
-        workspace_.note(
-            std::format("the rows of '{}' stay together, since keys don't tell their places: {}",
-                        heir.name, error.message));
+  }
+
+  // Whether each file that the term takes out has moved rows.
+  Result<bool> HasOnlyCorrections(size_t term) {
+    std::set<std::string> read;
+    std::set<std::string> corrections;
+    for (const Removal& removal : change_.removals) {
+      if (terms_.Of(removal.name) != term || IsMergedName(removal.name)) continue;
+      LACUNA_ASSIGN(const auto found, format::FindFiles(done_.before, table_, {&removal.name, 1}));
+      const LocatedFile& old = old_.at(found.front().value_or(format::NamedFile()).entry.name);
+      const Marks::Run rows{old.rows_before, old.entry.live_rows()};
+      std::vector<Marks::Run> moved;
+      if (read.insert(old.entry.name).second) {
+        for (const uint32_t place : moves_.Taking(rows)) moved.push_back(moves_.all()[place].rows);
       }
+      const Marks stored =
+          Marks::OfRuns(std::move(moved)).Slice(rows).BeforeErasing(old.entry.marks);
+      if (!stored.empty()) corrections.insert(old.entry.name);
+      if (!stored.empty() && IsMergedName(old.entry.name)) {
+        const Result<RowParts> parts = RowParts::Read(table_, old.entry, workspace_.temp_dir);
+        if (!parts.ok() && parts.error().reason == Reason::kNotHere) return false;
+        LACUNA_TRY(parts);
+        for (const Marks::Run& run : stored.runs()) {
+          for (uint64_t row = run.first; row < run.end(); ++row)
+            corrections.insert(parts->NameOf(row));
+        }
+      }
+      if (!corrections.contains(removal.name)) return false;
     }
-    // Two of the new files may have the same key.
-    std::ranges::stable_sort(corrections_, {}, &format::Correction::old_index);
-    corrections_.erase(
-        std::ranges::unique(corrections_, {}, &format::Correction::old_index).begin(),
-        corrections_.end());
+    return true;
+  }
+
+  // Once upserts have emptied all the files of a scope, only their moved rows tell where it was.
+  Status PlaceReloaded() {
+    const bool is_alone = std::ranges::count(std::views::values(change_.terms), true) == 1;
+    std::vector<bool> seen_homes(moves_.homes().size());
+    std::set<size_t> seen_terms;
+    for (const format::Moves::Move& move : moves_.all()) {
+      if (seen_homes[move.home]) continue;
+      seen_homes[move.home] = true;
+      const std::optional<size_t> term = terms_.Of(moves_.homes()[move.home]);
+      if (!term || !terms_.all()[*term].replaces || !seen_terms.insert(*term).second) continue;
+      LACUNA_ASSIGN(const bool has_no_place, HasOnlyCorrections(*term));
+      PlaceWhole(move, [&](const FileEntry& file) {
+        const std::optional<size_t> own = terms_.Of(file.name);
+        return has_no_place && !Staged(file).intent.appends &&
+               (own ? own == term : is_alone && !Staged(file).from_folder);
+      });
+    }
     return {};
   }
 
   // A file that replaces a correction takes the places of its rows by the upsert's keys, unless
   // the rows around them leave too.
-  Status PlaceReplacement(const FileEntry& file, const std::vector<format::Column>& columns,
-                          const std::map<std::string, std::string>& by_holder) {
+  Status PlaceReplacements() {
+    LACUNA_ASSIGN(const auto notes, KeysOfLeavers(table_, done_.before, change_));
+    if (notes.empty()) return {};
     std::set<std::string_view> leaving;
     for (const Removal& removal : change_.removals) leaving.insert(removal.name);
+    std::vector<bool> stays;
+    for (const std::string& home : moves_.homes())
+      stays.push_back(!leaving.contains(home) && !terms_.Of(home));
+    const auto home_stays = [&](uint32_t place) -> bool { return stays[moves_.all()[place].home]; };
     const auto has_place = [&](const format::Correction& old) {
-      const std::span<const uint32_t> taking = moves_.Taking({old.old_index, 1});
-      if (taking.empty()) return false;
-      const std::string& home = moves_.homes()[moves_.all()[taking.front()].home];
-      return home == old.old_file || !leaving.contains(home);
+      return leaving.contains(old.old_file) &&
+             std::ranges::any_of(moves_.Taking({old.old_index, 1}), home_stays);
     };
+    std::map<std::string, std::set<std::string>> holders;  // by the names of the keys
+    std::map<std::string, std::vector<format::Column>> columns;
+    for (const auto& [name, note] : notes) {
+      LACUNA_ASSIGN(const auto found, format::FindFiles(done_.before, table_, {&name, 1}));
+      const LocatedFile& old = old_.at(found.front().value_or(format::NamedFile()).entry.name);
+      if (std::ranges::none_of(moves_.Taking({old.rows_before, old.entry.live_rows()}), home_stays))
+        continue;
+      std::vector<format::Column> keys = ColumnsIn(note, draft_.root);
+      std::string names;
+      for (const format::Column& key : keys) names += key.name + '\0';
+      holders[names].insert(old.entry.name);
+      columns[names] = std::move(keys);
+    }
+    const auto whole = std::ssize(corrections_);
+    for (const auto& [names, keys] : columns) {
+      for (const FileEntry* file : unplaced_) {
+        if (Staged(*file).intent.appends || !file->marks.empty()) continue;
+        const Status placed = PlaceByKeys(*file, keys, holders.at(names), has_place);
+        if (placed.ok()) continue;
+        const Error& error = placed.error();
+        if (error.code != Code::kInvalid && error.reason != Reason::kNotHere) return placed;
+        workspace_.note(
+            std::format("the rows of '{}' stay together, since keys don't tell their places: {}",
+                        file->name, error.message));
+      }
+    }
+    // Two of the new files may have the same key, and two kinds of key may each place a row.
+    for (const auto index : {&format::Correction::old_index, &format::Correction::new_index}) {
+      const std::ranges::subrange by_keys(corrections_.begin() + whole, corrections_.end());
+      std::ranges::stable_sort(by_keys, {}, index);
+      corrections_.erase(std::ranges::unique(by_keys, {}, index).begin(), corrections_.end());
+    }
+    return {};
+  }
+
+  Status PlaceByKeys(const FileEntry& file, const std::vector<format::Column>& columns,
+                     const std::set<std::string>& holders, const auto& has_place) {
     if (columns.empty())
       return Fail(Code::kInvalid, Reason::kNoSuchColumn, "a key's column has been dropped");
     const std::shared_ptr<format::KeySet> keys = workspace_.evaluator->NewKeySet(columns);
@@ -256,7 +356,7 @@ class Carrier {
     LACUNA_TRY(own.Fetch(stored));
     LACUNA_TRY(keys->Add(file.name, own.sealed(), stored, format::KeySet::Types::kAdmitted));
     Replaced replaced(keys->size());
-    for (const auto& [holder, note] : by_holder) {
+    for (const std::string& holder : holders) {
       const LocatedFile& old = old_.at(holder);
       LACUNA_ASSIGN(PartialCopy copy, PartialCopy::Open(table_, old.entry, workspace_.temp_dir));
       LACUNA_ASSIGN(Chosen chosen,
@@ -274,6 +374,8 @@ class Carrier {
   const Workspace& workspace_;
   Draft& draft_;
   WithDraftedPages drafted_{table_, draft_};
+  rules::PlaceComparer places_{draft_.root.columns, change_.columns.rename};
+  const Terms terms_{change_.terms, places_};
 
   format::Moves moves_;
   std::map<std::string, std::span<const FileEntry>> heirs_;  // by the old file's name
@@ -283,6 +385,7 @@ class Carrier {
   std::vector<format::Succession> successions_;
   std::deque<RowParts> parts_;  // Corrections point into these, and into old_.
   std::vector<format::Correction> corrections_;
+  std::vector<const FileEntry*> unplaced_;  // the new files, in order, unless they are placed whole
 };
 
 }  // namespace

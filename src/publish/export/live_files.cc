@@ -21,39 +21,53 @@ Status WriteSealed(const format::SealedFile& sealed, File& out) {
 
 Path LiveFiles::PathOf(size_t file) const { return folder_ / std::format(".{}.erased", file); }
 
-// Moved rows go with the file that they stand in, or else with the one before.
+// Moved rows go with the file that they stand in. If that is not exported they go with the one
+// before, and if it has gone they make a file of their own.
 void LiveFiles::ShareOutSlices(const format::Root& root, bool keeps_folders) {
-  std::map<size_t, size_t> exported;  // by place in the version
+  using Spot = std::pair<size_t, int>;  // a place in the version, and before, in or after that file
+  std::map<Spot, std::vector<Slice>> shares;
   std::map<FolderValues, std::set<size_t>> by_folders;
-  std::vector<const std::set<size_t>*> neighbours;
-  for (const format::FileEntry& file : files_) {
+  std::map<size_t, const std::set<size_t>*> neighbours;
+  std::set<std::string> names;
+  for (const format::FileEntry& file : std::exchange(files_, {})) {
     const size_t place = listed_.places.at(file.name);
-    exported[place] = neighbours.size();
     auto& same = by_folders[keeps_folders ? FolderValuesOf(root, file) : FolderValues()];
     same.insert(place);
-    neighbours.push_back(&same);
+    neighbours[place] = &same;
+    shares[{place, 0}];
+    names.insert(file.name);
   }
-  std::map<const std::set<size_t>*, size_t> reached;
-  std::vector<std::vector<Slice>> shares(files_.size());
+  std::map<const std::set<size_t>*, Spot> reached;
   for (const Slice& slice : listed_.slices) {
-    if (!exported.contains(slice.file)) continue;
-    const std::set<size_t>& same = *neighbours[exported.at(slice.file)];
-    size_t host = slice.file;
-    if (const auto* move = slice.move)
-      host =
-          listed_.HostOf(*move).value_or(listed_.FileAt(std::max<uint64_t>(move->anchor, 1) - 1));
-    const auto after = same.upper_bound(host);
-    size_t& taker = reached[&same];
-    taker = std::max(taker, after == same.begin() ? *after : *std::prev(after));
-    shares[exported.at(taker)].push_back(slice);
+    if (!neighbours.contains(slice.file)) continue;
+    const std::set<size_t>& same = *neighbours.at(slice.file);
+    const auto host = slice.move == nullptr ? slice.file : listed_.HostOf(*slice.move);
+    const auto after = same.lower_bound(host ? *host + 1 : listed_.FileAt(slice.move->anchor));
+    const int side = host ? 0 : 1;
+    const Spot spot = after == same.begin() ? Spot(*after, -side) : Spot(*std::prev(after), side);
+    Spot& taker = reached.try_emplace(&same, spot).first->second;
+    taker = std::max(taker, spot);
+    shares[taker].push_back(slice);
   }
-  for (const auto& [place, file] : exported) {
+  for (auto& [spot, slices] : shares) {
+    const size_t model = spot.second == 0 ? spot.first : slices.front().file;
+    format::FileEntry& file = files_.emplace_back(listed_.files[model]);
     uint64_t next = 0;
     const auto goes_on = [&](const Slice& slice) {
-      return slice.file == place && std::exchange(next, slice.rows.end()) == slice.rows.first;
+      return slice.file == model && std::exchange(next, slice.rows.end()) == slice.rows.first;
     };
-    if (!std::ranges::all_of(shares[file], goes_on) || next != files_[file].live_rows())
-      rewoven_[file].slices = std::move(shares[file]);
+    if (spot.second != 0) {
+      const Path home = listed_.moves.homes()[slices.front().move->home];
+      const bool needs_folders =
+          keeps_folders && (file.name + home.native()).find('=') != std::string::npos;
+      Path name = needs_folders ? Path(file.name).replace_filename(home.filename()) : home;
+      while (!names.insert(name).second)
+        name.replace_filename(std::format("{}-{}.parquet", name.stem().native(), files_.size()));
+      file.name = name;
+    } else if (std::ranges::all_of(slices, goes_on) && next == file.live_rows()) {
+      continue;
+    }
+    rewoven_[files_.size() - 1] = {model, std::move(slices)};
   }
 }
 
@@ -77,8 +91,8 @@ Status LiveFiles::Prepare(const format::Root& root, bool keeps_folders, const Re
   Weaver weaver(table_, root, listed_, rewrite, workspace_);
   const auto edit = [&](size_t i) -> Result<EditedFile> {
     if (!rewoven_.contains(i)) return remover.WithoutMarkedRows(files_[i]);
-    auto& [slices, like] = rewoven_.at(i);
-    LACUNA_ASSIGN(Woven woven, weaver.Weave(listed_.places.at(files_[i].name), slices));
+    auto& [model, slices, like] = rewoven_.at(i);
+    LACUNA_ASSIGN(Woven woven, weaver.Weave(model, slices));
     like = std::move(woven.like);
     return std::move(woven.file);
   };
@@ -98,8 +112,8 @@ const format::FileEntry& LiveFiles::EntryOf(size_t file) const {
 
 std::vector<format::FileEntry> LiveFiles::SourcesOf(size_t file) const {
   if (!rewoven_.contains(file)) return {};
-  std::vector<format::FileEntry> sources = {files_[file]};
-  std::set<size_t> seen = {listed_.places.at(files_[file].name)};
+  std::set<size_t> seen = {rewoven_.at(file).model};
+  std::vector<format::FileEntry> sources = {listed_.files[*seen.begin()]};
   for (const Slice& slice : rewoven_.at(file).slices) {
     if (seen.insert(slice.file).second) sources.push_back(listed_.files[slice.file]);
   }
@@ -108,7 +122,7 @@ std::vector<format::FileEntry> LiveFiles::SourcesOf(size_t file) const {
 
 Result<format::FooterPtr> LiveFiles::FooterOf(size_t file) const {
   if (IsAsStored(file)) {
-    LACUNA_ASSIGN(const auto footers, table_.Footers(files_.subspan(file, 1)));
+    LACUNA_ASSIGN(const auto footers, table_.Footers(files().subspan(file, 1)));
     return footers.front();
   }
   LACUNA_ASSIGN(const auto erased, PosixFileSystem().Open(PathOf(file), OpenMode::kRead));

@@ -25,10 +25,15 @@ class LiveFiles {
   // `folder`.
   LiveFiles(Table& table, std::span<const format::FileEntry> files, Path folder,
             const Workspace& workspace)
-      : table_(table), files_(files), folder_(std::move(folder)), workspace_(workspace) {}
+      : table_(table),
+        files_(files.begin(), files.end()),
+        folder_(std::move(folder)),
+        workspace_(workspace) {}
 
   // Before the calls below. With `keeps_folders`, no row moves to a file with other folder values.
   Status Prepare(const format::Root& root, bool keeps_folders, const Rewriter& rewrite);
+  // Those that it was given, and one in place of each file whose rows were all corrected.
+  std::span<const format::FileEntry> files() const { return files_; }
   // It says what the columns mean.
   const format::FileEntry& EntryOf(size_t file) const;
   // If rows have moved to or from the file: itself, and the others that it has rows of.
@@ -42,6 +47,7 @@ class LiveFiles {
 
  private:
   struct Rewoven {
+    size_t model = 0;  // among the version's files
     std::vector<Slice> slices;
     format::FileEntry like;
   };
@@ -53,7 +59,7 @@ class LiveFiles {
   Path PathOf(size_t file) const;
 
   Table& table_;
-  const std::span<const format::FileEntry> files_;
+  std::vector<format::FileEntry> files_;
   const Path folder_;
   const Workspace& workspace_;
   ListedRows listed_;

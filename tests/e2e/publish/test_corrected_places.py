@@ -147,6 +147,51 @@ def test_a_replaced_correction_of_the_last_rows_goes_by_its_keys_too(desk):
     assert desk.column("id") == [0, 1, 2]
 
 
+@pytest.mark.parametrize(("name", "harm"), [("a.parquet", "doubled"), ("fix.parquet", "lost")])
+def test_a_rewrite_of_one_side_of_an_export_is_refused(desk, name, harm):
+    desk.publish(desk.write("a.parquet", id=[0, 1]))
+    upsert(desk, "fix.parquet", id=[0, 9])
+    desk.run("export @ ./out")
+    rows = pq.read_table(desk.folder / "out" / name).replace_schema_metadata()
+    pq.write_table(rows, desk.folder / "new.parquet")
+    desk.refused(f"publish @ ./out/{name} --replace {name} --based-on 2", harm)
+    (advice,) = desk.refused(f"publish @ ./new.parquet --replace {name} --based-on 2", harm)
+    desk.follow(advice)
+    assert desk.column("id").count(0) == (2 if harm == "doubled" else 0)
+
+
+def test_a_rewrite_of_one_day_leaves_another_days_correction_in_its_place(desk):
+    hours(desk, "a.parquet", "b.parquet", "c.parquet")
+    correct(desk, "fix.parquet", 0, 8)
+    desk.run("export @ ./out --where id<4")
+    (desk.folder / "old.txt").write_text(desk.run("files @ --names --where id<4").stdout)
+    rows = pq.read_table(desk.folder / "out").replace_schema_metadata()
+    pq.write_table(rows, desk.folder / "new.parquet")
+    desk.publish("./new.parquet --replace-list ./old.txt --based-on 4")
+    assert desk.column("id") == list(range(12))
+
+
+@pytest.mark.parametrize(("fix", "flag"), [("2/fix", ""), ("fix", "--remove fix.parquet")])
+@pytest.mark.parametrize("upkeep", ["log @", "compact @"])
+def test_a_day_that_was_wholly_corrected_is_exported_and_reloaded_in_place(desk, upkeep, fix, flag):
+    for day in (1, 2, 3, 4):
+        desk.write(f"lake/{day}/a.parquet", id=[10 * day, 10 * day + 2])
+    desk.publish("./lake")
+    desk.write(f"fixes/{fix}.parquet", id=[22, 20])
+    desk.write("fixes/other.parquet", id=[32, 30])
+    desk.publish("./fixes --upsert-by id")
+    desk.run("export @ ./out")
+    assert pq.read_table(desk.folder / "out/1")["id"].to_pylist() == [10, 12]
+    assert pq.read_table(desk.folder / "out")["id"].to_pylist() == desk.column("id")
+    for ids, flags in (([20, 21, 22], flag), ([23, 20], "")):
+        desk.run(upkeep)
+        desk.write("lake/2/a.parquet", id=ids)
+        desk.publish(f"./lake/2 --base ./lake --replace 2/ --split-compacted {flags}")
+        assert desk.column("id") == [10, 12, *ids, 30, 32, 40, 42]
+    desk.publish(f"{desk.write('late.parquet', id=[15])} --before 2/a.parquet")
+    assert desk.column("id") == [10, 12, 15, 23, 20, 30, 32, 40, 42]
+
+
 QUERIES = [
     "SELECT hash(list((id, px, tags))) FROM @",
     "SELECT hash(list(id)) FROM @ WHERE sym = 'S3'",
