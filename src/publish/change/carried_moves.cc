@@ -93,6 +93,7 @@ class Carrier {
       LACUNA_TRY(PlaceUpserted());
     } else if (!done_.arrivals.files.empty()) {
       PlaceLateFiles();
+      PlaceInDeletedSpan();
       LACUNA_TRY(PlaceReloaded());
       LACUNA_TRY(PlaceReplacements());
     }
@@ -222,12 +223,12 @@ class Carrier {
     return *done_.arrivals.links.at(arrival.name).file;
   }
 
-  void PlaceWhole(const format::Moves::Move& before, const auto& is_meant) {
+  // `before` is the index of a moved row.
+  void PlaceWhole(uint64_t before, const auto& is_meant) {
     std::erase_if(unplaced_, [&](const FileEntry* file) {
       if (!is_meant(*file)) return false;
       if (file->live_rows() > 0)
-        corrections_.push_back(
-            {before.rows.first, first_index_.at(file->name), "", file->live_rows()});
+        corrections_.push_back({before, first_index_.at(file->name), "", file->live_rows()});
       return true;
     });
   }
@@ -242,8 +243,32 @@ class Carrier {
       const format::Moves::Move& first = moves_.all()[std::ranges::min(taking)];
       if (moves_.homes()[first.home] == name ||
           std::ranges::all_of(moves_.StretchesAt(rows), &format::Moves::Stretch::move))
-        PlaceWhole(first, is_late);
+        PlaceWhole(first.rows.first, is_late);
     }
+  }
+
+  // If a deletion takes only rows of corrections, and their moved ones are neighbours.
+  void PlaceInDeletedSpan() {
+    std::map<uint64_t, Marks::Run> deleted;  // by number
+    for (const auto& [name, chosen] : done_.removed.chosen) {
+      const LocatedFile& old = old_.at(name);
+      const Marks rows = chosen.rows.AfterErasing(old.entry.marks).Shifted(old.rows_before);
+      const size_t known = deleted.size();
+      for (const Marks::Run& run : rows.runs()) {
+        for (const uint32_t place : moves_.Taking(run)) {
+          const Marks::Run& moved = moves_.all()[place].rows;
+          const uint64_t first = std::max(run.first, moved.first);
+          deleted[moves_.NumberOf(first)] = {first, std::min(run.end(), moved.end()) - first};
+        }
+      }
+      if (deleted.size() == known) return;
+    }
+    const auto are_apart = [](const auto& a, const auto& b) {
+      return a.first + a.second.count != b.first;
+    };
+    if (deleted.empty() || std::ranges::adjacent_find(deleted, are_apart) != deleted.end()) return;
+    PlaceWhole(deleted.begin()->second.first,
+               [&](const FileEntry& file) { return !Staged(file).intent.appends; });
   }
 
   // Whether each file that the term takes out has moved rows.
@@ -287,7 +312,7 @@ class Carrier {
       const std::optional<size_t> term = terms_.Of(moves_.homes()[move.home]);
       if (!term || !terms_.all()[*term].replaces || !seen_terms.insert(*term).second) continue;
       LACUNA_ASSIGN(const bool has_no_place, HasOnlyCorrections(*term));
-      PlaceWhole(move, [&](const FileEntry& file) {
+      PlaceWhole(move.rows.first, [&](const FileEntry& file) {
         const std::optional<size_t> own = terms_.Of(file.name);
         return has_no_place && !Staged(file).intent.appends &&
                (own ? own == term : is_alone && !Staged(file).from_folder);

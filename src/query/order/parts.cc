@@ -11,6 +11,7 @@
 #include "query/scan/part_bounds.h"
 #include "query/scan/row_group_reader.h"
 #include "query/scan/table_scan.h"
+#include "query/types/bound_values.h"
 
 namespace lacuna::query {
 namespace {
@@ -34,14 +35,42 @@ class ScanParts : public Parts {
   }
 
   std::vector<Bounds> ColumnBounds(size_t column) const override {
-    const Slot& slot =
-        shape_.slots[scan_.projection_ids.empty() ? column : scan_.projection_ids[column]];
-    return BoundsOfSlot(slot, wave_->row_groups);
+    const size_t place = scan_.projection_ids.empty() ? column : scan_.projection_ids[column];
+    const Slot& slot = shape_.slots[place];
+    std::vector<Bounds> all = BoundsOfSlot(slot, wave_->row_groups);
+    if (wave_->fill && shape_.table->root->tree.moves && slot.output && !slot.type.IsNested())
+      NarrowBraids(place, all);
+    return all;
   }
 
   std::unique_ptr<Reader> NewReader() override { return std::make_unique<Own>(*this); }
 
  private:
+  // A correction's bounds may span the table, and would then hold every part back to the end. So
+  // the few rows that it has in each braid are read.
+  void NarrowBraids(size_t slot, std::vector<Bounds>& all) const {
+    ScanShape alone = shape_;
+    alone.DropOutputs();
+    alone.filters.clear();
+    alone.conditions.clear();
+    alone.slots[slot].output = true;
+    RowGroupReader reader(context_, alone);
+    for (size_t part = 0; part < all.size(); ++part) {
+      const std::vector<RowGroup>& strands = wave_->row_groups[part].strands;
+      if (strands.size() < 2) continue;
+      const RowGroup& largest = *std::ranges::max_element(strands, {}, &RowGroup::rows);
+      all[part] = BoundsOfSlot(alone.slots[slot], {&largest, 1}).front();
+      for (const RowGroup& strand : strands) {
+        if (&strand == &largest) continue;
+        reader.Open(strand, wave_->fill);
+        while (const DataChunk* rows = reader.Next()) {
+          for (duck::idx_t row = 0; row < rows->size(); ++row)
+            all[part] = format::Union(all[part], BoundsOfValue(rows->GetValue(slot, row)));
+        }
+      }
+    }
+  }
+
   struct Own : Reader {
     explicit Own(const ScanParts& all) : parts(all), reader(all.context_, all.shape_) {
       out.InitializeEmpty(all.scan_.types);

@@ -33,15 +33,7 @@ RowGroup StrandOf(RowGroup source, std::span<const Snippet> snippets) {
   return source;
 }
 
-uint64_t EndOf(const RowGroup& unit) {
-  uint64_t end = unit.first_row + unit.rows;
-  for (const RowGroup& strand : unit.strands) {
-    for (const Marks::Run& run : *strand.numbers) end = std::max(end, run.end());
-  }
-  return end;
-}
-
-// Walks with different conditions leave out different strands, and so cut their units differently.
+// A walk with a key gives strands apart, and walks with different conditions cut them differently.
 void Rebraid(std::span<const RowGroup> overlapping, std::vector<RowGroup>& units) {
   const std::vector<RowGroup> sources = Unbraided(overlapping);
   std::vector<Snippet> snippets;
@@ -67,6 +59,14 @@ void Rebraid(std::span<const RowGroup> overlapping, std::vector<RowGroup>& units
 }
 
 }  // namespace
+
+uint64_t EndOf(const RowGroup& unit) {
+  uint64_t end = unit.first_row + unit.rows;
+  for (const RowGroup& strand : unit.strands) {
+    for (const Marks::Run& run : *strand.numbers) end = std::max(end, run.end());
+  }
+  return end;
+}
 
 std::vector<std::span<const Snippet>> CutIntoUnits(std::span<const Snippet> snippets, size_t host) {
   std::vector<std::span<const Snippet>> units;

@@ -24,6 +24,9 @@ std::vector<std::span<const Snippet>> CutIntoUnits(std::span<const Snippet> snip
 // It is a braid unless a row group with more marks will do.
 RowGroup MakeUnit(std::span<const Snippet> snippets, std::span<const RowGroup> sources);
 
+// The number after that of its last row. Other units may have rows in between.
+uint64_t EndOf(const RowGroup& unit);
+
 // Into the table's order, with each row once.
 void SortAndDeduplicate(std::vector<RowGroup>& row_groups);
 

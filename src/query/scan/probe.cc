@@ -108,7 +108,7 @@ class Probe {
     // A row that only ties still wins if it comes earlier in the table.
     uint64_t ties_kept_before = goal_.keep_ties ? UINT64_MAX : 0;
     for (const RowGroup& row_group : batch.row_groups)
-      ties_kept_before = std::max(ties_kept_before, row_group.first_row);
+      ties_kept_before = std::max(ties_kept_before, EndOf(row_group));
     const bool outranks_the_rest = !goal_.key || !walk_.MayBeat(batch.last, ties_kept_before);
     unordered_ = goal_.key && walk_.MostMayBeat(batch.last);
     return {std::move(batch.row_groups),
@@ -223,8 +223,7 @@ class Probe {
       std::ranges::sort(winners, [&](const Winner& a, const Winner& b) { return Precedes(a, b); });
       if (winners.size() >= goal_.rows) {
         last = winners[goal_.rows - 1].rank;
-        walk_.StopAt(*last, goal_.keep_ties, winners[goal_.rows - 1].row_group->first_row);
-        DropLosers(winners);
+        walk_.StopAt(*last, goal_.keep_ties, DropLosers(winners));
       }
       batch = NextBatch(goal_.rows - std::min(goal_.rows, winners.size())).row_groups;
     }
@@ -243,15 +242,23 @@ class Probe {
     return !ranking(b.rank, a.rank) && a.row_group->first_row < b.row_group->first_row;
   }
 
-  // `winners` is in order. Of those that only tie, one for each row group is enough.
-  void DropLosers(std::vector<Winner>& winners) const {
+  // `winners` is in order. Of those that only tie, one for each row group is enough. Returns the
+  // row of the table from which on a tie loses.
+  uint64_t DropLosers(std::vector<Winner>& winners) const {
     size_t kept = goal_.rows;
     const Rank last = winners[kept - 1].rank;
-    for (size_t i = kept; goal_.keep_ties && i < winners.size(); ++i) {
-      if (goal_.key->ranking(last, winners[i].rank)) break;
+    uint64_t end = goal_.keep_ties ? UINT64_MAX : 0;
+    for (size_t i = kept; i-- > 0 && !goal_.key->ranking(winners[i].rank, last);) {
+      if (i + 1 == kept || winners[i].row_group != winners[i + 1].row_group)
+        end = std::max(end, EndOf(*winners[i].row_group));
+    }
+    for (size_t i = kept; i < winners.size(); ++i) {
+      if (goal_.key->ranking(last, winners[i].rank) || winners[i].row_group->first_row >= end)
+        break;
       if (winners[i].row_group != winners[kept - 1].row_group) winners[kept++] = winners[i];
     }
     winners.resize(kept);
+    return end;
   }
 
   std::vector<Finding> Examine(std::vector<RowGroup> row_groups, const std::optional<Rank>& last) {

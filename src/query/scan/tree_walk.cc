@@ -342,13 +342,17 @@ void TreeWalk::AddUnits(Item host, Sources& sources) {
   };
   if (moved_.moves().all().empty()) return enqueue(std::move(host));
   sources.row_groups.push_back(host.row_group);
-  const std::vector<Snippet> snippets =
-      SnippetsAt(sources.items.emplace_back(std::move(host)), sources);
-  for (const std::span<const Snippet> some : CutIntoUnits(snippets, sources.items.size() - 1)) {
-    Item unit = {.row_group = MakeUnit(some, sources.row_groups),
-                 .first = sources.items[some.front().source].first};
-    for (const Snippet& snippet : some) Widen(unit, sources.items[snippet.source]);
-    enqueue(std::move(unit));
+  std::vector<Snippet> snippets = SnippetsAt(sources.items.emplace_back(std::move(host)), sources);
+  // With a key, a braid would rank as its best strand, and bring the others along.
+  if (key_) std::ranges::stable_sort(snippets, {}, &Snippet::source);
+  for (auto first = snippets.begin(), end = first; first != snippets.end(); first = end) {
+    end = key_ ? std::ranges::upper_bound(snippets, first->source, {}, &Snippet::source)
+               : snippets.end();
+    const Item& source = sources.items[first->source];
+    for (const auto some : CutIntoUnits({first, end}, sources.items.size() - 1))
+      enqueue({.row_group = MakeUnit(some, sources.row_groups),
+               .last = source.last,
+               .first = source.first});
   }
   sources.items.pop_back();
   sources.row_groups.pop_back();

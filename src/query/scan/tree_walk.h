@@ -23,7 +23,7 @@ struct SortKey {
 };
 
 // Gives each row group at most once: in the table's order, or, with a key, the one that may hold
-// the earliest row first. Not thread-safe.
+// the earliest row first. With a key, their rows may lie among each other. Not thread-safe.
 class TreeWalk {
  public:
   // A batch ends once it has both this many row groups and this many rows. It also ends after

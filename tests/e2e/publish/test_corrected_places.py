@@ -181,7 +181,7 @@ def test_a_day_that_was_wholly_corrected_is_exported_and_reloaded_in_place(desk,
     desk.write("fixes/other.parquet", id=[32, 30])
     desk.publish("./fixes --upsert-by id")
     desk.run("export @ ./out")
-    assert pq.read_table(desk.folder / "out/1")["id"].to_pylist() == [10, 12]
+    assert pq.read_table(min((desk.folder / "out").iterdir()))["id"].to_pylist() == [10, 12]
     assert pq.read_table(desk.folder / "out")["id"].to_pylist() == desk.column("id")
     for ids, flags in (([20, 21, 22], flag), ([23, 20], "")):
         desk.run(upkeep)
@@ -190,6 +190,14 @@ def test_a_day_that_was_wholly_corrected_is_exported_and_reloaded_in_place(desk,
         assert desk.column("id") == [10, 12, *ids, 30, 32, 40, 42]
     desk.publish(f"{desk.write('late.parquet', id=[15])} --before 2/a.parquet")
     assert desk.column("id") == [10, 12, 15, 23, 20, 30, 32, 40, 42]
+
+
+def test_a_span_that_was_wholly_corrected_is_replaced_in_place(desk):
+    hours(desk, "a.parquet", "b.parquet", "c.parquet")
+    correct(desk, "fix.parquet", 7, 5, 6, 4)
+    new = desk.write("new.parquet", id=[50, 5], sym=["A", "A"], ts=[1, 1], px=[0, 0])
+    desk.publish(f"{new} --delete-where ts=1")
+    assert desk.column("id") == [0, 1, 2, 3, 50, 5, 8, 9, 10, 11]
 
 
 QUERIES = [
@@ -203,6 +211,9 @@ QUERIES = [
     "FROM @ WHERE id = 777",
     "FROM @ ORDER BY ts DESC LIMIT 30",
     "FROM @ ORDER BY px LIMIT 30",
+    "FROM @ WHERE id > 8990 ORDER BY ts LIMIT 3",
+    "FROM @ ORDER BY sym LIMIT 2000",
+    "SELECT id FROM @ JOIN range(99) ON id % 200 = range ORDER BY ts DESC LIMIT 30",
     "SELECT count(*) FROM @ WHERE ts > 100",
     "SELECT min(px), max(px), min(ts) FILTER (px < 0), max(ts), min(id) FILTER (px > 0) FROM @",
     "SELECT first(id), last(id), arg_max(id, ts), arg_min(id, px) FROM @",
@@ -292,6 +303,20 @@ def test_live_merges_expiry_and_a_restore_keep_the_places(make_cluster, tmp_path
     assert desk.rows() == rows
     desk.run("export @ ./out")
     assert [tuple(row.values()) for row in pq.read_table(tmp_path / "out").to_pylist()] == rows
+
+
+def test_scattered_corrections_do_not_make_the_latest_time_cost_a_column(make_cluster, tmp_path):
+    desk, chance = Desk(make_cluster(follow=False, reuse=False), tmp_path), random.Random(0)
+
+    def write(name, ids):
+        return desk.write(name, id=ids, ts=[(i << 30) + chance.getrandbits(30) for i in ids])
+
+    for day in range(60):
+        write(f"lake/{day}.parquet", range(5000 * day, 5000 * (day + 1)))
+    desk.publish("./lake")
+    desk.publish(f"{write('fix.parquet', range(7, 300_008, 5000))} --upsert-by id")
+    answer = desk.cluster.host.query(f"SELECT max(ts) FROM {desk.table}")
+    assert answer["stats"]["chunks_fetched"] <= 10
 
 
 def lose_pages(cluster, start, having=b""):
