@@ -12,6 +12,7 @@ from support.hosts import refusal
 from support.joint_commits import commit_together
 from support.kept.features import IDS
 from support.publishing import heads, write
+from support.step_relay import held_at_step
 
 
 class Site:
@@ -302,3 +303,26 @@ def test_a_restore_gives_up_a_marked_version_only_if_asked(site, mark, way_on):
     else:
         site.fails("restore", "t")
     assert site.values("t") == [2]
+
+
+@pytest.mark.release_only
+def test_an_expiry_beside_a_dropped_namesake_starts_no_backup_again(site):
+    """A live table's expiries would outrun every fresh start."""
+    cluster, had_its_head = site.cluster, []
+    for moment in itertools.count(1):
+        table = f"t{moment}"
+        site.publish(table, 1)
+        site.run("backup", table)
+        cluster.run("drop", table)
+        old = site.publish(table, 2)
+        site.publish(table, 3, "--replace-all")
+        with held_at_step(cluster, moment, "backup", site.vault, table, "--jobs=1") as backup:
+            if not backup.held:
+                break
+            site.publish(table, 4)
+            cluster.run("expire", table, "--older-than=0", "--keep-last=2")
+            for path in blob_paths(cluster.origin, old):
+                path.unlink(missing_ok=True)
+        assert f"{table}@" in backup.output, backup.errors
+        had_its_head.append(f"{table}@3" in backup.output)
+    assert had_its_head == sorted(had_its_head) and had_its_head[-1]

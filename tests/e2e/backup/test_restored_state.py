@@ -1,6 +1,5 @@
 """A restore gives back all that decides later commands, or says that it has not."""
 
-import hashlib
 import json
 import random
 import subprocess
@@ -10,6 +9,7 @@ import pytest
 from harness.commits import Committer
 from harness.program import command_line, wait_until
 from harness.tier import OriginConnection, blob_paths, etcdctl, tier_status, tls_context
+from support.backup_index import edit_tags
 from support.joint_commits import EXPIRE_ALL, commit_together
 from support.publishing import heads, listing, refusal, values, write
 from support.tiers import lose_tier, replace_catalog, start_all, wait_for_head
@@ -25,15 +25,6 @@ def interrupt(cluster, *command):
     with open("/dev/full", "w") as full:
         line = command_line(*command, config=cluster.publisher_config)
         assert subprocess.run(line, stdout=full, check=False).returncode != 0
-
-
-def edit_tags(folder, edit):
-    index = folder / "backup.index"
-    _, tags, versions = index.read_bytes().split(b"\n", 2)
-    line = json.loads(tags)
-    edit(line)
-    body = json.dumps(line).encode() + b"\n" + versions
-    index.write_bytes(f"lacuna-backup-1 {hashlib.sha256(body).hexdigest()}\n".encode() + body)
 
 
 @pytest.mark.parametrize("earlier_release", [False, True])

@@ -78,9 +78,9 @@ def test_a_slow_latest_query_that_is_overtaken_runs_again(cluster):
     old, new = numbers(), numbers(start=1_000_000)
     publish(cluster, old)
     with relay_for(cluster) as relay, ThreadPoolExecutor() as pool:
-        relay.hold("ranges")
+        relay.drip("ranges")
         slow = pool.submit(cluster.host.query, SUM)
-        assert relay.holding.wait(30)
+        wait_until(lambda: "ranges" in relay.calls, "the fill")
         second = publish(cluster, new)
         fast = cluster.host.query(COUNT)
         assert fast["versions"] == {"t": second}
@@ -108,9 +108,9 @@ def test_a_first_watch_beside_a_newer_answer_lets_no_older_one_out(make_cluster)
         return reply
 
     with relay_for(cluster) as relay, ThreadPoolExecutor() as pool:
-        relay.hold("ranges")
+        relay.drip("ranges")
         slow = pool.submit(host.query, SUM)
-        assert relay.holding.wait(30)
+        wait_until(lambda: "ranges" in relay.calls, "the fill")
         second = publish(cluster, numbers(start=1_000_000))
         relay.spoil["heads"] = keep_the_first
         watch = pool.submit(call, host, "watch", table="t", wait_seconds=0)

@@ -3,14 +3,15 @@
 import contextlib
 import shutil
 import time
+from datetime import UTC, datetime
 
 import pytest
 
 from harness import memory
 from harness.program import wait_until
-from support.hosts import CHUNK_BYTES, GROUP_ROWS, SUM, numbers, publish
+from support.hosts import CHUNK_BYTES, GROUP_ROWS, SUM, numbers, publish, sum_of
 from support.publishing import write
-from support.workers import LIMIT_BYTES, running, start, worker_of
+from support.workers import LIMIT_BYTES, call, running, start, worker_of
 
 
 @pytest.mark.release_only
@@ -92,3 +93,35 @@ def test_rows_since_gives_the_file_that_a_rollback_past_a_merge_restored(shared_
     sql = "FROM rows_since('polled', 5)"
     done = shared_cluster.host.run("query", sql, "--format=csv", check=False)
     assert done.stdout.split() == ["x", "3", "13"], done.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a name's last drop has a date")
+def test_a_view_is_read_at_a_time_between_two_tables_of_its_name(cluster):
+    host = cluster.host
+    publish(cluster, numbers(1), table="other")
+    publish(cluster, numbers(1))
+    cluster.run("drop", "t", "--grace=0")
+    time.sleep(0.01)
+    between = datetime.now(UTC).isoformat(timespec="milliseconds")
+    publish(cluster, numbers(1, seed=1))
+    cluster.run("drop", "t", "--grace=0")
+    assert "reason" not in call(
+        host, "define", {"name": "a.sql", "sql": "CREATE VIEW t AS FROM other"}
+    )
+    assert call(host, "query", {"sql": SUM, "at": [between]}).get("rows") == sum_of(numbers(1))
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its spill has no other room")
+def test_an_offline_query_of_a_pin_evicts_nothing(make_cluster):
+    cluster = make_cluster(memory_limit="400M", threads=2, reuse=False, disk_budget="150M")
+    host = cluster.host
+    publish(cluster, numbers(180))
+    publish(cluster, numbers(530, seed=1), table="u")
+    host.run("fetch", "SELECT a FROM t", "--pin=kept")
+    host.run("fetch", "FROM u")
+    cluster.origin.stop()
+    held = host.status()["held_chunks"]
+    sort = "SELECT hash(a), k FROM t, range(5) r(k) ORDER BY ALL OFFSET 1"
+    host.run("query", f"SELECT count(*) FROM ({sort})", "--at=kept")
+    assert host.status()["held_chunks"] == held

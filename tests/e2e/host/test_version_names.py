@@ -8,7 +8,7 @@ import pytest
 
 import lacuna
 from harness.host_client import HostConnection
-from harness.program import ROOT
+from harness.program import ROOT, wait_until
 from support.hosts import SUM, numbers, publish, refusal, relay_for, started, sum_of
 from support.publishing import write
 from support.tiers import SANITIZED
@@ -98,9 +98,9 @@ def test_a_watch_overtakes_a_running_query_as_an_answer_does(make_cluster, answe
     data = numbers(1)
     first = publish(cluster, data)
     with relay_for(cluster) as relay:
-        relay.hold("ranges")
+        relay.drip("ranges")
         with started(cluster.host, "query", SUM, "--format=csv", text=True) as query:
-            relay.holding.wait()
+            wait_until(lambda: "ranges" in relay.calls, "the fill")
             publish(cluster, numbers(1, seed=1))
             third = publish(cluster, numbers(1, seed=2))
             assert watch(cluster.host)["version"] == third

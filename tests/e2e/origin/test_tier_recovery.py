@@ -134,6 +134,8 @@ def test_records_that_conflict_stop_their_table_until_an_operator_chooses(
     status = cluster.run("cluster", "status").stdout
     assert all(word in status for word in ("conflict", given_up, later, "cluster resolve"))
     assert metric(cluster.origin, "tables_in_conflict") == 1
+    unchecked = cluster.run("lost", check=False)
+    assert unchecked.returncode != 0 and "ticks" in unchecked.stderr
     refusal = cluster.host.query(SQL)
     assert refusal["refused"] == "stale" and "accept-history" not in refusal["message"]
     assert "conflict" in cluster.run("publish", "ticks", ticks.new_file(), check=False).stderr

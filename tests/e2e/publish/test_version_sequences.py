@@ -31,3 +31,20 @@ def test_every_name_gives_the_rows_that_it_should(tmp_path, origins, seed):
         rule = run.findings[0].rule
         run = run if REPLAY else shorten(tmp_path / "shorter", run, rule, SHORTEN_S)
         pytest.fail(f"Seed {seed}\n{report(run, rule)}", pytrace=False)
+
+
+HISTORIES = {
+    "grown": "publish a add 2 0; together ab add 0 1; publish a add 1 0; expire a 1",
+    "rewritten": "publish a add 1 0; publish a add 0 1; compact a 0; publish a add 2 0; publish a delete 2 0; expire a 2",
+    "restored": "publish a add 1 1; backup 0; publish a add 0 0; restore 0; publish a add 2 0",
+}
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("restores", [0, 1], ids=["mended", "restored"])
+@pytest.mark.parametrize("history", HISTORIES)
+def test_no_lost_page_gives_other_rows(tmp_path, history, restores):
+    origins, steps = parse(f"1; {HISTORIES[history]}; lose_each_page a {restores}")
+    run = play(tmp_path, origins, steps)
+    assert not run.findings, report(run, run.findings[0].rule)
+    assert run.steps == steps

@@ -5,7 +5,7 @@ import shutil
 from dataclasses import dataclass, replace
 
 from harness.program import wait_until
-from harness.tier import tier_status, wait_settled
+from harness.tier import blob_paths, tier_status, wait_settled
 from support.publishing import heads
 from support.sequences import audit
 from support.sequences.model import Tier
@@ -55,11 +55,19 @@ def backup(world, flag):
     new = copy.deepcopy(world.tier)
     new.histories = old.histories | {table: new.history(table) for table in new.heads()}
     for table in world.tier.heads():
+        gone = [
+            version.step for version in new.history(table) if version.expired and not version.drop
+        ]
         for version in new.history(table):
             had = old.find(version.token)
             saved = had and not had.expired
             if version.drop:  # A restore gives an earlier table of the name as earlier versions.
-                version.expired = not saved or bool(flag and version.expired)
+                outlived = (
+                    saved
+                    and version.step < max(gone, default=0)
+                    and not (version.drop.in_grace or old.is_marked(had))
+                )
+                version.expired = not saved or bool(flag and (version.expired or outlived))
                 version.drop, version.may_have_lasted = None, version.expired
             elif saved and not flag:
                 version.expired = False
@@ -94,6 +102,56 @@ def restore(world, moment):
     world.insist("a backup can be restored", world.run(*arguments) is not None)
     _go_back_to(world, copy.deepcopy(world.backup))
     audit.check_everything(world)
+
+
+def _rows_by_filter(world, table):
+    """In the table's order. None for a filter that is refused."""
+    sqls = (f"FROM {table} WHERE {each}" for each in ("true", "id < 12", "revision = 1"))
+    return [world.call(world.auditor, "query", sql=sql).get("rows") for sql in sqls]
+
+
+@step("pages", 0)
+def lose_each_page(world, table, flag):
+    """In turn, from one disk. With `flag` a restore puts it back, and otherwise the originals may."""
+    head, origin = world.tier.head(table), world.cluster.origin
+    only_if(head and head.contents.parts and not world.cluster.catalogs)
+    vault = world.folder / f"vault-{world.now}"
+    world.run("backup", vault, table)
+    originals = [
+        world.file(
+            f"files/{part.hour}.{part.revision}/{part.name}",
+            replace(part, deleted=frozenset()).rows,
+        )
+        for part in head.contents.parts
+    ]
+    before = _rows_by_filter(world, table)
+    origin.stop()
+    disk = shutil.copytree(origin.data, world.folder / f"disk-{world.now}")
+
+    def put_back():
+        origin.destroy()
+        shutil.copytree(disk, origin.data)
+
+    for page in sorted(path.name for path in vault.glob("blobs/*/*.page")):
+        put_back()
+        for path in blob_paths(origin, page):
+            if path.parent.name == table:
+                path.unlink()
+        origin.start()
+        audit.forget_everything(world)
+        for version in filter(lambda version: version.readable, world.tier.history(table)):
+            world.read(world.auditor, table, version.token)
+        if flag:
+            world.run("restore", vault, rule="a restore puts back a lost page")
+            audit.check_everything(world)
+            continue
+        mended = world.run("publish", table, *originals, works=None)
+        for found, rows in zip(_rows_by_filter(world, table), before, strict=True):
+            right = found == rows or (found is None and not mended)
+            world.insist("a mend gives the same rows, or is refused", right, found)
+    put_back()
+    origin.start()
+    audit.forget_everything(world)
 
 
 @step("retire", 2, count=(1, 2, 5))

@@ -43,7 +43,7 @@ def draw_steps(seed, origins):
     """Each seed leaves out some families of steps and favours some arguments, so that the rest
     meet often."""
     draw = random.Random(seed)
-    families = sorted({kind.family for kind in STEPS.values()})
+    families = sorted({kind.family for kind in STEPS.values() if kind.weight})
     chosen = {"publish", "read", *(family for family in families if draw.random() < 0.35)}
     if origins > 1 and not chosen & OF_A_TIER:
         chosen |= OF_A_TIER
