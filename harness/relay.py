@@ -71,7 +71,7 @@ class Relay:
         self._hold: tuple[str, bool] | None = None
         self._checks: dict[bytes, threading.Event] = {}  # The head checks that are unanswered.
         self._drip: str | None = None
-        self._drips = 0
+        self._drip_over_bytes = 0
         self._resumed = threading.Event()
         self._origin = origin.address
         self._client_tls = _tls(host, ssl.PROTOCOL_TLS_CLIENT)
@@ -96,9 +96,9 @@ class Relay:
         self._resumed.clear()
         self._drip = call
 
-    def drip_next(self) -> None:
-        """Lets the replies that drip go on, but not later ones."""
-        self._drips += 1
+    def drip_only_over(self, size: int) -> None:
+        """Lets the replies of up to so many bytes go on."""
+        self._drip_over_bytes = size
 
     def resume(self) -> None:
         self._hold = self._drip = None
@@ -168,8 +168,13 @@ class Relay:
         handler.send_header("Content-Length", str(reply.declared_bytes or len(reply.body)))
         handler.end_headers()
         half = len(reply.body) // 2
-        dripped, turn = 0, (call, self._drips)
-        while (self._drip, self._drips) == turn and dripped < half and not self._resumed.wait(0.5):
+        dripped = 0
+        while (
+            self._drip == call
+            and len(reply.body) > self._drip_over_bytes
+            and dripped < half
+            and not self._resumed.wait(0.5)
+        ):
             dripped += handler.wfile.write(reply.body[dripped : dripped + 1])
         handler.wfile.write(reply.body[dripped:half])
         self.wait_if_held(call, midway=True)

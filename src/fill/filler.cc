@@ -77,7 +77,8 @@ class MirrorFiller final : public Filler {
             .bad_transfers = shared.transfers.bad_pieces(),
             .chunks_refetched = shared.tally.chunks_refetched,
             .fills_active = shared.tally.active,
-            .peers_connected = peers.links};
+            .peers_connected = peers.links,
+            .last_from_peer = shared.transfers.last_from_peer()};
   }
 
  private:

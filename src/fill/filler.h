@@ -42,10 +42,11 @@ struct FillCounters {
   uint64_t chunk_bytes_carried = 0;
   uint64_t metadata_bytes_fetched = 0;  // Roots, pages and footers, as compressed in transit.
   uint64_t bytes_served_to_peers = 0;
-  uint64_t bad_transfers = 0;     // Arrivals that did not match their hash.
-  uint64_t chunks_refetched = 0;  // Because the local copy was damaged.
-  uint64_t fills_active = 0;      // Now.
-  uint64_t peers_connected = 0;   // Now.
+  uint64_t bad_transfers = 0;                 // Arrivals that did not match their hash.
+  uint64_t chunks_refetched = 0;              // Because the local copy was damaged.
+  uint64_t fills_active = 0;                  // Now.
+  uint64_t peers_connected = 0;               // Now.
+  Deadline last_from_peer = Deadline::min();  // When one last delivered a piece.
 };
 
 // Thread-safe; every call but Start() blocks. Calls that want the same bytes at the same time

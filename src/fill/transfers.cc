@@ -201,6 +201,7 @@ std::shared_ptr<Order> Transfers::ReorderLocked(const Order& order) {
 
 void Transfers::Complete(const Order& order, const Piece& piece, const VerifiedPiece& verified,
                          Source source) {
+  if (source == Source::kPeer) last_from_peer_ = Clock::now();
   MutexLock lock(mutex_);
   const auto found = transfers_.find(KeyOf(order, piece));
   if (found == transfers_.end() || !found->second.order) return;

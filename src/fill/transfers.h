@@ -13,6 +13,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/hash_many.h"
 #include "base/mutex.h"
 #include "base/result.h"
@@ -113,6 +114,7 @@ class Transfers {
 
   // Of all deliveries, good or bad.
   uint64_t chunk_bytes_from_origins() const { return chunk_bytes_from_origins_; }
+  Deadline last_from_peer() const { return last_from_peer_; }
   // How many deliveries have not matched their hash.
   uint64_t bad_pieces() const { return bad_pieces_; }
 
@@ -162,6 +164,7 @@ class Transfers {
 
   Supplier* supplier_ = nullptr;
   std::atomic<uint64_t> chunk_bytes_from_origins_ = 0;
+  std::atomic<Deadline> last_from_peer_ = Deadline::min();
   std::atomic<uint64_t> bad_pieces_ = 0;
   Mutex mutex_;
   std::unordered_map<Key, Transfer, KeyHash> transfers_ LACUNA_GUARDED_BY(mutex_);

@@ -66,12 +66,6 @@ Result<OpenFolder> OpenStores(FileSystem& file_system, const Options& options) {
   return opened;
 }
 
-// The pins work without it, as they must on a full disk, and the janitor tries again.
-void SavePinnedCopy(Parts& parts) {
-  if (const Status saved = parts.pinned.Save(); !saved.ok())
-    spdlog::warn("{}", saved.error().message);
-}
-
 class Reservation {
  public:
   Reservation(Parts& parts, uint64_t bytes, uint64_t tenant)

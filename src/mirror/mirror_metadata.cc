@@ -143,7 +143,9 @@ std::optional<format::Token> Mirror::Recall(const std::string& table, uint64_t n
 
 Status Mirror::ForgetNumbers(const std::string& table) {
   LACUNA_TRY(parts_->recorder.Commit({}));
-  return parts_->recorder.Healing([&] { return parts_->presence.ForgetNumbers(table); });
+  LACUNA_TRY(parts_->recorder.Healing([&] { return parts_->presence.ForgetNumbers(table); }));
+  SavePinnedCopy(*parts_);
+  return {};
 }
 
 }  // namespace lacuna::mirror

@@ -131,9 +131,8 @@ class FillAdmission final : public Admission {
       admitted = true;
       const SparseFilePtr& file = needs_[place->second].file();
       if (file->Readable(chunk.index())) continue;
-      LACUNA_TRY(parts_.recorder.Healing(
-          [&] { return parts_.budget.MakeRoomToWrite(chunk.bytes().size() + (2 * kBlockBytes)); }));
-      LACUNA_TRY(parts_.recorder.Write(file, chunk));
+      LACUNA_TRY(parts_.budget.WriteInRoom(chunk.bytes().size(),
+                                           [&] { return parts_.recorder.Write(file, chunk); }));
       const MutexLock lock(fetched_mutex_);
       fetched_.emplace(file->key(), chunk.index());
     }
@@ -277,8 +276,7 @@ class FillAdmission final : public Admission {
     const Budget::Turn turn = parts_.budget.TakeTurn(
         bytes, may_fit ? Budget::Dead::kFindBriefly : Budget::Dead::kAsKnown);
     for (const Need& need : needs_) need.file()->Reserve(need.Lacking());
-    const Result<bool> put_off =
-        evicts_late_ ? parts_.budget.PutOffEviction(turn, coverage_.lacking.bytes) : false;
+    const Result<bool> put_off = evicts_late_ ? parts_.budget.PutOffEviction(turn, bytes) : false;
     Status room = !put_off.ok() || *put_off
                       ? put_off.status()
                       : parts_.budget.MakeRoomForFill(turn, Describe(), bytes, purpose_);

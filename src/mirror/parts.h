@@ -4,8 +4,8 @@
 // taken under them but a later one in brackets.
 //   1. Tenancy::Seat::take_mutex_, Errands::running_mutex_, FillAdmission::commit_mutex_
 //   2. Janitor::scan_mutex_, then Survey::mutex_, which is held over the network
-//   3. Budget::turn_mutex_
-//   4. Recorder::repair_mutex_, PinStore::change_mutex_, PinnedCopy::mutex_
+//   3. PinnedCopy::mutex_, then Budget::turn_mutex_
+//   4. Recorder::repair_mutex_, PinStore::change_mutex_
 //   5. Recorder::reclaim_mutex_, Recorder::transaction_mutex_, Recorder::moves_mutex_, then
 //      FileSet::load_mutexes_
 //   6. SparseFile::sync_mutex_, then SparseFile::layout_mutex_
@@ -78,6 +78,15 @@ struct Parts {
 
   Errands errands;  // They use all of the above.
 };
+
+// The pins work without it, as they must if the disk or the budget is full, and the janitor tries
+// again.
+inline void SavePinnedCopy(Parts& parts) {
+  if (const Status saved =
+          parts.pinned.Save(std::bind_front(&Budget::MakeRoomForPins, &parts.budget));
+      !saved.ok())
+    spdlog::warn("{}", saved.error().message);
+}
 
 // For lookups, to which a failure is the same as absence.
 template <typename Action>

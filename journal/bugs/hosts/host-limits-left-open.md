@@ -18,6 +18,7 @@ In each of these, two histories leave the host with the same disk and the same r
 tests/e2e/host/test_open_hosts.py has tests that are expected to fail.
 
 - **If answers that have begun outgrow `memory_limit` together, one is cut,** since [it can't be run again](rerun-crowded-out-again.md).
+- **A view is refused at a time between two tables of its name.** The catalog would have to date every drop, and not just the last.
 - **etcd keeps a revoked origin's open connections** if it is run [without our unit](../origins/etcd-keeps-revoked-connections.md).
 
 ## Limits that we keep
@@ -28,8 +29,11 @@ case is that these pass the limit. The host must then break the limit, or refuse
 answers. Fetching as much as the limit leaves would serve few
 cuts. `lacuna fetch` counts the column, and so is refused or complete.
 
+**Offline on a full host, a pinned query's spill evicts what is not pinned.** The room must come from somewhere. Refusing the query
+breaks the pin, passing the budget breaks that, and keeping half of every budget free would halve every mirror.
+
 A younger fill that fits can take room while an older one waits. We keep that, or small queries would queue behind a large
 one. The older takes the room back after 5 seconds, as the manual says.
 
-Encryption on disk, a new authority, a newer etcd, confinement without Landlock, a bound on the host's threads and the
+Encryption on disk, a new authority, a newer etcd, a bound on the host's threads and the
 speed of peers are features or matters of speed.

@@ -12,7 +12,12 @@ if its hash is right. Copying the maps too would spare that reading, but every e
 The copy is saved as a pin is made or removed, at the first start, and by the janitor after a pinned chunk has moved. A pin does not
 fail if that save does, since a full disk must not keep a user from pinning what is held.
 
-**Cost.** The pins' metadata is on the disk twice, within the budget, and is written whole at each change, with two syncs. A start
+**What failed.** At first only an empty database was filled, and roots lost their numbers. A second tester (a model) deleted just the
+write-ahead log, and the next save emptied the sound copy. Now each start puts back whatever the database lacks, and each save first
+puts back its pages. That tester also found that the pages of moved rows were left out, and that the copy took no room in the
+budget before it was written. If the pins leave it none, it is not written, and the log says so.
+
+**Cost.** Each start reads the copy. The pins' metadata is on the disk twice, within the budget, and is written whole at each change, with two syncs. A start
 after such a loss reads all pinned bytes.
 
 **Test.** `test_a_pin_of_an_expired_version_outlasts_the_database`.

@@ -11,6 +11,9 @@ they must outlast an origin's pause and a crowd.
 
 The fetch always gets half a second, since origins may just be back. So refusals now take 5.0 to 5.7 s.
 
+A second tester (a model) then had a query refused while a peer was sending its footers, since only a whole batch counted as
+progress. Now nothing is given up if a peer has delivered within 5 s, and a host with links to peers gives them 5 s of their own.
+
 **Cost.** One small request for each fetch of metadata that takes over half a second.
 
 **Test.** `test_a_named_version_waits_for_silent_origins_only_once`.

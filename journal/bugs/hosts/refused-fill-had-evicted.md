@@ -10,7 +10,10 @@ into it. A step is a sixteenth of the budget, from 1 to 256 MiB. The debt belong
 chunks and any may write them. If other queries have claimed the victims meanwhile, the fill gives up its room, waits its turn, and
 then evicts at once. Waiting in the write would have stalled transfers that other queries share.
 
-Our first version counted a fill's allowance for block ends as free room, and passed a budget of 4 MB by 3%. The fills of a series,
+Our first version counted a fill's allowance for block ends as free room, and passed a budget of 4 MB by 3%. Our second let a
+new fill wipe out what waiting writers had claimed, and a second tester (a model) saw 10% too much with six clients. Mending that
+left 6%, since two fills that ended together wrote off the same debt. So no credit is kept now: while there is a debt, each write
+takes the budget's turn, and compares the debt with what is still unwritten. The fills of a series,
 each a twelfth of the budget at most, still evict at once.
 
 **Cost.** One more plan of eviction for such a fill, and a transaction for each step in place of one for all.

@@ -13,6 +13,8 @@ over a minute can still be refused, and is told to use `--at :start`.
 Listings raise the floor as subscriptions do, so they overtake no running query. `tables` marks a table that has gone back, and
 lists the rest. `log` still binds nothing, since it is how a user learns why the floor refuses.
 
+A second tester (a model) found `tables` refused on a full disk. A listing now goes on there, and raises no floor.
+
 **Cost.** `tables` makes one more head check and one save of the floor for each 256 tables, and stores their roots.
 
 **Test.** `tests/e2e/host/test_ways_to_the_latest.py`.

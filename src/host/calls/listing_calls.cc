@@ -111,6 +111,14 @@ Result<std::string> TableOf(const Call& call) {
   return table;
 }
 
+// A listing is how a user finds what to evict, so a disk that takes no write does not stop it.
+Status NoteListed(const Call& call, std::span<const Pinned> heads) {
+  const Status noted = call.parts.heads.releases().NoteStart(heads, call.stop);
+  if (noted.ok() || noted.error().code == Code::kNoSpace || noted.error().code == Code::kIo)
+    return {};
+  return noted.error();
+}
+
 struct Opened {
   std::shared_ptr<const format::Root> root;
   Json label = {{"offline", false}};
@@ -123,7 +131,7 @@ Result<Opened> Open(const Call& call, const std::string& table, std::string at,
     const std::optional<Known> known = Recollect(call.parts, table);
     const auto heads = call.parts.heads.PinLatest({&table, 1}, LimitFor(call, known.has_value()));
     if (heads.ok()) {
-      LACUNA_TRY(call.parts.heads.releases().NoteStart(*heads, call.stop));
+      LACUNA_TRY(NoteListed(call, *heads));
       return Opened{heads->front().root};
     }
     if (!known || !IsSilence(heads.error())) return heads.error();
@@ -155,7 +163,7 @@ Status RaiseFloors(const Call& call, std::span<Json> listed) {
     }
     if (tables.empty()) return {};
     const auto heads = call.parts.heads.PinLatest(tables, LimitFor(call, false));
-    if (heads.ok()) return call.parts.heads.releases().NoteStart(*heads, call.stop);
+    if (heads.ok()) return NoteListed(call, *heads);
     if (IsSilence(heads.error()) || call.stop.stop_requested()) return heads.error();
     if (listed.size() == 1) {
       listed.front()["problem"] = heads.error().message;

@@ -108,14 +108,18 @@ Status Inquiries::CheckOnline(const std::stop_token& stop) {
 bool Inquiries::StaySilent(Duration patience, const std::function<bool()>& is_stuck,
                            const std::stop_token& stop) {
   constexpr Duration kLookInterval = std::chrono::milliseconds(20);
-  const Deadline deadline = After(patience);
+  const Deadline began = Clock::now();
   std::atomic<bool> asking = true;
   const BackgroundJob ask([&](const std::stop_token& ended) {
     std::ignore = tier_.GetMembership({.stop = ended});
     asking = false;
   });
   while (asking && is_stuck()) {
-    if (Clock::now() >= deadline) return true;
+    // Peers may complete a fetch alone, so they have a wait of their own.
+    const fill::FillCounters fills = filler_.counters();
+    if (fills.last_from_peer > began - kConfirmTimeout) break;
+    if (Clock::now() >= began + (fills.peers_connected > 0 ? kConfirmTimeout : patience))
+      return true;
     if (!SleepFor(kLookInterval, stop)) break;
   }
   return false;

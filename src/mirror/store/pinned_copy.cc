@@ -8,16 +8,19 @@
 
 #include "base/bytes.h"
 #include "format/excerpt.h"
+#include "mirror/store/descriptor_cache.h"
 
 namespace lacuna::mirror {
 namespace {
 
-enum class Kind : uint8_t { kPage = 1, kMarkedFile = 2, kFileWithFooter = 3 };
+enum class Kind : uint8_t { kPage = 1, kMarkedFile = 2, kFileWithFooter = 3, kNumberedRoot = 4 };
 
 constexpr uint64_t kHeadBytes = 12;
 constexpr uint64_t kCheckPieceBytes = uint64_t{1} << 20U;
 // A chunk that many files have can be news at every commit. So saves keep to this rate.
 constexpr uint64_t kSavedBytesPerSecond = uint64_t{1} << 20U;
+
+constexpr Duration kRetryPause = std::chrono::minutes(1);
 
 using Sink = std::function<Status(std::string_view record)>;
 
@@ -64,21 +67,27 @@ class Walk {
   }
 
   // Empty if it is not pinned, has been met, or is not there.
-  Result<std::string> EmitPage(const FileName& name) {
+  Result<std::string> EmitPage(const FileName& name, Kind kind = Kind::kPage) {
     if (!pins_.Keeps(name.id) || !met_.insert(name).second) return "";
     LACUNA_ASSIGN(std::optional<std::string> bytes, presence_.FindPage(name));
     if (!bytes || Sha256(*bytes) != name.id) return "";
-    LACUNA_TRY(Emit(Kind::kPage, name, *bytes));
+    LACUNA_TRY(Emit(kind, name, *bytes));
     return *std::move(bytes);
   }
 
   // Also the versions before it that rows_since has read.
   Status VisitVersion(const format::Token& version) {
-    for (std::optional<Digest> id = version.root; id;) {
-      LACUNA_ASSIGN(const std::string bytes, EmitPage({version.table, *id}));
+    uint64_t number = version.number;
+    for (std::optional<Digest> id = version.root; id; --number) {
+      // A number is forgotten once its table may have had another history.
+      LACUNA_ASSIGN(const std::optional<Digest> meant, presence_.FindRoot(version.table, number));
+      LACUNA_ASSIGN(
+          const std::string bytes,
+          EmitPage({version.table, *id}, meant == id ? Kind::kNumberedRoot : Kind::kPage));
       const Result<format::Root> root = format::Root::Parse(bytes);
       if (!root.ok()) break;
-      for (const std::optional<Digest>& top : {root->tree.files, root->tree.names}) {
+      for (const std::optional<Digest>& top :
+           {root->tree.files, root->tree.names, root->tree.moves}) {
         if (top) LACUNA_TRY(VisitPage({version.table, *top}));
       }
       id = root->parent;
@@ -144,31 +153,50 @@ bool IsSound(const File& file, const format::Chunk& chunk) {
   return hash.Finish() == chunk.xxh3;
 }
 
-// `row` has the key, the name and the excerpt. `file` is null if it is gone.
-void AddFile(FileRow row, Kind kind, File* file, const PinStore& pins, Update& update) {
-  const Result<format::FooterPtr> parsed = format::ParseExcerpt(row.excerpt, row.name.id);
-  if (!parsed.ok()) return;
-  const format::Footer& excerpt = **parsed;
+// Adds the pinned chunks that the file has to its row, which may be new, or older than the copy.
+// `file` is null if it is gone.
+void MendRow(FileRow row, Kind kind, format::FooterPtr excerpt, File* file, const PinStore& pins,
+             Update& update) {
+  const FileInfo info = file != nullptr ? OrEmpty(file->Stat()) : FileInfo();
+  const format::FooterPtr known = OrEmpty(format::ParseExcerpt(row.excerpt, row.name.id));
+  if (known) excerpt = format::JoinExcerpts(known, excerpt);
+  const auto may_be_there = [&](uint32_t index) {
+    const format::ByteRange range = excerpt->chunk_range(index);
+    // A chunk that has moved away costs no more than a look at its first blocks.
+    const std::string start =
+        file == nullptr || row.Holds(index)
+            ? ""
+            : OrEmpty(file->ReadString(range.offset, std::min(range.length, 3 * kBlockBytes)));
+    return start.find_first_not_of('\0') != std::string::npos &&
+           (!start.ends_with(std::string(kBlockBytes, '\0')) ||
+            info.allocated_bytes > row.allocated_bytes);
+  };
+  if (known && std::ranges::none_of(PinnedChunks(*excerpt, pins), may_be_there)) return;
+  const uint64_t held_before = row.held.chunks;
+  if (!format::CoversChunks(*excerpt, row.HeldChunks(excerpt->chunk_count()))) return;
   // Bytes that a fill has only written read back too.
-  const FileInfo info = file != nullptr && file->Sync().ok() ? OrEmpty(file->Stat()) : FileInfo();
-  const bool is_there = info.size == excerpt.file_size();
-  row.file_size = excerpt.file_size();
-  row.footer_size = is_there && kind == Kind::kFileWithFooter
-                        ? excerpt.size()
-                        : std::min<uint64_t>(row.excerpt.size(), excerpt.size() - 1);
-  row.row_groups = excerpt.row_group_count();
-  row.leaves = excerpt.leaf_count();
+  const bool is_there = file != nullptr && info.size == excerpt->file_size() && file->Sync().ok();
+  const bool is_new = row.file_size == 0;
+  const bool has_footer =
+      is_new ? is_there && kind == Kind::kFileWithFooter : row.footer_size == excerpt->size();
+  row.excerpt = excerpt->excerpt_bytes();
+  row.file_size = excerpt->file_size();
+  row.footer_size =
+      has_footer ? excerpt->size() : std::min<uint64_t>(row.excerpt.size(), excerpt->size() - 1);
+  row.row_groups = excerpt->row_group_count();
+  row.leaves = excerpt->leaf_count();
   row.allocated_bytes = info.allocated_bytes;
   row.loose = true;
-  row.map.resize((excerpt.chunk_count() + 7) / 8);
-  for (const uint32_t index : PinnedChunks(excerpt, pins)) {
-    const format::Chunk chunk = excerpt.chunk(index);
-    if (!is_there || !IsSound(*file, chunk)) continue;
+  row.map.resize((excerpt->chunk_count() + 7) / 8);
+  for (const uint32_t index : PinnedChunks(*excerpt, pins)) {
+    const format::Chunk chunk = excerpt->chunk(index);
+    if (!is_there || row.Holds(index) || !IsSound(*file, chunk)) continue;
     row.map[index / 8] = static_cast<char>(row.map[index / 8] | (1 << (index % 8)));
     row.held.Add(chunk.length);
     update.places.push_back({chunk.sha256.Prefix(), row.key, index, true});
   }
-  update.files.push_back(std::move(row));
+  if (row.held.chunks > held_before || (!known && pins.Keeps(row.name.id)))
+    update.files.push_back(std::move(row));
 }
 
 }  // namespace
@@ -182,8 +210,7 @@ PinnedCopy::PinnedCopy(FileSystem& file_system, Path path, Path sparse_folder, P
       pins_(pins),
       restored_for_(presence.rebuilds()),
       disk_bytes_(OrEmpty(file_system.Stat(path_)).allocated_bytes) {
-  if (const Totals totals = presence.totals(); totals.files > 0 || totals.page_bytes > 0) return;
-  int64_t key = 0;
+  int64_t key = presence.totals().file_key_max;
   Restore([&key](const FileName&) { return ++key; });
 }
 
@@ -197,21 +224,26 @@ void PinnedCopy::NoteChanges(std::span<const PlaceChange> changes) {
   }
 }
 
-Status PinnedCopy::SaveIfDue() {
-  return outdated_ && Clock::now() >= rests_until_.load() ? Save() : Status();
+Status PinnedCopy::SaveIfDue(const RoomMaker& make_room) {
+  return outdated_ && Clock::now() >= rests_until_.load() ? Save(make_room) : Status();
 }
 
-Status PinnedCopy::Save() {
+Status PinnedCopy::Save(const RoomMaker& make_room) {
   const MutexLock lock(mutex_);
   outdated_ = false;
-  Status saved = SaveLocked();
-  if (!saved.ok()) outdated_ = true;
+  Status saved = SaveLocked(make_room);
+  if (!saved.ok()) {
+    outdated_ = true;
+    rests_until_ = After(kRetryPause);
+  }
   disk_bytes_ = OrEmpty(file_system_.Stat(path_)).allocated_bytes;
   return saved;
 }
 
-Status PinnedCopy::SaveLocked() {
+Status PinnedCopy::SaveLocked(const RoomMaker& make_room) {
   const uint64_t rebuilds = restored_for_;
+  // A page that the database has lost must not leave the copy too.
+  LACUNA_TRY(ReadBack([](const FileName&) { return std::nullopt; }));
   const auto old = file_system_.Open(path_, OpenMode::kRead);
   uint64_t size = 0;
   bool differs = false;
@@ -225,6 +257,8 @@ Status PinnedCopy::SaveLocked() {
   if (!differs && size == OrEmpty(file_system_.Stat(path_)).size) return {};
   if (pins_.Current()->empty()) return file_system_.Remove(path_);
 
+  if (size > disk_bytes_) LACUNA_TRY(make_room(size - disk_bytes_));
+  disk_bytes_ = std::max(disk_bytes_.load(), size);
   const Path draft = Path(path_) += ".tmp";
   const auto write = [&]() -> Status {
     LACUNA_ASSIGN(const auto file, file_system_.Open(draft, OpenMode::kReplace));
@@ -266,16 +300,24 @@ Status PinnedCopy::ReadBack(const KeySource& key_for) {
     ByteReader in(body);
     const auto kind = static_cast<Kind>(in.U8());
     const FileName name{std::string(in.String()), in.Hash()};
-    if (kind == Kind::kPage) {
-      // With no number, since the table may have had another history since.
-      if (Keeps(name.id)) update.pages.push_back({.name = name, .bytes = std::string(in.rest())});
+    const std::string bytes(in.rest());
+    if (kind == Kind::kPage || kind == Kind::kNumberedRoot) {
+      LACUNA_ASSIGN(const std::optional<std::string> stored, presence_.FindPage(name));
+      if (!Keeps(name.id) || stored == bytes) continue;
+      const uint64_t number = kind == Kind::kPage ? 0 : OrEmpty(format::Root::Parse(bytes)).number;
+      update.pages.push_back({.name = name, .number = number, .bytes = bytes});
     } else if (const std::optional<int64_t> key = key_for(name)) {
-      const auto sparse = file_system_.Open(sparse_folder_ / name.ToString(), OpenMode::kWrite);
-      AddFile({.key = *key, .name = name, .excerpt = std::string(in.rest())}, kind,
-              sparse.ok() ? sparse->get() : nullptr, pins_, update);
+      LACUNA_ASSIGN(const std::optional<FileRow> row, presence_.FindFile(name));
+      const auto sparse =
+          OrEmpty(file_system_.Open(sparse_folder_ / name.ToString(), OpenMode::kWrite));
+      if (format::FooterPtr excerpt = OrEmpty(format::ParseExcerpt(bytes, name.id))) {
+        MendRow(row.value_or(FileRow{.key = *key, .name = name}), kind, std::move(excerpt),
+                sparse.get(), pins_, update);
+      }
     }
   }
   if (update.empty()) return {};
+  if (update.files.empty()) return presence_.Write(update);
   LACUNA_TRY(file_system_.SyncDirectory(sparse_folder_));
   LACUNA_TRY(presence_.Write(update));
   presence_.ShowPlaces(update);

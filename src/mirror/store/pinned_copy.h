@@ -24,13 +24,15 @@ class PinnedCopy {
              const PinStore& pins);
 
   // Makes it equal to what the database has, durably. After a failure, SaveIfDue tries again.
-  Status Save();
+  // It first asks for room for what it grows by.
+  using RoomMaker = std::function<Status(uint64_t bytes)>;
+  Status Save(const RoomMaker& make_room);
   // A pinned chunk may have come back, or have moved to another file.
   void NoteChanges(std::span<const PlaceChange> changes);
-  Status SaveIfDue();
+  Status SaveIfDue(const RoomMaker& make_room);
 
-  // Fills a database that has just been started afresh. It reads each pinned chunk, and holds those
-  // that are sound. A file that `key_for` gives no key is passed over.
+  // Puts back what the database lacks, as the constructor does. It reads each pinned chunk of such
+  // a file, and holds those that are sound. A file that `key_for` gives no key is passed over.
   using KeySource = std::function<std::optional<int64_t>(const FileName&)>;
   void Restore(const KeySource& key_for);
   // Until then, nothing is saved from a new database.
@@ -40,7 +42,7 @@ class PinnedCopy {
   uint64_t disk_bytes() const { return disk_bytes_; }
 
  private:
-  Status SaveLocked() LACUNA_REQUIRES(mutex_);
+  Status SaveLocked(const RoomMaker& make_room) LACUNA_REQUIRES(mutex_);
   Status ReadBack(const KeySource& key_for);
 
   FileSystem& file_system_;

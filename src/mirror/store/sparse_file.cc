@@ -46,6 +46,7 @@ SparseFile::SparseFile(Disk& disk, FileName name, int64_t key, format::FooterPtr
 SparseFile::~SparseFile() {
   disk_.unrecorded_bytes -= charged_unrecorded_;
   disk_.reserved_bytes -= charged_reserved_;
+  disk_.unwritten_bytes -= charged_unwritten_;
   disk_.memory_bytes -= charged_memory_;
 }
 
@@ -161,6 +162,7 @@ void SparseFile::MeasureLocked() {
 
 void SparseFile::ChargeLocked() {
   uint64_t reserved = 0;
+  uint64_t unwritten = 0;
   format::ByteRange last;
   for (const auto& [index, slot] : slots_) {
     if (!slot.reserved) continue;
@@ -169,12 +171,14 @@ void SparseFile::ChargeLocked() {
     const uint64_t start =
         std::max(RoundDown(range.offset), range.offset >= last.end() ? RoundUp(last.end()) : 0);
     reserved += RoundUp(range.end()) - start + kChunkOverheadBytes;
+    if (slot.state == State::kHole) unwritten += range.length;
     last = range;
   }
   if (reserved > 0 && !ended_ && !footer_.reserved) reserved += kBlockBytes;  // for the mark
   if (reserved > 0)
     reserved += kBlockBytes + (excerpt_stale_ ? excerpt_->excerpt_bytes().size() : 0);
   Charge(disk_.unrecorded_bytes, charged_unrecorded_, allocated_bytes_ - recorded_bytes_);
+  Charge(disk_.unwritten_bytes, charged_unwritten_, unwritten);
   Charge(disk_.reserved_bytes, charged_reserved_, reserved);
 }
 
@@ -258,6 +262,9 @@ Status SparseFile::Write(const format::VerifiedChunk& chunk) {
       LACUNA_TRY(status);
     } else if (slots_[index].state == State::kHole) {
       SetLocked(index, State::kWritten);
+      const int64_t left = charged_unwritten_ - std::ssize(chunk.bytes());
+      if (slots_[index].reserved)
+        Charge(disk_.unwritten_bytes, charged_unwritten_, std::max<int64_t>(left, 0));
     }
   }
   return {};

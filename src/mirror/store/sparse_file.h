@@ -34,6 +34,8 @@ struct Disk {
   // Of those, what spills have been granted. They ask just before they write, so the disk's free
   // space is taken to show it.
   std::atomic<int64_t> spilled_bytes = 0;
+  // Of those too, the chunks that have yet to be written.
+  std::atomic<int64_t> unwritten_bytes = 0;
   // What the SparseFiles take together.
   std::atomic<int64_t> memory_bytes = 0;
   std::atomic<uint64_t> failed_syncs = 0;
@@ -268,6 +270,7 @@ class SparseFile {
   uint64_t allocated_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;
   int64_t charged_unrecorded_ LACUNA_GUARDED_BY(mutex_) = 0;
   int64_t charged_reserved_ LACUNA_GUARDED_BY(mutex_) = 0;
+  int64_t charged_unwritten_ LACUNA_GUARDED_BY(mutex_) = 0;
   int64_t charged_memory_ LACUNA_GUARDED_BY(mutex_) = 0;
 };
 

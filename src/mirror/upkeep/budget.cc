@@ -141,6 +141,14 @@ Status Budget::MakeRoom(const Turn& turn, std::string_view purpose, const Evicto
               purpose, disk_.folder.string(), FormatSize(-disk_spare - freed));
 }
 
+Status Budget::MakeRoomForPins(uint64_t bytes) {
+  const Turn turn = TakeTurn(bytes, Dead::kAsKnown);
+  disk_.reserved_bytes += static_cast<int64_t>(bytes);
+  Status room = MakeRoom(turn, "the copy that lets pins outlast presence.db");
+  disk_.reserved_bytes -= static_cast<int64_t>(bytes);
+  return room;
+}
+
 Status Budget::EvictExcess(std::string_view purpose, const Evictor::Scope& scope) {
   if (is_default_) GrowDefault();
   // Neighbours share blocks, so an eviction may free less than it planned to.
@@ -166,7 +174,7 @@ Status Budget::EvictExcess(std::string_view purpose, const Evictor::Scope& scope
 }
 
 Status Budget::Enforce() {
-  NoteFillEnded();
+  TakePutOff(std::max<int64_t>(put_off_bytes_ - (disk_.reserved_bytes - disk_.spilled_bytes), 0));
   if (is_default_) GrowDefault();
   LACUNA_TRY(presence_.TrimLog());
   const uint64_t used = used_bytes();
@@ -272,11 +280,9 @@ int64_t Budget::TakePutOff(int64_t bytes_max) {
 
 Status Budget::EvictWithPutOff(int64_t bytes_max, std::string_view purpose,
                                const Evictor::Scope& scope) {
-  evicting_to_write_ = bytes_max > 0;
   const int64_t taken = TakePutOff(bytes_max);
   Status evicted = EvictExcess(purpose, scope);
-  (evicted.ok() ? writable_bytes_ : put_off_bytes_) += taken;
-  evicting_to_write_ = false;
+  if (!evicted.ok()) put_off_bytes_ += taken;
   return evicted;
 }
 
@@ -288,30 +294,38 @@ Result<bool> Budget::PutOffEviction(const Turn& turn, uint64_t bytes) {
   if (excess <= StepBytes() || DiskSpareBytes() < -(excess + put_off_bytes_)) return false;
   LACUNA_ASSIGN(const bool has_enough, CanEvictAllThatIsOwed());
   if (!has_enough) return false;
-  writable_bytes_ = put_off_bytes_ > 0 ? 0 : static_cast<int64_t>(bytes) - excess;
+  writes_take_turns_ = true;
   put_off_bytes_ += excess;
   put_off_fill_bytes_ = bytes;
   return true;
 }
 
-Status Budget::MakeRoomToWrite(uint64_t bytes) {
-  const auto wanted = static_cast<int64_t>(bytes);
-  if ((put_off_bytes_ == 0 && !evicting_to_write_) || (writable_bytes_ -= wanted) >= 0) return {};
-  const Turn turn(turn_mutex_);
-  if (writable_bytes_ >= 0 || put_off_bytes_ == 0) return {};
-  last_lead_.reset();
-  LACUNA_TRY(EvictWithPutOff(std::max(StepBytes(), -writable_bytes_), "the rest of a fetch", {}));
-  if (last_lead_) query_lead_ = *last_lead_;
-  if (put_off_bytes_ == 0) NoteFill(put_off_fill_bytes_);
-  return {};
+Status Budget::WriteInRoom(uint64_t bytes, const std::function<Status()>& write) {
+  writing_bytes_ += static_cast<int64_t>(bytes);
+  Status status = recorder_.Healing([&]() -> Status {
+    if (!writes_take_turns_) return {};
+    const Turn turn(turn_mutex_);
+    const int64_t writing = writing_bytes_;
+    const int64_t due = put_off_bytes_ - std::max<int64_t>(disk_.unwritten_bytes - writing, 0);
+    // Fills end in no turn, so two may have written off the same bytes.
+    if (due > 0 || ExcessBytes() > 0) {
+      last_lead_.reset();
+      LACUNA_TRY(FreeUnheld());
+      LACUNA_TRY(
+          EvictWithPutOff(due > 0 ? std::max(StepBytes(), due) : 0, "the rest of a fetch", {}));
+      if (last_lead_) query_lead_ = *last_lead_;
+      if (put_off_bytes_ == 0) NoteFill(put_off_fill_bytes_);
+    }
+    writes_take_turns_ = put_off_bytes_ > 0 || ExcessBytes() > 0;
+    return {};
+  });
+  if (status.ok()) status = write();
+  writing_bytes_ -= static_cast<int64_t>(bytes);
+  return status;
 }
 
 void Budget::NoteFillEnded() {
-  if (put_off_bytes_ == 0) return;
-  const int64_t unbacked = TakePutOff(
-      std::max<int64_t>(put_off_bytes_ - (disk_.reserved_bytes - disk_.spilled_bytes), 0));
-  if (unbacked + TakePutOff(std::max<int64_t>(-ExcessBytes(), 0)) > 0 && writable_bytes_ > 0)
-    writable_bytes_ = 0;
+  if (put_off_bytes_ > 0) TakePutOff(std::max<int64_t>(-ExcessBytes(), 0));
 }
 
 void Budget::NoteFill(uint64_t bytes) {

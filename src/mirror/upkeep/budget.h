@@ -50,6 +50,8 @@ class Budget {
   // Evicts until what is reserved fits the budget, unless it would still not fit the disk.
   // `purpose` completes "no room for".
   Status MakeRoom(const Turn& turn, std::string_view purpose, const Evictor::Scope& scope = {});
+  // The same for so many more bytes of the PinnedCopy.
+  Status MakeRoomForPins(uint64_t bytes);
   Result<EvictReport> Evict(const EvictRequest& request);
   // Evicts if the mirror is over its budget with no fill to blame, as when the budget was lowered.
   Status Enforce();
@@ -63,9 +65,9 @@ class Budget {
   // In its place, for a query that may be refused before its bytes come. If much must be evicted
   // and can be, it only promises the room, and returns true.
   Result<bool> PutOffEviction(const Turn& turn, uint64_t bytes);
-  // Call it before a fill writes a chunk. It evicts the next part of what was put off, and fails
-  // with kOverBudget if other queries have claimed that meanwhile.
-  Status MakeRoomToWrite(uint64_t bytes);
+  // Calls `write` for a chunk of that size, after evicting the next part of what was put off if it
+  // must. Fails with kOverBudget if other queries have claimed that part meanwhile.
+  Status WriteInRoom(uint64_t bytes, const std::function<Status()>& write);
   // A fill has given up its reservation, so less may have to be evicted.
   void NoteFillEnded();
   // Once the mirror has been full, evicts what is spare ahead of need, so that a fill as large as
@@ -113,10 +115,12 @@ class Budget {
   // They are used only in a turn.
   std::optional<Rank> last_lead_;
   Rank query_lead_ = 0;
-  // What fills have reserved and no eviction has freed yet. It rises only in a turn.
+  // What fills have reserved and no eviction has freed yet. It rises only in a turn. While
+  // it is no more than what they have yet to write, the disk keeps to the budget.
   std::atomic<int64_t> put_off_bytes_ = 0;
-  std::atomic<int64_t> writable_bytes_ = 0;  // before the next part of that must be evicted
-  std::atomic<bool> evicting_to_write_ = false;
+  std::atomic<int64_t> writing_bytes_ = 0;
+  // From when something is put off until a write, in its turn, finds that all has been evicted.
+  std::atomic<bool> writes_take_turns_ = false;
   uint64_t put_off_fill_bytes_ = 0;  // of the last such fill; used only in a turn
   std::atomic<bool> been_full_ = false;
   std::atomic<uint64_t> ready_bytes_ = 0;

@@ -48,7 +48,7 @@ Janitor::~Janitor() {
   const std::vector<SparseFilePtr> active = files_.Active();
   Status status = recorder_.Reclaim(active);
   if (status.ok()) status = recorder_.Save(active, Recorder::Heat::kSave);
-  if (status.ok()) status = pinned_.SaveIfDue();
+  if (status.ok()) status = pinned_.SaveIfDue(std::bind_front(&Budget::MakeRoomForPins, &budget_));
   if (!status.ok()) spdlog::warn("closing the mirror: {}", status.error().message);
 }
 
@@ -124,7 +124,7 @@ Status Janitor::Tidy(const std::stop_token& stop) {
     LACUNA_TRY(budget_.Enforce());
     LACUNA_TRY(budget_.LimitFiles(FilesMax()));
     LACUNA_TRY(budget_.KeepRoomReady());
-    return pinned_.SaveIfDue();
+    return pinned_.SaveIfDue(std::bind_front(&Budget::MakeRoomForPins, &budget_));
   });
 }
 

@@ -1,7 +1,9 @@
 """Silent origins, a log that nobody reads and greedy clients stop nothing else."""
 
 import contextlib
+import itertools
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -12,7 +14,7 @@ import pytest
 from harness.host_client import connect_unix
 from harness.program import wait_until
 from harness.sick_machine import SickMachine
-from support.hosts import refusal, relay_for, started
+from support.hosts import SUM, numbers, publish, refusal, relay_for, started
 from support.publishing import write
 from support.workers import LIMIT_BYTES, call
 
@@ -186,3 +188,27 @@ def test_a_named_version_waits_for_silent_origins_only_once(make_cluster, tmp_pa
             assert "none answered in" in str(reply)
     cluster.origin.resume()
     assert host.rows("SELECT y FROM t", at="p") == [[8], [1], [8], [2]]
+
+
+@pytest.mark.release_only
+def test_a_slow_peer_completes_a_named_version_while_the_origin_is_silent(make_cluster, tmp_path):
+    cluster = make_cluster(hosts=2, follow=False, site="x", peer_upload_rate="200K")
+    host, peer = cluster.hosts
+    (lake := tmp_path / "lake").mkdir()
+    for n in range(10):
+        data = pa.table({"a": np.random.default_rng(n).integers(1, 99_999, 2000)})
+        pq.write_table(data, lake / f"{n}.parquet", row_group_size=4)
+    token = cluster.publish("t", lake, "--keep-encoding")
+    rows, probes = peer.rows(SUM, at=token), itertools.count()
+
+    def peer_is_known():
+        table = f"probe{next(probes)}"
+        publish(cluster, numbers(1), table=table)
+        peer.rows(f"SELECT sum(a) FROM {table}")
+        time.sleep(1)
+        host.rows(f"SELECT sum(a) FROM {table}")
+        return host.status()["chunk_bytes_from_peers"]
+
+    wait_until(peer_is_known, "the site's index to have what the peer holds")
+    cluster.origin.pause()
+    assert host.rows(SUM, at=token) == rows

@@ -334,6 +334,7 @@ def test_a_pin_that_has_lost_its_later_root_gives_no_rows_since_nothing(make_clu
     cluster.origin.stop()
     with contextlib.closing(sqlite3.connect(host.data / "presence.db")) as database, database:
         assert database.execute("DELETE FROM pages WHERE number = 2").rowcount == 1
+    (host.data / "pinned").unlink()
     host.start()
     assert host.query(sql, at="week").get("refused") == "missing"
 

@@ -2,11 +2,16 @@
 
 import contextlib
 import os
+import random
 import shutil
 import sqlite3
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness.program import wait_until
@@ -105,6 +110,89 @@ def test_inodes_that_others_had_at_the_start_are_used_once_free(make_cluster, tm
             host.rows("SELECT sum(x) FROM t")
         host.rows("SELECT sum(x) FROM t WHERE x < 3")
         assert host.status()["held_chunks"] == files
+    finally:
+        host.kill()
+        subprocess.run(["umount", "-l", host.data], check=True)
+
+
+@pytest.mark.parametrize("lost", ["presence.db*", "presence.db-wal"])
+def test_a_pin_keeps_its_numbers_and_corrected_rows(make_cluster, tmp_path, lost):
+    cluster = make_cluster(follow=False, reuse=False)
+    host = cluster.host
+    cluster.publish("t", write(tmp_path / "a.parquet", id=[1, 2, 3], x=[4, 5, 6]))
+    host.rows("SELECT id FROM t")
+    host.restart()  # The database itself now has an earlier row of that file.
+    cluster.publish("t", write(tmp_path / "b.parquet", id=[2], x=[9]), "--upsert-by=id")
+    sql = "SELECT x FROM t UNION ALL SELECT x FROM t AT (VERSION => 1)"
+    host.run("fetch", sql, "--pin=p")
+    before = host.rows(sql, at="p")
+    cluster.origin.stop()
+    host.kill()
+    for path in host.data.glob(lost):
+        path.unlink()
+    host.start()
+    assert host.rows(sql, at="p") == before
+
+
+@pytest.mark.release_only
+def test_fills_that_evict_late_keep_to_the_budget_together(make_cluster, tmp_path):
+    path, clients, budget, rows = tmp_path / "t.parquet", 6, 40_000_000, 1_000_000
+    cluster = make_cluster(follow=False, reuse=False, disk_budget=budget)
+    columns = {f"c{n}": np.random.default_rng(n).integers(1, 1 << 30, rows) for n in range(10)}
+    plain = {"compression": "none", "use_dictionary": False}
+    pq.write_table(pa.table(columns), path, row_group_size=rows // 2, **plain)
+    cluster.publish("t", path, "--keep-encoding")
+    deadline, peak = time.monotonic() + 12, 0
+
+    def goes_on():
+        return time.monotonic() < deadline and peak <= 1.02 * budget
+
+    def ask(draws):
+        while goes_on():
+            names = draws.sample(list(columns), draws.randint(1, 3))
+            sql = f"SELECT sum({'+'.join(names)}) FROM t"
+            call(cluster.host, "query", {"sql": sql, "format": "json"})
+
+    with ThreadPoolExecutor(clients) as pool:
+        for seed in range(clients):
+            pool.submit(ask, random.Random(seed))
+        while goes_on():
+            time.sleep(0.001)
+            try:  # There is one file, so this sees one moment.
+                peak = max([peak, *(p.stat().st_blocks * 512 for p in sparse_files(cluster.host))])
+            except FileNotFoundError:
+                continue
+    assert peak <= 1.02 * budget
+
+
+@pytest.mark.release_only
+def test_a_pin_and_its_copy_keep_to_the_budget(make_cluster, tmp_path):
+    budget = 15_850_000
+    cluster = make_cluster(follow=False, reuse=False, disk_budget=budget)
+    (lake := tmp_path / "lake").mkdir()
+    for n in range(20):
+        columns = {c: np.random.default_rng([n, ord(c)]).integers(1, 99_999, 20_000) for c in "abc"}
+        pq.write_table(pa.table(columns), lake / f"{n}.parquet", row_group_size=40)
+    cluster.publish("t", lake, "--keep-encoding")
+    cluster.host.run("fetch", "SELECT sum(a + b + c) FROM t", "--pin=week", check=False)
+    cluster.host.stop()
+    files = [path for path in cluster.host.data.rglob("*") if path.is_file()]
+    assert sum(path.stat().st_blocks * 512 for path in files) <= budget * 1.02
+
+
+@pytest.mark.release_only
+def test_tables_are_listed_on_a_full_disk(cluster, append):
+    host = cluster.host
+    for n in range(32):
+        append(cluster, f"{'t' * 55}{n}", 1)
+    host.stop()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=20m", "disk", host.data]).returncode:
+        pytest.skip("can't mount a disk here")
+    try:
+        host.start()
+        with contextlib.suppress(OSError):
+            (host.data / "other").write_bytes(b"x" * 30_000_000)
+        assert len(host.run("tables").stdout.splitlines()) == 33
     finally:
         host.kill()
         subprocess.run(["umount", "-l", host.data], check=True)
