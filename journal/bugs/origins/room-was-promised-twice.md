@@ -13,6 +13,7 @@ and a row in the log.
 **The real cause.** The failure came again, in three runs of five. A listing of the disk at its fullest showed the cache of
 chunks, which wrote without regard to what uploads had been promised. Repair also began its uploads outside the lock. Now
 the store has the lock, and the cache asks it for room like any upload. On a disk that is that short, a chunk is not cached.
+The tester's script then passed eight runs of eight.
 
 **Tests.** `UploadsThatBeginTogetherAreNotPromisedTheSameRoom`, and in tests/e2e/bucket/test_bucket_as_store.py those of a
 disk that is quite full, of the cache beside an upload, and of a publish that outlasts an outage.

@@ -26,6 +26,14 @@ from two writers, with no error. That is 32 a second, on about two cores of a sh
 rate. One table had 1,814 earlier versions, and both kept versions for a minute. etcd's file reached 33.6 MB after eight
 minutes, and was 34.0 MB at the end. That table's entry stayed at about 230 bytes.
 
+A second run had default settings, and as many commits as three shared cores took: 188,000 writes to etcd in 69 minutes, with no
+error. That is 45 a second, and 71 in the best minute. Two writers fed a live table with 2,514 earlier versions, which kept
+versions for ten minutes from the fifth minute on. Four clients committed empty versions to other tables without a pause.
+
+| Minute | 1 | 3 | 5 | 10 | 20 | 40 | 69 |
+|---|---|---|---|---|---|---|---|
+| etcd's file, in MB | 11.1 | 25.9 | 33.6 | 33.7 | 34.3 | 34.3 | 34.3 |
+
 **Left.** Tags, and receipts of commands with an `--id` that made no version, still take 400 bytes each for good.
 `LacunaCatalogFilling` fires at half of the quota.
 
