@@ -43,6 +43,12 @@ struct Piece {
   bool follows_point = false;  // It has the digits after the only point in a row of numbers.
 };
 
+// A year, with or without its month and day.
+bool IsDate(std::string_view digits) {
+  return (digits.size() == 4 || digits.size() == 6 || digits.size() == 8) &&
+         (digits.starts_with("19") || digits.starts_with("20"));
+}
+
 bool FollowsPoint(std::string_view before, std::string_view word, std::string_view after) {
   const auto take_point = [&] {
     if (before.size() < 2 || !before.ends_with('.') || !IsDigit(before[before.size() - 2]))
@@ -51,7 +57,10 @@ bool FollowsPoint(std::string_view before, std::string_view word, std::string_vi
       before.remove_suffix(1);
     return true;
   };
-  if (!IsDigit(word.front()) || !take_point() || take_point()) return false;
+  const std::string_view start = before;
+  if (!IsDigit(word.front()) || !take_point()) return false;
+  if (IsDate(start.substr(before.size(), start.size() - before.size() - 1)) || take_point())
+    return false;
   TakeRun(word, IsDigit);
   if (!word.empty()) return std::ranges::none_of(word, IsDigit);  // a unit
   return after.size() < 2 || after[0] != '.' || !IsDigit(after[1]);
@@ -62,6 +71,7 @@ struct Words {
   std::set<size_t> widths;
   std::set<std::string_view> units;  // of those that follow a point
   bool counts_through_ten = false;   // No fraction of a free width ends in a second digit 0.
+  bool is_unlike_a_count = false;    // as are .05, .25 and .123
 
   void Add(const Piece& piece) {
     widths.insert(piece.text.size());
@@ -69,10 +79,13 @@ struct Words {
     std::string_view unit = piece.text;
     const std::string_view digits = TakeRun(unit, IsDigit);
     units.insert(unit);
-    counts_through_ten = counts_through_ten || (digits.size() > 1 && digits.ends_with('0'));
+    if (digits.size() == 1) return;
+    counts_through_ten |= digits.ends_with('0');
+    is_unlike_a_count |= digits.size() > 2 || digits[0] == '0' || digits == "25" || digits > "60";
   }
   bool AreFractions() const {
-    return units.size() == 1 && (widths.size() > 1 ? !counts_through_ten : units.contains(""));
+    return units.size() == 1 &&
+           (widths.size() > 1 ? is_unlike_a_count && !counts_through_ten : units.contains(""));
   }
 };
 

@@ -28,6 +28,8 @@ TEST(NameOrder, ComparesFractionsByValue) {
 
 TEST(NameOrder, TakesNoVersionsOrCountersForFractions) {
   ExpectOrder({"2027.1.8.pq", "2027.1.11.pq", "2027.11.2.pq"});
+  ExpectOrder({"20270105.0.pq", "20270105.6.pq", "20270105.12.pq", "20270105.25.pq"});
+  ExpectOrder({"d5.0.pq", "d5.6.pq", "d5.12.pq", "d5.18.pq"});
   ExpectOrder({"p-1.2.pq", "p-1.9.pq", "p-1.10.pq", "p-1.11.pq"});
 }
 

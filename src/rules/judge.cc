@@ -196,7 +196,10 @@ class Judging {
   // That a file was taken out says nothing of another with its bytes.
   static Verdict UnlessAnother(const File& file, Verdict verdict) {
     const bool is_gone = file.fate == Fate::kDeleted || file.fate == Fate::kRemoved;
-    return verdict == kRecorded && is_gone && file.own == Fate::kNew ? kMayBeNew : verdict;
+    const bool stays_out =
+        verdict == kRecorded ||
+        (verdict == kMayComeBack && file.intent.doubles && !file.intent.is_stated());
+    return stays_out && is_gone && file.own == Fate::kNew ? kMayBeNew : verdict;
   }
 
   // A file that is left out does not bring back the rows that the deletion takes.

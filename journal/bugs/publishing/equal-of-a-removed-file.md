@@ -16,6 +16,9 @@ another spelling of the name counts as the very file. It also refused a copy of 
 whose rows would match that deletion whichever it is. A file that an earlier release published has no such hash.
 Its equal stays out as before, and under `--allow-duplicates` is refused until it is named.
 
+A tester (a model) then wrote a file again before it was removed and moved, and it came back. So under
+`--allow-duplicates` a file that is older than the last removal is refused until `--copies` decides.
+
 **Cost.** Nine bytes for each published file. `append` decodes a repeated file once more, and its retry after a crash
 now fails if the file was removed meanwhile.
 

@@ -6,7 +6,8 @@
 `FLOAT` 100.1 was refused though it was the stored value, and the `DOUBLE` 100.1 still missed such a row in silence.
 
 **Fix.** The search compares each key with the type that each file stores. It fails only where a key and a row are
-written alike and differ in width. Bounds are searched for both values.
+written alike and differ in width. Bounds are searched for both values. A tester (a model) then rounded a longer `DOUBLE`
+to a `FLOAT`, which passed for a new key, so rows are also compared as rounded.
 
 **Cost.** Each `FLOAT` in a `DOUBLE` key column is printed and parsed once, in the row groups that are searched.
 

@@ -4,9 +4,10 @@
 
 **Cause.** Each side of the point was a number of its own.
 
-**Fix.** Digits after a single point are a fraction. Two signs keep versions, dates and counters in order: a second
-point, and a name such as `1.10` among others of a free width, which no printed fraction ends like. `1.8` and `1.11`
-with neither sign are read as the numbers that they spell.
+**Fix, in part.** Digits after a single point are a fraction if one of them is unlike an hour, a month or a minute, none
+is a multiple of ten, and no date comes before. We first took all others for fractions too, and a tester (a model)
+showed `20270105.12` going before `20270105.6`. `9.3` and `9.27` can be either, and stay counters. Refusing such a
+folder was not built.
 
 **Cost.** None. A table keeps the order in which its files came.
 

@@ -12,7 +12,7 @@ Taking every such folder as a column would have made the next copy of a lake und
 `test_a_job_is_asked_once_about_the_folders_of_its_runs`, in tests/e2e/publish/test_publish_places.py.
 
 **Cost and limits.** A job that publishes `run=N/out` to a new table needs `--base` at its second run, once. A table that
-0.2.0 began has no note and is not asked; `check` reports it as `lost_partition`.
+0.2.0 began gets its note from its next file, and `check` reports its earlier ones as `lost_partition`.
 
 A table whose files all lay below one value still got only a note. If that is the files' only such folder, the publish that
 makes the table is now refused until `--base` decides, as it already was for a named file

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <unordered_map>
 
+#include "format/operations.h"
 #include "publish/merge/deletion.h"
 #include "publish/record/exported_files.h"
 #include "publish/record/extent.h"
@@ -192,6 +193,19 @@ class Gatherer {
     return {};
   }
 
+  // No row has been taken out since. It can only turn a file's acceptance into a refusal.
+  Result<int64_t> TimeOfLastRemoval() {
+    constexpr uint64_t kVersionsMax = 1000;
+    if (last_removal_ms_ != 0) return last_removal_ms_;
+    LACUNA_ASSIGN(const auto newest_first,
+                  table_.tier().History(table_.name(), {.limit = kVersionsMax}));
+    for (const net::Version& version : newest_first) {
+      last_removal_ms_ = version.time_ms;
+      if (format::HasAny(format::EffectsOf(version.operation), format::kTakesRowsOut)) break;
+    }
+    return last_removal_ms_;
+  }
+
   // Whether the file is one that the table took from elsewhere, and no other with its bytes. Empty
   // if the record can't tell.
   Result<std::optional<bool>> HasMoved(const StagedFile& given) {
@@ -203,7 +217,11 @@ class Gatherer {
       if (folder && *folder + name.substr(last) == given.entry.name) return std::optional(true);
       LACUNA_ASSIGN(const rules::Coming coming, contents_.ComingOf({name, id}));
       if (coming.identity == IdentityOf(given)) return std::optional(true);
-      if (!coming.identity && !listed_.contains({name, id})) moved.reset();
+      if (listed_.contains({name, id})) continue;
+      // That file may have been written again or copied before it went.
+      LACUNA_ASSIGN(const int64_t removed_ms,
+                    given.intent.doubles ? TimeOfLastRemoval() : int64_t{0});
+      if (!coming.identity || given.stamp.modified_nanos / 1'000'000 < removed_ms) moved.reset();
     }
     return moved;
   }
@@ -216,7 +234,8 @@ class Gatherer {
     const StagedFile& given = *more.file;
     LACUNA_ASSIGN(const std::optional<bool> moved,
                   given.parts.empty() && !given.exported ? HasMoved(given) : std::optional(true));
-    if (file.intent.doubles && moved == false && change.rulings.copies != kSkipThem) {
+    if (file.intent.doubles && !moved.value_or(change.rulings.copies != kTakeThem) &&
+        change.rulings.copies != kSkipThem) {
       more.twin = {};
       file.fate = Fate::kNew;
       file.leaves_by.reset();
@@ -229,6 +248,8 @@ class Gatherer {
     if (!is_it && !change.is_of_one_file) {
       LACUNA_ASSIGN(is_it, left_out_.Has({given.entry.name, given.published_id()}));
     }
+    // The user has ruled on it, and is not asked again.
+    if (is_it && moved != true && file.intent.doubles) file.fate = Fate::kRemoved;
     if (is_it) file.own = file.fate;
     return {};
   }
@@ -401,6 +422,7 @@ class Gatherer {
   rules::Contents& contents_;
   Namesakes namesakes_{root_.tree, table_, places_, contents_};
   LeftOut left_out_{table_};
+  int64_t last_removal_ms_ = 0;
   std::unordered_map<Digest, std::vector<std::pair<size_t, Ancestor>>> sources_;
   std::set<rules::Published> given_;        // by name
   std::set<rules::Published> listed_;       // by name or in a folder

@@ -32,14 +32,24 @@ bool EndsRows(const Change& change) {
          (change.removals.empty() || !std::ranges::all_of(change.removals, is_rewritten));
 }
 
+// A window that has a growing file always leaves the moved rows of the day that it removes. That
+// must not double those of the file that it replaces.
+bool RemovesAndReplaces(const Change& change) {
+  const auto replaces = std::views::values(change.terms);
+  return std::ranges::count(replaces, true) > 0 && std::ranges::count(replaces, false) > 0;
+}
+
 // Of the files whose rows upserts have replaced, those in the scope. They may have no row left.
-Result<std::set<Published>> CorrectedInScope(const rules::Contents::Upserts& upserts,
+Result<std::set<Published>> CorrectedInScope(const Change& change,
+                                             const rules::Contents::Upserts& upserts,
                                              const Terms& terms, rules::Contents& contents) {
   std::set<Published> all;
   for (const auto& [file, corrected] : upserts) all.insert(corrected.begin(), corrected.end());
   std::set<Published> in_scope;
   for (const Published& file : all) {
-    LACUNA_ASSIGN(const bool is_meant, terms.Of(file.name) ? true : contents.LosesRows(file));
+    const std::optional<size_t> term = terms.Of(file.name);
+    if (term && !terms.all()[*term].replaces && change.leaves_moved_rows) continue;
+    LACUNA_ASSIGN(const bool is_meant, term ? true : contents.LosesRows(file));
     if (is_meant) in_scope.insert(file);
   }
   return in_scope;
@@ -65,7 +75,7 @@ Result<std::map<std::string, std::string>> FindCorrectionsOutside(Table& table,
   LACUNA_ASSIGN(const rules::Contents::Upserts upserts, contents.ListUpserts());
   rules::PlaceComparer places(draft.columns, change.columns.rename);
   LACUNA_ASSIGN(const auto corrected,
-                CorrectedInScope(upserts, Terms(change.terms, places), contents));
+                CorrectedInScope(change, upserts, Terms(change.terms, places), contents));
   const std::set<Published> corrections = rules::Contents::CorrectionsOf(corrected, upserts);
   std::map<std::string, std::string> outside;
   for (const auto& upsert : upserts) {
@@ -78,7 +88,8 @@ Result<std::map<std::string, std::string>> FindCorrectionsOutside(Table& table,
       LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&heir.name, 1}));
       const format::FileEntry holder = found.front().value_or(format::NamedFile()).entry;
       const auto has_rows_of = [&](const std::string& term) {
-        return HasNewRowsOf(term, draft, places, upsert, holder);
+        return (change.terms.at(term) || !change.leaves_moved_rows) &&
+               HasNewRowsOf(term, draft, places, upsert, holder);
       };
       if (holder.live_rows() > 0 &&
           (corrects || std::ranges::any_of(std::views::keys(change.terms), has_rows_of)))
@@ -121,6 +132,10 @@ Result<std::map<std::string, std::string>> FindReplacementsOutside(Table& table,
   return outside;
 }
 
+TypedCommand Leaving(const Change& change) {
+  return change.typed.With(change.leaves_moved_rows ? "--allow-duplicates" : "--leave-moved-rows");
+}
+
 Error RowsHaveMoved(const Change& change, std::string_view how,
                     const std::map<std::string, std::string>& files, std::string_view more) {
   constexpr size_t kNamesShownMax = 100;
@@ -134,7 +149,7 @@ Error RowsHaveMoved(const Change& change, std::string_view how,
   std::array ways = {
       std::format("To take out {} as well, with every row, even those of other days or files: `{}`",
                   Count(files.size(), "such file"), taking.Text()),
-      std::format("To leave them{}: `{}`", more, change.typed.With("--leave-moved-rows").Text())};
+      std::format("To leave them{}: `{}`", more, Leaving(change).Text())};
   // The way that neither doubles nor loses a row comes first, if there is one.
   if (std::ranges::none_of(std::views::values(change.terms), std::identity()))
     std::swap(ways[0], ways[1]);
@@ -174,7 +189,7 @@ Status CheckNoneWasRenamed(Table& table, const format::Root& draft, const Change
                "To replace those: `{}`. To keep them too: `{}`",
                twin.name,
                change.typed.With("--replace", twin.name).With("--split-compacted").Text(),
-               change.typed.With("--leave-moved-rows").Text()));
+               Leaving(change).Text()));
       break;
     }
   }
@@ -196,16 +211,32 @@ Result<std::map<std::string, std::string>> FindHeirsOutside(const format::Root& 
   });
   const auto is_inside = [&](const Published& file) { return file.name.starts_with(folder); };
   LACUNA_ASSIGN(const std::vector<Published> files, contents.FilesBelow(folder));
+  std::map<std::string, std::set<Published>> outputs;  // by the folder of their inputs
+  const auto has_own_input = [&](const Published& heir) -> Result<bool> {
+    const size_t shared = std::ranges::mismatch(heir.name, folder).in1 - heir.name.begin();
+    const size_t end = heir.name.find('/', shared);
+    const auto [known, is_first] = outputs.try_emplace(heir.name.substr(0, end + 1));
+    LACUNA_ASSIGN(const auto inputs,
+                  is_first ? contents.FilesBelow(known->first) : std::vector<Published>());
+    for (const Published& input : inputs) {
+      LACUNA_ASSIGN(rules::Heirs next, contents.HeirsOf(input));
+      std::erase(next.files, input);
+      known->second.insert(next.files.begin(), next.files.end());
+    }
+    return known->second.contains(heir);
+  };
   std::set<std::string> outside;
   for (const Published& file : files) {
     if (ignored.contains(file)) continue;
     LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(file));
-    // A rewrite of several folders that gave this one an output is taken to have kept them apart.
+    // A rewrite of several folders that gave each an output is taken to have kept them apart.
     const bool was_kept =
         std::ranges::any_of(heirs.files, is_inside) || std::ranges::any_of(heirs.gone, is_inside);
     for (const Published& heir : heirs.files) {
       const bool is_above = folder.starts_with(heir.name.substr(0, heir.name.rfind('/') + 1));
-      if (!is_inside(heir) && (is_above || !was_kept)) outside.insert(heir.name);
+      if (is_inside(heir)) continue;
+      LACUNA_ASSIGN(const bool is_anothers, !is_above && was_kept ? has_own_input(heir) : false);
+      if (!is_anothers) outside.insert(heir.name);
     }
   }
   const std::vector<std::string> names(outside.begin(), outside.end());
@@ -221,7 +252,10 @@ Result<std::map<std::string, std::string>> FindHeirsOutside(const format::Root& 
 
 Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Change& change,
                             Problems& problems) {
-  if (change.leaves_moved_rows || !EndsRows(change)) return {};
+  const auto doubles = [](const StagedFile& file) { return file.intent.doubles; };
+  const bool leaves_all = change.leaves_moved_rows && (!RemovesAndReplaces(change) ||
+                                                       std::ranges::all_of(change.files, doubles));
+  if (leaves_all || !EndsRows(change)) return {};
   std::set<std::string> leaving;
   for (const Removal& removal : change.removals) leaving.insert(removal.name);
   LACUNA_ASSIGN(auto contents,
@@ -231,6 +265,7 @@ Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Chang
   for (const StagedFile& file : change.files) given.insert({file.entry.name, file.published_id()});
   const std::set<Published> none;
   for (const auto& [term, replaces] : change.terms) {
+    if (!replaces && change.leaves_moved_rows) continue;
     const std::string subject = Removal{.name = term, .is_replaced = replaces}.AsTyped();
     LACUNA_ASSIGN(const auto successors, FindReplacementsOutside(table, draft, term, contents));
     if (!successors.empty() && (term.ends_with('/') || change.rulings.copies != kTakeThem))
@@ -260,7 +295,8 @@ Status ReleaseCorrections(const Change& change, const Terms& terms, rules::Conte
     for (const std::string& name : names) LACUNA_TRY(contents.ReleaseName(name));
   }
   LACUNA_ASSIGN(rules::Contents::Upserts upserts, contents.ListUpserts());
-  LACUNA_ASSIGN(const std::set<Published> in_scope, CorrectedInScope(upserts, terms, contents));
+  LACUNA_ASSIGN(const std::set<Published> in_scope,
+                CorrectedInScope(change, upserts, terms, contents));
   for (auto& [file, corrected] : upserts) {
     if (std::erase_if(corrected, [&](const Published& old) { return in_scope.contains(old); }) > 0)
       contents.SetUpsert(file, corrected);
@@ -279,7 +315,8 @@ Status PassOnCorrections(const Change& change, std::span<const Removal> removals
     if (!leaves || corrected.empty()) continue;
     // It passes on nothing if it goes together with all that it corrected, or lives on in a
     // rewrite.
-    LACUNA_ASSIGN(const auto along, CorrectedInScope({{correction, corrected}}, terms, contents));
+    LACUNA_ASSIGN(const auto along,
+                  CorrectedInScope(change, {{correction, corrected}}, terms, contents));
     if (along.size() == corrected.size() || (!change.deletes() && !EndsRows(change))) continue;
     const std::optional<size_t> term = terms.Of(correction.name);
     for (const auto& [name, link] : arrivals.links) {

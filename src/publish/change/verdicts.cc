@@ -140,7 +140,9 @@ class Teller {
             "new "
             "data. To keep such files out: `{}`. To add this one: `{}`",
             twin.name, typed_.Without({"--copies"}).With("--copies", kSkipThem).Text(),
-            Alone(more).Without({"--allow-duplicates"}).With("--allow-duplicates").Text());
+            (more.file->intent.doubles ? typed_.With("--copies", kTakeThem)
+                                       : Alone(more).With("--allow-duplicates"))
+                .Text());
       case Verdict::kLeavesGap:
         return InDoubt(
             "a rollback took it out, but skipping it would leave nothing in the place of what it "

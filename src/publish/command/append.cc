@@ -38,8 +38,8 @@ bool OnlyAddsFiles(const Change& change) {
          change.delete_where.empty() && !change.replace_all && change.columns.empty() &&
          change.partition_types.empty() && !change.based_on && change.lists.empty() &&
          !change.declared_columns && !change.refit_columns && change.index_notes.empty() &&
-         change.rulings.rolled_back.empty() && change.operation.empty() &&
-         std::ranges::all_of(change.files, goes_last);
+         change.rulings.rolled_back.empty() && change.rulings.copies.empty() &&
+         change.operation.empty() && std::ranges::all_of(change.files, goes_last);
 }
 
 bool HasProperties(const format::Root& root, const std::map<std::string, std::string>& wanted) {

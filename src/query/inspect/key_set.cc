@@ -44,6 +44,8 @@ class ColumnValues {
     }
   }
 
+  void AddRange(const Bounds& range) { others_ = format::Union(others_, range); }
+
   bool MayHaveAny(const Bounds& bounds) const {
     if (bounds.may_have_nan && others_.may_have_nan) return true;
     if (!bounds.may_have_value) return false;
@@ -85,10 +87,16 @@ double AsMeant(double widened) {
   return widened;
 }
 
+double Rounded(double value) {
+  return std::abs(value) <= std::numeric_limits<float>::max() ? static_cast<float>(value) : value;
+}
+
+double FloatBelow(double widened) { return std::nextafter(static_cast<float>(widened), -INFINITY); }
+double FloatAbove(double widened) { return std::nextafter(static_cast<float>(widened), INFINITY); }
+
 // The FLOAT that is written for that number, widened, if there is one.
 double AsFloat(double meant) {
-  if (!(std::abs(meant) <= std::numeric_limits<float>::max())) return meant;
-  const double widened = static_cast<float>(meant);
+  const double widened = Rounded(meant);
   return AsMeant(widened) == meant ? widened : meant;
 }
 
@@ -235,26 +243,29 @@ class EngineKeySet final : public format::KeySet {
     }
     for (size_t first = 0, count = 0; (count = scan.Next()) > 0; first += count) {
       duck::Vector encoded = Encode(scan.values());
-      duck::Vector meant = EncodeAsMeant(scan.values(), widened, encoded);
+      duck::Vector meant = EncodeWith(AsMeant, scan.values(), widened, encoded);
+      duck::Vector rounded = EncodeWith(Rounded, scan.values(), narrow_, encoded);
       for (size_t row = 0; row < count; ++row) {
         if (const auto key = keys_.find(At(encoded, row)); key != keys_.end()) {
           hits.push_back({first + row, key->second});
-        } else if (!widened.empty() || !meant_.empty()) {
+        } else if (!widened.empty() || !narrow_.empty()) {
           if (const auto near = FindMeant(At(meant, row))) return OtherWidth(*near);
+          if (const auto near = keys_.find(At(rounded, row)); near != keys_.end())
+            return OtherWidth(near->second);
         }
       }
     }
     return {};
   }
 
-  // `widened` are the places of the columns that were written as FLOAT.
-  duck::Vector EncodeAsMeant(duck::DataChunk& values, std::span<const size_t> widened,
-                             duck::Vector& encoded) const {
+  // Like `encoded`, with `function` applied to the `widened` columns.
+  duck::Vector EncodeWith(double (*function)(double), duck::DataChunk& values,
+                          std::span<const size_t> widened, duck::Vector& encoded) const {
     if (widened.empty()) return {encoded};
     duck::DataChunk meant;
     meant.InitializeEmpty(values.GetTypes());
     meant.Reference(values);
-    for (const size_t i : widened) Transform(meant.data[i], meant.size(), AsMeant);
+    for (const size_t i : widened) Transform(meant.data[i], meant.size(), function);
     return Encode(meant);
   }
 
@@ -275,6 +286,25 @@ class EngineKeySet final : public format::KeySet {
                 "and one as DOUBLE, so they differ; write the key in the other type, or take the "
                 "row out with --delete-where [bad_key]",
                 SourceOf(key), TextOf(key));
+  }
+
+  // So that the rows which a key just misses are searched too.
+  void AddOtherWidths(size_t i, duck::DataChunk& typed, bool is_widened) {
+    const auto other = [&](double (*function)(double)) {
+      duck::Vector values(typed.data[i]);
+      Transform(values, typed.size(), function);
+      return values;
+    };
+    if (!is_widened) {
+      duck::Vector floats = other(AsFloat);
+      values_[i].Add(floats, typed.size());
+      return;
+    }
+    if (std::ranges::count(narrow_, i) == 0) narrow_.push_back(i);
+    for (const auto end : {FloatBelow, FloatAbove}) {
+      duck::Vector ends = other(end);
+      values_[i].AddRange(BoundsOfVector(ends, typed.size()));
+    }
   }
 
   Status AddBatch(const std::string& source, duck::DataChunk& given) {
@@ -301,12 +331,10 @@ class EngineKeySet final : public format::KeySet {
       if (columns_[i].type != "DOUBLE") continue;
       const bool is_widened = given.data[i].GetType() == duck::LogicalType::FLOAT;
       if (is_widened) widened.push_back(i);
-      duck::Vector other(typed.data[i]);
-      Transform(other, given.size(), is_widened ? AsMeant : AsFloat);
-      values_[i].Add(other, given.size());
+      AddOtherWidths(i, typed, is_widened);
     }
     duck::Vector encoded = Encode(typed);
-    duck::Vector meant = EncodeAsMeant(typed, widened, encoded);
+    duck::Vector meant = EncodeWith(AsMeant, typed, widened, encoded);
     for (size_t row = 0; row < given.size(); ++row) {
       if (!widened.empty() || !meant_.empty()) {
         if (const auto same = FindMeant(At(meant, row))) return Duplicate(source, *same);
@@ -337,7 +365,8 @@ class EngineKeySet final : public format::KeySet {
   std::vector<ColumnValues> values_;
   duck::Connection connection_;
   Numbers keys_;
-  Numbers meant_;                            // those that EncodeAsMeant changes
+  Numbers meant_;                            // those that AsMeant changes
+  std::vector<size_t> narrow_;               // the DOUBLE columns for which some key is a FLOAT
   std::map<uint32_t, std::string> sources_;  // by the first key of each batch
 };
 

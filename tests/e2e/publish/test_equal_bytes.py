@@ -4,6 +4,7 @@ import os
 import re
 import shlex
 import shutil
+import time
 
 import pytest
 
@@ -23,6 +24,7 @@ def tuesday(desk, request):
 
 @pytest.mark.parametrize("staged", [False, True])
 def test_a_job_that_allows_duplicates_takes_the_equal_of_a_gone_file(desk, tuesday, staged):
+    os.utime(desk.folder / "lake/tue/limits.parquet", (time.time() + 3600,) * 2)
     for _ in range(2):
         desk.publish("./lake --allow-duplicates" + " --stage ./list" * staged)
         if staged:
@@ -36,6 +38,14 @@ def test_another_job_asks_once(desk, tuesday, way, rows):
     desk.follow(desk.refused("publish @ ./lake", "rows_in_doubt")[way])
     desk.write("lake/wed.parquet", x=[2])
     desk.publish("./lake")
+    assert desk.column("x") == rows
+
+
+@pytest.mark.parametrize(("way", "rows"), [(0, [1]), (1, [1, 7])])
+def test_an_equal_from_before_the_removal_may_be_that_file(desk, tuesday, way, rows):
+    advice = desk.refused("publish @ ./lake --allow-duplicates", "rows_in_doubt")[way]
+    desk.follow(advice)
+    desk.publish("./lake --allow-duplicates")
     assert desk.column("x") == rows
 
 

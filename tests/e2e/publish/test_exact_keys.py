@@ -171,3 +171,9 @@ def test_an_index_of_integers_that_the_table_has_may_be_row_numbers(desk, kind):
     desk.refused(command, "--key-columns")
     desk.run(f"{command} --key-columns symbol,__index_level_0__")
     assert desk.column("n") == [2]
+
+
+def test_a_key_that_was_rounded_to_a_float_does_not_pass_for_a_new_one(desk):
+    desk.publish(desk.write("a.parquet", strike=[100.123456789], bid=[1]))
+    desk.write("fix.parquet", strike=floats(100.123456789), bid=[2])
+    desk.refused("publish @ ./fix.parquet --upsert-by strike", "bad_key")

@@ -1,8 +1,10 @@
 """Ordinary jobs that still leave other rows than were meant. Each test asks for what is right."""
 
+import pandas as pd
 import pytest
 
-from support.publishing import write
+from support.desk import desk as desk
+from support.publishing import heads, lose_token, write
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
 
@@ -14,3 +16,60 @@ def test_a_merged_file_keeps_its_parts_names_under_another_name(shared_cluster, 
     merged = next((tmp_path / "out").glob("*.parquet")).rename(tmp_path / "renamed.parquet")
     shared_cluster.publish("copy", merged)
     assert shared_cluster.host.rows("SELECT _file FROM copy") == [["1.parquet"], ["2.parquet"]]
+
+
+def succeeds(desk, command):
+    return desk.run(command, check=False).returncode == 0
+
+
+def test_fractions_that_may_be_counters_go_in_order_or_are_refused(desk):
+    for x in (9.27, 9.3):
+        desk.write(f"lake/t-{x}.parquet", x=[x])
+    assert not succeeds(desk, "publish @ ./lake") or desk.column("x") == [9.27, 9.3]
+
+
+def test_an_interrupted_drop_does_not_stop_the_next_nights(desk):
+    desk.publish(desk.write("1.parquet", x=[1]))
+    lose_token(desk.cluster, "drop", desk.table)
+    desk.publish(desk.write("2.parquet", x=[2]))
+    desk.run("drop @", check=False)
+    assert desk.table not in heads(desk.cluster)
+
+
+def test_a_window_of_partitions_leaves_a_correction_of_two_days_if_told_to(desk):
+    for day in (1, 2):
+        desk.write(f"lake/day={day}/a.parquet", id=[day, -day], day=[day, day])
+    desk.publish("./lake")
+    desk.publish(f"{desk.write('fix.parquet', id=[1, 2], day=[1, 2])} --upsert-by id")
+    assert succeeds(desk, "publish @ --remove day=1/ --leave-moved-rows")
+
+
+def test_a_name_is_free_for_the_next_day_after_a_rewrite(desk):
+    def hour(name, day, x):
+        return desk.write(f"{name}.parquet", ts=[pd.Timestamp(2027, 1, day, 9)], x=[x])
+
+    desk.publish(hour("09", 1, 1))
+    desk.publish(f"{hour('day', 1, 2)} --replace 09.parquet --based-on 1")
+    assert succeeds(desk, f"publish @ {hour('09', 2, 3)}")
+
+
+def test_a_copy_by_exports_doubles_no_row_that_its_source_loaded_again(desk):
+    for name, rows in (("a", [1]), ("b", [1, 2])):
+        desk.publish(f"{desk.write(f'{name}.parquet', x=rows)} --replace-all")
+        desk.run(f"export @ ./{name}")
+        desk.run(f"publish {desk.table}_copy ./{name}", check=False)
+    assert desk.rows("FROM @_copy").count((1,)) == 1
+
+
+def test_a_deletion_keeps_the_order_of_categories(desk):
+    sizes = pd.Categorical(["large", "small", "small"], ["small", "medium", "large"], ordered=True)
+    pd.DataFrame({"x": [1, 2, 3], "size": sizes}).to_parquet(desk.folder / "a.parquet")
+    desk.publish("./a.parquet")
+    desk.publish("--delete-where x=3")
+    desk.run("export @ ./out")
+    assert pd.read_parquet(desk.folder / "out")["size"].dtype == sizes.dtype
+
+
+def test_the_one_value_above_a_partitioned_folder_is_kept_or_asked_about(desk):
+    desk.write("sym=A/raw/day=5/a.parquet", x=[1])
+    assert not succeeds(desk, "publish @ ./sym=A/raw") or "A" in desk.rows()[0]

@@ -105,3 +105,34 @@ def test_a_correction_that_returns_to_earlier_bytes_is_no_double_in_a_copy(desk)
     desk.run("export @ ./out")
     desk.run(f"publish {desk.table}_copy ./out --replace-all")
     assert desk.run(f"check {desk.table}_copy").stdout == ""
+
+
+def test_a_day_that_left_a_window_is_not_loaded_again_beside_its_correction(desk):
+    desk.write("lake/mon/a.parquet", id=[1, 2], px=[0, 0])
+    desk.publish("./lake")
+    desk.publish(f"{desk.write('fix.parquet', id=[1], px=[1])} --upsert-by id")
+    desk.publish("--remove mon/ --leave-moved-rows")
+    desk.follow(desk.refused("publish @ ./lake --replace mon/", "'fix.parquet'")[0])
+    assert desk.column("id") == [1, 2]
+
+
+@pytest.mark.parametrize(("way", "ids"), [(0, [2, 3]), (1, [2, 2, 3])])
+def test_a_windows_flag_does_not_speak_for_its_growing_file(desk, way, ids):
+    desk.write("lake/mon/a.parquet", id=[1], px=[0])
+    desk.write("lake/open.parquet", id=[2, 3], px=[0, 0])
+    desk.publish("./lake")
+    desk.publish(f"{desk.write('fix.parquet', id=[2], px=[1])} --upsert-by id")
+    job = "publish @ ./lake --replace open.parquet --copies take --remove mon/ --leave-moved-rows"
+    desk.follow(desk.refused(job, "'fix.parquet'")[way])
+    assert sorted(desk.column("id")) == ids
+
+
+def test_a_rewrites_output_in_a_folder_does_not_vouch_for_its_others(desk):
+    desk.write("lake/mon/a.parquet", id=[1, 2])
+    desk.publish("./lake")
+    desk.write("out/mon/x.parquet", id=[1])
+    desk.write("out/odd_lots/y.parquet", id=[2])
+    desk.publish("./out --replace mon/ --based-on 1")
+    desk.write("new/mon/b.parquet", id=[1, 2, 3])
+    desk.follow(desk.refused("publish @ ./new --replace mon/", "'odd_lots/y.parquet'")[0])
+    assert desk.column("id") == [1, 2, 3]
