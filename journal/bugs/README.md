@@ -83,9 +83,11 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Renamed folders doubled a table](publishing/renamed-folders-double.md)
 - [Erased files came back after a table was replaced by its export](publishing/replace-all-forgets-erasures.md)
 - [A correction that was replaced no longer stood for its rows](publishing/replaced-correction-is-forgotten.md)
+- [A correction under another name was linked to nothing](publishing/replacement-under-another-name.md)
 - [A re-sort left a live day in pieces, or lost to a merge](publishing/resort-kept-a-live-day-in-pieces.md)
 - [A job could not replace an unchanged file that had been re-sorted](publishing/resorted-file-stops-job.md)
 - [A retried rollback landed twice](publishing/retried-rollback-lands-twice.md)
+- [A retry made a dropped table anew, or was refused for its own removal](publishing/retry-after-a-drop-or-a-new-file.md)
 - [A retry misjudged what later commits had done](publishing/retry-and-later-commits.md)
 - [A retry's identity depended on the table](publishing/retry-goes-by-the-table.md)
 - [The retry of a deletion that also dropped or renamed its column failed](publishing/retry-of-deletion-with-column-edit.md)
@@ -95,6 +97,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A rollback took out batches that it had not seen](publishing/rollback-takes-unseen-batches.md)
 - [A copy by exports kept a correction that its source had rolled back](publishing/rolled-back-correction-in-copy.md)
 - [A deletion that was rolled back stayed in a copy by exports](publishing/rolled-back-deletion-missing-from-copy.md)
+- [Upserts from pandas added columns of row numbers](publishing/row-numbers-become-columns.md)
 - [A name or folder missed the rows that had moved out of it](publishing/scope-misses-moved-rows.md)
 - [Files below `sym=A/raw` and `sym=B/raw` lost their symbols](publishing/second-value-above-is-lost.md)
 - [`--rolled-back skip` dropped a later correction with the same bytes](publishing/skip-dropped-a-later-correction.md)
@@ -111,6 +114,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Undoing merged corrections, or one by a deletion, emptied the table](publishing/undone-merged-corrections.md)
 - [A folder doubled a merged file of 0.2.0's export, in a table without times](publishing/untold-merge-without-times.md)
 - [An upsert lost or withheld values](publishing/upsert-misses-values.md)
+- [An upsert passed over a correction that was only appended](publishing/upsert-passes-over-an-append.md)
 - [A correction changed which tied quote was taken](publishing/upserted-row-goes-last.md)
 - [A used id swallowed another change](publishing/used-id-swallows-change.md)
 - [A window without times kept its old day](publishing/window-after-a-backfill.md)
@@ -412,6 +416,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Filters that should only save bytes caused refusals](hosts/filters-became-a-need.md)
 - [A host's first watch let an older answer out](hosts/first-watch-lets-old-answer-out.md)
 - [A query that fits was refused, and should have waited](hosts/fits-but-refused.md)
+- [Answers that were held back made named versions wait](hosts/held-answers-kept-their-workers.md)
 - [A host could not start on a full disk](hosts/host-cannot-start-on-full-disk.md)
 - [What a host still gets wrong](hosts/host-limits-left-open.md)
 - [A failed publish's chunks, and a dropped table's results, stayed on hosts](hosts/leftovers-on-hosts.md)
