@@ -524,16 +524,6 @@ bool SourceHasMoved(const Error& error) {
          error.code == Code::kNotFound;
 }
 
-void TellOfMisfits(const Record& record, const publish::Workspace& workspace) {
-  for (const auto& [name, misfit] : record.misfits) {
-    if (misfit.file.empty()) continue;
-    workspace.note(std::format(
-        "'{0}' stays null in the files whose values don't fit its type {1}, such as {2}, and so "
-        "do their other columns that were added again; write those files with '{0}' as {1}",
-        Printable(name), misfit.type, Printable(misfit.file)));
-  }
-}
-
 Result<bool> NeedsAnother(publish::Table& table, Attempt& committed) {
   if (!committed.record().misfits.empty()) {
     LACUNA_ASSIGN(const std::optional<publish::Snapshot> head, table.Head());

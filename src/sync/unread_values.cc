@@ -4,6 +4,7 @@
 #include <functional>
 #include <ranges>
 
+#include "base/text.h"
 #include "format/parts.h"
 #include "publish/input/second_reading.h"
 
@@ -114,6 +115,16 @@ bool MayFitNow(const Record& record, const format::Root& head) {
     const format::Column* column = TakerOf(head, misfit.first);
     return misfit.second.file.empty() || column == nullptr || column->type != misfit.second.type;
   });
+}
+
+void TellOfMisfits(const Record& record, const publish::Workspace& workspace) {
+  for (const auto& [name, misfit] : record.misfits) {
+    if (misfit.file.empty()) continue;
+    workspace.note(std::format(
+        "'{0}' stays null in the files whose values don't fit its type {1}, such as {2}, and so "
+        "do their other columns that were added again; write those files with '{0}' as {1}",
+        Printable(name), misfit.type, Printable(misfit.file)));
+  }
 }
 
 }  // namespace lacuna::sync

@@ -34,5 +34,6 @@ std::map<std::string, Record::Misfit> LeaveMisfitsOut(const format::Root& head,
 
 // Whether the cause of one of the record's misfits may have gone.
 bool MayFitNow(const Record& record, const format::Root& head);
+void TellOfMisfits(const Record& record, const publish::Workspace& workspace);
 
 }  // namespace lacuna::sync

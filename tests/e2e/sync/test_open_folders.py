@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.delta_log import Log, field
 from support.lakes import on_disk, parquet, writer_fixture
 from support.publishing import values
 
@@ -27,3 +28,17 @@ def test_a_folder_whose_files_a_table_has_taken_in_is_not_plain(lake, writer):
     """)
     refused = lake.cluster.run("sync", lake.name, lake.url, check=False).returncode != 0
     assert refused or values(lake.cluster, lake.name) == [2]
+
+
+@on_disk
+@open_bug("a checkpoint records no order")
+def test_files_whose_commits_are_lost_keep_their_order(lake):
+    log = Log(lake.url, field("x"))
+    adds = [log.add(f"{x}.parquet", {"x": [x]}, modificationTime=9 - x) for x in (1, 2)]
+    log.commit(*adds)
+    for commit in list(log.root.glob("_delta_log/*")):
+        commit.unlink()
+    name = f"{log.version - 1:020}.checkpoint.{log.id}.json"
+    log.write(name, log.protocol, log.schema(field("x")), *adds[::-1])
+    lake.sync()
+    assert lake.rows()["x"].to_pylist() == [1, 2]
