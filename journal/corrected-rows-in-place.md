@@ -36,3 +36,33 @@ the others, up to 16,384 rows. A scan that reads no column ignores the list.
 
 **An export and a re-sort weave**: they write the rows in the table's order into one temporary file, which the engine reads back. A re-sort uses
 that file only to learn the order.
+
+## What it costs
+
+Processor seconds for 10 million rows in 10 files, after one upsert of random keys. Queries give the middle of three warm runs.
+
+| | No upsert | 1,000 keys | A million, in the table's order | A million, shuffled |
+|---|---|---|---|---|
+| The list | | 4.6 KB | 1.9 MB | 4.0 MB |
+| The upsert | | 0.6 | 5.6 | 6.5 |
+| A sum | 0.19 | 0.22 | 0.75 | 1.31 |
+| `last` by symbol | 0.24 | 0.31 | 1.02 | 2.21 |
+| One row by id | 0.00 | 0.01 | 0.08 | 0.69 |
+
+After a year of 1,000 scattered keys a day, an upsert took 2.9 seconds, and the 365 lists took 290 MB until they expired. Each upsert or deletion
+works through the whole list, so a table that is corrected every second would need a list that is edited in pieces.
+
+## What a tester then found
+
+An independent tester (a model) found these within the hour. Each has a test in tests/e2e/publish/test_corrected_places.py, but for the last.
+
+| Find | Cause | Fix |
+|---|---|---|
+| An export could not be published | Two of its files named one correction as their source | They are of one family |
+| A rewrite of one exported file lost or doubled corrected rows | It kept its name, and had other rows | The rewrite is refused if moved rows could explain its count |
+| A wholly corrected day was exported inside the day before | Rows with no home went to the file before | They make a file of their own |
+| Such a day went last when it was loaded again | An emptied file has no position | The new files stand where its moved rows did |
+| A rewrite pulled another day's corrected row in | Only files at the correction's position were searched for its keys | All new files are |
+| A re-sort swapped ties between two corrections | Each merge took only the rows that it stored | The rows between two files go together |
+| After 81 corrections, `max(ts)` fetched 15.7 MB and not 825 bytes | Each braid ranked as the whole correction did | A walk with a key gives strands apart |
+| Windows and ASOF joins with little memory took ten times as long, or far more | Likewise, no part could be finished early | A braid's small strands are read for their true bounds |

@@ -39,11 +39,14 @@ Result<std::optional<Record>> RecordOf(rules::Contents& contents, const StagedFi
   LACUNA_ASSIGN(const std::optional<Published> last, contents.LastFrom(file.source));
   LACUNA_TRY(contents.Load({&id, 1}));
   const rules::Place place = rules::Place::Of(file.entry.partition, file.source);
-  const bool is_written_again = last && last->id != id;
+  LACUNA_ASSIGN(const uint64_t last_at, last ? contents.CameAt(*last) : uint64_t{0});
+  // A file that came from its path since it was staged says nothing of this one.
+  const bool is_overtaken = last && last->id != id && last_at > file.seen_in.value_or(UINT64_MAX);
+  const bool is_written_again = last && last->id != id && !is_overtaken;
   for (const std::string& name : {last ? last->name : "", SecondName(file), file.entry.name}) {
     LACUNA_ASSIGN(const rules::Fate fate, contents.OwnFate({name, id}, place));
     if (fate != rules::Fate::kNew && !is_written_again)
-      return std::optional(Record{{name, id}, !last});
+      return std::optional(Record{{name, id}, !last || is_overtaken});
   }
   if (file.entry.live_rows() == 0) return std::nullopt;  // Such files all have the same bytes.
   LACUNA_ASSIGN(const rules::Twin twin, contents.Find({file.entry.name, id}, place));

@@ -70,13 +70,19 @@ bool SortedRows::has_moves() const {
 std::vector<SortedRows> RowsOfSorts(const format::Root& root, const ListedRows& listed,
                                     const MergeInputs& merges) {
   const auto merge_of = MergesOf(listed, merges);
+  std::map<uint64_t, size_t> by_anchor;  // The rows between two files go together.
+  for (const Slice& slice : listed.slices) {
+    if (slice.move == nullptr || listed.HostOf(*slice.move)) continue;
+    for (size_t merge = 0; merge < merges.size() && !by_anchor.contains(slice.move->anchor);
+         ++merge) {
+      if (SortsHomeless(root, listed, merges[merge], slice)) by_anchor[slice.move->anchor] = merge;
+    }
+  }
   const auto standing_in = [&](const Slice& slice) -> std::optional<size_t> {
     if (slice.move == nullptr) return merge_of[slice.file];
     if (const std::optional<size_t> host = listed.HostOf(*slice.move)) return merge_of[*host];
-    for (size_t merge = 0; merge < merges.size(); ++merge) {
-      if (SortsHomeless(root, listed, merges[merge], slice)) return merge;
-    }
-    return std::nullopt;
+    const auto merge = by_anchor.find(slice.move->anchor);
+    return merge == by_anchor.end() ? std::nullopt : std::optional(merge->second);
   };
   std::vector<SortedRows> rows(merges.size());
   std::vector<std::pair<size_t, Slice>> lent;

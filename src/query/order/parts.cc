@@ -8,6 +8,7 @@
 #include "duckdb/execution/operator/projection/physical_projection.hpp"
 #include "duckdb/parallel/meta_pipeline.hpp"
 #include "duckdb/parallel/thread_context.hpp"
+#include "query/scan/braids.h"
 #include "query/scan/part_bounds.h"
 #include "query/scan/row_group_reader.h"
 #include "query/scan/table_scan.h"
@@ -38,7 +39,7 @@ class ScanParts : public Parts {
     const size_t place = scan_.projection_ids.empty() ? column : scan_.projection_ids[column];
     const Slot& slot = shape_.slots[place];
     std::vector<Bounds> all = BoundsOfSlot(slot, wave_->row_groups);
-    if (wave_->fill && shape_.table->root->tree.moves && slot.output && !slot.type.IsNested())
+    if (shape_.table->root->tree.moves && slot.output && !slot.type.IsNested())
       NarrowBraids(place, all);
     return all;
   }
@@ -54,21 +55,35 @@ class ScanParts : public Parts {
     alone.filters.clear();
     alone.conditions.clear();
     alone.slots[slot].output = true;
-    RowGroupReader reader(context_, alone);
+    std::vector<RowGroup> small;
+    std::vector<size_t> parts;
+    std::vector<Bounds> narrow = BoundsOfSlot(alone.slots[slot], LargestStrands(wave_->row_groups));
     for (size_t part = 0; part < all.size(); ++part) {
-      const std::vector<RowGroup>& strands = wave_->row_groups[part].strands;
-      if (strands.size() < 2) continue;
-      const RowGroup& largest = *std::ranges::max_element(strands, {}, &RowGroup::rows);
-      all[part] = BoundsOfSlot(alone.slots[slot], {&largest, 1}).front();
-      for (const RowGroup& strand : strands) {
+      const RowGroup& largest = LargestStrand(wave_->row_groups[part]);
+      for (const RowGroup& strand : wave_->row_groups[part].strands) {
         if (&strand == &largest) continue;
-        reader.Open(strand, wave_->fill);
-        while (const DataChunk* rows = reader.Next()) {
-          for (duck::idx_t row = 0; row < rows->size(); ++row)
-            all[part] = format::Union(all[part], BoundsOfValue(rows->GetValue(slot, row)));
-        }
+        small.push_back(strand);
+        parts.push_back(part);
       }
     }
+    std::shared_ptr<SharedFill> fill = wave_->fill;
+    if (!fill) {
+      QueryState& query = QueryState::Of(context_);
+      auto started = query.TryStartFill(ListNeeds(alone, small));
+      if (IsOverBudget(started.status())) return;
+      fill = query.Take(std::move(started));
+      query.FinishFill(fill);
+    }
+    RowGroupReader reader(context_, alone);
+    for (size_t i = 0; i < small.size(); ++i) {
+      Bounds& bounds = narrow[parts[i]];
+      reader.Open(std::move(small[i]), fill);
+      while (const DataChunk* rows = reader.Next()) {
+        for (duck::idx_t row = 0; row < rows->size(); ++row)
+          bounds = format::Union(bounds, BoundsOfValue(rows->GetValue(slot, row)));
+      }
+    }
+    all = std::move(narrow);
   }
 
   struct Own : Reader {

@@ -8,6 +8,7 @@
 #include "query/plan/hashed_lists.h"
 #include "query/plan/indexed_asof.h"
 #include "query/plan/memory_steps.h"
+#include "query/scan/braids.h"
 #include "query/scan/part_bounds.h"
 #include "query/scan/side_tasks.h"
 #include "query/scan/table_scan.h"
@@ -79,11 +80,12 @@ bool IsHeld(duck::ClientContext& context, Side& side) {
   return query.Take(query.source().MissingBytes(ListNeeds(side.shape, side.row_groups))) == 0;
 }
 
+// Only for an estimate, since it takes corrected rows to be like those around them.
 BoundsList BoundsOn(duck::ClientContext& context, const Side& side, const duck::Expression& value) {
   const ExpressionPtr scanned = side.lineage->Translate(value);
   if (!scanned) return BoundsList(side.row_groups.size());
   return BoundsOfExpression(context, *scanned, side.row_groups.size(), [&](size_t slot) {
-    return BoundsOfSlot(side.shape.slots[slot], side.row_groups);
+    return BoundsOfSlot(side.shape.slots[slot], LargestStrands(side.row_groups));
   });
 }
 

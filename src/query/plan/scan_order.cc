@@ -9,6 +9,7 @@
 #include "query/order/parts.h"
 #include "query/plan/hashed_lists.h"
 #include "query/plan/lineage.h"
+#include "query/scan/braids.h"
 #include "query/scan/part_bounds.h"
 #include "query/scan/table_scan.h"
 
@@ -29,9 +30,7 @@ std::optional<Lineage> LineageOf(duck::LogicalOperator& op) {
   return lineage;
 }
 
-const ScanFile* FileOf(const RowGroup& unit) {
-  return std::ranges::max_element(unit.stored(), {}, &RowGroup::rows)->file.get();
-}
+const ScanFile* FileOf(const RowGroup& unit) { return LargestStrand(unit).file.get(); }
 
 // A file goes after those that begin before it ends, so that it needs none of them early.
 void SortFiles(std::vector<RowGroup>& all, const std::vector<Extent>& extents) {

@@ -125,6 +125,16 @@ void SortAndDeduplicate(std::vector<RowGroup>& row_groups) {
   row_groups = std::move(units);
 }
 
+const RowGroup& LargestStrand(const RowGroup& unit) {
+  return *std::ranges::max_element(unit.stored(), {}, &RowGroup::rows);
+}
+
+std::vector<RowGroup> LargestStrands(std::span<const RowGroup> units) {
+  std::vector<RowGroup> largest(units.size());
+  std::ranges::transform(units, largest.begin(), LargestStrand);
+  return largest;
+}
+
 std::vector<RowGroup> Unbraided(std::span<const RowGroup> row_groups) {
   std::vector<RowGroup> all;
   for (const RowGroup& unit : row_groups) std::ranges::copy(unit.stored(), std::back_inserter(all));

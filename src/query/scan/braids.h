@@ -30,6 +30,10 @@ uint64_t EndOf(const RowGroup& unit);
 // Into the table's order, with each row once.
 void SortAndDeduplicate(std::vector<RowGroup>& row_groups);
 
+// A unit that is no braid is its own.
+const RowGroup& LargestStrand(const RowGroup& unit);
+std::vector<RowGroup> LargestStrands(std::span<const RowGroup> units);
+
 // With the strands of each braid in its place.
 std::vector<RowGroup> Unbraided(std::span<const RowGroup> row_groups);
 

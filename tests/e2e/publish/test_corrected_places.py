@@ -97,6 +97,14 @@ def test_a_resort_and_a_cut_keep_the_order_of_tied_rows(desk, px):
     assert desk.column("id") == [1, 3, 0, 2, 50, 9, 11, 8, 10]
 
 
+def test_a_resort_keeps_ties_among_corrections_that_it_does_not_merge(desk):
+    desk.publish(desk.write("a.parquet", id=[0, 1, 2], ts=[5, 5, 5]))
+    upsert(desk, "wide.parquet", id=[0, 2], ts=[5, 5])
+    upsert(desk, "narrow.parquet", id=[1], ts=pa.array([5], pa.int32()))
+    desk.run("compact @ --sort-by ts")
+    assert desk.column("id") == [0, 1, 2]
+
+
 def test_a_table_that_sorts_its_files_keeps_the_order_of_tied_rows(desk):
     desk.publish(f"{desk.write('a.parquet', id=[0, 1, 2, 3], sym=list('BABA'))} --sort-by sym")
     upsert(desk, "fix.parquet", id=[0, 1], sym=["B", "A"])

@@ -44,3 +44,14 @@ def test_a_later_correction_is_applied_though_it_equals_one_that_was_rolled_back
     assert correct("halted") == ["open"]
     assert correct("auction") == ["auction"]
     assert correct("halted") == ["halted"]
+
+
+def test_a_staged_folders_old_file_does_not_pass_for_new_once_its_path_is_used_again(desk):
+    desk.write("fixes/nyse.parquet", id=[1, 2])
+    desk.publish(job := "./fixes --upsert-by id")
+    desk.publish("--delete-where id=1")
+    desk.write("fixes/arca.parquet", id=[3])
+    desk.publish(f"{job} --stage ./list")
+    desk.publish(f"{desk.write('fixes/nyse.parquet', id=[4])} --upsert-by id")
+    desk.follow(desk.refused("commit ./list", "rows_in_doubt")[0])
+    assert desk.column("id") == [2, 4, 3]
