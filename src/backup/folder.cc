@@ -284,8 +284,8 @@ Result<Blobs> BackupFolder::Walk(const std::vector<net::Version>& versions, cons
 Result<std::string> CutState(const std::string& state) {
   if (state.empty()) return state;
   LACUNA_ASSIGN(nlohmann::json whole, net::FromJson<nlohmann::json>(state));
-  for (const char* key : {"receipts", "partners", "partner_roots", "awaited_partners",
-                          "hidden_commit_ms", "backed_up_ms"})
+  for (const char* key :
+       {"partners", "partner_roots", "awaited_partners", "hidden_commit_ms", "backed_up_ms"})
     whole.erase(key);
   whole["cut"] = true;
   return net::ToJson(whole);

@@ -29,8 +29,7 @@ struct BackupIndex {
   std::map<std::string, net::Tag> removed_tags;
 };
 
-// What is left of a table's state if its history ends early: what it says of past restores and
-// verdicts, and nothing of commits.
+// What is left of a table's state if its history ends early: all but its partners and its date.
 Result<std::string> CutState(const std::string& state);
 
 struct BackupTally {

@@ -36,13 +36,15 @@ bool IsVoid(const Tag& receipt, const TableState& saved) {
 Status AddReceipts(const net::RestoreRequest::Table& table, uint64_t revision, Summary& summary) {
   if (table.state.empty()) return {};
   LACUNA_ASSIGN(SavedExtras saved, net::FromJson<SavedExtras>(table.state));
-  LACUNA_ASSIGN(const TableState state, net::FromJson<TableState>(table.state));
+  LACUNA_ASSIGN(TableState state, net::FromJson<TableState>(table.state));
+  state.head = table.head.number;
   for (auto& [name, tag] : saved.receipts) {
     if (!IsReceiptOf(table.head.table, name, tag)) {
       return Fail(Code::kInvalid, Reason::kBadMessage, "{:.200} is not a receipt of {}", name,
                   table.head.table);
     }
-    if (IsVoid(tag, state)) continue;
+    if ((saved.cut && tag.versions.begin()->second.number > state.head) || IsVoid(tag, state))
+      continue;
     tag.revision = revision;
     summary.tags[name] = std::move(tag);
   }
@@ -75,7 +77,10 @@ Result<TableState> SavedState(const net::RestoreRequest::Table& table) {
   if (saved.cut) {
     state.head = head;
     state.root = table.head.root;
-    state.retention = {.seen_through = head - std::min(head, kCommitsInDoubt)};
+    const uint64_t seen = table.state.empty() ? head - std::min(head, kCommitsInDoubt)
+                                              : std::min(head, state.retention.seen_through);
+    const std::set<uint64_t>& unseen = state.retention.unseen;
+    state.retention = {.seen_through = seen, .unseen = {unseen.begin(), unseen.upper_bound(seen)}};
     state.partners = table.partners;
   }
   if (state.tip() == Tip{head, table.head.root} && state.rivals.empty()) return state;

@@ -6,8 +6,9 @@ restore, a time that the first restore had lost named a version again.
 **Cause.** A table's state belongs to its head, so a history that was cut short got none. A restore that ends before damage
 in the folder did the same.
 
-**Fix.** Both keep the state without what it says of commits, and mark it as `cut`. The origin then takes the head from the
-history, and the lost times and the operator's verdicts from the state.
+**Fix.** Both keep the state without its partners and date, and mark it as `cut`. The origin then takes the head from the
+history, and the lost times, the operator's verdicts and the receipts up to that head from the state. Without those, a new command
+that equalled an earlier one passed for its retry.
 
 **Cost.** An origin of 0.4.0 refuses to restore such a table.
 

@@ -378,3 +378,20 @@ def test_a_restore_that_did_not_finish_holds_up_no_freeing(make_cluster, append,
         lambda: all(len(blob_paths(each, "*.file")) == 1 for each in cluster.origins), "the sweeps"
     )
     assert values(cluster, "t") == [1]
+
+
+def test_a_command_that_was_seen_to_end_is_no_retry_after_a_cut_restore(cluster, tmp_path):
+    vault = tmp_path / "vault"
+    files = [write(tmp_path / f"{x}.parquet", x=[x]) for x in range(3)]
+    for file in files:
+        cluster.publish("t", file, "--replace-all")
+    cluster.run("backup", vault)
+    (vault / f"blobs/t/{heads(cluster)['t'].split('-')[-1]}.page").unlink()
+    lose_tier(cluster)
+    cluster.run("restore", vault, "t", check=False)
+    cluster.run(
+        "publish", "t", files[0], "--replace-all", "--state-dir", tmp_path / "new", check=False
+    )
+    assert values(cluster, "t") == [0]
+    cluster.publish("t", files[2], "--replace-all")
+    assert values(cluster, "t") == [2]
