@@ -86,7 +86,8 @@ void ByTables(size_t tables) {
     ledger->Apply({{.tables = {{name, state}}}, {{name, {RecordOf(1, false)}}}});
   }
   const auto reply_bytes = [&](const net::HeadsRequest& request) {
-    return net::Encode(*ReadHeads(*ledger, request, {.role = net::Role::kOrigin})).size();
+    return net::Encode(*ReadHeads(*ledger, request, {.role = net::Role::kOrigin}, INT64_MAX))
+        .size();
   };
   size_t one_bytes = 0;
   const double one_ms = MillisecondsOf([&] { one_bytes = reply_bytes({.tables = {{"t1"}}}); });
