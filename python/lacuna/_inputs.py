@@ -122,8 +122,12 @@ def _from_columns(columns: Mapping[str, Any], labels: Labels | None) -> pa.Table
 
 def _is_copy(values: pa.ChunkedArray, other: pa.ChunkedArray) -> bool:
     """A list or a NumPy array of an index may have another unit or layout, and no zone."""
-    try:
-        return bool(values.cast(other.type).equals(other))
+    if pa.types.is_boolean(other.type) != pa.types.is_boolean(values.type):
+        return False
+    try:  # Both ways, since a cast to a date or a time of day loses the rest.
+        return bool(
+            values.cast(other.type).equals(other) and other.cast(values.type).equals(values)
+        )
     except pa.ArrowException:
         return False
 

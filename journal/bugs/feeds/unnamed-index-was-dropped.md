@@ -12,7 +12,8 @@ Series lost even a named one. A choice by each batch's values was the fault. Now
 if it is `int64`, as pandas makes them, and only if the table has no column for it, which `lacuna feed` tells the writer.
 
 A third tester (a model) found that this stored the index of Series twice, or refused the batch, where the dict also gave it as an array. A level
-that a column equals is left out, unless the writer has stored it before.
+that a column equals is left out, unless the writer has stored it before. We first cast only one way, so a column of the index's dates passed
+for its times, as a fourth tester (a model) found.
 
 What is left has no right answer: a frame with the ids 7 and 9 is the same object as one that a filter left with its rows 7 and 9.
 To refuse it, or store it, would break every job that filters a frame. The writer logs a warning the first time.

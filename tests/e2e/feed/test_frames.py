@@ -100,6 +100,14 @@ def test_an_index_that_is_given_in_another_form_is_stored_once(shared_cluster, t
     assert shared_cluster.host.arrow(f"FROM {table}").column_names == [name, "close"]
 
 
+@pytest.mark.parametrize("part", ["date", "time", "flag"])
+def test_a_column_with_a_part_of_an_index_does_not_stand_for_it(shared_cluster, table, part):
+    index = pd.Index([1] if part == "flag" else [pd.Timestamp("2027-01-05 09:30")], name="key")
+    with open_writer(shared_cluster, table) as writer:
+        writer.write({"part": getattr(index, part, [True]), "price": pd.Series([1.5], index)})
+    assert shared_cluster.host.arrow(f"FROM {table}").to_pydict().get("key") == list(index)
+
+
 def test_any_collection_of_times_keeps_its_nanoseconds(shared_cluster, table):
     times = [pd.Timestamp(1), pd.Timestamp(2)]
     with open_writer(shared_cluster, table) as writer:
