@@ -248,7 +248,8 @@ class Probe {
     size_t kept = goal_.rows;
     const Rank last = winners[kept - 1].rank;
     uint64_t end = goal_.keep_ties ? UINT64_MAX : 0;
-    for (size_t i = kept; i-- > 0 && !goal_.key->ranking(winners[i].rank, last);) {
+    for (size_t i = kept; i-- > 0;) {
+      if (goal_.key->ranking(winners[i].rank, last)) break;
       if (i + 1 == kept || winners[i].row_group != winners[i + 1].row_group)
         end = std::max(end, EndOf(*winners[i].row_group));
     }
