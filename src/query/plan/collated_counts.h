@@ -6,7 +6,7 @@
 
 namespace lacuna::query {
 
-// Before optimization. It throws if one of them is given text with a collation.
-void RefuseCollatedCounts(duck::ClientContext& context, duck::LogicalOperator& plan);
+// Before optimization. Has those that give a number follow it, and throws for the others.
+void CollateCounts(duck::ClientContext& context, duck::LogicalOperator& plan);
 
 }  // namespace lacuna::query

@@ -184,7 +184,7 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
   extension.pre_optimize_function = [](duck::OptimizerExtensionInput& input,
                                        duck::unique_ptr<duck::LogicalOperator>& plan) {
     CheckPlanRepeats(input.context, *plan);
-    RefuseCollatedCounts(input.context, *plan);
+    CollateCounts(input.context, *plan);
     NoteDependence(input.context, DependenceOf(*plan));
     MendTimeCasts(input.context, *plan);
     ApplyTolerancesAfterAsofJoins(input.optimizer.binder, plan);

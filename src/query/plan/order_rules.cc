@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "duckdb/planner/operator/logical_join.hpp"
+#include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "duckdb/planner/operator/logical_set_operation.hpp"
 #include "query/scan/table_scan.h"
 
@@ -146,16 +146,20 @@ RecursiveRows UnaskedOrderOf(LogicalOperator& root, const LogicalOperator& op) {
   return ReadsRecursion(root, op, seen) ? RecursiveRows::kBySteps : RecursiveRows::kByValues;
 }
 
-bool KeepsStepsOfRecursion(LogicalOperator& root, LogicalOperator& op) {
+bool KeepStepsOfRecursion(LogicalOperator& root, LogicalOperator& op) {
   const OrderRule rule = OrderRuleOf(op);
   if (rule == OrderRule::kKeeps || rule == OrderRule::kProjects || rule == OrderRule::kUnnests)
-    return KeepsStepsOfRecursion(root, *op.children.back());
+    return KeepStepsOfRecursion(root, *op.children.back());
   if (op.type == Type::LOGICAL_COMPARISON_JOIN &&
-      op.Cast<duck::LogicalJoin>().join_type == duck::JoinType::MARK)
-    return KeepsStepsOfRecursion(root, *op.children[0]);
+      op.Cast<duck::LogicalJoin>().join_type == duck::JoinType::MARK) {
+    const bool keeps = KeepStepsOfRecursion(root, *op.children[0]);
+    // The optimizer may swap the sides of a semi join.
+    if (keeps) op.Cast<duck::LogicalComparisonJoin>().convert_mark_to_semi = false;
+    return keeps;
+  }
   if (rule != OrderRule::kReadsCte) return op.type == Type::LOGICAL_RECURSIVE_CTE;
   const duck::LogicalCTE* cte = CteOf(root, op.Cast<duck::LogicalCTERef>());
-  return cte == nullptr || KeepsStepsOfRecursion(root, *cte->children[0]);
+  return cte == nullptr || KeepStepsOfRecursion(root, *cte->children[0]);
 }
 
 }  // namespace lacuna::query

@@ -38,7 +38,7 @@ PromisedOrder PromisedOrderOf(duck::LogicalOperator& root, duck::LogicalOperator
 // For a function that has no ORDER BY, but can tell in which order the rows of `op` come. A
 // recursion's steps say more than its values.
 RecursiveRows UnaskedOrderOf(duck::LogicalOperator& root, const duck::LogicalOperator& op);
-// Whether its rows are a recursion's, in the order in which that gave them.
-bool KeepsStepsOfRecursion(duck::LogicalOperator& root, duck::LogicalOperator& op);
+// Returns whether its rows are a recursion's, in the order of its steps. They then stay so.
+bool KeepStepsOfRecursion(duck::LogicalOperator& root, duck::LogicalOperator& op);
 
 }  // namespace lacuna::query

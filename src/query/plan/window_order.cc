@@ -185,7 +185,7 @@ class Keeper {
     }
     const bool wants_order = !NumbersRows(op) && promised == PromisedOrder::kNone &&
                              std::ranges::any_of(op.expressions, TakesRowsAsTheyCome);
-    const bool keeps_steps = wants_order && KeepsStepsOfRecursion(*root_, *op.children[0]);
+    const bool keeps_steps = wants_order && KeepStepsOfRecursion(*root_, *op.children[0]);
     const RecursiveRows recursive =
         wants_order ? UnaskedOrderOf(*root_, op) : RecursiveRows::kByValues;
     Visit(op.children[0], sees_input);

@@ -197,13 +197,22 @@ def test_a_long_product_is_within_rounding_of_its_true_value(busy):
 @pytest.mark.parametrize(
     "call",
     [
-        "mode({})",
-        "histogram({})",
         "entropy({}) OVER ()",
         "approx_count_distinct({})",
-        "approx_top_k({}, 1)",
+        pytest.param(
+            "list_entropy(list({}))",
+            marks=pytest.mark.xfail(strict=True, reason="functions of lists count by bytes"),
+        ),
     ],
 )
+def test_a_count_of_values_follows_their_collation(shared_cluster, call):
+    sql = f"SELECT {call} AS v FROM unnest(['b', 'a', 'A']) t(s)"
+    assert ask(shared_cluster.host, sql.format("s COLLATE NOCASE")) == ask(
+        shared_cluster.host, sql.format("lower(s)")
+    )
+
+
+@pytest.mark.parametrize("call", ["mode({})", "mode([{}])", "histogram({})", "approx_top_k({}, 1)"])
 def test_one_that_counts_by_bytes_refuses_a_collation(shared_cluster, call):
     sql = f"SELECT {call} AS v FROM unnest(['b', 'a', 'A']) t(s)"
     with pytest.raises(QueryFailed, match="use lower"):

@@ -146,6 +146,19 @@ def test_an_endless_recursion_is_numbered_as_it_goes(host):
     assert column(host, sql) == [[1, 1], [4, 2], [5, 3]]
 
 
+def test_a_recursion_is_numbered_by_its_steps_though_a_subquery_filters_it(host):
+    sql = """WITH RECURSIVE r(n) AS (SELECT 5 UNION ALL SELECT n - 1 FROM r WHERE n > 3)
+        SELECT [n, row_number() OVER ()] FROM r WHERE n IN (SELECT id FROM deals)"""
+    assert column(host, sql) == [[5, 1], [4, 2], [3, 3]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its rows are sorted after the join")
+def test_a_long_recursion_is_numbered_as_it_goes_beside_a_scalar_subquery(host):
+    sql = """WITH RECURSIVE days(d) AS (SELECT 1 UNION ALL SELECT if(d < 30000, d + 1, error('far')) FROM days)
+        SELECT row_number() OVER () FROM days WHERE d >= (SELECT min(venue) FROM places) LIMIT 3"""
+    assert host.run("query", sql, check=False).returncode == 0
+
+
 @pytest.mark.parametrize(("text", "kind"), [("09:30:00+00", "TIMETZ"), ("0101", "BIT")])
 def test_a_distinct_aggregate_gives_values_and_not_their_sort_keys(host, text, kind):
     rows = f"unnest(['{text}', '{text}']::{kind}[]) t(x)"
