@@ -147,9 +147,9 @@ def test_an_endless_recursion_is_numbered_as_it_goes(host):
 
 
 def test_a_recursion_is_numbered_by_its_steps_though_a_subquery_filters_it(host):
-    sql = """WITH RECURSIVE r(n) AS (SELECT 5 UNION ALL SELECT n - 1 FROM r WHERE n > 3)
+    sql = """WITH RECURSIVE r(n) AS (SELECT 3 UNION ALL SELECT n + 2 FROM r WHERE n < 7)
         SELECT [n, row_number() OVER ()] FROM r WHERE n IN (SELECT id FROM deals)"""
-    assert column(host, sql) == [[5, 1], [4, 2], [3, 3]]
+    assert column(host, sql) == [[3, 1], [5, 2], [7, 3]]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its rows are sorted after the join")
