@@ -242,6 +242,8 @@ Status PinnedCopy::Save(const RoomMaker& make_room) {
 
 Status PinnedCopy::SaveLocked(const RoomMaker& make_room) {
   const uint64_t rebuilds = restored_for_;
+  if (pins_.Current()->empty())
+    return file_system_.Stat(path_).ok() ? file_system_.Remove(path_) : Status();
   // A page that the database has lost must not leave the copy too.
   LACUNA_TRY(ReadBack([](const FileName&) { return std::nullopt; }));
   const auto old = file_system_.Open(path_, OpenMode::kRead);
@@ -255,7 +257,6 @@ Status PinnedCopy::SaveLocked(const RoomMaker& make_room) {
              }).Run());
   rests_until_ = After(std::chrono::seconds(size / kSavedBytesPerSecond));
   if (!differs && size == OrEmpty(file_system_.Stat(path_)).size) return {};
-  if (pins_.Current()->empty()) return file_system_.Remove(path_);
 
   if (size > disk_bytes_) LACUNA_TRY(make_room(size - disk_bytes_));
   disk_bytes_ = std::max(disk_bytes_.load(), size);
