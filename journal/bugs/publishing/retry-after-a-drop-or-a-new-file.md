@@ -8,7 +8,9 @@ more was another command.
 
 **Fix.** An open receipt now outlasts its table, and the command is refused with a flag for each meaning. The id of a
 folder's removal also has a digest of the command without the folder's files. A name that the table lacks is passed over
-while such a run is open, and the new run closes it. A mistyped name is still refused.
+while such a run is open, and the new run closes it. A mistyped name is still refused. We first passed over
+`--replace` too, and a tester (a model) doubled a correction that its tool had written again. So it is only for a stated
+`--remove` beside a folder that has files of the table.
 
 **Cost.** One more request if a name is missing or the table is dropped. A job without `--id` that was killed before a
 drop needs a flag once, if it then publishes the same bytes.

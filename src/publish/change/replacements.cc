@@ -75,6 +75,15 @@ Status LinkWholeTable(Table& table, const format::Root& head, const Arrivals& ar
   return {};
 }
 
+// One command may correct several folders, or bring a new one too.
+Links Nearest(const rules::Published& old, Links links) {
+  const auto is_elsewhere = [&](const Arrivals::Link* link) {
+    return Path(link->file->entry.name).parent_path() != Path(old.name).parent_path();
+  };
+  if (!std::ranges::all_of(links, is_elsewhere)) std::erase_if(links, is_elsewhere);
+  return links;
+}
+
 // What a job's folder brings for one file may be that file closed, whose name then starts again.
 bool Corrects(const Change& change, const Arrivals& arrivals, const StagedFile& file,
               const rules::Published& old) {
@@ -108,12 +117,17 @@ Status NoteReplacements(Table& table, const format::Root& head, const Change& ch
   LinkScopes(change, Terms(change.terms, comparer), arrivals, successors);
   if (change.declared_columns) LinkForebears(change, arrivals, successors);
   if (change.deletes()) {
+    // Only times prove that a file which goes last has later rows.
+    const bool has_times = std::ranges::any_of(head.columns, [](const format::Column& column) {
+      return column.type == "DATE" || column.type.starts_with("TIMESTAMP");
+    });
     std::set<std::string> cut;
     for (const rules::Published& old : leaving) cut.insert(old.name);
     Links comers;
     for (const auto& [entry, leaver] : places) {
       const Arrivals::Link& link = arrivals.links.at(entries[entry].name);
-      if (leaver || !link.file->before.empty()) comers.push_back(&link);
+      if (leaver || !link.file->before.empty() || (!has_times && !link.file->intent.appends))
+        comers.push_back(&link);
     }
     LinkAll(cut, comers, successors);
   }
@@ -127,9 +141,10 @@ Status NoteReplacements(Table& table, const format::Root& head, const Change& ch
     // A file that stays may lose rows to one correction after another.
     const bool goes_on = change.deletes() && earlier && earlier->old == old;
     rules::Replacement replacement = goes_on ? *earlier : rules::Replacement{old};
-    for (const Arrivals::Link* link : successors.at(old.name)) {
+    for (const Arrivals::Link* link : Nearest(old, successors.at(old.name))) {
       replacement.successors.insert(link->file->entry.name);
-      replacement.is_correction |= Corrects(change, arrivals, *link->file, old);
+      // A folder that is written again has all its names to itself.
+      replacement.is_correction |= !link->term && Corrects(change, arrivals, *link->file, old);
     }
     auto [key, value] = replacement.AsNote();
     notes[key] = std::move(value);

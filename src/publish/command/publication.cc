@@ -445,12 +445,19 @@ Status Publication::ResolveRemovals() {
 }
 
 bool Publication::RemovesUnknown() const {
-  return std::ranges::any_of(change_.removals, [](const Removal& removal) { return !removal.id; });
+  // A correction that was written again must not go in beside its first run's.
+  const auto is_in_table = [&](const InputFile& input) {
+    const auto found = format::FindFiles(start_.tree, table_, {&input.name, 1});
+    return found.ok() && found->front().has_value();
+  };
+  const auto is_unknown = [](const Removal& each) { return !each.id && !each.is_replaced; };
+  return own_.intent.is_stated() && std::ranges::any_of(change_.removals, is_unknown) &&
+         std::ranges::any_of(inputs_, is_in_table);
 }
 
 void Publication::PassOverUnknown() {
   std::erase_if(change_.removals, [&](const Removal& removal) {
-    if (removal.id) return false;
+    if (removal.id || removal.is_replaced) return false;
     removed_.erase(removal.name);
     workspace_.note(
         std::format("{}: an interrupted run of this command has done that", removal.AsTyped()));

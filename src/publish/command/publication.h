@@ -69,7 +69,7 @@ class Publication {
   Digest CommandDigest() const { return DigestOfWords(inputs_); }
   // Equal whatever files its folders have. Empty unless it is given a folder and takes files out.
   std::optional<Digest> JobDigest() const;
-  // Whether it is to take out a name or folder that the table lacks.
+  // Whether it is a window's job, and is to remove a name or folder that the table lacks.
   bool RemovesUnknown() const;
   // Before StageInputs. It is then no mistake, since an earlier run has taken them out.
   void PassOverUnknown();

@@ -44,8 +44,8 @@ def test_nor_is_its_folder_removed_after_a_second_correction(desk, second, way, 
 
 
 def test_a_span_that_was_replaced_is_not_doubled_by_its_file(desk):
-    desk.publish(desk.write("a.parquet", id=[1, 2, 3], px=[0.0] * 3))
-    desk.publish(f"{desk.write('span.parquet', id=[2], px=[1.0])} --delete-where id=2")
+    desk.publish(desk.write("a.parquet", id=[1, 2, 3], px=[0] * 3))
+    desk.publish(f"{desk.write('span.parquet', id=[2], px=[1])} --delete-where id=2")
     desk.follow(desk.refused("publish @ ./a.parquet --replace a.parquet", "'span.parquet'")[0])
     assert desk.column("id") == [1, 2, 3]
 
@@ -58,6 +58,18 @@ def test_the_name_of_a_growing_file_starts_again(desk, named):
             file = desk.write(f"lake/{name}.parquet", id=ids)
             desk.publish(f"{f'{file} --copies take' if named else './lake'} --replace open.parquet")
     assert desk.column("id") == [10, 11, 20, 21]
+
+
+def test_a_partition_that_was_written_again_in_fewer_parts_may_grow(desk):
+    desk.write("lake/day=1/part-0.parquet", id=[1])
+    second = desk.write("lake/day=1/part-1.parquet", id=[2])
+    desk.publish("./lake")
+    second.unlink()
+    desk.write("lake/day=1/part-0.parquet", id=[1, 2])
+    desk.publish("./lake/day=1 --base ./lake --replace day=1/")
+    desk.write("lake/day=1/part-1.parquet", id=[3])
+    desk.publish("./lake")
+    assert desk.column("id") == [1, 2, 3]
 
 
 def test_a_rolled_back_correction_does_not_return_beside_its_original(desk):
