@@ -54,15 +54,18 @@ works through the whole list, so a table that is corrected every second would ne
 
 ## What a tester then found
 
-An independent tester (a model) found these within the hour. Each has a test in tests/e2e/publish/test_corrected_places.py, but for the last.
+Independent testers (models) found these within the hour. All but the last have tests in test_corrected_places.py and
+test_reloading_emptied_files.py.
 
 | Find | Cause | Fix |
 |---|---|---|
 | An export could not be published | Two of its files named one correction as their source | They are of one family |
-| A rewrite of one exported file lost or doubled corrected rows | It kept its name, and had other rows | The rewrite is refused if moved rows could explain its count |
+| A rewrite of one exported file lost or doubled corrected rows | It kept its name, and had other rows | The rewrite is refused unless its count rules that out |
 | A wholly corrected day was exported inside the day before | Rows with no home went to the file before | They make a file of their own |
 | Such a day went last when it was loaded again | An emptied file has no position | The new files stand where its moved rows did |
 | A rewrite pulled another day's corrected row in | Only files at the correction's position were searched for its keys | All new files are |
+| That fix put corrected rows last in a rewrite of all files | A home that was merged or emptied seemed to stay | Its holder counts, or else the rows around it |
+| A reloaded day lost its place at the next reload | Its moves kept the first emptied file's home | Each such file is its own home |
 | A re-sort swapped ties between two corrections | Each merge took only the rows that it stored | The rows between two files go together |
 | After 81 corrections, `max(ts)` fetched 15.7 MB and not 825 bytes | Each braid ranked as the whole correction did | A walk with a key gives strands apart |
 | Windows and ASOF joins with little memory took ten times as long, or far more | Likewise, no part could be finished early | A braid's small strands are read for their true bounds |

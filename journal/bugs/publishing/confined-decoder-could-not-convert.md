@@ -9,3 +9,6 @@
 **Fix.** The engine writes to a file that is open already.
 
 **Test.** `test_files_whose_columns_differ_are_merged_in_order` in tests/e2e/publish/test_live_merges.py.
+
+**A wrong step.** We first told the engine of such files at the first conversion, while other threads were opening their inputs. About one
+decoder in ten then ended early. None of 59 did once that was done as the engine starts.

@@ -112,7 +112,7 @@ Moves::Builder MovesAfter(const Moves& before, uint64_t rows_before,
         std::ranges::lower_bound(corrections, rows.first, {}, &Correction::old_index),
         std::ranges::lower_bound(corrections, rows.end(), {}, &Correction::old_index));
     if (move == nullptr) {
-      for (const auto& [old_index, new_index, old_file, count] : own)
+      for (const auto& [old_index, new_index, old_file, count, new_home] : own)
         after.Add({new_index, count}, renumbering.Anchor(old_index + 1, old_file), old_file);
       continue;
     }
@@ -122,7 +122,8 @@ Moves::Builder MovesAfter(const Moves& before, uint64_t rows_before,
     uint64_t next = rows.first;
     for (const Correction& correction : own) {
       renumbering.ForEachKept({next, correction.old_index - next}, add);
-      add({correction.new_index, correction.count});
+      after.Add({correction.new_index, correction.count}, anchor,
+                correction.new_home.empty() ? std::string_view(home) : correction.new_home);
       next = correction.old_index;
     }
     renumbering.ForEachKept({next, rows.end() - next}, add);

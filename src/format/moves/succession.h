@@ -33,6 +33,7 @@ struct Correction {
   uint64_t new_index = 0;
   std::string_view old_file;  // as it was published
   uint64_t count = 1;         // A moved row's place may take several.
+  std::string_view new_home;  // if they are a whole file, which is at home there from now on
 };
 
 // Every row that stays keeps its order among the others, unless its file is cut into pieces that

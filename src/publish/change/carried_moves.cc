@@ -228,7 +228,8 @@ class Carrier {
     std::erase_if(unplaced_, [&](const FileEntry* file) {
       if (!is_meant(*file)) return false;
       if (file->live_rows() > 0)
-        corrections_.push_back({before, first_index_.at(file->name), "", file->live_rows()});
+        corrections_.push_back(
+            {before, first_index_.at(file->name), "", file->live_rows(), file->name});
       return true;
     });
   }
@@ -318,7 +319,26 @@ class Carrier {
                (own ? own == term : is_alone && !Staged(file).from_folder);
       });
     }
+    // A file that came back so leaves its place to its namesake, whatever else the scope has.
+    for (const format::Moves::Move& move : moves_.all()) {
+      const std::string& home = moves_.homes()[move.home];
+      const auto old = old_.find(home);
+      if (old == old_.end() || old->second.rows_before != move.rows.first) continue;
+      PlaceWhole(move.rows.first, [&](const FileEntry& file) {
+        return file.name == home && !Staged(file).intent.appends;
+      });
+    }
     return {};
+  }
+
+  bool RowStays(uint64_t index) const {
+    const auto end_of = [](const format::Succession& one) { return one.old.end(); };
+    const auto own = std::ranges::upper_bound(successions_, index, {}, end_of);
+    if (own == successions_.end()) return false;
+    const auto keeps_it = [&](const auto& heir) {
+      return heir.kept.Contains(index - own->old.first);
+    };
+    return index < own->old.first || std::ranges::any_of(own->heirs, keeps_it);
   }
 
   // A file that replaces a correction takes the places of its rows by the upsert's keys, unless
@@ -328,10 +348,16 @@ class Carrier {
     if (notes.empty()) return {};
     std::set<std::string_view> leaving;
     for (const Removal& removal : change_.removals) leaving.insert(removal.name);
+    LACUNA_ASSIGN(const auto homes, format::FindFiles(done_.before, table_, moves_.homes()));
     std::vector<bool> stays;
-    for (const std::string& home : moves_.homes())
-      stays.push_back(!leaving.contains(home) && !terms_.Of(home));
-    const auto home_stays = [&](uint32_t place) -> bool { return stays[moves_.all()[place].home]; };
+    for (const std::string& home : moves_.homes()) {
+      const std::string holder = homes[stays.size()].value_or(format::NamedFile()).entry.name;
+      stays.push_back(!leaving.contains(home) && !leaving.contains(holder) && !terms_.Of(home));
+    }
+    const auto home_stays = [&](uint32_t place) {
+      const auto& [rows, anchor, home, number] = moves_.all()[place];
+      return stays[home] && (homes[home] || RowStays(anchor - 1) || RowStays(anchor));
+    };
     const auto has_place = [&](const format::Correction& old) {
       return leaving.contains(old.old_file) &&
              std::ranges::any_of(moves_.Taking({old.old_index, 1}), home_stays);

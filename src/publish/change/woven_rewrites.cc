@@ -29,7 +29,6 @@ Status CheckRewriteTakesBothSides(Table& table, const format::Tree& before, cons
     std::ranges::copy(lost.runs(), std::back_inserter(runs));
   }
   const Marks leaving = Marks::OfRuns(std::move(runs));
-  if (coming == leaving.count()) return {};
 
   std::set<std::string_view> names;
   for (const Removal& removal : change.removals) names.insert(removal.name);
@@ -44,12 +43,13 @@ Status CheckRewriteTakesBothSides(Table& table, const format::Tree& before, cons
       lent += leaving.CountIn(move.rows);
     }
   }
-  if (coming + lent < leaving.count() || coming > leaving.count() + hosted) return {};
+  // An export of just those files has their number of rows. A whole one has it only by chance.
+  if (lent + hosted == 0 || (coming == leaving.count() && lent != hosted)) return {};
   return Fail(
       Code::kConflict, Reason::kRowsInDoubt,
       "nothing was committed: {} would replace {}. An export writes corrected rows into the "
       "files that they correct, so some may be {}. Export just the files that you replace, "
-      "with --where or --prefix. If the number is meant: `{}` [rows_in_doubt]",
+      "with --where or --prefix. If the rows are right: `{}` [rows_in_doubt]",
       Count(coming, "row"), WithCommas(leaving.count()),
       coming < leaving.count() ? "lost" : "doubled",
       change.typed.With("--leave-moved-rows").Text());

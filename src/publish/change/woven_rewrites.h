@@ -9,8 +9,8 @@
 
 namespace lacuna::publish {
 
-// Fails with kConflict (rows_in_doubt) if moved rows could account for a change in the number of
-// rows. `successions` are the change's.
+// Fails with kConflict (rows_in_doubt) if it takes one side, and its number of rows does not show
+// that it has just those files' own. `successions` are the change's.
 Status CheckRewriteTakesBothSides(Table& table, const format::Tree& before, const Change& change,
                                   const format::Moves& moves,
                                   std::span<const format::Succession> successions);

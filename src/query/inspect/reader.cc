@@ -7,6 +7,7 @@
 #include "duckdb.hpp"
 #include "duckdb/common/error_data.hpp"
 #include "format/parquet/chunk_ranges.h"
+#include "query/inspect/output_files.h"
 #include "query/types/nanoseconds.h"
 #include "query/types/parquet_columns.h"
 #include "reader/struct_column_reader.hpp"
@@ -96,6 +97,7 @@ duckdb::DuckDB OpenDatabase() {
   config.options.use_temporary_directory = false;
   duckdb::DuckDB database(nullptr, &config);
   database.GetFileSystem().RegisterSubSystem(duckdb::make_uniq<InputFileSystem>());
+  RegisterOutputFiles(*database.instance);
   duckdb::DBConfig::GetConfig(*database.instance).SetOption("TimeZone", duckdb::Value("UTC"));
   duckdb::DBConfig::GetConfig(*database.instance).SetOption("Calendar", duckdb::Value("gregorian"));
   RegisterNanoseconds(*database.instance);

@@ -136,7 +136,6 @@ void Copy(Rows& rows, File& output, std::string_view provenance) {
   duckdb::DatabaseInstance& database = *InputParquet::Context().db;
   static std::once_flag registered;
   std::call_once(registered, [&] {
-    RegisterOutputFiles(database);
     duckdb::ExtensionLoader(database, "lacuna")
         .RegisterFunction(
             duckdb::TableFunction(kRowsFunction, {LogicalType::UBIGINT}, ScanRows, BindRows));

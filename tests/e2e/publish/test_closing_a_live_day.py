@@ -42,10 +42,12 @@ def test_a_resort_makes_one_file_of_merged_and_small_ones_of_any_types(desk):
     assert desk.rows("SELECT _file, note FROM @ WHERE y = 7") == [("007.parquet", "odd")]
 
 
+@pytest.mark.release_only
 def test_a_resort_starts_again_if_a_merge_takes_its_files(desk):
     feed(desk, 1)
-    with desk.slowly("compact @ --sort-by=-x"):
+    with desk.slowly("compact @ --sort-by=-x") as resort:
         desk.run("merge @")
+    assert resort.returncode == 0, resort.errors
     assert desk.column("x") == list(range(MERGED_AT, -1, -1))
 
 

@@ -168,6 +168,25 @@ def test_a_rewrite_of_one_side_of_an_export_is_refused(desk, name, harm):
     assert desk.column("id").count(0) == (2 if harm == "doubled" else 0)
 
 
+def test_a_rewrite_of_a_file_that_gave_as_many_rows_as_it_got_is_refused(desk):
+    desk.publish(desk.write("a.parquet", id=[1, 2]))
+    upsert(desk, "f.parquet", id=[1, 5, 6])
+    upsert(desk, "g.parquet", id=[5])
+    desk.run("export @ ./out")
+    desk.refused("publish @ ./out/f.parquet --replace f.parquet --based-on 3", "rows_in_doubt")
+
+
+@pytest.mark.parametrize(("upkeep", "ids"), [("compact @", [5]), ("log @", [4, 5, 6, 7])])
+def test_a_rewrite_of_all_files_keeps_the_order_that_it_was_given(desk, upkeep, ids):
+    hours(desk, "a.parquet", "b.parquet", "c.parquet")
+    desk.run(upkeep)
+    correct(desk, "fix.parquet", *ids)
+    (desk.folder / "old.txt").write_text(desk.run("files @ --names").stdout)
+    desk.write("new.parquet", id=range(12), sym=["A"] * 12, ts=[0] * 12, px=[0] * 12)
+    desk.publish(f"./new.parquet --replace-list ./old.txt --based-on {desk.token()}")
+    assert desk.column("id") == list(range(12))
+
+
 def test_a_rewrite_of_one_day_leaves_another_days_correction_in_its_place(desk):
     hours(desk, "a.parquet", "b.parquet", "c.parquet")
     correct(desk, "fix.parquet", 0, 8)

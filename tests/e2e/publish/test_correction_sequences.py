@@ -138,8 +138,8 @@ class Books:
         name, heir = self.random.choice(self.rows).file, self.path(".parquet").name
         seen = self.rows_of(name)
         new = {row: row._replace(file=heir, serial=next(self.serials)) for row in seen}
-        # The corrections that stay would lose their places among its rows, and so their order.
         if any(row.home == name != row.file for row in self.rows):
+            self.replace_corrected(name, list(new.values()))
             return
         new = {
             old: row._replace(home=heir) if row.home == name else row for old, row in new.items()
@@ -150,6 +150,19 @@ class Books:
 
         arguments = [self.write(list(new.values())), f"--replace={name}"]
         self.end_file(name, arguments, apply, lambda: self.rows_of(name) == seen)
+
+    def replace_corrected(self, name, new):
+        """Corrections that stay leave the order of `place`, so it is undone once it is checked."""
+        command = ["publish", self.table, self.write(new), f"--replace={name}", "--split-compacted"]
+        if self.is_corrected(name):
+            assert "rows_in_doubt" in self.run(*command, check=False).stderr
+        self.run(*command, "--allow-duplicates")
+        found = self.cluster.host.rows(f"SELECT _file, key, serial FROM {self.table}")
+        staying = [row for row in self.rows if row.file != name]
+        found.sort(key=lambda row: row[0] == new[0].file)
+        assert found == [list(row[:3]) for row in staying + new]
+        self.run("rollback", self.table, self.history[-1][0])
+        self.staged = []
 
     def compact(self):
         flags = [[], ["--max-row-groups=12"], ["--sort-by=place"], ["--sort-by=place // 50"]]

@@ -19,6 +19,15 @@ def test_a_correction_keeps_its_place_in_a_file_that_is_rewritten_alone(desk):
     assert desk.column("id") == [0, 1, 2]
 
 
+@fails("its number of rows is that of the file that it replaces")
+def test_a_rewrite_of_a_whole_exports_file_that_drops_a_row_doubles_no_correction(desk):
+    desk.publish(desk.write("a.parquet", id=[1, 2, 3]))
+    desk.publish(f"{desk.write('fix.parquet', id=[1])} --upsert-by id")
+    desk.write("filtered.parquet", id=[1, 2])
+    desk.run("publish @ ./filtered.parquet --replace a.parquet --based-on 2", check=False)
+    assert desk.column("id").count(1) == 1
+
+
 @fails("a live table records no move for its last rows")
 def test_a_replaced_correction_of_a_live_tables_last_rows_goes_by_its_keys(desk):
     desk.publish(desk.write("a.parquet", id=[0, 1, 2]))
