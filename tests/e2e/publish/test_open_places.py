@@ -66,3 +66,15 @@ def test_feeds_that_commit_in_turn_to_two_folders_are_merged(make_cluster, tmp_p
     desk.publish(" ".join(map(str, files[1:])) + " --base ./")
     desk.run("merge @")
     assert len(desk.run("files @ --names").stdout.split()) < MERGED_AT
+
+
+@fails("they are then read from the files of before the merge")
+def test_new_rows_keep_their_order_when_an_old_file_is_cut_out_from_among_them(desk):
+    desk.write("old/a.parquet", id=[0])
+    desk.write("old/b.parquet", id=[1])
+    desk.publish("./old")
+    desk.publish(desk.write("c.parquet", id=[2, 3, 4]))
+    desk.publish(f"{desk.write('fix.parquet', id=[3])} --upsert-by id")
+    desk.run("compact @")
+    desk.publish("--remove a.parquet --split-compacted")
+    assert desk.rows("SELECT list(id) FROM rows_since('@', 1)") == [([2, 3, 4],)]
