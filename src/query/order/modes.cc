@@ -25,6 +25,8 @@ struct Tally {
 // Equal values may differ, as 0 and -0 do. The key is that of the first row.
 using Tallies =
     std::unordered_map<string_t, Tally, duck::ValueKey::AsInSql, duck::ValueKey::AsInSql>;
+// The engine moves states as bytes, and a map points into itself.
+using State = std::unique_ptr<Tallies>;
 
 duck::OrderModifiers Rising() {
   return {duck::OrderType::ASCENDING, duck::OrderByNullType::NULLS_LAST};
@@ -47,25 +49,25 @@ void Update(duck::Vector* arguments, duck::AggregateInputData& input, idx_t /*co
   std::array columns = {duck::Vector(states), duck::Vector(LogicalType::BLOB),
                         duck::Vector(arguments[1])};
   duck::ValueKey::CreateWithValidity(arguments[0], count, Rising(), columns[1]);
-  ForEachValue<Tallies*, string_t, string_t>(
-      columns, count, [&](size_t /*row*/, Tallies* all, string_t value, string_t place) {
-        Count(*all, value, {1, place}, input.allocator);
+  ForEachValue<State*, string_t, string_t>(
+      columns, count, [&](size_t /*row*/, State* all, string_t value, string_t place) {
+        Count(**all, value, {1, place}, input.allocator);
       });
 }
 
 void Combine(duck::Vector& sources, duck::Vector& targets, duck::AggregateInputData& input,
              idx_t count) {
   std::array both = {duck::Vector(sources), duck::Vector(targets)};
-  ForEachValue<Tallies*, Tallies*>(both, count, [&](size_t /*row*/, Tallies* more, Tallies* all) {
-    for (const auto& [value, tally] : *more) Count(*all, value, tally, input.allocator);
+  ForEachValue<State*, State*>(both, count, [&](size_t /*row*/, State* more, State* all) {
+    for (const auto& [value, tally] : **more) Count(**all, value, tally, input.allocator);
   });
 }
 
 void Finalize(duck::Vector& states, duck::AggregateInputData& /*input*/, duck::Vector& out,
               idx_t count, idx_t offset) {
-  ForEachValue<Tallies*>({&states, 1}, count, [&](size_t row, const Tallies* all) {
-    if (all->empty()) return duck::FlatVector::SetNull(out, offset + row, true);
-    const auto best = std::ranges::min_element(*all, {}, [](const auto& one) {
+  ForEachValue<State*>({&states, 1}, count, [&](size_t row, const State* all) {
+    if ((*all)->empty()) return duck::FlatVector::SetNull(out, offset + row, true);
+    const auto best = std::ranges::min_element(**all, {}, [](const auto& one) {
       const string_t& first = one.second.first;
       return std::pair(-one.second.rows, std::string_view(first.GetData(), first.GetSize()));
     });
@@ -88,11 +90,13 @@ void CountModeWithoutSort(duck::ClientContext& context, duck::BoundAggregateExpr
   call.children.push_back(Call(context, "create_sort_key", std::move(parts)));
   call.function = duck::AggregateFunction(
       "mode", {call.return_type, LogicalType::BLOB}, call.return_type,
-      duck::AggregateFunction::StateSize<Tallies>,
-      [](const duck::AggregateFunction&, duck::data_ptr_t state) { new (state) Tallies(); }, Update,
-      Combine, Finalize, duck::FunctionNullHandling::SPECIAL_HANDLING);
+      duck::AggregateFunction::StateSize<State>,
+      [](const duck::AggregateFunction&, duck::data_ptr_t state) {
+        new (state) State(std::make_unique<Tallies>());
+      },
+      Update, Combine, Finalize, duck::FunctionNullHandling::SPECIAL_HANDLING);
   call.function.destructor = [](duck::Vector& states, duck::AggregateInputData&, idx_t count) {
-    ForEachValue<Tallies*>({&states, 1}, count, [](size_t, Tallies* all) { std::destroy_at(all); });
+    ForEachValue<State*>({&states, 1}, count, [](size_t, State* all) { std::destroy_at(all); });
   };
 }
 

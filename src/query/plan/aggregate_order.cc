@@ -122,16 +122,17 @@ class Orderer {
   void OrderDistinct(ExpressionPtr& place) {
     auto& call = place->Cast<BoundAggregateExpression>();
     if (call.IsVolatile()) return;
+    ExpressionPtr value = call.children[0]->Copy();
+    duck::ExpressionBinder::PushCollation(order_.binder().context, value,
+                                          call.children[0]->return_type);
     if (Promised() != PromisedOrder::kSorted || op_.grouping_sets.size() > 1) {
       call.order_bys = duck::make_uniq<duck::BoundOrderModifier>();
-      auto& key = call.order_bys->orders.emplace_back(Ascending(call.children[0]->Copy()));
-      duck::ExpressionBinder::PushCollation(order_.binder().context, key.expression,
-                                            call.children[0]->return_type);
+      call.order_bys->orders.push_back(Ascending(std::move(value)));
       return;
     }
     duck::vector<ExpressionPtr> equal_in;
     for (const ExpressionPtr& group : op_.groups) equal_in.push_back(group->Copy());
-    equal_in.push_back(call.children[0]->Copy());
+    equal_in.push_back(std::move(value));
     if (call.filter) equal_in.push_back(call.filter->Copy());
     if (op_.expressions.size() == 1) {
       // No other call needs the other rows, so they can be dropped, which needs no sort.

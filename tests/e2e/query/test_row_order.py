@@ -164,6 +164,7 @@ def test_a_distinct_aggregate_gives_values_and_not_their_sort_keys(host, text, k
     rows = f"unnest(['{text}', '{text}']::{kind}[]) t(x)"
     sql = f"SELECT [mode(DISTINCT x), list(DISTINCT x)[1]]::VARCHAR[] FROM {rows}"
     assert column(host, sql) == [[text, text]]
+    assert column(host, sql.replace(rows, f"(FROM {rows} ORDER BY x)")) == [[text, text]]
 
 
 def test_a_shared_union_keeps_its_order(host):
