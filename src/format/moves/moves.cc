@@ -21,7 +21,8 @@ void Moves::Builder::Add(Run rows, uint64_t anchor, std::string_view home) {
 void Moves::Builder::DropIdle(uint64_t first_index) {
   std::ranges::stable_sort(moves_, {}, &Move::anchor);
   for (auto first = moves_.end(); first != moves_.begin();) {
-    if ((--first)->anchor != first_index) return;
+    --first;
+    if (first->anchor != first_index) return;
     if (std::next(first) != moves_.end() && first->rows.end() != std::next(first)->rows.first)
       return;
     if (first->rows.first != first_index) continue;

@@ -230,8 +230,10 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartCounted(std::vector<format
   mirror::Tenant tenant = tenant_;
   tenant.passing = passing;
   tenant.waits_for_spill = tenant.waits_for_spill || passing;
+  std::optional<Timeline::Wait> wait(std::in_place, timeline_, Phase::kRoom);
   LACUNA_ASSIGN(std::shared_ptr<fill::Fill> fill,
                 filler_.Start(std::move(needs), std::move(stop), tenant));
+  wait.reset();
   // The mirror may find damage as it opens the files, and whenever it reads them.
   const auto may_fetch = [this, names = Listed(tables)](uint64_t bytes) {
     return CheckSize({.table = names, .bytes_missing = bytes});
@@ -242,6 +244,7 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartCounted(std::vector<format
   counting.unlock();
   fill->CheckRefetchesWith(may_fetch);
   if (fill->Progress().chunks_missing > 0) {
+    wait.emplace(timeline_, Phase::kFetch);
     const Deadline give_up_at = After(versions_.PatienceLeft());
     for (const std::string& table : tables) {
       LACUNA_TRY(versions_.CheckMayFetch(table));

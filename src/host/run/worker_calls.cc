@@ -162,7 +162,7 @@ Status WorkerCalls::Repeat(ByteReader& in, CallReply& reply) {
 }
 
 Status WorkerCalls::RepeatFill(std::vector<format::FileChunks> needs) {
-  std::optional<Timeline::Wait> wait(std::in_place, timeline_, Phase::kRoom);
+  std::optional<Timeline::Wait> wait;
   LACUNA_ASSIGN(const auto fill, source_.StartFill(std::move(needs), stop_));
   while (fill->Progress().chunks_arrived < fill->Progress().chunks_missing) {
     wait.emplace(timeline_, Phase::kFetch);
@@ -242,7 +242,6 @@ Status WorkerCalls::AboutNeeds(Kind kind, ByteReader& in, CallReply& reply) {
     reply.head.U64(bytes);
     return {};
   }
-  const Timeline::Wait wait(timeline_, Phase::kRoom);
   auto open = std::make_shared<OpenFill>();
   for (const format::FileChunks& file : needs) open->footers.push_back(file.footer);
   LACUNA_ASSIGN(open->fill, source_.StartFill(std::move(needs), stop_));
