@@ -126,6 +126,7 @@ Status NoteReplacements(Table& table, const format::Root& head, const Change& ch
     Links comers;
     for (const auto& [entry, leaver] : places) {
       const Arrivals::Link& link = arrivals.links.at(entries[entry].name);
+      if (cut.contains(entries[entry].name)) continue;  // It corrects the file of its name.
       if (leaver || !link.file->before.empty() || (!has_times && !link.file->intent.appends))
         comers.push_back(&link);
     }
