@@ -118,6 +118,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A correction changed which tied quote was taken](publishing/upserted-row-goes-last.md)
 - [A used id swallowed another change](publishing/used-id-swallows-change.md)
 - [A window without times kept its old day](publishing/window-after-a-backfill.md)
+- [`--leave-moved-rows` and one output of a rewrite vouched for too much](publishing/window-flag-says-too-much.md)
 - [A window kept a corrected file, and a job stopped after an expiry](publishing/window-keeps-corrected-file.md)
 - [A window kept its old day on a quiet night, or after a correction](publishing/window-keeps-day-on-quiet-night.md)
 - [A window kept the partition that it removed](publishing/window-keeps-removed-folder.md)
@@ -470,6 +471,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [`rows_since` repeated whole files after a rollback past a merge](hosts/rows-since-repeats-merged-neighbours.md)
 - [Some forms of SHOW left out views](hosts/show-without-views.md)
 - [A bad sector, a full btrfs or a lack of inodes stopped a host](hosts/sick-disks-stopped-hosts.md)
+- [A wait for silent origins was shown as a wait for room](hosts/silent-origins-passed-for-a-lack-of-room.md)
 - [A follower erased committed chunks](hosts/skipped-version-erases-spread.md)
 - [A host that was short of processor made itself slower](hosts/slow-host-made-itself-slower.md)
 - [A slow origin made a tag or a number give another version](hosts/slow-origin-changes-name.md)
