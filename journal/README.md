@@ -30,7 +30,7 @@ now.
   [what a synced table must remember](sync-state.md)
 - [Channels: each row once, from a writer that stays connected](channels.md), and [the day's tail](days-tail.md)
 - [Marks, upserts and deletions by key](marks.md), and [reading a file that has marks](reading-marks.md)
-- [An attempt at keeping corrected rows in place](corrected-rows-in-place.md)
+- [Keeping a corrected row in its place](corrected-rows-in-place.md)
 - [Sharing a first sync among machines](sharing-a-sync.md)
 
 ## Origins
