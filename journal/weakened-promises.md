@@ -11,6 +11,7 @@ admits a loss, a wrong result or a leak under default settings as a bug. These v
 | 1 | A rollback takes out no commit that it has not seen |
 | 2 | Opening a channel starts no expiry on an existing table |
 | 4, 5 | A restore reads all that it borrows, and a live table does not stop it |
+| 12 | A new file with a removed one's bytes is not left out in silence |
 | 13 | A copy of replaced bytes beside their correction is refused |
 | 17 | A merge changes no digit of a sum. A seeded sample may still draw other rows of the new version. |
 | 23 | `_file` never silently takes another name's place |
@@ -24,7 +25,11 @@ admits a loss, a wrong result or a leak under default settings as a bug. These v
 
 | No. | Mended | Left |
 |---|---|---|
-| 8, 70 | The merger's decoder is confined, and has no key | Without Landlock, neither it nor a worker is kept from files |
+| 8, 70 | Decoders and workers are confined even without Landlock, and have no key | Disks are not encrypted, which would be a feature |
+| 20 | A window can be retried | The run after an interrupted `drop` needs a flag |
+| 22 | A batch has at most 65,536 rows | `to_polars()` has several chunks, which changes no value |
+| 39 | An answer that has begun goes on by a plan that spills | Not if its floats would round otherwise, or answers crowd each other |
+| 49 | [A corrected row keeps its place](corrected-rows-in-place.md) | Not through every later rewrite |
 | 15 | A union's top rows need the same chunks again | A narrowed join of three tables can be refused offline |
 | 38 | The checker's gate and a stuck probe, which refused reads of a bucket | No long power-cut run since 0.3.0 |
 | 47 | A take-over, and a copy at another address | A copy at the same addresses can delete the original's objects |
@@ -35,16 +40,12 @@ admits a loss, a wrong result or a leak under default settings as a bug. These v
 
 | No. | What goes wrong | Where it stands |
 |---|---|---|
-| 49 | A corrected row goes last, and wins ties | [One attempt](corrected-rows-in-place.md) failed. It needs a new format. |
-| 10, 65 | `rows_since` shows no synced deletion | 0.3.0 showed one by repeating old rows, which was wrong too. No better way is known. |
-| 11, 12 | A retry or an equal file exits with 0, though its rows are not in the table | Not tried |
-| 20 | A window's retry is refused after a compaction | Not tried |
-| 22 | A batch can have over 65,536 rows | Not tried |
-| 26, 27, 59 | A keeper sees keys without a grant; three stolen keys hide revocations; etcd keeps revoked connections | Not tried |
-| 39 | An answer is cut for memory | Not tried |
+| 10, 65 | `rows_since` shows no synced deletion | It now fails there in tables that 0.3.0 cut. Elsewhere a refusal would stop right programs. |
+| 11 | A retry with `--id` exits with 0, though its change was undone | Not tried |
+| 26, 27, 59 | A keeper sees keys without a grant; stolen keys hide revocations; etcd keeps revoked connections | The first was not tried. The second is narrowed, and [the third has no fix](bugs/origins/open-in-tiers.md). |
 | 43, 54 | One listed address can be another tier's; a folder above gives no column | Not tried |
 | 48, 52 | Busy hosts fall behind; `lost` omits filter files | Not tried |
-| 56, 57 | Cut CSV can pass for whole; the port's last digits differ | Not tried |
+| 56, 57 | Cut CSV can pass for whole; the port's last digits differ | A cut file is now unreadable, but a pipe is not. The port was not changed. |
 | 58 | Polars miscounts, and readers misread an export's folders | Six forms of the source failed to mend Polars. Exports were not tried. |
 | 67 | CSV in a file gains a `'`, and `pandas.read_sql` makes floats | The first keeps text from running in a spreadsheet, and stays. The second was not tried. |
 | 68, 69 | Damage to a user's definitions passes for an edit; staged files outlast a drop | Not tried |

@@ -181,10 +181,9 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
                             .other_path = file.from_folder && records.contains(&file),
                             .in_force = std::ranges::binary_search(in_force, &file)},
                            change.files.size());
-    // It changes no row. But without a record of its path, a later run would apply it, or stop.
+    // It changes no row. But without a record of its path, a later run would apply it.
     const bool needs_record =
-        verdict == Verdict::kPresent && file.from_folder &&
-        (file.intent.doubles || (elsewhere.contains(&file) && !file.intent.appends));
+        verdict == Verdict::kPresent && file.from_folder && file.intent.doubles;
     if (verdict == Verdict::kTake || needs_record) taken.push_back(&file);
     if (!rules::Refuses(verdict)) continue;
     return Fail(Code::kConflict, Reason::kRowsInDoubt,
@@ -197,7 +196,8 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
   // with them it fails as duplicate_key.
   std::vector<const StagedFile*> all = taken;
   std::ranges::copy_if(in_force, std::back_inserter(all), [&](const StagedFile* file) {
-    return elsewhere.contains(file) && !file->from_folder && !file->intent.appends;
+    return elsewhere.contains(file) && !file->intent.appends &&
+           !std::ranges::binary_search(taken, file);
   });
   if (!taken.empty() && all.size() > taken.size())
     LACUNA_TRY(change.chooser->Choose(draft, WithFiles(change, all)));

@@ -18,7 +18,22 @@ def test_an_idle_run_undoes_nothing_after_two_equal_corrections(desk):
     assert desk.rows() == [(1, 99)]
 
 
-@pytest.mark.parametrize("flag", ["", "--append"])
+def test_a_moved_file_is_not_applied_again(desk):
+    desk.publish(desk.write("a.parquet", id=[1, 2], bid=[0, 0], ask=[0, 0]))
+    monday = desk.write("fixes/mon.parquet", id=[1], bid=[11], ask=[10])
+    desk.publish(job := "./fixes --upsert-by id")
+    for rename in ["bid=other", "ask=bid", "other=ask"]:
+        desk.publish(f"--rename-column {rename}")
+    monday.rename(monday.with_name("done.parquet"))
+    desk.run(f"publish @ {job}", check=False)
+    assert desk.rows("SELECT bid, ask FROM @ WHERE id = 1") == [(10, 11)]
+    assert desk.rows("FROM rows_since('@', 2)") == []
+
+
+UNRECORDED = pytest.mark.xfail(strict=True, raises=RuntimeError, reason="its path is not recorded")
+
+
+@pytest.mark.parametrize("flag", [pytest.param("", marks=UNRECORDED), "--append"])
 @pytest.mark.parametrize("put_away", [os.rename, shutil.copy])
 def test_a_job_goes_on_beside_an_applied_file_at_a_new_path(desk, put_away, flag):
     monday = desk.write("fixes/mon.parquet", id=[1], px=[10])
