@@ -46,6 +46,16 @@ class ManualSupplier final : public Supplier {
   std::deque<std::shared_ptr<Order>> orders_;
 };
 
+// Acts on the thread that orders, so that the fill can do nothing meanwhile.
+class InstantSupplier final : public Supplier {
+ public:
+  explicit InstantSupplier(std::function<void(Order&)> act) : act_(std::move(act)) {}
+  void Supply(std::shared_ptr<Order> order) override { act_(*order); }
+
+ private:
+  std::function<void(Order&)> act_;
+};
+
 class FillTest : public ::testing::Test {
  protected:
   FillTest() { transfers_.SetSupplier(supplier_); }
@@ -104,17 +114,16 @@ TEST_F(FillTest, AFillGoesOnHoweverOftenItsRoomIsTaken) {
       PosixFileSystem(),
       {.folder = scratch_.path(), .budget_bytes = bytes * 3 / 2, .room_wait = {}});
   const mirror::Tenant older;
-  const auto fill = *StartFill(*mirror_, transfers_, tally_, {ours.AllChunks("ticks")}, {});
-  auto finished = std::async(std::launch::async, [&] { return fill->Finish(); });
-  for (int losses = 0;
-       finished.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready;) {
-    if (supplier_.waiting() == 0) continue;
+  int losses = 0;
+  InstantSupplier supplier([&](Order& order) {
     if (++losses <= 6) {
       EXPECT_OK(mirror_->Begin({theirs.AllChunks("ticks")}, {}, older));
     }
-    EXPECT_OK(supplier_.Next()->Deliver(0, ours.ChunkBytes(0), Source::kOrigin));
-  }
-  EXPECT_OK(finished.get());
+    EXPECT_OK(order.Deliver(0, ours.ChunkBytes(0), Source::kOrigin));
+  });
+  transfers_.SetSupplier(supplier);
+  const auto fill = *StartFill(*mirror_, transfers_, tally_, {ours.AllChunks("ticks")}, {});
+  EXPECT_OK(fill->Finish());
   EXPECT_EQ(mirror_->usage().takeovers, 6);
   EXPECT_EQ(Held(), 1);
 }
