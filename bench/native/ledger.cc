@@ -86,7 +86,7 @@ void ByTables(size_t tables) {
     ledger->Apply({{.tables = {{name, state}}}, {{name, {RecordOf(1, false)}}}});
   }
   const auto reply_bytes = [&](const net::HeadsRequest& request) {
-    return net::Encode(*ReadHeads(*ledger, request, {.role = net::Role::kOrigin}, INT64_MAX))
+    return net::Encode(*ReadHeads(*ledger, request, {.role = net::Role::kOrigin}, INT64_MAX / 2))
         .size();
   };
   size_t one_bytes = 0;

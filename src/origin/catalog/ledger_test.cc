@@ -50,7 +50,8 @@ class LedgerTest : public ::testing::Test {
   }
 
   uint64_t NumberAt(int64_t time_ms) {
-    const auto reply = ReadHeads(*ledger_, {.tables = {{"t"}}, .time_ms = time_ms}, {}, INT64_MAX);
+    const auto reply =
+        ReadHeads(*ledger_, {.tables = {{"t"}}, .time_ms = time_ms}, {}, INT64_MAX / 2);
     return reply->tables.front().version->token.number;
   }
 

@@ -26,10 +26,10 @@ const Expressions* ArgumentsOf(const duck::Expression& value, std::string_view n
 }
 
 // abs() takes the difference of times in microseconds as a DURATION, which has the same length.
-const duck::Expression& WithoutCastToDuration(const duck::Expression& gap) {
+const duck::Expression* WithoutCastToDuration(const duck::Expression& gap) {
   const bool is_cast = gap.GetExpressionClass() == duck::ExpressionClass::BOUND_CAST &&
                        gap.return_type == DurationType();
-  return is_cast ? *gap.Cast<duck::BoundCastExpression>().child : gap;
+  return is_cast ? gap.Cast<duck::BoundCastExpression>().child.get() : &gap;
 }
 
 // In the units of `time`. In a difference, a day has 24 hours.
@@ -97,8 +97,8 @@ class Rewriter {
     if (const Expressions* inner = ArgumentsOf(*limit, "normalized_interval", 1))
       limit = inner->front().get();
     const Expressions* absolute = is_less(by) ? ArgumentsOf(*gap, "abs", 1) : nullptr;
-    const Expressions* times =
-        ArgumentsOf(WithoutCastToDuration(absolute != nullptr ? *absolute->front() : *gap), "-", 2);
+    const Expressions* times = ArgumentsOf(
+        *WithoutCastToDuration(absolute != nullptr ? *absolute->front() : *gap), "-", 2);
     if (times == nullptr) return false;
     duck::Expression* point = times->front().get();
     duck::Expression* origin = times->back().get();

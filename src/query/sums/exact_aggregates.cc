@@ -33,16 +33,19 @@ struct Powers : Powers<kCount - 1> {
   ExactSum<kCount> sum;
 };
 
-template <>
-struct Powers<0> {
+struct OfOneColumn {
   using Input = double;
   static void ReadAll(std::span<duck::Vector> arguments, size_t count, const auto& visit) {
     ForEachValue<double>(arguments, count, visit);
   }
-  void Add(double /*value*/) { ++rows; }
-  void Merge(const Powers& other) { rows += other.rows; }
 
   int64_t rows = 0;
+};
+
+template <>
+struct Powers<0> : OfOneColumn {
+  void Add(double /*value*/) { ++rows; }
+  void Merge(const Powers& other) { rows += other.rows; }
 };
 
 struct Pairs : Powers<0> {
@@ -72,7 +75,7 @@ struct Pairs : Powers<0> {
 
 // A product is the sum of its factors' logarithms, of which it keeps 11 bits more than a double
 // has.
-struct Factors : Powers<0> {
+struct Factors : OfOneColumn {
   void Add(double value) {
     ++rows;
     is_negative ^= std::signbit(value);
