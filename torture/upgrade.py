@@ -46,7 +46,7 @@ class Upgrade:
         (bundle / "disk").mkdir()
         self._publisher = users.publisher(bundle, [], folder / "sources")
         self._publisher.program = old
-        self._publisher.on_confirmed = partial(record_copies, cluster.origins)
+        self._publisher.on_confirmed = partial(record_copies, cluster.origins, None)
 
     def run(self, step_s: float) -> None:
         publisher = self._publisher
