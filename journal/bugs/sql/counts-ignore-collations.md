@@ -7,6 +7,7 @@
 
 **Fix.** Those that give a number follow it, and the others are refused. Refusing all broke `SUMMARIZE`.
 
-**Still open.** `list_mode`, `list_histogram` and `list_entropy` count by bytes.
+**What the first fix missed.** `list_mode` and its kin bind their aggregate inside a scalar function, which the check did not
+visit. Trying 26 other calls against `lower()` then showed that `median` and `quantile_disc` sorted by bytes. All are refused now.
 
 **Test.** `test_one_that_counts_by_bytes_refuses_a_collation` in tests/e2e/query/test_exact_aggregates.py.

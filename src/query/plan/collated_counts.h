@@ -1,4 +1,4 @@
-// Some aggregates count equal values by their bytes, whatever their collation.
+// Some aggregates count or sort values by their bytes, whatever their collation.
 #pragma once
 
 #include "duckdb/planner/logical_operator.hpp"
