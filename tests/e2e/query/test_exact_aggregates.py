@@ -194,17 +194,7 @@ def test_a_long_product_is_within_rounding_of_its_true_value(busy):
     assert row == [pytest.approx(float(math.prod(map(Fraction, factors))), rel=1e-15, abs=0)]
 
 
-@pytest.mark.parametrize(
-    "call",
-    [
-        "entropy({}) OVER ()",
-        "approx_count_distinct({})",
-        pytest.param(
-            "list_entropy(list({}))",
-            marks=pytest.mark.xfail(strict=True, reason="functions of lists count by bytes"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("call", ["entropy({}) OVER ()", "approx_count_distinct({})"])
 def test_a_count_of_values_follows_their_collation(shared_cluster, call):
     sql = f"SELECT {call} AS v FROM unnest(['b', 'a', 'A']) t(s)"
     assert ask(shared_cluster.host, sql.format("s COLLATE NOCASE")) == ask(
@@ -212,7 +202,24 @@ def test_a_count_of_values_follows_their_collation(shared_cluster, call):
     )
 
 
-@pytest.mark.parametrize("call", ["mode({})", "mode([{}])", "histogram({})", "approx_top_k({}, 1)"])
+@pytest.mark.parametrize(
+    "call",
+    [
+        "mode({})",
+        "mode([{}])",
+        "histogram({})",
+        "approx_top_k({}, 1)",
+        "median({})",
+        "median({}) OVER ()",
+        "quantile({}, 0.1)",
+        "quantile_disc({}, [0.1])",
+        "percentile_disc(0.1) WITHIN GROUP (ORDER BY {})",
+        "list_entropy(list({}))",
+        "list_median(list({}))",
+        "list_aggregate(list({}), 'MODE')",
+        "[list_histogram(l) FOR l IN [list({})]]",
+    ],
+)
 def test_one_that_counts_by_bytes_refuses_a_collation(shared_cluster, call):
     sql = f"SELECT {call} AS v FROM unnest(['b', 'a', 'A']) t(s)"
     with pytest.raises(QueryFailed, match="use lower"):
@@ -226,3 +233,13 @@ def test_a_large_matrix_of_correlations_is_answered(shared_cluster):
     calls = ", ".join(f"corr(x, x * {slope})" for slope in range(1, 800))
     rows = shared_cluster.host.rows(f"SELECT {calls} FROM range(60) t(x) GROUP BY x % 2")
     assert rows == [pytest.approx([1] * 799)] * 2
+
+
+@pytest.mark.parametrize("groups", ["", "GROUP BY id % 3", "GROUP BY ROLLUP (id // 500)"])
+def test_many_correlations_beside_a_sum_change_none_of_its_digits(busy, groups):
+    few = "min(id), count(*), sum(x), stddev(y), corr(x, y), sum(DISTINCT x), avg(x) FILTER (id % 7 = 9)"
+    many = ", ".join(f"corr(x, y + {shift})" for shift in range(400))
+    alone = ask(busy, f"SELECT {few} FROM t {groups} ORDER BY 1, 2")
+    for _ in range(2):
+        beside = ask(busy, f"SELECT {few}, {many} FROM t {groups} ORDER BY 1, 2")
+        assert beside.select(range(alone.num_columns)) == alone
