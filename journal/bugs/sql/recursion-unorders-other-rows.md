@@ -11,7 +11,7 @@ Only a window straight over a recursion is still not sorted, since one without a
 **What failed.** At first those numbers also settled the ties of sorts and of the window's other calls, so one column could
 change another. A second tester showed that.
 
-**Still open.** An endless recursion under `OVER ()` and `LIMIT` now never ends if it is joined, even to a scalar subquery.
-The old wrong values were worse.
+**Cost.** The rows of a join are sorted before they are numbered, so an endless recursion under `OVER ()` and `LIMIT` never ends
+if it is joined to a table. It first hung [beside a scalar subquery](endless-recursion-beside-a-subquery.md) too.
 
 **Test.** `test_rows_that_meet_a_recursion_keep_their_order` in tests/e2e/query/test_row_order.py.

@@ -262,10 +262,14 @@ ExpressionPtr KeyWithTies(duck::ClientContext& context, const BoundAggregateExpr
                                                     Constant(duck::Value(LogicalType::BLOB)));
 }
 
-bool IsExtreme(const BoundAggregateExpression& call) {
+bool IsExtreme(const duck::AggregateFunction& function) {
   static const std::set<std::string_view> kNames = {"arg_min", "argmin", "min_by", "arg_min_null",
                                                     "arg_max", "argmax", "max_by", "arg_max_null"};
-  return kNames.contains(call.function.name) && !call.IsDistinct();
+  return kNames.contains(function.name);
+}
+
+bool IsExtreme(const BoundAggregateExpression& call) {
+  return IsExtreme(call.function) && !call.IsDistinct();
 }
 
 bool SettleTiesByArrival(duck::ClientContext& context, BoundAggregateExpression& call) {

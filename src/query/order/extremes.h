@@ -10,6 +10,7 @@ namespace lacuna::query {
 // Of the names of the functions that take their place here.
 inline constexpr const char* kOwnExtremePrefix = "extreme_";
 
+bool IsExtreme(const duck::AggregateFunction& function);
 bool IsExtreme(const duck::BoundAggregateExpression& call);
 
 // For an extreme that has an ORDER BY: its key as a BLOB in which no two rows tie.

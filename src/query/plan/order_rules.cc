@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "duckdb/planner/expression/bound_constant_expression.hpp"
+#include "duckdb/planner/operator/logical_aggregate.hpp"
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "duckdb/planner/operator/logical_set_operation.hpp"
 #include "query/scan/table_scan.h"
@@ -73,6 +75,25 @@ bool ReadsRecursion(LogicalOperator& root, const LogicalOperator& op, std::set<d
   return op.type == Type::LOGICAL_RECURSIVE_CTE ||
          std::ranges::any_of(op.children,
                              [&](const auto& child) { return ReadsRecursion(root, *child, seen); });
+}
+
+// As a subquery that stands for one value has.
+bool HasOneRow(const LogicalOperator& op) {
+  if (op.type == Type::LOGICAL_PROJECTION) return HasOneRow(*op.children[0]);
+  if (op.type != Type::LOGICAL_AGGREGATE_AND_GROUP_BY) return false;
+  const auto& aggregate = op.Cast<duck::LogicalAggregate>();
+  return aggregate.groups.empty() && aggregate.grouping_sets.size() <= 1;
+}
+
+// The optimizer neither swaps the sides of such a join, nor gives it conditions that would sort.
+duck::unique_ptr<LogicalOperator> AsSingleJoin(LogicalOperator& product) {
+  auto join = duck::make_uniq<duck::LogicalComparisonJoin>(duck::JoinType::SINGLE);
+  duck::JoinCondition& always = join->conditions.emplace_back();
+  always.left = duck::make_uniq<duck::BoundConstantExpression>(duck::Value::BOOLEAN(true));
+  always.right = always.left->Copy();
+  always.comparison = duck::ExpressionType::COMPARE_EQUAL;
+  join->children = std::move(product.children);
+  return join;
 }
 
 }  // namespace
@@ -146,20 +167,26 @@ RecursiveRows UnaskedOrderOf(LogicalOperator& root, const LogicalOperator& op) {
   return ReadsRecursion(root, op, seen) ? RecursiveRows::kBySteps : RecursiveRows::kByValues;
 }
 
-bool KeepStepsOfRecursion(LogicalOperator& root, LogicalOperator& op) {
+bool KeepStepsOfRecursion(LogicalOperator& root, duck::unique_ptr<LogicalOperator>& place) {
+  LogicalOperator& op = *place;
   const OrderRule rule = OrderRuleOf(op);
   if (rule == OrderRule::kKeeps || rule == OrderRule::kProjects || rule == OrderRule::kUnnests)
-    return KeepStepsOfRecursion(root, *op.children.back());
+    return KeepStepsOfRecursion(root, op.children.back());
+  if (op.type == Type::LOGICAL_CROSS_PRODUCT && HasOneRow(*op.children[1])) {
+    const bool keeps = KeepStepsOfRecursion(root, op.children[0]);
+    if (keeps) place = AsSingleJoin(op);
+    return keeps;
+  }
   if (op.type == Type::LOGICAL_COMPARISON_JOIN &&
       op.Cast<duck::LogicalJoin>().join_type == duck::JoinType::MARK) {
-    const bool keeps = KeepStepsOfRecursion(root, *op.children[0]);
+    const bool keeps = KeepStepsOfRecursion(root, op.children[0]);
     // The optimizer may swap the sides of a semi join.
     if (keeps) op.Cast<duck::LogicalComparisonJoin>().convert_mark_to_semi = false;
     return keeps;
   }
   if (rule != OrderRule::kReadsCte) return op.type == Type::LOGICAL_RECURSIVE_CTE;
-  const duck::LogicalCTE* cte = CteOf(root, op.Cast<duck::LogicalCTERef>());
-  return cte == nullptr || KeepStepsOfRecursion(root, *cte->children[0]);
+  duck::LogicalCTE* cte = CteOf(root, op.Cast<duck::LogicalCTERef>());
+  return cte == nullptr || KeepStepsOfRecursion(root, cte->children[0]);
 }
 
 }  // namespace lacuna::query

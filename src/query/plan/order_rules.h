@@ -39,6 +39,7 @@ PromisedOrder PromisedOrderOf(duck::LogicalOperator& root, duck::LogicalOperator
 // recursion's steps say more than its values.
 RecursiveRows UnaskedOrderOf(duck::LogicalOperator& root, const duck::LogicalOperator& op);
 // Returns whether its rows are a recursion's, in the order of its steps. They then stay so.
-bool KeepStepsOfRecursion(duck::LogicalOperator& root, duck::LogicalOperator& op);
+bool KeepStepsOfRecursion(duck::LogicalOperator& root,
+                          duck::unique_ptr<duck::LogicalOperator>& place);
 
 }  // namespace lacuna::query

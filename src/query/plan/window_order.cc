@@ -10,6 +10,7 @@
 #include "duckdb/optimizer/column_binding_replacer.hpp"
 #include "duckdb/planner/expression/bound_window_expression.hpp"
 #include "duckdb/planner/operator/list.hpp"
+#include "query/order/extremes.h"
 #include "query/plan/order_rules.h"
 #include "query/series/functions.h"
 #include "query/sums/exact_aggregates.h"
@@ -71,6 +72,12 @@ ExpressionPtr TieBreaker(const BoundWindowExpression& like, const duck::Expressi
   return call;
 }
 
+// As arg_max(x, key, n) does. It keeps them in a heap, which forgets in which order they came.
+bool PicksSeveralRows(const BoundWindowExpression& call) {
+  return call.aggregate && !call.distinct && call.children.size() == 3 &&
+         IsExtreme(*call.aggregate);
+}
+
 // The window's sort does not settle ties in a call's own ORDER BY. And the engine adds up a frame
 // that is a whole partition in any order. The one key of `fill` is a position, and no order.
 bool NeedsOwnOrder(const ExpressionPtr& expression) {
@@ -78,6 +85,7 @@ bool NeedsOwnOrder(const ExpressionPtr& expression) {
   if (!HeedsOrder(call) || call.GetExpressionType() == duck::ExpressionType::WINDOW_FILL)
     return false;
   if (!call.aggregate) return !call.arg_orders.empty();
+  if (PicksSeveralRows(call)) return true;
   // The engine drops an aggregate's order if the window's starts with it. With one more key, it
   // would sort each frame.
   return HasWholePartition(call) || BoundWindowExpression::GetSharedOrders(
@@ -100,6 +108,20 @@ void CompleteOwnOrder(BoundWindowExpression& call, const duck::Expression& order
       call.arg_orders.insert(call.arg_orders.begin(), Ascending(call.children[1]->Copy()));
   }
   call.arg_orders.push_back(Ascending(order.Copy()));
+}
+
+void TakeOwnOrderIntoKey(duck::ClientContext& context, BoundWindowExpression& call) {
+  auto plain = duck::make_uniq<duck::BoundAggregateExpression>(
+      *call.aggregate, std::move(call.children), nullptr, std::move(call.bind_info),
+      duck::AggregateType::NON_DISTINCT);
+  plain->order_bys = duck::make_uniq<duck::BoundOrderModifier>();
+  plain->order_bys->orders = std::exchange(call.arg_orders, {});
+  ExpressionPtr place = std::move(plain);
+  SettleTiesByKeys(context, place);
+  auto& settled = place->Cast<duck::BoundAggregateExpression>();
+  *call.aggregate = settled.function;
+  call.children = std::move(settled.children);
+  call.bind_info = std::move(settled.bind_info);
 }
 
 bool NeedsTieBreaker(const ExpressionPtr& call) {
@@ -185,7 +207,7 @@ class Keeper {
     }
     const bool wants_order = !NumbersRows(op) && promised == PromisedOrder::kNone &&
                              std::ranges::any_of(op.expressions, TakesRowsAsTheyCome);
-    const bool keeps_steps = wants_order && KeepStepsOfRecursion(*root_, *op.children[0]);
+    const bool keeps_steps = wants_order && KeepStepsOfRecursion(*root_, op.children[0]);
     const RecursiveRows recursive =
         wants_order ? UnaskedOrderOf(*root_, op) : RecursiveRows::kByValues;
     Visit(op.children[0], sees_input);
@@ -201,6 +223,7 @@ class Keeper {
       if (!NeedsOwnOrder(expression)) continue;
       const bool by_steps = recursive == RecursiveRows::kBySteps && TakesRowsAsTheyCome(expression);
       CompleteOwnOrder(call, by_steps ? *order_.ValueOf(op.children[0], recursive) : *order);
+      if (PicksSeveralRows(call)) TakeOwnOrderIntoKey(binder_.context, call);
     }
     if (breaks_ties) Split(place, *order);
     if (!sorts_back) return;

@@ -464,6 +464,9 @@ CASES = {
         (f"SELECT count(*) OVER (ORDER BY k RANGE BETWEEN 0 PRECEDING AND 0 PRECEDING) FROM {TIES} ORDER BY id", ["2", "2", "1"]),
         (f"SELECT count(*) OVER (ORDER BY k ROWS nullif(id, 2) PRECEDING) FROM {TIES}", Refused("NULL")),
     ],
+    "window-mode-ties": [
+        ("SELECT mode(x) OVER (ROWS 3 PRECEDING) FROM unnest([1, 4, 4, 1, 1]) t(x)", ["1", "1", "4", "1", "4"]),
+    ],
     "window-frame-overflow": [
         (f"SELECT count(*) OVER (ROWS BETWEEN {2**63 - 1} FOLLOWING AND {2**63 - 1} FOLLOWING) FROM {TIES}", ["0"] * 3),
     ],

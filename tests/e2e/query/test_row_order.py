@@ -152,11 +152,15 @@ def test_a_recursion_is_numbered_by_its_steps_though_a_subquery_filters_it(host)
     assert column(host, sql) == [[3, 1], [5, 2], [7, 3]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its rows are sorted after the join")
-def test_a_long_recursion_is_numbered_as_it_goes_beside_a_scalar_subquery(host):
-    sql = """WITH RECURSIVE days(d) AS (SELECT 1 UNION ALL SELECT if(d < 30000, d + 1, error('far')) FROM days)
-        SELECT row_number() OVER () FROM days WHERE d >= (SELECT min(venue) FROM places) LIMIT 3"""
-    assert host.run("query", sql, check=False).returncode == 0
+LONG = "WITH RECURSIVE days(d) AS (SELECT 9 UNION ALL SELECT if(d > -30000, d - 1, error('far')) FROM days)"
+
+
+@pytest.mark.parametrize(
+    "bound", ["(SELECT count(*) FROM places)", "(SELECT 5 FROM places LIMIT 1)"]
+)
+def test_a_long_recursion_is_numbered_as_it_goes_beside_a_scalar_subquery(host, bound):
+    sql = f"{LONG} SELECT [d, row_number() OVER (), {bound}] FROM days WHERE d < {bound} LIMIT 3"
+    assert column(host, sql) == [[4, 1, 5], [3, 2, 5], [2, 3, 5]]
 
 
 @pytest.mark.parametrize(("text", "kind"), [("09:30:00+00", "TIMETZ"), ("0101", "BIT")])
