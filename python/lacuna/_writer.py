@@ -189,6 +189,7 @@ class Writer:
                 raise self._end(self._cause_of_death())
             reply: dict[str, Any] = json.loads(line)
             self._offset = reply.get("offset")
+            self._labels.has_table = reply.get("token") is not None
             self._labels.stored.update(reply.get("index_columns", ()))
             if error := reply.get("error"):
                 raise self._end((ShutOut if error["reason"] == "shut_out" else Error)(**error))

@@ -15,7 +15,16 @@ A third tester (a model) found that this stored the index of Series twice, or re
 that a column equals is left out, unless the writer has stored it before. We first cast only one way, so a column of the index's dates passed
 for its times, as a fourth tester (a model) found.
 
-What is left has no right answer: a frame with the ids 7 and 9 is the same object as one that a filter left with its rows 7 and 9.
-To refuse it, or store it, would break every job that filters a frame. The writer logs a warning the first time.
+A frame with the ids 7 and 9 is the same object as one that a filter left with its rows 7 and 9. We first left both out, so a job with small
+ids lost all of them. Now the table's columns decide, and the batch that creates the table stores any index but the default one.
+
+| Option | Verdict |
+|---|---|
+| Refuse such a frame | It stops every job that filters, at the first batch from which the filter takes a row |
+| Always store it | Those jobs' tables would gain a column at the upgrade, and their clean corrections would then be refused |
+| **Store it where no table says otherwise** | Chosen. It is what `publish` does with the frame's file, and a needless column can be dropped. |
+
+The cost is that column, with a warning, if a table's very first batch was filtered. Small unnamed ids that come to a table with no column for them
+are still left out, with a warning.
 
 Test: tests/e2e/feed/test_frames.py.

@@ -65,6 +65,33 @@ def test_row_numbers_are_left_out(shared_cluster, table, caplog):
     assert caplog.text.count("row numbers") == 1
 
 
+@pytest.mark.parametrize("form", [pd.DataFrame, dict])
+@pytest.mark.parametrize("ids", [[7, 9], [0, 1], [1, 0], range(1001, 1003)])
+def test_a_new_table_keeps_an_unnamed_index_of_small_ids(shared_cluster, table, form, ids):
+    for some in (ids, [3, 4]):
+        with open_writer(shared_cluster, table) as writer:
+            writer.write(form(FRAME.set_axis(some)))
+            writer.write(form(FRAME.set_axis([5, 2])))
+    assert in_order(shared_cluster, table, "__index_level_0__") == [*ids, 5, 2, 3, 4, 5, 2]
+
+
+def test_a_table_that_an_empty_frame_creates_has_room_for_its_ids(shared_cluster, table):
+    frame = FRAME.set_axis([7, 9])
+    with open_writer(shared_cluster, table) as writer:
+        writer.write(frame[:0])
+        writer.write(frame)
+    assert in_order(shared_cluster, table, "__index_level_0__") == [7, 9]
+
+
+def test_row_numbers_stay_out_once_their_column_is_dropped(shared_cluster, table):
+    with open_writer(shared_cluster, table) as writer:
+        writer.write(FRAME[1:])
+    shared_cluster.publish(table, "--drop-column=__index_level_0__")
+    with open_writer(shared_cluster, table) as writer:
+        writer.write(FRAME[1:])
+    assert shared_cluster.host.rows(f"FROM {table}") == [[200, 2.5]] * 2
+
+
 @pytest.mark.parametrize("exists", [False, True])
 def test_small_ids_are_kept_once_the_table_has_their_column(shared_cluster, table, exists):
     with open_writer(shared_cluster, table) as writer:

@@ -8,10 +8,11 @@ from support.feeding import feed, in_order, open_writer, stream
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a filter leaves the same index")
-def test_an_unnamed_index_of_small_ids_is_stored(shared_cluster):
+def test_an_unnamed_index_of_small_ids_is_added_to_a_table(shared_cluster):
     with open_writer(shared_cluster, "small_ids") as writer:
+        writer.write({"x": [0]})
         writer.write(pd.DataFrame({"x": [1, 2]}, [7, 9]))
-    assert shared_cluster.host.rows("FROM small_ids") == [[1, 7], [2, 9]]
+    assert shared_cluster.host.rows("FROM small_ids") == [[0, None], [1, 7], [2, 9]]
 
 
 @pytest.mark.xfail(strict=True, raises=lacuna.BadBatch, reason="it looks like a rename")
