@@ -7,6 +7,7 @@ from typing import Any
 import polars as pl
 import pyarrow as pa
 from polars.io.plugins import register_io_source
+from polars.lazyframe import opt_flags
 
 from lacuna._frames import to_polars
 from lacuna._inputs import quoted
@@ -29,6 +30,9 @@ def scan(
             f"scan_polars needs Polars {least} or later, and this is {pl.__version__}; "
             "upgrade it, or use host.sql(...).to_polars()"
         )
+    # This pass drops `maintain_order` below a `head` of a frame that has several uses. No source
+    # can keep it from that, and a join gives a frame whose `collect` is not ours.
+    opt_flags.DEFAULT_QUERY_OPT_FLAGS.check_order_observe = False
     schema = to_polars(ask(f"FROM {quoted(table)} LIMIT 0", []).to_arrow()).schema
 
     def read(

@@ -10,7 +10,6 @@ Independent testers (models) found these. Each has a test in `tests/e2e/python/t
 | Polars 1.44.2 counts `concat([a, b]).head(3)` as 6 | Six forms of our source: bare, shared, cached, in a union, shared in a union, and under an opaque step. All count 6, as Polars' own frames do. Only `slice_pushdown=False` mends it, and `pl.concat` gives a frame whose `collect` is not ours. |
 | On the port, `ntile` of a column reads it on each row, and PostgreSQL on the partition's first | Nothing. A window can't hold another, and refusing every column would refuse one that is the same on each row. |
 | On the port, a CTE under `WITH RECURSIVE` that names a later one reads a table or an outer CTE of that name | Nothing. The parsed query does not say that the list was recursive, and in Lacuna's SQL that reading is right. |
-| Polars 1.44.2 drops `maintain_order` below a `head` if a lazy frame is twice joined to its own | Of the same six forms, only the shared and the cached one keep the order. But no filter passes a cache, and [sharing ours lost filters](../origins/second-head-replaces-the-first.md). A step that passes no slice, or does not stream, changes neither fault. `check_order_observe=False` keeps the order, but only whoever collects can give it. |
 | On the port, a type after a no-break space keeps Lacuna's meaning | Nothing. The port's reader of words takes that space for part of a name. |
 | On the port, `ARRAY(SELECT ... ORDER BY x)` sorts by the table's `x` if the item is named so without an alias | [Only casts are mended](../sql/array-sorted-by-the-column.md). |
 | In `tables`, a column of objects with a `numpy.float16` beside an integer is cut to integers | [Lists are mended](python-rare-values-changed.md), and such a column is not looked through. |

@@ -26,14 +26,3 @@ def test_polars_counts_the_head_of_a_concatenation(shared_cluster, tmp_path):
     shared_cluster.publish("counted", write(tmp_path / "a.parquet", x=list(range(10))))
     lazy = lacuna.connect(shared_cluster.host.config).scan_polars("counted")
     assert pl.concat([lazy, lazy]).head(3).select(pl.len()).collect().item() == 3
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Polars drops the order under a head")
-def test_polars_keeps_the_order_of_a_frame_that_is_joined_to_its_head(shared_cluster, tmp_path):
-    shared_cluster.publish("ordered", write(tmp_path / "a.parquet", ts=[1, 1, 2], j=[1, 2, 3]))
-    lazy = lacuna.connect(shared_cluster.host.config).scan_polars("ordered")
-    lazy = lazy.unique("ts", keep="first", maintain_order=True)
-    for n in (10, 3):
-        lazy = lazy.join(lazy.head(n).select("j"), on="j", how="semi", maintain_order="left")
-    # The rows then differ from run to run, so the plan is what shows it every time.
-    assert "maintain_order: false" not in lazy.explain()

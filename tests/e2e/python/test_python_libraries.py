@@ -304,3 +304,19 @@ def test_the_dbapi_has_the_standards_types_and_stays_closed(shared_cluster):
     for call in (lambda: cursor.execute("SELECT 1"), cursor.fetchone, connection.cursor):
         with pytest.raises(dbapi.InterfaceError):
             call()
+
+
+@pytest.mark.parametrize("engine", ["in-memory", "streaming"])
+def test_a_frame_that_is_joined_to_its_head_keeps_its_order(shared_cluster, tmp_path, engine):
+    table, rows = f"joined_{engine[:2]}", list(range(5000))
+    pl.DataFrame({"ts": [j // 2 for j in rows], "j": rows}).write_parquet(tmp_path / "a.parquet")
+    shared_cluster.publish(table, tmp_path / "a.parquet")
+    lazy = lacuna.connect(shared_cluster.host.config).scan_polars(table)
+    lazy = lazy.unique("ts", keep="first", maintain_order=True)
+    for n in (10, 3):
+        lazy = lazy.join(lazy.head(n).select("j"), on="j", how="semi", maintain_order="left")
+    assert "maintain_order: false" not in lazy.explain()
+    lazy.sink_parquet(tmp_path / "sunk.parquet", engine=engine)
+    sunk = pl.read_parquet(tmp_path / "sunk.parquet")
+    for frame in (lazy.collect(engine=engine), *pl.collect_all([lazy], engine=engine), sunk):
+        assert frame["j"].to_list() == [0, 2, 4]
