@@ -169,27 +169,27 @@ Status Subscribe(const Call& call) {
   LACUNA_ASSIGN(const Subscription opened,
                 OpenSubscription(call.parts, spec, options, {call.reply, call.stop, call.user}));
   Json passing = Json::array();
-  for (const Reason reason : {Reason::kOriginsUnreachable, Reason::kBucketUnreachable,
-                              Reason::kOverloaded, Reason::kTimeout, Reason::kHostBusy}) {
-    passing.push_back(reason.name());
-  }
-  const Json next = {{"tables", opened.tables},
-                     {"after", JoinTokens(opened.after)},
-                     {"new_rows_of", opened.new_rows_of},
-                     {"uses", opened.uses},
-                     {"edition", opened.edition}};
+  for (const Reason& reason : PassingReasons()) passing.push_back(reason.name());
+  Json next = {{"tables", opened.tables},
+               {"after", JoinTokens(opened.after)},
+               {"new_rows_of", opened.new_rows_of},
+               {"uses", opened.uses},
+               {"edition", opened.edition}};
+  if (opened.fetch_limit_bytes) next["fetch_limit"] = *opened.fetch_limit_bytes;
   return call.reply.EndWith({{"next", next}, {"passing_reasons", passing}});
 }
 
 Status NextUpdate(const Call& call) {
-  Subscription subscription{.tables = call.request.Texts("tables"),
-                            .new_rows_of = call.request.Text("new_rows_of"),
-                            .uses = call.request.Text("uses"),
-                            .edition = call.request.Text("edition")};
+  Subscription subscription{
+      .tables = call.request.Texts("tables"),
+      .new_rows_of = call.request.Text("new_rows_of"),
+      .uses = call.request.Text("uses"),
+      .edition = call.request.Text("edition"),
+      .fetch_limit_bytes = call.request.Size("fetch_limit", call.parts.fetch_limit_bytes)};
   LACUNA_ASSIGN(subscription.after, SplitTokens(call.request.Text("after")));
   const Deadline deadline = EndOfWait(call.request);
   LACUNA_TRY(call.request.Check());
-  const auto& [tables, after, new_rows_of, uses, edition] = subscription;
+  const auto& [tables, after, new_rows_of, uses, edition, fetch_limit_bytes] = subscription;
   const bool in_step =
       after.empty() || std::ranges::equal(after, tables, {}, &format::Token::table);
   if (tables.empty() || !in_step ||

@@ -78,12 +78,15 @@ void NoteDefinitions(const Library& library, std::string_view sql, Subscription&
   if (!subscription.uses.empty()) subscription.edition = EditionOf(library, subscription.uses);
 }
 
-// It reads only metadata, so a file that was replaced by one with the same rows may count.
-Result<bool> HasLostRows(const Parts& parts, const format::Token& after, const Pinned& head,
-                         const std::stop_token& stop) {
-  if (head.token == after || format::OnlyAppendedSince(*head.root, after.number)) return false;
+// What the metadata says of an earlier version's rows.
+enum class Loss : uint8_t { kNone, kUnlessEqualRowsCame, kCertain };
+
+Result<Loss> FindLoss(const Parts& parts, const format::Token& after, const Pinned& head,
+                      const std::stop_token& stop) {
+  if (head.token == after || format::OnlyAppendedSince(*head.root, after.number))
+    return Loss::kNone;
   LACUNA_ASSIGN(auto root, parts.heads.inquiries().LoadRoot(after, stop));
-  if (!format::SameTable(*root, *head.root)) return true;
+  if (!format::SameTable(*root, *head.root)) return Loss::kCertain;
   const auto pages = [&](std::span<const Digest> ids) {
     return parts.filler.Pages(after.table, ids, stop);
   };
@@ -93,23 +96,46 @@ Result<bool> HasLostRows(const Parts& parts, const format::Token& after, const P
   };
   std::vector<Digest> roots_used;
   AddedRows rows(parts.heads, stop);
-  for (const bool doubtful : {false, true}) {
-    const auto went = rows.Changes({after, root}, head, {.came = false, .doubtful = doubtful},
-                                   {pages, footers, roots_used});
-    if (!went.ok()) return parts.heads.inquiries().Diagnose(after, went.error(), stop);
-    if ((*went)->tree.summary.rows > 0) return true;
-  }
-  return false;
+  const auto count = [&](query::ChangesPart part) -> Result<uint64_t> {
+    const auto found = rows.Changes({after, root}, head, part, {pages, footers, roots_used});
+    if (!found.ok()) return parts.heads.inquiries().Diagnose(after, found.error(), stop);
+    return (*found)->tree.summary.rows;
+  };
+  LACUNA_ASSIGN(const uint64_t gone, count({}));
+  if (gone > 0) return Loss::kCertain;
+  LACUNA_ASSIGN(const uint64_t went, count({.doubtful = true}));
+  if (went == 0) return Loss::kNone;
+  LACUNA_ASSIGN(const uint64_t came, count({.came = true, .doubtful = true}));
+  return went > came ? Loss::kCertain : Loss::kUnlessEqualRowsCame;
 }
 
-Result<Update> FindUpdate(const Parts& parts, const Subscription& subscription, const User& user,
-                          const std::stop_token& stop) {
-  const auto& [tables, after, new_rows_of, uses, edition] = subscription;
+// Only for new rows, whose updates compare those rows anyway. Past a limit they count as replaced,
+// and it is left to the update's own query to fail.
+Result<bool> ComparisonShowsLoss(const Parts& parts, const Subscription& subscription,
+                                 const format::Token& after, const format::Token& head,
+                                 const Asker& asker) {
+  QuerySpec spec{.sql = std::format("SELECT 1 FROM \"{}\" LIMIT 1", head.table),
+                 .fetch_limit_bytes = subscription.fetch_limit_bytes,
+                 .subscribed = {head.table},
+                 .changed = {.since = after.ToString(), .removed = true}};
+  spec.named.by_table[head.table] = {head.table, head.number, head.root};
+  QueryObserver nobody;
+  const Result<Json> stats = AnswerQuery(parts, spec, {}, {nobody, asker.stop, asker.user});
+  if (stats.ok()) return stats->at("rows") != 0;
+  const bool passes = std::ranges::count(PassingReasons(), stats.error().reason) > 0;
+  if (passes || asker.stop.stop_requested()) return stats.error();
+  return true;
+}
+
+Result<Update> FindUpdate(const Parts& parts, const Subscription& subscription,
+                          const Asker& asker) {
+  const auto& [tables, after, new_rows_of, uses, edition, fetch_limit_bytes] = subscription;
+  const std::stop_token& stop = asker.stop;
   const std::vector<std::string> no_columns;
   LACUNA_ASSIGN(const std::vector<Pinned> heads,
                 parts.heads.PinLatest(tables, {After(kConfirmTimeout), stop}, &no_columns, after));
   Update update;
-  if (!uses.empty()) update.edition = EditionOf(*parts.definitions.Read(user), uses);
+  if (!uses.empty()) update.edition = EditionOf(*parts.definitions.Read(asker.user), uses);
   if (update.edition == edition && std::ranges::equal(heads, after, {}, &Pinned::token))
     return update;
   LACUNA_TRY(parts.heads.releases().NoteStart(heads, stop));
@@ -117,7 +143,11 @@ Result<Update> FindUpdate(const Parts& parts, const Subscription& subscription, 
     update.versions.push_back(heads[i].token);
     const bool counts = !after.empty() && (new_rows_of.empty() || new_rows_of == tables[i]);
     if (!counts || update.correction) continue;
-    LACUNA_ASSIGN(update.correction, HasLostRows(parts, after[i], heads[i], stop));
+    LACUNA_ASSIGN(const Loss loss, FindLoss(parts, after[i], heads[i], stop));
+    update.correction = loss != Loss::kNone;
+    if (loss != Loss::kUnlessEqualRowsCame || new_rows_of.empty()) continue;
+    LACUNA_ASSIGN(update.correction,
+                  ComparisonShowsLoss(parts, subscription, after[i], heads[i].token, asker));
   }
   return update;
 }
@@ -130,6 +160,11 @@ bool MayPass(const Error& error) {
 
 }  // namespace
 
+std::vector<Reason> PassingReasons() {
+  return {Reason::kOriginsUnreachable, Reason::kBucketUnreachable, Reason::kOverloaded,
+          Reason::kTimeout, Reason::kHostBusy};
+}
+
 Result<Subscription> OpenSubscription(const Parts& parts, const QuerySpec& spec,
                                       const SubscriptionOptions& options, const Asker& asker) {
   LACUNA_ASSIGN(std::vector<format::Token> latest, BindQuery(parts, spec, asker));
@@ -137,7 +172,7 @@ Result<Subscription> OpenSubscription(const Parts& parts, const QuerySpec& spec,
     return Fail(Code::kInvalid, Reason::kBadRequest,
                 "the SQL reads no table at its latest version, so its answer would never change");
   }
-  Subscription subscription;
+  Subscription subscription{.fetch_limit_bytes = spec.fetch_limit_bytes};
   for (const format::Token& token : latest) subscription.tables.push_back(token.table);
   if (spec.definitions.empty())
     NoteDefinitions(*parts.definitions.Known(asker.user), spec.sql, subscription);
@@ -161,7 +196,7 @@ Result<Update> AwaitUpdate(const Parts& parts, const Subscription& subscription,
     // A notice only says when to ask.
     follow::Notices::HeadsByTable noticed;
     for (const std::string& table : subscription.tables) noticed[table] = parts.notices.Head(table);
-    Result<Update> update = FindUpdate(parts, subscription, asker.user, stop);
+    Result<Update> update = FindUpdate(parts, subscription, asker);
     if (update.ok() ? !update->versions.empty() : !MayPass(update.error())) return update;
     parts.notices.AwaitHeads(noticed,
                              update.ok() ? deadline : std::min(deadline, After(kRetryPause)), stop);

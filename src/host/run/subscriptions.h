@@ -2,6 +2,8 @@
 // last update, and reads each update by a query at named versions. See journal/subscriptions.md.
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,6 +20,7 @@ struct Subscription {
   std::string new_rows_of;           // One of the tables, or empty for whole answers.
   std::string uses;     // The names of the views and macros that it may use, with spaces between.
   std::string edition;  // A hash of what those were at the last update.
+  std::optional<uint64_t> fetch_limit_bytes;
 };
 
 struct SubscriptionOptions {
@@ -25,6 +28,9 @@ struct SubscriptionOptions {
   bool new_rows = false;
   std::string new_rows_of;  // It may be empty if the SQL reads one table.
 };
+
+// The refusals of an update that a subscription waits out.
+std::vector<Reason> PassingReasons();
 
 // Binds the SQL, and checks that it can go on from `after`. Refuses as stale if that has expired.
 Result<Subscription> OpenSubscription(const Parts& parts, const QuerySpec& spec,

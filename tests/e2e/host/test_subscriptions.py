@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -10,7 +11,7 @@ import pytest
 import lacuna
 from harness.program import wait_until
 from support.feeding import open_writer
-from support.hosts import publish, started
+from support.hosts import numbers, publish, started
 
 
 def add(cluster, *ids, table="t", flags=(), name=None):
@@ -152,3 +153,39 @@ def test_a_live_tables_rows_come_once_and_in_order_through_its_merges(cluster):
     assert seen == list(range(next(ids)))
     update = next(host.subscribe("FROM t", new_rows=True, after=tokens[1]))
     assert (ids_of(update), update.correction) == (seen[6:], False)
+
+
+@pytest.mark.parametrize(
+    ("means", "ids", "went", "came"),
+    [
+        ("--replace=a.parquet", [2, 2, 1], [], []),
+        ("--replace=a.parquet", [4, 2, 1, 2, 3], [], [4, 3]),
+        ("--replace=a.parquet", [2, 1, 1], [2], [1]),
+        ("--replace=a.parquet", [2, 1], [2], []),
+        ("--replace-all", [2, 3, 2, 1], [], [3]),
+        ("--upsert-by=id", [1, 3], [], [3]),
+    ],
+)
+def test_new_rows_are_a_correction_only_if_one_went(shared_cluster, means, ids, went, came):
+    table = f"t{uuid.uuid4().hex}"
+    add(shared_cluster, 1, 2, 2, table=table, name="a.parquet")
+    updates = lacuna.connect(shared_cluster.host.config).subscribe(f"FROM {table}", new_rows=True)
+    name = "a.parquet" if "replace" in means else "b.parquet"
+    add(shared_cluster, *ids, table=table, flags=[means], name=name)
+    update = next(updates)
+    assert (update.correction, ids_of(update)) == (bool(went), came)
+    assert ids_of(update.removed) == went if went else update.removed is None
+
+
+def test_telling_a_correction_keeps_to_the_fetch_limit(make_cluster):
+    cluster = make_cluster(follow=False)
+    publish(cluster, numbers(20))
+    host = lacuna.connect(cluster.host.config)
+    updates = host.subscribe("FROM t", new_rows=True, fetch_limit=1000)
+    counts = host.subscribe("SELECT count(*) FROM t", after=updates.token)
+    publish(cluster, numbers(20, seed=1), "--replace-all")
+    with pytest.raises(lacuna.Missing) as refusal:
+        next(updates)
+    assert refusal.value.reason == "fetch_limit"
+    assert next(counts).correction
+    assert cluster.host.status()["chunk_bytes_from_origins"] == 0

@@ -14,15 +14,6 @@ def open_bug(reason, raises=AssertionError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
 
 
-@open_bug("only the files' metadata is compared")
-def test_a_file_that_is_replaced_by_equal_rows_is_no_correction(shared_cluster, tmp_path):
-    shared_cluster.publish("equal_rows", write(tmp_path / "a.parquet", x=[1, 2]))
-    updates = lacuna.connect(shared_cluster.host.config).subscribe("FROM equal_rows", new_rows=True)
-    again = write(tmp_path / "a.parquet", x=[2, 1, 3])
-    shared_cluster.publish("equal_rows", again, "--replace=a.parquet")
-    assert not next(updates).correction
-
-
 @open_bug("CSV has no spelling for it that every reader takes")
 def test_csv_of_one_column_of_text_may_have_a_null(shared_cluster):
     done = shared_cluster.host.run("query", "SELECT NULL::TEXT", "--format=csv", check=False)
