@@ -39,6 +39,7 @@ so it now advises casting the argument. `round(stddev(x), 2)` was refused at fir
   the end differ, and a quotient or a mean that never ends is cut at 20 decimals, where PostgreSQL cuts at 16 or more. The type
   is PostgreSQL's, and the values agree as far as both go. To refuse them would be to refuse `avg`.
 - **The spelling of JSON**, such as `1.0` for `1` and the blanks around a colon. The values are equal as JSON.
+  [Text that is made of either](bugs/postgres/text-had-other-zeros.md) is refused.
 - **Names in quotes ignore case**, as the tables' own do. Two names that differ only so are refused.
 - **A subquery in a branch that is not taken** can fail. That is an error, and never another value.
 

@@ -31,6 +31,7 @@
 #include "query/postgres/rules.h"
 #include "query/postgres/scopes.h"
 #include "query/postgres/spans.h"
+#include "query/postgres/spellings.h"
 #include "query/postgres/syntax.h"
 #include "query/query_state.h"
 #include "query/types/exact_numbers.h"
@@ -421,13 +422,15 @@ void RegisterDialect(duck::DatabaseInstance& database) {
   RegisterEstimates(loader);
   RegisterFences(loader);
   RegisterJsonFields(loader);
+  RegisterMarkOfScales(loader);
   RegisterMarksOfFloats(loader);
   RegisterNumeric(loader);
   RegisterRules(loader);
   RegisterSpans(loader);
   auto& steps = duck::DBConfig::GetConfig(database).optimizer_extensions;
-  steps.insert(steps.begin(), {FenceStep(), PlanStep<RefuseEstimatedResults>(),
-                               PlanStep<MendCasts>(), PlanStep<GuardEstimates>(), FrameStep()});
+  steps.insert(steps.begin(),
+               {FenceStep(), PlanStep<RefuseEstimatedResults>(), PlanStep<RefuseOtherSpellings>(),
+                PlanStep<MendCasts>(), PlanStep<GuardEstimates>(), FrameStep()});
   steps.push_back(PlanStep<MendDifferences>());
   // The optimizer works out constants, and finds the functions of what it copies again by name.
   steps.push_back(PlanStep<CheckResults>());

@@ -9,6 +9,8 @@
 
 #include "duckdb/common/vector_operations/binary_executor.hpp"
 #include "duckdb/common/vector_operations/unary_executor.hpp"
+#include "duckdb/planner/expression/bound_constant_expression.hpp"
+#include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "query/postgres/numeric.h"
 
 namespace lacuna::query::postgres {
@@ -17,7 +19,7 @@ namespace {
 using duck::LogicalType;
 using duck::string_t;
 
-enum Keys : uint8_t { kNames = 1, kIndexes = 2 };
+enum Keys : uint8_t { kNames = 1, kIndexes = 2, kOfBuiltJson = 4 };
 
 std::string_view Trimmed(std::string_view text) {
   constexpr std::string_view kBlanks = " \t\r\n";
@@ -73,6 +75,17 @@ std::optional<std::string_view> Find(std::string_view json, std::string_view key
   return found;
 }
 
+// Strings, booleans and integers are.
+void CheckSpeltAlike(std::string_view part) {
+  if (part.starts_with('"') || part == "true" || part == "false" ||
+      part.find_first_not_of("-0123456789") == std::string_view::npos) {
+    return;
+  }
+  throw duck::NotImplementedException(
+      "PostgreSQL's text for this part of built JSON may have other blanks or digits; take it "
+      "with ->, or use the value that it was built from");
+}
+
 template <bool kAsText>
 void RunField(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
   const auto keys = rows.GetValue(2, 0).GetValue<int32_t>();
@@ -85,6 +98,7 @@ void RunField(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& resul
           valid.SetInvalid(row);
           return string_t("");
         }
+        if ((keys & kOfBuiltJson) != 0) CheckSpeltAlike(*found);
         return duck::StringVector::AddString(
             result, kAsText && found->starts_with('"') ? Unquoted(*found) : std::string(*found));
       });
@@ -131,6 +145,11 @@ ExpressionPtr JsonField(Use& use) {
   use.arguments[1] = Call(use.context, "__pg_key", use.Take(1));
   use.arguments.push_back(Constant(duck::Value::INTEGER(keys)));
   return use.As(as_text ? "__pg_json_text" : "__pg_json");
+}
+
+void NoteBuiltJson(duck::BoundFunctionExpression& field) {
+  duck::Value& keys = field.children[2]->Cast<duck::BoundConstantExpression>().value;
+  keys = duck::Value::INTEGER(keys.GetValue<int32_t>() | kOfBuiltJson);
 }
 
 void RegisterJsonFields(duck::ExtensionLoader& loader) {

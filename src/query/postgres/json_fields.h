@@ -11,6 +11,9 @@ namespace lacuna::query::postgres {
 ExpressionPtr JsonField(Use& use);
 
 // Also __pg_json_floats, which puts NaN and the infinities of a JSON value in quotes.
+// Has this ->> refuse a part that PostgreSQL would have built with another spelling.
+void NoteBuiltJson(duck::BoundFunctionExpression& field);
+
 void RegisterJsonFields(duck::ExtensionLoader& loader);
 
 }  // namespace lacuna::query::postgres

@@ -17,6 +17,7 @@
 #include "query/postgres/estimates.h"
 #include "query/postgres/json_fields.h"
 #include "query/postgres/numeric.h"
+#include "query/postgres/spellings.h"
 #include "query/postgres/use.h"
 #include "query/query_state.h"
 #include "query/types/expressions.h"
@@ -274,7 +275,7 @@ ExpressionPtr Percentile(Use& use) {
 // The second argument is a null of the type.
 ExpressionPtr WrittenCast(Use& use) {
   ExpressionPtr value = CastAs(use.context, use.Take(0), use.Type(1));
-  if (use.Type(1) != LogicalType::DOUBLE) return value;
+  if (use.Type(1) != LogicalType::DOUBLE) return WithAskedScale(use.context, std::move(value));
   return Call(use.context, kAskedFloat, std::move(value));
 }
 

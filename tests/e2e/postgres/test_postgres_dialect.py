@@ -624,3 +624,43 @@ def test_an_untyped_offset_of_a_range_is_exact(pair, key):
     assert_alike(
         pair, f"SELECT count(*) OVER ({frame}) FROM generate_series(0, 999) g ORDER BY g", ["2"]
     )
+
+
+SPELT = "(SELECT 1.50::numeric(9, 2) p, NULL::numeric(9, 2) n, 2 i, 2::float8 f, 'a' t) s"
+
+
+def statements_of(items):
+    return [
+        f"SELECT {item}" if " FROM " in item else f"SELECT {item} FROM {SPELT}"
+        for line in items.strip().splitlines()
+        for item in line.split("¦")
+    ]
+
+
+def test_text_that_postgresql_would_spell_otherwise_is_refused(pair):
+    for sql in statements_of("""
+        coalesce(n, 0)::text ¦ 'x' || coalesce(n, '1') ¦ concat(greatest(p, 2)) ¦ max(coalesce(n, 0) + 1)::text
+        length((CASE WHEN i = 2 THEN 1 ELSE p END)::text) ¦ (lag(p, 1, 0) OVER ())::text ¦ (SELECT coalesce(n, 0))::text
+        count(*) FROM (VALUES (1.5), (1.25)) v (x) WHERE x::text = '1.5' ¦ (SELECT x::text) FROM (VALUES (1.5), (1.25)) v (x)
+        x::text FROM (WITH c AS MATERIALIZED (SELECT 1 x UNION ALL SELECT 1.5) SELECT * FROM c) v
+        array_to_string(ARRAY[1, 1.5], ',') ¦ x::text FROM unnest(ARRAY[1, 1.5]) x ¦ unnest('{1,1.5}'::numeric[])::text
+        x::text FROM t, unnest(ARRAY[id, 1.5]) x ¦ string_agg(coalesce(n, 0)::text, ',')
+        json_build_object('a', 1)::text ¦ 'x' || json_build_array(1, 2) ¦ to_json(f)::text ¦ md5(row_to_json(s)::text)
+        json_build_object('a', f) ->> 'a' ¦ row_to_json(s) ->> 'p' ¦ json_build_array(json_build_array(1, 2)) ->> 0
+    """):
+        pair[1].execute(sql)
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="PostgreSQL's text for this"):
+            pair[0].execute(sql)
+
+
+def test_text_whose_spelling_is_sure_is_answered(pair):
+    for sql in statements_of("""
+        round(coalesce(n, 0), 2)::text ¦ coalesce(n, 0)::numeric(9, 2)::text ¦ coalesce(n, 0)::numeric(12, 3)::text
+        coalesce(n, 0.00)::text ¦ coalesce(n, 0::numeric(9, 2))::text ¦ coalesce(n, '1.00')::text ¦ nullif(p, 0)::text
+        (p + 1)::text ¦ (p * 1.5)::text ¦ (p % 1)::text ¦ (coalesce(n, 0) + p)::text ¦ coalesce(n, 0)::int::text
+        CASE WHEN coalesce(n, 0) > 1 THEN 'a' ELSE 'b' END ¦ string_agg(t, ',' ORDER BY coalesce(n, 0))
+        x::text FROM (VALUES (1::numeric(5, 2)), (2.5::numeric(5, 2))) v (x) ¦ coalesce(n, 0), ARRAY[1, 1.5]
+        row_to_json(s) ->> 't' ¦ json_build_object('a', json_build_object('b', i)) -> 'a' ->> 'b'
+        to_json(ARRAY[1, 2])::text ¦ json_build_object('a', f), row_to_json(s) -> 't'
+    """):
+        assert_alike(pair, sql)

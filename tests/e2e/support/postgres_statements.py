@@ -236,7 +236,7 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT generate_series.generate_series, * FROM generate_series(1, 1), t JOIN t u USING (id) WHERE id = 1 UNION ALL SELECT generate_series.generate_series, * FROM generate_series(1, 1), t JOIN t u USING (id) WHERE id = 1
     SELECT (DATE '0044-03-15 BC' + id)::text, TIMESTAMP '0044-03-15 10:00 BC' || '!', concat(TIMESTAMPTZ '0044-03-15 10:00+00 BC', day) FROM t ORDER BY id
     SELECT array_to_string(ARRAY[DATE '0044-03-15 BC' + id, NULL, day], ','), array_to_string(ARRAY[TIMESTAMP '0044-03-15 10:00 BC'], ' (BC)') FROM t ORDER BY id
-    SELECT to_json('NaN'::float8)::text, array_to_json(ARRAY['-Infinity'::float8, 1.5])::text, to_json('Infinity'::real)::text, row_to_json(s)::text, json_build_object('NaN', x), json_build_array(x, t) FROM (SELECT 'NaN'::float8 AS x, 'a" NaN' AS t, 'Infinity' AS "NaN") s
+    SELECT to_json('NaN'::float8), array_to_json(ARRAY['-Infinity'::float8, 1.5]), to_json('Infinity'::real), row_to_json(s), json_build_object('NaN', x), json_build_array(x, t) FROM (SELECT 'NaN'::float8 AS x, 'a" NaN' AS t, 'Infinity' AS "NaN") s
     SELECT to_json(DATE '0044-03-15 BC')::text, array_to_json(ARRAY[DATE '0044-03-15 BC' + id, day])::text, to_json(day)::text FROM t ORDER BY id
     SELECT row_to_json(s)::text FROM (SELECT id, DATE '0044-03-15 BC' + id AS old, ARRAY[day] AS days, ' (BC)' AS note FROM t) s ORDER BY id
     SELECT sum(12.0::float8 / n) FILTER (WHERE n <> 0), max(12.0::float8 / n) FILTER (WHERE n < 0), count(ln(n)) FILTER (WHERE n > 0), array_agg(n ORDER BY 12.0 / n) FILTER (WHERE n <> 0) FROM generate_series(-2, 3) n
@@ -266,7 +266,7 @@ WHOLE = [f"{SIDES} {sql}" for sql in lines("""
     SELECT sum(id * INTERVAL '1 month 1 day')::text, avg(id * INTERVAL '1 month')::text, sum(ts - '2027-03-01')::text, sum(NULL::interval) FROM t
     SELECT (sum(id * INTERVAL '1 month') OVER (ORDER BY id ROWS 1 PRECEDING))::text FROM t ORDER BY id
     SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY id * INTERVAL '1 month')::text, percentile_cont(0.4) WITHIN GROUP (ORDER BY ts - '2027-03-01' DESC)::text, percentile_cont(0.5) WITHIN GROUP (ORDER BY size) FROM t
-    SELECT 'rate ' || '0.25'::numeric, (-0.25)::numeric(4, 4)::text, concat(0.5::numeric(1, 1)), to_json(0.25::numeric(2, 2))::text
+    SELECT 'rate ' || '0.25'::numeric, (-0.25)::numeric(4, 4)::text, concat(0.5::numeric(1, 1)), to_json(0.25::numeric(2, 2))
     SELECT 'abc' OPERATOR(pg_catalog.!~) 'b', 'abc' OPERATOR(pg_catalog.!~*) 'B', (CHAR 'abc')::text, 'abc'::char::text, 'abc'::NATIONAL CHARACTER VARYING(2) AS a, 'abc'::NCHAR VARYING(2) AS b, 'abc'::NATIONAL CHAR::text
     SELECT g FROM generate_series(DATE '2024-03-10', TIMESTAMP '2024-03-10 01:00', INTERVAL '1 hour') g
     SELECT generate_series(TIMESTAMP '2024-03-09 23:00', DATE '2024-03-10', INTERVAL '1 hour'), generate_series(DATE '2024-03-09', DATE '2024-03-10', INTERVAL '1 day')
