@@ -55,8 +55,8 @@ ready, each took under 0.1 s.
 
 ## Limits
 
-A stuck query keeps its folder and its place among the running. After eight of them, a frozen file system stops new workers again, and
-those queries time out. A read that the page cache can't serve waits for the disk in any case. So does a query that must first
+After eight stuck queries, a frozen file system stopped new workers again, [until workers needed no folder](bugs/hosts/workers-opened-their-own-files.md).
+tests/e2e/mirror/test_sick_disks.py now freezes a real ext4 and a real btrfs, and reads held chunks after 80 queries have timed out on them. A read that the page cache can't serve waits for the disk in any case. So does a query that must first
 save a definition, or put files out of a full cache.
 
 Tests: tests/e2e/host/test_hung_disk.py, `ReleasesTest` and `DesksTest`.

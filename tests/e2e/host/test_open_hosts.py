@@ -3,13 +3,23 @@
 import contextlib
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
 import pytest
 
 from harness import memory
 from harness.program import wait_until
-from support.hosts import CHUNK_BYTES, GROUP_ROWS, SUM, numbers, publish, sum_of
+from support.hosts import (
+    CHUNK_BYTES,
+    GROUP_ROWS,
+    SUM,
+    drip_each_fill,
+    numbers,
+    publish,
+    relay_for,
+    sum_of,
+)
 from support.publishing import write
 from support.workers import LIMIT_BYTES, call, running, start, worker_of
 
@@ -125,3 +135,21 @@ def test_an_offline_query_of_a_pin_evicts_nothing(make_cluster):
     sort = "SELECT hash(a), k FROM t, range(5) r(k) ORDER BY ALL OFFSET 1"
     host.run("query", f"SELECT count(*) FROM ({sort})", "--at=kept")
     assert host.status()["held_chunks"] == held
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="newer answers wait only so long")
+def test_a_slow_query_of_a_busy_table_is_answered(make_cluster):
+    cluster = make_cluster(follow=False)
+    publish(cluster, numbers(1))
+    with ThreadPoolExecutor() as pool, relay_for(cluster) as relay:
+        await_fill = drip_each_fill(relay)
+        slow = pool.submit(cluster.host.query, SUM)
+        for run in range(1, 5):
+            await_fill(run)
+            publish(cluster, numbers(1, seed=run))
+            cluster.host.rows("SELECT count(*) FROM t")
+            if run == 4:
+                relay.spoil.clear()
+            relay.resume()
+        assert slow.result(60).get("reason") != "overtaken"

@@ -7,7 +7,6 @@ import json
 import os
 import select
 import signal
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -17,7 +16,7 @@ import pytest
 
 from harness.host_client import HostConnection
 from harness.program import wait_until
-from support.hosts import SUM, numbers, publish, refusal, relay_for, sum_of
+from support.hosts import SUM, drip_each_fill, numbers, publish, refusal, relay_for, sum_of
 from support.workers import running
 
 COUNT = "SELECT count(*) FROM t"
@@ -109,21 +108,6 @@ def test_a_query_at_its_start_is_never_overtaken(cluster):
             "give one"
             in cluster.host.run("query", SUM, "--at=:start", "--at=eod", check=False).stderr
         )
-
-
-def drip_each_fill(relay):
-    """Each waits for its own `resume`. Returns a function that waits for the fill of a number."""
-    fills, lock = set(), threading.Lock()
-
-    def drip(reply):
-        with lock:
-            if reply.body not in fills:  # A host repeats a request that is slow.
-                relay.drip("ranges")
-                fills.add(reply.body)
-        return reply
-
-    relay.spoil["ranges"] = drip
-    return lambda number: wait_until(lambda: len(fills) == number, f"fill {number}")
 
 
 def test_a_query_that_is_always_overtaken_ends_as_stale(make_cluster):

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -31,11 +32,7 @@ def bytes_in_use(host):
     return (space.f_blocks - space.f_bfree) * space.f_frsize
 
 
-@pytest.mark.release_only
-@pytest.mark.parametrize("group_rows", [300, 5000])
-def test_a_much_used_column_does_not_keep_its_evicted_neighbours(
-    make_cluster, tmp_path, image, group_rows
-):
+def space_after_scans(make_cluster, tmp_path, image, group_rows, after_fill=lambda host: None):
     cluster = make_cluster(disk_budget=BUDGET_BYTES, follow=False, reuse=False)
     host, lake = cluster.host, tmp_path / "lake"
     lake.mkdir()
@@ -51,7 +48,34 @@ def test_a_much_used_column_does_not_keep_its_evicted_neighbours(
     before = bytes_in_use(host)
     for day in range(FILES):
         host.rows(f"SELECT max(hash(COLUMNS(*))) FROM t WHERE day = {day}")
+        after_fill(host)
         for _ in range(3):
             host.rows(f"SELECT sum(c7) FROM t WHERE day <= {day}")
     assert host.status()["chunk_bytes_evicted"] > 2 * BUDGET_BYTES
-    assert bytes_in_use(host) - before < 1.2 * BUDGET_BYTES
+    return bytes_in_use(host) - before
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("group_rows", [300, 5000])
+def test_a_much_used_column_does_not_keep_its_evicted_neighbours(
+    make_cluster, tmp_path, image, group_rows
+):
+    assert space_after_scans(make_cluster, tmp_path, image, group_rows) < 1.2 * BUDGET_BYTES
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no eviction splits an extent")
+def test_nor_does_it_in_files_that_are_one_extent(make_cluster, tmp_path, image):
+    seen = set()
+
+    def write_back_whole(host):
+        """As 0.3.0 did."""
+        for path in Path(f"/proc/{host.pid}/root{host.data}/mirror").rglob("*"):
+            if path not in seen and path.is_file():
+                seen.add(path)
+                with path.open("r+b") as file:
+                    os.pwrite(file.fileno(), file.read(), 0)
+                    os.fsync(file)
+
+    used = space_after_scans(make_cluster, tmp_path, image, 5000, write_back_whole)
+    assert used < 1.2 * BUDGET_BYTES

@@ -1,10 +1,13 @@
-"""A bad sector, a full btrfs or a lack of inodes does not stop a host."""
+"""A bad sector, a frozen file system, a full btrfs or a lack of inodes does not stop a host."""
 
 import contextlib
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.host_client import HostConnection
+from support.hosts import SUM, numbers, publish, sum_of
 from support.loop_disks import BLOCK, BLOCKS, Disk, shell
 from support.publishing import write
 
@@ -60,3 +63,28 @@ def test_a_bad_sector_costs_only_its_file(cluster, tmp_path, make_disk, name):
     assert host.rows("FROM t") == host.rows("FROM t", at="week") == [[1], [2]]
     host.run("fetch", "FROM t", "--pin=month")
     host.run("verify")
+
+
+@pytest.mark.parametrize("mkfs", ["mkfs.ext4", "mkfs.btrfs"])
+def test_held_chunks_are_read_beside_many_queries_stuck_on_a_frozen_disk(cluster, make_disk, mkfs):
+    host, held, stuck = cluster.host, SUM.replace("FROM t", "FROM held"), 40
+
+    def ask(sql, **more):
+        with contextlib.closing(HostConnection(host.socket, timeout_s=60)) as connection:
+            return connection.call("/v1/query", {"sql": sql, **more})
+
+    token = publish(cluster, numbers(2), table="held")
+    publish(cluster, numbers(1, seed=1))
+    disk = make_disk("300M", mkfs, "-q")
+    host.start()
+    host.run("fetch", held, "--pin=kept")
+    host.rows(held)
+    with ThreadPoolExecutor(stuck) as pool, disk.frozen():
+        for at in (["t@1"], []):  # They wait to write chunks, and then the floor.
+            replies = [pool.submit(ask, SUM, at=at, timeout=2) for _ in range(stuck)]
+            assert {reply.result()["reason"] for reply in replies} == {"timed_out"}
+        for at in ([], [token], ["held@1"], ["kept"]):
+            assert ask(held, at=at)["rows"] == sum_of(numbers(2))
+        assert ask("SELECT 1")["rows"] == [[1]]
+        assert host.status()["held_chunks"] > 0
+    assert host.rows(SUM) == sum_of(numbers(1, seed=1))

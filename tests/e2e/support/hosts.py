@@ -3,13 +3,14 @@
 import contextlib
 import itertools
 import subprocess
+import threading
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from harness.program import command_line
+from harness.program import command_line, wait_until
 from harness.relay import Relay
 
 GROUP_ROWS = 10_000
@@ -57,6 +58,21 @@ def sparse_files(host):
 
 def relay_for(cluster):
     return contextlib.closing(Relay(cluster.origin, cluster.host))
+
+
+def drip_each_fill(relay):
+    """Each waits for its own `resume`. Returns a function that waits for the fill of a number."""
+    fills, lock = set(), threading.Lock()
+
+    def drip(reply):
+        with lock:
+            if reply.body not in fills:  # A host repeats a request that is slow.
+                relay.drip("ranges")
+                fills.add(reply.body)
+        return reply
+
+    relay.spoil["ranges"] = drip
+    return lambda number: wait_until(lambda: len(fills) == number, f"fill {number}")
 
 
 @contextlib.contextmanager

@@ -1,5 +1,6 @@
-"""Real file systems for a node, with bad sectors."""
+"""Real file systems for a node, which can freeze or have bad sectors."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -36,6 +37,16 @@ class Disk:
             pytest.skip("can't mount a disk here")
         stack.callback(subprocess.run, ["umount", "-l", node.data])
         stack.callback(node.kill)
+
+    @contextlib.contextmanager
+    def frozen(self):
+        # Of a mere folder, fsfreeze would freeze the disk that it lies on.
+        assert shell("findmnt", "-no", "SOURCE", "--mountpoint", self.node.data) == self.device
+        shell("fsfreeze", "--freeze", self.node.data)
+        try:
+            yield
+        finally:
+            shell("fsfreeze", "--unfreeze", self.node.data)
 
     def spoil(self, name):
         """Moves the file's first block to the disk's last, which is then cut off."""
