@@ -27,9 +27,9 @@ ITEMS_PER_PAGE = 16
 CLAIMS_AT_ONCE = 16_384
 MARK = b"0123456789abcdef"  # In the footer. Each file has another in its place.
 
-_xxh3 = ctypes.CDLL(f"{sys.prefix}/lib/libxxhash.so").XXH3_64bits_withSeed
-_xxh3.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
-_xxh3.restype = ctypes.c_uint64
+xxh3 = ctypes.CDLL(f"{sys.prefix}/lib/libxxhash.so").XXH3_64bits_withSeed
+xxh3.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
+xxh3.restype = ctypes.c_uint64
 
 
 class _Item(NamedTuple):
@@ -48,7 +48,7 @@ class LargeTable:
     def __init__(self, cluster: Cluster, committer: Committer, name: str, rows: int = 1) -> None:
         self.name = name
         self._cluster, self._committer, self._rows = cluster, committer, rows
-        self._seeds = [_xxh3(o.address.encode(), len(o.address), 0) for o in cluster.origins]
+        self._seeds = [xxh3(o.address.encode(), len(o.address), 0) for o in cluster.origins]
         self._sealed = self._seal()
         self._footer_size = 8 + int.from_bytes(self._sealed[-8:-4], "little")
         self._files_made = 0
@@ -94,7 +94,7 @@ class LargeTable:
         return next(p for o in self._cluster.origins for p in o.data.glob(pattern)).read_bytes()
 
     def _owners(self, digest: bytes) -> list[Node]:
-        draws = [_xxh3(digest, len(digest), seed) for seed in self._seeds]
+        draws = [xxh3(digest, len(digest), seed) for seed in self._seeds]
         return [self._cluster.origins[draws.index(draw)] for draw in sorted(draws)[-COPIES:]]
 
     def _paths(self, digest: bytes, kind: str) -> list[Path]:

@@ -91,3 +91,28 @@ any check and any confirmation may go by either release's reading of the roster.
 A batch is one transaction, which a ledger takes whole, so it is the model's one commit.
 
 Head checks already have [a connection of their own](stalls.md#reads-and-writes).
+
+## Five voters at once
+
+Five of nine voters that are lost within a minute stop commits until one returns or an operator forgets them. We tried to
+let the other origins move those votes. The model has this at a smaller size: seven origins, of which three vote.
+
+| Rule | Outcome |
+|---|---|
+| Most origins may confirm a roster in place of most voters | A fault in 10 steps, with no disk lost. Two voters are only cut off. The others take their votes and confirm a commit. The catalog is restored, and the two vouch for it. |
+| That, and vouching needs most origins as well as most voters | No fault, in the one search that we made |
+
+The first fault is general. Voters that are cut off learn nothing, and the others can't tell them from dead ones. So any
+set that may move votes must meet every set that may vouch. If the six left of eleven may move votes, the five must not be
+able to vouch.
+
+The second rule is safe, but only moves the outage:
+
+- With 10, 2 and 2 origins at three sites, the four of the small sites could no longer vouch once the large one is lost.
+  The promises say that they go on. So no rule can let that tier's ten go on without those four.
+- Without domains, a tier of 48 would refuse latest queries after an election once any 24 were down, where today five
+  voters are enough. Each election would also wait for 25 ledgers.
+
+So we did not build it. For a tier without domains it remains a choice between two losses that no promise covers, and the
+one that we have stops only commits. Votes that lapse with time would avoid the choice, but a right answer would then rest on
+the clock of a machine that may have been paused. Both searches are in rule_test.cc.

@@ -468,6 +468,26 @@ Status Curator::EndGraces(const std::string& table) {
   });
 }
 
+Status Curator::NoteWrongDates(const std::string& table) {
+  const History known = ledger_.Of(table);
+  LACUNA_ASSIGN(const TimeSpans spans, MisdatedTimes(known, peers_.NowMs(), peers_.clock().Read()));
+  if (spans == known.state().misdated_times) return {};
+  for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
+    LACUNA_ASSIGN(const StoreSession session, catalog_.Begin());
+    const History history = ledger_.Of(table);
+    LACUNA_TRY(CheckOneHistory(history));
+    LACUNA_ASSIGN(const TierTime now, peers_.AgreedTime());
+    TableState to = history.state();
+    LACUNA_ASSIGN(to.misdated_times, MisdatedTimes(history, now.now_ms, peers_.clock().Read()));
+    if (to == history.state()) return {};
+    ++to.retention.revision;  // By one, so that it outranks no decision on what stays.
+    LACUNA_ASSIGN(const bool made, Make(session, Change().Set(table, history.state(), to),
+                                        Mark::Of(table, to), "table " + table));
+    if (made) return {};
+  }
+  return Contended("table " + table);
+}
+
 Status Curator::AcceptHistory(std::optional<int64_t> seen_ms) {
   const std::string what = "what hosts accept";
   for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {

@@ -45,6 +45,9 @@ class Curator {
   // How long to wait before asking again. It has ended unless that is positive. See
   // Peers::SurelyAgoMs(). Never blocks.
   std::chrono::milliseconds GraceLeft(const origin::Drop& drop) const;
+  // Brings TableState::misdated_times up to date, since a wrong date no longer shows once it has
+  // passed. It costs next to nothing unless there is one.
+  Status NoteWrongDates(const std::string& table);
   // Raises net::HeadsReply::accepted_ms, unless it is already above `seen_ms`.
   Status AcceptHistory(std::optional<int64_t> seen_ms);
 

@@ -52,6 +52,9 @@ struct Options {
 
   net::AppendDrafter draft_append;  // The rules of publishing, which lie above this folder.
   MergerStarter start_merger;       // If it is empty, this origin merges nothing.
+  // Called from any thread if a large database, which is checked while the origin serves, turns out
+  // to be damaged. Only a start rebuilds it.
+  std::function<void()> ask_for_restart = [] {};
 
   bool lone() const { return catalog.empty(); }
 };

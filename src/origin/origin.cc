@@ -232,7 +232,11 @@ class RunningOrigin final : public Origin {
       steward_.CheckDisk();
       FlushLedger();
     });
-    Repeat(kChoreInterval, [this] { core_->catalog().packer().Tick(); });
+    Repeat(kChoreInterval,
+           [&packer = core_->catalog().packer(), restart = options.ask_for_restart] {
+             packer.Tick();
+             if (packer.has_found_damage()) restart();
+           });
     Repeat(kChoreInterval, [this] { steward_.pulse().Beat(); });
     if (!options.lone()) {
       ledger_copy_ = std::make_unique<LedgerCopy>(file_system, options.data, core_->ledger());

@@ -114,16 +114,10 @@ Result<TableState> StateOf(const net::RestoreRequest::Table& table, uint64_t rev
 // A backup that does not say when it was taken vouches only for the times up to its last commit.
 Status NoteLostTimes(const net::RestoreRequest::Table& table, const Record& head, int64_t now_ms,
                      TableState& state) {
-  constexpr size_t kSpansMax = 64;
   LACUNA_ASSIGN(const SavedExtras saved,
                 table.state.empty() ? SavedExtras() : net::FromJson<SavedExtras>(table.state));
   const int64_t from_ms = std::max(saved.backed_up_ms, head.since_ms());
-  std::map<int64_t, int64_t>& spans = state.lost_times;
-  if (from_ms < now_ms) spans[from_ms] = now_ms;
-  if (spans.size() > kSpansMax) {
-    const auto second = spans.extract(std::next(spans.begin()));
-    spans.begin()->second = std::max(spans.begin()->second, second.mapped());
-  }
+  AddSpan(from_ms, now_ms, state.lost_times);
   return {};
 }
 

@@ -10,6 +10,7 @@
 #include "format/tree/tree_edit.h"
 #include "publish/deletion/partial_copy.h"
 #include "publish/input/filter_upload.h"
+#include "publish/loss/damage.h"
 
 namespace lacuna::publish {
 namespace {
@@ -38,12 +39,17 @@ using Filters = std::map<Digest, format::FilterFile>;  // by file
 
 Result<Filters> MakeFilters(Table& table, std::span<const format::FileEntry> files,
                             const Workspace& workspace) {
+  std::set<std::string> silent;
+  LACUNA_ASSIGN(const std::set<std::string> lost, ListLostFilters(table, files, silent));
+  const auto lacks = [&](const format::FileEntry& file) {
+    return !file.filters || lost.contains(file.name);
+  };
   uint64_t total_bytes = 0;
-  for (const format::FileEntry& file : files) total_bytes += file.filters ? 0 : file.size;
+  for (const format::FileEntry& file : files) total_bytes += lacks(file) ? file.size : 0;
   Filters made;
   uint64_t done_bytes = 0;
   for (const format::FileEntry& file : files) {
-    if (file.filters) continue;
+    if (!lacks(file)) continue;
     LACUNA_ASSIGN(PartialCopy copy, PartialCopy::Open(table, file, workspace.temp_dir));
     LACUNA_TRY(copy.FetchAll());
     LACUNA_ASSIGN(const auto filters,
@@ -58,7 +64,8 @@ Result<Filters> MakeFilters(Table& table, std::span<const format::FileEntry> fil
 bool Complete(format::FileEntry& entry, const Outlines& outlines, const Filters& filters) {
   const bool outlined = !entry.outline && outlines.contains(entry.id);
   if (outlined) entry.outline = outlines.at(entry.id);
-  const bool filtered = !entry.filters && filters.contains(entry.id);
+  // Even lost filters that come out the same need the commit, which ends their upload's lease.
+  const bool filtered = filters.contains(entry.id);
   if (filtered) entry.filters = filters.at(entry.id);
   return outlined || filtered;
 }

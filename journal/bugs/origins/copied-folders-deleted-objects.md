@@ -9,7 +9,7 @@ while the original is off. It drops a table, and the only copy of the original's
 `tar` can't carry that time along, so such a copy only borrows. We had wrongly taken every copy for a perfect one.
 
 **Cost.** An origin whose folder is restored file by file borrows its own objects. If all are, those objects are deleted
-only with `bucket_taken_over`. A copy that was made before this release has no record to differ from.
+only with `bucket_taken_over`. [A folder of 0.4.0](copy-of-an-old-folder-deleted-objects.md) has no such record.
 
 **What no fix can reach.** An image of the disks has every bit of the original. While the original is off, the image sees
 just what the original would see after a restart, in its disks, its network and the bucket. So a rule under which a

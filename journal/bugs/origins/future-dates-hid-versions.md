@@ -13,7 +13,7 @@ settled time has pushed ahead.
 
 **Cost.** One more record is read for each table of a query of a past time.
 
-**Left.** Once the wrong date has passed, nothing marks it, and those times name the older version again. The misdated
+**Left.** Once the wrong date has passed, nothing marked it, until [a later fix](wrong-date-was-forgotten.md). The misdated
 versions also expire only by their dates.
 
 **Test.** `test_a_time_that_a_misdated_version_may_precede_names_no_older_one`.

@@ -8,8 +8,8 @@ first origin made that version unreadable.
 **Fix.** A record says by how many copies the tier was too small. The first commit after that has fallen makes all the
 copies of the latest version.
 
-**Cost.** That commit waits for the copying, which `repair_rate` does not limit. A head that an earlier release
-committed has no such record, and is taken as before.
+**Cost.** That commit waits for the copying, which `repair_rate` does not limit. [A head of an earlier release](old-head-of-a-grown-tier.md)
+has no such record.
 
 **What it missed.** Another independent tester (a model) showed that restored records lacked the count, and that a tag and an
 undo did not look at it. They do now, as does a keep. We did not take the heads of earlier releases for short: an upgrade always

@@ -7,7 +7,7 @@ Each run also cost 290 bytes of memory a file, and [an earlier fix](claim-leased
 `staging_grace` ends.
 
 **Fix.** Such questions name the stage `none`, for which origins lease nothing. An origin of an earlier release takes it
-for one shared stage. Leases that are already stored lapse within the week.
+for one shared stage, which an upgraded origin ends at its start, and takes from no other. Other leases that are already stored lapse within the week.
 
 **Not chosen.** Ending the stage as the command ends would miss a run that is killed.
 

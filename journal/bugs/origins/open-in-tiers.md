@@ -15,16 +15,14 @@ that no disk went back.
 **Five of nine voters at once.** The others can't tell five dead voters from five that are cut off with a restored etcd, and
 those may confirm commits. If all origins voted, a tier would bear the loss of any half. But each commit would then wait for
 25 syncs of 48, for a loss that no promise covers. Racks keep five voters from sharing a fate.
+[Two other rules were tried](../../voters.md#five-voters-at-once).
 
 **Tags, and ids that make no version.** Each takes 400 bytes of etcd for good, so the quota lasts for five million, and the
 alert fires at half. They can't be forgotten: a tag's name is never given again, and a forgotten id lets a retry undo a
 correction. Commits leave etcd because they form a chain, so a ledger can tell what it lacks. These would need a chain of
 their own, with its part in recovery and backups. We have not built that.
 
-**Voters that hang, and a large ledger.** A command's patience does not reach the origin that waits for witnesses. A ledger can
-be replaced only at a start, and checking a gigabyte there would take about 20 seconds, by the 0.3 s for 16 MB.
+**Voters that hang.** A command's patience does not reach the origin that waits for witnesses.
 
 **In a bucket.** Objects of a lost tier stay, since deleting what no log names could take another tier's. A staged list waits
 for the bucket after a restart, since its stubs may have outlived their objects.
-
-**Filter files.** `lacuna lost` can't list a file for its filter alone, since that list is given to `--remove-list`.

@@ -45,6 +45,18 @@ Result<origin::Options> ToOptions(const OriginArguments& arguments) {
   return options;
 }
 
+// Until it is stopped, or needs a restart.
+Status Serve(origin::Options options, const std::stop_token& stop) {
+  const std::stop_source end;
+  options.ask_for_restart = [end = std::stop_source(end)]() mutable { end.request_stop(); };
+  const std::stop_callback on_stop(stop, options.ask_for_restart);
+  LACUNA_ASSIGN(const auto origin, origin::Origin::Start(PosixFileSystem(), options));
+  spdlog::info("serving {} on port {}, {}", options.data.string(), origin->port(),
+               options.lone() ? "as a lone origin" : "in a tier");
+  WaitUntilStopped(end.get_token());
+  return {};
+}
+
 Status RunOrigin(const OriginArguments& arguments) {
   const std::stop_token stop = StopOnSignal();
   ::umask(S_IRWXG | S_IRWXO);  // For the files that libraries make.
@@ -60,10 +72,7 @@ Status RunOrigin(const OriginArguments& arguments) {
   options.draft_append =
       publish::WithLiveMerges(publish::MakeAppendDrafter(options.tls), options.tls);
   if (arguments.merge) options.start_merger = MergeInChildren(connection, options.data / "merging");
-  LACUNA_ASSIGN(const auto origin, origin::Origin::Start(PosixFileSystem(), options));
-  spdlog::info("serving {} on port {}, {}", options.data.string(), origin->port(),
-               options.lone() ? "as a lone origin" : "in a tier");
-  WaitUntilStopped(stop);
+  while (!stop.stop_requested()) LACUNA_TRY(Serve(options, stop));
   return {};
 }
 

@@ -20,20 +20,25 @@ struct Loss {
   net::Version version;
   publish::Damage damage;
   std::vector<std::string> files;
+  std::set<std::string> filters;  // By their files' names.
 
-  bool empty() const { return files.empty() && !damage.has_lost_pages(); }
+  bool breaks_version() const { return !files.empty() || damage.has_lost_pages(); }
 };
 
 Result<Loss> LossOf(net::Tier& tier, const net::Version& version) {
   publish::Table table(tier, version.token.table, "");
   LACUNA_ASSIGN(publish::Damage damage, publish::SurveyPages(table, version));
   LACUNA_ASSIGN(std::vector<std::string> files, publish::ListLostFiles(table, damage));
-  return Loss{version, std::move(damage), std::move(files)};
+  std::vector<format::FileEntry> entries;
+  for (auto& file : std::exchange(damage.files, {})) entries.push_back(std::move(file.entry));
+  LACUNA_ASSIGN(auto filters, publish::ListLostFilters(table, entries, damage.silent));
+  return Loss{version, std::move(damage), std::move(files), std::move(filters)};
 }
 
 Json JsonOf(const Loss& loss) {
   return {{"token", loss.version.token.ToString()},
           {"files", loss.files},
+          {"filters", loss.filters},
           {"files_without_names", loss.damage.NamelessFiles()},
           {"root_lost", !loss.damage.root},
           {"pages", loss.damage.lost_pages()},
@@ -94,12 +99,18 @@ Status RunLost(PublisherSession& session, const LostArguments& arguments) {
   Json damaged = Json::array();
   for (const net::Version& version : versions) {
     LACUNA_ASSIGN(const Loss loss, LossOf(session.table().tier(), version));
-    if (loss.empty()) continue;
+    if (!loss.breaks_version() && loss.filters.empty()) continue;
     damaged.push_back(JsonOf(loss));
     if (arguments.json) continue;
     const std::string prefix = arguments.table.empty() ? version.token.table + "\t" : "";
     for (const std::string& file : loss.files) LACUNA_TRY(session.Print(prefix + Printable(file)));
-    session.Tell(AdviceOn(loss));
+    if (loss.breaks_version()) session.Tell(AdviceOn(loss));
+    // They stay out of the list, which may be given to --remove-list.
+    for (const std::string& file : loss.filters) {
+      session.Tell(std::format(
+          "{0} has lost the filters of {1}; `lacuna index {0} --filters` makes them again",
+          version.token.table, Printable(file)));
+    }
   }
   if (arguments.json) {
     LACUNA_TRY(session.Print(JsonText(damaged)));

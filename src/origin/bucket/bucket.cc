@@ -37,9 +37,8 @@ Status CheckNoneIsNeeded(FileSystem& file_system, const Path& in_use, BlobStore&
 // A folder that is at another place may be a copy, whose original goes on.
 Status DisownIfMoved(FileSystem& file_system, const Options& options, ObjectLog& log) {
   const Path folder = options.data / kFolder;
-  return NotePlace(file_system, folder, options.advertise, [&]() -> Status {
-    LACUNA_TRY(file_system.WriteFile(folder / kMovedName, ""));
-    return log.Clear();
+  return NotePlace(file_system, folder, options.advertise, [&](int64_t before_ms) {
+    return log.Disown(before_ms, [&] { return file_system.WriteFile(folder / kMovedName, ""); });
   });
 }
 

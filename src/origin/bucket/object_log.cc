@@ -9,6 +9,11 @@ constexpr const char* kSchema =
     "CREATE TABLE objects (name BLOB, file BLOB, url BLOB, loan BLOB,"
     " PRIMARY KEY (name, file, url, loan)) WITHOUT ROWID";
 
+Status Delete(Database& database, const ObjectLog::Entry& entry) {
+  return database.Run("DELETE FROM objects WHERE (name, file, url, loan) = (?, ?, ?, ?)",
+                      entry.file.table, entry.file.id, entry.object.url, entry.object.loan);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ObjectLog>> ObjectLog::Open(FileSystem& file_system, const Path& path,
@@ -45,10 +50,22 @@ Result<bool> ObjectLog::Has(const Entry& entry) {
   return has;
 }
 
-Status ObjectLog::Clear() {
+Status ObjectLog::Disown(int64_t before_ms, const std::function<Status()>& first) {
   const MutexLock lock(database_mutex_);
   LACUNA_CHECK(idle_files() == 0);
-  return database_->Run("DELETE FROM objects");
+  Database& database = *database_;
+  std::vector<Entry> older;
+  LACUNA_TRY(database.Query("SELECT name, file, url, loan FROM objects", [&](const SqlRow& row) {
+    const ObjectName object{std::string(row.Bytes(2)), std::string(row.Bytes(3))};
+    if (NamedAtMs(object.loan.empty() ? object.url : object.loan) > before_ms) return;
+    older.push_back({{std::string(row.Bytes(0)), row.Hash(1)}, object});
+  }));
+  if (older.empty()) return {};
+  LACUNA_TRY(first());
+  return database.Transaction([&]() -> Status {
+    for (const Entry& entry : older) LACUNA_TRY(Delete(database, entry));
+    return {};
+  });
 }
 
 Status ObjectLog::Forget(const Entry& entry, Duration least) {
@@ -61,8 +78,7 @@ Status ObjectLog::Forget(const Entry& entry, Duration least) {
       return {};
     }
   }
-  LACUNA_TRY(database_->Run("DELETE FROM objects WHERE (name, file, url, loan) = (?, ?, ?, ?)",
-                            entry.file.table, entry.file.id, entry.object.url, entry.object.loan));
+  LACUNA_TRY(Delete(*database_, entry));
   EndIdleness(entry);
   return {};
 }

@@ -42,7 +42,9 @@ class ObjectLog {
   // Call it before the object, the loan or the stub is made. It is durable, and ends any idleness.
   Status Add(const Entry& entry);
   Result<bool> Has(const Entry& entry);
-  Status Clear();
+  // Removes the entries that were named by then, and calls `first` before it does. Only before any
+  // review.
+  Status Disown(int64_t before_ms, const std::function<Status()>& first);
   // Does nothing unless the object has been idle for `least`.
   Status Forget(const Entry& entry, Duration least);
   // Notes which object the file's stub names now, and returns its other objects.

@@ -14,6 +14,7 @@
 #include <set>
 #include <sstream>
 
+#include "base/clock.h"
 #include "net/address.h"
 
 namespace lacuna::origin {
@@ -21,6 +22,8 @@ namespace {
 
 constexpr const char* kPlaceName = "place";
 constexpr const char* kMachineName = "machine";
+constexpr int kReadAttemptsMax = 4;
+constexpr Duration kReadPause = std::chrono::milliseconds(200);
 
 using Names = std::set<std::string>;
 
@@ -56,35 +59,51 @@ Result<Names> NamesOfMachine() {
 }
 
 // No program that copies files can choose their time of birth. Not every file system keeps that.
-std::optional<std::string> BirthOf(const Path& folder) {
+struct Birth {
+  std::string name;
+  int64_t time_ms = INT64_MAX;
+};
+
+std::optional<Birth> BirthOf(const Path& folder) {
   struct statx info{};
   if (statx(AT_FDCWD, folder.c_str(), 0, STATX_BTIME | STATX_INO, &info) != 0) return std::nullopt;
-  if ((info.stx_mask & STATX_BTIME) == 0) return std::format("inode={}", info.stx_ino);
-  return std::format("born={}.{:09}", info.stx_btime.tv_sec, info.stx_btime.tv_nsec);
+  if ((info.stx_mask & STATX_BTIME) == 0) return Birth{std::format("inode={}", info.stx_ino)};
+  const statx_timestamp& time = info.stx_btime;
+  return Birth{std::format("born={}.{:09}", time.tv_sec, time.tv_nsec),
+               (time.tv_sec * 1000) + (time.tv_nsec / 1'000'000)};
 }
 
-// Empty if there is none. One that can't be read may be of any place.
+// Empty if there is none. One that stays unreadable may be of any place.
 std::string ReadRecord(FileSystem& file_system, const Path& path) {
-  const Result<std::string> text = file_system.ReadFile(path);
-  if (text) return *text;
-  return text.error().code == Code::kNotFound ? "" : "?";
+  for (int attempt = 0; attempt < kReadAttemptsMax; ++attempt) {
+    SleepFor(attempt * kReadPause, {});
+    const Result<std::string> text = file_system.ReadFile(path);
+    if (text) return *text;
+    if (text.error().code == Code::kNotFound) return "";
+  }
+  return "?";
 }
 
 }  // namespace
 
 Status NotePlace(FileSystem& file_system, const Path& folder, const std::string& advertise,
-                 const std::function<Status()>& on_move) {
+                 const std::function<Status(int64_t before_ms)>& disown) {
   const std::string place = std::format(
       "{} {}", advertise, std::filesystem::absolute(folder).lexically_normal().string());
   LACUNA_ASSIGN(Names names, FitsAnyMachine(advertise) ? NamesOfMachine() : Names());
-  if (const std::optional<std::string> birth = BirthOf(folder)) names.insert(*birth);
+  const std::optional<Birth> birth = BirthOf(folder);
+  if (birth) names.insert(birth->name);
   const std::string noted_place = ReadRecord(file_system, folder / kPlaceName);
   const std::string noted_machine = ReadRecord(file_system, folder / kMachineName);
   std::istringstream words(noted_machine);
+  const Names noted_names(std::istream_iterator<std::string>(words), {});
   // A machine that has only gained an address is still the same.
-  const bool is_same =
-      std::ranges::includes(names, Names(std::istream_iterator<std::string>(words), {}));
-  if (!is_same || (!noted_place.empty() && noted_place != place)) LACUNA_TRY(on_move());
+  const bool is_same = std::ranges::includes(names, noted_names);
+  if (!is_same || (!noted_place.empty() && noted_place != place)) {
+    LACUNA_TRY(disown(INT64_MAX));
+  } else if (birth && !noted_names.contains(birth->name)) {
+    LACUNA_TRY(disown(birth->time_ms));
+  }
   std::string machine;
   for (const std::string& name : names) machine += name + "\n";
   if (machine != noted_machine) {

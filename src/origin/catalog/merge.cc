@@ -174,6 +174,9 @@ class Merger {
       merged.root = theirs.root;
       merged.partners = theirs.partners;
     }
+    if (Replaces(theirs.retention.revision, ours.retention.revision)) {
+      merged.misdated_times = theirs.misdated_times;
+    }
     merged.retention = from_ == kCatalogsName ? JoinFates(theirs, ours) : JoinFates(ours, theirs);
     if (from_ == kCatalogsName) {
       merged.epoch = theirs.epoch;

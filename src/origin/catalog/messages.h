@@ -151,7 +151,7 @@ void to_json(nlohmann::json& out, const Retention& retention);
 void from_json(const nlohmann::json& in, Retention& retention);
 
 LACUNA_GROWN_JSON(TableState, (head, root, retention, epoch), partners, rivals, verdicts, rejected,
-                  restored, lost_times)
+                  restored, lost_times, misdated_times)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tag, versions, time_ms, publisher, id, revision, removed)
 LACUNA_GROWN_JSON(Seat, (standing, revision), labels, votes)
 void to_json(nlohmann::json& out, const Roster& roster);

@@ -20,6 +20,9 @@ class Packer {
 
   // Call it every second. It works for a part of that, and logs a failure.
   void Tick();
+  bool has_found_damage() const {
+    return ledger_.has_failed_check() || catalog_.has_failed_check();
+  }
 
  private:
   Status Work();

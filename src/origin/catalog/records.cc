@@ -145,6 +145,20 @@ bool Summary::Covers(const Summary& other) const {
          std::ranges::all_of(other.tags, has_tag);
 }
 
+void AddSpan(int64_t from_ms, int64_t to_ms, TimeSpans& spans) {
+  constexpr size_t kSpansMax = 64;
+  if (from_ms < to_ms) spans[from_ms] = std::max(spans[from_ms], to_ms);
+  if (spans.size() <= kSpansMax) return;
+  const auto second = spans.extract(std::next(spans.begin()));
+  spans.begin()->second = std::max(spans.begin()->second, second.mapped());
+}
+
+const TimeSpans::value_type* SpanWith(const TimeSpans& spans, int64_t time_ms) {
+  const auto span = std::ranges::find_if(
+      spans, [&](const auto& each) { return each.first < time_ms && time_ms < each.second; });
+  return span == spans.end() ? nullptr : &*span;
+}
+
 bool Covers(const TableState& state, const TableState& other) {
   if (state.verdicts != other.verdicts) return state.verdicts > other.verdicts;
   for (const auto& [origin, tip] : other.rivals) {

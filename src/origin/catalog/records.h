@@ -36,7 +36,8 @@ struct Record {
   int64_t lead_ms = 0;
   // How many versions in a row, up to this one, took no row out. Earlier releases did not count.
   uint64_t gains = 0;
-  uint64_t copies_short = 0;  // By how many copies of each blob the tier was too small.
+  // By how many copies of each blob the tier was too small. Earlier releases did not say.
+  std::optional<uint64_t> copies_short;
 
   std::vector<std::string> stages() const;
   // Whether the table has only gained rows from that version to this one.
@@ -116,6 +117,13 @@ struct Branch {
   auto operator<=>(const Branch&) const = default;
 };
 
+// From each start to its end, in ms, and without either.
+using TimeSpans = std::map<int64_t, int64_t>;
+// It joins the first two if there are many.
+void AddSpan(int64_t from_ms, int64_t to_ms, TimeSpans& spans);
+// One that has the time, or null.
+const TimeSpans::value_type* SpanWith(const TimeSpans& spans, int64_t time_ms);
+
 // All that changes about a table. Every change is a compare-and-set of the whole of it.
 struct TableState {
   uint64_t head = 0;  // 0 before the first commit.
@@ -134,7 +142,9 @@ struct TableState {
   uint64_t restored = 0;
   // From each restored backup's moment to its restore, in ms. Commits of such a span may be lost,
   // so a time in it names no version.
-  std::map<int64_t, int64_t> lost_times;
+  TimeSpans lost_times;
+  // Commits of these spans bear later dates, since clocks were ahead. So these name none either.
+  TimeSpans misdated_times;
 
   Tip tip() const { return {head, root}; }
   // Whether that version ends one of the histories that conflict.

@@ -72,6 +72,7 @@ Roster RosterAfter(const ModelledTier& tier, uint8_t changes) {
   bool labelled = true;
   for (size_t i = 0; i < tier.origins; ++i) {
     roster.seats[std::to_string(i)].labels.site = tier.sites.empty() ? "" : tier.sites.substr(i, 1);
+    roster.seats[std::to_string(i)].votes = i < tier.voters;
   }
   for (size_t i = 0; i < tier.changes.size(); ++i) {
     const std::string address = std::to_string(i);
@@ -104,7 +105,9 @@ Seating SeatingAfter(const ModelledTier& tier, uint8_t changes) {
   for (const std::string& address : quorum.active()) seating.active |= 1U << std::stoul(address);
   for (Origins origins = 0; origins < 1U << tier.origins; ++origins) {
     const std::set<std::string> addresses = Addresses(origins);
-    seating.confirms_roster[origins] = quorum.Confirms(addresses, Quorum::Of::kTier);
+    seating.confirms_roster[origins] =
+        quorum.Confirms(addresses, Quorum::Of::kTier) ||
+        (tier.most_origins_confirm_a_roster && addresses.size() >= Majority(tier.origins));
     seating.confirms_commit[origins] = tier.may_confirm
                                            ? tier.may_confirm(quorum, addresses)
                                            : quorum.Confirms(addresses, Quorum::Of::kTable);
@@ -128,6 +131,7 @@ class Model {
     const size_t concerned =
         tier.changes.size() + std::ranges::count(tier.changes, Step::kLoseTwoVotes);
     for (size_t i = concerned + 1; i < tier.origins; ++i) {
+      if (i == tier.voters) continue;
       if (tier.sites.empty() || tier.sites[i] == tier.sites[i - 1]) alike_ |= 1U << i;
     }
     seeds_ = tier.seeds_name_joiners ? everyone_ : founders_;

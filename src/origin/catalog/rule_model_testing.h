@@ -51,6 +51,9 @@ struct ModelledTier {
   std::function<bool(const Evidence&)> may_stand_in_if_no_news;
   // Until a kSwitch, any origin may at any step be of 0.3.0, and take every origin for a voter.
   bool starts_unswitched = false;
+  size_t voters = 7;  // The origins after these have no vote.
+  // A roster also counts as confirmed once most origins have it, however few of them vote.
+  bool most_origins_confirm_a_roster = false;
 };
 
 struct Finding {

@@ -130,6 +130,27 @@ TEST(RuleModel, FindsThatVotesMustNotMoveBeforeTheSwitch) {
               Contains("the catalog is restored"));
 }
 
+// Two of three voters are lost at once, and five of seven origins are left.
+ModelledTier WhereMostOriginsMoveVotes(bool (*may_vouch)(const Evidence&)) {
+  return {.may_vouch = may_vouch,
+          .origins = 7,
+          .changes = {kLoseVote, kLoseVote},
+          .disks_lost_max = 0,
+          .voters = 3,
+          .most_origins_confirm_a_roster = true};
+}
+
+TEST(RuleModel, FindsThatMostOriginsMustNotTakeTheVotesOfMostVoters) {
+  EXPECT_THAT(FaultIn(WhereMostOriginsMoveVotes(TheRule)), Contains("the catalog is restored"));
+}
+
+TEST(RuleModel, DISABLED_TheyMayIfVouchingTakesMostOriginsToo) {
+  const auto stricter = [](const Evidence& evidence) {
+    return TheRule(evidence) && evidence.heard.size() >= Majority(evidence.roster.seats.size());
+  };
+  EXPECT_THAT(FaultIn(WhereMostOriginsMoveVotes(stricter)), IsEmpty());
+}
+
 // The origins' sites, and disks that are lost at a time.
 class EveryOrderOfFaultsInAnUpgrade
     : public ::testing::TestWithParam<std::tuple<std::string, size_t>> {};

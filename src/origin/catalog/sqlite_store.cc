@@ -142,7 +142,9 @@ Status SqliteStore::Vacuum() {
 
 Status SqliteStore::Tidy() {
   for (const Deadline end = After(kCheckSlice); unchecked_from_ && Clock::now() < end;) {
-    LACUNA_TRY(CheckSome());
+    const Status checked = CheckSome();
+    has_failed_check_ = !checked && is_suspect_;
+    LACUNA_TRY(checked);
     std::this_thread::yield();  // To a head check that waits for the connection.
   }
   return has_packed_.exchange(false) ? Vacuum() : Status();

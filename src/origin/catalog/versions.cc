@@ -68,24 +68,35 @@ std::string FormatMillis(int64_t time_ms) {
 }
 
 Status CheckTimeIsNotLost(const History& history, int64_t time_ms) {
-  for (const auto& [from_ms, to_ms] : history.state().lost_times) {
-    if (time_ms <= from_ms || time_ms >= to_ms) continue;
-    return Fail(Code::kStale, Reason::kHistoryDiverged,
-                "{0} was restored from a backup, and any commit from {1} to {2} was lost; name "
-                "another time, or a version from `lacuna log {0}`",
-                history.table(), FormatMillis(from_ms), FormatMillis(to_ms));
-  }
-  return {};
+  const auto* const span = SpanWith(history.state().lost_times, time_ms);
+  if (span == nullptr) return {};
+  return Fail(Code::kStale, Reason::kHistoryDiverged,
+              "{0} was restored from a backup, and any commit from {1} to {2} was lost; name "
+              "another time, or a version from `lacuna log {0}`",
+              history.table(), FormatMillis(span->first), FormatMillis(span->second));
+}
+
+Status CheckTimeIsNotMisdated(const History& history, int64_t time_ms) {
+  const auto* const span = SpanWith(history.state().misdated_times, time_ms);
+  if (span == nullptr) return {};
+  return Fail(Code::kStale, Reason::kTimeNotSettled,
+              "the origins' clocks were ahead, so commits to {0} from {1} to {2} bear wrong dates; "
+              "name another time, or a version from `lacuna log {0}`",
+              history.table(), FormatMillis(span->first), FormatMillis(span->second));
 }
 
 constexpr int64_t kClocksApartMaxMs = 10'000;
+
+bool IsDatedAhead(const Record& record, int64_t now_ms) {
+  return record.since_ms() - record.lead_ms - kClocksApartMaxMs > now_ms;
+}
 
 // A version whose date has yet to come was made at some earlier time, which may be before any that
 // is asked for.
 Status CheckNextIsNotMisdated(const History& history, uint64_t number, int64_t now_ms) {
   if (number == history.state().head) return {};
   LACUNA_ASSIGN(const Record next, history.At(number + 1));
-  if (next.since_ms() - next.lead_ms - kClocksApartMaxMs <= now_ms) return {};
+  if (!IsDatedAhead(next, now_ms)) return {};
   return Fail(Code::kStale, Reason::kTimeNotSettled,
               "{0}@{1} is dated {2}, which has not come yet, so a clock was or is wrong, and that "
               "version may be from before the time asked for; name a version from `lacuna log {0}`",
@@ -201,6 +212,7 @@ class HeadsReader {
       // A time that has yet to come was settled by other clocks, and keeps the answer that it got.
       if (*request_.time_ms <= now_ms_ + kClocksApartMaxMs) {
         LACUNA_TRY(CheckNextIsNotMisdated(history, number, now_ms_));
+        LACUNA_TRY(CheckTimeIsNotMisdated(history, *request_.time_ms));
       }
       if (number == 0 && asked_for) return BeforeItBegan(history, *request_.time_ms);
     } else if (asked_for) {
@@ -259,6 +271,23 @@ net::Tag Describe(const std::string& name, const Tag& tag, const net::Identity& 
     if (reader.MayRead(table)) described.versions.push_back({table, tip.number, tip.root});
   }
   return described;
+}
+
+Result<TimeSpans> MisdatedTimes(const History& history, int64_t now_ms, const ClockReading& clock) {
+  // Each later commit is dated a millisecond on, so this spares most of them another write.
+  constexpr int64_t kSlackMs = 1'000;
+  TimeSpans spans = history.state().misdated_times;
+  // If the clock has shown the present before, it may as well be behind now, with every date right.
+  const std::optional<int64_t> jumped_ms = clock.SkippedFrom(now_ms);
+  if (!jumped_ms || history.state().head == 0) return spans;
+  LACUNA_ASSIGN(const Record head, history.At(history.state().head));
+  if (!IsDatedAhead(head, now_ms)) return spans;
+  if (SpanWith(spans, now_ms) != nullptr && SpanWith(spans, head.since_ms()) != nullptr)
+    return spans;
+  LACUNA_ASSIGN(const uint64_t number, NumberAt(history, now_ms));
+  LACUNA_ASSIGN(const Record last_right, number > 0 ? history.At(number) : Record());
+  AddSpan(std::max(*jumped_ms, last_right.since_ms()), head.since_ms() + kSlackMs, spans);
+  return spans;
 }
 
 Status CheckOneHistory(const History& history) {

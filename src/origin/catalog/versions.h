@@ -7,6 +7,7 @@
 #include "net/tls/identity.h"
 #include "net/wire.h"
 #include "origin/catalog/ledger.h"
+#include "origin/catalog/wall_clock.h"
 
 namespace lacuna::origin {
 
@@ -33,5 +34,8 @@ Result<net::HeadsReply> ReadHeads(const Ledger& ledger, const net::HeadsRequest&
                                   const net::Identity& reader, int64_t now_ms);
 Result<net::HistoryReply> ReadHistory(const Ledger& ledger, const std::string& table,
                                       const net::HistoryRequest& request);
+
+// What TableState::misdated_times should be at the tier's time `now_ms`, by one origin's clock.
+Result<TimeSpans> MisdatedTimes(const History& history, int64_t now_ms, const ClockReading& clock);
 
 }  // namespace lacuna::origin

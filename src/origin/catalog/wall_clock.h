@@ -31,6 +31,9 @@ struct ClockReading {
   // The lowest time that the clock has shown in the last `span_ms` of real time. So whatever it
   // dated then or earlier is at least that old.
   int64_t LowestIn(int64_t span_ms) const;
+  // The earliest time from which the clock has jumped forward over `time_ms`, if it has. A jump
+  // that only takes it back to where it has been before does not count.
+  std::optional<int64_t> SkippedFrom(int64_t time_ms) const;
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClockStep, ago_ms, size_ms)

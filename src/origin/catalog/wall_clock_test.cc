@@ -39,6 +39,18 @@ TEST(ClockReadingTest, NothingIsOldBeforeItsTimeHoweverOftenTheClockIsSet) {
   EXPECT_LE(clock.steps.size(), 64);
 }
 
+TEST(ClockReadingTest, AClockThatWasAheadHasSkippedThePresentAndOneThatIsBehindHasNot) {
+  const ClockReading right{100 * kDayMs};
+  const ClockReading put_right = right.Then(130 * kDayMs, 0).Then(101 * kDayMs, kDayMs);
+  EXPECT_EQ(put_right.SkippedFrom(101 * kDayMs), 100 * kDayMs);
+  EXPECT_EQ(put_right.Later(kDayMs).SkippedFrom(102 * kDayMs), 100 * kDayMs);
+  EXPECT_EQ(put_right.SkippedFrom(99 * kDayMs), std::nullopt);
+  const ClockReading behind = right.Then(70 * kDayMs, 0);
+  EXPECT_EQ(behind.SkippedFrom(70 * kDayMs), std::nullopt);
+  const ClockReading again = behind.Then(101 * kDayMs, kDayMs).Then(80 * kDayMs, 0);
+  EXPECT_EQ(again.SkippedFrom(80 * kDayMs), std::nullopt);
+}
+
 TEST(WallClockTest, TimeThatTheUptimeDoesNotShowCountsAsAStep) {
   const ScratchDirectory scratch;
   const Path path = scratch.path() / "clock";

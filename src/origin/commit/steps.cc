@@ -50,14 +50,20 @@ Record RecordAfter(const Record& head, const format::Root& root, const Digest& i
           .gains = TakesNoRowOut(root) ? head.gains + 1 : 0};
 }
 
-Status CatchUpVersion(Graph& graph, Copies& copies, const Peers& peers, const History& history,
+Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const History& history,
                       const Record& version, const std::string& stage) {
-  if (version.copies_short <= net::kCopies - peers.placement()->copies()) return {};
+  const uint64_t was_short = version.copies_short.value_or(net::kCopies - 1);
+  if (was_short <= net::kCopies - peers.placement()->copies()) return {};
+  // A version that does not say most likely has its copies, and an upgrade always has an origin
+  // down. If that one lacks its share, the tier is no worse off than if it had lost its disk.
+  const auto silent =
+      version.copies_short ? Copies::SilentOwners::kAreReplaced : Copies::SilentOwners::kCount;
+  if (!peers.AllAreUp()) peers.Ping();  // One may just have come.
   const Graph::Closure needed = graph.Reach(history.table(), {version.root});
   const std::vector<BlobId> blobs(needed.blobs.begin(), needed.blobs.end());
   for (const std::span<const BlobId> batch : Batches(blobs, net::kBatchItemsMax)) {
     const Status copied = copies.Ensure(history.table(), {batch.begin(), batch.end()}, stage, {},
-                                        Copies::Files::kOfAnUnexpiredVersion);
+                                        Copies::Files::kOfAnUnexpiredVersion, silent);
     if (copied) continue;
     if (copied.error().code != Code::kMissing) return copied.error();
     if (peers.AllAreUp()) continue;  // What is lost already must not stop the commit that mends it.
@@ -69,9 +75,8 @@ Status CatchUpVersion(Graph& graph, Copies& copies, const Peers& peers, const Hi
   return {};
 }
 
-Result<uint64_t> CatchUpCopies(Graph& graph, Copies& copies, const Peers& peers,
-                               const History& history, const Record& head,
-                               const std::string& stage) {
+Result<uint64_t> CatchUpCopies(Graph& graph, Copies& copies, Peers& peers, const History& history,
+                               const Record& head, const std::string& stage) {
   if (!history.state().dropped())
     LACUNA_TRY(CatchUpVersion(graph, copies, peers, history, head, stage));
   return net::kCopies - peers.placement()->copies();

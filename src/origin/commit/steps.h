@@ -24,14 +24,13 @@ Status CheckCommitId(const std::string& id);
 Record RecordAfter(const Record& head, const format::Root& root, const Digest& id);
 
 // A commit counts only the copies of what it adds, and relies on its parent's for the rest. So if
-// the tier has grown since `head` was confirmed with too few, this makes the others. It returns
-// Record::copies_short for the next version.
-Result<uint64_t> CatchUpCopies(Graph& graph, Copies& copies, const Peers& peers,
-                               const History& history, const Record& head,
-                               const std::string& stage);
+// the tier has grown since `head` was confirmed with too few, this makes the others. If `head`
+// does not say, it counts them. It returns Record::copies_short for the next version.
+Result<uint64_t> CatchUpCopies(Graph& graph, Copies& copies, Peers& peers, const History& history,
+                               const Record& head, const std::string& stage);
 
 // The same for any version, even of a table that is dropped.
-Status CatchUpVersion(Graph& graph, Copies& copies, const Peers& peers, const History& history,
+Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const History& history,
                       const Record& version, const std::string& stage);
 
 // What dates the commits of one attempt.

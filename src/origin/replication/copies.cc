@@ -55,6 +55,21 @@ class Copies::Tally {
     }
   }
 
+  // Where every origin is an owner, no change is confirmed without all of them.
+  void CountSilentOwners() {
+    if (placement_->active() <= net::kCopies) return;
+    for (Entry& entry : entries_) {
+      if (placement_->Suffice(entry.holders)) continue;
+      std::vector<size_t> owners = placement_->Rank(entry.blob.digest);
+      owners.resize(placement_->copies(entry.blob.kind));
+      std::erase_if(owners, [&](size_t owner) { return answered_.contains(owner); });
+      entry.holders.insert(entry.holders.end(), owners.begin(), owners.end());
+      // If even they are too few, the blob is short for certain, and gets copies that are seen.
+      if (!placement_->Suffice(entry.holders))
+        entry.holders.resize(entry.holders.size() - owners.size());
+    }
+  }
+
   const net::Placement& placement() const { return *placement_; }
 
   // Those that have all their copies, and would survive what they should. No blob needs more than
@@ -193,6 +208,7 @@ class Copies::Tally {
 
   void Note(size_t member, const std::vector<Entry*>& entries, const Result<HoldReply>& reply) {
     if (!reply && !HasPlainCause()) failure_ = reply.error();
+    if (reply) answered_.insert(member);
     for (size_t i = 0; i < entries.size(); ++i) {
       Entry& entry = *entries[i];
       const bool holds = reply && i < reply->present.size() && reply->present[i];
@@ -209,6 +225,7 @@ class Copies::Tally {
   const Goal goal_;
   const std::shared_ptr<const net::Placement> placement_;
   std::vector<Entry> entries_;
+  std::set<size_t> answered_;
   std::string stage_;  // Of the pages that are carried.
   bool examines_ = false;
   std::string lease_for_stage_;
@@ -216,13 +233,18 @@ class Copies::Tally {
 };
 
 Status Copies::Ensure(const std::string& table, const std::vector<BlobId>& blobs,
-                      const std::string& stage, const Pages& made, Files files) {
+                      const std::string& stage, const Pages& made, Files files,
+                      SilentOwners silent) {
   peers_.PingRestarting();  // The publisher may have given one of them its copies.
   for (const std::span<const BlobId> batch : Batches(blobs, net::kBatchItemsMax)) {
     Tally tally(*this, table, batch, Tally::Goal::kConfirm);
     tally.Carry(made, stage);
     if (files == Files::kAny) tally.ExamineStubs();
     tally.Count(&Peers::IsWell);
+    if (silent == SilentOwners::kCount) {
+      tally.Count(&Peers::IsUp);
+      tally.CountSilentOwners();
+    }
     tally.Count(&Peers::IsWell, stage);
     tally.Count(&Peers::IsUp, stage);
     if (tally.Verdict()) continue;

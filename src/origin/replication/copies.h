@@ -25,6 +25,8 @@ class Copies {
 
   // A stub that no version needs may have come back with an old disk after its object was deleted.
   enum class Files : uint8_t { kAny, kOfAnUnexpiredVersion };
+  // Whether an owner that does not answer is taken to have its copies.
+  enum class SilentOwners : uint8_t { kAreReplaced, kCount };
 
   Copies(BlobStore& store, Leases& leases, Peers& peers, Fetcher& fetcher)
       : store_(store), leases_(leases), peers_(peers), fetcher_(fetcher) {}
@@ -37,7 +39,8 @@ class Copies {
   // kTooFewOrigins, kBucketUnreachable or kNoSpace. `made` has those of the blobs that this origin
   // has just made, which go to all their owners.
   Status Ensure(const std::string& table, const std::vector<BlobId>& blobs,
-                const std::string& stage, const Pages& made = {}, Files files = Files::kAny);
+                const std::string& stage, const Pages& made = {}, Files files = Files::kAny,
+                SilentOwners silent = SilentOwners::kAreReplaced);
 
   // Has the well origins that hold a claim's blobs keep them for the stage, or an expiry would
   // leave only the copy that was claimed.

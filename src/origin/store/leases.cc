@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "net/claim_wire.h"
 #include "origin/store/database.h"
 
 namespace lacuna::origin {
@@ -43,7 +44,8 @@ Status Leases::Load() {
     const Duration left = std::clamp(grace_ - age, std::min(grace_, kGraceAfterRestart), grace_);
     Stage& stage = EnterLocked(table, std::string(row.Bytes(1)), {&blob, 1}).stage;
     stage.inherited = true;
-    ProlongLocked(table, stage, opened_ + left);
+    // Earlier releases took that name for a stage like any other.
+    ProlongLocked(table, stage, stage.name == net::kNoStage ? opened_ : opened_ + left);
   };
   return database_->Query("SELECT name, stage, kind, digest, time_us FROM leases", enter);
 }
@@ -114,6 +116,7 @@ Status Leases::Add(const std::string& table, const std::string& stage,
 
 void Leases::Adopt(const std::string& table, const std::string& stage,
                    std::span<const BlobId> blobs, Deadline lapses) {
+  if (stage == net::kNoStage) return;
   const MutexLock lock(mutex_);
   const auto known = tables_.find(table);
   if (blobs.empty() && (known == tables_.end() || !known->second.stages.contains(stage))) return;

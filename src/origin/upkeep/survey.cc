@@ -39,6 +39,9 @@ void DiskSurvey::Visit(const std::string& table, Depth depth) {
   Table& known = Find(table);
   Trouble trouble;
   EndGraces(table, trouble);
+  if (const Status noted = core_.curator().NoteWrongDates(table); !noted) {
+    trouble.problem = WithContext("can't record a wrong date", noted.error()).message;
+  }
   needed_blobs_ -= known.inventory.needs().size();
   const Status tended = Tend(known, depth, trouble);
   needed_blobs_ += known.inventory.needs().size();

@@ -146,4 +146,22 @@ Result<std::vector<std::string>> ListLostFiles(Table& table, Damage& damage) {
   return names;
 }
 
+Result<std::set<std::string>> ListLostFilters(Table& table,
+                                              std::span<const format::FileEntry> files,
+                                              std::set<std::string>& silent) {
+  std::vector<net::BlobId> blobs;
+  std::vector<std::string_view> names;
+  for (const format::FileEntry& file : files) {
+    if (!file.filters) continue;
+    blobs.push_back({net::BlobKind::kFile, file.filters->id});
+    names.push_back(file.name);
+  }
+  LACUNA_ASSIGN(const std::vector<bool> present, ArePresent(table, blobs, silent));
+  std::set<std::string> lost;
+  for (size_t i = 0; i < present.size(); ++i) {
+    if (!present[i]) lost.emplace(names[i]);
+  }
+  return lost;
+}
+
 }  // namespace lacuna::publish

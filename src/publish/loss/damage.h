@@ -52,5 +52,9 @@ Result<Damage> SurveyPages(Table& table, const net::Version& version);
 // The names of the files that are lost, or are in a gap, in the version's order. It adds to
 // `damage.silent`.
 Result<std::vector<std::string>> ListLostFiles(Table& table, Damage& damage);
+// The names of those of the files that have lost their filters. `silent` is as in ArePresent().
+Result<std::set<std::string>> ListLostFilters(Table& table,
+                                              std::span<const format::FileEntry> files,
+                                              std::set<std::string>& silent);
 
 }  // namespace lacuna::publish

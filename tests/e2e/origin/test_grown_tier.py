@@ -1,15 +1,39 @@
 """Once a lone origin has become a tier of three, what it confirms outlasts that origin."""
 
+import contextlib
+import re
+import sqlite3
+
 import pytest
 
-from harness.tier import holders
-from support.tiers import start_all
+from harness.large_tables import xxh3
+from harness.tier import holders, wait_settled
+from support.tiers import replace_catalog, start_all, wait_for_head
+
+
+def record_as_0_4_0_did(origin):
+    """Its records do not say how many copies a version was confirmed with."""
+    for path in filter(lambda path: path.stem in ("ledger", "catalog"), origin.data.glob("*.db")):
+        with contextlib.closing(sqlite3.connect(path)) as database, database:
+            for key, value in database.execute("SELECT key, value FROM entries").fetchall():
+                old = re.sub(rb'"copies_short":\d,', b"", value)
+                checksum = xxh3(old, len(old), xxh3(key, len(key), 0)).to_bytes(8)
+                row = (key, old, int.from_bytes(checksum, signed=True))
+                database.execute("REPLACE INTO entries VALUES (?, ?, ?)", row)
 
 
 @pytest.mark.parametrize(
-    "change", ["append after a restore", "tag eod t", "keep t 1", "drop t --undo"]
+    ("change", "is_old"),
+    [
+        ("append after a restore", False),
+        ("tag eod t", False),
+        ("keep t 1", False),
+        ("drop t --undo", False),
+        ("append", True),
+        ("tag eod t", True),
+    ],
 )
-def test_a_confirmed_version_has_three_copies(make_tier, append, tmp_path, change):
+def test_a_confirmed_version_has_three_copies(make_tier, append, tmp_path, change, is_old):
     # The slow repair stands for a large table.
     cluster, ticks = make_tier(3, repair_rate="1K")
     lone = cluster.origin
@@ -27,6 +51,8 @@ def test_a_confirmed_version_has_three_copies(make_tier, append, tmp_path, chang
     if change.startswith("drop"):
         cluster.run("drop", "t", alone)
     lone.stop()
+    if is_old:
+        record_as_0_4_0_did(lone)
     lone.configure(**as_tier)
     start_all(cluster.catalogs + cluster.origins)
     if change.startswith("append"):
@@ -34,3 +60,19 @@ def test_a_confirmed_version_has_three_copies(make_tier, append, tmp_path, chang
     else:
         cluster.run(*change.split())
     assert set(map(len, holders(cluster.origins, "*.file").values())) == {3}
+
+
+def test_an_upgrade_replaces_no_copy_of_the_origin_that_is_down(make_tier, append):
+    cluster, ticks = make_tier(4)
+    head = cluster.publish("t", *(ticks.new_file() for _ in range(40)))
+    wait_settled(cluster)
+    before = holders(cluster.origins, "*.file")
+    for origin in cluster.origins:
+        origin.stop()
+        record_as_0_4_0_did(origin)
+    replace_catalog(cluster)
+    start_all(cluster.origins)
+    wait_for_head(cluster, head)
+    cluster.origins[-1].stop()
+    append(cluster, "t", 100)
+    assert before.items() <= holders(cluster.origins, "*.file").items()

@@ -1,22 +1,16 @@
 """What a tier can't yet tell or bear. Each test shows the behaviour that is wanted."""
 
-import contextlib
 import datetime
-import random
-import re
 import shutil
-import sqlite3
 import time
 
 import pytest
 
-from harness.commits import Committer
 from harness.program import wait_until
 from harness.tier import blob_paths, etcdctl, wait_settled
 from support.buckets import bucket as bucket
 from support.buckets import s3_server as s3_server
 from support.buckets import total, wait_until_cold
-from support.publishing import listing, write
 from support.tier_faults import kill_all
 from support.tiers import start_all, voters, wait_for_head
 
@@ -117,19 +111,6 @@ def test_a_list_is_committed_after_a_restart_during_an_outage(bucket, make_tier,
     assert cluster.run("commit", tmp_path / "list", "--origin-wait=1s", check=False).returncode == 0
 
 
-@is_open("the census covers only data files")
-def test_lost_tells_of_a_filter_file(make_tier, tmp_path):
-    cluster, _ = make_tier(1, 0)
-    cluster.publish(
-        "t", write(tmp_path / "ids.parquet", x=random.Random(0).sample(range(1 << 40), 100_000))
-    )
-    [file] = listing(cluster, "files", "t")["files"]
-    [filters] = (path for path in blob_paths(cluster.origin, "*.file") if path.stem != file["id"])
-    filters.unlink()
-    done = cluster.run("lost", "t", check=False)
-    assert "ids.parquet" in done.stdout + done.stderr
-
-
 @is_open("each origin waits 10 seconds for its witnesses, whatever the command's patience")
 @pytest.mark.release_only
 def test_voters_that_hang_hold_a_command_no_longer_than_it_would_wait(make_tier):
@@ -139,18 +120,3 @@ def test_voters_that_hang_hold_a_command_no_longer_than_it_would_wait(make_tier)
     began = time.monotonic()
     cluster.run("tag", "eod", "ticks", "--origin-wait=1s", check=False)
     assert time.monotonic() - began < 10
-
-
-@is_open("a large ledger is checked only while it serves, and is set aside only at a start")
-@pytest.mark.release_only
-def test_one_restart_mends_a_large_ledger(make_cluster):
-    cluster = make_cluster(origins=3)
-    committer, path = Committer(cluster), cluster.origin.data / "ledger.db"
-    head = [committer.commit("t") for _ in range(3)][-1]
-    cluster.origin.stop()
-    with contextlib.closing(sqlite3.connect(path)) as ledger:
-        ledger.executescript("CREATE TABLE x AS SELECT zeroblob(20000000); DROP TABLE x")
-    path.write_bytes(re.sub(rb'(version/t/0+1{"commit_id":").', rb"\1~", path.read_bytes()))
-    cluster.origin.start()
-    wait_for_head(cluster, head)
-    assert path.with_suffix(".db.damaged").exists()

@@ -10,7 +10,7 @@ from harness.program import wait_until
 from harness.tier import OriginConnection, holders, metric, tls_context
 from support.interruptions import kill_once_committed
 from support.publishing import listing, refusal, values, write
-from support.tiers import SANITIZED, start_all, wait_for_head
+from support.tiers import SANITIZED, replace_catalog, start_all, wait_for_head
 
 pytestmark = pytest.mark.skipif(
     not HAS_FAKETIME or SANITIZED, reason="needs faketime, which can't be loaded before a sanitizer"
@@ -207,3 +207,49 @@ def test_a_time_that_a_misdated_version_may_precede_names_no_older_one(
     assert named("t", now_ms).startswith("t@3 is dated")
     assert named("t", first_ms) == first
     assert cluster.host.rows("SELECT sum(x)::INT FROM t", at="t@4") == [[10]]
+
+
+def named_at(cluster, time_ms):
+    """The token, or else the refusal's message."""
+    link = OriginConnection(cluster.origin, tls_context(cluster.host.config))
+    reply = link.post("/v1/heads", tables=[{"table": "t"}], time_ms=time_ms)
+    return reply["tables"][0]["version"]["token"] if "tables" in reply else reply["message"]
+
+
+@pytest.mark.parametrize("origins", [1, 3])
+def test_such_a_time_names_none_after_the_wrong_date_has_passed(make_cluster, append, origins):
+    cluster = make_cluster(origins=origins)
+    first = append(cluster, "t", 1)
+    first_ms = listing(cluster, "log", "t")[0]["time_ms"]
+    restart_with_clock(cluster.origins, "+30d")
+    head = append(cluster, "t", 2)
+    restart_with_clock(cluster.origins, "+0d")
+    wait_for_head(cluster, head)
+    now_ms = int(time.time() * 1000)
+
+    def is_on_record(origin):
+        link = OriginConnection(origin, tls_context(cluster.publisher_config))
+        return "misdated" in str(link.post("/v1/heads", tables=[{"table": "t"}], with_state=True))
+
+    wait_until(lambda: all(map(is_on_record, cluster.origins)), "the wrong date to be seen")
+    append(cluster, "other", 1)
+    if cluster.catalogs:
+        replace_catalog(cluster)
+    restart_with_clock(cluster.origins, "+31d")
+    wait_for_head(cluster, head)
+    later_ms = now_ms + 31 * 86_400_000
+    wait_until(lambda: named_at(cluster, later_ms) == head, "the time to be settled")
+    assert "bear wrong dates" in named_at(cluster, now_ms)
+    assert named_at(cluster, first_ms) == first
+    wait_for_head(cluster, append(cluster, "t", 3))
+
+
+def test_clocks_that_were_behind_cost_no_time_its_version(cluster, append):
+    first = append(cluster, "t", 1)
+    between_ms = listing(cluster, "log", "t")[0]["time_ms"] + 1
+    head = append(cluster, "t", 2)
+    restart_with_clock(cluster.origins, "-20m")
+    pass_a_short_grace(cluster, append)
+    restart_with_clock(cluster.origins, "+0d")
+    wait_for_head(cluster, head)
+    assert named_at(cluster, between_ms) == first

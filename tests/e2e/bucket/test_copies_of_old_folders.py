@@ -9,18 +9,12 @@ from support.buckets import bucket as bucket
 from support.buckets import copies, wait_until_cold
 from support.buckets import s3_server as s3_server
 
-NOT_TOLD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a record with no birth fits every folder"
-)
-
 
 def record_as_0_4_0_did(origin):
-    record = origin.data / "bucket/machine"
-    lines = record.read_text().splitlines(keepends=True)
-    record.write_text("".join(x for x in lines if not x.startswith(("born=", "inode="))))
+    (origin.data / "bucket/machine").unlink()
 
 
-@pytest.mark.parametrize("is_old", [False, pytest.param(True, marks=NOT_TOLD)])
+@pytest.mark.parametrize("is_old", [False, True])
 def test_a_copied_folder_only_borrows(bucket, make_tier, is_old):
     cluster, ticks = make_tier(1, **bucket.settings())
     ticks.append()
@@ -31,8 +25,7 @@ def test_a_copied_folder_only_borrows(bucket, make_tier, is_old):
         record_as_0_4_0_did(origin)
     shutil.copytree(origin.data.rename(origin.data.with_name("original")), origin.data)
     origin.start()
-    if not is_old:
-        wait_until(lambda: any(".loan-" in url for url in bucket.urls("")), "a loan")
+    wait_until(lambda: any(".loan-" in url for url in bucket.urls("")), "a loan")
     cluster.run("drop", "ticks", "--grace=0")
     wait_until(lambda: not copies(cluster, "stub"), "the sweep")
     # An object of the copy's own, which is freed later, shows that deletions have had their time.
@@ -41,3 +34,14 @@ def test_a_copied_folder_only_borrows(bucket, make_tier, is_old):
     cluster.run("drop", "later", "--grace=0")
     wait_until(lambda: bucket.urls() <= objects, "the deletion")
     assert bucket.urls() == objects
+
+
+def test_the_original_still_deletes_its_objects_after_the_upgrade(bucket, make_tier):
+    cluster, ticks = make_tier(1, **bucket.settings())
+    ticks.append()
+    wait_until_cold(cluster)
+    cluster.origin.kill()
+    record_as_0_4_0_did(cluster.origin)
+    cluster.origin.start()
+    cluster.run("drop", "ticks", "--grace=0")
+    wait_until(lambda: not bucket.urls(), "the deletion")

@@ -1,0 +1,21 @@
+# A grown tier confirmed a commit on an old head that had one copy
+
+**Found** as what [an earlier fix](grown-tier-confirmed-on-one-copy.md) left. A lone origin of 0.4.0 is upgraded and becomes
+three. A table's next commit is confirmed while its older files are on the first origin alone.
+
+**Cause.** A record left out a shortfall of none, so one that did not know looked like one that had all its copies.
+
+**Fix.** A record now always says. If it does not, the commit, tag, keep or undo counts the version's copies, and makes
+those that are lacking.
+
+An upgrade always has an origin down, and replacing all its copies would hold up each table's first commit for hours. So
+in this one count, an owner that is silent is taken to have its copy, if the blob then has enough. If it does not have it,
+the tier is as one whose silent origin has lost its disk. A tier of three takes nothing on trust.
+
+**Not chosen.** The lone origin could amend its old records at its start. That misses a tier of one or two, whose new
+members read the records from etcd.
+
+**Cost.** Each table's first commit after one by an earlier release reads its pages and asks about each blob. If a file of
+that table is lost, the commit also needs every origin up or forgotten. A record takes 17 bytes more until it is packed.
+
+**Tests.** tests/e2e/origin/test_grown_tier.py.
