@@ -83,12 +83,13 @@ def encode_table(name: str, data: Any, labels: Labels | None = None) -> pa.Buffe
         _refuse_polars_objects(data)
         if isinstance(data, Mapping):
             return _encode(_from_columns(data, labels))
-        is_frame = _is_of_pandas(data, "DataFrame")
+        is_frame = _is_of("pandas", data, "DataFrame")
         return _encode(_from_pandas(data, labels) if is_frame else pa.table(data))
 
 
-def _is_of_pandas(value: Any, kind: str) -> bool:
-    return isinstance(value, getattr(sys.modules.get("pandas"), kind, ()))
+def _is_of(library: str, value: Any, *kinds: str) -> bool:
+    """It imports nothing, and another thread may be halfway through importing the library."""
+    return any(isinstance(value, getattr(sys.modules.get(library), kind, ())) for kind in kinds)
 
 
 def _from_columns(columns: Mapping[str, Any], labels: Labels | None) -> pa.Table:
@@ -100,7 +101,7 @@ def _from_columns(columns: Mapping[str, Any], labels: Labels | None) -> pa.Table
                 f"the column {name!r} is a {type(values).__name__}; give a list with a value for "
                 'each row, as pandas\' to_dict("list") does'
             )
-    indexes = [one.index for one in columns.values() if _is_of_pandas(one, "Series")]
+    indexes = [one.index for one in columns.values() if _is_of("pandas", one, "Series")]
     if not all(index.equals(indexes[0]) for index in indexes[1:]):
         raise ValueError(
             "its Series have different indexes; give pandas.DataFrame(columns) to match their rows "
@@ -108,7 +109,7 @@ def _from_columns(columns: Mapping[str, Any], labels: Labels | None) -> pa.Table
         )
     table = pa.table({name: _column(values) for name, values in columns.items()})
     # Whoever gives an index as a column has chosen what to store of it.
-    if labels and indexes and not any(_is_of_pandas(one, "Index") for one in columns.values()):
+    if labels and indexes and not any(_is_of("pandas", one, "Index") for one in columns.values()):
         keys = _from_pandas(sys.modules["pandas"].DataFrame(index=indexes[0]), labels)
         for name, values in zip(keys.column_names, keys.columns, strict=True):
             is_given = name.lower() in map(str.lower, table.column_names) or (
@@ -134,11 +135,10 @@ def _is_copy(values: pa.ChunkedArray, other: pa.ChunkedArray) -> bool:
 
 def _refuse_polars_objects(data: Any) -> None:
     """Polars would hand over their addresses."""
-    if polars := sys.modules.get("polars"):
-        columns = data.to_dict() if isinstance(data, polars.DataFrame) else data
-        for name, values in columns.items() if isinstance(columns, Mapping) else ():
-            if isinstance(values, polars.Series) and values.dtype == polars.Object:
-                raise TypeError(f"{name!r} holds Python objects; give it a type")
+    columns = data.to_dict() if _is_of("polars", data, "DataFrame") else data
+    for name, values in columns.items() if isinstance(columns, Mapping) else ():
+        if _is_of("polars", values, "Series") and values.dtype == sys.modules["polars"].Object:
+            raise TypeError(f"{name!r} holds Python objects; give it a type")
 
 
 @contextmanager
@@ -221,9 +221,9 @@ def _column(values: Any) -> Any:
 
 def _plain(value: Any) -> Any:
     """Arrow ignores the multiple in a unit such as `15s`, and cuts a half float in a list."""
-    numpy = sys.modules.get("numpy")
-    if numpy is None or not isinstance(value, numpy.generic | numpy.ndarray):
+    if not _is_of("numpy", value, "generic", "ndarray"):
         return value
+    numpy = sys.modules["numpy"]
     if isinstance(value, numpy.float16):
         return numpy.float32(value)
     unit, multiple = numpy.datetime_data(value.dtype) if value.dtype.kind in "mM" else ("", 1)

@@ -2,6 +2,8 @@
 
 import datetime as dt
 import enum
+import sys
+import types
 
 import numpy as np
 import pandas as pd
@@ -306,3 +308,11 @@ def test_a_half_float_among_objects_keeps_its_fraction(shared_cluster, holder, v
     mine = holder({"x": pd.Series(values, dtype=object).to_numpy()})
     found = lacuna.connect(shared_cluster.host.config).sql("FROM mine", tables={"mine": mine})
     assert found.to_arrow()["x"].to_pylist() == expected
+
+
+@pytest.mark.parametrize("library", ["polars", "numpy"])
+def test_a_table_is_sent_while_another_thread_imports_a_library(host, monkeypatch, library):
+    monkeypatch.setitem(sys.modules, library, types.ModuleType(library))  # as an import begins
+    assert host.sql("FROM mine", tables={"mine": {"x": pa.array([1])}}).to_arrow().to_pydict() == {
+        "x": [1]
+    }
