@@ -8,9 +8,7 @@
 #include <string_view>
 #include <utility>
 
-#include "duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp"
 #include "duckdb/function/create_sort_key.hpp"
-#include "duckdb/function/function_binder.hpp"
 #include "duckdb/planner/expression/bound_case_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "query/order/kept_text.h"
@@ -272,6 +270,16 @@ bool IsExtreme(const BoundAggregateExpression& call) {
   return IsExtreme(call.function) && !call.IsDistinct();
 }
 
+bool HeedsDistinct(const duck::AggregateFunction& function) {
+  if (!IsExtreme(function)) return true;
+  if (function.arguments.size() > 2) {
+    throw duck::BinderException(
+        "%s of several rows can't take DISTINCT; use a subquery with SELECT DISTINCT",
+        function.name);
+  }
+  return false;
+}
+
 bool SettleTiesByArrival(duck::ClientContext& context, BoundAggregateExpression& call) {
   return duck::TypeIsConstantSize(call.return_type.InternalType()) &&
          UseOwnFunction(context, call, nullptr);
@@ -289,14 +297,9 @@ void SettleTiesByKeys(duck::ClientContext& context, ExpressionPtr& aggregate) {
                             (ties[0].null_order == duck::OrderByNullType::NULLS_FIRST);
   if (by_place && UseOwnFunction(context, call, ties[0].expression.get())) return;
   call.children[1] = KeyWithTies(context, call);
-  auto& entry = duck::Catalog::GetEntry<duck::AggregateFunctionCatalogEntry>(
-      context, SYSTEM_CATALOG, DEFAULT_SCHEMA, call.function.name);
-  duck::FunctionBinder binder(context);
-  duck::ErrorData error;
-  const auto found = binder.BindFunction(entry.name, entry.functions, call.children, error);
-  if (!found.IsValid()) error.Throw();
-  aggregate = binder.BindAggregateFunction(entry.functions.GetFunctionByOffset(found.GetIndex()),
-                                           std::move(call.children), std::move(call.filter));
+  auto settled = Aggregate(context, call.function.name, std::move(call.children));
+  settled->filter = std::move(call.filter);
+  aggregate = std::move(settled);
 }
 
 }  // namespace lacuna::query

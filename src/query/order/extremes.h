@@ -12,6 +12,9 @@ inline constexpr const char* kOwnExtremePrefix = "extreme_";
 
 bool IsExtreme(const duck::AggregateFunction& function);
 bool IsExtreme(const duck::BoundAggregateExpression& call);
+// Equal rows make no difference to the one that an extreme takes. Throws if it takes several, since
+// their ties could not be settled.
+bool HeedsDistinct(const duck::AggregateFunction& function);
 
 // For an extreme that has an ORDER BY: its key as a BLOB in which no two rows tie.
 ExpressionPtr KeyWithTies(duck::ClientContext& context, const duck::BoundAggregateExpression& call);

@@ -13,6 +13,7 @@
 #include "duckdb/planner/operator/list.hpp"
 #include "query/order/extremes.h"
 #include "query/order/modes.h"
+#include "query/plan/distinct_items.h"
 #include "query/plan/order_rules.h"
 #include "query/series/functions.h"
 #include "query/types/expressions.h"
@@ -61,15 +62,13 @@ class Orderer {
   void Order(ExpressionPtr& place) {
     auto& call = place->Cast<BoundAggregateExpression>();
     if (Weighting::Of(call.bind_info.get()) != nullptr) return;  // See series_order.h.
-    // Equal rows make no difference to the one that is chosen.
-    if (call.IsDistinct() && call.children.size() == 2) {
+    if (call.IsDistinct() && !HeedsDistinct(call.function))
       call.aggr_type = duck::AggregateType::NON_DISTINCT;
-      if (!IsExtreme(call)) call.aggr_type = duck::AggregateType::DISTINCT;
-    }
     recursive_ = call.order_bys || IsExtreme(call)
                      ? RecursiveRows::kByValues
                      : UnaskedOrderOf(*order_.root(), *op_.children[0]);
     if (call.IsDistinct()) {
+      if (call.order_bys && TellsTiesApart(call)) AddToOrder(call, KeysOfItems(call.children));
       if (!call.order_bys && (PicksOneRow(call) || HeedsWholeOrder(call))) OrderDistinct(place);
     } else if (IsExtreme(call)) {
       if (!call.children[1]->IsVolatile()) AddToOrder(call, Ties());

@@ -13,6 +13,7 @@
 #include "query/plan/asof_tolerance.h"
 #include "query/plan/bars.h"
 #include "query/plan/collated_counts.h"
+#include "query/plan/distinct_items.h"
 #include "query/plan/exists_join.h"
 #include "query/plan/guarded_arguments.h"
 #include "query/plan/join_sides.h"
@@ -191,6 +192,7 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
     InlinePlainCtes(*plan);
     WeighJoinedScans(input.context, *plan);
     GuardFilteredArguments(*plan);
+    OrderDistinctItemsOfWindows(input.context, *plan);
     RowOrder order(input.optimizer.binder, plan);
     if (ReadsOnlyChangedRows(input.context)) SortAnswer(order);
     NoteAsofOrders(order);

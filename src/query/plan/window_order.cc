@@ -11,6 +11,7 @@
 #include "duckdb/planner/expression/bound_window_expression.hpp"
 #include "duckdb/planner/operator/list.hpp"
 #include "query/order/extremes.h"
+#include "query/plan/distinct_items.h"
 #include "query/plan/order_rules.h"
 #include "query/series/functions.h"
 #include "query/sums/exact_aggregates.h"
@@ -85,6 +86,7 @@ bool NeedsOwnOrder(const ExpressionPtr& expression) {
   if (!HeedsOrder(call) || call.GetExpressionType() == duck::ExpressionType::WINDOW_FILL)
     return false;
   if (!call.aggregate) return !call.arg_orders.empty();
+  if (call.distinct) return !call.arg_orders.empty();
   if (PicksSeveralRows(call)) return true;
   // The engine drops an aggregate's order if the window's starts with it. With one more key, it
   // would sort each frame.
@@ -92,15 +94,16 @@ bool NeedsOwnOrder(const ExpressionPtr& expression) {
                                         call.orders, call.arg_orders) < call.arg_orders.size();
 }
 
-// Whether it has no key at all, and yet can tell rows apart. The engine numbers the outer rows of
-// some subqueries in that way, and any numbers will do for those.
-bool TakesRowsAsTheyCome(const ExpressionPtr& call) {
-  return !Sorts(call) && AsWindow(call).arg_orders.empty() && TellsTiesApart(AsWindow(call)) &&
-         call->GetAlias() != "delim_index";
+// Whether it has no key for its frame, and yet can tell rows apart. The engine numbers the outer
+// rows of some subqueries in that way, and any numbers will do for those.
+bool TakesRowsAsTheyCome(const ExpressionPtr& expression) {
+  const BoundWindowExpression& call = AsWindow(expression);
+  return !Sorts(expression) && (call.arg_orders.empty() || !HasWholePartition(call)) &&
+         TellsTiesApart(call) && call.GetAlias() != "delim_index";
 }
 
 void CompleteOwnOrder(BoundWindowExpression& call, const duck::Expression& order) {
-  if (call.distinct) return;
+  if (call.distinct) return AddTieKeys(call.arg_orders, KeysOfItems(call.children));
   if (call.arg_orders.empty()) {
     call.arg_orders = CopyOf(call.orders);
     const Weighting* weighting = Weighting::Of(call.bind_info.get());

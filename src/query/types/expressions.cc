@@ -1,7 +1,9 @@
 #include "query/types/expressions.h"
 
+#include "duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp"
 #include "duckdb/execution/expression_executor.hpp"
 #include "duckdb/function/function_binder.hpp"
+#include "duckdb/planner/expression/bound_aggregate_expression.hpp"
 #include "duckdb/planner/expression/bound_conjunction_expression.hpp"
 #include "duckdb/planner/expression/bound_constant_expression.hpp"
 #include "duckdb/planner/expression/bound_operator_expression.hpp"
@@ -46,6 +48,19 @@ ExpressionPtr Call(duck::ClientContext& context, const std::string& function,
                                                                std::move(arguments), error);
   if (!call) error.Throw();
   return call;
+}
+
+duck::unique_ptr<duck::BoundAggregateExpression> Aggregate(duck::ClientContext& context,
+                                                           const std::string& function,
+                                                           duck::vector<ExpressionPtr> arguments) {
+  auto& entry = duck::Catalog::GetEntry<duck::AggregateFunctionCatalogEntry>(
+      context, SYSTEM_CATALOG, DEFAULT_SCHEMA, function);
+  duck::FunctionBinder binder(context);
+  duck::ErrorData error;
+  const auto found = binder.BindFunction(entry.name, entry.functions, arguments, error);
+  if (!found.IsValid()) error.Throw();
+  return binder.BindAggregateFunction(entry.functions.GetFunctionByOffset(found.GetIndex()),
+                                      std::move(arguments));
 }
 
 ExpressionPtr IsIn(ExpressionPtr value, const duck::vector<duck::Value>& list) {

@@ -18,6 +18,9 @@ ExpressionPtr Call(duck::ClientContext& context, const std::string& function, Ex
                    ExpressionPtr second = nullptr);
 ExpressionPtr Call(duck::ClientContext& context, const std::string& function,
                    duck::vector<ExpressionPtr> arguments);
+duck::unique_ptr<duck::BoundAggregateExpression> Aggregate(duck::ClientContext& context,
+                                                           const std::string& function,
+                                                           duck::vector<ExpressionPtr> arguments);
 ExpressionPtr IsIn(ExpressionPtr value, const duck::vector<duck::Value>& list);
 ExpressionPtr IsNotNull(ExpressionPtr value);
 // AND and OR. Of no part, they are true and false.

@@ -5,7 +5,7 @@ import random
 import pyarrow as pa
 import pytest
 
-from support.sql import ask, publish_rows
+from support.sql import QueryFailed, ask, publish_rows
 
 ROWS = 2200
 KEYS = random.Random(1).choices([None, 0, 1, 2, 3], k=ROWS)
@@ -26,11 +26,19 @@ def mode(rows):
     return max(dict.fromkeys(keys), key=keys.count, default=None)
 
 
+def items(rows):
+    return sorted({KEYS[i] for i in rows})
+
+
 CALLS = {
     "mode(k) OVER w": mode,
     "(mode('a long text, number ' || k) OVER w)[-1]::INT": mode,
     "(mode([k]) FILTER (k >= 0) OVER w)[1]": mode,
     "mode(k) FILTER (id % 3 > 0) OVER w": lambda rows: mode(i for i in rows if i % 3),
+    "mode(DISTINCT k) OVER w": lambda rows: items(rows)[0],
+    "list(DISTINCT k) FILTER (k >= 0) OVER w": items,
+    "string_agg(DISTINCT k, ' ') OVER w": lambda rows: " ".join(map(str, items(rows))),
+    "arg_max(DISTINCT id, k) OVER w": lambda rows: max(rows, key=KEYS.__getitem__),
     "arg_max(id, k) OVER w": lambda rows: max(rows, key=KEYS.__getitem__),
     "arg_min(id, k::VARCHAR) OVER w": lambda rows: min(rows, key=KEYS.__getitem__),
     "arg_max(id, k, 3) OVER w": lambda rows: sorted(rows, key=KEYS.__getitem__, reverse=True)[:3],
@@ -61,3 +69,34 @@ def test_a_frame_gives_the_first_of_its_ties(host, frame, order):
         if got.to_pylist() != [right(rows) if rows else None for rows in frames]
     ]
     assert wrong == []
+
+
+def test_distinct_items_reach_a_qualify_and_an_outer_query(host):
+    items = "string_agg(DISTINCT k) OVER (PARTITION BY id // 1100)"
+    inner = f"SELECT {items} AS s FROM framed WHERE k < n QUALIFY {items} LIKE '0,1%'"
+    sql = f"SELECT (SELECT max(s) FROM ({inner})) FROM range(1, 5) t(n) ORDER BY n"
+    assert ask(host, sql)[0].to_pylist() == [None, "0,1", "0,1,2", "0,1,2,3"]
+
+
+@pytest.mark.parametrize("window", ["", "OVER ()"])
+def test_several_distinct_top_rows_are_refused(host, window):
+    with pytest.raises(QueryFailed, match="SELECT DISTINCT"):
+        ask(host, f"SELECT arg_max(DISTINCT k, k // 2, 2) {window} FROM framed")
+    sql = f"SELECT arg_max(k, k // 2, 2) {window} FROM (SELECT DISTINCT k FROM framed)"
+    assert sorted(ask(host, sql)[0][0].as_py()) == [2, 3]
+
+
+@pytest.mark.parametrize(
+    "window", ["", "OVER ()", "OVER (ORDER BY id % 2 ROWS BETWEEN 99 PRECEDING AND 99 FOLLOWING)"]
+)
+def test_distinct_items_that_tie_go_by_value(host, window):
+    rows = "(SELECT id * 37 % 100 AS id FROM framed WHERE id < 100)"
+    sql = f"SELECT list(DISTINCT id ORDER BY id % 2) {window} FROM {rows}"
+    assert ask(host, sql)[0][0].as_py() == [*range(0, 100, 2), *range(1, 100, 2)]
+
+
+@pytest.mark.parametrize("call", ["first(x ORDER BY x)", "arbitrary(x ORDER BY x)"])
+def test_a_frame_without_keys_follows_the_groups_though_its_call_sorts(host, call):
+    rows = "(SELECT id // 22 AS x, count(*) FROM framed GROUP BY 1, hash(id // 22))"
+    sql = f"SELECT {call} OVER (ROWS 2 PRECEDING) FROM {rows} ORDER BY x"
+    assert ask(host, sql)[0].to_pylist() == [0, 0, *range(98)]
