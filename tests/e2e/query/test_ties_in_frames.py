@@ -43,9 +43,7 @@ CALLS = {
     "arg_min(id, k::VARCHAR) OVER w": lambda rows: min(rows, key=KEYS.__getitem__),
     "arg_max(id, k, 3) OVER w": lambda rows: sorted(rows, key=KEYS.__getitem__, reverse=True)[:3],
     "min_by(id, k, 2) OVER w": lambda rows: sorted(rows, key=KEYS.__getitem__)[:2],
-    "min_by(id, k, 2 ORDER BY -id) OVER w": lambda rows: sorted(rows[::-1], key=KEYS.__getitem__)[
-        :2
-    ],
+    "max_by(id, k, 2 ORDER BY -id) OVER w": lambda rows: sorted(rows, key=KEYS.__getitem__)[:-3:-1],
 }
 
 
