@@ -30,8 +30,9 @@ def test_any_origin_shows_every_host_and_each_sites_waits(make_cluster, tmp_path
     near, far, small = cluster.hosts
     authority = cluster.directory / "authority"
     run("cert", "renew", near.config.parent, "--authority", authority, "--lifetime=9d")
-    far.restart(site='far "east"')
+    far.restart(site='far "east"', disk_budget="7G")
     small.restart(site="tiny", disk_budget="100K")
+    first_budget = near.status()["disk_budget"]
     with prometheus(cluster, tmp_path) as call:
         began = time.monotonic()
         publish(cluster, data)
@@ -63,7 +64,9 @@ def test_any_origin_shows_every_host_and_each_sites_waits(make_cluster, tmp_path
     assert states == [{"expiring"}, set(), {"missing", "full"}]
     assert [(v["table"], v["number"]) for v in seen[far.name]["versions"]] == [("t", 1)]
     assert seen[far.name]["release"] == run("--version").stdout.split()[1]
-    assert seen[far.name]["disk_budget"] == far.status()["disk_budget"]
+    assert seen[far.name]["disk_budget"] == far.status()["disk_budget"] == 7 * 10**9
+    # The default grows whenever another program frees space.
+    assert 0 < first_budget <= seen[near.name]["disk_budget"] <= near.status()["disk_budget"]
     assert 0 < seen[far.name]["delay_p50_ms"] <= seen[far.name]["wait_p99_ms"]
     assert seen[small.name]["refusals"] == [{"reason": "over_budget", "count": 1}]
     assert list(hosts(cluster, "--only=missing,expiring")) == [near.name, small.name]
