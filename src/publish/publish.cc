@@ -1,12 +1,14 @@
 #include "publish/publish.h"
 
 #include <algorithm>
+#include <atomic>
 #include <memory>
 #include <utility>
 
 #include "format/new_table.h"
 #include "net/placement.h"
 #include "publish/command/publication.h"
+#include "publish/loss/mending.h"
 
 namespace lacuna::publish {
 
@@ -35,7 +37,16 @@ Result<Outcome> Publish(Table& table, const PublishRequest& request, const Works
   }
 
   ResumeLog log(workspace, table.name(), publication.PathsDigest());
+  const std::optional<Snapshot>& start = publication.head();
+  const bool may_apply_again =
+      !request.keys.upsert_by.empty() && (!request.append || request.allow_duplicates);
+  std::atomic<bool> mends = false;
   const auto should_upload = [&](const StagedFile& file) -> Result<bool> {
+    if (may_apply_again && start && !file.from_folder) {
+      LACUNA_ASSIGN(const bool is_lost, HasLost(table, start->root, file));
+      if (is_lost) mends = true;
+      if (is_lost) return publication.UploadsAgain(file);
+    }
     if (retry && named) return publication.UploadsAgain(file);
     if (retry) return true;
     LACUNA_ASSIGN(const bool is_new, publication.CheckEarly(file));
@@ -47,6 +58,14 @@ Result<Outcome> Publish(Table& table, const PublishRequest& request, const Works
   Problems bad_files;
   LACUNA_TRY(publication.StageInputs({.should_upload = should_upload, .log = &log}, bad_files));
   LACUNA_TRY(bad_files.ToStatus());
+  if (mends) {
+    LACUNA_TRY(publication.CheckMended());
+    workspace.note(
+        "the table had lost this correction, so it is stored again and not applied anew");
+    PublishRequest rest = request;
+    TakeOnlyNewFiles(rest);
+    return Publish(table, rest, workspace);
+  }
   if (!retry) LACUNA_TRY(publication.CheckNoneIsUnapplied());
   publication.HoldForFollowers();
 

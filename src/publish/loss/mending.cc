@@ -1,12 +1,15 @@
 #include "publish/loss/mending.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/text.h"
 #include "format/live.h"
 #include "format/operations.h"
+#include "format/tree/tree.h"
 #include "net/append.h"
+#include "publish/change/upsert.h"
 #include "publish/head/channel.h"
 #include "publish/loss/rebuilder.h"
 
@@ -92,6 +95,27 @@ Status CheckMendable(Table& table, const net::Version& head, const Damage& damag
   return only_replacing("a part of its record of the files that were merged or removed");
 }
 
+// Whether it removes only what is lost, and has only files that the table keeps.
+Result<bool> OnlyMends(Table& table, Damage damage, const PublishRequest& request,
+                       const Originals& originals) {
+  if (!request.replace.empty() || !request.staged_lists.empty() || !request.delete_where.empty() ||
+      !request.keys.list.empty() || !request.columns.empty()) {
+    return false;
+  }
+  LACUNA_ASSIGN(std::vector<std::string> lost, ListLostFiles(table, damage));
+  std::ranges::sort(lost);
+  const std::set<std::string> removed(request.remove.begin(), request.remove.end());
+  std::set<std::string> kept;
+  for (const format::Page::Name& record : damage.names) {
+    if (!removed.contains(record.name)) kept.insert(record.name);
+  }
+  for (const format::Page::File& file : damage.files) {
+    if (!removed.contains(file.entry.name)) kept.insert(file.entry.name);
+  }
+  return std::ranges::includes(lost, removed) &&
+         std::ranges::includes(kept, std::views::keys(originals.inputs()));
+}
+
 // Takes what it has removed out of the request.
 Status Mend(Table& table, const net::Version& version, const Damage& damage,
             PublishRequest& request, const Workspace& workspace) {
@@ -100,6 +124,15 @@ Status Mend(Table& table, const net::Version& version, const Damage& damage,
   LACUNA_ASSIGN(Originals originals, Originals::Find(table, request, {version, root}, workspace));
   Rebuilder rebuilder(table, root, damage, originals);
   LACUNA_TRY(rebuilder.CloseGaps({request.remove.begin(), request.remove.end()}));
+  LACUNA_ASSIGN(const bool is_whole, rebuilder.given_up().empty()
+                                         ? Result<bool>(true)
+                                         : OnlyMends(table, damage, request, originals));
+  if (!is_whole) {
+    return Fail(Code::kMissing, Reason::kNotHere,
+                "giving up a lost page of {} takes a version of its own, so nothing was committed; "
+                "first remove only files that `lacuna lost` lists, and then make the other changes",
+                table.name());
+  }
   LACUNA_TRY(rebuilder.CompleteIndex());
   const auto draft = [&](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {
     if (!head || head->version.token != version.token) {
@@ -118,10 +151,23 @@ Status Mend(Table& table, const net::Version& version, const Damage& damage,
       table.name(), outcome.version.token.number));
   std::erase_if(request.remove,
                 [&](const std::string& name) { return rebuilder.given_up().contains(name); });
+  // A correction that was given to mend a page is not to be applied again.
+  if (!request.keys.upsert_by.empty()) TakeOnlyNewFiles(request);
   return {};
 }
 
 }  // namespace
+
+Result<bool> HasLost(Table& table, const format::Root& root, const StagedFile& file) {
+  LACUNA_ASSIGN(const std::string name, NameInTable(table, root, file));
+  LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, table, {&name, 1}));
+  const std::optional<format::NamedFile>& named = found.front();
+  if (!named || named->id != file.published_id()) return false;
+  std::set<std::string> silent;
+  LACUNA_ASSIGN(const std::vector<bool> present,
+                ArePresent(table, {{net::BlobKind::kFile, named->entry.id}}, silent));
+  return !present.front();
+}
 
 Result<Outcome> PublishOrMend(Table& table, PublishRequest request, const Workspace& workspace) {
   Result<Outcome> published = Publish(table, request, workspace);
@@ -139,6 +185,7 @@ Result<Outcome> PublishOrMend(Table& table, PublishRequest request, const Worksp
   } else {
     return published;
   }
+  request.start.reset();  // It has the lost pages.
   return Publish(table, request, workspace);
 }
 

@@ -5,12 +5,22 @@
 
 namespace lacuna::publish {
 
+// For an upsert, which would otherwise apply a named file that the table has had.
+inline void TakeOnlyNewFiles(PublishRequest& request) {
+  request.append = true;
+  request.allow_duplicates = false;
+}
+
+// Whether the table has recorded this very file, and no origin has what holds its rows.
+Result<bool> HasLost(Table& table, const format::Root& root, const StagedFile& file);
+
 // Publish(), but if that fails on a lost page:
 // - A request that replaces all files goes on as if the table had none.
 // - Any other first commits a version that has all its pages again, once no origin is silent that
 //   might bring them back. The files of each lost page must all be among the request's, with the
 //   bytes that were published, or all be among its removals. Otherwise it fails with kMissing and
-//   commits nothing.
+//   commits nothing. So it does if it gives a page up and asks for any other change, since the
+//   first version would show half of the request.
 Result<Outcome> PublishOrMend(Table& table, PublishRequest request, const Workspace& workspace);
 
 }  // namespace lacuna::publish

@@ -41,6 +41,7 @@ class Originals {
                                 const Workspace& workspace);
 
   bool Has(const std::string& name) const { return inputs_.contains(name); }
+  const std::map<std::string, InputFile>& inputs() const { return inputs_; }
   // Unless it `uploads`, the origins get only the files' filters.
   Result<std::map<std::string, Restaged>> Restage(const Dates& dates, const Guess& guess,
                                                   bool uploads);

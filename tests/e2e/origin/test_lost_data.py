@@ -154,3 +154,45 @@ def test_files_on_three_destroyed_origins_are_listed_and_then_mended(make_tier, 
     lake.publish(*(lake.folder / name for name in lake.lost()))
     assert lake.values() == list(range(FILES))
     wait_until(lambda: len(lake.blobs("*.file")) == 3 * FILES, "three copies of every file")
+
+
+@pytest.mark.parametrize("more", ["files", "typo", "sound file"])
+def test_a_command_that_gives_up_a_page_is_not_committed_in_part(lake, tmp_path, more):
+    lake.lose_page(OF_FILES)
+    lost = lake.lost()
+    (tmp_path / "lost").write_text("\n".join(lost))
+    for name in lost:
+        write(tmp_path / "again" / name, x=[int(name[:3])])
+    words = {
+        "files": tmp_path / "again",
+        "typo": "--remove=no",
+        "sound file": "--remove=000.parquet",
+    }
+    assert "a version of its own" in lake.refusal("--remove-list", tmp_path / "lost", words[more])
+    assert lake.lost() == lost
+    lake.publish("--remove-list", tmp_path / "lost")
+    lake.publish(tmp_path / "again")
+    assert sorted(lake.values()) == list(range(FILES))
+
+
+@pytest.mark.parametrize("flags", [[], ["--allow-duplicates"]])
+def test_a_lost_correction_is_mended_and_undoes_no_later_one(cluster, tmp_path, flags):
+    cluster.publish("t", write(tmp_path / "day.parquet", id=[1, 2, 3], v=[0, 0, 0]))
+    before = set(blob_paths(cluster.origin, "*.file"))
+    monday = [write(tmp_path / "monday.parquet", id=[1, 2], v=[1, 1]), "--upsert-by=id", *flags]
+    cluster.publish("t", *monday)
+    [stored] = set(blob_paths(cluster.origin, "*.file")) - before
+    cluster.publish("t", write(tmp_path / "tuesday.parquet", id=[2], v=[2]), "--upsert-by=id")
+    stored.unlink()
+    cluster.origin.restart()
+    cluster.publish("t", *monday)
+    assert cluster.host.rows("FROM t ORDER BY id") == [[1, 1], [2, 2], [3, 0]]
+
+
+def test_one_command_gives_up_a_page_and_mends_a_file(lake, tmp_path):
+    lake.lose_file(3)
+    lake.lose_page(OF_FILES)
+    mended, *lost = lake.lost()
+    (tmp_path / "lost").write_text("\n".join(lost))
+    lake.publish(lake.folder / mended, "--remove-list", tmp_path / "lost")
+    assert lake.values() == [x for x in range(FILES) if f"{x:03}.parquet" not in lost]
