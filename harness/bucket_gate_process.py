@@ -2,6 +2,7 @@
 
 import contextlib
 import multiprocessing
+import os
 from multiprocessing.connection import Connection
 
 from harness.bucket_gate import BucketGate
@@ -9,6 +10,9 @@ from harness.network import Machine
 
 
 def _serve(target: str, near: Machine | None, caller: Connection) -> None:
+    # Its threads take turns, so whenever one waits for a processor, every request does.
+    with contextlib.suppress(PermissionError):
+        os.nice(-15)
     gate = BucketGate(target, near)
     caller.send(gate.address)
     with contextlib.suppress(EOFError, KeyboardInterrupt):

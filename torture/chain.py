@@ -14,7 +14,10 @@ LINKS = 3
 CRAWL_MBIT_S = SCALE
 LOOK_S = 0.2
 FLOWING_BYTES = 8000 * SCALE
-SOCKET = re.compile(r"(\S+) +([\d.]+)]?:(\d+)\s+[^\n]*\bbytes_acked:(\d+)")
+# A search holds up every other thread, clients included, so it must not backtrack.
+SOCKET = re.compile(
+    r"(?m)^\S++ ++\d++ ++\d++ ++(\S++) ++([\d.]++)]?:(\d++)\s++[^\n]*?\bbytes_acked:(\d+)"
+)
 
 
 def _acked(rig: Rig, name: str) -> dict[tuple[str, ...], int]:

@@ -149,6 +149,7 @@ Status Mend(Table& table, const net::Version& version, const Damage& damage,
       "made the lost pages again, as {0}@{1}. Earlier versions stay damaged, and nothing of the "
       "table is freed until `lacuna expire {0}` has taken them",
       table.name(), outcome.version.token.number));
+  LACUNA_ASSIGN(request.start, table.Open(outcome.version));
   std::erase_if(request.remove,
                 [&](const std::string& name) { return rebuilder.given_up().contains(name); });
   // A correction that was given to mend a page is not to be applied again.
@@ -185,7 +186,6 @@ Result<Outcome> PublishOrMend(Table& table, PublishRequest request, const Worksp
   } else {
     return published;
   }
-  request.start.reset();  // It has the lost pages.
   return Publish(table, request, workspace);
 }
 

@@ -189,10 +189,11 @@ def test_a_lost_correction_is_mended_and_undoes_no_later_one(cluster, tmp_path, 
     assert cluster.host.rows("FROM t ORDER BY id") == [[1, 1], [2, 2], [3, 0]]
 
 
-def test_one_command_gives_up_a_page_and_mends_a_file(lake, tmp_path):
-    lake.lose_file(3)
+def test_one_command_gives_up_a_page_and_mends_another(lake, tmp_path):
     lake.lose_page(OF_FILES)
-    mended, *lost = lake.lost()
+    lost = lake.lost()
     (tmp_path / "lost").write_text("\n".join(lost))
-    lake.publish(lake.folder / mended, "--remove-list", tmp_path / "lost")
+    lake.lose_page(OF_FILES, "001.parquet")
+    originals = [lake.folder / name for name in lake.lost() if name not in lost]
+    lake.publish(*originals, "--remove-list", tmp_path / "lost")
     assert lake.values() == [x for x in range(FILES) if f"{x:03}.parquet" not in lost]
