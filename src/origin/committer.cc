@@ -9,6 +9,7 @@
 #include "format/live.h"
 #include "format/new_table.h"
 #include "format/rollback.h"
+#include "net/later_rules.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/receipts.h"
 #include "origin/catalog/versions.h"
@@ -123,9 +124,15 @@ Result<Record> Committer::Prepare(const net::JointCommitRequest::Part& part, con
                 "table {} has UUID {}, and the new version has {}", token.table, head.uuid,
                 root.uuid);
   }
-  if ((root.tree.summary.marked_rows > 0 || root.tree.moves) && !peers_.switched()) {
+  if (root.tree.summary.marked_rows > 0 && !peers_.switched()) {
     return Fail(Code::kConflict, Reason::kUnknownFormat,
-                "a version with corrected or marked rows needs every origin upgraded");
+                "a version with marked rows needs every origin upgraded");
+  }
+  if (root.tree.moves && peers_.membership().rules < net::kRulesWithMoves) {
+    return Fail(Code::kConflict, Reason::kUnknownFormat,
+                "nothing was committed: origins before 0.5.0 can't read a version with upserted "
+                "rows. Upgrade and start every origin, or forget those that are gone; `lacuna "
+                "cluster status` lists them");
   }
   if (format::RollbackTarget(root.operation) && format::LiveOf(root) && state.head > 0 &&
       !state.dropped()) {

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/tier_options.h"
+#include "net/later_rules.h"
 #include "net/placement.h"
 #include "net/revocation_watch.h"
 #include "origin/catalog/messages.h"
@@ -126,9 +127,11 @@ void PrintStatus(const net::ClusterStatus& cluster) {
                            cluster.origins.size(), cluster.copies);
   PrintCatalog(cluster.catalog);
   if (!cluster.survives.empty()) std::cout << Printable(cluster.survives) << '\n';
-  if (cluster.rules < net::kRules) {
-    std::cout << "The tier follows its earlier rules, without sites or racks, until every origin "
-                 "is up and upgraded.\n";
+  if (cluster.rules < net::kLatestRules) {
+    std::cout << std::format(
+        "The tier follows its earlier rules, without {}, until every origin "
+        "is up and upgraded.\n",
+        cluster.rules < net::kRules ? "sites or racks" : "this release's upserts");
   }
   PrintProblems(cluster);
 }

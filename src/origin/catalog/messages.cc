@@ -3,6 +3,7 @@
 #include <stdexcept>
 
 #include "base/bytes.h"
+#include "net/later_rules.h"
 
 namespace lacuna::origin {
 namespace {
@@ -74,7 +75,7 @@ void to_json(nlohmann::json& out, const Roster& roster) {
 
 void from_json(const nlohmann::json& in, Roster& roster) {
   roster.rules = in.value("rules", uint64_t{0});
-  if (roster.rules > net::kRules) {
+  if (roster.rules > net::kLatestRules) {
     throw std::invalid_argument("the tier follows the rules of a later release; upgrade to it");
   }
   in.at(roster.switched() ? "origins" : "seats").get_to(roster.seats);

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "net/http/client.h"
+#include "net/later_rules.h"
 #include "net/transport/race.h"
 #include "net/watch_wire.h"
 #include "origin/catalog/messages.h"
@@ -128,7 +129,7 @@ void Peers::SetRoster(const Roster& roster) {
   const MutexLock lock(mutex_);
   most_ = Majority(voters > 0 ? voters : placement->active());
   revision_ = membership.revision;
-  rules_ = lone_ ? net::kRules : std::max(rules_, membership.rules);
+  rules_ = lone_ ? net::kLatestRules : std::max(rules_, membership.rules);
   placement_ = std::move(placement);
   wellness_.SetMembers(placement_->members());
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "net/later_rules.h"
 #include "origin/catalog/catalog.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/rule.h"
@@ -14,26 +15,28 @@ namespace {
 constexpr uint64_t kCapacityWaverPercent = 5;
 constexpr Duration kVoterAbsenceMax = std::chrono::minutes(1);  // Longer than a restart.
 
-// Fails unless every other member says that it can follow the new rules.
+// To the latest rules that every member says it can follow. Fails unless those are new.
 Result<Roster> Switched(Roster roster, Peers& peers, const net::Labels& own) {
   const auto record = [&](const std::string& address, const net::Labels& labels) {
     const auto found = roster.seats.find(address);
-    if (found == roster.seats.end()) return;
+    if (found == roster.seats.end() || roster.switched()) return;
     found->second = {found->second.standing, found->second.revision + 1, labels};
   };
   const auto questions = peers.ToOthers(Members(roster, {}), kStatusPath);
   const auto answers = peers.Ask(questions, Peers::ForStatus());
+  uint64_t rules = net::kLatestRules;
   for (size_t i = 0; i < answers.size(); ++i) {
     LACUNA_TRY(answers[i]);
     LACUNA_ASSIGN(const auto status, net::Decode<net::OriginStatus>(*answers[i]));
-    if (status.rules < net::kRules) {
+    rules = std::min(rules, status.rules);
+    if (rules <= roster.rules) {
       return Fail(Code::kUnavailable, Reason::kTooFewOrigins, "origin {} has yet to be upgraded",
                   questions[i].address);
     }
     record(questions[i].address, status.labels);
   }
   record(peers.self(), own);
-  roster.rules = net::kRules;
+  roster.rules = rules;
   return roster;
 }
 
@@ -125,13 +128,17 @@ Status KeepSeatCurrent(Catalog& catalog, const Ledger& ledger, Peers& peers,
   if (to == from && MovesVotes(from, peers)) {
     to = WithNextVote(from, UnfitToVote(from, peers)).value_or(from);
   }
+  if (to == from && from.rules < net::kLatestRules) {
+    LACUNA_ASSIGN(to, Switched(from, peers, labels));
+  }
   if (to == from) return {};
   // As for any change of the roster, the one before it must be safe first.
   LACUNA_ASSIGN(const StoreSession session, catalog.Begin());
   LACUNA_TRY(catalog.Confirm({.roster = from}));
   LACUNA_ASSIGN(const bool swapped, catalog.Swap(session, Change().Set(from, to)));
   if (!swapped) return catalog.Refresh();
-  if (!from.switched()) spdlog::info("every origin is upgraded; the tier follows the new rules");
+  if (to.rules > from.rules)
+    spdlog::info("every origin is upgraded; the tier follows the new rules");
   LACUNA_TRY(catalog.Confirm({.roster = to}));
   return KeepSeatCurrent(catalog, ledger, peers, labels);  // A large tier has many votes to move.
 }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "net/later_rules.h"
 #include "origin/catalog/messages.h"
 
 namespace lacuna::origin {
@@ -19,7 +20,16 @@ TEST(Seating, ASwitchedRosterLacksTheKeyThatEarlierReleasesNeed) {
   EXPECT_FALSE(nlohmann::json(*roster).contains("seats"));
   EXPECT_EQ(*net::FromJson<Roster>(net::ToJson(*roster)), *roster);
   EXPECT_EQ(MembershipOf(*roster).members[0].labels.site, "east");
-  EXPECT_FALSE(net::FromJson<Roster>(net::ToJson(Roster{.rules = net::kRules + 1})).ok());
+  EXPECT_FALSE(net::FromJson<Roster>(net::ToJson(Roster{.rules = net::kLatestRules + 1})).ok());
+}
+
+TEST(Seating, ALaterSwitchIsStoredAndOutlastsTheFirst) {
+  Roster roster{.rules = net::kRules};
+  const auto later = net::FromJson<Roster>(net::ToJson(Roster{.rules = net::kRulesWithMoves}));
+  ASSERT_TRUE(later.ok());
+  EXPECT_FALSE(roster.Covers(*later));
+  roster.Merge(*later);
+  EXPECT_EQ(roster.rules, net::kRulesWithMoves);
 }
 
 TEST(Seating, TheSwitchIsNeverTakenBack) {

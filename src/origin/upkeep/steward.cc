@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "net/later_rules.h"
 #include "origin/bucket/bucket.h"
 #include "origin/catalog/versions.h"
 #include "origin/fleet/fleet.h"
@@ -463,7 +464,7 @@ net::OriginStatus Steward::status() const {
           .late = late,
           .scrub_late_s = static_cast<uint64_t>(Seconds(scrubber_.lateness())),
           .catalog = members,
-          .rules = net::kRules,
+          .rules = net::kLatestRules,
           .labels = core_.peers().labels(),
           .fewest_copies = last_.FewestCopies(wanted),
           .exposed_blobs = last_.totals.exposed_blobs,
