@@ -5,6 +5,7 @@
 **Cause.** Only an upsert wrote the note that links a file to those that it corrected.
 
 **Fix.** A file that takes the place of a correction is noted as correcting that, so the same chain leads to it.
+[A note for every replacement](reload-doubles-a-stand-in.md) has since taken over from that.
 
 **Cost.** A replacement follows each note of an upsert once more.
 

@@ -16,9 +16,8 @@ Two more finds came along. After a rename or a drop of `day`, no bounds were fou
 as replaced whose bytes the table had again, so `check` called the copy's only row a double.
 
 A tester (a model) found that the note kept a name that a partition's own reload had freed, and that it linked
-each of two corrected days to both. Those are mended. Three cases
-are still doubled by a reload of the folder, in test_open_replacements.py: a correction beside `--delete-where` that
-cuts a merged file or whose times put it last, one that is given as a folder for one file, and one of a rewrite's output.
+each of two corrected days to both. Those are mended. Three more cases
+needed [one walk through all the links](reload-doubles-a-stand-in.md).
 
 **Cost.** A note of about 100 bytes for each such file, which exports list among their ancestors. Earlier releases left
 none. We also linked the files of `--replace-all`, and undid that, since it stopped an archive of a table that is

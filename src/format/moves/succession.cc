@@ -104,7 +104,8 @@ class Renumbering {
 
 Moves::Builder MovesAfter(const Moves& before, uint64_t rows_before,
                           std::span<const Succession> successions,
-                          std::span<const Correction> corrections) {
+                          std::span<const Correction> corrections,
+                          std::span<const NewAnchor> anchors) {
   const Renumbering renumbering(rows_before, successions);
   Moves::Builder after;
   for (const auto& [rows, number, move] : before.StretchesAt({0, rows_before})) {
@@ -118,15 +119,28 @@ Moves::Builder MovesAfter(const Moves& before, uint64_t rows_before,
     }
     const std::string& home = before.homes()[move->home];
     const uint64_t anchor = renumbering.Anchor(move->anchor, home);
-    const auto add = [&](Run moved) { after.Add(moved, anchor, home); };
+    const auto add = [&](const NewAnchor& some) {
+      renumbering.ForEachKept(some.rows,
+                              [&](Run kept) { after.Add(kept, some.anchor, some.home); });
+    };
+    const auto keep = [&](uint64_t first, uint64_t end) {
+      const auto start_of = [](const NewAnchor& one) { return one.rows.first; };
+      for (auto one = std::ranges::lower_bound(anchors, first, {}, start_of);
+           one != anchors.end() && one->rows.first < end; ++one) {
+        add({{first, one->rows.first - first}, anchor, home});
+        add(*one);
+        first = one->rows.end();
+      }
+      add({{first, end - first}, anchor, home});
+    };
     uint64_t next = rows.first;
     for (const Correction& correction : own) {
-      renumbering.ForEachKept({next, correction.old_index - next}, add);
+      keep(next, correction.old_index);
       after.Add({correction.new_index, correction.count}, anchor,
                 correction.new_home.empty() ? std::string_view(home) : correction.new_home);
       next = correction.old_index;
     }
-    renumbering.ForEachKept({next, rows.end() - next}, add);
+    keep(next, rows.end());
   }
   return after;
 }

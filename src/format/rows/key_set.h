@@ -34,6 +34,11 @@ class KeySet {
   virtual Status Add(const std::string& source, const SealedFile& file,
                      std::span<const ExportColumn> columns, Types types) = 0;
   virtual Status Add(const std::string& source, std::span<const Texts> columns) = 0;
+  // For some rows of a table's own file, whose keys may repeat. Gives each one's number, or nothing
+  // if it has a null.
+  virtual Result<std::vector<std::optional<uint32_t>>> AddRows(
+      const std::string& source, const SealedFile& file, std::span<const ExportColumn> columns,
+      const RowMarks& rows) = 0;
 
   virtual uint32_t size() const = 0;
   // As in "id = 5, venue = 'X'". It takes time in proportion to the set.

@@ -121,11 +121,11 @@ Result<std::map<size_t, FileEntry>> Unearth(const std::vector<Buried>& buried, c
   for (const auto& [file, reached, steps, has_all_steps, lost_rows] : trails) {
     const FileEntry* alone = reached && !reached->absorbed ? &reached->entry : nullptr;
     // Only a version's own files tell where its corrected rows stand.
-    if (alone != nullptr && !lost_rows && (!version.tree.moves || !has_all_steps)) {
+    if (alone != nullptr && !lost_rows && !version.tree.moves) {
       files[file->place] = *alone;
       continue;
     }
-    Holder& holder = holders.try_emplace(file->found.entry.name, file).first->second;
+    Holder& holder = holders[file->found.entry.name];
     std::optional<Marks> rows;
     if (alone != nullptr && has_all_steps) {
       rows = AllRowsOf(*alone);
@@ -137,10 +137,16 @@ Result<std::map<size_t, FileEntry>> Unearth(const std::vector<Buried>& buried, c
       }
       rows = RowsByParts(*file, *holder.footer);
     }
-    if (!rows) return RowsMixed(earlier, *file);
+    if (!rows) {
+      if (alone == nullptr || lost_rows) return RowsMixed(earlier, *file);
+      files[file->place] = *alone;
+      continue;
+    }
+    if (holder.first == nullptr) holder.first = file;
     std::ranges::copy(rows->runs(), std::back_inserter(holder.rows));
   }
   for (auto& [name, holder] : holders) {
+    if (holder.first == nullptr) continue;
     FileEntry& merged = files[holder.first->place] = holder.first->found.entry;
     merged.marks =
         AllRowsOf(merged).Without(Marks::OfRuns(std::move(holder.rows))).With(merged.marks);

@@ -33,13 +33,15 @@ class Arranger {
         removed_(removed),
         edit_(edit) {}
 
-  Result<Pieces> Run(const Arrivals& arrivals, std::vector<FileEntry> entries) {
+  Result<Pieces> Run(const Arrivals& arrivals, std::vector<FileEntry> entries,
+                     const Workspace& workspace) {
     LACUNA_ASSIGN(const std::vector<Holder> holders, FindHolders(!entries.empty()));
     const std::vector<rules::Published> leaving = ListLeaving(holders);
     LACUNA_ASSIGN(const auto places,
                   FindPositions(table_, head_, change_, arrivals, leaving, entries));
-    LACUNA_TRY(
-        NoteReplacements(table_, head_, change_, arrivals, leaving, entries, places, edit_.notes));
+    LACUNA_TRY(NoteReplacements(table_, head_, change_,
+                                {removed_, arrivals, leaving, entries, places}, workspace,
+                                edit_.notes));
     std::map<std::string, std::vector<FileEntry>> before;
     for (const auto& [i, old] : places) {
       const std::string& next = arrivals.links.at(entries[i].name).file->before;
@@ -272,8 +274,10 @@ class Arranger {
 
 Result<Pieces> Arrange(Table& table, const format::Root& head, const format::Root& draft,
                        const Change& change, const Removed& removed, const Arrivals& arrivals,
-                       std::vector<FileEntry> entries, format::TreeEdit& edit) {
-  return Arranger(table, head, draft, change, removed, edit).Run(arrivals, std::move(entries));
+                       std::vector<FileEntry> entries, const Workspace& workspace,
+                       format::TreeEdit& edit) {
+  return Arranger(table, head, draft, change, removed, edit)
+      .Run(arrivals, std::move(entries), workspace);
 }
 
 }  // namespace lacuna::publish

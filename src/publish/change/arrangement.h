@@ -20,6 +20,7 @@ using Pieces = std::map<std::string, Removed::Split>;
 // the version that is edited, and `draft` has the next one's number and columns.
 Result<Pieces> Arrange(Table& table, const format::Root& head, const format::Root& draft,
                        const Change& change, const Removed& removed, const Arrivals& arrivals,
-                       std::vector<format::FileEntry> entries, format::TreeEdit& edit);
+                       std::vector<format::FileEntry> entries, const Workspace& workspace,
+                       format::TreeEdit& edit);
 
 }  // namespace lacuna::publish

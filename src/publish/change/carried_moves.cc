@@ -6,15 +6,14 @@
 #include <optional>
 #include <ranges>
 
-#include "base/bytes.h"
 #include "format/live.h"
 #include "format/moves/move_pages.h"
 #include "format/moves/succession.h"
-#include "format/tree/notes.h"
 #include "publish/change/facts.h"
+#include "publish/change/kept_places.h"
+#include "publish/change/moved_keys.h"
 #include "publish/change/row_parts.h"
 #include "publish/change/woven_rewrites.h"
-#include "publish/deletion/key_list.h"
 #include "publish/merge/deletion.h"
 
 namespace lacuna::publish {
@@ -23,39 +22,6 @@ namespace {
 using format::FileEntry;
 using format::LocatedFile;
 using format::Marks;
-
-std::string KeysNote(const std::string& name, const Digest& id) {
-  return "m" + std::string(Sha256(std::string(id.view()) + name).view());
-}
-
-// By the name of each file that the change takes out, and an upsert brought.
-Result<std::map<std::string, std::string>> KeysOfLeavers(Table& table, const format::Tree& tree,
-                                                         const Change& change) {
-  std::vector<std::string> keys;
-  keys.reserve(change.removals.size());
-  for (const Removal& removal : change.removals)
-    keys.push_back(KeysNote(removal.name, removal.id.value_or(Digest())));
-  LACUNA_ASSIGN(auto notes, format::FindNotes(tree, table, keys));
-  std::map<std::string, std::string> found;
-  for (size_t i = 0; i < notes.size(); ++i) {
-    if (!notes[i].empty()) found[change.removals[i].name] = std::move(notes[i]);
-  }
-  return found;
-}
-
-// Empty if the version lacks one of them.
-std::vector<format::Column> ColumnsIn(std::string_view note, const format::Root& root) {
-  ByteReader in(note);
-  const uint64_t version = in.Varint();
-  std::vector<format::Column> columns;
-  for (const std::string& name : SplitKeyNames(std::string(in.rest()))) {
-    const auto found = std::ranges::find_if(
-        root.columns, [&](const auto& column) { return column.IsStoredAs(name, version); });
-    if (found == root.columns.end()) return {};
-    columns.push_back(*found);
-  }
-  return columns;
-}
 
 Marks AllOf(uint64_t rows) { return Marks::OfRuns({{0, rows}}); }
 
@@ -87,18 +53,28 @@ class Carrier {
 
   Status Run() {
     LACUNA_ASSIGN(moves_, format::LoadMoves(done_.before, table_));
+    if (!change_.deletes() && !done_.arrivals.files.empty() && !ClaimsRewrite(change_)) {
+      Result<format::Moves> all = WithIdleMoves(table_, done_.before, moves_, change_, workspace_);
+      if (!all.ok() && !KeysCannotTell(all.error())) return all.error();
+      if (all.ok()) moves_ = *std::move(all);
+    }
+    if (moves_.all().empty() && !change_.upserts()) return {};
     LACUNA_TRY(ListSuccessions());
-    LACUNA_TRY(CheckRewriteTakesBothSides(table_, done_.before, change_, moves_, successions_));
     if (change_.upserts()) {
       LACUNA_TRY(PlaceUpserted());
     } else if (!done_.arrivals.files.empty()) {
+      const std::vector<const FileEntry*> coming = unplaced_;
       PlaceLateFiles();
       PlaceInDeletedSpan();
       LACUNA_TRY(PlaceReloaded());
       LACUNA_TRY(PlaceReplacements());
+      // It may be the way on from a version that has lost files or pages.
+      const Status parted = change_.deletes() ? Status() : SeeToParted(coming);
+      if (!parted.ok() && !KeysCannotTell(parted.error())) return parted;
     }
     std::ranges::stable_sort(corrections_, {}, &format::Correction::old_index);
-    auto after = format::MovesAfter(moves_, done_.before.summary.rows, successions_, corrections_);
+    auto after =
+        format::MovesAfter(moves_, done_.before.summary.rows, successions_, corrections_, anchors_);
     // A feed that keeps correcting its last bar would otherwise leave a move for every bar.
     if (LiveOf(draft_.root) && !done_.edit.append.empty())
       after.DropIdle(first_index_.at(done_.edit.append.front().name));
@@ -382,7 +358,7 @@ class Carrier {
         const Status placed = PlaceByKeys(*file, keys, holders.at(names), has_place);
         if (placed.ok()) continue;
         const Error& error = placed.error();
-        if (error.code != Code::kInvalid && error.reason != Reason::kNotHere) return placed;
+        if (!KeysCannotTell(error)) return placed;
         workspace_.note(
             std::format("the rows of '{}' stay together, since keys don't tell their places: {}",
                         file->name, error.message));
@@ -419,6 +395,83 @@ class Carrier {
     return {};
   }
 
+  Marks LeavingRows() const {
+    std::vector<Marks::Run> runs;
+    for (const auto& [old, heirs] : successions_) {
+      Marks lost = Marks::OfRuns({old});
+      for (const format::Succession::Heir& heir : heirs)
+        lost = lost.Without(heir.kept.Shifted(old.first));
+      std::ranges::copy(lost.runs(), std::back_inserter(runs));
+    }
+    return Marks::OfRuns(std::move(runs));
+  }
+
+  // The rows that the new files need not have: those of a --remove beside files whose purpose is
+  // stated, and of a partition that is loaded again, out of which no export moves a row.
+  Result<Marks> RowsOnlyRemoved(bool rewrites) {
+    const bool are_stated = std::ranges::all_of(
+        change_.files, [](const StagedFile& file) { return file.intent.is_stated(); });
+    std::map<std::string, std::vector<Part>> parts;
+    std::vector<Marks::Run> runs;
+    for (const Removal& removal : change_.removals) {
+      const bool is_reloaded = !rewrites && !change_.terms.contains(removal.name) &&
+                               removal.name.find('=') != std::string::npos;
+      if (!is_reloaded && (removal.is_replaced || !are_stated)) continue;
+      LACUNA_ASSIGN(const auto found, format::FindFiles(done_.before, table_, {&removal.name, 1}));
+      const format::NamedFile named = found.front().value_or(format::NamedFile());
+      const LocatedFile& old = old_.at(named.entry.name);
+      const Marks::Run rows{old.rows_before, old.entry.live_rows()};
+      if (!named.absorbed) runs.push_back(rows);
+      if (named.absorbed && !moves_.Taking(rows).empty())
+        parts[old.entry.name].push_back({removal.name, named.id});
+    }
+    for (const auto& [name, own] : parts) {
+      const LocatedFile& old = old_.at(name);
+      LACUNA_ASSIGN(const RowParts all, RowParts::Read(table_, old.entry, workspace_.temp_dir));
+      LACUNA_ASSIGN(Marks rows, all.RowsOf(own));
+      rows = rows.AfterErasing(old.entry.marks).Shifted(old.rows_before);
+      std::ranges::copy(rows.runs(), std::back_inserter(runs));
+    }
+    return Marks::OfRuns(std::move(runs));
+  }
+
+  // For the moved rows that leave without their homes, or stay without them.
+  Status SeeToParted(std::vector<const FileEntry*> coming) {
+    const auto is_added = [&](const FileEntry* file) {
+      return Staged(*file).intent.appends && !Staged(*file).intent.replaces;
+    };
+    std::erase_if(coming, is_added);
+    const Marks leaving = LeavingRows();
+    if (coming.empty() || leaving.empty() || leaving.count() == done_.before.summary.rows)
+      return {};
+    std::set<std::string_view> names;
+    for (const Removal& removal : change_.removals) names.insert(removal.name);
+    const bool rewrites = ClaimsRewrite(change_);
+    LACUNA_ASSIGN(const auto homes, format::FindFiles(done_.before, table_, moves_.homes()));
+    std::vector<bool> leaves;
+    for (const std::string& home : moves_.homes()) {
+      const std::optional<format::NamedFile>& named = homes[leaves.size()];
+      leaves.push_back(named ? names.contains(home) || names.contains(named->entry.name)
+                             : terms_.Of(home).has_value());
+    }
+    std::vector<Marks::Run> homeless;
+    std::vector<Marks::Run> others;
+    for (const format::Moves::Move& move : moves_.all())
+      (leaves[move.home] ? homeless : others).push_back(move.rows);
+    const Marks hosted = Marks::OfRuns(std::move(homeless)).Without(leaving);
+    LACUNA_ASSIGN(const Marks removed, RowsOnlyRemoved(rewrites));
+    const Marks lent =
+        leaving.Without(leaving.Without(Marks::OfRuns(std::move(others)))).Without(removed);
+    if (hosted.empty() && lent.empty() && !rewrites) return {};
+
+    LACUNA_ASSIGN(const ListedRows listed, ListedRows::Load(done_.before, table_));
+    const Parting parting{done_.before, draft_.root, listed, leaving, hosted, lent};
+    LACUNA_TRY(CheckCorrectionsStayOnce(table_, change_, parting, coming, workspace_));
+    std::erase_if(unplaced_, [&](const FileEntry* file) { return Staged(*file).intent.appends; });
+    LACUNA_ASSIGN(anchors_, FindNewAnchors(table_, parting, unplaced_, first_index_, workspace_));
+    return {};
+  }
+
   Table& table_;
   const Change& change_;
   const Rearranged& done_;
@@ -436,33 +489,19 @@ class Carrier {
   std::vector<format::Succession> successions_;
   std::deque<RowParts> parts_;  // Corrections point into these, and into old_.
   std::vector<format::Correction> corrections_;
+  std::vector<format::NewAnchor> anchors_;
   std::vector<const FileEntry*> unplaced_;  // the new files, in order, unless they are placed whole
 };
 
 }  // namespace
-
-Status NoteKeys(Table& table, const format::Tree& before, uint64_t number, const Change& change,
-                const Arrivals& arrivals, format::TreeEdit& edit) {
-  ByteWriter note;
-  if (change.upserts()) {
-    note.Varint(number);
-    note.Raw(change.keys.upsert_by);
-  } else if (before.moves) {
-    LACUNA_ASSIGN(const auto notes, KeysOfLeavers(table, before, change));
-    if (!notes.empty()) note.Raw(notes.begin()->second);
-  }
-  if (note.size() == 0) return {};
-  for (const StagedFile* file : arrivals.files)
-    edit.notes[KeysNote(file->entry.name, file->published_id())] = note.view();
-  return {};
-}
 
 Status CarryMoves(Table& table, const Change& change, const Rearranged& done,
                   const Workspace& workspace, Draft& draft) {
   const bool only_appends = done.edit.replace.empty() && done.removed.thinned.empty();
   // A rehearsal makes no files, so its tree has other rows than the commit's will.
   const bool rehearses = change.remover != nullptr && !change.remover->is_writing();
-  if (only_appends || rehearses || (!done.before.moves && !change.upserts())) return {};
+  if (only_appends || rehearses || (!done.before.moves && !change.upserts() && !LiveOf(draft.root)))
+    return {};
   return Carrier(table, change, done, workspace, draft).Run();
 }
 

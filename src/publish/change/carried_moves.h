@@ -16,10 +16,6 @@ struct Rearranged {
   const format::TreeEdit& edit;
 };
 
-// Notes the keys of each file that an upsert brings, or that replaces such a one.
-Status NoteKeys(Table& table, const format::Tree& before, uint64_t number, const Change& change,
-                const Arrivals& arrivals, format::TreeEdit& edit);
-
 // `draft` has the edited tree.
 Status CarryMoves(Table& table, const Change& change, const Rearranged& done,
                   const Workspace& workspace, Draft& draft);

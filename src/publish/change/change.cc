@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "format/live.h"
 #include "format/rows/evaluator.h"
 #include "format/tree/appended.h"
 #include "format/tree/name_prefix.h"
@@ -19,6 +20,7 @@
 #include "publish/change/column_changes.h"
 #include "publish/change/folders_above.h"
 #include "publish/change/marking.h"
+#include "publish/change/moved_keys.h"
 #include "publish/change/moved_rows.h"
 #include "publish/change/removals.h"
 #include "publish/change/sift.h"
@@ -265,9 +267,10 @@ Result<std::optional<Draft>> Complete(Table& table, const std::optional<Snapshot
   LACUNA_ASSIGN(format::TreeEdit edit, BeginEdit(table, before, change, root.number, arrivals));
   for (const auto& [name, file] : removed.thinned) edit.notes.insert(rules::NoteOnCut(name));
   staying.Update(root, first_new_id, removed, edit);
-  LACUNA_ASSIGN(const Pieces pieces,
-                Arrange(table, before, root, change, removed, arrivals, std::move(entries), edit));
-  LACUNA_TRY(NoteKeys(table, before.tree, root.number, change, arrivals, edit));
+  LACUNA_ASSIGN(const Pieces pieces, Arrange(table, before, root, change, removed, arrivals,
+                                             std::move(entries), workspace, edit));
+  LACUNA_TRY(NoteKeys(table, before.tree, root, change, arrivals, edit));
+  if (change.upserts() && LiveOf(root)) NoteIdleRows(change, arrivals, removed.rows, edit);
   LACUNA_ASSIGN(format::EditedTree edited, format::EditTree(root.tree, root.columns, edit, table));
   root.tree = std::move(edited.tree);
   draft.pages = std::move(edited.pages);

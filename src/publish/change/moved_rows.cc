@@ -10,11 +10,14 @@
 #include "publish/change/folder_removals.h"
 #include "publish/columns/passed_names.h"
 #include "publish/record/left_out.h"
+#include "publish/record/stand_ins.h"
 
 namespace lacuna::publish {
 namespace {
 
 using rules::Published;
+using Upserts = rules::Contents::Upserts;
+using Holders = std::map<std::string, std::string>;  // as FindHeirsOutside gives them
 
 std::vector<format::PartitionValue> ValuesIn(const std::string& name) {
   const auto values = format::PartitionOf(name);
@@ -23,13 +26,6 @@ std::vector<format::PartitionValue> ValuesIn(const std::string& name) {
 
 bool HasPlainFolder(const std::string& name) {
   return std::ssize(ValuesIn(name)) < std::ranges::count(name, '/');
-}
-
-// A rewrite puts back the rows that it read, and so leaves their corrections as they are.
-bool EndsRows(const Change& change) {
-  const auto is_rewritten = std::bind_front(IsRewritten, std::cref(change));
-  return !change.terms.empty() &&
-         (change.removals.empty() || !std::ranges::all_of(change.removals, is_rewritten));
 }
 
 // A window that has a growing file always leaves the moved rows of the day that it removes. That
@@ -67,69 +63,165 @@ bool HasNewRowsOf(const std::string& folder, const format::Root& draft,
   return !is_anothers && MayHaveValues(draft, places, holder, values);
 }
 
-// As FindHeirsOutside gives them.
-Result<std::map<std::string, std::string>> FindCorrectionsOutside(Table& table,
-                                                                  const format::Root& draft,
-                                                                  const Change& change,
-                                                                  rules::Contents& contents) {
-  LACUNA_ASSIGN(const rules::Contents::Upserts upserts, contents.ListUpserts());
+// Of those files, the ones whose holders have rows and pass the test.
+Result<Holders> HoldersOf(const std::set<Published>& files, const format::Tree& tree,
+                          format::PageSource& pages, const auto& counts) {
+  std::vector<std::string> names(files.size());
+  std::ranges::transform(files, names.begin(), &Published::name);
+  LACUNA_ASSIGN(const auto found, format::FindFiles(tree, pages, names));
+  Holders holders;
+  for (size_t i = 0; i < names.size(); ++i) {
+    const std::optional<format::NamedFile>& named = found[i];
+    if (named && named->entry.live_rows() > 0 && counts(named->entry))
+      holders[names[i]] = named->entry.name;
+  }
+  return holders;
+}
+
+// The outputs of a rewrite of several folders may each have the rows of only some.
+Result<Holders> HoldersWithValuesOf(const std::string& name, const std::set<Published>& files,
+                                    const format::Root& root, format::PageSource& pages) {
+  rules::PlaceComparer places(root.columns);
+  std::vector<format::PartitionValue> values = ValuesIn(name);
+  // Bounds can't rule these out.
+  std::erase_if(values, [&](const format::PartitionValue& value) {
+    return !value.text || ColumnTaking(root.columns, value.column) == nullptr;
+  });
+  return HoldersOf(files, root.tree, pages, [&](const format::FileEntry& holder) {
+    return MayHaveValues(root, places, holder, values);
+  });
+}
+
+Result<Holders> FindCorrectionsOutside(Table& table, const format::Root& draft,
+                                       const Change& change, rules::Contents& contents,
+                                       const Upserts& upserts) {
   rules::PlaceComparer places(draft.columns, change.columns.rename);
   LACUNA_ASSIGN(const auto corrected,
                 CorrectedInScope(change, upserts, Terms(change.terms, places), contents));
   const std::set<Published> corrections = rules::Contents::CorrectionsOf(corrected, upserts);
-  std::map<std::string, std::string> outside;
+  std::set<Published> apart;
+  Holders outside;
   for (const auto& upsert : upserts) {
-    LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(upsert.first));
-    const bool corrects = corrections.contains(upsert.first);
-    // One that was rewritten together with the rows that it corrected lies among them again.
-    LACUNA_ASSIGN(const bool goes_along, corrects ? contents.LosesRows(upsert.first) : false);
-    for (const Published& heir : heirs.files) {
-      if (goes_along || (!corrects && heir != upsert.first)) break;
-      LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&heir.name, 1}));
-      const format::FileEntry holder = found.front().value_or(format::NamedFile()).entry;
-      const auto has_rows_of = [&](const std::string& term) {
-        return (change.terms.at(term) || !change.leaves_moved_rows) &&
-               HasNewRowsOf(term, draft, places, upsert, holder);
-      };
-      if (holder.live_rows() > 0 &&
-          (corrects || std::ranges::any_of(std::views::keys(change.terms), has_rows_of)))
-        outside[heir.name] = holder.name;
+    const Published& file = upsert.first;
+    LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&file.name, 1}));
+    const format::NamedFile named = found.front().value_or(format::NamedFile());
+    if (corrections.contains(file)) {
+      // One that was rewritten together with the rows that it corrected lies among them again.
+      LACUNA_ASSIGN(const bool goes_along, contents.LosesRows(file));
+      if (!goes_along) apart.insert(file);
+      continue;
+    }
+    const auto has_rows_of = [&](const std::string& term) {
+      return (change.terms.at(term) || !change.leaves_moved_rows) &&
+             HasNewRowsOf(term, draft, places, upsert, named.entry);
+    };
+    if (named.id != file.id || named.entry.live_rows() == 0 ||
+        std::ranges::none_of(std::views::keys(change.terms), has_rows_of))
+      continue;
+    LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(file));
+    if (!heirs.files.empty()) outside[file.name] = named.entry.name;
+  }
+  LACUNA_ASSIGN(const auto files, FollowStandIns(apart, draft.tree, table, contents, upserts));
+  LACUNA_ASSIGN(Holders holders,
+                HoldersOf(files, draft.tree, table, [](const auto&) { return true; }));
+  outside.merge(holders);
+  return outside;
+}
+
+// The files outside a folder that have had rows of files in it since a rewrite or an export.
+struct Outputs {
+  std::set<Published> staying;
+  std::set<Published> gone;
+};
+
+// A rewritten file that is `given` again is left out while an output stays, so its rows are wanted
+// where they are.
+Result<Outputs> OutputsOutside(rules::Contents& contents, const std::string& folder,
+                               const std::set<Published>& given) {
+  const auto is_inside = [&](const Published& file) { return file.name.starts_with(folder); };
+  LACUNA_ASSIGN(const std::vector<Published> files, contents.FilesBelow(folder));
+  std::map<std::string, std::set<Published>> outputs;  // by the folder of their inputs
+  const auto has_own_input = [&](const Published& heir) -> Result<bool> {
+    const size_t shared = std::ranges::mismatch(heir.name, folder).in1 - heir.name.begin();
+    const size_t end = heir.name.find('/', shared);
+    const auto [known, is_first] = outputs.try_emplace(heir.name.substr(0, end + 1));
+    LACUNA_ASSIGN(const auto inputs,
+                  is_first ? contents.FilesBelow(known->first) : std::vector<Published>());
+    for (const Published& input : inputs) {
+      LACUNA_ASSIGN(const rules::Heirs next, contents.HeirsOf(input));
+      for (const std::vector<Published>* some : {&next.files, &next.gone})
+        std::ranges::remove_copy(*some, std::inserter(known->second, known->second.end()), input);
+    }
+    return known->second.contains(heir);
+  };
+  Outputs outside;
+  for (const Published& file : files) {
+    LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(file));
+    if (given.contains(file) && !heirs.files.empty()) continue;
+    // A rewrite of several folders that gave each an output is taken to have kept them apart.
+    const bool was_kept =
+        std::ranges::any_of(heirs.files, is_inside) || std::ranges::any_of(heirs.gone, is_inside);
+    for (const bool stays : {true, false}) {
+      for (const Published& heir : stays ? heirs.files : heirs.gone) {
+        const bool is_above = folder.starts_with(heir.name.substr(0, heir.name.rfind('/') + 1));
+        if (is_inside(heir)) continue;
+        LACUNA_ASSIGN(const bool is_anothers, !is_above && was_kept ? has_own_input(heir) : false);
+        if (!is_anothers) (stays ? outside.staying : outside.gone).insert(heir);
+      }
     }
   }
   return outside;
 }
 
-// The names that the term stands for, of files whose places others may have taken.
-Result<std::vector<std::string>> ReplacedNames(const std::string& term, rules::Contents& contents) {
-  if (!term.ends_with('/')) return std::vector{term};
-  LACUNA_ASSIGN(const auto replacements, contents.ReplacementsBelow(term));
-  std::vector<std::string> names;
-  for (const rules::Replacement& each : replacements) {
-    const auto is_inside = [&](const std::string& name) { return name.starts_with(term); };
-    if (!std::ranges::all_of(each.successors, is_inside)) names.push_back(each.old.name);
-  }
-  return names;
+// While a rewritten file has an output that stays, the judge sees to its name.
+Result<Outputs> OutputsOfName(rules::Contents& contents, const std::string& name) {
+  LACUNA_ASSIGN(const std::optional<Published> file, contents.FormerFile(name));
+  LACUNA_ASSIGN(rules::Heirs heirs, file ? contents.HeirsOf(*file) : rules::Heirs());
+  std::erase(heirs.gone, file);
+  return heirs.files.empty() ? Outputs{.gone = {heirs.gone.begin(), heirs.gone.end()}} : Outputs();
 }
 
-// As FindHeirsOutside gives them.
-Result<std::map<std::string, std::string>> FindReplacementsOutside(Table& table,
-                                                                   const format::Root& draft,
-                                                                   const std::string& term,
-                                                                   rules::Contents& contents) {
-  LACUNA_ASSIGN(const std::vector<std::string> names, ReplacedNames(term, contents));
+// The files that came when those of the term left.
+Result<std::set<Published>> FirstStandIns(Table& table, const format::Root& draft,
+                                          const Change& change, const std::string& term,
+                                          rules::Contents& contents) {
+  LACUNA_ASSIGN(const auto replacements, ReplacementsOutside(term, contents));
+  std::set<Published> files;
+  if (replacements.empty()) return files;
+  std::map<std::string_view, const StagedFile*> given;
+  for (const StagedFile& file : change.files) given[file.entry.name] = &file;
+  for (const auto& [old, is_correction, names] : replacements) {
+    LACUNA_ASSIGN(const StandIns stand_ins, StandIns::Of(old, draft.tree, table));
+    if (stand_ins.are_released) continue;
+    const auto again = given.find(old.name);
+    const bool comes_back = again != given.end() && again->second->published_id() == old.id &&
+                            again->second->entry.live_rows() > 0;
+    // A growing file starts again beside the one that it was closed as.
+    const auto was_closed_as = [&](const Published& file) {
+      return !is_correction && !comes_back &&
+             (given.contains(file.name) || (file.id == old.id && term == old.name));
+    };
+    std::ranges::remove_copy_if(stand_ins.files, std::inserter(files, files.end()), was_closed_as);
+  }
+  return files;
+}
+
+// `outputs` had rows of the term, and have left or are leaving.
+Result<Holders> FindStandIns(Table& table, const format::Root& draft, const Change& change,
+                             const std::string& term, const std::set<Published>& outputs,
+                             rules::Contents& contents, const Upserts& upserts) {
   rules::PlaceComparer places(draft.columns);
   const rules::Place own = rules::Place::Of(ValuesIn(term));
-  std::map<std::string, std::string> outside;
-  for (const std::string& name : names) {
-    LACUNA_ASSIGN(const std::vector<Published> heirs, contents.HeirsOfCorrected(name));
-    for (const Published& heir : heirs) {
-      LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&heir.name, 1}));
-      const format::FileEntry holder = found.front().value_or(format::NamedFile()).entry;
-      if (holder.live_rows() > 0 && !places.Contradicts(own, rules::Place::Of(holder.partition)))
-        outside[heir.name] = holder.name;
-    }
-  }
-  return outside;
+  LACUNA_ASSIGN(auto files, FirstStandIns(table, draft, change, term, contents));
+  LACUNA_ASSIGN(files, FollowStandIns(files, draft.tree, table, contents, upserts));
+  const auto may_be_its = [&](const format::FileEntry& holder) {
+    return !places.Contradicts(own, rules::Place::Of(holder.partition));
+  };
+  LACUNA_ASSIGN(Holders holders, HoldersOf(files, draft.tree, table, may_be_its));
+  LACUNA_ASSIGN(files, FollowStandIns(outputs, draft.tree, table, contents, upserts));
+  LACUNA_ASSIGN(Holders of_outputs, HoldersWithValuesOf(term, files, draft, table));
+  holders.merge(of_outputs);
+  return holders;
 }
 
 TypedCommand Leaving(const Change& change) {
@@ -201,53 +293,29 @@ Status CheckNoneWasRenamed(Table& table, const format::Root& draft, const Change
 Result<std::map<std::string, std::string>> FindHeirsOutside(const format::Root& root,
                                                             format::PageSource& pages,
                                                             rules::Contents& contents,
-                                                            const std::string& folder,
-                                                            const std::set<Published>& ignored) {
-  rules::PlaceComparer places(root.columns);
-  std::vector<format::PartitionValue> values = ValuesIn(folder);
-  // Bounds can't rule these out.
-  std::erase_if(values, [&](const format::PartitionValue& value) {
-    return !value.text || ColumnTaking(root.columns, value.column) == nullptr;
+                                                            const std::string& folder) {
+  LACUNA_ASSIGN(const Outputs outputs, OutputsOutside(contents, folder, {}));
+  return HoldersWithValuesOf(folder, outputs.staying, root, pages);
+}
+
+bool EndsRows(const Change& change) {
+  const auto is_rewritten = std::bind_front(IsRewritten, std::cref(change));
+  return !change.terms.empty() &&
+         (change.removals.empty() || !std::ranges::all_of(change.removals, is_rewritten));
+}
+
+Result<std::vector<rules::Replacement>> ReplacementsOutside(const std::string& term,
+                                                            rules::Contents& contents) {
+  if (!term.ends_with('/')) {
+    LACUNA_ASSIGN(const auto replacement, contents.ReplacementOf(term));
+    return replacement ? std::vector{*replacement} : std::vector<rules::Replacement>();
+  }
+  LACUNA_ASSIGN(auto replacements, contents.ReplacementsBelow(term));
+  std::erase_if(replacements, [&](const rules::Replacement& each) {
+    const auto is_inside = [&](const std::string& name) { return name.starts_with(term); };
+    return std::ranges::all_of(each.successors, is_inside);
   });
-  const auto is_inside = [&](const Published& file) { return file.name.starts_with(folder); };
-  LACUNA_ASSIGN(const std::vector<Published> files, contents.FilesBelow(folder));
-  std::map<std::string, std::set<Published>> outputs;  // by the folder of their inputs
-  const auto has_own_input = [&](const Published& heir) -> Result<bool> {
-    const size_t shared = std::ranges::mismatch(heir.name, folder).in1 - heir.name.begin();
-    const size_t end = heir.name.find('/', shared);
-    const auto [known, is_first] = outputs.try_emplace(heir.name.substr(0, end + 1));
-    LACUNA_ASSIGN(const auto inputs,
-                  is_first ? contents.FilesBelow(known->first) : std::vector<Published>());
-    for (const Published& input : inputs) {
-      LACUNA_ASSIGN(rules::Heirs next, contents.HeirsOf(input));
-      std::erase(next.files, input);
-      known->second.insert(next.files.begin(), next.files.end());
-    }
-    return known->second.contains(heir);
-  };
-  std::set<std::string> outside;
-  for (const Published& file : files) {
-    if (ignored.contains(file)) continue;
-    LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(file));
-    // A rewrite of several folders that gave each an output is taken to have kept them apart.
-    const bool was_kept =
-        std::ranges::any_of(heirs.files, is_inside) || std::ranges::any_of(heirs.gone, is_inside);
-    for (const Published& heir : heirs.files) {
-      const bool is_above = folder.starts_with(heir.name.substr(0, heir.name.rfind('/') + 1));
-      if (is_inside(heir)) continue;
-      LACUNA_ASSIGN(const bool is_anothers, !is_above && was_kept ? has_own_input(heir) : false);
-      if (!is_anothers) outside.insert(heir.name);
-    }
-  }
-  const std::vector<std::string> names(outside.begin(), outside.end());
-  LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, pages, names));
-  std::map<std::string, std::string> heirs;
-  for (size_t i = 0; i < names.size(); ++i) {
-    const std::optional<format::NamedFile>& heir = found[i];
-    if (heir && MayHaveValues(root, places, heir->entry, values))
-      heirs[names[i]] = heir->entry.name;
-  }
-  return heirs;
+  return replacements;
 }
 
 Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Change& change,
@@ -260,39 +328,43 @@ Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Chang
   for (const Removal& removal : change.removals) leaving.insert(removal.name);
   LACUNA_ASSIGN(auto contents,
                 rules::Contents::Open(draft, table, std::move(leaving), change.columns.rename));
-  // A rewritten file that is given again is left out, so its rows are wanted where they are.
+  LACUNA_ASSIGN(const Upserts upserts, contents.ListUpserts());
   std::set<Published> given;
   for (const StagedFile& file : change.files) given.insert({file.entry.name, file.published_id()});
   const std::set<Published> none;
   for (const auto& [term, replaces] : change.terms) {
     if (!replaces && change.leaves_moved_rows) continue;
     const std::string subject = Removal{.name = term, .is_replaced = replaces}.AsTyped();
-    LACUNA_ASSIGN(const auto successors, FindReplacementsOutside(table, draft, term, contents));
+    LACUNA_ASSIGN(const Outputs outputs,
+                  term.ends_with('/') ? OutputsOutside(contents, term, replaces ? given : none)
+                                      : OutputsOfName(contents, term));
+    LACUNA_ASSIGN(const Holders successors,
+                  FindStandIns(table, draft, change, term, outputs.gone, contents, upserts));
     if (!successors.empty() && (term.ends_with('/') || change.rulings.copies != kTakeThem))
       problems.Check(subject, RowsHaveMoved(change, "replaced by", successors, ""));
-    if (!term.ends_with('/')) continue;
-    LACUNA_ASSIGN(const auto heirs,
-                  FindHeirsOutside(draft, table, contents, term, replaces ? given : none));
+    LACUNA_ASSIGN(const Holders heirs, HoldersWithValuesOf(term, outputs.staying, draft, table));
     if (heirs.empty()) continue;
     problems.Check(subject, RowsHaveMoved(change, "rewritten or exported into", heirs,
                                           ", as after --delete-where has taken those rows"));
   }
   LACUNA_TRY(CheckNoneWasRenamed(table, draft, change, contents, problems));
-  LACUNA_ASSIGN(const auto corrections, FindCorrectionsOutside(table, draft, change, contents));
+  LACUNA_ASSIGN(const auto corrections,
+                FindCorrectionsOutside(table, draft, change, contents, upserts));
   if (corrections.empty() || !problems.empty()) return {};
   problems.Check(
       "the scope",
       RowsHaveMoved(
-          change, "corrected by upserts of", corrections,
-          change.files.empty() ? "" : ", and upsert them again if the old rows come back"));
+          change, "corrected by", corrections,
+          change.files.empty() ? "" : ", and apply them again if the old rows come back"));
   return {};
 }
 
 Status ReleaseCorrections(const Change& change, const Terms& terms, rules::Contents& contents) {
   if (!EndsRows(change)) return {};
   for (const auto& [term, replaces] : change.terms) {
-    LACUNA_ASSIGN(const std::vector<std::string> names, ReplacedNames(term, contents));
-    for (const std::string& name : names) LACUNA_TRY(contents.ReleaseName(name));
+    LACUNA_ASSIGN(const auto replacements, ReplacementsOutside(term, contents));
+    for (const rules::Replacement& each : replacements)
+      LACUNA_TRY(contents.ReleaseName(each.old.name));
   }
   LACUNA_ASSIGN(rules::Contents::Upserts upserts, contents.ListUpserts());
   LACUNA_ASSIGN(const std::set<Published> in_scope,
@@ -300,31 +372,6 @@ Status ReleaseCorrections(const Change& change, const Terms& terms, rules::Conte
   for (auto& [file, corrected] : upserts) {
     if (std::erase_if(corrected, [&](const Published& old) { return in_scope.contains(old); }) > 0)
       contents.SetUpsert(file, corrected);
-  }
-  return {};
-}
-
-Status PassOnCorrections(const Change& change, std::span<const Removal> removals,
-                         const Terms& terms, const Arrivals& arrivals, rules::Contents& contents) {
-  if (change.upserts() || removals.empty() || arrivals.files.empty()) return {};
-  LACUNA_ASSIGN(const rules::Contents::Upserts upserts, contents.ListUpserts());
-  std::set<std::optional<size_t>> filled;
-  for (const auto& [name, link] : arrivals.links) filled.insert(link.term);
-  for (const auto& [correction, corrected] : upserts) {
-    LACUNA_ASSIGN(const bool leaves, contents.LosesRows(correction));
-    if (!leaves || corrected.empty()) continue;
-    // It passes on nothing if it goes together with all that it corrected, or lives on in a
-    // rewrite.
-    LACUNA_ASSIGN(const auto along,
-                  CorrectedInScope(change, {{correction, corrected}}, terms, contents));
-    if (along.size() == corrected.size() || (!change.deletes() && !EndsRows(change))) continue;
-    const std::optional<size_t> term = terms.Of(correction.name);
-    for (const auto& [name, link] : arrivals.links) {
-      const rules::Intent& intent = link.file->intent;
-      if ((intent.appends && !intent.replaces) || (link.term != term && filled.contains(term)))
-        continue;
-      LACUNA_TRY(contents.NoteUpsert({name, link.file->published_id()}, {correction}));
-    }
   }
   return {};
 }

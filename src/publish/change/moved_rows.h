@@ -12,11 +12,19 @@
 
 namespace lacuna::publish {
 
-// By their names, the files outside `folder` that may have rows of files in it, other than those of
-// `ignored`, since a rewrite or an export. Each comes with the name of the stored file that has it.
-Result<std::map<std::string, std::string>> FindHeirsOutside(
-    const format::Root& root, format::PageSource& pages, rules::Contents& contents,
-    const std::string& folder, const std::set<rules::Published>& ignored = {});
+// By their names, the files outside `folder` that may have rows of files in it since a rewrite or
+// an export. Each comes with the name of the stored file that has it.
+Result<std::map<std::string, std::string>> FindHeirsOutside(const format::Root& root,
+                                                            format::PageSource& pages,
+                                                            rules::Contents& contents,
+                                                            const std::string& folder);
+
+// False for a rewrite, which puts back the rows that it read, and so leaves their corrections be.
+bool EndsRows(const Change& change);
+
+// Of the files that the term stands for, those whose places files outside it have taken.
+Result<std::vector<rules::Replacement>> ReplacementsOutside(const std::string& term,
+                                                            rules::Contents& contents);
 
 // Adds a problem if rows that the change's terms stand for would stay in other files, unless it
 // allows that.
@@ -25,9 +33,5 @@ Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Chang
 
 // For a change that does allow it: the corrections of its scope stand by themselves from now on.
 Status ReleaseCorrections(const Change& change, const Terms& terms, rules::Contents& contents);
-
-// The files that take the place of a correction stand for the rows that it corrected.
-Status PassOnCorrections(const Change& change, std::span<const Removal> removals,
-                         const Terms& terms, const Arrivals& arrivals, rules::Contents& contents);
 
 }  // namespace lacuna::publish

@@ -2,13 +2,26 @@
 
 #include <algorithm>
 
+#include "format/tree/tree_edit.h"
 #include "publish/change/facts.h"
+#include "publish/change/moved_rows.h"
+#include "publish/change/row_chooser.h"
+#include "publish/merge/deletion.h"
+#include "publish/record/stand_ins.h"
 
 namespace lacuna::publish {
 namespace {
 
 using Links = std::vector<const Arrivals::Link*>;
 using Successors = std::map<std::string, Links>;  // by the name of a file that leaves
+
+void Put(std::pair<std::string, std::string> note, std::map<std::string, std::string>& notes) {
+  notes[note.first] = std::move(note.second);
+}
+
+rules::Published AsPublished(const Arrivals::Link& link) {
+  return {link.file->entry.name, link.file->published_id()};
+}
 
 // Any of `comers` may have rows of any of `leavers`. Each gets at least one link, and few get many.
 void LinkAll(const std::set<std::string>& leavers, const Links& comers, Successors& successors) {
@@ -84,21 +97,129 @@ Links Nearest(const rules::Published& old, Links links) {
   return links;
 }
 
+// A closed file's name starts again, and a sync has only its source's files.
+bool MayStandIn(const Change& change) {
+  return change.operation != kSyncOperation && change.rulings.copies != kTakeThem;
+}
+
 // What a job's folder brings for one file may be that file closed, whose name then starts again.
 bool Corrects(const Change& change, const Arrivals& arrivals, const StagedFile& file,
               const rules::Published& old) {
-  if (change.operation == kSyncOperation || change.rulings.copies == kTakeThem ||
-      file.published_id() == old.id)
-    return false;
+  if (!MayStandIn(change) || file.published_id() == old.id) return false;
   return !file.from_folder || (arrivals.present.empty() && !change.terms.contains(old.name));
+}
+
+// Whether the deletion would take rows of the new file. A window's next file may have late rows,
+// so beside --append it must take them all.
+Result<bool> BringsDeletedRows(Table& table, const RowChoice& choice, const format::FileEntry& file,
+                               const rules::Intent& intent, const Workspace& workspace) {
+  LACUNA_ASSIGN(const auto alone, format::EditTree({}, choice.columns, {.append = {file}}, table));
+  if (file.live_rows() == 0 || !choice.may_match(format::TreeNode(alone.tree))) return false;
+  LACUNA_ASSIGN(PartialCopy copy, PartialCopy::Open(table, file, workspace.temp_dir));
+  const Result<Chosen> chosen = choice.find(file, copy, workspace.jobs);
+  // The condition was written for the old rows and their types.
+  if (!chosen.ok() && chosen.error().code == Code::kInvalid) return !intent.appends;
+  LACUNA_TRY(chosen);
+  return chosen->rows.count() >= (intent.appends ? file.stored_rows : 1);
+}
+
+// The files beside a deletion that come in the place of its rows.
+Result<Links> FindInPlaceOfDeleted(Table& table, const format::Root& head, const Change& change,
+                                   const Exchange& exchange, const Workspace& workspace) {
+  // Only times prove that a file which goes last has later rows.
+  const bool has_times = std::ranges::any_of(head.columns, [](const format::Column& column) {
+    return column.type == "DATE" || column.type.starts_with("TIMESTAMP");
+  });
+  LACUNA_ASSIGN(const RowChoice choice, change.chooser->Choose(head, change));
+  Links comers;
+  for (const auto& [entry, leaver] : exchange.places) {
+    const format::FileEntry& file = exchange.entries[entry];
+    const Arrivals::Link& link = exchange.arrivals.links.at(file.name);
+    const rules::Intent& intent = link.file->intent;
+    bool is_in_place = leaver || !link.file->before.empty() || (!has_times && !intent.appends);
+    // In a rehearsal, the origins don't have the file.
+    if (!is_in_place && change.remover->is_writing()) {
+      LACUNA_ASSIGN(is_in_place, BringsDeletedRows(table, choice, file, intent, workspace));
+    }
+    if (is_in_place) comers.push_back(&link);
+  }
+  return comers;
+}
+
+// The published files that lose rows in a file that stays.
+Result<std::set<rules::Published>> FindCut(Table& table, const Exchange& exchange,
+                                           const format::Root& head, const Workspace& workspace) {
+  std::set<rules::Published> cut;
+  for (const auto& [name, chosen] : exchange.removed.chosen) {
+    if (!exchange.removed.thinned.contains(name)) continue;
+    LACUNA_ASSIGN(const auto found, format::FindFiles(head.tree, table, {&name, 1}));
+    const format::NamedFile holder = found.front().value_or(format::NamedFile());
+    cut.insert({name, holder.id});
+    if (!IsMergedName(name)) continue;
+    LACUNA_ASSIGN(PartialCopy copy, PartialCopy::Open(table, holder.entry, workspace.temp_dir));
+    LACUNA_ASSIGN(const std::vector<Part> parts, PartsWith(copy, chosen.rows));
+    for (const Part& part : parts) {
+      if (!exchange.arrivals.links.contains(part.name)) cut.insert({part.name, part.id});
+    }
+  }
+  return cut;
+}
+
+// To the files that it cuts, a deletion with others in the place of its rows is an upsert.
+Status LinkDeleted(Table& table, const format::Root& head, const Change& change,
+                   const Exchange& exchange, const Workspace& workspace, rules::Contents& contents,
+                   Successors& successors) {
+  LACUNA_ASSIGN(const Links comers, FindInPlaceOfDeleted(table, head, change, exchange, workspace));
+  if (comers.empty()) return {};
+  LACUNA_ASSIGN(const std::set<rules::Published> cut, FindCut(table, exchange, head, workspace));
+  std::set<std::string> names;
+  for (const rules::Published& old : exchange.leaving) {
+    if (!exchange.arrivals.links.contains(old.name)) names.insert(old.name);
+  }
+  for (const rules::Published& old : cut) names.insert(old.name);
+  LinkAll(names, comers, successors);
+  rules::Contents::Upserts upserts;
+  for (const rules::Published& old : cut) {
+    for (const Arrivals::Link* link : Nearest(old, successors[old.name]))
+      upserts[AsPublished(*link)].insert(old);
+  }
+  for (auto& [file, corrected] : upserts)
+    LACUNA_TRY(contents.NoteUpsert(file, std::move(corrected)));
+  return {};
+}
+
+// What a scope is loaded again beside, by the user's word or as a closed file, is no part of it.
+Status ReleaseStandIns(Table& table, const format::Root& head, const Change& change,
+                       rules::Contents& contents, std::map<std::string, std::string>& notes) {
+  for (const auto& [term, replaces] : change.terms) {
+    if (!replaces) continue;
+    LACUNA_ASSIGN(const auto replacements, ReplacementsOutside(term, contents));
+    for (const rules::Replacement& each : replacements) {
+      LACUNA_ASSIGN(StandIns stand_ins, StandIns::Of(each.old, head.tree, table));
+      if (!stand_ins.files.empty() && !std::exchange(stand_ins.are_released, true))
+        Put(stand_ins.AsNote(each.old), notes);
+    }
+  }
+  return {};
+}
+
+void NoteStandIns(const Exchange& exchange, const rules::Published& old, const Links& links,
+                  std::map<std::string, std::string>& notes) {
+  if (exchange.removed.thinned.contains(old.name)) return;
+  StandIns stand_ins;
+  for (const Arrivals::Link* link : links) stand_ins.files.insert(AsPublished(*link));
+  const auto namesake = exchange.arrivals.links.find(old.name);
+  if (namesake != exchange.arrivals.links.end())
+    stand_ins.files.insert(AsPublished(namesake->second));
+  if (!stand_ins.files.empty() && !stand_ins.files.contains(old)) Put(stand_ins.AsNote(old), notes);
 }
 
 }  // namespace
 
 Status NoteReplacements(Table& table, const format::Root& head, const Change& change,
-                        const Arrivals& arrivals, std::span<const rules::Published> leaving,
-                        std::span<const format::FileEntry> entries, std::span<const Placed> places,
+                        const Exchange& exchange, const Workspace& workspace,
                         std::map<std::string, std::string>& notes) {
+  auto [removed, arrivals, leaving, entries, places] = exchange;
   if (change.upserts() || entries.empty()) return {};
   Successors successors;
   std::vector<rules::Published> all;
@@ -108,7 +229,9 @@ Status NoteReplacements(Table& table, const format::Root& head, const Change& ch
     if (!linked.ok()) return linked.error().reason == Reason::kNotHere ? Status() : linked;
     leaving = all;
   }
-  if (leaving.empty()) return {};
+  if (leaving.empty() && change.terms.empty()) return {};
+  LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(head, table));
+  if (EndsRows(change)) LACUNA_TRY(ReleaseStandIns(table, head, change, contents, notes));
   for (const auto& [entry, leaver] : places) {
     const Arrivals::Link& link = arrivals.links.at(entries[entry].name);
     if (leaver) successors[leaving[*leaver].name].push_back(&link);
@@ -117,38 +240,32 @@ Status NoteReplacements(Table& table, const format::Root& head, const Change& ch
   LinkScopes(change, Terms(change.terms, comparer), arrivals, successors);
   if (change.declared_columns) LinkForebears(change, arrivals, successors);
   if (change.deletes()) {
-    // Only times prove that a file which goes last has later rows.
-    const bool has_times = std::ranges::any_of(head.columns, [](const format::Column& column) {
-      return column.type == "DATE" || column.type.starts_with("TIMESTAMP");
-    });
-    std::set<std::string> cut;
-    for (const rules::Published& old : leaving) cut.insert(old.name);
-    Links comers;
-    for (const auto& [entry, leaver] : places) {
-      const Arrivals::Link& link = arrivals.links.at(entries[entry].name);
-      if (cut.contains(entries[entry].name)) continue;  // It corrects the file of its name.
-      if (leaver || !link.file->before.empty() || (!has_times && !link.file->intent.appends))
-        comers.push_back(&link);
-    }
-    LinkAll(cut, comers, successors);
+    LACUNA_TRY(LinkDeleted(table, head, change, exchange, workspace, contents, successors));
+    notes.merge(contents.Notes());
   }
+  std::set<std::string_view> rewritten;
   for (const Removal& removal : change.removals) {
-    if (IsRewritten(change, removal)) successors.erase(removal.name);
+    if (IsRewritten(change, removal)) rewritten.insert(removal.name);
   }
-  LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(head, table));
+  std::set<std::string_view> old_names;
+  for (const rules::Published& old : leaving) old_names.insert(old.name);
   for (const rules::Published& old : leaving) {
-    if (arrivals.links.contains(old.name) || !successors.contains(old.name)) continue;
+    if (rewritten.contains(old.name)) continue;
+    const Links links = Nearest(old, successors[old.name]);
+    if (MayStandIn(change)) NoteStandIns(exchange, old, links, notes);
+    if (arrivals.links.contains(old.name) || links.empty()) continue;
     LACUNA_ASSIGN(const auto earlier, contents.ReplacementOf(old.name));
     // A file that stays may lose rows to one correction after another.
     const bool goes_on = change.deletes() && earlier && earlier->old == old;
     rules::Replacement replacement = goes_on ? *earlier : rules::Replacement{old};
-    for (const Arrivals::Link* link : Nearest(old, successors.at(old.name))) {
+    for (const Arrivals::Link* link : links) {
       replacement.successors.insert(link->file->entry.name);
       // A folder that is written again has all its names to itself.
-      replacement.is_correction |= !link->term && Corrects(change, arrivals, *link->file, old);
+      const bool is_written_again = link->term || old_names.contains(link->file->entry.name);
+      replacement.is_correction |=
+          !is_written_again && Corrects(change, arrivals, *link->file, old);
     }
-    auto [key, value] = replacement.AsNote();
-    notes[key] = std::move(value);
+    Put(replacement.AsNote(), notes);
   }
   return {};
 }

@@ -7,13 +7,22 @@
 #include <string>
 
 #include "publish/change/positions.h"
+#include "publish/change/removals.h"
 
 namespace lacuna::publish {
 
-// `places` is what FindPositions gave for the others. See rules::Replacement.
+// The files that go and come in one commit.
+struct Exchange {
+  const Removed& removed;
+  const Arrivals& arrivals;
+  std::span<const rules::Published> leaving;
+  std::span<const format::FileEntry> entries;
+  std::span<const Placed> places;  // as FindPositions gave them for those
+};
+
+// See rules::Replacement and StandIns.
 Status NoteReplacements(Table& table, const format::Root& head, const Change& change,
-                        const Arrivals& arrivals, std::span<const rules::Published> leaving,
-                        std::span<const format::FileEntry> entries, std::span<const Placed> places,
+                        const Exchange& exchange, const Workspace& workspace,
                         std::map<std::string, std::string>& notes);
 
 }  // namespace lacuna::publish

@@ -173,7 +173,6 @@ Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change&
     if (change.upserts()) contents.KeepName({removal.name, *removal.id});
   }
   if (change.leaves_moved_rows) LACUNA_TRY(ReleaseCorrections(change, terms, contents));
-  LACUNA_TRY(PassOnCorrections(change, removals, terms, arrivals, contents));
   LACUNA_TRY(Record(change, root.number, facts, verdicts, inputs, contents));
   LACUNA_TRY(NoteUntold(arrivals.files, contents));
   arrivals.index_notes = contents.Notes();

@@ -1,58 +1,104 @@
 #include "publish/change/woven_rewrites.h"
 
 #include <algorithm>
-#include <set>
 
-#include "base/text.h"
+#include "publish/change/moved_keys.h"
 
 namespace lacuna::publish {
+namespace {
 
 using format::Marks;
 
-Status CheckRewriteTakesBothSides(Table& table, const format::Tree& before, const Change& change,
-                                  const format::Moves& moves,
-                                  std::span<const format::Succession> successions) {
-  const auto is_rewritten = [](const StagedFile& file) {
-    return !file.intent.appends && (file.intent.rewrites || file.exported);
-  };
-  if (change.leaves_moved_rows || change.deletes() ||
-      std::ranges::none_of(change.files, is_rewritten))
-    return {};
-  std::vector<Marks::Run> runs;
-  uint64_t coming = 0;
-  for (const auto& [old, heirs] : successions) {
-    Marks lost = Marks::OfRuns({old});
-    for (const format::Succession::Heir& heir : heirs) {
-      lost = lost.Without(heir.kept.Shifted(old.first));
-      coming += heir.rows - heir.kept.count();
-    }
-    std::ranges::copy(lost.runs(), std::back_inserter(runs));
-  }
-  const Marks leaving = Marks::OfRuns(std::move(runs));
+// An export that lacks a row's home writes it into a neighbour, so a rewrite may have any moved
+// row. Their keys are held in memory.
+constexpr uint64_t kStrayRowsMax = 4'000'000;
 
-  std::set<std::string_view> names;
-  for (const Removal& removal : change.removals) names.insert(removal.name);
-  LACUNA_ASSIGN(const auto homes, format::FindFiles(before, table, moves.homes()));
-  uint64_t lent = 0;
-  uint64_t hosted = 0;
-  for (const format::Moves::Move& move : moves.all()) {
-    const std::optional<format::NamedFile>& home = homes[move.home];
-    if (home && (names.contains(moves.homes()[move.home]) || names.contains(home->entry.name))) {
-      hosted += move.rows.count - leaving.CountIn(move.rows);
-    } else {
-      lent += leaving.CountIn(move.rows);
+Marks StayingMovedRows(const Parting& parting) {
+  std::vector<Marks::Run> runs;
+  for (const format::Moves::Move& move : parting.listed.moves.all()) runs.push_back(move.rows);
+  return Marks::OfRuns(std::move(runs)).Without(parting.leaving);
+}
+
+// What is wrong with the new files by these rows' keys, or nothing.
+Result<std::string> FindHarm(Table& table, const Parting& parting, const KeyedRows& keyed,
+                             std::span<const format::FileEntry* const> coming, bool rewrites,
+                             const Workspace& workspace) {
+  if (keyed.columns.empty())
+    return Fail(Code::kInvalid, Reason::kNoSuchColumn, "their keys are not known");
+  const ListedRows& listed = parting.listed;
+  const Marks staying = keyed.rows.Without(parting.leaving);
+  RowKeys keys(table, listed, keyed.columns, workspace);
+  LACUNA_ASSIGN(const auto kept, keys.Add(staying));
+  LACUNA_ASSIGN(const auto lent, keys.Add(keyed.rows.Without(staying)));
+  std::vector<int64_t> gain(keys.keys().size());
+  for (const format::FileEntry* file : coming) {
+    LACUNA_ASSIGN(const auto hits, keys.FindIn(*file));
+    for (const auto& [row, key] : hits) ++gain[key];
+  }
+  const auto comes = [&](std::optional<uint32_t> key) { return key && gain[*key] > 0; };
+  // A correction may be replaced by one of fewer rows, but an exported one has none of them.
+  if (rewrites || std::ranges::none_of(lent, comes)) {
+    for (const std::optional<uint32_t> key : lent) {
+      if (key && !comes(key))
+        return std::format("the corrected row with {} would be lost", keys.keys().TextOf(*key));
     }
   }
-  // An export of just those files has their number of rows. A whole one has it only by chance.
-  if (lent + hosted == 0 || (coming == leaving.count() && lent != hosted)) return {};
-  return Fail(
-      Code::kConflict, Reason::kRowsInDoubt,
-      "nothing was committed: {} would replace {}. An export writes corrected rows into the "
-      "files that they correct, so some may be {}. Export just the files that you replace, "
-      "with --where or --prefix. If the rows are right: `{}` [rows_in_doubt]",
-      Count(coming, "row"), WithCommas(leaving.count()),
-      coming < leaving.count() ? "lost" : "doubled",
-      change.typed.With("--leave-moved-rows").Text());
+  if (std::ranges::none_of(kept, comes)) return "";
+  // Keys need not be unique in the table.
+  for (const size_t file : FilesWith(listed, parting.leaving)) {
+    LACUNA_ASSIGN(const auto hits, keys.FindIn(listed.files[file]));
+    for (const auto& [row, key] : hits)
+      gain[key] -= parting.leaving.Contains(listed.starts[file] + row) ? 1 : 0;
+  }
+  const auto doubled = std::ranges::find_if(kept, comes);
+  if (doubled == kept.end()) return "";
+  return std::format("the corrected row with {} would be doubled",
+                     keys.keys().TextOf(doubled->value_or(0)));
+}
+
+Error InDoubt(const Change& change, std::string_view harm) {
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "nothing was committed: {}. Such rows are stored in their upserts' files, but an "
+              "export writes them into the files that they correct. Replace both, or export just "
+              "the files that you replace, with --where or --prefix. If the rows are right: `{}` "
+              "[rows_in_doubt]",
+              harm, change.typed.With("--leave-moved-rows").Text());
+}
+
+}  // namespace
+
+bool ClaimsRewrite(const Change& change) {
+  return std::ranges::any_of(change.files, [](const StagedFile& file) {
+    return (file.intent.replaces || !file.intent.appends) &&
+           (file.intent.rewrites || file.exported);
+  });
+}
+
+Status CheckCorrectionsStayOnce(Table& table, const Change& change, const Parting& parting,
+                                std::span<const format::FileEntry* const> coming,
+                                const Workspace& workspace) {
+  if (change.leaves_moved_rows) return {};
+  const bool rewrites = ClaimsRewrite(change);
+  const Marks parted = parting.hosted.With(parting.lent);
+  const Marks strays = rewrites ? StayingMovedRows(parting) : Marks();
+  const bool reads_strays = strays.count() <= kStrayRowsMax;
+  LACUNA_ASSIGN(const auto groups,
+                GroupByKeys(table, parting.before, parting.listed,
+                            reads_strays ? parted.With(strays) : parted, parting.draft, workspace));
+  for (const KeyedRows& keyed : groups) {
+    const Result<std::string> harm = FindHarm(table, parting, keyed, coming, rewrites, workspace);
+    if (harm.ok() && !harm->empty()) return InDoubt(change, *harm);
+    if (harm.ok()) continue;
+    if (!KeysCannotTell(harm.error())) return harm.error();
+    if (rewrites && keyed.rows.Without(parted) != keyed.rows)
+      return InDoubt(change, "corrected rows may be doubled or lost, and " + harm.error().message);
+  }
+  // The tool may have changed the keys.
+  uint64_t rows = 0;
+  for (const format::FileEntry* file : coming) rows += file->live_rows();
+  if (rewrites && (!parting.hosted.empty() || !reads_strays) && rows > parting.leaving.count())
+    return InDoubt(change, "more rows would come than go, so corrected rows may be doubled");
+  return {};
 }
 
 }  // namespace lacuna::publish

@@ -161,6 +161,26 @@ class EngineKeySet final : public format::KeySet {
     });
   }
 
+  Result<std::vector<std::optional<uint32_t>>> AddRows(const std::string& source,
+                                                       const format::SealedFile& file,
+                                                       std::span<const ExportColumn> columns,
+                                                       const format::RowMarks& rows) override {
+    std::vector<std::optional<uint32_t>> numbers;
+    LACUNA_TRY(CatchBadKey(source, [&]() -> Status {
+      const Clause clause = ClauseOf(columns);
+      const BoundClause bound(clause);
+      const InputParquet parquet = OpenSealed(file.bytes, file.footer->columns());
+      for (uint32_t group = 0; group < rows.size(); ++group) {
+        if (rows[group].empty()) continue;
+        ClauseScan scan(bound, parquet, group);
+        for (size_t first = 0, count = 0; (count = scan.Next()) > 0; first += count)
+          LACUNA_TRY(AddWanted(source, scan.values(), rows[group], first, numbers));
+      }
+      return {};
+    }));
+    return numbers;
+  }
+
   uint32_t size() const override { return static_cast<uint32_t>(keys_.size()); }
 
   std::string TextOf(uint32_t key) const override {
@@ -307,7 +327,35 @@ class EngineKeySet final : public format::KeySet {
     }
   }
 
-  Status AddBatch(const std::string& source, duck::DataChunk& given) {
+  // `values` start at the row `first` of `wanted`.
+  Status AddWanted(const std::string& source, duck::DataChunk& values,
+                   const std::vector<bool>& wanted, size_t first,
+                   std::vector<std::optional<uint32_t>>& numbers) {
+    values.Flatten();
+    duck::SelectionVector selection(values.size());
+    std::vector<size_t> places;
+    for (size_t row = 0; row < values.size(); ++row) {
+      if (!wanted[first + row]) continue;
+      const auto is_null = [&](const duck::Vector& one) {
+        return duck::FlatVector::IsNull(one, row);
+      };
+      if (std::ranges::none_of(values.data, is_null)) {
+        selection.set_index(places.size(), row);
+        places.push_back(numbers.size());
+      }
+      numbers.emplace_back();
+    }
+    if (places.empty()) return {};
+    duck::DataChunk chosen;
+    chosen.InitializeEmpty(values.GetTypes());
+    chosen.Slice(values, selection, places.size());
+    chosen.Flatten();
+    return AddBatch(source, chosen, [&](size_t row, uint32_t key) { numbers[places[row]] = key; });
+  }
+
+  // Keys may repeat if `numbered` is there to be told each row's.
+  Status AddBatch(const std::string& source, duck::DataChunk& given,
+                  const std::function<void(size_t, uint32_t)>& numbered = nullptr) {
     if (keys_.size() + given.size() > kKeysMax) {
       return Fail(Code::kInvalid, Reason::kBadKey,
                   "one commit can have at most {} keys; give fewer at a time [bad_key]",
@@ -341,7 +389,8 @@ class EngineKeySet final : public format::KeySet {
         if (At(meant, row) != At(encoded, row)) meant_.emplace(At(meant, row), size());
       }
       const auto [key, is_new] = keys_.emplace(At(encoded, row), size());
-      if (!is_new) return Duplicate(source, key->second);
+      if (!is_new && !numbered) return Duplicate(source, key->second);
+      if (numbered) numbered(row, key->second);
     }
     return {};
   }

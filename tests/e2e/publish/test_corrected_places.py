@@ -48,6 +48,17 @@ def test_the_new_rows_since_a_version_are_in_the_tables_order(desk):
     assert desk.rows("SELECT list(px) FROM rows_since('@', 1)") == [([10, 20, 3, 4],)]
 
 
+def test_new_rows_keep_their_order_when_an_old_file_is_cut_out_from_among_them(desk):
+    desk.write("old/a.parquet", id=[0])
+    desk.write("old/b.parquet", id=[1])
+    desk.publish("./old")
+    desk.publish(desk.write("c.parquet", id=[2, 3, 4]))
+    desk.publish(f"{desk.write('fix.parquet', id=[3])} --upsert-by id")
+    desk.run("compact @")
+    desk.publish("--remove a.parquet --split-compacted")
+    assert desk.rows("SELECT list(id) FROM rows_since('@', 1)") == [([2, 3, 4],)]
+
+
 def test_one_row_in_place_of_several_has_the_place_of_the_first(desk):
     desk.publish(desk.write("a.parquet", id=[0, 1, 2, 1, 3], px=[0] * 5))
     upsert(desk, "fix.parquet", "--allow-duplicates", id=[1], px=[1])
@@ -148,11 +159,17 @@ def test_exports_of_a_correction_with_a_new_key_make_a_copy_with_no_double(desk,
     assert copy("./third", check=False) in (rows, desk.rows())
 
 
-def test_a_replaced_correction_of_the_last_rows_goes_by_its_keys_too(desk):
+@pytest.mark.parametrize("upkeep", ["log @", "compact @"])
+@pytest.mark.parametrize("setting", ["log @", "live @ --on"])
+def test_a_replaced_correction_of_the_last_rows_goes_by_its_keys_too(desk, setting, upkeep):
     desk.publish(desk.write("a.parquet", id=[0, 1, 2]))
-    upsert(desk, "fix.parquet", id=[1, 2])
-    desk.publish(f"{desk.write('fix.parquet', id=[2, 1])} --replace fix.parquet")
-    assert desk.column("id") == [0, 1, 2]
+    desk.run(setting)
+    upsert(desk, "fix.parquet", id=[1, 2, 7, 8])
+    for new in ([8, 7], [9]):
+        desk.run(upkeep)
+        desk.write("fix.parquet", id=[*new, 2, 1])
+        desk.publish("./fix.parquet --replace fix.parquet --split-compacted")
+        assert desk.column("id") == [0, 1, 2, *new]
 
 
 @pytest.mark.parametrize(("name", "harm"), [("a.parquet", "doubled"), ("fix.parquet", "lost")])

@@ -12,6 +12,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from support.desk import desk as desk
+from support.sequences.corrected_days import CorrectedDays
+
 STEPS = 40
 # A row stands in the file `home`, and is stored in `file`.
 Row = namedtuple("Row", "file key serial place home")
@@ -202,3 +205,14 @@ def test_no_deleted_row_returns_and_no_other_is_lost(shared_cluster, tmp_path, s
             books.step()
     finally:
         print("\n".join(books.log))
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("LACUNA_SEQUENCES", "3"))))
+def test_days_keep_each_row_once_and_in_order_through_every_kind_of_correction(desk, seed):
+    days = CorrectedDays(desk, seed)
+    try:
+        days.check()
+        for _ in range(STEPS):
+            days.step()
+    finally:
+        print("\n".join(days.log))

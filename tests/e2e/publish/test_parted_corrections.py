@@ -1,0 +1,91 @@
+"""A file is replaced or rewritten without its correction, or a correction without its file."""
+
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+
+from support.desk import desk as desk
+
+
+def correct(desk, upkeep="log @", fixed=(1, 9), ids=(0, 1, 2, 3)):
+    desk.publish(desk.write("a.parquet", id=list(ids), px=[0] * len(ids)))
+    desk.publish(f"{desk.write('fix.parquet', id=list(fixed), px=[1] * len(fixed))} --upsert-by id")
+    desk.run(upkeep)
+
+
+def replacing(desk, name, ids, rewrites=True):
+    desk.write("new.parquet", id=ids, px=[2] * len(ids))
+    basis = f" --based-on {desk.token()}" * rewrites
+    return f"publish @ ./new.parquet --replace {name} --split-compacted{basis}"
+
+
+UPKEEP = pytest.mark.parametrize("upkeep", ["log @", "compact @", "compact @ --sort-by id"])
+
+
+@UPKEEP
+@pytest.mark.parametrize("ids", [[0, 1, 2], [1], [3, 2, 1, 0]])
+def test_a_rewrite_with_the_corrected_row_is_refused_whatever_its_size(desk, upkeep, ids):
+    correct(desk, upkeep)
+    desk.refused(replacing(desk, "a.parquet", ids), "id = 1 would be doubled")
+
+
+@UPKEEP
+@pytest.mark.parametrize("rewrites", [True, False])
+@pytest.mark.parametrize("ids", [[9], [9, 10]])
+def test_a_correction_is_not_replaced_by_its_exported_file(desk, upkeep, rewrites, ids):
+    correct(desk, upkeep)
+    (advice,) = desk.refused(replacing(desk, "fix.parquet", ids, rewrites), "id = 1 would be lost")
+    desk.follow(advice)
+    assert sorted(desk.column("id")) == [0, 2, 3, *ids]
+
+
+def test_a_correction_may_be_replaced_by_one_of_fewer_rows(desk):
+    correct(desk, fixed=[1, 2])
+    desk.run(replacing(desk, "fix.parquet", [2], rewrites=False))
+    assert desk.column("id") == [0, 2, 3]
+
+
+def test_a_row_that_an_export_put_into_a_neighbour_is_not_doubled(desk):
+    desk.publish(desk.write("b.parquet", id=[7, 8], px=[1, 1]))
+    correct(desk)
+    desk.run("export @ ./out --where px=1")
+    rows = pq.read_table(desk.folder / "out/b.parquet").filter(pc.field("id") != 8)
+    desk.refused(replacing(desk, "b.parquet", rows["id"].to_pylist()), "would be doubled")
+
+
+def test_a_key_that_the_rewritten_file_had_too_is_no_double(desk):
+    correct(desk)
+    desk.publish(desk.write("b.parquet", id=[5, 1], px=[0, 0]))
+    desk.run(replacing(desk, "b.parquet", [1, 5]))
+    assert desk.column("id") == [0, 1, 2, 3, 9, 1, 5]
+
+
+def test_a_rewrite_is_refused_if_the_keys_are_gone(desk):
+    correct(desk, "publish @ --drop-column id")
+    desk.write("new.parquet", px=[0, 1, 0])
+    desk.refused("publish @ ./new.parquet --replace a.parquet --based-on 3", "keys are not known")
+
+
+@pytest.mark.parametrize("upkeep", ["log @", "erase @", "compact @"])
+@pytest.mark.parametrize("ids", [[1, 2, 5, 6], [2, 6], [1], [6]])
+def test_corrections_keep_their_places_in_a_file_that_is_rewritten_alone(desk, upkeep, ids):
+    correct(desk, upkeep, fixed=[7, 4, 0, 3], ids=range(8))
+    desk.run(replacing(desk, "a.parquet", ids))
+    assert desk.column("id") == sorted([*ids, 0, 3, 4, 7])
+    desk.run("export @ ./out")
+    assert pq.read_table(desk.folder / "out")["id"].to_pylist() == desk.column("id")
+
+
+def test_they_do_in_several_files_and_beside_keys_that_repeat_or_are_null(desk):
+    ids = [0, None, 8, 8, 2, 1, 3, 4, 5, 6]
+    correct(desk, fixed=[5, 1], ids=ids)
+    for part, own in enumerate(([0, None, 8, 8, 2, 3], [4, 6])):
+        desk.write(f"out/{part}.parquet", id=own, px=[2] * len(own))
+    desk.publish("./out --replace a.parquet --based-on 2")
+    assert desk.column("id") == ids
+
+
+def test_they_follow_a_file_whose_rows_come_in_another_order(desk):
+    correct(desk)
+    desk.run(replacing(desk, "a.parquet", [3, 0, 2]))
+    assert desk.column("id") == [3, 0, 2, 1, 9]
