@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -20,6 +21,8 @@ inline constexpr const char* kUndoVerb = "undo";
 inline constexpr const char* kTagVerb = "tag";
 // A table has one such receipt, with the lists of its commits that made no version.
 inline constexpr const char* kListsVerb = "lists";
+// Its `lists` are KEY=VALUE. New values replace old ones, and new keys join while there is room.
+inline constexpr const char* kMapVerb = "map";
 
 inline constexpr size_t kReceiptListsMax = 2'000;
 
@@ -44,6 +47,22 @@ struct Receipt {
 
   bool operator==(const Receipt&) const = default;
 };
+
+// For kMapVerb.
+inline std::map<std::string, std::string> MapIn(const Receipt& receipt) {
+  std::map<std::string, std::string> map;
+  for (const std::string& entry : receipt.lists) {
+    const size_t sign = entry.find('=');
+    if (sign != std::string::npos) map[entry.substr(0, sign)] = entry.substr(sign + 1);
+  }
+  return map;
+}
+
+inline std::vector<std::string> ListsOf(const std::map<std::string, std::string>& map) {
+  std::vector<std::string> lists;
+  for (const auto& [key, value] : map) lists.emplace_back(key).append("=").append(value);
+  return lists;
+}
 
 // The origin does what it is given, in this order.
 struct ReceiptsRequest {

@@ -21,6 +21,14 @@ void JoinLists(const std::vector<std::string>& earlier, std::vector<std::string>
   lists.resize(std::min(lists.size(), net::kReceiptListsMax));
 }
 
+std::vector<std::string> JoinMaps(const net::Receipt& earlier, const net::Receipt& later) {
+  std::map<std::string, std::string> map = net::MapIn(earlier);
+  for (const auto& [key, value] : net::MapIn(later)) {
+    if (map.size() < net::kReceiptListsMax || map.contains(key)) map[key] = value;
+  }
+  return net::ListsOf(map);
+}
+
 }  // namespace
 
 Status Curator::AddReceipt(const History& history, StoredReceipt stored, Change& change,
@@ -49,9 +57,16 @@ Status Curator::StoreReceipt(const std::string& table, const net::Receipt& recei
     if (receipt.number == 0 || receipt.number > history.state().head)
       return CheckExists(history, receipt.number).error();
     LACUNA_ASSIGN(auto earlier, FindStoredReceipt(ledger_, history, receipt.verb, receipt.id));
-    if (earlier && receipt.verb != net::kListsVerb) return earlier;
     StoredReceipt stored{receipt};
-    JoinLists(earlier ? earlier->receipt.lists : std::vector<std::string>(), stored.receipt.lists);
+    const net::Receipt known = earlier ? earlier->receipt : net::Receipt();
+    if (receipt.verb == net::kMapVerb) {
+      stored.receipt.lists = JoinMaps(known, receipt);
+      // It must be in every history that the receipts after it are in.
+      if (earlier) stored.receipt.number = known.number;
+      return stored;
+    }
+    if (earlier && receipt.verb != net::kListsVerb) return earlier;
+    JoinLists(known.lists, stored.receipt.lists);
     return stored;
   });
 }

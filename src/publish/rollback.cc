@@ -96,7 +96,7 @@ Result<Outcome> Rollback(Table& table, const std::string& version, const std::st
     format::TreeEdit edit;
     LACUNA_ASSIGN(edit.notes, RecentNotesOnLists(table, head->root.tree));
     if (is_same_table) {
-      auto undone = rules::Contents::NotesOnRollback(head->root.tree, earlier.root.tree, table);
+      auto undone = rules::Contents::NotesOnRollback(head->root, earlier.root, table);
       // A rollback may be the way back from a version that has lost pages.
       if (!undone.ok() && undone.error().reason != Reason::kNotHere) return undone.error();
       if (undone.ok()) edit.notes.merge(*undone);

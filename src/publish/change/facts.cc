@@ -331,12 +331,9 @@ class Gatherer {
 
   // The rollback that took a correction out has brought back what that had replaced.
   Status AddRestoredOriginal(rules::File& file, FileFacts& more) {
-    LACUNA_ASSIGN(const std::string name, contents_.ReplacedUntilRollback(more.file->entry.name));
-    if (name.empty() || facts_.command.deletes) return {};
-    LACUNA_ASSIGN(const std::optional<rules::Published> original, contents_.FormerFile(name));
-    LACUNA_ASSIGN(const rules::Heirs heirs,
-                  original ? contents_.HeirsOf(*original) : rules::Heirs());
-    if (!heirs.files.empty()) more.twin = {file.fate = Fate::kUnsure, name};
+    if (facts_.command.deletes) return {};
+    LACUNA_ASSIGN(const std::string name, contents_.RestoredOriginalOf(more.file->entry.name));
+    if (!name.empty()) more.twin = {file.fate = Fate::kUnsure, name};
     return {};
   }
 

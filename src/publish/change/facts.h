@@ -1,7 +1,6 @@
 // Reading from a version what the rules need to know of a change's files.
 #pragma once
 
-#include <format>
 #include <map>
 #include <optional>
 #include <set>
@@ -10,6 +9,7 @@
 
 #include "base/result.h"
 #include "publish/change/change.h"
+#include "publish/record/identity.h"
 #include "rules/command.h"
 #include "rules/record/contents.h"
 
@@ -45,11 +45,6 @@ struct Facts {
   rules::Command command;
   std::vector<FileFacts> files;  // in the order of the command's, which is not the change's
 };
-
-// See rules::Coming. An inode alone may pass to the next file, and a copy may keep the time.
-inline uint64_t IdentityOf(const StagedFile& file) {
-  return FastHash(std::format("{} {}", file.stamp.inode, file.stamp.modified_nanos));
-}
 
 // `leaving` are the names that the change takes out of `root`, as `contents` knows.
 Result<Facts> GatherFacts(Table& table, const format::Root& root, const Change& change,

@@ -1,15 +1,16 @@
 #include "publish/change/upsert.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 #include <set>
 
 #include "base/text.h"
 #include "format/columns/widening.h"
-#include "format/rollback.h"
 #include "publish/change/removals.h"
 #include "publish/change/row_chooser.h"
 #include "publish/change/verdicts.h"
+#include "publish/record/applied_files.h"
 #include "publish/record/extent.h"
 #include "rules/upserts.h"
 
@@ -18,53 +19,6 @@ namespace {
 
 using rules::Published;
 using rules::Verdict;
-
-std::string SecondName(const StagedFile& file, std::string_view more = {}) {
-  constexpr size_t kIdDigits = 12;
-  Path name = file.entry.name;
-  return name.replace_filename(std::format("{}-{}{}{}", name.stem().native(),
-                                           file.published_id().Hex().substr(0, kIdDigits), more,
-                                           name.extension().native()));
-}
-
-// See rules::UpsertedFile.
-struct Record {
-  Published file;
-  bool other_path = false;
-  bool was_undone = false;
-};
-
-Result<std::optional<Record>> RecordOf(rules::Contents& contents, const StagedFile& file) {
-  const Digest& id = file.published_id();
-  LACUNA_ASSIGN(const std::optional<Published> last, contents.LastFrom(file.source));
-  LACUNA_TRY(contents.Load({&id, 1}));
-  const rules::Place place = rules::Place::Of(file.entry.partition, file.source);
-  LACUNA_ASSIGN(const uint64_t last_at, last ? contents.CameAt(*last) : uint64_t{0});
-  // A file that came from its path since it was staged says nothing of this one.
-  const bool is_overtaken = last && last->id != id && last_at > file.seen_in.value_or(UINT64_MAX);
-  const bool is_written_again = last && last->id != id && !is_overtaken;
-  for (const std::string& name : {last ? last->name : "", SecondName(file), file.entry.name}) {
-    LACUNA_ASSIGN(const rules::Fate fate, contents.OwnFate({name, id}, place));
-    if (fate != rules::Fate::kNew && !is_written_again)
-      return std::optional(Record{{name, id}, !last || is_overtaken});
-  }
-  if (file.entry.live_rows() == 0) return std::nullopt;  // Such files all have the same bytes.
-  LACUNA_ASSIGN(const rules::Twin twin, contents.Find({file.entry.name, id}, place));
-  LACUNA_ASSIGN(const bool is_known,
-                twin.fate == rules::Fate::kNew ? contents.WasUndone(id, place) : !is_written_again);
-  if (!is_known) return std::nullopt;
-  return std::optional(Record{
-      {twin.name.empty() ? file.entry.name : twin.name, id}, true, twin.fate == rules::Fate::kNew});
-}
-
-// Whether another file has come from its path since the last rollback.
-Result<bool> FollowsLaterFile(rules::Contents& contents, const format::Root& draft,
-                              const StagedFile& file) {
-  LACUNA_ASSIGN(const std::optional<Published> last, contents.LastFrom(file.source));
-  if (!last || last->id == file.published_id()) return false;
-  LACUNA_ASSIGN(const uint64_t came_at, contents.CameAt(*last));
-  return came_at > format::LastPossibleRollback(draft);
-}
 
 Change WithFiles(Change change, std::span<const StagedFile* const> files) {
   change.files.clear();
@@ -98,6 +52,14 @@ Result<std::vector<const StagedFile*>> FindInForce(
                 RowRemover(table, workspace).Delete(draft, choice, Means::kMark));
   if (matched.rows != rows) whole.clear();
   return whole;
+}
+
+Error MayComeBack(const TypedCommand& typed, const StagedFile& file, bool has_moved) {
+  const TypedCommand again = has_moved ? typed.Without({"--id"}).Naming(std::array{&file}) : typed.With("--allow-duplicates");
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "{} was published before, and the table now has other rows with its keys, or none. "
+              "To leave such files out: `{}`. To apply {} again: `{}` [rows_in_doubt]",
+              file.source.string(), typed.With("--append").Text(), has_moved ? "this one" : "them", again.Text());
 }
 
 // A key that is not unique would replace rows that the user never thought of.
@@ -140,7 +102,7 @@ std::string FindLacking(const StagedFile& file, const format::Column& column, ui
 Result<bool> UpsertPassesOver(Table& table, const format::Root& draft, const StagedFile& file) {
   if (!file.from_folder) return false;
   LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(draft, table));
-  LACUNA_ASSIGN(const std::optional<Record> record, RecordOf(contents, file));
+  LACUNA_ASSIGN(const std::optional<Applied> record, FindApplied(draft, contents, file));
   return record && !record->other_path;
 }
 
@@ -152,12 +114,12 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
   std::set<const StagedFile*> passed_over;
   std::set<const StagedFile*> skipped;
   std::set<const StagedFile*> elsewhere;  // They are recorded under another path.
+  std::set<const StagedFile*> moved;
+  LeftOut left_out(table);
   for (const StagedFile& file : change.files) {
-    LACUNA_ASSIGN(const std::optional<Record> record, RecordOf(contents, file));
+    LACUNA_ASSIGN(const auto record, FindApplied(draft, contents, file, &left_out));
     if (!record) continue;
     if (record->was_undone) {
-      LACUNA_ASSIGN(const bool is_later, FollowsLaterFile(contents, draft, file));
-      if (is_later) continue;
       const std::string& ruling = change.rulings.rolled_back;
       if (ruling == kSkipThem) skipped.insert(&file);
       if (!ruling.empty() || (!file.from_folder && change.files.size() == 1)) continue;
@@ -167,40 +129,40 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
       passed_over.insert(&file);
     } else {
       records[&file] = record->file;
-      if (record->other_path && record->file.name != file.entry.name) elsewhere.insert(&file);
+      if (record->other_path) elsewhere.insert(&file);
+      if (record->has_moved && file.from_folder) moved.insert(&file);
     }
   }
   LACUNA_ASSIGN(const auto in_force, FindInForce(table, draft, change, records, workspace));
   std::vector<const StagedFile*> taken;
   for (const StagedFile& file : change.files) {
     if (skipped.contains(&file)) continue;
+    // The flag is for other files with the same bytes, and a job may always have it.
+    rules::Intent intent = file.intent;
+    intent.doubles = intent.doubles && !moved.contains(&file);
     const Verdict verdict =
-        rules::JudgeUpsert({.intent = file.intent,
+        rules::JudgeUpsert({.intent = intent,
                             .named = !file.from_folder,
                             .recorded = records.contains(&file) || passed_over.contains(&file),
                             .other_path = file.from_folder && records.contains(&file),
                             .in_force = std::ranges::binary_search(in_force, &file)},
                            change.files.size());
-    // It changes no row. But without a record of its path, a later run would apply it.
-    const bool needs_record =
-        verdict == Verdict::kPresent && file.from_folder && file.intent.doubles;
-    if (verdict == Verdict::kTake || needs_record) taken.push_back(&file);
-    if (!rules::Refuses(verdict)) continue;
-    return Fail(Code::kConflict, Reason::kRowsInDoubt,
-                "{} was published before, and the table now has other rows with its keys, or none. "
-                "To leave such files out: `{}`. To apply them again: `{}` [rows_in_doubt]",
-                file.source.string(), change.typed.With("--append").Text(),
-                change.typed.With("--allow-duplicates").Text());
+    if (rules::Refuses(verdict)) return MayComeBack(change.typed, file, moved.contains(&file));
+    if (verdict == Verdict::kTake) elsewhere.erase(taken.emplace_back(&file));
   }
   // One that is in force only until the others are applied may be the newest correction. Together
   // with them it fails as duplicate_key.
   std::vector<const StagedFile*> all = taken;
   std::ranges::copy_if(in_force, std::back_inserter(all), [&](const StagedFile* file) {
-    return elsewhere.contains(file) && !file->intent.appends &&
-           !std::ranges::binary_search(taken, file);
+    return elsewhere.contains(file) && !moved.contains(file) && !file->intent.appends &&
+           records.at(file).name != file->entry.name;
   });
   if (!taken.empty() && all.size() > taken.size())
     LACUNA_TRY(change.chooser->Choose(draft, WithFiles(change, all)));
+  if (!elsewhere.empty()) {
+    workspace.note(std::format("leaving out {} whose bytes came from another path, such as {}",
+                               Count(elsewhere.size(), "file"), (*elsewhere.begin())->source.string()));
+  }
   return taken;
 }
 
@@ -216,7 +178,7 @@ Result<Change> NarrowUpsert(Table& table, const format::Root& draft, const Chang
 
 Result<std::string> NameInTable(Table& table, const format::Root& draft, const StagedFile& file) {
   LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(draft, table));
-  LACUNA_ASSIGN(const std::optional<Record> record, RecordOf(contents, file));
+  LACUNA_ASSIGN(const std::optional<Applied> record, FindApplied(draft, contents, file));
   return record ? record->file.name : file.entry.name;
 }
 

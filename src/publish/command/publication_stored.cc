@@ -4,7 +4,7 @@
 #include "publish/change/unapplied.h"
 #include "publish/change/upsert.h"
 #include "publish/command/publication.h"
-#include "publish/record/left_out.h"
+#include "publish/record/applied_files.h"
 
 namespace lacuna::publish {
 
@@ -75,11 +75,14 @@ Status Publication::CheckNoneIsUnapplied() {
 
 Status Publication::RecordLeftOut(const Outcome& outcome) const {
   // No file is left out without a note, and most commands have none.
-  if (change_.files.empty() || change_.upserts() || (!has_noted_ && outcome.notes.empty()))
+  if (change_.files.empty() || (!has_noted_ && outcome.notes.empty()))
     return {};
   return table_.OnLiveHead([&]() -> Status {
     LACUNA_ASSIGN(const std::optional<Snapshot> head, table_.Head());
-    return head ? LeftOut(table_).Record(head->root, change_.files) : Status();
+    if (!head) return {};
+    LeftOut left_out(table_);
+    if (change_.upserts()) LACUNA_TRY(NotePassedOver(table_, head->root, change_.files, left_out));
+    return left_out.Record(head->root, change_.files);
   });
 }
 

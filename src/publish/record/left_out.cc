@@ -1,46 +1,49 @@
 #include "publish/record/left_out.h"
 
 #include <algorithm>
+#include <charconv>
+#include <format>
 #include <ranges>
-
-#include "net/receipt_wire.h"
+#include <utility>
 
 namespace lacuna::publish {
 namespace {
 
-constexpr const char* kReceiptId = "left-out";
-// An entry has so much of the hash of a name, and then of an id.
-constexpr size_t kDigits = 12;
+// An entry has so much of the hash of a name or a path, and of an id.
+constexpr size_t kDigits = ReceiptMap::kHashDigits;
+// After a name, so much of the hash of its path keeps apart the namesakes of several folders.
+constexpr size_t kPathDigits = 3;
 
-std::string StartOf(const std::string& name) { return Sha256(name).Hex().substr(0, kDigits); }
+std::string HashOf(const std::string& text) { return Sha256(text).Hex().substr(0, kDigits); }
 
-std::string EntryOf(const rules::Published& file) {
-  return StartOf(file.name) + file.id.Hex().substr(0, kDigits);
-}
+std::string StartOf(const Digest& id) { return id.Hex().substr(0, kDigits); }
 
 }  // namespace
 
-Result<const std::set<std::string>*> LeftOut::Entries() {
-  if (entries_) return &*entries_;
-  LACUNA_ASSIGN(const net::ReceiptsReply reply,
-                table_.tier().Receipts(table_.name(), {.verb = net::kListsVerb, .id = kReceiptId}));
-  const std::vector<std::string> entries = reply.receipt.value_or(net::Receipt()).lists;
-  return &entries_.emplace(entries.begin(), entries.end());
+Result<bool> LeftOut::Has(const rules::Published& file) {
+  LACUNA_ASSIGN(const ReceiptMap::Entries entries, map_.Find(HashOf(file.name)));
+  return std::ranges::count(std::views::values(entries), StartOf(file.id)) > 0;
 }
 
-Result<bool> LeftOut::Has(const rules::Published& file) {
-  LACUNA_ASSIGN(const auto* entries, Entries());
-  return entries->contains(EntryOf(file));
+Result<uint64_t> LeftOut::PassedOverFor(const StagedFile& file) {
+  const std::string key = HashOf(file.source);
+  LACUNA_ASSIGN(ReceiptMap::Entries entries, map_.Find(key));
+  const std::string_view value = entries[key];
+  uint64_t version = 0;
+  if (value.starts_with(StartOf(file.published_id())))
+    std::from_chars(value.begin() + kDigits, value.end(), version);
+  return version;
+}
+
+void LeftOut::PassOver(const StagedFile& file, uint64_t applied_in) {
+  unrecorded_[HashOf(file.source)] = std::format("{}{}", StartOf(file.published_id()), applied_in);
 }
 
 Result<std::vector<rules::Published>> LeftOut::TwinsOf(const std::string& name,
                                                        rules::Contents& contents) {
-  LACUNA_ASSIGN(const auto* entries, Entries());
-  const std::string start = StartOf(name);
+  LACUNA_ASSIGN(const ReceiptMap::Entries entries, map_.Find(HashOf(name)));
   std::vector<rules::Published> twins;
-  for (auto entry = entries->lower_bound(start);
-       entry != entries->end() && entry->starts_with(start); ++entry) {
-    std::string digits = entry->substr(kDigits);
+  for (std::string digits : std::views::values(entries)) {
     digits.resize(2 * Digest::kSize, '0');
     const Digest padded = Digest::FromHex(digits).value_or(Digest());
     LACUNA_ASSIGN(const auto ids, contents.IdsStartingWith(padded.view().substr(0, kDigits / 2)));
@@ -58,28 +61,24 @@ Status LeftOut::Record(const format::Root& root, std::span<const StagedFile> fil
   for (const StagedFile& file : files) names.push_back(file.entry.name);
   format::PageSearch search(table_);
   LACUNA_ASSIGN(const auto records, search.Find<format::Page::Name>(root.tree.names, names));
-  net::Receipt receipt{.verb = net::kListsVerb, .id = kReceiptId, .number = root.number};
-  std::vector<rules::Published> absent;
+  std::vector<const StagedFile*> absent;
   std::vector<Digest> ids;
   for (size_t i = 0; i < files.size(); ++i) {
     if (records[i] != nullptr || files[i].entry.live_rows() == 0) continue;
-    absent.push_back({names[i], ids.emplace_back(files[i].published_id())});
+    ids.push_back(absent.emplace_back(&files[i])->published_id());
   }
-  if (absent.empty()) return {};
+  if (absent.empty() && unrecorded_.empty()) return {};
   LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(root, table_));
   LACUNA_TRY(contents.Load(ids));
-  for (const rules::Published& file : std::views::reverse(absent)) {
-    const std::vector<std::string> known = contents.NamesOf(file.id);
-    if (!known.empty() && std::ranges::count(known, file.name) == 0 &&
-        receipt.lists.size() < net::kReceiptListsMax)
-      receipt.lists.push_back(EntryOf(file));
+  for (const StagedFile* file : absent) {
+    const std::string& name = file->entry.name;
+    const std::vector<std::string> known = contents.NamesOf(file->published_id());
+    if (known.empty() || std::ranges::count(known, name) > 0) continue;
+    LACUNA_ASSIGN(const bool is_recorded, Has({name, file->published_id()}));
+    if (is_recorded) continue;
+    unrecorded_[HashOf(name) + HashOf(file->source).substr(0, kPathDigits)] = StartOf(file->published_id());
   }
-  if (receipt.lists.empty()) return {};
-  LACUNA_ASSIGN(const auto* entries, Entries());
-  const auto is_known = [&](const std::string& entry) { return entries->contains(entry); };
-  if (std::ranges::all_of(receipt.lists, is_known)) return {};
-  entries_.reset();
-  return table_.tier().Receipts(table_.name(), {.store = std::move(receipt)}).status();
+  return map_.Set(std::exchange(unrecorded_, {}), root.number);
 }
 
 }  // namespace lacuna::publish

@@ -1,37 +1,41 @@
-// The files that publishes have left out because the table knew their bytes under other names. Such
-// a run often makes no version, so this part of the record is a receipt, which has the latest
-// net::kReceiptListsMax of them.
+// The files that publishes have left out because the table knew their bytes under other names or
+// from other paths. Such a run often makes no version, so this part of the record is in receipts.
 #pragma once
 
-#include <optional>
-#include <set>
+#include <cstdint>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
+#include "publish/head/receipt_map.h"
 #include "publish/head/table.h"
 #include "publish/input/staged_file.h"
 #include "rules/record/contents.h"
 
 namespace lacuna::publish {
 
-// It asks the origins once, and only when it is asked itself. Not thread-safe.
+// It asks the origins only when it is asked itself, and nothing twice. Not thread-safe.
 class LeftOut {
  public:
-  explicit LeftOut(Table& table) : table_(table) {}
+  explicit LeftOut(Table& table) : table_(table), map_(table, "left-out") {}
 
   Result<bool> Has(const rules::Published& file);
   // The table's files for whose sake one of this name was left out.
   Result<std::vector<rules::Published>> TwinsOf(const std::string& name, rules::Contents& contents);
+  // If these bytes are the last that an upsert passed over at the file's path: the version that had
+  // applied them. Otherwise 0.
+  Result<uint64_t> PassedOverFor(const StagedFile& file);
+
+  // For the next Record().
+  void PassOver(const StagedFile& file, uint64_t applied_in);
   // After a command that was given `files`, and left `root`.
   Status Record(const format::Root& root, std::span<const StagedFile> files);
 
  private:
-  Result<const std::set<std::string>*> Entries();
-
   Table& table_;
-  std::optional<std::set<std::string>> entries_;
+  ReceiptMap map_;
+  ReceiptMap::Entries unrecorded_;
 };
 
 }  // namespace lacuna::publish

@@ -124,10 +124,11 @@ class Contents {
 
   // Whether a rollback has taken out these bytes, with these folder values.
   Result<bool> WasUndone(const Digest& id, const Place& place);
+  // The same for loaded bytes that the version has had before: whether one has taken out this
+  // file, known by its path or as in Coming, and neither it nor its path has been published since.
+  Result<bool> WasRepeatUndone(const Digest& id, const Path& source, uint64_t identity);
   // The notes that say so, for the tree of a rollback from `head` to `earlier`.
-  static Result<std::map<std::string, std::string>> NotesOnRollback(const format::Tree& head,
-                                                                    const format::Tree& earlier,
-                                                                    format::PageSource& pages);
+  static Result<std::map<std::string, std::string>> NotesOnRollback(const format::Root& head, const format::Root& earlier, format::PageSource& pages);
 
   // For each file that an upsert brought: those whose rows it replaced. Upserts by 0.4.0 and before
   // left no record.
@@ -156,8 +157,9 @@ class Contents {
   Result<std::vector<Published>> HeirsOfCorrected(const std::string& name);
   // From now on it does not.
   Status ReleaseName(const std::string& name);
-  // The name of the file whose place one of this name had, until a rollback. May be empty.
-  Result<std::string> ReplacedUntilRollback(const std::string& name);
+  // A name whose rows stay, and whose place a file of this name had until a rollback, even by way of
+  // others. May be empty.
+  Result<std::string> RestoredOriginalOf(const std::string& name);
 
   // Of every file that the version has or remembers. Reads the whole name index.
   Result<std::map<Published, Descent>> Descents();
@@ -207,6 +209,8 @@ class Contents {
   Status PassOnTakenOut(std::map<std::string, std::string>& notes);
 
  private:
+  class Undoing;
+
   struct Copy {
     std::string name;
     Place place;
@@ -229,6 +233,7 @@ class Contents {
 
   static Result<std::vector<Copy>> DecodeCopies(std::string_view note);
   static Result<Replacement> DecodeReplacement(std::string name, std::string_view note);
+  static Status DecodeUpsert(std::string_view note, Upserts& upserts);
   Status IndexAll();
   // Gives the key of the list.
   std::string NoteList(std::span<const Published> files);

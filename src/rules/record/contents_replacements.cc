@@ -75,8 +75,4 @@ Status Contents::ReleaseName(const std::string& name) {
   return {};
 }
 
-Result<std::string> Contents::ReplacedUntilRollback(const std::string& name) {
-  return Note(UndoneReplacementKey(name));
-}
-
 }  // namespace lacuna::rules

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <format>
 #include <string>
 
 #include "base/hash.h"
@@ -36,6 +37,13 @@ inline std::string CameKey(const Published& file) {
 
 // The copies of these bytes that rollbacks have taken out. It sorts there too.
 inline std::string UndoneKey(const Digest& id) { return CopiesKey(id) + "r"; }
+// The undone version that had taken them again. `sign` is the hash of a SourceKey, or an identity.
+inline std::string UndoneRepeatKey(const Digest& id, uint64_t sign) {
+  return UndoneKey(id) + std::format("{:016x}", sign);
+}
+inline bool IsUndoneRepeatKey(const std::string& key, const Digest& id) {
+  return key.starts_with(UndoneKey(id)) && key.size() == UndoneRepeatKey(id, 0).size();
+}
 
 inline constexpr const char* kUpsertPrefix = "k";
 inline std::string UpsertKey(const Published& file) {
@@ -46,9 +54,12 @@ inline std::string UpsertKey(const Published& file) {
 inline std::string SourceKey(const Path& source) {
   return "c" + std::string(Sha256(source.native()).view().substr(0, kSourceBytes));
 }
+inline bool IsSourceKey(const std::string& key) {
+  return key.starts_with('c') && key.size() == 1 + kSourceBytes;
+}
 
 inline std::string ReplacedKey(const std::string& name) { return "t" + name; }
-// The name of the file whose place it had until a rollback.
+// The names of the files whose place it had until a rollback.
 inline std::string UndoneReplacementKey(const std::string& name) { return "v" + name; }
 
 inline std::string PartKey(const std::string& family) { return "p" + family; }

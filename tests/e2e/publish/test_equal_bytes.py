@@ -4,6 +4,7 @@ import os
 import re
 import shlex
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 import time
 
 import pytest
@@ -90,3 +91,32 @@ def test_a_renamed_file_is_not_replaced_beside_its_old_rows(desk, news, given, w
     desk.follow(desk.refused(f"publish @ {given} --replace 09.parquet", "as '9.parquet'")[way])
     desk.publish("./lake")
     assert desk.rows("SELECT px FROM @ WHERE id = 1") == [(px,) for px in prices]
+
+
+def test_a_renamed_file_is_known_however_many_others_were_left_out(desk):
+    def rename(name):
+        old = desk.write(f"lake/{name}.parquet", id=[name], px=[1])
+        desk.publish("./lake")
+        old.rename(old.with_name(f"0{name}.parquet"))
+        desk.publish("./lake")
+
+    rename(1)
+    desk.publish(other := desk.write("other.parquet", id=[2], px=[2]))
+    # Together they fill more than one receipt, and race for it.
+    folders = [desk.folder / name for name in "abc"]
+    for folder in folders:
+        folder.mkdir()
+        for i in range(900):
+            os.link(other, folder / f"{folder.name}{i}.parquet")
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(desk.publish, folders))
+    rename(3)
+    for name in (1, 3):
+        fixed = desk.write(f"lake/0{name}.parquet", id=[name], px=[2])
+        command = f"publish @ {fixed} --replace {fixed.name}"
+        desk.follow(desk.refused(command, f"as '{name}.parquet'")[0])
+    # A copy of a removed file is refused unless it is known.
+    desk.publish("--remove other.parquet")
+    os.utime(other, (5, 5))
+    desk.publish("./a ./b ./c")
+    assert desk.rows() == [(1, 2), (3, 2)]

@@ -18,10 +18,11 @@ def test_an_idle_run_undoes_nothing_after_two_equal_corrections(desk):
     assert desk.rows() == [(1, 99)]
 
 
-def test_a_moved_file_is_not_applied_again(desk):
+@pytest.mark.parametrize("flag", ["", "--allow-duplicates"])
+def test_a_moved_file_is_not_applied_again(desk, flag):
     desk.publish(desk.write("a.parquet", id=[1, 2], bid=[0, 0], ask=[0, 0]))
     monday = desk.write("fixes/mon.parquet", id=[1], bid=[11], ask=[10])
-    desk.publish(job := "./fixes --upsert-by id")
+    desk.publish(job := f"./fixes --upsert-by id {flag}")
     for rename in ["bid=other", "ask=bid", "other=ask"]:
         desk.publish(f"--rename-column {rename}")
     monday.rename(monday.with_name("done.parquet"))
@@ -30,10 +31,7 @@ def test_a_moved_file_is_not_applied_again(desk):
     assert desk.rows("FROM rows_since('@', 2)") == []
 
 
-UNRECORDED = pytest.mark.xfail(strict=True, raises=RuntimeError, reason="its path is not recorded")
-
-
-@pytest.mark.parametrize("flag", [pytest.param("", marks=UNRECORDED), "--append"])
+@pytest.mark.parametrize("flag", ["", "--append", "--allow-duplicates"])
 @pytest.mark.parametrize("put_away", [os.rename, shutil.copy])
 def test_a_job_goes_on_beside_an_applied_file_at_a_new_path(desk, put_away, flag):
     monday = desk.write("fixes/mon.parquet", id=[1], px=[10])
@@ -70,3 +68,65 @@ def test_a_staged_folders_old_file_does_not_pass_for_new_once_its_path_is_used_a
     desk.publish(f"{desk.write('fixes/nyse.parquet', id=[4])} --upsert-by id")
     desk.follow(desk.refused("commit ./list", "rows_in_doubt")[0])
     assert desk.column("id") == [2, 4, 3]
+
+
+@pytest.mark.parametrize("flag", ["", "--allow-duplicates"])
+def test_a_job_may_put_each_file_away_once_it_is_applied(desk, flag):
+    for px in (10, 11, 12):
+        new = desk.write(f"fixes/{px}.parquet", id=[1], px=[px])
+        desk.publish(f"./fixes --upsert-by id {flag}")
+        os.renames(new, new.parent / "done" / new.name)
+        assert desk.column("px") == [px]
+
+
+@pytest.mark.parametrize(("way", "px"), [(0, 11), (1, 10)])
+def test_allowing_equal_files_does_not_bring_a_moved_one_back(desk, way, px):
+    for price in (10, 11):
+        desk.write(f"fixes/{price}.parquet", id=[1], px=[price])
+        desk.publish(job := "./fixes --upsert-by id --allow-duplicates")
+    os.renames(desk.folder / "fixes/10.parquet", desk.folder / "fixes/done/10.parquet")
+    desk.follow(desk.refused(f"publish @ {job}", "rows_in_doubt")[way])
+    desk.publish(job)
+    assert desk.column("px") == [px]
+
+
+def correct(desk, name, state, flags="--allow-duplicates"):
+    path = desk.write(f"fixes/{name}.parquet", sym=["A"], state=[state])
+    desk.publish(f"./fixes --upsert-by sym {flags}")
+    return path
+
+
+def test_a_path_that_was_passed_over_may_bring_those_bytes_later(desk):
+    correct(desk, "a", "halted")
+    for state in ("halted", "open", "halted"):
+        correct(desk, "b", state, "")
+        assert desk.column("state") == [state]
+
+
+@pytest.mark.parametrize("names", ["aaa", "abc"])
+@pytest.mark.parametrize("then", ["stays", "is touched", "moves"])
+@pytest.mark.parametrize(("way", "state"), [(0, "open"), (1, "halted")])
+def test_a_rollback_undoes_a_correction_whose_bytes_came_before(desk, names, then, way, state):
+    for name, each in zip(names, ["halted", "open", "halted"], strict=True):
+        last = correct(desk, name, each)
+    job = "publish @ ./fixes --upsert-by sym --allow-duplicates"
+    if then == "is touched":
+        os.utime(last, (5, 5))
+    elif then == "moves":
+        last.rename(last.with_name("done.parquet"))
+        desk.run(job)
+    desk.run("rollback @ 2")
+    desk.follow(advice := desk.refused(job, "a rollback took it out")[way])
+    desk.follow(advice)
+    assert desk.column("state") == [state]
+
+
+def test_a_rollback_says_nothing_of_later_files_from_that_path(desk):
+    for state in ("halted", "open", "halted"):
+        correct(desk, "today", state)
+    desk.run("rollback @ 2")
+    for state in ("auction", "closed"):
+        correct(desk, "today", state)
+    desk.run("rollback @ 5")
+    correct(desk, "today", "halted", "--rolled-back skip")
+    assert desk.column("state") == ["halted"]

@@ -1,0 +1,33 @@
+// What a table has recorded of a file that an upsert is given.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "publish/record/left_out.h"
+
+namespace lacuna::publish {
+
+// For a file whose own name stays in use.
+std::string SecondName(const StagedFile& file, std::string_view more = {});
+
+// See rules::UpsertedFile.
+struct Applied {
+  rules::Published file;
+  bool other_path = false;
+  bool was_undone = false;
+  bool has_moved = false;  // It is that very file, and no other with its bytes.
+};
+
+// Empty for a new correction. Without `left_out`, `other_path` may be set needlessly.
+Result<std::optional<Applied>> FindApplied(const format::Root& root, rules::Contents& contents,
+                                           const StagedFile& file, LeftOut* left_out = nullptr);
+
+// After an upsert that left `root`: tells `left_out` the new paths at which it passed files over.
+Status NotePassedOver(Table& table, const format::Root& root, std::span<const StagedFile> files,
+                      LeftOut& left_out);
+
+}  // namespace lacuna::publish
