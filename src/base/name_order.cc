@@ -1,6 +1,8 @@
 #include "base/name_order.h"
 
+#include <charconv>
 #include <map>
+#include <optional>
 #include <set>
 #include <string_view>
 #include <utility>
@@ -37,56 +39,117 @@ std::string ByValue(std::string_view word) {
 // A folder, and the number of a word in the names there.
 using Slot = std::pair<std::string_view, size_t>;
 
-struct Piece {
-  Slot slot;
-  std::string_view text;       // a word, a run between two words, or nothing at the end of a name
-  bool follows_point = false;  // It has the digits after the only point in a row of numbers.
+// A number at the end of a word, but for its unit: 9.25s, or 9s. It is in no longer row of points.
+struct Number {
+  std::string family;  // Its folder, and what comes before it in the name, without digits.
+  std::string_view whole;
+  std::string_view digits;  // after its point, if it has one
+  std::string_view unit;
 };
 
-// A year, with or without its month and day.
-bool IsDate(std::string_view digits) {
-  return (digits.size() == 4 || digits.size() == 6 || digits.size() == 8) &&
-         (digits.starts_with("19") || digits.starts_with("20"));
+struct Piece {
+  Slot slot;
+  std::string_view text;  // a word, a run between two words, or nothing at the end of a name
+  std::optional<Number> number;  // that ends with it
+};
+
+std::string_view TakeLast(std::string_view& text, bool digits) {
+  size_t start = text.size();
+  while (start > 0 && IsDigit(text[start - 1]) == digits) --start;
+  return std::exchange(text, text.substr(0, start)).substr(start);
 }
 
-bool FollowsPoint(std::string_view before, std::string_view word, std::string_view after) {
-  const auto take_point = [&] {
-    if (before.size() < 2 || !before.ends_with('.') || !IsDigit(before[before.size() - 2]))
-      return false;
-    for (before.remove_suffix(1); !before.empty() && IsDigit(before.back());)
-      before.remove_suffix(1);
-    return true;
-  };
-  const std::string_view start = before;
-  if (!IsDigit(word.front()) || !take_point()) return false;
-  if (IsDate(start.substr(before.size(), start.size() - before.size() - 1)) || take_point())
-    return false;
-  TakeRun(word, IsDigit);
-  if (!word.empty()) return std::ranges::none_of(word, IsDigit);  // a unit
-  return after.size() < 2 || after[0] != '.' || !IsDigit(after[1]);
+bool EndsInPoint(std::string_view text) {
+  return text.size() >= 2 && text.ends_with('.') && IsDigit(text[text.size() - 2]);
 }
 
-// What the words with digits in one slot have in common.
-struct Words {
-  std::set<size_t> widths;
-  std::set<std::string_view> units;  // of those that follow a point
-  bool counts_through_ten = false;   // No fraction of a free width ends in a second digit 0.
-  bool is_unlike_a_count = false;    // as are .05, .25 and .123
+std::optional<Number> NumberIn(std::string_view folder, std::string_view before,
+                               std::string_view word, std::string_view after) {
+  Number number{.unit = TakeLast(word, false)};
+  number.whole = TakeLast(word, true);
+  const bool goes_on = number.unit.empty() && after.size() >= 2 && after[0] == '.' && IsDigit(after[1]);
+  if (number.whole.empty() || goes_on) return std::nullopt;
+  if (word.empty() && EndsInPoint(before)) {
+    before.remove_suffix(1);
+    number.digits = std::exchange(number.whole, TakeLast(before, true));
+    if (EndsInPoint(before)) return std::nullopt;
+  }
+  number.family.append(before).append(word);
+  std::erase_if(number.family, IsDigit);
+  number.family.insert(0, folder);
+  return number;
+}
 
-  void Add(const Piece& piece) {
-    widths.insert(piece.text.size());
-    if (!piece.follows_point) return;
-    std::string_view unit = piece.text;
-    const std::string_view digits = TakeRun(unit, IsDigit);
-    units.insert(unit);
-    if (digits.size() == 1) return;
-    counts_through_ten |= digits.ends_with('0');
-    is_unlike_a_count |= digits.size() > 2 || digits[0] == '0' || digits == "25" || digits > "60";
+uint64_t ValueOf(std::string_view digits) {
+  uint64_t value = 0;
+  std::from_chars(digits.begin(), digits.end(), value);
+  return value;
+}
+
+// A year with its month after the point, or a longer date before it.
+bool IsDate(const Number& number) {
+  constexpr uint64_t kMonths = 12;
+  const std::string_view whole = number.whole;
+  return (whole.starts_with("19") || whole.starts_with("20")) &&
+         (whole.size() == 6 || whole.size() == 8 ||
+          (whole.size() == 4 && ValueOf(number.digits) <= kMonths));
+}
+
+// Three or more that go up in equal steps, with at most a fifth of them missing.
+bool AreEven(const std::set<uint64_t>& values) {
+  uint64_t step = 0;
+  for (const uint64_t value : values) step = std::gcd(step, value - *values.begin());
+  if (values.size() < 3 || step == 0) return false;
+  return (*values.rbegin() - *values.begin()) / step < values.size() * 5 / 4;
+}
+
+class Family {
+ public:
+  void Add(const Number& number) {
+    (number.digits.empty() ? pointless_units_ : units_).insert(number.unit);
+    if (number.digits.empty()) return;
+    digits_.insert(number.digits);
+    widths_.insert(number.digits.size());
+    has_only_dates_ = has_only_dates_ && IsDate(number);
   }
-  bool AreFractions() const {
-    return units.size() == 1 &&
-           (widths.size() > 1 ? is_unlike_a_count && !counts_through_ten : units.contains(""));
+
+  bool HasFractions(AfterPoint reading) const {
+    if (units_.size() != 1 || reading == AfterPoint::kCounter) return false;
+    if (reading == AfterPoint::kFraction) return true;
+    // The readings then differ only in where a number without a point goes, which is first.
+    if (widths_.size() == 1) return units_.contains("") || HasPointless();
+    // A counter has no zero before it that a shorter one lacks, and a fraction none after it.
+    bool are_fractions = std::ranges::any_of(digits_, [&](std::string_view digits) {
+      return digits.starts_with('0') && digits.size() > *widths_.begin();
+    });
+    bool are_counters = std::ranges::any_of(digits_, [](std::string_view digits) {
+      return digits.ends_with('0') && digits.size() > 1;
+    });
+    if (!are_fractions && !are_counters) {
+      are_fractions = AreEven(Values(*widths_.rbegin()));
+      are_counters = AreEven(Values(0));
+    }
+    if (are_fractions != are_counters) return are_fractions;
+    return !has_only_dates_ && reading == AfterPoint::kShownOrFraction;
   }
+
+ private:
+  bool HasPointless() const { return pointless_units_.contains(*units_.begin()); }
+
+  // Of the digits, with zeros after those that are narrower.
+  std::set<uint64_t> Values(size_t width) const {
+    std::set<uint64_t> values;
+    if (HasPointless()) values.insert(0);
+    for (const std::string_view digits : digits_)
+      values.insert(ValueOf(std::string(digits).append(width - std::min(width, digits.size()), '0')));
+    return values;
+  }
+
+  std::set<std::string_view> digits_;
+  std::set<size_t> widths_;
+  std::set<std::string_view> units_;
+  std::set<std::string_view> pointless_units_;
+  bool has_only_dates_ = true;
 };
 
 template <typename Visit>
@@ -99,7 +162,7 @@ void Walk(std::string_view path, const Visit& visit) {
     while (!name.empty()) {
       const std::string_view before = whole.substr(0, whole.size() - name.size());
       const std::string_view run = TakeRun(name, IsInWord);
-      visit(Piece{slot, run, FollowsPoint(before, run, name)});
+      visit(Piece{slot, run, NumberIn(slot.first, before, run, name)});
       slot.second += IsInWord(run.front()) ? 1 : 0;
     }
     visit(Piece{slot});
@@ -108,13 +171,22 @@ void Walk(std::string_view path, const Visit& visit) {
 
 }  // namespace
 
-std::vector<std::string> NameOrderKeys(std::span<const std::string> paths) {
-  std::map<Slot, Words> words;
+std::vector<std::string> NameOrderKeys(std::span<const std::string> paths, AfterPoint reading) {
+  std::map<Slot, std::set<size_t>> widths;  // of the words with digits
+  std::map<std::string, Family> families;
   for (const std::string& path : paths) {
     Walk(path, [&](const Piece& piece) {
-      if (std::ranges::any_of(piece.text, IsDigit)) words[piece.slot].Add(piece);
+      if (std::ranges::any_of(piece.text, IsDigit)) widths[piece.slot].insert(piece.text.size());
+      if (piece.number && !piece.number->digits.empty()) families[piece.number->family];
     });
   }
+  for (const std::string& path : paths.first(families.empty() ? 0 : paths.size())) {
+    Walk(path, [&](const Piece& piece) {
+      if (piece.number && families.contains(piece.number->family))
+        families[piece.number->family].Add(*piece.number);
+    });
+  }
+  std::erase_if(families, [&](const auto& each) { return !each.second.HasFractions(reading); });
   std::vector<std::string> keys;
   for (const std::string& path : paths) {
     std::string& key = keys.emplace_back();
@@ -127,13 +199,13 @@ std::vector<std::string> NameOrderKeys(std::span<const std::string> paths) {
         return;
       }
       name += run;
-      if (piece.follows_point && words.at(piece.slot).AreFractions()) {
+      if (piece.number && !piece.number->digits.empty() && families.contains(piece.number->family)) {
         key.back() = '\xFF';  // So 9.5 comes after 9, whatever follows that.
         key.append(TakeRun(run, IsDigit)) += '\1';
         return;
       }
       const bool varies =
-          std::ranges::any_of(run, IsDigit) && words.at(piece.slot).widths.size() > 1;
+          std::ranges::any_of(run, IsDigit) && widths.at(piece.slot).size() > 1;
       key += varies ? ByValue(run) : std::string(run);
     });
   }

@@ -5,10 +5,17 @@
 namespace lacuna {
 namespace {
 
-void ExpectOrder(const std::vector<std::string>& expected) {
-  std::vector<std::string> names(expected.rbegin(), expected.rend());
-  SortByName(names);
-  EXPECT_EQ(names, expected);
+using Names = std::vector<std::string>;
+
+Names Sorted(Names names, AfterPoint reading) {
+  std::ranges::reverse(names);
+  SortByName(names, {}, reading);
+  return names;
+}
+
+void ExpectOrder(const Names& expected) {
+  EXPECT_EQ(Sorted(expected, AfterPoint::kShownOrCounter), expected);
+  EXPECT_EQ(Sorted(expected, AfterPoint::kShownOrFraction), expected);
 }
 
 TEST(NameOrder, ComparesNumbersByValue) {
@@ -21,8 +28,11 @@ TEST(NameOrder, ComparesNumbersByValue) {
 
 TEST(NameOrder, ComparesFractionsByValue) {
   ExpectOrder({"t-9.pq", "t-9.05.pq", "t-9.25.pq", "t-9.5.pq", "t-10.0.pq", "t-10.125.pq"});
-  ExpectOrder({"t9.2s_b", "t9.25s_a", "t9.5s_a"});
+  ExpectOrder({"t9s_c", "t9.05s_a", "t9.2s_b", "t9.25s_a", "t9.5s_a"});
   ExpectOrder({"k=97/a", "k=97.25/a", "k=97.5/a", "k=100/a"});
+  ExpectOrder({"9s", "9.5s", "10s"});
+  ExpectOrder({"2000.25", "2000.5", "2000.75"});
+  ExpectOrder({"p-1.9", "p-1.10", "t-1.25", "t-1.5", "t-1.75"});
   ExpectOrder({"9.25", "9.50", "10.00"});
 }
 
@@ -31,6 +41,24 @@ TEST(NameOrder, TakesNoVersionsOrCountersForFractions) {
   ExpectOrder({"20270105.0.pq", "20270105.6.pq", "20270105.12.pq", "20270105.25.pq"});
   ExpectOrder({"d5.0.pq", "d5.6.pq", "d5.12.pq", "d5.18.pq"});
   ExpectOrder({"p-1.2.pq", "p-1.9.pq", "p-1.10.pq", "p-1.11.pq"});
+  ExpectOrder({"h9.5", "h9.15", "h9.25"});
+  ExpectOrder({"b1.0", "b1.64", "b1.128"});
+  ExpectOrder({"2027.9", "2027.11"});
+}
+
+TEST(NameOrder, HasTwoReadingsWhereNoNameShowsWhichIsMeant) {
+  for (const Names& counters : {Names{"9.3", "9.27"}, {"9.5", "9.25"}, {"t9.5s_b", "t9.25s_a"}, {"p1.99", "p1.101"}, {"2000.5", "2000.25"}}) {
+    const Names fractions(counters.rbegin(), counters.rend());
+    EXPECT_EQ(Sorted(counters, AfterPoint::kShownOrCounter), counters);
+    EXPECT_EQ(Sorted(counters, AfterPoint::kShownOrFraction), fractions);
+  }
+}
+
+TEST(NameOrder, TakesTheUsersWordOverTheNames) {
+  const Names fractions = {"9.10", "9.5"};
+  EXPECT_EQ(Sorted(fractions, AfterPoint::kFraction), fractions);
+  const Names counters = {"9.5", "9.25", "9.75"};
+  EXPECT_EQ(Sorted(counters, AfterPoint::kCounter), counters);
 }
 
 TEST(NameOrder, KeepsIdsOfOneWidthInTheOrderOfTheirBytes) {

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "base/hash.h"
-#include "base/name_order.h"
 #include "base/parallel.h"
 #include "base/text.h"
 #include "format/columns/partition.h"
@@ -130,12 +129,11 @@ Status AddFolder(Store& store, const std::string& url, bool plain_files,
     LACUNA_ASSIGN(const std::string magic, store.ReadRange(*bare_objects[i], 0, 4));
     has_parquet = publish::IsParquetMagic(magic);
   }
-  SortByName(found.files, &publish::InputFile::name);
   if (has_parquet) return {};
   return Fail(Code::kInvalid, Reason::kNoFiles, "there is no Parquet file in {}", Printable(url));
 }
 
-Result<publish::FoundFiles> FindObjects(Store& store, const std::string& url, bool plain_files) {
+Result<publish::FoundFiles> FindObjects(Store& store, const std::string& url, bool plain_files, AfterPoint reading) {
   publish::FoundFiles found;
   const bool has_key = url.find('/', kS3Scheme.size()) != std::string::npos;
   const Result<Object> one = has_key ? store.Stat(url) : Result<Object>(Error());
@@ -144,6 +142,7 @@ Result<publish::FoundFiles> FindObjects(Store& store, const std::string& url, bo
     found.files.push_back(InputOf(store, *one, one->base_name(), false));
   } else {
     LACUNA_TRY(AddFolder(store, url, plain_files, found));
+    publish::PutInOrder(found.files, reading);
   }
   if (!plain_files) {
     LACUNA_TRY(publish::RefuseSignOfTableFormat(url));
@@ -169,10 +168,10 @@ Status NameBelow(const Path& base, std::vector<publish::InputFile>& files) {
   return {};
 }
 
-Result<publish::FoundFiles> FindFiles(Store& store, const std::string& url, bool plain_files) {
-  if (IsS3(url)) return FindObjects(store, url, plain_files);
+Result<publish::FoundFiles> FindFiles(Store& store, const std::string& url, bool plain_files, AfterPoint reading) {
+  if (IsS3(url)) return FindObjects(store, url, plain_files, reading);
   const Path path = url;
-  LACUNA_ASSIGN(publish::FoundFiles found, publish::FindInputFiles({&path, 1}, {}));
+  LACUNA_ASSIGN(publish::FoundFiles found, publish::FindInputFiles({&path, 1}, {}, reading));
   if (!plain_files) LACUNA_TRY(publish::RefuseTableFormats(found));
   return found;
 }
@@ -202,11 +201,11 @@ Status KeepCommitted(const std::string& url, SparkFiles committed,
 
 }  // namespace
 
-Result<FolderFiles> FindFolderFiles(Store& store, const std::string& url, bool plain_files) {
+Result<FolderFiles> FindFolderFiles(Store& store, const std::string& url, const publish::PublishRequest& settings) {
   // Spark writes a batch's files before its log, so a later listing has them all.
   LACUNA_ASSIGN(std::optional<SparkFiles> committed,
-                plain_files ? std::optional<SparkFiles>() : ReadSparkSink(store, url));
-  LACUNA_ASSIGN(publish::FoundFiles found, FindFiles(store, url, plain_files || committed));
+                settings.plain_files ? std::optional<SparkFiles>() : ReadSparkSink(store, url));
+  LACUNA_ASSIGN(publish::FoundFiles found, FindFiles(store, url, settings.plain_files || committed, settings.after_point));
   if (!committed && !IsS3(url)) LACUNA_TRY(LeaveOutSecondNames(found.files));
   if (!committed) return FolderFiles{std::move(found)};
   LACUNA_TRY(KeepCommitted(url, *std::move(committed), found.files));
@@ -225,14 +224,14 @@ Status FindObjectsToPublish(Store& store, publish::PublishRequest& request,
     }
     publish::FoundFiles found;
     if (IsS3(url)) {
-      LACUNA_ASSIGN(found, FindObjects(store, url, request.plain_files));
+      LACUNA_ASSIGN(found, FindObjects(store, url, request.plain_files, request.after_point));
       if (!request.base.empty()) LACUNA_TRY(NameBelow(request.base, found.files));
     } else if (request.inputs.empty()) {
       request.paths.emplace_back(url);
       continue;
     } else {
       const Path local = url;
-      LACUNA_ASSIGN(found, publish::FindInputFiles({&local, 1}, request.base));
+      LACUNA_ASSIGN(found, publish::FindInputFiles({&local, 1}, request.base, request.after_point));
       if (!request.plain_files) LACUNA_TRY(publish::RefuseTableFormats(found));
     }
     for (const std::string& note : publish::NotesOn(found)) workspace.note(note);

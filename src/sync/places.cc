@@ -110,7 +110,7 @@ void TraceByCommits(std::span<const SourceCommit> commits, const Difference& dif
   }
 }
 
-void TraceByNames(const Difference& difference, publish::Change& change) {
+void TraceByNames(const Difference& difference, AfterPoint reading, publish::Change& change) {
   std::vector<std::string> names;
   std::map<Digest, std::shared_ptr<Names>> by_bytes;
   for (const auto& [name, id] : difference.All()) {
@@ -125,7 +125,7 @@ void TraceByNames(const Difference& difference, publish::Change& change) {
     if (const auto moved = by_bytes.find(file.published_id()); moved != by_bytes.end())
       change.forebears[file.entry.name] = moved->second;
   }
-  SortByName(names);
+  SortByName(names, {}, reading);
   auto neighbours = std::make_shared<Names>();
   for (const std::string& name : names) {
     if (difference.IdOfEqual(name) != nullptr) {

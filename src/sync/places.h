@@ -19,6 +19,6 @@ void TraceByCommits(std::span<const SourceCommit> commits, const Difference& dif
                     publish::Change& change);
 // In a folder, a file may stand for the one with its bytes, or else for those that no unchanged
 // file parts it from in the order of names.
-void TraceByNames(const Difference& difference, publish::Change& change);
+void TraceByNames(const Difference& difference, AfterPoint reading, publish::Change& change);
 
 }  // namespace lacuna::sync

@@ -128,7 +128,7 @@ class Attempt {
     LACUNA_ASSIGN(const auto source, ReadSnapshot(target_.record.partition_zone));
     LACUNA_ASSIGN(
         const FolderFiles folder,
-        source ? FolderFiles() : FindFolderFiles(store_, url_, options_.settings.plain_files));
+        source ? FolderFiles() : FindFolderFiles(store_, url_, options_.settings));
     States now = source ? StatesOf(source->files) : StatesOf(folder.found.files);
     return std::ranges::any_of(touched_, [&](const std::string& name) {
       return now[name] != states_[name] && now[name].empty() != difference_.Has(name);
@@ -263,7 +263,7 @@ class Attempt {
 
   Result<Target> ReadFolder() {
     const int64_t listed_at = WallMicros();
-    LACUNA_ASSIGN(FolderFiles folder, FindFolderFiles(store_, url_, options_.settings.plain_files));
+    LACUNA_ASSIGN(FolderFiles folder, FindFolderFiles(store_, url_, options_.settings));
     for (const std::string& note : publish::NotesOn(folder.found)) workspace_.note(note);
     for (publish::InputFile& file : folder.found.files) {
       file.from_folder = true;
@@ -288,7 +288,7 @@ class Attempt {
   Status CheckListing() {
     if (!is_plain_folder_) return {};
     LACUNA_ASSIGN(const FolderFiles again,
-                  FindFolderFiles(store_, url_, options_.settings.plain_files));
+                  FindFolderFiles(store_, url_, options_.settings));
     const States now = StatesOf(again.found.files);
     const bool still_there = std::ranges::all_of(states_, [&](const auto& file) {
       const auto found = now.find(file.first);
@@ -383,7 +383,7 @@ class Attempt {
     LACUNA_TRY(KeepPlaces(table_, root_.tree, difference_, target_.lineage.has_value(), change));
     if (change.removals.empty() || change.predecessors.size() == change.files.size()) return {};
     if (is_plain_folder_) {
-      TraceByNames(difference_, change);
+      TraceByNames(difference_, options_.settings.after_point, change);
     } else if (Follows(target_.record.identity)) {
       LACUNA_ASSIGN(const Commits commits, ReadCommits());
       if (commits) TraceByCommits(*commits, difference_, change);

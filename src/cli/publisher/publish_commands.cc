@@ -317,6 +317,7 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
   command.add_flag(
       "--plain-files", request.plain_files,
       "Take files of a Delta, Iceberg or Hudi table as they are, deleted rows and all");
+  AddAfterPointOption(command, request.after_point);
   CLI::Option* sort_by = AddSortOptions(command, arguments.sort,
                                         "Sort each file's rows, in this publish and later ones");
   command

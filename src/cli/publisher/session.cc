@@ -161,6 +161,15 @@ void AddSortMemorySetting(CLI::App& command, TableArguments& arguments) {
       ->check(CLI::Range(uint64_t{64'000'000}, uint64_t{1} << 50).description("at least 64M"));
 }
 
+void AddAfterPointOption(CLI::App& command, AfterPoint& reading) {
+  const auto choose = [&reading](const std::string& what) {
+    reading = what == "counter" ? AfterPoint::kCounter : AfterPoint::kFraction;
+  };
+  command.add_option_function<std::string>("--after-point", choose,
+          "Order a folder's names such as t-9.25 with 25 as a counter or as a fraction")
+      ->type_name("WHAT")->check(CLI::IsMember({"counter", "fraction"}));
+}
+
 CLI::Option* AddSortOptions(CLI::App& command, publish::SortOrder& order, const std::string& help) {
   CLI::Option* keys = command
                           .add_option("--sort-by", order.keys,

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/name_order.h"
 #include "base/parallel.h"
 #include "cli/connection.h"
 #include "cli/progress.h"
@@ -83,6 +84,7 @@ void AddTempDirSetting(CLI::App& command, TableArguments& arguments);
 void AddSortMemorySetting(CLI::App& command, TableArguments& arguments);
 // --sort-by, which it returns, and --row-group-rows.
 CLI::Option* AddSortOptions(CLI::App& command, publish::SortOrder& order, const std::string& help);
+void AddAfterPointOption(CLI::App& command, AfterPoint& reading);
 // --keep-encoding and --re-encode.
 void AddEncodingOptions(CLI::App& command, std::optional<bool>& keep);
 void AddVersionOption(CLI::App& command, std::string& version);

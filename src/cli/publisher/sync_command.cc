@@ -249,6 +249,7 @@ void AddSyncCommand(CLI::App& app) {
       ->excludes(mark);
   AddSpreadOptions(command, arguments->options.settings);
   AddColumnChangeOptions(command, arguments->options.settings.columns);
+  AddAfterPointOption(command, arguments->options.settings.after_point);
   AddSortOptions(command, arguments->sort,
                  "Sort each new file's rows, in this sync and later ones");
   AddEncodingOptions(command, arguments->options.settings.keep_encoding);

@@ -200,7 +200,9 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
     file.seen_in = start_.number - 1;
     problems.Check(source, Include(std::move(file), own_));
   }
-  return request_.amend && problems.empty() ? request_.amend(change_) : Status();
+  if (!problems.empty()) return {};
+  if (request_.amend) LACUNA_TRY(request_.amend(change_));
+  return CheckOrderOfNames();
 }
 
 Result<std::optional<Draft>> Publication::DraftOn(const std::optional<Snapshot>& head,
@@ -308,7 +310,7 @@ bool Publication::KeepsEncoding() const {
 }
 
 Status Publication::FindInputs() {
-  LACUNA_ASSIGN(FoundFiles found, FindInputFiles(request_.paths, request_.base));
+  LACUNA_ASSIGN(FoundFiles found, FindInputFiles(request_.paths, request_.base, request_.after_point));
   for (const std::string& note : NotesOn(found)) workspace_.note(note);
   if (!request_.plain_files) LACUNA_TRY(RefuseTableFormats(found));
   inputs_ = std::move(found.files);

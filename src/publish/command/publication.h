@@ -136,6 +136,7 @@ class Publication {
   Result<bool> ShouldReencode(const StagedFile& file) const;
   Result<bool> Arrives(const StagedFile& file) const;
   Result<bool> HasRowsOf(const StagedFile& file);
+  Status CheckOrderOfNames() const;
   Status RecordLeftOut(const Outcome& outcome) const;
   Status FindInputs();
   Status ReadList(const Path& path);

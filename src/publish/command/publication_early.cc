@@ -102,6 +102,29 @@ Result<std::vector<const StagedFile*>> Publication::NewFiles() const {
   return std::move(arrivals.files);
 }
 
+// It matters only among the files that get new places, so a job that brings one at a time goes on.
+Status Publication::CheckOrderOfNames() const {
+  std::vector<const InputFile*> files;
+  files.reserve(inputs_.size());
+  for (const InputFile& input : inputs_) files.push_back(&input);
+  if (CheckOneOrder(files).ok()) return {};
+  // An upsert's keys may not be readable yet.
+  std::set<std::string> placed;
+  for (const StagedFile& file : change_.files) {
+    LACUNA_ASSIGN(const bool may_come, change_.upserts() ? CheckEarly(file) : false);
+    if (may_come) placed.insert(file.entry.name);
+  }
+  if (!change_.upserts()) {
+    LACUNA_ASSIGN(const std::vector<const StagedFile*> taken, NewFiles());
+    for (const StagedFile* file : taken) placed.insert(file->entry.name);
+  }
+  for (const Removal& removal : change_.removals) {
+    if (!own_.intent.appends) placed.erase(removal.name);
+  }
+  std::erase_if(files, [&](const InputFile* file) { return !placed.contains(file->name); });
+  return CheckOneOrder(files);
+}
+
 Status Publication::Recall(const FolderMemory& memory) {
   // Other commands take the place of rows, and may need any file.
   if (!head_ || change_.replace_all || change_.based_on ||

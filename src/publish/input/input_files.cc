@@ -9,7 +9,7 @@
 #include <unordered_map>
 #include <utility>
 
-#include "base/name_order.h"
+#include "base/hash.h"
 #include "base/text.h"
 #include "format/columns/partition.h"
 
@@ -83,7 +83,7 @@ Result<Entry> Examine(const Path& path) {
   return Entry{path, parquet ? Entry::Kind::kParquet : Entry::Kind::kOther, info};
 }
 
-// In order of name. What goes meanwhile without an extension may be one of Hive's files, or a
+// What goes meanwhile without an extension may be one of Hive's files, or a
 // subfolder, that has got another name, so the folder is then listed again.
 Result<std::vector<Entry>> ListEntries(const Path& folder) {
   std::vector<Entry> entries;
@@ -101,28 +101,25 @@ Result<std::vector<Entry>> ListEntries(const Path& folder) {
       if (entry.ok()) entries.push_back(*std::move(entry));
     }
   }
-  // What is passed over has no say in the order of the rest.
-  SortByName(entries, [](const Entry& entry) {
-    const bool counts = entry.kind == Entry::Kind::kFolder || entry.kind == Entry::Kind::kParquet;
-    return counts ? entry.path.filename().string() : "";
-  });
   return entries;
 }
 
 class Finder {
  public:
-  explicit Finder(Path base) : base_(std::move(base)) {}
+  Finder(Path base, AfterPoint reading) : base_(std::move(base)), reading_(reading) {}
 
   Status AddPath(const Path& path) {
     LACUNA_ASSIGN(const struct stat info, StatOf(path));
-    if (S_ISREG(info.st_mode)) return AddFile(path, path.filename(), info);
+    if (S_ISREG(info.st_mode)) return AddFile({path, AbsolutePath(path), path.filename(), StampOf(info)});
     if (!S_ISDIR(info.st_mode)) {
       return Fail(Code::kInvalid, Reason::kNotAFile, "{} is neither a file nor a folder",
                   path.string());
     }
-    const size_t seen_before = seen_;
+    listed_.clear();
     LACUNA_TRY(AddFolder(path, {}, info));
-    if (seen_ > seen_before) return {};
+    PutInOrder(listed_, reading_);
+    for (InputFile& file : listed_) LACUNA_TRY(AddFile(std::move(file)));
+    if (!listed_.empty()) return {};
     return Fail(Code::kInvalid, Reason::kNoFiles,
                 "there is no Parquet file in {}; name a file itself to publish it whatever it is "
                 "called",
@@ -150,7 +147,9 @@ class Finder {
       case Entry::Kind::kFolder:
         return AddFolder(entry.path, name, entry.info);
       case Entry::Kind::kParquet:
-        return AddFile(entry.path, name, entry.info);
+        listed_.push_back({entry.path, AbsolutePath(entry.path), name, StampOf(entry.info)});
+        listed_.back().from_folder = true;
+        return {};
       case Entry::Kind::kHidden:
         return PassOver(entry.path);
       case Entry::Kind::kOther:
@@ -171,29 +170,33 @@ class Finder {
     return {};
   }
 
-  Status AddFile(const Path& path, Path name, const struct stat& info) {
-    ++seen_;
+  Status AddFile(InputFile file) {
     if (!base_.empty()) {
-      name = AbsolutePath(path).lexically_relative(AbsolutePath(base_));
+      const Path name = file.absolute_path.lexically_relative(AbsolutePath(base_));
       if (name.empty() || *name.begin() == "..") {
         return Fail(Code::kInvalid, Reason::kOutsideBase, "{} is not below --base {}",
-                    path.string(), base_.string());
+                    file.path.string(), base_.string());
       }
+      file.name = name;
     }
-    const auto [place, added] = places_.emplace(name.string(), found_.files.size());
-    if (added) found_.files.push_back({path, AbsolutePath(path), name.string(), StampOf(info)});
+    const auto [place, added] = places_.emplace(file.name, found_.files.size());
+    if (added) {
+      found_.files.push_back(std::move(file));
+      return {};
+    }
     InputFile& first = found_.files[place->second];
-    first.from_folder = !ancestors_.empty() && (added || first.from_folder);
-    if (first.stamp == StampOf(info)) return {};
+    first.from_folder = first.from_folder && file.from_folder;
+    if (first.stamp == file.stamp) return {};
     return Fail(Code::kInvalid, Reason::kDuplicateName,
                 "{} and {} would both be named '{}'; publish the folder above them, or give it as "
                 "--base",
-                first.path.string(), path.string(), first.name);
+                first.path.string(), file.path.string(), first.name);
   }
 
   const Path base_;
+  const AfterPoint reading_;
   FoundFiles found_;
-  size_t seen_ = 0;
+  std::vector<InputFile> listed_;  // in the folder that is being added
   std::unordered_map<std::string, size_t> places_;
   std::vector<std::pair<dev_t, ino_t>> ancestors_;
 };
@@ -218,10 +221,33 @@ Path AbsolutePath(const Path& path) {
   return whole;
 }
 
-Result<FoundFiles> FindInputFiles(std::span<const Path> paths, const Path& base) {
-  Finder finder(base);
+Result<FoundFiles> FindInputFiles(std::span<const Path> paths, const Path& base, AfterPoint reading) {
+  Finder finder(base, reading);
   for (const Path& path : paths) LACUNA_TRY(finder.AddPath(path));
   return finder.Take();
+}
+
+void PutInOrder(std::vector<InputFile>& files, AfterPoint reading) {
+  SortByName(files, &InputFile::name, reading);
+  if (reading != AfterPoint::kShownOrCounter) return;
+  std::vector<InputFile*> other;
+  other.reserve(files.size());
+  for (InputFile& file : files) other.push_back(&file);
+  SortByName(other, &InputFile::name, AfterPoint::kShownOrFraction);
+  if (std::ranges::is_sorted(other)) return;
+  const uint64_t folder = FastHash(files.front().path.native());
+  for (size_t i = 0; i < other.size(); ++i) other[i]->other_place = {folder, i};
+}
+
+Status CheckOneOrder(std::span<const InputFile* const> files) {
+  const auto first = std::ranges::adjacent_find(files, [](const InputFile* a, const InputFile* b) {
+    return a->other_place.first == b->other_place.first && a->other_place > b->other_place;
+  });
+  if (first == files.end()) return {};
+  return Fail(Code::kConflict, Reason::kPlaceInDoubt,
+              "the digits after a point may be a counter or a fraction. To put {} first, add "
+              "`--after-point counter`. To put {} first, add `--after-point fraction` [place_in_doubt]",
+              Printable(first[0]->path.native()), Printable(first[1]->path.native()));
 }
 
 std::vector<std::string> NotesOn(const FoundFiles& found) {

@@ -7,9 +7,11 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/file.h"
+#include "base/name_order.h"
 #include "base/result.h"
 #include "format/file_entry.h"
 #include "mend/edits.h"
@@ -42,6 +44,8 @@ struct InputFile {
   std::function<Result<FetchedFile>()> fetch;
   std::optional<std::vector<format::PartitionValue>> partition;  // in place of its folders' values
   bool from_folder = false;  // found in a folder, and not named by the user
+  // Only if its folder's names can be read in two orders: a hash for that folder, and its other place.
+  std::pair<uint64_t, size_t> other_place;
 };
 
 struct FoundFiles {
@@ -60,7 +64,12 @@ Path AbsolutePath(const Path& path);
 // `column=value` folders. A file's name is its path below `base` if that is not empty, else below
 // the folder given, else its base name. Fails if a path is absent, a folder has no Parquet file, or
 // two different files would share a name.
-Result<FoundFiles> FindInputFiles(std::span<const Path> paths, const Path& base);
+Result<FoundFiles> FindInputFiles(std::span<const Path> paths, const Path& base, AfterPoint reading = {});
+
+// For all the files that were found in one folder. It sets `other_place`.
+void PutInOrder(std::vector<InputFile>& files, AfterPoint reading);
+// For some of those, in their order. Fails as place_in_doubt if the other reading changes it.
+Status CheckOneOrder(std::span<const InputFile* const> files);
 
 // What the user should know of the files that were passed over.
 std::vector<std::string> NotesOn(const FoundFiles& found);

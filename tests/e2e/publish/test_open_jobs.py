@@ -22,12 +22,6 @@ def succeeds(desk, command):
     return desk.run(command, check=False).returncode == 0
 
 
-def test_fractions_that_may_be_counters_go_in_order_or_are_refused(desk):
-    for x in (9.27, 9.3):
-        desk.write(f"lake/t-{x}.parquet", x=[x])
-    assert not succeeds(desk, "publish @ ./lake") or desk.column("x") == [9.27, 9.3]
-
-
 def test_an_interrupted_drop_does_not_stop_the_next_nights(desk):
     desk.publish(desk.write("1.parquet", x=[1]))
     lose_token(desk.cluster, "drop", desk.table)
