@@ -348,3 +348,17 @@ def test_an_earlier_export_that_took_in_its_folders_values_stays_out(
     assert "[name_in_use]" in refusal(cluster, "publish", table, tmp_path / "out")
     cluster.publish(table, tmp_path / "out", "--replace-all")
     assert values(cluster, table) == [1, 2]
+
+
+@pytest.mark.parametrize(
+    ("folder", "column"), [("old=1.5", "new"), ("a%20b=1.5", "a b"), ("k-feed/k=1.5", "k")]
+)
+def test_an_earlier_export_stays_out_however_its_folders_name_the_column(
+    cluster, table, tmp_path, folder, column
+):
+    write(tmp_path / f"lake/{folder}/a.parquet", x=[1])
+    write(tmp_path / f"out/{folder.replace('=', '-')}/a.parquet", x=[1], **{column: [1.5]})
+    cluster.publish(table, tmp_path / "lake")
+    if column == "new":
+        cluster.publish(table, "--rename-column", "old=new")
+    assert "[name_in_use]" in refusal(cluster, "publish", table, tmp_path / "out")
