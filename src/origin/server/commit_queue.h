@@ -1,6 +1,6 @@
 // Where a table's changes wait at the origin that orders them. Appends and marks of seen tokens go
-// in batches, each of which takes whatever came during the last. Any other change that has lost a
-// race gets a turn between two batches.
+// in batches, each of which takes whatever came during the last. Any other change gets a turn
+// between two batches.
 #pragma once
 
 #include <cstdint>

@@ -50,25 +50,6 @@ Result<Outcome> SendAppend(Table& table, const Snapshot& head, const std::string
   return Outcome{.version = std::move(reply.version), .notes = std::move(reply.notes)};
 }
 
-using Drafts = std::vector<std::pair<size_t, Draft>>;  // With the place of each one's part.
-
-Status SendDrafts(std::span<const JointPart> parts, const std::string& commit_id, Drafts drafts,
-                  std::vector<Outcome>& outcomes) {
-  net::JointCommitRequest request{.commit_id = commit_id};
-  for (auto& [index, draft] : drafts) {
-    draft.root.commit_id = commit_id;
-    LACUNA_TRY(Upload(parts[index].table, draft));
-    request.parts.push_back({draft.root.token()});
-  }
-  LACUNA_ASSIGN(const auto reply, parts.front().table.tier().CommitJointly(request));
-  for (size_t i = 0; i < drafts.size(); ++i) {
-    const bool ours = reply.versions[i].token == request.parts[i].token;
-    outcomes[drafts[i].first] = {ours ? Outcome::Kind::kCommitted : Outcome::Kind::kRepeated,
-                                 reply.versions[i]};
-  }
-  return {};
-}
-
 // In order of name, so that two commits never wait for each other.
 std::vector<std::shared_ptr<void>> AwaitTurns(std::span<const JointPart> parts, Duration needs) {
   std::set<std::string> names;
@@ -80,6 +61,29 @@ std::vector<std::shared_ptr<void>> AwaitTurns(std::span<const JointPart> parts, 
     turns.push_back(std::move(turn));
   }
   return turns;
+}
+
+using Drafts = std::vector<std::pair<size_t, Draft>>;  // With the place of each one's part.
+
+Status SendDrafts(std::span<const JointPart> parts, const std::string& commit_id, Drafts drafts, bool has_turns,
+                  std::vector<Outcome>& outcomes) {
+  net::JointCommitRequest request{.commit_id = commit_id};
+  for (auto& [index, draft] : drafts) {
+    draft.root.commit_id = commit_id;
+    LACUNA_TRY(Upload(parts[index].table, draft));
+    request.parts.push_back({draft.root.token()});
+  }
+  // A commit without a turn would land in another's, and a slow one could then lose every race.
+  std::vector<std::shared_ptr<void>> turns;
+  const auto is_first = [](const auto& draft) { return draft.second.root.number == 1; };
+  if (!has_turns && !std::ranges::all_of(drafts, is_first)) turns = AwaitTurns(parts, {});
+  LACUNA_ASSIGN(const auto reply, parts.front().table.tier().CommitJointly(request));
+  for (size_t i = 0; i < drafts.size(); ++i) {
+    const bool ours = reply.versions[i].token == request.parts[i].token;
+    outcomes[drafts[i].first] = {ours ? Outcome::Kind::kCommitted : Outcome::Kind::kRepeated,
+                                 reply.versions[i]};
+  }
+  return {};
 }
 
 // A turn holds up the table's appends, and a drafter such as a deletion's has work to do for each
@@ -150,11 +154,7 @@ Result<std::vector<Outcome>> Attempt(std::span<const JointPart> parts, const std
       return outcomes;
     }
   }
-  // A live table stands still only in someone's turn, so just then would this win the race.
-  const auto is_live = [](const auto& head) { return head && format::LiveOf(head->root); };
-  std::vector<std::shared_ptr<void>> turns;
-  if (!has_turns && std::ranges::any_of(heads, is_live)) turns = AwaitTurns(parts, {});
-  LACUNA_TRY(SendDrafts(parts, commit_id, std::move(drafts), outcomes));
+  LACUNA_TRY(SendDrafts(parts, commit_id, std::move(drafts), has_turns, outcomes));
   return outcomes;
 }
 
@@ -236,7 +236,7 @@ Result<Outcome> Commit(Table& table, const std::string& commit_id, const Drafter
 Result<std::vector<Outcome>> CommitJointly(std::span<const JointPart> parts,
                                            const std::string& commit_id, const Recall& recall) {
   const Deadline deadline = After(kContentionPatience);
-  // Most commits meet no other, so only one that has lost a race queues.
+  // Most commits meet no other, so only one that has lost a race drafts in its turn.
   std::vector<std::shared_ptr<void>> turns;
   bool may_append = parts.size() == 1 && parts.front().as_append;
   for (Duration wait = kBackOffMin; Clock::now() < deadline;

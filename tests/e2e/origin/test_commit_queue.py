@@ -1,6 +1,7 @@
 """Publishers that have lost a race for the head take turns."""
 
 import json
+import subprocess
 
 import pytest
 
@@ -41,3 +42,20 @@ def test_a_turn_that_is_never_used_holds_up_nobody_for_good(cluster, tmp_path):
         turn = json.dumps({"table": "ticks", "ticket": ticket, "end": False}).encode()
         assert idler.call("POST", "/v1/commit-turn", turn)[0].status == 200
     assert publish_at_once(cluster, [ticks.new_file(10) for _ in range(6)]) == list(range(2, 8))
+
+
+def test_no_first_try_lands_in_the_turn_of_a_slower_commit(cluster, tmp_path):
+    ticks = Ticks(cluster, tmp_path / "files")
+    ticks.append(rows=10)
+    slow = OriginConnection(cluster.origin, tls_context(cluster.publisher_config))
+
+    def ask(end):
+        turn = {"table": "ticks", "ticket": "slow", "end": end, "needs_ms": 60_000}
+        assert slow.call("POST", "/v1/commit-turn", json.dumps(turn).encode())[0].status == 200
+
+    ask(end=False)
+    job = start(cluster, "publish", "ticks", ticks.new_file(5), "--replace-all")
+    with pytest.raises(subprocess.TimeoutExpired):
+        job.wait(2)
+    ask(end=True)
+    assert number_of(job.communicate(timeout=300)[0].strip()) == 2
