@@ -49,7 +49,7 @@ struct Number {
 
 struct Piece {
   Slot slot;
-  std::string_view text;  // a word, a run between two words, or nothing at the end of a name
+  std::string_view text;         // a word, a run between two words, or nothing at the end of a name
   std::optional<Number> number;  // that ends with it
 };
 
@@ -67,7 +67,8 @@ std::optional<Number> NumberIn(std::string_view folder, std::string_view before,
                                std::string_view word, std::string_view after) {
   Number number{.unit = TakeLast(word, false)};
   number.whole = TakeLast(word, true);
-  const bool goes_on = number.unit.empty() && after.size() >= 2 && after[0] == '.' && IsDigit(after[1]);
+  const bool goes_on =
+      number.unit.empty() && after.size() >= 2 && after[0] == '.' && IsDigit(after[1]);
   if (number.whole.empty() || goes_on) return std::nullopt;
   if (word.empty() && EndsInPoint(before)) {
     before.remove_suffix(1);
@@ -141,7 +142,8 @@ class Family {
     std::set<uint64_t> values;
     if (HasPointless()) values.insert(0);
     for (const std::string_view digits : digits_)
-      values.insert(ValueOf(std::string(digits).append(width - std::min(width, digits.size()), '0')));
+      values.insert(
+          ValueOf(std::string(digits).append(width - std::min(width, digits.size()), '0')));
     return values;
   }
 
@@ -199,13 +201,13 @@ std::vector<std::string> NameOrderKeys(std::span<const std::string> paths, After
         return;
       }
       name += run;
-      if (piece.number && !piece.number->digits.empty() && families.contains(piece.number->family)) {
+      if (piece.number && !piece.number->digits.empty() &&
+          families.contains(piece.number->family)) {
         key.back() = '\xFF';  // So 9.5 comes after 9, whatever follows that.
         key.append(TakeRun(run, IsDigit)) += '\1';
         return;
       }
-      const bool varies =
-          std::ranges::any_of(run, IsDigit) && widths.at(piece.slot).size() > 1;
+      const bool varies = std::ranges::any_of(run, IsDigit) && widths.at(piece.slot).size() > 1;
       key += varies ? ByValue(run) : std::string(run);
     });
   }

@@ -47,7 +47,11 @@ TEST(NameOrder, TakesNoVersionsOrCountersForFractions) {
 }
 
 TEST(NameOrder, HasTwoReadingsWhereNoNameShowsWhichIsMeant) {
-  for (const Names& counters : {Names{"9.3", "9.27"}, {"9.5", "9.25"}, {"t9.5s_b", "t9.25s_a"}, {"p1.99", "p1.101"}, {"2000.5", "2000.25"}}) {
+  for (const Names& counters : {Names{"9.3", "9.27"},
+                                {"9.5", "9.25"},
+                                {"t9.5s_b", "t9.25s_a"},
+                                {"p1.99", "p1.101"},
+                                {"2000.5", "2000.25"}}) {
     const Names fractions(counters.rbegin(), counters.rend());
     EXPECT_EQ(Sorted(counters, AfterPoint::kShownOrCounter), counters);
     EXPECT_EQ(Sorted(counters, AfterPoint::kShownOrFraction), fractions);

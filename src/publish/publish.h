@@ -27,7 +27,7 @@ struct PublishRequest {
   std::string inputs_source;           // where, so that an interrupted command can resume
   std::optional<Snapshot> start;       // the head that the command began at, if it has been read
   Path base;                           // see FindInputFiles
-  AfterPoint after_point = {};  // likewise
+  AfterPoint after_point = {};         // likewise
   std::vector<Path> staged_lists;      // written by Stage(), perhaps on other machines
   std::vector<GivenList> other_lists;  // of the other tables in the same commit
   std::vector<std::string> remove;     // a name that ends in '/' stands for every file below it

@@ -133,7 +133,8 @@ Status AddFolder(Store& store, const std::string& url, bool plain_files,
   return Fail(Code::kInvalid, Reason::kNoFiles, "there is no Parquet file in {}", Printable(url));
 }
 
-Result<publish::FoundFiles> FindObjects(Store& store, const std::string& url, bool plain_files, AfterPoint reading) {
+Result<publish::FoundFiles> FindObjects(Store& store, const std::string& url, bool plain_files,
+                                        AfterPoint reading) {
   publish::FoundFiles found;
   const bool has_key = url.find('/', kS3Scheme.size()) != std::string::npos;
   const Result<Object> one = has_key ? store.Stat(url) : Result<Object>(Error());
@@ -168,7 +169,8 @@ Status NameBelow(const Path& base, std::vector<publish::InputFile>& files) {
   return {};
 }
 
-Result<publish::FoundFiles> FindFiles(Store& store, const std::string& url, bool plain_files, AfterPoint reading) {
+Result<publish::FoundFiles> FindFiles(Store& store, const std::string& url, bool plain_files,
+                                      AfterPoint reading) {
   if (IsS3(url)) return FindObjects(store, url, plain_files, reading);
   const Path path = url;
   LACUNA_ASSIGN(publish::FoundFiles found, publish::FindInputFiles({&path, 1}, {}, reading));
@@ -201,11 +203,13 @@ Status KeepCommitted(const std::string& url, SparkFiles committed,
 
 }  // namespace
 
-Result<FolderFiles> FindFolderFiles(Store& store, const std::string& url, const publish::PublishRequest& settings) {
+Result<FolderFiles> FindFolderFiles(Store& store, const std::string& url,
+                                    const publish::PublishRequest& settings) {
   // Spark writes a batch's files before its log, so a later listing has them all.
   LACUNA_ASSIGN(std::optional<SparkFiles> committed,
                 settings.plain_files ? std::optional<SparkFiles>() : ReadSparkSink(store, url));
-  LACUNA_ASSIGN(publish::FoundFiles found, FindFiles(store, url, settings.plain_files || committed, settings.after_point));
+  LACUNA_ASSIGN(publish::FoundFiles found,
+                FindFiles(store, url, settings.plain_files || committed, settings.after_point));
   if (!committed && !IsS3(url)) LACUNA_TRY(LeaveOutSecondNames(found.files));
   if (!committed) return FolderFiles{std::move(found)};
   LACUNA_TRY(KeepCommitted(url, *std::move(committed), found.files));

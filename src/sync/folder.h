@@ -17,7 +17,8 @@ struct FolderFiles {
 // The files of a folder on disk or in S3, as publish::FindInputFiles gives them. Fails with
 // kInvalid (table_format) if any belongs to another table format than Spark's streaming sink. With
 // `plain_files`, no log counts. `store` must outlive the result.
-Result<FolderFiles> FindFolderFiles(Store& store, const std::string& url, const publish::PublishRequest& settings);
+Result<FolderFiles> FindFolderFiles(Store& store, const std::string& url,
+                                    const publish::PublishRequest& settings);
 
 // Turns the request's paths into inputs, from the first in S3 on, so that they keep their order.
 Status FindObjectsToPublish(Store& store, publish::PublishRequest& request,

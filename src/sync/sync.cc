@@ -126,9 +126,8 @@ class Attempt {
   Result<bool> MayBeUndone() {
     if (!head_ || touched_.empty()) return false;
     LACUNA_ASSIGN(const auto source, ReadSnapshot(target_.record.partition_zone));
-    LACUNA_ASSIGN(
-        const FolderFiles folder,
-        source ? FolderFiles() : FindFolderFiles(store_, url_, options_.settings));
+    LACUNA_ASSIGN(const FolderFiles folder,
+                  source ? FolderFiles() : FindFolderFiles(store_, url_, options_.settings));
     States now = source ? StatesOf(source->files) : StatesOf(folder.found.files);
     return std::ranges::any_of(touched_, [&](const std::string& name) {
       return now[name] != states_[name] && now[name].empty() != difference_.Has(name);
@@ -287,8 +286,7 @@ class Attempt {
   // that. Files that have only come since can wait, unless one of them may be one that seems gone.
   Status CheckListing() {
     if (!is_plain_folder_) return {};
-    LACUNA_ASSIGN(const FolderFiles again,
-                  FindFolderFiles(store_, url_, options_.settings));
+    LACUNA_ASSIGN(const FolderFiles again, FindFolderFiles(store_, url_, options_.settings));
     const States now = StatesOf(again.found.files);
     const bool still_there = std::ranges::all_of(states_, [&](const auto& file) {
       const auto found = now.find(file.first);

@@ -165,9 +165,12 @@ void AddAfterPointOption(CLI::App& command, AfterPoint& reading) {
   const auto choose = [&reading](const std::string& what) {
     reading = what == "counter" ? AfterPoint::kCounter : AfterPoint::kFraction;
   };
-  command.add_option_function<std::string>("--after-point", choose,
+  command
+      .add_option_function<std::string>(
+          "--after-point", choose,
           "Order a folder's names such as t-9.25 with 25 as a counter or as a fraction")
-      ->type_name("WHAT")->check(CLI::IsMember({"counter", "fraction"}));
+      ->type_name("WHAT")
+      ->check(CLI::IsMember({"counter", "fraction"}));
 }
 
 CLI::Option* AddSortOptions(CLI::App& command, publish::SortOrder& order, const std::string& help) {

@@ -55,11 +55,13 @@ Result<std::vector<const StagedFile*>> FindInForce(
 }
 
 Error MayComeBack(const TypedCommand& typed, const StagedFile& file, bool has_moved) {
-  const TypedCommand again = has_moved ? typed.Without({"--id"}).Naming(std::array{&file}) : typed.With("--allow-duplicates");
+  const TypedCommand again = has_moved ? typed.Without({"--id"}).Naming(std::array{&file})
+                                       : typed.With("--allow-duplicates");
   return Fail(Code::kConflict, Reason::kRowsInDoubt,
               "{} was published before, and the table now has other rows with its keys, or none. "
               "To leave such files out: `{}`. To apply {} again: `{}` [rows_in_doubt]",
-              file.source.string(), typed.With("--append").Text(), has_moved ? "this one" : "them", again.Text());
+              file.source.string(), typed.With("--append").Text(), has_moved ? "this one" : "them",
+              again.Text());
 }
 
 // A key that is not unique would replace rows that the user never thought of.
@@ -161,7 +163,8 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
     LACUNA_TRY(change.chooser->Choose(draft, WithFiles(change, all)));
   if (!elsewhere.empty()) {
     workspace.note(std::format("leaving out {} whose bytes came from another path, such as {}",
-                               Count(elsewhere.size(), "file"), (*elsewhere.begin())->source.string()));
+                               Count(elsewhere.size(), "file"),
+                               (*elsewhere.begin())->source.string()));
   }
   return taken;
 }

@@ -310,7 +310,8 @@ bool Publication::KeepsEncoding() const {
 }
 
 Status Publication::FindInputs() {
-  LACUNA_ASSIGN(FoundFiles found, FindInputFiles(request_.paths, request_.base, request_.after_point));
+  LACUNA_ASSIGN(FoundFiles found,
+                FindInputFiles(request_.paths, request_.base, request_.after_point));
   for (const std::string& note : NotesOn(found)) workspace_.note(note);
   if (!request_.plain_files) LACUNA_TRY(RefuseTableFormats(found));
   inputs_ = std::move(found.files);

@@ -75,8 +75,7 @@ Status Publication::CheckNoneIsUnapplied() {
 
 Status Publication::RecordLeftOut(const Outcome& outcome) const {
   // No file is left out without a note, and most commands have none.
-  if (change_.files.empty() || (!has_noted_ && outcome.notes.empty()))
-    return {};
+  if (change_.files.empty() || (!has_noted_ && outcome.notes.empty())) return {};
   return table_.OnLiveHead([&]() -> Status {
     LACUNA_ASSIGN(const std::optional<Snapshot> head, table_.Head());
     if (!head) return {};

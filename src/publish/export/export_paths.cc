@@ -132,7 +132,8 @@ void KeepOrder(const std::vector<std::string*>& paths, size_t start) {
   names.reserve(entries.size());
   for (const Entry& entry : entries) names.push_back(entry.name.substr(0, entry.name.find('/')));
   const bool is_sorted = std::ranges::is_sorted(entries, {}, &Entry::name) &&
-                         std::ranges::is_sorted(NameOrderKeys(names)) && std::ranges::is_sorted(NameOrderKeys(names, AfterPoint::kShownOrFraction));
+                         std::ranges::is_sorted(NameOrderKeys(names)) &&
+                         std::ranges::is_sorted(NameOrderKeys(names, AfterPoint::kShownOrFraction));
   for (size_t i = 0; i < entries.size(); ++i) {
     const std::string place =
         is_sorted ? "" : std::format("{:0{}}-", i, std::to_string(entries.size()).size());

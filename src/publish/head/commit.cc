@@ -65,8 +65,8 @@ std::vector<std::shared_ptr<void>> AwaitTurns(std::span<const JointPart> parts, 
 
 using Drafts = std::vector<std::pair<size_t, Draft>>;  // With the place of each one's part.
 
-Status SendDrafts(std::span<const JointPart> parts, const std::string& commit_id, Drafts drafts, bool has_turns,
-                  std::vector<Outcome>& outcomes) {
+Status SendDrafts(std::span<const JointPart> parts, const std::string& commit_id, Drafts drafts,
+                  bool has_turns, std::vector<Outcome>& outcomes) {
   net::JointCommitRequest request{.commit_id = commit_id};
   for (auto& [index, draft] : drafts) {
     draft.root.commit_id = commit_id;

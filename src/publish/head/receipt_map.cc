@@ -12,13 +12,15 @@ namespace lacuna::publish {
 Status ReceiptMap::Exchange(Node& node, const Entries& offered, uint64_t version) {
   net::ReceiptsRequest request{.verb = net::kMapVerb, .id = node.id};
   if (!offered.empty()) {
-    request.store = net::Receipt{.verb = net::kMapVerb, .id = node.id, .number = version, .lists = net::ListsOf(offered)};
+    request.store = net::Receipt{
+        .verb = net::kMapVerb, .id = node.id, .number = version, .lists = net::ListsOf(offered)};
   }
   LACUNA_ASSIGN(const net::ReceiptsReply reply, table_.tier().Receipts(table_.name(), request));
   node.entries = reply.receipt ? net::MapIn(*reply.receipt) : Entries();
   node.has_refused = !std::ranges::includes(node.entries, offered);
   if (!node.has_refused || !node.entries.empty()) return {};
-  return Fail(Code::kUnavailable, Reason::kOutcomeUnknown, "the receipt '{}' was not kept", node.id);
+  return Fail(Code::kUnavailable, Reason::kOutcomeUnknown, "the receipt '{}' was not kept",
+              node.id);
 }
 
 Result<std::vector<ReceiptMap::Node*>> ReceiptMap::WayOf(const std::string& key) {
@@ -72,7 +74,8 @@ Status ReceiptMap::Set(const Entries& entries, uint64_t version) {
     std::map<Node*, Entries> offers;
     for (const auto& entry : entries) {
       LACUNA_ASSIGN(Node* const node, NodeFor(entry));
-      if (node != nullptr && offers[node].size() < net::kReceiptListsMax) offers[node].insert(entry);
+      if (node != nullptr && offers[node].size() < net::kReceiptListsMax)
+        offers[node].insert(entry);
     }
     if (offers.empty()) return {};
     for (const auto& [node, offered] : offers) LACUNA_TRY(Exchange(*node, offered, version));

@@ -1,8 +1,8 @@
 // A map of any size that belongs to a table's name and to none of its versions.
 //
-// It is a binary tree of receipts of net::kMapVerb, in which a key's first bits choose its way. A key
-// goes into the first receipt on that way that takes it, and none is ever dropped. So a reader stops
-// at the first receipt that is absent.
+// It is a binary tree of receipts of net::kMapVerb, in which a key's first bits choose its way. A
+// key goes into the first receipt on that way that takes it, and none is ever dropped. So a reader
+// stops at the first receipt that is absent.
 #pragma once
 
 #include <cstddef>

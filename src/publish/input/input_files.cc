@@ -110,7 +110,8 @@ class Finder {
 
   Status AddPath(const Path& path) {
     LACUNA_ASSIGN(const struct stat info, StatOf(path));
-    if (S_ISREG(info.st_mode)) return AddFile({path, AbsolutePath(path), path.filename(), StampOf(info)});
+    if (S_ISREG(info.st_mode))
+      return AddFile({path, AbsolutePath(path), path.filename(), StampOf(info)});
     if (!S_ISDIR(info.st_mode)) {
       return Fail(Code::kInvalid, Reason::kNotAFile, "{} is neither a file nor a folder",
                   path.string());
@@ -221,7 +222,8 @@ Path AbsolutePath(const Path& path) {
   return whole;
 }
 
-Result<FoundFiles> FindInputFiles(std::span<const Path> paths, const Path& base, AfterPoint reading) {
+Result<FoundFiles> FindInputFiles(std::span<const Path> paths, const Path& base,
+                                  AfterPoint reading) {
   Finder finder(base, reading);
   for (const Path& path : paths) LACUNA_TRY(finder.AddPath(path));
   return finder.Take();
@@ -244,10 +246,11 @@ Status CheckOneOrder(std::span<const InputFile* const> files) {
     return a->other_place.first == b->other_place.first && a->other_place > b->other_place;
   });
   if (first == files.end()) return {};
-  return Fail(Code::kConflict, Reason::kPlaceInDoubt,
-              "the digits after a point may be a counter or a fraction. To put {} first, add "
-              "`--after-point counter`. To put {} first, add `--after-point fraction` [place_in_doubt]",
-              Printable(first[0]->path.native()), Printable(first[1]->path.native()));
+  return Fail(
+      Code::kConflict, Reason::kPlaceInDoubt,
+      "the digits after a point may be a counter or a fraction. To put {} first, add "
+      "`--after-point counter`. To put {} first, add `--after-point fraction` [place_in_doubt]",
+      Printable(first[0]->path.native()), Printable(first[1]->path.native()));
 }
 
 std::vector<std::string> NotesOn(const FoundFiles& found) {

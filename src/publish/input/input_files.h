@@ -44,7 +44,8 @@ struct InputFile {
   std::function<Result<FetchedFile>()> fetch;
   std::optional<std::vector<format::PartitionValue>> partition;  // in place of its folders' values
   bool from_folder = false;  // found in a folder, and not named by the user
-  // Only if its folder's names can be read in two orders: a hash for that folder, and its other place.
+  // Only if its folder's names can be read in two orders: a hash for that folder, and its other
+  // place.
   std::pair<uint64_t, size_t> other_place;
 };
 
@@ -64,7 +65,8 @@ Path AbsolutePath(const Path& path);
 // `column=value` folders. A file's name is its path below `base` if that is not empty, else below
 // the folder given, else its base name. Fails if a path is absent, a folder has no Parquet file, or
 // two different files would share a name.
-Result<FoundFiles> FindInputFiles(std::span<const Path> paths, const Path& base, AfterPoint reading = {});
+Result<FoundFiles> FindInputFiles(std::span<const Path> paths, const Path& base,
+                                  AfterPoint reading = {});
 
 // For all the files that were found in one folder. It sets `other_place`.
 void PutInOrder(std::vector<InputFile>& files, AfterPoint reading);

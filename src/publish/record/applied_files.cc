@@ -91,8 +91,7 @@ Result<std::optional<Applied>> FindApplied(const format::Root& root, rules::Cont
     LACUNA_ASSIGN(const uint64_t then, left_out->PassedOverFor(file));
     LACUNA_ASSIGN(const uint64_t now, AppliedIn(root, contents, id));
     // That version may be of a dropped table, or have been rolled back.
-    if (then >= FirstVersion(root) && then <= now)
-      return std::optional(Applied{{name, id}});
+    if (then >= FirstVersion(root) && then <= now) return std::optional(Applied{{name, id}});
   }
   LACUNA_ASSIGN(const bool has_moved, HasMoved(contents, file));
   return std::optional(Applied{.file = {name, id}, .other_path = true, .has_moved = has_moved});

@@ -76,7 +76,8 @@ Status LeftOut::Record(const format::Root& root, std::span<const StagedFile> fil
     if (known.empty() || std::ranges::count(known, name) > 0) continue;
     LACUNA_ASSIGN(const bool is_recorded, Has({name, file->published_id()}));
     if (is_recorded) continue;
-    unrecorded_[HashOf(name) + HashOf(file->source).substr(0, kPathDigits)] = StartOf(file->published_id());
+    unrecorded_[HashOf(name) + HashOf(file->source).substr(0, kPathDigits)] =
+        StartOf(file->published_id());
   }
   return map_.Set(std::exchange(unrecorded_, {}), root.number);
 }

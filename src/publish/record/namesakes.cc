@@ -84,7 +84,8 @@ Result<std::map<std::string, format::NamedFile>> Namesakes::Of(const StagedFile&
   };
   // A file and what an earlier release's export wrote from it have only their names to be known by.
   names.push_back(WithoutValueFolders(file.entry.name));
-  if (file.parts.empty()) std::ranges::move(WithValueFolders(places_, file), std::back_inserter(names));
+  if (file.parts.empty())
+    std::ranges::move(WithValueFolders(places_, file), std::back_inserter(names));
   LACUNA_TRY(add_spellings(file.entry.name));
   std::erase(names, file.entry.name);
   const size_t from_own_base = names.size();

@@ -128,7 +128,9 @@ class Contents {
   // file, known by its path or as in Coming, and neither it nor its path has been published since.
   Result<bool> WasRepeatUndone(const Digest& id, const Path& source, uint64_t identity);
   // The notes that say so, for the tree of a rollback from `head` to `earlier`.
-  static Result<std::map<std::string, std::string>> NotesOnRollback(const format::Root& head, const format::Root& earlier, format::PageSource& pages);
+  static Result<std::map<std::string, std::string>> NotesOnRollback(const format::Root& head,
+                                                                    const format::Root& earlier,
+                                                                    format::PageSource& pages);
 
   // For each file that an upsert brought: those whose rows it replaced. Upserts by 0.4.0 and before
   // left no record.
@@ -157,8 +159,8 @@ class Contents {
   Result<std::vector<Published>> HeirsOfCorrected(const std::string& name);
   // From now on it does not.
   Status ReleaseName(const std::string& name);
-  // A name whose rows stay, and whose place a file of this name had until a rollback, even by way of
-  // others. May be empty.
+  // A name whose rows stay, and whose place a file of this name had until a rollback, even by way
+  // of others. May be empty.
   Result<std::string> RestoredOriginalOf(const std::string& name);
 
   // Of every file that the version has or remembers. Reads the whole name index.
