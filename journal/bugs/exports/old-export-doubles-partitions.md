@@ -11,9 +11,9 @@ into the same table doubled its rows, and exited with 0.
 **Rows that 0.2.0 has already doubled.** `check` reports a file that has the export's form of another's name, as many rows and the same
 bounds. Once either was merged or sorted by 0.2.0, nothing ties the two together, and the changelog says to compare counts.
 
-A second tester showed that the rows are still doubled if the column was renamed before the export, if the folder escapes its name, or if
-a plain folder also starts with a column's name and a dash. The fix guesses one earlier name. Matching the table's own folders instead was
-not tried, and the changelog lists these cases among the things to check.
+A second tester showed that the rows were still doubled if the column was renamed before the export, if the folder escapes its name, or if
+a plain folder also starts with a column's name and a dash. The fix had guessed one earlier name. Now each dash that follows any name of a
+stored column is tried both ways.
 
 **Cost.** One more lookup of a name for each new file in such a folder.
 

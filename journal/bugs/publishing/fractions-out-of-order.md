@@ -4,11 +4,18 @@
 
 **Cause.** Each side of the point was a number of its own.
 
-**Fix, in part.** Digits after a single point are a fraction if one of them is unlike an hour, a month or a minute, none
-is a multiple of ten, and no date comes before. We first took all others for fractions too, and a tester (a model)
-showed `20270105.12` going before `20270105.6`. `9.3` and `9.27` can be either, and stay counters. Refusing such a
-folder was not built.
+**What failed.** We first took all such digits for fractions, and a tester (a model) showed `20270105.12` going before
+`20270105.6`. We then took those that are unlike an hour or a minute. That misread the counters 5, 15, 25 and 0, 64, 128,
+and the fractions `9.27` and `9.3`.
 
-**Cost.** None. A table keeps the order in which its files came.
+**Fix.** The names of a folder that differ only in their digits before the point are judged together. A needless leading
+zero shows fractions, and a trailing one counters. Otherwise a reading counts if it alone gives three or more values in
+equal steps. If nothing shows it, both orders are worked out. The command is refused if they differ for the files that it
+places, and `--after-point` then says which. An export numbers such names, so that it is never in doubt.
 
-**Test.** src/base/name_order_test.cc, and the last test of tests/e2e/publish/test_publish_places.py.
+Naming the files in order would have needed no option, but a sync can't, and in a job it changes which gone files return.
+
+**Cost.** A folder is sorted twice, and a refusal comes after the upload. Fractions of mixed widths with a trailing zero,
+as in `9.10` beside `9.5`, are the very names of counters, and need the option.
+
+**Test.** src/base/name_order_test.cc and tests/e2e/publish/test_points_in_names.py.

@@ -8,13 +8,15 @@ flag, a file that was moved to `fixes/done/` stopped the job for good as `duplic
 **Cause.** A file whose bytes were in force under another path was left out, and its path was never recorded. So each
 later run judged it afresh.
 
-**Fix.** With `--allow-duplicates`, such a file is applied at once, which records it. `--append` leaves it out without a look
-at its keys.
+**What failed.** We applied such a file at once, which records its path, in the belief that this changes no row. Another
+tester showed that it swaps values after renames, and revives those of a dropped column.
 
-**What failed.** We also applied it without a flag, in the belief that this changes no row. Another tester showed that
-it swaps values after renames, and revives those of a dropped column. That is worse than a refusal, so it was undone.
+**Fix.** The path goes among [the files that were left out](left-out-names-were-forgotten.md), with the version that had
+applied those bytes. The entry does not count once that version is rolled back, or its table dropped. A file that has
+the inode and time of an applied one is that file, so it is no rival of the run's new corrections, and
+`--allow-duplicates` does not apply it. If its keys had changed before it moved, it may have been fetched back on
+purpose, so that still needs `--append`.
 
-**Still open.** Without `--append`, the job stops at the next correction of one of that file's keys. The path needs a record
-of its own.
+**Cost.** A run with such files reads the receipts at each draft, and writes one if a path is new.
 
 **Test.** tests/e2e/publish/test_repeated_corrections.py.

@@ -12,7 +12,7 @@ A version for the note would have moved `--if-latest` and woken followers. Refus
 from the folder would have stopped each job that deletes what it has published.
 
 **Cost.** One request for a first `--replace`. A publish that printed a note reads the head again, and one that left a
-new name out reads the receipt, and writes it if the name is new. The receipt has at most 2,000 names, in 54 KB, so
-renaming more files at once leaves the earliest unprotected. Renames from before this release are unknown.
+new name out reads the receipt, and writes it if the name is new. It [first had a limit](left-out-names-were-forgotten.md).
+Renames from before this release are unknown.
 
 **Test.** `test_a_renamed_file_is_not_replaced_beside_its_old_rows` in tests/e2e/publish/test_equal_bytes.py.

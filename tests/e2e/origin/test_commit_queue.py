@@ -57,5 +57,6 @@ def test_no_first_try_lands_in_the_turn_of_a_slower_commit(cluster, tmp_path):
     job = start(cluster, "publish", "ticks", ticks.new_file(5), "--replace-all")
     with pytest.raises(subprocess.TimeoutExpired):
         job.wait(2)
+    assert cluster.host.rows(SQL)[0][0] == 10
     ask(end=True)
     assert number_of(job.communicate(timeout=300)[0].strip()) == 2

@@ -67,3 +67,16 @@ def test_a_deletion_keeps_the_order_of_categories(desk):
 def test_the_one_value_above_a_partitioned_folder_is_kept_or_asked_about(desk):
     desk.write("sym=A/raw/day=5/a.parquet", x=[1])
     assert not succeeds(desk, "publish @ ./sym=A/raw") or "A" in desk.rows()[0]
+
+
+def test_a_changed_file_from_another_base_is_known_though_its_path_is_not(desk):
+    """0.2.0 noted no paths, which is as if the lake had moved."""
+    desk.publish(desk.write("old/raw/a.parquet", x=[1]).parents[1])
+    (desk.folder / "old").rename(desk.folder / "new")
+    assert not succeeds(desk, f"publish @ {desk.write('new/raw/a.parquet', x=[2])}")
+
+
+def test_check_finds_files_in_the_order_of_their_names_bytes(desk):
+    """0.3.0 took a folder's files so."""
+    desk.publish(" ".join(str(desk.write(f"part-{x}.parquet", x=[x])) for x in (10, 2)))
+    assert not succeeds(desk, "check @")

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.delta_log import Log, field
+from support.delta_log import Log, Thinning, field
 from support.lakes import on_disk, parquet, writer_fixture
 from support.publishing import values
 
@@ -42,3 +42,14 @@ def test_files_whose_commits_are_lost_keep_their_order(lake):
     log.write(name, log.protocol, log.schema(field("x")), *adds[::-1])
     lake.sync()
     assert lake.rows()["x"].to_pylist() == [1, 2]
+
+
+@on_disk
+@open_bug("a poller of new rows sends the same SQL, and must not be stopped")
+def test_a_poller_learns_of_a_synced_deletion(lake):
+    log = Log(lake.url, field("x"), features=["deletionVectors"])
+    log.commit(log.add("a.parquet", {"x": range(100)}))
+    lake.sync()
+    Thinning(log).set("a.parquet", [5])
+    lake.sync()
+    assert lake.cluster.host.query(f"FROM rows_since('{lake.name}', 1)").get("rows") != []
