@@ -103,6 +103,8 @@ Status NotePassedOver(Table& table, const format::Root& root, std::span<const St
   for (const StagedFile& file : files) {
     LACUNA_ASSIGN(const auto applied, FindApplied(root, contents, file, &left_out));
     if (!applied || !applied->other_path || applied->was_undone) continue;
+    // It may be a new correction, which --append leaves out only for this run.
+    if (file.intent.appends && !file.intent.doubles && !applied->has_moved) continue;
     LACUNA_ASSIGN(const uint64_t version, AppliedIn(root, contents, file.published_id()));
     left_out.PassOver(file, version);
   }
