@@ -94,6 +94,7 @@ void Answer::Receive(const CallHost& call_host, host::Json request, const std::s
                           .on_head =
                               [this](const host::Json& head) {
                                 versions_ = head.at("versions");
+                                names_ = head.value("names", versions_);
                                 definitions_ = head.value("definitions", "");
                               },
                           .on_data =

@@ -44,7 +44,8 @@ class Answer {
   ~Answer();
 
   const arrow::Schema& schema() const { return *schema_; }
-  const host::Json& versions() const { return versions_; }
+  // The token of each table, and of each TABLE@VERSION that the SQL names.
+  const host::Json& names() const { return names_; }
   const std::string& definitions() const { return definitions_; }  // Empty if it used none.
   // The tokens, separated by spaces, but only the first time.
   std::optional<std::string> TakeVersions();
@@ -66,6 +67,7 @@ class Answer {
   // These three never change once Start has returned.
   std::shared_ptr<arrow::Schema> schema_;
   host::Json versions_ = host::Json::object();
+  host::Json names_ = host::Json::object();
   std::string definitions_;
   bool versions_taken_ = false;
   bool abandoned_ = false;

@@ -221,7 +221,7 @@ Result<std::shared_ptr<Answer>> Portals::Ask(const BoundSql& bound, bool describ
   if (!started.ok()) return WithTrueAdvice(started.error());
   std::shared_ptr<Answer> answer = *std::move(started);
   if (!state_.snapshot) return answer;
-  for (const auto& [table, token] : answer->versions().items()) {
+  for (const auto& [table, token] : answer->names().items()) {
     // A list of tables may show those that are newer than the snapshot.
     Status checked = state_.snapshot->Check(table, names);
     if (checked.ok()) checked = state_.snapshot->CheckRepeats(table, token, names);

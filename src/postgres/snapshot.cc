@@ -72,7 +72,9 @@ Snapshot::Names Snapshot::With(Names names) const {
 Status Snapshot::CheckRepeats(const std::string& table, const std::string& token,
                               const Names& names) {
   if (first_read_.try_emplace({names, table}, token).first->second == token) return {};
-  return SqlError("40001", "lacuna.at now gives another version of {}; start another transaction",
+  return SqlError("40001",
+                  "{} now stands for another version, since a pin, tag or time has moved; start "
+                  "another transaction",
                   table);
 }
 

@@ -290,6 +290,13 @@ Json Versions::Tokens() const {
   return tokens;
 }
 
+Json Versions::TokensByName() const {
+  const MutexLock lock(mutex_);
+  Json tokens = Json::object();
+  for (const auto& [key, pinned] : pinned_) tokens[key] = pinned.token.ToString();
+  return tokens;
+}
+
 std::vector<std::vector<Pinned>> Versions::Groups() const {
   const MutexLock lock(mutex_);
   std::map<std::string, std::vector<Pinned>> by_suffix;

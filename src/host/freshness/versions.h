@@ -121,6 +121,7 @@ class Versions {
   // By table. Where a table is read at several versions, those that the SQL names are under
   // TABLE@NUMBER.
   Json Tokens() const;
+  Json TokensByName() const;  // as given to Pin()
   // What the query reads, in groups that belong together: one of the tables that it names plainly,
   // and one for each tag, time or single version that its SQL names.
   std::vector<std::vector<Pinned>> Groups() const;

@@ -97,10 +97,12 @@ Result<Json> HeadOf(Attempt& attempt) {
   return head;
 }
 
-Result<Json> Release(Attempt& attempt) {
+Result<Json> Release(const QuerySpec& spec, Attempt& attempt) {
   LACUNA_TRY(attempt.source().Await(Standing::kVouched));
   LACUNA_ASSIGN(Json head, HeadOf(attempt));
   LACUNA_ASSIGN(head["releases"], attempt.Release());
+  // A transaction must tell a table's own version from one that the SQL names.
+  if (spec.dialect.postgres) head["names"] = attempt.versions().TokensByName();
   return head;
 }
 
@@ -133,7 +135,7 @@ Result<Json> AnswerQuery(const Parts& parts, const QuerySpec& spec, const Answer
     Json stats;
     const auto release = [&]() -> Result<Json> {
       LACUNA_TRY(CheckReadsJust(spec.subscribed, attempt.versions()));
-      return Release(attempt);
+      return Release(spec, attempt);
     };
     const auto find_newer = [&] { return attempt.FindNewer(); };
     const auto move_on = [&] { return attempt.MoveOn(); };
@@ -212,7 +214,7 @@ Result<Json> FetchQuery(const Parts& parts, QuerySpec spec, const std::string& p
       tag_came_late = !target.tagged.empty();
       if (tag_came_late) return Json();
     }
-    LACUNA_ASSIGN(Json reply, Release(attempt));
+    LACUNA_ASSIGN(Json reply, Release(spec, attempt));
     if (run.will_pin) {
       const Versions& versions = attempt.versions();
       LACUNA_TRY(CheckReadsTheTag(target, versions));
@@ -293,7 +295,7 @@ Result<Json> ResolveVersions(const Parts& parts, std::vector<std::string> tables
       LACUNA_ASSIGN(tables, attempt.source().ListTables());
     }
     LACUNA_TRY(attempt.source().Resolve(tables));
-    return Release(attempt);
+    return Release(spec, attempt);
   });
 }
 

@@ -52,6 +52,13 @@ void Widen(ClientContext& context, ExpressionPtr& value, const LogicalType& othe
   }
 }
 
+void RefuseDaysInAZone(ClientContext& context, const LogicalType& time, ExpressionPtr& span) {
+  if (span->return_type != DurationType()) return;
+  if (time != LogicalType::TIMESTAMP_TZ && time != ZonedNanosType()) return;
+  if (context.GetClientProperties().time_zone.ends_with("UTC")) return;
+  span = Call(context, "__pg_under_a_day", std::move(span));
+}
+
 ExpressionPtr Divide(ClientContext& context, const std::string& operation, ExpressionPtr left,
                      ExpressionPtr right) {
   const auto divisor = ConstantValue(context, *right);
@@ -126,6 +133,8 @@ ExpressionPtr Arithmetic(ClientContext& context, const std::string& operation, E
     left = Call(context, "__pg_without_months", std::move(left));
   if (b == LogicalType::INTERVAL && a == DurationType())
     right = Call(context, "__pg_without_months", std::move(right));
+  RefuseDaysInAZone(context, a, right);
+  RefuseDaysInAZone(context, b, left);
   const bool scales = operation == "*" || operation == "/";
   if (operation == "*" && a.IsNumeric() && b == LogicalType::INTERVAL)
     return Call(context, "__pg_scaled*", std::move(right), std::move(left));

@@ -252,6 +252,10 @@ ExpressionPtr AsWideAsOthers(Use& use) {
 
 // The first argument of nullif, with the type that it has in a comparison with the second.
 ExpressionPtr Compared(Use& use) {
+  if (IsUntyped(*use.arguments[0]) && use.Type(1).id() != LogicalTypeId::SQLNULL) {
+    if (IsNumeric(use.Type(1))) return AsNumeric(use.context, use.Take(0));
+    use.Cast(0, use.Type(1));
+  }
   if (!IsInteger(use.Type(0)) && !IsNumeric(use.Type(0))) return use.Take(0);
   if (use.Type(1).IsFloating()) use.Cast(0, LogicalType::DOUBLE);
   if (IsInteger(use.Type(0)) && IsNumeric(use.Type(1))) return AsNumeric(use.context, use.Take(0));

@@ -125,6 +125,16 @@ void RunWithoutMonths(duck::DataChunk& rows, duck::ExpressionState&, duck::Vecto
       });
 }
 
+void RunUnderADay(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
+  duck::UnaryExecutor::Execute<int64_t, int64_t>(
+      rows.data[0], result, rows.size(), [](int64_t nanos) {
+        if (nanos / duck::Interval::NANOS_PER_DAY == 0) return nanos;
+        throw duck::NotImplementedException(
+            "this span of nanoseconds does not keep its days apart, which PostgreSQL adds by the "
+            "calendar; cast it to INTERVAL, or set TimeZone to UTC");
+      });
+}
+
 }  // namespace
 
 interval_t Multiplied(interval_t span, double factor) { return Scaled<false>(span, factor); }
@@ -150,6 +160,7 @@ void RegisterSpans(duck::ExtensionLoader& loader) {
   add({"__pg_percentile", {LogicalType::LIST(span), LogicalType::DOUBLE}, span, RunPercentile});
   add({"__pg_in_days", {span}, span, RunInDays});
   add({"__pg_without_months", {span}, span, RunWithoutMonths});
+  add({"__pg_under_a_day", {DurationType()}, DurationType(), RunUnderADay});
 }
 
 }  // namespace lacuna::query::postgres

@@ -19,6 +19,7 @@ duck::AggregateFunction MeanOfSpans();
 
 // __pg_percentile(sorted, fraction) is percentile_cont of a list of INTERVALs.
 // __pg_in_days(span) makes days of each 24 hours, and __pg_without_months(span) refuses months.
+// __pg_under_a_day(duration) refuses 24 hours or more.
 void RegisterSpans(duck::ExtensionLoader& loader);
 
 }  // namespace lacuna::query::postgres

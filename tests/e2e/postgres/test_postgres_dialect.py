@@ -664,3 +664,27 @@ def test_text_whose_spelling_is_sure_is_answered(pair):
         to_json(ARRAY[1, 2])::text ¦ json_build_object('a', f), row_to_json(s) -> 't'
     """):
         assert_alike(pair, sql)
+
+
+def test_nullif_gives_untyped_text_the_type_of_its_other_argument(pair):
+    for other in ("f", "i", "p", "t", "'8'", "NULL"):
+        sql = f"SELECT nullif(%s, {other}) AS a, nullif('9', {other}) < '10' AS b FROM {SPELT}"
+        assert_alike(pair, sql, ["9"])
+    assert_alike(pair, "SELECT nullif(%s, day) FROM t ORDER BY id", ["2027-1-5"])
+
+
+def test_days_of_nanoseconds_are_not_added_as_hours_where_clocks_change(pair):
+    times = "SELECT (TIMESTAMPTZ '2027-03-13 15:00Z' + INTERVAL '{hours} hours')::{kind} b, TIMESTAMPTZ '2027-03-13 15:00Z'::{kind} a"
+
+    def answers(item, hours):
+        sql = f"SELECT ({item})::timestamptz::text AS x FROM ({times}) s"
+        kinds = zip(pair, ("TIMESTAMPTZ_NS", "timestamptz"), strict=True)
+        return [answer(db, sql.format(hours=hours, kind=kind)) for db, kind in kinds]
+
+    for zone in ("UTC", "America/New_York"):
+        assert_alike(pair, f"SET TIME ZONE '{zone}'")
+        for item in ("a + (b - a)", "(b - a) + a", "b - (b - a)", "a + (b - a)::interval"):
+            for hours in (23, 72):
+                ours, real = answers(item, hours)
+                is_sure = zone == "UTC" or hours < 24 or "interval" in item
+                assert real != REFUSED and ours == (real if is_sure else REFUSED), (item, hours)

@@ -143,3 +143,16 @@ def test_a_name_that_moves_fails_a_snapshot(shared_cluster, server, append):
         pin(2)
         with pytest.raises(psycopg.errors.SerializationFailure):
             db.execute("SELECT x FROM repinned")
+
+
+@pytest.mark.parametrize("first", range(3))
+def test_a_snapshot_may_read_versions_that_its_sql_names(shared_cluster, server, append, first):
+    table = f"named_in_sql_{first}"
+    for x in range(3):
+        append(shared_cluster, table, x)
+    reads = [("", 3), ("AT (VERSION => 1)", 1), ("AT (VERSION => 2)", 2)] * 2
+    with psycopg.connect(server.address, autocommit=True) as db:
+        db.execute("BEGIN READ ONLY")
+        for x, (clause, count) in enumerate(reads[first:], 3):
+            assert db.execute(f"SELECT count(*) FROM {table} {clause}").fetchall() == [(count,)]
+            append(shared_cluster, table, x)
