@@ -24,14 +24,16 @@ using duck::idx_t;
 using duck::LogicalType;
 
 constexpr size_t kValueBytesMax = 16;
+// The value, the key and the first place.
+constexpr size_t kUsualArguments = 3;
 
 // The row with the highest tier wins, then that with the highest ordinal, then the highest place.
 enum Tier : uint8_t { kNoRow, kLosingNull, kValue, kWinningNull };
 
 struct Rule : duck::FunctionData {
   std::string Name() const {
-    return std::format("{}{:d}{:d}{:d}{}", kOwnExtremePrefix, least, last_tie, skips_null_values,
-                       +null_tier);
+    return std::format("{}{:d}{:d}{:d}{}{}", kOwnExtremePrefix, least, last_tie, skips_null_values,
+                       +null_tier, further_places);
   }
   duck::unique_ptr<FunctionData> Copy() const override { return duck::make_uniq<Rule>(*this); }
   bool Equals(const FunctionData& other) const override {
@@ -43,6 +45,7 @@ struct Rule : duck::FunctionData {
   bool skips_null_values = false;
   bool is_text = false;
   Tier null_tier = kNoRow;
+  size_t further_places = 0;
 };
 
 struct Best {
@@ -53,10 +56,24 @@ struct Best {
   bool is_null;
 };
 
-bool Beats(Tier tier, int64_t ordinal, int64_t place, const Best& best, bool last_tie) {
+// A joined row has a place in each of its tables. All but the first lie behind the state.
+int64_t* FurtherPlacesOf(Best& best) { return reinterpret_cast<int64_t*>(&best + 1); }
+
+idx_t StateBytes(const duck::AggregateFunction& function) {
+  const size_t further = std::max(function.arguments.size(), kUsualArguments) - kUsualArguments;
+  return sizeof(Best) + (further * sizeof(int64_t));
+}
+
+bool Beats(Tier tier, int64_t ordinal, int64_t place, const int64_t* further, Best& best,
+           const Rule& rule) {
   if (tier != best.tier) return tier > best.tier;
   if (ordinal != best.ordinal) return ordinal > best.ordinal;
-  return last_tie ? place >= best.place : place < best.place;
+  int64_t other = best.place;
+  for (size_t i = 0; i < rule.further_places && place == other; ++i) {
+    place = further[i];
+    other = FurtherPlacesOf(best)[i];
+  }
+  return rule.last_tie ? place >= other : place < other;
 }
 
 int64_t PlaceOf(const duck::UnifiedVectorFormat& places, idx_t row) {
@@ -93,22 +110,27 @@ void UpdatePlainly(std::span<Best* const> states, duck::const_data_ptr_t values,
   }
 }
 
-// The arguments are the value, the key, and perhaps the row's place.
+// The arguments are the value, the key, and perhaps the row's places.
 template <size_t kWidth>
 void Update(duck::Vector arguments[], duck::AggregateInputData& input, idx_t argument_count,
             duck::Vector& state_vector, idx_t count) {
   const Rule rule = input.bind_data->Cast<Rule>();
   std::array<duck::UnifiedVectorFormat, 4> formats;
   auto& [values, keys, places, states] = formats;
-  for (idx_t i = 0; i < argument_count; ++i) arguments[i].ToUnifiedFormat(count, formats[i]);
+  std::vector<duck::UnifiedVectorFormat> further_columns(rule.further_places);
+  std::vector<int64_t> further(rule.further_places);
+  for (idx_t i = 0; i < argument_count; ++i) {
+    arguments[i].ToUnifiedFormat(
+        count, i < kUsualArguments ? formats[i] : further_columns[i - kUsualArguments]);
+  }
   state_vector.ToUnifiedFormat(count, states);
   std::array<int64_t, STANDARD_VECTOR_SIZE> ordinals;  // NOLINT(*-member-init): filled next
   ToOrdinals(keys, arguments[1].GetType(), count, rule.least, ordinals.data());
   const auto is_plain = [](const duck::UnifiedVectorFormat& one) {
     return one.data == nullptr || (one.validity.AllValid() && !one.sel->IsSet());
   };
-  if (!rule.is_text && keys.validity.AllValid() && values.validity.AllValid() && is_plain(places) &&
-      is_plain(states)) {
+  if (!rule.is_text && further.empty() && keys.validity.AllValid() && values.validity.AllValid() &&
+      is_plain(places) && is_plain(states)) {
     duck::Vector flat(arguments[0]);
     flat.Flatten(count);
     return UpdatePlainly<kWidth>({reinterpret_cast<Best* const*>(states.data), count},
@@ -121,12 +143,14 @@ void Update(duck::Vector arguments[], duck::AggregateInputData& input, idx_t arg
     const Tier tier = has_key ? kValue : rule.null_tier;
     const int64_t ordinal = has_key ? ordinals[row] : 0;
     const int64_t place = argument_count > 2 ? PlaceOf(places, row) : 0;
-    if (tier == kNoRow || !Beats(tier, ordinal, place, best, rule.last_tie)) continue;
+    for (size_t i = 0; i < further.size(); ++i) further[i] = PlaceOf(further_columns[i], row);
+    if (tier == kNoRow || !Beats(tier, ordinal, place, further.data(), best, rule)) continue;
     const idx_t index = values.sel->get_index(row);
     const bool is_null = !values.validity.RowIsValid(index);
     if (is_null && rule.skips_null_values) continue;
     best.ordinal = ordinal;
     best.place = place;
+    std::ranges::copy(further, FurtherPlacesOf(best));
     best.tier = tier;
     best.is_null = is_null;
     if (is_null) continue;
@@ -142,9 +166,11 @@ void Combine(duck::Vector& sources, duck::Vector& targets, duck::AggregateInputD
              idx_t count) {
   const auto& rule = input.bind_data->Cast<Rule>();
   for (idx_t i = 0; i < count; ++i) {
-    const Best& later = *duck::FlatVector::GetData<Best*>(sources)[i];
+    Best& later = *duck::FlatVector::GetData<Best*>(sources)[i];
     Best& best = *duck::FlatVector::GetData<Best*>(targets)[i];
-    if (!Beats(later.tier, later.ordinal, later.place, best, rule.last_tie)) continue;
+    if (!Beats(later.tier, later.ordinal, later.place, FurtherPlacesOf(later), best, rule))
+      continue;
+    std::copy_n(FurtherPlacesOf(later), rule.further_places, FurtherPlacesOf(best));
     const Best old = std::exchange(best, later);
     if (!rule.is_text) continue;
     best.value = old.value;
@@ -190,9 +216,9 @@ bool SeeksLeast(const BoundAggregateExpression& call) {
   return call.function.name.find("min") != std::string::npos;
 }
 
-// `place` may be null. Returns false, and changes nothing, unless the types suit.
+// Returns false, and changes nothing, unless the types suit.
 bool UseOwnFunction(duck::ClientContext& context, BoundAggregateExpression& call,
-                    const duck::Expression* place) {
+                    std::span<const duck::BoundOrderByNode> places) {
   auto rule = duck::make_uniq<Rule>();
   rule->least = SeeksLeast(call);
   rule->last_tie = call.order_bys && call.order_bys->orders[0].type == duck::OrderType::DESCENDING;
@@ -216,19 +242,21 @@ bool UseOwnFunction(duck::ClientContext& context, BoundAggregateExpression& call
     return false;
   }
   call.children[1] = key->Copy();
-  if (place != nullptr) call.children.push_back(place->Copy());
+  for (const duck::BoundOrderByNode& place : places)
+    call.children.push_back(place.expression->Copy());
+  rule->further_places = std::max<size_t>(places.size(), 1) - 1;
   duck::vector<LogicalType> types;
   for (const ExpressionPtr& child : call.children) types.push_back(child->return_type);
   call.function = duck::AggregateFunction(
-      rule->Name(), types, type, duck::AggregateFunction::StateSize<Best>,
-      [](const duck::AggregateFunction&, duck::data_ptr_t state) {
-        std::memset(state, 0, sizeof(Best));
+      rule->Name(), types, type, StateBytes,
+      [](const duck::AggregateFunction& function, duck::data_ptr_t state) {
+        std::memset(state, 0, StateBytes(function));
       },
       UpdateOf(type), Combine, Finalize, duck::FunctionNullHandling::SPECIAL_HANDLING);
   call.bind_info = std::move(rule);
-  call.order_bys.reset();
-  if (place != nullptr)
+  if (!places.empty())
     call.function.order_dependent = duck::AggregateOrderDependent::NOT_ORDER_DEPENDENT;
+  call.order_bys.reset();
   return true;
 }
 
@@ -282,20 +310,23 @@ bool HeedsDistinct(const duck::AggregateFunction& function) {
 
 bool SettleTiesByArrival(duck::ClientContext& context, BoundAggregateExpression& call) {
   return duck::TypeIsConstantSize(call.return_type.InternalType()) &&
-         UseOwnFunction(context, call, nullptr);
+         UseOwnFunction(context, call, {});
 }
 
-void SettleTiesByKeys(duck::ClientContext& context, ExpressionPtr& aggregate) {
+void SettleTiesByKeys(duck::ClientContext& context, ExpressionPtr& aggregate, size_t places_max) {
   auto& call = aggregate->Cast<BoundAggregateExpression>();
   if (!IsExtreme(call) || !call.order_bys) return;
   if (call.children[1]->IsVolatile()) return call.order_bys.reset();
   const auto& ties = call.order_bys->orders;
   // A null place counts as the highest.
-  const bool by_place = ties.size() == 1 &&
-                        ties[0].expression->return_type == LogicalType::BIGINT &&
-                        (ties[0].type == duck::OrderType::DESCENDING) ==
-                            (ties[0].null_order == duck::OrderByNullType::NULLS_FIRST);
-  if (by_place && UseOwnFunction(context, call, ties[0].expression.get())) return;
+  const auto is_place = [&](const duck::BoundOrderByNode& tie) {
+    return tie.expression->return_type == LogicalType::BIGINT && tie.type == ties[0].type &&
+           (tie.type == duck::OrderType::DESCENDING) ==
+               (tie.null_order == duck::OrderByNullType::NULLS_FIRST);
+  };
+  if (ties.size() <= places_max && std::ranges::all_of(ties, is_place) &&
+      UseOwnFunction(context, call, ties))
+    return;
   call.children[1] = KeyWithTies(context, call);
   auto settled = Aggregate(context, call.function.name, std::move(call.children));
   settled->filter = std::move(call.filter);

@@ -24,6 +24,8 @@ ExpressionPtr KeyWithTies(duck::ClientContext& context, const duck::BoundAggrega
 bool SettleTiesByArrival(duck::ClientContext& context, duck::BoundAggregateExpression& call);
 
 // If the call is an extreme, takes its ORDER BY into its state, so that rows may come in any order.
-void SettleTiesByKeys(duck::ClientContext& context, ExpressionPtr& aggregate);
+// With more keys than `places_max` there, it stays the engine's function, of KeyWithTies.
+void SettleTiesByKeys(duck::ClientContext& context, ExpressionPtr& aggregate,
+                      size_t places_max = SIZE_MAX);
 
 }  // namespace lacuna::query

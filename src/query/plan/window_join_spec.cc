@@ -251,7 +251,7 @@ void TakeOverAggregates(duck::Binder& binder, duck::LogicalAggregate& op) {
     const bool by_place = own_order != nullptr;
     const auto is_same = [&](const ExpressionPtr& order) { return order->Equals(*own_order); };
     if (by_place && std::ranges::none_of(orders, is_same)) orders.push_back(std::move(own_order));
-    SettleTiesByKeys(binder.context, place);
+    SettleTiesByKeys(binder.context, place, /*places_max=*/1);
     auto& call = place->Cast<duck::BoundAggregateExpression>();
     const Rows needed = by_place ? Rows::kEnds : RowsNeededBy(join, call);
     if (needed != Rows::kPairs || !HasPlainStates(call)) {

@@ -45,6 +45,12 @@ def test_a_spilled_window_join_ends(host, tables, window, rows):
     assert host.rows(sql, "--timeout=240s") == [[rows.sum(), rows @ np.arange(ROWS)]]
 
 
+def test_the_last_rows_of_a_joins_many_groups_spill(host):
+    pairs = "ticks t JOIN ticks q ON t.id // 2 = q.id // 2"
+    lasts = f"SELECT t.id, last(q.id ORDER BY q.id // 2) AS x FROM {pairs} GROUP BY t.id"
+    assert host.rows(f"SELECT count(*) FILTER (x = id | 1) FROM ({lasts})") == [[ROWS]]
+
+
 def test_a_window_sees_in_time_that_its_partitions_are_too_many(host):
     before = ask(host, "SELECT lag(id) OVER (PARTITION BY id // 14 ORDER BY id) FROM ticks")[0]
     assert np.array_equal(before.drop_null(), np.flatnonzero(np.arange(ROWS) % 14) - 1)
