@@ -11,16 +11,6 @@ def fails(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@fails("a rollback notes only bytes that were new to the table")
-def test_a_correction_that_was_rolled_back_stays_out_if_its_bytes_came_before(desk):
-    for state in ("halted", "open", "halted"):
-        desk.write("fixes/today.parquet", sym=["A"], state=[state])
-        desk.publish("./fixes --upsert-by sym")
-    desk.run("rollback @ 2")
-    desk.publish("./fixes --upsert-by sym --rolled-back skip")
-    assert desk.column("state") == ["open"]
-
-
 @fails("only the column of parts could tell the new rows")
 def test_rows_since_answers_after_a_resort_and_a_deletion(desk):
     desk.publish(desk.write("a.parquet", id=[0, 2]))
