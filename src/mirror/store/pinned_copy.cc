@@ -195,7 +195,8 @@ void MendRow(FileRow row, Kind kind, format::FooterPtr excerpt, File* file, cons
     row.held.Add(chunk.length);
     update.places.push_back({chunk.sha256.Prefix(), row.key, index, true});
   }
-  if (row.held.chunks > held_before || (!known && pins.Keeps(row.name.id)))
+  // A file that no pin names is in the copy because pinned chunks have moved into it.
+  if (row.held.chunks > held_before || (!known && (held_before > 0 || pins.Keeps(row.name.id))))
     update.files.push_back(std::move(row));
 }
 

@@ -196,3 +196,36 @@ def test_tables_are_listed_on_a_full_disk(cluster, append):
     finally:
         host.kill()
         subprocess.run(["umount", "-l", host.data], check=True)
+
+
+TOO_NARROW = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the pins' copy of the excerpt lacks later columns"
+)
+
+
+@pytest.mark.parametrize("later", ["a", pytest.param("b", marks=TOO_NARROW)])
+def test_a_pin_outlasts_a_bad_bit_in_the_excerpt_of_a_file_that_its_chunks_moved_to(
+    make_cluster, later
+):
+    cluster = make_cluster(follow=False, reuse=False)
+    host, data = cluster.host, [numbers(2, seed=seed) for seed in range(30)]
+    for each in data:
+        publish(cluster, each)
+    host.run("fetch", SUM, "--pin=week")
+    cluster.run("compact", "t")
+    host.rows(SUM)
+    wait_until(lambda: host.run("verify") and host.status()["chunk_bytes_carried"], "the move")
+    host.run("fetch", SUM, "--at=week", "--pin=other")  # It saves the copy.
+    host.restart()
+    host.run("unpin", "other")
+    host.rows(f"SELECT sum({later}) FROM t")
+    cluster.origin.stop()
+    host.stop()
+    database = host.data / "presence.db"
+    with contextlib.closing(sqlite3.connect(database)) as opened:
+        (longest,) = opened.execute("SELECT map FROM maps ORDER BY -length(map)").fetchone()
+    sound, stored = longest[:150], database.read_bytes()
+    assert sound in stored
+    database.write_bytes(stored.replace(sound, sound[:120] + bytes([sound[120] ^ 1]) + sound[121:]))
+    host.start()
+    assert host.rows(SUM, at="week") == sum_of(*data)

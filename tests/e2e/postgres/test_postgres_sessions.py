@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 import threading
+import uuid
 
 import psycopg
 import pytest
@@ -147,7 +148,7 @@ def test_a_name_that_moves_fails_a_snapshot(shared_cluster, server, append):
 
 @pytest.mark.parametrize("first", range(3))
 def test_a_snapshot_may_read_versions_that_its_sql_names(shared_cluster, server, append, first):
-    table = f"named_in_sql_{first}"
+    table = f"t{uuid.uuid4().hex}"
     for x in range(3):
         append(shared_cluster, table, x)
     reads = [("", 3), ("AT (VERSION => 1)", 1), ("AT (VERSION => 2)", 2)] * 2
