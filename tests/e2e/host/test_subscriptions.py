@@ -12,6 +12,7 @@ import lacuna
 from harness.program import wait_until
 from support.feeding import open_writer
 from support.hosts import numbers, publish, started
+from support.live_tables import MERGED_AT, small_files
 
 
 def add(cluster, *ids, table="t", flags=(), name=None):
@@ -189,3 +190,20 @@ def test_telling_a_correction_keeps_to_the_fetch_limit(make_cluster):
     assert refusal.value.reason == "fetch_limit"
     assert next(counts).correction
     assert cluster.host.status()["chunk_bytes_from_origins"] == 0
+
+
+@pytest.mark.release_only
+def test_a_merge_and_a_compaction_are_no_correction(make_cluster, tmp_path):
+    cluster = make_cluster(origin_settings={"merge": False})
+    cluster.publish("t", *small_files(tmp_path, range(2)))
+    cluster.run("live", "t", "--on")
+    start = cluster.publish("t", *small_files(tmp_path, range(2, 10)))
+    cluster.run("tag", "start", "t")
+    cluster.publish("t", *small_files(tmp_path, range(10, 2 + MERGED_AT)))
+    cluster.run("merge", "t")
+    cluster.run("compact", "t")
+    cluster.run("expire", "t", "--keep-last=1", "--older-than=0s")
+    update = next(
+        lacuna.connect(cluster.host.config).subscribe("FROM t", new_rows=True, after=start)
+    )
+    assert (update.correction, ids_of(update)) == (False, list(range(20, 2 * (2 + MERGED_AT))))
