@@ -38,14 +38,6 @@ std::string Encode(const Folders& folders) {
   return out.Take();
 }
 
-bool KnowsColumn(const format::Root& root, const std::string& name) {
-  const auto has_it = [&](const format::Column& column) {
-    return column.IsStoredAs(name, format::kVersionNumberMax);
-  };
-  return std::ranges::any_of(root.columns, has_it) ||
-         std::ranges::any_of(root.dropped_columns, std::bind_front(format::SameColumnName, name));
-}
-
 Error SecondValue(const Path& folder, const std::string& first, const Path& base) {
   return Fail(Code::kInvalid, Reason::kBadPartition,
               "it lies below {} and other files below {}, but no column would tell them apart. To "
@@ -56,6 +48,14 @@ Error SecondValue(const Path& folder, const std::string& first, const Path& base
 }
 
 }  // namespace
+
+bool KnowsColumn(const format::Root& root, const std::string& name) {
+  const auto has_it = [&](const format::Column& column) {
+    return column.IsStoredAs(name, format::kVersionNumberMax);
+  };
+  return std::ranges::any_of(root.columns, has_it) ||
+         std::ranges::any_of(root.dropped_columns, std::bind_front(format::SameColumnName, name));
+}
 
 Status CheckFoldersAbove(Table& table, const format::Tree& tree, const format::Root& draft,
                          Arrivals& arrivals, Problems& problems) {

@@ -9,6 +9,9 @@
 
 namespace lacuna::publish {
 
+// Whether the version has a column that has or had this name, or has dropped one.
+bool KnowsColumn(const format::Root& root, const std::string& name);
+
 // Adds to `problems`, as bad_partition, a new file that has a second value and was given no --base.
 // Keeps the values in a note of `arrivals`, from the table's first files on. `tree` is the one that
 // is edited, and `draft` has the next version's columns.

@@ -121,7 +121,7 @@ class Publication {
 
   Digest DigestOfWords(std::span<const InputFile> inputs) const;
   // The options as they were typed, where Options() has what they stood for.
-  StagedOptions AskedOptions() const;
+  StagedOptions AskedOptions(const Reading& reading = {}) const;
   std::string RequestDigest(const Reading& reading = {}) const;
   Status PrepareDeletion();
   // One list's word on doubtful rows must not settle another's, so it counts only if all give it.

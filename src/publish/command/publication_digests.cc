@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "format/columns/partition.h"
 #include "format/request.h"
+#include "publish/change/folders_above.h"
 #include "publish/command/publication.h"
 #include "publish/input/reencoding.h"
 
@@ -12,15 +13,20 @@ namespace lacuna::publish {
 
 namespace {
 
+std::vector<format::PartitionValue> ValuesIn(const Path& folders) {
+  std::vector<format::PartitionValue> values;
+  for (const Path& folder : folders) {
+    if (auto value = format::ParsePartitionFolder(folder.native()))
+      values.push_back(*std::move(value));
+  }
+  return values;
+}
+
 // Those of the folders above the file's name that may give it a column, outermost first.
 std::vector<format::PartitionValue> ValuesAbove(const StagedFile& file) {
   Path top = file.source;
   for ([[maybe_unused]] const Path& part : Path(file.entry.name)) top = top.parent_path();
-  std::vector<format::PartitionValue> values;
-  for (const Path& folder : top) {
-    if (auto value = format::ParsePartitionFolder(folder.native()))
-      values.push_back(*std::move(value));
-  }
+  std::vector<format::PartitionValue> values = ValuesIn(top);
   std::erase_if(values, [&](const format::PartitionValue& value) {
     return std::ranges::any_of(file.schema->columns,
                                std::bind_front(format::SameColumnName, value.column),
@@ -42,6 +48,19 @@ std::vector<format::PartitionValue> ValuesOf(const StagedFile& file,
   return values;
 }
 
+// Of the folders above a list of keys. One that gives no column may differ in a retry.
+std::string KeyValuesOf(const Change::Keys& keys, const format::Root& root,
+                        const Publication::Reading& reading) {
+  ByteWriter out;
+  for (const format::PartitionValue& value : ValuesIn(keys.folders)) {
+    const std::string column = format::FoldCase(value.column);
+    if (reading ? !reading->contains(column) : !KnowsColumn(root, column)) continue;
+    out.String(column);
+    out.String(value.text ? "=" + *value.text : "");
+  }
+  return out.Take();
+}
+
 }  // namespace
 
 std::vector<Publication::Reading> Publication::OtherReadings() const {
@@ -51,7 +70,10 @@ std::vector<Publication::Reading> Publication::OtherReadings() const {
     for (const auto& value : ValuesAbove(file)) columns.insert(format::FoldCase(value.column));
   }
   // A list has its files' values for good.
-  if (columns.empty() || inputs_.empty()) return {};
+  if (inputs_.empty() && !change_.files.empty()) return {};
+  for (const auto& value : ValuesIn(change_.keys.folders))
+    columns.insert(format::FoldCase(value.column));
+  if (columns.empty()) return {};
   std::vector<std::set<std::string>> subsets(1);
   for (const std::string& column : columns) {
     for (size_t i = 0, known = subsets.size(); i < known && subsets.size() < kReadingsMax; ++i)
@@ -86,7 +108,9 @@ Digest Publication::DigestOfWords(std::span<const InputFile> inputs) const {
     out.String("--allow-column-changes");
   }
   if (change_.deletes()) {
-    const auto [by, text] = change_.RemarkOnDeletion();
+    Change typed{.delete_where = change_.delete_where, .keys = change_.keys};
+    typed.keys.folders.clear();
+    const auto [by, text] = typed.RemarkOnDeletion();
     out.String(std::format("--delete-{}={}", by, text));
   }
   // With no files, these are all that tells one command from another.
@@ -109,13 +133,17 @@ Digest Publication::ContentsDigest(const Reading& reading) const {
     out.Hash(file.published_id());
     for (const auto& value : ValuesOf(file, reading)) out.String(value.text.value_or(""));
   }
+  out.Raw(KeyValuesOf(change_.keys, start_, reading));
   return Sha256(out.view());
 }
 
-StagedOptions Publication::AskedOptions() const {
+StagedOptions Publication::AskedOptions(const Reading& reading) const {
   StagedOptions options = Options();
-  const auto is_removal = [](const StagedOption& option) { return option.name == "remove"; };
-  std::erase_if(options, is_removal);
+  std::erase_if(options, [](const StagedOption& option) {
+    return option.name == "remove" || option.name == "key-folders";
+  });
+  if (std::string values = KeyValuesOf(change_.keys, start_, reading); !values.empty())
+    options.push_back({"key-folders", std::move(values)});
   for (const std::string& name : asked_removals_) options.push_back({"remove", name});
   return options;
 }
@@ -133,7 +161,7 @@ Digest Publication::ListsDigest() const {
 std::string Publication::RequestDigest(const Reading& reading) const {
   // A retry may give the lists in another order.
   std::set<std::string> items;
-  for (const StagedOption& option : AskedOptions()) {
+  for (const StagedOption& option : AskedOptions(reading)) {
     // The table remembers these, and they change no row, so a retry need not say them again.
     constexpr std::array kRemembered = {"keep-encoding", "re-encode", "mark", "no-mark"};
     if (std::ranges::count(kRemembered, option.name) == 0)
