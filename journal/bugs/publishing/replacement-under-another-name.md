@@ -21,6 +21,6 @@ needed [one walk through all the links](reload-doubles-a-stand-in.md).
 
 **Cost.** A note of about 100 bytes for each such file, which exports list among their ancestors. Earlier releases left
 none. We also linked the files of `--replace-all`, and undid that, since it stopped an archive of a table that is
-loaded anew each day. There, `--based-on` says that the rows are the same.
+loaded anew each day. They are now [linked if their bounds allow](../exports/reloaded-source-doubles-copy.md).
 
 **Test.** tests/e2e/publish/test_replacements.py, and the last test of test_moved_rows.py.

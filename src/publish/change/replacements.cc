@@ -7,6 +7,7 @@
 #include "publish/change/moved_rows.h"
 #include "publish/change/row_chooser.h"
 #include "publish/merge/deletion.h"
+#include "publish/record/extent.h"
 #include "publish/record/stand_ins.h"
 
 namespace lacuna::publish {
@@ -60,8 +61,14 @@ void LinkForebears(const Change& change, const Arrivals& arrivals, Successors& s
   for (const auto& [names, links] : comers) LinkAll(*names, links, successors);
 }
 
-// For a lake that has rewritten all its files. The new tree starts without notes, so it takes over
-// the earlier ones, while they are few.
+// --based-on and exported files tell that themselves.
+bool MayLoadAgain(const format::Root& head, const Change& change) {
+  return !change.based_on && std::ranges::none_of(change.files, &StagedFile::exported) &&
+         MayHaveRowsOf(change.files, head);
+}
+
+// For a lake that has rewritten all its files, or a table that is loaded again. The new tree starts
+// without notes, so it takes over the earlier ones, while they are few.
 Status LinkWholeTable(Table& table, const format::Root& head, const Arrivals& arrivals,
                       std::vector<rules::Published>& leaving, Successors& successors,
                       std::map<std::string, std::string>& notes) {
@@ -69,14 +76,17 @@ Status LinkWholeTable(Table& table, const format::Root& head, const Arrivals& ar
   LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(head, table));
   LACUNA_ASSIGN(const auto published, rules::ListPublished(head.tree, table));
   std::set<std::string> names;
+  std::set<rules::Published> before;
   for (const auto& [name, named] : published) {
+    before.insert({name, named.id});
     if (arrivals.links.contains(name)) continue;
     leaving.push_back({name, named.id});
     names.insert(name);
   }
   Links comers;
   for (const auto& [name, link] : arrivals.links) {
-    if (!link.file->intent.appends) comers.push_back(&link);
+    if (!link.file->intent.appends && !before.contains({name, link.file->published_id()}))
+      comers.push_back(&link);
   }
   LinkAll(names, comers, successors);
   LACUNA_ASSIGN(std::vector<rules::Replacement> earlier, contents.ReplacementsBelow(""));
@@ -97,9 +107,11 @@ Links Nearest(const rules::Published& old, Links links) {
   return links;
 }
 
-// A closed file's name starts again, and a sync has only its source's files.
+// A closed file's name starts again, a sync has only its source's files, and --replace-all frees
+// every name.
 bool MayStandIn(const Change& change) {
-  return change.operation != kSyncOperation && change.rulings.copies != kTakeThem;
+  return change.operation != kSyncOperation && !change.replace_all &&
+         change.rulings.copies != kTakeThem;
 }
 
 // What a job's folder brings for one file may be that file closed, whose name then starts again.
@@ -223,7 +235,7 @@ Status NoteReplacements(Table& table, const format::Root& head, const Change& ch
   if (change.upserts() || entries.empty()) return {};
   Successors successors;
   std::vector<rules::Published> all;
-  if (change.replace_all && change.declared_columns) {
+  if (change.replace_all && (change.declared_columns || MayLoadAgain(head, change))) {
     const Status linked = LinkWholeTable(table, head, arrivals, all, successors, notes);
     // It may be the way on from a version that has lost pages.
     if (!linked.ok()) return linked.error().reason == Reason::kNotHere ? Status() : linked;

@@ -96,6 +96,28 @@ bool MayHoldAll(std::span<const Extent> holders, const Extent& file) {
   return rows >= file.rows;
 }
 
+bool MayHaveRowsOf(std::span<const StagedFile> files, const format::Root& root) {
+  if (root.tree.summary.files == 0) return false;
+  std::vector<Bounds> given(root.columns.size(), Bounds::NoRows());
+  for (const StagedFile& file : files) {
+    const Extent extent = ExtentOf(file, root);
+    for (size_t i = 0; i < given.size(); ++i) given[i] = format::Union(given[i], extent.columns[i]);
+  }
+  std::optional<bool> spans_times;
+  bool spans_all = true;
+  for (size_t i = 0; i < given.size(); ++i) {
+    const format::Column& column = root.columns[i];
+    const Bounds old = format::TreeNode(root.tree).BoundsOf(column);
+    if (!old.may_have_value) continue;
+    const Extent all{0, {given[i]}};
+    const bool spans = MayHoldAll({&all, 1}, {0, {old}});
+    spans_all = spans_all && spans;
+    if (column.type == "DATE" || column.type.starts_with("TIMESTAMP"))
+      spans_times = spans_times.value_or(true) && spans;
+  }
+  return spans_times.value_or(spans_all);
+}
+
 Extent ExtentOf(const StagedFile& file, const format::Root& basis) {
   Extent extent{file.entry.live_rows(), std::vector<Bounds>(basis.columns.size())};
   const auto find = [&](const std::string& name) {

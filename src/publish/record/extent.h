@@ -24,6 +24,10 @@ bool MayShareValue(const format::Bounds& a, const format::Bounds& b);
 // Whether `holders` together have enough rows, and the values, to have all those of `file`.
 bool MayHoldAll(std::span<const Extent> holders, const Extent& file);
 
+// Whether the files may have the version's rows again, even with corrections: they span all its
+// times, or in a table without times, its bounds of every column.
+bool MayHaveRowsOf(std::span<const StagedFile> files, const format::Root& root);
+
 Extent ExtentOf(const format::FileEntry& file, const format::Root& basis);
 Extent ExtentOf(const StagedFile& file, const format::Root& basis);
 // Of files of `basis`. Those whose rows were sorted together each get the bounds of them all.

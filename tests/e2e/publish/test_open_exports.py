@@ -36,3 +36,12 @@ def test_an_exports_folders_are_read_in_the_order_of_the_version(shared_cluster,
 def test_check_finds_originals_beside_their_sorted_exports(tmp_path):
     with cluster_of(unpack("4b03eac-values", tmp_path)) as cluster:
         assert "doubled_rows" in cluster.run("check", "sorted", check=False).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a day with late rows looks the same")
+def test_a_copy_doubles_no_row_of_a_window_that_is_loaded_again(shared_cluster, tmp_path):
+    for name, rows in (("a", [1, 2]), ("b", [2, 3])):
+        shared_cluster.publish("slid", write(tmp_path / f"{name}.parquet", x=rows), "--replace-all")
+        shared_cluster.run("export", "slid", tmp_path / name)
+        shared_cluster.run("publish", "slid_copy", tmp_path / name, check=False)
+    assert shared_cluster.host.rows("FROM slid_copy").count([2]) == 1

@@ -47,14 +47,6 @@ def test_a_name_is_free_for_the_next_day_after_a_rewrite(desk):
     assert succeeds(desk, f"publish @ {hour('09', 2, 3)}")
 
 
-def test_a_copy_by_exports_doubles_no_row_that_its_source_loaded_again(desk):
-    for name, rows in (("a", [1]), ("b", [1, 2])):
-        desk.publish(f"{desk.write(f'{name}.parquet', x=rows)} --replace-all")
-        desk.run(f"export @ ./{name}")
-        desk.run(f"publish {desk.table}_copy ./{name}", check=False)
-    assert desk.rows("FROM @_copy").count((1,)) == 1
-
-
 def test_a_deletion_keeps_the_order_of_categories(desk):
     sizes = pd.Categorical(["large", "small", "small"], ["small", "medium", "large"], ordered=True)
     pd.DataFrame({"x": [1, 2, 3], "size": sizes}).to_parquet(desk.folder / "a.parquet")
