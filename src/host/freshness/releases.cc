@@ -109,13 +109,22 @@ Status Releases::AnnounceAll(std::vector<Pinned> heads, const std::stop_token& s
 }
 
 Status Releases::NoteStart(std::span<const Pinned> heads, const std::stop_token& stop) {
-  // Mostly one save does for all.
-  if (heads.size() > 1 && AnnounceAll({heads.begin(), heads.end()}, stop).ok()) return {};
+  // A table that needs no save must not share a turn with one that may wait for the disk.
+  std::vector<Pinned> same;
+  std::vector<Pinned> moved;
   for (const Pinned& head : heads) {
-    const Status announced = Announce(head, stop);
-    if (announced.ok()) continue;
-    if (announced.error().reason != Reason::kOvertaken || PredatesAcceptance(head))
-      return announced;
+    const Result<std::optional<format::Token>> floor = FloorOf(head.token.table);
+    (floor.ok() && *floor == head.token ? same : moved).push_back(head);
+  }
+  for (const std::vector<Pinned>* some : {&same, &moved}) {
+    // Mostly one save does for all.
+    if (some->size() > 1 && AnnounceAll(*some, stop).ok()) continue;
+    for (const Pinned& head : *some) {
+      const Status announced = Announce(head, stop);
+      if (announced.ok()) continue;
+      if (announced.error().reason != Reason::kOvertaken || PredatesAcceptance(head))
+        return announced;
+    }
   }
   return {};
 }

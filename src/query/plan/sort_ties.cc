@@ -81,6 +81,10 @@ void SettleTies(RowOrder& order) {
 
 void SortAnswer(RowOrder& order) {
   Plan& root = order.root();
+  if (root->type == Type::LOGICAL_CREATE_TYPE) {
+    throw duck::InvalidInputException(
+        "a PIVOT of new rows would have other columns each time; list its values with IN");
+  }
   if (root->type == Type::LOGICAL_EXPLAIN || EndsWithSort(*root)) return;
   KeepingColumns(order.binder(), root, [&] { order.Restore(root); });
 }

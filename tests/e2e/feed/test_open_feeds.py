@@ -1,6 +1,7 @@
 """Known bugs of writers. Each test asks for what should happen."""
 
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 import lacuna
@@ -26,3 +27,11 @@ def test_a_new_channel_may_have_another_column_than_the_first(shared_cluster):
 def test_a_whole_batch_before_junk_is_committed(shared_cluster):
     feed(shared_cluster, "before_junk", stream([1], [2])[:-8] + b"recorder failed\n")
     assert in_order(shared_cluster, "before_junk") == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow does not sort such an index")
+def test_a_frame_that_arrow_has_sorted_keeps_its_consecutive_ids(shared_cluster):
+    frame = pd.DataFrame({"x": [3, 1, 2]}, pd.RangeIndex(7, 10, name="id"))
+    with open_writer(shared_cluster, "sorted_ids") as writer:
+        writer.write(pa.Table.from_pandas(frame).sort_by("x"))
+    assert shared_cluster.host.rows("SELECT x, id FROM sorted_ids") == [[1, 8], [2, 9], [3, 7]]

@@ -99,6 +99,19 @@ def test_versions_on_both_sides_of_a_compaction_are_answered_on_a_hung_disk(make
             assert ask(host, "/v1/query", {"sql": SUM, "at": at})["rows"] == expected
 
 
+def test_a_listing_that_waits_for_the_disk_holds_up_no_unchanged_table(make_cluster):
+    cluster, data = make_cluster(follow=False, reuse=False), numbers(1)
+    host = cluster.host
+    publish(cluster, data)
+    host.rows(SUM)
+    machine = SickMachine(host)
+    publish(cluster, data, table="new")
+    with contextlib.closing(HostConnection(host.socket)) as stuck, machine.disk("hangs"):
+        stuck.request("POST", "/v1/tables", "{}")
+        wait_until(machine.has_hung, "a sync")
+        assert ask(host, "/v1/query", {"sql": SUM})["rows"] == sum_of(data)
+
+
 def test_any_number_of_stuck_queries_take_no_folder(make_cluster):
     cluster = make_cluster(follow=False, reuse=False)
     host = cluster.host

@@ -178,6 +178,18 @@ def test_new_rows_are_a_correction_only_if_one_went(shared_cluster, means, ids, 
     assert ids_of(update.removed) == went if went else update.removed is None
 
 
+def test_a_pivot_of_new_rows_is_told_to_list_its_values(shared_cluster):
+    table = f"t{uuid.uuid4().hex}"
+    add(shared_cluster, 1, table=table)
+    sql = f"PIVOT (SELECT id FROM {table}) ON id"
+    host = lacuna.connect(shared_cluster.host.config)
+    with pytest.raises(lacuna.QueryError, match="list its values with IN"):
+        host.subscribe(sql, new_rows=True)
+    updates = host.subscribe(f"{sql} IN (1, 2)", new_rows=True)
+    add(shared_cluster, 1, 2, 2, table=table)
+    assert next(updates).to_arrow().to_pylist() == [{"1": 1, "2": 2}]
+
+
 def test_telling_a_correction_keeps_to_the_fetch_limit(make_cluster):
     cluster = make_cluster(follow=False)
     publish(cluster, numbers(20))
