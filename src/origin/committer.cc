@@ -142,8 +142,10 @@ Result<Record> Committer::Prepare(const net::JointCommitRequest::Part& part, con
   }
   Record record = RecordAfter(head, root, token.root);
   record.stage = part.stage;
-  LACUNA_ASSIGN(record.copies_short,
-                CatchUpCopies(graph_, copies_, peers_, history, head, part.stage));
+  record.tier = SizeOfTier(ledger_, peers_);
+  if (state.head > 0 && !state.dropped()) {
+    LACUNA_TRY(CatchUpVersion(graph_, copies_, peers_, token.table, head, record.tier, part.stage));
+  }
   // A dropped table's blobs may be gone already, so they can't be counted on.
   LACUNA_ASSIGN(const auto added, graph_.Added(token.table, token.root,
                                                state.dropped() ? std::nullopt : root.parent));

@@ -184,6 +184,7 @@ Status StageHistory(Core& core, const net::HistoryReply& history) {
     LACUNA_ASSIGN(const auto earlier, core.ledger().AsStaged(table, before, before));
     if (!earlier.empty()) parent = earlier.front().root;
   }
+  const TierSize tier = SizeOfTier(core.ledger(), core.peers());
   std::vector<Record> records;
   for (const net::Version& version : history.versions) {
     if (version.token.table != table || version.commit_id.size() > net::kCommitIdBytesMax) {
@@ -199,7 +200,7 @@ Status StageHistory(Core& core, const net::HistoryReply& history) {
                        .publisher = version.publisher,
                        .commit_id = version.commit_id,
                        .request = version.request,
-                       .copies_short = net::kCopies - core.peers().placement()->copies()});
+                       .tier = tier});
   }
   return core.catalog().Stage(table, records);
 }

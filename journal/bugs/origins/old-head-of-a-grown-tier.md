@@ -16,6 +16,6 @@ the tier is as one whose silent origin has lost its disk. A tier of three takes 
 members read the records from etcd.
 
 **Cost.** Each table's first commit after one by an earlier release reads its pages and asks about each blob. If a file of
-that table is lost, the commit also needs every origin up or forgotten. A record takes 17 bytes more until it is packed.
+that table is lost, the commit also needs every origin up or forgotten. A record takes 30 bytes more until it is packed.
 
 **Tests.** tests/e2e/origin/test_grown_tier.py.

@@ -140,9 +140,10 @@ struct Verdict {
 NLOHMANN_JSON_SERIALIZE_ENUM(Standing, {{Standing::kActive, "active"},
                                         {Standing::kRetiring, "retiring"},
                                         {Standing::kForgotten, "forgotten"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TierSize, copies, seats)
 LACUNA_GROWN_JSON(Record,
                   (number, root, parent, uuid, time_ms, operation, publisher, commit_id, stage),
-                  overtaken_ms, request, lead_ms, gains, copies_short)
+                  overtaken_ms, request, lead_ms, gains, tier)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, number, root)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Branch, first, last)
 LACUNA_GROWN_JSON(Drop, (through, ends_ms), freed_from, grace_ms)

@@ -17,6 +17,14 @@
 
 namespace lacuna::origin {
 
+// The tier as it was when a version's copies were made sure of.
+struct TierSize {
+  uint64_t copies = 0;  // That it could make of each blob.
+  uint64_t seats = 0;   // The origins that had ever joined it.
+
+  bool operator==(const TierSize&) const = default;
+};
+
 // One commit to one table. Ledgers keep it for good, in the end in a pack (packs.h), to vouch for
 // descent and recognise a retry.
 struct Record {
@@ -36,8 +44,7 @@ struct Record {
   int64_t lead_ms = 0;
   // How many versions in a row, up to this one, took no row out. Earlier releases did not count.
   uint64_t gains = 0;
-  // By how many copies of each blob the tier was too small. Earlier releases did not say.
-  std::optional<uint64_t> copies_short;
+  TierSize tier;  // Earlier releases did not say.
 
   std::vector<std::string> stages() const;
   // Whether the table has only gained rows from that version to this one.

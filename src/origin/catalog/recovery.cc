@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kLedgerTimeout = std::chrono::seconds(2);
 constexpr size_t kTablesPerSecond = 2'000;  // That a ledger's reply is expected to list.
+constexpr size_t kTagsPerSecond = 5'000;
 
 Duration LedgerTimeout(const Ledger& ledger) {
   return kLedgerTimeout + std::chrono::seconds(ledger.All().size() / kTablesPerSecond);
@@ -148,7 +149,9 @@ void Recovery::AskLedgers() {
   LedgerRequest ask{ledger_.fingerprint()};
   if (evidence_.catalog_behind) ask.restoring = told_;
   const std::string request = net::ToJson(ask);
-  const Duration timeout = LedgerTimeout(ledger_);
+  // A ledger that differs lists every tag too, and this one may have none of them yet.
+  const Duration timeout =
+      LedgerTimeout(ledger_) + std::chrono::seconds(catalog_.summary.tags.size() / kTagsPerSecond);
   // A ledger may name members that this origin has not heard of.
   for (std::set<std::string> asked;;) {
     std::set<std::string> unasked = Members(evidence_.roster, evidence_.seeds);

@@ -50,19 +50,28 @@ Record RecordAfter(const Record& head, const format::Root& root, const Digest& i
           .gains = TakesNoRowOut(root) ? head.gains + 1 : 0};
 }
 
-Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const History& history,
-                      const Record& version, const std::string& stage) {
-  const uint64_t was_short = version.copies_short.value_or(net::kCopies - 1);
-  if (was_short <= net::kCopies - peers.placement()->copies()) return {};
+TierSize SizeOfTier(const Ledger& ledger, const Peers& peers) {
+  const Roster roster = ledger.roster();
+  const auto placement = peers.placement();  // It may not have the roster's newest origin yet.
+  const auto is_placed = [&](const auto& seat) {
+    return seat.second.standing == Standing::kForgotten ||
+           std::ranges::count(placement->members(), seat.first, &net::Member::address) > 0;
+  };
+  return {placement->copies(), static_cast<uint64_t>(std::ranges::count_if(roster.seats, is_placed))};
+}
+
+Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const std::string& table,
+                      const Record& version, const TierSize& tier, const std::string& stage) {
+  if (tier.copies <= version.tier.copies && tier.seats <= version.tier.seats) return {};
   // A version that does not say most likely has its copies, and an upgrade always has an origin
   // down. If that one lacks its share, the tier is no worse off than if it had lost its disk.
   const auto silent =
-      version.copies_short ? Copies::SilentOwners::kAreReplaced : Copies::SilentOwners::kCount;
+      version.tier.copies > 0 ? Copies::SilentOwners::kAreReplaced : Copies::SilentOwners::kCount;
   if (!peers.AllAreUp()) peers.Ping();  // One may just have come.
-  const Graph::Closure needed = graph.Reach(history.table(), {version.root});
+  const Graph::Closure needed = graph.Reach(table, {version.root});
   const std::vector<BlobId> blobs(needed.blobs.begin(), needed.blobs.end());
   for (const std::span<const BlobId> batch : Batches(blobs, net::kBatchItemsMax)) {
-    const Status copied = copies.Ensure(history.table(), {batch.begin(), batch.end()}, stage, {},
+    const Status copied = copies.Ensure(table, {batch.begin(), batch.end()}, stage, {},
                                         Copies::Files::kOfAnUnexpiredVersion, silent);
     if (copied) continue;
     if (copied.error().code != Code::kMissing) return copied.error();
@@ -70,16 +79,9 @@ Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const History&
     return Fail(Code::kUnavailable, Reason::kTooFewOrigins,
                 "table {} has yet to be copied from an origin that is down, so nothing was "
                 "changed; start that, or `lacuna cluster forget` it",
-                history.table());
+                table);
   }
   return {};
-}
-
-Result<uint64_t> CatchUpCopies(Graph& graph, Copies& copies, Peers& peers, const History& history,
-                               const Record& head, const std::string& stage) {
-  if (!history.state().dropped())
-    LACUNA_TRY(CatchUpVersion(graph, copies, peers, history, head, stage));
-  return net::kCopies - peers.placement()->copies();
 }
 
 void Dating::Date(Record& record, const Record& head, int64_t wanted_ms, int64_t lead_ms) const {

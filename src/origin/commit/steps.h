@@ -23,15 +23,14 @@ Status CheckCommitId(const std::string& id);
 // The record of `root`, but for its time, publisher, id and stage. `head` is empty for a first one.
 Record RecordAfter(const Record& head, const format::Root& root, const Digest& id);
 
-// A commit counts only the copies of what it adds, and relies on its parent's for the rest. So if
-// the tier has grown since `head` was confirmed with too few, this makes the others. If `head`
-// does not say, it counts them. It returns Record::copies_short for the next version.
-Result<uint64_t> CatchUpCopies(Graph& graph, Copies& copies, Peers& peers, const History& history,
-                               const Record& head, const std::string& stage);
+// For Record::tier. Take it before any copy is counted.
+TierSize SizeOfTier(const Ledger& ledger, const Peers& peers);
 
-// The same for any version, even of a table that is dropped.
-Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const History& history,
-                      const Record& version, const std::string& stage);
+// A commit counts only the copies of what it adds, and relies on its parent's for the rest. But a
+// tier that has grown since `version` may promise more copies, or copies in a second domain. Then
+// this counts them all, and makes those that are lacking.
+Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const std::string& table,
+                      const Record& version, const TierSize& tier, const std::string& stage);
 
 // What dates the commits of one attempt.
 struct Dating {

@@ -1,4 +1,4 @@
-"""Once a lone origin has become a tier of three, what it confirms outlasts that origin."""
+"""What a tier confirms after it has grown has the copies that its new size promises."""
 
 import contextlib
 import re
@@ -8,7 +8,7 @@ import pytest
 
 from harness.large_tables import xxh3
 from harness.tier import holders, wait_settled
-from support.tiers import replace_catalog, start_all, wait_for_head
+from support.tiers import add_origin, replace_catalog, start_all, wait_for_head
 
 
 def record_as_0_4_0_did(origin):
@@ -16,7 +16,7 @@ def record_as_0_4_0_did(origin):
     for path in filter(lambda path: path.stem in ("ledger", "catalog"), origin.data.glob("*.db")):
         with contextlib.closing(sqlite3.connect(path)) as database, database:
             for key, value in database.execute("SELECT key, value FROM entries").fetchall():
-                old = re.sub(rb'"copies_short":\d,', b"", value)
+                old = re.sub(rb'"tier":{.*?},', b"", value)
                 checksum = xxh3(old, len(old), xxh3(key, len(key), 0)).to_bytes(8)
                 row = (key, old, int.from_bytes(checksum, signed=True))
                 database.execute("REPLACE INTO entries VALUES (?, ?, ?)", row)
@@ -76,3 +76,25 @@ def test_an_upgrade_replaces_no_copy_of_the_origin_that_is_down(make_tier, appen
     cluster.origins[-1].stop()
     append(cluster, "t", 100)
     assert before.items() <= holders(cluster.origins, "*.file").items()
+
+
+def test_a_second_site_has_the_older_files_of_a_confirmed_version(make_tier):
+    cluster, ticks = make_tier(3, repair_rate="1K", site="east")
+    head = [ticks.append(rows=15_000) for _ in range(4)][-1]
+    west = add_origin(cluster, site="west")
+    wait_for_head(cluster, head)
+    ticks.append()
+    assert len(holders([west], "*.file")) == 5
+
+
+def test_a_tier_that_shrinks_and_grows_between_two_commits_makes_the_copies(make_tier):
+    cluster, ticks = make_tier(3, repair_rate="1K")
+    head = [ticks.append(rows=15_000) for _ in range(4)][-1]
+    while len(cluster.origins) > 1:
+        (gone := cluster.origins.pop()).kill()
+        cluster.run("cluster", "forget", gone.address)
+    for name in ("second", "third"):
+        add_origin(cluster, name)
+    wait_for_head(cluster, head)
+    ticks.append()
+    assert list(map(len, holders(cluster.origins, "*.file").values())) == [3] * 5
