@@ -43,6 +43,7 @@ class GapFiller {
       LACUNA_ASSIGN(const Originals::Orders orders, originals_.FindOrders());
       for (const SortOrder& order : orders.known) guesses_.push_back({order});
       had_one_order_ = orders.are_all && orders.known.size() == 1;
+      oldest_left_ = orders.oldest_left;
       choice = Choose();
     }
     if (!choice) {
@@ -51,6 +52,7 @@ class GapFiller {
     }
     std::vector<Page::File> files = FilesOf(*choice, &Restaged::entry);
     LACUNA_TRY(CheckFolders(files));
+    LACUNA_TRY(CheckRecordedFolders());
     LACUNA_TRY(UploadLost(*choice));
     return files;
   }
@@ -124,7 +126,10 @@ class GapFiller {
       const Restaged& file = forms_[guess].at(name);
       sum.bytes += file.entry.size;
       sum.row_groups += file.entry.row_groups;
-      if (file.is_sorted && !had_one_order_ && !IsStored(name, guess)) have_their_orders = false;
+      // An earlier version may keep the same file in an order that was replaced since.
+      const bool is_its_form = IsStored(name, guess) && ((guess == 0 && !file.version_is_gone) ||
+                                                         oldest_left_ >= dates_.at(name));
+      if (file.is_sorted && !had_one_order_ && !is_its_form) have_their_orders = false;
     }
     const format::Summary& lost = gap_.summary;
     if (sum.bytes != lost.bytes || sum.row_groups != lost.row_groups) return false;
@@ -142,6 +147,24 @@ class GapFiller {
         if (Union(lost, entry.BoundsOf(column)) == Union(lost, lost)) continue;
         return CannotMend(table_, entry.name,
                           std::format("was published from another {}= folder", column.name));
+      }
+    }
+    return {};
+  }
+
+  // Those bounds are of the whole page. The table's notes have each file's own values, unless they
+  // are lost too, or an early release wrote them.
+  Status CheckRecordedFolders() const {
+    Result<rules::Contents> contents = rules::Contents::Open(head_, table_);
+    rules::PlaceComparer places(head_.columns);
+    for (const Page::Name& record : gap_.files) {
+      const Status loaded = contents ? contents->Load({&record.id, 1}) : contents.status();
+      if (!loaded && MayBeLoss(loaded.error())) continue;
+      LACUNA_TRY(loaded);
+      if (std::ranges::count(contents->NamesOf(record.id), record.name) > 0 &&
+          !places.Equal(contents->PlaceOf({record.name, record.id}),
+                        forms_.front().at(record.name).place)) {
+        return CannotMend(table_, record.name, "was published from other column=value folders");
       }
     }
     return {};
@@ -170,6 +193,7 @@ class GapFiller {
   // A file's date says which columns its names mean, and whether its rows are new to a reader.
   bool are_dated_ = false;
   bool had_one_order_ = false;
+  uint64_t oldest_left_ = 0;
   std::vector<Originals::Guess> guesses_;
   std::vector<std::map<std::string, Restaged>> forms_;  // By each guess so far.
   std::set<Digest> stored_;

@@ -55,6 +55,11 @@ Result<Snapshot> Emptied(Table& table, const net::Version& head, const Damage& d
           std::format("the columns and settings are those of {}@{}, the last version "
                       "whose root is left",
                       table.name(), root->number));
+    } else {
+      workspace.note(
+          std::format("no root of {} is left, so it gets the files' own columns and no settings; "
+                      "drop and rename any columns again",
+                      table.name()));
     }
   }
   Snapshot emptied{head, root.value_or(format::Root{.table = table.name(), .uuid = head.uuid})};
@@ -116,6 +121,28 @@ Result<bool> OnlyMends(Table& table, Damage damage, const PublishRequest& reques
          std::ranges::includes(kept, std::views::keys(originals.inputs()));
 }
 
+// As for any removal. The old rows would otherwise come back beside their corrections.
+Status CheckNoCorrectionStays(Table& table, const format::Root& root, const Damage& damage,
+                              const PublishRequest& request,
+                              const std::set<std::string>& given_up) {
+  if (given_up.empty() || request.leave_moved_rows || request.allow_duplicates) return {};
+  std::set<rules::Published> files;
+  for (const format::Page::Name& record : damage.names) {
+    if (given_up.contains(record.name)) files.insert({record.name, record.id});
+  }
+  LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(root, table));
+  LACUNA_ASSIGN(const auto upserts, contents.ListUpserts());
+  for (const rules::Published& correction : rules::Contents::CorrectionsOf(files, upserts)) {
+    if (std::ranges::count(request.remove, correction.name) > 0) continue;
+    return Fail(Code::kConflict, Reason::kRowsInDoubt,
+                "rows of the lost files were corrected by '{}', so nothing was committed; add "
+                "--leave-moved-rows to keep the corrections, and apply them again if the old rows "
+                "come back [rows_in_doubt]",
+                Printable(correction.name));
+  }
+  return {};
+}
+
 // Takes what it has removed out of the request.
 Status Mend(Table& table, const net::Version& version, const Damage& damage,
             PublishRequest& request, const Workspace& workspace) {
@@ -132,6 +159,9 @@ Status Mend(Table& table, const net::Version& version, const Damage& damage,
                 "giving up a lost page of {} takes a version of its own, so nothing was committed; "
                 "first remove only files that `lacuna lost` lists, and then make the other changes",
                 table.name());
+  }
+  if (damage.lost_name_pages == 0) {  // Otherwise the table has only grown.
+    LACUNA_TRY(CheckNoCorrectionStays(table, root, damage, request, rebuilder.given_up()));
   }
   LACUNA_TRY(rebuilder.CompleteIndex());
   const auto draft = [&](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {

@@ -58,6 +58,7 @@ Result<Originals::Orders> Originals::FindOrders() {
     if (version.dropped) break;
     LACUNA_ASSIGN(const auto root,
                   version.expired ? std::optional<format::Root>() : RootIfLeft(table_, version));
+    if (!version.expired) orders.oldest_left = version.token.number;
     orders.are_all = orders.are_all && root;
     const SortOrder order = root ? SortOrder::Of(root->properties) : SortOrder();
     if (!order.keys.empty() && std::ranges::count(orders.known, order) == 0)
@@ -122,8 +123,12 @@ Result<std::map<std::string, Restaged>> Originals::Restage(const Dates& dates, c
     for (const StagedFile& file : *files) {
       LACUNA_ASSIGN(format::FileEntry entry, for_head.Describe(file));
       LACUNA_ASSIGN(format::FileEntry as_written, for_its_version.Describe(file));
-      restaged[file.entry.name] = {file.published_id(), std::move(entry), std::move(as_written),
-                                   !file.order.keys.empty(), !left};
+      restaged[file.entry.name] = {file.published_id(),
+                                   std::move(entry),
+                                   std::move(as_written),
+                                   !file.order.keys.empty(),
+                                   !left,
+                                   rules::Place::Of(file.entry.partition, file.source)};
     }
   }
   return restaged;

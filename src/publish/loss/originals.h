@@ -10,6 +10,7 @@
 #include "format/tree/page.h"
 #include "publish/publish.h"
 #include "publish/rows/sort_order.h"
+#include "rules/record/contents.h"
 
 namespace lacuna::publish {
 
@@ -19,6 +20,7 @@ struct Restaged {
   format::FileEntry as_written;  // With those for its own version's, if that is left.
   bool is_sorted = false;
   bool version_is_gone = false;
+  rules::Place place;
 };
 
 // The files of a request. `table` and `workspace` must outlive it.
@@ -35,6 +37,7 @@ class Originals {
   struct Orders {
     std::vector<SortOrder> known;
     bool are_all = true;
+    uint64_t oldest_left = 0;  // The number of that version.
   };
 
   static Result<Originals> Find(Table& table, const PublishRequest& request, Snapshot head,

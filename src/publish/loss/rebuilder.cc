@@ -144,7 +144,9 @@ Status Rebuilder::CompleteNames() {
       return CannotMend(table_, name, "differs from the file that was published");
   }
   for (auto& [name, note] : records) {
-    if (IsNoteOnAFile(name)) names_.try_emplace(name, std::move(note));
+    // The note of change/folders_above.h is of the whole tree, but comes of the files alone.
+    if (IsNoteOnAFile(name) || name == format::NoteName("above"))
+      names_.try_emplace(name, std::move(note));
   }
   return {};
 }

@@ -1,0 +1,97 @@
+"""A mend must not forget what the table knew of its files."""
+
+import shutil
+
+import pytest
+
+from harness.tier import blob_paths
+from support.publishing import write
+
+OF_FILES, OF_NAMES = b"\0\0", b"\1\0"  # A leaf's kind and level.
+
+
+def lose_leaves(cluster, kind):
+    cluster.origin.stop()
+    for path in blob_paths(cluster.origin, "*.page"):
+        if (page := path.read_bytes())[:4] == b"LCPG" and page[5:7] == kind:
+            path.unlink()
+    cluster.origin.start()
+
+
+def attempt(cluster, *words):
+    return cluster.run("publish", "t", *words, check=False)
+
+
+@pytest.mark.parametrize("archive", ["archive", "archive/day=2"])
+def test_moved_originals_do_not_change_their_folders_values(cluster, tmp_path, archive):
+    files = [write(tmp_path / "lake/0.parquet", id=[0])]
+    files += [write(tmp_path / f"lake/day={day}/{day}.parquet", id=[day]) for day in (1, 2)]
+    (tmp_path / archive).mkdir(parents=True)
+    for index, file in enumerate(files):
+        cluster.publish("t", file, *["--add-column=day"] * (index == 1))
+        shutil.copy(file, tmp_path / archive)
+    lose_leaves(cluster, OF_FILES)
+    assert "was published from" in attempt(cluster, tmp_path / archive).stderr
+    cluster.publish("t", *files)
+    assert cluster.host.rows("FROM t") == [[0, None], [1, 1], [2, 2]]
+
+
+def test_a_form_that_a_tag_keeps_does_not_pass_for_the_lost_one(cluster, tmp_path):
+    first = write(tmp_path / "lake/1.parquet", a=[2, 1, 3], b=[3, 2, 1])
+    cluster.publish("t", first, "--sort-by=a")
+    cluster.run("tag", "eod", "t")
+    cluster.publish("t", first, "--replace=1.parquet", "--sort-by=b")
+    cluster.publish("t", write(tmp_path / "lake/2.parquet", a=[9], b=[9]), "--sort-by=a")
+    cluster.run("expire", "t", "--older-than=0s", "--keep-last=1")
+    lose_leaves(cluster, OF_FILES)
+    assert "order of rows" in attempt(cluster, tmp_path / "lake").stderr
+
+
+def test_giving_up_a_corrected_file_takes_the_flag_of_any_removal(cluster, tmp_path):
+    for x in range(40):
+        write(tmp_path / f"lake/{x:02}.parquet", id=[2 * x, 2 * x + 1], v=[0, 0])
+    cluster.publish("t", tmp_path / "lake")
+    cluster.publish("t", write(tmp_path / "fix.parquet", id=[2], v=[1]), "--upsert-by=id")
+    cluster.origin.stop()
+    for path in blob_paths(cluster.origin, "*.page"):
+        if (page := path.read_bytes())[5:7] == OF_FILES and b"01.parquet" in page:
+            path.unlink()
+    cluster.origin.start()
+    (tmp_path / "lost").write_text(cluster.run("lost", "t").stdout)
+    removal = ("--remove-list", tmp_path / "lost")
+    assert "corrected by 'fix.parquet'" in attempt(cluster, *removal).stderr
+    cluster.publish("t", *removal, "--leave-moved-rows")
+    assert cluster.host.rows("FROM t WHERE id = 2") == [[2, 1]]
+
+
+def test_a_second_value_above_is_refused_after_a_mend_too(cluster, tmp_path):
+    for x, symbol in enumerate("AB"):
+        write(tmp_path / f"sym={symbol}/raw/day=1/{x}.parquet", id=[x])
+    cluster.publish("t", tmp_path / "sym=A/raw")
+    lose_leaves(cluster, OF_NAMES)
+    cluster.publish("t", tmp_path / "sym=A/raw")
+    assert "no column would tell them apart" in attempt(cluster, tmp_path / "sym=B/raw").stderr
+
+
+@pytest.mark.parametrize(
+    "wanted",
+    [
+        "a note",
+        pytest.param(
+            "no column",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only roots list the dropped columns"
+            ),
+        ),
+    ],
+)
+def test_a_dropped_column_after_the_last_root_is_lost(cluster, tmp_path, wanted):
+    file = write(tmp_path / "a.parquet", x=[1], secret=["s"])
+    cluster.publish("t", file)
+    cluster.publish("t", "--drop-column=secret")
+    cluster.origin.stop()
+    for path in blob_paths(cluster.origin, "*.page"):
+        path.unlink()
+    cluster.origin.start()
+    assert "drop and rename any columns again" in attempt(cluster, file, "--replace-all").stderr
+    assert wanted == "a note" or cluster.host.rows("FROM t") == [[1]]
