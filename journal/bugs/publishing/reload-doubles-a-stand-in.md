@@ -13,6 +13,13 @@ down to a merged file's parts. If such a file goes last, the deletion's own cond
 those rows. A growing file is told apart when its name starts again: its job then gives the closed file too.
 `PassOnCorrections` is gone.
 
+The model then found that the refusal's own advice put a day last, if all its files had been replaced by others. Those
+now give it their place. Our first version also linked a file that replaced its namesake to every file that the same
+deletion cut, which stopped a later removal. It must now share a time with them.
+
+`--remove day=1/ --leave-moved-rows` was refused beside a correction of two days, by an older check of bounds that knew
+no such flag. That check now leaves upserts' files to this one.
+
 **What we did not do.** The version's list of moves looked like the one fact. But it has only upserted rows, and a
 replacement stands where it is stored. Listing each as a move would make every host fetch the list, and give each
 corrected table the new format. We also thought of giving each file the set of all the names that it stands for. That

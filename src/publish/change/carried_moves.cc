@@ -12,6 +12,7 @@
 #include "publish/change/facts.h"
 #include "publish/change/kept_places.h"
 #include "publish/change/moved_keys.h"
+#include "publish/change/moved_rows.h"
 #include "publish/change/row_parts.h"
 #include "publish/change/woven_rewrites.h"
 #include "publish/merge/deletion.h"
@@ -64,6 +65,9 @@ class Carrier {
       LACUNA_TRY(PlaceUpserted());
     } else if (!done_.arrivals.files.empty()) {
       const std::vector<const FileEntry*> coming = unplaced_;
+      format::Root head = draft_.root;
+      head.tree = done_.before;
+      LACUNA_ASSIGN(scopes_, FindMovedScopes(table_, head, change_, terms_));
       PlaceLateFiles();
       PlaceInDeletedSpan();
       LACUNA_TRY(PlaceReloaded());
@@ -281,12 +285,21 @@ class Carrier {
   // Once upserts have emptied all the files of a scope, only their moved rows tell where it was.
   Status PlaceReloaded() {
     const bool is_alone = std::ranges::count(std::views::values(change_.terms), true) == 1;
+    LACUNA_ASSIGN(const auto keys, KeysOfLeavers(table_, done_.before, change_));
+    std::set<size_t> placed;  // by a file that stands where it is stored
+    for (const Removal& removal : change_.removals) {
+      if (scopes_.contains(removal.name) && !keys.contains(removal.name))
+        placed.insert(scopes_.at(removal.name));
+    }
     std::vector<bool> seen_homes(moves_.homes().size());
     std::set<size_t> seen_terms;
     for (const format::Moves::Move& move : moves_.all()) {
       if (seen_homes[move.home]) continue;
       seen_homes[move.home] = true;
-      const std::optional<size_t> term = terms_.Of(moves_.homes()[move.home]);
+      const std::string& home = moves_.homes()[move.home];
+      std::optional<size_t> term = terms_.Of(home);
+      if (!term && scopes_.contains(home) && !placed.contains(scopes_.at(home)))
+        term = scopes_.at(home);
       if (!term || !terms_.all()[*term].replaces || !seen_terms.insert(*term).second) continue;
       LACUNA_ASSIGN(const bool has_no_place, HasOnlyCorrections(*term));
       PlaceWhole(move.rows.first, [&](const FileEntry& file) {
@@ -328,7 +341,8 @@ class Carrier {
     std::vector<bool> stays;
     for (const std::string& home : moves_.homes()) {
       const std::string holder = homes[stays.size()].value_or(format::NamedFile()).entry.name;
-      stays.push_back(!leaving.contains(home) && !leaving.contains(holder) && !terms_.Of(home));
+      stays.push_back(!leaving.contains(home) && !leaving.contains(holder) && !terms_.Of(home) &&
+                      !scopes_.contains(home));
     }
     const auto home_stays = [&](uint32_t place) {
       const auto& [rows, anchor, home, number] = moves_.all()[place];
@@ -482,6 +496,7 @@ class Carrier {
   const Terms terms_{change_.terms, places_};
 
   format::Moves moves_;
+  std::map<std::string, size_t> scopes_;                     // as FindMovedScopes gives them
   std::map<std::string, std::span<const FileEntry>> heirs_;  // by the old file's name
   std::map<std::string, LocatedFile> old_;
   std::map<std::string, uint64_t> first_index_;  // of each heir

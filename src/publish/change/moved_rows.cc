@@ -123,7 +123,7 @@ Result<Holders> FindCorrectionsOutside(Table& table, const format::Root& draft,
   }
   LACUNA_ASSIGN(const auto files, FollowStandIns(apart, draft.tree, table, contents, upserts));
   LACUNA_ASSIGN(Holders holders,
-                HoldersOf(files, draft.tree, table, [](const auto&) { return true; }));
+                HoldersOf(files.staying, draft.tree, table, [](const auto&) { return true; }));
   outside.merge(holders);
   return outside;
 }
@@ -174,8 +174,10 @@ Result<Outputs> OutputsOutside(rules::Contents& contents, const std::string& fol
 }
 
 // While a rewritten file has an output that stays, the judge sees to its name.
-Result<Outputs> OutputsOfName(rules::Contents& contents, const std::string& name) {
-  LACUNA_ASSIGN(const std::optional<Published> file, contents.FormerFile(name));
+Result<Outputs> OutputsOf(rules::Contents& contents, const std::string& term,
+                          const std::set<Published>& given) {
+  if (term.ends_with('/')) return OutputsOutside(contents, term, given);
+  LACUNA_ASSIGN(const std::optional<Published> file, contents.FormerFile(term));
   LACUNA_ASSIGN(rules::Heirs heirs, file ? contents.HeirsOf(*file) : rules::Heirs());
   std::erase(heirs.gone, file);
   return heirs.files.empty() ? Outputs{.gone = {heirs.gone.begin(), heirs.gone.end()}} : Outputs();
@@ -212,14 +214,14 @@ Result<Holders> FindStandIns(Table& table, const format::Root& draft, const Chan
                              rules::Contents& contents, const Upserts& upserts) {
   rules::PlaceComparer places(draft.columns);
   const rules::Place own = rules::Place::Of(ValuesIn(term));
-  LACUNA_ASSIGN(auto files, FirstStandIns(table, draft, change, term, contents));
-  LACUNA_ASSIGN(files, FollowStandIns(files, draft.tree, table, contents, upserts));
+  LACUNA_ASSIGN(const auto first, FirstStandIns(table, draft, change, term, contents));
+  LACUNA_ASSIGN(Followed files, FollowStandIns(first, draft.tree, table, contents, upserts));
   const auto may_be_its = [&](const format::FileEntry& holder) {
     return !places.Contradicts(own, rules::Place::Of(holder.partition));
   };
-  LACUNA_ASSIGN(Holders holders, HoldersOf(files, draft.tree, table, may_be_its));
+  LACUNA_ASSIGN(Holders holders, HoldersOf(files.staying, draft.tree, table, may_be_its));
   LACUNA_ASSIGN(files, FollowStandIns(outputs, draft.tree, table, contents, upserts));
-  LACUNA_ASSIGN(Holders of_outputs, HoldersWithValuesOf(term, files, draft, table));
+  LACUNA_ASSIGN(Holders of_outputs, HoldersWithValuesOf(term, files.staying, draft, table));
   holders.merge(of_outputs);
   return holders;
 }
@@ -288,6 +290,19 @@ Status CheckNoneWasRenamed(Table& table, const format::Root& draft, const Change
   return {};
 }
 
+// A rewrite may give its folders to --remove, which passes over the files of upserts.
+Status CheckRewrittenFoldersAreWhole(Table& table, const format::Root& draft,
+                                     const Change& change) {
+  const auto removes_folder = [](const auto& term) {
+    return !term.second && term.first.ends_with('/');
+  };
+  if (std::ranges::none_of(change.terms, removes_folder)) return {};
+  const auto keys = std::views::keys(change.terms);
+  const std::vector<std::string> terms(keys.begin(), keys.end());
+  rules::PlaceComparer places(draft.columns, change.columns.rename);
+  return ExpandRemovals(draft.tree, table, draft, places, terms, terms).status();
+}
+
 }  // namespace
 
 Result<std::map<std::string, std::string>> FindHeirsOutside(const format::Root& root,
@@ -318,12 +333,36 @@ Result<std::vector<rules::Replacement>> ReplacementsOutside(const std::string& t
   return replacements;
 }
 
+Result<std::map<std::string, size_t>> FindMovedScopes(Table& table, const format::Root& head,
+                                                      const Change& change, const Terms& terms) {
+  std::map<std::string, size_t> scopes;
+  if (change.deletes() || std::ranges::all_of(change.removals, &Removal::is_replaced))
+    return scopes;
+  std::set<std::optional<size_t>> with_files;
+  for (const Removal& removal : change.removals) with_files.insert(terms.Of(removal.name));
+  for (const auto& [term, replaces] : change.terms) {
+    const std::optional<size_t> place = terms.Of(term);
+    if (!replaces || !place || with_files.contains(place)) continue;
+    LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(head, table));
+    LACUNA_ASSIGN(std::set<Published> first, FirstStandIns(table, head, change, term, contents));
+    LACUNA_ASSIGN(Outputs outputs, OutputsOf(contents, term, {}));
+    first.merge(outputs.staying);
+    first.merge(outputs.gone);
+    if (first.empty()) continue;
+    LACUNA_ASSIGN(const Upserts upserts, contents.ListUpserts());
+    LACUNA_ASSIGN(const Followed files, FollowStandIns(first, head.tree, table, contents, upserts));
+    for (const Published& file : files.all) scopes.emplace(file.name, *place);
+  }
+  return scopes;
+}
+
 Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Change& change,
                             Problems& problems) {
   const auto doubles = [](const StagedFile& file) { return file.intent.doubles; };
   const bool leaves_all = change.leaves_moved_rows && (!RemovesAndReplaces(change) ||
                                                        std::ranges::all_of(change.files, doubles));
-  if (leaves_all || !EndsRows(change)) return {};
+  if (leaves_all) return {};
+  if (!EndsRows(change)) return CheckRewrittenFoldersAreWhole(table, draft, change);
   std::set<std::string> leaving;
   for (const Removal& removal : change.removals) leaving.insert(removal.name);
   LACUNA_ASSIGN(auto contents,
@@ -335,9 +374,7 @@ Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Chang
   for (const auto& [term, replaces] : change.terms) {
     if (!replaces && change.leaves_moved_rows) continue;
     const std::string subject = Removal{.name = term, .is_replaced = replaces}.AsTyped();
-    LACUNA_ASSIGN(const Outputs outputs,
-                  term.ends_with('/') ? OutputsOutside(contents, term, replaces ? given : none)
-                                      : OutputsOfName(contents, term));
+    LACUNA_ASSIGN(const Outputs outputs, OutputsOf(contents, term, replaces ? given : none));
     LACUNA_ASSIGN(const Holders successors,
                   FindStandIns(table, draft, change, term, outputs.gone, contents, upserts));
     if (!successors.empty() && (term.ends_with('/') || change.rulings.copies != kTakeThem))

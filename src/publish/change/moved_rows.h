@@ -26,6 +26,11 @@ bool EndsRows(const Change& change);
 Result<std::vector<rules::Replacement>> ReplacementsOutside(const std::string& term,
                                                             rules::Contents& contents);
 
+// For the scopes of --replace that have no file left, but whose rows a --remove may take out: the
+// term, by the name of each file that has had those rows or their place.
+Result<std::map<std::string, size_t>> FindMovedScopes(Table& table, const format::Root& head,
+                                                      const Change& change, const Terms& terms);
+
 // Adds a problem if rows that the change's terms stand for would stay in other files, unless it
 // allows that.
 Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Change& change,

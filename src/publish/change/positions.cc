@@ -5,6 +5,7 @@
 
 #include "format/columns/widening.h"
 #include "publish/change/facts.h"
+#include "publish/change/moved_rows.h"
 #include "publish/record/extent.h"
 #include "rules/placing.h"
 
@@ -134,6 +135,10 @@ Result<std::vector<Placed>> FindPositions(Table& table, const format::Root& head
     arrangement.has_times = column.type == "DATE" || column.type.starts_with("TIMESTAMP");
   }
   LACUNA_TRY(AddLeavers(table, clocks, terms, leaving, arrangement));
+  LACUNA_ASSIGN(const auto scopes, FindMovedScopes(table, head, change, terms));
+  for (size_t i = 0; i < leaving.size(); ++i) {
+    if (scopes.contains(leaving[i].name)) arrangement.leavers[i].term = scopes.at(leaving[i].name);
+  }
 
   std::map<std::string_view, size_t> by_name;
   for (const rules::Published& file : leaving) by_name.emplace(file.name, by_name.size());

@@ -135,13 +135,37 @@ Result<bool> BringsDeletedRows(Table& table, const RowChoice& choice, const form
   return chosen->rows.count() >= (intent.appends ? file.stored_rows : 1);
 }
 
+bool IsTime(const format::Column& column) {
+  return column.type == "DATE" || column.type.starts_with("TIMESTAMP");
+}
+
+// A file that replaces the one of its name has no rows of another whose times it does not share.
+Status UnlinkNamesakes(Table& table, format::Root head, const Exchange& exchange,
+                       const std::set<rules::Published>& cut, Successors& successors) {
+  std::erase_if(head.columns, std::not_fn(IsTime));
+  std::map<std::string_view, Extent> namesakes;
+  for (const format::FileEntry& entry : exchange.entries) {
+    if (std::ranges::count(exchange.leaving, entry.name, &rules::Published::name) > 0)
+      namesakes[entry.name] = ExtentOf(entry, head);
+  }
+  if (namesakes.empty() || head.columns.empty()) return {};
+  const std::vector<rules::Published> files(cut.begin(), cut.end());
+  LACUNA_ASSIGN(const std::vector<Extent> extents, OwnExtentsOf(table, head, files));
+  for (size_t i = 0; i < files.size(); ++i) {
+    std::erase_if(successors[files[i].name], [&](const Arrivals::Link* link) {
+      const auto own = namesakes.find(link->file->entry.name);
+      return own != namesakes.end() && std::ranges::equal(own->second.columns, extents[i].columns,
+                                                          std::not_fn(MayShareValue));
+    });
+  }
+  return {};
+}
+
 // The files beside a deletion that come in the place of its rows.
 Result<Links> FindInPlaceOfDeleted(Table& table, const format::Root& head, const Change& change,
                                    const Exchange& exchange, const Workspace& workspace) {
   // Only times prove that a file which goes last has later rows.
-  const bool has_times = std::ranges::any_of(head.columns, [](const format::Column& column) {
-    return column.type == "DATE" || column.type.starts_with("TIMESTAMP");
-  });
+  const bool has_times = std::ranges::any_of(head.columns, IsTime);
   LACUNA_ASSIGN(const RowChoice choice, change.chooser->Choose(head, change));
   Links comers;
   for (const auto& [entry, leaver] : exchange.places) {
@@ -190,6 +214,7 @@ Status LinkDeleted(Table& table, const format::Root& head, const Change& change,
   }
   for (const rules::Published& old : cut) names.insert(old.name);
   LinkAll(names, comers, successors);
+  if (!cut.empty()) LACUNA_TRY(UnlinkNamesakes(table, head, exchange, cut, successors));
   rules::Contents::Upserts upserts;
   for (const rules::Published& old : cut) {
     for (const Arrivals::Link* link : Nearest(old, successors[old.name]))

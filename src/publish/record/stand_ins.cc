@@ -41,11 +41,11 @@ std::pair<std::string, std::string> StandIns::AsNote(const Published& old) const
   return {KeyOf(old), out.Take()};
 }
 
-Result<std::set<Published>> FollowStandIns(std::set<Published> files, const format::Tree& tree,
-                                           format::PageSource& pages, rules::Contents& contents,
-                                           const rules::Contents::Upserts& upserts) {
+Result<Followed> FollowStandIns(std::set<Published> files, const format::Tree& tree,
+                                format::PageSource& pages, rules::Contents& contents,
+                                const rules::Contents::Upserts& upserts) {
   std::set<Published> staying;
-  if (files.empty()) return staying;
+  if (files.empty()) return Followed();
   std::map<Published, std::vector<Published>> corrections;
   for (const auto& [file, corrected] : upserts) {
     for (const Published& old : corrected) corrections[old].push_back(file);
@@ -66,7 +66,7 @@ Result<std::set<Published>> FollowStandIns(std::set<Published> files, const form
     reach(stand_ins.files);
     reach(corrections[file]);
   }
-  return staying;
+  return Followed{std::move(files), std::move(staying)};
 }
 
 }  // namespace lacuna::publish

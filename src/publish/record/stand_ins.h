@@ -23,11 +23,13 @@ struct StandIns {
   std::pair<std::string, std::string> AsNote(const rules::Published& old) const;
 };
 
-// The files that stay, and are among `files`, have their rows or stand in for them.
-Result<std::set<rules::Published>> FollowStandIns(std::set<rules::Published> files,
-                                                  const format::Tree& tree,
-                                                  format::PageSource& pages,
-                                                  rules::Contents& contents,
-                                                  const rules::Contents::Upserts& upserts);
+// The files that are among `files`, have had their rows or have stood in for them.
+struct Followed {
+  std::set<rules::Published> all;
+  std::set<rules::Published> staying;
+};
+Result<Followed> FollowStandIns(std::set<rules::Published> files, const format::Tree& tree,
+                                format::PageSource& pages, rules::Contents& contents,
+                                const rules::Contents::Upserts& upserts);
 
 }  // namespace lacuna::publish

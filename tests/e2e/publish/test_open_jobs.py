@@ -30,14 +30,6 @@ def test_an_interrupted_drop_does_not_stop_the_next_nights(desk):
     assert desk.table not in heads(desk.cluster)
 
 
-def test_a_window_of_partitions_leaves_a_correction_of_two_days_if_told_to(desk):
-    for day in (1, 2):
-        desk.write(f"lake/day={day}/a.parquet", id=[day, -day], day=[day, day])
-    desk.publish("./lake")
-    desk.publish(f"{desk.write('fix.parquet', id=[1, 2], day=[1, 2])} --upsert-by id")
-    assert succeeds(desk, "publish @ --remove day=1/ --leave-moved-rows")
-
-
 def test_a_name_is_free_for_the_next_day_after_a_rewrite(desk):
     def hour(name, day, x):
         return desk.write(f"{name}.parquet", ts=[pd.Timestamp(2027, 1, day, 9)], x=[x])

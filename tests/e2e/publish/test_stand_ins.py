@@ -64,6 +64,7 @@ def test_a_reload_does_not_double_a_corrected_row(desk, week, way, px):
     desk.follow(desk.refused(job + gone, "rows_in_doubt")[0])
     desk.run(job)
     assert desk.rows("SELECT id, px FROM @ ORDER BY id") == [(1, px), (2, px), (3, 0)]
+    assert desk.column("id") == ([3, 1, 2] if way == "emptied_with_a_later_time" else [1, 2, 3])
 
 
 @pytest.mark.parametrize("way", ["as_a_folder", "after_a_rewrite", "under_the_outputs_name"])
@@ -99,3 +100,14 @@ def test_another_days_output_may_be_replaced(desk, week):
     desk.publish(f"{write(desk, 'tue.parquet', [3], px=2, day=6)} --replace tue/s.parquet")
     desk.publish("--remove mon/")
     assert desk.column("id") == [3]
+
+
+def test_a_window_of_partitions_leaves_a_correction_of_two_days_if_told_to(desk):
+    for day in (1, 2):
+        desk.write(f"lake/day={day}/a.parquet", id=[day, -day], day=[day, day])
+    desk.publish("./lake")
+    desk.publish(f"{desk.write('fix.parquet', id=[1, 2, 9], day=[1, 2, 1])} --upsert-by id")
+    desk.write("sorted.parquet", id=[9], day=[1])
+    desk.refused("publish @ ./sorted.parquet --remove day=1/ --based-on 2", "'fix.parquet'")
+    desk.follow(desk.refused("publish @ --remove day=1/", "'fix.parquet'")[0])
+    assert desk.column("id") == [1, 2, -2, 9]
