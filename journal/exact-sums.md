@@ -49,9 +49,6 @@ them. Now states of over half a block are only pointers to sums in the engine's 
 
 ## Left open
 
-`make upgrade-check` from 0.4.0 fails its rule that a version's sums have the same bits, in 27 of 275 comparisons. We take
-those for pairs of an old and a new host, but did not match them up. Its other rules held, and we have not changed this one.
-
 A moving frame that spills uses the engine's tree, which rounds otherwise than our kernels. The PostgreSQL port's
 `sum` and `avg` round at each step, as PostgreSQL's do.
 

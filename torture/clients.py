@@ -267,7 +267,7 @@ class Client:
     def _float_sums(self, table: str) -> None:
         token, newest = zipf(self._draw, self._sightings[table][:6])
         body = {"sql": queries.float_sums(table, newest), "at": [token]}
-        self.caller.call_aside("float_sums", "query", body, at=token)
+        self.caller.call_aside("float_sums", "query", body, at=token, newest=newest)
 
     def _recall(self, table: str) -> None:
         """Repeats an answered query, on the latest version."""

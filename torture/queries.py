@@ -78,11 +78,16 @@ def crowd(table: str, newest: int) -> Query:
 
 
 def float_sums(table: str, newest: int) -> str:
-    """Its last digits depend on the order of the additions."""
+    """If each addition were rounded, its last digits would depend on their order."""
     return (
         f"SELECT symbol < 'S006', sum(v0 / 3), avg(v1 / 7) FROM {table} "
         f"WHERE hour > {newest - 6} GROUP BY 1 ORDER BY 1"
     )
+
+
+def float_terms(table: str, newest: int) -> str:
+    """What `float_sums` adds up."""
+    return float_sums(table, newest).replace("sum(", "list(").replace("avg(", "list(")
 
 
 def cold(draw: random.Random, table: str, newest: int) -> Query:

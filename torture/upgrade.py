@@ -76,11 +76,12 @@ class Upgrade:
             self._recorder.write("crash", node=node.name, log=node.log.read_text()[-1500:])
         began = time.time()
         node.stop()
+        stopped = time.time()
         node.argv[0] = str(LACUNA)
         if node.role == "origin":
             node.configure(send_rate=SEND_RATE)
         node.start()
-        times = {"began": began, "applied": began, "lifting": time.time()}
+        times = {"began": began, "applied": began, "stopped": stopped, "lifting": time.time()}
         self._recorder.write("fault", fault="upgrade", targets=[node.name], **times)
         wait_until(self._origins_are_ok, "the origins")
 

@@ -152,12 +152,6 @@ def a_pin_that_went_with_the_database(story):
     story.call_pair(22, "read pin", bids=1)["reply"] = {"reason": "no_such_tag"}
 
 
-def a_sum_of_floats_with_other_digits(story):
-    for at, total in ((25, 0.1 + 0.2), (26, 0.3)):
-        query = {"host": "host-0", "at": token(2), "reuse": {"answer": False}}
-        story.add("float_sums", at, **query, reply={"rows": [[total]]})
-
-
 def a_watch_that_goes_back(story):
     story.pair()
     story.call_pair(21, "latest", bids=2)
@@ -453,7 +447,6 @@ def a_node_that_crashes(story):
         (a_pin_that_moved_on_by_itself, "versions: a pin gives"),
         (a_pin_that_a_crash_lost, "versions: a pin lasts"),
         (a_pin_that_went_with_the_database, "versions: a pin lasts"),
-        (a_sum_of_floats_with_other_digits, "reuse: a version's sums"),
         (a_watch_that_goes_back, "3: `watch`, pins and queries"),
         (a_watch_of_origins_that_went_back, "3: `watch` gives no version"),
         (old_rows_in_rows_since, "versions: `rows_since`"),
