@@ -83,6 +83,15 @@ def test_a_few_numbered_rows_of_a_large_join_need_no_room(make_cluster, tmp_path
     ]
 
 
+def test_a_few_numbered_rows_of_a_huge_join_need_no_sort(make_cluster, tmp_path):
+    cluster = make_cluster(memory_limit="400M", disk_budget="100M", threads=2)
+    ids = np.arange(200_000)
+    publish_rows(cluster, tmp_path, "trades", pa.table({"id": ids, "sym": ids % 50}))
+    sql = "SELECT row_number() OVER (), a.id, b.id FROM trades a JOIN trades b USING (sym) LIMIT 5"
+    assert cluster.host.rows(sql) == [[n + 1, 0, 50 * n] for n in range(5)]
+    assert cluster.host.cpu_seconds() < 2 * 10
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the index finds that row")
 def test_a_join_with_the_prevailing_row_spills(host):
     on = "t.sym = q.sym AND q.id BETWEEN prevailing(t.id - 1) AND t.id"

@@ -42,7 +42,6 @@ def test_a_resort_makes_one_file_of_merged_and_small_ones_of_any_types(desk):
     assert desk.rows("SELECT _file, note FROM @ WHERE y = 7") == [("007.parquet", "odd")]
 
 
-@pytest.mark.release_only
 def test_a_resort_starts_again_if_a_merge_takes_its_files(desk):
     feed(desk, 1)
     with desk.slowly("compact @ --sort-by=-x") as resort:
