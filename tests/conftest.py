@@ -2,6 +2,7 @@ import contextlib
 import itertools
 import os
 import re
+import shutil
 import signal
 
 import pytest
@@ -42,6 +43,13 @@ def pytest_runtest_makereport(item):
     if report.failed:
         report.sections += keep_logs(item)
     return report
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_runtest_teardown(item):
+    """pytest keeps the folder of an expected failure too, and together those take gigabytes."""
+    if item.get_closest_marker("xfail") and (folder := item.funcargs.get("tmp_path")):
+        shutil.rmtree(folder, ignore_errors=True)
 
 
 @contextlib.contextmanager
