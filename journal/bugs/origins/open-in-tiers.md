@@ -22,6 +22,18 @@ alert fires at half. They can't be forgotten: a tag's name is never given again,
 correction. Commits leave etcd because they form a chain, so a ledger can tell what it lacks. These would need a chain of
 their own, with its part in recovery and backups. We have not built that.
 
+We then designed a cheaper way. Once every ledger has confirmed a counter in etcd, the entries before it are erased there, and
+a ledger that is behind the counter takes them from another. It would bound etcd, but a run showed that etcd is not what gives
+out first. Every origin has all such entries in memory, and two ledgers that differ send them in one reply. With the entries
+written straight into etcd, at a load of 130, an empty origin took this long to vouch:
+
+| Entries | 10,000 | 50,000 | 200,000 |
+|---|---|---|---|
+| Seconds | 1.8 | 8.4 | 97 |
+
+That reply had 2 seconds whatever its tags, and now gets one more for each 5,000. The last then took 36 s, at half the load. It has no test. A real bound needs them on
+the ledgers' disks and sent in pages too, which changes recovery, so we left it open.
+
 **Voters that hang.** A command's patience does not reach the origin that waits for witnesses.
 
 **In a bucket.** Objects of a lost tier stay, since deleting what no log names could take another tier's. A staged list waits

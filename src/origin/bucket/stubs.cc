@@ -79,6 +79,10 @@ Result<format::FooterPtr> Stubs::FooterOf(const TableFile& file) {
 Result<std::optional<Stub>> Stubs::FindWritten(const TableFile& file, const format::Footer& footer,
                                                Depth depth) {
   const auto placement = peers_.placement();
+  // On a copy of a tier's folder, these members are the original's, and so are their objects.
+  if (std::ranges::count(placement->members(), peers_.self(), &net::Member::address) == 0) {
+    return Busy(file);
+  }
   std::set<std::string> likely;
   for (const size_t member : placement->Rank(file.id)) {
     const std::string& address = placement->members()[member].address;

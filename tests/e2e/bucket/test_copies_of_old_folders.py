@@ -1,13 +1,16 @@
 """An upgrade is rehearsed on a copy of an origin's folder, and the original is then put back."""
 
 import shutil
+import time
 
 import pytest
 
 from harness.program import wait_until
+from harness.tier import blob_paths
 from support.buckets import bucket as bucket
 from support.buckets import copies, wait_until_cold
 from support.buckets import s3_server as s3_server
+from support.tiers import add_origin, free_addresses
 
 
 def record_as_0_4_0_did(origin):
@@ -45,3 +48,20 @@ def test_the_original_still_deletes_its_objects_after_the_upgrade(bucket, make_t
     cluster.origin.start()
     cluster.run("drop", "ticks", "--grace=0")
     wait_until(lambda: not bucket.urls(), "the deletion")
+
+
+def test_a_copy_beside_the_running_tier_takes_none_of_its_objects(bucket, make_tier):
+    settings = bucket.settings()
+    cluster, ticks = make_tier(3, **settings | {"bucket_after": "1d", "data_budget": "1G"})
+    ticks.append()
+    copy = add_origin(cluster, catalog=free_addresses(1), **settings)
+    cluster.origins.remove(copy)
+    copy.destroy()
+    cluster.origin.stop()
+    shutil.copytree(cluster.origin.data, copy.data)
+    for origin in cluster.origins:
+        origin.restart(**settings)
+    wait_until_cold(cluster)
+    copy.start()
+    time.sleep(3)  # It looks for work 20 times a second.
+    assert blob_paths(copy, "*.file") and not blob_paths(copy, "*.stub")
