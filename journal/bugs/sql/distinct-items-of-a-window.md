@@ -10,4 +10,7 @@ tester (a model) found it too, and that items which tie in the call's own `ORDER
 `DISTINCT`, which changes nothing, or refuses it if it takes several rows. An `ORDER BY` in the call would have been shorter, but
 the engine then reads the whole frame for each row. A call that has an order gains the item as its last key.
 
+**What failed.** The first fix also went by value over a sorted subquery, which a second tester showed. There a whole
+partition now keeps each value's first row, as a group does. A moving frame goes by value, which changes small ones that were in order.
+
 **Test.** tests/e2e/query/test_ties_in_frames.py.

@@ -11,7 +11,9 @@
 #include "duckdb/planner/expression/list.hpp"
 #include "duckdb/planner/operator/logical_window.hpp"
 #include "query/order/extremes.h"
+#include "query/plan/order_rules.h"
 #include "query/types/expressions.h"
+#include "query/types/window_frames.h"
 
 namespace lacuna::query {
 namespace {
@@ -37,16 +39,14 @@ std::string SeparatorOf(const BoundWindowExpression& call) {
 // lists the items, and whatever uses its value sorts and aggregates that list.
 class Orderer : public duck::LogicalOperatorVisitor {
  public:
-  explicit Orderer(duck::ClientContext& context) : context_(context) {}
+  explicit Orderer(RowOrder& order) : order_(order), context_(order.binder().context) {}
 
   void VisitOperator(duck::LogicalOperator& op) override {
     VisitOperatorChildren(op);
     if (!values_.empty()) VisitOperatorExpressions(op);
     if (op.type != duck::LogicalOperatorType::LOGICAL_WINDOW) return;
-    for (duck::idx_t i = 0; i < op.expressions.size(); ++i) {
-      Order(op.expressions[i]->Cast<BoundWindowExpression>(),
-            {op.Cast<duck::LogicalWindow>().window_index, i});
-    }
+    for (duck::idx_t i = 0; i < op.expressions.size(); ++i)
+      Order(op.Cast<duck::LogicalWindow>(), i);
   }
 
  protected:
@@ -57,13 +57,19 @@ class Orderer : public duck::LogicalOperatorVisitor {
   }
 
  private:
-  void Order(BoundWindowExpression& call, duck::ColumnBinding column) {
+  void Order(duck::LogicalWindow& op, duck::idx_t index) {
     static const Names kJoinText = {"group_concat", "listagg", "string_agg"};
-    static const Names kOthers = {"arbitrary", "array_agg", "list", "mode"};
+    static const Names kOthers = {"any_value", "arbitrary", "array_agg", "list", "mode"};
+    auto& call = op.expressions[index]->Cast<BoundWindowExpression>();
+    const duck::ColumnBinding column(op.window_index, index);
     if (!call.aggregate || !call.distinct) return;
     call.distinct = HeedsDistinct(*call.aggregate);
     const std::string name = call.aggregate->name;
     if (!call.arg_orders.empty() || (!kJoinText.contains(name) && !kOthers.contains(name))) return;
+    if (HasWholePartition(call) && !call.IsVolatile() &&
+        PromisedOrderOf(*order_.root(), *op.children[0]) == PromisedOrder::kSorted) {
+      return KeepFirstRows(call, op.children[0]);
+    }
     auto list = Aggregate(context_, "list", std::move(call.children));
     duck::vector<ExpressionPtr> arguments;
     arguments.push_back(
@@ -78,6 +84,23 @@ class Orderer : public duck::LogicalOperatorVisitor {
     call.bind_info = std::move(list->bind_info);
   }
 
+  // Each value counts at its first row in a sorted subquery.
+  void KeepFirstRows(BoundWindowExpression& call, duck::unique_ptr<duck::LogicalOperator>& input) {
+    duck::vector<ExpressionPtr> equal_in;
+    for (const ExpressionPtr& key : call.partitions) equal_in.push_back(key->Copy());
+    equal_in.push_back(call.children[0]->Copy());
+    duck::vector<ExpressionPtr> tests;
+    if (call.filter_expr) {
+      equal_in.push_back(call.filter_expr->Copy());
+      tests.push_back(std::move(call.filter_expr));
+    }
+    OrderKeys keys = order_.KeysOf(input, DistinctRows::kByValues, RecursiveRows::kByValues);
+    tests.push_back(IsFirstAmongEquals(order_.binder(), input, equal_in, std::move(keys)));
+    call.filter_expr = AllOf(std::move(tests));
+    call.distinct = false;
+  }
+
+  RowOrder& order_;
   duck::ClientContext& context_;
   duck::column_binding_map_t<ExpressionPtr> values_;
 };
@@ -93,8 +116,6 @@ OrderKeys KeysOfItems(const duck::vector<ExpressionPtr>& arguments) {
   return keys;
 }
 
-void OrderDistinctItemsOfWindows(duck::ClientContext& context, duck::LogicalOperator& plan) {
-  Orderer(context).VisitOperator(plan);
-}
+void OrderDistinctItemsOfWindows(RowOrder& order) { Orderer(order).VisitOperator(*order.root()); }
 
 }  // namespace lacuna::query

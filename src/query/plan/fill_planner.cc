@@ -192,8 +192,8 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
     InlinePlainCtes(*plan);
     WeighJoinedScans(input.context, *plan);
     GuardFilteredArguments(*plan);
-    OrderDistinctItemsOfWindows(input.context, *plan);
     RowOrder order(input.optimizer.binder, plan);
+    OrderDistinctItemsOfWindows(order);
     if (ReadsOnlyChangedRows(input.context)) SortAnswer(order);
     NoteAsofOrders(order);
     OrderWeightedAggregates(order);

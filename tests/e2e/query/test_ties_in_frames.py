@@ -36,6 +36,7 @@ CALLS = {
     "(mode([k]) FILTER (k >= 0) OVER w)[1]": mode,
     "mode(k) FILTER (id % 3 > 0) OVER w": lambda rows: mode(i for i in rows if i % 3),
     "mode(DISTINCT k) OVER w": lambda rows: items(rows)[0],
+    "any_value(DISTINCT k) OVER w": lambda rows: items(rows)[0],
     "list(DISTINCT k) FILTER (k >= 0) OVER w": items,
     "string_agg(DISTINCT k, ' ') OVER w": lambda rows: " ".join(map(str, items(rows))),
     "arg_max(DISTINCT id, k) OVER w": lambda rows: max(rows, key=KEYS.__getitem__),
@@ -98,3 +99,11 @@ def test_a_frame_without_keys_follows_the_groups_though_its_call_sorts(host, cal
     rows = "(SELECT id // 22 AS x, count(*) FROM framed GROUP BY 1, hash(id // 22))"
     sql = f"SELECT {call} OVER (ROWS 2 PRECEDING) FROM {rows} ORDER BY x"
     assert ask(host, sql)[0].to_pylist() == [0, 0, *range(98)]
+
+
+def test_distinct_items_of_a_partition_follow_a_sorted_subquery(host):
+    call = "string_agg(DISTINCT k) FILTER (id < 2000) OVER (PARTITION BY id % 2)"
+    sql = f"SELECT id, {call}, count(*) OVER () FROM (FROM framed ORDER BY id DESC)"
+    firsts = [dict.fromkeys(KEYS[odd:2000:2][::-1]) for odd in (0, 1)]
+    texts = [",".join(str(k) for k in keys if k is not None) for keys in firsts]
+    assert host.rows(sql) == [[i, texts[i % 2], ROWS] for i in reversed(range(ROWS))]
