@@ -22,6 +22,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Lacuna believed its own entries in another writer's file](publishing/copied-entries-are-believed.md)
 - [A copy of old bytes went in beside a correction with another name or load time](publishing/copy-beside-any-correction.md)
 - [A copy of old bytes goes in beside a correction with later times](publishing/copy-beside-later-correction.md)
+- [An upserted row lost its place in a live table, and in `rows_since`](publishing/corrected-row-loses-its-place.md)
 - [The later files of a correction went to the table's end](publishing/correction-in-several-files.md)
 - [A correction lost its place](publishing/correction-loses-place.md)
 - [A correction went in beside its file under another spelling of the name](publishing/correction-under-another-spelling.md)
@@ -47,7 +48,9 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [The judge guessed what a folder's files were for](publishing/judge-guesses.md)
 - [A list of keys ignored its folder](publishing/key-list-ignores-its-folder.md)
 - [`--delete-keys` ignored an unnamed pandas index](publishing/key-list-ignores-its-index.md)
+- [The retry of a `--delete-keys` deleted a later row](publishing/key-list-retry-from-another-folder.md)
 - [An upsert read its keys with other types than its commit](publishing/keys-read-with-other-types.md)
+- [A table forgot the files that it had left out](publishing/left-out-names-were-forgotten.md)
 - [A list of keys in CSV was read too leniently](publishing/lenient-key-lists.md)
 - [A waiting list went into other columns after a rollback or `--replace-all`](publishing/list-misses-passed-name.md)
 - [A staged list was refused after a second rollback](publishing/list-refused-after-second-rollback.md)
@@ -75,6 +78,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Publishing a damaged file again mended nothing](publishing/publishing-again-mends-nothing.md)
 - [The list of an hour that changed nothing was taken beside a fresh one](publishing/quiet-hours-list.md)
 - [A lost commit's files were freed because a rejected version had its number](publishing/rejected-by-number.md)
+- [A folder's reload doubled a correction of another name](publishing/reload-doubles-a-stand-in.md)
 - [A folder's replacement was left out, and its removal applied](publishing/removal-without-its-replacement.md)
 - [A list of removals took another file for a name that ends in a blank](publishing/remove-list-trims-a-name.md)
 - [A removed file went straight back in from its folder](publishing/removed-file-stays.md)
@@ -93,15 +97,18 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [The retry of a deletion that also dropped or renamed its column failed](publishing/retry-of-deletion-with-column-edit.md)
 - [A retry was refused after a compaction and any deletion](publishing/retry-refused-for-other-deletion.md)
 - [A retry undid a correction](publishing/retry-undoes-correction.md)
+- [A rewrite of one exported file doubled or lost an upserted row](publishing/rewrite-of-one-exported-file.md)
 - [A rewritten file was left out, though its rows were gone](publishing/rewritten-input-left-out.md)
 - [A rollback took out batches that it had not seen](publishing/rollback-takes-unseen-batches.md)
 - [A copy by exports kept a correction that its source had rolled back](publishing/rolled-back-correction-in-copy.md)
 - [A deletion that was rolled back stayed in a copy by exports](publishing/rolled-back-deletion-missing-from-copy.md)
 - [Upserts from pandas added columns of row numbers](publishing/row-numbers-become-columns.md)
 - [A name or folder missed the rows that had moved out of it](publishing/scope-misses-moved-rows.md)
+- [`--rolled-back take` put a second correction beside the original](publishing/second-correction-came-back-beside-original.md)
 - [Files below `sym=A/raw` and `sym=B/raw` lost their symbols](publishing/second-value-above-is-lost.md)
 - [`--rolled-back skip` dropped a later correction with the same bytes](publishing/skip-dropped-a-later-correction.md)
 - [A rolled-back file came back despite `--rolled-back skip`](publishing/skipped-file-comes-back.md)
+- [A slow commit could starve beside busy jobs](publishing/slow-commit-starves.md)
 - [A table's order passed to another column](publishing/sort-key-passes-on.md)
 - [A sort key saw null for a folder's value](publishing/sort-key-without-folder-value.md)
 - [A staged deletion took other rows once a column's name had passed on](publishing/staged-option-meets-another-column.md)
@@ -112,11 +119,13 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Undoing a correction from a folder left neither file](publishing/undone-correction-leaves-gap.md)
 - [A table came back from a drop with another's settings](publishing/undone-drop-changes-expiry.md)
 - [Undoing merged corrections, or one by a deletion, emptied the table](publishing/undone-merged-corrections.md)
+- [A job applied an undone correction again if its bytes had come before](publishing/undone-repeat-was-applied-again.md)
 - [A folder doubled a merged file of 0.2.0's export, in a table without times](publishing/untold-merge-without-times.md)
 - [An upsert lost or withheld values](publishing/upsert-misses-values.md)
 - [An upsert passed over a correction that was only appended](publishing/upsert-passes-over-an-append.md)
 - [A correction changed which tied quote was taken](publishing/upserted-row-goes-last.md)
 - [A used id swallowed another change](publishing/used-id-swallows-change.md)
+- [Wrong rows that no record tells from right ones](publishing/what-no-record-tells.md)
 - [A window without times kept its old day](publishing/window-after-a-backfill.md)
 - [`--leave-moved-rows` and one output of a rewrite vouched for too much](publishing/window-flag-says-too-much.md)
 - [A window kept a corrected file, and a job stopped after an expiry](publishing/window-keeps-corrected-file.md)
@@ -181,6 +190,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An export that was published again lost or doubled rows](exports/export-published-again.md)
 - [An export by 0.2.0 doubled the partitions whose values it had taken in](exports/old-export-doubles-partitions.md)
 - [Some files of a rewrite passed for all the rows of its inputs](exports/part-of-export-stands-for-all.md)
+- [A copy by exports doubled the rows that its source had loaded again](exports/reloaded-source-doubles-copy.md)
 - [Of two doubles, `check` kept the one with the erased rows](exports/remedy-keeps-erased-double.md)
 - [Of two re-sorted doubles, `check` kept the one with the erased rows](exports/remedy-keeps-sorted-double.md)
 - [The remedy that `check` printed could lose a day, or bring deleted rows back](exports/remedy-of-check-loses-a-day.md)
@@ -256,6 +266,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A batch without an offset added its rows to the source's](feeds/rows-were-added-to-an-offset.md)
 - [`schema` printed the raw records of channels](feeds/schema-printed-raw-properties.md)
 - [A writer that had lost its channel committed after `--forget`](feeds/shut-out-writer-came-back.md)
+- [A table that pyarrow has sorted goes in under its old range of ids (open)](feeds/sorted-arrow-table-keeps-its-range.md)
 - [A writer dropped an index of times that had no name](feeds/unnamed-index-was-dropped.md)
 
 ## Backups
@@ -303,6 +314,8 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Commands waited for origins that the tier knew to be sick](origins/commands-waited-for-a-sick-site.md)
 - [A commit was shown before its own time](origins/commit-shown-before-its-time.md)
 - [Copied folders at the same addresses deleted the original's objects](origins/copied-folders-deleted-objects.md)
+- [A copy of a folder of 0.4.0 deleted the original's objects](origins/copy-of-an-old-folder-deleted-objects.md)
+- [A copy of a tier took the running original's objects for its own](origins/copy-took-the-live-tiers-objects.md)
 - [A batch that a crash cut short kept a dropped table](origins/cut-batch-kept-a-dropped-table.md)
 - [One cut link started a fight for votes](origins/cut-link-started-a-fight-for-votes.md)
 - [A publish hung if its connection died behind a proxy](origins/dead-connection-behind-proxy.md)
@@ -318,6 +331,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Erased rows stayed in an origin's cache](origins/erased-rows-stayed-in-the-cache.md)
 - [etcd kept a revoked origin's open connections](origins/etcd-keeps-revoked-connections.md)
 - [`expire` could not make room on a disk with no byte left](origins/expiry-on-full-disks.md)
+- [A mend that failed had committed its removal](origins/failed-mend-committed-its-removal.md)
 - [A forgotten majority can offer an old version](origins/forgotten-majority.md)
 - [A forgotten origin vouched from an etcd that was left behind](origins/forgotten-origin-vouched.md)
 - [A full origin never caught up, and so freed nothing](origins/full-origin-never-caught-up.md)
@@ -328,6 +342,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An origin cut an idle connection after 20 seconds](origins/idle-connection-cut.md)
 - [A publish that did nothing leased every file of its folder](origins/idle-publishes-leased-every-file.md)
 - [`--keep-last` counted the versions of a table that was gone](origins/keep-last-counted-dropped.md)
+- [A large ledger took a second restart to mend](origins/large-ledger-took-two-restarts.md)
 - [With a bucket, last copies were deleted or overlooked](origins/last-copies-and-the-bucket.md)
 - [A late or failed request changed newer data](origins/late-requests.md)
 - [A table that both sides had dropped came back](origins/later-change-revives-versions.md)
@@ -336,6 +351,9 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A publish to a lone origin with a hung disk waited for half an hour](origins/lone-origin-hung-disk.md)
 - [Latest queries were refused while etcd's leader had a lossy link](origins/lossy-leader.md)
 - [A lost commit's files were freed as abandoned](origins/lost-commit-swept.md)
+- [`lacuna lost` said that nothing was lost, though a filter file was](origins/lost-omitted-filters.md)
+- [A mend forgot what the table knew of its files](origins/mend-forgot-what-the-table-knew.md)
+- [Mending a lost correction undid a later one](origins/mend-undid-a-later-correction.md)
 - [A merger decoded publishers' files with the origin's key](origins/merger-had-no-sandbox.md)
 - [One table's missing records stopped listings and joins](origins/missing-records-stopped-listing.md)
 - [One table's missing records stopped the tier](origins/missing-records-stopped-tier.md)
@@ -343,6 +361,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A number that was read again stayed unknown offline](origins/number-forgotten.md)
 - [Objects were deleted under another tier](origins/objects-deleted-under-another-tier.md)
 - [A forgotten origin that returned on 0.2.0 could undo a drop](origins/old-forgotten-origin-undoes-drop.md)
+- [A grown tier confirmed a commit on an old head that had one copy](origins/old-head-of-a-grown-tier.md)
 - [An older authority undid revocations, and two grants were not what they said](origins/older-authority-undid-revocations.md)
 - [One wrong clock settled tomorrow, or ended a grace](origins/one-clock-alone.md)
 - [Drops and undos were known again only on their own machine](origins/open-in-drops.md)
@@ -378,6 +397,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [The scrub found damage late](origins/scrub-found-damage-late.md)
 - [A second drop exited 0 without its longer grace](origins/second-drop-keeps-shorter-grace.md)
 - [A second `head` of a lazy Polars frame replaced the first](origins/second-head-replaces-the-first.md)
+- [A second site confirmed a version whose older files it lacked](origins/second-site-confirmed-too-soon.md)
 - [A command whose version had returned was taken for its own retry](origins/seen-marks-lost-in-merge.md)
 - [Settling a time went by the clocks alone](origins/settling-went-by-the-clocks.md)
 - [Sick disks held up backups, sweeps and an upgraded origin](origins/sick-disks-block-reads.md)
@@ -397,6 +417,8 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Two lone origins passed for one tier](origins/two-lone-origins.md)
 - [The retry of an interrupted `drop --undo` undid an earlier drop too](origins/undo-retried.md)
 - [A lone origin whose disk could not be read said that it had no such blob](origins/unreadable-disk-called-absent.md)
+- [An upsert during an upgrade made a version that some origins could not read](origins/upsert-during-an-upgrade.md)
+- [Once a wrong date had passed, a time named an old version again](origins/wrong-date-was-forgotten.md)
 
 ## Hosts
 
@@ -404,6 +426,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A large answer waited 10 s for itself](hosts/answer-waited-for-itself.md)
 - [Appended rows came out of order, or as a correction, after a new column](hosts/appends-out-of-order-after-new-column.md)
 - [An ASOF join of a million keys did not spill](hosts/asof-of-many-keys-does-not-spill.md)
+- [One bad bit ended a pin whose chunks had moved](hosts/bad-bit-ended-a-moved-pin.md)
 - [An answer that had begun was cut, though it could have spilled](hosts/begun-answer-does-not-spill.md)
 - [CSV passed for whole after kill -9](hosts/csv-after-kill.md)
 - [CSV in a file had a `'` before `-5 bps`](hosts/csv-guarded-amounts.md)
@@ -423,6 +446,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A failed publish's chunks, and a dropped table's results, stayed on hosts](hosts/leftovers-on-hosts.md)
 - [What earlier queries had left in a worker refused one that fits](hosts/leftovers-refuse-a-query.md)
 - [The limit on files stayed as it was at the start](hosts/limit-on-files-stayed-as-at-start.md)
+- [On a hung disk, `lacuna tables` held up queries of unchanged tables](hosts/listing-holds-up-unchanged-tables.md)
 - [Logins that differed only in case shared pins](hosts/logins-share-pins.md)
 - [A lost database ended a pin of an expired version](hosts/lost-database-ended-a-pin.md)
 - [Queries that took each other's room](hosts/lost-room-passed-for-a-bad-disk.md)
@@ -530,12 +554,14 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Decimals lost digits in silence](sql/decimals-lose-digits.md)
 - [Deeply nested JSON crashed a query](sql/deep-json-crash.md)
 - [`list(DISTINCT x)` garbled a `TIMETZ` or a `BIT`](sql/distinct-aggregate-gives-sort-keys.md)
+- [In a window, an aggregate with `DISTINCT` took its items in no order](sql/distinct-items-of-a-window.md)
 - [`list(DISTINCT x)` ignored its subquery's order](sql/distinct-list-ignores-order.md)
 - [DISTINCT ON with an order did not spill](sql/distinct-on-does-not-spill.md)
 - [A macro drew anew from a view, and refused some sound draws](sql/draws-in-views.md)
 - [`ema` ran over its values in rising order](sql/ema-of-shared-bars.md)
 - [count(*) gave one row for two empty grouping sets](sql/empty-grouping-sets.md)
 - [A month less a microsecond ended up to three days early](sql/end-of-month.md)
+- [An endless recursion never ended beside a scalar subquery](sql/endless-recursion-beside-a-subquery.md)
 - [A month was taken for 30 days, and 0.0 for -0.0](sql/equal-is-not-same.md)
 - [Functions failed on rows that they were kept from, and TRY gave garbage](sql/failures-of-other-rows.md)
 - [One far date made a function fail for every row](sql/far-date-fails-other-rows.md)
@@ -560,9 +586,11 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [JSON numbers with a fraction lost digits](sql/json-digits.md)
 - [A list of JSON with a null was not JSON](sql/json-list-with-null.md)
 - [JSON ignored the query's zone for microseconds](sql/json-time-ignores-zone.md)
+- [A frame without keys took groups in any order if its call had an `ORDER BY`](sql/keyless-frame-with-own-order.md)
 - [`OVER ()` took a join's rows as threads gave them](sql/keyless-window-over-join.md)
 - [Three fixes refused what 0.2.0 answered](sql/keys-and-halves-refused.md)
 - [A large OFFSET ran out of memory](sql/large-offset.md)
+- [`last(x ORDER BY ts)` over a join did not spill](sql/last-row-of-a-join-did-not-spill.md)
 - [A lateral ASOF join gave every earlier row](sql/lateral-asof-join.md)
 - [`lead` lost the rows of a `LIMIT`](sql/lead-lost-rows-of-limit.md)
 - [`lead` took ties backwards when memory was short](sql/lead-turns-ties-round.md)
@@ -574,12 +602,14 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A macro's argument bound to a column inside the macro](sql/macro-arguments.md)
 - [A macro counted its own rows for the caller's](sql/macro-captures-count.md)
 - [A macro's CTE and a table of the same name were taken for each other](sql/macro-cte-captures-table.md)
+- [Over 370 correlations changed the digits of every sum beside them](sql/many-correlations-change-a-sum.md)
 - [The mean of intervals was too large](sql/mean-of-intervals.md)
 - [A median took an infinite time for a number](sql/median-of-an-infinite-time.md)
 - [`mode` took any of the values that tie](sql/mode-ties.md)
 - [The kurtosis of ordinary prices was nonsense](sql/moments-of-prices.md)
 - [More functions ignored a collation](sql/more-collations-ignored.md)
 - [A filter on random() changed the rows that it kept](sql/moved-random-filters.md)
+- [In a moving frame, `mode` took a later one of the values that tie](sql/moving-mode-takes-a-later-tie.md)
 - [Constants, lambdas and REPLACE met the wrong column](sql/names-and-constants-in-keys.md)
 - [Five names and quoted numbers meant something else](sql/names-and-quoted-numbers.md)
 - [The names of a built-in function's arguments were ignored](sql/names-of-arguments-ignored.md)
@@ -627,6 +657,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Small faults that sweeps of the engine found](sql/sweeps-of-the-engine.md)
 - [Text was cut to the date or time that it was compared with](sql/text-cut-in-comparisons.md)
 - [Ties went by the optimizer's order of joins](sql/third-table-takes-over-ties.md)
+- [In a window, `arg_max(x, key, n)` took other rows among ties](sql/top-rows-of-a-frame-tie-by-chance.md)
 - [A correlated aggregate of no rows lost its row](sql/totals-of-no-rows.md)
 - [`UNPIVOT` left out rows that were partly null, and failed over a full join](sql/unpivot-loses-rows.md)
 - [Several of the engine's shortcuts changed answers](sql/unsound-shortcuts.md)
@@ -649,12 +680,15 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 
 ## The PostgreSQL port
 
+- [An `AT` clause failed a snapshot](postgres/at-failed-a-snapshot.md)
 - [A cursor outlasted a rollback to an earlier savepoint](postgres/cursor-outlasted-its-savepoint.md)
+- [Days of nanoseconds were added as hours](postgres/days-of-nanoseconds-were-hours.md)
 - [`to_char` was answered with the advice `to_hours`](postgres/false-advice.md)
 - [A user over TCP read the private views of the port's owner](postgres/guests-got-the-owners-views.md)
 - [The hour of a sum of spans was 8 for 80](postgres/hours-of-nanosecond-spans.md)
 - [A later cast gave a parameter its type](postgres/later-cast-typed-a-parameter.md)
 - [`current_user` was `duckdb` in long SQL](postgres/long-sql-changed-the-user.md)
+- [`nullif` left an untyped parameter as text](postgres/nullif-left-text.md)
 - [A parameter was an integer, and then text](postgres/parameter-had-two-types.md)
 - [On the port, random() was drawn twice](postgres/postgres-draws-twice.md)
 - [On the port, JSON's arrows bound too loosely](postgres/postgres-json-arrows.md)
@@ -676,6 +710,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A revoked certificate logged in](postgres/revoked-certificate-logged-in.md)
 - [A removed user's open sessions went on](postgres/session-outlived-its-password.md)
 - [`:start` undid `REPEATABLE READ`](postgres/start-undid-repeatable-read.md)
+- [Text of a NUMERIC or of JSON differed from PostgreSQL's](postgres/text-had-other-zeros.md)
 - [SQLAlchemy's `ts + interval` joined two texts](postgres/time-and-span-were-joined.md)
 - [`TRY_CAST` read `numeric` and `float` as narrower types](postgres/try-cast-rounded.md)
 - [Calls were taken for their twins, and `PIVOT` read another CTE](postgres/twins-and-scopes.md)
@@ -688,10 +723,12 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [`batches()` passed 65,536 rows](clients/batches-grew.md)
 - [Bugs of the clients that are still open](clients/clients-still-open.md)
 - [Closing a reader did not cancel its query](clients/closed-reader-kept-its-query.md)
+- [A subscription reported a correction that removed nothing](clients/correction-removed-nothing.md)
 - [A cut stream raised once, and then looked whole](clients/cut-stream-ended-cleanly.md)
 - [A subscription passed a large answer that was then cut](clients/cut-update-never-came-again.md)
 - [DuckDB's filters on a dataset lost NaN and nanoseconds](clients/duckdb-filters-lost-rows.md)
 - [An IntFlag parameter raised RecursionError](clients/flag-parameter.md)
+- [A write failed while another thread imported Polars](clients/half-imported-library.md)
 - [An index that copied a column of another dtype was refused](clients/index-of-another-dtype-was-refused.md)
 - [Python got a real time for an infinite one](clients/infinite-time-in-python.md)
 - [Parameters and users' tables were changed on their way in](clients/inputs-changed.md)
@@ -704,6 +741,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Times of day in a list lost their nanoseconds](clients/nested-times-of-day-were-cut.md)
 - [A frame's column `B` gave the values of `b`](clients/own-table-read-a-case-twin.md)
 - [A filter by `pl.datetime` fetched the whole table](clients/polars-datetime-did-not-prune.md)
+- [Polars lost the order of a frame that was joined to its head](clients/polars-lost-a-joins-order.md)
 - [In Polars, 300 / 1000 was 0](clients/polars-ratio-of-sums-was-zero.md)
 - [A date filter for Polars lost rows](clients/polars-zone-rules.md)
 - [A pool's method that was kept in a variable left the snapshot](clients/pool-method-looked-up-early.md)
@@ -719,6 +757,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A streamed slice from a lazy table's end had extra rows](clients/streamed-slice-had-extra-rows.md)
 - [A streamed slice of two lazy frames ran to the end](clients/streamed-slice-ran-to-the-end.md)
 - [A subscription ended when the origins' bucket was down](clients/subscription-ended-at-bucket-outage.md)
+- [A subscription to a `PIVOT` of new rows failed with an internal error](clients/subscription-to-a-pivot-failed.md)
 - [Subscriptions missed rows, repeated them or ended](clients/subscriptions-missed-rows.md)
 - [Sums were still decimals through the DB-API, and when sent back](clients/sums-were-decimals-on-two-more-ways.md)
 - [Threads that shared a result got a part of it](clients/threads-lost-rows.md)
@@ -730,6 +769,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An idle thread's condition variable was reported as a leak](testing/idle-thread-reported-as-a-leak.md)
 - [Tests that had been loosened](testing/loosened-tests-restored.md)
 - [Races in the tests of hosts, and how we looked for them](testing/races-in-tests-of-hosts.md)
+- [The check of upgrades compared two releases' sums](testing/sums-across-an-upgrade.md)
 - [A test ran three commands inside the head check's five seconds](testing/test-raced-head-check.md)
 - [Tests raced the origins' upkeep](testing/tests-raced-the-origins-upkeep.md)
 - [Tests took each other's ports](testing/tests-took-each-others-ports.md)
