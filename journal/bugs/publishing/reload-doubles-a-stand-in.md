@@ -17,6 +17,10 @@ The model then found that the refusal's own advice put a day last, if all its fi
 now give it their place. Our first version also linked a file that replaced its namesake to every file that the same
 deletion cut, which stopped a later removal. It must now share a time with them.
 
+An independent tester (a model) found two holes. `--copies take` left no note, and so broke a chain that led through
+the file. It now leaves one that only frees that file's own name. And a correction in the job's folder passed for a
+closed file though the old name had not started again.
+
 `--remove day=1/ --leave-moved-rows` was refused beside a correction of two days, by an older check of bounds that knew
 no such flag. That check now leaves upserts' files to this one.
 

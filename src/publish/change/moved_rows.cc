@@ -192,6 +192,9 @@ Result<std::set<Published>> FirstStandIns(Table& table, const format::Root& draf
   if (replacements.empty()) return files;
   std::map<std::string_view, const StagedFile*> given;
   for (const StagedFile& file : change.files) given[file.entry.name] = &file;
+  const auto next = given.lower_bound(term);
+  const bool is_filled = term.ends_with('/') && change.terms.at(term) && next != given.end() &&
+                         next->first.starts_with(term);
   for (const auto& [old, is_correction, names] : replacements) {
     LACUNA_ASSIGN(const StandIns stand_ins, StandIns::Of(old, draft.tree, table));
     if (stand_ins.are_released) continue;
@@ -200,8 +203,9 @@ Result<std::set<Published>> FirstStandIns(Table& table, const format::Root& draf
                             again->second->entry.live_rows() > 0;
     // A growing file starts again beside the one that it was closed as.
     const auto was_closed_as = [&](const Published& file) {
-      return !is_correction && !comes_back &&
-             (given.contains(file.name) || (file.id == old.id && term == old.name));
+      if (is_correction || comes_back) return false;
+      if (file.id == old.id) return given.contains(file.name) || term == old.name;
+      return given.contains(file.name) && (again != given.end() || !is_filled);
     };
     std::ranges::remove_copy_if(stand_ins.files, std::inserter(files, files.end()), was_closed_as);
   }

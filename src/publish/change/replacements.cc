@@ -107,17 +107,18 @@ Links Nearest(const rules::Published& old, Links links) {
   return links;
 }
 
-// A closed file's name starts again, a sync has only its source's files, and --replace-all frees
-// every name.
+// A sync has only its source's files, and --replace-all frees every name.
 bool MayStandIn(const Change& change) {
-  return change.operation != kSyncOperation && !change.replace_all &&
-         change.rulings.copies != kTakeThem;
+  return change.operation != kSyncOperation && !change.replace_all;
 }
+
+// The user says that a file was closed, so its name starts again.
+bool Closes(const Change& change) { return change.rulings.copies == kTakeThem; }
 
 // What a job's folder brings for one file may be that file closed, whose name then starts again.
 bool Corrects(const Change& change, const Arrivals& arrivals, const StagedFile& file,
               const rules::Published& old) {
-  if (!MayStandIn(change) || file.published_id() == old.id) return false;
+  if (!MayStandIn(change) || Closes(change) || file.published_id() == old.id) return false;
   return !file.from_folder || (arrivals.present.empty() && !change.terms.contains(old.name));
 }
 
@@ -240,10 +241,10 @@ Status ReleaseStandIns(Table& table, const format::Root& head, const Change& cha
   return {};
 }
 
-void NoteStandIns(const Exchange& exchange, const rules::Published& old, const Links& links,
-                  std::map<std::string, std::string>& notes) {
+void NoteStandIns(const Change& change, const Exchange& exchange, const rules::Published& old,
+                  const Links& links, std::map<std::string, std::string>& notes) {
   if (exchange.removed.thinned.contains(old.name)) return;
-  StandIns stand_ins;
+  StandIns stand_ins{.are_released = Closes(change)};
   for (const Arrivals::Link* link : links) stand_ins.files.insert(AsPublished(*link));
   const auto namesake = exchange.arrivals.links.find(old.name);
   if (namesake != exchange.arrivals.links.end())
@@ -289,7 +290,7 @@ Status NoteReplacements(Table& table, const format::Root& head, const Change& ch
   for (const rules::Published& old : leaving) {
     if (rewritten.contains(old.name)) continue;
     const Links links = Nearest(old, successors[old.name]);
-    if (MayStandIn(change)) NoteStandIns(exchange, old, links, notes);
+    if (MayStandIn(change)) NoteStandIns(change, exchange, old, links, notes);
     if (arrivals.links.contains(old.name) || links.empty()) continue;
     LACUNA_ASSIGN(const auto earlier, contents.ReplacementOf(old.name));
     // A file that stays may lose rows to one correction after another.

@@ -30,3 +30,21 @@ def test_feeds_that_commit_in_turn_to_two_folders_are_merged(make_cluster, tmp_p
     desk.publish(" ".join(map(str, files[1:])) + " --base ./")
     desk.run("merge @")
     assert len(desk.run("files @ --names").stdout.split()) < MERGED_AT
+
+
+@fails("nothing tells by what the tool sorted")
+def test_a_correction_keeps_its_tie_in_a_file_that_another_tool_sorts_alone(desk):
+    desk.publish(desk.write("a.parquet", id=[0, 1, 2, 3], sym=list("BBBA")))
+    desk.publish(f"{desk.write('fix.parquet', id=[1], sym=['B'])} --upsert-by id")
+    desk.write("sorted.parquet", id=[3, 0, 2], sym=list("ABB"))
+    desk.publish("./sorted.parquet --replace a.parquet --based-on 2")
+    assert desk.rows("SELECT last(id) FROM @ WHERE sym = 'B'") == [(2,)]
+
+
+@fails("they are then read from the files of before the re-sort")
+def test_new_rows_keep_their_ties_after_a_resort_with_old_ones(desk):
+    desk.publish(desk.write("a.parquet", id=[0], ts=[0]))
+    desk.publish(desk.write("b.parquet", id=[1, 2], ts=[1, 1]))
+    desk.publish(f"{desk.write('fix.parquet', id=[1], ts=[1])} --upsert-by id")
+    desk.run("compact @ --sort-by ts")
+    assert desk.rows("SELECT list(id) FROM rows_since('@', 1)") == [([1, 2],)]

@@ -23,6 +23,10 @@ WAYS = {
     "upserted_over_the_output": [REWRITE, "./both.parquet --upsert-by id"],
     "cut_from_the_output": [REWRITE, CUT],
     "upserted_and_replaced": ["./both.parquet --upsert-by id", "./fix --replace both.parquet"],
+    "replaced_as_if_closed": [
+        "./both.parquet --replace mon/09.parquet",
+        "./fix --replace both.parquet --copies take",
+    ],
     "by_every_way_in_turn": [
         "./both.parquet --replace mon/09.parquet",
         "./sorted.parquet --replace both.parquet --based-on 2",
@@ -74,6 +78,15 @@ def test_nor_does_a_reload_of_the_one_file(desk, week, way):
     write(desk, "lake/mon/09.parquet", [1, 2], px=9)
     desk.follow(desk.refused("publish @ ./lake --replace mon/09.parquet", "rows_in_doubt")[0])
     assert sorted(desk.column("id")) == [1, 2, 3]
+
+
+def test_a_correction_in_the_jobs_folder_is_not_doubled_by_a_file_of_a_third_name(desk, week):
+    (desk.folder / "lake/mon/09.parquet").unlink()
+    write(desk, "lake/fixes/09.parquet", [1, 2], px=1)
+    for _ in range(2):
+        desk.publish("./lake --replace mon/09.parquet")
+    write(desk, "lake/mon/all.parquet", [1, 2], px=2)
+    desk.refused("publish @ ./lake --replace mon/", "'fixes/09.parquet'")
 
 
 def test_a_correction_that_was_left_is_not_asked_about_again(desk, week):
