@@ -29,10 +29,11 @@ admits a loss, a wrong result or a leak under default settings as a bug. These v
 | 20 | A window can be retried | The run after an interrupted `drop` needs a flag |
 | 22 | A batch has at most 65,536 rows | `to_polars()` has several chunks, which changes no value |
 | 39 | An answer that has begun goes on by a plan that spills | Not if its floats would round otherwise, or answers crowd each other |
-| 49 | [A corrected row keeps its place](corrected-rows-in-place.md) | Not through every later rewrite |
+| 49 | [A corrected row keeps its place](corrected-rows-in-place.md) | Not through every later sort |
 | 15 | A union's top rows need the same chunks again | A narrowed join of three tables can be refused offline |
-| 38 | The checker's gate and a stuck probe, which refused reads of a bucket | No long power-cut run since 0.3.0 |
-| 47 | A take-over, and a copy at another address | A copy at the same addresses can delete the original's objects |
+| 38 | The checker's gate and a stuck probe, which refused reads of a bucket | One run with a bucket still fails, since repair does not settle in time |
+| 47 | A take-over, a copy at another address, and a copy of folders | An image of the disks at the same addresses can delete the original's objects |
+| 52 | `lost` names filter files | Three copies can all be lost at once |
 | 51 | A checkpoint's files go by their commits | Unless the log has lost those |
 | 66 | `first`, `last`, `list` and [sums of floats](exact-sums.md) repeat | A moving frame rounds otherwise when it spills. The rest is the meaning of those functions. |
 
@@ -44,9 +45,9 @@ admits a loss, a wrong result or a leak under default settings as a bug. These v
 | 11 | A retry with `--id` exits with 0, though its change was undone | Not tried |
 | 26, 27, 59 | A keeper sees keys without a grant; stolen keys hide revocations; etcd keeps revoked connections | The first was not tried. The second is narrowed, and [the third has no fix](bugs/origins/open-in-tiers.md). |
 | 43, 54 | One listed address can be another tier's; a folder above gives no column | Not tried |
-| 48, 52 | Busy hosts fall behind; `lost` omits filter files | Not tried |
-| 56, 57 | Cut CSV can pass for whole; the port's last digits differ | A cut file is now unreadable, but a pipe is not. The port was not changed. |
-| 58 | Polars miscounts, and readers misread an export's folders | Six forms of the source failed to mend Polars. Exports were not tried. |
+| 48 | Busy hosts fall behind | Hundreds of far hosts that are short of processor still can, by a minute |
+| 56, 57 | Cut CSV can pass for whole; the port's last digits differ | A cut file is now unreadable, but a pipe is not. The port refuses text that it would spell otherwise, but its values keep their spelling. |
+| 58 | Polars miscounts, and readers misread an export's folders | A join now keeps its order. Six forms of the source failed to mend the count. Exports were not tried. |
 | 67 | CSV in a file gains a `'`, and `pandas.read_sql` makes floats | The first keeps text from running in a spreadsheet, and stays. The second was not tried. |
 | 68, 69 | Damage to a user's definitions passes for an edit; staged files outlast a drop | Not tried |
 

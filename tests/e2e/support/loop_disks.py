@@ -24,19 +24,22 @@ class Disk:
     def __init__(self, node, image, stack, size, *mkfs):
         if not all(map(shutil.which, (mkfs[0], "losetup", "debugfs"))):
             pytest.skip(f"needs {mkfs[0]}, losetup and debugfs")
-        self.node, self.image = node, image
+        self.node, self.stack = node, stack
         node.destroy()
         node.data.mkdir()
         shell("truncate", "-s", size, image)
         shell(*mkfs, image)
         try:
-            self.device = shell("losetup", "--find", "--show", image)
-            stack.callback(shell, "losetup", "--detach", self.device)
+            self.attach(image)
             shell("mount", self.device, node.data)
         except subprocess.CalledProcessError:
             pytest.skip("can't mount a disk here")
         stack.callback(subprocess.run, ["umount", "-l", node.data])
         stack.callback(node.kill)
+
+    def attach(self, image):
+        self.image, self.device = image, shell("losetup", "--find", "--show", image)
+        self.stack.callback(shell, "losetup", "--detach", self.device)
 
     @contextlib.contextmanager
     def frozen(self):
@@ -50,10 +53,17 @@ class Disk:
 
     def spoil(self, name):
         """Moves the file's first block to the disk's last, which is then cut off."""
-        data, device, last = self.node.data, self.device, BLOCKS - 1
-        wait_until(lambda: not subprocess.run(["umount", "-q", data]).returncode, "the unmount")
+        data, last = self.node.data, BLOCKS - 1
+        remount = ["mount", "-o", "remount,ro", self.device, data]
+        wait_until(lambda: not subprocess.run(remount).returncode, "the last writer to end")
+        shell("umount", "-l", data)
+        # Another test's mount namespace may keep the disk mounted, and its blocks cached.
+        self.attach(shutil.copy(self.image, f"{self.image}.spoiled"))
+        device = self.device
         shell("debugfs", "-w", "-R", f"bmap {name} 0 {last}", device)
         subprocess.run(["e2fsck", "-fy", device], capture_output=True)
         shell("mount", device, data)
         os.truncate(self.image, last * BLOCK)
         shell("losetup", "--set-capacity", device)
+        with pytest.raises(OSError, match="Input/output error"):
+            (data / name).read_bytes()
