@@ -43,6 +43,7 @@ using Slot = std::pair<std::string_view, size_t>;
 struct Number {
   std::string family;  // Its folder, and what comes before it in the name, without digits.
   std::string_view whole;
+  std::string_view start;   // of its name, up to its point
   std::string_view digits;  // after its point, if it has one
   std::string_view unit;
 };
@@ -72,6 +73,7 @@ std::optional<Number> NumberIn(std::string_view folder, std::string_view before,
   if (number.whole.empty() || goes_on) return std::nullopt;
   if (word.empty() && EndsInPoint(before)) {
     before.remove_suffix(1);
+    number.start = before;
     number.digits = std::exchange(number.whole, TakeLast(before, true));
     if (EndsInPoint(before)) return std::nullopt;
   }
@@ -90,17 +92,23 @@ uint64_t ValueOf(std::string_view digits) {
 // A year with its month after the point, or a longer date before it.
 bool IsDate(const Number& number) {
   constexpr uint64_t kMonths = 12;
-  const std::string_view whole = number.whole;
-  return (whole.starts_with("19") || whole.starts_with("20")) &&
-         (whole.size() == 6 || whole.size() == 8 ||
-          (whole.size() == 4 && ValueOf(number.digits) <= kMonths));
+  constexpr size_t kDayBytes = 10;  // as in 2027-01-05
+  std::string date(number.whole);
+  if (date.size() == 2 && number.start.size() >= kDayBytes) {
+    date = number.start.substr(number.start.size() - kDayBytes);
+    if (IsDigit(date[4]) || date[4] != date[7]) return false;
+    date.erase(7, 1).erase(4, 1);
+  }
+  return (date.starts_with("19") || date.starts_with("20")) && std::ranges::all_of(date, IsDigit) &&
+         (date.size() == 6 || date.size() == 8 ||
+          (date.size() == 4 && ValueOf(number.digits) <= kMonths));
 }
 
-// Three or more that go up in equal steps, with at most a fifth of them missing.
-bool AreEven(const std::set<uint64_t>& values) {
+// Three or more that go up in equal steps of some `units`, with at most a fifth of them missing.
+bool AreEven(const std::set<uint64_t>& values, uint64_t units) {
   uint64_t step = 0;
   for (const uint64_t value : values) step = std::gcd(step, value - *values.begin());
-  if (values.size() < 3 || step == 0) return false;
+  if (values.size() < 3 || step == 0 || step % units != 0) return false;
   return (*values.rbegin() - *values.begin()) / step < values.size() * 5 / 4;
 }
 
@@ -115,10 +123,9 @@ class Family {
   }
 
   bool HasFractions(AfterPoint reading) const {
-    if (units_.size() != 1 || reading == AfterPoint::kCounter) return false;
+    // With one width, the readings agree.
+    if (units_.size() != 1 || widths_.size() == 1 || reading == AfterPoint::kCounter) return false;
     if (reading == AfterPoint::kFraction) return true;
-    // The readings then differ only in where a number without a point goes, which is first.
-    if (widths_.size() == 1) return units_.contains("") || HasPointless();
     // A counter has no zero before it that a shorter one lacks, and a fraction none after it.
     bool are_fractions = std::ranges::any_of(digits_, [&](std::string_view digits) {
       return digits.starts_with('0') && digits.size() > *widths_.begin();
@@ -127,16 +134,17 @@ class Family {
       return digits.ends_with('0') && digits.size() > 1;
     });
     if (!are_fractions && !are_counters) {
-      are_fractions = AreEven(Values(*widths_.rbegin()));
-      are_counters = AreEven(Values(0));
+      // The counters 18, 19 and 2 would be even too.
+      are_fractions = AreEven(Values(*widths_.rbegin()), 5);
+      are_counters = AreEven(Values(0), 1);
     }
-    if (are_fractions != are_counters) return are_fractions;
-    return !has_only_dates_ && reading == AfterPoint::kShownOrFraction;
+    are_counters = are_counters || has_only_dates_;
+    return are_fractions != are_counters ? are_fractions : reading == AfterPoint::kShownOrFraction;
   }
 
- private:
   bool HasPointless() const { return pointless_units_.contains(*units_.begin()); }
 
+ private:
   // Of the digits, with zeros after those that are narrower.
   std::set<uint64_t> Values(size_t width) const {
     std::set<uint64_t> values;
@@ -188,6 +196,10 @@ std::vector<std::string> NameOrderKeys(std::span<const std::string> paths, After
         families[piece.number->family].Add(*piece.number);
     });
   }
+  std::set<std::string, std::less<>> with_pointless;  // folders
+  for (const auto& [name, family] : families) {
+    if (family.HasPointless()) with_pointless.insert(name.substr(0, name.rfind('/') + 1));
+  }
   std::erase_if(families, [&](const auto& each) { return !each.second.HasFractions(reading); });
   std::vector<std::string> keys;
   for (const std::string& path : paths) {
@@ -200,10 +212,12 @@ std::vector<std::string> NameOrderKeys(std::span<const std::string> paths, After
         key += '\0' + std::exchange(name, {}) + '\0';
         return;
       }
+      // So 9.5 comes after 9, whatever follows that.
+      if (IsDigit(run.front()) && EndsInPoint(name) && with_pointless.contains(piece.slot.first))
+        key.back() = '\xFF';
       name += run;
       if (piece.number && !piece.number->digits.empty() &&
           families.contains(piece.number->family)) {
-        key.back() = '\xFF';  // So 9.5 comes after 9, whatever follows that.
         key.append(TakeRun(run, IsDigit)) += '\1';
         return;
       }

@@ -43,6 +43,11 @@ TEST(NameOrder, TakesNoVersionsOrCountersForFractions) {
   ExpectOrder({"p-1.2.pq", "p-1.9.pq", "p-1.10.pq", "p-1.11.pq"});
   ExpectOrder({"h9.5", "h9.15", "h9.25"});
   ExpectOrder({"b1.0", "b1.64", "b1.128"});
+  ExpectOrder({"20270105.2", "20270105.18", "20270105.19"});
+  ExpectOrder({"t2027-01-05.6", "t2027-01-05.12"});
+  ExpectOrder({"t-9.pq", "t-9.1.pq", "t-9.2.pq", "t-9.10.pq"});
+  ExpectOrder({"v1.2.pq", "v1.3.1.pq", "v1.4.pq", "v1.10.1.pq"});
+  ExpectOrder({"v1.pq", "v1.2.pq", "v1.2.1.pq", "v1.3.pq"});
   ExpectOrder({"2027.9", "2027.11"});
 }
 
@@ -58,10 +63,15 @@ TEST(NameOrder, HasTwoReadingsWhereNoNameShowsWhichIsMeant) {
   }
 }
 
+TEST(NameOrder, TakesNoNeighbouringCountersForEvenFractions) {
+  const Names counters = {"d5.2", "d5.18", "d5.19"};
+  EXPECT_EQ(Sorted(counters, AfterPoint::kShownOrCounter), counters);
+}
+
 TEST(NameOrder, TakesTheUsersWordOverTheNames) {
   const Names fractions = {"9.10", "9.5"};
   EXPECT_EQ(Sorted(fractions, AfterPoint::kFraction), fractions);
-  const Names counters = {"9.5", "9.25", "9.75"};
+  const Names counters = {"9.pq", "9.5.pq", "9.25.pq", "9.75.pq"};
   EXPECT_EQ(Sorted(counters, AfterPoint::kCounter), counters);
 }
 

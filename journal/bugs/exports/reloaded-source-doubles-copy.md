@@ -8,6 +8,7 @@
 
 **Fix.** They are linked if the new files span all the old table's times, or without times all its bounds. The copy then
 refuses them, and offers `--replace-all` or `--allow-duplicates`. Any overlap would have stopped an archive whose days have late rows.
+But an overlap counts if the table has marks, since a tester showed that its bounds are then too wide.
 
 **Cost.** Such a command lists the old names, and exports list up to 4,096 of them as ancestors. An archive of loads that no time
 or folder tells apart may need `--allow-duplicates`.

@@ -13,6 +13,9 @@ zero shows fractions, and a trailing one counters. Otherwise a reading counts if
 equal steps. If nothing shows it, both orders are worked out. The command is refused if they differ for the files that it
 places, and `--after-point` then says which. An export numbers such names, so that it is never in doubt.
 
+A tester showed that the hours 18, 19 and 2 are equal steps too, so a fraction's step must be a multiple of 5. The same tester found
+`2027-01-05` not taken for a date, and `t-9` after the counter `t-9.1`. Both are mended.
+
 Naming the files in order would have needed no option, but a sync can't, and in a job it changes which gone files return.
 
 **Cost.** A folder is sorted twice, and a refusal comes after the upload. Fractions of mixed widths with a trailing zero,

@@ -17,6 +17,10 @@ the inode and time of an applied one is that file, so it is no rival of the run'
 `--allow-duplicates` does not apply it. If its keys had changed before it moved, it may have been fetched back on
 purpose, so that still needs `--append`.
 
+The entry first went by the path and the bytes alone. A tester showed that a later correction with both was then lost, so it
+now has the file's inode and time too. That tester also saw an allowed equal lose to another file of its run, which again fails as
+`duplicate_key`.
+
 **Cost.** A run with such files reads the receipts at each draft, and writes one if a path is new.
 
 **Test.** tests/e2e/publish/test_repeated_corrections.py.

@@ -9,4 +9,4 @@ version takes a file from there. Going by the bytes alone would have made `--rol
 
 **Cost.** Two notes for each such file.
 
-**Test.** The last two of tests/e2e/publish/test_repeated_corrections.py.
+**Test.** The tests of rollbacks in tests/e2e/publish/test_repeated_corrections.py.

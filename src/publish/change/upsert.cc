@@ -156,8 +156,9 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
   // with them it fails as duplicate_key.
   std::vector<const StagedFile*> all = taken;
   std::ranges::copy_if(in_force, std::back_inserter(all), [&](const StagedFile* file) {
-    return elsewhere.contains(file) && !moved.contains(file) && !file->intent.appends &&
-           records.at(file).name != file->entry.name;
+    const bool has_new_name = records.at(file).name != file->entry.name;
+    return elsewhere.contains(file) && !moved.contains(file) &&
+           (file->intent.doubles || (has_new_name && !file->intent.appends));
   });
   if (!taken.empty() && all.size() > taken.size())
     LACUNA_TRY(change.chooser->Choose(draft, WithFiles(change, all)));

@@ -110,7 +110,10 @@ bool MayHaveRowsOf(std::span<const StagedFile> files, const format::Root& root) 
     const Bounds old = format::TreeNode(root.tree).BoundsOf(column);
     if (!old.may_have_value) continue;
     const Extent all{0, {given[i]}};
-    const bool spans = MayHoldAll({&all, 1}, {0, {old}});
+    // Bounds still count the rows that are marked.
+    const bool spans = format::TreeNode(root.tree).marked_rows() > 0
+                           ? MayShareValue(old, given[i])
+                           : MayHoldAll({&all, 1}, {0, {old}});
     spans_all = spans_all && spans;
     if (column.type == "DATE" || column.type.starts_with("TIMESTAMP"))
       spans_times = spans_times.value_or(true) && spans;

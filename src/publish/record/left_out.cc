@@ -6,6 +6,8 @@
 #include <ranges>
 #include <utility>
 
+#include "publish/record/identity.h"
+
 namespace lacuna::publish {
 namespace {
 
@@ -17,6 +19,11 @@ constexpr size_t kPathDigits = 3;
 std::string HashOf(const std::string& text) { return Sha256(text).Hex().substr(0, kDigits); }
 
 std::string StartOf(const Digest& id) { return id.Hex().substr(0, kDigits); }
+
+// A file that is written there again may be a new correction, though it has the same bytes.
+std::string MarkOf(const StagedFile& file) {
+  return HashOf(std::format("{} {}", file.published_id().Hex(), IdentityOf(file)));
+}
 
 }  // namespace
 
@@ -30,13 +37,13 @@ Result<uint64_t> LeftOut::PassedOverFor(const StagedFile& file) {
   LACUNA_ASSIGN(ReceiptMap::Entries entries, map_.Find(key));
   const std::string_view value = entries[key];
   uint64_t version = 0;
-  if (value.starts_with(StartOf(file.published_id())))
+  if (value.starts_with(MarkOf(file)))
     std::from_chars(value.begin() + kDigits, value.end(), version);
   return version;
 }
 
 void LeftOut::PassOver(const StagedFile& file, uint64_t applied_in) {
-  unrecorded_[HashOf(file.source)] = std::format("{}{}", StartOf(file.published_id()), applied_in);
+  unrecorded_[HashOf(file.source)] = std::format("{}{}", MarkOf(file), applied_in);
 }
 
 Result<std::vector<rules::Published>> LeftOut::TwinsOf(const std::string& name,

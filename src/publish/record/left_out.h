@@ -23,7 +23,7 @@ class LeftOut {
   Result<bool> Has(const rules::Published& file);
   // The table's files for whose sake one of this name was left out.
   Result<std::vector<rules::Published>> TwinsOf(const std::string& name, rules::Contents& contents);
-  // If these bytes are the last that an upsert passed over at the file's path: the version that had
+  // If this very file is the last that an upsert passed over at its path: the version that had
   // applied them. Otherwise 0.
   Result<uint64_t> PassedOverFor(const StagedFile& file);
 

@@ -60,3 +60,18 @@ def test_no_first_try_lands_in_the_turn_of_a_slower_commit(cluster, tmp_path):
     assert cluster.host.rows(SQL)[0][0] == 10
     ask(end=True)
     assert number_of(job.communicate(timeout=300)[0].strip()) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="only time ends its turn")
+def test_the_turn_of_a_publisher_that_has_died_holds_up_no_append(cluster, tmp_path):
+    ticks = Ticks(cluster, tmp_path / "files")
+    ticks.append(rows=10)
+    dying = OriginConnection(cluster.origin, tls_context(cluster.publisher_config))
+    turn = {"table": "ticks", "ticket": "dead", "end": False, "needs_ms": 60_000}
+    assert dying.call("POST", "/v1/commit-turn", json.dumps(turn).encode())[0].status == 200
+    dying.close()
+    with start(cluster, "publish", "ticks", ticks.new_file(5)) as append:
+        try:
+            assert append.wait(3) == 0
+        finally:
+            append.kill()

@@ -38,3 +38,9 @@ def test_the_old_names_are_free_in_the_source(desk):
     desk.publish(f"{desk.write('b.parquet', x=[1, 2])} --replace-all")
     desk.publish(f"{desk.write('a.parquet', x=[3])} --replace a.parquet")
     assert desk.column("x") == [1, 2, 3]
+
+
+def test_a_load_need_not_span_the_rows_that_were_marked(desk):
+    desk.run(load(desk, "a", x=list(range(100))))
+    desk.run(f"publish {desk.table}_source --delete-where x=0 --mark")
+    desk.refused(load(desk, "b", x=list(range(1, 101))), "with --replace-all")

@@ -130,3 +130,22 @@ def test_a_rollback_says_nothing_of_later_files_from_that_path(desk):
     desk.run("rollback @ 5")
     correct(desk, "today", "halted", "--rolled-back skip")
     assert desk.column("state") == ["halted"]
+
+
+@pytest.mark.parametrize("flag", ["", "--append"])
+def test_an_allowed_equal_does_not_lose_to_another_file_of_its_run(desk, flag):
+    for day in ("mon", "tue"):
+        desk.write(f"{day}/close.parquet", sym=["A"], state=["halted"])
+    desk.write("tue/auction.parquet", sym=["A"], state=["open"])
+    desk.publish("./mon --upsert-by sym")
+    desk.refused(f"publish @ ./tue --upsert-by sym --allow-duplicates {flag}", "duplicate_key")
+
+
+def test_a_new_file_is_not_taken_for_the_one_that_was_passed_over_at_its_path(desk):
+    for name, state in (("a", "halted"), ("b", "halted"), ("a", "open")):
+        os.utime(path := desk.write(f"fixes/{name}.parquet", sym=["A"], state=[state]), (5, 5))
+        desk.publish("./fixes --upsert-by sym")
+        path.unlink()
+    desk.write("fixes/b.parquet", sym=["A"], state=["halted"])
+    desk.follow(desk.refused("publish @ ./fixes --upsert-by sym", "rows_in_doubt")[1])
+    assert desk.column("state") == ["halted"]

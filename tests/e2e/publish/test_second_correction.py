@@ -46,3 +46,14 @@ def test_each_original_counts(desk, is_merged):
     desk.publish("--remove a.parquet")
     desk.run(TAKE)
     assert desk.column("id") == ["b", "a"]
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="a rollback's links go by name")
+def test_an_original_comes_back_though_a_rewrite_had_its_name(desk):
+    for name in "ab":
+        desk.publish(desk.write(f"lake/{name}.parquet", id=[name]))
+        desk.write(f"out/{name}.parquet", id=[name.upper()])
+    desk.publish("./out --replace a.parquet --replace b.parquet --based-on 2")
+    desk.run("rollback @ 1")
+    desk.run(TAKE)
+    assert desk.column("id") == ["a", "b"]
