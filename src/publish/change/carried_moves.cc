@@ -449,6 +449,21 @@ class Carrier {
     return Marks::OfRuns(std::move(runs));
   }
 
+  // Beside --replace, nothing takes the place of what --remove names.
+  Marks RowsOfRemovedHomes() const {
+    if (std::ranges::count(std::views::values(change_.terms), true) == 0) return {};
+    std::vector<bool> is_removed;
+    for (const std::string& home : moves_.homes()) {
+      const std::optional<size_t> term = terms_.Of(home);
+      is_removed.push_back(term && !terms_.all()[*term].replaces && !scopes_.contains(home));
+    }
+    std::vector<Marks::Run> runs;
+    for (const format::Moves::Move& move : moves_.all()) {
+      if (is_removed[move.home]) runs.push_back(move.rows);
+    }
+    return Marks::OfRuns(std::move(runs));
+  }
+
   // For the moved rows that leave without their homes, or stay without them.
   Status SeeToParted(std::vector<const FileEntry*> coming) {
     const auto is_added = [&](const FileEntry* file) {
@@ -479,9 +494,17 @@ class Carrier {
     if (hosted.empty() && lent.empty() && !rewrites) return {};
 
     LACUNA_ASSIGN(const ListedRows listed, ListedRows::Load(done_.before, table_));
-    const Parting parting{done_.before, draft_.root, listed, leaving, hosted, lent};
+    Parting parting{done_.before, draft_.root, listed, leaving, hosted, lent};
     LACUNA_TRY(CheckCorrectionsStayOnce(table_, change_, parting, coming, workspace_));
-    std::erase_if(unplaced_, [&](const FileEntry* file) { return Staged(*file).intent.appends; });
+    // A reload may bring new rows between the old neighbours.
+    if (!rewrites) return {};
+    // Only a file in the place of a home has its rows. Any other shares their keys by chance.
+    std::set<std::string_view> last;
+    for (const FileEntry& file : done_.edit.append) last.insert(file.name);
+    std::erase_if(unplaced_, [&](const FileEntry* file) {
+      return Staged(*file).intent.appends || last.contains(file->name);
+    });
+    parting.hosted = hosted.Without(RowsOfRemovedHomes());
     LACUNA_ASSIGN(anchors_, FindNewAnchors(table_, parting, unplaced_, first_index_, workspace_));
     return {};
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/columns/partition.h"
 #include "format/tree/tree_edit.h"
 #include "publish/change/facts.h"
 #include "publish/change/moved_rows.h"
@@ -217,9 +218,14 @@ Status LinkDeleted(Table& table, const format::Root& head, const Change& change,
   LinkAll(names, comers, successors);
   if (!cut.empty()) LACUNA_TRY(UnlinkNamesakes(table, head, exchange, cut, successors));
   rules::Contents::Upserts upserts;
+  rules::PlaceComparer places(head.columns);
   for (const rules::Published& old : cut) {
-    for (const Arrivals::Link* link : Nearest(old, successors[old.name]))
-      upserts[AsPublished(*link)].insert(old);
+    const auto values = format::PartitionOf(old.name);
+    const rules::Place own = values.ok() ? rules::Place::Of(*values) : rules::Place();
+    for (const Arrivals::Link* link : Nearest(old, successors[old.name])) {
+      if (!places.Contradicts(own, rules::Place::Of(link->file->entry.partition)))
+        upserts[AsPublished(*link)].insert(old);
+    }
   }
   for (auto& [file, corrected] : upserts)
     LACUNA_TRY(contents.NoteUpsert(file, std::move(corrected)));

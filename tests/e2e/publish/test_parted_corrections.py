@@ -1,5 +1,7 @@
 """A file is replaced or rewritten without its correction, or a correction without its file."""
 
+from datetime import datetime
+
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
@@ -89,3 +91,23 @@ def test_they_follow_a_file_whose_rows_come_in_another_order(desk):
     correct(desk)
     desk.run(replacing(desk, "a.parquet", [3, 0, 2]))
     assert desk.column("id") == [3, 0, 2, 1, 9]
+
+
+@pytest.mark.parametrize("flags", ["", "--replace open.parquet"])
+def test_they_do_not_jump_to_a_later_file_that_shares_a_key_with_theirs(desk, flags):
+    def write(name, ids, day):
+        return desk.write(name, id=ids, ts=[datetime(2026, 1, day, i) for i in ids])
+
+    for day, (name, ids) in enumerate({"mon": [1, 2, 3], "tue": [4], "open": [5]}.items(), 5):
+        desk.publish(write(f"{name}.parquet", ids, day))
+    desk.publish(f"{write('fix.parquet', [2], 5)} --upsert-by id")
+    new = write("new.parquet", [6, 3], 8)
+    desk.publish(f"{new} {flags} --remove mon.parquet --leave-moved-rows")
+    assert desk.column("id")[:2] == [2, 4]
+
+
+def test_a_correction_that_is_applied_again_after_a_reload_takes_its_new_place(desk):
+    correct(desk, fixed=[4], ids=[1, 4, 7])
+    desk.run(replacing(desk, "a.parquet", [1, 2, 4, 5, 7], False) + " --leave-moved-rows")
+    desk.publish("./fix.parquet --upsert-by id --allow-duplicates")
+    assert desk.column("id") == [1, 2, 4, 5, 7]

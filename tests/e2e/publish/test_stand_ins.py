@@ -124,3 +124,13 @@ def test_a_window_of_partitions_leaves_a_correction_of_two_days_if_told_to(desk)
     desk.refused("publish @ ./sorted.parquet --remove day=1/ --based-on 2", "'fix.parquet'")
     desk.follow(desk.refused("publish @ --remove day=1/", "'fix.parquet'")[0])
     assert desk.column("id") == [1, 2, -2, 9]
+
+
+def test_a_file_beside_a_deletion_stands_in_for_no_other_partition(desk):
+    desk.write("lake/day=1/a.parquet", id=[1, 2])
+    desk.write("lake/day=2/a.parquet", id=[4, 5])
+    desk.publish("./lake")
+    desk.write("fix/day=2/x.parquet", id=[4])
+    desk.publish("./fix --append --delete-where 'id IN (1, 4)'")
+    desk.publish("--remove day=1/")
+    assert desk.column("id") == [5, 4]
