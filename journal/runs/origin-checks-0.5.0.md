@@ -35,3 +35,17 @@ quiet moment, but we have not shown that.
 
 `--seed 65 --seconds 30 --hosts 3 --think 0.05 --trust-status` passed. The status allowed only the loss of one member of etcd, so this
 run destroyed no further origin.
+
+## An hour of commits
+
+`python -m bench.etcd_size` at 5cbc7d91, with all data in memory: 16 appenders and a writer, without a pause, on a live table
+with 4,001 earlier versions. Origins and etcd had their default settings. From the fourth minute the table kept versions for 20
+minutes, since keeping all would have taken about 50 GB.
+
+| Minute | 0 | 1 | 5 | 10 | 20 | 30 | 45 | 66 |
+|---|---|---|---|---|---|---|---|---|
+| Versions | 4,001 | 7,606 | 20,132 | 47,040 | 81,894 | 117,722 | 178,364 | 243,193 |
+| etcd's file, in MB | 6.6 | 12.7 | 33.5 | 33.6 | 35.3 | 35.3 | 35.4 | 35.4 |
+
+That is 60 commits a second, and 127 in the best minute. It is what those clients got on the busy machine, and not what an idle one
+holds. No commit failed, the table had all 240,019 rows, and its entry ended at 234 bytes.

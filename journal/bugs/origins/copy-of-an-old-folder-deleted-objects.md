@@ -16,6 +16,9 @@ an operator set `bucket_taken_over`. Comparing files' times of birth and of writ
 deleted only with `bucket_taken_over`. So is every older object on a file system without times of birth. A copy that was made
 under a clock that is behind keeps the objects of that last stretch.
 
+**Left.** A copy that is refreshed in place is older than the objects that its second pass brings, and so can still delete them.
+An independent tester (a model) showed that. It has no test.
+
 **A lead beside it.** One failed read of the record counted as a move, and made the origin borrow everything. It now takes
 four failures over 1.2 seconds. That has no test.
 

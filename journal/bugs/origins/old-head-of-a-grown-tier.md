@@ -15,7 +15,13 @@ the tier is as one whose silent origin has lost its disk. A tier of three takes 
 **Not chosen.** The lone origin could amend its old records at its start. That misses a tier of one or two, whose new
 members read the records from etcd.
 
-**Cost.** Each table's first commit after one by an earlier release reads its pages and asks about each blob. If a file of
-that table is lost, the commit also needs every origin up or forgotten. A record takes 30 bytes more until it is packed.
+**Cost.** Each table's first commit after one by an earlier release reads its pages and asks about each blob.
+A record takes 30 bytes more until it is packed.
+
+**Undone.** An independent tester (a model) showed two faults of the first version. It pinged before each table, so one hung
+origin cost a tag of 30 tables a minute. And a lost file refused every commit while any origin was down.
+
+**Left.** That tester grew a lone origin to five, and had two of the new ones down. A commit was then confirmed with 19 of 61
+files on one copy, and later commits do not count again. This has no test.
 
 **Tests.** tests/e2e/origin/test_grown_tier.py.

@@ -67,7 +67,6 @@ Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const std::str
   // down. If that one lacks its share, the tier is no worse off than if it had lost its disk.
   const auto silent =
       version.tier.copies > 0 ? Copies::SilentOwners::kAreReplaced : Copies::SilentOwners::kCount;
-  if (!peers.AllAreUp()) peers.Ping();  // One may just have come.
   const Graph::Closure needed = graph.Reach(table, {version.root});
   const std::vector<BlobId> blobs(needed.blobs.begin(), needed.blobs.end());
   for (const std::span<const BlobId> batch : Batches(blobs, net::kBatchItemsMax)) {
@@ -75,7 +74,8 @@ Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const std::str
                                         Copies::Files::kOfAnUnexpiredVersion, silent);
     if (copied) continue;
     if (copied.error().code != Code::kMissing) return copied.error();
-    if (peers.AllAreUp()) continue;  // What is lost already must not stop the commit that mends it.
+    // What is lost already must not stop the commit that mends it.
+    if (peers.AllAreUp() || silent == Copies::SilentOwners::kCount) continue;
     return Fail(Code::kUnavailable, Reason::kTooFewOrigins,
                 "table {} has yet to be copied from an origin that is down, so nothing was "
                 "changed; start that, or `lacuna cluster forget` it",
