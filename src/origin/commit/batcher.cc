@@ -357,7 +357,8 @@ class Batcher::Batch {
   Result<bool> EnsureCopies() {
     if (drafts_.empty()) return true;
     const TierSize tier = SizeOfTier(core_.ledger(), core_.peers());
-    LACUNA_TRY(CatchUpVersion(core_.graph(), core_.copies(), core_.peers(), table_, head_, tier, drafts_.front().record.stages().front()));
+    LACUNA_TRY(CatchUpVersion(core_.graph(), core_.copies(), core_.peers(), table_, head_, tier,
+                              drafts_.front().record.stages().front()));
     for (Drafted& draft : drafts_) draft.record.tier = tier;
     const Status all =
         core_.copies().Ensure(table_, {blobs_.begin(), blobs_.end()},

@@ -57,7 +57,8 @@ TierSize SizeOfTier(const Ledger& ledger, const Peers& peers) {
     return seat.second.standing == Standing::kForgotten ||
            std::ranges::count(placement->members(), seat.first, &net::Member::address) > 0;
   };
-  return {placement->copies(), static_cast<uint64_t>(std::ranges::count_if(roster.seats, is_placed))};
+  return {placement->copies(),
+          static_cast<uint64_t>(std::ranges::count_if(roster.seats, is_placed))};
 }
 
 Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const std::string& table,
