@@ -44,8 +44,8 @@ partials are kept. Last digits differ from 0.4.0's.
 A tester then showed three things that the wide states broke. 400,000 groups of five moments ran out of memory, since the engine
 first looks at it after 175,000 groups; a patch now goes by their width. And a window join's tree of states crowded out its
 index, so a wide state now stands for more rows. A matrix of 780 correlations crashed the engine, whose groups must fit in a
-block. At first such a query kept the engine's functions, so that 28 assets' correlations changed the digits of a sum beside
-them. Now states of over half a block are only pointers to sums in the engine's arena. Those can't spill, and leave no partials.
+block. A query with states of over half a block [keeps the engine's functions](bugs/sql/many-correlations-change-a-sum.md), and may
+vary as before.
 
 ## Left open
 

@@ -602,7 +602,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A macro's argument bound to a column inside the macro](sql/macro-arguments.md)
 - [A macro counted its own rows for the caller's](sql/macro-captures-count.md)
 - [A macro's CTE and a table of the same name were taken for each other](sql/macro-cte-captures-table.md)
-- [Over 370 correlations changed the digits of every sum beside them](sql/many-correlations-change-a-sum.md)
+- [Over 370 correlations change the digits of every sum beside them (open)](sql/many-correlations-change-a-sum.md)
 - [The mean of intervals was too large](sql/mean-of-intervals.md)
 - [A median took an infinite time for a number](sql/median-of-an-infinite-time.md)
 - [`mode` took any of the values that tie](sql/mode-ties.md)

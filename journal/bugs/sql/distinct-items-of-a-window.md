@@ -13,4 +13,6 @@ the engine then reads the whole frame for each row. A call that has an order gai
 **What failed.** The first fix also went by value over a sorted subquery, which a second tester showed. There a whole
 partition now keeps each value's first row, as a group does. A moving frame goes by value, which changes small ones that were in order.
 
+**Cost.** On a busy machine, 200,000 rows with 500 items each went from 2.4 s to over 15 s.
+
 **Test.** tests/e2e/query/test_ties_in_frames.py.

@@ -53,7 +53,7 @@ bool IsLongInList(const duck::LogicalOperator& join) {
 }  // namespace
 
 bool MayRound(const duck::LogicalOperator& op) {
-  return std::ranges::any_of(op.expressions, IsInexact);
+  return std::ranges::any_of(op.expressions, IsInexact) || !HasRoomForExactStates(op);
 }
 
 Dependence DependenceOf(duck::LogicalOperator& plan) {

@@ -245,50 +245,18 @@ struct Exact {
   Exact operator()(const duck::AggregateInputData& /*input*/) const { return {}; }
 };
 
-// The same, with the sums in the engine's arena. A state only points to them.
-template <typename Fold>
-struct Apart : Fold {
-  using State = Fold::State*;
-
-  void Add(State& sums, const Fold::Input& input) const { Made(sums).Add(input); }
-  [[nodiscard]] State Join(State one, const Fold::State* other) const {
-    if (other != nullptr) Made(one).Merge(*other);
-    return one;
-  }
-  static bool Finish(const Fold::State* sums, double& result) {
-    return sums != nullptr && Fold::Finish(*sums, result);
-  }
-  Fold::State& Made(State& sums) const {
-    if (sums == nullptr) sums = arena->Make<typename Fold::State>();
-    return *sums;
-  }
-
-  Apart operator()(const duck::AggregateInputData& input) const { return {{}, &input.allocator}; }
-
-  duck::ArenaAllocator* arena = nullptr;
-};
-
-struct Forms {
-  duck::AggregateFunction in_place;
-  duck::AggregateFunction apart;
-};
-
 template <auto kFormula>
-Forms Make() {
+duck::AggregateFunction Make() {
   return []<typename Sums>(Answer (*)(const Sums&)) {
     using Fold = Exact<Sums, kFormula>;
-    const duck::vector<LogicalType> types(std::is_same_v<Sums, Pairs> ? 2 : 1, LogicalType::DOUBLE);
-    Forms forms{FoldAggregate<Fold, Fold>::Make(types),
-                FoldAggregate<Apart<Fold>, Apart<Fold>>::Make(types)};
-    // A state without a destructor may be copied, or kept, as bytes.
-    forms.apart.destructor = [](duck::Vector&, duck::AggregateInputData&, duck::idx_t) {};
-    return forms;
+    return FoldAggregate<Fold, Fold>::Make(
+        duck::vector<LogicalType>(std::is_same_v<Sums, Pairs> ? 2 : 1, LogicalType::DOUBLE));
   }(kFormula);
 }
 
-const Forms* ExactFormsOf(const duck::Expression& call) {
+const duck::AggregateFunction* ExactFormOf(const duck::Expression& call) {
   // clang-format off
-  static const std::map<std::string_view, Forms> kForms = {
+  static const std::map<std::string_view, duck::AggregateFunction> kForms = {
       {"sum", Make<Sum>()}, {"fsum", Make<Sum>()}, {"kahan_sum", Make<Sum>()},
       {"sumkahan", Make<Sum>()}, {"product", Make<Product>()},
       {"avg", Make<Mean>()}, {"favg", Make<Mean>()}, {"mean", Make<Mean>()},
@@ -311,37 +279,36 @@ const Forms* ExactFormsOf(const duck::Expression& call) {
     function = call.Cast<duck::BoundWindowExpression>().aggregate.get();
   }
   const auto form = function != nullptr ? kForms.find(function->name) : kForms.end();
-  const bool fits = form != kForms.end() && form->second.in_place.arguments == function->arguments;
+  const bool fits = form != kForms.end() && form->second.arguments == function->arguments;
   return fits ? &form->second : nullptr;
-}
-
-// A group's keys and states must fit in one of the engine's blocks.
-bool HasRoomForSums(const duck::LogicalOperator& op) {
-  constexpr size_t kBytesMax = DEFAULT_BLOCK_ALLOC_SIZE / 2;
-  size_t bytes = 0;
-  for (const ExpressionPtr& call : op.expressions) {
-    if (const Forms* forms = ExactFormsOf(*call))
-      bytes += forms->in_place.state_size(forms->in_place);
-  }
-  return bytes <= kBytesMax || op.type == duck::LogicalOperatorType::LOGICAL_WINDOW;
 }
 
 }  // namespace
 
-bool AddsUpFloats(const duck::Expression& call) { return ExactFormsOf(call) != nullptr; }
+bool AddsUpFloats(const duck::Expression& call) { return ExactFormOf(call) != nullptr; }
 
 bool WillRoundOnce(const duck::Expression& call) {
   return AddsUpFloats(call) && (call.GetExpressionClass() != duck::ExpressionClass::BOUND_WINDOW ||
                                 HasWholePartition(call.Cast<duck::BoundWindowExpression>()));
 }
 
+bool HasRoomForExactStates(const duck::LogicalOperator& op) {
+  // A group's keys and states must fit in one of the engine's blocks.
+  constexpr size_t kBytesMax = DEFAULT_BLOCK_ALLOC_SIZE / 2;
+  size_t bytes = 0;
+  for (const ExpressionPtr& call : op.expressions) {
+    if (const duck::AggregateFunction* form = ExactFormOf(*call)) bytes += form->state_size(*form);
+  }
+  return bytes <= kBytesMax;
+}
+
 void RoundAggregatesOnce(duck::LogicalOperator& plan) {
   for (const auto& child : plan.children) RoundAggregatesOnce(*child);
-  const auto form = HasRoomForSums(plan) ? &Forms::in_place : &Forms::apart;
+  if (!HasRoomForExactStates(plan)) return;
   for (const ExpressionPtr& call : plan.expressions) {
     if (!WillRoundOnce(*call)) continue;
     const auto replace = [&](duck::AggregateFunction& function) {
-      function.name = std::exchange(function, ExactFormsOf(*call)->*form).name;
+      function.name = std::exchange(function, *ExactFormOf(*call)).name;
       function.order_dependent = duck::AggregateOrderDependent::NOT_ORDER_DEPENDENT;
     };
     if (call->GetExpressionClass() == duck::ExpressionClass::BOUND_AGGREGATE) {

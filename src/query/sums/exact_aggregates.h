@@ -11,6 +11,8 @@ namespace lacuna::query {
 bool AddsUpFloats(const duck::Expression& call);
 // Not in a frame that moves, which would pay for each row. That takes its rows in a fixed order.
 bool WillRoundOnce(const duck::Expression& call);
+// If not, none of its calls rounds once.
+bool HasRoomForExactStates(const duck::LogicalOperator& op);
 
 // After optimization, which may bind a call again by its name.
 void RoundAggregatesOnce(duck::LogicalOperator& plan);

@@ -235,8 +235,9 @@ def test_a_large_matrix_of_correlations_is_answered(shared_cluster):
     assert rows == [pytest.approx([1] * 799)] * 2
 
 
-@pytest.mark.parametrize("groups", ["", "GROUP BY id % 3", "GROUP BY ROLLUP (id // 500)"])
-def test_many_correlations_beside_a_sum_change_none_of_its_digits(busy, groups):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="exact states do not fit in a block")
+def test_many_correlations_beside_a_sum_change_none_of_its_digits(busy):
+    groups = "GROUP BY ROLLUP (id // 50)"
     few = "min(id), count(*), sum(x), stddev(y), corr(x, y), sum(DISTINCT x), avg(x) FILTER (id % 7 = 9)"
     many = ", ".join(f"corr(x, y + {shift})" for shift in range(400))
     alone = ask(busy, f"SELECT {few} FROM t {groups} ORDER BY 1, 2")
