@@ -100,7 +100,7 @@ bool IsDate(const Number& number) {
     date.erase(7, 1).erase(4, 1);
   }
   return (date.starts_with("19") || date.starts_with("20")) && std::ranges::all_of(date, IsDigit) &&
-         (date.size() == 6 || date.size() == 8 ||
+         (date.size() == 8 || (date.size() == 6 && ValueOf(date.substr(4)) <= kMonths) ||
           (date.size() == 4 && ValueOf(number.digits) <= kMonths));
 }
 

@@ -70,15 +70,16 @@ int64_t ClockReading::LowestIn(int64_t span_ms) const {
 std::optional<int64_t> ClockReading::SkippedFrom(int64_t time_ms) const {
   int64_t without_steps_ms = now_ms;
   for (const ClockStep& step : steps) without_steps_ms -= step.size_ms;
+  std::optional<int64_t> from_ms;
   int64_t landed_ms = INT64_MIN;  // What was before this record counts as shown.
   for (const ClockStep& step : steps) {
     const int64_t left_ms = without_steps_ms - step.ago_ms;
     if (landed_ms <= time_ms && time_ms <= left_ms) return std::nullopt;
     without_steps_ms += step.size_ms;
     landed_ms = left_ms + step.size_ms;
-    if (left_ms < time_ms && time_ms < landed_ms) return left_ms;
+    if (!from_ms && left_ms < time_ms && time_ms < landed_ms) from_ms = left_ms;
   }
-  return std::nullopt;
+  return from_ms;
 }
 
 WallClock::WallClock() : last_(Take()) {}

@@ -49,6 +49,8 @@ TEST(ClockReadingTest, AClockThatWasAheadHasSkippedThePresentAndOneThatIsBehindH
   EXPECT_EQ(behind.SkippedFrom(70 * kDayMs), std::nullopt);
   const ClockReading again = behind.Then(101 * kDayMs, kDayMs).Then(80 * kDayMs, 0);
   EXPECT_EQ(again.SkippedFrom(80 * kDayMs), std::nullopt);
+  const ClockReading shown_since = put_right.Then(102 * kDayMs, 2 * kDayMs);
+  EXPECT_EQ(shown_since.SkippedFrom(102 * kDayMs), std::nullopt);
 }
 
 TEST(WallClockTest, TimeThatTheUptimeDoesNotShowCountsAsAStep) {

@@ -27,6 +27,11 @@ def test_two_readings_are_offered(desk, job, way, order):
     assert desk.column("x") == ["8.1", *order, "10.1"]
 
 
+def test_a_time_of_day_is_no_month(desk):
+    write(desk, "193045.25", "193045.5")
+    assert "place_in_doubt" in desk.run("publish @ ./lake", check=False).stderr
+
+
 def test_a_staged_list_keeps_the_reading(desk):
     write(desk, *(order := ["9.27", "9.3"]))
     assert "place_in_doubt" in desk.run("publish @ ./lake --stage ./list", check=False).stderr

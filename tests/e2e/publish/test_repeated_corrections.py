@@ -121,6 +121,25 @@ def test_a_rollback_undoes_a_correction_whose_bytes_came_before(desk, names, the
     assert desk.column("state") == [state]
 
 
+def test_a_plain_job_leaves_out_an_undone_correction_whose_bytes_came_before(desk):
+    for state in ("halted", "open", "halted"):
+        desk.write("fixes/today.parquet", sym=["A"], state=[state])
+        desk.publish("./fixes --upsert-by sym")
+    desk.run("rollback @ 2")
+    desk.publish("./fixes --upsert-by sym --rolled-back skip")
+    assert desk.column("state") == ["open"]
+
+
+@pytest.mark.parametrize("live", [False, True])
+def test_a_replaced_correction_of_only_the_last_rows_goes_by_its_keys(desk, live):
+    desk.publish(desk.write("a.parquet", id=[0, 1, 2]))
+    if live:
+        desk.run("live @ --on")
+    desk.publish(f"{desk.write('fix.parquet', id=[1, 2])} --upsert-by id")
+    desk.publish(f"{desk.write('fix.parquet', id=[2, 1])} --replace fix.parquet")
+    assert desk.column("id") == [0, 1, 2]
+
+
 def test_a_rollback_says_nothing_of_later_files_from_that_path(desk):
     for state in ("halted", "open", "halted"):
         correct(desk, "today", state)
