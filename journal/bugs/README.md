@@ -115,6 +115,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A staged list lost or outlived its options](publishing/staged-options-lost.md)
 - [A waiting list gave a dropped column's values to its successor](publishing/staged-values-in-new-column.md)
 - [A change was taken for already done](publishing/taken-for-done.md)
+- [A correction that was put away came back once it was touched](publishing/touched-correction-comes-back.md)
 - [Undoing a correction that lay beside its original leaves neither](publishing/undone-correction-from-its-folder.md)
 - [Undoing a correction from a folder left neither file](publishing/undone-correction-leaves-gap.md)
 - [A table came back from a drop with another's settings](publishing/undone-drop-changes-expiry.md)
@@ -772,6 +773,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [The check of upgrades compared two releases' sums](testing/sums-across-an-upgrade.md)
 - [A test ran three commands inside the head check's five seconds](testing/test-raced-head-check.md)
 - [Tests raced the origins' upkeep](testing/tests-raced-the-origins-upkeep.md)
+- [Tests felt each other through the disk](testing/tests-shared-a-disk.md)
 - [Tests took each other's ports](testing/tests-took-each-others-ports.md)
 - [Two tests failed rarely, and each hid a fault of the product](testing/two-rare-failures.md)
 - [Two tests did not always stage their fault](testing/two-tests-missed-their-fault.md)

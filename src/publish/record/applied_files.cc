@@ -88,10 +88,14 @@ Result<std::optional<Applied>> FindApplied(const format::Root& root, rules::Cont
   const bool is_written_again = follows_other && other_at <= file.seen_in.value_or(UINT64_MAX);
   if (name.empty() || is_written_again) return std::nullopt;
   if (left_out != nullptr && !last) {
-    LACUNA_ASSIGN(const uint64_t then, left_out->PassedOverFor(file));
+    LACUNA_ASSIGN(const LeftOut::Passed then, left_out->PassedOverFor(file));
     LACUNA_ASSIGN(const uint64_t now, AppliedIn(root, contents, id));
     // That version may be of a dropped table, or have been rolled back.
-    if (then >= FirstVersion(root) && then <= now) return std::optional(Applied{{name, id}});
+    if (then.applied_in >= FirstVersion(root) && then.applied_in <= now) {
+      const bool in_doubt = !then.is_untouched;
+      return std::optional(
+          Applied{.file = {name, id}, .other_path = in_doubt, .has_moved = in_doubt});
+    }
   }
   LACUNA_ASSIGN(const bool has_moved, HasMoved(contents, file));
   return std::optional(Applied{.file = {name, id}, .other_path = true, .has_moved = has_moved});

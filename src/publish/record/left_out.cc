@@ -20,11 +20,6 @@ std::string HashOf(const std::string& text) { return Sha256(text).Hex().substr(0
 
 std::string StartOf(const Digest& id) { return id.Hex().substr(0, kDigits); }
 
-// A file that is written there again may be a new correction, though it has the same bytes.
-std::string MarkOf(const StagedFile& file) {
-  return HashOf(std::format("{} {}", file.published_id().Hex(), IdentityOf(file)));
-}
-
 }  // namespace
 
 Result<bool> LeftOut::Has(const rules::Published& file) {
@@ -32,18 +27,20 @@ Result<bool> LeftOut::Has(const rules::Published& file) {
   return std::ranges::count(std::views::values(entries), StartOf(file.id)) > 0;
 }
 
-Result<uint64_t> LeftOut::PassedOverFor(const StagedFile& file) {
+Result<LeftOut::Passed> LeftOut::PassedOverFor(const StagedFile& file) {
   const std::string key = HashOf(file.source);
   LACUNA_ASSIGN(ReceiptMap::Entries entries, map_.Find(key));
   const std::string_view value = entries[key];
-  uint64_t version = 0;
-  if (value.starts_with(MarkOf(file)))
-    std::from_chars(value.begin() + kDigits, value.end(), version);
-  return version;
+  if (!value.starts_with(StartOf(file.published_id())) || value.size() < 2 * kDigits)
+    return Passed();
+  Passed passed{.is_untouched = value.substr(kDigits, kDigits) == HashOf(IdentityOf(file))};
+  std::from_chars(value.begin() + (2 * kDigits), value.end(), passed.applied_in);
+  return passed;
 }
 
 void LeftOut::PassOver(const StagedFile& file, uint64_t applied_in) {
-  unrecorded_[HashOf(file.source)] = std::format("{}{}", MarkOf(file), applied_in);
+  unrecorded_[HashOf(file.source)] =
+      std::format("{}{}{}", StartOf(file.published_id()), HashOf(IdentityOf(file)), applied_in);
 }
 
 Result<std::vector<rules::Published>> LeftOut::TwinsOf(const std::string& name,

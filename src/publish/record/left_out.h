@@ -23,9 +23,12 @@ class LeftOut {
   Result<bool> Has(const rules::Published& file);
   // The table's files for whose sake one of this name was left out.
   Result<std::vector<rules::Published>> TwinsOf(const std::string& name, rules::Contents& contents);
-  // If this very file is the last that an upsert passed over at its path: the version that had
-  // applied them. Otherwise 0.
-  Result<uint64_t> PassedOverFor(const StagedFile& file);
+  struct Passed {
+    uint64_t applied_in = 0;
+    bool is_untouched = false;  // One that was written again may be a new correction.
+  };
+  // Empty, unless these bytes are the last that an upsert passed over at the file's path.
+  Result<Passed> PassedOverFor(const StagedFile& file);
 
   // For the next Record().
   void PassOver(const StagedFile& file, uint64_t applied_in);

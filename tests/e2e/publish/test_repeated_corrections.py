@@ -168,3 +168,17 @@ def test_a_new_file_is_not_taken_for_the_one_that_was_passed_over_at_its_path(de
     desk.write("fixes/b.parquet", sym=["A"], state=["halted"])
     desk.follow(desk.refused("publish @ ./fixes --upsert-by sym", "rows_in_doubt")[1])
     assert desk.column("state") == ["halted"]
+
+
+def test_a_correction_that_was_put_away_is_not_applied_again_once_touched(desk):
+    job = "publish @ ./fixes --upsert-by sym --allow-duplicates"
+    old = desk.write("fixes/mon.parquet", sym=["A"], state=["halted"])
+    desk.run(job)
+    old = old.rename(old.with_name("done.parquet"))
+    desk.run(job)
+    desk.write("fixes/tue.parquet", sym=["A"], state=["open"])
+    desk.run(job)
+    os.utime(old, (5, 5))
+    desk.follow(desk.refused(job, "rows_in_doubt")[0])
+    desk.run(job)
+    assert desk.column("state") == ["open"]
