@@ -33,14 +33,15 @@ Result<LeftOut::Passed> LeftOut::PassedOverFor(const StagedFile& file) {
   const std::string_view value = entries[key];
   if (!value.starts_with(StartOf(file.published_id())) || value.size() < 2 * kDigits)
     return Passed();
-  Passed passed{.is_untouched = value.substr(kDigits, kDigits) == HashOf(IdentityOf(file))};
+  Passed passed{.is_untouched =
+                    value.substr(kDigits, kDigits) == HashOf(std::to_string(IdentityOf(file)))};
   std::from_chars(value.begin() + (2 * kDigits), value.end(), passed.applied_in);
   return passed;
 }
 
 void LeftOut::PassOver(const StagedFile& file, uint64_t applied_in) {
-  unrecorded_[HashOf(file.source)] =
-      std::format("{}{}{}", StartOf(file.published_id()), HashOf(IdentityOf(file)), applied_in);
+  unrecorded_[HashOf(file.source)] = std::format(
+      "{}{}{}", StartOf(file.published_id()), HashOf(std::to_string(IdentityOf(file))), applied_in);
 }
 
 Result<std::vector<rules::Published>> LeftOut::TwinsOf(const std::string& name,
