@@ -17,7 +17,8 @@ deleted only with `bucket_taken_over`. So is every older object on a file system
 under a clock that is behind keeps the objects of that last stretch.
 
 **Left.** A copy that is refreshed in place is older than the objects that its second pass brings, and so can still delete them.
-An independent tester (a model) showed that. It has no test.
+An independent tester (a model) showed that: a drop on the copy deleted all four of the original's objects.
+It is open, with an expected failure in tests/e2e/bucket/test_open_folder_copies.py.
 
 **A lead beside it.** One failed read of the record counted as a move, and made the origin borrow everything. It now takes
 four failures over 1.2 seconds. That has no test.

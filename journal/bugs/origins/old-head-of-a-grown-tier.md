@@ -22,6 +22,7 @@ A record takes 30 bytes more until it is packed.
 origin cost a tag of 30 tables a minute. And a lost file refused every commit while any origin was down.
 
 **Left.** That tester grew a lone origin to five, and had two of the new ones down. A commit was then confirmed with 19 of 61
-files on one copy, and later commits do not count again. This has no test.
+files on one copy, and later commits do not count again. `CountSilentOwners` counts origins that never had the files.
+This is open, with an expected failure in tests/e2e/origin/test_open_copies.py.
 
 **Tests.** tests/e2e/origin/test_grown_tier.py.

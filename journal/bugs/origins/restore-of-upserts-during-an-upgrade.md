@@ -1,0 +1,10 @@
+# A restore during an upgrade brings versions that some origins can't read
+
+**Found** by an independent tester (a model). A backup of a table with upserts is restored into a tier in which two of five
+origins still run 0.4.0. Later commits fail with "the root has format 4", depending on which origin is asked.
+
+**Cause.** The restorer lacks [the check](upsert-during-an-upgrade.md) that `Committer::Prepare` makes.
+
+**Open.**
+
+**Test.** None. It would need 0.4.0's program.
