@@ -235,10 +235,13 @@ def test_a_tier_saves_the_objects_that_a_perfect_copy_of_it_would_delete(
     wait_until_cold(original)
     [shared] = bucket.urls()
     original.origin.stop()
-    copy.origin.destroy()
-    shutil.copytree(original.origin.data, copy.origin.data)
-    for record in ("place", "machine"):  # So it can't tell that it has moved.
-        (copy.origin.data / "bucket" / record).unlink()
+    copy.origin.kill()
+    records = ("place", "machine")  # It keeps its own, so it can't tell that the rest has moved.
+    for path in list(copy.origin.data.rglob("*")):
+        if path.is_file() and path.name not in records:
+            path.unlink()
+    others = shutil.ignore_patterns(*records)
+    shutil.copytree(original.origin.data, copy.origin.data, ignore=others, dirs_exist_ok=True)
     start_all([original.origin, copy.origin])
     serve, first_put = bucket.gate.serve, {}
 

@@ -40,7 +40,8 @@ def wait_for_head(cluster, token):
 
 
 def voters(cluster):
-    roster = etcdctl(cluster.catalogs[0], "get", "lacuna/1/state/roster", "--print-value-only")
+    flags = ("--print-value-only", "--command-timeout=60s")
+    roster = etcdctl(cluster.catalogs[0], "get", "lacuna/1/state/roster", *flags)
     seats = json.loads(roster).get("origins", {})
     return {address for address, seat in seats.items() if seat.get("votes", True)}
 
