@@ -79,6 +79,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [The list of an hour that changed nothing was taken beside a fresh one](publishing/quiet-hours-list.md)
 - [A lost commit's files were freed because a rejected version had its number](publishing/rejected-by-number.md)
 - [A folder's reload doubled a correction of another name](publishing/reload-doubles-a-stand-in.md)
+- [A folder's replacement guesses what digits after a point mean](publishing/reload-guesses-after-point.md)
 - [A folder's replacement was left out, and its removal applied](publishing/removal-without-its-replacement.md)
 - [A list of removals took another file for a name that ends in a blank](publishing/remove-list-trims-a-name.md)
 - [A removed file went straight back in from its folder](publishing/removed-file-stays.md)
@@ -333,6 +334,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [etcd kept a revoked origin's open connections](origins/etcd-keeps-revoked-connections.md)
 - [`expire` could not make room on a disk with no byte left](origins/expiry-on-full-disks.md)
 - [A mend that failed had committed its removal](origins/failed-mend-committed-its-removal.md)
+- [A folder's publish waits for a slow bucket](origins/folder-publish-waits-for-slow-bucket.md)
 - [A forgotten majority can offer an old version](origins/forgotten-majority.md)
 - [A forgotten origin vouched from an etcd that was left behind](origins/forgotten-origin-vouched.md)
 - [A full origin never caught up, and so freed nothing](origins/full-origin-never-caught-up.md)
@@ -369,10 +371,12 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [What a tier still does not bear](origins/open-in-tiers.md)
 - [An origin that reached no other origin failed publishes](origins/origin-cut-from-origins.md)
 - [An origin that could not look after a table was counted on](origins/origin-in-trouble-was-counted-on.md)
+- [An origin that can't dial the others holds up repair](origins/origin-that-cannot-dial-blocks-repair.md)
 - [One origin's dead or hung disk stopped everyone](origins/origin-with-sick-disk.md)
 - [An origin without etcd was counted on](origins/origin-without-etcd-was-counted-on.md)
 - [Publishes failed just after origins or etcd had come back](origins/origins-just-back.md)
 - [A bucket's outage and a loss were taken for each other](origins/outage-and-loss-were-confused.md)
+- [A lone origin's own restart ends it](origins/own-restart-ends-lone-origin.md)
 - [A node's own stall gave an origin a low rating](origins/own-stall-lowered-a-rating.md)
 - [A plain drop shortened a longer grace](origins/plain-drop-shortens-grace.md)
 - [`cluster plan` let two nodes listen on one port](origins/plan-port-twice.md)
@@ -386,6 +390,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [`resolve` chose a history whose files were gone](origins/resolve-to-freed-history.md)
 - [`resolve` could not choose the side without a new table](origins/resolve-without-a-table.md)
 - [A member of etcd that had restarted was shown as down](origins/restarted-member-shown-down.md)
+- [A restore during an upgrade brings versions that some origins can't read](origins/restore-of-upserts-during-an-upgrade.md)
 - [One of three origins dropped its copies as it retired](origins/retirement-drops-third-copy.md)
 - [Retiring never ended](origins/retiring-never-ended.md)
 - [A retried drop took the table that a job had made since](origins/retried-drop-takes-next-table.md)
@@ -413,6 +418,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Steady use filled etcd](origins/steady-use-filled-etcd.md)
 - [A pin kept what a tag had meant in a discarded history](origins/tag-outlives-its-history.md)
 - [A file with three damaged copies was never mended](origins/three-damaged-copies.md)
+- [A tier that grows with no new address confirms too soon](origins/tier-grows-with-no-new-seat.md)
 - [Hosts were refused while others held the origins' turns](origins/turns-held-for-long.md)
 - [An origin on a new etcd offered an old version](origins/two-catalogs.md)
 - [Two lone origins passed for one tier](origins/two-lone-origins.md)
@@ -770,6 +776,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An idle thread's condition variable was reported as a leak](testing/idle-thread-reported-as-a-leak.md)
 - [Tests that had been loosened](testing/loosened-tests-restored.md)
 - [Races in the tests of hosts, and how we looked for them](testing/races-in-tests-of-hosts.md)
+- [Rare failures that we tried to repeat](testing/rare-failures-tried-again.md)
 - [The check of upgrades compared two releases' sums](testing/sums-across-an-upgrade.md)
 - [A test ran three commands inside the head check's five seconds](testing/test-raced-head-check.md)
 - [Tests raced the origins' upkeep](testing/tests-raced-the-origins-upkeep.md)
