@@ -772,6 +772,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 
 ## The tests themselves
 
+- [A test of borrowed objects knew only one of two safe outcomes](testing/borrower-test-had-one-outcome.md)
 - [The history checker excused too much](testing/checker-excused-too-much.md)
 - [An idle thread's condition variable was reported as a leak](testing/idle-thread-reported-as-a-leak.md)
 - [Tests that had been loosened](testing/loosened-tests-restored.md)

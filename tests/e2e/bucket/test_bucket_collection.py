@@ -205,10 +205,18 @@ def test_a_borrower_spares_an_object_that_was_published_again_from_an_old_disk(
     copy.run("expire", "ticks", "--keep-last=1", "--older-than=0")
     wait_until(lambda: loan not in bucket.urls(""), "the copy's loan to end")
     original.origin.restart()
-    wait_until(
-        lambda: shared not in bucket.urls() or any(".loan-" in url for url in bucket.urls("")),
-        "the scrub to borrow the object",
-    )
+
+    def is_decided():
+        # If the publish came before its old stub was examined, the original wrote its own object.
+        own = {url for url in bucket.urls() if url.startswith(shared.rpartition("/")[0])} - {shared}
+        stubs = b"".join(stub.read_bytes() for stub in copies(original, "stub"))
+        return (
+            shared not in bucket.urls()
+            or any(".loan-" in url for url in bucket.urls(""))
+            or any(url.encode() in stubs for url in own)
+        )
+
+    wait_until(is_decided, "the original to borrow the object, or to name another")
     assert shared in bucket.urls()
     ticks.assert_reads_whole(ticks.head)
 

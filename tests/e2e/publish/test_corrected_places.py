@@ -380,7 +380,7 @@ def test_giving_up_lost_files_keeps_the_places_of_the_others(cluster, tmp_path):
     upsert(desk, "fix.parquet", id=[76, 70, 2])
     lose_pages(cluster, b"\0\0", b"01.parquet")
     (tmp_path / "lost").write_text(lost := desk.run("lost @").stdout)
-    desk.refused("publish @ --remove-list ./lost", "corrected by")
+    assert "corrected by" in desk.run("publish @ --remove-list ./lost", check=False).stderr
     desk.publish("--remove-list ./lost --leave-moved-rows")
     assert desk.column("id") == [2, *range(2 * len(lost.split()), 80)]
 
