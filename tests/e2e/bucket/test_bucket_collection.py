@@ -207,7 +207,7 @@ def test_a_borrower_spares_an_object_that_was_published_again_from_an_old_disk(
     original.origin.restart()
 
     def is_decided():
-        # If the publish came before its old stub was examined, the original wrote its own object.
+        # If the publish sent the file again, the original has written an object of its own.
         own = {url for url in bucket.urls() if url.startswith(shared.rpartition("/")[0])} - {shared}
         stubs = b"".join(stub.read_bytes() for stub in copies(original, "stub"))
         return (
