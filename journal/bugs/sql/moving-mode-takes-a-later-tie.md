@@ -8,7 +8,7 @@ move a value's first row when that row left. For nested values it merged positio
 **Fix.** A patch treats that position as a lower bound, and looks for the true one only when it would decide. Sorting each
 frame needed no patch, but takes quadratic time in a growing frame.
 
-**Cost.** A tie with an earlier value looks through all values again. A running `mode` of values that rise and then fall went from
-0.17 s to over 8 s for a second tester. Random values take as long as before.
+**Cost.** In a frame that has lost rows, a tie with an earlier value looks through all values again. At first it did so
+[in a growing frame too](running-mode-was-quadratic.md). Random values take as long as before.
 
 **Test.** tests/e2e/query/test_ties_in_frames.py, with Python as the oracle.

@@ -107,3 +107,11 @@ def test_distinct_items_of_a_partition_follow_a_sorted_subquery(host):
     firsts = [dict.fromkeys(KEYS[odd:2000:2][::-1]) for odd in (0, 1)]
     texts = [",".join(str(k) for k in keys if k is not None) for keys in firsts]
     assert host.rows(sql) == [[i, texts[i % 2], ROWS] for i in reversed(range(ROWS))]
+
+
+def test_a_running_mode_of_values_that_rise_and_fall_ends(shared_cluster):
+    half = 500_000
+    values = f"SELECT range AS i, least(range, {2 * half - 1} - range) AS x FROM range({2 * half})"
+    modes = f"SELECT i, x, mode(x) OVER (ORDER BY i) AS m FROM ({values})"
+    sql = f"SELECT count(*) FROM ({modes}) WHERE m = if(i < {half}, 0, x)"
+    assert shared_cluster.host.rows(sql) == [[2 * half]]
