@@ -100,7 +100,8 @@ class QueryState : public duck::ClientContextState {
 
   Mode mode = Mode::kRun;
   Dialect dialect;
-  uint64_t read_last = 0;  // as in the Request
+  bool has_added_spans = false;  // Of nanoseconds, in what is bound so far. See postgres/spans.h.
+  uint64_t read_last = 0;        // as in the Request
   ReuseStore* reuse = nullptr;
   // See scan/trial.h. It is given what a trial reads, and may return null.
   std::shared_ptr<KnownMisses> (*known_misses)(duck::ClientContext&, const ScanShape&) = nullptr;

@@ -24,11 +24,15 @@ constexpr std::string_view kChecked = "__pg_checked";
 
 bool IsExact(const LogicalType& type) { return IsInteger(type) || IsNumeric(type); }
 
+bool IsSpan(const LogicalType& type) {
+  return type.id() == LogicalTypeId::INTERVAL || type == DurationType();
+}
+
 // PostgreSQL first tries the type of the other side, without its scale.
 void GiveType(ClientContext& context, const std::string& operation, ExpressionPtr& value,
               const LogicalType& other) {
   if (!IsUntyped(*value) || other == LogicalType::VARCHAR) return;
-  const bool is_span = other.id() == LogicalTypeId::INTERVAL || other == DurationType();
+  const bool is_span = IsSpan(other);
   if (IsNumeric(other)) {
     value = AsNumeric(context, std::move(value));
   } else if (is_span && (operation == "*" || operation == "/")) {
@@ -56,6 +60,12 @@ void RefuseDaysInAZone(ClientContext& context, const LogicalType& time, Expressi
   if (span->return_type != DurationType()) return;
   if (time != LogicalType::TIMESTAMP_TZ && time != ZonedNanosType()) return;
   if (context.GetClientProperties().time_zone.ends_with("UTC")) return;
+  if (QueryState::Of(context).has_added_spans && !IsDifferenceOfTimes(*span)) {
+    throw duck::NotImplementedException(
+        "a sum or difference of spans of nanoseconds does not keep its days apart, which "
+        "PostgreSQL adds by the calendar; cast the times to TIMESTAMPTZ before you subtract them, "
+        "or set TimeZone to UTC");
+  }
   span = Call(context, "__pg_under_a_day", std::move(span));
 }
 
@@ -157,6 +167,8 @@ ExpressionPtr Arithmetic(ClientContext& context, const std::string& operation, E
     throw duck::NotImplementedException("%s %s %s needs over 38 digits; cast to a narrower type",
                                         a.ToString(), operation, b.ToString());
   }
+  if (IsSpan(a) && IsSpan(b) && result->return_type == DurationType())
+    QueryState::Of(context).has_added_spans = true;
   if (a == LogicalType::DATE && b == a)
     return PlainCast(context, std::move(result), LogicalType::INTEGER);
   if (a == LogicalType::TIME && b == a)

@@ -12,7 +12,9 @@
 #include "duckdb/function/function_binder.hpp"
 #include "format/bounds.h"
 #include "query/postgres/spans.h"
+#include "query/query_state.h"
 #include "query/types/exact_numbers.h"
+#include "query/types/file_types.h"
 #include "query/types/time/parts.h"
 
 namespace lacuna::query::postgres {
@@ -294,6 +296,7 @@ BindData BindTotal(duck::ClientContext& context, duck::AggregateFunction& functi
   } else if (input == LogicalType::DOUBLE) {
     function = is_sum ? FloatTotaller<false>() : FloatTotaller<true>();
   } else {
+    if (input == DurationType()) QueryState::Of(context).has_added_spans = true;
     return BindEngineAggregate(context, is_sum ? "sum" : "avg", function, arguments);
   }
   function.name = name;

@@ -11,7 +11,8 @@ duck::interval_t Multiplied(duck::interval_t span, double factor);
 duck::interval_t Divided(duck::interval_t span, double divisor);
 
 // PostgreSQL makes days of each 24 hours when it subtracts two times, and never afterwards. A
-// DURATION keeps no days apart, so they are known only of such a difference itself.
+// DURATION keeps no days apart, so they are known only of such a difference itself. One of under
+// 24 hours has none, unless spans were added up: 2 days less 30 hours still has 2.
 bool IsDifferenceOfTimes(const duck::Expression& span);
 
 duck::AggregateFunction SumOfSpans();

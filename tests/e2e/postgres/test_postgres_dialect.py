@@ -688,3 +688,21 @@ def test_days_of_nanoseconds_are_not_added_as_hours_where_clocks_change(pair):
                 ours, real = answers(item, hours)
                 is_sure = zone == "UTC" or hours < 24 or "interval" in item
                 assert real != REFUSED and ours == (real if is_sure else REFUSED), (item, hours)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT a + ((b - a) - INTERVAL '30 hours') AS x FROM times",
+        "SELECT a + (INTERVAL '1 day' - (b - a) / 4) AS x FROM times",
+        "SELECT a + d AS x FROM (SELECT a, (b - a) - (b - a) * 0.625 - INTERVAL '1 hour' AS d, b FROM times) s",
+        "SELECT a + d AS x FROM times, (SELECT sum(b - a) AS d FROM (SELECT a, b FROM times UNION ALL SELECT a + INTERVAL '30 hours', a FROM times) u) s",
+    ],
+)
+def test_a_short_sum_of_nanosecond_spans_hides_no_day_where_clocks_change(pair, sql):
+    whole = "WITH times AS (SELECT TIMESTAMPTZ '2027-03-13 15:00Z'::{0} a, TIMESTAMPTZ '2027-03-15 15:00Z'::{0} b) SELECT x::timestamptz::text FROM ({1}) r"
+    for zone in ("America/New_York", "UTC"):
+        assert_alike(pair, f"SET TIME ZONE '{zone}'")
+        kinds = zip(pair, ("TIMESTAMPTZ_NS", "timestamptz"), strict=True)
+        ours, real = (answer(db, whole.format(kind, sql)) for db, kind in kinds)
+        assert real != REFUSED and ours == (real if zone == "UTC" else REFUSED), zone
