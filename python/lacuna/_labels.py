@@ -2,6 +2,7 @@
 
 import logging
 import sys
+from collections.abc import Callable
 from typing import Any
 
 # An index of greater integers holds times or ids, since no frame has so many rows.
@@ -25,7 +26,9 @@ class Labels:
         has_table: Whether the table exists. Until then, nothing tells ids from row numbers.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, look: Callable[[], object]) -> None:
+        """`look` renews both attributes, since another writer may have made the table."""
+        self._look = look
         self.stored: set[str] = set()
         self.has_table = False
         self._has_told = False
@@ -36,7 +39,11 @@ class Labels:
         if (values.empty and values.dtype == object) or (index.nlevels == 1 and _is_default(index)):
             return None
         # Grouping and concatenating put their keys before a frame's own index.
-        if name in self.stored or level < index.nlevels - 1 or not _may_number_rows(values):
+        if level < index.nlevels - 1 or not _may_number_rows(values):
+            return name
+        if not self.has_table:
+            self._look()
+        if name in self.stored:
             return name
         if not self._has_told:
             self._has_told = True

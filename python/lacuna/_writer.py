@@ -74,7 +74,7 @@ class Writer:
         self._lock = threading.RLock()
         self._ended: Error | None = None
         self._offset: int | None = None
-        self._labels = Labels()
+        self._labels = Labels(look=lambda: self._call({"look": True}))
         self._last_words: deque[str] = deque(maxlen=_LAST_WORDS_MAX)
         self._listener = threading.Thread(
             target=self._listen, args=[self._process.stderr], daemon=True
@@ -189,7 +189,7 @@ class Writer:
                 raise self._end(self._cause_of_death())
             reply: dict[str, Any] = json.loads(line)
             self._offset = reply.get("offset")
-            self._labels.has_table = reply.get("token") is not None
+            self._labels.has_table = "index_columns" in reply
             self._labels.stored.update(reply.get("index_columns", ()))
             if error := reply.get("error"):
                 raise self._end((ShutOut if error["reason"] == "shut_out" else Error)(**error))

@@ -43,9 +43,10 @@ class Feeder {
   const std::optional<net::Version>& version() const { return version_; }
   // The table's columns that have the names of pandas' unnamed indexes, as last seen.
   std::vector<std::string> IndexColumns() const;
+  bool has_seen_table() const { return head_.has_value(); }
+  Status ReadHead();
 
  private:
-  Status ReadHead();
   ChannelStep Taking(const format::Root& head) const;
   void NoteLanded(const ChannelStep& step, const net::Version& version);
   Status Attempt(std::span<const RowBatch> batches, ChannelStep& step, Problems& problems);

@@ -51,12 +51,17 @@ Result<std::unique_ptr<Writer>> Writer::Open(Table& table, WriterOptions options
   }
   LACUNA_TRY(opened);
   const MutexLock lock(writer->mutex_);
-  writer->committed_ = {.version = writer->feeder_.version(),
-                        .offset = writer->feeder_.offset(),
-                        .index_columns = writer->feeder_.IndexColumns()};
+  writer->NoteFeeder();
   writer->counted_at_first_ = writer->feeder_.counts();
   writer->thread_ = std::jthread(std::bind_front(&Writer::Run, writer.get()));
   return writer;
+}
+
+void Writer::NoteFeeder() {
+  committed_ = {.version = feeder_.version(),
+                .offset = feeder_.offset(),
+                .index_columns = feeder_.IndexColumns(),
+                .has_table = feeder_.has_seen_table()};
 }
 
 std::optional<int64_t> Writer::LastOffset() const {
@@ -152,10 +157,17 @@ Writer::Report Writer::Flush(Deadline deadline) {
   return TakeReport();
 }
 
+void Writer::LookForTable() {
+  const MutexLock lock(mutex_);
+  // With nothing waiting, the writer's thread leaves the feeder alone.
+  if (waiting_.empty() && feeder_.ReadHead()) NoteFeeder();
+}
+
 Writer::Progress Writer::progress() const {
   const MutexLock lock(mutex_);
-  return {committed_.version, committed_.offset, waiting_.empty() && !unreported_,
-          committed_.index_columns};
+  Progress progress = committed_;
+  progress.is_flushed = waiting_.empty() && !unreported_;
+  return progress;
 }
 
 std::vector<RowBatch> Writer::NextGroup() const {
@@ -173,9 +185,7 @@ std::vector<RowBatch> Writer::NextGroup() const {
 }
 
 void Writer::Settle(size_t count, const Result<Feeder::Fed>& fed) {
-  committed_.version = feeder_.version();
-  committed_.offset = feeder_.offset();
-  committed_.index_columns = feeder_.IndexColumns();
+  NoteFeeder();
   if (!fed) {
     health_ = fed.error();
     return;

@@ -48,10 +48,11 @@ class Writer {
   using Report = Result<std::optional<BadBatch>>;
 
   struct Progress {
-    std::optional<net::Version> version;  // Empty while there is no table.
+    std::optional<net::Version> version;  // Empty until it has opened or fed the table.
     std::optional<int64_t> offset;
     bool is_flushed = false;
     std::vector<std::string> index_columns;  // See Feeder.
+    bool has_table = false;
   };
 
   // Shuts out any other writer of the channel. See Feeder for what `table` must be.
@@ -65,6 +66,8 @@ class Writer {
   void NoteBad(std::optional<int64_t> offset);
   // Waits until all is committed, a batch is bad, or the deadline has come.
   Report Flush(Deadline deadline = Deadline::max());
+  // Learns of a table that another has made since, if the origins answer.
+  void LookForTable();
   // What is committed.
   Progress progress() const;
   // By the offset that the channel had when it was opened.
@@ -81,6 +84,7 @@ class Writer {
   Writer(Table& table, WriterOptions options, const Workspace& workspace);
 
   std::optional<int64_t> LastOffset() const LACUNA_REQUIRES(mutex_);
+  void NoteFeeder() LACUNA_REQUIRES(mutex_);
   bool FillsGap(const RowBatch& batch) const LACUNA_REQUIRES(mutex_);
   Status Check(const RowBatch& batch) const LACUNA_REQUIRES(mutex_);
   void OpenGap(std::optional<int64_t> offset, std::optional<int64_t> last) LACUNA_REQUIRES(mutex_);

@@ -75,6 +75,18 @@ def test_a_new_table_keeps_an_unnamed_index_of_small_ids(shared_cluster, table, 
     assert in_order(shared_cluster, table, "__index_level_0__") == [*ids, 5, 2, 3, 4, 5, 2]
 
 
+@pytest.mark.parametrize("ids", [None, [7, 9]])
+def test_a_writer_that_was_opened_before_its_table_goes_by_that_tables_columns(
+    shared_cluster, table, ids
+):
+    with open_writer(shared_cluster, table, "second") as second:
+        with open_writer(shared_cluster, table, "first") as first:
+            first.write(FRAME.set_axis(ids) if ids else FRAME)
+        second.write(FRAME[1:])
+    rows = shared_cluster.host.rows(f"FROM {table}")
+    assert [row[2:] for row in rows] == ([[7], [9], [1]] if ids else [[]] * 3)
+
+
 def test_a_table_that_an_empty_frame_creates_has_room_for_its_ids(shared_cluster, table):
     frame = FRAME.set_axis([7, 9])
     with open_writer(shared_cluster, table) as writer:
