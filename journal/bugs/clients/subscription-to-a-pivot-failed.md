@@ -6,6 +6,7 @@
 type, and has no rows.
 
 **Fix.** It is refused, with the advice to list the values. We first left that statement alone, but an update without new
-rows then has no columns, and fails.
+rows then has no columns, and fails. The refusal began by blaming `_file`, as all of that kind did. Now only those of SQL
+that has that word do.
 
 **Test.** `test_a_pivot_of_new_rows_is_told_to_list_its_values` in tests/e2e/host/test_subscriptions.py.

@@ -1,6 +1,7 @@
 #include "host/run/subscriptions.h"
 
 #include <algorithm>
+#include <format>
 #include <utility>
 
 #include "base/hash.h"
@@ -65,7 +66,10 @@ Status BindOverNewRows(const Parts& parts, QuerySpec spec, const Subscription& s
   }
   const auto bound = BindQuery(parts, spec, asker);
   if (bound.ok() || bound.error().reason != Reason::kBadSql) return bound.status();
-  return WithContext("the SQL can't run over new rows, which have no _file", bound.error());
+  const bool names_file = ToLower(spec.sql).find("_file") != std::string::npos;
+  return WithContext(
+      std::format("the SQL can't run over new rows{}", names_file ? ", which have no _file" : ""),
+      bound.error());
 }
 
 std::string EditionOf(const Library& library, std::string_view uses) {

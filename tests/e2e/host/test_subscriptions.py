@@ -183,8 +183,11 @@ def test_a_pivot_of_new_rows_is_told_to_list_its_values(shared_cluster):
     add(shared_cluster, 1, table=table)
     sql = f"PIVOT (SELECT id FROM {table}) ON id"
     host = lacuna.connect(shared_cluster.host.config)
-    with pytest.raises(lacuna.QueryError, match="list its values with IN"):
+    with pytest.raises(lacuna.QueryError, match="list its values with IN") as refusal:
         host.subscribe(sql, new_rows=True)
+    assert "_file" not in str(refusal.value)
+    with pytest.raises(lacuna.QueryError, match="which have no _file"):
+        host.subscribe(f"SELECT _FILE FROM {table}", new_rows=True)
     updates = host.subscribe(f"{sql} IN (1, 2)", new_rows=True)
     add(shared_cluster, 1, 2, 2, table=table)
     assert next(updates).to_arrow().to_pylist() == [{"1": 1, "2": 2}]
