@@ -1,5 +1,8 @@
-"""Sound SQL that the engine refuses, as docs/sql.md says. Each test asks for what should happen."""
+"""Sound SQL that is refused, or that never ends. Each test asks for what should happen."""
 
+import json
+
+import numpy as np
 import pyarrow as pa
 import pytest
 
@@ -62,3 +65,28 @@ def test_a_subquery_in_a_branch_that_is_not_taken_is_not_run(shared_cluster):
     rows = "(VALUES ('7'), ('N/A')) v(code)"
     sql = f"SELECT sum(CASE WHEN code <> 'N/A' THEN (SELECT code::INT) END) AS n FROM {rows}"
     assert ask(shared_cluster.host, sql).to_pylist() == [{"n": 7}]
+
+
+@pytest.mark.xfail(strict=True, raises=QueryFailed, reason="all rows are made before the first")
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "row_number() OVER () FROM r JOIN parities ON n % 2 = parity",
+        "arg_max(n, n % 5, 2) OVER (ROWS UNBOUNDED PRECEDING) FROM r",
+    ],
+)
+def test_a_limit_ends_a_recursion_under_a_window(shared_cluster, tmp_path, rest):
+    publish_rows(shared_cluster, tmp_path, "parities", pa.table({"parity": [0, 1]}))
+    steps = "SELECT 1 UNION ALL SELECT if(n < 30000, n + 1, error('far')) FROM r"
+    sql = f"WITH RECURSIVE r(n) AS ({steps}) SELECT {rest} LIMIT 2"
+    assert ask(shared_cluster.host, sql).num_rows == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it leaves out the ids' filters")
+def test_a_join_by_ids_fetches_no_more_than_explain_allows(shared_cluster, tmp_path):
+    host, ids = shared_cluster.host, np.random.default_rng(0).integers(0, 2**62, 100_000)
+    publish_rows(shared_cluster, tmp_path, "orders", pa.table({"id": ids}), row_group_size=10_000)
+    host.run("evict", "--all")
+    sql = f"SELECT count(*) FROM orders JOIN unnest({ids[::5000].tolist()}) u(id) USING (id)"
+    most = json.loads(host.run("explain", sql, "--json").stdout)["tables"]["orders"]
+    assert host.query(sql, f"--fetch-limit={most['bytes_to_fetch']}").get("rows") == [[20]]
