@@ -1,6 +1,7 @@
 #include "base/name_order.h"
 
 #include <charconv>
+#include <chrono>
 #include <map>
 #include <optional>
 #include <set>
@@ -89,19 +90,26 @@ uint64_t ValueOf(std::string_view digits) {
   return value;
 }
 
-// A year with its month after the point, or a longer date before it.
-bool IsDate(const Number& number) {
-  constexpr uint64_t kMonths = 12;
+// What the digits before a point are. A year with its month, such as 202701, is a time of day too.
+enum class Dated : uint8_t { kNo, kPerhaps, kYes };
+
+// A year counts if it has its month after the point.
+Dated DateIn(const Number& number) {
   constexpr size_t kDayBytes = 10;  // as in 2027-01-05
   std::string date(number.whole);
   if (date.size() == 2 && number.start.size() >= kDayBytes) {
     date = number.start.substr(number.start.size() - kDayBytes);
-    if (IsDigit(date[4]) || date[4] != date[7]) return false;
+    if (IsDigit(date[4]) || date[4] != date[7]) return Dated::kNo;
     date.erase(7, 1).erase(4, 1);
   }
-  return (date.starts_with("19") || date.starts_with("20")) && std::ranges::all_of(date, IsDigit) &&
-         (date.size() == 8 || (date.size() == 6 && ValueOf(date.substr(4)) <= kMonths) ||
-          (date.size() == 4 && ValueOf(number.digits) <= kMonths));
+  if (!(date.starts_with("19") || date.starts_with("20")) || !std::ranges::all_of(date, IsDigit))
+    return Dated::kNo;
+  if (date.size() == 4) return ValueOf(number.digits) <= 12 ? Dated::kYes : Dated::kNo;
+  if (date.size() != 6 && date.size() != 8) return Dated::kNo;
+  const std::chrono::month month(ValueOf(date.substr(4, 2)));
+  if (!month.ok()) return Dated::kNo;
+  if (date.size() == 6) return Dated::kPerhaps;
+  return (month / std::chrono::day(ValueOf(date.substr(6)))).ok() ? Dated::kYes : Dated::kNo;
 }
 
 // Three or more that go up in equal steps of some `units`, with at most a fifth of them missing.
@@ -119,7 +127,7 @@ class Family {
     if (number.digits.empty()) return;
     digits_.insert(number.digits);
     widths_.insert(number.digits.size());
-    has_only_dates_ = has_only_dates_ && IsDate(number);
+    dated_ = std::min(dated_, DateIn(number));
   }
 
   bool HasFractions(AfterPoint reading) const {
@@ -138,7 +146,7 @@ class Family {
       are_fractions = AreEven(Values(*widths_.rbegin()), 5);
       are_counters = AreEven(Values(0), 1);
     }
-    are_counters = are_counters || has_only_dates_;
+    are_counters = are_counters || dated_ >= (are_fractions ? Dated::kPerhaps : Dated::kYes);
     return are_fractions != are_counters ? are_fractions : reading == AfterPoint::kShownOrFraction;
   }
 
@@ -159,7 +167,7 @@ class Family {
   std::set<size_t> widths_;
   std::set<std::string_view> units_;
   std::set<std::string_view> pointless_units_;
-  bool has_only_dates_ = true;
+  Dated dated_ = Dated::kYes;  // the least of all
 };
 
 template <typename Visit>

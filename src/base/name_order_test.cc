@@ -49,6 +49,8 @@ TEST(NameOrder, TakesNoVersionsOrCountersForFractions) {
   ExpectOrder({"v1.2.pq", "v1.3.1.pq", "v1.4.pq", "v1.10.1.pq"});
   ExpectOrder({"v1.pq", "v1.2.pq", "v1.2.1.pq", "v1.3.pq"});
   ExpectOrder({"2027.9", "2027.11"});
+  ExpectOrder({"202701.9", "202701.10"});
+  ExpectOrder({"202701.6", "202701.12", "202701.18"});
 }
 
 TEST(NameOrder, HasTwoReadingsWhereNoNameShowsWhichIsMeant) {
@@ -56,7 +58,9 @@ TEST(NameOrder, HasTwoReadingsWhereNoNameShowsWhichIsMeant) {
                                 {"9.5", "9.25"},
                                 {"t9.5s_b", "t9.25s_a"},
                                 {"p1.99", "p1.101"},
-                                {"2000.5", "2000.25"}}) {
+                                {"2000.5", "2000.25"},
+                                {"193005.5", "193005.25"},
+                                {"19304512.5", "19304512.25"}}) {
     const Names fractions(counters.rbegin(), counters.rend());
     EXPECT_EQ(Sorted(counters, AfterPoint::kShownOrCounter), counters);
     EXPECT_EQ(Sorted(counters, AfterPoint::kShownOrFraction), fractions);

@@ -51,7 +51,9 @@ Arrivals ListArrivals(const Facts& facts, std::span<const Verdict> verdicts) {
     const std::string& name = more.file->entry.name;
     if (file.name == rules::Name::kSame) arrivals.present.insert(name);
     if (verdicts[i] != Verdict::kTake) {
-      run += file.name == rules::Name::kSame || file.own <= Fate::kRewritten ? 1 : 0;
+      if (file.name != rules::Name::kSame && file.own > Fate::kRewritten) continue;
+      arrivals.standing.push_back(more.file);
+      ++run;
       continue;
     }
     const Path folder = Path(name).parent_path();

@@ -22,9 +22,10 @@ struct Arrivals {
     std::vector<std::string> namesakes;  // the likeliest first
     size_t run = 0;
   };
-  std::vector<const StagedFile*> files;  // those that are taken, in the change's order
-  std::map<std::string, Link> links;     // by their names
-  std::set<std::string> present;         // names under which the version keeps those very files
+  std::vector<const StagedFile*> files;     // those that are taken, in the change's order
+  std::map<std::string, Link> links;        // by their names
+  std::set<std::string> present;            // names under which the version keeps those very files
+  std::vector<const StagedFile*> standing;  // those whose rows stay. Each ends a run.
   std::vector<std::pair<const StagedFile*, Error>> refused;
   std::vector<std::string> notes;                  // for the user, on files that are left out
   std::map<std::string, std::string> index_notes;  // for TreeEdit::notes

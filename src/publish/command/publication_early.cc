@@ -25,6 +25,21 @@ Result<bool> IsSmallAndOneOfMany(Table& table, const net::Version& head,
   return head.time_ms - earlier.time_ms < kWithinMs;
 }
 
+// Other inputs have no say in anybody's place.
+std::vector<std::pair<const InputFile*, Listed>> AsListed(std::span<const InputFile> inputs,
+                                                          const Arrivals& arrivals,
+                                                          const std::set<std::string>& placed) {
+  std::set<std::string_view> standing;
+  for (const StagedFile* file : arrivals.standing) standing.insert(file->entry.name);
+  std::vector<std::pair<const InputFile*, Listed>> files;
+  for (const InputFile& input : inputs) {
+    if (arrivals.links.contains(input.name))
+      files.emplace_back(&input, placed.contains(input.name) ? Listed::kNew : Listed::kReplacing);
+    if (standing.contains(input.name)) files.emplace_back(&input, Listed::kStanding);
+  }
+  return files;
+}
+
 }  // namespace
 
 Status Publication::CheckEarly() {
@@ -102,7 +117,8 @@ Result<std::vector<const StagedFile*>> Publication::NewFiles() const {
   return std::move(arrivals.files);
 }
 
-// It matters only among the files that get new places, so a job that brings one at a time goes on.
+// It matters only among the files that get new places, and those that they are placed by. So a job
+// that adds one at a time goes on.
 Status Publication::CheckOrderOfNames() const {
   std::vector<const InputFile*> files;
   files.reserve(inputs_.size());
@@ -122,7 +138,11 @@ Status Publication::CheckOrderOfNames() const {
     if (!own_.intent.appends) placed.erase(removal.name);
   }
   std::erase_if(files, [&](const InputFile* file) { return !placed.contains(file->name); });
-  return CheckOneOrder(files);
+  LACUNA_TRY(CheckOneOrder(files));
+  if (change_.removals.empty() || change_.upserts() || change_.replace_all || own_.intent.appends)
+    return {};
+  LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table_, start_, change_, change_.removals));
+  return CheckSameNeighbours(AsListed(inputs_, arrivals, placed));
 }
 
 Status Publication::Recall(const FolderMemory& memory) {

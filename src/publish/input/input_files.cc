@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <numeric>
 #include <set>
 #include <unordered_map>
 #include <utility>
@@ -251,6 +252,35 @@ Status CheckOneOrder(std::span<const InputFile* const> files) {
       "the digits after a point may be a counter or a fraction. To put {} first, add "
       "`--after-point counter`. To put {} first, add `--after-point fraction` [place_in_doubt]",
       Printable(first[0]->path.native()), Printable(first[1]->path.native()));
+}
+
+Status CheckSameNeighbours(std::span<const std::pair<const InputFile*, Listed>> files) {
+  std::vector<size_t> other(files.size());
+  std::iota(other.begin(), other.end(), 0);
+  const auto place = [&](size_t i) { return files[i].first->other_place; };
+  for (auto first = other.begin(), end = first; first != other.end(); first = end) {
+    const uint64_t folder = place(*first).first;
+    end = std::find_if(first, other.end(), [&](size_t i) { return place(i).first != folder; });
+    std::ranges::stable_sort(first, end, {}, place);
+  }
+  const auto arrives = [&](size_t i) {
+    return i < files.size() && files[i].second != Listed::kStanding;
+  };
+  for (size_t at = 0; at < other.size(); ++at) {
+    const size_t own = other[at];
+    if (files[own].second != Listed::kNew) continue;
+    for (const size_t step : {SIZE_MAX, size_t{1}}) {
+      const size_t now = own + step;
+      const size_t then = at + step < other.size() ? other[at + step] : SIZE_MAX;
+      if (now == then || (!arrives(now) && !arrives(then))) continue;
+      std::vector<const InputFile*> three;
+      for (const size_t i : std::set{own, now, then}) {
+        if (i < files.size()) three.push_back(files[i].first);
+      }
+      LACUNA_TRY(CheckOneOrder(three));
+    }
+  }
+  return {};
 }
 
 std::vector<std::string> NotesOn(const FoundFiles& found) {
