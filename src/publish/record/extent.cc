@@ -1,6 +1,7 @@
 #include "publish/record/extent.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 #include <utility>
@@ -17,11 +18,22 @@ namespace {
 
 using format::Bounds;
 
-// False unless both are integers or times, since other bounds may have been rounded.
+// Null unless it is an integer or a time, since other bounds may have been rounded.
+const format::Int128* Exactly(const std::optional<format::Value>& bound) {
+  return bound ? std::get_if<format::Int128>(&*bound) : nullptr;
+}
+
 bool IsBelow(const std::optional<format::Value>& a, const std::optional<format::Value>& b) {
-  const auto* low = a ? std::get_if<format::Int128>(&*a) : nullptr;
-  const auto* high = b ? std::get_if<format::Int128>(&*b) : nullptr;
-  return low != nullptr && high != nullptr && *low < *high;
+  return Exactly(a) != nullptr && Exactly(b) != nullptr && *Exactly(a) < *Exactly(b);
+}
+
+// A window that has moved on does. A new day with some late rows does not.
+bool LiesMostlyWithin(const Bounds& times, const Bounds& old) {
+  const std::array ends = {Exactly(times.min), Exactly(times.max), Exactly(old.min),
+                           Exactly(old.max)};
+  if (std::ranges::count(ends, nullptr) > 0) return false;
+  const auto [min, max, old_min, old_max] = ends;
+  return 2 * (std::min(*max, *old_max) - std::max(*min, *old_min)) >= *max - *min;
 }
 
 // Of a part that has row groups of its own.
@@ -116,7 +128,7 @@ bool MayHaveRowsOf(std::span<const StagedFile> files, const format::Root& root) 
                            : MayHoldAll({&all, 1}, {0, {old}});
     spans_all = spans_all && spans;
     if (column.type == "DATE" || column.type.starts_with("TIMESTAMP"))
-      spans_times = spans_times.value_or(true) && spans;
+      spans_times = spans_times.value_or(true) && (spans || LiesMostlyWithin(given[i], old));
   }
   return spans_times.value_or(spans_all);
 }

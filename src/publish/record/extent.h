@@ -25,7 +25,7 @@ bool MayShareValue(const format::Bounds& a, const format::Bounds& b);
 bool MayHoldAll(std::span<const Extent> holders, const Extent& file);
 
 // Whether the files may have the version's rows again, even with corrections: they span all its
-// times, or in a table without times, its bounds of every column.
+// times or lie mostly within them, or in a table without times, span its bounds of every column.
 bool MayHaveRowsOf(std::span<const StagedFile> files, const format::Root& root);
 
 Extent ExtentOf(const format::FileEntry& file, const format::Root& basis);

@@ -26,6 +26,25 @@ def test_rows_that_were_loaded_again_are_not_doubled(desk, key, loads):
     assert desk.column("x") == rows
 
 
+@pytest.mark.parametrize("kind", [dt.date, dt.datetime])
+@pytest.mark.parametrize("days", [range(2, 7), range(3, 8), range(2, 4), range(5, 6)], ids=str)
+def test_a_window_or_a_part_that_was_loaded_again_is_not_doubled(desk, kind, days):
+    def columns(days):
+        return {"day": [kind(2027, 1, day) for day in days], "x": days}
+
+    desk.run(load(desk, "a", **columns(range(1, 6))))
+    desk.refused(copy := load(desk, "b", **columns(days)), "with --replace-all")
+    desk.run(f"{copy} --replace-all")
+    assert desk.column("x") == list(days)
+
+
+def test_an_archive_takes_a_day_that_reaches_back_into_the_last(desk):
+    for day in (2, 3, 4):
+        times = [dt.datetime(2027, 1, day - 1, 6), dt.datetime(2027, 1, day, 23)]
+        desk.run(load(desk, f"d{day}", ts=times, x=[0, 9]))
+    assert desk.column("x") == [0, 9] * 3
+
+
 def test_an_archive_takes_each_days_load_though_it_has_late_rows(desk):
     for day in (1, 2, 3):
         days = [dt.date(2027, 1, day), dt.date(2027, 1, day + 1)]
