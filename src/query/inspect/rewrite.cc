@@ -1,6 +1,7 @@
 #include "query/inspect/rewrite.h"
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -31,6 +32,8 @@ namespace thrift = format::thrift;
 constexpr const char* kRowsFunction = "lacuna_rewritten_rows";
 constexpr int16_t kSchema = format::file_metadata::kSchema;
 constexpr int16_t kLogicalType = 10;  // in a SchemaElement
+// The engine would make up a name for a column that has none, and might rename another for it.
+constexpr std::string_view kUnnamed = "\x01unnamed";
 
 // The engine writes nanoseconds only as local timestamps. MarkNanoseconds then mends the footer.
 LogicalType Disguised(const LogicalType& type) {
@@ -71,7 +74,8 @@ class Rows {
     for (const LogicalType& type : types_) {
       types.push_back(duckdb::TypeVisitor::VisitReplace(type, Disguised));
     }
-    for (const format::ExportColumn& column : columns_) names.push_back(column.name);
+    for (const format::ExportColumn& column : columns_)
+      names.emplace_back(column.name.empty() ? kUnnamed : column.name);
   }
 
   void Next(duckdb::DataChunk& out) {
@@ -202,33 +206,76 @@ void AppendAsNull(std::string_view element, std::string& out) {
   writer.End();
 }
 
-// The engine writes a column that has no type as integers. These leaves get Parquet's own for it.
-Status MarkNulls(File& file, const std::vector<int>& leaves) {
-  LACUNA_ASSIGN(const format::ByteSource bytes, format::ByteSource::Of(file));
-  LACUNA_ASSIGN(const std::string tail, format::ReadTail(bytes));
-  std::string footer;
-  thrift::Writer writer(footer);
-  for (const thrift::Field& field : thrift::Fields(tail)) {
-    if (field.id != kSchema) {
+using StructEdit = std::function<void(std::string_view encoded, std::string& out)>;
+
+// Appends `encoded`, with `edit` writing the structs that `ids` lead to, through lists of them too.
+void AppendEdited(std::string_view encoded, std::span<const int16_t> ids, const StructEdit& edit,
+                  std::string& out) {
+  if (ids.empty()) {
+    edit(encoded, out);
+    return;
+  }
+  thrift::Writer writer(out);
+  for (const thrift::Field& field : thrift::Fields(encoded)) {
+    if (field.id != ids.front()) {
       writer.Copy(field);
-      continue;
-    }
-    const std::vector<std::string_view> elements = thrift::Structs(field);
-    writer.StructList(field.id, elements.size());
-    int leaf = 0;
-    for (const std::string_view element : elements) {
-      const bool is_leaf = Descend(element, {format::schema_element::kType}).has_value();
-      if (is_leaf && std::ranges::binary_search(leaves, leaf++)) {
-        AppendAsNull(element, footer);
-      } else {
-        footer += element;
-      }
+    } else if (field.type == thrift::Type::kStruct) {
+      std::string inner;
+      AppendEdited(field.value, ids.subspan(1), edit, inner);
+      writer.Copy({field.id, field.type, inner});
+    } else {
+      const std::vector<std::string_view> items = thrift::Structs(field);
+      writer.StructList(field.id, items.size());
+      for (const std::string_view item : items) AppendEdited(item, ids.subspan(1), edit, out);
     }
   }
   writer.End();
+}
+
+Status EditFooter(File& file, std::initializer_list<int16_t> ids, const StructEdit& edit) {
+  LACUNA_ASSIGN(const format::ByteSource bytes, format::ByteSource::Of(file));
+  LACUNA_ASSIGN(const std::string tail, format::ReadTail(bytes));
+  std::string footer;
+  AppendEdited(tail, ids, edit, footer);
   format::AppendFooterEnd(footer);
   LACUNA_TRY(file.Resize(bytes.size - tail.size()));
   return file.Write(bytes.size - tail.size(), footer);
+}
+
+// The engine writes a column that has no type as integers. These leaves get Parquet's own for it.
+Status MarkNulls(File& file, const std::vector<int>& leaves) {
+  int leaf = 0;
+  return EditFooter(file, {kSchema}, [&](std::string_view element, std::string& out) {
+    const bool is_leaf = Descend(element, {format::schema_element::kType}).has_value();
+    if (is_leaf && std::ranges::binary_search(leaves, leaf++)) {
+      AppendAsNull(element, out);
+    } else {
+      out += element;
+    }
+  });
+}
+
+// Empties kUnnamed in the field `id`, which is a text or a list of them.
+StructEdit EmptyingName(int16_t id) {
+  return [id](std::string_view encoded, std::string& out) {
+    const std::string name = static_cast<char>(kUnnamed.size()) + std::string(kUnnamed);
+    thrift::Writer writer(out);
+    for (const thrift::Field& field : thrift::Fields(encoded)) {
+      std::string value(field.value);
+      const size_t at = field.id == id ? value.find(name) : std::string::npos;
+      if (at != std::string::npos) value.replace(at, name.size(), 1, '\0');
+      writer.Copy({field.id, field.type, value});
+    }
+    writer.End();
+  };
+}
+
+Status RestoreEmptyName(File& file) {
+  LACUNA_TRY(EditFooter(file, {kSchema}, EmptyingName(format::schema_element::kName)));
+  return EditFooter(file,
+                    {format::file_metadata::kRowGroups, format::row_group::kColumns,
+                     format::column_chunk::kMetadata},
+                    EmptyingName(format::column_metadata::kPathInSchema));
 }
 
 }  // namespace
@@ -240,6 +287,8 @@ Status RewriteFile(const format::ByteSource* input, std::span<const format::Expo
     Copy(rows, output, provenance);
     LACUNA_TRY(MarkNanoseconds(output, rows.nano_types()));
     if (!rows.null_leaves().empty()) LACUNA_TRY(MarkNulls(output, rows.null_leaves()));
+    if (std::ranges::count(columns, "", &format::ExportColumn::name) > 0)
+      LACUNA_TRY(RestoreEmptyName(output));
     // Without Arrow's key, Polars takes JSON for bytes.
     if (!rows.duration_leaves().empty() || rows.has_json()) {
       LACUNA_TRY(mend::DeclareDurations(output, rows.duration_leaves()));
