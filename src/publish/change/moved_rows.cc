@@ -92,6 +92,17 @@ Result<Holders> HoldersWithValuesOf(const std::string& name, const std::set<Publ
   });
 }
 
+// Whether one of the files that an upsert corrected has not been loaded again since.
+Result<bool> CorrectsLatestLoad(const Upserts::value_type& upsert, rules::Contents& contents) {
+  LACUNA_ASSIGN(const uint64_t came_at, contents.CameAt(upsert.first));
+  for (const Published& old : upsert.second) {
+    LACUNA_ASSIGN(const std::optional<Published> last, contents.FormerFile(old.name));
+    LACUNA_ASSIGN(const uint64_t loaded_at, contents.CameAt(old));
+    if (last == old && loaded_at < came_at) return true;
+  }
+  return false;
+}
+
 Result<Holders> FindCorrectionsOutside(Table& table, const format::Root& draft,
                                        const Change& change, rules::Contents& contents,
                                        const Upserts& upserts) {
@@ -100,6 +111,7 @@ Result<Holders> FindCorrectionsOutside(Table& table, const format::Root& draft,
                 CorrectedInScope(change, upserts, Terms(change.terms, places), contents));
   const std::set<Published> corrections = rules::Contents::CorrectionsOf(corrected, upserts);
   std::set<Published> apart;
+  std::set<Published> left;  // while the scope still waits for their rows
   Holders outside;
   for (const auto& upsert : upserts) {
     const Published& file = upsert.first;
@@ -108,7 +120,10 @@ Result<Holders> FindCorrectionsOutside(Table& table, const format::Root& draft,
     if (corrections.contains(file)) {
       // One that was rewritten together with the rows that it corrected lies among them again.
       LACUNA_ASSIGN(const bool goes_along, contents.LosesRows(file));
-      if (!goes_along) apart.insert(file);
+      LACUNA_ASSIGN(const bool is_open, named.id != file.id && !goes_along
+                                            ? CorrectsLatestLoad(upsert, contents)
+                                            : false);
+      if (!goes_along) (is_open ? left : apart).insert(file);
       continue;
     }
     const auto has_rows_of = [&](const std::string& term) {
@@ -121,7 +136,9 @@ Result<Holders> FindCorrectionsOutside(Table& table, const format::Root& draft,
     LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(file));
     if (!heirs.files.empty()) outside[file.name] = named.entry.name;
   }
-  LACUNA_ASSIGN(const auto files, FollowStandIns(apart, draft.tree, table, contents, upserts));
+  LACUNA_ASSIGN(Followed files, FollowStandIns(apart, draft.tree, table, contents, upserts));
+  LACUNA_ASSIGN(Followed more, FollowRepublished(left, draft.tree, table, contents, upserts));
+  files.staying.merge(more.staying);
   LACUNA_ASSIGN(Holders holders,
                 HoldersOf(files.staying, draft.tree, table, [](const auto&) { return true; }));
   outside.merge(holders);
@@ -219,7 +236,7 @@ Result<Holders> FindStandIns(Table& table, const format::Root& draft, const Chan
   rules::PlaceComparer places(draft.columns);
   const rules::Place own = rules::Place::Of(ValuesIn(term));
   LACUNA_ASSIGN(const auto first, FirstStandIns(table, draft, change, term, contents));
-  LACUNA_ASSIGN(Followed files, FollowStandIns(first, draft.tree, table, contents, upserts));
+  LACUNA_ASSIGN(Followed files, FollowRepublished(first, draft.tree, table, contents, upserts));
   const auto may_be_its = [&](const format::FileEntry& holder) {
     return !places.Contradicts(own, rules::Place::Of(holder.partition));
   };

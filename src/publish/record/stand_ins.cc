@@ -1,5 +1,6 @@
 #include "publish/record/stand_ins.h"
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -13,6 +14,28 @@ namespace {
 using rules::Published;
 
 std::string KeyOf(const Published& old) { return "w" + rules::SuccessorsKey(old).substr(1); }
+
+Result<std::optional<Published>> LastOfName(const std::string& name, rules::Contents& contents) {
+  LACUNA_ASSIGN(const std::optional<Published> file, contents.FormerFile(name));
+  LACUNA_ASSIGN(const auto replacement, contents.ReplacementOf(name));
+  return file || !replacement ? file : replacement->old;
+}
+
+// Whether the file came as a correction of one with another name.
+Result<bool> TookAPlace(const Published& file, const format::Tree& tree, format::PageSource& pages,
+                        rules::Contents& contents, const rules::Contents::Upserts& upserts) {
+  if (const auto own = upserts.find(file); own != upserts.end() && !own->second.empty())
+    return true;
+  LACUNA_ASSIGN(const auto replacements, contents.ReplacementsBelow(""));
+  for (const rules::Replacement& each : replacements) {
+    if (!each.successors.contains(file.name)) continue;
+    LACUNA_ASSIGN(const StandIns stand_ins, StandIns::Of(each.old, tree, pages));
+    LACUNA_ASSIGN(const Followed followed,
+                  FollowStandIns(stand_ins.files, tree, pages, contents, upserts));
+    if (followed.all.contains(file)) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -45,6 +68,7 @@ Result<Followed> FollowStandIns(std::set<Published> files, const format::Tree& t
                                 format::PageSource& pages, rules::Contents& contents,
                                 const rules::Contents::Upserts& upserts) {
   std::set<Published> staying;
+  std::set<Published> removed;
   if (files.empty()) return Followed();
   std::map<Published, std::vector<Published>> corrections;
   for (const auto& [file, corrected] : upserts) {
@@ -61,12 +85,31 @@ Result<Followed> FollowStandIns(std::set<Published> files, const format::Tree& t
     LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(file));
     LACUNA_ASSIGN(const StandIns stand_ins, StandIns::Of(file, tree, pages));
     staying.insert(heirs.files.begin(), heirs.files.end());
+    if (heirs.files.empty() && heirs.gone.empty() && stand_ins.files.empty() &&
+        corrections[file].empty())
+      removed.insert(file);
     reach(heirs.files);
     reach(heirs.gone);
     reach(stand_ins.files);
     reach(corrections[file]);
   }
-  return Followed{std::move(files), std::move(staying)};
+  return Followed{std::move(files), std::move(staying), std::move(removed)};
+}
+
+Result<Followed> FollowRepublished(std::set<Published> files, const format::Tree& tree,
+                                   format::PageSource& pages, rules::Contents& contents,
+                                   const rules::Contents::Upserts& upserts) {
+  for (;;) {
+    LACUNA_ASSIGN(Followed followed, FollowStandIns(files, tree, pages, contents, upserts));
+    const size_t known = files.size();
+    for (const Published& gone : followed.removed) {
+      LACUNA_ASSIGN(const std::optional<Published> next, LastOfName(gone.name, contents));
+      if (!next || followed.all.contains(*next)) continue;
+      LACUNA_ASSIGN(const bool is_anothers, TookAPlace(*next, tree, pages, contents, upserts));
+      if (!is_anothers) files.insert(*next);
+    }
+    if (files.size() == known) return followed;
+  }
 }
 
 }  // namespace lacuna::publish

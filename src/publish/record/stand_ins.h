@@ -27,9 +27,16 @@ struct StandIns {
 struct Followed {
   std::set<rules::Published> all;
   std::set<rules::Published> staying;
+  std::set<rules::Published> removed;  // with nothing in their place
 };
 Result<Followed> FollowStandIns(std::set<rules::Published> files, const format::Tree& tree,
                                 format::PageSource& pages, rules::Contents& contents,
                                 const rules::Contents::Upserts& upserts);
+
+// A correction may be replaced in two steps: it is removed, and then a file of its name comes. So
+// this also follows such a file, unless that came in the place of some other.
+Result<Followed> FollowRepublished(std::set<rules::Published> files, const format::Tree& tree,
+                                   format::PageSource& pages, rules::Contents& contents,
+                                   const rules::Contents::Upserts& upserts);
 
 }  // namespace lacuna::publish

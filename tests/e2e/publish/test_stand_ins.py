@@ -89,6 +89,35 @@ def test_a_correction_in_the_jobs_folder_is_not_doubled_by_a_file_of_a_third_nam
     desk.refused("publish @ ./lake --replace mon/", "'fixes/09.parquet'")
 
 
+@pytest.mark.parametrize("removal", ["--remove both.parquet", "--delete-where px=2"])
+@pytest.mark.parametrize("way", ["--replace mon/09.parquet", "--upsert-by id"])
+@pytest.mark.parametrize(
+    "later", ["log @", "compact @", "publish @ ./sorted.parquet --replace both.parquet"]
+)
+def test_nor_is_one_that_was_removed_and_published_anew(desk, week, way, removal, later):
+    desk.publish(f"./both.parquet {way}")
+    desk.publish(removal)
+    desk.publish(write(desk, "both.parquet", [1, 2], px=5))
+    desk.run(later)
+    job = "publish @ ./lake --replace mon/ --split-compacted"
+    desk.follow(desk.refused(job, "rows_in_doubt")[0])
+    desk.run(job)
+    assert desk.rows("SELECT id, px FROM @ ORDER BY id") == [(1, 0), (2, 0), (3, 0)]
+
+
+@pytest.mark.parametrize("way", ["--replace mon/09.parquet", "--upsert-by id"])
+@pytest.mark.parametrize("reuse", ["--replace tue/09.parquet", "--upsert-by id", ""])
+def test_a_removed_corrections_name_may_go_to_other_rows(desk, week, way, reuse):
+    desk.publish(f"./both.parquet {way}")
+    desk.publish(
+        "--remove both.parquet" if reuse else "./lake --replace mon/ --remove both.parquet"
+    )
+    desk.publish(f"{write(desk, 'both.parquet', [3 if reuse else 4], px=5, day=6)} {reuse}")
+    write(desk, "lake/mon/09.parquet", [1, 2], px=9)
+    desk.publish("./lake/mon --base ./lake --replace mon/")
+    assert sorted(desk.column("id")) == [1, 2, 3] + [4] * (not reuse)
+
+
 def test_a_correction_that_was_left_is_not_asked_about_again(desk, week):
     desk.publish(*WAYS["as_a_folder"])
     job = "publish @ ./lake --replace mon/"
