@@ -26,6 +26,11 @@ using format::Marks;
 
 Marks AllOf(uint64_t rows) { return Marks::OfRuns({{0, rows}}); }
 
+// A change may be the way on from a version that has lost files or pages.
+Status UnlessLost(const Status& status) {
+  return status.ok() || KeysCannotTell(status.error()) ? Status() : status;
+}
+
 class WithDraftedPages final : public format::PageSource {
  public:
   WithDraftedPages(Table& table, const Draft& draft) : table_(table) {
@@ -45,6 +50,8 @@ class WithDraftedPages final : public format::PageSource {
   Table& table_;
   std::map<Digest, format::PagePtr> drafted_;
 };
+
+Marks Common(const Marks& a, const Marks& b) { return a.Without(a.Without(b)); }
 
 class Carrier {
  public:
@@ -71,10 +78,9 @@ class Carrier {
       PlaceLateFiles();
       PlaceInDeletedSpan();
       LACUNA_TRY(PlaceReloaded());
-      LACUNA_TRY(PlaceReplacements());
-      // It may be the way on from a version that has lost files or pages.
-      const Status parted = change_.deletes() ? Status() : SeeToParted(coming);
-      if (!parted.ok() && !KeysCannotTell(parted.error())) return parted;
+      LACUNA_TRY(UnlessLost(PlaceReplacements()));
+      if (!change_.deletes()) LACUNA_TRY(UnlessLost(SeeToParted(coming)));
+      LACUNA_TRY(SettleDoubts());
     }
     std::ranges::stable_sort(corrections_, {}, &format::Correction::old_index);
     auto after =
@@ -153,8 +159,7 @@ class Carrier {
   }
 
   // `chosen` has one key for each of its rows.
-  Status Note(const LocatedFile& old, const Chosen& chosen, const auto& counts,
-              Replaced& replaced) {
+  Status Note(const LocatedFile& old, const Chosen& chosen, Replaced& replaced) {
     const bool is_merged = IsMergedName(old.entry.name);
     if (is_merged) {
       LACUNA_ASSIGN(parts_.emplace_back(), RowParts::Read(table_, old.entry, workspace_.temp_dir));
@@ -169,8 +174,7 @@ class Carrier {
         const format::Correction one{old.rows_before + row - marked, 0,
                                      is_merged ? parts_.back().NameOf(row) : old.entry.name};
         std::optional<format::Correction>& known = replaced.at(*key++);
-        if (counts(one) &&
-            (!known || moves_.NumberOf(one.old_index) < moves_.NumberOf(known->old_index)))
+        if (!known || moves_.NumberOf(one.old_index) < moves_.NumberOf(known->old_index))
           known = one;
       }
     }
@@ -190,7 +194,7 @@ class Carrier {
     for (const StagedFile& file : change_.files) keys += file.entry.stored_rows;
     Replaced replaced(keys);
     for (const auto& [name, chosen] : done_.removed.chosen)
-      LACUNA_TRY(Note(old_.at(name), chosen, [](const auto&) { return true; }, replaced));
+      LACUNA_TRY(Note(old_.at(name), chosen, replaced));
     for (std::span rest(replaced); const StagedFile& file : change_.files) {
       if (done_.arrivals.links.contains(file.entry.name))
         Place(file.entry.name, rest.first(file.entry.stored_rows));
@@ -320,92 +324,75 @@ class Carrier {
     return {};
   }
 
-  bool RowStays(uint64_t index) const {
-    const auto end_of = [](const format::Succession& one) { return one.old.end(); };
-    const auto own = std::ranges::upper_bound(successions_, index, {}, end_of);
-    if (own == successions_.end()) return false;
-    const auto keeps_it = [&](const auto& heir) {
-      return heir.kept.Contains(index - own->old.first);
-    };
-    return index < own->old.first || std::ranges::any_of(own->heirs, keeps_it);
-  }
-
-  // A file that replaces a correction takes the places of its rows by the upsert's keys, unless
-  // the rows around them leave too.
-  Status PlaceReplacements() {
-    LACUNA_ASSIGN(const auto notes, KeysOfLeavers(table_, done_.before, change_));
-    if (notes.empty()) return {};
-    std::set<std::string_view> leaving;
-    for (const Removal& removal : change_.removals) leaving.insert(removal.name);
+  // Of the moved rows that leave, those whose places outlast them: the rows around them stay.
+  Result<Marks> RowsWithLastingPlaces(const Marks& leaving) {
+    std::set<std::string_view> names;
+    for (const Removal& removal : change_.removals) names.insert(removal.name);
     LACUNA_ASSIGN(const auto homes, format::FindFiles(done_.before, table_, moves_.homes()));
     std::vector<bool> stays;
     for (const std::string& home : moves_.homes()) {
       const std::string holder = homes[stays.size()].value_or(format::NamedFile()).entry.name;
-      stays.push_back(!leaving.contains(home) && !leaving.contains(holder) && !terms_.Of(home) &&
+      stays.push_back(!names.contains(home) && !names.contains(holder) && !terms_.Of(home) &&
                       !scopes_.contains(home));
     }
-    const auto home_stays = [&](uint32_t place) {
-      const auto& [rows, anchor, home, number] = moves_.all()[place];
-      return stays[home] && (homes[home] || RowStays(anchor - 1) || RowStays(anchor));
-    };
-    const auto has_place = [&](const format::Correction& old) {
-      return leaving.contains(old.old_file) &&
-             std::ranges::any_of(moves_.Taking({old.old_index, 1}), home_stays);
-    };
-    std::map<std::string, std::set<std::string>> holders;  // by the names of the keys
-    std::map<std::string, std::vector<format::Column>> columns;
-    for (const auto& [name, note] : notes) {
-      LACUNA_ASSIGN(const auto found, format::FindFiles(done_.before, table_, {&name, 1}));
-      const LocatedFile& old = old_.at(found.front().value_or(format::NamedFile()).entry.name);
-      if (std::ranges::none_of(moves_.Taking({old.rows_before, old.entry.live_rows()}), home_stays))
-        continue;
-      std::vector<format::Column> keys = ColumnsIn(note, draft_.root);
-      std::string names;
-      for (const format::Column& key : keys) names += key.name + '\0';
-      holders[names].insert(old.entry.name);
-      columns[names] = std::move(keys);
+    std::vector<Marks::Run> at_home;
+    std::vector<Marks::Run> of_emptied;
+    for (const format::Moves::Move& move : moves_.all()) {
+      if (stays[move.home]) (homes[move.home] ? at_home : of_emptied).push_back(move.rows);
     }
-    const auto whole = std::ssize(corrections_);
-    for (const auto& [names, keys] : columns) {
-      for (const FileEntry* file : unplaced_) {
-        if (Staged(*file).intent.appends || !file->marks.empty()) continue;
-        const Status placed = PlaceByKeys(*file, keys, holders.at(names), has_place);
-        if (placed.ok()) continue;
-        const Error& error = placed.error();
-        if (!KeysCannotTell(error)) return placed;
-        workspace_.note(
-            std::format("the rows of '{}' stay together, since keys don't tell their places: {}",
-                        file->name, error.message));
-      }
+    Marks lasting = Marks::OfRuns(std::move(of_emptied));
+    // Files that replace only corrections say nothing of the order, unless they are a rewrite.
+    LACUNA_ASSIGN(const auto keys, KeysOfLeavers(table_, done_.before, change_));
+    if (!lasting.empty() && (ClaimsRewrite(change_) || keys.size() < change_.removals.size()))
+      lasting = Common(lasting, MovedBesideStaying(moves_, done_.before.summary.rows, leaving));
+    return Common(lasting.With(Marks::OfRuns(std::move(at_home))), leaving);
+  }
+
+  // A file that replaces a correction takes the places of its rows by the upsert's keys.
+  Status PlaceReplacements() {
+    std::vector<const FileEntry*> files = unplaced_;
+    std::erase_if(files, [&](const FileEntry* file) { return Staged(*file).intent.appends; });
+    if (files.empty()) return {};
+    const Marks leaving = LeavingRows();
+    LACUNA_ASSIGN(Marks rows, RowsWithLastingPlaces(leaving));
+    if (change_.deletes() && !rows.empty()) {
+      LACUNA_ASSIGN(const Marks of_emptied, RowsOfRemovals([](const Removal&) { return true; }));
+      rows = Common(rows, of_emptied);
     }
-    // Two of the new files may have the same key, and two kinds of key may each place a row.
-    for (const auto index : {&format::Correction::old_index, &format::Correction::new_index}) {
-      const std::ranges::subrange by_keys(corrections_.begin() + whole, corrections_.end());
-      std::ranges::stable_sort(by_keys, {}, index);
-      corrections_.erase(std::ranges::unique(by_keys, {}, index).begin(), corrections_.end());
-    }
+    if (rows.empty()) return {};
+    LACUNA_ASSIGN(const Newcomers coming, AsNewcomers(leaving, files));
+    LACUNA_ASSIGN(Twins twins, FindTwins(table_, coming, rows, workspace_));
+    for (const Twins::Pair& pair : twins.pairs)
+      corrections_.push_back({pair.old_index, pair.new_index});
+    if (twins.doubts.empty()) return {};
+    LACUNA_ASSIGN(const Marks removed, RowsOnlyRemoved(ClaimsRewrite(change_)));
+    std::ranges::copy_if(twins.doubts, std::back_inserter(doubts_),
+                         [&](const Doubt& doubt) { return !doubt.rows.Without(removed).empty(); });
     return {};
   }
 
-  Status PlaceByKeys(const FileEntry& file, const std::vector<format::Column>& columns,
-                     const std::set<std::string>& holders, const auto& has_place) {
-    if (columns.empty())
-      return Fail(Code::kInvalid, Reason::kNoSuchColumn, "a key's column has been dropped");
-    const std::shared_ptr<format::KeySet> keys = workspace_.evaluator->NewKeySet(columns);
-    LACUNA_ASSIGN(PartialCopy own, PartialCopy::Open(table_, file, workspace_.temp_dir));
-    const auto stored = format::ColumnsOfFile(columns, file, &own.footer());
-    LACUNA_TRY(own.Fetch(stored));
-    LACUNA_TRY(keys->Add(file.name, own.sealed(), stored, format::KeySet::Types::kAdmitted));
-    Replaced replaced(keys->size());
-    for (const std::string& holder : holders) {
-      const LocatedFile& old = old_.at(holder);
-      LACUNA_ASSIGN(PartialCopy copy, PartialCopy::Open(table_, old.entry, workspace_.temp_dir));
-      LACUNA_ASSIGN(Chosen chosen,
-                    RowsWithKeys(keys, columns).find(old.entry, copy, workspace_.jobs));
-      chosen.rows = chosen.rows.Without(old.entry.marks);
-      LACUNA_TRY(Note(old, chosen, has_place, replaced));
+  Result<Newcomers> AsNewcomers(const Marks& leaving, std::span<const FileEntry* const> files) {
+    if (!listed_) {
+      LACUNA_ASSIGN(listed_, ListedRows::Load(done_.before, table_));
     }
-    Place(file.name, replaced);
+    return Newcomers{done_.before, draft_.root, *listed_, leaving, files, first_index_};
+  }
+
+  Status SettleDoubts() const {
+    const bool may_lose =
+        change_.leaves_moved_rows || change_.deletes() || change_.operation == kSyncOperation;
+    for (const auto& [rows, cause] : doubts_) {
+      if (may_lose || cause.reason == Reason::kNotHere) {
+        workspace_.note("some corrected rows lose their places, since " + cause.message);
+        continue;
+      }
+      return Fail(Code::kConflict, Reason::kPlaceInDoubt,
+                  "nothing was committed: some corrected rows would lose their places in the "
+                  "table's order, since {}. Rewrite their upserts' files together with the files "
+                  "that they correct, from one export. If their ties may change: `{}` "
+                  "[place_in_doubt]",
+                  cause.message, change_.typed.With("--leave-moved-rows").Text());
+    }
     return {};
   }
 
@@ -425,14 +412,22 @@ class Carrier {
   Result<Marks> RowsOnlyRemoved(bool rewrites) {
     const bool are_stated = std::ranges::all_of(
         change_.files, [](const StagedFile& file) { return file.intent.is_stated(); });
+    return RowsOfRemovals([&](const Removal& removal) {
+      const bool is_reloaded = !rewrites && !change_.terms.contains(removal.name) &&
+                               removal.name.find('=') != std::string::npos;
+      return is_reloaded || (!removal.is_replaced && are_stated);
+    });
+  }
+
+  // It may leave out parts of a merged file that has no moved row.
+  Result<Marks> RowsOfRemovals(const std::function<bool(const Removal&)>& counts) {
     std::map<std::string, std::vector<Part>> parts;
     std::vector<Marks::Run> runs;
     for (const Removal& removal : change_.removals) {
-      const bool is_reloaded = !rewrites && !change_.terms.contains(removal.name) &&
-                               removal.name.find('=') != std::string::npos;
-      if (!is_reloaded && (removal.is_replaced || !are_stated)) continue;
+      if (!counts(removal)) continue;
       LACUNA_ASSIGN(const auto found, format::FindFiles(done_.before, table_, {&removal.name, 1}));
       const format::NamedFile named = found.front().value_or(format::NamedFile());
+      if (!old_.contains(named.entry.name)) continue;  // A part with no rows is only forgotten.
       const LocatedFile& old = old_.at(named.entry.name);
       const Marks::Run rows{old.rows_before, old.entry.live_rows()};
       if (!named.absorbed) runs.push_back(rows);
@@ -489,23 +484,24 @@ class Carrier {
       (leaves[move.home] ? homeless : others).push_back(move.rows);
     const Marks hosted = Marks::OfRuns(std::move(homeless)).Without(leaving);
     LACUNA_ASSIGN(const Marks removed, RowsOnlyRemoved(rewrites));
-    const Marks lent =
-        leaving.Without(leaving.Without(Marks::OfRuns(std::move(others)))).Without(removed);
+    const Marks lent = Common(leaving, Marks::OfRuns(std::move(others))).Without(removed);
     if (hosted.empty() && lent.empty() && !rewrites) return {};
 
-    LACUNA_ASSIGN(const ListedRows listed, ListedRows::Load(done_.before, table_));
-    Parting parting{done_.before, draft_.root, listed, leaving, hosted, lent};
-    LACUNA_TRY(CheckCorrectionsStayOnce(table_, change_, parting, coming, workspace_));
-    // A reload may bring new rows between the old neighbours.
-    if (!rewrites) return {};
     // Only a file in the place of a home has its rows. Any other shares their keys by chance.
     std::set<std::string_view> last;
     for (const FileEntry& file : done_.edit.append) last.insert(file.name);
     std::erase_if(unplaced_, [&](const FileEntry* file) {
       return Staged(*file).intent.appends || last.contains(file->name);
     });
-    parting.hosted = hosted.Without(RowsOfRemovedHomes());
-    LACUNA_ASSIGN(anchors_, FindNewAnchors(table_, parting, unplaced_, first_index_, workspace_));
+    LACUNA_ASSIGN(const Newcomers in_place, AsNewcomers(leaving, unplaced_));
+    const Parting parting{done_.before, draft_.root, in_place.listed, leaving, hosted, lent};
+    LACUNA_TRY(CheckCorrectionsStayOnce(table_, change_, parting, coming, workspace_));
+    LACUNA_ASSIGN(
+        NewAnchors found,
+        FindNewAnchors(table_, in_place, hosted.Without(RowsOfRemovedHomes()), workspace_));
+    anchors_ = std::move(found.anchors);
+    // A reload need not have the old rows at all.
+    if (rewrites) std::ranges::move(found.doubts, std::back_inserter(doubts_));
     return {};
   }
 
@@ -528,6 +524,8 @@ class Carrier {
   std::deque<RowParts> parts_;  // Corrections point into these, and into old_.
   std::vector<format::Correction> corrections_;
   std::vector<format::NewAnchor> anchors_;
+  std::vector<Doubt> doubts_;
+  std::optional<ListedRows> listed_;
   std::vector<const FileEntry*> unplaced_;  // the new files, in order, unless they are placed whole
 };
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "publish/change/moved_keys.h"
-
 namespace lacuna::publish {
 namespace {
 
@@ -33,8 +31,8 @@ struct Found {
   uint32_t count = 0;  // of the rows with its key
 };
 
-std::map<size_t, Host> ListHosts(const Parting& parting) {
-  const ListedRows& listed = parting.listed;
+std::map<size_t, Host> ListHosts(const ListedRows& listed, const Marks& guests,
+                                 const Marks& neighbours) {
   std::map<size_t, Host> hosts;
   for (uint64_t number = 0; const Slice& slice : listed.slices) {
     const Marks::Run rows{listed.starts[slice.file] + slice.rows.first, slice.rows.count};
@@ -44,8 +42,8 @@ std::map<size_t, Host> ListHosts(const Parting& parting) {
         runs.push_back({number + run.first, {rows.first + run.first, run.count}});
     };
     if (const auto host = slice.move == nullptr ? slice.file : listed.HostOf(*slice.move)) {
-      add(parting.hosted, hosts[*host].guests);
-      add(parting.leaving, hosts[*host].neighbours);
+      add(guests, hosts[*host].guests);
+      add(neighbours, hosts[*host].neighbours);
     }
     number += rows.count;
   }
@@ -70,50 +68,115 @@ Marks ChooseNeighbours(const std::map<size_t, Host>& hosts) {
   return Marks::OfRuns(std::move(runs));
 }
 
-// Each goes beside the nearest of its neighbours.
-void Anchor(std::span<const Standing> guests, std::span<const Found> found,
+// Each goes beside the nearest of its neighbours, unless those have lost their order. False then,
+// and if other rows have come between them.
+bool Anchor(std::span<const Standing> guests, std::span<const Found> found,
             std::vector<format::NewAnchor>& anchors) {
   const auto is_not_before = [](const Found& a, const Found& b) { return a.index >= b.index; };
-  if (found.empty() || std::ranges::adjacent_find(found, is_not_before) != found.end()) return;
+  if (found.empty() || std::ranges::adjacent_find(found, is_not_before) != found.end())
+    return false;
+  bool is_sure = true;
   for (const auto& [number, rows] : guests) {
     const auto next = std::ranges::lower_bound(found, number, {}, &Found::number);
+    if (next != found.begin() && next != found.end()) {
+      const Found& last = *std::prev(next);
+      is_sure &= last.file != next->file ||
+                 next->index - last.index + rows.count <= next->number - last.number;
+    }
     const bool follows =
         next == found.end() ||
         (next != found.begin() && number - std::prev(next)->number <= next->number - number);
     const Found& nearest = follows ? *std::prev(next) : *next;
     anchors.push_back({rows, nearest.index + (follows ? 1 : 0), nearest.file});
   }
+  return is_sure;
 }
 
-}  // namespace
+// The numbers from the first row that leaves to the last.
+Marks::Run SpanOfLeaving(const Newcomers& coming) {
+  std::optional<Marks::Run> span;
+  for (uint64_t number = 0; const Slice& slice : coming.listed.slices) {
+    const Marks own = coming.leaving.Slice(
+        {coming.listed.starts[slice.file] + slice.rows.first, slice.rows.count});
+    if (!own.empty()) {
+      const uint64_t first = span ? span->first : number + own.runs().front().first;
+      span = {first, number + own.end() - first};
+    }
+    number += slice.rows.count;
+  }
+  return span.value_or(Marks::Run());
+}
 
-Result<std::vector<format::NewAnchor>> FindNewAnchors(
-    Table& table, const Parting& parting, std::span<const format::FileEntry* const> coming,
-    const std::map<std::string, uint64_t>& first_index, const Workspace& workspace) {
-  std::vector<format::NewAnchor> anchors;
-  if (parting.hosted.empty()) return anchors;
-  LACUNA_ASSIGN(auto groups, GroupByKeys(table, parting.before, parting.listed, parting.hosted,
-                                         parting.draft, workspace));
-  std::erase_if(groups, [](const KeyedRows& keyed) { return keyed.columns.empty(); });
-  const std::map<size_t, Host> hosts = ListHosts(parting);
-  if (groups.empty() || hosts.empty()) return anchors;
-
-  const Marks chosen = ChooseNeighbours(hosts);
-  RowKeys keys(table, parting.listed, groups.front().columns, workspace);
-  LACUNA_ASSIGN(const auto numbers, keys.Add(chosen));
-  std::vector<format::KeySet::Hit> old;
-  for (auto next = numbers.begin(); const Marks::Run& run : chosen.runs()) {
+// The rows that have keys, by index.
+Result<std::vector<format::KeySet::Hit>> AddKeys(RowKeys& keys, const Marks& rows) {
+  LACUNA_ASSIGN(const auto numbers, keys.Add(rows));
+  std::vector<format::KeySet::Hit> keyed;
+  for (auto next = numbers.begin(); const Marks::Run& run : rows.runs()) {
     for (uint64_t index = run.first; index < run.end(); ++index) {
-      if (const std::optional<uint32_t> key = *next++) old.push_back({index, *key});
+      if (const std::optional<uint32_t> key = *next++) keyed.push_back({index, *key});
     }
   }
+  return keyed;
+}
+
+// For each key, the first new row that has it.
+Result<std::vector<Found>> FindKeys(const RowKeys& keys, const Newcomers& coming) {
   std::vector<Found> by_key(keys.keys().size());
-  for (const format::FileEntry* file : coming) {
+  for (const format::FileEntry* file : coming.files) {
     LACUNA_ASSIGN(const auto hits, keys.FindIn(*file));
-    const uint64_t first = first_index.at(file->name);
-    for (const auto& [row, key] : hits)
-      by_key[key] = {0, first + row, file->name, by_key[key].count + 1};
+    const uint64_t first = coming.first_index.at(file->name);
+    for (const auto& [row, key] : hits) {
+      if (by_key[key].count++ == 0) by_key[key] = {0, first + row, file->name, 1};
+    }
   }
+  return by_key;
+}
+
+Error Cause(std::string_view text) {
+  return Fail(Code::kInvalid, Reason::kPlaceInDoubt, "{}", text);
+}
+
+Status AddTwins(Table& table, const Newcomers& coming, const KeyedRows& keyed,
+                const Workspace& workspace, Twins& twins) {
+  if (keyed.columns.empty()) return Cause("their keys are not known");
+  const ListedRows& listed = coming.listed;
+  RowKeys keys(table, listed, keyed.columns, workspace);
+  LACUNA_ASSIGN(const auto old, AddKeys(keys, keyed.rows));
+  if (old.size() < keyed.rows.count()) return Cause("one of them has a null in its key");
+  LACUNA_ASSIGN(const std::vector<Found> by_key, FindKeys(keys, coming));
+  if (std::ranges::none_of(by_key, &Found::count)) return {};
+
+  std::vector<uint64_t> claims(by_key.size());
+  for (const auto& [index, key] : old) ++claims[key];
+  const Marks others = coming.leaving.Without(keyed.rows);
+  for (const size_t file : FilesWith(listed, others)) {
+    LACUNA_ASSIGN(const auto hits, keys.FindIn(listed.files[file]));
+    for (const auto& [row, key] : hits)
+      claims[key] += others.Contains(listed.starts[file] + row) ? 1 : 0;
+  }
+  std::vector<format::KeySet::Hit> shared;
+  for (const auto& [index, key] : old) {
+    if (by_key[key].count == 0) continue;
+    if (claims[key] == 1) twins.pairs.push_back({index, by_key[key].index, by_key[key].file});
+    if (claims[key] > 1) shared.push_back({index, key});
+  }
+  if (shared.empty()) return {};
+  std::vector<uint64_t> rows(shared.size());
+  std::ranges::transform(shared, rows.begin(), &format::KeySet::Hit::row);
+  twins.doubts.push_back({Marks::OfRows(rows), Cause("several replaced rows have " +
+                                                     keys.keys().TextOf(shared.front().key))});
+  return {};
+}
+
+// By `columns`, which are the key of some guest.
+Status AnchorAtNeighbours(Table& table, const Newcomers& coming,
+                          const std::map<size_t, Host>& hosts,
+                          const std::vector<format::Column>& columns, const Workspace& workspace,
+                          NewAnchors& made) {
+  RowKeys keys(table, coming.listed, columns, workspace);
+  LACUNA_ASSIGN(const auto old, AddKeys(keys, ChooseNeighbours(hosts)));
+  LACUNA_ASSIGN(std::vector<Found> by_key, FindKeys(keys, coming));
+  const Marks::Run span = SpanOfLeaving(coming);
   for (const auto& [file, host] : hosts) {
     std::vector<Found> found;
     for (const auto& [number, rows] : host.neighbours) {
@@ -123,10 +186,79 @@ Result<std::vector<format::NewAnchor>> FindNewAnchors(
           found.emplace_back(by_key[one->key]).number = number + one->row - rows.first;
       }
     }
-    Anchor(host.guests, found, anchors);
+    if (Anchor(host.guests, found, made.anchors)) continue;
+    // Those at either end stay there, whatever the order of the others.
+    std::vector<Marks::Run> guests;
+    for (const auto& [number, rows] : host.guests) {
+      if (span.first < number && number < span.end()) guests.push_back(rows);
+    }
+    if (guests.empty()) continue;
+    made.doubts.push_back(
+        {Marks::OfRuns(std::move(guests)),
+         Cause(std::format("the rows of '{}' around them come {}", coming.listed.files[file].name,
+                           found.empty() ? "with no key of their own" : "in another order"))});
   }
-  std::ranges::sort(anchors, {}, [](const format::NewAnchor& one) { return one.rows.first; });
-  return anchors;
+  return {};
+}
+
+}  // namespace
+
+Result<Twins> FindTwins(Table& table, const Newcomers& coming, const Marks& rows,
+                        const Workspace& workspace) {
+  Twins twins;
+  LACUNA_ASSIGN(const auto groups,
+                GroupByKeys(table, coming.before, coming.listed, rows, coming.draft, workspace));
+  for (const KeyedRows& keyed : groups) {
+    const Status added = AddTwins(table, coming, keyed, workspace, twins);
+    if (added.ok()) continue;
+    if (!KeysCannotTell(added.error())) return added.error();
+    twins.doubts.push_back({keyed.rows, added.error()});
+  }
+  // Two kinds of key may each find a row.
+  const auto index = &Twins::Pair::new_index;
+  std::ranges::stable_sort(twins.pairs, {}, index);
+  twins.pairs.erase(std::ranges::unique(twins.pairs, {}, index).begin(), twins.pairs.end());
+  return twins;
+}
+
+Result<NewAnchors> FindNewAnchors(Table& table, const Newcomers& coming, const Marks& hosted,
+                                  const Workspace& workspace) {
+  NewAnchors made;
+  if (hosted.empty() || coming.files.empty()) return made;
+  LACUNA_ASSIGN(const Twins twins, FindTwins(table, coming, hosted, workspace));
+  std::vector<Marks::Run> runs;
+  for (const auto& [old_index, new_index, file] : twins.pairs) {
+    runs.push_back({old_index, 1});
+    made.anchors.push_back({runs.back(), new_index + 1, file});
+  }
+  const Marks twinned = Marks::OfRuns(std::move(runs));
+  const Marks guests = hosted.Without(twinned);
+  LACUNA_ASSIGN(auto groups,
+                GroupByKeys(table, coming.before, coming.listed, guests, coming.draft, workspace));
+  std::erase_if(groups, [](const KeyedRows& keyed) { return keyed.columns.empty(); });
+  const auto hosts = ListHosts(coming.listed, guests, coming.leaving.With(twinned));
+  if (!groups.empty() && !hosts.empty())
+    LACUNA_TRY(AnchorAtNeighbours(table, coming, hosts, groups.front().columns, workspace, made));
+  std::ranges::sort(made.anchors, {}, [](const format::NewAnchor& one) { return one.rows.first; });
+  return made;
+}
+
+Marks MovedBesideStaying(const format::Moves& moves, uint64_t rows, const Marks& leaving) {
+  using Stretch = format::Moves::Stretch;
+  const std::vector<Stretch> all = moves.StretchesAt({0, rows});
+  const auto stays = [&](const Stretch& some) {
+    return leaving.CountIn(some.rows) < some.rows.count;
+  };
+  std::vector<Marks::Run> runs;
+  for (auto first = std::ranges::find_if(all, &Stretch::move); first != all.end();) {
+    const auto end = std::ranges::find_if_not(first, all.end(), &Stretch::move);
+    if (std::any_of(first, end, stays) ||
+        (first != all.begin() && !leaving.Contains(std::prev(first)->rows.end() - 1)) ||
+        (end != all.end() && !leaving.Contains(end->rows.first)))
+      std::ranges::transform(first, end, std::back_inserter(runs), &Stretch::rows);
+    first = std::ranges::find_if(end, all.end(), &Stretch::move);
+  }
+  return Marks::OfRuns(std::move(runs));
 }
 
 }  // namespace lacuna::publish

@@ -1,4 +1,5 @@
-// Where corrected rows stand once the rows around them have been replaced.
+// Where corrected rows stand once they, or the rows around them, have been replaced. The keys of
+// their upserts tell.
 #pragma once
 
 #include <map>
@@ -6,14 +7,53 @@
 #include <string>
 #include <vector>
 
-#include "publish/change/woven_rewrites.h"
+#include "format/moves/succession.h"
+#include "publish/change/moved_keys.h"
 
 namespace lacuna::publish {
 
-// Finds the neighbours of the hosted rows in `coming`, by the upsert's keys. It gives nothing for
-// a file whose rows come in another order, or not at all. `first_index` is by the files' names.
-Result<std::vector<format::NewAnchor>> FindNewAnchors(
-    Table& table, const Parting& parting, std::span<const format::FileEntry* const> coming,
-    const std::map<std::string, uint64_t>& first_index, const Workspace& workspace);
+// The new files among whose rows places are sought, in order. Old rows are by index in `before`.
+struct Newcomers {
+  const format::Tree& before;
+  const format::Root& draft;
+  const ListedRows& listed;
+  const format::Marks& leaving;
+  std::span<const format::FileEntry* const> files;
+  const std::map<std::string, uint64_t>& first_index;  // by name
+};
+
+// Some moved rows whose places the keys don't tell.
+struct Doubt {
+  format::Marks rows;
+  Error cause;
+};
+
+// A moved row's twin is the first new row with its key. That is in doubt if another row with the
+// key leaves, since the new one may be that row.
+struct Twins {
+  struct Pair {
+    uint64_t old_index = 0;
+    uint64_t new_index = 0;
+    std::string_view file;
+  };
+  std::vector<Pair> pairs;  // No row is in two.
+  std::vector<Doubt> doubts;
+};
+Result<Twins> FindTwins(Table& table, const Newcomers& coming, const format::Marks& rows,
+                        const Workspace& workspace);
+
+// Each of the `hosted` rows, which stay while their homes leave, follows its twin, or else stays
+// beside its neighbours. That is in doubt if those come in another order, or not at all.
+struct NewAnchors {
+  std::vector<format::NewAnchor> anchors;  // by old index
+  std::vector<Doubt> doubts;
+};
+Result<NewAnchors> FindNewAnchors(Table& table, const Newcomers& coming,
+                                  const format::Marks& hosted, const Workspace& workspace);
+
+// The moved rows beside which, in the table's order, some row stays: another of the same stretch of
+// moved rows, or the unmoved one at either end of that.
+format::Marks MovedBesideStaying(const format::Moves& moves, uint64_t rows,
+                                 const format::Marks& leaving);
 
 }  // namespace lacuna::publish

@@ -26,6 +26,25 @@ Marks StoredIn(const ListedRows& listed, size_t file, const Marks& rows) {
   return rows.Slice({listed.starts[file], entry.live_rows()}).BeforeErasing(entry.marks);
 }
 
+// The first note on a part of the merged files that the change takes out whole.
+Result<std::string> KeysOfParts(Table& table, const format::Tree& tree, const Change& change) {
+  for (const Removal& removal : change.removals) {
+    if (!IsMergedName(removal.name)) continue;
+    LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table, {&removal.name, 1}));
+    const FileEntry merged = found.front().value_or(format::NamedFile()).entry;
+    const auto footers = table.Footers({&merged, 1});
+    if (!footers.ok() && footers.error().reason == Reason::kNotHere) continue;
+    LACUNA_TRY(footers);
+    std::vector<std::string> keys;
+    for (const Part& part : PartsOf(*footers->front()))
+      keys.push_back(KeysNote(part.name, part.id));
+    LACUNA_ASSIGN(const auto notes, format::FindNotes(tree, table, keys));
+    const auto note = std::ranges::find_if_not(notes, &std::string::empty);
+    if (note != notes.end()) return *note;
+  }
+  return std::string();
+}
+
 }  // namespace
 
 Status NoteKeys(Table& table, const format::Tree& before, const format::Root& draft,
@@ -36,7 +55,12 @@ Status NoteKeys(Table& table, const format::Tree& before, const format::Root& dr
     note.Raw(change.keys.upsert_by);
   } else if (before.moves || LiveOf(draft)) {
     LACUNA_ASSIGN(const auto notes, KeysOfLeavers(table, before, change));
-    if (!notes.empty()) note.Raw(notes.begin()->second);
+    if (!notes.empty()) {
+      note.Raw(notes.begin()->second);
+    } else if (before.moves && !arrivals.files.empty()) {
+      LACUNA_ASSIGN(const std::string of_parts, KeysOfParts(table, before, change));
+      note.Raw(of_parts);
+    }
   }
   if (note.size() == 0) return {};
   for (const StagedFile* file : arrivals.files)

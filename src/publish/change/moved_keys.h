@@ -14,7 +14,7 @@
 
 namespace lacuna::publish {
 
-// Notes the keys of each file that an upsert brings, or that replaces such a one.
+// Notes the keys of each file that an upsert brings, or that replaces such a one, merged or not.
 Status NoteKeys(Table& table, const format::Tree& before, const format::Root& draft,
                 const Change& change, const Arrivals& arrivals, format::TreeEdit& edit);
 // Those notes, by the name of each file that the change takes out.

@@ -87,10 +87,113 @@ def test_they_do_in_several_files_and_beside_keys_that_repeat_or_are_null(desk):
     assert desk.column("id") == ids
 
 
-def test_they_follow_a_file_whose_rows_come_in_another_order(desk):
-    correct(desk)
-    desk.run(replacing(desk, "a.parquet", [3, 0, 2]))
-    assert desk.column("id") == [3, 0, 2, 1, 9]
+@pytest.mark.parametrize("upkeep", ["log @", "compact @"])
+@pytest.mark.parametrize("ids", [[3, 0, 2], [10, 12, 13]], ids=["sorted", "renumbered"])
+def test_a_rewrite_that_does_not_tell_their_places_is_refused(desk, upkeep, ids):
+    correct(desk, upkeep)
+    (advice,) = desk.refused(replacing(desk, "a.parquet", ids), "place_in_doubt")
+    desk.follow(advice)
+    assert desk.column("id") == [*ids, 1, 9]
+
+
+@pytest.mark.parametrize(("fixed", "ids"), [(1, [0, 4, 2, 3, 5]), (3, [2, 0, 4, 1, 5])])
+def test_so_is_one_that_mixes_another_files_rows_in_around_them(desk, fixed, ids):
+    correct(desk, fixed=[fixed])
+    desk.publish(desk.write("b.parquet", id=[4, 5], px=[0, 0]))
+    desk.refused(replacing(desk, "a.parquet", ids) + " --replace b.parquet", "place_in_doubt")
+
+
+@pytest.mark.parametrize("upkeep", ["log @", "compact @"])
+def test_corrections_at_either_end_stay_there_whatever_the_new_order(desk, upkeep):
+    desk.publish(desk.write("earlier.parquet", id=[-1], px=[0]))
+    correct(desk, upkeep, fixed=[3, 0, 9])
+    desk.run(replacing(desk, "a.parquet", [2, 1]))
+    assert desk.column("id") == [-1, 0, 2, 1, 3, 9]
+
+
+def test_a_correction_keeps_its_tie_if_it_is_sorted_with_its_file(desk):
+    desk.publish(desk.write("a.parquet", id=[0, 1, 2, 3], sym=list("BBBA")))
+    desk.publish(f"{desk.write('fix.parquet', id=[1], sym=['B'])} --upsert-by id")
+    desk.write("sorted.parquet", id=[3, 0, 2], sym=list("ABB"))
+    command = "publish @ ./sorted.parquet --replace a.parquet --based-on 2"
+    desk.refused(command, "from one export")
+    desk.run("export @ ./out")
+    rows = pq.read_table(desk.folder / "out").sort_by("sym")
+    desk.write("sorted.parquet", **rows.to_pydict())
+    desk.run(f"{command} --replace fix.parquet")
+    assert desk.column("id") == [3, 0, 1, 2]
+
+
+@pytest.mark.parametrize("upkeep", ["log @", "erase @", "compact @"])
+@pytest.mark.parametrize(
+    ("ids", "rows"),
+    [
+        ([0, 3, 5, 6], [0, -1, -2, 3, -4, 5, 6]),
+        ([0, 1, 2, 3, 4, 5], [0, 1, -1, 2, -2, 3, 4, -4, 5]),
+        ([0, 1, 3, 5], [0, 1, -1, -2, 3, -4, 5]),
+        ([5, 4, 2, 1], [5, 4, -4, 2, -2, 1, -1]),
+    ],
+)
+def test_corrections_that_are_left_keep_their_places_in_a_reload(desk, upkeep, ids, rows):
+    correct(desk, upkeep, fixed=[4, 2, 1], ids=range(6))
+    desk.run(replacing(desk, "a.parquet", ids, rewrites=False) + " --leave-moved-rows")
+    assert desk.column("if(px = 1, -id, id)") == rows
+
+
+def merge_with_later_rows(desk, ids):
+    """Returns the merged file's name. The corrected file has another type, and so stays apart."""
+    desk.publish(desk.write("a.parquet", id=[1, 2, 3, 4], px=[0.5] * 4))
+    for name, fixed in (("f", [3]), ("g", [1])):
+        desk.publish(f"{desk.write(f'{name}.parquet', id=fixed, px=[1])} --upsert-by id")
+    desk.publish(desk.write("b.parquet", id=ids, px=[0] * len(ids)))
+    desk.run("compact @")
+    _, merged = desk.run("files @ --names").stdout.split()
+    return merged
+
+
+@pytest.mark.parametrize("rewrites", [True, False])
+@pytest.mark.parametrize("later", [[5], [5, None, 5]])
+def test_corrections_keep_their_places_when_their_merged_file_is_replaced(desk, rewrites, later):
+    name = merge_with_later_rows(desk, later)
+    for ids in ([1, 3, *later], [*later, 3, 1]):
+        desk.run(replacing(desk, name, ids, rewrites))
+        assert desk.column("id") == [1, 2, 3, 4, *later]
+        name = "new.parquet"
+
+
+@pytest.mark.parametrize("ids", [[1, 3, 5, 3], [1, 5, 3]])
+def test_a_place_is_not_given_by_a_key_that_another_replaced_row_has(desk, ids):
+    name = merge_with_later_rows(desk, [5, 3])
+    (advice,) = desk.refused(replacing(desk, name, ids), "several replaced rows have id = 3")
+    desk.follow(advice)
+    assert desk.column("id") == [1, 2, 4, *ids[1:]]
+
+
+def test_a_removed_correction_gives_no_place_to_another_files_row(desk):
+    correct(desk, fixed=[1])
+    desk.publish(desk.write("b.parquet", id=[5, 1], px=[0, 0]))
+    desk.run(replacing(desk, "b.parquet", [5, 1], rewrites=False) + " --remove fix.parquet")
+    assert desk.column("id") == [0, 2, 3, 5, 1]
+
+
+@pytest.mark.parametrize("upkeep", ["log @", "compact @"])
+@pytest.mark.parametrize("rewrites", [True, False])
+def test_a_replaced_correction_keeps_its_place_among_others_of_an_emptied_file(
+    desk, upkeep, rewrites
+):
+    correct(desk, fixed=[1, 3], ids=[1, 2, 3])
+    desk.publish(f"{desk.write('g.parquet', id=[2], px=[1])} --upsert-by id")
+    for name, ids in (("fix.parquet", [1, 3]), ("new.parquet", [9, 3, 1])):
+        desk.run(upkeep)
+        desk.run(replacing(desk, name, ids, rewrites))
+        assert desk.column("id") == [1, 2, 3, *ids[:-2]]
+
+
+@pytest.mark.parametrize(("rewrites", "ids"), [(True, [9, 2, 1]), (False, [1, 2, 9])])
+def test_only_a_rewrite_gives_a_wholly_corrected_table_another_order(desk, rewrites, ids):
+    correct(desk, fixed=[9, 2, 1], ids=[1, 2])
+    desk.run(replacing(desk, "fix.parquet", [9, 2, 1], rewrites))
+    assert desk.column("id") == ids
 
 
 @pytest.mark.parametrize("flags", ["", "--replace open.parquet"])

@@ -105,6 +105,18 @@ class CorrectedDays:
             basis = self.random.choice(["", f"--based-on {self.desk.token()}"])
             self.attempt(f"{given} --replace {name} {basis}", prices)
 
+    def rewrite_merged(self):
+        """By the merged file's own name. `_file` tells its rows only while there is no other."""
+        stored = self.desk.run("files @ --names").stdout.split()
+        merged = [name for name in stored if name not in self.files]
+        ids = [id for name in self.files.keys() - stored for id in self.files[name]]
+        if len(merged) == 1 and ids:
+            given, prices = self.correction(sorted(ids))
+            refusal = self.attempt(
+                f"{given} --replace {merged[0]} --based-on {self.desk.token()}", prices
+            )
+            assert not refusal, refusal
+
     def reload(self):
         day, serial = self.random.randrange(DAYS), next(self.serials)
         prices = self.write_day(f"in{serial}", day, serial)
@@ -143,5 +155,6 @@ class CorrectedDays:
     def step(self):
         steps = {self.upsert: 4, self.replace: 5, self.reload: 4, self.rewrite_exported: 2}
         steps |= {self.replace_end: 1.5, self.compact: 1.5, self.rollback: 0.5}
+        steps |= {self.rewrite_merged: 3 * self.keeps_order}
         self.random.choices(list(steps), list(steps.values()))[0]()
         self.check()
