@@ -53,6 +53,20 @@ class WithDraftedPages final : public format::PageSource {
 
 Marks Common(const Marks& a, const Marks& b) { return a.Without(a.Without(b)); }
 
+// The new files, but for those that are only added.
+std::vector<const FileEntry*> ListReplacing(const Rearranged& done) {
+  std::vector<const FileEntry*> files;
+  const auto add = [&](const FileEntry& file) {
+    const auto link = done.arrivals.links.find(file.name);
+    if (link == done.arrivals.links.end()) return;
+    const rules::Intent& intent = link->second.file->intent;
+    if (!intent.appends || intent.replaces) files.push_back(&file);
+  };
+  for (const auto& [inputs, outputs] : done.edit.replace) std::ranges::for_each(outputs, add);
+  std::ranges::for_each(done.edit.append, add);
+  return files;
+}
+
 class Carrier {
  public:
   Carrier(Table& table, const Change& change, const Rearranged& done, const Workspace& workspace,
@@ -71,7 +85,6 @@ class Carrier {
     if (change_.upserts()) {
       LACUNA_TRY(PlaceUpserted());
     } else if (!done_.arrivals.files.empty()) {
-      const std::vector<const FileEntry*> coming = unplaced_;
       format::Root head = draft_.root;
       head.tree = done_.before;
       LACUNA_ASSIGN(scopes_, FindMovedScopes(table_, head, change_, terms_));
@@ -79,7 +92,7 @@ class Carrier {
       PlaceInDeletedSpan();
       LACUNA_TRY(PlaceReloaded());
       LACUNA_TRY(UnlessLost(PlaceReplacements()));
-      if (!change_.deletes()) LACUNA_TRY(UnlessLost(SeeToParted(coming)));
+      if (!change_.deletes()) LACUNA_TRY(UnlessLost(SeeToParted()));
       LACUNA_TRY(SettleDoubts());
     }
     std::ranges::stable_sort(corrections_, {}, &format::Correction::old_index);
@@ -130,9 +143,8 @@ class Carrier {
     lost = lost.AfterErasing(old.marks);
     if (const auto piece = done_.pieces.find(heir.name); piece != done_.pieces.end()) {
       const auto& [merged, without] = piece->second;
-      LACUNA_ASSIGN(const RowParts parts, RowParts::Read(table_, merged, workspace_.temp_dir));
-      LACUNA_ASSIGN(const Marks others, parts.RowsOf(without));
-      lost = lost.With(others.AfterErasing(merged.marks).BeforeErasing(lost));
+      LACUNA_ASSIGN(const Marks others, LiveRowsOf(table_, merged, without, workspace_.temp_dir));
+      lost = lost.With(others.BeforeErasing(lost));
     }
     Marks kept = AllOf(old.live_rows()).Without(lost);
     LACUNA_CHECK(kept.count() <= heir.live_rows());
@@ -436,9 +448,8 @@ class Carrier {
     }
     for (const auto& [name, own] : parts) {
       const LocatedFile& old = old_.at(name);
-      LACUNA_ASSIGN(const RowParts all, RowParts::Read(table_, old.entry, workspace_.temp_dir));
-      LACUNA_ASSIGN(Marks rows, all.RowsOf(own));
-      rows = rows.AfterErasing(old.entry.marks).Shifted(old.rows_before);
+      LACUNA_ASSIGN(Marks rows, LiveRowsOf(table_, old.entry, own, workspace_.temp_dir));
+      rows = rows.Shifted(old.rows_before);
       std::ranges::copy(rows.runs(), std::back_inserter(runs));
     }
     return Marks::OfRuns(std::move(runs));
@@ -460,11 +471,8 @@ class Carrier {
   }
 
   // For the moved rows that leave without their homes, or stay without them.
-  Status SeeToParted(std::vector<const FileEntry*> coming) {
-    const auto is_added = [&](const FileEntry* file) {
-      return Staged(*file).intent.appends && !Staged(*file).intent.replaces;
-    };
-    std::erase_if(coming, is_added);
+  Status SeeToParted() {
+    const std::vector<const FileEntry*> coming = ListReplacing(done_);
     const Marks leaving = LeavingRows();
     if (coming.empty() || leaving.empty() || leaving.count() == done_.before.summary.rows)
       return {};
@@ -536,8 +544,12 @@ Status CarryMoves(Table& table, const Change& change, const Rearranged& done,
   const bool only_appends = done.edit.replace.empty() && done.removed.thinned.empty();
   // A rehearsal makes no files, so its tree has other rows than the commit's will.
   const bool rehearses = change.remover != nullptr && !change.remover->is_writing();
-  if (only_appends || rehearses || (!done.before.moves && !change.upserts() && !LiveOf(draft.root)))
-    return {};
+  if (only_appends || rehearses) return {};
+  if (!change.deletes() && ClaimsRewrite(change)) {
+    LACUNA_TRY(CheckNoCorrectionReturns(table, change, done.before, draft.root, ListReplacing(done),
+                                        workspace));
+  }
+  if (!done.before.moves && !change.upserts() && !LiveOf(draft.root)) return {};
   return Carrier(table, change, done, workspace, draft).Run();
 }
 

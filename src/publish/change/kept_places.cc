@@ -146,14 +146,9 @@ Status AddTwins(Table& table, const Newcomers& coming, const KeyedRows& keyed,
   LACUNA_ASSIGN(const std::vector<Found> by_key, FindKeys(keys, coming));
   if (std::ranges::none_of(by_key, &Found::count)) return {};
 
-  std::vector<uint64_t> claims(by_key.size());
+  LACUNA_ASSIGN(std::vector<int64_t> claims,
+                keys.CountAmong(listed, coming.leaving.Without(keyed.rows)));
   for (const auto& [index, key] : old) ++claims[key];
-  const Marks others = coming.leaving.Without(keyed.rows);
-  for (const size_t file : FilesWith(listed, others)) {
-    LACUNA_ASSIGN(const auto hits, keys.FindIn(listed.files[file]));
-    for (const auto& [row, key] : hits)
-      claims[key] += others.Contains(listed.starts[file] + row) ? 1 : 0;
-  }
   std::vector<format::KeySet::Hit> shared;
   for (const auto& [index, key] : old) {
     if (by_key[key].count == 0) continue;

@@ -246,4 +246,15 @@ Result<std::vector<format::KeySet::Hit>> RowKeys::FindIn(const FileEntry& file) 
   return hits;
 }
 
+Result<std::vector<int64_t>> RowKeys::CountAmong(const ListedRows& listed,
+                                                 const Marks& rows) const {
+  std::vector<int64_t> counts(keys_->size());
+  for (const size_t file : FilesWith(listed, rows)) {
+    LACUNA_ASSIGN(const auto hits, FindIn(listed.files[file]));
+    for (const auto& [row, key] : hits)
+      counts[key] += rows.Contains(listed.starts[file] + row) ? 1 : 0;
+  }
+  return counts;
+}
+
 }  // namespace lacuna::publish

@@ -54,6 +54,9 @@ class RowKeys {
   const format::KeySet& keys() const { return *keys_; }
   // Rows are counted among the file's live ones.
   Result<std::vector<format::KeySet::Hit>> FindIn(const format::FileEntry& file) const;
+  // For each key, how many of those rows of a version have it.
+  Result<std::vector<int64_t>> CountAmong(const ListedRows& listed,
+                                          const format::Marks& rows) const;
 
  private:
   Table& table_;

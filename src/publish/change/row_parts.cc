@@ -47,4 +47,11 @@ Result<format::Marks> RowParts::RowsOf(std::span<const Part> parts) const {
   return format::Marks::OfRuns(std::move(rows));
 }
 
+Result<format::Marks> LiveRowsOf(Table& table, const format::FileEntry& merged,
+                                 std::span<const Part> parts, const Path& temp_dir) {
+  LACUNA_ASSIGN(const RowParts all, RowParts::Read(table, merged, temp_dir));
+  LACUNA_ASSIGN(const format::Marks rows, all.RowsOf(parts));
+  return rows.AfterErasing(merged.marks);
+}
+
 }  // namespace lacuna::publish

@@ -31,4 +31,8 @@ class RowParts {
   std::vector<uint64_t> ends_;
 };
 
+// Those parts' rows, counted among the merged file's live ones.
+Result<format::Marks> LiveRowsOf(Table& table, const format::FileEntry& merged,
+                                 std::span<const Part> parts, const Path& temp_dir);
+
 }  // namespace lacuna::publish

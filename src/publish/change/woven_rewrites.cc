@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "publish/change/moved_keys.h"
+#include "publish/change/row_parts.h"
+#include "publish/head/history.h"
 
 namespace lacuna::publish {
 namespace {
@@ -13,10 +15,42 @@ using format::Marks;
 // row. Their keys are held in memory.
 constexpr uint64_t kStrayRowsMax = 4'000'000;
 
-Marks StayingMovedRows(const Parting& parting) {
+Marks MovedRows(const ListedRows& listed) {
   std::vector<Marks::Run> runs;
-  for (const format::Moves::Move& move : parting.listed.moves.all()) runs.push_back(move.rows);
-  return Marks::OfRuns(std::move(runs)).Without(parting.leaving);
+  for (const format::Moves::Move& move : listed.moves.all()) runs.push_back(move.rows);
+  return Marks::OfRuns(std::move(runs));
+}
+
+// For each key, the rows that have it.
+Result<std::vector<int64_t>> CountIn(const RowKeys& keys,
+                                     std::span<const format::FileEntry* const> files) {
+  std::vector<int64_t> counts(keys.keys().size());
+  for (const format::FileEntry* file : files) {
+    LACUNA_ASSIGN(const auto hits, keys.FindIn(*file));
+    for (const auto& [row, key] : hits) ++counts[key];
+  }
+  return counts;
+}
+
+// The rows of the files that the change takes out, in an earlier version.
+Result<Marks> ScopeIn(Table& table, const format::Tree& tree, const ListedRows& listed,
+                      const Change& change, const Workspace& workspace) {
+  std::vector<Marks::Run> runs;
+  std::map<size_t, std::vector<Part>> parts;
+  for (const Removal& removal : change.removals) {
+    LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table, {&removal.name, 1}));
+    const std::optional<format::NamedFile>& named = found.front();
+    if (!named) continue;
+    const size_t file = listed.places.at(named->entry.name);
+    if (named->absorbed) parts[file].push_back({removal.name, named->id});
+    if (!named->absorbed) runs.push_back({listed.starts[file], named->entry.live_rows()});
+  }
+  for (const auto& [file, own] : parts) {
+    LACUNA_ASSIGN(const Marks rows, LiveRowsOf(table, listed.files[file], own, workspace.temp_dir));
+    const Marks indexes = rows.Shifted(listed.starts[file]);
+    std::ranges::copy(indexes.runs(), std::back_inserter(runs));
+  }
+  return Marks::OfRuns(std::move(runs));
 }
 
 // What is wrong with the new files by these rows' keys, or nothing.
@@ -30,11 +64,7 @@ Result<std::string> FindHarm(Table& table, const Parting& parting, const KeyedRo
   RowKeys keys(table, listed, keyed.columns, workspace);
   LACUNA_ASSIGN(const auto kept, keys.Add(staying));
   LACUNA_ASSIGN(const auto lent, keys.Add(keyed.rows.Without(staying)));
-  std::vector<int64_t> gain(keys.keys().size());
-  for (const format::FileEntry* file : coming) {
-    LACUNA_ASSIGN(const auto hits, keys.FindIn(*file));
-    for (const auto& [row, key] : hits) ++gain[key];
-  }
+  LACUNA_ASSIGN(std::vector<int64_t> gain, CountIn(keys, coming));
   const auto comes = [&](std::optional<uint32_t> key) { return key && gain[*key] > 0; };
   // A correction may be replaced by one of fewer rows, but an exported one has none of them.
   if (rewrites || std::ranges::none_of(lent, comes)) {
@@ -45,11 +75,8 @@ Result<std::string> FindHarm(Table& table, const Parting& parting, const KeyedRo
   }
   if (std::ranges::none_of(kept, comes)) return "";
   // Keys need not be unique in the table.
-  for (const size_t file : FilesWith(listed, parting.leaving)) {
-    LACUNA_ASSIGN(const auto hits, keys.FindIn(listed.files[file]));
-    for (const auto& [row, key] : hits)
-      gain[key] -= parting.leaving.Contains(listed.starts[file] + row) ? 1 : 0;
-  }
+  LACUNA_ASSIGN(const std::vector<int64_t> going, keys.CountAmong(listed, parting.leaving));
+  std::ranges::transform(gain, going, gain.begin(), std::minus());
   const auto doubled = std::ranges::find_if(kept, comes);
   if (doubled == kept.end()) return "";
   return std::format("the corrected row with {} would be doubled",
@@ -80,7 +107,7 @@ Status CheckCorrectionsStayOnce(Table& table, const Change& change, const Partin
   if (change.leaves_moved_rows) return {};
   const bool rewrites = ClaimsRewrite(change);
   const Marks parted = parting.hosted.With(parting.lent);
-  const Marks strays = rewrites ? StayingMovedRows(parting) : Marks();
+  const Marks strays = rewrites ? MovedRows(parting.listed).Without(parting.leaving) : Marks();
   const bool reads_strays = strays.count() <= kStrayRowsMax;
   LACUNA_ASSIGN(const auto groups,
                 GroupByKeys(table, parting.before, parting.listed,
@@ -98,6 +125,41 @@ Status CheckCorrectionsStayOnce(Table& table, const Change& change, const Partin
   for (const format::FileEntry* file : coming) rows += file->live_rows();
   if (rewrites && (!parting.hosted.empty() || !reads_strays) && rows > parting.leaving.count())
     return InDoubt(change, "more rows would come than go, so corrected rows may be doubled");
+  return {};
+}
+
+Status CheckNoCorrectionReturns(Table& table, const Change& change, const format::Tree& head,
+                                const format::Root& draft,
+                                std::span<const format::FileEntry* const> coming,
+                                const Workspace& workspace) {
+  if (!change.based_on || coming.empty()) return {};
+  const format::Root& basis = *change.based_on;
+  if (!basis.tree.moves || basis.tree.moves == head.moves) return {};
+  LACUNA_ASSIGN(const format::Effects effects,
+                EffectsBetween(table, basis.number, draft.number - 1, format::kTakesRowsOut));
+  if (!format::HasAny(effects, format::kTakesRowsOut)) return {};
+  LACUNA_ASSIGN(const ListedRows then, ListedRows::Load(basis.tree, table));
+  LACUNA_ASSIGN(const Marks scope, ScopeIn(table, basis.tree, then, change, workspace));
+  LACUNA_ASSIGN(const auto groups, GroupByKeys(table, basis.tree, then,
+                                               MovedRows(then).Without(scope), draft, workspace));
+  for (const KeyedRows& keyed : groups) {
+    if (keyed.columns.empty()) continue;
+    RowKeys keys(table, then, keyed.columns, workspace);
+    LACUNA_TRY(keys.Add(keyed.rows));
+    LACUNA_ASSIGN(const std::vector<int64_t> brought, CountIn(keys, coming));
+    if (std::ranges::none_of(brought, std::identity())) continue;
+    LACUNA_ASSIGN(const ListedRows now, ListedRows::Load(head, table));
+    LACUNA_ASSIGN(const std::vector<int64_t> left, keys.CountAmong(now, MovedRows(now)));
+    LACUNA_ASSIGN(const std::vector<int64_t> own, keys.CountAmong(then, scope));
+    for (uint32_t key = 0; key < brought.size(); ++key) {
+      if (brought[key] <= own[key] || left[key] > 0) continue;
+      return Fail(Code::kConflict, Reason::kTableChanged,
+                  "nothing was committed: the new files have the corrected row with {}, which "
+                  "another commit has taken out since version {}; start again from the latest "
+                  "version [table_changed]",
+                  keys.keys().TextOf(key), basis.number);
+    }
+  }
   return {};
 }
 

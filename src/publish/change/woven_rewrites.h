@@ -30,4 +30,11 @@ Status CheckCorrectionsStayOnce(Table& table, const Change& change, const Partin
                                 std::span<const format::FileEntry* const> coming,
                                 const Workspace& workspace);
 
+// Fails with kConflict (table_changed) if `coming` has a corrected row that the version of
+// --based-on stored outside the scope, and that `head` no longer has.
+Status CheckNoCorrectionReturns(Table& table, const Change& change, const format::Tree& head,
+                                const format::Root& draft,
+                                std::span<const format::FileEntry* const> coming,
+                                const Workspace& workspace);
+
 }  // namespace lacuna::publish

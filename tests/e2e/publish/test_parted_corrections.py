@@ -62,6 +62,38 @@ def test_a_key_that_the_rewritten_file_had_too_is_no_double(desk):
     assert desk.column("id") == [0, 1, 2, 3, 9, 1, 5]
 
 
+@UPKEEP
+@pytest.mark.parametrize("flag", ["", "--leave-moved-rows"])
+@pytest.mark.parametrize(
+    "bust",
+    ["--delete-where id=1", "--delete-where id=1 --mark", "--remove fix.parquet --split-compacted"],
+)
+def test_a_rewrite_does_not_bring_back_a_corrected_row_that_went_since(desk, upkeep, bust, flag):
+    correct(desk, upkeep)
+    command = f"{replacing(desk, 'a.parquet', [0, 1, 2, 3])} {flag}"
+    desk.publish(bust)
+    desk.refused(command, "row with id = 1, which another commit has taken out")
+    desk.write("new.parquet", id=[0, 2, 3], px=[2] * 3)
+    desk.run(command)
+    assert desk.rows("SELECT list(id) FROM @ WHERE id < 9") == [([0, 2, 3],)]
+
+
+def test_a_staged_rewrite_does_not_either(desk):
+    correct(desk)
+    desk.run(replacing(desk, "a.parquet", [0, 1, 2, 3]) + " --leave-moved-rows --stage ./list")
+    desk.publish("--delete-where id=1")
+    desk.refused("commit ./list", "table_changed")
+
+
+def test_a_rewrite_keeps_its_own_row_with_the_key_of_one_that_went(desk):
+    correct(desk)
+    desk.publish(desk.write("b.parquet", id=[5, 1], px=[0, 0]))
+    command = replacing(desk, "b.parquet", [1, 5])
+    desk.publish("--remove fix.parquet")
+    desk.run(command)
+    assert desk.column("id") == [0, 2, 3, 1, 5]
+
+
 def test_a_rewrite_is_refused_if_the_keys_are_gone(desk):
     correct(desk, "publish @ --drop-column id")
     desk.write("new.parquet", px=[0, 1, 0])
