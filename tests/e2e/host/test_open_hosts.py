@@ -153,3 +153,23 @@ def test_a_slow_query_of_a_busy_table_is_answered(make_cluster):
                 relay.spoil.clear()
             relay.resume()
         assert slow.result(60).get("reason") != "overtaken"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an expiry changes what it reads")
+def test_pinned_changes_across_a_resort_outlast_their_versions(make_cluster, tmp_path):
+    cluster = make_cluster(follow=False, reuse=False)
+
+    def add(n):
+        ids = range(n * 1000, (n + 1) * 1000)
+        path = write(tmp_path / f"{n}.parquet", k=ids, v=[k * 7919 % 1013 for k in ids])
+        return cluster.publish("t", path)
+
+    since = add(0)
+    add(1)
+    cluster.run("compact", "t", "--sort-by=v")
+    sql = f"SELECT _change, count(*), sum(v) FROM changes_since('t', '{since}') GROUP BY 1"
+    cluster.host.run("fetch", sql, "--pin=kept")
+    pinned = cluster.host.rows(sql, at="kept")
+    add(2)
+    cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
+    assert cluster.host.query(sql, at="kept").get("rows") == pinned
