@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "duckdb/common/type_visitor.hpp"
 #include "duckdb/planner/expression/bound_cast_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "duckdb/planner/expression/bound_window_expression.hpp"
@@ -16,6 +17,7 @@
 #include "query/postgres/fences.h"
 #include "query/postgres/numeric.h"
 #include "query/types/expressions.h"
+#include "query/types/file_types.h"
 
 namespace lacuna::query::postgres {
 namespace {
@@ -128,6 +130,16 @@ void NoteOffsetOfRange(duck::Expression& end, std::map<duck::idx_t, LogicalType>
   }
 }
 
+// A month is 30 days only in a comparison, and not once it is a value that can be added.
+void KeepMonthsOut(duck::ClientContext& context, duck::Expression& value) {
+  BoundCastExpression* cast = AsCast(value);
+  if (cast == nullptr || IsOfDefinition(*cast) || cast->return_type != DurationType() ||
+      cast->child->return_type != LogicalType::INTERVAL) {
+    return;
+  }
+  cast->child = Call(context, "__pg_without_months", std::move(cast->child));
+}
+
 void MendCast(duck::ClientContext& context, BoundCastExpression& cast, ExpressionPtr& place) {
   const LogicalType type = cast.return_type;
   if (type.id() == LogicalTypeId::DECIMAL &&
@@ -170,6 +182,11 @@ void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
   VisitOperators(plan, [&](duck::LogicalOperator& step) {
     CheckBranches(step);
     CheckRecursion(step);
+    if (step.type == duck::LogicalOperatorType::LOGICAL_PROJECTION ||
+        step.type == duck::LogicalOperatorType::LOGICAL_EXPRESSION_GET) {
+      duck::LogicalOperatorVisitor::EnumerateExpressions(
+          step, [&](ExpressionPtr* column) { KeepMonthsOut(context, **column); });
+    }
     auto* join = dynamic_cast<duck::LogicalComparisonJoin*>(&step);
     if (join == nullptr) return;
     for (duck::JoinCondition& condition : join->conditions) {
@@ -184,6 +201,10 @@ void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
     if (expression->return_type.id() == LogicalTypeId::TIME_TZ) {
       throw duck::NotImplementedException(
           "TIME WITH TIME ZONE would lose its offset; use TIME, localtime or TIMESTAMPTZ");
+    }
+    const auto is_duration = [](const LogicalType& type) { return type == DurationType(); };
+    if (duck::TypeVisitor::Contains(expression->return_type, is_duration)) {
+      for (ExpressionPtr* part : parts) KeepMonthsOut(context, **part);
     }
     const ExpressionClass kind = expression->GetExpressionClass();
     // PostgreSQL makes = of an IN with one item, and gives a longer list the column's type.

@@ -173,3 +173,24 @@ def test_pinned_changes_across_a_resort_outlast_their_versions(make_cluster, tmp
     add(2)
     cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
     assert cluster.host.query(sql, at="kept").get("rows") == pinned
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fill does not name its version")
+def test_the_latest_is_fetched_beside_a_pin_of_an_expired_version(make_cluster):
+    cluster = make_cluster(follow=False, reuse=False)
+    publish(cluster, numbers(4))
+    cluster.host.run("fetch", "FROM t", "--pin=kept")
+    publish(cluster, numbers(40, seed=1))
+    cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
+    sql = (
+        "SELECT (SELECT count(DISTINCT a) FROM t) > count(DISTINCT a) FROM t AT (VERSION => 'kept')"
+    )
+    assert cluster.host.query(sql).get("rows") == [[True]]
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each group's text stays in memory")
+def test_the_greatest_long_text_of_many_groups_spills(make_cluster):
+    host = make_cluster(memory_limit="400M", threads=1, disk_budget="2G").host
+    groups = "SELECT max(repeat('a', 1000) || range) AS ref FROM range(500_000) GROUP BY range // 1"
+    assert host.query(f"SELECT count(DISTINCT length(ref)) FROM ({groups})").get("rows") == [[6]]

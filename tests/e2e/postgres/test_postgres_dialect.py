@@ -706,3 +706,22 @@ def test_a_short_sum_of_nanosecond_spans_hides_no_day_where_clocks_change(pair, 
         kinds = zip(pair, ("TIMESTAMPTZ_NS", "timestamptz"), strict=True)
         ours, real = (answer(db, whole.format(kind, sql)) for db, kind in kinds)
         assert real != REFUSED and ours == (real if zone == "UTC" else REFUSED), zone
+
+
+@pytest.mark.parametrize(
+    ("sql", "is_refused"),
+    [
+        ("SELECT (a + coalesce(b - a, INTERVAL '1 year'))::date FROM times", True),
+        ("SELECT (a + CASE WHEN b IS NULL THEN INTERVAL '1 month' ELSE b - a END)::date FROM times", True),
+        ("SELECT (a + greatest(b - a, INTERVAL '1 month'))::date FROM times", True),
+        ("SELECT (a + lag(b - a, 1, INTERVAL '1 month') OVER ())::date FROM times", True),
+        ("SELECT max(a + d)::date FROM times, (SELECT b - a AS d FROM times UNION ALL SELECT INTERVAL '1 month') u", True),
+        ("SELECT (a + coalesce(b - a, INTERVAL '3 days'))::date FROM times", False),
+        ("SELECT a - a < INTERVAL '1 month', a - a IN (INTERVAL '1 month', '2 months') FROM times", False),
+    ],
+)  # fmt: skip
+def test_a_month_does_not_become_30_days_beside_nanoseconds(pair, sql, is_refused):
+    times = "WITH times AS (SELECT '2024-01-05'::{0} a, NULL::{0} b) "
+    kinds = zip(pair, ("TIMESTAMP_NS", "timestamp"), strict=True)
+    ours, real = (answer(db, times.format(kind) + sql) for db, kind in kinds)
+    assert real != REFUSED and ours == (REFUSED if is_refused else real)

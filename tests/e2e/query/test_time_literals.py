@@ -180,3 +180,38 @@ def test_an_interval_keeps_the_fraction_of_its_count(shared_cluster, tmp_path):
     }.items():
         sql = f"SELECT ({interval})::VARCHAR FROM (SELECT 6.5 AS x)"
         assert shared_cluster.host.rows(sql) == [[right]], interval
+
+
+@pytest.mark.parametrize("kind", ["INTERVAL", "DURATION"])
+@pytest.mark.parametrize("text", ["1 12:00:00", "2024-03-10", "1-2", "3 4 hours", "--5 s"])
+def test_a_number_without_a_unit_is_not_taken_for_seconds_before_more(shared_cluster, kind, text):
+    with pytest.raises(QueryFailed, match="Conversion Error"):
+        rows(shared_cluster, f"SELECT '{text}'::{kind}")
+
+
+def test_a_last_number_without_a_unit_is_seconds(shared_cluster):
+    spans = ", ".join(f"epoch('{text}'::DURATION)" for text in ("7", "-1.5 ", "1 minute 5"))
+    assert rows(shared_cluster, f"SELECT {spans}") == [[7, -1.5, 65]]
+
+
+@pytest.mark.parametrize(
+    ("sql", "right"),
+    [
+        ("SELECT s FROM t UNION ALL SELECT d FROM t", [["007"], ["00:00:01"]]),
+        ("SELECT [d] FROM t UNION ALL SELECT ['total']", [[["00:00:01"]], [["total"]]]),
+        ("SELECT s AS x FROM t UNION ALL BY NAME SELECT d AS x FROM t", [["007"], ["00:00:01"]]),
+        ("SELECT coalesce(s, d) FROM t", None),
+        ("SELECT [s, d] FROM t", None),
+        ("UNPIVOT t ON s, d", None),
+        ("SELECT d = '1 s'::TEXT, d < '2 s', coalesce(d, '0 s') = d FROM t", [[True] * 3]),
+        ("SELECT (1, d) IN ((1, '1 s')), [d] = ['1 s'], d IN ('1 s', '2 s') FROM t", [[True] * 3]),
+    ],
+)
+@pytest.mark.parametrize("kind", ["INTERVAL", "DURATION"])
+def test_text_beside_a_span_stays_text(shared_cluster, kind, sql, right):
+    sql = f"WITH t AS (SELECT '007' AS s, '1 s'::{kind} AS d) FROM ({sql})"
+    if right is None:
+        with pytest.raises(QueryFailed, match="Binder Error"):
+            rows(shared_cluster, sql)
+    else:
+        assert rows(shared_cluster, sql) == right

@@ -44,9 +44,12 @@ std::optional<Int128> ParseInterval(string_view text) {
   return NanosOf(interval);
 }
 
-// Takes one "12.5 ms" or "01:02:03.4" from the front of `text`.
+// Takes one "12.5 ms" or "01:02:03.4" from the front of `text`. Only the last term may be bare
+// seconds, since "1 12:00:00" and "1-2" mean other things.
 std::optional<Int128> TakeTerm(string_view& text) {
-  const int sign = Take(text, "+-") == "-" ? -1 : 1;
+  const string_view signs = Take(text, "+-");
+  if (signs.size() > 1) return std::nullopt;
+  const int sign = signs == "-" ? -1 : 1;
   const string_view whole = Take(text, "0123456789:");
   const string_view fraction = Take(text, ".").empty() ? "" : Take(text, kDigits);
   Take(text, " ");
@@ -57,6 +60,7 @@ std::optional<Int128> TakeTerm(string_view& text) {
   }
   const std::string unit(Take(text, "abcdefghijklmnopqrstuvwxyz"));
   Take(text, " ");
+  if (unit.empty() && !text.empty()) return std::nullopt;
   int64_t count = 0;
   const auto unit_nanos = NamesNanoseconds(unit) ? 1 : ParseInterval("1 " + unit);
   if (!unit_nanos || *unit_nanos > kDayNanos ||
