@@ -269,7 +269,9 @@ class Exporter {
     LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers(sources));
     Provenance all = ancestry.OfWoven(sources, footers);
     for (Ancestor& ancestor : all) {
-      if (ancestor.family.empty()) ancestor.family = live_.family();
+      if (!ancestor.family.empty()) continue;
+      ancestor.family = live_.family();
+      ancestor.share = live_.ShareOf(index);
     }
     all.insert(all.begin(), own.front());
     return all;

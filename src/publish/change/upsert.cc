@@ -26,6 +26,16 @@ Change WithFiles(Change change, std::span<const StagedFile* const> files) {
   return change;
 }
 
+// Whether the table has all the file's rows, under that record.
+Result<bool> IsWhole(Table& table, const format::Root& draft, const StagedFile& file,
+                     const Published& record, const Workspace& workspace) {
+  LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&record.name, 1}));
+  if (found.front().value_or(format::NamedFile()).id != record.id) return false;
+  LACUNA_ASSIGN(const std::optional<uint64_t> left,
+                CountRowsOf(table, record.name, *found.front(), workspace));
+  return left == file.entry.live_rows();
+}
+
 // Of recorded files, those that are whole. But none is in force if other rows have their keys too.
 Result<std::vector<const StagedFile*>> FindInForce(
     Table& table, const format::Root& draft, const Change& change,
@@ -37,17 +47,18 @@ Result<std::vector<const StagedFile*>> FindInForce(
   };
   if (std::ranges::any_of(change.columns.add, is_new)) return whole;
   uint64_t rows = 0;
+  std::set<Published> seen;
+  std::vector<const StagedFile*> distinct;
   for (const auto& [file, record] : records) {
-    LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&record.name, 1}));
-    if (found.front().value_or(format::NamedFile()).id != record.id) continue;
-    LACUNA_ASSIGN(const std::optional<uint64_t> left,
-                  CountRowsOf(table, record.name, *found.front(), workspace));
-    if (left != file->entry.live_rows()) continue;
+    LACUNA_ASSIGN(const bool is_whole, IsWhole(table, draft, *file, record, workspace));
+    if (!is_whole) continue;
     whole.push_back(file);
+    if (!seen.insert(record).second) continue;
+    distinct.push_back(file);
     rows += file->entry.live_rows();
   }
   if (whole.empty()) return whole;
-  LACUNA_ASSIGN(const RowChoice choice, change.chooser->Choose(draft, WithFiles(change, whole)));
+  LACUNA_ASSIGN(const RowChoice choice, change.chooser->Choose(draft, WithFiles(change, distinct)));
   LACUNA_ASSIGN(const Deletion matched,
                 RowRemover(table, workspace).Delete(draft, choice, Means::kMark));
   if (matched.rows != rows) whole.clear();
@@ -62,6 +73,17 @@ Error MayComeBack(const TypedCommand& typed, const StagedFile& file, bool has_mo
               "To leave such files out: `{}`. To apply {} again: `{}` [rows_in_doubt]",
               file.source.string(), typed.With("--append").Text(), has_moved ? "this one" : "them",
               again.Text());
+}
+
+// With its rows still there, both meanings of such a file are the same.
+Status CheckWrittenAgain(Table& table, const format::Root& draft, const Change& change,
+                         const StagedFile& file, const Published& record,
+                         const Workspace& workspace) {
+  LACUNA_ASSIGN(const bool is_whole, IsWhole(table, draft, file, record, workspace));
+  if (!is_whole && !file.intent.appends) return MayComeBack(change.typed, file, true);
+  workspace.note(std::format("leaving out {}, which was written again with the same bytes",
+                             file.source.string()));
+  return {};
 }
 
 // A key that is not unique would replace rows that the user never thought of.
@@ -118,6 +140,8 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
   std::set<const StagedFile*> elsewhere;  // They are recorded under another path.
   std::set<const StagedFile*> moved;
   LeftOut left_out(table);
+  LACUNA_ASSIGN(const StagedFile* const written_again,
+                FindWrittenAgain(contents, change.files, left_out));
   for (const StagedFile& file : change.files) {
     LACUNA_ASSIGN(const auto record, FindApplied(draft, contents, file, &left_out));
     if (!record) continue;
@@ -129,6 +153,8 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
     }
     if (file.from_folder && !record->other_path) {
       passed_over.insert(&file);
+      if (&file == written_again)
+        LACUNA_TRY(CheckWrittenAgain(table, draft, change, file, record->file, workspace));
     } else {
       records[&file] = record->file;
       if (record->other_path) elsewhere.insert(&file);

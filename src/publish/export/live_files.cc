@@ -67,7 +67,8 @@ void LiveFiles::ShareOutSlices(const format::Root& root, bool keeps_folders) {
     } else if (std::ranges::all_of(slices, goes_on) && next == file.live_rows()) {
       continue;
     }
-    rewoven_[files_.size() - 1] = {model, std::move(slices)};
+    const auto place = static_cast<uint32_t>(rewoven_.size());
+    rewoven_[files_.size() - 1] = {model, std::move(slices), place};
   }
 }
 
@@ -91,7 +92,7 @@ Status LiveFiles::Prepare(const format::Root& root, bool keeps_folders, const Re
   Weaver weaver(table_, root, listed_, rewrite, workspace_);
   const auto edit = [&](size_t i) -> Result<EditedFile> {
     if (!rewoven_.contains(i)) return remover.WithoutMarkedRows(files_[i]);
-    auto& [model, slices, like] = rewoven_.at(i);
+    auto& [model, slices, place, like] = rewoven_.at(i);
     LACUNA_ASSIGN(Woven woven, weaver.Weave(model, slices));
     like = std::move(woven.like);
     return std::move(woven.file);
@@ -118,6 +119,13 @@ std::vector<format::FileEntry> LiveFiles::SourcesOf(size_t file) const {
     if (seen.insert(slice.file).second) sources.push_back(listed_.files[slice.file]);
   }
   return sources;
+}
+
+Share LiveFiles::ShareOf(size_t file) const {
+  return {.set = FastHash(family_),
+          .place = rewoven_.at(file).place,
+          .count = static_cast<uint32_t>(rewoven_.size()),
+          .lists_all = true};
 }
 
 Result<format::FooterPtr> LiveFiles::FooterOf(size_t file) const {

@@ -10,6 +10,7 @@
 
 #include "base/file.h"
 #include "base/result.h"
+#include "publish/input/provenance.h"
 #include "publish/merge/deletion.h"
 #include "publish/moved/weaver.h"
 
@@ -40,6 +41,8 @@ class LiveFiles {
   std::vector<format::FileEntry> SourcesOf(size_t file) const;
   // For their Ancestors. It is equal only in exports that share the rows out alike.
   const std::string& family() const { return family_; }
+  // Of a file that has sources, in that family.
+  Share ShareOf(size_t file) const;
   Result<format::FooterPtr> FooterOf(size_t file) const;
   Status Copy(size_t file, const format::FooterPtr& footer, File& out) const;
   // After the last of those for that file.
@@ -49,6 +52,7 @@ class LiveFiles {
   struct Rewoven {
     size_t model = 0;  // among the version's files
     std::vector<Slice> slices;
+    uint32_t place = 0;  // among those that are rewoven
     format::FileEntry like;
   };
 

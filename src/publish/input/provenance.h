@@ -21,7 +21,7 @@ struct Share {
   uint64_t set = 0;  // a hash of them all
   uint32_t place = 0;
   uint32_t count = 0;      // 0 if that table had only some of them itself
-  bool lists_all = false;  // Each input of the family is among the file's ancestors.
+  bool lists_all = false;  // Each input that the file may have rows of is among its ancestors.
 
   bool operator==(const Share&) const = default;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <format>
+#include <utility>
 
 #include "format/new_table.h"
 #include "format/rollback.h"
@@ -29,7 +30,7 @@ Result<uint64_t> AppliedIn(const format::Root& root, rules::Contents& contents, 
 }
 
 // A link has its target's identity, but may have been made to give those bytes again.
-Result<bool> HasMoved(rules::Contents& contents, const StagedFile& file) {
+Result<bool> HasMoved(rules::Contents& contents, const StagedFile& file, LeftOut* left_out) {
   std::error_code absent;
   const bool has_links = std::filesystem::hard_link_count(file.source, absent) > 1 && !absent;
   if (has_links || std::filesystem::is_symlink(file.source, absent)) return false;
@@ -37,7 +38,7 @@ Result<bool> HasMoved(rules::Contents& contents, const StagedFile& file) {
     LACUNA_ASSIGN(const rules::Coming coming, contents.ComingOf({name, file.published_id()}));
     if (coming.identity == IdentityOf(file)) return true;
   }
-  return false;
+  return left_out == nullptr ? false : left_out->Remembers(file);
 }
 
 // The name under which the table took the file's bytes. Empty if it never did.
@@ -97,18 +98,37 @@ Result<std::optional<Applied>> FindApplied(const format::Root& root, rules::Cont
           Applied{.file = {name, id}, .other_path = in_doubt, .has_moved = in_doubt});
     }
   }
-  LACUNA_ASSIGN(const bool has_moved, HasMoved(contents, file));
+  LACUNA_ASSIGN(const bool has_moved, HasMoved(contents, file, left_out));
   return std::optional(Applied{.file = {name, id}, .other_path = true, .has_moved = has_moved});
+}
+
+Result<const StagedFile*> FindWrittenAgain(rules::Contents& contents,
+                                           std::span<const StagedFile> files, LeftOut& left_out) {
+  const StagedFile* found = nullptr;
+  for (const StagedFile& file : files) {
+    if (!file.from_folder || file.entry.live_rows() == 0) continue;
+    LACUNA_ASSIGN(const std::optional<Published> last, contents.LastFrom(file.source));
+    if (!last || last->id != file.published_id()) continue;
+    LACUNA_ASSIGN(const rules::Coming coming, contents.ComingOf(*last));
+    if (!coming.identity || coming.identity == IdentityOf(file)) continue;
+    LACUNA_ASSIGN(const LeftOut::Passed passed, left_out.PassedOverFor(file));
+    if (!passed.is_untouched && std::exchange(found, &file) != nullptr) return nullptr;
+  }
+  return found;
 }
 
 Status NotePassedOver(Table& table, const format::Root& root, std::span<const StagedFile> files,
                       LeftOut& left_out) {
   LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(root, table));
+  LACUNA_ASSIGN(const StagedFile* const written_again, FindWrittenAgain(contents, files, left_out));
   for (const StagedFile& file : files) {
     LACUNA_ASSIGN(const auto applied, FindApplied(root, contents, file, &left_out));
-    if (!applied || !applied->other_path || applied->was_undone) continue;
+    if (!applied || applied->was_undone || (!applied->other_path && &file != written_again))
+      continue;
+    const bool is_other_file = applied->other_path && !applied->has_moved;
     // It may be a new correction, which --append leaves out only for this run.
-    if (file.intent.appends && !file.intent.doubles && !applied->has_moved) continue;
+    if (is_other_file && file.intent.appends && !file.intent.doubles) continue;
+    if (is_other_file) left_out.Remember(file);
     LACUNA_ASSIGN(const uint64_t version, AppliedIn(root, contents, file.published_id()));
     left_out.PassOver(file, version);
   }

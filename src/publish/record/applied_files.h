@@ -26,7 +26,12 @@ struct Applied {
 Result<std::optional<Applied>> FindApplied(const format::Root& root, rules::Contents& contents,
                                            const StagedFile& file, LeftOut* left_out = nullptr);
 
-// After an upsert that left `root`: tells `left_out` the new paths at which it passed files over.
+// A folder's file with the bytes that last came from its path, though it is not the file that did.
+// It may be a new correction. Null unless there is just one, since several show a copied folder.
+Result<const StagedFile*> FindWrittenAgain(rules::Contents& contents,
+                                           std::span<const StagedFile> files, LeftOut& left_out);
+
+// After an upsert that left `root`: tells `left_out` the unrecorded files that it passed over.
 Status NotePassedOver(Table& table, const format::Root& root, std::span<const StagedFile> files,
                       LeftOut& left_out);
 

@@ -20,6 +20,11 @@ std::string HashOf(const std::string& text) { return Sha256(text).Hex().substr(0
 
 std::string StartOf(const Digest& id) { return id.Hex().substr(0, kDigits); }
 
+// No name or path has a zero.
+std::string KeyOfIdentity(const StagedFile& file) {
+  return HashOf('\0' + std::to_string(IdentityOf(file)));
+}
+
 }  // namespace
 
 Result<bool> LeftOut::Has(const rules::Published& file) {
@@ -42,6 +47,16 @@ Result<LeftOut::Passed> LeftOut::PassedOverFor(const StagedFile& file) {
 void LeftOut::PassOver(const StagedFile& file, uint64_t applied_in) {
   unrecorded_[HashOf(file.source)] = std::format(
       "{}{}{}", StartOf(file.published_id()), HashOf(std::to_string(IdentityOf(file))), applied_in);
+}
+
+Result<bool> LeftOut::Remembers(const StagedFile& file) {
+  const std::string key = KeyOfIdentity(file);
+  LACUNA_ASSIGN(ReceiptMap::Entries entries, map_.Find(key));
+  return entries[key] == StartOf(file.published_id());
+}
+
+void LeftOut::Remember(const StagedFile& file) {
+  unrecorded_[KeyOfIdentity(file)] = StartOf(file.published_id());
 }
 
 Result<std::vector<rules::Published>> LeftOut::TwinsOf(const std::string& name,

@@ -29,9 +29,12 @@ class LeftOut {
   };
   // Empty, unless these bytes are the last that an upsert passed over at the file's path.
   Result<Passed> PassedOverFor(const StagedFile& file);
+  // Whether this very file was Remember()ed, at any path.
+  Result<bool> Remembers(const StagedFile& file);
 
   // For the next Record().
   void PassOver(const StagedFile& file, uint64_t applied_in);
+  void Remember(const StagedFile& file);
   // After a command that was given `files`, and left `root`.
   Status Record(const format::Root& root, std::span<const StagedFile> files);
 

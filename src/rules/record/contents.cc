@@ -448,8 +448,16 @@ Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes) {
   LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(tree_, pages_, format::NoteName("")));
   for (const format::Page::Name& record : records) {
     std::string key = record.name.substr(format::NoteName("").size());
-    if (key.starts_with(kUpsertPrefix) ||
-        key == UndoneKey(ByteReader(std::string_view(key).substr(1)).Hash()))
+    Digest id = ByteReader(std::string_view(key).substr(1)).Hash();
+    // These tell a job's old corrections from new ones with their bytes.
+    const bool is_of_coming = IsSourceKey(key) || IsCameKey(key, id) || IsUndoneRepeatKey(key, id);
+    if (IsSourceKey(key)) {
+      ByteReader in(record.absorber_name);
+      in.String();
+      id = in.Hash();
+    }
+    if (key.starts_with(kUpsertPrefix) || key == UndoneKey(id) ||
+        (is_of_coming && notes.contains(CopiesKey(id))))
       notes.try_emplace(std::move(key), record.absorber_name);
   }
   return {};

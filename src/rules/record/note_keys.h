@@ -34,6 +34,9 @@ inline std::string CameCutKey(const Published& file) { return "a" + SuccessorsKe
 inline std::string CameKey(const Published& file) {
   return CopiesKey(file.id) + std::string(Sha256(file.name).view().substr(0, kSourceBytes));
 }
+inline bool IsCameKey(const std::string& key, const Digest& id) {
+  return key.starts_with(CopiesKey(id)) && key.size() == CopiesKey(id).size() + kSourceBytes;
+}
 
 // The copies of these bytes that rollbacks have taken out. It sorts there too.
 inline std::string UndoneKey(const Digest& id) { return CopiesKey(id) + "r"; }

@@ -1,5 +1,7 @@
 """Ordinary jobs that still leave other rows than were meant. Each test asks for what is right."""
 
+import os
+
 import pandas as pd
 import pytest
 
@@ -64,3 +66,16 @@ def test_check_finds_files_in_the_order_of_their_names_bytes(desk):
     """0.3.0 took a folder's files so."""
     desk.publish(" ".join(str(desk.write(f"part-{x}.parquet", x=[x])) for x in (10, 2)))
     assert not succeeds(desk, "check @")
+
+
+def test_two_new_corrections_with_their_paths_old_bytes_are_not_dropped(desk):
+    """A folder that is copied afresh looks the same."""
+    desk.publish(desk.write("a.parquet", sym=["A", "B"], state=["new", "new"]))
+    for night, (day, state) in enumerate([("mon", "halted"), ("tue", "open"), ("mon", "halted")]):
+        files = [desk.write(f"fixes/{day}-{x}.parquet", sym=[x], state=[state]) for x in "AB"]
+        for file in files:
+            os.utime(file, (night, night))
+        went_on = succeeds(desk, "publish @ ./fixes --upsert-by sym --allow-duplicates")
+        for file in files:
+            file.unlink()
+    assert not went_on or desk.column("state") == ["halted", "halted"]

@@ -182,3 +182,80 @@ def test_a_correction_that_was_put_away_is_not_applied_again_once_touched(desk):
     desk.follow(desk.refused(job, "rows_in_doubt")[0])
     desk.run(job)
     assert desk.column("state") == ["open"]
+
+
+def states(desk, job):
+    """Gives a function that runs the job with one more correction, and returns its file."""
+    desk.publish(desk.write("a.parquet", sym=["A", "B"], state=["new", "new"]))
+
+    def correct(name, state, sym="A"):
+        file = desk.write(f"fixes/{name}.parquet", sym=[sym], state=[state])
+        desk.publish(job)
+        return file
+
+    return correct
+
+
+def by_hand(desk, state):
+    desk.publish(f"{desk.write('by_hand.parquet', sym=['A'], state=[state])} --upsert-by sym")
+
+
+@pytest.mark.parametrize("idle_run", [False, True])
+def test_a_file_that_was_left_out_as_in_force_is_known_when_it_moves(desk, idle_run):
+    correct = states(desk, job := "./fixes --upsert-by sym --allow-duplicates")
+    for name in ("mon", "tue"):
+        file = correct(name, "halted")
+        file.rename(file.with_stem(f"{name}-done"))
+        if idle_run and name == "mon":
+            desk.publish(job)
+    by_hand(desk, "open")
+    desk.write("fixes/wed.parquet", sym=["B"], state=["halted"])
+    leave_out, _ = desk.refused(f"publish @ {job}", "rows_in_doubt")
+    desk.follow(leave_out)
+    desk.publish(job)
+    assert desk.column("state") == ["open", "halted"]
+
+
+@pytest.mark.parametrize("flag", ["", "--allow-duplicates"])
+@pytest.mark.parametrize(("way", "state"), [(0, "open"), (1, "halted")])
+def test_a_path_that_gets_its_old_bytes_again_is_asked_about(desk, flag, way, state):
+    correct = states(desk, job := f"./fixes --upsert-by sym {flag}")
+    os.utime(monday := correct("mon", "halted"), (1, 1))
+    desk.publish(job)
+    monday.unlink()
+    correct("tue", "open").unlink()
+    desk.write("fixes/mon.parquet", sym=["A"], state=["halted"])
+    desk.follow(desk.refused(f"publish @ {job}", "rows_in_doubt")[way])
+    desk.publish(job)
+    assert desk.column("state") == [state, "new"]
+
+
+def test_a_file_that_was_touched_while_it_was_in_force_stays_out(desk):
+    correct = states(desk, job := "./fixes --upsert-by sym")
+    os.utime(correct("mon", "halted"), (1, 1))
+    desk.publish(job)
+    by_hand(desk, "open")
+    desk.publish(job)
+    assert desk.column("state") == ["open", "new"]
+
+
+def test_a_folder_that_is_copied_afresh_for_each_run_is_passed_over(desk):
+    correct = states(desk, job := "./fixes --upsert-by sym --allow-duplicates")
+    for night, state in enumerate(["halted", "auction", "closed"]):
+        correct(str(night), state)
+        for file in desk.folder.glob("fixes/*"):
+            os.utime(file, (night, night))
+    by_hand(desk, "open")
+    desk.publish(job)
+    assert desk.column("state") == ["open", "new"]
+
+
+@pytest.mark.parametrize("flag", ["", "--allow-duplicates"])
+def test_old_corrections_stay_out_after_the_table_is_replaced_by_its_export(desk, flag):
+    correct = states(desk, f"./fixes --upsert-by sym {flag}")
+    correct("mon", "halted")
+    by_hand(desk, "open")
+    desk.run("export @ ./out")
+    desk.publish("./out --replace-all")
+    correct("tue", "halted", "B")
+    assert desk.column("state") == ["open", "halted"]
