@@ -14,6 +14,7 @@ These were looked into, and no fix was built. Their expected failures are in `te
 |---|---|
 | A merged file that is exported and renamed gives its new name as `_file` | Only its footer lists the parts. A host would have to fetch every footer whole, or the entry would need a flag that earlier publishers drop. And the copy's commands know the file only by the new name. |
 | A sort or a deletion makes pandas' categories unordered, with a note | The order is that of the dictionary. To keep that would keep a deleted value in the file. A sort would also give other bytes than 0.4.0's, so its lost files could not be mended from their originals. |
+| An interrupted command of 0.4.0 is not known as a retry by 0.5.0, if its folder is now listed in another order (`q-1`, `q-1.1`) | Its receipt goes by the names in order, so the old order would have to be kept for it. With `--id` it is known. |
 | A column named `__lacuna_part` stops merges | Every host and publisher knows a merged file by that last column, so another name is a new format |
 | `rollback` fails beside steady commits, and `--if-latest` after a merge | A rollback that landed took out confirmed rows. To keep them it would have to undo some commits and not others. `--if-latest` promises to fail at any commit. |
 

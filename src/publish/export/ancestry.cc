@@ -1,6 +1,7 @@
 #include "publish/export/ancestry.h"
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <set>
 #include <utility>
@@ -85,7 +86,54 @@ Result<Ancestry> Ancestry::Load(const format::Root& root, format::PageSource& pa
   }
   while (!ancestry.families_.empty() && ancestry.LinkUnlisted(chosen)) {
   }
+  if (exported.size() < root.tree.summary.files)
+    LACUNA_TRY(ancestry.FindCorrectedElsewhere(contents, chosen));
   return ancestry;
+}
+
+// A copy that has such a file has the keys of its correction already.
+Status Ancestry::FindCorrectedElsewhere(rules::Contents& contents,
+                                        const std::vector<rules::Published>& exported) {
+  const std::set<rules::Published> listed = WithAncestors(exported);
+  LACUNA_ASSIGN(const rules::Contents::Upserts upserts, contents.ListUpserts());
+  for (const auto& [correction, corrected] : upserts) {
+    if (!listed.contains(correction)) continue;
+    std::vector<rules::Published> absent;
+    for (const rules::Published& old : corrected) {
+      // A merged file's parts are there too.
+      if (listed.contains(old) || IsMergedName(old.name)) continue;
+      LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(old));
+      if (!heirs.files.empty()) absent.push_back(old);
+    }
+    for (const rules::Published& old : WithAncestors(std::move(absent))) {
+      if (!listed.contains(old)) corrected_elsewhere_[correction].insert(old);
+    }
+  }
+  return {};
+}
+
+// Each is a family that has no count, so no copy believes that it has all the file's rows.
+void Ancestry::AddCorrectedElsewhere(Provenance& ancestors) const {
+  constexpr size_t kFamilyDigits = 24;
+  std::set<rules::Published> files;
+  for (const Ancestor& ancestor : ancestors) {
+    const auto known = corrected_elsewhere_.find({ancestor.name, ancestor.id});
+    if (known != corrected_elsewhere_.end())
+      files.insert(known->second.begin(), known->second.end());
+  }
+  for (const rules::Published& file : files) {
+    const auto known = descents_.find(file);
+    if (known == descents_.end()) continue;
+    rules::Place place = known->second.place.value_or(rules::Place());
+    std::erase_if(place.folders, std::not_fn(&rules::Place::Folder::gives_value));
+    ancestors.push_back({file.name,
+                         file.id,
+                         Ancestor::Role::kEarlier,
+                         std::move(place),
+                         Sha256(file.id.Hex() + file.name).Hex().substr(0, kFamilyDigits),
+                         {},
+                         true});
+  }
 }
 
 void Ancestry::FindFamilies() {
@@ -227,6 +275,7 @@ Provenance Ancestry::Of(const format::FileEntry& file, const format::Footer& foo
     }
   }
   AddShares(file.name, found);
+  AddCorrectedElsewhere(found);
   return found;
 }
 

@@ -23,7 +23,7 @@ class Ancestry {
                                std::span<const format::FileEntry> exported);
 
   // For one of those. The first is that file, as it is stored. Every export of a version gives the
-  // same, unless it lacks a file that was written by the same wide rewrite.
+  // same, unless it lacks a file that this one corrects, or one of the same wide rewrite.
   Provenance Of(const format::FileEntry& file, const format::Footer& footer,
                 bool has_other_rows = false) const;
   // For one that has given rows to others or taken some: it is the first of these, and has rows of
@@ -42,6 +42,9 @@ class Ancestry {
   Ancestry() = default;
 
   void FindFamilies();
+  Status FindCorrectedElsewhere(rules::Contents& contents,
+                                const std::vector<rules::Published>& exported);
+  void AddCorrectedElsewhere(Provenance& ancestors) const;
   void AddShares(const std::string& name, Provenance& ancestors) const;
   std::set<rules::Published> WithAncestors(std::vector<rules::Published> files) const;
   bool LinkUnlisted(const std::vector<rules::Published>& exported);
@@ -51,6 +54,8 @@ class Ancestry {
   std::map<std::string, Family> families_;
   std::map<std::string, std::vector<std::string>> families_of_;  // by the names in their `places`
   std::map<std::string, Digest> published_ids_;  // by the names of the version's own files
+  // By an exported correction: the files that it cut, if they stay and are not exported.
+  std::map<rules::Published, std::set<rules::Published>> corrected_elsewhere_;
 };
 
 }  // namespace lacuna::publish

@@ -32,6 +32,12 @@ Result<rules::Twin> FindAncestor(rules::Contents& contents, const Ancestor& ance
                                  const StagedFile& file) {
   LACUNA_TRY(contents.Load({&ancestor.id, 1}));
   LACUNA_ASSIGN(rules::Twin twin, contents.Find({ancestor.name, ancestor.id}, ancestor.place));
+  // 0.4.0 and before recorded an ancestor with the folder values of the file that brought it.
+  if (twin.fate == Fate::kNew && ancestor.role == Role::kEarlier) {
+    const rules::Published own{ancestor.name, ancestor.id};
+    LACUNA_ASSIGN(const Fate fate, contents.OwnFate(own, rules::Place::Of(file.entry.partition)));
+    LACUNA_ASSIGN(twin, fate == Fate::kNew ? twin : contents.Find(own, contents.PlaceOf(own)));
+  }
   if (twin.fate == Fate::kNew || twin.fate == Fate::kRemoved) {
     LACUNA_ASSIGN(const bool has_other, HasOtherFileNamed(contents, ancestor, file));
     return has_other ? rules::Twin{Fate::kUnsure, ancestor.name} : twin;
@@ -65,6 +71,21 @@ Result<rules::Twin> FindAsStored(Table& table, const format::Tree& tree,
   return rules::Twin{Fate::kStays, whole.name};
 }
 
+// An ancestor goes where the exported file has been put, which was at `then` and is at `now`. But
+// it keeps the values in which the two differed, and those that the export moved into the file.
+rules::Place PlaceOfAncestor(const rules::Place& own, const rules::Place& then, rules::Place now) {
+  for (const rules::Place::Folder& folder : own.folders) {
+    const auto gives_it = [&](const rules::Place::Folder& other) {
+      return other.gives_value && other.column == folder.column;
+    };
+    const auto former = std::ranges::find_if(then.folders, gives_it);
+    if (former != then.folders.end() && former->value != folder.value)
+      std::erase_if(now.folders, gives_it);
+    if (std::ranges::none_of(now.folders, gives_it)) now.folders.push_back(folder);
+  }
+  return now;
+}
+
 }  // namespace
 
 bool LieInOtherPartitions(const std::string& one, const std::string& other) {
@@ -75,18 +96,13 @@ bool LieInOtherPartitions(const std::string& one, const std::string& other) {
 }
 
 Provenance AncestorsOf(const StagedFile& file) {
+  if (file.parts.empty()) return {};
   const std::string above = FoldersAboveExport(file.entry.name, file.parts);
   const rules::Place place = rules::Place::Of(file.entry.partition, file.source);
   Provenance ancestors = file.parts;
   for (Ancestor& ancestor : ancestors) {
     ancestor.name.insert(0, above);
-    // An export may move the values of folders into the file, and then only the ancestor has them.
-    for (const rules::Place::Folder& folder : std::exchange(ancestor.place, place).folders) {
-      const auto gives_it = [&](const rules::Place::Folder& other) {
-        return other.gives_value && other.column == folder.column;
-      };
-      if (std::ranges::none_of(place.folders, gives_it)) ancestor.place.folders.push_back(folder);
-    }
+    ancestor.place = PlaceOfAncestor(ancestor.place, file.parts.front().place, place);
   }
   return ancestors;
 }

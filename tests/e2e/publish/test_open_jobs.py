@@ -79,3 +79,15 @@ def test_two_new_corrections_with_their_paths_old_bytes_are_not_dropped(desk):
         for file in files:
             file.unlink()
     assert not went_on or desk.column("state") == ["halted", "halted"]
+
+
+def test_a_retry_is_known_though_its_folder_is_now_listed_in_another_order(desk):
+    """0.4.0 listed `q-1.1` before `q-1`. The two readings of a point stand in for that."""
+    desk.publish(desk.write("old.parquet", x=[0]))
+    for x, name in enumerate(("9.3", "9.27"), 1):
+        desk.write(f"lake/{name}.parquet", x=[x])
+    job = "publish @ ./lake --replace-all --after-point"
+    lose_token(desk.cluster, *desk.words(f"{job} counter"))
+    desk.publish(desk.write("later.parquet", x=[3]))
+    desk.run(f"{job} fraction", check=False)
+    assert 3 in desk.column("x")
