@@ -6,21 +6,24 @@ there, and the original's only copy of it is deleted.
 **Cause.** [A copy is told by its folder's birth](copied-folders-deleted-objects.md). 0.4.0 recorded none, and an empty record
 fitted every folder.
 
-**Fix.** Every object and loan has its time in its name. A folder with no recorded birth keeps those that were named after
-it was born, and borrows the others. So a copy borrows all that it came with, and an original keeps what it wrote.
+**What failed.** Every object has its time in its name, so at first a folder with no record kept the objects that were named
+after it was born. Another independent tester (a model) copied a folder twice to one place. That copy is older than the objects
+of its second pass, and a drop there deleted all four. Times of files can't settle it either: after `cp -ru`, they are all as
+an original's could be.
 
-**Not chosen.** Taking every old folder for a copy is as safe, but then no upgraded tier would delete an older object until
-an operator set `bucket_taken_over`. Comparing files' times of birth and of writing misses `cp -r`, which resets both.
+**Fix.** A list of objects that does not name this very folder is given up whole, and the origin borrows those objects. The
+record has moved from a file of its own into that list. Otherwise a copy that had once been started would keep its record
+through the next pass, and vouch for the original's list.
 
-**Cost.** An origin that joined later borrows the objects from before it joined. If all of an object's holders did, it is
-deleted only with `bucket_taken_over`. So is every older object on a file system without times of birth. A copy that was made
-under a clock that is behind keeps the objects of that last stretch.
+An object that was waiting for its deletion has no stub to be borrowed by, and every upgrade would have left some behind for good.
+So its entry stays, under a loan that is never marked. That gives no right of its own, but a take-over finds it.
 
-**Left.** A copy that is refreshed in place is older than the objects that its second pass brings, and so can still delete them.
-An independent tester (a model) showed that: a drop on the copy deleted all four of the original's objects.
-It is open, with an expected failure in tests/e2e/bucket/test_open_folder_copies.py.
+**Cost.** An upgraded tier deletes none of the objects that 0.4.0 wrote until its operator sets `bucket_taken_over`, which is a step of
+the upgrade. A tier that shares its folder with an older one that still runs can't take that step, and keeps them. Each origin
+writes one empty mark for each of its stubs, in the background.
 
-**A lead beside it.** One failed read of the record counted as a move, and made the origin borrow everything. It now takes
+**A lead beside it.** One failed read of the record of the path counted as a move, and made the origin borrow everything. It now takes
 four failures over 1.2 seconds. That has no test.
 
-**Tests.** tests/e2e/bucket/test_copies_of_old_folders.py.
+**Tests.** tests/e2e/bucket/test_copies_of_old_folders.py. One showed that an upgraded original deletes its objects by itself.
+It now sets `bucket_taken_over` first.

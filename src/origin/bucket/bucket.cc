@@ -1,5 +1,7 @@
 #include "origin/bucket/bucket.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/parallel.h"
@@ -34,11 +36,17 @@ Status CheckNoneIsNeeded(FileSystem& file_system, const Path& in_use, BlobStore&
               *url);
 }
 
-// A folder that is at another place may be a copy, whose original goes on.
-Status DisownIfMoved(FileSystem& file_system, const Options& options, ObjectLog& log) {
-  const Path folder = options.data / kFolder;
-  return NotePlace(file_system, folder, options.advertise, [&](int64_t before_ms) {
-    return log.Disown(before_ms, [&] { return file_system.WriteFile(folder / kMovedName, ""); });
+Status Disown(FileSystem& file_system, const Path& folder, BlobStore& store, ObjectLog& log) {
+  const auto has_stub = [&](const TableFile& file) {
+    const std::optional<BlobStore::Stored> copy =
+        store.Find(file.table, {BlobKind::kFile, file.id});
+    return copy && copy->stubbed;
+  };
+  return log.Disown(has_stub, [&] {
+    spdlog::warn(
+        "this folder may be a copy, so it only borrows the objects that it has; see "
+        "`bucket_taken_over` in docs/bucket.md");
+    return file_system.WriteFile(folder / kMovedName, "");
   });
 }
 
@@ -80,7 +88,8 @@ Result<std::unique_ptr<Bucket>> Bucket::Open(FileSystem& file_system, const Opti
     LACUNA_TRY(file_system.WriteFile(folder / kInUseName, options.bucket.url));
   }
   LACUNA_ASSIGN(auto log, ObjectLog::Open(file_system, folder / "objects.db", options.bucket.now));
-  LACUNA_TRY(DisownIfMoved(file_system, options, *log));
+  LACUNA_TRY(NotePlace(file_system, folder, options.advertise, *log,
+                       [&] { return Disown(file_system, folder, store, *log); }));
   return std::unique_ptr<Bucket>(new Bucket(file_system, options, store, peers, std::move(log)));
 }
 

@@ -5,16 +5,19 @@
 namespace lacuna::origin {
 namespace {
 
+constexpr size_t kRandomNameBytes = 12;
 constexpr const char* kSchema =
     "CREATE TABLE objects (name BLOB, file BLOB, url BLOB, loan BLOB,"
     " PRIMARY KEY (name, file, url, loan)) WITHOUT ROWID";
 
-Status Delete(Database& database, const ObjectLog::Entry& entry) {
-  return database.Run("DELETE FROM objects WHERE (name, file, url, loan) = (?, ?, ?, ?)",
-                      entry.file.table, entry.file.id, entry.object.url, entry.object.loan);
+Status Insert(Database& database, const ObjectLog::Entry& entry) {
+  return database.Run("INSERT OR REPLACE INTO objects VALUES (?, ?, ?, ?)", entry.file.table,
+                      entry.file.id, entry.object.url, entry.object.loan);
 }
 
 }  // namespace
+
+std::string NewName() { return UniqueName(WallMicros() / 1000, RandomBytes(kRandomNameBytes)); }
 
 Result<std::unique_ptr<ObjectLog>> ObjectLog::Open(FileSystem& file_system, const Path& path,
                                                    std::function<Deadline()> now) {
@@ -36,8 +39,7 @@ void ObjectLog::EndIdleness(const Entry& entry) {
 Status ObjectLog::Add(const Entry& entry) {
   const MutexLock lock(database_mutex_);
   EndIdleness(entry);
-  return database_->Run("INSERT OR REPLACE INTO objects VALUES (?, ?, ?, ?)", entry.file.table,
-                        entry.file.id, entry.object.url, entry.object.loan);
+  return Insert(*database_, entry);
 }
 
 Result<bool> ObjectLog::Has(const Entry& entry) {
@@ -50,20 +52,44 @@ Result<bool> ObjectLog::Has(const Entry& entry) {
   return has;
 }
 
-Status ObjectLog::Disown(int64_t before_ms, const std::function<Status()>& first) {
+// The schema can't change, or 0.4.0 would take it for damage. So the keeper has the row of no table
+// and no file, which is before any that FilesAfter() returns.
+Result<std::string> ObjectLog::Keeper() {
+  const MutexLock lock(database_mutex_);
+  std::string keeper;
+  LACUNA_TRY(database_->Query("SELECT url FROM objects WHERE name = x''",
+                              [&](const SqlRow& row) { keeper = row.Bytes(0); }));
+  return keeper;
+}
+
+Status ObjectLog::SetKeeper(const std::string& keeper) {
+  const MutexLock lock(database_mutex_);
+  Database& database = *database_;
+  return database.Transaction([&]() -> Status {
+    LACUNA_TRY(database.Run("DELETE FROM objects WHERE name = x''"));
+    return database.Run("INSERT INTO objects VALUES (x'', x'', ?, x'')", keeper);
+  });
+}
+
+Status ObjectLog::Disown(const std::function<bool(const TableFile&)>& has_stub,
+                         const std::function<Status()>& first) {
   const MutexLock lock(database_mutex_);
   LACUNA_CHECK(idle_files() == 0);
   Database& database = *database_;
-  std::vector<Entry> older;
-  LACUNA_TRY(database.Query("SELECT name, file, url, loan FROM objects", [&](const SqlRow& row) {
-    const ObjectName object{std::string(row.Bytes(2)), std::string(row.Bytes(3))};
-    if (NamedAtMs(object.loan.empty() ? object.url : object.loan) > before_ms) return;
-    older.push_back({{std::string(row.Bytes(0)), row.Hash(1)}, object});
-  }));
-  if (older.empty()) return {};
-  LACUNA_TRY(first());
+  const std::string loan = NewName();
+  std::vector<Entry> idle;
+  bool has_entries = false;
+  LACUNA_TRY(database.Query("SELECT DISTINCT name, file, url FROM objects WHERE name != x''",
+                            [&](const SqlRow& row) {
+                              has_entries = true;
+                              const TableFile file{std::string(row.Bytes(0)), row.Hash(1)};
+                              if (!has_stub(file))
+                                idle.push_back({file, {std::string(row.Bytes(2)), loan}});
+                            }));
+  if (has_entries) LACUNA_TRY(first());
   return database.Transaction([&]() -> Status {
-    for (const Entry& entry : older) LACUNA_TRY(Delete(database, entry));
+    LACUNA_TRY(database.Run("DELETE FROM objects"));
+    for (const Entry& entry : idle) LACUNA_TRY(Insert(database, entry));
     return {};
   });
 }
@@ -78,7 +104,8 @@ Status ObjectLog::Forget(const Entry& entry, Duration least) {
       return {};
     }
   }
-  LACUNA_TRY(Delete(*database_, entry));
+  LACUNA_TRY(database_->Run("DELETE FROM objects WHERE (name, file, url, loan) = (?, ?, ?, ?)",
+                            entry.file.table, entry.file.id, entry.object.url, entry.object.loan));
   EndIdleness(entry);
   return {};
 }

@@ -24,6 +24,9 @@ struct TableFile {
   auto operator<=>(const TableFile&) const = default;
 };
 
+// For an object or a loan, from now.
+std::string NewName();
+
 // Thread-safe. An object is *idle* while no stub here names it. That time is monotonic, and begins
 // anew with each process. A stub whose object it lacks is a *stranger*: it came with a copy of
 // some origin's folder, or the log was lost. That object is borrowed, like another tier's.
@@ -42,9 +45,16 @@ class ObjectLog {
   // Call it before the object, the loan or the stub is made. It is durable, and ends any idleness.
   Status Add(const Entry& entry);
   Result<bool> Has(const Entry& entry);
-  // Removes the entries that were named by then, and calls `first` before it does. Only before any
-  // review.
-  Status Disown(int64_t before_ms, const std::function<Status()>& first);
+  // Who has written the entries, as NotePlace() tells one from another. It is stored among them, so
+  // that no copy can bring one without the other. Empty if an earlier release wrote them.
+  Result<std::string> Keeper();
+  Status SetKeeper(const std::string& keeper);
+  // Gives up the right to delete any of the objects, and forgets the keeper. A file that has a stub
+  // loses its entries, so the stub is a stranger. The other entries get a loan that is never
+  // marked, so their objects go once the writer lets them go, or this tier takes over. It calls
+  // `first` if there are entries. Only before any review.
+  Status Disown(const std::function<bool(const TableFile&)>& has_stub,
+                const std::function<Status()>& first);
   // Does nothing unless the object has been idle for `least`.
   Status Forget(const Entry& entry, Duration least);
   // Notes which object the file's stub names now, and returns its other objects.

@@ -9,10 +9,12 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <iterator>
 #include <memory>
 #include <set>
 #include <sstream>
+#include <system_error>
 
 #include "base/clock.h"
 #include "net/address.h"
@@ -21,7 +23,6 @@ namespace lacuna::origin {
 namespace {
 
 constexpr const char* kPlaceName = "place";
-constexpr const char* kMachineName = "machine";
 constexpr int kReadAttemptsMax = 4;
 constexpr Duration kReadPause = std::chrono::milliseconds(200);
 
@@ -59,18 +60,14 @@ Result<Names> NamesOfMachine() {
 }
 
 // No program that copies files can choose their time of birth. Not every file system keeps that.
-struct Birth {
-  std::string name;
-  int64_t time_ms = INT64_MAX;
-};
-
-std::optional<Birth> BirthOf(const Path& folder) {
+Result<std::string> BirthOf(const Path& folder) {
   struct statx info{};
-  if (statx(AT_FDCWD, folder.c_str(), 0, STATX_BTIME | STATX_INO, &info) != 0) return std::nullopt;
-  if ((info.stx_mask & STATX_BTIME) == 0) return Birth{std::format("inode={}", info.stx_ino)};
-  const statx_timestamp& time = info.stx_btime;
-  return Birth{std::format("born={}.{:09}", time.tv_sec, time.tv_nsec),
-               (time.tv_sec * 1000) + (time.tv_nsec / 1'000'000)};
+  if (statx(AT_FDCWD, folder.c_str(), 0, STATX_BTIME | STATX_INO, &info) != 0) {
+    return Fail(Code::kIo, Reason::kDiskError, "can't examine {}: {}", folder.string(),
+                std::generic_category().message(errno));
+  }
+  if ((info.stx_mask & STATX_BTIME) == 0) return std::format("inode={}", info.stx_ino);
+  return std::format("born={}.{:09}", info.stx_btime.tv_sec, info.stx_btime.tv_nsec);
 }
 
 // Empty if there is none. One that stays unreadable may be of any place.
@@ -87,27 +84,24 @@ std::string ReadRecord(FileSystem& file_system, const Path& path) {
 }  // namespace
 
 Status NotePlace(FileSystem& file_system, const Path& folder, const std::string& advertise,
-                 const std::function<Status(int64_t before_ms)>& disown) {
+                 ObjectLog& log, const std::function<Status()>& disown) {
   const std::string place = std::format(
       "{} {}", advertise, std::filesystem::absolute(folder).lexically_normal().string());
   LACUNA_ASSIGN(Names names, FitsAnyMachine(advertise) ? NamesOfMachine() : Names());
-  const std::optional<Birth> birth = BirthOf(folder);
-  if (birth) names.insert(birth->name);
+  LACUNA_ASSIGN(const std::string birth, BirthOf(folder));
+  names.insert(birth);
   const std::string noted_place = ReadRecord(file_system, folder / kPlaceName);
-  const std::string noted_machine = ReadRecord(file_system, folder / kMachineName);
-  std::istringstream words(noted_machine);
+  LACUNA_ASSIGN(const std::string noted_keeper, log.Keeper());
+  std::istringstream words(noted_keeper);
   const Names noted_names(std::istream_iterator<std::string>(words), {});
   // A machine that has only gained an address is still the same.
-  const bool is_same = std::ranges::includes(names, noted_names);
-  if (!is_same || (!noted_place.empty() && noted_place != place)) {
-    LACUNA_TRY(disown(INT64_MAX));
-  } else if (birth && !noted_names.contains(birth->name)) {
-    LACUNA_TRY(disown(birth->time_ms));
-  }
-  std::string machine;
-  for (const std::string& name : names) machine += name + "\n";
-  if (machine != noted_machine) {
-    Status written = file_system.WriteFile(folder / kMachineName, machine);
+  const bool is_same = noted_names.contains(birth) && std::ranges::includes(names, noted_names) &&
+                       (noted_place.empty() || noted_place == place);
+  if (!is_same) LACUNA_TRY(disown());
+  std::string keeper;
+  for (const std::string& name : names) keeper += name + "\n";
+  if (!is_same || keeper != noted_keeper) {
+    Status written = log.SetKeeper(keeper);
     if (!written && !is_same) return written;  // Otherwise it must start on a full disk too.
   }
   return noted_place == place ? Status() : file_system.WriteFile(folder / kPlaceName, place);

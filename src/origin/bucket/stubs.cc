@@ -14,7 +14,6 @@ namespace {
 
 using Depth = Objects::Depth;
 
-constexpr size_t kRandomNameBytes = 12;
 constexpr size_t kExaminedAtOnce = 32;
 constexpr size_t kExaminedPerStep = 256;
 constexpr Duration kBusyPause = std::chrono::milliseconds(20);
@@ -23,8 +22,6 @@ constexpr Duration kBusyWaitMax = std::chrono::seconds(5);
 constexpr int64_t kSameUploadMs = 60'000;
 
 BlobId BlobOf(const TableFile& file) { return {BlobKind::kFile, file.id}; }
-
-std::string NewName() { return UniqueName(WallMicros() / 1000, RandomBytes(kRandomNameBytes)); }
 
 Error Busy(const TableFile& file) {
   return Fail(Code::kConflict, Reason::kOverloaded, "file {} is being dealt with", file.id.Hex());

@@ -10,7 +10,7 @@ import pytest
 
 from harness.program import wait_until
 from support.buckets import bucket as bucket
-from support.buckets import copies, total, wait_until_cold
+from support.buckets import copies, swap_keeper, total, wait_until_cold
 from support.buckets import s3_server as s3_server
 from support.tier_table import Ticks
 from support.tiers import lose_tier, start_all, wait_for_head
@@ -244,12 +244,13 @@ def test_a_tier_saves_the_objects_that_a_perfect_copy_of_it_would_delete(
     [shared] = bucket.urls()
     original.origin.stop()
     copy.origin.kill()
-    records = ("place", "machine")  # It keeps its own, so it can't tell that the rest has moved.
+    keeper = swap_keeper(copy.origin)  # It keeps its own records, so it can't tell that it moved.
     for path in list(copy.origin.data.rglob("*")):
-        if path.is_file() and path.name not in records:
+        if path.is_file() and path.name != "place":
             path.unlink()
-    others = shutil.ignore_patterns(*records)
+    others = shutil.ignore_patterns("place")
     shutil.copytree(original.origin.data, copy.origin.data, ignore=others, dirs_exist_ok=True)
+    swap_keeper(copy.origin, keeper)
     start_all([original.origin, copy.origin])
     serve, first_put = bucket.gate.serve, {}
 

@@ -1,5 +1,6 @@
 """An upgrade is rehearsed on a copy of an origin's folder, and the original is then put back."""
 
+import datetime
 import shutil
 import time
 
@@ -8,13 +9,32 @@ import pytest
 from harness.program import wait_until
 from harness.tier import blob_paths
 from support.buckets import bucket as bucket
-from support.buckets import copies, wait_until_cold
+from support.buckets import copies, swap_keeper, wait_until_cold
 from support.buckets import s3_server as s3_server
-from support.tiers import add_origin, free_addresses
+from support.tiers import add_origin, free_addresses, wait_for_head
 
 
-def record_as_0_4_0_did(origin):
-    (origin.data / "bucket/machine").unlink()
+def wait_for_loans(bucket, origin):
+    wait_until(lambda: any(".loan-" in url for url in bucket.urls("")), "a loan")
+    wait_until(lambda: not (origin.data / "bucket/moved").exists(), "the other loans")
+
+
+def assert_a_drop_deletes_nothing(bucket, cluster, ticks):
+    objects = bucket.urls()
+    cluster.run("drop", "ticks", "--grace=0")
+    wait_until(lambda: not copies(cluster, "stub"), "the sweep")
+    assert_deletions_spare(objects, bucket, cluster, ticks)
+
+
+def assert_deletions_spare(objects, bucket, cluster, ticks):
+    # The copy's own objects show that deletions have had their time. The first may go in the same
+    # round as the original's.
+    for table in ("later", "last"):
+        cluster.publish(table, ticks.new_file())
+        wait_until_cold(cluster)
+        cluster.run("drop", table, "--grace=0")
+        wait_until(lambda: bucket.urls() <= objects, "the deletion")
+    assert bucket.urls() == objects
 
 
 @pytest.mark.parametrize("is_old", [False, True])
@@ -22,29 +42,78 @@ def test_a_copied_folder_only_borrows(bucket, make_tier, is_old):
     cluster, ticks = make_tier(1, **bucket.settings())
     ticks.append()
     wait_until_cold(cluster)
-    origin, objects = cluster.origin, bucket.urls()
+    origin = cluster.origin
     origin.kill()
     if is_old:
-        record_as_0_4_0_did(origin)
+        swap_keeper(origin)
     shutil.copytree(origin.data.rename(origin.data.with_name("original")), origin.data)
     origin.start()
-    wait_until(lambda: any(".loan-" in url for url in bucket.urls("")), "a loan")
+    wait_for_loans(bucket, origin)
+    assert_a_drop_deletes_nothing(bucket, cluster, ticks)
+
+
+@pytest.mark.parametrize("has_run", [False, True])
+def test_an_old_folder_that_is_copied_over_an_earlier_copy_only_borrows(bucket, make_tier, has_run):
+    cluster, ticks = make_tier(1, **bucket.settings())
+    origin = cluster.origin
+    copy, original = map(origin.data.with_name, ("copy", "original"))
+    origin.stop()
+    if has_run:
+        shutil.copytree(origin.data.rename(copy), origin.data)
+    else:
+        shutil.copytree(origin.data, copy)
+    origin.start()
+    ticks.append()
+    wait_until_cold(cluster)
+    origin.stop()
+    swap_keeper(origin)
+    shutil.copytree(origin.data.rename(original), copy, dirs_exist_ok=True)
+    copy.rename(origin.data)
+    origin.start()
+    assert_a_drop_deletes_nothing(bucket, cluster, ticks)
+
+
+@pytest.mark.parametrize("origins", [1, 3])
+def test_an_upgraded_tier_deletes_its_older_objects_once_it_takes_over(bucket, make_tier, origins):
+    cluster, ticks = make_tier(origins, **bucket.settings())
+    head = ticks.append()
+    wait_until_cold(cluster)
+    for origin in cluster.origins:
+        origin.kill()
+        swap_keeper(origin)
+        origin.start()
+        wait_for_loans(bucket, origin)
+    now = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
+    for origin in cluster.origins:
+        origin.restart(bucket_taken_over=now)
+    wait_for_head(cluster, head)
+    ticks.assert_reads_whole()
+    cluster.run("drop", "ticks", "--grace=0")
+    wait_until(lambda: not bucket.urls(), "the deletion")
+
+
+def test_an_object_that_awaited_its_deletion_goes_only_with_a_take_over(bucket, make_tier):
+    cluster, ticks = make_tier(1, **bucket.settings(bucket_grace="1d"))
+    origin = cluster.origin
+    ticks.append()
+    wait_until_cold(cluster)
     cluster.run("drop", "ticks", "--grace=0")
     wait_until(lambda: not copies(cluster, "stub"), "the sweep")
-    # An object of the copy's own, which is freed later, shows that deletions have had their time.
-    cluster.publish("later", ticks.new_file())
-    wait_until_cold(cluster)
-    cluster.run("drop", "later", "--grace=0")
-    wait_until(lambda: bucket.urls() <= objects, "the deletion")
-    assert bucket.urls() == objects
+    origin.stop()
+    swap_keeper(origin)
+    objects = bucket.urls()
+    origin.restart(bucket_grace="1s")
+    assert_deletions_spare(objects, bucket, cluster, ticks)
+    now = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
+    origin.restart(bucket_taken_over=now)
+    wait_until(lambda: not bucket.urls(), "the deletion")
 
 
-def test_the_original_still_deletes_its_objects_after_the_upgrade(bucket, make_tier):
+def test_a_folder_that_stays_in_its_place_keeps_its_objects_its_own(bucket, make_tier):
     cluster, ticks = make_tier(1, **bucket.settings())
     ticks.append()
     wait_until_cold(cluster)
     cluster.origin.kill()
-    record_as_0_4_0_did(cluster.origin)
     cluster.origin.start()
     cluster.run("drop", "ticks", "--grace=0")
     wait_until(lambda: not bucket.urls(), "the deletion")

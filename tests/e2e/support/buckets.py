@@ -3,6 +3,7 @@
 import contextlib
 import os
 import secrets
+import sqlite3
 
 import pytest
 from pyarrow import fs
@@ -68,3 +69,14 @@ def problems(cluster):
 
 def wait_until_cold(cluster):
     wait_until(lambda: not copies(cluster, "file"), "the files to leave the origins")
+
+
+def swap_keeper(origin, keeper=None):
+    """Replaces a stopped origin's record of its folder, and returns it. 0.4.0 kept none."""
+    log = sqlite3.connect(origin.data / "bucket/objects.db")
+    with contextlib.closing(log), log:
+        [(before,)] = log.execute("SELECT url FROM objects WHERE name = x''").fetchall()
+        log.execute("DELETE FROM objects WHERE name = x''")
+        if keeper:
+            log.execute("INSERT INTO objects VALUES (x'', x'', ?, x'')", [keeper])
+    return before
