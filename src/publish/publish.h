@@ -72,6 +72,13 @@ struct PublishRequest {
   std::map<std::string, std::string> remarks;
   std::optional<std::vector<DeclaredColumn>> declared_columns;  // see Change
   bool if_absent = false;                                       // the table must still not exist
+  // What a mend has taken out of the request or changed in it. An id stands for the request as it
+  // was asked.
+  struct Unmended {
+    std::vector<std::string> removals;
+    bool lacked_append = false;
+    bool allowed_duplicates = false;
+  } unmended;
   // Completes or refuses the change once the files are staged. No file is judged before that.
   std::function<Status(Change&)> amend;
 };

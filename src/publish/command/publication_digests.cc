@@ -138,10 +138,14 @@ Digest Publication::ContentsDigest(const Reading& reading) const {
 }
 
 StagedOptions Publication::AskedOptions(const Reading& reading) const {
+  const PublishRequest::Unmended& unmended = request_.unmended;
   StagedOptions options = Options();
-  std::erase_if(options, [](const StagedOption& option) {
-    return option.name == "remove" || option.name == "key-folders";
+  std::erase_if(options, [&](const StagedOption& option) {
+    return option.name == "remove" || option.name == "key-folders" ||
+           (option.name == "append" && unmended.lacked_append);
   });
+  if (unmended.allowed_duplicates) options.push_back({"allow-duplicates"});
+  for (const std::string& name : unmended.removals) options.push_back({"remove", name});
   if (std::string values = KeyValuesOf(change_.keys, start_, reading); !values.empty())
     options.push_back({"key-folders", std::move(values)});
   for (const std::string& name : asked_removals_) options.push_back({"remove", name});
@@ -178,7 +182,8 @@ std::string Publication::RequestDigest(const Reading& reading) const {
       if (std::ranges::none_of(change_.columns.drop, is_it))
         out.String(value.text ? "=" + *value.text : "");
     }
-    for (const bool given : {file.intent.doubles, file.allow_column_changes, !file.intent.rewrites})
+    const bool doubles = file.intent.doubles || request_.unmended.allowed_duplicates;
+    for (const bool given : {doubles, file.allow_column_changes, !file.intent.rewrites})
       out.U8(given ? 1 : 0);
     items.insert(out.Take());
   }

@@ -180,8 +180,9 @@ Status Mend(Table& table, const net::Version& version, const Damage& damage,
       "table is freed until `lacuna expire {0}` has taken them",
       table.name(), outcome.version.token.number));
   LACUNA_ASSIGN(request.start, table.Open(outcome.version));
-  std::erase_if(request.remove,
-                [&](const std::string& name) { return rebuilder.given_up().contains(name); });
+  const auto is_given_up = [&](const auto& name) { return rebuilder.given_up().contains(name); };
+  std::ranges::copy_if(request.remove, std::back_inserter(request.unmended.removals), is_given_up);
+  std::erase_if(request.remove, is_given_up);
   // A correction that was given to mend a page is not to be applied again.
   if (!request.keys.upsert_by.empty()) TakeOnlyNewFiles(request);
   return {};
@@ -194,9 +195,11 @@ Result<bool> HasLost(Table& table, const format::Root& root, const StagedFile& f
   LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, table, {&name, 1}));
   const std::optional<format::NamedFile>& named = found.front();
   if (!named || named->id != file.published_id()) return false;
+  const std::vector<net::BlobId> holder = {{net::BlobKind::kFile, named->entry.id}};
+  // An origin reads a file that it is asked about alone, and so finds damage that a census won't.
+  LACUNA_TRY(table.tier().AreStored(table.name(), holder));
   std::set<std::string> silent;
-  LACUNA_ASSIGN(const std::vector<bool> present,
-                ArePresent(table, {{net::BlobKind::kFile, named->entry.id}}, silent));
+  LACUNA_ASSIGN(const std::vector<bool> present, ArePresent(table, holder, silent));
   return !present.front();
 }
 
@@ -209,6 +212,14 @@ Result<Outcome> PublishOrMend(Table& table, PublishRequest request, const Worksp
   const Result<Damage> damage = head ? SurveyPages(table, *head) : head.error();
   if (!damage || !damage->has_lost_pages()) return published;
   if (request.replace_all) {
+    // Only the root has the columns and settings, which a guess would change for good.
+    if (!damage->root && !damage->silent.empty()) {
+      return Fail(
+          Code::kUnavailable, Reason::kTooFewOrigins,
+          "no origin that answers has the root of {}, and {} may, so nothing was committed; "
+          "start the origins that are down, or `lacuna cluster forget` those that are gone",
+          table.name(), *damage->silent.begin());
+    }
     LACUNA_ASSIGN(Snapshot emptied, Emptied(table, *head, *damage, workspace));
     table.StandIn(std::move(emptied));
   } else if (damage->silent.empty() && request.if_latest.empty()) {

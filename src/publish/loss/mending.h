@@ -1,21 +1,24 @@
 // Publishing to a table whose latest version has lost pages. journal/lost-pages.md has the reasons.
 #pragma once
 
+#include <utility>
+
 #include "publish/publish.h"
 
 namespace lacuna::publish {
 
 // For an upsert, which would otherwise apply a named file that the table has had.
 inline void TakeOnlyNewFiles(PublishRequest& request) {
-  request.append = true;
-  request.allow_duplicates = false;
+  if (!std::exchange(request.append, true)) request.unmended.lacked_append = true;
+  if (std::exchange(request.allow_duplicates, false)) request.unmended.allowed_duplicates = true;
 }
 
 // Whether the table has recorded this very file, and no origin has what holds its rows.
 Result<bool> HasLost(Table& table, const format::Root& root, const StagedFile& file);
 
 // Publish(), but if that fails on a lost page:
-// - A request that replaces all files goes on as if the table had none.
+// - A request that replaces all files goes on as if the table had none, unless a silent origin
+//   may have the root.
 // - Any other first commits a version that has all its pages again, once no origin is silent that
 //   might bring them back. The files of each lost page must all be among the request's, with the
 //   bytes that were published, or all be among its removals. Otherwise it fails with kMissing and

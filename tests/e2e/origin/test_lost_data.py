@@ -176,17 +176,34 @@ def test_a_command_that_gives_up_a_page_is_not_committed_in_part(lake, tmp_path,
 
 
 @pytest.mark.parametrize("flags", [[], ["--allow-duplicates"]])
-def test_a_lost_correction_is_mended_and_undoes_no_later_one(cluster, tmp_path, flags):
+@pytest.mark.parametrize("way", ["plainly", "with its first id", "with a new id", "staged"])
+def test_a_lost_correction_is_mended_and_undoes_no_later_one(cluster, tmp_path, flags, way):
     cluster.publish("t", write(tmp_path / "day.parquet", id=[1, 2, 3], v=[0, 0, 0]))
     before = set(blob_paths(cluster.origin, "*.file"))
     monday = [write(tmp_path / "monday.parquet", id=[1, 2], v=[1, 1]), "--upsert-by=id", *flags]
-    cluster.publish("t", *monday)
+    cluster.publish("t", *monday, *["--id=monday"] * (way == "with its first id"))
     [stored] = set(blob_paths(cluster.origin, "*.file")) - before
     cluster.publish("t", write(tmp_path / "tuesday.parquet", id=[2], v=[2]), "--upsert-by=id")
     stored.unlink()
     cluster.origin.restart()
-    cluster.publish("t", *monday)
+    if way == "plainly":
+        cluster.publish("t", *monday)
+    elif way == "staged":
+        cluster.publish("t", *monday, "--stage", tmp_path / "list")
+        cluster.run("commit", tmp_path / "list")
+    else:
+        for _ in range(2):
+            cluster.publish("t", *monday, "--id=monday")
     assert cluster.host.rows("FROM t ORDER BY id") == [[1, 1], [2, 2], [3, 0]]
+
+
+def test_giving_up_a_page_can_be_retried_under_its_id(lake, tmp_path):
+    lake.lose_page(OF_FILES)
+    lost = lake.lost()
+    (tmp_path / "lost").write_text("\n".join(lost))
+    for _ in range(2):
+        lake.publish("--remove-list", tmp_path / "lost", "--id=give-up")
+    assert lake.values() == [x for x in range(FILES) if f"{x:03}.parquet" not in lost]
 
 
 def test_one_command_gives_up_a_page_and_mends_another(lake, tmp_path):

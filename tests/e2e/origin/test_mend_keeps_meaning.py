@@ -4,8 +4,9 @@ import shutil
 
 import pytest
 
-from harness.tier import blob_paths
+from harness.tier import blob_paths, wait_settled
 from support.publishing import write
+from support.tiers import start_all
 
 OF_FILES, OF_NAMES = b"\0\0", b"\1\0"  # A leaf's kind and level.
 
@@ -95,3 +96,36 @@ def test_a_dropped_column_after_the_last_root_is_lost(cluster, tmp_path, wanted)
     cluster.origin.start()
     assert "drop and rename any columns again" in attempt(cluster, file, "--replace-all").stderr
     assert wanted == "a note" or cluster.host.rows("FROM t") == [[1]]
+
+
+@pytest.mark.release_only
+def test_a_reload_does_not_give_up_a_root_whose_origins_are_only_down(make_cluster, tmp_path):
+    cluster = make_cluster(origins=7)
+    cluster.publish("t", write(tmp_path / "a.parquet", x=[1], secret=["s"]))
+    root = cluster.publish("t", "--drop-column=secret").split("-")[1]
+    wait_settled(cluster)
+    down = [origin for origin in cluster.origins if blob_paths(origin, f"{root}.page")]
+    for origin in down:
+        origin.stop()
+    reload = (write(tmp_path / "b.parquet", x=[2], secret=["s"]), "--replace-all")
+    assert attempt(cluster, *reload, "--origin-wait=1s").returncode != 0
+    start_all(down)
+    wait_settled(cluster)
+    cluster.publish("t", *reload)
+    assert cluster.host.rows("FROM t") == [[2]]
+
+
+def test_a_correction_whose_damage_nobody_has_read_is_not_applied_anew(cluster, tmp_path):
+    cluster.publish("t", write(tmp_path / "day.parquet", id=[1, 2], v=[0, 0]))
+    before = set(blob_paths(cluster.origin, "*.file"))
+    monday = (write(tmp_path / "monday.parquet", id=[1, 2], v=[1, 1]), "--upsert-by=id")
+    cluster.publish("t", *monday)
+    [stored] = set(blob_paths(cluster.origin, "*.file")) - before
+    cluster.publish("t", write(tmp_path / "tuesday.parquet", id=[2], v=[2]), "--upsert-by=id")
+    cluster.origin.stop()
+    rotten = bytearray(stored.read_bytes())
+    rotten[30] ^= 1
+    stored.write_bytes(rotten)
+    cluster.origin.start()
+    cluster.publish("t", *monday)
+    assert cluster.host.rows("FROM t ORDER BY id") == [[1, 1], [2, 2]]
