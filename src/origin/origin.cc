@@ -235,7 +235,7 @@ class RunningOrigin final : public Origin {
     Repeat(kChoreInterval,
            [&packer = core_->catalog().packer(), restart = options.ask_for_restart] {
              packer.Tick();
-             if (packer.has_found_damage()) restart();
+             if (packer.wants_restart()) restart();
            });
     Repeat(kChoreInterval, [this] { steward_.pulse().Beat(); });
     if (!options.lone()) {

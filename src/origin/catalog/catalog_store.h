@@ -102,8 +102,9 @@ class CatalogStore {
   }
   // A step of the upkeep of a store on this disk. For one thread.
   virtual Status Tidy() { return {}; }
-  // Whether that has found damage, which the next opening will find too. For the same thread.
-  virtual bool has_failed_check() const { return false; }
+  enum class Check : uint8_t { kUnfinished, kPassed, kFailed };
+  // Of every entry, since it was opened. The next opening finds the same damage. For that thread.
+  virtual Check check() const { return Check::kPassed; }
 
   // Tells the process that serves the session from any other, earlier or later. Empty if unknown.
   // Fails, and ends the session, if that process is of a version which must not be trusted.

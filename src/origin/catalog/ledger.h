@@ -136,7 +136,7 @@ class Ledger {
   // As in CatalogStore.
   Result<bool> Pack(const std::string& table);
   Status Tidy() { return store_->Tidy(); }
-  bool has_failed_check() const { return store_->has_failed_check(); }
+  CatalogStore::Check check() const { return store_->check(); }
 
  private:
   friend class History;

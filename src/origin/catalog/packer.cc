@@ -9,13 +9,25 @@
 
 namespace lacuna::origin {
 
+using Check = CatalogStore::Check;
+
 void Packer::Tick() {
   const Status worked = Work();
   const std::string failure = worked ? "" : worked.error().message;
   if (std::exchange(last_failure_, failure) == failure || worked) return;
-  const bool is_damage = worked.error().code == Code::kCorrupt;
-  spdlog::error("{}{}", failure,
-                is_damage ? "; restart this origin, which then rebuilds that database" : "");
+  std::string_view advice;
+  if (ledger_.check() == Check::kFailed && catalog_.check() == Check::kFailed) {
+    advice =
+        "; the ledger is damaged too, so this origin will not start again. Back its tables up now, "
+        "and restore them onto an empty folder";
+  } else if (worked.error().code == Code::kCorrupt) {
+    advice = "; restart this origin, which then rebuilds that database";
+  }
+  spdlog::error("{}{}", failure, advice);
+}
+
+bool Packer::wants_restart() const {
+  return std::set{ledger_.check(), catalog_.check()} == std::set{Check::kPassed, Check::kFailed};
 }
 
 Status Packer::Work() {

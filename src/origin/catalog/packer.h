@@ -20,9 +20,9 @@ class Packer {
 
   // Call it every second. It works for a part of that, and logs a failure.
   void Tick();
-  bool has_found_damage() const {
-    return ledger_.has_failed_check() || catalog_.has_failed_check();
-  }
+  // Whether one database has failed its first check, and the other, from which a start would
+  // rebuild it, has passed.
+  bool wants_restart() const;
 
  private:
   Status Work();

@@ -121,7 +121,11 @@ Status SqliteStore::CheckSome() {
   const std::string from = std::exchange(unchecked_from_, std::nullopt).value_or("");
   const MutexLock lock(reading_);
   LACUNA_ASSIGN(const auto entries, Select(*reader_, from, "\xff\xff", kCheckedEntriesAtOnce));
-  if (!entries.empty()) unchecked_from_ = entries.back().key + '\0';
+  if (entries.empty()) {
+    check_ = Check::kPassed;
+  } else {
+    unchecked_from_ = entries.back().key + '\0';
+  }
   return {};
 }
 
@@ -143,7 +147,7 @@ Status SqliteStore::Vacuum() {
 Status SqliteStore::Tidy() {
   for (const Deadline end = After(kCheckSlice); unchecked_from_ && Clock::now() < end;) {
     const Status checked = CheckSome();
-    has_failed_check_ = !checked && is_suspect_;
+    if (!checked && is_suspect_) check_ = Check::kFailed;
     LACUNA_TRY(checked);
     std::this_thread::yield();  // To a head check that waits for the connection.
   }

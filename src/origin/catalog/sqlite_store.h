@@ -30,7 +30,7 @@ class SqliteStore final : public CatalogStore {
   Result<bool> Pack(const std::string& table, const TableState& state) override;
   // Checks some entries that Open() did not, and gives back the space that packing has freed.
   Status Tidy() override;
-  bool has_failed_check() const override { return has_failed_check_; }
+  Check check() const override { return check_; }
   // Empty if the key holds nothing. It waits for no write.
   Result<std::string> Get(const std::string& key);
   // Writes any number of entries in one durable step, whatever was there.
@@ -58,7 +58,7 @@ class SqliteStore final : public CatalogStore {
   Mutex reading_;  // Never held with `mutex_`.
   std::unique_ptr<Database> reader_ LACUNA_PT_GUARDED_BY(reading_);
   std::optional<std::string> unchecked_from_;  // For Tidy().
-  bool has_failed_check_ = false;
+  Check check_ = Check::kUnfinished;
   std::atomic<bool> is_suspect_ = false;
   std::atomic<bool> has_packed_ = false;
   std::atomic<int64_t> revision_ = 0;  // So that a probe never waits for a sync.
