@@ -9,7 +9,6 @@
 #include "format/live.h"
 #include "format/new_table.h"
 #include "format/rollback.h"
-#include "net/later_rules.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/receipts.h"
 #include "origin/catalog/versions.h"
@@ -124,16 +123,7 @@ Result<Record> Committer::Prepare(const net::JointCommitRequest::Part& part, con
                 "table {} has UUID {}, and the new version has {}", token.table, head.uuid,
                 root.uuid);
   }
-  if (root.tree.summary.marked_rows > 0 && !peers_.switched()) {
-    return Fail(Code::kConflict, Reason::kUnknownFormat,
-                "a version with marked rows needs every origin upgraded");
-  }
-  if (root.tree.moves && peers_.membership().rules < net::kRulesWithMoves) {
-    return Fail(Code::kConflict, Reason::kUnknownFormat,
-                "nothing was committed: origins before 0.5.0 can't read a version with upserted "
-                "rows. Upgrade and start every origin, or forget those that are gone; `lacuna "
-                "cluster status` lists them");
-  }
+  LACUNA_TRY(CheckAllCanRead(root, peers_));
   if (format::RollbackTarget(root.operation) && format::LiveOf(root) && state.head > 0 &&
       !state.dropped()) {
     LACUNA_ASSIGN(const format::Root before,
@@ -142,14 +132,15 @@ Result<Record> Committer::Prepare(const net::JointCommitRequest::Part& part, con
   }
   Record record = RecordAfter(head, root, token.root);
   record.stage = part.stage;
-  record.tier = SizeOfTier(ledger_, peers_);
-  if (state.head > 0 && !state.dropped()) {
-    LACUNA_TRY(CatchUpVersion(graph_, copies_, peers_, token.table, head, record.tier, part.stage));
-  }
+  record.tier = peers_.shape();
   // A dropped table's blobs may be gone already, so they can't be counted on.
   LACUNA_ASSIGN(const auto added, graph_.Added(token.table, token.root,
                                                state.dropped() ? std::nullopt : root.parent));
   LACUNA_TRY(copies_.Ensure(token.table, added, part.stage, {}, FilesAddedBy(root, state)));
+  if (state.head > 0 && !state.dropped()) {
+    LACUNA_TRY(
+        CatchUpVersion(graph_, copies_, peers_, token.table, token.root, head.tier, part.stage));
+  }
   return record;
 }
 

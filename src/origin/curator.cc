@@ -220,8 +220,8 @@ Status Curator::ChangeTable(const std::string& table, const ReceiptEdit& edit) {
 Status Curator::CatchUp(const History& history, uint64_t number) const {
   LACUNA_ASSIGN(const Record version, history.At(number));
   // That stage ends as soon as the table has a version.
-  return CatchUpVersion(graph_, copies_, peers_, history.table(), version,
-                        SizeOfTier(ledger_, peers_), net::kRestoreStage);
+  return CatchUpVersion(graph_, copies_, peers_, history.table(), version.root, version.tier,
+                        net::kRestoreStage);
 }
 
 uint64_t Curator::RevisionAfter(uint64_t revision) const {

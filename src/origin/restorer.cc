@@ -166,6 +166,9 @@ Status EnsureCopies(Core& core, const std::string& table, const TableState& stat
         return Fail(Code::kInvalid, Reason::kBadHistory,
                     "{}@{} does not follow the version before it", table, record.number);
       }
+      if (const Status readable = CheckAllCanRead(root, core.peers()); !readable) {
+        return WithContext("can't restore " + table, readable.error());
+      }
       roots.push_back(record.root);
     }
   }
@@ -184,7 +187,7 @@ Status StageHistory(Core& core, const net::HistoryReply& history) {
     LACUNA_ASSIGN(const auto earlier, core.ledger().AsStaged(table, before, before));
     if (!earlier.empty()) parent = earlier.front().root;
   }
-  const TierSize tier = SizeOfTier(core.ledger(), core.peers());
+  const TierShape tier = core.peers().shape();
   std::vector<Record> records;
   for (const net::Version& version : history.versions) {
     if (version.token.table != table || version.commit_id.size() > net::kCommitIdBytesMax) {

@@ -9,8 +9,7 @@ three. A table's next commit is confirmed while its older files are on the first
 those that are lacking.
 
 An upgrade always has an origin down, and replacing all its copies would hold up each table's first commit for hours. So
-in this one count, an owner that is silent is taken to have its copy, if the blob then has enough. If it does not have it,
-the tier is as one whose silent origin has lost its disk. A tier of three takes nothing on trust.
+a silent owner counts [if it has said that it has its share](silent-owner-counted-as-a-copy.md).
 
 **Not chosen.** The lone origin could amend its old records at its start. That misses a tier of one or two, whose new
 members read the records from etcd.
@@ -20,9 +19,5 @@ A record takes 30 bytes more until it is packed.
 
 **Undone.** An independent tester (a model) showed two faults of the first version. It pinged before each table, so one hung
 origin cost a tag of 30 tables a minute. And a lost file refused every commit while any origin was down.
-
-**Left.** That tester grew a lone origin to five, and had two of the new ones down. A commit was then confirmed with 19 of 61
-files on one copy, and later commits do not count again. `CountSilentOwners` counts origins that never had the files.
-This is open, with an expected failure in tests/e2e/origin/test_open_copies.py.
 
 **Tests.** tests/e2e/origin/test_grown_tier.py.

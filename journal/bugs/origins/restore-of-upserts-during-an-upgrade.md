@@ -5,6 +5,8 @@ origins still run 0.4.0. Later commits fail with "the root has format 4", depend
 
 **Cause.** The restorer lacks [the check](upsert-during-an-upgrade.md) that `Committer::Prepare` makes.
 
-**Open.**
+**Fix.** Both call `CheckAllCanRead`, the restorer for each version that has not expired. It covers marked rows too.
 
-**Test.** None. It would need 0.4.0's program.
+**Cost.** Such a restore is refused whole, after its uploads. It names the table, so the others can be restored by name.
+
+**Test.** The last in tests/e2e/compatibility/test_upserts_during_an_upgrade.py. It needs 0.4.0's program.

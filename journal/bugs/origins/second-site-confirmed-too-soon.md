@@ -15,7 +15,7 @@ the crossing after a labelling. The promises leave those to `cluster status`.
 short then: a second site's copies, or those of an origin that is down or retiring. On a large table that can stop a feed
 for as long as the copying takes.
 
-**Left.** A forgotten address that is readmitted is no new seat. With no commit in between, it is like an origin that
-returns on an empty disk.
+**Left.** A forgotten address that is readmitted is no new seat. [A later fix](tier-grows-with-no-new-seat.md) counts
+that, and a labelling too.
 
-**Tests.** The last two in tests/e2e/origin/test_grown_tier.py.
+**Tests.** Those of a second site and of a tier that shrinks, in tests/e2e/origin/test_grown_tier.py.

@@ -61,7 +61,10 @@ Result<bool> Reseat(const StandingRequest& request, const Peers& peers, bool con
                 address);
   }
   const bool is_outside = !Members(roster, {}).contains(peers.self());
-  if (standing == Standing::kActive) LACUNA_TRY(CheckMayBeActive(roster, address, seat.labels));
+  if (standing == Standing::kActive) {
+    LACUNA_TRY(CheckMayBeActive(roster, address, seat.labels));
+    if (seat.standing != standing) roster.CountReturn(address);
+  }
   seat.standing = standing;
   seat.revision += confirmed ? 1 : kRevisionsInDoubt;
   // Every origin has moved, perhaps back, and there is no member left to let them join.
@@ -71,6 +74,7 @@ Result<bool> Reseat(const StandingRequest& request, const Peers& peers, bool con
       if (seed == address || taken.standing != Standing::kForgotten) continue;
       taken.standing = Standing::kActive;
       taken.revision += kRevisionsInDoubt;
+      roster.CountReturn(seed);
     }
   }
   const Quorum quorum(roster);

@@ -114,6 +114,7 @@ struct HoldReply {
   std::string instance;
   std::vector<bool> present;
   std::set<size_t> untold;  // The places of the stubs that could not be examined.
+  std::set<size_t> bad;     // And of those whose objects are bad.
 };
 
 struct StandingRequest {
@@ -140,7 +141,7 @@ struct Verdict {
 NLOHMANN_JSON_SERIALIZE_ENUM(Standing, {{Standing::kActive, "active"},
                                         {Standing::kRetiring, "retiring"},
                                         {Standing::kForgotten, "forgotten"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TierSize, copies, seats)
+LACUNA_GROWN_JSON(TierShape, (copies), arrivals, domains)
 LACUNA_GROWN_JSON(Record,
                   (number, root, parent, uuid, time_ms, operation, publisher, commit_id, stage),
                   overtaken_ms, request, lead_ms, gains, tier)
@@ -154,7 +155,7 @@ void from_json(const nlohmann::json& in, Retention& retention);
 LACUNA_GROWN_JSON(TableState, (head, root, retention, epoch), partners, rivals, verdicts, rejected,
                   restored, lost_times, misdated_times)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tag, versions, time_ms, publisher, id, revision, removed)
-LACUNA_GROWN_JSON(Seat, (standing, revision), labels, votes)
+LACUNA_GROWN_JSON(Seat, (standing, revision), labels, votes, returns)
 void to_json(nlohmann::json& out, const Roster& roster);
 void from_json(const nlohmann::json& in, Roster& roster);
 LACUNA_GROWN_JSON(Summary, (roster, tables), tags, settled_ms, accepted_ms)
@@ -169,7 +170,7 @@ void from_json(const nlohmann::json& in, Verdict& verdict);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WitnessReply, instance)
 LACUNA_GROWN_JSON(HoldRequest, (table, blobs, fetch_for_stage), stage_of_pages, examines, afresh,
                   lease_for_stage, lists_untold)
-LACUNA_GROWN_JSON(HoldReply, (instance, present), untold)
+LACUNA_GROWN_JSON(HoldReply, (instance, present), untold, bad)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StageRequest, table, records)
 LACUNA_GROWN_JSON(StandingRequest, (address, standing), revision)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AcceptRequest, accepted_ms)

@@ -16,7 +16,8 @@
 
 namespace lacuna::origin {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Backlog, owes, counted, offers, doubts, neglects)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Backlog, owes, counted, offers, doubts, neglects,
+                                                idle)
 
 namespace {
 
@@ -126,7 +127,14 @@ void Peers::SetRoster(const Roster& roster) {
   net::Membership membership = MembershipOf(roster, seeds_);
   auto placement = std::make_shared<const net::Placement>(std::move(membership.members));
   const size_t voters = Quorum(roster).voters().size();
+  TierShape shape{.copies = placement->copies(),
+                  .domains = static_cast<uint64_t>(placement->domains().level())};
+  for (const auto& [address, seat] : roster.seats) shape.arrivals += 1 + seat.returns;
   const MutexLock lock(mutex_);
+  const TierShape before = std::exchange(shape_, shape);
+  if (placement_ && (before != shape || placement_->members() != placement->members())) {
+    for (auto& [address, liveness] : liveness_) liveness.stocked = false;
+  }
   most_ = Majority(voters > 0 ? voters : placement->active());
   revision_ = membership.revision;
   rules_ = lone_ ? net::kLatestRules : std::max(rules_, membership.rules);
@@ -142,6 +150,11 @@ bool Peers::switched() const {
 std::shared_ptr<const net::Placement> Peers::placement() const {
   const MutexLock lock(mutex_);
   return placement_;
+}
+
+TierShape Peers::shape() const {
+  const MutexLock lock(mutex_);
+  return shape_;
 }
 
 net::Membership Peers::membership() const {
@@ -275,7 +288,7 @@ void Peers::NotePingReply(const std::string& address, std::string_view reply, De
   const auto extras = net::FromJson<Extras>(reply);
   if (!status || !extras || !extras->clock) return;
   NoteClock(address, status->time_ms, asked);
-  const MutexLock lock(mutex_);
+  MutexLock lock(mutex_);
   Liveness& liveness = liveness_[address];
   liveness.full = extras->full;
   liveness.adrift_since = liveness.adrift_since.value_or(asked);
@@ -292,6 +305,14 @@ void Peers::NotePingReply(const std::string& address, std::string_view reply, De
   } else if (backlog.counted) {
     liveness.short_since.reset();
   }
+  if (asked - liveness.short_since.value_or(asked) > kShortageOfTrouble) liveness.stocked = false;
+  if (liveness.stocked || !backlog.counted || backlog.owes || status->surplus_copies > 0 ||
+      !status->catalog_ok || status->membership != revision_) {
+    return;
+  }
+  liveness.stocked = true;
+  lock.unlock();
+  spdlog::info("origin {} has its share of the copies", address);
 }
 
 void Peers::NoteClock(const std::string& address, int64_t time_ms, Deadline asked) {
@@ -478,6 +499,12 @@ bool Peers::MostAreUp() const {
 bool Peers::AllAreUp() const {
   return std::ranges::all_of(placement()->members(),
                              [this](const net::Member& member) { return IsUp(member.address); });
+}
+
+bool Peers::IsStocked(const std::string& address) const {
+  const MutexLock lock(mutex_);
+  const auto found = liveness_.find(address);
+  return found != liveness_.end() && found->second.stocked;
 }
 
 std::vector<std::string> Peers::Late() const {

@@ -51,6 +51,7 @@ struct Backlog {
   bool offers = false;    // It has staged copies that belong elsewhere.
   bool doubts = false;    // The others may count on copies of its own that it has yet to examine.
   bool neglects = false;  // Its own disk or ledger keeps it from looking after some table.
+  std::set<std::string> idle;  // The origins whose copies its last survey did not count on.
 };
 
 // What an origin answers a ping with: `status`, whether it is full, its clock, and its disk's pace.
@@ -113,6 +114,8 @@ class Peers {
 
   void SetRoster(const Roster& roster);
   std::shared_ptr<const net::Placement> placement() const;
+  // For Record::tier. Take it before any copy is counted.
+  TierShape shape() const;
   net::Membership membership() const;
   uint64_t membership_revision() const;
 
@@ -146,6 +149,10 @@ class Peers {
   void NoteCatalog(bool has_it);
   bool MostAreUp() const;  // As many as make a majority of the voters.
   bool AllAreUp() const;
+  // An origin is *stocked* once it has said, under the present placement, that it holds all the
+  // copies of which it is an owner and no others. It stays so while it is down, but not once it
+  // has lacked copies for long.
+  bool IsStocked(const std::string& address) const;
   // The members that keep answering pings late.
   std::vector<std::string> Late() const;
   // Whether most others say that of this one.
@@ -201,6 +208,7 @@ class Peers {
     bool full = false;
     bool finds_us_late = false;
     bool offers = false;
+    bool stocked = false;
     bool clock_stepped = false;  // Since the last PingIfAlarmed().
     Duration quickest_ping = Duration::max();
     Duration last_ping{};
@@ -241,6 +249,7 @@ class Peers {
 
   mutable Mutex mutex_;
   std::shared_ptr<const net::Placement> placement_ LACUNA_GUARDED_BY(mutex_);
+  TierShape shape_ LACUNA_GUARDED_BY(mutex_);
   uint64_t revision_ LACUNA_GUARDED_BY(mutex_) = 0;
   size_t most_ LACUNA_GUARDED_BY(mutex_) = 1;  // A majority of the voters.
   uint64_t rules_ LACUNA_GUARDED_BY(mutex_) = 0;

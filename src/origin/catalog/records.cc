@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "net/later_rules.h"
 #include "net/revision.h"
 
 namespace lacuna::origin {
@@ -20,8 +21,8 @@ const Value& ValueOrEmpty(const std::map<std::string, Value>& values, const std:
 // Seats of one revision differ only if a catalog was lost between a change and its confirmation.
 // Every origin must then choose the same one.
 bool IsLater(const Seat& seat, const Seat& other) {
-  return std::tie(seat.revision, seat.standing, seat.labels, seat.votes) >
-         std::tie(other.revision, other.standing, other.labels, other.votes);
+  return std::tie(seat.revision, seat.standing, seat.labels, seat.votes, seat.returns) >
+         std::tie(other.revision, other.standing, other.labels, other.votes, other.returns);
 }
 
 }  // namespace
@@ -95,6 +96,10 @@ void Retention::EndGraces(int64_t now_ms, const std::function<bool(const Drop&)>
 bool TableState::HasRival(const Tip& end) const {
   return end.number > 0 &&
          std::ranges::any_of(rivals, [&](const auto& rival) { return rival.second == end; });
+}
+
+void Roster::CountReturn(const std::string& address) {
+  if (rules >= net::kRulesWithMoves) ++seats.at(address).returns;
 }
 
 void Roster::Merge(const Roster& other) {

@@ -17,12 +17,17 @@
 
 namespace lacuna::origin {
 
-// The tier as it was when a version's copies were made sure of.
-struct TierSize {
-  uint64_t copies = 0;  // That it could make of each blob.
-  uint64_t seats = 0;   // The origins that had ever joined it.
+// What says whether a tier has come to promise more of a version's copies than it once did.
+struct TierShape {
+  uint64_t copies = 0;    // That it can make of each blob.
+  uint64_t arrivals = 0;  // How often an origin has joined it, or made one of Seat::returns.
+  uint64_t domains = 0;   // A net::Domains::Level.
 
-  bool operator==(const TierSize&) const = default;
+  // Losing origins does not count. Repair makes up for that, and no commit waits for it.
+  bool Outgrows(const TierShape& earlier) const {
+    return copies > earlier.copies || arrivals != earlier.arrivals || domains > earlier.domains;
+  }
+  bool operator==(const TierShape&) const = default;
 };
 
 // One commit to one table. Ledgers keep it for good, in the end in a pack (packs.h), to vouch for
@@ -44,7 +49,7 @@ struct Record {
   int64_t lead_ms = 0;
   // How many versions in a row, up to this one, took no row out. Earlier releases did not count.
   uint64_t gains = 0;
-  TierSize tier;  // Earlier releases did not say.
+  TierShape tier;  // When its copies were made sure of. Earlier releases did not say.
 
   std::vector<std::string> stages() const;
   // Whether the table has only gained rows from that version to this one.
@@ -179,6 +184,7 @@ struct Seat {
   uint64_t revision = 0;  // Rises with every change.
   net::Labels labels;     // Empty before the switch.
   bool votes = true;      // Whether it counts towards a majority, while it is active.
+  uint64_t returns = 0;   // How often it has become active again, or moved to another domain.
 
   bool operator==(const Seat&) const = default;
 };
@@ -189,6 +195,8 @@ struct Roster {
   uint64_t rules = 0;  // That the tier follows. See net::kRules. It never falls.
 
   bool switched() const { return rules >= net::kRules; }
+  // Raises Seat::returns, unless an origin that can't keep it may still be in the tier.
+  void CountReturn(const std::string& address);
   // Takes the later seat of each address, and the later rules.
   void Merge(const Roster& other);
   // Whether a Merge() would change nothing.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "net/later_rules.h"
 #include "origin/catalog/catalog.h"
@@ -44,8 +45,11 @@ Roster Relabelled(Roster roster, const std::string& address, const net::Labels& 
   const auto found = roster.seats.find(address);
   if (found == roster.seats.end()) return roster;
   Seat& seat = found->second;
-  const net::Labels labels = Relabel(seat.labels, wanted);
-  if (labels != seat.labels) seat = {seat.standing, seat.revision + 1, labels, seat.votes};
+  const net::Labels before = std::exchange(seat.labels, Relabel(seat.labels, wanted));
+  if (seat.labels == before) return roster;
+  ++seat.revision;
+  const net::Domains domains = DomainsOf(roster);
+  if (domains.NameFor(before) != domains.NameFor(seat.labels)) roster.CountReturn(address);
   return roster;
 }
 

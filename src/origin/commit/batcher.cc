@@ -356,9 +356,9 @@ class Batcher::Batch {
   // Returns false if some appends lack files, and the others must be drafted without them.
   Result<bool> EnsureCopies() {
     if (drafts_.empty()) return true;
-    const TierSize tier = SizeOfTier(core_.ledger(), core_.peers());
-    LACUNA_TRY(CatchUpVersion(core_.graph(), core_.copies(), core_.peers(), table_, head_, tier,
-                              drafts_.front().record.stages().front()));
+    const TierShape tier = core_.peers().shape();
+    LACUNA_TRY(CatchUpVersion(core_.graph(), core_.copies(), core_.peers(), table_, head_.root,
+                              head_.tier, drafts_.front().record.stages().front()));
     for (Drafted& draft : drafts_) draft.record.tier = tier;
     const Status all =
         core_.copies().Ensure(table_, {blobs_.begin(), blobs_.end()},

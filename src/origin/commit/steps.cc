@@ -5,6 +5,7 @@
 
 #include "format/new_table.h"
 #include "format/request.h"
+#include "net/later_rules.h"
 #include "origin/replication/copies.h"
 #include "origin/replication/graph.h"
 
@@ -50,33 +51,34 @@ Record RecordAfter(const Record& head, const format::Root& root, const Digest& i
           .gains = TakesNoRowOut(root) ? head.gains + 1 : 0};
 }
 
-TierSize SizeOfTier(const Ledger& ledger, const Peers& peers) {
-  const Roster roster = ledger.roster();
-  const auto placement = peers.placement();  // It may not have the roster's newest origin yet.
-  const auto is_placed = [&](const auto& seat) {
-    return seat.second.standing == Standing::kForgotten ||
-           std::ranges::count(placement->members(), seat.first, &net::Member::address) > 0;
-  };
-  return {placement->copies(),
-          static_cast<uint64_t>(std::ranges::count_if(roster.seats, is_placed))};
+Status CheckAllCanRead(const format::Root& root, const Peers& peers) {
+  if (root.tree.summary.marked_rows > 0 && !peers.switched()) {
+    return Fail(Code::kConflict, Reason::kUnknownFormat,
+                "a version with marked rows needs every origin upgraded");
+  }
+  if (!root.tree.moves || peers.membership().rules >= net::kRulesWithMoves) return {};
+  return Fail(Code::kConflict, Reason::kUnknownFormat,
+              "nothing was committed: origins before 0.5.0 can't read a version with upserted "
+              "rows. Upgrade and start every origin, or forget those that are gone; `lacuna "
+              "cluster status` lists them");
 }
 
 Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const std::string& table,
-                      const Record& version, const TierSize& tier, const std::string& stage) {
-  if (tier.copies <= version.tier.copies && tier.seats <= version.tier.seats) return {};
-  // A version that does not say most likely has its copies, and an upgrade always has an origin
-  // down. If that one lacks its share, the tier is no worse off than if it had lost its disk.
-  const auto silent =
-      version.tier.copies > 0 ? Copies::SilentOwners::kAreReplaced : Copies::SilentOwners::kCount;
-  const Graph::Closure needed = graph.Reach(table, {version.root});
+                      const Digest& root, const TierShape& counted_for, const std::string& stage) {
+  if (!peers.shape().Outgrows(counted_for)) return {};
+  const auto may_hide_copies = [&](const net::Member& member) {
+    return !peers.IsUp(member.address) && !peers.IsStocked(member.address);
+  };
+  const Graph::Closure needed = graph.Reach(table, {root});
   const std::vector<BlobId> blobs(needed.blobs.begin(), needed.blobs.end());
   for (const std::span<const BlobId> batch : Batches(blobs, net::kBatchItemsMax)) {
-    const Status copied = copies.Ensure(table, {batch.begin(), batch.end()}, stage, {},
-                                        Copies::Files::kOfAnUnexpiredVersion, silent);
+    const Status copied =
+        copies.Ensure(table, {batch.begin(), batch.end()}, stage, {},
+                      Copies::Files::kOfAnUnexpiredVersion, Copies::SilentOwners::kCountIfStocked);
     if (copied) continue;
     if (copied.error().code != Code::kMissing) return copied.error();
     // What is lost already must not stop the commit that mends it.
-    if (peers.AllAreUp() || silent == Copies::SilentOwners::kCount) continue;
+    if (std::ranges::none_of(peers.membership().members, may_hide_copies)) continue;
     return Fail(Code::kUnavailable, Reason::kTooFewOrigins,
                 "table {} has yet to be copied from an origin that is down, so nothing was "
                 "changed; start that, or `lacuna cluster forget` it",

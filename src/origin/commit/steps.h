@@ -23,14 +23,14 @@ Status CheckCommitId(const std::string& id);
 // The record of `root`, but for its time, publisher, id and stage. `head` is empty for a first one.
 Record RecordAfter(const Record& head, const format::Root& root, const Digest& id);
 
-// For Record::tier. Take it before any copy is counted.
-TierSize SizeOfTier(const Ledger& ledger, const Peers& peers);
+// Fails if the tier may have an origin that can't read such a version.
+Status CheckAllCanRead(const format::Root& root, const Peers& peers);
 
-// A commit counts only the copies of what it adds, and relies on its parent's for the rest. But a
-// tier that has grown since `version` may promise more copies, or copies in a second domain. Then
-// this counts them all, and makes those that are lacking.
+// A commit counts only the copies of what it adds, and relies on its parent's for the rest. But
+// those were made for the tier as it was then, which is `counted_for`. If it has outgrown that,
+// this counts all the copies under `root`, and makes those that are lacking.
 Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const std::string& table,
-                      const Record& version, const TierSize& tier, const std::string& stage);
+                      const Digest& root, const TierShape& counted_for, const std::string& stage);
 
 // What dates the commits of one attempt.
 struct Dating {

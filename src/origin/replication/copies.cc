@@ -55,18 +55,14 @@ class Copies::Tally {
     }
   }
 
-  // Where every origin is an owner, no change is confirmed without all of them.
   void CountSilentOwners() {
-    if (placement_->active() <= net::kCopies) return;
     for (Entry& entry : entries_) {
       if (placement_->Suffice(entry.holders)) continue;
       std::vector<size_t> owners = placement_->Rank(entry.blob.digest);
       owners.resize(placement_->copies(entry.blob.kind));
-      std::erase_if(owners, [&](size_t owner) { return answered_.contains(owner); });
-      entry.holders.insert(entry.holders.end(), owners.begin(), owners.end());
-      // If even they are too few, the blob is short for certain, and gets copies that are seen.
-      if (!placement_->Suffice(entry.holders))
-        entry.holders.resize(entry.holders.size() - owners.size());
+      std::ranges::copy_if(owners, std::back_inserter(entry.holders), [&](size_t owner) {
+        return !answered_.contains(owner) && copies_.peers_.IsStocked(AddressOf(owner));
+      });
     }
   }
 
@@ -96,6 +92,13 @@ class Copies::Tally {
     const std::string blob =
         std::format("{} {} of table {}", worst->blob.kind == BlobKind::kFile ? "file" : "page",
                     worst->blob.digest.Hex(), table_);
+    if (worst->holders.empty() && worst->has_bad_object) {
+      return Fail(Code::kMissing, Reason::kBlobsMissing,
+                  "the bucket's object of {} is changed, missing or archived, so nothing was "
+                  "committed; put back the object that `lacuna cluster status` names and try "
+                  "again, or publish the file again",
+                  blob);
+    }
     if (worst->holders.empty()) {
       return Fail(Code::kMissing, Reason::kBlobsMissing,
                   "no origin that answers has {}, so nothing was committed; publish it again",
@@ -113,6 +116,7 @@ class Copies::Tally {
     std::set<std::string> instances;  // Theirs, so that each process counts once.
     std::set<size_t> lacking;         // Or they failed to say, in this count.
     const std::string* page = nullptr;
+    bool has_bad_object = false;
   };
   using Batches = std::map<size_t, std::vector<Entry*>>;  // By member.
 
@@ -211,6 +215,7 @@ class Copies::Tally {
     if (reply) answered_.insert(member);
     for (size_t i = 0; i < entries.size(); ++i) {
       Entry& entry = *entries[i];
+      if (reply && reply->bad.contains(i)) entry.has_bad_object = true;
       const bool holds = reply && i < reply->present.size() && reply->present[i];
       if (holds && entry.instances.insert(reply->instance).second) {
         entry.holders.push_back(member);
@@ -241,9 +246,9 @@ Status Copies::Ensure(const std::string& table, const std::vector<BlobId>& blobs
     tally.Carry(made, stage);
     if (files == Files::kAny) tally.ExamineStubs();
     tally.Count(&Peers::IsWell);
-    if (silent == SilentOwners::kCount) {
-      tally.Count(&Peers::IsUp);
+    if (silent == SilentOwners::kCountIfStocked) {
       tally.CountSilentOwners();
+      tally.Count(&Peers::IsUp);  // To ask a slow origin is quicker than to replace its share.
     }
     tally.Count(&Peers::IsWell, stage);
     tally.Count(&Peers::IsUp, stage);
@@ -354,10 +359,11 @@ Result<HoldReply> Copies::Hold(const HoldRequest& request) {
     LACUNA_ASSIGN(present, hold());
   }
   HoldReply reply{peers_.instance(), std::move(present)};
-  for (size_t i = 0; request.lists_untold && stubs_ != nullptr && i < reply.present.size(); ++i) {
+  for (size_t i = 0; stubs_ != nullptr && i < reply.present.size(); ++i) {
     const auto copy =
         reply.present[i] ? std::nullopt : store_.Find(request.table, request.blobs[i]);
-    if (copy && !copy->damaged) reply.untold.insert(i);
+    if (copy && !copy->damaged && request.lists_untold) reply.untold.insert(i);
+    if (copy && copy->damaged && !copy->whole) reply.bad.insert(i);
   }
   return reply;
 }

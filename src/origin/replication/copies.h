@@ -25,8 +25,9 @@ class Copies {
 
   // A stub that no version needs may have come back with an old disk after its object was deleted.
   enum class Files : uint8_t { kAny, kOfAnUnexpiredVersion };
-  // Whether an owner that does not answer is taken to have its copies.
-  enum class SilentOwners : uint8_t { kAreReplaced, kCount };
+  // Whether an owner that does not answer is taken to have its copies. Its word
+  // (Peers::IsStocked) says nothing of blobs that a commit has yet to add.
+  enum class SilentOwners : uint8_t { kAreReplaced, kCountIfStocked };
 
   Copies(BlobStore& store, Leases& leases, Peers& peers, Fetcher& fetcher)
       : store_(store), leases_(leases), peers_(peers), fetcher_(fetcher) {}

@@ -36,25 +36,29 @@ std::vector<net::CatalogMemberStatus> CatalogOf(const std::vector<net::OriginSta
   return members;
 }
 
-// `doubting` are the other origins with Backlog::doubts.
+// `backlogs` are those of the other origins that answer.
 std::string WhatItSurvives(const net::ClusterStatus& cluster, const Steward& steward,
-                           const std::set<std::string>& doubting) {
+                           const std::map<std::string, Backlog>& backlogs) {
   std::set<std::string> down;
   std::set<std::string> adrift;
+  std::vector<std::set<std::string>> repairing;
   const bool has_catalog = std::ranges::any_of(cluster.origins, &net::OriginStatus::catalog_ok);
   for (const net::OriginStatus& origin : cluster.origins) {
     if (!origin.reachable) {
       down.insert(origin.address);
     } else if (has_catalog && !origin.catalog_ok && origin.membership != 0) {
       adrift.insert(origin.address);
+    } else if (origin.missing_copies > 0 && backlogs.contains(origin.address)) {
+      repairing.push_back(backlogs.at(origin.address).idle);
     }
   }
-  Exposure exposure = steward.exposure(down, adrift);
+  Exposure exposure = steward.exposure(down, adrift, repairing);
   exposure.catalog = cluster.catalog;
   for (const net::OriginStatus& origin : cluster.origins) {
     if (!origin.reachable) continue;
     // It may have come back on an empty or an old disk.
-    if (origin.membership == 0 || doubting.contains(origin.address)) ++exposure.in_doubt;
+    const bool doubts = backlogs.contains(origin.address) && backlogs.at(origin.address).doubts;
+    if (origin.membership == 0 || doubts) ++exposure.in_doubt;
     if (origin.fewest_copies) {
       exposure.fewest_copies =
           std::min(*origin.fewest_copies, exposure.fewest_copies.value_or(UINT64_MAX));
@@ -76,7 +80,7 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
 
   net::ClusterStatus cluster{.copies = net::Placement(membership.members).copies(),
                              .rules = membership.rules};
-  std::set<std::string> doubting;
+  std::map<std::string, Backlog> backlogs;
   auto answer = answers.begin();  // Members are in order of address too.
   for (const net::Member& member : membership.members) {
     Result<net::OriginStatus> status = steward.status();
@@ -86,7 +90,7 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
       if (status && !net::ParseMessage(**answer).contains("clock")) {
         status->problem = "it is of a release before 0.3.0, and takes no part; upgrade it";
       }
-      if (status && BacklogIn(**answer).doubts) doubting.insert(member.address);
+      if (status) backlogs[member.address] = BacklogIn(**answer);
       ++answer;
     } else if (const Status pulse = steward.pulse().health(); !pulse && !core.peers().lone()) {
       status = WithContext("origin " + member.address, pulse.error());  // As the others show it.
@@ -106,7 +110,7 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
     }
   }
   cluster.catalog = CatalogOf(cluster.origins);
-  cluster.survives = WhatItSurvives(cluster, steward, doubting);
+  cluster.survives = WhatItSurvives(cluster, steward, backlogs);
   return cluster;
 }
 

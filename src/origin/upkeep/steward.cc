@@ -362,7 +362,8 @@ Backlog Steward::backlog() const {
           .counted = last_.complete && last_.moment.circumstances == now.circumstances,
           .offers = last_.totals.staged_surplus > 0,
           .doubts = has_doubts || last_.neglects || last_.moment.damage_count != now.damage_count,
-          .neglects = last_.neglects};
+          .neglects = last_.neglects,
+          .idle = last_.Idle()};
 }
 
 int64_t Steward::Report::AgeMs(const Moment& now) const {
@@ -378,11 +379,10 @@ std::optional<uint64_t> Steward::Report::FewestCopies(size_t wanted) const {
   return needs_blobs ? std::optional(wanted) : std::nullopt;
 }
 
-size_t Steward::Report::Overlooks(const std::set<std::string>& idle) const {
-  const Circumstances& seen = moment.circumstances;
-  return std::ranges::count_if(idle, [&](const std::string& address) {
-    return !seen.down.contains(address) && !seen.adrift.contains(address);
-  });
+std::set<std::string> Steward::Report::Idle() const {
+  std::set<std::string> idle = moment.circumstances.down;
+  idle.insert(moment.circumstances.adrift.begin(), moment.circumstances.adrift.end());
+  return idle;
 }
 
 std::vector<net::CatalogMemberStatus> Steward::CatalogMembers() const {
@@ -394,7 +394,8 @@ std::vector<net::CatalogMemberStatus> Steward::CatalogMembers() const {
   return members;
 }
 
-Exposure Steward::exposure(std::set<std::string> down, std::set<std::string> adrift) const {
+Exposure Steward::exposure(std::set<std::string> down, std::set<std::string> adrift,
+                           std::vector<std::set<std::string>> repairing) const {
   Exposure exposure{.roster = core_.ledger().roster(), .catalog = CatalogMembers()};
   down.merge(core_.peers().DownFor({}));
   adrift.merge(core_.peers().Adrift());
@@ -412,8 +413,16 @@ Exposure Steward::exposure(std::set<std::string> down, std::set<std::string> adr
       exposure.adrift.insert(member.address);
     }
   }
-  exposure.in_doubt =
-      last_.Overlooks(exposure.down) + last_.Overlooks(exposure.adrift) + (has_doubts ? 1 : 0);
+  // Each survey may count the copies of origins that have gone since. One that is busy with a large
+  // file is not repeated for long, and it alone tells of the copies that its origin lacks.
+  repairing.push_back(last_.Idle());
+  for (const std::set<std::string>& known : repairing) {
+    const auto is_news = [&](const std::string& address) { return !known.contains(address); };
+    exposure.in_doubt =
+        std::max<size_t>(exposure.in_doubt, std::ranges::count_if(exposure.down, is_news) +
+                                                std::ranges::count_if(exposure.adrift, is_news));
+  }
+  if (has_doubts) ++exposure.in_doubt;
   exposure.fewest_copies = last_.FewestCopies(wanted);
   exposure.exposed_blobs = last_.totals.exposed_blobs;
   return exposure;

@@ -41,8 +41,10 @@ class Steward {
 
   // Never waits for the disk or the network.
   net::OriginStatus status() const;
-  // As this origin sees it, if it also takes those to be down and adrift.
-  Exposure exposure(std::set<std::string> down = {}, std::set<std::string> adrift = {}) const;
+  // As this origin sees it, if it also takes those to be down and adrift. `repairing` has
+  // Backlog::idle of each other origin whose figures are to be added, and which lacks copies.
+  Exposure exposure(std::set<std::string> down = {}, std::set<std::string> adrift = {},
+                    std::vector<std::set<std::string>> repairing = {}) const;
   // Whether it lacks room for an upload or to stand in for others, or could not store the last copy
   // that it fetched.
   bool full() const;
@@ -84,8 +86,7 @@ class Steward {
 
     int64_t AgeMs(const Moment& now) const;  // See net::OriginStatus.
     std::optional<uint64_t> FewestCopies(size_t wanted) const;
-    // How many of `idle` it took to be at work.
-    size_t Overlooks(const std::set<std::string>& idle) const;
+    std::set<std::string> Idle() const;  // See Backlog.
   };
 
   using Visits = std::map<std::string, DiskSurvey::Depth>;  // By table.

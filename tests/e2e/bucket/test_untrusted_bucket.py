@@ -119,3 +119,19 @@ def test_a_slow_bucket_that_throttles_only_costs_time(bucket, make_tier):
     ticks.append(files=16)
     wait_until_cold(cluster)
     ticks.assert_latest()
+
+
+def test_a_staged_commit_says_that_its_object_is_archived(bucket, make_tier, tmp_path):
+    cluster, ticks = make_tier(3, **bucket.settings())
+    cluster.run("publish", "ticks", ticks.new_file(), "--stage", tmp_path / "list")
+    wait_until_cold(cluster)
+    bucket.gate.archived = {"/"}
+    for origin in cluster.origins:
+        origin.restart()
+    refused = cluster.run("commit", tmp_path / "list", check=False)
+    assert refused.returncode and "or archived, so nothing was committed" in refused.stderr
+    wait_until(lambda: "is in archive storage" in problems(cluster), "the status to name it")
+    bucket.gate.heal()
+    wait_until(lambda: not problems(cluster), "the trouble to end")
+    cluster.run("commit", tmp_path / "list")
+    assert cluster.host.rows("SELECT count(*) FROM ticks") == [[2000]]

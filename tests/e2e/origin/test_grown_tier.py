@@ -3,11 +3,14 @@
 import contextlib
 import re
 import sqlite3
+import time
 
 import pytest
 
+from harness.commits import Committer
 from harness.large_tables import xxh3
-from harness.tier import holders, wait_settled
+from harness.program import wait_until
+from harness.tier import blob_paths, holders, tier_status, wait_settled
 from support.tiers import add_origin, replace_catalog, start_all, wait_for_head
 
 
@@ -20,6 +23,55 @@ def record_as_0_4_0_did(origin):
                 checksum = xxh3(old, len(old), xxh3(key, len(key), 0)).to_bytes(8)
                 row = (key, old, int.from_bytes(checksum, signed=True))
                 database.execute("REPLACE INTO entries VALUES (?, ?, ?)", row)
+
+
+def upgrade(cluster, head):
+    """Returns once each origin has heard that the others have their copies."""
+    wait_settled(cluster)
+    for origin in cluster.origins:
+        origin.stop()
+        record_as_0_4_0_did(origin)
+    logged = {origin.name: origin.log.stat().st_size for origin in cluster.origins}
+    replace_catalog(cluster)
+    start_all(cluster.origins)
+    wait_for_head(cluster, head)
+
+    def has_heard(origin):
+        log = origin.log.read_bytes()[logged[origin.name] :]
+        said = re.findall(rb"origin (\S+) has its share", log)
+        return len(set(said)) == len(cluster.origins) - 1
+
+    wait_until(lambda: all(map(has_heard, cluster.origins)), "the origins to hear of each other")
+
+
+def publish_large_table(cluster, ticks, *flags):
+    """With a slow repair, that is."""
+    return cluster.publish("t", *(ticks.new_file(15_000) for _ in range(60)), *flags)
+
+
+def grow_an_old_lone_origin(cluster, ticks):
+    lone = cluster.origin
+    as_tier = {key: lone.settings[key] for key in ("catalog", "origins")}
+    for node in cluster.origins + cluster.catalogs:
+        node.destroy()
+    lone.restart(catalog=None, origins=None)
+    head = publish_large_table(cluster, ticks, f"--origins={lone.address}")
+    lone.stop()
+    record_as_0_4_0_did(lone)
+    lone.configure(**as_tier)
+    start_all(cluster.catalogs + cluster.origins)
+    wait_for_head(cluster, head)
+
+
+def wait_for_sites(cluster, sites):
+    def recorded():
+        return {at: each.get("labels", {}).get("site") for at, each in tier_status(cluster).items()}
+
+    wait_until(lambda: recorded() == sites, "the tier to record the labels")
+
+
+def count_short_files(cluster):
+    return sum(len(names) < 3 for names in holders(cluster.origins, "*.file").values())
 
 
 @pytest.mark.parametrize(
@@ -65,17 +117,101 @@ def test_a_confirmed_version_has_three_copies(make_tier, append, tmp_path, chang
 def test_an_upgrade_replaces_no_copy_of_the_origin_that_is_down(make_tier, append):
     cluster, ticks = make_tier(4)
     head = cluster.publish("t", *(ticks.new_file() for _ in range(40)))
-    wait_settled(cluster)
+    upgrade(cluster, head)
     before = holders(cluster.origins, "*.file")
-    for origin in cluster.origins:
-        origin.stop()
-        record_as_0_4_0_did(origin)
-    replace_catalog(cluster)
-    start_all(cluster.origins)
-    wait_for_head(cluster, head)
     cluster.origins[-1].stop()
     append(cluster, "t", 100)
     assert before.items() <= holders(cluster.origins, "*.file").items()
+
+
+@pytest.mark.release_only
+def test_a_tag_of_old_heads_does_not_wait_for_a_hung_origin_at_each_table(make_tier):
+    cluster, _ = make_tier(5)
+    tables, committer = [f"t{number}" for number in range(40)], Committer(cluster)
+    upgrade(cluster, [committer.commit(table) for table in tables][-1])
+    *others, hung = cluster.origins
+    hung.pause()
+    wait_until(lambda: all(origin.misses(hung) for origin in others), "the others to notice")
+    began = time.monotonic()
+    cluster.run("tag", "eod", *tables, f"--origins={others[0].address}")
+    assert time.monotonic() - began < 2 * len(tables)  # A ping is given up after 2 s.
+
+
+@pytest.mark.parametrize(
+    ("change", "held_it"), [("append", False), ("--remove", True), ("--replace-all", True)]
+)
+def test_an_old_head_with_a_lost_file_takes_commits_while_an_origin_is_down(
+    make_tier, change, held_it
+):
+    cluster, ticks = make_tier(5)
+    cluster.publish("t", first := ticks.new_file())
+    [lost] = holders(cluster.origins, "*.file")
+    upgrade(cluster, cluster.publish("t", ticks.new_file()))
+    name = lost.removeprefix("t/")
+    next(each for each in cluster.origins if bool(blob_paths(each, name)) == held_it).kill()
+    for origin in cluster.origins:
+        for path in blob_paths(origin, name):
+            path.unlink()
+    what = first.name if change == "--remove" else ticks.new_file()
+    assert cluster.publish("t", *[change] * (change != "append"), what).startswith("t@3-")
+
+
+def test_an_old_head_gets_its_copies_while_two_new_origins_are_down(make_tier):
+    cluster, ticks = make_tier(5, repair_rate="1K")
+    grow_an_old_lone_origin(cluster, ticks)
+    for origin in cluster.origins[3:]:
+        origin.stop()
+    cluster.publish("t", ticks.new_file())
+    assert count_short_files(cluster) == 0
+
+
+def test_an_old_head_takes_no_commit_while_the_origin_that_has_its_files_is_down(make_tier):
+    cluster, ticks = make_tier(5, repair_rate="1K")
+    grow_an_old_lone_origin(cluster, ticks)
+    cluster.origin.stop()
+    assert cluster.run("tag", "eod", "t", "--origin-wait=2s", check=False).returncode != 0
+    cluster.origin.start()
+    cluster.run("tag", "eod", "t")
+    assert count_short_files(cluster) == 0
+
+
+def test_a_tier_that_grows_again_at_its_old_addresses_makes_the_copies(make_tier):
+    cluster, ticks = make_tier(3, repair_rate="1K")
+    head = publish_large_table(cluster, ticks)
+    for origin in cluster.origins[1:]:
+        origin.destroy()
+        cluster.run("cluster", "forget", origin.address)
+    for origin in cluster.origins[1:]:
+        origin.start()
+        cluster.run("cluster", "retire", "--undo", origin.address)
+    wait_for_head(cluster, head)
+    cluster.publish("t", ticks.new_file())
+    assert count_short_files(cluster) == 0
+
+
+def test_each_site_has_the_older_files_of_a_version_that_follows_new_labels(make_tier):
+    cluster, ticks = make_tier(4, repair_rate="1K")
+    head = publish_large_table(cluster, ticks)
+    for west in cluster.origins[:2]:  # The first labels, and then others for the same two sites.
+        sites = {each.address: "west" if each is west else "east" for each in cluster.origins}
+        for origin in cluster.origins:
+            origin.restart(site=sites[origin.address])
+        wait_for_sites(cluster, sites)
+        wait_for_head(cluster, head)
+        head = cluster.publish("t", ticks.new_file())
+        assert holders([west], "*.file").keys() == holders(cluster.origins, "*.file").keys()
+
+
+@pytest.mark.parametrize("how", ["forget", "retire"])
+def test_a_commit_does_not_wait_for_the_copies_of_an_origin_that_leaves(make_tier, how):
+    cluster, ticks = make_tier(4, repair_rate="1K")
+    publish_large_table(cluster, ticks)
+    gone = cluster.origins.pop()
+    if how == "forget":
+        gone.kill()
+    cluster.run("cluster", how, gone.address)
+    cluster.publish("t", ticks.new_file())
+    assert count_short_files(cluster) > 0
 
 
 def test_a_second_site_has_the_older_files_of_a_confirmed_version(make_tier):

@@ -5,7 +5,7 @@ import pytest
 from harness.config import read_config
 from harness.domains import give_labels
 from harness.program import run, wait_until
-from harness.tier import blob_paths, metric
+from harness.tier import blob_paths, metric, tier_status, wait_settled
 from support.operating import prometheus, wait_for_alert
 from support.tiers import start_all
 
@@ -88,3 +88,21 @@ def test_a_file_that_is_lost_already_does_not_hide_the_protection_of_the_rest(ma
         return "`lacuna lost` lists" in status and "the loss of any one site" in status
 
     wait_until(tells_both, "the loss, and the protection of the rest")
+
+
+def test_status_counts_on_no_copy_of_an_origin_that_died_while_another_was_busy(make_tier):
+    cluster, ticks = make_tier(3)
+    ticks.append(files=3, rows=100_000)
+    wait_settled(cluster)
+    last, second, refilled = cluster.origins
+    refilled.destroy()
+    refilled.restart(repair_rate="2K")  # It takes minutes over one file.
+
+    def has_only_files_left():
+        return tier_status(cluster)[refilled.address].get("missing_copies") == 3
+
+    wait_until(has_only_files_left, "the repair to reach the files")
+    second.destroy()
+    wait_until(lambda: last.misses(second), "the loss to be noticed")
+    wait_until(lambda: tier_status(cluster)[last.address]["surveyed"], "a new survey")
+    assert "any " not in cluster.run("cluster", "status", f"--origins={last.address}").stdout
