@@ -8,4 +8,4 @@ time. That is two requests a file at every run.
 
 **Open.**
 
-**Test.** None.
+**Test.** An expected failure in tests/e2e/origin/test_open_tier.py counts the requests.

@@ -8,4 +8,4 @@ though they reach it and it reaches etcd. Another origin is destroyed, and 5 to 
 
 **Open.**
 
-**Test.** None. We tried `SickMachine.lose_route_to` in place of the firewall, and in that one run all copies were made.
+**Test.** An expected failure in tests/e2e/origin/test_open_tier.py, in which the origin has no route to two others.

@@ -2,9 +2,10 @@
 
 import pytest
 
+from harness.commits import Committer
 from support.backup_index import edit_tags
 from support.publishing import values, write
-from support.tiers import lose_tier
+from support.tiers import lose_tier, start_all, wait_for_head
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an old backup has no receipts")
@@ -21,3 +22,20 @@ def test_a_new_command_is_no_retry_after_restoring_a_backup_without_states(clust
         "publish", "t", files[0], "--replace-all", "--state-dir", tmp_path / "new", check=False
     )
     assert values(cluster, "t") == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it asks for all heads at once")
+def test_a_table_whose_older_records_are_lost_stops_no_backup(make_cluster, append, tmp_path):
+    cluster = make_cluster(origins=3)
+    committer = Committer(cluster)
+    for _ in range(75):  # etcd keeps the records of the last 64.
+        committer.commit("long")
+    head = append(cluster, "short", 1)
+    for origin in cluster.origins:
+        origin.stop()
+        for path in origin.data.glob("ledger*"):
+            path.unlink()
+    start_all(cluster.origins)
+    wait_for_head(cluster, head)
+    cluster.run("backup", tmp_path / "vault", "--origin-wait=1s", check=False)
+    assert list(tmp_path.glob("vault/blobs/short/*.file"))

@@ -17,3 +17,14 @@ def test_a_sync_mends_its_table(cluster, tmp_path):
     cluster.origin.start()
     cluster.run("sync", "t", tmp_path / "lake", check=False)
     assert cluster.host.query("FROM t").get("rows") == [[1]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads every root, or fails")
+def test_the_log_lists_the_versions_around_a_lost_root(cluster, append, tmp_path):
+    append(cluster, "t", 1)
+    [root] = blob_paths(cluster.origin, append(cluster, "t", 2).split("-")[1] + ".page")
+    cluster.origin.stop()
+    root.unlink()
+    cluster.origin.start()
+    head = cluster.publish("t", write(tmp_path / "a.parquet", x=[3]), "--replace-all")
+    assert head[:12] in cluster.run("log", "t", check=False).stdout

@@ -1,5 +1,6 @@
 """What a tier can't yet tell or bear. Each test shows the behaviour that is wanted."""
 
+import contextlib
 import datetime
 import shutil
 import time
@@ -7,7 +8,8 @@ import time
 import pytest
 
 from harness.program import wait_until
-from harness.tier import blob_paths, etcdctl, wait_settled
+from harness.sick_machine import SickMachine
+from harness.tier import blob_paths, etcdctl, holders, wait_settled
 from support.buckets import bucket as bucket
 from support.buckets import s3_server as s3_server
 from support.buckets import total, wait_until_cold
@@ -120,3 +122,35 @@ def test_voters_that_hang_hold_a_command_no_longer_than_it_would_wait(make_tier)
     began = time.monotonic()
     cluster.run("tag", "eod", "ticks", "--origin-wait=1s", check=False)
     assert time.monotonic() - began < 10
+
+
+@is_open("it answers pings and has the catalog, so a stand-in's duties are left to it")
+@pytest.mark.release_only
+def test_repair_goes_round_an_origin_that_cannot_dial_the_holders(make_tier):
+    cluster, ticks = make_tier(5, repair_after="3s")
+    head = ticks.append(files=300, rows=10)
+    sick, _, *undialled, lost = cluster.origins
+    machine = SickMachine(sick)
+    for origin in undialled:
+        machine.lose_route_to(origin)
+    wait_for_head(cluster, head)
+    lost.destroy()
+
+    def fewest_copies():
+        return min(map(len, holders(cluster.origins, "*.file").values()))
+
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: fewest_copies() >= 3, "the repair", timeout_s=20)
+    assert fewest_copies() >= 3
+
+
+@is_open("it lists and reads the object of each old file, to learn whether that is lost")
+def test_a_folders_publish_does_not_wait_for_the_bucket_at_each_old_file(bucket, make_tier):
+    cluster, ticks = make_tier(1, 0, **bucket.settings())
+    old = [ticks.new_file() for _ in range(30)]
+    cluster.publish("ticks", ticks.folder)
+    wait_until_cold(cluster)
+    ticks.new_file()
+    before = bucket.gate.requests["GET"]
+    cluster.publish("ticks", ticks.folder)
+    assert bucket.gate.requests["GET"] - before < len(old)

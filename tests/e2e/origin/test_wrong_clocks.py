@@ -253,3 +253,14 @@ def test_clocks_that_were_behind_cost_no_time_its_version(cluster, append):
     restart_with_clock(cluster.origins, "+0d")
     wait_for_head(cluster, head)
     assert named_at(cluster, between_ms) == first
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no origin saw the clock put right")
+def test_a_wrong_date_that_passes_while_the_origin_is_off_names_no_older_version(cluster, append):
+    first = append(cluster, "t", 1)
+    restart_with_clock(cluster.origins, "+30d")
+    head = append(cluster, "t", 2)
+    now_ms = int(time.time() * 1000)
+    restart_with_clock(cluster.origins, "+31d")
+    wait_until(lambda: named_at(cluster, now_ms + 31 * 86_400_000) == head, "the time to settle")
+    assert named_at(cluster, now_ms) != first
