@@ -138,8 +138,11 @@ Result<Record> Committer::Prepare(const net::JointCommitRequest::Part& part, con
                                                state.dropped() ? std::nullopt : root.parent));
   LACUNA_TRY(copies_.Ensure(token.table, added, part.stage, {}, FilesAddedBy(root, state)));
   if (state.head > 0 && !state.dropped()) {
-    LACUNA_TRY(
-        CatchUpVersion(graph_, copies_, peers_, token.table, token.root, head.tier, part.stage));
+    const auto catch_up = [&](const Digest& id) {
+      return CatchUpVersion(graph_, copies_, peers_, token.table, id, head.tier, part.stage);
+    };
+    // Readers are still on the head. But a file that can't be copied must not stop its own removal.
+    if (!catch_up(head.root)) LACUNA_TRY(catch_up(token.root));
   }
   return record;
 }

@@ -10,7 +10,7 @@ a file that no origin which answered had, though the origin that was down had it
 share and nothing else. 0.4.0 says that too. Any other silent owner's copies are made elsewhere. A file that nobody shows passes
 for lost only if no origin that is down can have it. The same rule now serves a tier that has grown.
 
-A commit counts its own version and no longer its parent, so removing a lost file never waits for that file.
+If the parent can't be given its copies, a commit counts its own version, so removing a lost file never waits for that file.
 
 **Not chosen.** Replacing every silent owner's copies needs no word from it, but each restart of a rolling upgrade could then stop a
 large table for hours.
