@@ -9,4 +9,4 @@ the file refuses the correction, and one that has the correction refuses the fil
 
 **Cost.** A copy is refused also if it has the file as it was after the cut.
 
-**Test.** The last three of tests/e2e/publish/test_exported_ancestors.py.
+**Test.** `test_a_correction_that_is_exported_alone_does_not_go_beside_its_old_row` and the next two, in tests/e2e/publish/test_exported_ancestors.py.

@@ -147,7 +147,8 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
     if (!record) continue;
     if (record->was_undone) {
       const std::string& ruling = change.rulings.rolled_back;
-      if (ruling == kSkipThem) skipped.insert(&file);
+      LACUNA_ASSIGN(const bool is_new, IsNewThoughUndone(contents, file, left_out));
+      if (ruling == kSkipThem && !is_new) skipped.insert(&file);
       if (!ruling.empty() || (!file.from_folder && change.files.size() == 1)) continue;
       return WithContext(file.source.native(), WasRolledBack(change.typed, " [rows_in_doubt]"));
     }

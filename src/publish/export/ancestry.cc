@@ -16,26 +16,61 @@ namespace lacuna::publish {
 
 namespace {
 
+// Gives heirs to files that have ended with none. One file may get them from several changes.
+class Linker {
+ public:
+  explicit Linker(rules::Contents& contents) : contents_(contents) {}
+
+  Status Link(const std::vector<rules::Published>& inputs, std::vector<rules::Published> outputs) {
+    if (outputs.empty()) return {};
+    std::vector<rules::Published> ended;
+    for (const rules::Published& input : inputs) {
+      if (!links_.contains(input)) {
+        LACUNA_ASSIGN(const bool has_ended, HasEnded(input));
+        if (!has_ended) continue;
+        contents_.Recall(ended.emplace_back(input), {});
+      }
+      links_[input].push_back(outputs_.size());
+    }
+    contents_.Replace(ended, outputs);
+    outputs_.push_back(std::move(outputs));
+    return {};
+  }
+
+  // Until then a file has only its first heirs.
+  void Finish() {
+    std::map<std::vector<size_t>, std::vector<rules::Published>> inputs;
+    for (const auto& [input, links] : links_) {
+      if (links.size() > 1) inputs[links].push_back(input);
+    }
+    for (const auto& [links, files] : inputs) {
+      std::set<rules::Published> all;
+      for (const size_t link : links) all.insert(outputs_[link].begin(), outputs_[link].end());
+      contents_.Replace(files, std::vector(all.begin(), all.end()));
+    }
+  }
+
+ private:
+  Result<bool> HasEnded(const rules::Published& file) {
+    LACUNA_ASSIGN(const rules::Heirs heirs, contents_.HeirsOf(file));
+    if (!heirs.files.empty() || !heirs.gone.empty()) return false;
+    LACUNA_TRY(contents_.Load({&file.id, 1}));
+    // The table may have gone back to those bytes under another name.
+    LACUNA_ASSIGN(const rules::Twin twin, contents_.Find(file, contents_.PlaceOf(file)));
+    return twin.fate != rules::Fate::kStays;
+  }
+
+  rules::Contents& contents_;
+  std::vector<std::vector<rules::Published>> outputs_;
+  std::map<rules::Published, std::vector<size_t>> links_;  // by input: places in outputs_
+};
+
 // Rows also pass on by a sync of files that their source rewrote, by a replacement, and by an
 // upsert that empties a file. A copy that has the old files must not take the new ones for other
 // rows.
 Status LinkCorrections(const format::Root& root, format::PageSource& pages,
                        rules::Contents& contents) {
-  const auto link = [&](const std::vector<rules::Published>& inputs,
-                        const std::vector<rules::Published>& outputs) -> Status {
-    std::vector<rules::Published> ended;
-    for (const rules::Published& input : inputs) {
-      LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(input));
-      if (!heirs.files.empty() || !heirs.gone.empty()) continue;
-      LACUNA_TRY(contents.Load({&input.id, 1}));
-      // The table may have gone back to those bytes under another name.
-      LACUNA_ASSIGN(const rules::Twin twin, contents.Find(input, contents.PlaceOf(input)));
-      if (twin.fate == rules::Fate::kStays) continue;
-      contents.Recall(ended.emplace_back(input), {});
-    }
-    contents.Replace(ended, outputs);
-    return {};
-  };
+  Linker linker(contents);
   const auto as_files = [](const std::map<std::string, Digest>& ids) {
     std::vector<rules::Published> files;
     files.reserve(ids.size());
@@ -44,13 +79,13 @@ Status LinkCorrections(const format::Root& root, format::PageSource& pages,
   };
   LACUNA_ASSIGN(const auto rewrites, format::AllRewrites(root.tree, pages));
   for (const auto& [version, rewrite] : rewrites)
-    LACUNA_TRY(link(as_files(rewrite.inputs), as_files(rewrite.outputs)));
+    LACUNA_TRY(linker.Link(as_files(rewrite.inputs), as_files(rewrite.outputs)));
   LACUNA_ASSIGN(const rules::Contents::Upserts upserts, contents.ListUpserts());
   std::map<rules::Published, std::vector<rules::Published>> corrections;
   for (const auto& [file, corrected] : upserts) {
     for (const rules::Published& old : corrected) corrections[old].push_back(file);
   }
-  for (const auto& [old, files] : corrections) LACUNA_TRY(link({old}, files));
+  for (const auto& [old, files] : corrections) LACUNA_TRY(linker.Link({old}, files));
   LACUNA_ASSIGN(const auto replacements, contents.ReplacementsBelow(""));
   for (const rules::Replacement& replacement : replacements) {
     std::vector<rules::Published> next;
@@ -60,8 +95,9 @@ Status LinkCorrections(const format::Root& root, format::PageSource& pages,
       if (last) next.push_back(*last);
       if (later && later->old != last) next.push_back(later->old);
     }
-    LACUNA_TRY(link({replacement.old}, next));
+    LACUNA_TRY(linker.Link({replacement.old}, next));
   }
+  linker.Finish();
   return {};
 }
 

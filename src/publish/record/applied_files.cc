@@ -102,6 +102,18 @@ Result<std::optional<Applied>> FindApplied(const format::Root& root, rules::Cont
   return std::optional(Applied{.file = {name, id}, .other_path = true, .has_moved = has_moved});
 }
 
+Result<bool> IsNewThoughUndone(rules::Contents& contents, const StagedFile& file,
+                               LeftOut& left_out) {
+  if (!file.intent.doubles) return false;
+  LACUNA_ASSIGN(const bool is_other,
+                contents.OnlyOthersWereUndone(file.published_id(), file.source, IdentityOf(file)));
+  if (!is_other) return false;
+  // One that was left out for the undone file's sake went with it.
+  LACUNA_ASSIGN(const LeftOut::Passed passed, left_out.PassedOverFor(file));
+  LACUNA_ASSIGN(const bool is_known, left_out.Remembers(file));
+  return passed.applied_in == 0 && !is_known;
+}
+
 Result<const StagedFile*> FindWrittenAgain(rules::Contents& contents,
                                            std::span<const StagedFile> files, LeftOut& left_out) {
   const StagedFile* found = nullptr;

@@ -127,6 +127,8 @@ class Contents {
   // The same for loaded bytes that the version has had before: whether one has taken out this
   // file, known by its path or as in Coming, and neither it nor its path has been published since.
   Result<bool> WasRepeatUndone(const Digest& id, const Path& source, uint64_t identity);
+  // Whether the files with these bytes that rollbacks took out are known, and this is none of them.
+  Result<bool> OnlyOthersWereUndone(const Digest& id, const Path& source, uint64_t identity);
   // The notes that say so, for the tree of a rollback from `head` to `earlier`.
   static Result<std::map<std::string, std::string>> NotesOnRollback(const format::Root& head,
                                                                     const format::Root& earlier,
@@ -206,8 +208,8 @@ class Contents {
 
   std::map<std::string, std::string> Notes() const;
   // For a tree that starts afresh with `notes`: adds what keeps out the files that were taken out
-  // of this one, unless it has them again, and the notes of upserts and rollbacks. Reads the whole
-  // name index.
+  // of this one, unless it has them again, the notes of upserts and rollbacks, and those on where
+  // its files came from. Reads the whole name index.
   Status PassOnTakenOut(std::map<std::string, std::string>& notes);
 
  private:

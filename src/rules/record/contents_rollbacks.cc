@@ -15,6 +15,8 @@ using Names = std::set<std::string>;
 
 // If a rewrite had more inputs and more outputs than this, each output is linked to only so many.
 constexpr size_t kLinksEachMax = 16;
+// As the sign of an UndoneRepeatKey, it says that there is one for an identity.
+constexpr uint64_t kSomeIdentity = 0;
 
 Names DecodeNames(std::string_view note) {
   Names names;
@@ -100,20 +102,17 @@ class Contents::Undoing {
     return {};
   }
 
-  // Bytes that the earlier version has had too tell nothing, so these go by the file on disk.
+  // Bytes tell nothing once the table has them from another file, so these go by the file on disk.
   Status NoteRepeats() {
-    std::vector<Digest> ids;
-    ids.reserve(sources_.size());
-    for (const auto& [key, file] : sources_) ids.push_back(file.id);
-    LACUNA_TRY(earlier_.Load(ids));
     for (const auto& [key, file] : sources_) {
-      if (earlier_.NamesOf(file.id).empty()) continue;
       LACUNA_ASSIGN(const Coming undone, head_.ComingOf(file));
       LACUNA_ASSIGN(const uint64_t kept, earlier_.CameAt(file));
       if (undone.version <= kept) continue;
       const std::string note = NoteOnComing(file, {undone.version}).second;
       notes_[UndoneRepeatKey(file.id, FastHash(key))] = note;
-      if (undone.identity) notes_[UndoneRepeatKey(file.id, *undone.identity)] = note;
+      if (!undone.identity) continue;
+      notes_[UndoneRepeatKey(file.id, *undone.identity)] = note;
+      notes_[UndoneRepeatKey(file.id, kSomeIdentity)] = note;
     }
     return {};
   }
@@ -173,6 +172,15 @@ Result<bool> Contents::WasRepeatUndone(const Digest& id, const Path& source, uin
     if (!note.empty() && ByteReader(note).Varint() > came_at) return true;
   }
   return false;
+}
+
+Result<bool> Contents::OnlyOthersWereUndone(const Digest& id, const Path& source,
+                                            uint64_t identity) {
+  for (const uint64_t sign : {kSomeIdentity, FastHash(SourceKey(source)), identity}) {
+    LACUNA_ASSIGN(const std::string note, Note(UndoneRepeatKey(id, sign)));
+    if (note.empty() == (sign == kSomeIdentity)) return false;
+  }
+  return true;
 }
 
 Result<std::string> Contents::RestoredOriginalOf(const std::string& name) {

@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.delta_log import Log, field
 from support.desk import desk as desk
 
 
@@ -97,3 +98,35 @@ def test_a_correction_whose_file_has_left_does_not_go_beside_its_old_row(desk, m
     source(desk, "publish --remove d1/ --leave-moved-rows")
     source(desk, "export ./tue")
     desk.refused("publish @ ./tue", "the table may have some of its rows")
+
+
+@pytest.mark.parametrize("then", ["--remove fix.parquet", "--leave-moved-rows", "bust"])
+def test_a_file_that_is_corrected_and_then_loaded_again_is_not_doubled(desk, then):
+    source(desk, f"publish {desk.write('a.parquet', id=[1, 2], px=[0, 0])}")
+    source(desk, "export ./mon")
+    desk.publish("./mon")
+    source(desk, f"publish {desk.write('fix.parquet', id=[1], px=[1])} --upsert-by id")
+    if then == "bust":
+        source(desk, "publish --delete-where id=1")
+    again = desk.write("again.parquet", id=[2], px=[2])
+    source(desk, f"publish {again} --replace a.parquet {then.replace('bust', '')}")
+    source(desk, "export ./tue --where px=2")
+    desk.refused("publish @ ./tue", "with --replace-all")
+
+
+def test_a_lake_that_is_optimized_again_after_a_restore_is_not_doubled(desk):
+    log = Log(desk.folder / "lake", field("id"))
+
+    def commit(removed, added, changes_data):
+        removals = [{"remove": {"path": name, "dataChange": changes_data}} for name in removed]
+        log.commit(*removals, *(log.add(*file, dataChange=changes_data) for file in added))
+        source(desk, "sync ./lake")
+
+    commit([], [("a.parquet", {"id": [1]}), ("b.parquet", {"id": [2]})], True)
+    source(desk, "export ./mon")
+    desk.publish("./mon")
+    commit(["a.parquet", "b.parquet"], [("first.parquet", {"id": [1, 2]})], False)
+    commit(["first.parquet"], [("a.parquet",), ("b.parquet",)], True)
+    commit(["a.parquet", "b.parquet"], [("second.parquet", {"id": [2, 1]})], False)
+    source(desk, "export ./tue")
+    desk.refused("publish @ ./tue", "with --replace-all")

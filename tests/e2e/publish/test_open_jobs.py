@@ -91,3 +91,13 @@ def test_a_retry_is_known_though_its_folder_is_now_listed_in_another_order(desk)
     desk.publish(desk.write("later.parquet", x=[3]))
     desk.run(f"{job} fraction", check=False)
     assert 3 in desk.column("x")
+
+
+def test_skip_takes_a_new_file_with_the_bytes_that_a_rollback_took_out(desk):
+    job = "publish @ ./lake --allow-duplicates --rolled-back skip"
+    for name, x in (("1", 0), ("2", 1), ("3", 1)):
+        desk.write(f"lake/{name}.parquet", x=[x])
+        went_on = succeeds(desk, job)
+        if name == "2":
+            desk.run("rollback @ 1")
+    assert not went_on or desk.column("x") == [0, 1]

@@ -259,3 +259,16 @@ def test_old_corrections_stay_out_after_the_table_is_replaced_by_its_export(desk
     desk.publish("./out --replace-all")
     correct("tue", "halted", "B")
     assert desk.column("state") == ["open", "halted"]
+
+
+@pytest.mark.parametrize("moves", [False, True])
+def test_skip_is_only_for_the_files_that_a_rollback_took_out(desk, moves):
+    correct = states(desk, job := "./fixes --upsert-by sym --allow-duplicates --rolled-back skip")
+    undone = [correct(name, "halted") for name in ("1", "1-again")]
+    desk.run("rollback @ 1")
+    for file in undone * moves:
+        file.rename(file.with_stem(f"{file.stem}-done"))
+    for name, state in (("2", "open"), ("3", "halted"), ("4", "auction")):
+        correct(name, state)
+        desk.publish(job)
+        assert desk.column("state") == [state, "new"]
