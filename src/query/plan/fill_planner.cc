@@ -38,6 +38,7 @@
 #include "query/series/nan_quantiles.h"
 #include "query/sums/exact_aggregates.h"
 #include "query/types/time/bound_casts.h"
+#include "query/types/time/far_times.h"
 
 namespace lacuna::query {
 namespace {
@@ -188,6 +189,7 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
     CollateCounts(input.context, *plan);
     NoteDependence(input.context, DependenceOf(*plan));
     MendTimeCasts(input.context, *plan);
+    ForbidFarTimesAsValues(input.optimizer.binder, plan);
     ApplyTolerancesAfterAsofJoins(input.optimizer.binder, plan);
     InlinePlainCtes(*plan);
     WeighJoinedScans(input.context, *plan);

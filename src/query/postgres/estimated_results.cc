@@ -8,9 +8,9 @@
 
 #include "duckdb/common/type_visitor.hpp"
 #include "duckdb/planner/expression/list.hpp"
-#include "query/postgres/column_tracer.h"
 #include "query/postgres/estimates.h"
 #include "query/postgres/plan.h"
+#include "query/types/column_tracer.h"
 
 namespace lacuna::query::postgres {
 namespace {

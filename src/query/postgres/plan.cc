@@ -1,6 +1,5 @@
 #include "query/postgres/plan.h"
 
-#include <algorithm>
 #include <functional>
 #include <utility>
 #include <vector>
@@ -18,6 +17,7 @@
 #include "query/postgres/numeric.h"
 #include "query/types/expressions.h"
 #include "query/types/file_types.h"
+#include "query/types/narrow_floats.h"
 
 namespace lacuna::query::postgres {
 namespace {
@@ -47,17 +47,10 @@ BoundCastExpression* AsCast(duck::Expression& expression) {
 }
 
 // A REAL that meets an exact number is widened, so that 0.1::REAL is not 0.1.
-void CompareAsDoubles(duck::ClientContext& context, const std::vector<ExpressionPtr*>& sides) {
-  const auto is_narrowed = [](ExpressionPtr* side) {
-    const BoundCastExpression* cast = AsCast(**side);
-    return cast != nullptr && cast->return_type == LogicalType::FLOAT &&
-           (IsInteger(cast->child->return_type) || IsNumeric(cast->child->return_type));
-  };
-  if (std::ranges::none_of(sides, is_narrowed)) return;
-  for (ExpressionPtr* side : sides) {
-    *side = PlainCast(context, std::move(is_narrowed(side) ? AsCast(**side)->child : *side),
-                      LogicalType::DOUBLE);
-  }
+bool IsNarrowed(duck::Expression& side) {
+  const BoundCastExpression* cast = AsCast(side);
+  return cast != nullptr && cast->return_type == LogicalType::FLOAT &&
+         (IsInteger(cast->child->return_type) || IsNumeric(cast->child->return_type));
 }
 
 // Whether PostgreSQL would widen `target` where the engine cuts `source` down to it.
@@ -191,7 +184,7 @@ void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
     if (join == nullptr) return;
     for (duck::JoinCondition& condition : join->conditions) {
       if (!IsOfDefinition(*condition.left) && !IsOfDefinition(*condition.right))
-        CompareAsDoubles(context, {&condition.left, &condition.right});
+        CompareAsDoubles(context, {&condition.left, &condition.right}, IsNarrowed);
     }
   });
   VisitExpressions(plan, [&](ExpressionPtr& expression) {
@@ -214,7 +207,7 @@ void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
          expression->GetExpressionType() == duck::ExpressionType::COMPARE_NOT_IN);
     if (kind == ExpressionClass::BOUND_COMPARISON || kind == ExpressionClass::BOUND_BETWEEN ||
         is_short_in) {
-      CompareAsDoubles(context, parts);
+      CompareAsDoubles(context, parts, IsNarrowed);
     } else if (kind == ExpressionClass::BOUND_WINDOW) {
       CheckDefault(expression->Cast<duck::BoundWindowExpression>());
     } else if (BoundCastExpression* cast = AsCast(*expression)) {

@@ -7,12 +7,12 @@
 
 #include "duckdb/common/type_visitor.hpp"
 #include "duckdb/planner/expression/list.hpp"
-#include "query/postgres/column_tracer.h"
 #include "query/postgres/estimates.h"
 #include "query/postgres/fences.h"
 #include "query/postgres/json_fields.h"
 #include "query/postgres/numeric.h"
 #include "query/postgres/plan.h"
+#include "query/types/column_tracer.h"
 #include "query/types/exact_numbers.h"
 
 namespace lacuna::query::postgres {

@@ -1,4 +1,4 @@
-"""Sound SQL that is refused, or that never ends. Each test asks for what should happen."""
+"""Sound SQL that is refused, rounded or never ends. Each test asks for what should happen."""
 
 import json
 
@@ -90,3 +90,17 @@ def test_a_join_by_ids_fetches_no_more_than_explain_allows(shared_cluster, tmp_p
     sql = f"SELECT count(*) FROM orders JOIN unnest({ids[::5000].tolist()}) u(id) USING (id)"
     most = json.loads(host.run("explain", sql, "--json").stdout)["tables"]["orders"]
     assert host.query(sql, f"--fetch-limit={most['bytes_to_fetch']}").get("rows") == [[20]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the common type can't hold it")
+@pytest.mark.parametrize(
+    ("value", "text"),
+    [
+        ("coalesce(1234567.89, 0::FLOAT)", "1234567.89"),
+        ("coalesce(9007199254740993, 0::DOUBLE)::BIGINT", "9007199254740993"),
+        ("coalesce(NULL::TIMESTAMP_NS, '9999-12-31') > '2999-12-31'", "true"),
+    ],
+)
+def test_a_value_that_meets_another_type_keeps_its_digits_or_fails(shared_cluster, value, text):
+    done = shared_cluster.host.run("query", f"SELECT {value}", "--format=csv", check=False)
+    assert done.returncode != 0 or done.stdout.splitlines()[1] == text

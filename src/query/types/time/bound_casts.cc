@@ -26,6 +26,7 @@
 #include "query/types/exact_numbers.h"
 #include "query/types/expressions.h"
 #include "query/types/file_types.h"
+#include "query/types/narrow_floats.h"
 #include "query/types/nested_text.h"
 #include "query/types/rounded_text.h"
 #include "query/types/row_lists.h"
@@ -113,6 +114,16 @@ bool Compares(const duck::Expression& expression) {
          expression.GetExpressionType() == duck::ExpressionType::COMPARE_NOT_IN;
 }
 
+// Whether it gives its arguments a common type, and returns some as they are.
+bool PassesValuesOn(const duck::Expression& expression) {
+  static const std::set<std::string_view> kNames = {"array_value", "greatest",   "least",
+                                                    "list_pack",   "list_value", "unpivot_list"};
+  if (expression.GetExpressionClass() == ExpressionClass::BOUND_FUNCTION)
+    return kNames.contains(expression.Cast<duck::BoundFunctionExpression>().function.name);
+  return expression.GetExpressionClass() == ExpressionClass::BOUND_CASE ||
+         expression.GetExpressionType() == duck::ExpressionType::OPERATOR_COALESCE;
+}
+
 // Whether it looks for its second argument among the items of a list or the keys of a map.
 bool Searches(const duck::BoundFunctionExpression& call) {
   static const std::set<std::string_view> kNames = {
@@ -141,11 +152,20 @@ class Mender : public duck::LogicalOperatorVisitor {
       }
     }
     LogicalOperatorVisitor::VisitOperator(op);
+    // A set operation and VALUES cast their columns here.
+    if (op.type == duck::LogicalOperatorType::LOGICAL_PROJECTION ||
+        op.type == duck::LogicalOperatorType::LOGICAL_EXPRESSION_GET) {
+      EnumerateExpressions(op, [&](ExpressionPtr* column) { KeepIntegerWhole(*column); });
+    }
   }
 
   void VisitExpression(ExpressionPtr* place) override {
     duck::Expression& expression = **place;
     VisitExpressionChildren(expression);
+    if (PassesValuesOn(expression)) {
+      duck::ExpressionIterator::EnumerateChildren(
+          expression, [&](ExpressionPtr& value) { KeepIntegerWhole(value); });
+    }
     if (BoundCastExpression* cast = AsCast(expression)) {
       MendCast(*cast, *place);
     } else if (expression.GetExpressionClass() == ExpressionClass::BOUND_WINDOW) {
@@ -299,6 +319,15 @@ class Mender : public duck::LogicalOperatorVisitor {
       ForbidRounding(context_, side);
   }
 
+  bool RoundsInteger(duck::Expression& value) const {
+    return AsAddedCast(value) != nullptr && MayRoundInteger(context_, value) &&
+           !HasPostgresMeaning(value);
+  }
+
+  void KeepIntegerWhole(ExpressionPtr& value) {
+    if (RoundsInteger(*value)) ForbidRoundedInteger(context_, value);
+  }
+
   void CompareExactly(const ComparedSides& sides) {
     if (std::ranges::any_of(sides, [](ExpressionPtr* side) { return IsSpeltOut(**side); })) {
       const LogicalType whole = (*sides[0])->return_type;
@@ -309,6 +338,7 @@ class Mender : public duck::LogicalOperatorVisitor {
     }
     KeepTextWhole(sides);
     KeepPlaces(sides);
+    CompareAsDoubles(context_, sides, std::bind_front(&Mender::RoundsInteger, this));
     for (ExpressionPtr* side : sides) GuardPlaces(*side);
     if (std::ranges::none_of(sides, [](ExpressionPtr* side) { return IsRoundedConstant(**side); }))
       return;
@@ -358,6 +388,7 @@ void RegisterUncutText(duck::ExtensionLoader& loader) {
   function.errors = duck::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
   loader.RegisterFunction(std::move(function));
   RegisterUnroundedText(loader);
+  RegisterUnroundedInteger(loader);
   RegisterRowLists(loader);
 }
 

@@ -8,7 +8,7 @@
 #include "duckdb/planner/logical_operator.hpp"
 #include "query/duck.h"
 
-namespace lacuna::query::postgres {
+namespace lacuna::query {
 
 class ColumnTracer {
  public:
@@ -25,6 +25,7 @@ class ColumnTracer {
   // The parts whose values can come out in the expression's own.
   static std::vector<const duck::Expression*> SourcesOf(const duck::Expression& expression);
   bool IsMarkedColumn(const duck::Expression& reference) const;
+  bool IsMarkedBinding(const duck::ColumnBinding& column) const { return marked_.contains(column); }
 
  private:
   void Note(duck::LogicalOperator& step, const std::vector<std::vector<bool>>& inputs);
@@ -36,4 +37,4 @@ class ColumnTracer {
   std::vector<bool> outer_;  // the columns that the present subquery takes from outside
 };
 
-}  // namespace lacuna::query::postgres
+}  // namespace lacuna::query

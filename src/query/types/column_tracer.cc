@@ -1,10 +1,10 @@
-#include "query/postgres/column_tracer.h"
+#include "query/types/column_tracer.h"
 
 #include "duckdb/planner/expression/list.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/operator/list.hpp"
 
-namespace lacuna::query::postgres {
+namespace lacuna::query {
 
 using Type = duck::LogicalOperatorType;
 
@@ -96,4 +96,4 @@ std::vector<bool> ColumnTracer::MarksOf(
   return marks;
 }
 
-}  // namespace lacuna::query::postgres
+}  // namespace lacuna::query
