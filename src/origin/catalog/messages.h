@@ -20,6 +20,9 @@ namespace lacuna::origin {
 
 // For origins only.
 inline constexpr std::string_view kTierPrefix = "/v1/tier/";
+// On a call between origins: the address of the member that it is for.
+inline constexpr std::string_view kSeatHeader = "Lacuna-Seat";
+
 inline constexpr std::string_view kStatusPath = "/v1/tier/status";        // net::OriginStatus
 inline constexpr std::string_view kLedgerPath = "/v1/tier/ledger";        // LedgerRequest, Reply
 inline constexpr std::string_view kRecordsPath = "/v1/tier/records";      // RecordsRequest, Reply

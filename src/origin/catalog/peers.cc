@@ -581,6 +581,7 @@ net::Task<Result<std::string>> Peers::Send(const Question& question, net::Header
                      timeout ? std::stop_token() : WhileUp(question.address));
   net::Request request{.method = "POST", .target = question.target, .body = question.body};
   request.headers = std::move(headers);
+  request.headers.Add(std::string(kSeatHeader), question.address);
   const net::CallOptions options{
       .deadline = After(timeout.value_or(kLongestSilence)),
       .stall_timeout = std::chrono::ceil<std::chrono::milliseconds>(silence),

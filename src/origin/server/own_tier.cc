@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "net/seeds_wire.h"
+#include "origin/catalog/messages.h"
 
 namespace lacuna::origin {
 namespace {
@@ -53,6 +54,16 @@ std::string KnownAddresses(Core& core) {
   std::vector<std::string> known = {OwnName(core)};
   for (const auto& [address, seat] : core.ledger().roster().seats) known.push_back(address);
   return net::JoinAddresses(known);
+}
+
+Status CheckMeansThisSeat(Core& core, const net::Headers& headers) {
+  const Peers& peers = core.peers();
+  const auto seat = headers.Find(kSeatHeader);
+  if (!seat || *seat == peers.self() || peers.lone()) return {};
+  return Fail(Code::kUnavailable, Reason::kNoAnswer,
+              "that address reaches the origin whose `advertise` is {}; spell it so in `origins`, "
+              "and `lacuna cluster forget` the other",
+              peers.self());
 }
 
 }  // namespace lacuna::origin

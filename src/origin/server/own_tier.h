@@ -17,4 +17,8 @@ Status CheckMeansThisTier(Core& core, const net::Headers& headers);
 // The value of net::kKnownHeader.
 std::string KnownAddresses(Core& core);
 
+// An origin whose `advertise` has changed may still be reached at its old address. It answers for
+// no other seat than its own, or its one disk would count as two.
+Status CheckMeansThisSeat(Core& core, const net::Headers& headers);
+
 }  // namespace lacuna::origin

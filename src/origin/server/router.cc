@@ -178,6 +178,7 @@ Task<> Router::Serve(net::AsyncExchange& exchange) {
                                    exchange.request().headers.Find(net::kRequestNameHeader));
   Status served = CheckFitToServe(exchange);
   if (served) served = CheckMeansThisTier(core_, exchange.request().headers);
+  if (served) served = CheckMeansThisSeat(core_, exchange.request().headers);
   if (served) served = co_await Dispatch(exchange);
   // A commit reaches each origin as a request: the commit itself, or the call to witness it.
   notices_.LookAtHeads();

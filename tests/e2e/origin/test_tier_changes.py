@@ -6,7 +6,7 @@ from harness.commits import Committer
 from harness.config import read_config, write_config
 from harness.node import Node
 from harness.program import wait_until
-from harness.tier import OriginConnection, etcdctl, tier_status, tls_context
+from harness.tier import OriginConnection, etcdctl, holders, tier_status, tls_context
 from support.publishing import heads, listing, values
 from support.tiers import (
     add_origin,
@@ -201,3 +201,21 @@ def test_every_origin_can_get_a_new_address_at_once(make_cluster, append, lose_c
         cluster.host.restart(origins=new)
         assert values(cluster, "ticks") == list(range(1, value + 1))
         assert sorted(tier_status(cluster)) == sorted(new)
+
+
+def test_an_origin_that_is_renamed_does_not_answer_for_its_old_seat(make_tier):
+    cluster, ticks = make_tier(4)
+    ticks.append(files=40)
+    renamed, replaced = cluster.origins[:2]
+    old, new = renamed.address, renamed.address.replace("127.0.0.1", "localhost")
+    renamed.restart(advertise=new)
+    wait_until(lambda: new in tier_status(cluster), "the join")
+    assert f"whose `advertise` is {new}" in tier_status(cluster)[old]["problem"]
+    cluster.run("cluster", "forget", old)
+    replaced.destroy()
+    replaced.start()
+    wait_until(
+        lambda: min(map(len, holders(cluster.origins, "*.file").values())) >= 3, "the repair"
+    )
+    ticks.append()
+    ticks.assert_reads_whole()
