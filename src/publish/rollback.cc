@@ -61,8 +61,13 @@ Status KeepOwnExpiry(Table& table, format::Root later, const format::Root& earli
       draft.properties.contains(format::kLiveProperty) && !format::LiveOf(draft);
   if (is_turned_off) return {};
   draft.properties.erase(format::kLiveProperty);
-  if (const auto live = own.properties.find(format::kLiveProperty); live != own.properties.end())
-    draft.properties.insert(*live);
+  if (const auto live = format::LiveOf(own)) {
+    // From this version on, since those before it may be another table's.
+    format::MakeLive(draft, live->keep_versions);
+  } else if (const auto off = own.properties.find(format::kLiveProperty);
+             off != own.properties.end()) {
+    draft.properties.insert(*off);
+  }
   return {};
 }
 

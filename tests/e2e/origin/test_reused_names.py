@@ -140,3 +140,16 @@ def test_pruning_a_backup_spares_a_dropped_table_whose_name_was_reused(cluster, 
     assert listing(cluster, "expire", "t", *EXPIRE_ALL)["expired"] == []
     assert (values(cluster, "t", at=old), values(cluster, "t")) == ([1], [3])
     assert number_of(cluster.run("rollback", "t", 1).stdout) == 4 and values(cluster, "t") == [1]
+
+
+def test_a_live_table_that_comes_back_expires_no_version_of_its_successor(cluster, append):
+    append(cluster, "t", 0)
+    cluster.run("live", "t", "--keep-versions=1s")
+    last = append(cluster, "t", 1)
+    cluster.run("drop", "t")
+    other = [append(cluster, "t", value) for value in (2, 3)][-1]
+    cluster.run("drop", "t", "--undo")
+    back = number_of(cluster.run("rollback", "t", last).stdout.strip())
+    append(cluster, "t", 4)
+    wait_until(lambda: states(cluster, "t")[back - 1] == "expired", "its own versions to expire")
+    assert cluster.host.rows("FROM t", at=other) == [[2], [3]]
