@@ -65,6 +65,10 @@ Result<bool> IsSoundInFolder(const BackupFolder& folder, const std::string& tabl
 
 // An origin learns of a damaged copy only by reading it.
 Result<bool> IsSoundOnTier(publish::Table& table, const Digest& id) {
+  // An origin reads a file that it is asked about alone. It may serve the footer from memory.
+  const net::BlobId blob{net::BlobKind::kFile, id};
+  LACUNA_ASSIGN(const std::vector<bool> stored, table.tier().AreStored(table.name(), {&blob, 1}));
+  if (!stored.front()) return false;
   const format::FileEntry entry{.id = id};
   const auto footers = table.Footers({&entry, 1});
   const auto ignore = [](size_t, const format::VerifiedChunk&) { return Status(); };

@@ -338,3 +338,17 @@ def test_a_namesake_that_shares_no_commit_holds_up_no_restore(cluster, folder, t
     lose_tier(cluster)
     cluster.run("restore", folder)
     assert values(cluster, "a") == values(cluster, "b") == [1]
+
+
+def test_a_file_whose_footer_has_rotted_since_it_was_served_is_put_back(cluster, append, folder):
+    for value in (1, 2):
+        append(cluster, "t", value)
+    cluster.run("backup", folder)
+    with blob_paths(cluster.origin, "*.file")[0].open("r+b") as stored:
+        stored.seek(-40, 2)
+        byte = stored.read(1)[0]
+        stored.seek(-40, 2)
+        stored.write(bytes([byte ^ 1]))
+    cluster.run("restore", folder)
+    cluster.origin.restart()
+    assert cluster.host.query("FROM t").get("rows") == [[1], [2]]
