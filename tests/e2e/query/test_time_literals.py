@@ -215,3 +215,23 @@ def test_text_beside_a_span_stays_text(shared_cluster, kind, sql, right):
             rows(shared_cluster, sql)
     else:
         assert rows(shared_cluster, sql) == right
+
+
+@pytest.mark.parametrize(
+    ("first", "finer", "digits"),
+    [
+        ("'2024-01-02'::TIMESTAMP", "'2024-01-01 00:00:00.{}'::TIMESTAMP_NS", "000000001"),
+        ("'2024-01-02'::TIMESTAMPTZ", "'2024-01-01 00:00:00.{}'::TIMESTAMPTZ_NS", "000000001"),
+        ("'2024-01-02'::TIMESTAMP_S", "'2024-01-01 00:00:00.{}'::TIMESTAMP", "5"),
+        ("'10:00'::TIME", "'09:00:00.{}'::TIME_NS", "000000001"),
+        ("INTERVAL 1 DAY", "'1.{} s'::DURATION", "000000001"),
+    ],
+)
+def test_a_default_or_a_step_is_not_cut_to_a_coarser_time(shared_cluster, first, finer, digits):
+    for form in (
+        "SELECT lag({0}, 1, {1}) OVER () = {1}",
+        "WITH RECURSIVE r(n, t) AS (SELECT 0, {0} UNION ALL SELECT 1, {1} FROM r WHERE n = 0) SELECT t = {1} FROM r WHERE n = 1",
+    ):
+        assert rows(shared_cluster, form.format(first, finer.format("0"))) == [[True]]
+        with pytest.raises(QueryFailed, match="would be rounded"):
+            rows(shared_cluster, form.format(first, finer.format(digits)))
