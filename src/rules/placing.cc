@@ -36,7 +36,8 @@ std::tuple<bool, bool, int, int> Distance(const Comer& comer, const Leaver& leav
     const std::optional<Span>& own = comer.spans[clock];
     const std::optional<Span>& old = leaver.spans[clock];
     apart += own && old && Overlap(*own, *old) ? 0 : 1;
-    starts_outside += own && old && Overlap({own->min, own->min}, *old) ? 0 : 1;
+    const bool starts_inside = own && old && Overlap({own->min, own->min}, *old);
+    starts_outside += starts_inside && !leaver.is_spread ? 0 : 1;
   }
   return {comer.term && comer.term != leaver.term, comer.partition != leaver.partition, apart,
           starts_outside};

@@ -24,6 +24,8 @@ struct Leaver {
   std::optional<size_t> term;
   uint64_t partition = 0;  // equal for equal folder values
   Spans spans;
+  // Its spans include rows that stand elsewhere, as those of a correction or a merged file do.
+  bool is_spread = false;
 };
 
 struct Comer {

@@ -58,6 +58,14 @@ class Renumbering {
     }
   }
 
+  // Whether the row before that anchor is in a file that is cut, and no piece has the home.
+  bool IsAdrift(uint64_t old, std::string_view home) const {
+    const auto place = std::ranges::lower_bound(places_, old, {}, &Place::old_end);
+    const auto has_home = [&](const Piece& piece) { return piece.heir->homes.contains(home); };
+    return place != places_.end() && place->old.first < old && old < place->old.end() &&
+           place->pieces.size() > 1 && std::ranges::none_of(place->pieces, has_home);
+  }
+
   uint64_t Anchor(uint64_t old, std::string_view home) const {
     const auto first = std::ranges::lower_bound(places_, old, {}, &Place::old_end);
     for (auto place = first; place != places_.end() && place->old.first <= old; ++place) {
@@ -71,7 +79,13 @@ class Renumbering {
     const std::span<const Kept> later = From(kept_, old - 1);
     if (!later.empty() && later.front().old.first < old)
       return later.front().index + old - later.front().old.first;
-    return NextIn(kept_, old, first->old.end(), first->end);
+    const uint64_t next = NextIn(kept_, old, first->old.end(), first->end);
+    for (const Piece& piece : first->pieces) {
+      const std::optional<uint64_t> start = piece.heir->part_start;
+      if (start && first->old.first + *start >= old)
+        return std::min(next, piece.end - piece.heir->rows);
+    }
+    return next;
   }
 
  private:
@@ -108,6 +122,7 @@ Moves::Builder MovesAfter(const Moves& before, uint64_t rows_before,
                           std::span<const NewAnchor> anchors) {
   const Renumbering renumbering(rows_before, successions);
   Moves::Builder after;
+  uint64_t reached = 0;  // the new anchor just behind the last stretch
   for (const auto& [rows, number, move] : before.StretchesAt({0, rows_before})) {
     const std::span own(
         std::ranges::lower_bound(corrections, rows.first, {}, &Correction::old_index),
@@ -115,10 +130,15 @@ Moves::Builder MovesAfter(const Moves& before, uint64_t rows_before,
     if (move == nullptr) {
       for (const auto& [old_index, new_index, old_file, count, new_home] : own)
         after.Add({new_index, count}, renumbering.Anchor(old_index + 1, old_file), old_file);
+      reached = renumbering.Anchor(rows.end(), "");
       continue;
     }
     const std::string& home = before.homes()[move->home];
-    const uint64_t anchor = renumbering.Anchor(move->anchor, home);
+    // A moved row may be stored in any piece, so it is no guide to those that are anchored after
+    // it.
+    if (!renumbering.IsAdrift(move->anchor, home) || before.Taking({move->anchor - 1, 1}).empty())
+      reached = renumbering.Anchor(move->anchor, home);
+    const uint64_t anchor = reached;
     const auto add = [&](const NewAnchor& some) {
       renumbering.ForEachKept(some.rows,
                               [&](Run kept) { after.Add(kept, some.anchor, some.home); });

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -21,6 +22,8 @@ struct Succession {
     Marks kept;  // of the old file's live rows, with which it begins
     // The published files whose rows those are. A single heir need not say.
     std::set<std::string, std::less<>> homes;
+    // For a new file in the place of a merged one's part: the first live row of that.
+    std::optional<uint64_t> part_start;
   };
 
   Marks::Run old;  // by index

@@ -33,8 +33,8 @@ class Arranger {
         removed_(removed),
         edit_(edit) {}
 
-  Result<Pieces> Run(const Arrivals& arrivals, std::vector<FileEntry> entries,
-                     const Workspace& workspace) {
+  Result<Arranged> Run(const Arrivals& arrivals, std::vector<FileEntry> entries,
+                       const Workspace& workspace) {
     LACUNA_ASSIGN(const std::vector<Holder> holders, FindHolders(!entries.empty()));
     const std::vector<rules::Published> leaving = ListLeaving(holders);
     LACUNA_ASSIGN(const auto places,
@@ -46,6 +46,7 @@ class Arranger {
     for (const auto& [i, old] : places) {
       const std::string& next = arrivals.links.at(entries[i].name).file->before;
       if (old) {
+        made_.leavers[entries[i].name] = leaving[*old].name;
         arrivals_[leaving[*old].name].push_back(std::move(entries[i]));
       } else {
         (next.empty() ? edit_.append : before[next]).push_back(std::move(entries[i]));
@@ -61,7 +62,7 @@ class Arranger {
       if (const Status status = PutBefore(name, std::move(files)); !status.ok())
         return WithContext("--before " + name, status.error());
     }
-    return std::move(pieces_);
+    return std::move(made_);
   }
 
  private:
@@ -250,7 +251,7 @@ class Arranger {
     if (!outputs.empty())
       piece.name.insert(piece.name.rfind('.'), std::format("-{}", outputs.size()));
     for (const std::string& name : absorbed) edit_.absorb.emplace(name, piece.name);
-    pieces_[piece.name] = {merged, {without.begin(), without.end()}};
+    made_.pieces[piece.name] = {merged, {without.begin(), without.end()}};
     outputs.push_back(std::move(piece));
     return {};
   }
@@ -267,15 +268,15 @@ class Arranger {
   const Removed& removed_;
   format::TreeEdit& edit_;
   std::map<std::string, std::vector<FileEntry>> arrivals_;  // by the file that they correct
-  Pieces pieces_;
+  Arranged made_;
 };
 
 }  // namespace
 
-Result<Pieces> Arrange(Table& table, const format::Root& head, const format::Root& draft,
-                       const Change& change, const Removed& removed, const Arrivals& arrivals,
-                       std::vector<FileEntry> entries, const Workspace& workspace,
-                       format::TreeEdit& edit) {
+Result<Arranged> Arrange(Table& table, const format::Root& head, const format::Root& draft,
+                         const Change& change, const Removed& removed, const Arrivals& arrivals,
+                         std::vector<FileEntry> entries, const Workspace& workspace,
+                         format::TreeEdit& edit) {
   return Arranger(table, head, draft, change, removed, edit)
       .Run(arrivals, std::move(entries), workspace);
 }

@@ -16,11 +16,17 @@ namespace lacuna::publish {
 // By the name of each file that was cut from a merged one: that one, and the parts that it lacks.
 using Pieces = std::map<std::string, Removed::Split>;
 
+struct Arranged {
+  Pieces pieces;
+  std::map<std::string, std::string>
+      leavers;  // by the name of a new file that has the place of one
+};
+
 // Adds the removals and `entries` to `edit`, which has the updates and the published ids. `head` is
 // the version that is edited, and `draft` has the next one's number and columns.
-Result<Pieces> Arrange(Table& table, const format::Root& head, const format::Root& draft,
-                       const Change& change, const Removed& removed, const Arrivals& arrivals,
-                       std::vector<format::FileEntry> entries, const Workspace& workspace,
-                       format::TreeEdit& edit);
+Result<Arranged> Arrange(Table& table, const format::Root& head, const format::Root& draft,
+                         const Change& change, const Removed& removed, const Arrivals& arrivals,
+                         std::vector<format::FileEntry> entries, const Workspace& workspace,
+                         format::TreeEdit& edit);
 
 }  // namespace lacuna::publish

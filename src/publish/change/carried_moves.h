@@ -12,7 +12,7 @@ struct Rearranged {
   const format::Tree& before;
   const Removed& removed;
   const Arrivals& arrivals;
-  const Pieces& pieces;
+  const Arranged& arranged;
   const format::TreeEdit& edit;
 };
 

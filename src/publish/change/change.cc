@@ -267,15 +267,15 @@ Result<std::optional<Draft>> Complete(Table& table, const std::optional<Snapshot
   LACUNA_ASSIGN(format::TreeEdit edit, BeginEdit(table, before, change, root.number, arrivals));
   for (const auto& [name, file] : removed.thinned) edit.notes.insert(rules::NoteOnCut(name));
   staying.Update(root, first_new_id, removed, edit);
-  LACUNA_ASSIGN(const Pieces pieces, Arrange(table, before, root, change, removed, arrivals,
-                                             std::move(entries), workspace, edit));
+  LACUNA_ASSIGN(const Arranged arranged, Arrange(table, before, root, change, removed, arrivals,
+                                                 std::move(entries), workspace, edit));
   LACUNA_TRY(NoteKeys(table, before.tree, root, change, arrivals, edit));
   if (change.upserts() && LiveOf(root)) NoteIdleRows(change, arrivals, removed.rows, edit);
   LACUNA_ASSIGN(format::EditedTree edited, format::EditTree(root.tree, root.columns, edit, table));
   root.tree = std::move(edited.tree);
   draft.pages = std::move(edited.pages);
-  LACUNA_TRY(
-      CarryMoves(table, change, {before.tree, removed, arrivals, pieces, edit}, workspace, draft));
+  LACUNA_TRY(CarryMoves(table, change, {before.tree, removed, arrivals, arranged, edit}, workspace,
+                        draft));
   if (head && !change.replace_all && edit.replace.empty() && edit.update.empty())
     format::MarkOnlyAppended(root, before);
   return draft;

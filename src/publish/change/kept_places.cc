@@ -1,6 +1,7 @@
 #include "publish/change/kept_places.h"
 
 #include <algorithm>
+#include <set>
 
 namespace lacuna::publish {
 namespace {
@@ -70,7 +71,7 @@ Marks ChooseNeighbours(const std::map<size_t, Host>& hosts) {
 
 // Each goes beside the nearest of its neighbours, unless those have lost their order. False then,
 // and if other rows have come between them.
-bool Anchor(std::span<const Standing> guests, std::span<const Found> found,
+bool Anchor(std::span<const Standing> guests, std::span<const Found> found, bool has_new_rows,
             std::vector<format::NewAnchor>& anchors) {
   const auto is_not_before = [](const Found& a, const Found& b) { return a.index >= b.index; };
   if (found.empty() || std::ranges::adjacent_find(found, is_not_before) != found.end())
@@ -78,6 +79,8 @@ bool Anchor(std::span<const Standing> guests, std::span<const Found> found,
   bool is_sure = true;
   for (const auto& [number, rows] : guests) {
     const auto next = std::ranges::lower_bound(found, number, {}, &Found::number);
+    // After a re-sort, the last guests may be all that is left of the next file.
+    if (has_new_rows && next == found.end()) continue;
     if (next != found.begin() && next != found.end()) {
       const Found& last = *std::prev(next);
       is_sure &= last.file != next->file ||
@@ -181,7 +184,7 @@ Status AnchorAtNeighbours(Table& table, const Newcomers& coming,
           found.emplace_back(by_key[one->key]).number = number + one->row - rows.first;
       }
     }
-    if (Anchor(host.guests, found, made.anchors)) continue;
+    if (Anchor(host.guests, found, !coming.rewrites, made.anchors)) continue;
     // Those at either end stay there, whatever the order of the others.
     std::vector<Marks::Run> guests;
     for (const auto& [number, rows] : host.guests) {
@@ -238,22 +241,26 @@ Result<NewAnchors> FindNewAnchors(Table& table, const Newcomers& coming, const M
   return made;
 }
 
-Marks MovedBesideStaying(const format::Moves& moves, uint64_t rows, const Marks& leaving) {
+Blocks SortBlocks(const format::Moves& moves, uint64_t rows, const Marks& leaving) {
   using Stretch = format::Moves::Stretch;
   const std::vector<Stretch> all = moves.StretchesAt({0, rows});
   const auto stays = [&](const Stretch& some) {
     return leaving.CountIn(some.rows) < some.rows.count;
   };
-  std::vector<Marks::Run> runs;
+  std::vector<Marks::Run> beside_staying;
+  std::vector<Marks::Run> beside_leaving;
   for (auto first = std::ranges::find_if(all, &Stretch::move); first != all.end();) {
     const auto end = std::ranges::find_if_not(first, all.end(), &Stretch::move);
-    if (std::any_of(first, end, stays) ||
-        (first != all.begin() && !leaving.Contains(std::prev(first)->rows.end() - 1)) ||
-        (end != all.end() && !leaving.Contains(end->rows.first)))
-      std::ranges::transform(first, end, std::back_inserter(runs), &Stretch::rows);
+    std::set<bool> ends_leave;
+    if (first != all.begin()) ends_leave.insert(leaving.Contains(std::prev(first)->rows.end() - 1));
+    if (end != all.end()) ends_leave.insert(leaving.Contains(end->rows.first));
+    if (ends_leave.contains(false) || std::any_of(first, end, stays))
+      std::ranges::transform(first, end, std::back_inserter(beside_staying), &Stretch::rows);
+    if (ends_leave.contains(true))
+      std::ranges::transform(first, end, std::back_inserter(beside_leaving), &Stretch::rows);
     first = std::ranges::find_if(end, all.end(), &Stretch::move);
   }
-  return Marks::OfRuns(std::move(runs));
+  return {Marks::OfRuns(std::move(beside_staying)), Marks::OfRuns(std::move(beside_leaving))};
 }
 
 }  // namespace lacuna::publish

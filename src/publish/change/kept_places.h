@@ -20,6 +20,7 @@ struct Newcomers {
   const format::Marks& leaving;
   std::span<const format::FileEntry* const> files;
   const std::map<std::string, uint64_t>& first_index;  // by name
+  bool rewrites = false;                               // They have no rows but old ones.
 };
 
 // Some moved rows whose places the keys don't tell.
@@ -51,9 +52,11 @@ struct NewAnchors {
 Result<NewAnchors> FindNewAnchors(Table& table, const Newcomers& coming,
                                   const format::Marks& hosted, const Workspace& workspace);
 
-// The moved rows beside which, in the table's order, some row stays: another of the same stretch of
-// moved rows, or the unmoved one at either end of that.
-format::Marks MovedBesideStaying(const format::Moves& moves, uint64_t rows,
-                                 const format::Marks& leaving);
+// Moved rows that are neighbours in the table's order form a block, between two unmoved rows.
+struct Blocks {
+  format::Marks beside_staying;  // Some row of the block, or one of those two, stays.
+  format::Marks beside_leaving;  // One of those two leaves.
+};
+Blocks SortBlocks(const format::Moves& moves, uint64_t rows, const format::Marks& leaving);
 
 }  // namespace lacuna::publish

@@ -35,10 +35,9 @@ Result<std::string> KeysOfParts(Table& table, const format::Tree& tree, const Ch
     const auto footers = table.Footers({&merged, 1});
     if (!footers.ok() && footers.error().reason == Reason::kNotHere) continue;
     LACUNA_TRY(footers);
-    std::vector<std::string> keys;
-    for (const Part& part : PartsOf(*footers->front()))
-      keys.push_back(KeysNote(part.name, part.id));
-    LACUNA_ASSIGN(const auto notes, format::FindNotes(tree, table, keys));
+    std::vector<rules::Published> parts;
+    for (const Part& part : PartsOf(*footers->front())) parts.push_back({part.name, part.id});
+    LACUNA_ASSIGN(const auto notes, KeysOfFiles(table, tree, parts));
     const auto note = std::ranges::find_if_not(notes, &std::string::empty);
     if (note != notes.end()) return *note;
   }
@@ -68,13 +67,21 @@ Status NoteKeys(Table& table, const format::Tree& before, const format::Root& dr
   return {};
 }
 
+Result<std::vector<std::string>> KeysOfFiles(Table& table, const format::Tree& tree,
+                                             std::span<const rules::Published> files) {
+  std::vector<std::string> keys;
+  keys.reserve(files.size());
+  for (const rules::Published& file : files) keys.push_back(KeysNote(file.name, file.id));
+  return format::FindNotes(tree, table, keys);
+}
+
 Result<std::map<std::string, std::string>> KeysOfLeavers(Table& table, const format::Tree& tree,
                                                          const Change& change) {
-  std::vector<std::string> keys;
-  keys.reserve(change.removals.size());
+  std::vector<rules::Published> files;
+  files.reserve(change.removals.size());
   for (const Removal& removal : change.removals)
-    keys.push_back(KeysNote(removal.name, removal.id.value_or(Digest())));
-  LACUNA_ASSIGN(auto notes, format::FindNotes(tree, table, keys));
+    files.push_back({removal.name, removal.id.value_or(Digest())});
+  LACUNA_ASSIGN(auto notes, KeysOfFiles(table, tree, files));
   std::map<std::string, std::string> found;
   for (size_t i = 0; i < notes.size(); ++i) {
     if (!notes[i].empty()) found[change.removals[i].name] = std::move(notes[i]);
@@ -155,6 +162,34 @@ Result<format::Moves> WithIdleMoves(Table& table, const format::Tree& tree, form
 
 bool KeysCannotTell(const Error& error) {
   return error.code == Code::kInvalid || error.reason == Reason::kNotHere;
+}
+
+Marks Common(const Marks& a, const Marks& b) { return a.Without(a.Without(b)); }
+
+Marks MovedRows(const format::Moves& moves) {
+  std::vector<Marks::Run> runs;
+  for (const format::Moves::Move& move : moves.all()) runs.push_back(move.rows);
+  return Marks::OfRuns(std::move(runs));
+}
+
+Result<Marks> RowsOfFiles(Table& table, const format::Tree& tree, const ListedRows& listed,
+                          std::span<const std::string> names, const Workspace& workspace) {
+  std::vector<Marks::Run> runs;
+  std::map<size_t, std::vector<Part>> parts;
+  for (const std::string& name : names) {
+    LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table, {&name, 1}));
+    const std::optional<format::NamedFile>& named = found.front();
+    if (!named) continue;
+    const size_t file = listed.places.at(named->entry.name);
+    if (named->absorbed) parts[file].push_back({name, named->id});
+    if (!named->absorbed) runs.push_back({listed.starts[file], named->entry.live_rows()});
+  }
+  for (const auto& [file, own] : parts) {
+    LACUNA_ASSIGN(const Marks rows, LiveRowsOf(table, listed.files[file], own, workspace.temp_dir));
+    const Marks indexes = rows.Shifted(listed.starts[file]);
+    std::ranges::copy(indexes.runs(), std::back_inserter(runs));
+  }
+  return Marks::OfRuns(std::move(runs));
 }
 
 std::vector<size_t> FilesWith(const ListedRows& listed, const Marks& rows) {

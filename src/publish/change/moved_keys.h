@@ -17,7 +17,10 @@ namespace lacuna::publish {
 // Notes the keys of each file that an upsert brings, or that replaces such a one, merged or not.
 Status NoteKeys(Table& table, const format::Tree& before, const format::Root& draft,
                 const Change& change, const Arrivals& arrivals, format::TreeEdit& edit);
-// Those notes, by the name of each file that the change takes out.
+// Those notes, each of which may be empty.
+Result<std::vector<std::string>> KeysOfFiles(Table& table, const format::Tree& tree,
+                                             std::span<const rules::Published> files);
+// The same, by the name of each file that the change takes out.
 Result<std::map<std::string, std::string>> KeysOfLeavers(Table& table, const format::Tree& tree,
                                                          const Change& change);
 // Empty if the version lacks one of them.
@@ -65,6 +68,12 @@ class RowKeys {
   const Workspace& workspace_;
   const std::shared_ptr<format::KeySet> keys_;
 };
+
+format::Marks Common(const format::Marks& a, const format::Marks& b);
+format::Marks MovedRows(const format::Moves& moves);
+// Of those that the version has, merged or not.
+Result<format::Marks> RowsOfFiles(Table& table, const format::Tree& tree, const ListedRows& listed,
+                                  std::span<const std::string> names, const Workspace& workspace);
 
 // The places in `listed` of the files that have some of those rows, ascending.
 std::vector<size_t> FilesWith(const ListedRows& listed, const format::Marks& rows);

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "format/columns/partition.h"
 #include "publish/change/folder_removals.h"
+#include "publish/change/moved_keys.h"
 #include "publish/columns/passed_names.h"
 #include "publish/record/left_out.h"
 #include "publish/record/stand_ins.h"
@@ -200,6 +201,11 @@ Result<Outputs> OutputsOf(rules::Contents& contents, const std::string& term,
   return heirs.files.empty() ? Outputs{.gone = {heirs.gone.begin(), heirs.gone.end()}} : Outputs();
 }
 
+// The user says that the file may have been closed under another name.
+bool MayHaveClosed(const Change& change, const std::string& term) {
+  return !term.ends_with('/') && change.rulings.copies == kTakeThem;
+}
+
 // The files that came when those of the term left.
 Result<std::set<Published>> FirstStandIns(Table& table, const format::Root& draft,
                                           const Change& change, const std::string& term,
@@ -220,6 +226,8 @@ Result<std::set<Published>> FirstStandIns(Table& table, const format::Root& draf
                             again->second->entry.live_rows() > 0;
     // A growing file starts again beside the one that it was closed as.
     const auto was_closed_as = [&](const Published& file) {
+      if (MayHaveClosed(change, term))
+        return !is_correction || (given.contains(file.name) && !comes_back);
       if (is_correction || comes_back) return false;
       if (file.id == old.id) return given.contains(file.name) || term == old.name;
       return given.contains(file.name) && (again != given.end() || !is_filled);
@@ -354,13 +362,26 @@ Result<std::vector<rules::Replacement>> ReplacementsOutside(const std::string& t
   return replacements;
 }
 
+Result<std::set<std::optional<size_t>>> TermsWithFiles(Table& table, const format::Tree& tree,
+                                                       const Change& change, const Terms& terms) {
+  LACUNA_ASSIGN(const auto corrections, tree.moves ? KeysOfLeavers(table, tree, change)
+                                                   : std::map<std::string, std::string>());
+  std::set<std::optional<size_t>> with_files;
+  for (const Removal& removal : change.removals) {
+    if (!corrections.contains(removal.name) || change.terms.contains(removal.name))
+      with_files.insert(terms.Of(removal.name));
+  }
+  return with_files;
+}
+
 Result<std::map<std::string, size_t>> FindMovedScopes(Table& table, const format::Root& head,
                                                       const Change& change, const Terms& terms) {
   std::map<std::string, size_t> scopes;
-  if (change.deletes() || std::ranges::all_of(change.removals, &Removal::is_replaced))
+  if (change.deletes()) return scopes;
+  if (change.removals.empty()) return scopes;
+  if (!head.tree.moves && std::ranges::all_of(change.removals, &Removal::is_replaced))
     return scopes;
-  std::set<std::optional<size_t>> with_files;
-  for (const Removal& removal : change.removals) with_files.insert(terms.Of(removal.name));
+  LACUNA_ASSIGN(const auto with_files, TermsWithFiles(table, head.tree, change, terms));
   for (const auto& [term, replaces] : change.terms) {
     const std::optional<size_t> place = terms.Of(term);
     if (!replaces || !place || with_files.contains(place)) continue;
@@ -396,9 +417,11 @@ Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Chang
     if (!replaces && change.leaves_moved_rows) continue;
     const std::string subject = Removal{.name = term, .is_replaced = replaces}.AsTyped();
     LACUNA_ASSIGN(const Outputs outputs, OutputsOf(contents, term, replaces ? given : none));
-    LACUNA_ASSIGN(const Holders successors,
-                  FindStandIns(table, draft, change, term, outputs.gone, contents, upserts));
-    if (!successors.empty() && (term.ends_with('/') || change.rulings.copies != kTakeThem))
+    LACUNA_ASSIGN(
+        const Holders successors,
+        FindStandIns(table, draft, change, term, MayHaveClosed(change, term) ? none : outputs.gone,
+                     contents, upserts));
+    if (!successors.empty())
       problems.Check(subject, RowsHaveMoved(change, "replaced by", successors, ""));
     LACUNA_ASSIGN(const Holders heirs, HoldersWithValuesOf(term, outputs.staying, draft, table));
     if (heirs.empty()) continue;

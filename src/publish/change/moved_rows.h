@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -25,6 +26,11 @@ bool EndsRows(const Change& change);
 // Of the files that the term stands for, those whose places files outside it have taken.
 Result<std::vector<rules::Replacement>> ReplacementsOutside(const std::string& term,
                                                             rules::Contents& contents);
+
+// Those that take out some file. A correction that is named into a folder does not count, since it
+// is not stored in the folder's place.
+Result<std::set<std::optional<size_t>>> TermsWithFiles(Table& table, const format::Tree& tree,
+                                                       const Change& change, const Terms& terms);
 
 // For the scopes of --replace that have no file left, but whose rows a --remove may take out: the
 // term, by the name of each file that has had those rows or their place.

@@ -5,6 +5,7 @@
 
 #include "format/columns/widening.h"
 #include "publish/change/facts.h"
+#include "publish/change/moved_keys.h"
 #include "publish/change/moved_rows.h"
 #include "publish/record/extent.h"
 #include "rules/placing.h"
@@ -47,15 +48,19 @@ uint64_t PartitionKeyOf(const FileEntry& file) {
 }
 
 Status AddLeavers(Table& table, const format::Root& clocks, const Terms& terms,
-                  std::span<const rules::Published> leaving, rules::Arrangement& arrangement) {
+                  std::span<const rules::Published> leaving, bool cuts,
+                  rules::Arrangement& arrangement) {
   std::vector<std::string> names(leaving.size());
   std::ranges::transform(leaving, names.begin(), &rules::Published::name);
   LACUNA_ASSIGN(const auto found, format::FindFiles(clocks.tree, table, names));
   LACUNA_ASSIGN(const std::vector<Extent> extents, OwnExtentsOf(table, clocks, leaving));
+  LACUNA_ASSIGN(const auto keys, clocks.tree.moves ? KeysOfFiles(table, clocks.tree, leaving)
+                                                   : std::vector<std::string>(leaving.size()));
   for (size_t i = 0; i < names.size(); ++i) {
     arrangement.leavers.push_back(
         {terms.Of(names[i]), PartitionKeyOf(found[i].value_or(format::NamedFile()).entry),
-         extents[i].is_shared ? rules::Spans(clocks.columns.size()) : SpansOf(extents[i].columns)});
+         extents[i].is_shared ? rules::Spans(clocks.columns.size()) : SpansOf(extents[i].columns),
+         !keys[i].empty() || (cuts && IsMergedName(names[i]))});
   }
   return {};
 }
@@ -134,7 +139,7 @@ Result<std::vector<Placed>> FindPositions(Table& table, const format::Root& head
     arrangement.table.push_back(SpansOf({&all, 1}).front());
     arrangement.has_times = column.type == "DATE" || column.type.starts_with("TIMESTAMP");
   }
-  LACUNA_TRY(AddLeavers(table, clocks, terms, leaving, arrangement));
+  LACUNA_TRY(AddLeavers(table, clocks, terms, leaving, change.deletes(), arrangement));
   LACUNA_ASSIGN(const auto scopes, FindMovedScopes(table, head, change, terms));
   for (size_t i = 0; i < leaving.size(); ++i) {
     if (scopes.contains(leaving[i].name)) arrangement.leavers[i].term = scopes.at(leaving[i].name);

@@ -35,6 +35,13 @@ const std::string& RowParts::NameOf(uint64_t row) const {
   return names_[values_.at(std::ranges::upper_bound(ends_, row) - ends_.begin())];
 }
 
+std::optional<uint64_t> RowParts::FirstRowOf(const std::string& name) const {
+  for (uint64_t i = 0, first = 0; i < ends_.size(); first = ends_[i++]) {
+    if (names_[values_[i]] == name) return first;
+  }
+  return std::nullopt;
+}
+
 Result<format::Marks> RowParts::RowsOf(std::span<const Part> parts) const {
   LACUNA_ASSIGN(const std::vector<Part> found, FindParts(*footer_, parts));
   std::vector<bool> is_theirs(names_.size());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -20,6 +21,7 @@ class RowParts {
 
   // Its `_file`.
   const std::string& NameOf(uint64_t row) const;
+  std::optional<uint64_t> FirstRowOf(const std::string& name) const;
   // Of a merged file's parts, given by name and id.
   Result<format::Marks> RowsOf(std::span<const Part> parts) const;
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "publish/change/moved_keys.h"
-#include "publish/change/row_parts.h"
+#include "publish/change/removals.h"
 #include "publish/head/history.h"
 
 namespace lacuna::publish {
@@ -15,12 +15,6 @@ using format::Marks;
 // row. Their keys are held in memory.
 constexpr uint64_t kStrayRowsMax = 4'000'000;
 
-Marks MovedRows(const ListedRows& listed) {
-  std::vector<Marks::Run> runs;
-  for (const format::Moves::Move& move : listed.moves.all()) runs.push_back(move.rows);
-  return Marks::OfRuns(std::move(runs));
-}
-
 // For each key, the rows that have it.
 Result<std::vector<int64_t>> CountIn(const RowKeys& keys,
                                      std::span<const format::FileEntry* const> files) {
@@ -30,27 +24,6 @@ Result<std::vector<int64_t>> CountIn(const RowKeys& keys,
     for (const auto& [row, key] : hits) ++counts[key];
   }
   return counts;
-}
-
-// The rows of the files that the change takes out, in an earlier version.
-Result<Marks> ScopeIn(Table& table, const format::Tree& tree, const ListedRows& listed,
-                      const Change& change, const Workspace& workspace) {
-  std::vector<Marks::Run> runs;
-  std::map<size_t, std::vector<Part>> parts;
-  for (const Removal& removal : change.removals) {
-    LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table, {&removal.name, 1}));
-    const std::optional<format::NamedFile>& named = found.front();
-    if (!named) continue;
-    const size_t file = listed.places.at(named->entry.name);
-    if (named->absorbed) parts[file].push_back({removal.name, named->id});
-    if (!named->absorbed) runs.push_back({listed.starts[file], named->entry.live_rows()});
-  }
-  for (const auto& [file, own] : parts) {
-    LACUNA_ASSIGN(const Marks rows, LiveRowsOf(table, listed.files[file], own, workspace.temp_dir));
-    const Marks indexes = rows.Shifted(listed.starts[file]);
-    std::ranges::copy(indexes.runs(), std::back_inserter(runs));
-  }
-  return Marks::OfRuns(std::move(runs));
 }
 
 // What is wrong with the new files by these rows' keys, or nothing.
@@ -107,7 +80,8 @@ Status CheckCorrectionsStayOnce(Table& table, const Change& change, const Partin
   if (change.leaves_moved_rows) return {};
   const bool rewrites = ClaimsRewrite(change);
   const Marks parted = parting.hosted.With(parting.lent);
-  const Marks strays = rewrites ? MovedRows(parting.listed).Without(parting.leaving) : Marks();
+  const Marks strays =
+      rewrites ? MovedRows(parting.listed.moves).Without(parting.leaving) : Marks();
   const bool reads_strays = strays.count() <= kStrayRowsMax;
   LACUNA_ASSIGN(const auto groups,
                 GroupByKeys(table, parting.before, parting.listed,
@@ -139,9 +113,11 @@ Status CheckNoCorrectionReturns(Table& table, const Change& change, const format
                 EffectsBetween(table, basis.number, draft.number - 1, format::kTakesRowsOut));
   if (!format::HasAny(effects, format::kTakesRowsOut)) return {};
   LACUNA_ASSIGN(const ListedRows then, ListedRows::Load(basis.tree, table));
-  LACUNA_ASSIGN(const Marks scope, ScopeIn(table, basis.tree, then, change, workspace));
-  LACUNA_ASSIGN(const auto groups, GroupByKeys(table, basis.tree, then,
-                                               MovedRows(then).Without(scope), draft, workspace));
+  LACUNA_ASSIGN(const Marks scope,
+                RowsOfFiles(table, basis.tree, then, NamesOf(change.removals), workspace));
+  LACUNA_ASSIGN(
+      const auto groups,
+      GroupByKeys(table, basis.tree, then, MovedRows(then.moves).Without(scope), draft, workspace));
   for (const KeyedRows& keyed : groups) {
     if (keyed.columns.empty()) continue;
     RowKeys keys(table, then, keyed.columns, workspace);
@@ -149,7 +125,7 @@ Status CheckNoCorrectionReturns(Table& table, const Change& change, const format
     LACUNA_ASSIGN(const std::vector<int64_t> brought, CountIn(keys, coming));
     if (std::ranges::none_of(brought, std::identity())) continue;
     LACUNA_ASSIGN(const ListedRows now, ListedRows::Load(head, table));
-    LACUNA_ASSIGN(const std::vector<int64_t> left, keys.CountAmong(now, MovedRows(now)));
+    LACUNA_ASSIGN(const std::vector<int64_t> left, keys.CountAmong(now, MovedRows(now.moves)));
     LACUNA_ASSIGN(const std::vector<int64_t> own, keys.CountAmong(then, scope));
     for (uint32_t key = 0; key < brought.size(); ++key) {
       if (brought[key] <= own[key] || left[key] > 0) continue;

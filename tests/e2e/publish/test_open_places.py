@@ -39,3 +39,37 @@ def test_new_rows_keep_their_ties_after_a_resort_with_old_ones(desk):
     desk.publish(f"{desk.write('fix.parquet', id=[1], ts=[1])} --upsert-by id")
     desk.run("compact @ --sort-by ts")
     assert desk.rows("SELECT list(id) FROM rows_since('@', 1)") == [([1, 2],)]
+
+
+def correct_second_of_three(desk):
+    desk.publish(desk.write("a.parquet", id=[1, 2, 3], px=[0] * 3))
+    desk.publish(f"{desk.write('fix.parquet', id=[2], px=[1])} --upsert-by id")
+
+
+@fails("the rows have the order of the new files")
+def test_a_correction_keeps_its_place_when_it_and_its_file_are_replaced_apart(desk):
+    correct_second_of_three(desk)
+    desk.write("next/a.parquet", id=[1, 3], px=[2, 2])
+    desk.write("next/fix.parquet", id=[2], px=[2])
+    desk.publish("./next --replace a.parquet --replace fix.parquet")
+    assert desk.column("id") == [1, 2, 3]
+
+
+@fails("nothing tells by what the new file is sorted")
+def test_a_correction_keeps_its_tie_when_its_file_is_loaded_again_in_another_order(desk):
+    correct_second_of_three(desk)
+    desk.write("a.parquet", id=[3, 1], px=[2, 2])
+    desk.publish("./a.parquet --replace a.parquet --leave-moved-rows")
+    assert desk.column("id") == [3, 2, 1]
+
+
+@fails("the day no longer has one place")
+def test_late_rows_of_a_wholly_corrected_day_stay_before_the_next_after_a_resort(desk):
+    for day in (1, 2):
+        desk.write(f"lake/d{day}/a.parquet", id=[10 * day, 10 * day + 1], sym=["A", "B"])
+    desk.publish("./lake")
+    desk.publish(f"{desk.write('fix.parquet', id=[11, 10], sym=['B', 'A'])} --upsert-by id")
+    desk.run("compact @ --sort-by sym")
+    desk.write("again/d1/a.parquet", id=[10, 11, 12], sym=list("ABB"))
+    desk.publish("./again --replace d1/ --remove fix.parquet --split-compacted")
+    assert desk.rows("SELECT last(id) FROM @ WHERE sym = 'B'") == [(21,)]

@@ -118,6 +118,19 @@ def test_a_removed_corrections_name_may_go_to_other_rows(desk, week, way, reuse)
     assert sorted(desk.column("id")) == [1, 2, 3] + [4] * (not reuse)
 
 
+@pytest.mark.parametrize("way", ["--replace open.parquet", "--delete-where id<3"])
+@pytest.mark.parametrize("ids", [[1, 2], [1, 2, 3]])
+def test_the_job_of_a_growing_file_does_not_double_its_correction(desk, way, ids):
+    job = "publish @ ./lake --replace open.parquet --copies take"
+    write(desk, "lake/open.parquet", [1, 2])
+    desk.run(job)
+    desk.publish(f"{write(desk, 'fixed.parquet', [1, 2], px=1)} {way}")
+    write(desk, "lake/open.parquet", ids)
+    desk.follow(desk.refused(job, "'fixed.parquet'")[0])
+    desk.run(job)
+    assert desk.column("id") == ids
+
+
 def test_a_correction_that_was_left_is_not_asked_about_again(desk, week):
     desk.publish(*WAYS["as_a_folder"])
     job = "publish @ ./lake --replace mon/"

@@ -1,0 +1,30 @@
+# A corrected day went last when it was loaded again
+
+**Found.** An independent tester (a model), with a model in which each file has one day. Every command exited 0.
+
+| After | The command | Cause |
+|---|---|---|
+| Any upsert | A day beside `--delete-where` or `--remove` | It started within the correction's bounds, and so took the place where that was stored |
+| An upsert of a whole day | The same, or `--replace` once late rows were upserted too | Only a few forms of reload looked at the moved rows |
+| The same | A new day beside the deletion took the old one's place | The deleted span took every new file |
+| The same, and a re-sort | `--replace` | The re-sort had given the moved rows a neighbour as their home |
+| Such a reload | A replacement, a rewrite or `--before`, even of another day | The day is stored last and moved as a whole, and was taken to stand in the piece that stores it |
+| A rewrite, and an upsert into the day's folder | `--replace` | The correction counted as a file in the folder's place |
+
+**Fix.** The bounds of a correction, or of a merged file that is cut, no longer win over an ordinary file that the new
+one overlaps. If only moved rows leave from the place that bounds choose, the file stands at the first row whose key it
+has. A file that stands away from where it is stored is found once, by `FindOwnHomes`, and hands its place to whatever
+replaces it. Rows with no home keep their place between two parts that are both replaced, and no longer follow a moved
+row into the piece that stores it. whole_places.cc has the rules for whole files.
+
+We had just made a reload keep corrections beside their neighbours. The tester's model showed that this put a whole day
+inside the one before, whose guest a re-sort had made it. A reload now leaves its last guests behind all new rows.
+
+**What we did not do.** Storing the reloaded day at its place would make most of these rules needless. But the place
+may be inside a merged file that the command has no leave to cut, and other moved rows there would each need a side.
+
+**Cost.** A publish that cuts a merged file in a corrected table reads its list of parts up to twice more.
+
+**Still open.** After a re-sort that scatters a wholly corrected day, its reload's new rows go last.
+
+**Test.** tests/e2e/publish/test_reloading_corrected_spans.py.

@@ -1,0 +1,183 @@
+"""A span that is loaded again goes where its rows stood, and not where a correction was stored."""
+
+from datetime import datetime
+
+import pytest
+
+from support.desk import desk as desk
+
+UPKEEP = pytest.mark.parametrize("upkeep", ["log @", "erase @", "compact @"])
+
+
+def write(desk, name, ids, px=0):
+    """An id's digits are its day and its hour."""
+    times = [datetime(2026, 1, i // 10, i % 10) for i in ids]
+    return desk.write(name, id=ids, px=[px] * len(ids), ts=times)
+
+
+def day(number):
+    return [10 * number + hour for hour in (1, 2, 3)]
+
+
+WEEK = [i for number in range(1, 6) for i in day(number)]
+
+
+def correct(desk, fixed, upkeep="log @", name="fix.parquet"):
+    for number in range(1, 6):
+        write(desk, f"lake/d{number}/p.parquet", day(number))
+    desk.publish("./lake")
+    write(desk, f"fixes/{name}", fixed, 1)
+    desk.publish("./fixes --upsert-by id")
+    desk.run(upkeep)
+
+
+def reload(desk, days, flags):
+    for number, ids in days.items():
+        write(desk, f"again/{number}.parquet", ids, 2)
+    desk.publish(f"./again {flags} --split-compacted")
+    return [i for number in range(1, 6) for i in days.get(number, day(number))]
+
+
+@UPKEEP
+@pytest.mark.parametrize("fixed", [[21], [23], [12, 22], day(2)])
+@pytest.mark.parametrize("ids", [day(2), [20, *day(2)], [21, 23, 24]])
+def test_a_day_goes_in_the_place_of_its_deleted_rows(desk, upkeep, fixed, ids):
+    correct(desk, fixed, upkeep)
+    rows = reload(desk, {2: ids}, "--delete-where day(ts)=2")
+    assert desk.column("id") == rows
+
+
+@UPKEEP
+@pytest.mark.parametrize("fixed", [[21], [20, 22], day(2)])
+def test_so_it_does_in_that_of_its_removed_files(desk, upkeep, fixed):
+    correct(desk, fixed, upkeep, "d2/fix.parquet")
+    rows = reload(desk, {2: [20, *day(2)]}, "--remove d2/")
+    assert desk.column("id") == rows
+
+
+@UPKEEP
+@pytest.mark.parametrize("fixed", [[21, 42], day(2), day(3), day(2) + day(4)])
+def test_several_days_keep_their_order(desk, upkeep, fixed):
+    correct(desk, fixed, upkeep)
+    days = {number: [10 * number, *day(number)] for number in (2, 3, 4)}
+    rows = reload(desk, days, "--delete-where 'day(ts) IN (2, 3, 4)'")
+    assert desk.column("id") == rows
+
+
+@UPKEEP
+@pytest.mark.parametrize("fixed", [[22], day(2), day(2) + day(4)])
+def test_so_do_days_with_another_between_them(desk, upkeep, fixed):
+    correct(desk, fixed, upkeep)
+    rows = reload(desk, {2: day(2), 4: day(4)}, "--delete-where 'day(ts) IN (2, 4)'")
+    assert desk.column("id") == rows
+
+
+def test_a_span_that_follows_the_file_that_it_cuts_keeps_its_corrected_row(desk):
+    desk.publish(write(desk, "all.parquet", day(1) + day(2) + day(3)))
+    desk.publish(f"{write(desk, 'fix.parquet', [23], 1)} --upsert-by id")
+    reload(desk, {2: day(2)}, "--delete-where day(ts)=2")
+    assert desk.column("id") == day(1) + day(3) + day(2)
+
+
+def test_a_correction_that_replaces_another_beside_a_window_goes_by_its_keys(desk):
+    correct(desk, [12, 22, 42])
+    new = write(desk, "next.parquet", [22, 42], 2)
+    desk.publish(f"{new} --remove fix.parquet --remove d1/")
+    assert desk.column("id") == [i for number in range(2, 6) for i in day(number)]
+
+
+@pytest.mark.parametrize("number", [1, 3])
+@pytest.mark.parametrize("scope", ["d{}/", "d{}/p.parquet"])
+def test_a_wholly_corrected_day_keeps_its_place_through_a_resort(desk, number, scope):
+    correct(desk, day(number), "compact @ --sort-by ts")
+    for late, flags in ((4, "--remove fix.parquet"), (5, "")):
+        write(desk, f"again/d{number}/p.parquet", [*day(number), 10 * number + late], late)
+        desk.publish(f"./again --replace {scope.format(number)} {flags} --split-compacted")
+        assert desk.column("id") == sorted([*WEEK, 10 * number + late])
+
+
+@UPKEEP
+@pytest.mark.parametrize(
+    ("name", "ids", "flags"),
+    [
+        ("d4/p", day(4), "--replace d4/"),
+        ("late", [20], "--before d2/p.parquet"),
+        ("late", [30], "--before d3/p.parquet"),
+        ("other", [*day(2), 24], "--replace d2/p.parquet"),
+        ("other", day(2), "--replace d2/p.parquet --based-on {}"),
+    ],
+)
+def test_a_day_that_came_back_in_its_corrections_place_stays_there(desk, upkeep, name, ids, flags):
+    correct(desk, day(2), name="d2/fix.parquet")
+    write(desk, "lake/d2/p.parquet", day(2), 2)
+    desk.publish("./lake --replace d2/")
+    desk.run(upkeep)
+    write(desk, f"next/{name}.parquet", ids, 3)
+    desk.publish(f"./next {flags.format(desk.token())} --split-compacted")
+    assert desk.column("id") == sorted({*WEEK, *ids})
+
+
+def test_it_is_rewritten_around_a_later_correction(desk):
+    correct(desk, day(2))
+    write(desk, "again/d2/p.parquet", day(2), 2)
+    desk.publish("./again --replace d2/ --remove fix.parquet")
+    desk.publish(f"{write(desk, 'next.parquet', [22], 3)} --upsert-by id")
+    desk.publish(f"{write(desk, 's.parquet', [21, 23], 4)} --replace d2/ --based-on 4")
+    assert desk.column("id") == WEEK
+
+
+def test_an_upsert_of_late_rows_does_not_draw_its_day_to_the_end(desk):
+    correct(desk, day(2), name="d2/fix.parquet")
+    write(desk, "fixes/d2/late.parquet", [24], 1)
+    desk.publish("./fixes --upsert-by id")
+    write(desk, "lake/d2/p.parquet", [*day(2), 24], 2)
+    desk.publish("./lake --replace d2/")
+    assert desk.column("id") == sorted([*WEEK, 24])
+
+
+@pytest.mark.parametrize("days", [[6], [1, 6]])
+def test_a_new_day_does_not_take_the_place_of_a_corrected_one(desk, days):
+    correct(desk, day(1))
+    reload(desk, {number: day(number) for number in days}, "--delete-where day(ts)=1")
+    assert desk.column("id") == WEEK[0 if 1 in days else 3 :] + day(6)
+
+
+@pytest.mark.parametrize(("fixed", "flags"), [([21], "--remove s.parquet"), (day(2), "")])
+def test_a_day_goes_where_its_rewrite_stood_though_its_folder_has_a_correction(desk, fixed, flags):
+    correct(desk, [11])
+    desk.publish(f"{write(desk, 's.parquet', day(2), 2)} --replace d2/ --based-on 2")
+    write(desk, "fixes/d2/fix.parquet", fixed, 3)
+    desk.publish("./fixes --upsert-by id")
+    write(desk, "again/d2/p.parquet", [*day(2), 24], 4)
+    desk.publish(f"./again --replace d2/ {flags}")
+    assert desk.column("id") == sorted([*WEEK, 24])
+
+
+def test_wholly_corrected_days_stay_in_place_when_a_resorted_file_is_cut(desk):
+    correct(desk, day(2), "compact @ --sort-by ts")
+    desk.publish(f"{write(desk, 'next.parquet', day(3), 2)} --upsert-by id")
+    desk.run("compact @ --sort-by ts")
+    desk.publish(f"{write(desk, 'late.parquet', [40])} --before d4/p.parquet --split-compacted")
+    assert desk.column("id") == sorted([*WEEK, 40])
+
+
+def test_they_stay_behind_the_new_rows_of_the_day_before(desk):
+    correct(desk, day(2), "compact @ --sort-by ts")
+    write(desk, "again/d1/p.parquet", [*day(1), 14], 2)
+    desk.publish("./again --replace d1/ --split-compacted")
+    assert desk.column("id") == sorted([*WEEK, 14])
+
+
+def test_they_stay_between_two_days_that_are_cut_from_one_file(desk):
+    correct(desk, day(3), "compact @")
+    for number in (2, 4):
+        write(desk, f"lake/d{number}/p.parquet", day(number), 2)
+    desk.publish("./lake --replace d2/ --replace d4/ --split-compacted")
+    assert desk.column("id") == WEEK
+
+
+def test_a_day_can_be_loaded_by_removals_again_and_again(desk):
+    correct(desk, day(2))
+    for turn, flags in enumerate(["--remove fix.parquet", "--remove 0.parquet"]):
+        desk.publish(f"{write(desk, f'{turn}.parquet', day(2), 2 + turn)} {flags}")
+        assert desk.column("id") == WEEK
