@@ -8,4 +8,4 @@ had them all. No release writes such exports.
 
 **Fix.** Each gives its place in the family, as the outputs of a rewrite do.
 
-**Test.** tests/e2e/publish/test_woven_exports.py.
+**Test.** The first two of tests/e2e/publish/test_woven_exports.py.

@@ -9,6 +9,7 @@
 #include "format/tree/rewrites.h"
 #include "mend/reencode.h"
 #include "publish/merge/merge_files.h"
+#include "publish/record/exported_files.h"
 #include "publish/rows/parts.h"
 #include "publish/rows/sort_order.h"
 
@@ -150,7 +151,6 @@ Status Ancestry::FindCorrectedElsewhere(rules::Contents& contents,
 
 // Each is a family that has no count, so no copy believes that it has all the file's rows.
 void Ancestry::AddCorrectedElsewhere(Provenance& ancestors) const {
-  constexpr size_t kFamilyDigits = 24;
   std::set<rules::Published> files;
   for (const Ancestor& ancestor : ancestors) {
     const auto known = corrected_elsewhere_.find({ancestor.name, ancestor.id});
@@ -166,7 +166,7 @@ void Ancestry::AddCorrectedElsewhere(Provenance& ancestors) const {
                          file.id,
                          Ancestor::Role::kEarlier,
                          std::move(place),
-                         Sha256(file.id.Hex() + file.name).Hex().substr(0, kFamilyDigits),
+                         FamilyOfCorrected(file.id),
                          {},
                          true});
   }

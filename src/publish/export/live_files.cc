@@ -1,7 +1,9 @@
 #include "publish/export/live_files.h"
 
 #include <algorithm>
+#include <optional>
 #include <set>
+#include <string_view>
 
 #include "base/bytes.h"
 #include "base/parallel.h"
@@ -10,6 +12,56 @@
 #include "publish/merge/merge_files.h"
 
 namespace lacuna::publish {
+namespace {
+
+// Where an exported file lies.
+struct Spot {
+  size_t place = 0;  // of one of the version's files
+  int side = 0;      // before it, that very file, or after it
+  size_t turn = 0;   // among those on that side
+
+  auto operator<=>(const Spot&) const = default;
+};
+
+// For moved rows in a file of their own: the file that they stand for if it has gone, and otherwise
+// the one that stores them.
+const std::string& OwnerOf(const ListedRows& listed, const Slice& slice) {
+  return listed.HostOf(*slice.move) ? listed.files[slice.file].name
+                                    : listed.moves.homes()[slice.move->home];
+}
+
+// The exported files among which rows may move. It is given their slices in the table's order.
+class Lane {
+ public:
+  void Add(size_t place) { places_.insert(place); }
+
+  Spot Take(const ListedRows& listed, const Slice& slice) {
+    const auto host = slice.move == nullptr ? slice.file : listed.HostOf(*slice.move);
+    Spot spot{slice.file};
+    if (host && places_.contains(*host)) {
+      spot = {*host};
+    } else if (!host || places_.size() > 1) {
+      const auto after = places_.lower_bound(host ? *host : listed.FileAt(slice.move->anchor));
+      spot = after == places_.begin() ? Spot{*after, -1} : Spot{*std::prev(after), 1};
+    }
+    if (!reached_ || spot > *reached_) {
+      reached_ = spot;
+      owners_.clear();
+    }
+    // An owner that comes again has rows that were sorted among the others'.
+    if (reached_->side != 0 && slice.move != nullptr &&
+        owners_.insert(OwnerOf(listed, slice)).second)
+      ++reached_->turn;
+    return *reached_;
+  }
+
+ private:
+  std::set<size_t> places_;
+  std::optional<Spot> reached_;
+  std::set<std::string_view> owners_;  // of the files on that side
+};
+
+}  // namespace
 
 Status WriteSealed(const format::SealedFile& sealed, File& out) {
   uint64_t offset = 0;
@@ -21,46 +73,36 @@ Status WriteSealed(const format::SealedFile& sealed, File& out) {
 
 Path LiveFiles::PathOf(size_t file) const { return folder_ / std::format(".{}.erased", file); }
 
-// Moved rows go with the file that they stand in. If that is not exported they go with the one
-// before, and if it has gone they make a file of their own.
+// Whoever removes an exported file must not take the rows of another with it. So moved rows go into
+// the file that they stand in, and if that can't have them, into files of their own in their place.
 void LiveFiles::ShareOutSlices(const format::Root& root, bool keeps_folders) {
-  using Spot = std::pair<size_t, int>;  // a place in the version, and before, in or after that file
   std::map<Spot, std::vector<Slice>> shares;
-  std::map<FolderValues, std::set<size_t>> by_folders;
-  std::map<size_t, const std::set<size_t>*> neighbours;
+  std::map<FolderValues, Lane> lanes;
+  std::map<size_t, Lane*> lane_of;
   std::set<std::string> names;
   for (const format::FileEntry& file : std::exchange(files_, {})) {
     const size_t place = listed_.places.at(file.name);
-    auto& same = by_folders[keeps_folders ? FolderValuesOf(root, file) : FolderValues()];
-    same.insert(place);
-    neighbours[place] = &same;
-    shares[{place, 0}];
+    lane_of[place] = &lanes[keeps_folders ? FolderValuesOf(root, file) : FolderValues()];
+    lane_of[place]->Add(place);
+    shares[{place}];
     names.insert(file.name);
   }
-  std::map<const std::set<size_t>*, Spot> reached;
   for (const Slice& slice : listed_.slices) {
-    if (!neighbours.contains(slice.file)) continue;
-    const std::set<size_t>& same = *neighbours.at(slice.file);
-    const auto host = slice.move == nullptr ? slice.file : listed_.HostOf(*slice.move);
-    const auto after = same.lower_bound(host ? *host + 1 : listed_.FileAt(slice.move->anchor));
-    const int side = host ? 0 : 1;
-    const Spot spot = after == same.begin() ? Spot(*after, -side) : Spot(*std::prev(after), side);
-    Spot& taker = reached.try_emplace(&same, spot).first->second;
-    taker = std::max(taker, spot);
-    shares[taker].push_back(slice);
+    if (!lane_of.contains(slice.file)) continue;
+    shares[lane_of.at(slice.file)->Take(listed_, slice)].push_back(slice);
   }
   for (auto& [spot, slices] : shares) {
-    const size_t model = spot.second == 0 ? spot.first : slices.front().file;
+    const size_t model = spot.side == 0 ? spot.place : slices.front().file;
     format::FileEntry& file = files_.emplace_back(listed_.files[model]);
     uint64_t next = 0;
     const auto goes_on = [&](const Slice& slice) {
       return slice.file == model && std::exchange(next, slice.rows.end()) == slice.rows.first;
     };
-    if (spot.second != 0) {
-      const Path home = listed_.moves.homes()[slices.front().move->home];
+    if (spot.side != 0) {
+      const Path owner = OwnerOf(listed_, slices.front());
       const bool needs_folders =
-          keeps_folders && (file.name + home.native()).find('=') != std::string::npos;
-      Path name = needs_folders ? Path(file.name).replace_filename(home.filename()) : home;
+          keeps_folders && (file.name + owner.native()).find('=') != std::string::npos;
+      Path name = needs_folders ? Path(file.name).replace_filename(owner.filename()) : owner;
       while (!names.insert(name).second)
         name.replace_filename(std::format("{}-{}.parquet", name.stem().native(), files_.size()));
       file.name = name;

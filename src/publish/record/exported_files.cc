@@ -95,6 +95,11 @@ bool LieInOtherPartitions(const std::string& one, const std::string& other) {
          rules::PlaceComparer({}).Contradicts(rules::Place::Of(*ours), rules::Place::Of(*theirs));
 }
 
+std::string FamilyOfCorrected(const Digest& id) {
+  constexpr size_t kDigits = 24;
+  return id.Hex().substr(0, kDigits);
+}
+
 Provenance AncestorsOf(const StagedFile& file) {
   if (file.parts.empty()) return {};
   const std::string above = FoldersAboveExport(file.entry.name, file.parts);
@@ -112,12 +117,16 @@ Result<rules::Twin> FindAncestors(Table& table, const format::Tree& tree, rules:
   rules::Twin in_the_way;
   std::set<rules::Published> held;  // Two parts may be equal, and one file stands for only one.
   size_t parts = 0;
+  bool replaces_ancestor = false;
   for (const Ancestor& ancestor : AncestorsOf(file)) {
+    // It comes after its correction. A table that had that one has lost the old rows already.
+    if (replaces_ancestor && ancestor.family == FamilyOfCorrected(ancestor.id)) continue;
     if (ancestor.role == Role::kWhole) {
       LACUNA_ASSIGN(rules::Twin stored, FindAsStored(table, tree, leaving, ancestor, file));
       if (stored.fate != Fate::kNew) return stored;
     }
     LACUNA_ASSIGN(rules::Twin twin, FindAncestor(contents, ancestor, file));
+    replaces_ancestor = replaces_ancestor || twin.fate == Fate::kLeaves;
     const bool is_known = twin.fate != Fate::kNew && twin.fate != Fate::kUnsure;
     if (ancestor.role == Role::kWhole && is_known) return twin;
     parts += ancestor.role == Role::kPart ? 1 : 0;

@@ -2,7 +2,6 @@
 
 from datetime import datetime
 
-import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
@@ -47,12 +46,12 @@ def test_a_correction_may_be_replaced_by_one_of_fewer_rows(desk):
     assert desk.column("id") == [0, 2, 3]
 
 
-def test_a_row_that_an_export_put_into_a_neighbour_is_not_doubled(desk):
+def test_a_row_that_a_rewrite_puts_into_a_neighbour_is_not_doubled(desk):
     desk.publish(desk.write("b.parquet", id=[7, 8], px=[1, 1]))
     correct(desk)
     desk.run("export @ ./out --where px=1")
-    rows = pq.read_table(desk.folder / "out/b.parquet").filter(pc.field("id") != 8)
-    desk.refused(replacing(desk, "b.parquet", rows["id"].to_pylist()), "would be doubled")
+    assert pq.read_table(desk.folder / "out/b.parquet")["id"].to_pylist() == [7, 8]
+    desk.refused(replacing(desk, "b.parquet", [7, 1]), "would be doubled")
 
 
 def test_a_key_that_the_rewritten_file_had_too_is_no_double(desk):

@@ -35,3 +35,51 @@ def test_a_copy_with_some_of_its_files_is_in_doubt_of_the_originals(desk):
     desk.table += "_copy"
     desk.publish("./out/a.parquet")
     desk.refused("publish @ ./fix.parquet", "rows_in_doubt")
+
+
+def publish_days(desk, folder="d{}"):
+    for day in (1, 2, 3):
+        desk.write(f"lake/{folder.format(day)}/a.parquet", id=[10 * day, 10 * day + 1], px=[0, 0])
+    desk.publish("./lake")
+
+
+def upsert(desk, name, ids):
+    desk.write(f"fixes/{name}.parquet", id=ids, px=[1] * len(ids))
+    desk.publish("./fixes --upsert-by id")
+
+
+@pytest.mark.parametrize("fixes", [[[10, 11], [20, 21]], [[21, 20, 11, 10]]], ids=["two", "one"])
+@pytest.mark.parametrize(("day", "left"), [(1, [20, 21, 30, 31]), (2, [10, 11, 30, 31])])
+def test_days_that_were_wholly_corrected_stay_apart(desk, fixes, day, left):
+    publish_days(desk)
+    for number, ids in enumerate(fixes):
+        upsert(desk, f"f{number}", ids)
+    desk.run("export @ ./out")
+    desk.table += "_copy"
+    desk.publish("./out")
+    assert desk.column("id") == [10, 11, 20, 21, 30, 31]
+    desk.publish(f"--remove d{day}/")
+    assert desk.column("id") == left
+
+
+def test_a_row_whose_day_is_not_exported_goes_into_no_other(desk):
+    publish_days(desk)
+    upsert(desk, "f", [20])
+    chosen = "--at 2 --where 'id < 12 or px = 1'"
+    desk.run(f"export @ ./out {chosen}")
+    (desk.folder / "old.txt").write_text(desk.run(f"files @ --names {chosen}").stdout)
+    desk.publish("./out --replace-list ./old.txt --based-on 2")
+    assert desk.column("id") == [10, 11, 20, 21, 30, 31]
+    desk.publish("--remove d1/")
+    assert desk.column("id") == [20, 21, 30, 31]
+
+
+def test_a_row_that_changed_its_partition_goes_into_no_file_there(desk):
+    publish_days(desk, "day={}")
+    upsert(desk, "day=2/f", [10])
+    desk.run("export @ ./out")
+    desk.publish("./out --replace-all")
+    assert desk.rows("SELECT id FROM @ WHERE day = 2") == [(10,), (20,), (21,)]
+    holder = desk.rows("SELECT _file FROM @ WHERE id = 20")[0][0]
+    desk.publish(f"--remove {holder}")
+    assert desk.rows("SELECT id FROM @ WHERE day = 2") == [(10,)]
