@@ -5,8 +5,12 @@ made one row of two far dates.
 
 **Cause.** [A cast to nanoseconds saturates](../../nanoseconds.md), so that comparisons stay right. Nothing kept that infinity to comparisons.
 
-**Fix.** The plan's times that may have saturated are traced to their uses. Where one is returned, grouped or computed with, an infinity fails. Nothing is
-added to a plan that has no such cast.
+**Fix.** The plan's times that may have saturated are traced to their uses. Where one is returned, grouped or computed with, an infinity fails. Constants and
+the tables' bounds show which may have, and nothing is added to a plan that has none.
+
+**What the fix broke.** We first marked every cast up to nanoseconds. A second tester (a model) showed that a union of two units then lost its pruning and its
+ASOF tolerances, and refused a written `'infinity'`. The planner's own groups in a subquery, `DISTINCT ON`, the key of `arg_max` and compared rows were refused
+too. Those are comparisons, and now pass.
 
 | Option | Verdict |
 |---|---|
@@ -14,10 +18,11 @@ added to a plan that has no such cast.
 | Take microseconds as the common type | Drops digits |
 | **Check at the use** | Chosen |
 
-**Cost.** A query that printed `infinity` for such an end now fails, and says what to write. So does a stored infinite date that is cast to nanoseconds and
-used as a value, since the check can't tell it from a far one.
+**Cost.** A query that printed `infinity` for such an end now fails, and says what to write. A column that has a far time can't also have a
+written infinity, and its filters may prune less.
 
-**Left.** Two far times still compare as equal once both are nanoseconds. A column of text that is cast, a time inside a list or struct that is cast, and a
-sum with an interval that is not constant or is under a century still saturate unseen.
+**Left.** Two far times still compare as equal once both are nanoseconds, and are one group inside a correlated subquery. These still saturate unseen: a column
+of text, of a client's own table or with an infinite bound, a time inside a list or struct that is cast, and a sum with an interval that is not constant or is
+under a century.
 
 **Test.** tests/e2e/query/test_far_times.py, with microseconds as the oracle.

@@ -7,6 +7,8 @@
 **Fix.** A comparison of the two is made in `DOUBLE`. Where the integer is passed on as a value, one that would be rounded fails. To make `DOUBLE` the common type
 would have turned each 0.1 of such a column into 0.10000000149, with no message.
 
+**Cost.** A second tester (a model) showed that a filter on such a union's column no longer prunes the table of integers. Cast them to `FLOAT` for that.
+
 **Left.** A decimal beside a float, an integer past 2^53 beside a `DOUBLE`, and the items of a list that is cast as a whole still take the float's digits. Few
 decimals are exactly a float, so the same guard would refuse nearly all of those, and `px = 0.1` relies on that cast.
 

@@ -15,6 +15,7 @@
 #include "query/plan/collated_counts.h"
 #include "query/plan/distinct_items.h"
 #include "query/plan/exists_join.h"
+#include "query/plan/far_times.h"
 #include "query/plan/guarded_arguments.h"
 #include "query/plan/join_sides.h"
 #include "query/plan/large_tops.h"
@@ -38,7 +39,6 @@
 #include "query/series/nan_quantiles.h"
 #include "query/sums/exact_aggregates.h"
 #include "query/types/time/bound_casts.h"
-#include "query/types/time/far_times.h"
 
 namespace lacuna::query {
 namespace {
@@ -182,6 +182,8 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
   // It wraps grouping keys in functions through which a join's keys could no longer prune.
   duck::DBConfig::GetConfig(database).options.disabled_optimizers.insert(
       duck::OptimizerType::COMPRESSED_MATERIALIZATION);
+  duck::ExtensionLoader loader(database, "far_times");
+  RegisterFarTimeCheck(loader);
   duck::OptimizerExtension extension;
   extension.pre_optimize_function = [](duck::OptimizerExtensionInput& input,
                                        duck::unique_ptr<duck::LogicalOperator>& plan) {
@@ -189,8 +191,8 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
     CollateCounts(input.context, *plan);
     NoteDependence(input.context, DependenceOf(*plan));
     MendTimeCasts(input.context, *plan);
-    ForbidFarTimesAsValues(input.optimizer.binder, plan);
     ApplyTolerancesAfterAsofJoins(input.optimizer.binder, plan);
+    ForbidFarTimesAsValues(input.optimizer.binder, plan);
     InlinePlainCtes(*plan);
     WeighJoinedScans(input.context, *plan);
     GuardFilteredArguments(*plan);

@@ -124,13 +124,18 @@ void NoteOffsetOfRange(duck::Expression& end, std::map<duck::idx_t, LogicalType>
 }
 
 // A month is 30 days only in a comparison, and not once it is a value that can be added.
-void KeepMonthsOut(duck::ClientContext& context, duck::Expression& value) {
-  BoundCastExpression* cast = AsCast(value);
-  if (cast == nullptr || IsOfDefinition(*cast) || cast->return_type != DurationType() ||
-      cast->child->return_type != LogicalType::INTERVAL) {
-    return;
+void KeepMonthsOut(duck::ClientContext& context, ExpressionPtr& value) {
+  BoundCastExpression* cast = AsCast(*value);
+  if (cast == nullptr || IsOfDefinition(*cast) || cast->return_type != DurationType()) return;
+  ExpressionPtr& span = cast->child;
+  if (IsUntyped(*span)) {
+    const auto read =
+        ConstantValue(context, *PlainCast(context, span->Copy(), LogicalType::INTERVAL));
+    if (read && !read->IsNull() && duck::IntervalValue::Get(*read).months != 0)
+      span = Constant(*read);
   }
-  cast->child = Call(context, "__pg_without_months", std::move(cast->child));
+  if (span->return_type != LogicalType::INTERVAL) return;
+  value = PlainCast(context, Call(context, "__pg_without_months", std::move(span)), DurationType());
 }
 
 void MendCast(duck::ClientContext& context, BoundCastExpression& cast, ExpressionPtr& place) {
@@ -178,7 +183,7 @@ void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
     if (step.type == duck::LogicalOperatorType::LOGICAL_PROJECTION ||
         step.type == duck::LogicalOperatorType::LOGICAL_EXPRESSION_GET) {
       duck::LogicalOperatorVisitor::EnumerateExpressions(
-          step, [&](ExpressionPtr* column) { KeepMonthsOut(context, **column); });
+          step, [&](ExpressionPtr* column) { KeepMonthsOut(context, *column); });
     }
     auto* join = dynamic_cast<duck::LogicalComparisonJoin*>(&step);
     if (join == nullptr) return;
@@ -197,7 +202,7 @@ void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
     }
     const auto is_duration = [](const LogicalType& type) { return type == DurationType(); };
     if (duck::TypeVisitor::Contains(expression->return_type, is_duration)) {
-      for (ExpressionPtr* part : parts) KeepMonthsOut(context, **part);
+      for (ExpressionPtr* part : parts) KeepMonthsOut(context, *part);
     }
     const ExpressionClass kind = expression->GetExpressionClass();
     // PostgreSQL makes = of an IN with one item, and gives a longer list the column's type.

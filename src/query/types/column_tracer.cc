@@ -64,7 +64,12 @@ void ColumnTracer::Note(duck::LogicalOperator& step, const std::vector<std::vect
       return;
     case Type::LOGICAL_GET: {
       const auto& get = step.Cast<duck::LogicalGet>();
-      if (get.function.name != "unnest") return;
+      if (get.function.name != "unnest") {
+        std::vector<bool> marks;
+        for (const duck::ColumnIndex& column : get.GetColumnIds())
+          marks.push_back(IsMarkedInTable(get, column.GetPrimaryIndex()));
+        return note(marks);
+      }
       if (!inputs.empty()) return note({inputs[0].at(0)});
       return note({MayHaveLostMark(get.returned_types.at(0))});
     }

@@ -22,6 +22,8 @@ class ColumnTracer {
  protected:
   // For a constant that the binder has worked out, so that nothing shows how it was written.
   virtual bool MayHaveLostMark(const duck::LogicalType&) const { return false; }
+  // For one of a table's columns, by its place in the table.
+  virtual bool IsMarkedInTable(const duck::LogicalGet&, duck::column_t) const { return false; }
   // The parts whose values can come out in the expression's own.
   static std::vector<const duck::Expression*> SourcesOf(const duck::Expression& expression);
   bool IsMarkedColumn(const duck::Expression& reference) const;

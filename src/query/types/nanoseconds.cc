@@ -5,7 +5,6 @@
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "query/types/file_types.h"
 #include "query/types/time/bound_casts.h"
-#include "query/types/time/far_times.h"
 #include "query/types/time/literals.h"
 #include "query/types/time/parts.h"
 
@@ -39,7 +38,6 @@ void RegisterNanoseconds(duck::DatabaseInstance& database) {
   RegisterTimeAggregates(loader);
   RegisterTimeQuantiles(loader);
   RegisterUncutText(loader);
-  RegisterFarTimeCheck(loader);
   KeepDigitsInQueryFunction(loader);
 }
 

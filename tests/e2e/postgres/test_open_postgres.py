@@ -20,3 +20,13 @@ def test_a_value_is_spelt_as_by_postgresql(shared_cluster, value, text):
     with postgres_for(shared_cluster.host) as port, psycopg.connect(port.address) as db:
         result = db.pgconn.exec_(f"SELECT {value}".encode())
         assert result.ntuples and result.get_value(0, 0) == text.encode()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cast guesses the span's days")
+def test_a_multiple_of_nanoseconds_that_is_cast_is_added_as_hours_or_refused(shared_cluster):
+    times = "SELECT '2024-03-09 17:00Z'::TIMESTAMPTZ_NS a, '2024-03-10 08:00Z'::TIMESTAMPTZ_NS b"
+    sql = f"SELECT (a + ((b - a) * 2)::interval)::text FROM ({times}) t"
+    with postgres_for(shared_cluster.host) as port, psycopg.connect(port.address) as db:
+        db.execute("SET TimeZone = 'America/New_York'")
+        result = db.pgconn.exec_(sql.encode())
+        assert not result.ntuples or result.get_value(0, 0) == b"2024-03-10 19:00:00-04"

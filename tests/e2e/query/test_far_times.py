@@ -13,6 +13,7 @@ ENDS = [
     "coalesce(lead(ts) OVER (ORDER BY ts), '9999-12-31')",
     "lead(ts, 1, DATE '9999-12-31') OVER (ORDER BY ts)",
     "CASE WHEN day(ts) = 1 THEN ts + INTERVAL 1 DAY ELSE far END",
+    "if(day(ts) = 1, ts + INTERVAL 1 DAY, far_ts)",
     "if(day(ts) = 1, ts + INTERVAL 1 DAY, ts + INTERVAL 300 YEAR)",
 ]
 
@@ -21,6 +22,7 @@ ENDS = [
 def host(shared_cluster, tmp_path_factory):
     for unit in ("ns", "us"):
         rows = pa.table({"ts": pa.array(NEAR, pa.timestamp(unit, "UTC")), "far": FAR})
+        rows = rows.append_column("far_ts", rows["far"].cast(pa.timestamp("us")))
         publish_rows(shared_cluster, tmp_path_factory.mktemp(unit), f"far_{unit}", rows)
     return shared_cluster.host
 
@@ -57,7 +59,10 @@ def test_it_may_be_compared_clipped_or_left_out(host, end):
         "SELECT day(a.ts), day(b.ts) FROM spans a JOIN spans b ON b.ts BETWEEN a.ts AND a.until ORDER BY ALL",
         "SELECT day(ts) FROM spans s WHERE EXISTS (FROM spans WHERE ts + INTERVAL 1 YEAR < s.until)",
         "SELECT year(least(until, '2025-01-01')) FROM spans ORDER BY until DESC",
-        "SELECT day(min(until)) FROM spans",
+        "SELECT day(min(until)), day(arg_max(ts, until)), arg_min(day(ts), until) FROM spans",
+        "SELECT (SELECT count(*) FROM far_us u WHERE u.ts < s.until) FROM spans s ORDER BY ts",
+        "SELECT DISTINCT ON (year(ts)) day(ts) FROM spans ORDER BY year(ts), until DESC",
+        "SELECT count(*) FROM spans WHERE (until, 1) > (ts, 0)",
         "SELECT day(until) FROM spans WHERE until < '2100-01-01'",
         "SELECT day(ts) FROM spans WHERE until < '2100-01-01' AND year(until) = 2024",
         "SELECT day(ts) FROM (SELECT ts FROM spans UNION ALL SELECT far FROM spans) WHERE ts < '2100-01-01' ORDER BY 1",
@@ -71,6 +76,14 @@ def test_an_infinity_that_is_written_stays(host):
     end = "coalesce(lead(ts) OVER (ORDER BY ts), 'infinity')"
     sql = "SELECT until::VARCHAR FROM spans ORDER BY until DESC LIMIT 1"
     assert answer(host, "ns", end, sql) == [["infinity"]]
+
+
+def test_a_union_of_two_units_with_no_far_time_gets_no_check(host):
+    both = "(SELECT ts FROM far_us UNION ALL SELECT ts FROM far_ns)"
+    end = f"SELECT coalesce(lead(ts) OVER (ORDER BY ts), 'infinity') AS until FROM {both}"
+    assert rows_of(ask(host, f"SELECT max(until)::VARCHAR FROM ({end})")) == [["infinity"]]
+    reply = host.query(f"SELECT count(*) FROM {both} WHERE ts::DATE = '2030-01-01'")
+    assert (reply["rows"], reply["stats"]["bytes_needed"]) == ([[0]], 0)
 
 
 @pytest.mark.parametrize("kind", ["TIME", "TIME_NS"])

@@ -52,7 +52,7 @@ inline int64_t FloorToMicros(int64_t nanos) {
 }
 
 // Outside the years 1677 to 2262 the result is infinite, so `ts < DATE '9999-12-31'` is true.
-// far_times.h keeps it out of values.
+// plan/far_times.h keeps it out of values.
 inline int64_t Saturate(format::Int128 nanos) {
   return static_cast<int64_t>(std::clamp<format::Int128>(nanos, -kInfiniteTime, kInfiniteTime));
 }
