@@ -182,7 +182,7 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
   // It wraps grouping keys in functions through which a join's keys could no longer prune.
   duck::DBConfig::GetConfig(database).options.disabled_optimizers.insert(
       duck::OptimizerType::COMPRESSED_MATERIALIZATION);
-  duck::ExtensionLoader loader(database, "far_times");
+  duck::ExtensionLoader loader(database, "lacuna");
   RegisterFarTimeCheck(loader);
   duck::OptimizerExtension extension;
   extension.pre_optimize_function = [](duck::OptimizerExtensionInput& input,
