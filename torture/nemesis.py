@@ -18,7 +18,7 @@ from torture.clients import Client
 from torture.faults import ROTTEN_ORIGIN, Faults
 from torture.layout import SCRUB_INTERVAL_S, evicts, index_of, role_of
 from torture.publishers import Publisher
-from torture.records import Recorder
+from torture.records import Record, Recorder
 from torture.rig import HOST_LINK_MBIT_S, Rig
 from torture.sources import TABLES
 
@@ -294,6 +294,7 @@ class Nemesis:
         """No more data may be lost until every origin says that it has all its copies."""
         publisher = next(iter(self._publishers.values()))
         settled: set[str] = set()
+        reports: list[Record] = []
         began = time.time()
 
         def repaired() -> bool:
@@ -305,10 +306,14 @@ class Nemesis:
                 is_recent = 0 <= origin.get("survey_age_ms", -1) < waited_ms
                 if (origin.get("surveyed") or is_recent) and origin["missing_copies"] == 0:
                     settled.add(origin["address"])
+                elif origin["address"] not in settled:
+                    reports.append({"waited_ms": round(waited_ms), **origin})
             return len(settled) == len(self._rig.names["origin"])
 
         try:
             wait_until(repaired, "repair", REPAIR_TIMEOUT_S)
             self.recorder.write("repair", targets=targets, began=began)
         except TimeoutError:
-            self.recorder.write("unrepaired", targets=targets, settled=sorted(settled))
+            self.recorder.write(
+                "unrepaired", targets=targets, settled=sorted(settled), reports=reports
+            )
