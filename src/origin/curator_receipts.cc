@@ -37,7 +37,7 @@ Status Curator::AddReceipt(const History& history, StoredReceipt stored, Change&
   LACUNA_TRY(CheckReceipt(receipt));
   if (receipt.time_ms == 0) receipt.time_ms = peers_.NowMs();
   const std::string name = NameOfReceipt(history.table(), receipt.verb, receipt.id);
-  const Tag from = ledger_.TagOf(name);
+  const Tag from = stored.made_from ? *stored.made_from : ledger_.TagOf(name);
   LACUNA_ASSIGN(Tag to, ReceiptAsTag(history, stored));
   to.revision = from.revision;
   if (to != from) {
@@ -56,8 +56,10 @@ Status Curator::StoreReceipt(const std::string& table, const net::Receipt& recei
   return ChangeTable(table, [&](const History& history, Retention& /*retention*/) -> MaybeReceipt {
     if (receipt.number == 0 || receipt.number > history.state().head)
       return CheckExists(history, receipt.number).error();
+    const Tag from = ledger_.TagOf(NameOfReceipt(table, receipt.verb, receipt.id));
     LACUNA_ASSIGN(auto earlier, FindStoredReceipt(ledger_, history, receipt.verb, receipt.id));
-    StoredReceipt stored{receipt};
+    if (earlier) earlier->made_from = from;
+    StoredReceipt stored{.receipt = receipt, .made_from = from};
     const net::Receipt known = earlier ? earlier->receipt : net::Receipt();
     if (receipt.verb == net::kMapVerb) {
       stored.receipt.lists = JoinMaps(known, receipt);
@@ -74,9 +76,10 @@ Status Curator::StoreReceipt(const std::string& table, const net::Receipt& recei
 Status Curator::SettleReceipt(const std::string& table, const std::string& verb,
                               const std::string& id) {
   return ChangeTable(table, [&](const History& history, Retention& /*retention*/) -> MaybeReceipt {
-    LACUNA_ASSIGN(auto stored, FindStoredReceipt(ledger_, history, verb, id));
-    if (stored) stored->open = false;
-    return stored;
+    const Tag from = ledger_.TagOf(NameOfReceipt(table, verb, id));
+    LACUNA_ASSIGN(const auto stored, FindStoredReceipt(ledger_, history, verb, id));
+    if (!stored) return std::nullopt;
+    return StoredReceipt{.receipt = stored->receipt, .open = false, .made_from = from};
   });
 }
 

@@ -25,6 +25,8 @@ inline constexpr const char* kReceiptsFrom = "~";
 struct StoredReceipt {
   net::Receipt receipt;
   bool open = false;
+  // If it was made from the stored one: that one's tag, as read before it. It replaces no other.
+  std::optional<Tag> made_from = std::nullopt;
 };
 
 // Fails with kInvalid if it is too large to keep.
