@@ -18,7 +18,8 @@ replaces it. Rows with no home keep their place between two parts that are both 
 row into the piece that stores it. whole_places.cc has the rules for whole files.
 
 We had just made a reload keep corrections beside their neighbours. The tester's model showed that this put a whole day
-inside the one before, whose guest a re-sort had made it. A reload now leaves its last guests behind all new rows.
+inside the one before, whose guest a re-sort had made it. A reload now leaves its last guests behind all new rows. For
+the same reason it goes where the rows that it takes out stood, before it looks at guests that stay.
 
 **What we did not do.** Storing the reloaded day at its place would make most of these rules needless. But the place
 may be inside a merged file that the command has no leave to cut, and other moved rows there would each need a side.

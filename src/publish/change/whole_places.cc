@@ -236,7 +236,12 @@ Status Carrier::PlaceReloaded() {
   }
   std::vector<bool> seen_homes(moves_.homes().size());
   std::set<size_t> seen_terms;
-  for (const format::Moves::Move& move : moves_.all()) {
+  // A re-sort may have given another day's rows this home, so those that leave say more.
+  const Marks leaving = LeavingRows();
+  std::vector<format::Moves::Move> moves(moves_.all().begin(), moves_.all().end());
+  std::ranges::stable_partition(moves,
+                                [&](const auto& move) { return leaving.CountIn(move.rows) > 0; });
+  for (const format::Moves::Move& move : moves) {
     if (seen_homes[move.home]) continue;
     seen_homes[move.home] = true;
     const std::string& home = moves_.homes()[move.home];

@@ -181,3 +181,17 @@ def test_a_day_can_be_loaded_by_removals_again_and_again(desk):
     for turn, flags in enumerate(["--remove fix.parquet", "--remove 0.parquet"]):
         desk.publish(f"{write(desk, f'{turn}.parquet', day(2), 2 + turn)} {flags}")
         assert desk.column("id") == WEEK
+
+
+def test_a_reload_does_not_go_before_another_day_that_a_resort_made_its_guest(desk):
+    def put(folder, number, ids, flags=""):
+        write(desk, f"{folder}/day={number}/{folder}.parquet", ids)
+        desk.publish(f"./{folder} {flags} --split-compacted")
+
+    for number in (1, 2, 3):
+        put(f"first{number}", number, day(number))
+    put("f", 3, day(3)[::-1], "--upsert-by id")
+    put("g", 2, day(2)[::-1], "--upsert-by id")
+    desk.run("compact @ --sort-by id")
+    put("again", 3, [*day(3), 34], "--replace day=3/")
+    assert desk.column("id") == [*WEEK[:9], 34]
