@@ -5,7 +5,9 @@ bytes, though it had `--allow-duplicates`.
 
 **Cause.** A rollback noted paths and identities only for bytes that the table had had before.
 
-**Fix.** It notes them for every file. With both flags, an upsert applies a file that is none of those, unless it was once left out as their equal.
+**Fix.** It notes them for every file. With both flags, an upsert refuses a file that is none of those, and offers both meanings.
+
+**What failed.** We first applied such a file. A tester showed that it can be an undone one, if it was copied or if its path was used again.
 
 **Cost.** Three more notes for each file that a rollback takes out.
 

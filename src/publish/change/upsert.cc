@@ -147,9 +147,15 @@ Result<std::vector<const StagedFile*>> FindFilesToUpsert(Table& table, const for
     if (!record) continue;
     if (record->was_undone) {
       const std::string& ruling = change.rulings.rolled_back;
-      LACUNA_ASSIGN(const bool is_new, IsNewThoughUndone(contents, file, left_out));
-      if (ruling == kSkipThem && !is_new) skipped.insert(&file);
-      if (!ruling.empty() || (!file.from_folder && change.files.size() == 1)) continue;
+      const bool is_alone = !file.from_folder && change.files.size() == 1;
+      if (ruling == kSkipThem) {
+        LACUNA_ASSIGN(const bool may_be_new, MayBeNewThoughUndone(contents, file, left_out));
+        if (may_be_new && is_alone) continue;
+        if (may_be_new && !file.intent.appends) return MayComeBack(change.typed, file, true);
+        if (may_be_new) elsewhere.insert(&file);
+        skipped.insert(&file);
+      }
+      if (!ruling.empty() || is_alone) continue;
       return WithContext(file.source.native(), WasRolledBack(change.typed, " [rows_in_doubt]"));
     }
     if (file.from_folder && !record->other_path) {

@@ -102,8 +102,8 @@ Result<std::optional<Applied>> FindApplied(const format::Root& root, rules::Cont
   return std::optional(Applied{.file = {name, id}, .other_path = true, .has_moved = has_moved});
 }
 
-Result<bool> IsNewThoughUndone(rules::Contents& contents, const StagedFile& file,
-                               LeftOut& left_out) {
+Result<bool> MayBeNewThoughUndone(rules::Contents& contents, const StagedFile& file,
+                                  LeftOut& left_out) {
   if (!file.intent.doubles) return false;
   LACUNA_ASSIGN(const bool is_other,
                 contents.OnlyOthersWereUndone(file.published_id(), file.source, IdentityOf(file)));
@@ -135,8 +135,12 @@ Status NotePassedOver(Table& table, const format::Root& root, std::span<const St
   LACUNA_ASSIGN(const StagedFile* const written_again, FindWrittenAgain(contents, files, left_out));
   for (const StagedFile& file : files) {
     LACUNA_ASSIGN(const auto applied, FindApplied(root, contents, file, &left_out));
-    if (!applied || applied->was_undone || (!applied->other_path && &file != written_again))
+    if (!applied || (!applied->other_path && &file != written_again)) continue;
+    if (applied->was_undone) {
+      LACUNA_ASSIGN(const bool may_be_new, MayBeNewThoughUndone(contents, file, left_out));
+      if (may_be_new) left_out.Remember(file);
       continue;
+    }
     const bool is_other_file = applied->other_path && !applied->has_moved;
     // It may be a new correction, which --append leaves out only for this run.
     if (is_other_file && file.intent.appends && !file.intent.doubles) continue;

@@ -26,10 +26,10 @@ struct Applied {
 Result<std::optional<Applied>> FindApplied(const format::Root& root, rules::Contents& contents,
                                            const StagedFile& file, LeftOut* left_out = nullptr);
 
-// For bytes that a rollback took out: whether this is another file, which the user allows to be
-// equal.
-Result<bool> IsNewThoughUndone(rules::Contents& contents, const StagedFile& file,
-                               LeftOut& left_out);
+// For bytes that a rollback took out: whether the user allows equal files, and this is none that is
+// known to have been undone. It may still be one, which was copied or whose path was used again.
+Result<bool> MayBeNewThoughUndone(rules::Contents& contents, const StagedFile& file,
+                                  LeftOut& left_out);
 
 // A folder's file with the bytes that last came from its path, though it is not the file that did.
 // It may be a new correction. Null unless there is just one, since several show a copied folder.

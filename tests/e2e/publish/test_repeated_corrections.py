@@ -262,13 +262,26 @@ def test_old_corrections_stay_out_after_the_table_is_replaced_by_its_export(desk
 
 
 @pytest.mark.parametrize("moves", [False, True])
-def test_skip_is_only_for_the_files_that_a_rollback_took_out(desk, moves):
+@pytest.mark.parametrize(("way", "state"), [(0, "open"), (1, "halted")])
+def test_skip_is_only_for_the_files_that_a_rollback_took_out(desk, moves, way, state):
     correct = states(desk, job := "./fixes --upsert-by sym --allow-duplicates --rolled-back skip")
     undone = [correct(name, "halted") for name in ("1", "1-again")]
     desk.run("rollback @ 1")
     for file in undone * moves:
         file.rename(file.with_stem(f"{file.stem}-done"))
-    for name, state in (("2", "open"), ("3", "halted"), ("4", "auction")):
-        correct(name, state)
-        desk.publish(job)
-        assert desk.column("state") == [state, "new"]
+    correct("2", "open")
+    desk.write("fixes/3.parquet", sym=["A"], state=["halted"])
+    desk.follow(desk.refused(f"publish @ {job}", "rows_in_doubt")[way])
+    desk.publish(job)
+    assert desk.column("state") == [state, "new"]
+    correct("4", "auction")
+    desk.publish(job)
+    assert desk.column("state") == ["auction", "new"]
+
+
+def test_skip_applies_no_copy_of_a_file_that_a_rollback_took_out(desk):
+    correct = states(desk, job := "./fixes --upsert-by sym --allow-duplicates --rolled-back skip")
+    undone = correct("1", "halted")
+    desk.run("rollback @ 1")
+    os.utime(shutil.copy(undone, undone.with_stem("done")), (1, 1))
+    desk.refused(f"publish @ {job}", "rows_in_doubt")
