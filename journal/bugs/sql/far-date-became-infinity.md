@@ -10,7 +10,8 @@ the tables' bounds show which may have, and nothing is added to a plan that has 
 
 **What the fix broke.** We first marked every cast up to nanoseconds. A second tester (a model) showed that a union of two units then lost its pruning and its
 ASOF tolerances, and refused a written `'infinity'`. The planner's own groups in a subquery, `DISTINCT ON`, the key of `arg_max` and compared rows were refused
-too. Those are comparisons, and now pass.
+too. Those are comparisons, and now pass. Bounds alone then missed a time that is made of numbers or text, so those count as far. That tester also had
+`--delete-where` delete the open rows, and saw that a checked aggregate was not reused.
 
 | Option | Verdict |
 |---|---|
@@ -21,8 +22,8 @@ too. Those are comparisons, and now pass.
 **Cost.** A query that printed `infinity` for such an end now fails, and says what to write. A column that has a far time can't also have a
 written infinity, and its filters may prune less.
 
-**Left.** Two far times still compare as equal once both are nanoseconds, and are one group inside a correlated subquery. These still saturate unseen: a column
-of text, of a client's own table or with an infinite bound, a time inside a list or struct that is cast, and a sum with an interval that is not constant or is
+**Left.** Two far times still compare as equal once both are nanoseconds, and are one group in `DISTINCT ON` or a correlated subquery. These still saturate unseen: a column
+of text, of a client's own table or with an infinite bound, a time inside a lambda or inside a list or struct that is cast, the origin of `time_bucket`, `approx_quantile`, and a sum with an interval that is not constant or is
 under a century.
 
 **Test.** tests/e2e/query/test_far_times.py, with microseconds as the oracle.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "duckdb/common/vector_operations/unary_executor.hpp"
+#include "duckdb/main/extension/extension_loader.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/expression/list.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
@@ -90,21 +91,31 @@ bool BearsInfinity(const duck::Expression& use, const duck::Expression& part, bo
 // Marks the times that may be far, as constants and the bounds of tables show.
 class FarTimes final : public ColumnTracer {
  public:
-  explicit FarTimes(duck::Binder& binder) : binder_(binder), context_(binder.context) {}
+  FarTimes(duck::Binder& binder, bool has_bounds)
+      : binder_(binder), context_(binder.context), has_bounds_(has_bounds) {}
 
   bool IsMarked(const duck::Expression& time) const override {
     if (!IsTime(time.return_type)) return false;
-    if (time.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF) return IsMarkedColumn(time);
-    if (const auto value = ConstantValue(context_, time); value && !IsNanos(value->type()))
-      return IsFar(*value);
-    return std::ranges::any_of(SourcesOf(time), [&](const duck::Expression* part) {
+    const bool holds_far = !IsNanos(time.return_type);
+    if (time.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF)
+      return IsMarkedColumn(time) || (holds_far && !has_bounds_);
+    const auto sources = SourcesOf(time);
+    if (holds_far) {
+      if (const auto value = ConstantValue(context_, time)) return IsFar(*value);
+      // No bounds tell of one that is made of text or numbers, or taken out of a nested value.
+      const auto is_time = [](const duck::Expression* part) { return IsTime(part->return_type); };
+      if (!sources.empty() && std::ranges::none_of(sources, is_time)) return true;
+    }
+    return std::ranges::any_of(sources, [&](const duck::Expression* part) {
       return IsMarked(*part) || MayOverflow(time, *part);
     });
   }
 
   void GuardStep(duck::LogicalOperator& step, bool is_in_subquery = false) {
-    is_in_subquery |= step.type == Step::LOGICAL_DELIM_JOIN;
-    for (PlanPtr& input : step.children) GuardStep(*input, is_in_subquery);
+    for (PlanPtr& input : step.children) {
+      const bool is_subquery = step.type == Step::LOGICAL_DELIM_JOIN && input == step.children[1];
+      GuardStep(*input, is_in_subquery || is_subquery);
+    }
     duck::LogicalOperatorVisitor::EnumerateExpressions(
         step, [&](ExpressionPtr* expression) { GuardUses(**expression); });
     // Two far times would be one. The planner groups a subquery by the outer columns that it reads.
@@ -118,6 +129,21 @@ class FarTimes final : public ColumnTracer {
                set != nullptr && (!set->setop_all || step.type != Step::LOGICAL_UNION)) {
       for (PlanPtr& input : step.children) GuardOutput(input);
     }
+  }
+
+  void GuardUses(duck::Expression& use, bool is_compared = false) {
+    std::set<const duck::Expression*> values;
+    for (const duck::Expression* part : SourcesOf(use)) {
+      if (IsNanoTimestamp(part->return_type) && !IsNanoTimestamp(use.return_type) &&
+          !BearsInfinity(use, *part, is_compared)) {
+        values.insert(part);
+      }
+    }
+    const bool is_cast = use.GetExpressionClass() == ExpressionClass::BOUND_CAST;
+    duck::ExpressionIterator::EnumerateChildren(use, [&](ExpressionPtr& part) {
+      GuardUses(*part, IsComparison(use) || (is_cast && is_compared));
+      if (values.contains(part.get())) Guard(part);
+    });
   }
 
   // Nothing above may refer to its columns but by their places.
@@ -175,28 +201,15 @@ class FarTimes final : public ColumnTracer {
       time = Call(context_, kCheck, std::move(time));
   }
 
-  void GuardUses(duck::Expression& use, bool is_compared = false) {
-    std::set<const duck::Expression*> values;
-    for (const duck::Expression* part : SourcesOf(use)) {
-      if (IsNanoTimestamp(part->return_type) && !IsNanoTimestamp(use.return_type) &&
-          !BearsInfinity(use, *part, is_compared)) {
-        values.insert(part);
-      }
-    }
-    const bool is_cast = use.GetExpressionClass() == ExpressionClass::BOUND_CAST;
-    duck::ExpressionIterator::EnumerateChildren(use, [&](ExpressionPtr& part) {
-      GuardUses(*part, IsComparison(use) || (is_cast && is_compared));
-      if (values.contains(part.get())) Guard(part);
-    });
-  }
-
   duck::Binder& binder_;
   duck::ClientContext& context_;
+  bool has_bounds_;
 };
 
 }  // namespace
 
-void RegisterFarTimeCheck(duck::ExtensionLoader& loader) {
+void RegisterFarTimeCheck(duck::DatabaseInstance& database) {
+  duck::ExtensionLoader loader(database, "lacuna");
   duck::ScalarFunctionSet checks(kCheck);
   for (const LogicalType& time : NanoTimestampTypes())
     checks.AddFunction(MayFail({{time}, time, PassNearTimes}));
@@ -204,10 +217,14 @@ void RegisterFarTimeCheck(duck::ExtensionLoader& loader) {
 }
 
 void ForbidFarTimesAsValues(duck::Binder& binder, PlanPtr& plan) {
-  FarTimes times(binder);
+  FarTimes times(binder, /*has_bounds=*/true);
   times.Visit(*plan);
   times.GuardStep(*plan);
   times.GuardOutput(plan);
+}
+
+void ForbidFarTimesAsValues(duck::Binder& binder, duck::Expression& clause) {
+  FarTimes(binder, /*has_bounds=*/false).GuardUses(clause);
 }
 
 }  // namespace lacuna::query

@@ -182,8 +182,7 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
   // It wraps grouping keys in functions through which a join's keys could no longer prune.
   duck::DBConfig::GetConfig(database).options.disabled_optimizers.insert(
       duck::OptimizerType::COMPRESSED_MATERIALIZATION);
-  duck::ExtensionLoader loader(database, "lacuna");
-  RegisterFarTimeCheck(loader);
+  RegisterFarTimeCheck(database);
   duck::OptimizerExtension extension;
   extension.pre_optimize_function = [](duck::OptimizerExtensionInput& input,
                                        duck::unique_ptr<duck::LogicalOperator>& plan) {

@@ -23,6 +23,9 @@ from support.hosts import (
 from support.publishing import write
 from support.workers import LIMIT_BYTES, call, running, start, worker_of
 
+# A host asks only briefly whether a version has expired, so it can miss that.
+TRIES = 30
+
 
 @pytest.mark.release_only
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a begun answer can't be run again")
@@ -172,7 +175,8 @@ def test_pinned_changes_across_a_resort_outlast_their_versions(make_cluster, tmp
     pinned = cluster.host.rows(sql, at="kept")
     add(2)
     cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
-    assert cluster.host.query(sql, at="kept").get("rows") == pinned
+    for _ in range(TRIES):
+        assert cluster.host.query(sql, at="kept").get("rows") == pinned
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fill does not name its version")
@@ -185,7 +189,9 @@ def test_the_latest_is_fetched_beside_a_pin_of_an_expired_version(make_cluster):
     sql = (
         "SELECT (SELECT count(DISTINCT a) FROM t) > count(DISTINCT a) FROM t AT (VERSION => 'kept')"
     )
-    assert cluster.host.query(sql).get("rows") == [[True]]
+    for _ in range(TRIES):
+        cluster.host.run("evict", "--all")
+        assert cluster.host.query(sql).get("rows") == [[True]]
 
 
 @pytest.mark.release_only

@@ -14,6 +14,8 @@ ENDS = [
     "lead(ts, 1, DATE '9999-12-31') OVER (ORDER BY ts)",
     "CASE WHEN day(ts) = 1 THEN ts + INTERVAL 1 DAY ELSE far END",
     "if(day(ts) = 1, ts + INTERVAL 1 DAY, far_ts)",
+    "if(day(ts) = 1, ts + INTERVAL 1 DAY, make_date(9997 + day(ts), 12, 31))",
+    "if(day(ts) = 1, ts + INTERVAL 1 DAY, [far][1])",
     "if(day(ts) = 1, ts + INTERVAL 1 DAY, ts + INTERVAL 300 YEAR)",
 ]
 
@@ -76,6 +78,16 @@ def test_an_infinity_that_is_written_stays(host):
     end = "coalesce(lead(ts) OVER (ORDER BY ts), 'infinity')"
     sql = "SELECT until::VARCHAR FROM spans ORDER BY until DESC LIMIT 1"
     assert answer(host, "ns", end, sql) == [["infinity"]]
+
+
+def test_a_deletion_may_compare_it_and_does_not_take_it_for_a_value(shared_cluster, tmp_path):
+    ended = pa.array([NEAR[0], None], pa.timestamp("ns", "UTC"))
+    publish_rows(shared_cluster, tmp_path, "ends", pa.table({"ended": ended, "far": FAR}))
+    for end in ("coalesce(ended, '9999-12-31')", "coalesce(ended, far)"):
+        with pytest.raises(RuntimeError, match="outside the years 1677 to 2262"):
+            shared_cluster.publish("ends", f"--delete-where=year({end}) <> 9999")
+    shared_cluster.publish("ends", "--delete-where=coalesce(ended, far) < '2100-01-01'")
+    assert shared_cluster.host.rows("SELECT year(far) FROM ends") == [[9999]]
 
 
 def test_a_union_of_two_units_with_no_far_time_gets_no_check(host):
