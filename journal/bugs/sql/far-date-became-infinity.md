@@ -23,7 +23,7 @@ too. Those are comparisons, and now pass. Bounds alone then missed a time that i
 written infinity, and its filters may prune less.
 
 **Left.** Two far times still compare as equal once both are nanoseconds, and are one group in `DISTINCT ON` or a correlated subquery. These still saturate unseen: a column
-of text, of a client's own table or with an infinite bound, a time inside a lambda or inside a list or struct that is cast, the origin of `time_bucket`, `approx_quantile`, and a sum with an interval that is not constant or is
+of text, of a client's own table or with an infinite bound, a time inside a lambda, a recursive step or a list or struct that is cast, the origin of `time_bucket`, `approx_quantile`, and a sum with an interval that is not constant or is
 under a century.
 
 **Test.** tests/e2e/query/test_far_times.py, with microseconds as the oracle.
